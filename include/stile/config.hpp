@@ -1,0 +1,70 @@
+// A node's settings, read once when it starts. No promise has an off switch.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "stile/error.hpp"
+
+namespace stile {
+
+/// The secret that the nodes of one cluster share. Both ends of every lane
+/// prove that they have it, and it never crosses the network.
+struct ClusterKey {
+  std::array<std::uint8_t, 32> bytes{};
+
+  [[nodiscard]] static ClusterKey generate();
+  /// Reads a file of 64 hexadecimal digits, as `stile keygen` writes.
+  [[nodiscard]] static Result<ClusterKey> load(const std::filesystem::path& file);
+  /// Creates the file, readable by its owner alone. Never overwrites one.
+  [[nodiscard]] Status save(const std::filesystem::path& file) const;
+};
+
+struct LaneConfig {
+  /// "host:port" to listen on; port 0 picks a free one. Connections that this
+  /// node makes on the lane leave from the same host address.
+  std::string listen;
+  /// "host:port" that peers should dial, if not `listen`; port 0 means the one
+  /// listened on. Needed when `listen` is a wildcard.
+  std::string advertise{};
+  bool fallback = false;
+};
+
+struct Config {
+  /// Our lane i talks to the peer's lane i.
+  std::vector<LaneConfig> lanes = {
+      {.listen = "127.0.0.1:0"},
+      {.listen = "127.0.0.2:0"},
+      {.listen = "127.0.0.3:0"},
+      {.listen = "127.0.0.4:0", .fallback = true},
+  };
+
+  std::optional<ClusterKey> key{};
+  /// Allows listening beyond loopback without a key. Anyone who can reach the
+  /// ports may then connect.
+  bool insecure = false;
+
+  /// Threads that move bytes; 0 chooses. They sleep when there is nothing to do.
+  unsigned io_threads = 0;
+  /// How long an I/O thread keeps looking for work before it sleeps. Buys
+  /// latency with CPU time.
+  std::chrono::microseconds busy_poll{0};
+
+  /// Operations that one endpoint may have outstanding before it says try_again.
+  std::size_t queue_depth = 1U << 17U;
+
+  /// Reads TOML (docs/agent.md lists the keys). A relative `key_file` is taken
+  /// from `directory`.
+  [[nodiscard]] static Result<Config> parse(std::string_view toml,
+                                            const std::filesystem::path& directory = {});
+  [[nodiscard]] static Result<Config> load(const std::filesystem::path& file);
+};
+
+}  // namespace stile

@@ -1,0 +1,78 @@
+// A node: the agent that serves this process's memory, and the source of endpoints.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "stile/address.hpp"
+#include "stile/completion.hpp"
+#include "stile/config.hpp"
+#include "stile/doorbell.hpp"
+#include "stile/endpoint.hpp"
+#include "stile/error.hpp"
+#include "stile/fault.hpp"
+#include "stile/region.hpp"
+#include "stile/snapshot.hpp"
+
+namespace stile {
+
+namespace node {
+class Agent;
+}
+
+/// The node's own threads apply what peers send; the application takes no part.
+/// Every member may be called from any thread. A node does not survive fork().
+///
+/// Destroying it closes its endpoints and stops all access to its regions.
+/// Their handles may outlive it.
+class Node {
+ public:
+  /// Listens on every lane and starts the I/O threads.
+  [[nodiscard]] static Result<Node> start(const Config& config);
+
+  Node(Node&&) noexcept;
+  Node& operator=(Node&&) noexcept;
+  ~Node();
+
+  /// What peers pass to connect().
+  [[nodiscard]] const Address& address() const;
+
+  /// Opens `memory` to whoever learns the region's handle. The memory, and the
+  /// doorbell if one is given, must stay valid until the region is revoked.
+  /// Registering touches no page, and regions may overlap.
+  [[nodiscard]] Result<Region> register_region(std::span<std::byte> memory,
+                                               Rights rights = Rights::all,
+                                               Doorbell* doorbell = nullptr);
+
+  /// Returns at once; lanes connect when there is work for them. Every call
+  /// makes a new endpoint, with an order, an error and lanes of its own. If the
+  /// address is not valid, every operation on the endpoint says so.
+  [[nodiscard]] Endpoint connect(const Address& peer);
+  [[nodiscard]] Endpoint connect(const Address& peer, const CompletionQueue& completions);
+
+  /// Where completions go unless connect() was given a queue.
+  [[nodiscard]] const CompletionQueue& completions() const;
+
+  /// Posts a short text, usually a region's handle, for every admitted peer to
+  /// look up. An empty value withdraws the name. All entries share 16 KiB.
+  [[nodiscard]] Status publish(std::string_view name, std::string_view value);
+
+  /// Asks a peer what it has published. Unlike everything else this waits for
+  /// the network: two seconds, if the peer does not answer.
+  [[nodiscard]] Result<std::string> lookup(const Address& peer, std::string_view name);
+
+  /// The fault is in force when this returns.
+  [[nodiscard]] Status inject(const Fault& fault);
+  void clear_faults();
+
+  [[nodiscard]] Snapshot snapshot() const;
+
+ private:
+  explicit Node(std::unique_ptr<node::Agent> agent);
+  std::unique_ptr<node::Agent> agent_;
+};
+
+}  // namespace stile

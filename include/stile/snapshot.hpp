@@ -1,0 +1,85 @@
+// What a node is doing, for operators, benchmarks and tests.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "stile/address.hpp"
+#include "stile/error.hpp"
+
+namespace stile {
+
+/// Totals that only grow.
+struct Counters {
+  // As the origin of operations.
+  std::uint64_t operations = 0;      ///< Puts, gets and atomics that have an outcome.
+  std::uint64_t errors = 0;          ///< Those of them that failed.
+  std::uint64_t fences = 0;          ///< Epochs closed; empty ones do not count.
+  std::uint64_t payload_bytes = 0;   ///< Of puts and gets, the first time they were sent.
+  std::uint64_t reissued_bytes = 0;  ///< The same, every later time.
+  std::uint64_t reissued_operations = 0;
+  std::uint64_t lanes_replaced = 0;  ///< Lanes that came up again after losing a connection.
+  std::uint64_t peer_failures = 0;   ///< peer_failed and peer_restarted, once for each time.
+
+  // As their target. Large puts and gets count once for each 64 KiB piece.
+  std::uint64_t applied_operations = 0;
+  std::uint64_t applied_bytes = 0;
+  std::uint64_t staged_bytes = 0;  ///< Arrived ahead of their fence, and were copied aside.
+  std::uint64_t duplicates_dropped = 0;
+  std::uint64_t connections_refused = 0;  ///< A failed handshake, or a malformed frame.
+
+  /// Frames sent, in either role, that were neither operations nor their results.
+  std::uint64_t control_frames = 0;
+
+  Counters& operator+=(const Counters& other);
+};
+
+enum class LaneState : std::uint8_t {
+  idle,        ///< Not connected, and nothing says that it could not be.
+  connecting,  ///< Dialled, and not yet welcomed.
+  up,
+  silent,  ///< Connected but not delivering. Its work has moved to other lanes.
+  down,    ///< Its last connection, or attempt at one, failed.
+};
+
+[[nodiscard]] std::string_view name(LaneState state);
+
+struct LaneSnapshot {
+  LaneState state = LaneState::idle;
+  bool fallback = false;
+  std::uint32_t generation = 0;  ///< Of its connection. Every attempt takes a new one.
+  std::uint64_t unacknowledged_operations = 0;
+  std::uint64_t sent_bytes = 0;  ///< Payload, reissues included, over all generations.
+  std::string last_error;        ///< Why its last connection ended.
+};
+
+struct EndpointSnapshot {
+  Address peer;
+  /// Waiting in the endpoint's queue, and sent but not yet acknowledged. Large
+  /// puts and gets count once for each 64 KiB piece.
+  std::uint64_t queued_operations = 0;
+  std::uint64_t unacknowledged_operations = 0;
+  std::optional<Error> error;
+  std::vector<LaneSnapshot> lanes;
+};
+
+/// A peer's endpoint, as its target sees it.
+struct OriginSnapshot {
+  SocketAddress peer;  ///< The first lane of its node's address.
+  std::uint64_t connections = 0;
+  std::uint64_t held_operations = 0;  ///< Waiting for their fence.
+  std::uint64_t kept_results = 0;     ///< Fetched values that the origin has not confirmed.
+};
+
+struct Snapshot {
+  Counters counters;
+  std::vector<EndpointSnapshot> endpoints;
+  std::vector<OriginSnapshot> origins;
+  std::uint64_t regions = 0;
+  unsigned io_threads = 0;
+};
+
+}  // namespace stile
