@@ -30,3 +30,4 @@ enable_testing()
 include(GoogleTest)
 
 add_subdirectory(src)
+add_subdirectory(tests)

@@ -1,0 +1,31 @@
+# Each folder here is one GoogleTest executable, unless it has a CMakeLists.txt of its own.
+
+if(TARGET stile::stile)
+  set(STILE_UNDER_TEST stile::stile)
+else()
+  set(STILE_UNDER_TEST stile_values)
+endif()
+
+# stile_test(NAME [LIBRARY...]) builds NAME_tests from every .cpp file in tests/NAME.
+# A suite whose name ends in "Timed" checks a deadline, so ctest runs its tests alone.
+function(stile_test name)
+  file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
+  add_executable(${name}_tests ${sources})
+  target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_tests PRIVATE
+    $<TARGET_NAME_IF_EXISTS:stile_test_support> ${STILE_UNDER_TEST} GTest::gmock GTest::gtest_main ${ARGN})
+  set(discovery TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
+  gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "-*Timed.*" PROPERTIES TIMEOUT 180)
+  gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "*Timed.*" PROPERTIES TIMEOUT 180 RUN_SERIAL ON)
+endfunction()
+
+file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cpp */CMakeLists.txt)
+list(TRANSFORM files REPLACE "/.*" "" OUTPUT_VARIABLE folders)
+list(REMOVE_DUPLICATES folders)
+foreach(folder IN LISTS folders)
+  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${folder}/CMakeLists.txt)
+    add_subdirectory(${folder})
+  else()
+    stile_test(${folder})
+  endif()
+endforeach()
