@@ -31,3 +31,4 @@ include(GoogleTest)
 
 add_subdirectory(src)
 add_subdirectory(tests)
+add_subdirectory(bench)

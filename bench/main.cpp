@@ -1,0 +1,21 @@
+// stile-bench. Each subcommand runs in its callback, and throws
+// CLI::RuntimeError(1) for a wrong answer or any exception for a run that broke.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <exception>
+
+int main(int argc, char** argv) {
+  CLI::App app("Measures Stile, and checks every answer.", "stile-bench");
+  app.require_subcommand(1);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "stile-bench: {}\n", error.what());
+    return 1;
+  }
+  return 0;
+}
