@@ -1,6 +1,7 @@
 // What a node is doing, for operators, benchmarks and tests.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -36,6 +37,31 @@ struct Counters {
 
   Counters& operator+=(const Counters& other);
 };
+
+struct CounterField {
+  std::string_view name;
+  std::uint64_t Counters::*member;
+};
+
+/// Every counter, for whatever sums, prints or exports them all.
+inline constexpr auto kCounterFields = std::to_array<CounterField>({
+    {"operations", &Counters::operations},
+    {"errors", &Counters::errors},
+    {"fences", &Counters::fences},
+    {"payload_bytes", &Counters::payload_bytes},
+    {"reissued_bytes", &Counters::reissued_bytes},
+    {"reissued_operations", &Counters::reissued_operations},
+    {"lanes_replaced", &Counters::lanes_replaced},
+    {"peer_failures", &Counters::peer_failures},
+    {"applied_operations", &Counters::applied_operations},
+    {"applied_bytes", &Counters::applied_bytes},
+    {"staged_bytes", &Counters::staged_bytes},
+    {"duplicates_dropped", &Counters::duplicates_dropped},
+    {"connections_refused", &Counters::connections_refused},
+    {"control_frames", &Counters::control_frames},
+});
+static_assert(sizeof(Counters) == kCounterFields.size() * sizeof(std::uint64_t),
+              "every counter needs its row in kCounterFields");
 
 enum class LaneState : std::uint8_t {
   idle,        ///< Not connected, and nothing says that it could not be.

@@ -1,0 +1,186 @@
+#include "stile/address.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <netdb.h>
+
+#include <algorithm>
+#include <cstring>
+#include <optional>
+
+#include "values/text.hpp"
+
+namespace stile {
+namespace {
+
+using Ip = decltype(SocketAddress::ip);
+
+constexpr std::array<std::uint8_t, 12> kIpv4Prefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+
+Ip to_ip(const in_addr& ipv4) {
+  Ip ip{};
+  std::ranges::copy(kIpv4Prefix, ip.begin());
+  std::memcpy(&ip[kIpv4Prefix.size()], &ipv4, sizeof ipv4);
+  return ip;
+}
+
+Ip to_ip(const in6_addr& ipv6) {
+  Ip ip{};
+  std::memcpy(ip.data(), &ipv6, sizeof ipv6);
+  return ip;
+}
+
+tl::unexpected<Error> bad_address(std::string_view text, std::string_view reason) {
+  return fail(Errc::invalid_argument,
+              fmt::format("bad address {}: {}", values::quote(text), reason));
+}
+
+struct HostAndPort {
+  std::string host;
+  bool bracketed = false;
+  std::uint16_t port = 0;
+};
+
+Result<HostAndPort> split(std::string_view text) {
+  // The C library would stop at a NUL, and accept what came before it.
+  if (!std::ranges::all_of(text, [](char c) { return c > ' ' && c <= '~'; })) {
+    return bad_address(text, "it has a space or an unprintable character");
+  }
+  const std::size_t colon = text.rfind(':');
+  if (colon == std::string_view::npos || colon == 0 || text.ends_with(']')) {
+    return bad_address(text, "expected HOST:PORT, as in 10.0.0.1:7000 or [fd00::1]:7000");
+  }
+  const auto port = values::parse_digits<std::uint16_t>(text.substr(colon + 1));
+  if (!port) return bad_address(text, "the port must be a number from 0 to 65535");
+
+  const std::string_view host = text.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) {
+    return HostAndPort{std::string(host.substr(1, host.size() - 2)), true, *port};
+  }
+  if (host.find(':') != std::string_view::npos) {
+    return bad_address(text, "an IPv6 address goes in brackets, as in [fd00::1]:7000");
+  }
+  return HostAndPort{std::string(host), false, *port};
+}
+
+std::optional<Ip> numeric_ip(const HostAndPort& parts) {
+  if (parts.bracketed) {
+    in6_addr ipv6{};
+    if (::inet_pton(AF_INET6, parts.host.c_str(), &ipv6) == 1) return to_ip(ipv6);
+  } else {
+    in_addr ipv4{};
+    if (::inet_pton(AF_INET, parts.host.c_str(), &ipv4) == 1) return to_ip(ipv4);
+  }
+  return std::nullopt;
+}
+
+/// Prefers IPv4, so that hosts whose resolvers sort differently agree on what a name means.
+std::optional<Ip> choose_ip(const addrinfo* found) {
+  std::optional<Ip> ipv6;
+  for (; found != nullptr; found = found->ai_next) {
+    if (found->ai_family == AF_INET) {
+      return to_ip(reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr);
+    }
+    if (found->ai_family == AF_INET6 && !ipv6) {
+      ipv6 = to_ip(reinterpret_cast<const sockaddr_in6*>(found->ai_addr)->sin6_addr);
+    }
+  }
+  return ipv6;
+}
+
+}  // namespace
+
+Result<SocketAddress> SocketAddress::parse(std::string_view text) {
+  const auto parts = split(text);
+  if (!parts) return tl::unexpected(parts.error());
+  const auto ip = numeric_ip(*parts);
+  if (!ip) return bad_address(text, "the host is not a numeric IP address");
+  return SocketAddress{*ip, parts->port};
+}
+
+Result<SocketAddress> SocketAddress::resolve(std::string_view text) {
+  const auto parts = split(text);
+  if (!parts) return tl::unexpected(parts.error());
+  // The resolver would read a mistyped "10.0.1" as 10.0.0.1.
+  const bool is_name = parts->host.find_first_not_of("0123456789.") != std::string::npos;
+  if (parts->bracketed || !is_name) return parse(text);
+
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int error = ::getaddrinfo(parts->host.c_str(), nullptr, &hints, &found)) {
+    return bad_address(text, ::gai_strerror(error));
+  }
+  const auto ip = choose_ip(found);
+  ::freeaddrinfo(found);
+  if (!ip) return bad_address(text, "the host has no IP address");
+  return SocketAddress{*ip, parts->port};
+}
+
+std::string SocketAddress::to_string() const {
+  std::array<char, INET6_ADDRSTRLEN> host{};
+  if (is_ipv4()) {
+    ::inet_ntop(AF_INET, &ip[kIpv4Prefix.size()], host.data(), host.size());
+    return fmt::format("{}:{}", host.data(), port);
+  }
+  ::inet_ntop(AF_INET6, ip.data(), host.data(), host.size());
+  return fmt::format("[{}]:{}", host.data(), port);
+}
+
+bool SocketAddress::is_ipv4() const {
+  return std::equal(kIpv4Prefix.begin(), kIpv4Prefix.end(), ip.begin());
+}
+
+bool SocketAddress::is_loopback() const {
+  return is_ipv4() ? ip[kIpv4Prefix.size()] == IN_LOOPBACKNET : ip == to_ip(in6addr_loopback);
+}
+
+bool SocketAddress::is_wildcard() const {
+  return ip == to_ip(in6addr_any) || ip == to_ip(in_addr{INADDR_ANY});
+}
+
+Result<Address> Address::parse(std::string_view text) {
+  Address address;
+  // One lane too many is enough for validate() to object.
+  for (bool more = true; more && address.lanes.size() <= kMaxLanes;) {
+    const std::size_t comma = text.find(',');
+    const std::string_view lane = text.substr(0, comma);
+    const bool fallback = lane.starts_with('+');
+    const auto socket = SocketAddress::parse(lane.substr(fallback ? 1 : 0));
+    if (!socket) return tl::unexpected(socket.error());
+    address.lanes.push_back({*socket, fallback});
+    more = comma != std::string_view::npos;
+    if (more) text.remove_prefix(comma + 1);
+  }
+  if (auto valid = address.validate(); !valid) return tl::unexpected(valid.error());
+  return address;
+}
+
+std::string Address::to_string() const {
+  std::string text;
+  for (const LaneAddress& lane : lanes) {
+    if (!text.empty()) text += ',';
+    if (lane.fallback) text += '+';
+    text += lane.socket.to_string();
+  }
+  return text;
+}
+
+Status Address::validate() const {
+  if (lanes.empty() || lanes.size() > kMaxLanes) {
+    return bad_address(to_string(), fmt::format("it must have 1 to {} lanes", kMaxLanes));
+  }
+  if (std::ranges::all_of(lanes, &LaneAddress::fallback)) {
+    return bad_address(to_string(), "at least one lane must not be a fallback");
+  }
+  for (const LaneAddress& lane : lanes) {
+    if (lane.socket.port == 0) {
+      return bad_address(lane.socket.to_string(), "nobody can dial port 0");
+    }
+    if (lane.socket.is_wildcard()) {
+      return bad_address(lane.socket.to_string(), "nobody can dial a wildcard; name the host");
+    }
+  }
+  return {};
+}
+
+}  // namespace stile

@@ -1,0 +1,138 @@
+// Reads settings from TOML. Only their form is checked here; whether they make
+// sense together is for Node::start, which sees configurations made in code too.
+#include "stile/config.hpp"
+
+#include <fmt/core.h>
+#include <toml++/toml.h>
+
+#include <limits>
+
+#include "values/file.hpp"
+#include "values/text.hpp"
+
+namespace stile {
+namespace {
+
+/// Also bounds how deep dotted keys can nest, and so the parser's use of the stack.
+constexpr std::size_t kMaxTextBytes = std::size_t{16} * 1024;
+
+tl::unexpected<Error> bad(const toml::source_region& where, std::string_view reason) {
+  return fail(Errc::invalid_argument, fmt::format("line {}: {}", where.begin.line, reason));
+}
+
+struct Setting {
+  std::string_view key;
+  const toml::node& value;
+
+  [[nodiscard]] tl::unexpected<Error> must_be(std::string_view what) const {
+    return bad(value.source(), fmt::format("{} must be {}", key, what));
+  }
+
+  [[nodiscard]] tl::unexpected<Error> unknown(std::string_view known) const {
+    return bad(value.source(),
+               fmt::format("unknown key {}; the keys here are {}", values::quote(key), known));
+  }
+
+  [[nodiscard]] Status read(bool& into) const {
+    if (!value.is_boolean()) return must_be("true or false");
+    into = value.as_boolean()->get();
+    return {};
+  }
+
+  [[nodiscard]] Status read(std::string& into) const {
+    if (!value.is_string()) return must_be("a string");
+    into = value.as_string()->get();
+    if (into.empty() || into.find('\0') != std::string::npos) {
+      return must_be("a string that is not empty and has no NUL");
+    }
+    return {};
+  }
+
+  template <typename Count>
+  [[nodiscard]] Status read_count(Count& into) const {
+    constexpr std::int64_t kMax = std::numeric_limits<std::uint32_t>::max();
+    const std::int64_t count = value.value_exact<std::int64_t>().value_or(-1);
+    if (count < 0 || count > kMax) return must_be(fmt::format("a whole number, 0 to {}", kMax));
+    into = Count(static_cast<std::uint32_t>(count));
+    return {};
+  }
+};
+
+Status read_lane_setting(const Setting& setting, LaneConfig& lane) {
+  if (setting.key == "listen") return setting.read(lane.listen);
+  if (setting.key == "advertise") return setting.read(lane.advertise);
+  if (setting.key == "fallback") return setting.read(lane.fallback);
+  return setting.unknown("listen, advertise and fallback");
+}
+
+Status read_lanes(const Setting& setting, std::vector<LaneConfig>& lanes) {
+  if (!setting.value.is_array_of_tables()) return setting.must_be("one or more [[lane]] tables");
+  lanes.clear();
+  for (const toml::node& table : *setting.value.as_array()) {
+    LaneConfig& lane = lanes.emplace_back();
+    for (const auto& [key, value] : *table.as_table()) {
+      if (auto read = read_lane_setting({key.str(), value}, lane); !read) return read;
+    }
+    if (lane.listen.empty()) return bad(table.source(), "a lane needs listen = \"HOST:PORT\"");
+  }
+  return {};
+}
+
+Status read_key(const Setting& setting, const std::filesystem::path& directory,
+                std::optional<ClusterKey>& into) {
+  std::string file;
+  if (auto read = setting.read(file); !read) return read;
+  const auto key = ClusterKey::load(directory / file);
+  if (!key) return bad(setting.value.source(), key.error().message());
+  into = *key;
+  return {};
+}
+
+Status read_setting(const Setting& setting, const std::filesystem::path& directory,
+                    Config& config) {
+  if (setting.key == "lane") return read_lanes(setting, config.lanes);
+  if (setting.key == "key_file") return read_key(setting, directory, config.key);
+  if (setting.key == "insecure") return setting.read(config.insecure);
+  if (setting.key == "io_threads") return setting.read_count(config.io_threads);
+  if (setting.key == "busy_poll_us") return setting.read_count(config.busy_poll);
+  if (setting.key == "queue_depth") return setting.read_count(config.queue_depth);
+  // That table is `stile agent`'s to read and check.
+  if (setting.key == "agent")
+    return setting.value.is_table() ? Status{} : setting.must_be("a table");
+  return setting.unknown(
+      "key_file, insecure, io_threads, busy_poll_us, queue_depth, [[lane]] and [agent]");
+}
+
+}  // namespace
+
+Result<Config> Config::parse(std::string_view toml, const std::filesystem::path& directory) {
+  if (toml.size() > kMaxTextBytes) {
+    return fail(Errc::invalid_argument,
+                fmt::format("the configuration is longer than {} bytes", kMaxTextBytes));
+  }
+  toml::table table;
+  try {
+    table = toml::parse(toml);
+  } catch (const toml::parse_error& error) {
+    return bad(error.source(), error.description());
+  }
+
+  Config config;
+  for (const auto& [key, value] : table) {
+    if (auto read = read_setting({key.str(), value}, directory, config); !read) {
+      return tl::unexpected(read.error());
+    }
+  }
+  return config;
+}
+
+Result<Config> Config::load(const std::filesystem::path& file) {
+  const auto text = values::read_small_file(file, kMaxTextBytes);
+  if (!text) return tl::unexpected(text.error());
+  auto config = parse(*text, file.parent_path());
+  if (config) return config;
+  return fail(config.error().code(),
+              fmt::format("{}: {}", file.native(), config.error().message()));
+}
+
+}  // namespace stile

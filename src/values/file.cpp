@@ -1,0 +1,39 @@
+#include "values/file.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <system_error>
+
+namespace stile::values {
+
+tl::unexpected<Error> cannot(std::string_view action, const std::filesystem::path& path,
+                             int error_number) {
+  return fail(Errc::system, fmt::format("cannot {} {}: {}", action, path.native(),
+                                        std::generic_category().message(error_number)));
+}
+
+Result<std::string> read_small_file(const std::filesystem::path& path, std::size_t max_bytes) {
+  const File file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
+  struct stat status {};
+  if (!file || ::fstat(file.get(), &status) != 0) return cannot("open", path);
+  if (!S_ISREG(status.st_mode)) {
+    return fail(Errc::invalid_argument, fmt::format("{} is not a regular file", path.native()));
+  }
+
+  std::string text(max_bytes + 1, '\0');
+  for (std::size_t filled = 0; filled < text.size();) {
+    const ssize_t count = ::read(file.get(), text.data() + filled, text.size() - filled);
+    if (count < 0) return cannot("read", path);
+    if (count == 0) {
+      text.resize(filled);
+      return text;
+    }
+    filled += count;
+  }
+  return fail(Errc::invalid_argument,
+              fmt::format("{} is longer than {} bytes", path.native(), max_bytes));
+}
+
+}  // namespace stile::values
