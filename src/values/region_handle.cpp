@@ -52,8 +52,8 @@ std::string RegionHandle::to_string() const {
   for (const auto& [letter, right] : kLetters) {
     if (allows(rights, right)) letters += letter;
   }
-  if (letters.empty()) letters = kNoRights;
-  return fmt::format("{:016x}:{}:{}", static_cast<std::uint64_t>(key), size_bytes, letters);
+  return fmt::format("{:016x}:{}:{}", static_cast<std::uint64_t>(key), size_bytes,
+                     letters.empty() ? kNoRights : letters);
 }
 
 }  // namespace stile

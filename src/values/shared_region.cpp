@@ -1,0 +1,179 @@
+// The creator holds a lock on the file for as long as it lives. The kernel drops
+// it even after SIGKILL, which is how others tell a live region from a leftover.
+#include "stile/shared_region.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <optional>
+
+#include "values/file.hpp"
+
+namespace stile {
+namespace {
+
+using values::cannot;
+using values::File;
+
+constexpr std::array<char, 8> kMagic = {'S', 'T', 'I', 'L', 'E', 'S', 'R', '1'};
+constexpr std::uint64_t kDoorbellOffset = 64;
+constexpr std::uint64_t kHeaderBytes = 4096;
+constexpr std::uint64_t kMaxSizeBytes = std::uint64_t{1} << 47U;
+constexpr int kOpenFlags = O_RDWR | O_CLOEXEC | O_NONBLOCK | O_NOCTTY;
+constexpr struct flock kWholeFile = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+
+struct Label {
+  std::array<char, 8> magic = kMagic;
+  std::uint64_t size_bytes = 0;
+};
+static_assert(sizeof(Label) == 16);
+
+std::optional<Label> read_label(const File& file) {
+  Label label;
+  if (::pread(file.get(), &label, sizeof label, 0) != sizeof label) return std::nullopt;
+  if (label.magic != kMagic || label.size_bytes > kMaxSizeBytes) return std::nullopt;
+  return label;
+}
+
+bool take_lock(const File& file) {
+  auto lock = kWholeFile;
+  return ::fcntl(file.get(), F_OFD_SETLK, &lock) == 0;
+}
+
+bool locked_by_another(const File& file) {
+  auto lock = kWholeFile;
+  return ::fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
+tl::unexpected<Error> refuse(Errc code, const std::filesystem::path& path, std::string_view why) {
+  return fail(code, fmt::format("{} {}", path.native(), why));
+}
+
+Status remove_leftover(const std::filesystem::path& path) {
+  const File file(::open(path.c_str(), kOpenFlags | O_NOFOLLOW));
+  if (!file) return errno == ENOENT ? Status{} : cannot("replace", path);
+  if (!read_label(file)) {
+    return refuse(Errc::invalid_argument, path,
+                  "exists and is not a Stile region; remove it or choose another path");
+  }
+  // Without a link, a rival has replaced it since we opened it, and the path is now theirs.
+  struct stat status {};
+  if (!take_lock(file) || ::fstat(file.get(), &status) != 0 || status.st_nlink == 0) {
+    return refuse(Errc::system, path, "is in use by another process; choose another path");
+  }
+  if (::unlink(path.c_str()) != 0) return cannot("replace", path);
+  return {};
+}
+
+Result<const std::uint64_t*> find_word(std::span<std::byte> memory, std::uint64_t offset) {
+  if (offset > memory.size() || memory.size() - offset < sizeof(std::uint64_t)) {
+    return fail(Errc::out_of_bounds, fmt::format("no counter at offset {} of a region of {} bytes",
+                                                 offset, memory.size()));
+  }
+  if (offset % sizeof(std::uint64_t) != 0) {
+    return fail(Errc::misaligned, fmt::format("offset {} is not a multiple of 8", offset));
+  }
+  return reinterpret_cast<const std::uint64_t*>(&memory[offset]);
+}
+
+}  // namespace
+
+struct SharedRegion::Mapping {
+  File file;
+  std::filesystem::path path;
+  bool created = false;
+  std::span<std::byte> bytes{};
+
+  ~Mapping() {
+    if (!bytes.empty()) ::munmap(bytes.data(), bytes.size());
+    // Someone may have removed our file by hand and made their own.
+    struct stat status {};
+    if (created && ::fstat(file.get(), &status) == 0 && status.st_nlink > 0) ::unlink(path.c_str());
+  }
+
+  Status map(std::uint64_t size_bytes) {
+    const std::size_t length = kHeaderBytes + size_bytes;
+    void* start = ::mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+    if (start == MAP_FAILED) return cannot("map", path);
+    bytes = {static_cast<std::byte*>(start), length};
+    return {};
+  }
+};
+
+Result<SharedRegion> SharedRegion::create(const std::filesystem::path& path,
+                                          std::uint64_t size_bytes) {
+  if (size_bytes == 0 || size_bytes > kMaxSizeBytes) {
+    return fail(Errc::invalid_argument,
+                fmt::format("a shared region must have 1 to {} bytes", kMaxSizeBytes));
+  }
+  if (auto removed = remove_leftover(path); !removed) return tl::unexpected(removed.error());
+
+  auto mapping = std::make_unique<Mapping>();
+  mapping->path = path;
+  mapping->file = File(::open(path.c_str(), kOpenFlags | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR));
+  if (!mapping->file) return cannot("create", path);
+  mapping->created = true;
+
+  // The label goes in before the slow part, so that a crash there leaves a file that we know.
+  const Label label{.size_bytes = size_bytes};
+  if (!take_lock(mapping->file) ||
+      ::pwrite(mapping->file.get(), &label, sizeof label, 0) != sizeof label) {
+    return cannot("write", path);
+  }
+  const auto length = static_cast<off_t>(kHeaderBytes + size_bytes);
+  if (const int error_number = ::posix_fallocate(mapping->file.get(), 0, length)) {
+    return cannot(fmt::format("reserve {} bytes for", size_bytes), path, error_number);
+  }
+  if (auto mapped = mapping->map(size_bytes); !mapped) return tl::unexpected(mapped.error());
+  return SharedRegion(std::move(mapping));
+}
+
+Result<SharedRegion> SharedRegion::open(const std::filesystem::path& path) {
+  auto mapping = std::make_unique<Mapping>();
+  mapping->path = path;
+  mapping->file = File(::open(path.c_str(), kOpenFlags));
+  struct stat status {};
+  if (!mapping->file || ::fstat(mapping->file.get(), &status) != 0) return cannot("open", path);
+
+  const auto label = read_label(mapping->file);
+  if (!label || static_cast<std::uint64_t>(status.st_size) != kHeaderBytes + label->size_bytes) {
+    return refuse(Errc::invalid_argument, path, "is not a Stile region, or is still being made");
+  }
+  if (auto mapped = mapping->map(label->size_bytes); !mapped) return tl::unexpected(mapped.error());
+  return SharedRegion(std::move(mapping));
+}
+
+SharedRegion::SharedRegion(std::unique_ptr<Mapping> mapping) : mapping_(std::move(mapping)) {}
+SharedRegion::SharedRegion(SharedRegion&&) noexcept = default;
+SharedRegion& SharedRegion::operator=(SharedRegion&&) noexcept = default;
+SharedRegion::~SharedRegion() = default;
+
+std::span<std::byte> SharedRegion::memory() const {
+  return mapping_->bytes.subspan(kHeaderBytes);
+}
+
+Doorbell& SharedRegion::doorbell() const {
+  return *reinterpret_cast<Doorbell*>(&mapping_->bytes[kDoorbellOffset]);
+}
+
+Result<std::uint64_t> SharedRegion::counter(std::uint64_t offset) const {
+  const auto word = find_word(memory(), offset);
+  if (!word) return tl::unexpected(word.error());
+  return read_counter(**word);
+}
+
+Result<bool> SharedRegion::wait_until(std::uint64_t offset, std::uint64_t value,
+                                      std::chrono::nanoseconds timeout) const {
+  const auto word = find_word(memory(), offset);
+  if (!word) return tl::unexpected(word.error());
+  return doorbell().wait_until(**word, value, timeout);
+}
+
+bool SharedRegion::abandoned() const {
+  return !mapping_->created && !locked_by_another(mapping_->file);
+}
+
+}  // namespace stile

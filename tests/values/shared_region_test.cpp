@@ -1,0 +1,122 @@
+#include "stile/shared_region.hpp"
+
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "support/result_matchers.hpp"
+#include "support/scratch_directory.hpp"
+
+namespace stile::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SharedRegions : public testing::Test {
+ protected:
+  ScratchDirectory directory;
+  std::filesystem::path path = directory / "region";
+};
+
+void add_and_ring(const SharedRegion& region) {
+  std::atomic_ref(*reinterpret_cast<std::uint64_t*>(region.memory().data())).fetch_add(1);
+  region.doorbell().ring();
+}
+
+TEST_F(SharedRegions, StartAsZerosThatOnlyTheirUserCanOpen) {
+  const auto region = SharedRegion::create(path, 10'000).value();
+  EXPECT_EQ(std::ranges::count(region.memory(), std::byte{0}), 10'000);
+  EXPECT_EQ(std::filesystem::status(path).permissions(),
+            std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
+}
+
+TEST_F(SharedRegions, KeepTheirHeaderOutOfTheMemory) {
+  const auto region = SharedRegion::create(path, 64).value();
+  std::ranges::fill(region.memory(), std::byte{0xff});
+  const auto opened = SharedRegion::open(path).value();
+  EXPECT_EQ(opened.memory().size(), 64U);
+  EXPECT_EQ(opened.counter(56).value(), UINT64_MAX);
+  EXPECT_EQ(opened.doorbell().rings(), 0U);
+}
+
+TEST_F(SharedRegions, WakeSleepersInOtherProcesses) {
+  constexpr std::uint64_t kTurns = 2'000;
+  const auto take_turns = [](const SharedRegion& region, std::uint64_t first) {
+    for (std::uint64_t mine = first; mine < kTurns; mine += 2) {
+      if (!region.wait_until(0, mine, 1h).value()) return false;
+      add_and_ring(region);
+    }
+    return true;
+  };
+  const auto region = SharedRegion::create(path, 8).value();
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(take_turns(SharedRegion::open(path).value(), 1) ? 0 : 1);
+  EXPECT_TRUE(take_turns(region, 0));
+  int status = -1;
+  ::waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+  EXPECT_EQ(region.counter(0).value(), kTurns);
+}
+
+TEST_F(SharedRegions, HaveCountersOnlyAtAlignedWordsInside) {
+  const auto region = SharedRegion::create(path, 20).value();
+  EXPECT_THAT(region.counter(4), FailsWith(Errc::misaligned, "offset 4"));
+  EXPECT_THAT(region.counter(16), FailsWith(Errc::out_of_bounds, "20 bytes"));
+  EXPECT_THAT(region.wait_until(-8ULL, 1, 1h), FailsWith(Errc::out_of_bounds, "20 bytes"));
+}
+
+TEST_F(SharedRegions, AreAbandonedAndRemovedWhenTheirCreatorGoes) {
+  std::optional<SharedRegion> region = SharedRegion::create(path, 8).value();
+  const auto opened = SharedRegion::open(path).value();
+  EXPECT_FALSE(opened.abandoned());
+  EXPECT_THAT(SharedRegion::create(path, 8), FailsWith(Errc::system, "in use"));
+  add_and_ring(*region);
+  region.reset();
+  EXPECT_TRUE(opened.abandoned());
+  EXPECT_EQ(opened.counter(0).value(), 1U);
+  EXPECT_THAT(SharedRegion::open(path), FailsWith(Errc::system, "No such file"));
+}
+
+TEST_F(SharedRegions, ReplaceWhatADeadCreatorLeft) {
+  const auto create_and_die = [&] {
+    const auto region = SharedRegion::create(path, 8).value();
+    add_and_ring(region);
+    ::raise(SIGKILL);
+  };
+  EXPECT_EXIT(create_and_die(), testing::KilledBySignal(SIGKILL), "");
+  const auto leftover = SharedRegion::open(path).value();
+  const auto region = SharedRegion::create(path, 8).value();
+  EXPECT_TRUE(leftover.abandoned());
+  EXPECT_EQ(leftover.counter(0).value(), 1U);
+  EXPECT_EQ(SharedRegion::open(path).value().counter(0).value(), 0U);
+}
+
+TEST_F(SharedRegions, LeaveOtherFilesAlone) {
+  directory.write("region", "somebody's thesis, all of it");
+  EXPECT_THAT(SharedRegion::create(path, 8), FailsWith(Errc::invalid_argument, "not a Stile"));
+  EXPECT_THAT(SharedRegion::open(path), FailsWith(Errc::invalid_argument, "not a Stile"));
+  EXPECT_EQ(directory.read("region"), "somebody's thesis, all of it");
+}
+
+TEST_F(SharedRegions, AreNotMappedIfTheFileWasCutShort) {
+  const auto region = SharedRegion::create(path, 1 << 20).value();
+  std::filesystem::resize_file(path, 8192);
+  EXPECT_THAT(SharedRegion::open(path), FailsWith(Errc::invalid_argument, "not a Stile"));
+}
+
+TEST_F(SharedRegions, LeaveNothingBehindIfThereIsNoRoom) {
+  const auto create_under_a_limit = [&] {
+    const rlimit limit{8192, 8192};
+    ::setrlimit(RLIMIT_FSIZE, &limit);
+    ::signal(SIGXFSZ, SIG_IGN);
+    std::fputs(SharedRegion::create(path, 1 << 20).error().message().data(), stderr);
+    ::_exit(0);
+  };
+  EXPECT_EXIT(create_under_a_limit(), testing::ExitedWithCode(0), "cannot reserve 1048576 bytes");
+  EXPECT_FALSE(std::filesystem::exists(path));
+}
+
+}  // namespace
+}  // namespace stile::test
