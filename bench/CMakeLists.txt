@@ -9,6 +9,19 @@ if(STILE_SANITIZE)
   target_compile_definitions(stile_bench_common PRIVATE STILE_SANITIZED)
 endif()
 
+# stile_peer(NAME PACKAGE) builds the module behind `pair --via NAME`, if pkg-config knows PACKAGE.
+function(stile_peer name package)
+  pkg_check_modules(${name} IMPORTED_TARGET ${package})
+  if(${name}_FOUND)
+    add_library(stile-bench-${name} MODULE peers/${name}.cpp relay/socket.cpp)
+    target_link_libraries(stile-bench-${name} PRIVATE stile_bench_common PkgConfig::${name})
+    set_target_properties(stile-bench-${name} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+  endif()
+endfunction()
+
+stile_peer(ucx ucx)
+stile_peer(libfabric libfabric)
+
 if(TARGET stile::stile)
   # The subcommands are a library so that tests can link them.
   file(GLOB sources CONFIGURE_DEPENDS */*.cpp)

@@ -5,9 +5,12 @@
 #include <CLI/CLI.hpp>
 #include <exception>
 
+#include "bench/pair/command.hpp"
+
 int main(int argc, char** argv) {
   CLI::App app("Measures Stile, and checks every answer.", "stile-bench");
   app.require_subcommand(1);
+  stile::bench::add_pair_command(app);
 
   try {
     app.parse(argc, argv);

@@ -1,0 +1,135 @@
+#include "bench/pair/command.hpp"
+
+#include <dlfcn.h>
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <fstream>
+
+#include "bench/pair/report.hpp"
+#include "bench/pair/run.hpp"
+
+namespace stile::bench::pair {
+namespace {
+
+constexpr std::size_t kMaxDepth = 16384;
+constexpr std::size_t kMaxHandoffDepth = 1024;  // Its rings take 4 GiB each.
+
+struct Arguments {
+  std::string op = "handoff";
+  std::string via = "stile";
+  std::string check;
+  std::string json;
+  double seconds = Workload{}.duration.count();
+  double warm_up_s = Workload{}.warm_up.count();
+  double idle_s = Workload{}.idle.count();
+  unsigned rtt_us = 0;
+  int busy_poll = 0;  // Above zero for yes, below for no.
+  bool no_fence = false;
+  Workload workload;
+};
+
+void require(bool condition, const char* rule) {
+  if (!condition) throw CLI::ValidationError(rule);
+}
+
+Workload workload_from(const Arguments& arguments) {
+  Workload workload = arguments.workload;
+  workload.op = arguments.op == "handoff" ? Op::handoff
+                : arguments.op == "small" ? Op::small
+                                          : Op::fetch_add;
+  workload.duration = Seconds(arguments.seconds);
+  workload.warm_up = Seconds(arguments.warm_up_s);
+  workload.idle = Seconds(arguments.idle_s);
+  workload.round_trip = std::chrono::microseconds(arguments.rtt_us);
+  workload.busy_poll =
+      arguments.busy_poll == 0 ? workload.op != Op::handoff : arguments.busy_poll > 0;
+  workload.fence = !arguments.no_fence;
+  workload.check = arguments.check == "full" ? Check::full : Check::stamps;
+  workload.checked = workload.fence || !arguments.check.empty();
+
+  const bool peer = arguments.via != "stile" && arguments.via != "sockets";
+  require(workload.op != Op::handoff || workload.depth <= kMaxHandoffDepth,
+          "--depth is at most 1024 for handoffs");
+  require(workload.fence || arguments.via == "stile", "--no-fence needs --via stile");
+  require(!peer || arguments.rtt_us == 0, "--rtt-us needs --via stile or --via sockets");
+  require(!peer || workload.threads <= 1,
+          "UCX and libfabric move bytes on the caller's one thread");
+  require(!workload.cold || workload.depth == 1, "--cold compares single operations, at --depth 1");
+  return workload;
+}
+
+// UCX and libfabric hook the allocator and signals as they load, and take a
+// while over it. So their drivers are modules, and load only when asked for.
+Driver load_peer_driver(const std::string& via) {
+  const auto file = std::filesystem::read_symlink("/proc/self/exe")
+                        .replace_filename("stile-bench-" + via + ".so");
+  void* const module = dlopen(file.c_str(), RTLD_NOW);
+  void* const driver = module == nullptr ? nullptr : dlsym(module, "stile_bench_driver");
+  if (driver == nullptr)
+    throw std::runtime_error(fmt::format("{}; `./dev build` makes it", dlerror()));
+  return *static_cast<const Driver*>(driver);
+}
+
+Driver choose_driver(const std::string& via, Op op) {
+  if (via == "stile") return stile_driver();
+  if (via == "sockets")
+    return op == Op::handoff ? striped_sockets_driver() : batched_sockets_driver();
+  return load_peer_driver(via);
+}
+
+void run_command(const Arguments& arguments) {
+  const Workload workload = workload_from(arguments);
+  const Outcome outcome = run(workload, choose_driver(arguments.via, workload.op));
+  fmt::print("{}", as_table(arguments.via, workload, outcome));
+  if (!arguments.json.empty()) {
+    std::ofstream file(arguments.json);
+    file << as_json(arguments.via, workload, outcome) << std::flush;
+    if (!file) throw std::runtime_error("cannot write " + arguments.json);
+  }
+  if (outcome.wrong() > 0) throw CLI::RuntimeError(1);
+}
+
+void add_options(CLI::App& command, Arguments& arguments) {
+  const CLI::Range time_s(0.0, 86400.0);
+  Workload& workload = arguments.workload;
+  command.option_defaults()->always_capture_default();
+  command.add_option("--op", arguments.op, "What to repeat")
+      ->check(CLI::IsMember({"handoff", "small", "fetch-add"}));
+  command.add_option("--via", arguments.via, "The transport")
+      ->check(CLI::IsMember({"stile", "sockets", "ucx", "libfabric"}));
+  command.add_option("--depth", workload.depth, "Operations outstanding")
+      ->check(CLI::Range(std::size_t{1}, kMaxDepth));
+  command.add_option("--seconds", arguments.seconds, "How long to measure")->check(time_s);
+  command.add_option("--warm-up-seconds", arguments.warm_up_s, "How long to run before that")
+      ->check(time_s);
+  command
+      .add_option("--threads", workload.threads, "I/O threads a side; 0 is the transport's choice")
+      ->check(CLI::Range(0, 64));
+  command.add_flag("--busy-poll,!--no-busy-poll", arguments.busy_poll,
+                   "Spin instead of sleeping (the default, except for handoffs)");
+  command
+      .add_option("--check", arguments.check, "Every byte, or the ends of each piece (the default)")
+      ->check(CLI::IsMember({"full", "stamps"}));
+  command.add_option("--ring-mib", workload.ring_mib, "Memory that each side rotates through")
+      ->check(CLI::Range(1, 16384));
+  command.add_option("--rtt-us", arguments.rtt_us, "Add this round trip, by way of a relay")
+      ->check(CLI::Range(0, 1'000'000));
+  command.add_flag("--no-fence", arguments.no_fence,
+                   "Leave out the fences, and the check unless --check is given");
+  command.add_flag("--cold", workload.cold,
+                   "Also time the first operation ever, and the first after idling");
+  command.add_option("--idle-seconds", arguments.idle_s, "How long --cold idles")->check(time_s);
+  command.add_option("--json", arguments.json, "Write the figures to this file too");
+}
+
+}  // namespace
+}  // namespace stile::bench::pair
+
+void stile::bench::add_pair_command(CLI::App& app) {
+  const auto arguments = std::make_shared<pair::Arguments>();
+  CLI::App& command = *app.add_subcommand("pair", "Two processes in a closed loop");
+  pair::add_options(command, *arguments);
+  command.callback([arguments] { pair::run_command(*arguments); });
+}

@@ -1,0 +1,12 @@
+// `stile-bench pair`: two processes in a closed loop. docs/pair.md describes it.
+#pragma once
+
+namespace CLI {
+class App;
+}
+
+namespace stile::bench {
+
+void add_pair_command(CLI::App& app);
+
+}  // namespace stile::bench

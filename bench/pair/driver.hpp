@@ -1,0 +1,95 @@
+// What a transport supplies in order to be measured. Filling, timing and
+// checking are not its business, and so are the same for all.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "bench/pair/workload.hpp"
+#include "bench/relay/relay.hpp"
+#include "bench/relay/socket.hpp"
+
+namespace stile::bench::pair {
+
+using Clock = std::chrono::steady_clock;
+using relay::Socket;
+
+/// About the longest that a driver waits before it returns with nothing.
+inline constexpr std::chrono::milliseconds kPatience{20};
+
+/// What one end is made from. All of it outlives the end.
+struct Side {
+  const Workload& workload;
+  const Ring& ring;
+  const Socket& other;            ///< For swapping addresses, in the constructors only.
+  relay::Relay* relay = nullptr;  ///< The sender's, if the workload has a round trip.
+};
+
+/// Operations are numbered from 0, and operation n carries block n. Failures are thrown.
+class Sender {
+ public:
+  virtual ~Sender() = default;
+
+  /// Issues operations from `first` up to, but not including, `end`.
+  virtual void issue(std::uint64_t first, std::uint64_t end) = 0;
+
+  /// Says how many more operations have been applied at the receiver, in order of
+  /// issue, and for Op::fetch_add leaves their values in `fetched`, which has room
+  /// for all that are outstanding. With `wait`, it sleeps or spins for the first.
+  [[nodiscard]] virtual std::size_t collect(std::span<std::uint64_t> fetched, bool wait) = 0;
+
+  /// The most to ask of one issue(). They share one reading of the clock.
+  [[nodiscard]] virtual std::size_t batch() const { return 1; }
+  [[nodiscard]] virtual unsigned threads() const { return 1; }
+  /// Whatever else is worth reporting at the end.
+  [[nodiscard]] virtual std::map<std::string, std::uint64_t> totals() const { return {}; }
+};
+
+class Receiver {
+ public:
+  virtual ~Receiver() = default;
+
+  /// Sleeps or spins until the ring's counter differs from `seen`, or for kPatience.
+  virtual void await_change(std::uint64_t seen) = 0;
+};
+
+struct Driver {
+  std::unique_ptr<Sender> (*make_sender)(const Side&);
+  std::unique_ptr<Receiver> (*make_receiver)(const Side&);
+};
+
+template <typename SenderType, typename ReceiverType>
+constexpr Driver driver_of() {
+  return {[](const Side& side) -> std::unique_ptr<Sender> {
+            return std::make_unique<SenderType>(side);
+          },
+          [](const Side& side) -> std::unique_ptr<Receiver> {
+            return std::make_unique<ReceiverType>(side);
+          }};
+}
+
+[[nodiscard]] Driver stile_driver();
+/// Plain sockets, for Op::handoff and for the other two.
+[[nodiscard]] Driver striped_sockets_driver();
+[[nodiscard]] Driver batched_sockets_driver();
+
+/// Calls `step` until it says true, or for kPatience. For spinning: it rarely reads the clock.
+template <typename Step>
+void spin_until(Step step) {
+  constexpr unsigned kStepsPerReading = 256;
+  for (Clock::time_point deadline{};;) {
+    for (unsigned i = 0; i < kStepsPerReading; ++i) {
+      if (step()) return;
+    }
+    const Clock::time_point now = Clock::now();
+    if (deadline == Clock::time_point{}) deadline = now + kPatience;
+    if (now >= deadline) return;
+  }
+}
+
+}  // namespace stile::bench::pair

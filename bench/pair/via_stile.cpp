@@ -1,0 +1,162 @@
+// The workloads over Stile's public API, with its default settings.
+#include <array>
+#include <stdexcept>
+#include <thread>
+#include <vector>
+
+#include "bench/pair/driver.hpp"
+#include "stile/stile.hpp"
+
+namespace stile::bench::pair {
+namespace {
+
+// Far longer than any gap in a run, so that busy threads never sleep in one.
+constexpr std::chrono::milliseconds kBusyPoll{10};
+// Every look at the counter takes its cache line from the thread that adds to it.
+constexpr std::chrono::microseconds kLookInterval{2};
+constexpr std::size_t kSmallBatch = 32;
+
+template <typename T>
+T must(Result<T> result) {
+  if (!result) throw std::runtime_error(std::string(result.error().message()));
+  return std::move(*result);
+}
+
+// The queue drains by itself, so a full one only needs time.
+template <typename Call>
+void until_accepted(Call call) {
+  for (;;) {
+    const Status status = call();
+    if (status) [[likely]]
+      return;
+    if (status.error().code() != Errc::try_again) {
+      throw std::runtime_error(std::string(status.error().message()));
+    }
+    std::this_thread::yield();
+  }
+}
+
+Config config_for(const Workload& workload) {
+  Config config;
+  config.io_threads = workload.threads;
+  if (workload.busy_poll) config.busy_poll = kBusyPoll;
+  if (workload.round_trip.count() > 0) relay::advertise_relay(config);
+  return config;
+}
+
+class StileSender final : public Sender {
+ public:
+  explicit StileSender(const Side& side)
+      : workload_(side.workload),
+        ring_(side.ring),
+        node_(must(Node::start(config_for(workload_)))),
+        peer_(node_.connect(must(Address::parse(side.other.receive_string())))),
+        region_(side.other.receive_value<RegionHandle>()),
+        completions_(workload_.depth) {
+    if (side.relay != nullptr) side.relay->serve(peer_.peer());
+  }
+
+  void issue(std::uint64_t first, std::uint64_t end) override {
+    const RemoteAddress counter = region_.at(ring_.counter_offset());
+    for (std::uint64_t n = first; n < end; ++n) {
+      if (workload_.op == Op::fetch_add) {
+        until_accepted([&] { return peer_.fetch_add(counter, 1, Tag{n}); });
+        continue;
+      }
+      put(ring_.slot_of(n), region_.at(ring_.offset_of(n)));
+      if (workload_.fence) peer_.fence();
+      until_accepted([&] { return peer_.add(counter, 1, Tag{n}); });
+    }
+  }
+
+  std::size_t collect(std::span<std::uint64_t> fetched, bool wait) override {
+    const std::size_t count = take_completions(wait);
+    for (std::size_t i = 0; i < count; ++i) {
+      const Completion& completion = completions_[i];
+      if (!completion.ok()) {
+        throw std::runtime_error(
+            std::string(peer_.error().value_or(Error(completion.code)).message()));
+      }
+      if (completion.tag != next_tag_++) throw std::runtime_error("completions came out of order");
+      fetched[i] = completion.value;
+    }
+    return count;
+  }
+
+  std::size_t batch() const override { return workload_.op == Op::handoff ? 1 : kSmallBatch; }
+  unsigned threads() const override { return node_.snapshot().io_threads; }
+
+  std::map<std::string, std::uint64_t> totals() const override {
+    const Counters counters = node_.snapshot().counters;
+    return {{"payload_bytes", counters.payload_bytes},
+            {"reissued_bytes", counters.reissued_bytes},
+            {"fences", counters.fences},
+            {"control_frames", counters.control_frames}};
+  }
+
+ private:
+  void put(std::span<const std::byte> block, RemoteAddress to) {
+    if (workload_.op == Op::small) return until_accepted([&] { return peer_.put(block, to); });
+    for (std::size_t i = 0; i < kPieces; ++i) {
+      pieces_[i] = {block.subspan(i * kPieceBytes, kPieceBytes), to + i * kPieceBytes};
+    }
+    until_accepted([&] { return peer_.put(pieces_); });
+  }
+
+  std::size_t take_completions(bool wait) {
+    const CompletionQueue& queue = node_.completions();
+    if (!wait) return queue.poll(completions_);
+    if (!workload_.busy_poll) return queue.wait(completions_, kPatience);
+    std::size_t count = 0;
+    spin_until([&] { return (count = queue.poll(completions_)) > 0; });
+    return count;
+  }
+
+  const Workload& workload_;
+  const Ring& ring_;
+  Node node_;
+  Endpoint peer_;
+  RegionHandle region_;
+  std::array<Put, kPieces> pieces_;
+  std::vector<Completion> completions_;
+  std::uint64_t next_tag_ = 0;
+};
+
+class StileReceiver final : public Receiver {
+ public:
+  explicit StileReceiver(const Side& side)
+      : workload_(side.workload),
+        counter_(side.ring.counter()),
+        node_(must(Node::start(config_for(workload_)))),
+        region_(must(node_.register_region(side.ring.memory(), Rights::all,
+                                           workload_.busy_poll ? nullptr : &doorbell_))) {
+    side.other.send_string(node_.address().to_string());
+    side.other.send_value(region_.handle());
+  }
+
+  void await_change(std::uint64_t seen) override {
+    // A fetch-add hands over no block, so the application has nothing to wait for.
+    if (workload_.op == Op::fetch_add) return std::this_thread::sleep_for(kPatience);
+    if (!workload_.busy_poll) return (void)doorbell_.wait_until(counter_, seen + 1, kPatience);
+    spin_until([&] {
+      for (const auto next_look = Clock::now() + kLookInterval; Clock::now() < next_look;) {
+      }
+      return read_counter(counter_) != seen;
+    });
+  }
+
+ private:
+  const Workload& workload_;
+  const std::uint64_t& counter_;
+  Doorbell doorbell_;
+  Node node_;
+  Region region_;
+};
+
+}  // namespace
+
+Driver stile_driver() {
+  return driver_of<StileSender, StileReceiver>();
+}
+
+}  // namespace stile::bench::pair

@@ -1,0 +1,87 @@
+// What a pair of processes does, and the memory that it does it in.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "bench/buffer.hpp"
+#include "bench/pattern.hpp"
+
+namespace stile::bench::pair {
+
+inline constexpr std::size_t kBlockBytes = 2 << 20;
+inline constexpr std::size_t kPieceBytes = 64 << 10;
+inline constexpr std::size_t kPieces = kBlockBytes / kPieceBytes;
+inline constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+
+enum class Op : std::uint8_t {
+  handoff,    ///< kPieces puts of kPieceBytes, a fence and an add.
+  small,      ///< A put of one word, a fence and an add.
+  fetch_add,  ///< A fetch-add alone.
+};
+
+using Seconds = std::chrono::duration<double>;
+
+struct Workload {
+  Op op = Op::handoff;
+  std::size_t depth = 1;  ///< Operations outstanding.
+  Seconds warm_up{0.3};
+  Seconds duration{3};
+  bool cold = false;  ///< Also time the very first operation, and one after `idle`.
+  Seconds idle{10};
+
+  unsigned threads = 0;  ///< That move bytes, on each side. 0 leaves it to the driver.
+  bool busy_poll = false;
+  bool fence = true;
+  std::chrono::microseconds round_trip{0};  ///< Added by the relay.
+
+  Check check = Check::stamps;
+  bool checked = true;  ///< If not, blocks are written as `check` says, and never read.
+  std::size_t ring_mib = 256;
+  std::uint64_t seed = random_seed();
+
+  [[nodiscard]] std::size_t block_bytes() const {
+    return op == Op::handoff ? kBlockBytes : op == Op::small ? kWordBytes : 0;
+  }
+};
+
+/// Slots for blocks, then the counter. Each side has one, and block n goes from
+/// a slot of the sender's to the same slot of the receiver's.
+class Ring {
+ public:
+  explicit Ring(const Workload& workload);
+
+  [[nodiscard]] std::span<std::byte> memory() const { return buffer_.bytes(); }
+  [[nodiscard]] std::uint64_t slots() const { return slots_; }
+
+  [[nodiscard]] std::size_t offset_of(std::uint64_t block) const {
+    return (block & (slots_ - 1)) * block_bytes_;
+  }
+  [[nodiscard]] std::span<std::byte> slot_of(std::uint64_t block) const {
+    return memory().subspan(offset_of(block), block_bytes_);
+  }
+  [[nodiscard]] std::size_t counter_offset() const { return slots_ * block_bytes_; }
+  [[nodiscard]] std::uint64_t& counter() const {
+    return *reinterpret_cast<std::uint64_t*>(buffer_.data() + counter_offset());
+  }
+
+  // Both act on the blocks from `first` up to, but not including, `end`.
+  void fill(std::uint64_t first, std::uint64_t end) const;
+  [[nodiscard]] std::uint64_t count_wrong(std::uint64_t first, std::uint64_t end) const;
+
+ private:
+  // Pattern would cost a one-word block more than sending it does.
+  [[nodiscard]] std::uint64_t word_of(std::uint64_t block) const {
+    return (seed_ + block) * 0x9e3779b97f4a7c15;
+  }
+
+  Pattern pattern_;
+  std::uint64_t seed_;
+  std::size_t block_bytes_;
+  std::uint64_t slots_;  // A power of two, and at least twice the depth.
+  Buffer buffer_;
+};
+
+}  // namespace stile::bench::pair
