@@ -1,0 +1,32 @@
+if(NOT TARGET stile-bench)
+  return()
+endif()
+
+stile_test(pair stile_bench)
+
+# stile_pair_test(NAME OPTION...) passes if a short run finds nothing wrong. The ring is small so
+# that slots are reused.
+function(stile_pair_test name)
+  add_test(NAME pair.command.${name}
+           COMMAND stile-bench pair --seconds 0.2 --warm-up-seconds 0 --ring-mib 1 --check full ${ARGN})
+  set_tests_properties(pair.command.${name} PROPERTIES TIMEOUT 180)
+endfunction()
+
+set(vias stile sockets)
+if(NOT STILE_SANITIZE)  # UCX and libfabric bring allocator hooks of their own.
+  foreach(peer ucx libfabric)
+    if(TARGET stile-bench-${peer})
+      list(APPEND vias ${peer})
+    endif()
+  endforeach()
+endif()
+
+foreach(via IN LISTS vias)
+  stile_pair_test(HandoffsVia_${via}_AreWhole --via ${via} --op handoff --depth 4)
+  stile_pair_test(SmallHandoffsVia_${via}_AreWhole --via ${via} --op small --depth 256)
+  stile_pair_test(FetchAddsVia_${via}_AreExact --via ${via} --op fetch-add --depth 4 --no-busy-poll)
+endforeach()
+foreach(via stile sockets)
+  stile_pair_test(HandoffsVia_${via}_CrossTheRelay --via ${via} --depth 4 --rtt-us 2000 --threads 2)
+endforeach()
+stile_pair_test(ColdHandoffsAreWhole --cold --idle-seconds 0.1)
