@@ -7,7 +7,7 @@
 
 #include "bench/pair/command.hpp"
 
-int main(int argc, char** argv) {
+int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): only a misdeclared option
   CLI::App app("Measures Stile, and checks every answer.", "stile-bench");
   app.require_subcommand(1);
   stile::bench::add_pair_command(app);

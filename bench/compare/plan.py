@@ -22,7 +22,7 @@ class Target:
     case: str
     figure: str
     rivals: tuple  # The one with the best median counts.
-    bound: float
+    bound: float | None
     rival_case: str = ""  # If it is another.
 
 
@@ -63,7 +63,11 @@ def cases(stile_threads):
             "Cold handoffs",
             "us",
             "",
-            {"stile": "--cold", "round trip": "--op fetch-add --no-busy-poll"},
+            {
+                "stile": "--cold",
+                "sockets": f"--cold {handoffs['sockets']}",
+                "round trip": "--op fetch-add --no-busy-poll",
+            },
         ),
     }
 

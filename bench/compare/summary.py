@@ -78,6 +78,8 @@ def against_warm(entrants):
 def ratios(runs):
     found = [ratio for target in plan.TARGETS for ratio in against_best_rival(runs, target)]
     found += against_warm(runs.get("cold", {}))
+    idling = plan.Target("first after idling", "cold", "after_idle_us", ("sockets",), None)
+    found += against_best_rival(runs, idling)
     for title, case, figure in dict.fromkeys((t.title, t.case, t.figure) for t in plan.TARGETS):
         found += against_best_rival(runs, plan.Target(title, case, figure, (plan.EARLIER,), None))
     return found

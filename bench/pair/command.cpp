@@ -67,15 +67,18 @@ Driver load_peer_driver(const std::string& via) {
                         .replace_filename("stile-bench-" + via + ".so");
   void* const module = dlopen(file.c_str(), RTLD_NOW);
   void* const driver = module == nullptr ? nullptr : dlsym(module, "stile_bench_driver");
-  if (driver == nullptr)
+  if (driver == nullptr) {
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread so far.
     throw std::runtime_error(fmt::format("{}; `./dev build` makes it", dlerror()));
+  }
   return *static_cast<const Driver*>(driver);
 }
 
 Driver choose_driver(const std::string& via, Op op) {
   if (via == "stile") return stile_driver();
-  if (via == "sockets")
+  if (via == "sockets") {
     return op == Op::handoff ? striped_sockets_driver() : batched_sockets_driver();
+  }
   return load_peer_driver(via);
 }
 

@@ -30,8 +30,9 @@ class BatchedSender final : public Sender {
     requests_.resize(end - first);
     for (Request& request : requests_) {
       request = {.put_offset = ring_.offset_of(first), .counter_offset = ring_.counter_offset()};
-      if (workload_.op == Op::small)
+      if (workload_.op == Op::small) {
         std::memcpy(&request.put_word, ring_.slot_of(first).data(), kWordBytes);
+      }
       ++first;
     }
     socket_.send(std::as_bytes(std::span(requests_)));

@@ -28,8 +28,9 @@ constexpr std::uint64_t kKey = 1;
 constexpr std::chrono::seconds kHangTime{20};
 
 void check(ssize_t status, const char* call) {
-  if (status < 0)
+  if (status < 0) {
     throw std::runtime_error(fmt::format("{}: {}", call, fi_strerror(static_cast<int>(-status))));
+  }
 }
 
 /// Closes a libfabric object.

@@ -19,10 +19,12 @@ template <typename T>
 using Owned = std::unique_ptr<T, void (*)(T*)>;
 
 void check(ucs_status_t status, const char* call) {
-  if (status != UCS_OK)
+  if (status != UCS_OK) {
     throw std::runtime_error(fmt::format("{}: {}", call, ucs_status_string(status)));
+  }
 }
 
+// NOLINTBEGIN(concurrency-mt-unsafe): there is one thread so far.
 void tune() {
   setenv("UCX_TLS", "tcp", 1);  // No shared memory, whatever the environment says.
   setenv("UCX_NET_DEVICES", "lo", 1);
@@ -30,6 +32,7 @@ void tune() {
   setenv("UCX_TCP_RX_SEG_SIZE", "128k", 0);
   setenv("UCX_ZCOPY_THRESH", "16k", 0);
 }
+// NOLINTEND(concurrency-mt-unsafe)
 
 /// What both ends need: a worker, with the ring registered.
 class Worker {
@@ -72,8 +75,9 @@ class Worker {
   /// Moves bytes until `done`, or until nothing has happened for kPatience.
   template <typename Done>
   void progress_until(Done done) const {
-    if (spin_)
-      return spin_until([&] { return ucp_worker_progress(handle()) != 0 ? done() : false; });
+    if (spin_) {
+      return spin_until([&] { return ucp_worker_progress(handle()) != 0 && done(); });
+    }
     while (!done()) {
       if (ucp_worker_progress(handle()) != 0 || ucp_worker_arm(handle()) == UCS_ERR_BUSY) continue;
       pollfd wanted{.fd = descriptor_, .events = POLLIN};
@@ -160,7 +164,7 @@ class UcxSender final : public Sender {
       static_cast<Outstanding::Reply*>(user_data)->arrived = status == UCS_OK;
       ucp_request_free(request);
     };
-    const ucs_status_ptr_t request =
+    ucs_status_ptr_t request =
         ucp_atomic_op_nbx(endpoint_, UCP_ATOMIC_OP_ADD, &kOne, 1, base_ + ring_.counter_offset(),
                           key_.get(), &options);
     if (UCS_PTR_IS_PTR(request)) return;
