@@ -9,3 +9,12 @@ function(stile_layer name)
 endfunction()
 
 stile_layer(values fmt::fmt tomlplusplus::tomlplusplus PkgConfig::sodium)
+stile_layer(protocol stile_values)
+stile_layer(lanes stile_values)
+stile_layer(node stile_protocol stile_lanes Threads::Threads)
+
+# What applications link. It shows them the public headers only.
+add_library(stile_library INTERFACE)
+target_include_directories(stile_library INTERFACE ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(stile_library INTERFACE $<LINK_ONLY:stile_node>)
+add_library(stile::stile ALIAS stile_library)

@@ -1,0 +1,57 @@
+#include "lanes/fault_table.hpp"
+
+#include <algorithm>
+
+namespace stile::lanes {
+namespace {
+
+/// Long enough for every connection to have seen even the shortest kill.
+constexpr std::chrono::seconds kKeptAfterEnd{10};
+constexpr std::chrono::hours kAsGoodAsForEver{24 * 365};
+
+bool matches(const Fault& fault, const Path& path) {
+  return (!fault.lane || *fault.lane == path.lane) &&
+         (!fault.peer || fault.peer->lanes.front().socket == path.peer);
+}
+
+}  // namespace
+
+void FaultTable::add(const Fault& fault, Instant now) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.until < now - kKeptAfterEnd; });
+  const bool ends = fault.duration && *fault.duration < kAsGoodAsForEver;
+  entries_.push_back({fault, ++version_, ends ? now + *fault.duration : kNever});
+}
+
+void FaultTable::clear() {
+  const std::lock_guard lock(mutex_);
+  // Ended rather than erased: a kill that nobody has noticed yet has still happened.
+  const Instant now = std::chrono::steady_clock::now();
+  for (Entry& entry : entries_) entry.until = std::min(entry.until, now);
+  ++version_;
+}
+
+FaultTable::Effects FaultTable::effects(const Path& path, std::uint64_t seen, Instant now) const {
+  Effects effects;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [fault, number, until] : entries_) {
+    if (!matches(fault, path)) continue;
+    if (fault.action == FaultAction::kill) {
+      effects.killed |= now < until || number > seen;
+    } else if (now < until) {
+      const Effect effect{number, fault.action, fault.direction == FaultDirection::both,
+                          fault.after_bytes};
+      const auto apply_to = [&](Effect& way) {
+        const bool harsher = fault.action == FaultAction::drop && way.action != FaultAction::drop;
+        const bool sooner = fault.action == way.action && fault.after_bytes < way.after_bytes;
+        if (way.fault == 0 || harsher || sooner) way = effect;
+      };
+      if (fault.direction != FaultDirection::received) apply_to(effects.sent);
+      if (fault.direction != FaultDirection::sent) apply_to(effects.received);
+      effects.changes_at = std::min(effects.changes_at, until);
+    }
+  }
+  return effects;
+}
+
+}  // namespace stile::lanes

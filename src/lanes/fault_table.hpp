@@ -1,0 +1,57 @@
+// The faults that have been injected into a node.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "stile/fault.hpp"
+#include "values/time.hpp"
+
+namespace stile::lanes {
+
+/// What a fault is matched against.
+struct Path {
+  unsigned lane = 0;
+  std::optional<SocketAddress> peer;  ///< Its name, which an acceptor learns in the handshake.
+};
+
+class FaultTable {
+ public:
+  struct Effect {
+    std::uint64_t fault = 0;  ///< Which one; 0 for none.
+    FaultAction action{};
+    bool both_ways = false;
+    std::uint64_t after_bytes = 0;
+  };
+  struct Effects {
+    bool killed = false;
+    Effect sent;
+    Effect received;
+    Instant changes_at = kNever;
+  };
+
+  void add(const Fault& fault, Instant now);
+  void clear();
+
+  /// Changes with the table. Looking at it is all that faults cost when there are none.
+  [[nodiscard]] std::uint64_t version() const { return version_.load(std::memory_order_acquire); }
+
+  /// For a connection that last looked at version `seen`.
+  [[nodiscard]] Effects effects(const Path& path, std::uint64_t seen, Instant now) const;
+
+ private:
+  struct Entry {
+    Fault fault;
+    std::uint64_t number = 0;  // The version that added it.
+    Instant until;
+  };
+
+  mutable std::mutex mutex_;
+  std::vector<Entry> entries_;
+  std::atomic<std::uint64_t> version_{0};
+};
+
+}  // namespace stile::lanes

@@ -1,0 +1,124 @@
+#include "lanes/faulty_socket.hpp"
+
+#include <algorithm>
+#include <cerrno>
+
+namespace stile::lanes {
+namespace {
+
+/// What a socket's buffer and the path behind it take before a writer notices anything.
+constexpr std::size_t kPathCapacityBytes = 2 << 20;
+
+}  // namespace
+
+FaultySocket::FaultySocket(Socket socket, const FaultTable& faults, Path path)
+    : socket_(std::move(socket)), faults_(faults), path_(path), seen_version_(faults.version()) {
+  refresh();
+}
+
+void FaultySocket::identify_peer(const SocketAddress& name) {
+  path_.peer = name;
+  refresh();
+}
+
+void FaultySocket::refresh() {
+  const std::uint64_t seen = std::exchange(seen_version_, faults_.version());
+  if (seen_version_ == 0) return;
+  const auto effects = faults_.effects(path_, seen, std::chrono::steady_clock::now());
+  if (effects.sent.fault != sent_.effect.fault) sent_.effect = effects.sent;
+  if (effects.received.fault != received_.effect.fault) received_.effect = effects.received;
+  changes_at_ = effects.changes_at;
+  deaf_ = received_.shut() || received_.severed;
+  hangup_hidden_ &= received_.shut();
+  killed_ |= effects.killed;
+  if (killed_) socket_.abort_on_close(true);
+}
+
+int FaultySocket::service() {
+  if (seen_version_ != faults_.version() ||
+      (changes_at_ != kNever && std::chrono::steady_clock::now() >= changes_at_)) {
+    refresh();
+  }
+  if (killed_) return ECONNRESET;
+  if (!held_.empty() && !sent_.shut() && !sent_.severed) {
+    const Bytes all(held_);
+    held_.erase(held_.begin(), held_.begin() + static_cast<std::ptrdiff_t>(send({&all, 1}).bytes));
+    if (held_.empty()) held_.shrink_to_fit();
+  }
+  return 0;
+}
+
+// A failed write is reported as taken. The next read finds the cause, but only
+// after the bytes that arrived before it, as it would on a network that was
+// slow to bring the bad news.
+Transfer FaultySocket::send(std::span<const Bytes> from) {
+  const Transfer sent = socket_.write(from, sent_.allowance());
+  if (sent.error == EPIPE || sent.error == ECONNRESET) return {.bytes = total_size(from)};
+  sent_.passed(sent.bytes);
+  return sent;
+}
+
+Transfer FaultySocket::write(std::span<const Bytes> from) {
+  if (const int error = service()) return {.error = error};
+  Transfer sent;
+  if (!sent_.shut() && !sent_.severed && held_.empty()) sent = send(from);
+  if (sent_.shut() || sent_.severed) sent.bytes += absorb(from, sent.bytes);
+  return sent;
+}
+
+std::size_t FaultySocket::absorb(std::span<const Bytes> from, std::size_t skip) {
+  std::size_t absorbed = 0;
+  for (Bytes slice : from) {
+    const std::size_t skipped = std::min(skip, slice.size());
+    skip -= skipped;
+    slice = slice.subspan(skipped);
+    slice = slice.first(std::min(slice.size(), kPathCapacityBytes - held_.size() - lost_bytes_));
+    if (slice.empty()) continue;
+    if (sent_.stalled() && !sent_.severed) {
+      held_.insert(held_.end(), slice.begin(), slice.end());
+    } else {
+      sever(sent_);
+      lost_bytes_ += slice.size();
+    }
+    absorbed += slice.size();
+  }
+  return absorbed;
+}
+
+Transfer FaultySocket::read(std::span<const MutableBytes> into) {
+  if (const int error = service()) return {.error = error};
+  if (received_.stalled()) return {};
+  if (received_.shut() || received_.severed) return read_and_lose();
+  const Transfer got = socket_.read(into, received_.allowance());
+  received_.passed(got.bytes);
+  if (received_.shut()) deaf_ = true;
+  return got;
+}
+
+Transfer FaultySocket::read_and_lose() {
+  Transfer lost;
+  for (int round = 0; round < 64 && (lost = socket_.discard()).bytes > 0; ++round) sever(received_);
+  if (lost.error == 0) return {};
+  hangup_hidden_ = received_.shut();
+  return {.error = hangup_hidden_ ? 0 : lost.error};
+}
+
+void FaultySocket::sever(Direction& direction) {
+  direction.severed = true;
+  if (direction.effect.both_ways) sent_.severed = received_.severed = true;
+  if (received_.severed) deaf_ = true;
+}
+
+Interest FaultySocket::filter(Interest wanted) const {
+  if (received_.stalled() || hangup_hidden_) wanted.readable = false;
+  if (received_.shut()) wanted.hangup = false;
+  wanted.writable = !sent_.shut() && !sent_.severed && (wanted.writable || !held_.empty());
+  wanted.until = std::min(wanted.until, changes_at_);
+  return wanted;
+}
+
+bool FaultySocket::must_linger() const {
+  return !killed_ && (sent_.shut() || (!held_.empty() && !sent_.severed));
+}
+
+}  // namespace stile::lanes

@@ -1,0 +1,82 @@
+// A socket with a bad network behind it, on demand.
+//
+// Whoever uses it sees only what a real fault would show: writes are taken until
+// a buffer's worth has piled up, reads find nothing, or the connection is reset.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <vector>
+
+#include "lanes/fault_table.hpp"
+#include "lanes/socket.hpp"
+
+namespace stile::lanes {
+
+/// What to wait for before trying again.
+struct Interest {
+  bool readable = false;
+  bool writable = false;
+  bool hangup = false;
+  Instant until = kNever;
+};
+
+class FaultySocket {
+ public:
+  FaultySocket(Socket socket, const FaultTable& faults, Path path);
+
+  void identify_peer(const SocketAddress& name);
+
+  /// Catches up with the faults, and delivers what a stall has let go of.
+  /// Returns an errno if the connection has been killed.
+  [[nodiscard]] int service();
+
+  [[nodiscard]] Transfer read(std::span<const MutableBytes> into);
+  [[nodiscard]] Transfer write(std::span<const Bytes> from);
+
+  /// Narrows or widens what the user wants to what there is any point in.
+  [[nodiscard]] Interest filter(Interest wanted) const;
+
+  /// May be called from any thread.
+  [[nodiscard]] bool has_unread_bytes() const { return !deaf_ && socket_.has_unread_bytes(); }
+
+  /// The network would still be holding bytes, or hiding the hang-up. Whoever has
+  /// finished with the connection goes on calling service() until this is false.
+  [[nodiscard]] bool must_linger() const;
+
+  [[nodiscard]] const Socket& socket() const { return socket_; }
+
+ private:
+  struct Direction {
+    FaultTable::Effect effect;  // `after_bytes` counts down.
+    bool severed = false;       // It has lost bytes, and never resumes.
+
+    [[nodiscard]] bool faulty() const { return effect.fault != 0; }
+    [[nodiscard]] bool shut() const { return faulty() && effect.after_bytes == 0; }
+    [[nodiscard]] bool stalled() const { return shut() && effect.action == FaultAction::stall; }
+    [[nodiscard]] std::size_t allowance() const { return faulty() ? effect.after_bytes : SIZE_MAX; }
+    void passed(std::size_t bytes) { effect.after_bytes -= faulty() ? bytes : 0; }
+  };
+
+  void refresh();
+  void sever(Direction& direction);
+  [[nodiscard]] Transfer send(std::span<const Bytes> from);
+  [[nodiscard]] std::size_t absorb(std::span<const Bytes> from, std::size_t skip);
+  [[nodiscard]] Transfer read_and_lose();
+
+  Socket socket_;
+  const FaultTable& faults_;
+  Path path_;
+
+  std::uint64_t seen_version_;
+  Instant changes_at_ = kNever;
+  bool killed_ = false;
+  Direction sent_;
+  Direction received_;
+  std::vector<std::byte> held_;
+  std::size_t lost_bytes_ = 0;
+  bool hangup_hidden_ = false;
+  std::atomic<bool> deaf_{false};
+};
+
+}  // namespace stile::lanes

@@ -1,0 +1,57 @@
+#include "lanes/link.hpp"
+
+#include <system_error>
+
+namespace stile::lanes {
+
+Link::Link(Handshake::Role role, Socket socket, const Credentials& credentials,
+           const FaultTable& faults, const Path& path)
+    : role_(role), stream_(std::move(socket), faults, path), handshake_(role, credentials) {}
+
+void Link::service() {
+  checked({.error = stream_.service()});
+  while (!failure_) {
+    write_handshake();
+    const MutableBytes into = handshake_.input();
+    // A message is answered only once our own last one is out.
+    if (into.empty() || !handshake_.output().empty()) return;
+    const std::size_t count = checked(stream_.read({&into, 1}));
+    if (count == 0) return;
+
+    if (const Status status = handshake_.received(count); !status) {
+      write_handshake();
+      failure_ = status.error();
+    } else if (handshake_.admitted() && role_ == Handshake::Role::acceptor) {
+      stream_.identify_peer(handshake_.dialler_name());
+    }
+  }
+}
+
+void Link::write_handshake() {
+  const Bytes from = handshake_.output();
+  if (!from.empty()) handshake_.wrote(checked(stream_.write({&from, 1})));
+}
+
+std::size_t Link::read(std::span<const MutableBytes> into) {
+  return may_read() ? checked(stream_.read(into)) : 0;
+}
+
+std::size_t Link::write(std::span<const Bytes> from) {
+  return may_write() ? checked(stream_.write(from)) : 0;
+}
+
+std::size_t Link::checked(Transfer transfer) {
+  if (transfer.error != 0 && !failure_) {
+    failure_.emplace(Errc::system, std::generic_category().message(transfer.error));
+  }
+  return transfer.bytes;
+}
+
+Interest Link::interest(Interest wanted) const {
+  const bool speaking = !handshake_.output().empty();
+  if (!handshake_.admitted()) wanted.readable = !speaking;
+  wanted.writable = speaking || (wanted.writable && handshake_.may_send());
+  return stream_.filter(wanted);
+}
+
+}  // namespace stile::lanes

@@ -1,0 +1,47 @@
+// One connection of one lane: a stream of bytes to a node that has the cluster
+// key. It knows nothing of what they mean.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "lanes/faulty_socket.hpp"
+#include "lanes/handshake.hpp"
+
+namespace stile::lanes {
+
+class Link {
+ public:
+  Link(Handshake::Role role, Socket socket, const Credentials& credentials,
+       const FaultTable& faults, const Path& path);
+
+  /// Takes the handshake as far as it will go. To be called whenever what
+  /// interest() named has happened, or the faults have changed.
+  void service();
+
+  /// Both give zero for "not now", and for a link that has failed.
+  [[nodiscard]] std::size_t read(std::span<const MutableBytes> into);
+  [[nodiscard]] std::size_t write(std::span<const Bytes> from);
+
+  [[nodiscard]] bool may_read() const { return !failure_ && handshake_.admitted(); }
+  [[nodiscard]] bool may_write() const { return !failure_ && handshake_.may_send(); }
+  [[nodiscard]] bool admitted() const { return handshake_.admitted(); }
+  [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
+
+  /// What to wait for, given what the link's user is waiting for.
+  [[nodiscard]] Interest interest(Interest wanted) const;
+
+  [[nodiscard]] const SocketAddress& dialler_name() const { return handshake_.dialler_name(); }
+  [[nodiscard]] const FaultySocket& stream() const { return stream_; }
+
+ private:
+  std::size_t checked(Transfer transfer);
+  void write_handshake();
+
+  Handshake::Role role_;
+  FaultySocket stream_;
+  Handshake handshake_;
+  std::optional<Error> failure_;
+};
+
+}  // namespace stile::lanes

@@ -1,0 +1,178 @@
+#include "lanes/socket.hpp"
+
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstring>
+#include <system_error>
+
+#include "values/check.hpp"
+
+namespace stile::lanes {
+namespace {
+
+constexpr std::size_t kMappedPrefixBytes = 12;  // Of an IPv4 address inside an IPv6 one.
+
+struct SystemAddress {
+  union {
+    sockaddr any;
+    sockaddr_in v4;
+    sockaddr_in6 v6{};
+  };
+  socklen_t size = sizeof v6;
+};
+
+SystemAddress to_system(const SocketAddress& address) {
+  SystemAddress out;
+  if (address.is_ipv4()) {
+    out.v4 = {.sin_family = AF_INET, .sin_port = htons(address.port)};
+    std::memcpy(&out.v4.sin_addr, &address.ip[kMappedPrefixBytes], sizeof out.v4.sin_addr);
+    out.size = sizeof out.v4;
+  } else {
+    out.v6 = {.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
+    std::memcpy(&out.v6.sin6_addr, address.ip.data(), address.ip.size());
+  }
+  return out;
+}
+
+// Options are for speed or housekeeping. A system that refuses one still works.
+void set_option(int fd, int level, int option, int value) {
+  ::setsockopt(fd, level, option, &value, sizeof value);
+}
+
+// Accepted sockets inherit these from their listener.
+Descriptor open_socket(const SocketAddress& address) {
+  Descriptor descriptor(::socket(address.is_ipv4() ? AF_INET : AF_INET6,
+                                 SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor) return descriptor;
+  const int fd = descriptor.get();
+  set_option(fd, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Only to reclaim connections to machines that vanished while we were idle.
+  // Where work waits, the protocol finds out a hundred times sooner.
+  set_option(fd, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(fd, IPPROTO_TCP, TCP_KEEPIDLE, 300);
+  set_option(fd, IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  // A lane should take from the queue what it can send soon, and leave the rest
+  // to its siblings.
+  set_option(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, 512 << 10);
+  return descriptor;
+}
+
+template <typename Slice>
+msghdr gather(std::span<const Slice> slices, std::size_t limit,
+              std::array<iovec, kMaxSlices>& vectors) {
+  STILE_CHECK(slices.size() <= kMaxSlices);
+  msghdr message{.msg_iov = vectors.data()};
+  for (const Slice& slice : slices) {
+    const std::size_t size = std::min(slice.size(), limit);
+    vectors[message.msg_iovlen++] = {const_cast<std::byte*>(slice.data()), size};
+    limit -= size;
+  }
+  return message;
+}
+
+Transfer outcome(ssize_t result) {
+  if (result > 0) return {.bytes = static_cast<std::size_t>(result)};
+  if (result == 0) return {.error = ECONNRESET};
+  return {.error = errno == EAGAIN || errno == EINTR ? 0 : errno};
+}
+
+}  // namespace
+
+Descriptor::~Descriptor() {
+  if (fd_ >= 0) ::close(fd_);
+}
+
+tl::unexpected<Error> system_failure(const std::string& attempt) {
+  return fail(Errc::system,
+              fmt::format("cannot {}: {}", attempt, std::generic_category().message(errno)));
+}
+
+Result<Socket> Socket::listen(const SocketAddress& address) {
+  const std::string attempt = "listen on " + address.to_string();
+  Descriptor descriptor = open_socket(address);
+  if (!descriptor) return system_failure(attempt);
+  set_option(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  const SystemAddress at = to_system(address);
+  if (::bind(descriptor.get(), &at.any, at.size) != 0 ||
+      ::listen(descriptor.get(), SOMAXCONN) != 0) {
+    return system_failure(attempt);
+  }
+  return Socket(std::move(descriptor));
+}
+
+Result<Socket> Socket::dial(const std::optional<SocketAddress>& from, const SocketAddress& to) {
+  const std::string attempt = "connect to " + to.to_string();
+  Descriptor descriptor = open_socket(to);
+  if (!descriptor) return system_failure(attempt);
+  // So that a port which we happen to leave from cannot keep a node from restarting on it.
+  set_option(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  if (from) {
+    // Choose the port at connect(), when it can be shared between destinations.
+    set_option(descriptor.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+    const SystemAddress at = to_system({.ip = from->ip});
+    if (::bind(descriptor.get(), &at.any, at.size) != 0) return system_failure(attempt);
+  }
+  const SystemAddress at = to_system(to);
+  if (::connect(descriptor.get(), &at.any, at.size) != 0 && errno != EINPROGRESS) {
+    return system_failure(attempt);
+  }
+  return Socket(std::move(descriptor));
+}
+
+tl::expected<Socket, int> Socket::accept() const {
+  Descriptor descriptor(::accept4(fd(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!descriptor) return tl::unexpected(errno);
+  return Socket(std::move(descriptor));
+}
+
+Transfer Socket::read(std::span<const MutableBytes> into, std::size_t limit) const {
+  std::array<iovec, kMaxSlices> vectors;
+  msghdr message = gather(into, limit, vectors);
+  return outcome(::recvmsg(fd(), &message, 0));
+}
+
+Transfer Socket::write(std::span<const Bytes> from, std::size_t limit) const {
+  std::array<iovec, kMaxSlices> vectors;
+  const msghdr message = gather(from, limit, vectors);
+  return outcome(::sendmsg(fd(), &message, MSG_NOSIGNAL));
+}
+
+Transfer Socket::discard() const {
+  std::array<std::byte, 16 << 10> sink;
+  return outcome(::recv(fd(), sink.data(), sink.size(), 0));
+}
+
+bool Socket::has_unread_bytes() const {
+  int count = 0;
+  return ::ioctl(fd(), FIONREAD, &count) == 0 && count > 0;
+}
+
+void Socket::abort_on_close(bool abort) const {
+  const linger how{.l_onoff = abort ? 1 : 0, .l_linger = 0};
+  ::setsockopt(fd(), SOL_SOCKET, SO_LINGER, &how, sizeof how);
+}
+
+SocketAddress Socket::local_address() const {
+  SystemAddress at;
+  ::getsockname(fd(), &at.any, &at.size);
+  SocketAddress out;
+  if (at.any.sa_family == AF_INET) {
+    out.ip[kMappedPrefixBytes - 2] = out.ip[kMappedPrefixBytes - 1] = 0xff;
+    std::memcpy(&out.ip[kMappedPrefixBytes], &at.v4.sin_addr, sizeof at.v4.sin_addr);
+    out.port = ntohs(at.v4.sin_port);
+  } else {
+    std::memcpy(out.ip.data(), &at.v6.sin6_addr, out.ip.size());
+    out.port = ntohs(at.v6.sin6_port);
+  }
+  return out;
+}
+
+}  // namespace stile::lanes

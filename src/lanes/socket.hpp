@@ -1,0 +1,76 @@
+// Non-blocking TCP, and nothing else.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <string>
+#include <utility>
+
+#include "stile/address.hpp"
+#include "stile/error.hpp"
+#include "values/bytes.hpp"
+
+namespace stile::lanes {
+
+/// Owns a file descriptor.
+class Descriptor {
+ public:
+  Descriptor() = default;
+  explicit Descriptor(int fd) : fd_(fd) {}
+  Descriptor(Descriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  Descriptor& operator=(Descriptor&& other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~Descriptor();
+
+  [[nodiscard]] int get() const { return fd_; }
+  explicit operator bool() const { return fd_ >= 0; }
+
+ private:
+  int fd_ = -1;
+};
+
+/// "cannot do this: the system's reason", from errno.
+[[nodiscard]] tl::unexpected<Error> system_failure(const std::string& attempt);
+
+/// What came of a read or a write. No bytes and no error means "not now".
+struct Transfer {
+  std::size_t bytes = 0;
+  int error = 0;  ///< An errno. The end of the stream is ECONNRESET too.
+};
+
+inline constexpr std::size_t kMaxSlices = 128;
+
+class Socket {
+ public:
+  Socket() = default;
+  explicit Socket(Descriptor descriptor) : descriptor_(std::move(descriptor)) {}
+
+  [[nodiscard]] static Result<Socket> listen(const SocketAddress& address);
+  /// Returns before the connection is made; a read tells how that went.
+  [[nodiscard]] static Result<Socket> dial(const std::optional<SocketAddress>& from,
+                                           const SocketAddress& to);
+  /// The next connection, or the errno that says why there is none.
+  [[nodiscard]] tl::expected<Socket, int> accept() const;
+
+  /// Each moves at most `limit` bytes, to or from at most kMaxSlices places.
+  [[nodiscard]] Transfer read(std::span<const MutableBytes> into,
+                              std::size_t limit = SIZE_MAX) const;
+  [[nodiscard]] Transfer write(std::span<const Bytes> from, std::size_t limit = SIZE_MAX) const;
+  /// Reads what has arrived and throws it away.
+  [[nodiscard]] Transfer discard() const;
+  [[nodiscard]] bool has_unread_bytes() const;
+
+  /// Whether closing drops what is unsent and resets the connection.
+  void abort_on_close(bool abort) const;
+
+  [[nodiscard]] SocketAddress local_address() const;
+  [[nodiscard]] int fd() const { return descriptor_.get(); }
+
+ private:
+  Descriptor descriptor_;
+};
+
+}  // namespace stile::lanes

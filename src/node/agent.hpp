@@ -1,0 +1,27 @@
+// A running node: how it starts, and the order in which it stops.
+#pragma once
+
+#include <memory>
+
+#include "node/context.hpp"
+#include "node/directory.hpp"
+#include "stile/completion.hpp"
+#include "stile/config.hpp"
+
+namespace stile::node {
+
+class Agent {
+ public:
+  [[nodiscard]] static Result<std::unique_ptr<Agent>> start(const Config& config);
+
+  Agent() = default;
+  Agent(const Agent&) = delete;
+  Agent& operator=(const Agent&) = delete;
+  ~Agent();
+
+  const std::shared_ptr<Context> context = std::make_shared<Context>();
+  Directory directory{context->regions};
+  const CompletionQueue completions;
+};
+
+}  // namespace stile::node

@@ -1,0 +1,88 @@
+#include "node/completions.hpp"
+
+#include <sys/eventfd.h>
+
+#include <mutex>
+
+#include "node/scheduler.hpp"
+
+namespace stile {
+namespace node {
+namespace {
+
+constexpr std::size_t kMaxUnread = 1 << 20;
+
+}  // namespace
+
+void Completions::push(std::span<const Completion> completions) {
+  const std::lock_guard lock(mutex_);
+  const bool was_empty = queue_.empty();
+  for (const Completion& completion : completions) queue_.push(completion);
+  size_changed(was_empty);
+}
+
+std::size_t Completions::poll(std::span<Completion> out) {
+  if (empty_.load()) return 0;
+  const std::lock_guard lock(mutex_);
+  const bool was_empty = queue_.empty();
+  std::size_t count = 0;
+  for (; count < out.size() && !queue_.empty(); queue_.pop()) out[count++] = queue_.front();
+  size_changed(was_empty);
+  return count;
+}
+
+void Completions::size_changed(bool was_empty) {
+  if (const bool full = queue_.size() >= kMaxUnread; full != is_full()) full_.store(full);
+  if (was_empty == queue_.empty()) return;
+  empty_.store(queue_.empty());
+  if (!event_) return;
+  eventfd_t value = 1;
+  was_empty ? eventfd_write(event_.get(), value) : eventfd_read(event_.get(), &value);
+}
+
+std::size_t Completions::wait(std::span<Completion> out, std::chrono::nanoseconds timeout) {
+  if (const std::size_t count = poll(out); count > 0 || out.empty()) return count;
+  const Instant start = clock_now();
+  for (;;) {
+    const std::uint32_t seen = doorbell_.rings();
+    const std::size_t count = poll(out);
+    const Duration waited = clock_now() - start;
+    if (count > 0 || waited >= timeout) return count;
+    doorbell_.wait(seen, timeout - waited);
+  }
+}
+
+Result<int> Completions::descriptor() {
+  const std::lock_guard lock(mutex_);
+  if (!event_) {
+    event_ = lanes::Descriptor(eventfd(queue_.empty() ? 0 : 1, EFD_CLOEXEC | EFD_NONBLOCK));
+    if (!event_) return lanes::system_failure("make a descriptor for a completion queue");
+  }
+  return event_.get();
+}
+
+}  // namespace node
+
+CompletionQueue::CompletionQueue(Doorbell* doorbell)
+    : queue_(std::make_shared<node::Completions>(doorbell)) {}
+
+std::size_t CompletionQueue::poll(std::span<Completion> out) const {
+  return queue_->poll(out);
+}
+
+std::size_t CompletionQueue::wait(std::span<Completion> out,
+                                  std::chrono::nanoseconds timeout) const {
+  return queue_->wait(out, timeout);
+}
+
+std::optional<Completion> CompletionQueue::wait(std::chrono::nanoseconds timeout) const {
+  Completion completion;
+  if (queue_->wait({&completion, 1}, timeout) == 0) return std::nullopt;
+  return completion;
+}
+
+Result<int> CompletionQueue::descriptor() const {
+  return queue_->descriptor();
+}
+
+}  // namespace stile

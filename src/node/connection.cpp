@@ -1,0 +1,59 @@
+#include "node/connection.hpp"
+
+#include <sys/epoll.h>
+
+#include <algorithm>
+
+namespace stile::node {
+namespace {
+
+constexpr std::chrono::seconds kTrimAfter{1};
+
+}  // namespace
+
+Task::Next Connection::run(std::uint32_t events) {
+  if (detached_) return linger(events);
+  if (link_) link_->service();
+  const Turn turn = take_turn((events & (EPOLLHUP | EPOLLRDHUP | EPOLLERR)) != 0);
+
+  if (!turn.over && !link_->failure()) {
+    if (turn.again) return {.again = true};
+    const lanes::Interest interest = link_->interest(turn.interest);
+    if (watch(interest)) {
+      const Instant now = clock_now();
+      if (turn.moved_bytes) trim_at_ = now + kTrimAfter;
+      if (now >= trim_at_) {
+        trim();
+        trim_at_ = kNever;
+      }
+      return {.at = std::min(interest.until, trim_at_)};
+    }
+  }
+  detach();
+  detached_ = true;
+  return linger(0);
+}
+
+bool Connection::watch(const lanes::Interest& interest) {
+  const std::uint32_t events = (interest.readable ? EPOLLIN : 0U) |
+                               (interest.writable ? EPOLLOUT : 0U) |
+                               (interest.hangup ? EPOLLRDHUP : 0U);
+  return context_.scheduler.watch(*this, link_->stream().socket().fd(), events);
+}
+
+// An injected stall delivers its bytes even after we have given the lane up.
+Task::Next Connection::linger(std::uint32_t events) {
+  if (!link_) return {.finished = true};
+  const lanes::FaultySocket& stream = link_->stream();
+  if (link_->admitted() && stream.must_linger() && (events & (EPOLLHUP | EPOLLERR)) == 0) {
+    stream.socket().abort_on_close(false);
+    link_->service();
+    const lanes::Interest interest = stream.filter({});
+    if (stream.must_linger() && watch(interest)) return {.at = interest.until};
+  }
+  context_.scheduler.unwatch(*this, stream.socket().fd());
+  link_.reset();
+  return {.finished = true};
+}
+
+}  // namespace stile::node

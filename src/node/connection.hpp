@@ -1,0 +1,47 @@
+// What the tasks at the two ends of a link have in common: waiting for it, giving
+// memory back when it is idle, and hanging up.
+#pragma once
+
+#include <optional>
+
+#include "lanes/link.hpp"
+#include "node/context.hpp"
+#include "node/scheduler.hpp"
+
+namespace stile::node {
+
+class Connection : public Task {
+ public:
+  Next run(std::uint32_t events) final;
+
+ protected:
+  /// The system calls that a connection makes in a row before others get a turn.
+  static constexpr int kRoundsPerTurn = 4;
+
+  struct Turn {
+    bool over = false;   ///< Nothing more is wanted of the link.
+    bool again = false;  ///< It stopped only to be fair.
+    bool moved_bytes = false;
+    lanes::Interest interest{};
+  };
+
+  explicit Connection(Context& context) : context_(context) {}
+
+  /// Moves what bytes it can. If there is no link yet, it makes one or ends.
+  virtual Turn take_turn(bool hung_up) = 0;
+  /// Called once, when the link has failed or a turn has said that it is over.
+  virtual void detach() = 0;
+  virtual void trim() = 0;
+
+  Context& context_;
+  std::optional<lanes::Link> link_;
+
+ private:
+  [[nodiscard]] bool watch(const lanes::Interest& interest);
+  Next linger(std::uint32_t events);
+
+  Instant trim_at_ = kNever;
+  bool detached_ = false;
+};
+
+}  // namespace stile::node

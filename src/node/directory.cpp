@@ -1,0 +1,57 @@
+#include "node/directory.hpp"
+
+#include <algorithm>
+
+namespace stile::node {
+
+Directory::Directory(std::shared_ptr<RegionTable> regions) : regions_(std::move(regions)) {
+  issue_edition({});
+}
+
+Status Directory::publish(std::string_view name, std::string_view value) {
+  if (name.empty() || name.find('\0') != std::string_view::npos ||
+      value.find('\0') != std::string_view::npos) {
+    return fail(Errc::invalid_argument,
+                "a published name may not be empty, and neither it nor its value hold a zero byte");
+  }
+  const std::lock_guard lock(mutex_);
+  auto entries = entries_;
+  entries.insert_or_assign(std::string(name), value);
+  if (value.empty()) entries.erase(entries.find(name));
+
+  std::string page;
+  for (const auto& [key, text] : entries) ((page += key) += '\0') += text + '\0';
+  if (page.size() > kBytes) {
+    return fail(Errc::invalid_argument, "a node can publish 16 KiB in all; withdraw something");
+  }
+  entries_ = std::move(entries);
+  issue_edition(std::move(page));
+  return {};
+}
+
+void Directory::issue_edition(std::string page) {
+  page.resize(kBytes);
+  auto edition = std::make_unique<std::string>(std::move(page));
+  auto registration = std::make_shared<Registration>(
+      regions_,
+      protocol::RegionView{kKey, std::as_writable_bytes(std::span(*edition)), Rights::read},
+      nullptr);
+  regions_->replace(*registration);
+  region_ = Region(std::move(registration));  // Revokes the last, before its page goes.
+  page_ = std::move(edition);
+}
+
+std::optional<std::string> Directory::find(std::string_view page, std::string_view name) {
+  const auto next = [&] {
+    const std::string_view field = page.substr(0, page.find('\0'));
+    page.remove_prefix(std::min(page.size(), field.size() + 1));
+    return field;
+  };
+  for (std::string_view key = next(); !key.empty(); key = next()) {
+    const std::string_view value = next();
+    if (key == name) return std::string(value);
+  }
+  return std::nullopt;
+}
+
+}  // namespace stile::node

@@ -1,0 +1,106 @@
+#include "node/inbound_connection.hpp"
+
+#include <utility>
+
+namespace stile::node {
+namespace {
+
+/// Longer than a dialler keeps trying.
+constexpr std::chrono::seconds kHelloTimeout{3};
+
+}  // namespace
+
+InboundConnection::InboundConnection(Context& context, lanes::Socket socket, unsigned lane)
+    : Connection(context), hello_deadline_(clock_now() + kHelloTimeout) {
+  link_.emplace(lanes::Handshake::Role::acceptor, std::move(socket), context.credentials,
+                context.faults, lanes::Path{.lane = lane});
+}
+
+Connection::Turn InboundConnection::take_turn(bool hung_up) {
+  if (channel_ == nullptr && !receive_hello()) return {.over = true};
+  if (channel_ == nullptr) return {.interest = {.readable = true, .until = hello_deadline_}};
+
+  Turn turn;
+  Step got = Step::nothing;
+  for (int round = 0; round < kRoundsPerTurn; ++round) {
+    woken_ = false;
+    got = read();
+    if (!write() || link_->failure()) return {.over = true};
+    turn.moved_bytes |= got == Step::some || got == Step::all;
+    turn.again = got == Step::all || woken_;
+    if (!turn.again) break;
+  }
+  // A channel that is not reading would never find the end of its stream.
+  const bool reading = got != Step::unwanted;
+  turn.over = hung_up && !reading && !turn.again;
+  turn.interest = {.readable = reading, .writable = blocked_, .hangup = !reading};
+  return turn;
+}
+
+// False if there will never be one.
+bool InboundConnection::receive_hello() {
+  const MutableBytes missing = std::span(hello_).subspan(hello_bytes_);
+  hello_bytes_ += link_->read({&missing, 1});
+  if (hello_bytes_ < hello_.size()) {
+    const auto& failure = link_->failure();
+    // A dialler that changes its mind, as they often do, has not been refused.
+    if (failure && failure->code() == Errc::system) return false;
+    if (!failure && !turned_away_ && clock_now() < hello_deadline_) return true;
+  } else if (const auto hello = protocol::wire::decode_hello(hello_)) {
+    stranger_ = false;
+    session_ = context_.roster.session(context_, hello->endpoint, link_->dialler_name());
+    const Session::Access target(*session_);
+    channel_ = &target->handle_hello(*hello);
+    channel_->driver = this;
+    return true;
+  }
+  context_.roster.count_refusal();
+  return false;
+}
+
+InboundConnection::Step InboundConnection::read() {
+  const std::span<const MutableBytes> slices = access()->begin_read(*channel_);
+  if (slices.empty()) return Step::unwanted;
+  const std::size_t wanted = total_size(slices);
+  const std::size_t count = link_->read(slices);
+  const Instant now = clock_now();
+
+  const auto target = access();
+  target->end_read(*channel_, count, now);
+  if (channel_->is_waiting()) return Step::unwanted;
+  if (count == 0) return Step::nothing;
+  return count == wanted ? Step::all : Step::some;
+}
+
+// False if the channel is closed.
+bool InboundConnection::write() {
+  Bytes from;
+  {
+    const auto target = access();
+    from = target->begin_write(*channel_, clock_now());
+    if (channel_->is_closed()) return false;
+  }
+  blocked_ = false;
+  if (from.empty()) return true;
+  const std::size_t count = link_->write({&from, 1});
+  blocked_ = count < from.size();
+  access()->end_write(*channel_, count);
+  return true;
+}
+
+void InboundConnection::detach() {
+  stranger_ = false;
+  if (channel_ == nullptr) return;
+  {
+    const Session::Access target(*session_);
+    target->handle_closed(*std::exchange(channel_, nullptr));
+    target.note_hangup(clock_now());
+  }
+  session_.reset();
+}
+
+void InboundConnection::trim() {
+  access()->trim(*channel_);
+}
+
+}  // namespace stile::node

@@ -1,0 +1,49 @@
+// The task that serves one accepted link: first the handshake, then the hello
+// that says whose lane it is, then that session's channel.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+
+#include "node/connection.hpp"
+#include "node/session.hpp"
+
+namespace stile::node {
+
+class InboundConnection final : public Connection {
+ public:
+  InboundConnection(Context& context, lanes::Socket socket, unsigned lane);
+
+  /// From any thread. It has not yet shown the key and said hello.
+  [[nodiscard]] bool is_stranger() const { return stranger_; }
+  /// From any thread. Makes a stranger hang up when it next runs.
+  void turn_away() { turned_away_ = true; }
+  /// From any thread that holds the session's lock.
+  [[nodiscard]] bool has_unread_bytes() const { return link_->stream().has_unread_bytes(); }
+
+ private:
+  enum class Step : std::uint8_t { nothing, some, all, unwanted };
+
+  Turn take_turn(bool hung_up) override;
+  void detach() override;
+  void trim() override;
+
+  [[nodiscard]] bool receive_hello();
+  [[nodiscard]] Step read();
+  [[nodiscard]] bool write();
+  [[nodiscard]] Session::Access access() { return Session::Access(*session_, channel_, &woken_); }
+
+  const Instant hello_deadline_;
+  std::array<std::byte, protocol::wire::kHelloFrameBytes> hello_{};
+  std::size_t hello_bytes_ = 0;
+  std::atomic<bool> stranger_{true};
+  std::atomic<bool> turned_away_{false};
+
+  std::shared_ptr<Session> session_;
+  protocol::TargetChannel* channel_ = nullptr;
+  bool woken_ = false;  // By our own call into the protocol.
+  bool blocked_ = false;
+};
+
+}  // namespace stile::node

@@ -1,0 +1,71 @@
+#include "node/listener.hpp"
+
+#include <sys/epoll.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <cerrno>
+
+namespace stile::node {
+namespace {
+
+constexpr int kAcceptsPerTurn = 16;
+constexpr std::chrono::milliseconds kRetryAfter{5};
+constexpr std::chrono::seconds kTidyAfter{4};
+
+/// Together, the lanes' strangers get half the descriptors at most.
+std::size_t stranger_limit(std::size_t lanes) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::clamp<std::size_t>(limit.rlim_cur / 2 / lanes, 8, 4096);
+}
+
+}  // namespace
+
+Listener::Listener(Context& context, lanes::Socket socket, unsigned lane)
+    : context_(context),
+      socket_(std::move(socket)),
+      lane_(lane),
+      max_strangers_(stranger_limit(context.listening.size())) {}
+
+Task::Next Listener::run(std::uint32_t /*events*/) {
+  Next next{.again = true};
+  forget_acquaintances();
+  for (int count = 0; count < kAcceptsPerTurn && next.again; ++count) {
+    auto socket = socket_.accept();
+    if (socket) {
+      // The oldest goes, not the newest: a real peer is through in two round trips.
+      if (strangers_.size() >= max_strangers_) turn_away_oldest(1);
+      auto connection = std::make_shared<InboundConnection>(context_, std::move(*socket), lane_);
+      strangers_.push_back(connection);
+      context_.scheduler.adopt(std::move(connection));
+    } else if (socket.error() == EAGAIN && context_.scheduler.watch(*this, socket_.fd(), EPOLLIN)) {
+      next = {.at = strangers_.empty() ? kNever : clock_now() + kTidyAfter};
+    } else if (socket.error() != ECONNABORTED) {
+      // Out of descriptors or memory. The socket stays readable, so wait by the clock.
+      turn_away_oldest(strangers_.size() / 2);
+      next = {.at = clock_now() + kRetryAfter};
+    }
+  }
+  context_.scheduler.notify(true);
+  return next;
+}
+
+void Listener::forget_acquaintances() {
+  while (!strangers_.empty()) {
+    const auto oldest = strangers_.front().lock();
+    if (oldest && oldest->is_stranger()) return;
+    strangers_.pop_front();
+  }
+}
+
+void Listener::turn_away_oldest(std::size_t count) {
+  for (; count > 0; --count, strangers_.pop_front()) {
+    if (const auto connection = strangers_.front().lock()) {
+      connection->turn_away();
+      context_.scheduler.enqueue(*connection);
+    }
+  }
+}
+
+}  // namespace stile::node

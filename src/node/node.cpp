@@ -1,0 +1,99 @@
+#include "stile/node.hpp"
+
+#include <fmt/format.h>
+
+#include "node/agent.hpp"
+#include "node/outbound.hpp"
+
+namespace stile {
+
+Result<Node> Node::start(const Config& config) {
+  auto agent = node::Agent::start(config);
+  if (!agent) return tl::unexpected(agent.error());
+  return Node(std::move(*agent));
+}
+
+Node::Node(std::unique_ptr<node::Agent> agent) : agent_(std::move(agent)) {}
+Node::Node(Node&&) noexcept = default;
+Node& Node::operator=(Node&&) noexcept = default;
+Node::~Node() = default;
+
+const Address& Node::address() const {
+  return agent_->context->address;
+}
+
+Result<Region> Node::register_region(std::span<std::byte> memory, Rights rights,
+                                     Doorbell* doorbell) {
+  if (memory.data() == nullptr || memory.empty()) {
+    return fail(Errc::invalid_argument, "a region needs at least one byte of memory");
+  }
+  if (!allows(Rights::all, rights)) return fail(Errc::invalid_argument, "there are no such rights");
+  const auto& table = agent_->context->regions;
+  auto registration = std::make_shared<node::Registration>(
+      table, protocol::RegionView{.memory = memory, .rights = rights}, doorbell);
+  table->add(*registration);
+  return Region(std::move(registration));
+}
+
+Endpoint Node::connect(const Address& peer) {
+  return connect(peer, agent_->completions);
+}
+
+Endpoint Node::connect(const Address& peer, const CompletionQueue& completions) {
+  return Endpoint(node::Outbound::open(agent_->context, peer, completions.queue_));
+}
+
+const CompletionQueue& Node::completions() const {
+  return agent_->completions;
+}
+
+Status Node::publish(std::string_view name, std::string_view value) {
+  return agent_->directory.publish(name, value);
+}
+
+Result<std::string> Node::lookup(const Address& peer, std::string_view name) {
+  std::string page(node::Directory::kBytes, '\0');
+  const CompletionQueue queue;
+  Endpoint endpoint = connect(peer, queue);
+  const Status issued =
+      endpoint.get(std::as_writable_bytes(std::span(page)), {node::Directory::kKey}, Tag{});
+  if (!issued) return tl::unexpected(issued.error());
+  if (!queue.wait(std::chrono::nanoseconds::max())->ok()) return tl::unexpected(*endpoint.error());
+
+  if (auto value = node::Directory::find(page, name)) return std::move(*value);
+  return fail(Errc::not_found, fmt::format("peer {} publishes nothing named \"{}\"",
+                                           peer.lanes.front().socket.to_string(), name));
+}
+
+Status Node::inject(const Fault& fault) {
+  if (fault.peer) {
+    if (auto valid = fault.peer->validate(); !valid) return valid;
+  }
+  if (fault.lane && *fault.lane >= address().lanes.size()) {
+    return fail(Errc::invalid_argument, fmt::format("this node has no lane {}", *fault.lane));
+  }
+  if (fault.duration && fault.duration->count() < 0) {
+    return fail(Errc::invalid_argument, "a fault's duration may not be negative");
+  }
+  node::Context& context = *agent_->context;
+  context.faults.add(fault, node::clock_now());
+  context.scheduler.enqueue_all();
+  context.scheduler.notify();
+  return {};
+}
+
+void Node::clear_faults() {
+  node::Context& context = *agent_->context;
+  context.faults.clear();
+  context.scheduler.enqueue_all();
+  context.scheduler.notify();
+}
+
+Snapshot Node::snapshot() const {
+  const node::Context& context = *agent_->context;
+  Snapshot snapshot{.regions = context.regions->size(), .io_threads = context.scheduler.threads()};
+  context.roster.describe(snapshot);
+  return snapshot;
+}
+
+}  // namespace stile

@@ -1,0 +1,210 @@
+#include "node/outbound.hpp"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "node/outbound_connection.hpp"
+
+namespace stile::node {
+namespace {
+
+constexpr std::chrono::seconds kTrimAfter{1};
+
+protocol::EndpointId random_id() {
+  protocol::EndpointId id{};
+  randombytes_buf(&id, sizeof id);
+  return id;
+}
+
+std::string_view noun(protocol::wire::Opcode opcode) {
+  if (opcode == protocol::wire::Opcode::put) return "a put";
+  return opcode == protocol::wire::Opcode::get ? "a get" : "an atomic";
+}
+
+}  // namespace
+
+std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, const Address& peer,
+                                         std::shared_ptr<Completions> completions) {
+  const Status valid = peer.validate();
+  std::vector<bool> fallbacks;
+  for (const LaneAddress& lane : peer.lanes) fallbacks.push_back(lane.fallback);
+  if (!valid) fallbacks = {false};
+
+  auto outbound =
+      std::make_shared<Outbound>(std::move(context), peer, fallbacks, std::move(completions));
+  if (valid) {
+    outbound->context_->roster.add(outbound);
+    outbound->context_->scheduler.adopt(outbound);
+    outbound->context_->scheduler.notify();
+  } else {
+    outbound->submissions_.close(valid.error());
+    outbound->closed_ = true;
+  }
+  return outbound;
+}
+
+Outbound::Outbound(std::shared_ptr<Context> context, Address peer,
+                   const std::vector<bool>& fallbacks, std::shared_ptr<Completions> completions)
+    : context_(std::move(context)),
+      peer_(std::move(peer)),
+      completions_(std::move(completions)),
+      submissions_(context_->queue_depth),
+      origin_(random_id(), fallbacks, context_->tuning),
+      lane_errors_(fallbacks.size()) {}
+
+Task::Next Outbound::run(std::uint32_t /*events*/) {
+  Access origin(*this);
+  origin.about_to_return();
+  if (closed_) return {.finished = true};
+
+  const Instant now = clock_now();
+  if (ingest()) {
+    origin->handle_issued(now);
+    trim_at_ = now + kTrimAfter;
+  }
+  origin->handle_timeout(now);
+  if (now >= trim_at_) {
+    trim_at_ = origin->idle() ? kNever : now + kTrimAfter;
+    origin->trim();
+    submissions_.trim();
+    commands_.shrink_to_fit();
+  }
+  timer_ = std::min(origin->deadline(), trim_at_);
+  return {.at = timer_};
+}
+
+bool Outbound::ingest() {
+  submissions_.take(commands_);
+  for (const auto& [request, kind, fence_first] : commands_) {
+    if (fence_first) origin_.fence();
+    if (kind == Command::Kind::request) {
+      origin_.issue(request);
+      continue;
+    }
+    const OptionalTag tag = request.tagged ? OptionalTag(Tag{request.tag}) : std::nullopt;
+    if (kind == Command::Kind::flush) {
+      origin_.flush(tag);
+    } else {
+      origin_.reset(tag);
+      ++resets_;
+      failure_published_ = false;
+    }
+  }
+  const bool any = !commands_.empty();
+  commands_.clear();
+  return any;
+}
+
+Outbound::Access::Access(Outbound& outbound, const protocol::OriginChannel* running, bool* woken)
+    : outbound_(outbound), running_(running), woken_(woken) {
+  outbound_.mutex_.lock();
+}
+
+Outbound::Access::~Access() {
+  Scheduler& scheduler = outbound_.context_->scheduler;
+  protocol::Origin& origin = outbound_.origin_;
+  bool queued = false;
+  while (protocol::OriginChannel* channel = origin.poll_wakeup()) {
+    if (channel == running_) {
+      *woken_ = true;
+      continue;
+    }
+    queued = true;
+    if (channel->driver != nullptr) {
+      scheduler.enqueue(*static_cast<OutboundConnection*>(channel->driver));
+    } else {
+      auto connection =
+          std::make_shared<OutboundConnection>(outbound_.shared_from_this(), *channel);
+      channel->driver = connection.get();
+      scheduler.adopt(std::move(connection));
+    }
+  }
+  if (origin.deadline() < outbound_.timer_) {
+    outbound_.timer_ = origin.deadline();
+    scheduler.set_timer(outbound_, outbound_.timer_);
+  }
+  // The caller's doorbell is only sure to exist until close() has returned.
+  const bool completed = outbound_.publish_outcomes();
+  if (completed) outbound_.announcing_.fetch_add(1, std::memory_order_relaxed);
+  outbound_.mutex_.unlock();
+
+  if (queued) scheduler.notify(about_to_return_);
+  if (completed) {
+    outbound_.completions_->announce();
+    outbound_.announcing_.fetch_sub(1, std::memory_order_release);
+  }
+}
+
+void Outbound::Access::note_lane_error(protocol::LaneId lane, std::string_view message) const {
+  outbound_.lane_errors_[protocol::raw(lane)] = message;
+}
+
+// In this order, so that whoever sees a completion also finds its error, and the
+// room that it has made in the queue.
+bool Outbound::publish_outcomes() {
+  if (origin_.failure() && !std::exchange(failure_published_, true)) {
+    submissions_.set_error(explain(*origin_.failure()), resets_);
+  }
+  submissions_.set_retired(origin_.retired());
+  std::vector<Completion>& completions = origin_.completions();
+  if (completions.empty()) return false;
+  completions_->push(completions);
+  completions.clear();
+  return true;
+}
+
+Error Outbound::explain(const protocol::Origin::Failure& failure) const {
+  std::string message = fmt::format("peer {}", peer_.lanes.front().socket.to_string());
+  if (const auto& request = failure.rejected) {
+    message += fmt::format(" rejected {} of {} bytes at offset {}", noun(request->opcode),
+                           request->length, request->at.offset);
+  }
+  message += fmt::format(": {}", stile::describe(failure.code));
+  if (failure.code == Errc::peer_failed) {
+    for (std::size_t lane = 0; lane < lane_errors_.size(); ++lane) {
+      const std::string& error = lane_errors_[lane];
+      message += fmt::format("; lane {}: {}", lane, error.empty() ? "no answer" : error);
+    }
+  }
+  return {failure.code, std::move(message)};
+}
+
+void Outbound::close() {
+  submissions_.close(Error(Errc::closed));
+  for (bool idle = false; !idle;) {
+    {
+      const Access origin(*this);
+      if (!std::exchange(closed_, true)) {
+        ingest();
+        origin->cancel();
+        context_->scheduler.enqueue(*this);
+      }
+      // Until then a thread is inside a write from one of the caller's buffers.
+      idle = origin->idle() && announcing_.load(std::memory_order_acquire) == 0;
+    }
+    if (!idle) std::this_thread::sleep_for(std::chrono::microseconds(10));
+  }
+  context_->scheduler.notify();
+  context_->roster.remove(*this);
+}
+
+Counters Outbound::counters() const {
+  const std::lock_guard lock(mutex_);
+  return origin_.counters();
+}
+
+EndpointSnapshot Outbound::describe() const {
+  EndpointSnapshot snapshot{.peer = peer_, .error = submissions_.error()};
+  const std::lock_guard lock(mutex_);
+  origin_.describe(snapshot);
+  snapshot.queued_operations += submissions_.size();
+  for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
+    snapshot.lanes[lane].last_error = lane_errors_[lane];
+  }
+  return snapshot;
+}
+
+}  // namespace stile::node

@@ -1,0 +1,92 @@
+// An endpoint inside the node: the protocol's Origin, the lock around it, and the
+// task that feeds it what the application submits and what the clock says.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "node/completions.hpp"
+#include "node/context.hpp"
+#include "node/submission_queue.hpp"
+#include "protocol/origin.hpp"
+
+namespace stile::node {
+
+class Outbound final : public Task, public std::enable_shared_from_this<Outbound> {
+ public:
+  /// The Origin, locked. Letting go of it acts on whatever it has asked for.
+  class Access {
+   public:
+    /// `running` is the channel whose task this is, which needs no waking: it is
+    /// told through `*woken` instead.
+    explicit Access(Outbound& outbound, const protocol::OriginChannel* running = nullptr,
+                    bool* woken = nullptr);
+    Access(const Access&) = delete;
+    Access& operator=(const Access&) = delete;
+    ~Access();
+
+    protocol::Origin* operator->() const { return &outbound_.origin_; }
+    void note_lane_error(protocol::LaneId lane, std::string_view message) const;
+    void about_to_return() { about_to_return_ = true; }
+
+   private:
+    Outbound& outbound_;
+    const protocol::OriginChannel* running_;
+    bool* woken_;
+    bool about_to_return_ = false;
+  };
+
+  [[nodiscard]] static std::shared_ptr<Outbound> open(std::shared_ptr<Context> context,
+                                                      const Address& peer,
+                                                      std::shared_ptr<Completions> completions);
+  Outbound(std::shared_ptr<Context> context, Address peer, const std::vector<bool>& fallbacks,
+           std::shared_ptr<Completions> completions);
+
+  template <typename Make>
+  [[nodiscard]] Status submit(Command::Kind kind, bool tagged, std::size_t count,
+                              const Make& make) {
+    if (tagged && completions_->is_full()) return fail(Errc::try_again);
+    const Result<bool> first = submissions_.push(kind, count, make);
+    if (!first) return tl::unexpected(first.error());
+    if (*first) {
+      context_->scheduler.enqueue(*this);
+      context_->scheduler.notify();
+    }
+    return {};
+  }
+
+  [[nodiscard]] SubmissionQueue& submissions() { return submissions_; }
+  void close();
+
+  [[nodiscard]] const Address& peer() const { return peer_; }
+  [[nodiscard]] Context& context() const { return *context_; }
+  [[nodiscard]] Counters counters() const;
+  [[nodiscard]] EndpointSnapshot describe() const;
+
+  Next run(std::uint32_t events) override;
+
+ private:
+  // With the lock held.
+  bool ingest();
+  bool publish_outcomes();
+  [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const;
+
+  const std::shared_ptr<Context> context_;
+  const Address peer_;
+  const std::shared_ptr<Completions> completions_;
+  SubmissionQueue submissions_;
+
+  alignas(64) mutable Mutex mutex_;
+  protocol::Origin origin_;
+  std::vector<Command> commands_;
+  std::vector<std::string> lane_errors_;
+  std::uint64_t resets_ = 0;
+  bool failure_published_ = false;
+  bool closed_ = false;
+  std::atomic<unsigned> announcing_{0};  // Threads that are about to ring the doorbell.
+  Instant timer_ = kNever;
+  Instant trim_at_ = kNever;
+};
+
+}  // namespace stile::node

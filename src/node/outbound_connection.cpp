@@ -1,0 +1,92 @@
+#include "node/outbound_connection.hpp"
+
+#include <utility>
+
+namespace stile::node {
+namespace {
+
+/// Our own address on the lane, if the peer can be reached from it.
+std::optional<SocketAddress> source_for(const Context& context, unsigned lane,
+                                        const SocketAddress& to) {
+  if (lane >= context.listening.size()) return std::nullopt;
+  const SocketAddress& from = context.listening[lane];
+  if (from.is_wildcard() || from.is_ipv4() != to.is_ipv4()) return std::nullopt;
+  if (from.is_loopback() && !to.is_loopback()) return std::nullopt;
+  return from;
+}
+
+}  // namespace
+
+bool OutboundConnection::dial() {
+  if (const auto origin = access(); channel_.is_closed()) return false;
+  const unsigned lane = protocol::raw(channel_.lane);
+  const auto& peer = endpoint_->peer().lanes;
+  auto socket =
+      lanes::Socket::dial(source_for(context_, lane, peer[lane].socket), peer[lane].socket);
+  if (!socket) {
+    access().note_lane_error(channel_.lane, socket.error().message());
+    return false;
+  }
+  // Once we give a lane up, what it has not sent is better not sent.
+  socket->abort_on_close(true);
+  link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.credentials,
+                context_.faults, lanes::Path{.lane = lane, .peer = peer.front().socket});
+  link_->service();
+  return true;
+}
+
+Connection::Turn OutboundConnection::take_turn(bool /*hung_up*/) {
+  if (!link_ && !dial()) return {.over = true};
+  Turn turn;
+  for (int round = 0; round < kRoundsPerTurn; ++round) {
+    woken_ = false;
+    const Step wrote = write();
+    const Step got = wrote == Step::closed ? wrote : read();
+    if (got == Step::closed || link_->failure()) return {.over = true};
+    turn.moved_bytes |= wrote != Step::nothing || got != Step::nothing;
+    turn.again = wrote == Step::all || got == Step::all || woken_;
+    if (!turn.again) break;
+  }
+  turn.interest = {.readable = true, .writable = blocked_};
+  return turn;
+}
+
+OutboundConnection::Step OutboundConnection::write() {
+  std::span<const Bytes> slices;
+  {
+    const auto origin = access();
+    if (channel_.is_closed()) return Step::closed;
+    if (link_->may_write()) slices = origin->begin_write(channel_);
+  }
+  blocked_ = false;
+  if (slices.empty()) return Step::nothing;
+
+  const std::size_t count = link_->write(slices);
+  blocked_ = count < total_size(slices);
+  const Instant now = clock_now();
+  access()->end_write(channel_, count, now);
+  return blocked_ ? Step::some : Step::all;
+}
+
+OutboundConnection::Step OutboundConnection::read() {
+  if (!link_->may_read()) return Step::nothing;
+  const MutableBytes into = access()->begin_read(channel_);
+  const std::size_t count = link_->read({&into, 1});
+  const Instant now = clock_now();
+  access()->end_read(channel_, count, now);
+  if (count == 0) return Step::nothing;
+  return count == into.size() ? Step::all : Step::some;
+}
+
+void OutboundConnection::detach() {
+  const Outbound::Access origin(*endpoint_);
+  if (link_ && link_->failure()) origin.note_lane_error(channel_.lane, link_->failure()->message());
+  origin->handle_closed(channel_, clock_now());
+}
+
+void OutboundConnection::trim() {
+  const auto origin = access();
+  protocol::Origin::trim(channel_);
+}
+
+}  // namespace stile::node

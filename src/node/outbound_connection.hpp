@@ -1,0 +1,36 @@
+// The task that moves one of an endpoint's channels over a link.
+#pragma once
+
+#include <memory>
+
+#include "node/connection.hpp"
+#include "node/outbound.hpp"
+
+namespace stile::node {
+
+class OutboundConnection final : public Connection {
+ public:
+  OutboundConnection(std::shared_ptr<Outbound> endpoint, protocol::OriginChannel& channel)
+      : Connection(endpoint->context()), endpoint_(std::move(endpoint)), channel_(channel) {}
+
+ private:
+  enum class Step : std::uint8_t { nothing, some, all, closed };
+
+  Turn take_turn(bool hung_up) override;
+  void detach() override;
+  void trim() override;
+
+  [[nodiscard]] bool dial();
+  [[nodiscard]] Step write();
+  [[nodiscard]] Step read();
+  [[nodiscard]] Outbound::Access access() {
+    return Outbound::Access(*endpoint_, &channel_, &woken_);
+  }
+
+  const std::shared_ptr<Outbound> endpoint_;
+  protocol::OriginChannel& channel_;
+  bool woken_ = false;  // By our own call into the protocol.
+  bool blocked_ = false;
+};
+
+}  // namespace stile::node

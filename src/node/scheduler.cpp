@@ -1,0 +1,266 @@
+#include "node/scheduler.hpp"
+
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <csignal>
+#include <system_error>
+#include <utility>
+
+#include "values/check.hpp"
+
+namespace stile::node {
+namespace {
+
+// A task's token is its slot in the low half and a use count, never zero, in the
+// high half: an event may outlive its task. Smaller numbers are ours.
+constexpr std::uint64_t kOneUse = std::uint64_t{1} << 32U;
+constexpr std::size_t kMaxWakeSignals = 8;
+constexpr std::uint64_t kClockToken = kMaxWakeSignals;
+constexpr std::uint64_t kStopToken = kMaxWakeSignals + 1;
+
+std::size_t slot_of(std::uint64_t token) {
+  return token % kOneUse;
+}
+
+}  // namespace
+
+Status Scheduler::start(unsigned threads, Duration busy_poll) {
+  thread_count_ = threads;
+  busy_poll_ = busy_poll;
+  const auto add = [&](lanes::Descriptor& into, int fd, std::uint64_t token, std::uint32_t how) {
+    into = lanes::Descriptor(fd);
+    epoll_event event{.events = EPOLLIN | how, .data = {.u64 = token}};
+    return into && epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event) == 0;
+  };
+  epoll_ = lanes::Descriptor(epoll_create1(EPOLL_CLOEXEC));
+  // An edge wakes one thread and needs no read. The stop signal's level wakes them all.
+  bool made = epoll_ &&
+              add(clock_, timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), kClockToken, EPOLLET) &&
+              add(stop_signal_, eventfd(0, EFD_CLOEXEC), kStopToken, 0);
+  wake_signals_.resize(std::min<std::size_t>(threads, kMaxWakeSignals));
+  for (std::size_t at = 0; made && at < wake_signals_.size(); ++at) {
+    made = add(wake_signals_[at], eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), at, EPOLLET);
+  }
+  if (!made) return lanes::system_failure("set up the I/O threads");
+
+  // The application's signals are not for our threads, which inherit this mask.
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGPROF}) sigdelset(&all, fault);
+  pthread_sigmask(SIG_BLOCK, &all, &before);
+  Status status;
+  try {
+    while (threads_.size() < threads) threads_.emplace_back([this] { work(); });
+  } catch (const std::system_error& error) {
+    status = fail(Errc::system, std::string("cannot start an I/O thread: ") + error.what());
+  }
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return status;
+}
+
+void Scheduler::stop() {
+  Lock lock(mutex_);
+  stopping_ = true;
+  lock.unlock();
+  if (stop_signal_) eventfd_write(stop_signal_.get(), 1);
+  for (std::thread& thread : std::exchange(threads_, {})) thread.join();
+
+  lock.lock();
+  const auto tasks = std::exchange(tasks_, {});
+  ready_.clear();
+  lock.unlock();
+}
+
+void Scheduler::adopt(std::shared_ptr<Task> task) {
+  const Lock lock(mutex_);
+  if (stopping_) return;
+  if (free_tokens_.empty()) {
+    free_tokens_.push_back(tasks_.size());
+    tasks_.emplace_back();
+  }
+  task->token_ = free_tokens_.back() + kOneUse;
+  if (task->token_ < kOneUse) task->token_ += kOneUse;
+  free_tokens_.pop_back();
+  make_ready(*task);
+  const std::size_t slot = slot_of(task->token_);
+  tasks_[slot] = std::move(task);
+}
+
+void Scheduler::enqueue(Task& task) {
+  const Lock lock(mutex_);
+  make_ready(task);
+}
+
+void Scheduler::enqueue_all() {
+  const Lock lock(mutex_);
+  for (const auto& task : tasks_) {
+    if (task) make_ready(*task);
+  }
+}
+
+void Scheduler::make_ready(Task& task) {
+  if (stopping_) return;
+  if (task.state_ == Task::State::running) task.state_ = Task::State::rerun;
+  if (task.state_ != Task::State::idle) return;
+  task.state_ = Task::State::queued;
+  ready_.push_back(&task);
+  has_ready_.store(true, std::memory_order_relaxed);
+}
+
+void Scheduler::notify(bool about_to_return) {
+  if (!has_ready_.load(std::memory_order_relaxed)) return;
+  Lock lock(mutex_);
+  wake_sleepers(lock, about_to_return ? 1 : 0);
+}
+
+// Gives up the lock.
+void Scheduler::wake_sleepers(Lock& lock, std::size_t spare_threads) {
+  const std::size_t covered = spare_threads + spinners_;
+  const std::size_t wanted = std::min({ready_.size() - std::min(ready_.size(), covered),
+                                       std::size_t{sleepers_}, wake_signals_.size()});
+  const std::uint64_t before = signals_sent_;
+  while (static_cast<std::size_t>(std::popcount(signals_sent_)) < wanted) {
+    signals_sent_ |= signals_sent_ + 1;  // Sets the lowest clear bit.
+  }
+  std::uint64_t fresh = signals_sent_ & ~before;
+  lock.unlock();
+  for (; fresh != 0; fresh &= fresh - 1) {
+    eventfd_write(wake_signals_[std::countr_zero(fresh)].get(), 1);
+  }
+}
+
+void Scheduler::work() {
+  pthread_setname_np(pthread_self(), "stile-io");
+  Lock lock(mutex_);
+  while (!stopping_) {
+    if (ready_.empty()) {
+      wait_for_work(lock);
+      continue;
+    }
+    run_next(lock);
+    // With every thread busy, nobody else is listening to the sockets.
+    if (!ready_.empty() && sleepers_ + spinners_ == 0) poll(lock, false);
+  }
+}
+
+void Scheduler::run_next(Lock& lock) {
+  Task& task = *ready_.front();
+  ready_.pop_front();
+  has_ready_.store(!ready_.empty(), std::memory_order_relaxed);
+  task.state_ = Task::State::running;
+  const std::uint32_t events = std::exchange(task.events_, 0);
+  wake_sleepers(lock, 0);
+
+  if (events != 0) task.watched_ = 0;
+  const Task::Next next = task.run(events);
+
+  lock.lock();
+  if (busy_poll_ > Duration::zero()) worked_at_ = clock_now();
+  if (next.finished) {
+    task.state_ = Task::State::finished;
+    free_tokens_.push_back(task.token_);
+    std::shared_ptr<Task> last = std::move(tasks_[slot_of(task.token_)]);
+    lock.unlock();
+    last.reset();
+    lock.lock();
+    return;
+  }
+  const bool again = next.again || task.state_ == Task::State::rerun;
+  task.state_ = Task::State::idle;
+  if (again) make_ready(task);
+  add_timer(task, next.at);
+}
+
+void Scheduler::wait_for_work(Lock& lock) {
+  const bool spin = busy_poll_ > Duration::zero() && clock_now() - worked_at_ < busy_poll_;
+  unsigned& waiters = spin ? spinners_ : sleepers_;
+  ++waiters;
+  poll(lock, !spin);
+  --waiters;
+}
+
+void Scheduler::poll(Lock& lock, bool block) {
+  // A sleeper takes one event and leaves the rest to wake other threads.
+  std::array<epoll_event, 64> events;
+  lock.unlock();
+  const int count = epoll_wait(epoll_.get(), events.data(), block ? 1 : events.size(), -block);
+  lock.lock();
+  for (int at = 0; at < count; ++at) dispatch(events[at].data.u64, events[at].events);
+}
+
+void Scheduler::dispatch(std::uint64_t token, std::uint32_t events) {
+  if (token < kMaxWakeSignals) {
+    signals_sent_ &= ~(std::uint64_t{1} << token);
+  } else if (token == kClockToken) {
+    expire_timers();
+  } else if (Task* task = find(token)) {
+    task->events_ |= events;
+    make_ready(*task);
+  }
+}
+
+Task* Scheduler::find(std::uint64_t token) const {
+  if (token < kOneUse) return nullptr;
+  Task* task = tasks_[slot_of(token)].get();
+  return task != nullptr && task->token_ == token ? task : nullptr;
+}
+
+bool Scheduler::watch(Task& task, int fd, std::uint32_t events) {
+  // One-shot, so that bytes which arrive while the task runs wake nobody. A watch
+  // that is no longer wanted costs one needless run at most.
+  if ((events & ~task.watched_) == 0) return true;
+  epoll_event event{.events = events | EPOLLONESHOT, .data = {.u64 = task.token_}};
+  if (epoll_ctl(epoll_.get(), task.registered_ ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, fd, &event) != 0) {
+    return false;
+  }
+  task.registered_ = true;
+  task.watched_ = events;
+  return true;
+}
+
+void Scheduler::unwatch(Task& task, int fd) {
+  if (std::exchange(task.registered_, false)) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr);
+}
+
+void Scheduler::set_timer(Task& task, Instant at) {
+  const Lock lock(mutex_);
+  add_timer(task, at);
+}
+
+// Timers are never cancelled or put off: the task runs early, and asks again.
+void Scheduler::add_timer(Task& task, Instant at) {
+  if (at >= task.timer_ || stopping_) return;
+  task.timer_ = at;
+  timers_.emplace(at, task.token_);
+  if (at < clock_set_for_) arm_clock();
+}
+
+void Scheduler::expire_timers() {
+  const Instant now = clock_now();
+  for (; !timers_.empty() && timers_.top().first <= now; timers_.pop()) {
+    const auto [at, token] = timers_.top();
+    if (Task* task = find(token); task != nullptr && task->timer_ == at) {
+      task->timer_ = kNever;
+      make_ready(*task);
+    }
+  }
+  clock_set_for_ = kNever;
+  if (!timers_.empty()) arm_clock();
+}
+
+void Scheduler::arm_clock() {
+  clock_set_for_ = timers_.top().first;
+  const auto ns = std::max<std::int64_t>(1, clock_set_for_.time_since_epoch().count());
+  const itimerspec when{
+      .it_value = {.tv_sec = ns / std::nano::den, .tv_nsec = ns % std::nano::den}};
+  STILE_CHECK(timerfd_settime(clock_.get(), TFD_TIMER_ABSTIME, &when, nullptr) == 0);
+}
+
+}  // namespace stile::node

@@ -1,0 +1,126 @@
+// The I/O threads, and the tasks that they share (docs/threads.md).
+//
+// No connection belongs to a thread. Any idle thread runs any task that is ready,
+// so one peer's lanes spread over the cores when they are free, and close ranks
+// when they are not.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <queue>
+#include <thread>
+#include <vector>
+
+#include "lanes/socket.hpp"
+#include "node/mutex.hpp"
+#include "stile/error.hpp"
+#include "values/time.hpp"
+
+namespace stile::node {
+
+inline Instant clock_now() {
+  return std::chrono::steady_clock::now();
+}
+
+/// Runs on one thread at a time, never blocks, and must put up with being run
+/// for no reason.
+class Task {
+ public:
+  struct Next {
+    bool finished = false;
+    bool again = false;  ///< There is more to do, after others have had a turn.
+    Instant at = kNever;
+  };
+
+  virtual ~Task() = default;
+
+  /// `events` are the epoll events that have come since the last run.
+  virtual Next run(std::uint32_t events) = 0;
+
+ private:
+  friend class Scheduler;
+  enum class State : std::uint8_t { idle, queued, running, rerun, finished };
+
+  State state_ = State::idle;
+  std::uint64_t token_ = 0;  // Its slot, and how often that has been used.
+  std::uint32_t events_ = 0;
+  Instant timer_ = kNever;
+  std::uint32_t watched_ = 0;  // The task's own: what epoll has yet to report.
+  bool registered_ = false;
+};
+
+class Scheduler {
+ public:
+  Scheduler() = default;
+  Scheduler(const Scheduler&) = delete;
+  Scheduler& operator=(const Scheduler&) = delete;
+  ~Scheduler() { stop(); }
+
+  [[nodiscard]] Status start(unsigned threads, Duration busy_poll);
+  /// Waits for the threads, then destroys the tasks.
+  void stop();
+
+  // These three only queue tasks, and so may be called with locks held. A call of
+  // notify() must follow.
+  /// Owns the task until it has finished.
+  void adopt(std::shared_ptr<Task> task);
+  void enqueue(Task& task);
+  void enqueue_all();
+
+  /// Wakes threads for what is queued. A task that is about to return says so,
+  /// and its own thread then takes the first.
+  void notify(bool about_to_return = false);
+
+  /// Runs the task no later than `at`.
+  void set_timer(Task& task, Instant at);
+
+  /// From inside its own run: run the task when one of `events` next holds for `fd`.
+  [[nodiscard]] bool watch(Task& task, int fd, std::uint32_t events);
+  /// From inside its own run, before closing `fd`.
+  void unwatch(Task& task, int fd);
+
+  [[nodiscard]] unsigned threads() const { return thread_count_; }
+
+ private:
+  using Lock = std::unique_lock<Mutex>;
+  using Timer = std::pair<Instant, std::uint64_t>;
+
+  void work();
+  void run_next(Lock& lock);
+  void wait_for_work(Lock& lock);
+  void poll(Lock& lock, bool block);
+  void dispatch(std::uint64_t token, std::uint32_t events);
+  void wake_sleepers(Lock& lock, std::size_t spare_threads);
+  void make_ready(Task& task);
+  void add_timer(Task& task, Instant at);
+  void expire_timers();
+  void arm_clock();
+  [[nodiscard]] Task* find(std::uint64_t token) const;
+
+  lanes::Descriptor epoll_;
+  lanes::Descriptor clock_;
+  lanes::Descriptor stop_signal_;
+  std::vector<lanes::Descriptor> wake_signals_;  // Each wakes one sleeper.
+  std::vector<std::thread> threads_;
+  unsigned thread_count_ = 0;
+  Duration busy_poll_{};
+
+  Mutex mutex_;
+  std::vector<std::shared_ptr<Task>> tasks_;
+  std::vector<std::uint64_t> free_tokens_;
+  std::deque<Task*> ready_;
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  Instant clock_set_for_ = kNever;
+  std::uint64_t signals_sent_ = 0;  // A bit for each wake signal that is on its way.
+  unsigned sleepers_ = 0;
+  unsigned spinners_ = 0;
+  bool stopping_ = false;
+  Instant worked_at_{};
+  std::atomic<bool> has_ready_{false};  // For looking without the lock.
+};
+
+}  // namespace stile::node

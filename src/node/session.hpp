@@ -1,0 +1,49 @@
+// What the node remembers of one peer's endpoint: the protocol's Target, and the
+// lock around it.
+#pragma once
+
+#include "node/context.hpp"
+#include "node/mutex.hpp"
+#include "protocol/target.hpp"
+
+namespace stile::node {
+
+class Session final : private protocol::Sockets {
+ public:
+  /// The Target, locked. Letting go of it wakes the channels that it has asked for.
+  class Access {
+   public:
+    /// `running` is the channel whose task this is, which needs no waking: it is
+    /// told through `*woken` instead.
+    explicit Access(Session& session, const protocol::TargetChannel* running = nullptr,
+                    bool* woken = nullptr);
+    Access(const Access&) = delete;
+    Access& operator=(const Access&) = delete;
+    ~Access();
+
+    protocol::Target* operator->() const { return &session_.target_; }
+    void note_hangup(Instant now) const { session_.last_hangup_ = now; }
+
+   private:
+    Session& session_;
+    const protocol::TargetChannel* running_;
+    bool* woken_;
+  };
+
+  Session(Context& context, protocol::SessionId id, const SocketAddress& peer);
+
+  [[nodiscard]] Instant last_hangup() const;
+  [[nodiscard]] Counters counters() const;
+  [[nodiscard]] OriginSnapshot describe() const;
+
+ private:
+  bool has_unread_bytes(const protocol::TargetChannel& channel) override;
+
+  Scheduler& scheduler_;
+  const SocketAddress peer_;
+  mutable Mutex mutex_;
+  protocol::Target target_;
+  Instant last_hangup_{};
+};
+
+}  // namespace stile::node

@@ -1,0 +1,118 @@
+// Between the application's threads and an endpoint's protocol state.
+//
+// An issuing call takes this queue's lock and no other, and nobody holds that
+// across a system call. So the call takes as long during a stall as at any time.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "node/mutex.hpp"
+#include "protocol/endpoint_queue.hpp"
+#include "stile/error.hpp"
+
+namespace stile::node {
+
+struct Command {
+  enum class Kind : std::uint8_t { request, flush, reset };
+
+  protocol::Request request;  ///< A flush or a reset uses only its tag.
+  Kind kind = Kind::request;
+  bool fence_first = false;
+};
+
+class SubmissionQueue {
+ public:
+  explicit SubmissionQueue(std::size_t depth) : depth_(depth) {}
+
+  /// Accepts `make(0)` to `make(count - 1)`, all or none. True if the queue was
+  /// empty before, so that its reader has to be told.
+  template <typename Make>
+  [[nodiscard]] Result<bool> push(Command::Kind kind, std::size_t count, const Make& make) {
+    const std::lock_guard lock(mutex_);
+    if (error_ && (closed_ || kind == Command::Kind::request)) return tl::unexpected(*error_);
+    if (!has_room(kind, count)) return fail(Errc::try_again);
+    if (kind == Command::Kind::reset) {
+      error_.reset();
+      ++resets_;
+    }
+    const std::size_t first = commands_.size();
+    for (std::size_t at = 0; at < count; ++at) commands_.push_back({make(at), kind});
+    accepted_ += count;
+    // If a fence comes between this look and this store, everything issued before
+    // it is ahead of us in the queue already, so the one fence serves for both.
+    if (fenced_.load(std::memory_order_relaxed)) {
+      fenced_.store(false, std::memory_order_relaxed);
+      commands_[first].fence_first = true;
+    }
+    return first == 0;
+  }
+
+  void fence() { fenced_.store(true, std::memory_order_relaxed); }
+
+  /// Exchanges the queue for `commands`, which is empty.
+  void take(std::vector<Command>& commands) {
+    const std::lock_guard lock(mutex_);
+    commands_.swap(commands);
+  }
+
+  void set_retired(std::uint64_t total) { retired_.store(total, std::memory_order_relaxed); }
+
+  /// Makes the error stick, unless the caller has reset the endpoint since.
+  void set_error(const Error& error, std::uint64_t resets_seen) {
+    const std::lock_guard lock(mutex_);
+    if (!closed_ && resets_seen == resets_) error_ = error;
+  }
+
+  [[nodiscard]] std::optional<Error> error() const {
+    const std::lock_guard lock(mutex_);
+    return error_;
+  }
+
+  /// Refuses everything from now on, for this reason unless it has one.
+  void close(const Error& reason) {
+    const std::lock_guard lock(mutex_);
+    if (!std::exchange(closed_, true)) error_ = reason;
+  }
+
+  void trim() {
+    const std::lock_guard lock(mutex_);
+    if (commands_.empty()) commands_.shrink_to_fit();
+  }
+
+  [[nodiscard]] std::size_t depth() const { return depth_; }
+  [[nodiscard]] std::size_t size() const {
+    const std::lock_guard lock(mutex_);
+    return commands_.size();
+  }
+
+ private:
+  /// Flushes and resets are how a caller deals with a full queue, so they get a
+  /// little room of their own.
+  static constexpr std::size_t kRoomForMarkers = 64;
+
+  bool has_room(Command::Kind kind, std::size_t count) {
+    const std::size_t limit = depth_ + (kind == Command::Kind::request ? 0 : kRoomForMarkers);
+    // The I/O threads' figure is looked at only when the stale one says no.
+    if (accepted_ + count - retired_seen_ > limit) {
+      retired_seen_ = retired_.load(std::memory_order_relaxed);
+    }
+    return accepted_ + count - retired_seen_ <= limit;
+  }
+
+  const std::size_t depth_;
+  alignas(64) mutable Mutex mutex_;
+  std::vector<Command> commands_;
+  std::uint64_t accepted_ = 0;
+  std::uint64_t retired_seen_ = 0;
+  std::uint64_t resets_ = 0;
+  std::optional<Error> error_;
+  bool closed_ = false;
+  std::atomic<bool> fenced_{false};
+  alignas(64) std::atomic<std::uint64_t> retired_{0};
+};
+
+}  // namespace stile::node

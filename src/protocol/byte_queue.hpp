@@ -1,0 +1,64 @@
+// Bytes on their way into or out of a socket, always in one piece.
+#pragma once
+
+#include <cstddef>
+#include <cstring>
+#include <memory>
+#include <span>
+#include <type_traits>
+
+#include "values/bytes.hpp"
+
+namespace stile::protocol {
+
+class ByteQueue {
+ public:
+  [[nodiscard]] Bytes bytes() const { return {storage_.get() + begin_, size()}; }
+  [[nodiscard]] std::size_t size() const { return end_ - begin_; }
+  [[nodiscard]] bool empty() const { return begin_ == end_; }
+
+  /// Space behind the bytes, to fill and then commit(). It may move them.
+  [[nodiscard]] MutableBytes room(std::size_t count) {
+    if (capacity_ - end_ < count) make_room(count);
+    return {storage_.get() + end_, count};
+  }
+  void commit(std::size_t count) { end_ += count; }
+
+  void append(Bytes more) {
+    if (more.empty()) return;
+    std::memcpy(room(more.size()).data(), more.data(), more.size());
+    commit(more.size());
+  }
+  template <typename T>
+  void append_value(const T& value) {
+    static_assert(std::has_unique_object_representations_v<T>, "padding would leak");
+    append(std::as_bytes(std::span(&value, 1)));
+  }
+
+  /// Fills in a header, `offset` bytes from the front, once its frame is known.
+  template <typename T>
+  void overwrite(std::size_t offset, const T& value) {
+    std::memcpy(storage_.get() + begin_ + offset, &value, sizeof value);
+  }
+
+  void consume(std::size_t count) {
+    begin_ += count;
+    if (empty()) clear();
+  }
+  void clear() { begin_ = end_ = 0; }
+
+  /// Gives the memory back, if there is nothing in it.
+  void trim() {
+    if (empty()) *this = ByteQueue();
+  }
+
+ private:
+  void make_room(std::size_t count);
+
+  std::unique_ptr<std::byte[]> storage_;
+  std::size_t capacity_ = 0;
+  std::size_t begin_ = 0;
+  std::size_t end_ = 0;
+};
+
+}  // namespace stile::protocol

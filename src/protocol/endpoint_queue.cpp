@@ -1,0 +1,150 @@
+#include "protocol/endpoint_queue.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "values/check.hpp"
+
+namespace stile::protocol {
+
+using wire::Opcode;
+
+// The whole of a fence. Whatever is issued from now on has everything issued so
+// far below its barrier. A fence with nothing before it changes nothing.
+void EndpointQueue::fence() {
+  if (epoch_.start != tail()) ++counters_.fences;
+  epoch_.start = tail();
+}
+
+void EndpointQueue::push(const Request& request) {
+  Operation* piece = &push_piece(request);
+  // Cut once, here, so that every copy of a sequence number means the same bytes.
+  while (piece->payload_bytes() > piece_bytes_) {
+    Request rest = *piece;
+    rest.length -= piece_bytes_;
+    rest.local += piece_bytes_;
+    // An offset that wrapped around could be in bounds again.
+    rest.at.offset += std::min<std::uint64_t>(piece_bytes_, UINT64_MAX - rest.at.offset);
+    piece->length = piece_bytes_;
+    piece->last_piece = false;
+    piece->tagged = false;
+    piece = &push_piece(rest);
+  }
+  if (stuck_ != Errc::ok) settle_all();
+}
+
+Operation& EndpointQueue::push_piece(const Request& request) {
+  if (request.opcode == Opcode::get) open_gets_.push(tail());
+  const bool awaits_result = request.opcode == Opcode::get || request.opcode == Opcode::fetch;
+  return operations_.push({request, epoch_.start, true, awaits_result, stuck_});
+}
+
+void EndpointQueue::flush(OptionalTag tag) {
+  markers_.push({.position = tail(), .tag = tag, .outcome = stuck_});
+}
+
+void EndpointQueue::reset(OptionalTag tag) {
+  STILE_CHECK(stuck_ != Errc::ok);
+  stuck_ = Errc::ok;
+  epoch_.start = tail();
+  resetting_ = true;
+  markers_.push({.position = tail(), .tag = tag, .unacknowledged_reset = true});
+}
+
+void EndpointQueue::acknowledge(Range applied) {
+  STILE_CHECK(applied.end <= tail());
+  applied_.insert(applied);
+}
+
+void EndpointQueue::acknowledge_reset() {
+  if (!std::exchange(resetting_, false)) return;
+  for (auto at = markers_.head(); at != markers_.tail(); ++at) {
+    markers_[at].unacknowledged_reset = false;
+  }
+}
+
+Operation* EndpointQueue::awaiting(Sequence sequence) {
+  if (!Range{floor_, tail()}.contains(sequence)) return nullptr;
+  Operation& operation = operations_[raw(sequence)];
+  return operation.awaits_result ? &operation : nullptr;
+}
+
+bool EndpointQueue::raise_floor() {
+  const Sequence before = floor_;
+  while (floor_ < applied_.floor() && !(*this)[floor_].awaits_result) ++floor_;
+  while (!open_gets_.empty() && awaiting(open_gets_.front()) == nullptr) open_gets_.pop();
+  return floor_ != before;
+}
+
+bool EndpointQueue::is_settled(Sequence sequence) const {
+  return sequence < floor_ || (applied_.contains(sequence) && !(*this)[sequence].awaits_result);
+}
+
+bool EndpointQueue::is_settled(Range range) const {
+  if (range.end <= floor_) return true;
+  if (!applied_.contains(range)) return false;
+  for (Sequence at = std::max(range.begin, floor_); at < range.end; ++at) {
+    if ((*this)[at].awaits_result) return false;
+  }
+  return true;
+}
+
+void EndpointQueue::fail(Errc first, Errc rest) {
+  for (Sequence at = floor_; at < tail(); ++at) {
+    operations_[raw(at)].outcome = at == floor_ ? first : rest;
+  }
+  bool failing = false;
+  for (auto at = markers_.head(); at != markers_.tail(); ++at) {
+    Marker& marker = markers_[at];
+    failing |= std::exchange(marker.unacknowledged_reset, false) || marker.position > floor_;
+    if (failing) marker.outcome = rest;
+  }
+  resetting_ = false;
+  stuck_ = rest;
+  settle_all();
+}
+
+void EndpointQueue::settle_all() {
+  floor_ = tail();
+  applied_.insert({Sequence{0}, floor_});
+  open_gets_.clear();
+}
+
+void EndpointQueue::retire(Sequence in_use, std::vector<Completion>& completions) {
+  const Sequence end = std::min(floor_, in_use);
+  for (; !markers_.empty(); markers_.pop()) {
+    const Marker& marker = markers_.front();
+    retire_operations(std::min(end, marker.position), completions);
+    if (marker.position > end || marker.unacknowledged_reset) return;
+    if (marker.tag) completions.push_back({.tag = marker.tag->value, .code = marker.outcome});
+    ++retired_;
+  }
+  retire_operations(end, completions);
+}
+
+void EndpointQueue::retire_operations(Sequence end, std::vector<Completion>& completions) {
+  for (; operations_.head() < raw(end); operations_.pop()) {
+    const Operation& operation = operations_.front();
+    if (request_error_ == Errc::ok) request_error_ = operation.outcome;
+    if (!operation.last_piece) continue;
+
+    const bool ok = request_error_ == Errc::ok;
+    ++retired_;
+    ++counters_.operations;
+    counters_.errors += ok ? 0 : 1;
+    if (operation.tagged) {
+      // A fetch's result has taken the place of its operand.
+      const bool fetched = ok && operation.opcode == Opcode::fetch;
+      completions.push_back({operation.tag, fetched ? operation.operand : 0, request_error_});
+    }
+    if (!operation.batch_continues) request_error_ = Errc::ok;
+  }
+}
+
+void EndpointQueue::trim() {
+  operations_.trim();
+  markers_.trim();
+  open_gets_.trim();
+}
+
+}  // namespace stile::protocol

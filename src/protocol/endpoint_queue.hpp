@@ -1,0 +1,125 @@
+// An endpoint's operations from issue to completion, and its fence.
+//
+// The queue knows nothing of lanes. A fence is a number, and its flush is over
+// when the floor, below which every operation is settled, has reached it. So a
+// lane that dies or is replaced in mid-flush moves operations about, and there is
+// no mask or count of lanes to patch.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "protocol/ids.hpp"
+#include "protocol/ring.hpp"
+#include "protocol/sequence_set.hpp"
+#include "protocol/wire.hpp"
+#include "stile/completion.hpp"
+#include "stile/snapshot.hpp"
+
+namespace stile::protocol {
+
+/// A put, get or atomic, as the application issued it.
+struct Request {
+  wire::Opcode opcode{};
+  AtomicOp atomic{};
+  bool tagged = false;
+  bool batch_continues = false;  ///< It shares one outcome with the next request.
+  std::uint64_t tag = 0;
+  RemoteAddress at;
+  std::uint64_t length = 0;    ///< For an atomic, the width of its word.
+  std::byte* local = nullptr;  ///< A put's source or a get's destination.
+  std::uint64_t operand = 0;
+  std::uint64_t expected = 0;
+};
+
+/// A request, or one piece of a large one.
+struct Operation : Request {
+  Sequence barrier{};
+  bool last_piece = true;
+  bool awaits_result = false;  ///< No acknowledgement settles a get or a fetch without it.
+  Errc outcome = Errc::ok;
+
+  [[nodiscard]] bool is_bulk() const { return wire::is_bulk(opcode, length); }
+  [[nodiscard]] std::size_t payload_bytes() const {
+    return opcode == wire::Opcode::put || opcode == wire::Opcode::get ? length : 0;
+  }
+};
+
+class EndpointQueue {
+ public:
+  EndpointQueue(std::size_t piece_bytes, Counters& counters)
+      : piece_bytes_(piece_bytes), counters_(counters) {}
+
+  // Issue. After fail(), whatever is issued fails, until reset().
+  void push(const Request& request);
+  void fence();
+  void flush(OptionalTag tag);
+  /// Only after fail(). The reset completes when it is acknowledged.
+  void reset(OptionalTag tag);
+
+  // What the target says.
+  void acknowledge(Range applied);
+  void acknowledge_reset();
+  /// The operation that this result is for, if it still awaits one.
+  [[nodiscard]] Operation* awaiting(Sequence sequence);
+  /// Moves the floor over what has been settled. True if it moved.
+  bool raise_floor();
+
+  /// Gives `first` to the operation at the floor, and `rest` to all after it.
+  void fail(Errc first, Errc rest);
+
+  /// Completes, in order, what is settled and below `in_use`.
+  void retire(Sequence in_use, std::vector<Completion>& completions);
+
+  [[nodiscard]] const Operation& operator[](Sequence sequence) const {
+    return operations_[raw(sequence)];
+  }
+  [[nodiscard]] Sequence floor() const { return floor_; }
+  [[nodiscard]] Sequence tail() const { return Sequence{operations_.tail()}; }
+  [[nodiscard]] bool is_settled(Sequence sequence) const;
+  [[nodiscard]] bool is_settled(Range range) const;
+  /// The oldest get that has no reply yet, or none.
+  [[nodiscard]] Sequence oldest_open_get() const {
+    return open_gets_.empty() ? Sequence::none : open_gets_.front();
+  }
+
+  /// Something needs the target.
+  [[nodiscard]] bool waiting() const { return floor_ < tail() || resetting_; }
+  [[nodiscard]] bool empty() const { return operations_.empty() && markers_.empty(); }
+  /// Requests, flushes and resets that have completed, ever.
+  [[nodiscard]] std::uint64_t retired() const { return retired_; }
+
+  void trim();
+
+ private:
+  /// A flush or a reset. It takes no sequence number, and never leaves the origin.
+  struct Marker {
+    Sequence position{};  // It completes after the operations below this.
+    OptionalTag tag;
+    bool unacknowledged_reset = false;
+    Errc outcome = Errc::ok;
+  };
+
+  Operation& push_piece(const Request& request);
+  void settle_all();
+  void retire_operations(Sequence end, std::vector<Completion>& completions);
+
+  std::size_t piece_bytes_;
+  Counters& counters_;
+
+  Ring<Operation> operations_{raw(Sequence::first)};
+  Ring<Marker> markers_;
+  Ring<Sequence> open_gets_;
+
+  Epoch epoch_;
+  SequenceSet applied_ = SequenceSet::below(Sequence::first);
+  Sequence floor_ = Sequence::first;
+
+  bool resetting_ = false;
+  Errc stuck_ = Errc::ok;          // What newcomers get.
+  Errc request_error_ = Errc::ok;  // The first among the pieces of the request being retired.
+  std::uint64_t retired_ = 0;
+};
+
+}  // namespace stile::protocol

@@ -1,0 +1,255 @@
+#include "protocol/lane_table.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "values/check.hpp"
+
+namespace stile::protocol {
+namespace {
+
+using State = OriginChannel::State;
+
+bool works(const OriginChannel* channel) {
+  return channel != nullptr && channel->is_up() && !channel->silent;
+}
+
+/// Since when the channel has left a hello or a probe unanswered, or never.
+Instant in_doubt_since(const OriginChannel& channel) {
+  if (!channel.is_up()) return channel.dialled_at;
+  return std::max(channel.probe_wanted_at, channel.heard_at);
+}
+
+/// When the channel was given the oldest bytes that should have had an answer, or never.
+Instant owes_since(const OriginChannel& channel, Sequence floor) {
+  // A flight beyond the floor's epoch may have arrived, and be held.
+  const bool due = !channel.flights.empty() && channel.flights.front().barrier <= floor;
+  return std::min(channel.probe_sent_at, due ? channel.flights.front().sent_at : kNever);
+}
+
+}  // namespace
+
+LaneTable::LaneTable(const std::vector<bool>& fallbacks, const Tuning& tuning, std::uint64_t seed,
+                     Counters& counters)
+    : tuning_(tuning), counters_(counters), jitter_(static_cast<std::uint32_t>(seed)) {
+  for (const bool fallback : fallbacks) lanes_.push_back({.fallback = fallback});
+}
+
+void LaneTable::tend(Instant now, Instant waiting_since) {
+  const Duration redial_after = redial_interval(now);
+  for (Lane& lane : lanes_) {
+    if (!lane.fallback) tend_lane(lane, redial_after, now);
+  }
+  // Most endpoints never need their fallback, and never open it.
+  if (fabric_is_in_doubt(now, waiting_since)) {
+    for (Lane& lane : lanes_) {
+      if (lane.fallback) tend_lane(lane, redial_after, now);
+    }
+  }
+  choose_carriers(now);
+}
+
+void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
+  if (lane.current != nullptr && !lane.current->is_up() &&
+      now - lane.current->dialled_at > kPeerDeadline) {
+    lose(*lane.current, now);
+  }
+  if (now < lane.retry_at) return;
+  if (lane.current == nullptr) {
+    lane.current = dial(lane, now);
+    return;
+  }
+  const Instant doubt = in_doubt_since(*lane.current);
+  if (doubt == kNever) return;
+  // A lane that nobody has accused may only have a busy peer behind it.
+  // Otherwise the longer it has been gone, the less the hurry.
+  redial_after = works(lane.current) ? kRedialBlind
+                                     : std::clamp((now - doubt) / 32, redial_after, kRedialBlind);
+  if (now - std::max(doubt, lane.rival ? lane.rival->dialled_at : doubt) < redial_after) return;
+  if (lane.rival != nullptr) hang_up(*lane.rival);
+  lane.rival = dial(lane, now);
+}
+
+Duration LaneTable::redial_interval(Instant now) const {
+  Duration interval = kRedialBlind;
+  for (const Lane& lane : lanes_) {
+    if (works(lane.current) && now - lane.current->heard_at < kRedialBlind) {
+      interval = std::min(interval, kRedialInformed + 2 * lane.current->handshake);
+    }
+  }
+  return interval;
+}
+
+bool LaneTable::fabric_is_in_doubt(Instant now, Instant waiting_since) const {
+  const Duration patience = 3 * (tuning_.probe_after + round_trip());
+  return std::none_of(lanes_.begin(), lanes_.end(), [&](const Lane& lane) {
+    return !lane.fallback && lane.current != nullptr && !lane.current->silent &&
+           (lane.current->is_up() || lane.failures == 0) &&
+           now - std::max(waiting_since, lane.current->heard_at) < patience;
+  });
+}
+
+void LaneTable::choose_carriers(Instant now) {
+  Duration grace = kFabricGrace;
+  for (const Lane& lane : lanes_) {
+    if (lane.fallback && works(lane.current)) grace += 2 * lane.current->handshake;
+  }
+  fallback_carries_ = std::none_of(lanes_.begin(), lanes_.end(), [&](const Lane& lane) {
+    if (lane.fallback || lane.current == nullptr) return false;
+    return lane.current->is_up() ? !lane.current->silent
+                                 : lane.failures == 0 && now - lane.current->dialled_at < grace;
+  });
+}
+
+OriginChannel* LaneTable::dial(Lane& lane, Instant now) {
+  lane.generation = successor(lane.generation);
+  OriginChannel& channel = *channels_.emplace_back(std::make_unique<OriginChannel>());
+  channel.lane = LaneId{static_cast<std::uint8_t>(&lane - lanes_.data())};
+  channel.generation = lane.generation;
+  channel.dialled_at = now;
+  wake(channel);
+  return &channel;
+}
+
+void LaneTable::probe_all(Instant now) {
+  for (Lane& lane : lanes_) {
+    if (lane.current != nullptr && lane.current->is_up()) probe(*lane.current, now);
+  }
+}
+
+void LaneTable::probe(OriginChannel& channel, Instant now) {
+  if (channel.probe_wanted_at != kNever) return;
+  channel.probe_wanted_at = now;
+  wake(channel);
+}
+
+void LaneTable::handle_welcome(OriginChannel& channel, bool kept_is_busy, Instant now) {
+  Lane& lane = (*this)[channel.lane];
+  observe_round_trip(now - std::min(now, channel.greeted_at));
+  if (&channel == lane.rival && kept_is_busy && lane.current->is_up()) {
+    // Busy is not dead, and replacing the connection would only add to the load.
+    lane.current->heard_at = now;
+    hang_up(channel);
+    return;
+  }
+  if (&channel == lane.rival) {
+    lane.lost_connection |= lane.current->is_up();
+    hang_up(*lane.current);
+  } else if (lane.rival != nullptr) {
+    hang_up(*lane.rival);
+  }
+  channel.state = State::up;
+  channel.handshake = now - channel.dialled_at;
+  if (std::exchange(lane.lost_connection, false)) ++counters_.lanes_replaced;
+  choose_carriers(now);
+}
+
+void LaneTable::handle_report(OriginChannel& witness, std::span<const std::uint32_t> quiet_us,
+                              Sequence floor, Instant now) {
+  const Instant asked_at = std::min(now, std::exchange(witness.probe_sent_at, kNever));
+  witness.probe_wanted_at = kNever;
+  witness.probe_queued = false;
+  witness.silent = false;
+  if (OriginChannel* rival = (*this)[witness.lane].rival) hang_up(*rival);
+  choose_carriers(now);
+
+  // Only the target can tell bytes that are stuck on the way from bytes that it
+  // has not had the time to read. A lane is accused if it was given bytes well
+  // before the question was asked, and the target has seen nothing for as long.
+  const Duration patience = tuning_.reissue_after + round_trip();
+  for (std::size_t at = 0; at < std::min(lanes_.size(), quiet_us.size()); ++at) {
+    OriginChannel* channel = lanes_[at].current;
+    if (!works(channel) || channel == &witness) continue;
+    if (std::chrono::microseconds(quiet_us[at]) >= patience &&
+        std::max(owes_since(*channel, floor), channel->heard_at) <= asked_at - patience) {
+      channel->accused = true;
+      wake(*channel);
+    }
+  }
+}
+
+void LaneTable::silence(OriginChannel& channel, Instant now) {
+  channel.silent = true;
+  channel.invited = false;
+  orphan_flights(channel);
+  probe(channel, now);
+  choose_carriers(now);
+}
+
+void LaneTable::lose(OriginChannel& channel, Instant now) {
+  if (channel.is_closed()) return;
+  Lane& lane = (*this)[channel.lane];
+  if (channel.is_up()) {
+    lane.lost_connection = true;
+    if (now - channel.dialled_at >= kStableAfter) lane.failures = 0;
+  }
+  // The first retry is at once. Jitter keeps a port's many peers out of step.
+  const Duration backoff =
+      std::min(kLongestBackoff, kShortestBackoff * ((1 << std::min(lane.failures, 8U)) / 2));
+  lane.retry_at = now + backoff * (50 + static_cast<int>(jitter_() % 51)) / 100;
+  ++lane.failures;
+  hang_up(channel);
+  choose_carriers(now);
+}
+
+void LaneTable::hang_up(OriginChannel& channel) {
+  Lane& lane = (*this)[channel.lane];
+  if (&channel == lane.current) lane.current = lane.rival;
+  lane.rival = nullptr;
+  channel.state = State::closed;
+  orphan_flights(channel);
+  wake(channel);
+}
+
+void LaneTable::hang_up_all() {
+  for (Lane& lane : lanes_) {
+    while (lane.current != nullptr) hang_up(*lane.current);
+    lane.failures = 0;
+    lane.retry_at = {};
+  }
+  orphans_.clear();
+  fallback_carries_ = false;
+}
+
+// A dead lane is not a flushed lane: its operations stay unsettled, and so the
+// flush follows them to whichever lane takes them next.
+void LaneTable::orphan_flights(OriginChannel& channel) {
+  for (; !channel.flights.empty(); channel.flights.pop()) {
+    orphans_.insert(channel.flights.front().range);
+  }
+  channel.flight_bytes = 0;
+}
+
+void LaneTable::forget(OriginChannel& channel) {
+  STILE_CHECK(channel.is_closed() && channel.in_use == Sequence::none);
+  std::erase(wakeups_, &channel);
+  std::erase_if(channels_, [&](const auto& owned) { return owned.get() == &channel; });
+}
+
+void LaneTable::wake(OriginChannel& channel) {
+  if (!std::exchange(channel.wakeup_queued, true)) wakeups_.push_back(&channel);
+}
+
+OriginChannel* LaneTable::poll_wakeup() {
+  if (wakeups_.empty()) return nullptr;
+  OriginChannel* channel = wakeups_.front();
+  wakeups_.erase(wakeups_.begin());
+  channel->wakeup_queued = false;
+  return channel;
+}
+
+bool LaneTable::carries_data(const OriginChannel& channel) const {
+  return works(&channel) && (fallback_carries_ || !lanes_[raw(channel.lane)].fallback);
+}
+
+bool LaneTable::any_up() const {
+  return std::any_of(channels_.begin(), channels_.end(),
+                     [](const auto& channel) { return channel->is_up(); });
+}
+
+const OriginChannel* LaneTable::other(const OriginChannel& channel) const {
+  const Lane& lane = lanes_[raw(channel.lane)];
+  return &channel == lane.current ? lane.rival : lane.current;
+}
+
+}  // namespace stile::protocol

@@ -1,0 +1,98 @@
+// An endpoint's lanes: which to dial, which to trust with data, which to replace.
+//
+// A lane has a current connection and, while that one is in doubt, a rival.
+// Whichever answers first stays. So a slow peer is never hung up on for being
+// slow, and a dead path is still tried afresh several times a second.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <random>
+#include <span>
+#include <vector>
+
+#include "protocol/origin_channel.hpp"
+#include "protocol/sequence_set.hpp"
+#include "protocol/tuning.hpp"
+#include "stile/snapshot.hpp"
+
+namespace stile::protocol {
+
+class LaneTable {
+ public:
+  struct Lane {
+    bool fallback = false;
+    OriginChannel* current = nullptr;
+    OriginChannel* rival = nullptr;
+    Generation generation = Generation::none;  // The last one dialled.
+    unsigned failures = 0;                     // In a row, without a stable spell.
+    bool lost_connection = false;
+    Instant retry_at{};
+    std::uint64_t sent_bytes = 0;
+  };
+
+  LaneTable(const std::vector<bool>& fallbacks, const Tuning& tuning, std::uint64_t seed,
+            Counters& counters);
+
+  /// Dials and redials. Only called while work waits: idle lanes are silent.
+  void tend(Instant now, Instant waiting_since);
+  void probe_all(Instant now);
+
+  void handle_welcome(OriginChannel& channel, bool kept_is_busy, Instant now);
+  /// `witness` answered a probe, and says how long each lane has been quiet.
+  void handle_report(OriginChannel& witness, std::span<const std::uint32_t> quiet_us,
+                     Sequence floor, Instant now);
+  /// Takes the channel's work away until it answers a probe.
+  void silence(OriginChannel& channel, Instant now);
+  /// Gives the connection up as failed.
+  void lose(OriginChannel& channel, Instant now);
+  /// Gives up all connections, and forgets their work and their failures.
+  void hang_up_all();
+  /// Frees a closed channel, which its driver has finished with.
+  void forget(OriginChannel& channel);
+
+  void wake(OriginChannel& channel);
+  [[nodiscard]] OriginChannel* poll_wakeup();
+
+  void observe_round_trip(Duration sample) { round_trip_ = std::min(round_trip_, sample); }
+  /// The shortest seen, or zero.
+  [[nodiscard]] Duration round_trip() const {
+    return round_trip_ == Duration::max() ? Duration::zero() : round_trip_;
+  }
+
+  [[nodiscard]] bool carries_data(const OriginChannel& channel) const;
+  [[nodiscard]] bool any_up() const;
+  /// The other connection on this channel's lane, if any.
+  [[nodiscard]] const OriginChannel* other(const OriginChannel& channel) const;
+
+  Lane& operator[](LaneId lane) { return lanes_[raw(lane)]; }
+  [[nodiscard]] std::span<const Lane> lanes() const { return lanes_; }
+  /// Closed ones too, until they are forgotten.
+  [[nodiscard]] std::span<const std::unique_ptr<OriginChannel>> channels() const {
+    return channels_;
+  }
+  /// What lost and silent channels were carrying. Some of it may be settled by now.
+  [[nodiscard]] SequenceSet& orphans() { return orphans_; }
+
+ private:
+  OriginChannel* dial(Lane& lane, Instant now);
+  void tend_lane(Lane& lane, Duration redial_after, Instant now);
+  void probe(OriginChannel& channel, Instant now);
+  void hang_up(OriginChannel& channel);
+  void orphan_flights(OriginChannel& channel);
+  void choose_carriers(Instant now);
+  [[nodiscard]] bool fabric_is_in_doubt(Instant now, Instant waiting_since) const;
+  [[nodiscard]] Duration redial_interval(Instant now) const;
+
+  const Tuning& tuning_;
+  Counters& counters_;
+  std::minstd_rand jitter_;
+  std::vector<Lane> lanes_;
+  std::vector<std::unique_ptr<OriginChannel>> channels_;
+  std::vector<OriginChannel*> wakeups_;
+  SequenceSet orphans_;
+  Duration round_trip_ = Duration::max();
+  bool fallback_carries_ = false;
+};
+
+}  // namespace stile::protocol

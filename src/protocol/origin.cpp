@@ -1,0 +1,172 @@
+// The origin's session: how it begins, how it fails, and when it looks at the clock.
+#include "protocol/origin.hpp"
+
+#include <algorithm>
+
+#include "values/check.hpp"
+
+namespace stile::protocol {
+
+Origin::Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning)
+    : tuning_(tuning),
+      queue_(tuning.piece_bytes, counters_),
+      lanes_(fallbacks, tuning_, raw(id), counters_),
+      id_(id) {
+  STILE_CHECK(tuning.piece_bytes <= wire::kMaxPieceBytes);
+  STILE_CHECK(tuning.window_operations <= wire::kWindowOperations);
+  STILE_CHECK(!fallbacks.empty() && fallbacks.size() <= kMaxLanes);
+}
+
+void Origin::issue(const Request& request) {
+  // The target may forget an endpoint that has no connection. With everything
+  // settled there is nothing for it to remember, so do not ask it to.
+  if (!queue_.waiting() && !failure_ && !lanes_.any_up()) begin_era();
+  queue_.push(request);
+  unsent_bytes_ += request.length;
+}
+
+void Origin::reset(OptionalTag tag) {
+  cancel();
+  failure_.reset();
+  incarnation_ = Incarnation::unknown;
+  queue_.reset(tag);
+  begin_era();
+}
+
+void Origin::cancel() {
+  if (!failure_) fail({.code = Errc::cancelled}, Errc::cancelled);
+  retire();
+}
+
+void Origin::begin_era() {
+  lanes_.hang_up_all();
+  era_ = successor(era_);
+  session_ = SessionId::unknown;
+  era_start_ = unsent_ = queue_.tail();
+  unsent_bytes_ = 0;
+  rejected_ = Sequence::none;
+}
+
+// The one way in which an era ends badly. Hanging up matters: a lane may be half
+// way through a frame whose buffer the caller is about to get back.
+void Origin::fail(const Failure& failure, Errc rest) {
+  failure_ = failure;
+  if (rest != Errc::cancelled) ++counters_.peer_failures;
+  queue_.fail(failure.code, rest);
+  lanes_.hang_up_all();
+  deadline_ = kNever;
+}
+
+void Origin::handle_issued(Instant now) {
+  if (queue_.waiting() && deadline_ == kNever) {
+    progress_at_ = answered_at_ = now;
+    lanes_.tend(now, progress_at_);
+    set_deadline(now);
+  }
+  follow_up();
+}
+
+void Origin::handle_closed(OriginChannel& channel, Instant now) {
+  const bool was_up = channel.is_up();
+  lanes_.lose(channel, now);
+  lanes_.forget(channel);
+  if (queue_.waiting()) {
+    // An acknowledgement may have gone down with it.
+    if (was_up) lanes_.probe_all(now);
+    lanes_.tend(now, progress_at_);
+  }
+  follow_up();
+}
+
+void Origin::handle_timeout(Instant now) {
+  if (now < deadline_) return;
+  if (const Duration late = now - deadline_; late > kOwnPause) {
+    // We were not listening, which is not the peer's fault.
+    answered_at_ = std::min(now, answered_at_ + late);
+    progress_at_ = std::min(now, progress_at_ + late);
+  }
+  if (now - answered_at_ >= kPeerDeadline || now - progress_at_ >= kProgressDeadline) {
+    fail({.code = Errc::peer_failed}, Errc::peer_failed);
+  } else {
+    if (now - progress_at_ >= tuning_.probe_after + lanes_.round_trip()) lanes_.probe_all(now);
+    lanes_.tend(now, progress_at_);
+    set_deadline(now);
+  }
+  follow_up();
+}
+
+void Origin::set_deadline(Instant now) {
+  const Duration patience = tuning_.probe_after + lanes_.round_trip();
+  const Duration stuck_for = now - progress_at_;
+  // The longer nothing has moved, the less a millisecond matters.
+  const Duration wait =
+      stuck_for < patience ? patience - stuck_for : std::max(tuning_.probe_after, stuck_for / 4);
+  deadline_ = std::min(now + std::min(wait, kSlowestTick), answered_at_ + kPeerDeadline);
+}
+
+void Origin::follow_up(OriginChannel* running) {
+  retire();
+  if (queue_.waiting()) {
+    invite_lanes(running);
+  } else {
+    deadline_ = kNever;
+  }
+}
+
+void Origin::retire() {
+  // A twin may have settled an operation while a thread is still inside a write
+  // from its buffer. The caller gets it back when that call has returned.
+  Sequence in_use = Sequence::none;
+  for (const auto& channel : lanes_.channels()) in_use = std::min(in_use, channel->in_use);
+  queue_.retire(in_use, completions_);
+}
+
+void Origin::disconnect() {
+  if (idle()) lanes_.hang_up_all();
+}
+
+void Origin::trim() {
+  queue_.trim();
+  completions_.shrink_to_fit();
+}
+
+void Origin::trim(OriginChannel& channel) {
+  channel.flights.trim();
+  channel.payloads.trim();
+  channel.output.trim();
+  channel.input.trim();
+  channel.slices = std::vector<Bytes>();
+  channel.read_bytes = 0;
+}
+
+void Origin::describe(EndpointSnapshot& snapshot) const {
+  const auto unsettled = [&](Range range) {
+    std::uint64_t count = 0;
+    for (Sequence at = std::max(range.begin, queue_.floor()); at < range.end; ++at) {
+      count += queue_.is_settled(at) ? 0 : 1;
+    }
+    return count;
+  };
+  snapshot.queued_operations = queue_.tail() - std::max(unsent_, queue_.floor());
+  snapshot.unacknowledged_operations = unsettled({queue_.floor(), unsent_});
+
+  for (const LaneTable::Lane& lane : lanes_.lanes()) {
+    LaneSnapshot& out = snapshot.lanes.emplace_back();
+    out.fallback = lane.fallback;
+    out.sent_bytes = lane.sent_bytes;
+    const OriginChannel* channel = lane.current;
+    out.generation = raw(channel != nullptr ? channel->generation : lane.generation);
+    if (channel == nullptr) {
+      out.state = lane.failures > 0 ? LaneState::down : LaneState::idle;
+    } else if (!channel->is_up()) {
+      out.state = LaneState::connecting;
+    } else {
+      out.state = channel->silent ? LaneState::silent : LaneState::up;
+      for (auto at = channel->flights.head(); at != channel->flights.tail(); ++at) {
+        out.unacknowledged_operations += unsettled(channel->flights[at].range);
+      }
+    }
+  }
+}
+
+}  // namespace stile::protocol

@@ -1,0 +1,140 @@
+// The sending half of the protocol, for one endpoint. It has no sockets, threads
+// or clock: a driver tells it what happened and asks it what to do.
+//
+// Calls must not overlap. But bytes are moved *between* a begin_ call and its
+// end_ call, and meanwhile any call may be made that is not for the same channel.
+// That is how several threads copy for one endpoint at once.
+//
+// After every call, the driver takes the completions, sees to the channels that
+// poll_wakeup() names, and arranges for handle_timeout() at deadline().
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/endpoint_queue.hpp"
+#include "protocol/lane_table.hpp"
+#include "protocol/origin_channel.hpp"
+#include "protocol/tuning.hpp"
+#include "protocol/wire.hpp"
+#include "stile/snapshot.hpp"
+
+namespace stile::protocol {
+
+class Origin {
+ public:
+  struct Failure {
+    Errc code{};
+    std::optional<Request> rejected;  ///< The piece that the target refused, if that is the cause.
+  };
+
+  /// `fallbacks` has an entry for each lane.
+  Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning);
+  Origin(const Origin&) = delete;
+  Origin& operator=(const Origin&) = delete;
+
+  // What the application issues. Nothing leaves before handle_issued().
+  void issue(const Request& request);
+  void fence() { queue_.fence(); }
+  void flush(OptionalTag tag) { queue_.flush(tag); }
+  void reset(OptionalTag tag);
+  /// Fails everything outstanding, and all that follows until a reset.
+  void cancel();
+  void handle_issued(Instant now);
+
+  /// What to write next, or nothing. If something, end_write() must follow, with
+  /// how much the socket took. Having been given less than all, the driver asks
+  /// again when there is room; having been given all, at once.
+  [[nodiscard]] std::span<const Bytes> begin_write(OriginChannel& channel);
+  void end_write(OriginChannel& channel, std::size_t count, Instant now);
+
+  /// Where to read to. end_read() must follow, with zero if nothing was there.
+  /// The driver reads when there are bytes, and after every wakeup.
+  [[nodiscard]] MutableBytes begin_read(OriginChannel& channel);
+  void end_read(OriginChannel& channel, std::size_t count, Instant now);
+
+  /// The connection is gone, by our wish or not. The channel is freed.
+  void handle_closed(OriginChannel& channel, Instant now);
+
+  void handle_timeout(Instant now);
+  [[nodiscard]] Instant deadline() const { return deadline_; }
+
+  /// A channel that is new, closed, or has something to write or to check.
+  [[nodiscard]] OriginChannel* poll_wakeup() { return lanes_.poll_wakeup(); }
+  /// In the order of issue. The driver clears them.
+  [[nodiscard]] std::vector<Completion>& completions() { return completions_; }
+  /// Requests, flushes and resets that have completed, ever.
+  [[nodiscard]] std::uint64_t retired() const { return queue_.retired(); }
+  [[nodiscard]] const std::optional<Failure>& failure() const { return failure_; }
+
+  /// Everything has completed.
+  [[nodiscard]] bool idle() const { return queue_.empty(); }
+  /// Closes an idle endpoint's connections. They come back with the next work.
+  void disconnect();
+  /// Frees buffers that are empty. The channel's must not be between begin and end.
+  void trim();
+  static void trim(OriginChannel& channel);
+
+  [[nodiscard]] const Counters& counters() const { return counters_; }
+  void describe(EndpointSnapshot& snapshot) const;
+
+ private:
+  // origin.cpp: the session and its deadlines.
+  void begin_era();
+  void fail(const Failure& failure, Errc rest);
+  void follow_up(OriginChannel* running = nullptr);
+  void retire();
+  void set_deadline(Instant now);
+
+  // origin_send.cpp: what may leave, on which lane.
+  void invite_lanes(OriginChannel* running);
+  [[nodiscard]] Range next_run();
+  [[nodiscard]] bool may_leave(Sequence sequence, const OriginChannel& channel) const;
+  [[nodiscard]] bool carries_all_earlier_work(const OriginChannel& channel) const;
+  [[nodiscard]] std::size_t flight_bytes() const;
+  void compose(OriginChannel& channel);
+  void compose_hello(OriginChannel& channel);
+  void compose_bundle(OriginChannel& channel);
+  void append_operation(OriginChannel& channel, Sequence sequence);
+  void launch(OriginChannel& channel, const Flight& flight, std::size_t payload_bytes);
+
+  // origin_receive.cpp: what the target says. False means a malformed frame.
+  [[nodiscard]] bool handle_frame(OriginChannel& channel, const wire::Frame& frame, Instant now);
+  [[nodiscard]] bool handle_welcome(OriginChannel& channel, Bytes body, Instant now);
+  [[nodiscard]] bool handle_ack(OriginChannel& channel, const wire::Frame& frame, Instant now);
+  [[nodiscard]] bool handle_results(Bytes body);
+  [[nodiscard]] bool handle_reply(Bytes body);
+  [[nodiscard]] bool handle_rejection(Sequence sequence, Errc reason);
+  void settle(Instant now);
+
+  const Tuning tuning_;
+  Counters counters_;
+  EndpointQueue queue_;
+  LaneTable lanes_;
+  std::vector<Completion> completions_;
+
+  // The session.
+  const EndpointId id_;
+  Era era_ = Era::none;
+  Sequence era_start_ = Sequence::first;
+  Incarnation incarnation_ = Incarnation::unknown;
+  SessionId session_ = SessionId::unknown;
+  Sequence rejected_ = Sequence::none;  // It fails once all before it are settled.
+  Errc rejection_ = Errc::ok;
+  std::optional<Failure> failure_;
+
+  // Sending.
+  Sequence unsent_ = Sequence::first;  // Nothing from here on has ever left.
+  std::uint64_t unsent_bytes_ = 0;
+  std::size_t unflushed_bytes_ = 0;  // Sent since we last asked for an acknowledgement.
+  LaneId last_lane_{};
+
+  // Both start when work begins to wait.
+  Instant progress_at_{};
+  Instant answered_at_{};
+  Instant deadline_ = kNever;
+};
+
+}  // namespace stile::protocol

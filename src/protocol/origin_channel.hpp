@@ -1,0 +1,80 @@
+// One connection of one lane, as the origin sees it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "protocol/byte_queue.hpp"
+#include "protocol/ids.hpp"
+#include "protocol/ring.hpp"
+#include "values/time.hpp"
+
+namespace stile::protocol {
+
+/// A bundle that a channel has taken and the target has not acknowledged.
+struct Flight {
+  Range range;
+  Sequence barrier{};  ///< Of its first operation.
+  std::size_t bytes = 0;
+  Instant sent_at = kNever;  ///< When the socket was first offered it.
+};
+
+/// Drivers read `lane`, `generation` and `state`, and own `driver`. The rest is
+/// the protocol's.
+struct OriginChannel {
+  enum class State : std::uint8_t {
+    dialling,  ///< The driver is to connect. The hello is not yet written.
+    greeting,  ///< Waiting for the welcome.
+    up,
+    closed,  ///< The driver is to hang up, and call Origin::handle_closed().
+  };
+
+  /// A bulk put of the frame being written.
+  struct Payload {
+    Sequence sequence{};
+    Bytes unsent;
+  };
+
+  LaneId lane{};
+  Generation generation{};
+  State state = State::dialling;
+  void* driver = nullptr;
+
+  // Health.
+  Instant dialled_at{};
+  Instant greeted_at = kNever;
+  Duration handshake{};  ///< From dialling to the welcome.
+  Instant heard_at{};
+  Instant probe_wanted_at = kNever;  ///< Set until the answer comes.
+  Instant probe_sent_at = kNever;
+  bool probe_queued = false;
+  /// The target says that our bytes are not arriving. It remains to see whether
+  /// word to the contrary is waiting in our own socket.
+  bool accused = false;
+  bool on_trial = false;  ///< The read under way began after the accusation.
+  bool silent = false;    ///< It has lost its work, and gets none until it answers a probe.
+
+  // Work.
+  bool invited = false;  ///< It may take from the queue until it finds nothing there.
+  bool blocked = false;  ///< Its socket is full.
+  Ring<Flight> flights;
+  std::size_t flight_bytes = 0;
+
+  // Bytes.
+  ByteQueue output;        ///< Goes before the payloads.
+  Ring<Payload> payloads;  ///< Of the last frame in `output`.
+  std::vector<Bytes> slices;
+  /// While a write is under way, the oldest operation whose buffer it reads.
+  Sequence in_use = Sequence::none;
+  ByteQueue input;
+  std::size_t read_bytes = 0;  ///< How much the last read asked for.
+
+  bool wakeup_queued = false;
+
+  [[nodiscard]] bool is_up() const { return state == State::up; }
+  [[nodiscard]] bool is_closed() const { return state == State::closed; }
+  [[nodiscard]] bool in_mid_frame() const { return !output.empty() || !payloads.empty(); }
+};
+
+}  // namespace stile::protocol

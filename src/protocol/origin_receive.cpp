@@ -1,0 +1,173 @@
+// What the target tells the origin. Any lane may bring news of any operation.
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "protocol/origin.hpp"
+
+namespace stile::protocol {
+namespace {
+
+// Acknowledgements are small. The buffer grows only while reads fill it.
+constexpr std::size_t kSmallestRead = 256;
+constexpr std::size_t kLargestRead = 256 << 10;
+
+}  // namespace
+
+MutableBytes Origin::begin_read(OriginChannel& channel) {
+  channel.on_trial = channel.accused;
+  channel.read_bytes = std::max(channel.read_bytes, kSmallestRead);
+  return channel.input.room(channel.read_bytes);
+}
+
+void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
+  if (channel.is_closed()) return;
+  if (count == 0) {
+    if (!channel.on_trial) return;
+    channel.accused = false;
+    lanes_.silence(channel, now);
+    follow_up();
+    return;
+  }
+  channel.accused = false;
+  channel.heard_at = now;
+  // A welcome is not an answer: a path can pass handshakes and nothing else.
+  if (channel.is_up()) answered_at_ = std::max(answered_at_, now);
+  if (count == channel.read_bytes) channel.read_bytes = std::min(4 * count, kLargestRead);
+  channel.input.commit(count);
+
+  while (!channel.is_closed()) {
+    const wire::Frame frame = wire::peek_frame(channel.input.bytes());
+    if (frame.state == wire::Frame::State::incomplete) break;
+    if (frame.state == wire::Frame::State::malformed || !handle_frame(channel, frame, now)) {
+      lanes_.lose(channel, now);
+      break;
+    }
+    channel.input.consume(frame.size());
+  }
+  settle(now);
+  follow_up(&channel);
+}
+
+bool Origin::handle_frame(OriginChannel& channel, const wire::Frame& frame, Instant now) {
+  if (!channel.is_up()) {
+    return channel.state == OriginChannel::State::greeting &&
+           frame.header.type == wire::FrameType::welcome &&
+           handle_welcome(channel, frame.body, now);
+  }
+  switch (frame.header.type) {
+    case wire::FrameType::ack:
+      return handle_ack(channel, frame, now);
+    case wire::FrameType::results:
+      return handle_results(frame.body);
+    case wire::FrameType::reply:
+      return handle_reply(frame.body);
+    default:
+      return false;
+  }
+}
+
+bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
+  const auto welcome = wire::exactly<wire::Welcome>(body);
+  if (!welcome || welcome->verdict > wire::Verdict::stranger) return false;
+  // Lanes that were dialled together may have been welcomed by different processes.
+  if (welcome->verdict == wire::Verdict::stranger ||
+      (incarnation_ != Incarnation::unknown && incarnation_ != welcome->incarnation) ||
+      (session_ != SessionId::unknown && session_ != welcome->session)) {
+    fail({.code = Errc::peer_restarted}, Errc::peer_restarted);
+    return true;
+  }
+  incarnation_ = welcome->incarnation;
+  session_ = welcome->session;
+  queue_.acknowledge_reset();
+  lanes_.handle_welcome(channel, welcome->verdict == wire::Verdict::welcome_but_busy, now);
+  // A target that is still working through our bytes is alive.
+  if (channel.is_closed()) answered_at_ = std::max(answered_at_, now);
+  return true;
+}
+
+bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instant now) {
+  Bytes body = frame.body;
+  wire::Ack ack;
+  if (!wire::take(body, ack) || ack.floor > unsent_ || ack.lanes > kMaxLanes ||
+      (ack.lanes > 0 && !channel.probe_queued) ||
+      body.size() != frame.header.count * sizeof(Range) + ack.lanes * sizeof(std::uint32_t)) {
+    return false;
+  }
+  queue_.acknowledge({Sequence{0}, ack.floor});
+  for (unsigned at = 0; at < frame.header.count; ++at) {
+    Range range;
+    if (!wire::take(body, range) || range.end > unsent_) return false;
+    queue_.acknowledge(range);
+  }
+  if (ack.rejected != Sequence::none && !handle_rejection(ack.rejected, ack.reason)) return false;
+  if (ack.lanes == 0) return true;
+
+  // Lanes are judged only on what is still unacknowledged after this.
+  settle(now);
+  if (channel.is_closed()) return true;
+  std::array<std::uint32_t, kMaxLanes> quiet_us{};
+  quiet_us.fill(UINT32_MAX);
+  std::memcpy(quiet_us.data(), body.data(), body.size());
+  lanes_.handle_report(channel, quiet_us, queue_.floor(), now);
+  return true;
+}
+
+bool Origin::handle_results(Bytes body) {
+  for (wire::Fetched fetched; wire::take(body, fetched);) {
+    if (fetched.sequence >= unsent_) return false;
+    Operation* fetch = queue_.awaiting(fetched.sequence);
+    if (fetch == nullptr) continue;
+    if (fetch->opcode != wire::Opcode::fetch) return false;
+    fetch->operand = fetched.value;
+    fetch->awaits_result = false;
+    queue_.acknowledge({fetched.sequence, fetched.sequence + 1});
+  }
+  return body.empty();
+}
+
+bool Origin::handle_reply(Bytes body) {
+  wire::Reply reply;
+  if (!wire::take(body, reply) || reply.sequence >= unsent_) return false;
+  // The whole reply is here before the first byte is copied, so a twin's cannot
+  // be half way into a buffer that the caller has got back.
+  Operation* get = queue_.awaiting(reply.sequence);
+  if (get == nullptr || reply.sequence >= rejected_) return true;
+  if (get->opcode != wire::Opcode::get) return false;
+  if (reply.code != Errc::ok) return handle_rejection(reply.sequence, reply.code);
+  if (body.size() != get->length) return false;
+  std::copy(body.begin(), body.end(), get->local);
+  get->awaits_result = false;
+  queue_.acknowledge({reply.sequence, reply.sequence + 1});
+  return true;
+}
+
+bool Origin::handle_rejection(Sequence sequence, Errc reason) {
+  if (!wire::is_rejection(reason) || sequence >= unsent_ || queue_.is_settled(sequence)) {
+    return false;
+  }
+  if (sequence < rejected_) {
+    rejected_ = sequence;
+    rejection_ = reason;
+  }
+  return true;
+}
+
+// Draws the consequences of whatever has been acknowledged.
+void Origin::settle(Instant now) {
+  if (failure_) return;
+  if (queue_.raise_floor()) progress_at_ = std::max(progress_at_, now);
+  for (const auto& channel : lanes_.channels()) {
+    Ring<Flight>& flights = channel->flights;
+    for (; !flights.empty() && queue_.is_settled(flights.front().range); flights.pop()) {
+      channel->flight_bytes -= flights.front().bytes;
+      if (flights.front().sent_at < now) lanes_.observe_round_trip(now - flights.front().sent_at);
+    }
+  }
+  // What was issued before a rejected operation still gets its true outcome.
+  if (queue_.floor() == rejected_) {
+    fail({.code = rejection_, .rejected = queue_[rejected_]}, Errc::cancelled);
+  }
+}
+
+}  // namespace stile::protocol

@@ -1,0 +1,247 @@
+// What may leave the endpoint's queue, and on which lane.
+//
+// Lanes are not given work; they take it, a bundle at a time, whenever their
+// socket has room. So striping follows the load with nothing to estimate.
+#include <algorithm>
+#include <array>
+
+#include "protocol/origin.hpp"
+#include "values/check.hpp"
+
+namespace stile::protocol {
+namespace {
+
+using wire::Opcode;
+
+/// Few enough for one system call on either side.
+constexpr std::size_t kMaxBulkPerBundle = 64;
+/// Leaves room for one more descriptor of the largest kind.
+constexpr std::size_t kFullTableBytes = wire::kMaxBodyBytes - 2 * wire::kMaxInlineBytes;
+
+/// What a frame is finished with when its buffer has gone back to the caller.
+const std::array<std::byte, wire::kMaxPieceBytes> kFiller{};
+
+}  // namespace
+
+// The fence, as the origin enforces it.
+bool Origin::may_leave(Sequence sequence, const OriginChannel& channel) const {
+  const Operation& operation = queue_[sequence];
+  // The flush is over: nothing before the fence is unacknowledged.
+  if (operation.barrier <= queue_.floor()) return true;
+  // A get may be reissued until its reply is here, and must not read newer data.
+  if (operation.opcode == Opcode::get || queue_.oldest_open_get() < operation.barrier) return false;
+  // The weak fence: a connection keeps its own bytes in order.
+  return !operation.is_bulk() && carries_all_earlier_work(channel);
+}
+
+bool Origin::carries_all_earlier_work(const OriginChannel& channel) const {
+  return std::all_of(lanes_.channels().begin(), lanes_.channels().end(), [&](const auto& other) {
+    return other.get() == &channel || other->flights.empty();
+  });
+}
+
+// The operations to send next: the oldest orphans, or else what the window allows.
+Range Origin::next_run() {
+  SequenceSet& orphans = lanes_.orphans();
+  orphans.erase_below(queue_.floor());
+  while (!orphans.empty()) {
+    Range run = orphans.ranges().front();
+    while (!run.empty() && queue_.is_settled(run.begin)) ++run.begin;
+    orphans.erase_below(run.begin);
+    if (!run.empty()) return {run.begin, std::min(run.end, rejected_)};
+  }
+  if (flight_bytes() >= tuning_.window_bytes) return {};
+  return {unsent_,
+          std::min({queue_.tail(), rejected_, queue_.floor() + tuning_.window_operations})};
+}
+
+std::size_t Origin::flight_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& channel : lanes_.channels()) bytes += channel->flight_bytes;
+  return bytes;
+}
+
+// Wakes as many lanes as there are bundles for. A stream of small operations
+// therefore stays on one lane, where it costs one system call a batch.
+void Origin::invite_lanes(OriginChannel* running) {
+  const Range run = next_run();
+  if (run.empty()) return;
+  const auto lanes = lanes_.lanes();
+  std::size_t wanted = lanes.size();
+  if (run.begin == unsent_) {
+    const auto bytes =
+        std::min<std::uint64_t>(unsent_bytes_, tuning_.window_bytes - flight_bytes());
+    wanted = std::max<std::size_t>(1, (bytes + tuning_.bundle_bytes / 2) / tuning_.bundle_bytes);
+  }
+
+  const auto is_free = [&](const OriginChannel* channel) {
+    return channel != nullptr && lanes_.carries_data(*channel) && !channel->blocked &&
+           may_leave(run.begin, *channel);
+  };
+  std::size_t invited = std::count_if(lanes.begin(), lanes.end(), [&](const auto& lane) {
+    return is_free(lane.current) && lane.current->invited;
+  });
+  // Start with a lane that is awake anyway, or else with the one used last.
+  const std::size_t first = raw(running != nullptr ? running->lane : last_lane_);
+  for (std::size_t step = 0; step < lanes.size() && invited < wanted; ++step) {
+    OriginChannel* channel = lanes[(first + step) % lanes.size()].current;
+    if (!is_free(channel) || channel->invited) continue;
+    channel->invited = true;
+    lanes_.wake(*channel);
+    ++invited;
+  }
+}
+
+std::span<const Bytes> Origin::begin_write(OriginChannel& channel) {
+  channel.slices.clear();
+  if (channel.is_closed()) return {};
+  if (!channel.in_mid_frame()) compose(channel);
+
+  if (!channel.output.empty()) channel.slices.push_back(channel.output.bytes());
+  for (auto at = channel.payloads.head(); at != channel.payloads.tail(); ++at) {
+    const auto& [sequence, unsent] = channel.payloads[at];
+    if (sequence < queue_.floor()) {
+      // A twin got there first, so the target discards the rest of this one.
+      channel.slices.push_back(Bytes(kFiller).first(unsent.size()));
+    } else {
+      channel.slices.push_back(unsent);
+      channel.in_use = std::min(channel.in_use, sequence);
+    }
+  }
+  return channel.slices;
+}
+
+void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
+  channel.in_use = Sequence::none;
+  const std::size_t of_output = std::min(count, channel.output.size());
+  channel.output.consume(of_output);
+  for (count -= of_output; count > 0;) {
+    Bytes& unsent = channel.payloads.front().unsent;
+    const std::size_t taken = std::min(count, unsent.size());
+    unsent = unsent.subspan(taken);
+    count -= taken;
+    if (unsent.empty()) channel.payloads.pop();
+  }
+  channel.blocked = channel.in_mid_frame();
+
+  // Stamped now and not when composed: until the socket has been offered the
+  // bytes, any delay is ours and not the lane's.
+  channel.greeted_at = std::min(channel.greeted_at, now);
+  if (channel.probe_queued) channel.probe_sent_at = std::min(channel.probe_sent_at, now);
+  if (!channel.flights.empty()) {
+    channel.flights.back().sent_at = std::min(channel.flights.back().sent_at, now);
+  }
+  follow_up(&channel);
+}
+
+void Origin::compose(OriginChannel& channel) {
+  if (channel.state == OriginChannel::State::dialling) compose_hello(channel);
+  if (channel.probe_wanted_at != kNever && !channel.probe_queued) {
+    channel.probe_queued = true;
+    wire::append_frame(channel.output, wire::FrameType::probe, wire::Probe{queue_.floor()});
+    ++counters_.control_frames;
+  }
+  if (channel.invited) compose_bundle(channel);
+}
+
+void Origin::compose_hello(OriginChannel& channel) {
+  const OriginChannel* other = lanes_.other(channel);
+  wire::append_frame(channel.output, wire::FrameType::hello,
+                     wire::Hello{.endpoint = id_,
+                                 .incarnation = incarnation_,
+                                 .session = session_,
+                                 .start = era_start_,
+                                 .era = era_,
+                                 .generation = channel.generation,
+                                 .keep = other != nullptr ? other->generation : Generation::none,
+                                 .lane = channel.lane});
+  channel.state = OriginChannel::State::greeting;
+  ++counters_.control_frames;
+}
+
+void Origin::compose_bundle(OriginChannel& channel) {
+  const Range run = lanes_.carries_data(channel) ? next_run() : Range{};
+  if (run.empty() || !may_leave(run.begin, channel)) {
+    channel.invited = false;
+    return;
+  }
+  const bool reissue = run.begin < unsent_;
+  const std::size_t frame_at = channel.output.size();
+  wire::append_frame(channel.output, wire::FrameType::bundle,
+                     wire::Bundle{.first = run.begin, .confirmed = queue_.floor()});
+
+  Sequence end = run.begin;
+  std::size_t payload_bytes = 0;
+  std::size_t frame_bytes = 0;
+  bool awaited = reissue;
+  const auto more = [&] {
+    return end < run.end && !(reissue && queue_.is_settled(end)) && may_leave(end, channel);
+  };
+  do {
+    const Operation& operation = queue_[end];
+    append_operation(channel, end);
+    payload_bytes += operation.payload_bytes();
+    awaited |= operation.tagged || !operation.is_bulk();
+    if (!reissue) unsent_bytes_ -= operation.length;
+    frame_bytes = channel.output.size() - frame_at;
+    ++end;
+    // The add behind a block's last put should not need a bundle of its own.
+  } while (frame_bytes < kFullTableBytes && more() &&
+           (queue_[end].payload_bytes() == 0 ||
+            (payload_bytes < tuning_.bundle_bytes && channel.payloads.size() < kMaxBulkPerBundle)));
+
+  // The flush rides on the data. One acknowledgement, on whichever lane finishes
+  // last, answers for all the lanes that carried the epoch.
+  const Flight flight{.range = {run.begin, end},
+                      .barrier = queue_[run.begin].barrier,
+                      .bytes = frame_bytes + payload_bytes};
+  unflushed_bytes_ += flight.bytes;
+  const bool flush = awaited || !more() || unflushed_bytes_ >= tuning_.window_bytes / 4;
+  if (flush) unflushed_bytes_ = 0;
+  channel.output.overwrite(
+      frame_at,
+      wire::Header{.type = wire::FrameType::bundle,
+                   .flush = static_cast<std::uint8_t>(flush),
+                   .count = static_cast<std::uint16_t>(flight.range.size()),
+                   .body_bytes = static_cast<std::uint32_t>(frame_bytes - sizeof(wire::Header))});
+  launch(channel, flight, payload_bytes);
+}
+
+void Origin::append_operation(OriginChannel& channel, Sequence sequence) {
+  const Operation& operation = queue_[sequence];
+  // What is below the floor is applied, so the barrier loses nothing by this.
+  const Sequence barrier = std::max(operation.barrier, queue_.floor());
+  channel.output.append_value(
+      wire::Descriptor{.opcode = operation.opcode,
+                       .atomic = operation.atomic,
+                       .barrier_distance = static_cast<std::uint16_t>(sequence - barrier),
+                       .length = static_cast<std::uint32_t>(operation.length),
+                       .key = operation.at.key,
+                       .offset = operation.at.offset});
+  if (operation.is_bulk()) {
+    channel.payloads.push({sequence, {operation.local, operation.length}});
+  } else if (operation.opcode == Opcode::put) {
+    channel.output.append({operation.local, operation.length});
+  } else if (operation.opcode != Opcode::get) {
+    channel.output.append_value(operation.operand);
+    if (operation.atomic == AtomicOp::compare_swap) channel.output.append_value(operation.expected);
+  }
+}
+
+void Origin::launch(OriginChannel& channel, const Flight& flight, std::size_t payload_bytes) {
+  channel.flights.push(flight);
+  channel.flight_bytes += flight.bytes;
+  lanes_[channel.lane].sent_bytes += payload_bytes;
+  last_lane_ = channel.lane;
+  if (flight.range.begin < unsent_) {
+    lanes_.orphans().erase_below(flight.range.end);
+    counters_.reissued_bytes += payload_bytes;
+    counters_.reissued_operations += flight.range.size();
+  } else {
+    STILE_CHECK(flight.range.begin == unsent_);
+    unsent_ = flight.range.end;
+    counters_.payload_bytes += payload_bytes;
+  }
+}
+
+}  // namespace stile::protocol

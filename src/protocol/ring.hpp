@@ -1,0 +1,58 @@
+// A queue whose items keep their number for life. It grows to the most that it
+// has held and then stops allocating, and can give its memory back when empty.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+namespace stile::protocol {
+
+template <typename T>
+class Ring {
+ public:
+  explicit Ring(std::uint64_t first = 0) : head_(first), tail_(first) {}
+
+  /// The number of the oldest item, and the number that the next will get.
+  [[nodiscard]] std::uint64_t head() const { return head_; }
+  [[nodiscard]] std::uint64_t tail() const { return tail_; }
+  [[nodiscard]] std::size_t size() const { return tail_ - head_; }
+  [[nodiscard]] bool empty() const { return head_ == tail_; }
+
+  T& operator[](std::uint64_t number) { return items_[number & (capacity_ - 1)]; }
+  const T& operator[](std::uint64_t number) const { return items_[number & (capacity_ - 1)]; }
+  T& front() { return (*this)[head_]; }
+  [[nodiscard]] const T& front() const { return (*this)[head_]; }
+  T& back() { return (*this)[tail_ - 1]; }
+
+  T& push(const T& item) {
+    if (size() == capacity_) grow();
+    return (*this)[tail_++] = item;
+  }
+  void pop() { ++head_; }
+  void clear() { head_ = tail_; }
+
+  void trim() {
+    if (!empty()) return;
+    items_ = std::vector<T>();
+    capacity_ = 0;
+  }
+
+ private:
+  void grow() {
+    std::vector<T> larger(std::max<std::size_t>(8, 2 * capacity_));
+    for (auto number = head_; number != tail_; ++number) {
+      larger[number & (larger.size() - 1)] = (*this)[number];
+    }
+    items_ = std::move(larger);
+    capacity_ = items_.size();
+  }
+
+  std::vector<T> items_;
+  std::size_t capacity_ = 0;  // A power of two.
+  std::uint64_t head_;
+  std::uint64_t tail_;
+};
+
+}  // namespace stile::protocol

@@ -1,0 +1,98 @@
+// Which connections the target lets in, and which it turns out.
+#include "protocol/target.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "values/check.hpp"
+
+namespace stile::protocol {
+
+using State = TargetChannel::State;
+
+Target::Target(const Host& host, SessionId session, const Tuning& tuning)
+    : host_(host), session_(session), tuning_(tuning), held_(host.budget, tuning.held_bytes) {}
+
+TargetChannel& Target::handle_hello(const wire::Hello& hello) {
+  TargetChannel& channel =
+      *channels_.emplace_back(std::make_unique<TargetChannel>(hello, host_.regions));
+
+  // Without the record of what was applied, a reissue could be applied again.
+  if ((hello.incarnation != Incarnation::unknown && hello.incarnation != host_.incarnation) ||
+      (hello.session != SessionId::unknown && hello.session != session_)) {
+    channel.state = State::refused;
+    compose_welcome(channel);
+    return channel;
+  }
+  // A handshake that was held up must not evict the connection that replaced it.
+  Generation& highest = generations_[raw(hello.lane)];
+  if (hello.era < era_ || hello.generation <= highest) {
+    channel.state = State::closed;
+    return channel;
+  }
+  highest = hello.generation;
+
+  if (hello.era > era_) begin_era(hello);
+  for (const auto& other : channels_) {
+    const wire::Hello& old = other->hello;
+    const bool replaced = old.lane == hello.lane && old.generation != hello.keep;
+    if (other.get() != &channel && (old.era < era_ || replaced)) close(*other);
+  }
+  return channel;
+}
+
+void Target::begin_era(const wire::Hello& hello) {
+  era_ = hello.era;
+  applied_ = SequenceSet::below(hello.start);
+  confirmed_ = hello.start;
+  rejected_ = Sequence::none;
+  rejection_ = Errc::ok;
+  results_.clear();
+  flushes_.clear();
+  held_.discard_from(Sequence{0});
+}
+
+void Target::close(TargetChannel& channel) {
+  channel.state = State::closed;
+  wake(channel);
+}
+
+void Target::handle_closed(TargetChannel& channel) {
+  STILE_CHECK(!channel.reading);
+  if (channel.staging) held_.release(*channel.staging);
+  std::erase(wakeups_, &channel);
+  std::erase_if(channels_, [&](const auto& owned) { return owned.get() == &channel; });
+}
+
+void Target::wake(TargetChannel& channel) {
+  if (!std::exchange(channel.wakeup_queued, true)) wakeups_.push_back(&channel);
+}
+
+TargetChannel* Target::poll_wakeup() {
+  if (wakeups_.empty()) return nullptr;
+  TargetChannel* channel = wakeups_.back();
+  wakeups_.pop_back();
+  channel->wakeup_queued = false;
+  return channel;
+}
+
+void Target::trim(TargetChannel& channel) {
+  results_.trim();
+  held_.trim();
+  channel.input.trim();
+  channel.output.trim();
+  channel.slices = std::vector<MutableBytes>();
+  channel.lookahead_bytes = 0;
+  if (channel.in_bundle()) return;
+  channel.table = ByteQueue();
+  channel.arrivals = std::vector<Arrival>();
+  channel.next = 0;
+}
+
+void Target::describe(OriginSnapshot& snapshot) const {
+  snapshot.connections = channels_.size();
+  snapshot.held_operations = held_.size();
+  snapshot.kept_results = results_.size();
+}
+
+}  // namespace stile::protocol

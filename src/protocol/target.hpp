@@ -1,0 +1,138 @@
+// The receiving half of the protocol, for one origin's endpoint. Like the origin
+// it has no sockets, threads or clock, and its calls must not overlap, but bytes
+// move between a begin_ call and its end_ call while other channels are served.
+//
+// It trusts the origin with nothing: it checks order, keys and bounds itself,
+// and applies each sequence number at most once, whatever lane brings it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "protocol/held_operations.hpp"
+#include "protocol/ring.hpp"
+#include "protocol/sequence_set.hpp"
+#include "protocol/target_channel.hpp"
+#include "protocol/target_memory.hpp"
+#include "protocol/tuning.hpp"
+#include "stile/snapshot.hpp"
+
+namespace stile::protocol {
+
+/// Lets one channel ask about another's socket.
+class Sockets {
+ public:
+  [[nodiscard]] virtual bool has_unread_bytes(const TargetChannel& channel) = 0;
+
+ protected:
+  ~Sockets() = default;
+};
+
+class Target {
+ public:
+  struct Host {
+    Incarnation incarnation;
+    Regions& regions;
+    StagingBudget& budget;
+    Sockets& sockets;
+  };
+
+  /// `session` must differ from that of every other Target of this incarnation.
+  /// A Target may be destroyed whenever it has no channels; its origin then fails.
+  Target(const Host& host, SessionId session, const Tuning& tuning);
+  Target(const Target&) = delete;
+  Target& operator=(const Target&) = delete;
+
+  /// A connection has begun with this hello. The channel may be closed already.
+  [[nodiscard]] TargetChannel& handle_hello(const wire::Hello& hello);
+
+  /// Where to read to, in order. If anywhere, end_read() must follow, with zero
+  /// if nothing was there. If nowhere, the driver leaves the socket alone until
+  /// the next wakeup. It calls this after every wakeup, with or without bytes.
+  [[nodiscard]] std::span<const MutableBytes> begin_read(TargetChannel& channel);
+  void end_read(TargetChannel& channel, std::size_t count, Instant now);
+
+  /// What to write, to be asked after every wakeup and every read. If anything,
+  /// end_write() must follow.
+  [[nodiscard]] Bytes begin_write(TargetChannel& channel, Instant now);
+  void end_write(TargetChannel& channel, std::size_t count);
+
+  /// The connection is gone, by our wish or not. The channel is freed.
+  void handle_closed(TargetChannel& channel);
+
+  /// A channel that is closed, or can go on. To be asked after every call.
+  [[nodiscard]] TargetChannel* poll_wakeup();
+
+  /// Frees buffers that are empty. The channel must not be between begin and end.
+  void trim(TargetChannel& channel);
+
+  [[nodiscard]] bool has_channels() const { return !channels_.empty(); }
+  [[nodiscard]] const Counters& counters() const { return counters_; }
+  void describe(OriginSnapshot& snapshot) const;
+
+ private:
+  using Arrival = wire::Arrival;
+  using Wait = TargetChannel::Wait;
+
+  // target.cpp: which connections are let in.
+  void begin_era(const wire::Hello& hello);
+  void close(TargetChannel& channel);
+  void wake(TargetChannel& channel);
+
+  // target_receive.cpp: from bytes to operations. False means "cannot go on for now".
+  void advance(TargetChannel& channel);
+  [[nodiscard]] bool take_frame(TargetChannel& channel);
+  [[nodiscard]] bool open_bundle(TargetChannel& channel, const wire::Frame& frame);
+  [[nodiscard]] bool confirm(Sequence confirmed);
+  [[nodiscard]] bool take_small(TargetChannel& channel, const Arrival& arrival);
+  [[nodiscard]] bool take_payload(TargetChannel& channel, const Arrival& put);
+  void received(TargetChannel& channel, std::size_t count, bool written);
+  void plan_read(TargetChannel& channel);
+  void refuse(TargetChannel& channel);
+
+  // target_apply.cpp: order, exactly once, and no late writes.
+  struct Destination {
+    enum class Kind : std::uint8_t { region, staging, discard, wait } kind{};
+    MutableBytes bytes{};  // For what is missing of the payload.
+  };
+  [[nodiscard]] Destination destination(TargetChannel& channel, const Arrival& put);
+  [[nodiscard]] bool is_wanted(const Arrival& arrival) const;
+  [[nodiscard]] bool is_ready(const Arrival& arrival) const;
+  [[nodiscard]] bool twin_is_writing(const Arrival& arrival) const;
+  void apply(TargetChannel& channel, const Arrival& arrival);
+  void answer_get(TargetChannel& channel, const Arrival& get);
+  void mark_applied(const Arrival& arrival);
+  void reject(TargetChannel& channel, Sequence sequence, Errc reason);
+  void follow_up(TargetChannel& channel);
+
+  // target_send.cpp: welcomes, results and acknowledgements.
+  void compose_welcome(TargetChannel& channel);
+  void compose_results(TargetChannel& channel);
+  void compose_ack(TargetChannel& channel, Instant now);
+  [[nodiscard]] bool is_busy(const TargetChannel& channel) const;
+  [[nodiscard]] bool earlier_era_is_writing() const;
+
+  const Host host_;
+  const SessionId session_;
+  const Tuning tuning_;
+  Counters counters_;
+
+  // All of this outlives any connection.
+  Era era_ = Era::none;
+  std::array<Generation, kMaxLanes> generations_{};  // The highest seen.
+  SequenceSet applied_ = SequenceSet::below(Sequence::first);
+  Sequence confirmed_ = Sequence::first;
+  Sequence rejected_ = Sequence::none;  // Nothing from here on is applied any more.
+  Errc rejection_ = Errc::ok;
+  Ring<wire::Fetched> results_;  // In the order applied, until confirmed.
+  SequenceSet flushes_;          // Acknowledge when the floor passes one of these.
+  HeldOperations held_;
+
+  std::vector<std::unique_ptr<TargetChannel>> channels_;
+  std::vector<TargetChannel*> wakeups_;
+};
+
+}  // namespace stile::protocol

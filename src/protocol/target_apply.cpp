@@ -1,0 +1,137 @@
+// The rules by which the target touches memory: in order, exactly once, never late.
+#include <algorithm>
+
+#include "protocol/target.hpp"
+
+namespace stile::protocol {
+
+using wire::Opcode;
+
+// The fence, as the target enforces it.
+bool Target::is_ready(const Arrival& arrival) const {
+  return arrival.barrier <= applied_.floor();
+}
+
+// Asked before the key is looked at, so that an add that was applied still
+// reports success after a revocation.
+bool Target::is_wanted(const Arrival& arrival) const {
+  return arrival.sequence < rejected_ && !applied_.contains(arrival.sequence);
+}
+
+// Only one copy of a put is written at a time. Otherwise this one could finish,
+// and the slot be handed on, while its twin is still inside a read.
+bool Target::twin_is_writing(const Arrival& arrival) const {
+  return arrival.is_bulk() && std::any_of(channels_.begin(), channels_.end(), [&](const auto& c) {
+           return c->writing.contains(arrival.sequence);
+         });
+}
+
+// A twin on another lane may have finished since this frame began, or the key
+// been revoked, and the slot may hold a newer block. So ask before every write.
+Target::Destination Target::destination(TargetChannel& channel, const Arrival& put) {
+  using Kind = Destination::Kind;
+  const auto missing = [&](std::byte* start) {
+    return MutableBytes(start, put.descriptor.length).subspan(channel.received_bytes);
+  };
+  if (!channel.staging && !is_wanted(put)) return {Kind::discard};
+  if (!channel.staging && !is_ready(put)) {
+    channel.staging = held_.reserve(put);
+    if (!channel.staging) {
+      channel.wait = Wait::memory;
+      return {Kind::wait};
+    }
+  }
+  if (channel.staging) return {Kind::staging, missing(channel.staging->payload.get())};
+
+  if (twin_is_writing(put)) {
+    channel.wait = Wait::twin;
+    return {Kind::wait};
+  }
+  const auto [at, error] = channel.pins.resolve(put.descriptor);
+  if (error == Errc::ok) return {Kind::region, missing(at)};
+  reject(channel, put.sequence, error);
+  return {Kind::discard};
+}
+
+// For an operation that is here in full, and ready.
+void Target::apply(TargetChannel& channel, const Arrival& arrival) {
+  if (!is_wanted(arrival)) {
+    if (arrival.sequence < rejected_) ++counters_.duplicates_dropped;
+    return;
+  }
+  const auto [at, error] = channel.pins.resolve(arrival.descriptor);
+  if (error != Errc::ok) {
+    reject(channel, arrival.sequence, error);
+    return;
+  }
+  if (arrival.descriptor.opcode == Opcode::put) {
+    std::copy_n(arrival.data, arrival.descriptor.length, at);
+  } else {
+    const std::uint64_t old = apply_atomic(arrival, at);
+    if (arrival.descriptor.opcode == Opcode::fetch) results_.push({arrival.sequence, old});
+  }
+  mark_applied(arrival);
+}
+
+// A get is simply read again if it comes again: the origin lets nothing that is
+// fenced behind it leave before it has a reply. For the same reason its failure
+// needs no record here.
+void Target::answer_get(TargetChannel& channel, const Arrival& get) {
+  if (get.sequence >= rejected_) return;
+  if (get.sequence < confirmed_) {
+    ++counters_.duplicates_dropped;
+    return;
+  }
+  const auto [at, error] = channel.pins.resolve(get.descriptor);
+  const Bytes bytes(at, error == Errc::ok ? get.descriptor.length : 0);
+  wire::append_frame(channel.output, wire::FrameType::reply,
+                     wire::Reply{.sequence = get.sequence, .code = error}, bytes.size());
+  channel.output.append(bytes);
+  if (error != Errc::ok) {
+    channel.ack_due = true;
+  } else if (is_wanted(get)) {
+    mark_applied(get);
+  }
+}
+
+void Target::mark_applied(const Arrival& arrival) {
+  applied_.insert(arrival.sequence);
+  ++counters_.applied_operations;
+  if (arrival.descriptor.opcode == Opcode::put)
+    counters_.applied_bytes += arrival.descriptor.length;
+}
+
+// A rejected operation never counts as applied. The floor stops at it, so no
+// barrier above it is ever met.
+void Target::reject(TargetChannel& channel, Sequence sequence, Errc reason) {
+  rejected_ = sequence;
+  rejection_ = reason;
+  held_.discard_from(sequence);
+  flushes_.insert(Sequence{raw(sequence) - 1});
+  channel.ack_due = true;
+}
+
+// Does whatever this channel's work has made possible, on any lane.
+void Target::follow_up(TargetChannel& channel) {
+  while (const Arrival* ready = held_.next_ready(applied_.floor())) {
+    // The twin's own follow-up will come back to it.
+    if (twin_is_writing(*ready)) break;
+    const HeldOperations::Held held = held_.pop();
+    apply(channel, held.arrival);
+    held_.release(held);
+  }
+  channel.pins.release();
+
+  if (!flushes_.empty() && flushes_.ranges().front().begin < applied_.floor()) {
+    flushes_.erase_below(applied_.floor());
+    channel.ack_due = true;
+  }
+  for (const auto& other : channels_) {
+    if (other->state == TargetChannel::State::greeted) wake(*other);
+    if (!other->is_open() || other->wait == Wait::none || other->wait == Wait::output) continue;
+    const Arrival& next = other->arrivals[other->next];
+    if (!is_wanted(next) || (is_ready(next) && !twin_is_writing(next))) wake(*other);
+  }
+}
+
+}  // namespace stile::protocol

@@ -1,0 +1,90 @@
+#include "protocol/target_memory.hpp"
+
+#include <atomic>
+#include <cstdint>
+
+namespace stile::protocol {
+namespace {
+
+using wire::Opcode;
+
+Rights needed_for(Opcode opcode) {
+  if (opcode == Opcode::put) return Rights::write;
+  return opcode == Opcode::get ? Rights::read : Rights::atomic;
+}
+
+// Sequentially consistent, so whoever sees the new value sees the puts before it.
+template <typename Word>
+Word apply(const wire::Arrival& atomic, std::byte* at) {
+  const std::atomic_ref word(*reinterpret_cast<Word*>(at));
+  const auto operand = static_cast<Word>(atomic.operand);
+  switch (atomic.descriptor.atomic) {
+    case AtomicOp::add:
+      return word.fetch_add(operand);
+    case AtomicOp::swap:
+      return word.exchange(operand);
+    case AtomicOp::bit_and:
+      return word.fetch_and(operand);
+    case AtomicOp::bit_or:
+      return word.fetch_or(operand);
+    case AtomicOp::bit_xor:
+      return word.fetch_xor(operand);
+    case AtomicOp::compare_swap:
+      break;
+  }
+  auto found = static_cast<Word>(atomic.expected);
+  word.compare_exchange_strong(found, operand);
+  return found;
+}
+
+}  // namespace
+
+PinnedRegions::Resolved PinnedRegions::resolve(const wire::Descriptor& operation) {
+  std::size_t index = index_of(operation.key);
+  if (index == count_) {
+    if (count_ == pins_.size()) release();
+    RegionView* region = regions_.pin(operation.key);
+    if (region == nullptr) return {.error = Errc::bad_key};
+    index = count_++;
+    pins_[index] = {.region = region};
+  }
+  Pin& pin = pins_[index];
+  const MutableBytes memory = pin.region->memory;
+  const Rights needed = needed_for(operation.opcode);
+  if (!allows(pin.region->rights, needed)) return {.error = Errc::access_denied};
+  if (operation.offset > memory.size() || operation.length > memory.size() - operation.offset) {
+    return {.error = Errc::out_of_bounds};
+  }
+  std::byte* at = memory.data() + operation.offset;
+  if (needed == Rights::atomic) {
+    if ((reinterpret_cast<std::uintptr_t>(at) & (operation.length - 1)) != 0) {
+      return {.error = Errc::misaligned};
+    }
+    pin.signalled = true;
+  }
+  return {.at = at};
+}
+
+std::size_t PinnedRegions::index_of(RegionKey key) const {
+  std::size_t index = 0;
+  while (index < count_ && pins_[index].region->key != key) ++index;
+  return index;
+}
+
+bool PinnedRegions::has_room_for(RegionKey key) const {
+  return index_of(key) < pins_.size();
+}
+
+void PinnedRegions::release() {
+  for (; count_ > 0; --count_) {
+    const Pin& pin = pins_[count_ - 1];
+    regions_.unpin(*pin.region, pin.signalled);
+  }
+}
+
+std::uint64_t apply_atomic(const wire::Arrival& atomic, std::byte* word) {
+  return atomic.descriptor.length == 4 ? apply<std::uint32_t>(atomic, word)
+                                       : apply<std::uint64_t>(atomic, word);
+}
+
+}  // namespace stile::protocol

@@ -1,0 +1,67 @@
+// The target's way into registered memory: keys, bounds, rights, and the
+// operations themselves.
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+#include "protocol/byte_queue.hpp"
+#include "protocol/wire.hpp"
+#include "stile/region.hpp"
+
+namespace stile::protocol {
+
+struct RegionView {
+  RegionKey key{};
+  MutableBytes memory;
+  Rights rights = Rights::none;
+};
+
+/// The node's regions. A revocation refuses new pins, and returns when the last
+/// old one has gone.
+class Regions {
+ public:
+  [[nodiscard]] virtual RegionView* pin(RegionKey key) = 0;
+  /// `signalled` says that an atomic was applied under this pin.
+  virtual void unpin(RegionView& region, bool signalled) = 0;
+
+ protected:
+  ~Regions() = default;
+};
+
+/// The few regions that a burst of operations uses, each pinned once for all of them.
+class PinnedRegions {
+ public:
+  struct Resolved {
+    std::byte* at = nullptr;
+    Errc error = Errc::ok;
+  };
+
+  explicit PinnedRegions(Regions& regions) : regions_(regions) {}
+  PinnedRegions(const PinnedRegions&) = delete;
+  PinnedRegions& operator=(const PinnedRegions&) = delete;
+  ~PinnedRegions() { release(); }
+
+  /// Where the operation acts, or why it may not. Unless has_room_for() its key,
+  /// this releases the earlier pins.
+  [[nodiscard]] Resolved resolve(const wire::Descriptor& operation);
+  [[nodiscard]] bool has_room_for(RegionKey key) const;
+  void release();
+
+ private:
+  struct Pin {
+    RegionView* region = nullptr;
+    bool signalled = false;
+  };
+
+  [[nodiscard]] std::size_t index_of(RegionKey key) const;
+
+  Regions& regions_;
+  std::array<Pin, 4> pins_{};
+  std::size_t count_ = 0;
+};
+
+/// Applies an atomic to its resolved word, and returns what was there.
+std::uint64_t apply_atomic(const wire::Arrival& atomic, std::byte* word);
+
+}  // namespace stile::protocol

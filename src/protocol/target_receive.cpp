@@ -1,0 +1,212 @@
+// From a connection's bytes to operations. Descriptors come ahead of payloads,
+// so one read can scatter a whole bundle straight into the regions.
+#include <algorithm>
+#include <utility>
+
+#include "protocol/target.hpp"
+
+namespace stile::protocol {
+namespace {
+
+// What is read beyond the bytes whose place is known has to be copied there. So
+// look only a little ahead among bulk puts, and far among small operations.
+constexpr std::size_t kShortLookahead = 512;
+constexpr std::size_t kLongLookahead = 64 << 10;
+constexpr std::size_t kMaxPayloadSlices = 64;
+
+}  // namespace
+
+std::span<const MutableBytes> Target::begin_read(TargetChannel& channel) {
+  channel.slices.clear();
+  if (!channel.is_open()) return {};
+  advance(channel);
+  if (channel.is_open() && channel.wait == Wait::none) plan_read(channel);
+  channel.reading = !channel.slices.empty();
+  return channel.slices;
+}
+
+void Target::plan_read(TargetChannel& channel) {
+  channel.payload_slices = 0;
+  std::size_t lookahead_bytes = std::max(channel.lookahead_bytes, kShortLookahead);
+
+  if (channel.in_bundle()) {
+    const auto rest = std::span(channel.arrivals).subspan(channel.next);
+    const Destination first = destination(channel, rest.front());
+    std::size_t count = first.bytes.empty() ? 0 : 1;
+    if (count == 1) channel.slices.push_back(first.bytes);
+
+    if (first.kind == Destination::Kind::region) {
+      for (; count < std::min(rest.size(), kMaxPayloadSlices); ++count) {
+        const Arrival& put = rest[count];
+        if (!put.is_bulk() || !is_wanted(put) || !is_ready(put) || twin_is_writing(put) ||
+            !channel.pins.has_room_for(put.descriptor.key)) {
+          break;
+        }
+        const auto [at, error] = channel.pins.resolve(put.descriptor);
+        if (error != Errc::ok) break;
+        channel.slices.emplace_back(at, put.descriptor.length);
+      }
+      channel.writing = {rest.front().sequence, rest.front().sequence + count};
+    } else if (first.kind == Destination::Kind::discard) {
+      // The key may have gone since advance() looked, which the others should hear of.
+      follow_up(channel);
+      lookahead_bytes = kLongLookahead;
+    }
+    channel.payload_slices = count;
+  }
+  channel.slices.push_back(channel.input.room(lookahead_bytes));
+}
+
+void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
+  channel.reading = false;
+  const bool written = !std::exchange(channel.writing, {}).empty();
+  if (!channel.is_open()) {
+    // Its operations may belong to an era that has ended.
+    channel.pins.release();
+    for (const auto& other : channels_) wake(*other);
+    return;
+  }
+  if (count > 0) {
+    channel.delivered_at = now;
+    if (now - channel.acknowledged_at >= kHeartbeat) channel.ack_due = true;
+  }
+  for (const MutableBytes slice : std::span(channel.slices).first(channel.payload_slices)) {
+    if (count == 0) break;
+    const std::size_t filled = std::min(count, slice.size());
+    received(channel, filled, written);
+    count -= filled;
+  }
+  channel.input.commit(count);
+  if (count == channel.slices.back().size()) {
+    channel.lookahead_bytes = std::min(8 * count, kLongLookahead);
+  }
+  advance(channel);
+}
+
+// Works through what has been read, until more is needed or something is in the way.
+void Target::advance(TargetChannel& channel) {
+  channel.wait = Wait::none;
+  for (bool going = true; going && channel.is_open();) {
+    if (!channel.in_bundle()) {
+      going = take_frame(channel);
+    } else if (const Arrival& arrival = channel.arrivals[channel.next]; arrival.is_bulk()) {
+      going = take_payload(channel, arrival);
+    } else {
+      going = take_small(channel, arrival);
+    }
+  }
+  follow_up(channel);
+}
+
+bool Target::take_frame(TargetChannel& channel) {
+  const wire::Frame frame = wire::peek_frame(channel.input.bytes());
+  if (frame.state == wire::Frame::State::incomplete) return false;
+
+  bool valid = false;
+  if (frame.state == wire::Frame::State::malformed) {
+    valid = false;
+  } else if (frame.header.type == wire::FrameType::bundle) {
+    valid = open_bundle(channel, frame);
+  } else if (frame.header.type == wire::FrameType::probe) {
+    const auto probe = wire::exactly<wire::Probe>(frame.body);
+    valid = probe && confirm(probe->confirmed);
+    channel.report_due = true;
+  }
+  if (valid) {
+    channel.input.consume(frame.size());
+  } else {
+    refuse(channel);
+  }
+  return valid;
+}
+
+bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame) {
+  channel.table.clear();
+  channel.table.append(frame.body);
+  channel.next = 0;
+  const auto bundle =
+      wire::decode_bundle(channel.table.bytes(), frame.header.count, channel.arrivals);
+  if (!bundle || !confirm(bundle->confirmed)) return false;
+
+  // The window bounds all that this origin can make us remember.
+  const Sequence last = channel.arrivals.back().sequence;
+  if (last >= confirmed_ + wire::kWindowOperations) return false;
+  if (frame.header.flush != 0) flushes_.insert(last);
+  if (std::any_of(channel.arrivals.begin(), channel.arrivals.end(),
+                  [](const Arrival& arrival) { return arrival.is_bulk(); })) {
+    channel.lookahead_bytes = std::max(kShortLookahead, frame.size() + frame.size() / 2);
+  }
+  return true;
+}
+
+bool Target::confirm(Sequence confirmed) {
+  if (confirmed > applied_.floor()) return false;
+  confirmed_ = std::max(confirmed_, confirmed);
+  while (!results_.empty() && results_.front().sequence < confirmed_) results_.pop();
+  return true;
+}
+
+bool Target::take_small(TargetChannel& channel, const Arrival& arrival) {
+  if (arrival.descriptor.opcode == wire::Opcode::get) {
+    // No origin sends a get before its flush is over.
+    if (!is_ready(arrival)) {
+      refuse(channel);
+      return false;
+    }
+    if (channel.output.size() >= tuning_.unsent_reply_bytes) {
+      channel.wait = Wait::output;
+      return false;
+    }
+    answer_get(channel, arrival);
+  } else if (is_ready(arrival) || !is_wanted(arrival)) {
+    apply(channel, arrival);
+  } else if (auto held = held_.reserve(arrival)) {
+    if (held->payload) std::copy_n(arrival.data, arrival.descriptor.length, held->payload.get());
+    held_.hold(std::move(*held));
+  } else {
+    channel.wait = Wait::memory;
+    return false;
+  }
+  ++channel.next;
+  return true;
+}
+
+// Places the part of a bulk payload that was read along with its descriptor.
+bool Target::take_payload(TargetChannel& channel, const Arrival& put) {
+  const Destination to = destination(channel, put);
+  if (to.kind == Destination::Kind::wait || channel.input.empty()) return false;
+
+  const std::size_t count =
+      std::min<std::size_t>(channel.input.size(), put.descriptor.length - channel.received_bytes);
+  if (!to.bytes.empty()) std::copy_n(channel.input.bytes().data(), count, to.bytes.data());
+  channel.input.consume(count);
+  received(channel, count, to.kind == Destination::Kind::region);
+  return true;
+}
+
+// More of the current payload has arrived, and was `written` to its region or not.
+// A put that is discarded in part is discarded to its end, so if its last bytes
+// were written, all were.
+void Target::received(TargetChannel& channel, std::size_t count, bool written) {
+  const Arrival& put = channel.arrivals[channel.next];
+  channel.received_bytes += count;
+  if (channel.received_bytes < put.descriptor.length) return;
+
+  if (channel.staging) {
+    counters_.staged_bytes += put.descriptor.length;
+    held_.hold(*std::exchange(channel.staging, std::nullopt));
+  } else if (written) {
+    mark_applied(put);
+  } else if (put.sequence < rejected_) {
+    ++counters_.duplicates_dropped;
+  }
+  channel.received_bytes = 0;
+  ++channel.next;
+}
+
+void Target::refuse(TargetChannel& channel) {
+  ++counters_.connections_refused;
+  close(channel);
+}
+
+}  // namespace stile::protocol

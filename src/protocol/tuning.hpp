@@ -1,0 +1,60 @@
+// Every timer and bound that is not part of the wire format. None of them
+// affects what is applied, only how soon.
+#pragma once
+
+#include <cstddef>
+
+#include "values/time.hpp"
+
+namespace stile::protocol {
+
+using namespace std::chrono_literals;
+
+/// Promise 6.
+inline constexpr Duration kPeerDeadline = 2s;
+/// Probes can pass where data cannot, as on a path with a broken MTU.
+inline constexpr Duration kProgressDeadline = 30s;
+/// A timer that is later than this means that our own process was stopped.
+inline constexpr Duration kOwnPause = 100ms;
+/// The longest that an endpoint with work waiting goes without looking at its lanes.
+inline constexpr Duration kSlowestTick = 20ms;
+
+/// A connection that says nothing gets a rival this often. TCP's own back-off
+/// would turn an outage of 1.5 s into a failure.
+inline constexpr Duration kRedialBlind = 150ms;
+/// The same when other lanes show that the peer is well, and how fast it answers.
+inline constexpr Duration kRedialInformed = 20ms;
+/// A lane that keeps failing waits between attempts, from the first figure
+/// doubling up to the second, until a connection has lasted for the third.
+inline constexpr Duration kShortestBackoff = 2ms;
+inline constexpr Duration kLongestBackoff = 32ms;
+inline constexpr Duration kStableAfter = 1s;
+/// How long fabric lanes that are still connecting keep data off the fallback.
+inline constexpr Duration kFabricGrace = 10ms;
+
+/// A target that is receiving says so this often, even if nothing is complete yet.
+inline constexpr Duration kHeartbeat = 50ms;
+
+/// What the simulator shrinks to reach rare paths, and benchmarks vary.
+struct Tuning {
+  /// With no progress for this long, an endpoint probes its lanes.
+  Duration probe_after = 10ms;
+  /// A lane that has delivered nothing for this long, though it was given bytes
+  /// and its siblings answer, loses its work to them.
+  Duration reissue_after = 100ms;
+
+  /// Large puts and gets are cut at multiples of this. At most wire::kMaxPieceBytes.
+  std::size_t piece_bytes = 64 << 10;
+  /// What a lane takes from the queue at a time.
+  std::size_t bundle_bytes = 256 << 10;
+  /// An endpoint's unacknowledged bytes and operations.
+  std::size_t window_bytes = 8 << 20;
+  std::size_t window_operations = 1 << 16;
+
+  /// What a target holds for one origin, ahead of its barriers.
+  std::size_t held_bytes = 48 << 20;
+  /// A target stops reading a connection while this much waits to be written to it.
+  std::size_t unsent_reply_bytes = 256 << 10;
+};
+
+}  // namespace stile::protocol

@@ -1,0 +1,80 @@
+#include "protocol/wire.hpp"
+
+namespace stile::protocol::wire {
+namespace {
+
+// Far beyond any real endpoint, and far from where sums would wrap.
+constexpr Sequence kHighestSequence{std::uint64_t{1} << 62U};
+
+bool decode_arrival(Bytes& body, Arrival& arrival) {
+  Descriptor& descriptor = arrival.descriptor;
+  if (!take(body, descriptor) || descriptor.length > kMaxPieceBytes ||
+      descriptor.barrier_distance > raw(arrival.sequence)) {
+    return false;
+  }
+  arrival.barrier = Sequence{raw(arrival.sequence) - descriptor.barrier_distance};
+
+  switch (descriptor.opcode) {
+    case Opcode::get:
+      return true;
+    case Opcode::put:
+      if (arrival.is_bulk()) return true;
+      if (body.size() < descriptor.length) return false;
+      arrival.data = body.data();
+      body = body.subspan(descriptor.length);
+      return true;
+    case Opcode::atomic:
+    case Opcode::fetch:
+      return (descriptor.length == 4 || descriptor.length == 8) &&
+             descriptor.atomic <= AtomicOp::bit_xor && take(body, arrival.operand) &&
+             (descriptor.atomic != AtomicOp::compare_swap || take(body, arrival.expected));
+  }
+  return false;
+}
+
+}  // namespace
+
+Frame peek_frame(Bytes input) {
+  Frame frame;
+  if (!take(input, frame.header)) return frame;
+  if (frame.header.type < FrameType::hello || frame.header.type > FrameType::reply ||
+      frame.header.body_bytes > kMaxBodyBytes) {
+    frame.state = Frame::State::malformed;
+  } else if (input.size() >= frame.header.body_bytes) {
+    frame.state = Frame::State::complete;
+    frame.body = input.first(frame.header.body_bytes);
+  }
+  return frame;
+}
+
+std::optional<Hello> decode_hello(Bytes frame) {
+  const Frame found = peek_frame(frame);
+  if (found.state != Frame::State::complete || found.header.type != FrameType::hello) {
+    return std::nullopt;
+  }
+  const auto hello = exactly<Hello>(found.body);
+  if (!hello || raw(hello->lane) >= kMaxLanes || hello->era == Era::none ||
+      hello->start < Sequence::first || hello->start > kHighestSequence) {
+    return std::nullopt;
+  }
+  return hello;
+}
+
+std::optional<Bundle> decode_bundle(Bytes body, std::size_t count, std::vector<Arrival>& arrivals) {
+  Bundle bundle;
+  if (!take(body, bundle) || bundle.first > kHighestSequence || count == 0 ||
+      count > body.size() / sizeof(Descriptor)) {
+    return std::nullopt;
+  }
+  arrivals.resize(count);
+  Sequence sequence = bundle.first;
+  for (Arrival& arrival : arrivals) {
+    arrival.sequence = sequence;
+    ++sequence;
+    if (!decode_arrival(body, arrival)) return std::nullopt;
+  }
+  if (!body.empty()) return std::nullopt;
+  return bundle;
+}
+
+}  // namespace stile::protocol::wire

@@ -1,0 +1,201 @@
+// The frames that cross a lane once its handshake is done (docs/protocol.md).
+// Integers are little-endian, and every structure here is laid out as it is sent.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <vector>
+
+#include "protocol/byte_queue.hpp"
+#include "protocol/ids.hpp"
+#include "stile/endpoint.hpp"
+
+namespace stile::protocol::wire {
+
+static_assert(std::endian::native == std::endian::little);
+
+/// No operation is sent this far beyond what its origin has confirmed.
+inline constexpr std::uint64_t kWindowOperations = 1 << 16;
+inline constexpr std::size_t kMaxPieceBytes = 64 << 10;
+/// A put up to this size travels inside its descriptor. A longer one is *bulk*,
+/// and goes from the caller's buffer to the socket to the region.
+inline constexpr std::size_t kMaxInlineBytes = 2 << 10;
+inline constexpr std::size_t kMaxBodyBytes = kMaxPieceBytes + 64;
+inline constexpr std::size_t kMaxAckRanges = 256;
+
+enum class FrameType : std::uint8_t {
+  // From the origin.
+  hello = 1,
+  bundle,
+  probe,
+  // From the target.
+  welcome,
+  ack,
+  results,
+  reply,
+};
+
+struct Header {
+  FrameType type{};
+  /// In a bundle: acknowledge as soon as everything up to my end is applied.
+  std::uint8_t flush = 0;
+  /// Descriptors in a bundle, ranges in an ack.
+  std::uint16_t count = 0;
+  /// What follows, apart from a bundle's bulk payloads.
+  std::uint32_t body_bytes = 0;
+};
+
+/// The first frame on every connection.
+struct Hello {
+  EndpointId endpoint{};
+  Incarnation incarnation{};  ///< Of the target, if the origin has met it.
+  SessionId session{};        ///< If any lane has been welcomed in this era.
+  Sequence start{};           ///< The era's first operation.
+  Era era{};
+  Generation generation{};
+  Generation keep{};  ///< The one older connection of this lane that is still wanted.
+  LaneId lane{};
+  std::uint8_t unused[3]{};
+};
+
+enum class Verdict : std::uint8_t {
+  welcome,
+  /// The connection to `keep` has bytes that the target has yet to get to.
+  welcome_but_busy,
+  /// The target is not the process, or has lost the session, that the hello names.
+  stranger,
+};
+
+struct Welcome {
+  Incarnation incarnation{};
+  SessionId session{};
+  Verdict verdict{};
+  std::uint8_t unused[7]{};
+};
+
+/// Consecutive operations: this, their descriptors, then their bulk payloads.
+struct Bundle {
+  Sequence first{};
+  Sequence confirmed{};  ///< The origin has the outcome of everything below this.
+};
+
+enum class Opcode : std::uint8_t { put, get, atomic, fetch };
+
+/// Followed by an inline put's bytes, or by an atomic's operand and, for
+/// compare_swap, its expected value.
+struct Descriptor {
+  Opcode opcode{};
+  AtomicOp atomic{};
+  std::uint16_t barrier_distance = 0;  ///< The operation's sequence minus its barrier.
+  std::uint32_t length = 0;            ///< For an atomic, the width of its word.
+  RegionKey key{};
+  std::uint64_t offset = 0;
+};
+
+/// Asks for an ack that reports on the lanes.
+struct Probe {
+  Sequence confirmed{};
+};
+
+/// Followed by `count` ranges applied above the floor and then, if it answers a
+/// probe, by `lanes` 32-bit figures: the microseconds since each delivered a byte.
+struct Ack {
+  Sequence floor{};     ///< Everything below is applied.
+  Sequence rejected{};  ///< The lowest operation that failed, or none.
+  Errc reason{};
+  std::uint8_t lanes = 0;
+  std::uint8_t unused[6]{};
+};
+
+/// A results frame is an array of these.
+struct Fetched {
+  Sequence sequence{};
+  std::uint64_t value = 0;
+};
+
+/// Answers a get. Followed by its bytes, unless it failed.
+struct Reply {
+  Sequence sequence{};
+  Errc code{};
+  std::uint8_t unused[7]{};
+};
+
+static_assert(sizeof(Header) == 8 && sizeof(Hello) == 48 && sizeof(Welcome) == 24 &&
+              sizeof(Bundle) == 16 && sizeof(Descriptor) == 24 && sizeof(Probe) == 8 &&
+              sizeof(Ack) == 24 && sizeof(Range) == 16 && sizeof(Fetched) == 16 &&
+              sizeof(Reply) == 16);
+static_assert(kWindowOperations - 1 <= UINT16_MAX, "barrier_distance must span the window");
+
+inline constexpr std::size_t kHelloFrameBytes = sizeof(Header) + sizeof(Hello);
+
+constexpr bool is_bulk(Opcode opcode, std::uint64_t length) {
+  return opcode == Opcode::put && length > kMaxInlineBytes;
+}
+
+/// The reasons for which a target may reject an operation.
+constexpr bool is_rejection(Errc code) {
+  return code == Errc::bad_key || code == Errc::out_of_bounds || code == Errc::misaligned ||
+         code == Errc::access_denied;
+}
+
+/// Takes a value off the front of `bytes`, if they hold one.
+template <typename T>
+[[nodiscard]] bool take(Bytes& bytes, T& value) {
+  if (bytes.size() < sizeof value) return false;
+  std::memcpy(&value, bytes.data(), sizeof value);
+  bytes = bytes.subspan(sizeof value);
+  return true;
+}
+
+/// The value, if `bytes` are exactly one.
+template <typename T>
+[[nodiscard]] std::optional<T> exactly(Bytes bytes) {
+  T value;
+  if (take(bytes, value) && bytes.empty()) return value;
+  return std::nullopt;
+}
+
+struct Frame {
+  enum class State : std::uint8_t { incomplete, complete, malformed };
+  State state = State::incomplete;
+  Header header;
+  Bytes body;
+
+  [[nodiscard]] std::size_t size() const { return sizeof(Header) + header.body_bytes; }
+};
+
+/// The frame at the front of `input`.
+[[nodiscard]] Frame peek_frame(Bytes input);
+
+/// Appends a frame's header and fixed part. The caller appends `extra_bytes` more.
+template <typename T>
+void append_frame(ByteQueue& out, FrameType type, const T& fixed, std::size_t extra_bytes = 0,
+                  std::size_t count = 0) {
+  out.append_value(Header{.type = type,
+                          .count = static_cast<std::uint16_t>(count),
+                          .body_bytes = static_cast<std::uint32_t>(sizeof fixed + extra_bytes)});
+  out.append_value(fixed);
+}
+
+[[nodiscard]] std::optional<Hello> decode_hello(Bytes frame);
+
+/// One operation of a bundle, decoded.
+struct Arrival {
+  Sequence sequence{};
+  Sequence barrier{};
+  Descriptor descriptor;
+  std::uint64_t operand = 0;
+  std::uint64_t expected = 0;
+  const std::byte* data = nullptr;  ///< An inline put's bytes, inside the decoded frame.
+
+  [[nodiscard]] bool is_bulk() const { return wire::is_bulk(descriptor.opcode, descriptor.length); }
+};
+
+/// Decodes all of a bundle before any of it is applied, so that a malformed one
+/// changes nothing.
+[[nodiscard]] std::optional<Bundle> decode_bundle(Bytes body, std::size_t count,
+                                                  std::vector<Arrival>& arrivals);
+
+}  // namespace stile::protocol::wire
