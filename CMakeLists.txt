@@ -30,5 +30,5 @@ enable_testing()
 include(GoogleTest)
 
 add_subdirectory(src)
-add_subdirectory(tests)
 add_subdirectory(bench)
+add_subdirectory(tests)

@@ -22,13 +22,11 @@ endfunction()
 stile_peer(ucx ucx)
 stile_peer(libfabric libfabric)
 
-if(TARGET stile::stile)
-  # The subcommands are a library so that tests can link them.
-  file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
-  list(FILTER sources EXCLUDE REGEX "/bench/peers/[^/]*$")
-  add_library(stile_bench STATIC ${sources})
-  target_link_libraries(stile_bench PUBLIC stile_bench_common stile::stile CLI11::CLI11 ${CMAKE_DL_LIBS})
+# The subcommands are a library so that tests can link them.
+file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
+list(FILTER sources EXCLUDE REGEX "/bench/peers/[^/]*$")
+add_library(stile_bench STATIC ${sources})
+target_link_libraries(stile_bench PUBLIC stile_bench_common stile::stile CLI11::CLI11 ${CMAKE_DL_LIBS})
 
-  add_executable(stile-bench main.cpp)
-  target_link_libraries(stile-bench PRIVATE stile_bench)
-endif()
+add_executable(stile-bench main.cpp)
+target_link_libraries(stile-bench PRIVATE stile_bench)

@@ -1,7 +1,3 @@
-if(NOT TARGET stile-bench)
-  return()
-endif()
-
 stile_test(pair stile_bench)
 
 # stile_pair_test(NAME OPTION...) passes if a short run finds nothing wrong. The ring is small so
