@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/markers.hpp"
 #include "values/check.hpp"
 
 namespace stile::protocol {
@@ -52,6 +53,7 @@ void LaneTable::tend(Instant now, Instant waiting_since) {
 void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
   if (lane.current != nullptr && !lane.current->is_up() &&
       now - lane.current->dialled_at > kPeerDeadline) {
+    STILE_RARE("lanes: dial timed out");
     lose(*lane.current, now);
   }
   if (now < lane.retry_at) return;
@@ -128,11 +130,13 @@ void LaneTable::handle_welcome(OriginChannel& channel, bool kept_is_busy, Instan
   observe_round_trip(now - std::min(now, channel.greeted_at));
   if (&channel == lane.rival && kept_is_busy && lane.current->is_up()) {
     // Busy is not dead, and replacing the connection would only add to the load.
+    STILE_RARE("lanes: busy connection kept");
     lane.current->heard_at = now;
     hang_up(channel);
     return;
   }
   if (&channel == lane.rival) {
+    STILE_RARE("lanes: rival wins");
     lane.lost_connection |= lane.current->is_up();
     hang_up(*lane.current);
   } else if (lane.rival != nullptr) {
@@ -149,6 +153,7 @@ void LaneTable::handle_report(OriginChannel& witness, std::span<const std::uint3
   const Instant asked_at = std::min(now, std::exchange(witness.probe_sent_at, kNever));
   witness.probe_wanted_at = kNever;
   witness.probe_queued = false;
+  STILE_RARE_IF(witness.silent, "lanes: silent lane recovers");
   witness.silent = false;
   if (OriginChannel* rival = (*this)[witness.lane].rival) hang_up(*rival);
   choose_carriers(now);
@@ -169,6 +174,7 @@ void LaneTable::handle_report(OriginChannel& witness, std::span<const std::uint3
 }
 
 void LaneTable::silence(OriginChannel& channel, Instant now) {
+  STILE_RARE("lanes: lane silenced");
   channel.silent = true;
   channel.invited = false;
   orphan_flights(channel);

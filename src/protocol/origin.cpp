@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "protocol/markers.hpp"
 #include "values/check.hpp"
 
 namespace stile::protocol {
@@ -82,10 +83,12 @@ void Origin::handle_timeout(Instant now) {
   if (now < deadline_) return;
   if (const Duration late = now - deadline_; late > kOwnPause) {
     // We were not listening, which is not the peer's fault.
+    STILE_RARE("origin: was itself paused");
     answered_at_ = std::min(now, answered_at_ + late);
     progress_at_ = std::min(now, progress_at_ + late);
   }
   if (now - answered_at_ >= kPeerDeadline || now - progress_at_ >= kProgressDeadline) {
+    STILE_RARE_IF(now - answered_at_ < kPeerDeadline, "origin: answers but no progress");
     fail({.code = Errc::peer_failed}, Errc::peer_failed);
   } else {
     if (now - progress_at_ >= tuning_.probe_after + lanes_.round_trip()) lanes_.probe_all(now);
@@ -118,6 +121,7 @@ void Origin::retire() {
   // from its buffer. The caller gets it back when that call has returned.
   Sequence in_use = Sequence::none;
   for (const auto& channel : lanes_.channels()) in_use = std::min(in_use, channel->in_use);
+  STILE_RARE_IF(in_use < queue_.floor(), "origin: completion waits for a write");
   queue_.retire(in_use, completions_);
 }
 

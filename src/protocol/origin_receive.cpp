@@ -3,6 +3,7 @@
 #include <array>
 #include <cstring>
 
+#include "protocol/markers.hpp"
 #include "protocol/origin.hpp"
 
 namespace stile::protocol {
@@ -29,6 +30,7 @@ void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
     follow_up();
     return;
   }
+  STILE_RARE_IF(channel.accused, "origin: accused lane acquitted");
   channel.accused = false;
   channel.heard_at = now;
   // A welcome is not an answer: a path can pass handshakes and nothing else.
@@ -74,6 +76,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   if (welcome->verdict == wire::Verdict::stranger ||
       (incarnation_ != Incarnation::unknown && incarnation_ != welcome->incarnation) ||
       (session_ != SessionId::unknown && session_ != welcome->session)) {
+    STILE_RARE_IF(welcome->verdict != wire::Verdict::stranger, "origin: welcomes disagree");
     fail({.code = Errc::peer_restarted}, Errc::peer_restarted);
     return true;
   }
@@ -117,6 +120,7 @@ bool Origin::handle_results(Bytes body) {
   for (wire::Fetched fetched; wire::take(body, fetched);) {
     if (fetched.sequence >= unsent_) return false;
     Operation* fetch = queue_.awaiting(fetched.sequence);
+    STILE_RARE_IF(fetch == nullptr, "origin: duplicate result");
     if (fetch == nullptr) continue;
     if (fetch->opcode != wire::Opcode::fetch) return false;
     fetch->operand = fetched.value;
@@ -132,6 +136,7 @@ bool Origin::handle_reply(Bytes body) {
   // The whole reply is here before the first byte is copied, so a twin's cannot
   // be half way into a buffer that the caller has got back.
   Operation* get = queue_.awaiting(reply.sequence);
+  STILE_RARE_IF(get == nullptr, "origin: duplicate reply");
   if (get == nullptr || reply.sequence >= rejected_) return true;
   if (get->opcode != wire::Opcode::get) return false;
   if (reply.code != Errc::ok) return handle_rejection(reply.sequence, reply.code);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "protocol/markers.hpp"
 #include "protocol/origin.hpp"
 #include "values/check.hpp"
 
@@ -50,6 +51,7 @@ Range Origin::next_run() {
     orphans.erase_below(run.begin);
     if (!run.empty()) return {run.begin, std::min(run.end, rejected_)};
   }
+  STILE_RARE_IF(flight_bytes() >= tuning_.window_bytes, "origin: window full");
   if (flight_bytes() >= tuning_.window_bytes) return {};
   return {unsent_,
           std::min({queue_.tail(), rejected_, queue_.floor() + tuning_.window_operations})};
@@ -102,6 +104,7 @@ std::span<const Bytes> Origin::begin_write(OriginChannel& channel) {
     const auto& [sequence, unsent] = channel.payloads[at];
     if (sequence < queue_.floor()) {
       // A twin got there first, so the target discards the rest of this one.
+      STILE_RARE("origin: frame finished with filler");
       channel.slices.push_back(Bytes(kFiller).first(unsent.size()));
     } else {
       channel.slices.push_back(unsent);
@@ -166,6 +169,7 @@ void Origin::compose_bundle(OriginChannel& channel) {
     return;
   }
   const bool reissue = run.begin < unsent_;
+  STILE_RARE_IF(reissue && lanes_[channel.lane].fallback, "origin: reissue on the fallback");
   const std::size_t frame_at = channel.output.size();
   wire::append_frame(channel.output, wire::FrameType::bundle,
                      wire::Bundle{.first = run.begin, .confirmed = queue_.floor()});

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/markers.hpp"
 #include "values/check.hpp"
 
 namespace stile::protocol {
@@ -20,6 +21,7 @@ TargetChannel& Target::handle_hello(const wire::Hello& hello) {
   // Without the record of what was applied, a reissue could be applied again.
   if ((hello.incarnation != Incarnation::unknown && hello.incarnation != host_.incarnation) ||
       (hello.session != SessionId::unknown && hello.session != session_)) {
+    STILE_RARE("target: stranger refused");
     channel.state = State::refused;
     compose_welcome(channel);
     return channel;
@@ -27,6 +29,8 @@ TargetChannel& Target::handle_hello(const wire::Hello& hello) {
   // A handshake that was held up must not evict the connection that replaced it.
   Generation& highest = generations_[raw(hello.lane)];
   if (hello.era < era_ || hello.generation <= highest) {
+    STILE_RARE_IF(hello.era < era_, "target: hello from an old era");
+    STILE_RARE_IF(hello.era == era_, "target: hello from an old generation");
     channel.state = State::closed;
     return channel;
   }
@@ -59,6 +63,7 @@ void Target::close(TargetChannel& channel) {
 
 void Target::handle_closed(TargetChannel& channel) {
   STILE_CHECK(!channel.reading);
+  STILE_RARE_IF(channel.staging, "target: closed while staging");
   if (channel.staging) held_.release(*channel.staging);
   std::erase(wakeups_, &channel);
   std::erase_if(channels_, [&](const auto& owned) { return owned.get() == &channel; });

@@ -1,6 +1,7 @@
 // The rules by which the target touches memory: in order, exactly once, never late.
 #include <algorithm>
 
+#include "protocol/markers.hpp"
 #include "protocol/target.hpp"
 
 namespace stile::protocol {
@@ -33,10 +34,12 @@ Target::Destination Target::destination(TargetChannel& channel, const Arrival& p
   const auto missing = [&](std::byte* start) {
     return MutableBytes(start, put.descriptor.length).subspan(channel.received_bytes);
   };
+  STILE_RARE_IF(channel.received_bytes > 0 && !is_wanted(put), "target: half a put is unwanted");
   if (!channel.staging && !is_wanted(put)) return {Kind::discard};
   if (!channel.staging && !is_ready(put)) {
     channel.staging = held_.reserve(put);
     if (!channel.staging) {
+      STILE_RARE("target: no room to stage a put");
       channel.wait = Wait::memory;
       return {Kind::wait};
     }
@@ -44,11 +47,13 @@ Target::Destination Target::destination(TargetChannel& channel, const Arrival& p
   if (channel.staging) return {Kind::staging, missing(channel.staging->payload.get())};
 
   if (twin_is_writing(put)) {
+    STILE_RARE("target: put waits for its twin");
     channel.wait = Wait::twin;
     return {Kind::wait};
   }
   const auto [at, error] = channel.pins.resolve(put.descriptor);
   if (error == Errc::ok) return {Kind::region, missing(at)};
+  STILE_RARE_IF(channel.received_bytes > 0, "target: key revoked in mid-put");
   reject(channel, put.sequence, error);
   return {Kind::discard};
 }
@@ -56,6 +61,7 @@ Target::Destination Target::destination(TargetChannel& channel, const Arrival& p
 // For an operation that is here in full, and ready.
 void Target::apply(TargetChannel& channel, const Arrival& arrival) {
   if (!is_wanted(arrival)) {
+    STILE_RARE_IF(arrival.descriptor.opcode == Opcode::fetch, "target: unwanted fetch");
     if (arrival.sequence < rejected_) ++counters_.duplicates_dropped;
     return;
   }
@@ -70,6 +76,7 @@ void Target::apply(TargetChannel& channel, const Arrival& arrival) {
     const std::uint64_t old = apply_atomic(arrival, at);
     if (arrival.descriptor.opcode == Opcode::fetch) results_.push({arrival.sequence, old});
   }
+  STILE_TOUCHED(arrival.sequence, at, arrival.descriptor.length);
   mark_applied(arrival);
 }
 
@@ -79,6 +86,7 @@ void Target::apply(TargetChannel& channel, const Arrival& arrival) {
 void Target::answer_get(TargetChannel& channel, const Arrival& get) {
   if (get.sequence >= rejected_) return;
   if (get.sequence < confirmed_) {
+    STILE_RARE("target: confirmed get dropped");
     ++counters_.duplicates_dropped;
     return;
   }
@@ -87,6 +95,7 @@ void Target::answer_get(TargetChannel& channel, const Arrival& get) {
   wire::append_frame(channel.output, wire::FrameType::reply,
                      wire::Reply{.sequence = get.sequence, .code = error}, bytes.size());
   channel.output.append(bytes);
+  if (error == Errc::ok) STILE_TOUCHED(get.sequence, at, bytes.size());
   if (error != Errc::ok) {
     channel.ack_due = true;
   } else if (is_wanted(get)) {
@@ -115,6 +124,7 @@ void Target::reject(TargetChannel& channel, Sequence sequence, Errc reason) {
 void Target::follow_up(TargetChannel& channel) {
   while (const Arrival* ready = held_.next_ready(applied_.floor())) {
     // The twin's own follow-up will come back to it.
+    STILE_RARE_IF(twin_is_writing(*ready), "target: held put waits for its twin");
     if (twin_is_writing(*ready)) break;
     const HeldOperations::Held held = held_.pop();
     apply(channel, held.arrival);

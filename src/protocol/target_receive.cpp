@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/markers.hpp"
 #include "protocol/target.hpp"
 
 namespace stile::protocol {
@@ -62,6 +63,7 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
   const bool written = !std::exchange(channel.writing, {}).empty();
   if (!channel.is_open()) {
     // Its operations may belong to an era that has ended.
+    STILE_RARE_IF(written, "target: closed in mid-write");
     channel.pins.release();
     for (const auto& other : channels_) wake(*other);
     return;
@@ -154,6 +156,7 @@ bool Target::take_small(TargetChannel& channel, const Arrival& arrival) {
       return false;
     }
     if (channel.output.size() >= tuning_.unsent_reply_bytes) {
+      STILE_RARE("target: replies back up");
       channel.wait = Wait::output;
       return false;
     }
@@ -162,8 +165,10 @@ bool Target::take_small(TargetChannel& channel, const Arrival& arrival) {
     apply(channel, arrival);
   } else if (auto held = held_.reserve(arrival)) {
     if (held->payload) std::copy_n(arrival.data, arrival.descriptor.length, held->payload.get());
+    STILE_RARE("target: small operation held");
     held_.hold(std::move(*held));
   } else {
+    STILE_RARE("target: no room to hold an operation");
     channel.wait = Wait::memory;
     return false;
   }
@@ -179,6 +184,7 @@ bool Target::take_payload(TargetChannel& channel, const Arrival& put) {
   const std::size_t count =
       std::min<std::size_t>(channel.input.size(), put.descriptor.length - channel.received_bytes);
   if (!to.bytes.empty()) std::copy_n(channel.input.bytes().data(), count, to.bytes.data());
+  if (to.kind == Destination::Kind::region) STILE_TOUCHED(put.sequence, to.bytes.data(), count);
   channel.input.consume(count);
   received(channel, count, to.kind == Destination::Kind::region);
   return true;

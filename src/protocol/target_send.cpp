@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "protocol/markers.hpp"
 #include "protocol/target.hpp"
 
 namespace stile::protocol {
@@ -21,6 +22,7 @@ Bytes Target::begin_write(TargetChannel& channel, Instant now) {
     channel.acknowledged_at = now;
     wake(channel);
   }
+  STILE_RARE_IF(channel.state == State::greeted, "target: welcome waits for an old write");
   // News for an origin that does not read stays one flag, however much there is.
   if ((channel.ack_due || channel.report_due) &&
       channel.output.size() < tuning_.unsent_reply_bytes) {
