@@ -1,0 +1,217 @@
+// The two seconds after which a peer has failed, and what follows them.
+#include <functional>
+
+#include "support/handoffs.hpp"
+#include "support/pair.hpp"
+
+namespace stile::test {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+struct Outage {
+  std::string name;
+  std::function<void(Pair&)> begin;
+  std::function<void(Pair&)> end;
+};
+
+Outage injected(std::string name, const Fault& fault) {
+  return {std::move(name), [=](Pair& pair) { pair.target.inject(fault); },
+          [](Pair& pair) { pair.target.clear_faults(); }};
+}
+
+std::vector<Outage> outages_that_the_target_survives() {
+  return {
+      {"Stopped", [](Pair& pair) { pair.target.stop(); }, [](Pair& pair) { pair.target.resume(); }},
+      injected("Stalled", {.action = FaultAction::stall}),
+      injected("Dropped", {.action = FaultAction::drop}),
+      injected("Refused", {.action = FaultAction::kill}),
+      injected("Mute", {.action = FaultAction::drop, .direction = FaultDirection::sent}),
+  };
+}
+
+std::vector<Outage> all_outages() {
+  auto outages = outages_that_the_target_survives();
+  outages.push_back({"Killed", [](Pair& pair) { pair.target.kill(); },
+                     [](Pair& pair) { pair.target.restart(); }});
+  return outages;
+}
+
+std::string outage_name(const testing::TestParamInfo<Outage>& info) {
+  return info.param.name;
+}
+
+using LongOutageTimed = PairTestWith<Outage>;
+
+TEST_P(LongOutageTimed, FailsOperationsAtTwoSecondsAndThenAResetIsAllThatIsNeeded) {
+  const ConstBytes lost = block(kBlockBytes, 1);
+  const ConstBytes fresh = block(kBlockBytes, 2);
+  use_lanes();
+  GetParam().begin(*this);
+
+  const auto issued = Clock::now();
+  must(endpoint.put(lost, target.at(kSlot), Tag{1}));
+  endpoint.fence();
+  must(endpoint.fetch_add(target.at(kOtherCounter), 1, Tag{2}));
+  const Completion first = next();
+  const double first_seconds = Seconds(Clock::now() - issued).count();
+  const Completion second = next();
+  const double second_seconds = Seconds(Clock::now() - issued).count();
+
+  EXPECT_EQ(first.code, Errc::peer_failed);
+  EXPECT_EQ(second.code, Errc::peer_failed);
+  EXPECT_GE(first_seconds, 2.0);
+  EXPECT_LE(second_seconds, 2.25);
+  ASSERT_TRUE(endpoint.error());
+  EXPECT_NE(endpoint.error()->message().find(target.address().lanes[0].socket.to_string()),
+            std::string_view::npos)
+      << endpoint.error()->message();
+
+  GetParam().end(*this);
+  EXPECT_NE(code_of(endpoint.add(target.at(kCounter), 1)), Errc::ok) << "the error must stick";
+  must(endpoint.reset());
+  hand_off(fresh, kSlot, Tag{3});
+  EXPECT_EQ(next().code, Errc::ok);
+  use_lanes();
+  EXPECT_TRUE(target.holds(kSlot, fresh));
+  EXPECT_EQ(target.counter(kCounter), 1U);
+  EXPECT_LE(target.counter(kOtherCounter), 1U);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LongOutageTimed, testing::ValuesIn(all_outages()), outage_name);
+
+using ShortOutageTimed = PairTestWith<Outage>;
+
+TEST_P(ShortOutageTimed, OfOneAndAHalfSecondsFailsNothing) {
+  use_lanes();
+  Handoffs handoffs(endpoint, origin.completions(), target, {});
+  const auto began = Clock::now();
+  GetParam().begin(*this);
+  handoffs.send(4);
+  std::this_thread::sleep_until(began + 1500ms);
+  ASSERT_TRUE(nothing_completed());
+  GetParam().end(*this);
+
+  handoffs.send(4);
+  EXPECT_EQ(handoffs.finish(), 0U);
+  EXPECT_EQ(counters().errors, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(, ShortOutageTimed, testing::ValuesIn(outages_that_the_target_survives()),
+                         outage_name);
+
+using DeadlineTimed = PairTest;
+
+TEST_F(DeadlineTimed, APeerThatWasNeverReachedFailsAtTwoSecondsToo) {
+  target.kill();
+  const auto issued = Clock::now();
+  must(endpoint.add(target.at(kCounter), 1, Tag{}));
+  EXPECT_EQ(next().code, Errc::peer_failed);
+  const double seconds = Seconds(Clock::now() - issued).count();
+  EXPECT_GE(seconds, 2.0);
+  EXPECT_LE(seconds, 2.25);
+}
+
+TEST_F(DeadlineTimed, CountsFromWhenWorkBeganToWaitAndLaterWorkDoesNotExtendIt) {
+  use_lanes();
+  target.stop();
+  std::this_thread::sleep_for(1s);  // An outage that nothing waits through does not count.
+
+  const auto issued = Clock::now();
+  must(endpoint.add(target.at(kCounter), 1, Tag{}));
+  std::optional<Completion> outcome;
+  while (!(outcome = origin.completions().wait(100ms)) && Clock::now() < issued + kPatience) {
+    std::ignore = endpoint.add(target.at(kCounter), 1);
+  }
+  const double seconds = Seconds(Clock::now() - issued).count();
+  EXPECT_EQ(outcome.value().code, Errc::peer_failed);
+  EXPECT_GE(seconds, 2.0);
+  EXPECT_LE(seconds, 2.25);
+}
+
+TEST(Deadline, TimeForWhichTheOriginWasItselfStoppedDoesNotCount) {
+  PeerProcess sender;
+  PeerProcess receiver;
+  receiver.inject(kStallEverything);
+  sender.hand_off(receiver.address(), kBlockBytes, receiver.at(kSlot), receiver.at(kCounter));
+  sender.stop();
+  std::this_thread::sleep_for(2500ms);
+  sender.resume();
+  // The sender wakes to silence, so it cannot be saved by replies that were waiting for it.
+  std::this_thread::sleep_for(200ms);
+  EXPECT_EQ(sender.counters().peer_failures, 0U);
+  receiver.clear_faults();
+
+  EXPECT_EQ(sender.finish_handoff(), Errc::ok);
+  EXPECT_EQ(receiver.counter(kCounter), 1U);
+}
+
+using Restart = PairTest;
+
+TEST_F(Restart, WorkThatTheDeadTargetHadNotAppliedFailsAndNeverReachesItsReplacement) {
+  use_lanes();
+  target.stop();
+  hand_off(block(kBlockBytes, 1), kSlot, Tag{});
+  target.restart();
+
+  EXPECT_EQ(next().code, Errc::peer_restarted);
+  EXPECT_EQ(target.counters().applied_operations, 0U);
+
+  must(endpoint.reset());
+  use_lanes();
+  EXPECT_TRUE(untouched(target.bytes(0, kSlot + kBlockBytes)));
+}
+
+TEST_F(Restart, AnIdleEndpointLearnsOfItBeforeAnythingIsApplied) {
+  use_lanes();
+  target.restart();
+
+  // Even with the new handle: the caller has not yet seen that the old memory is gone.
+  const Errc call = code_of(endpoint.add(target.at(kCounter), 1, Tag{}));
+  EXPECT_EQ(call == Errc::ok ? next().code : call, Errc::peer_restarted);
+  EXPECT_EQ(target.counter(kCounter), 0U);
+}
+
+TEST_F(Restart, TheOldProcesssHandlesMeanNothingToTheNewOne) {
+  const RemoteAddress stale = target.at(kCounter);
+  target.restart();
+  must(endpoint.add(stale, 1, Tag{}));
+  EXPECT_EQ(next().code, Errc::bad_key);
+  EXPECT_EQ(target.counter(kCounter), 0U);
+}
+
+TEST_F(Restart, AResetThatFindsNoPeerFailsAndThatErrorSticksUntilTheNextReset) {
+  use_lanes();
+  target.kill();
+  must(endpoint.reset(Tag{}));
+  EXPECT_EQ(next().code, Errc::peer_failed);
+  target.restart();
+  EXPECT_NE(code_of(endpoint.add(target.at(kCounter), 1)), Errc::ok);
+
+  must(endpoint.reset(Tag{}));
+  EXPECT_EQ(next().code, Errc::ok);
+  must(endpoint.add(target.at(kCounter), 1));
+  EXPECT_EQ(flush(), Errc::ok);
+  EXPECT_EQ(target.counter(kCounter), 1U);
+}
+
+TEST(DeadOrigin, OneKilledInMidBlockNeverAnnouncesItAndItsSuccessorIsServed) {
+  PeerProcess sender;
+  PeerProcess receiver;
+  fill_pattern(sender.bytes(0, kPieceBytes), 1);
+  sender.inject(stall_in_mid_piece(FaultDirection::sent));
+  sender.hand_off(receiver.address(), kPieceBytes, receiver.at(kSlot), receiver.at(kCounter));
+  await_half_written(receiver.bytes(kSlot, kPieceBytes));
+  sender.kill();
+  await("the target sees the origin go", [&] { return receiver.origins().connections == 0; });
+  EXPECT_EQ(receiver.counter(kCounter), 0U);
+
+  sender.restart();
+  sender.hand_off(receiver.address(), kPieceBytes, receiver.at(kSlot), receiver.at(kCounter));
+  EXPECT_EQ(sender.finish_handoff(), Errc::ok);
+  EXPECT_TRUE(receiver.holds(kSlot, sender.bytes(0, kPieceBytes)));
+  EXPECT_EQ(receiver.counter(kCounter), 1U);
+}
+
+}  // namespace
+}  // namespace stile::test

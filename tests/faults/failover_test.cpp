@@ -1,0 +1,142 @@
+// Work leaves a broken lane, and comes back when the lane does.
+#include <random>
+
+#include "support/handoffs.hpp"
+#include "support/pair.hpp"
+
+namespace stile::test {
+namespace {
+
+class Failover : public PairTestWith<FaultAction> {
+ protected:
+  void break_the_fabric() {
+    for (unsigned index = 0; index < kFabricLanes; ++index) {
+      must(origin.inject({.action = GetParam(), .lane = index}));
+    }
+  }
+
+  Handoffs handoffs_{endpoint, origin.completions(), target, {}};
+};
+
+TEST_P(Failover, HandoffsGoOnWithoutABrokenLaneAndItCarriesDataAgainAfterwards) {
+  use_lanes();
+  handoffs_.send(2);
+  must(origin.inject({.action = GetParam(), .lane = 1}));
+  handoffs_.send(8);
+  EXPECT_EQ(handoffs_.finish(), 0U);
+  await("the lane is seen to be broken", [&] {
+    handoffs_.send();
+    return lane(1).state != LaneState::up;
+  });
+  EXPECT_EQ(handoffs_.finish(), 0U);
+
+  origin.clear_faults();
+  use_lanes(1);
+  EXPECT_EQ(counters().errors, 0U);
+}
+
+TEST_P(Failover, WithAllFabricLanesDownHandoffsUseTheFallbackAndThenMoveBack) {
+  use_lanes();
+  break_the_fabric();
+  const std::uint64_t before_bytes = lane(kFallbackLane).sent_bytes;
+  handoffs_.send(8);
+  EXPECT_EQ(handoffs_.finish(), 0U);
+  EXPECT_GE(lane(kFallbackLane).sent_bytes - before_bytes, 8 * kBlockBytes);
+
+  origin.clear_faults();
+  use_lanes();
+  await("handoffs leave the fallback", [&] {
+    const std::uint64_t fallback_bytes = lane(kFallbackLane).sent_bytes;
+    handoffs_.send(8);
+    EXPECT_EQ(handoffs_.finish(), 0U);
+    return lane(kFallbackLane).sent_bytes == fallback_bytes;
+  });
+}
+
+TEST_P(Failover, TheFallbackAloneKeepsAPeerAliveBeyondTheDeadline) {
+  break_the_fabric();
+  for (const auto began = Clock::now(); Clock::now() < began + 2500ms;) {
+    handoffs_.send();
+    ASSERT_EQ(handoffs_.finish(), 0U);
+    std::this_thread::sleep_for(20ms);  // Spares the machine; nothing depends on it.
+  }
+  EXPECT_EQ(counters().peer_failures, 0U);
+}
+
+TEST_P(Failover, AFaultWithADurationEndsByItself) {
+  use_lanes();
+  const auto began = Clock::now();
+  target.inject({.action = GetParam(), .duration = 300ms});
+  handoffs_.send();
+  EXPECT_EQ(handoffs_.finish(), 0U);
+  EXPECT_GE(Clock::now() - began, 300ms);
+}
+
+TEST_P(Failover, AFaultOnAPortTakesThatLaneFromEveryPeer) {
+  const PeerProcess second;
+  Endpoint to_second = origin.connect(second.address());
+  must(origin.inject({.action = GetParam(), .lane = 2}));
+  const ConstBytes data = block(8 * kBlockBytes, 1);
+  must(endpoint.put(data, target.at(16 * kMiB), Tag{}));
+  must(to_second.put(data, second.at(16 * kMiB), Tag{}));
+  ASSERT_EQ(next().code, Errc::ok);
+  ASSERT_EQ(next().code, Errc::ok);
+
+  for (const auto& each : origin.snapshot().endpoints)
+    EXPECT_NE(each.lanes[2].state, LaneState::up);
+  EXPECT_TRUE(target.holds(16 * kMiB, data));
+  EXPECT_TRUE(second.holds(16 * kMiB, data));
+}
+
+INSTANTIATE_TEST_SUITE_P(, Failover, every_fault_action(), action_name);
+
+using Flapping = PairTestWith<unsigned>;
+
+TEST_P(Flapping, LanesThatBreakAtRandomFromEitherEndTearNoBlockAndFailNothing) {
+  std::mt19937 random(GetParam());
+  auto below = [&](unsigned bound) { return static_cast<unsigned>(random() % bound); };
+  Handoffs handoffs(endpoint, origin.completions(), target, {.block_bytes = 8 * kPieceBytes + 24});
+  for (int round = 0; round < 60; ++round) {
+    const Fault fault{.action = static_cast<FaultAction>(below(3)),
+                      .lane = below(4),
+                      .duration = std::chrono::milliseconds(1 + below(30)),
+                      .direction = static_cast<FaultDirection>(below(3)),
+                      .after_bytes = below(2 * kPieceBytes)};
+    if (below(2) == 0) {
+      must(origin.inject(fault));
+    } else {
+      target.inject(fault);
+    }
+    handoffs.send(5);
+  }
+  EXPECT_EQ(handoffs.finish(), 0U);
+  EXPECT_GT(counters().lanes_replaced, 0U);
+  EXPECT_EQ(counters().errors, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, Flapping, testing::Range(0U, 4U));
+
+using Injection = PairTest;
+
+TEST_F(Injection, ALaneThatTheNodeLacksIsRefused) {
+  EXPECT_EQ(code_of(origin.inject({.lane = kMaxLanes})), Errc::invalid_argument);
+}
+
+TEST_F(Injection, ATargetCanSingleOutOneOfItsOrigins) {
+  Node other = must(Node::start({}));
+  Endpoint from_other = other.connect(target.address());
+  use_lanes();
+  target.inject({.action = FaultAction::stall, .peer = origin.address()});
+
+  must(endpoint.add(target.at(kCounter), 1, Tag{}));
+  must(from_other.add(target.at(kOtherCounter), 1, Tag{}));
+  EXPECT_EQ(next_completion(other.completions()).code, Errc::ok);
+  EXPECT_EQ(target.counter(kCounter), 0U);
+
+  target.clear_faults();
+  EXPECT_EQ(next().code, Errc::ok);
+  EXPECT_EQ(target.counter(kCounter), 1U);
+}
+
+}  // namespace
+}  // namespace stile::test

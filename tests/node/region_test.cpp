@@ -1,0 +1,154 @@
+// Regions as their owner sees them. Here the target is in the test's own process,
+// where a sanitizer can tell whether its memory is touched at the wrong time.
+#include <sys/mman.h>
+
+#include <set>
+
+#include "support/pair.hpp"
+
+namespace stile::test {
+namespace {
+
+class Regions : public testing::Test {
+ protected:
+  Errc outcome(const Status& issued) {
+    must(issued);
+    return next_completion(origin_.completions()).code;
+  }
+
+  std::vector<std::byte> data_ = pattern(kBlockBytes, 1);
+  std::vector<std::byte> memory_ = std::vector<std::byte>(kSlot + 8 * kBlockBytes);
+  Node target_ = must(Node::start({}));
+  Node origin_ = must(Node::start({}));
+  Region region_ = must(target_.register_region(memory_));
+  Endpoint endpoint_ = origin_.connect(target_.address());
+};
+
+TEST_F(Regions, AHandleAndAnAddressWorkAfterATripThroughText) {
+  const RegionHandle handle = must(RegionHandle::parse(region_.handle().to_string()));
+  EXPECT_EQ(handle.size_bytes, memory_.size());
+  EXPECT_EQ(handle.rights, Rights::all);
+  EXPECT_EQ(region_.memory().data(), memory_.data());
+  Endpoint parsed = origin_.connect(must(Address::parse(target_.address().to_string())));
+  EXPECT_EQ(parsed.peer(), target_.address());
+  EXPECT_EQ(outcome(parsed.put(data_, handle.at(0), Tag{})), Errc::ok);
+  EXPECT_TRUE(same(std::span(memory_).first(kBlockBytes), data_));
+}
+
+TEST_F(Regions, KeysAreAllDifferentAndEveryBitOfThemVaries) {
+  std::set<RegionKey> keys;
+  std::array<int, 64> ones{};
+  for (int i = 0; i < 1000; ++i) {
+    const RegionKey key = must(target_.register_region(memory_)).handle().key;
+    keys.insert(key);
+    for (unsigned bit = 0; bit < 64; ++bit) {
+      ones[bit] += static_cast<int>(static_cast<std::uint64_t>(key) >> bit & 1U);
+    }
+  }
+  EXPECT_EQ(keys.size(), 1000U);
+  for (const int count : ones) EXPECT_NEAR(count, 500, 150);  // Over nine standard deviations.
+  EXPECT_EQ(target_.snapshot().regions, 1U);
+}
+
+TEST_F(Regions, EachRightAloneAllowsItsOwnOperation) {
+  std::array<std::byte, 8> into{};
+  const Region writable = must(target_.register_region(memory_, Rights::write));
+  const Region readable = must(target_.register_region(memory_, Rights::read));
+  const Region atomic = must(target_.register_region(memory_, Rights::atomic));
+  EXPECT_EQ(outcome(endpoint_.put(data_, writable.handle().at(0), Tag{})), Errc::ok);
+  EXPECT_EQ(outcome(endpoint_.get(into, readable.handle().at(0), Tag{})), Errc::ok);
+  EXPECT_EQ(outcome(endpoint_.fetch_add(atomic.handle().at(0), 1, Tag{})), Errc::ok);
+  EXPECT_TRUE(same(into, std::span(data_).first(8)));
+}
+
+TEST_F(Regions, RegisteringTouchesNoPage) {
+  void* forbidden = mmap(nullptr, kMiB, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(forbidden, MAP_FAILED);
+  EXPECT_TRUE(target_.register_region({static_cast<std::byte*>(forbidden), kMiB}));
+  munmap(forbidden, kMiB);
+}
+
+TEST_F(Regions, RevokingOneKeyLeavesAnotherOnTheSameMemory) {
+  Region twin = must(target_.register_region(memory_));
+  const RegionHandle revoked = twin.handle();
+  twin.revoke();
+  twin.revoke();
+  EXPECT_EQ(outcome(endpoint_.add(region_.handle().at(0), 1, Tag{})), Errc::ok);
+  EXPECT_EQ(outcome(endpoint_.add(revoked.at(0), 1, Tag{})), Errc::bad_key);
+}
+
+TEST_F(Regions, AssigningOverOneRevokesIt) {
+  const RegionHandle replaced = region_.handle();
+  EXPECT_EQ(outcome(endpoint_.add(replaced.at(0), 1, Tag{})), Errc::ok);
+  region_ = must(target_.register_region(memory_));
+  EXPECT_EQ(outcome(endpoint_.add(region_.handle().at(0), 1, Tag{})), Errc::ok);
+  EXPECT_EQ(outcome(endpoint_.add(replaced.at(0), 1, Tag{})), Errc::bad_key);
+}
+
+TEST_F(Regions, MemoryIsNotTouchedOnceRevokeReturnsUnderFullLoad) {
+  std::vector<std::byte> into(kBlockBytes);
+  for (int round = 0; round < 30; ++round) {
+    std::vector<std::byte> memory(kSlot + 9 * kBlockBytes);
+    Region region = must(target_.register_region(memory));
+    const RegionHandle handle = region.handle();
+    for (std::size_t i = 0; i < 8; ++i) {
+      must(endpoint_.add(handle.at(kCounter), 1));
+      must(endpoint_.put(data_, handle.at(kSlot + i * kBlockBytes)));
+      if (i == 1) must(endpoint_.get(into, handle.at(kSlot + 8 * kBlockBytes)));
+    }
+    must(endpoint_.flush(Tag{}));
+
+    EXPECT_TRUE(must(region.wait_until(kCounter, 1 + round % 3, kPatience)));
+    region.revoke();
+    std::fill(memory.rbegin(), memory.rend(), std::byte{});
+
+    next_completion(origin_.completions());
+    ASSERT_EQ(outcome(endpoint_.reset(Tag{})), Errc::ok);
+    ASSERT_TRUE(untouched(memory));
+  }
+}
+
+TEST_F(Regions, WhoeverSeesTheCounterSeesTheBlock) {
+  for (std::size_t i = 0; i < 8; ++i) {
+    must(endpoint_.put(data_, region_.handle().at(kSlot + i * kBlockBytes)));
+    endpoint_.fence();
+    must(endpoint_.add(region_.handle().at(kCounter), 1));
+  }
+  const auto& counter = *reinterpret_cast<const std::uint64_t*>(memory_.data());
+  for (std::size_t i = 0; i < 8; ++i) {
+    if (i % 2 == 0) {
+      ASSERT_TRUE(must(region_.wait_until(kCounter, i + 1, kPatience)));
+    } else {
+      await("the counter moves", [&] { return read_counter(counter) > i; });
+    }
+    EXPECT_TRUE(same(std::span(memory_).subspan(kSlot + i * kBlockBytes, kBlockBytes), data_));
+  }
+}
+
+TEST_F(Regions, WaitingTimesOutBelowTheValueAndNeedsAnAlignedWord) {
+  EXPECT_TRUE(must(region_.wait_until(0, 0, 0s)));
+  EXPECT_FALSE(must(region_.wait_until(0, 1, 5ms)));
+  EXPECT_FALSE(region_.wait_until(4, 0, 0s).has_value());
+  EXPECT_FALSE(region_.wait_until(memory_.size(), 0, 0s).has_value());
+  EXPECT_FALSE(region_.wait_until(~0ULL - 7, 0, 0s).has_value());
+}
+
+TEST_F(Regions, RevokingWakesAThreadThatIsWaitingOnIt) {
+  const auto began = Clock::now();
+  std::jthread waiter(
+      [&] { EXPECT_FALSE(region_.wait_until(kCounter, 2, kPatience).has_value()); });
+  ASSERT_EQ(outcome(endpoint_.add(region_.handle().at(kCounter), 1, Tag{})), Errc::ok);
+  region_.revoke();
+  waiter.join();
+  EXPECT_LT(Clock::now() - began, kPatience);
+}
+
+TEST_F(Regions, ANodeCanWriteToItself) {
+  Endpoint to_itself = target_.connect(target_.address());
+  must(to_itself.put(data_, region_.handle().at(kSlot), Tag{}));
+  EXPECT_EQ(next_completion(target_.completions()).code, Errc::ok);
+  EXPECT_TRUE(same(std::span(memory_).subspan(kSlot, kBlockBytes), data_));
+}
+
+}  // namespace
+}  // namespace stile::test
