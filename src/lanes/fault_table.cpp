@@ -34,12 +34,13 @@ void FaultTable::clear() {
 FaultTable::Effects FaultTable::effects(const Path& path, std::uint64_t seen, Instant now) const {
   Effects effects;
   const std::lock_guard lock(mutex_);
-  for (const auto& [fault, number, until] : entries_) {
+  for (const Entry& entry : entries_) {
+    const Fault& fault = entry.fault;
     if (!matches(fault, path)) continue;
     if (fault.action == FaultAction::kill) {
-      effects.killed |= now < until || number > seen;
-    } else if (now < until) {
-      const Effect effect{number, fault.action, fault.direction == FaultDirection::both,
+      effects.killed |= now < entry.until || entry.number > seen;
+    } else if (now < entry.until) {
+      const Effect effect{entry.number, fault.action, fault.direction == FaultDirection::both,
                           fault.after_bytes};
       const auto apply_to = [&](Effect& way) {
         const bool harsher = fault.action == FaultAction::drop && way.action != FaultAction::drop;
@@ -48,7 +49,7 @@ FaultTable::Effects FaultTable::effects(const Path& path, std::uint64_t seen, In
       };
       if (fault.direction != FaultDirection::received) apply_to(effects.sent);
       if (fault.direction != FaultDirection::sent) apply_to(effects.received);
-      effects.changes_at = std::min(effects.changes_at, until);
+      effects.changes_at = std::min(effects.changes_at, entry.until);
     }
   }
   return effects;

@@ -26,6 +26,7 @@ void EndpointQueue::push(const Request& request) {
     // An offset that wrapped around could be in bounds again.
     rest.at.offset += std::min<std::uint64_t>(piece_bytes_, UINT64_MAX - rest.at.offset);
     piece->length = piece_bytes_;
+    piece->operand = rest.length;
     piece->last_piece = false;
     piece->tagged = false;
     piece = &push_piece(rest);

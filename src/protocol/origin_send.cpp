@@ -215,13 +215,15 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence) {
   const Operation& operation = queue_[sequence];
   // What is below the floor is applied, so the barrier loses nothing by this.
   const Sequence barrier = std::max(operation.barrier, queue_.floor());
+  const bool part = operation.opcode == Opcode::put && !operation.last_piece;
   channel.output.append_value(
-      wire::Descriptor{.opcode = operation.opcode,
+      wire::Descriptor{.opcode = part ? Opcode::put_part : operation.opcode,
                        .atomic = operation.atomic,
                        .barrier_distance = static_cast<std::uint16_t>(sequence - barrier),
                        .length = static_cast<std::uint32_t>(operation.length),
                        .key = operation.at.key,
                        .offset = operation.at.offset});
+  if (part) channel.output.append_value(operation.operand);
   if (operation.is_bulk()) {
     channel.payloads.push({sequence, {operation.local, operation.length}});
   } else if (operation.opcode == Opcode::put) {

@@ -51,7 +51,7 @@ Target::Destination Target::destination(TargetChannel& channel, const Arrival& p
     channel.wait = Wait::twin;
     return {Kind::wait};
   }
-  const auto [at, error] = channel.pins.resolve(put.descriptor);
+  const auto [at, error] = channel.pins.resolve(put);
   if (error == Errc::ok) return {Kind::region, missing(at)};
   STILE_RARE_IF(channel.received_bytes > 0, "target: key revoked in mid-put");
   reject(channel, put.sequence, error);
@@ -65,7 +65,7 @@ void Target::apply(TargetChannel& channel, const Arrival& arrival) {
     if (arrival.sequence < rejected_) ++counters_.duplicates_dropped;
     return;
   }
-  const auto [at, error] = channel.pins.resolve(arrival.descriptor);
+  const auto [at, error] = channel.pins.resolve(arrival);
   if (error != Errc::ok) {
     reject(channel, arrival.sequence, error);
     return;
@@ -90,7 +90,7 @@ void Target::answer_get(TargetChannel& channel, const Arrival& get) {
     ++counters_.duplicates_dropped;
     return;
   }
-  const auto [at, error] = channel.pins.resolve(get.descriptor);
+  const auto [at, error] = channel.pins.resolve(get);
   const Bytes bytes(at, error == Errc::ok ? get.descriptor.length : 0);
   wire::append_frame(channel.output, wire::FrameType::reply,
                      wire::Reply{.sequence = get.sequence, .code = error}, bytes.size());

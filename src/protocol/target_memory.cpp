@@ -39,7 +39,8 @@ Word apply(const wire::Arrival& atomic, std::byte* at) {
 
 }  // namespace
 
-PinnedRegions::Resolved PinnedRegions::resolve(const wire::Descriptor& operation) {
+PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
+  const wire::Descriptor& operation = arrival.descriptor;
   std::size_t index = index_of(operation.key);
   if (index == count_) {
     if (count_ == pins_.size()) release();
@@ -52,7 +53,9 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Descriptor& operation
   const MutableBytes memory = pin.region->memory;
   const Rights needed = needed_for(operation.opcode);
   if (!allows(pin.region->rights, needed)) return {.error = Errc::access_denied};
-  if (operation.offset > memory.size() || operation.length > memory.size() - operation.offset) {
+  const std::uint64_t later_bytes = operation.opcode == Opcode::put ? arrival.operand : 0;
+  if (operation.offset > memory.size() || operation.length > memory.size() - operation.offset ||
+      later_bytes > memory.size() - operation.offset - operation.length) {
     return {.error = Errc::out_of_bounds};
   }
   std::byte* at = memory.data() + operation.offset;

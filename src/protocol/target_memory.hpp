@@ -44,7 +44,7 @@ class PinnedRegions {
 
   /// Where the operation acts, or why it may not. Unless has_room_for() its key,
   /// this releases the earlier pins.
-  [[nodiscard]] Resolved resolve(const wire::Descriptor& operation);
+  [[nodiscard]] Resolved resolve(const wire::Arrival& arrival);
   [[nodiscard]] bool has_room_for(RegionKey key) const;
   void release();
 

@@ -43,7 +43,7 @@ void Target::plan_read(TargetChannel& channel) {
             !channel.pins.has_room_for(put.descriptor.key)) {
           break;
         }
-        const auto [at, error] = channel.pins.resolve(put.descriptor);
+        const auto [at, error] = channel.pins.resolve(put);
         if (error != Errc::ok) break;
         channel.slices.emplace_back(at, put.descriptor.length);
       }

@@ -13,10 +13,15 @@ bool decode_arrival(Bytes& body, Arrival& arrival) {
     return false;
   }
   arrival.barrier = Sequence{raw(arrival.sequence) - descriptor.barrier_distance};
+  arrival.operand = 0;
 
   switch (descriptor.opcode) {
     case Opcode::get:
       return true;
+    case Opcode::put_part:
+      if (!take(body, arrival.operand)) return false;
+      descriptor.opcode = Opcode::put;
+      [[fallthrough]];
     case Opcode::put:
       if (arrival.is_bulk()) return true;
       if (body.size() < descriptor.length) return false;

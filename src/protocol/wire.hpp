@@ -81,10 +81,19 @@ struct Bundle {
   Sequence confirmed{};  ///< The origin has the outcome of everything below this.
 };
 
-enum class Opcode : std::uint8_t { put, get, atomic, fetch };
+enum class Opcode : std::uint8_t {
+  put,
+  get,
+  atomic,
+  fetch,
+  /// A piece of a put that is not its last. Its operand is how many bytes the later
+  /// pieces have, so that none of a put that overruns its region is written. It is
+  /// decoded as a put.
+  put_part,
+};
 
-/// Followed by an inline put's bytes, or by an atomic's operand and, for
-/// compare_swap, its expected value.
+/// Followed by the operand of an atomic or a put_part, and then by an inline
+/// put's bytes or a compare_swap's expected value.
 struct Descriptor {
   Opcode opcode{};
   AtomicOp atomic{};
