@@ -6,11 +6,17 @@
 #include <exception>
 
 #include "bench/pair/command.hpp"
+#include "bench/replay/command.hpp"
+#include "bench/scenario/command.hpp"
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): only a misdeclared option
   CLI::App app("Measures Stile, and checks every answer.", "stile-bench");
   app.require_subcommand(1);
   stile::bench::add_pair_command(app);
+  stile::bench::add_replay_command(app);
+  stile::bench::add_merge_command(app);
+  stile::bench::add_scenario_command(app);
+  stile::bench::add_demo_command(app);
 
   try {
     app.parse(argc, argv);

@@ -65,14 +65,24 @@ Quantiles Histogram::quantiles() const {
   return by_nearest_rank(n, [&](std::uint64_t rank) { return at_rank(rank); });
 }
 
+std::vector<std::pair<std::uint64_t, std::uint64_t>> Histogram::buckets() const {
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> used;
+  for (std::size_t bucket = 0; bucket < counts_.size(); ++bucket) {
+    if (counts_[bucket] > 0) used.emplace_back(highest_in(bucket), counts_[bucket]);
+  }
+  return used;
+}
+
+std::uint64_t Histogram::highest_in(std::size_t bucket) const {
+  const std::size_t shift = std::max<std::size_t>(bucket >> kPrecision, 1) - 1;
+  return std::min<std::uint64_t>(((bucket - (shift << kPrecision) + 1) << shift) - 1, max_);
+}
+
 double Histogram::at_rank(std::uint64_t rank) const {
   std::uint64_t seen = 0;
   for (std::size_t bucket = 0; bucket < counts_.size(); ++bucket) {
     seen += counts_[bucket];
-    if (seen < rank) continue;
-    const std::size_t shift = std::max<std::size_t>(bucket >> kPrecision, 1) - 1;
-    const std::uint64_t highest = ((bucket - (shift << kPrecision) + 1) << shift) - 1;
-    return static_cast<double>(std::min(highest, max_));
+    if (seen >= rank) return static_cast<double>(highest_in(bucket));
   }
   return kInfinitelyLate;
 }

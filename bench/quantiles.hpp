@@ -1,10 +1,12 @@
 // Percentiles by nearest rank, where work that never finished counts too.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <limits>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace stile::bench {
@@ -35,6 +37,7 @@ void to_json(nlohmann::ordered_json& json, const Quantiles& quantiles);
 
 /// For more samples than are worth keeping: adding takes a few instructions and
 /// memory is fixed. Percentiles are at most 0.4% high; the maximum is exact.
+/// All zeros is an empty one, so it can live in memory that processes share.
 class Histogram {
  public:
   void add(std::uint64_t sample, std::uint64_t times = 1) {
@@ -46,6 +49,9 @@ class Histogram {
 
   [[nodiscard]] Quantiles quantiles() const;
 
+  /// Pairs of a sample and its count, from which add() rebuilds the finite samples.
+  [[nodiscard]] std::vector<std::pair<std::uint64_t, std::uint64_t>> buckets() const;
+
  private:
   // A bucket is a sample's magnitude, and the kPrecision bits after its leading one.
   static constexpr unsigned kPrecision = 8;
@@ -53,9 +59,10 @@ class Histogram {
     const unsigned shift = 63 - kPrecision - __builtin_clzll(sample | 1U << kPrecision);
     return (std::size_t{shift} << kPrecision) + (sample >> shift);
   }
+  [[nodiscard]] std::uint64_t highest_in(std::size_t bucket) const;
   [[nodiscard]] double at_rank(std::uint64_t rank) const;
 
-  std::vector<std::uint64_t> counts_ = std::vector<std::uint64_t>((65 - kPrecision) << kPrecision);
+  std::array<std::uint64_t, (65 - kPrecision) << kPrecision> counts_{};
   std::uint64_t infinitely_late_ = 0;
   std::uint64_t max_ = 0;
 };

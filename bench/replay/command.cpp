@@ -1,0 +1,207 @@
+#include "bench/replay/command.hpp"
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+#include <cstdlib>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "bench/replay/files.hpp"
+#include "bench/replay/output.hpp"
+#include "bench/replay/share.hpp"
+#include "bench/replay/station.hpp"
+#include "bench/replay/supervisor.hpp"
+
+namespace stile::bench {
+namespace {
+
+using namespace replay;
+using Json = nlohmann::ordered_json;
+
+struct Files {
+  std::string trace;
+  std::string faults;
+  std::string json;
+  std::string trains;
+};
+
+struct ReplayArguments {
+  Files files;
+  Options options;
+  Config settings;
+  std::string peers_file;
+  std::optional<NodeId> node;
+  std::string key_file;
+};
+
+struct MergeArguments {
+  Files files;
+  std::vector<std::string> results;
+};
+
+void add_files(CLI::App& command, Files& files) {
+  command.add_option("trace", files.trace, "Trains: at_us,src,dst,blocks,block_bytes,piece_bytes")
+      ->required()
+      ->type_name("TRACE.csv");
+  command.add_option("--faults", files.faults, "Faults: at_us,action,node,peer,lane,duration_us")
+      ->type_name("FAULTS.csv");
+  command.add_option("--json", files.json, "Write the figures here")->type_name("FILE");
+  command.add_option("--trains", files.trains, "Write each train's times and status here")
+      ->type_name("OUT.csv");
+}
+
+// Opens its files at once, so that a wrong path does not cost a whole run.
+class Outputs {
+ public:
+  explicit Outputs(const Files& files) {
+    if (!files.json.empty()) json_ = open_output(files.json);
+    if (!files.trains.empty()) trains_ = open_output(files.trains);
+  }
+
+  void conclude(const Report& report, const Json& json) {
+    fmt::print("{}", as_table(report));
+    if (json_.is_open()) json_ << json.dump(2) << std::endl;
+    if (trains_.is_open()) write_trains(trains_, report);
+    if (!report.passed()) throw CLI::RuntimeError(1);
+  }
+
+ private:
+  std::ofstream json_;
+  std::ofstream trains_;
+};
+
+NodeId node_from_launcher() {
+  for (const char* variable : {"OMPI_COMM_WORLD_RANK", "SLURM_PROCID"}) {
+    const char* const value = std::getenv(variable);
+    if (value == nullptr) continue;
+    const std::string_view text = value;
+    NodeId node = 0;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), node);
+    if (error == std::errc() && end == text.end()) return node;
+    throw std::runtime_error(fmt::format("{} is \"{}\", not a node number", variable, text));
+  }
+  throw std::runtime_error("--peers needs --node, SLURM_PROCID or OMPI_COMM_WORLD_RANK");
+}
+
+Placement place(const ReplayArguments& arguments, NodeId nodes) {
+  Placement placement{.settings = arguments.settings};
+  if (!arguments.key_file.empty()) {
+    placement.settings.key = or_throw(ClusterKey::load(arguments.key_file));
+  }
+  if (arguments.peers_file.empty()) {
+    placement.addresses = loopback_addresses(nodes);
+    return placement;
+  }
+
+  std::ifstream peers = open_input(arguments.peers_file);
+  placement.addresses = read_peers(peers, arguments.peers_file);
+  if (placement.addresses.size() < nodes) {
+    throw std::runtime_error(fmt::format("the trace has {} nodes, but {} has only {} addresses",
+                                         nodes, arguments.peers_file, placement.addresses.size()));
+  }
+  placement.only_node = arguments.node ? *arguments.node : node_from_launcher();
+  if (*placement.only_node >= nodes) {
+    throw std::runtime_error(fmt::format("this is node {}, but the trace has nodes 0 to {}",
+                                         *placement.only_node, nodes - 1));
+  }
+  return placement;
+}
+
+void run_replay(const ReplayArguments& arguments) {
+  const Plan plan(Workload::load(arguments.files.trace, arguments.files.faults), arguments.options);
+  const Placement placement = place(arguments, static_cast<NodeId>(plan.nodes.size()));
+  Outputs outputs(arguments.files);
+  Ledger ledger(plan);
+  supervise(plan, placement, ledger);
+
+  const Report report = summarise(
+      plan, ledger, {.one_clock = !placement.spans_machines(), .only_sender = placement.only_node});
+  Json json = as_json(report);
+  if (placement.spans_machines()) json["share"] = export_share(plan, ledger, *placement.only_node);
+  outputs.conclude(report, json);
+}
+
+void run_merge(const MergeArguments& arguments) {
+  const Workload workload = Workload::load(arguments.files.trace, arguments.files.faults);
+  std::optional<Plan> plan;
+  std::optional<Ledger> ledger;
+  for (const std::string& file : arguments.results) {
+    std::ifstream in = open_input(file);
+    try {
+      const Json result = Json::parse(in);
+      const Json& share = result.at("share");
+      if (!plan) ledger.emplace(plan.emplace(workload, options_of_share(share)));
+      import_share(share, *plan, *ledger);
+    } catch (const std::exception& error) {
+      throw std::runtime_error(fmt::format("cannot merge {}: {}", file, error.what()));
+    }
+  }
+  if (arguments.results.size() < plan->nodes.size()) {
+    fmt::print("Results from {} of {} nodes. The others' rows count as unfinished.\n\n",
+               arguments.results.size(), plan->nodes.size());
+  }
+  const Report report = summarise(*plan, *ledger, {.one_clock = false});
+  Outputs(arguments.files).conclude(report, as_json(report));
+}
+
+}  // namespace
+
+void add_replay_flags(CLI::App& command, Options& options, Config& settings) {
+  command.add_option("--ring-mib", options.ring_mib, "The size of each pair's ring of slots")
+      ->check(CLI::Range(0, 1 << 20))
+      ->capture_default_str();
+  command.add_flag("--shared-counter", options.shared_counter,
+                   "Also add to one counter that all of a node's senders share");
+  command
+      .add_option_function<std::string>(
+          "--check",
+          [&options](const std::string& check) {
+            options.check = check == "full" ? Check::full : Check::stamps;
+          },
+          "Every byte (the default), or the first and last word of each piece")
+      ->check(CLI::IsMember({"full", "stamps"}));
+  command.add_option("--threads", settings.io_threads, "I/O threads a node; 0 lets Stile choose");
+}
+
+void add_replay_command(CLI::App& app) {
+  auto arguments = std::make_shared<ReplayArguments>();
+  CLI::App& command =
+      *app.add_subcommand("replay", "Runs a trace of handoffs and faults, a process for each node");
+  add_files(command, arguments->files);
+  add_replay_flags(command, arguments->options, arguments->settings);
+  command.add_flag_callback(
+      "--no-fence", [arguments] { arguments->options.fence = false; },
+      "The negative control: leave the fences out, to see torn blocks reported");
+
+  const std::string group = "Across machines";
+  CLI::Option* peers =
+      command.add_option("--peers", arguments->peers_file, "Run one node; a line has an address")
+          ->type_name("FILE")
+          ->group(group);
+  command
+      .add_option("--node", arguments->node,
+                  "Which one (default: OMPI_COMM_WORLD_RANK or SLURM_PROCID)")
+      ->needs(peers)
+      ->group(group);
+  command.add_option("--key", arguments->key_file, "The cluster key, from `stile keygen`")
+      ->type_name("FILE")
+      ->group(group);
+  command.add_flag("--insecure", arguments->settings.insecure, "Go beyond loopback without a key")
+      ->group(group);
+  command.callback([arguments] { run_replay(*arguments); });
+}
+
+void add_merge_command(CLI::App& app) {
+  auto arguments = std::make_shared<MergeArguments>();
+  CLI::App& command =
+      *app.add_subcommand("merge", "Joins the results of a replay that spanned machines");
+  add_files(command, arguments->files);
+  command.add_option("results", arguments->results, "What each node wrote with --json")
+      ->required()
+      ->type_name("NODE.json");
+  command.callback([arguments] { run_merge(*arguments); });
+}
+
+}  // namespace stile::bench

@@ -1,0 +1,103 @@
+#include "bench/replay/output.hpp"
+
+#include <fmt/core.h>
+
+#include <array>
+#include <nlohmann/json.hpp>
+#include <ostream>
+
+namespace stile::bench::replay {
+namespace {
+
+constexpr std::array<std::string_view, 4> kOutcomes = {"ok", "failed", "skipped", "unfinished"};
+
+std::string quantiles_line(std::string_view label, const Quantiles& q) {
+  const auto figure = [&](double sample) { return q.n == 0 ? "-" : format_sample(sample); };
+  return fmt::format("{:<16}{:>10}{:>10}{:>10}{:>10}{:>10}\n", label, q.n, figure(q.p50),
+                     figure(q.p99), figure(q.p999), figure(q.max));
+}
+
+double to_mib(std::uint64_t bytes) {
+  return static_cast<double>(bytes) / (1 << 20);
+}
+
+}  // namespace
+
+std::string as_table(const Report& report) {
+  const Handoffs& handoffs = report.handoffs;
+  const Wrong& wrong = report.wrong;
+  const Counters& counters = report.counters;
+  std::string table = fmt::format("{:<16}{:>10}{:>10}{:>10}{:>10}{:>10}\n", "microseconds", "n",
+                                  "p50", "p99", "p99.9", "max");
+  table += quantiles_line("trains", report.all_us);
+  table += quantiles_line("  affected", report.affected_us);
+  table += quantiles_line("  bystanders", report.bystander_us);
+  table += quantiles_line("issuing calls", report.call_us);
+  table += fmt::format("\nhandoffs  {} due: {} done, {} failed, {} skipped, {} unfinished\n",
+                       handoffs.due, handoffs.done, handoffs.failed, handoffs.skipped,
+                       handoffs.unfinished);
+  table += fmt::format("faults    {} applied, {} lanes replaced, {} peer failures\n",
+                       report.faults_applied, counters.lanes_replaced, counters.peer_failures);
+  table += fmt::format(
+      "wire      {:.1f} MiB, {:.1f} reissued; {} duplicates dropped, {} fences, {} control "
+      "frames\n",
+      to_mib(counters.payload_bytes), to_mib(counters.reissued_bytes), counters.duplicates_dropped,
+      counters.fences, counters.control_frames);
+  table += fmt::format("cost      {:.0f} handoffs/s for {:.2f} s of CPU and {:.0f} MiB of memory\n",
+                       report.per_s, report.cpu_s, report.peak_rss_mib);
+  table += fmt::format("wrong     {} blocks, {} late writes, {} counters, {} fetches\n",
+                       wrong.blocks, wrong.late_writes, wrong.counters, wrong.fetches);
+  return table;
+}
+
+nlohmann::ordered_json as_json(const Report& report) {
+  const Handoffs& handoffs = report.handoffs;
+  const Counters& counters = report.counters;
+  return {
+      {"handoffs",
+       {{"due", handoffs.due},
+        {"done", handoffs.done},
+        {"failed", handoffs.failed},
+        {"skipped", handoffs.skipped},
+        {"unfinished", handoffs.unfinished}}},
+      {"wrong",
+       {{"blocks", report.wrong.blocks},
+        {"late_writes", report.wrong.late_writes},
+        {"counters", report.wrong.counters},
+        {"fetches", report.wrong.fetches}}},
+      {"train_us",
+       {{"all", report.all_us},
+        {"affected", report.affected_us},
+        {"bystander", report.bystander_us}}},
+      {"call_us", report.call_us},
+      {"faults_applied", report.faults_applied},
+      {"peer_failures", counters.peer_failures},
+      {"lanes_replaced", counters.lanes_replaced},
+      {"per_s", report.per_s},
+      {"cpu_s", report.cpu_s},
+      {"peak_rss_mib", report.peak_rss_mib},
+      {"peak_node_rss_mib", report.peak_node_rss_mib},
+      {"wire",
+       {{"payload_bytes", counters.payload_bytes},
+        {"reissued_bytes", counters.reissued_bytes},
+        {"duplicates_dropped", counters.duplicates_dropped},
+        {"fences", counters.fences},
+        {"control_frames", counters.control_frames},
+        {"staged_bytes", counters.staged_bytes}}},
+  };
+}
+
+void write_trains(std::ostream& out, const Report& report) {
+  const auto or_empty = [](std::optional<std::int64_t> us) {
+    return us ? std::to_string(*us) : "";
+  };
+  out << "row,seen_us,confirmed_us,status\n";
+  for (const TrainReport& train : report.trains) {
+    out << fmt::format("{},{},{},{}\n", train.row, or_empty(train.seen_us),
+                       or_empty(train.confirmed_us),
+                       kOutcomes[static_cast<std::size_t>(train.outcome)]);
+  }
+  out.flush();
+}
+
+}  // namespace stile::bench::replay

@@ -1,0 +1,16 @@
+// A report as a table, as JSON, and as a list of trains.
+#pragma once
+
+#include <iosfwd>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "bench/replay/report.hpp"
+
+namespace stile::bench::replay {
+
+[[nodiscard]] std::string as_table(const Report& report);
+[[nodiscard]] nlohmann::ordered_json as_json(const Report& report);
+void write_trains(std::ostream& out, const Report& report);
+
+}  // namespace stile::bench::replay

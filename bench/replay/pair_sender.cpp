@@ -1,0 +1,343 @@
+#include "bench/replay/pair_sender.hpp"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace stile::bench::replay {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr unsigned kPurposeBits = 2;
+constexpr unsigned kCallsPerStep = 96;
+// Well within an endpoint's queue, however small or large the pieces are.
+constexpr std::size_t kPutsPerCall = 64;
+constexpr std::size_t kBytesPerCall = 64 << 20;
+
+constexpr Time kFullQueuePause = 200us;
+constexpr Time kNudgeInterval = 50ms;
+constexpr Time kLookupPatience = 1500ms;  // So that one lookup that times out is the last.
+
+}  // namespace
+
+PairSender::PairSender(const SendingSide& side, const Pair& pair, std::size_t index)
+    : side_(side),
+      pair_(pair),
+      index_(index),
+      next_outcome_(pair.blocks_due_before(side.station.life().from)),
+      next_issue_(next_outcome_),
+      next_fill_(next_outcome_),
+      end_block_(pair.blocks_due_before(side.station.life().until)),
+      endpoint_(side.station.node.connect(side.station.placement.addresses[pair.dst],
+                                          side.completions)) {}
+
+void PairSender::use_first_ring(const Card& receiver) {
+  receiver_ = receiver;
+  ring_ = {receiver.inbox, first_rings_offset(side_.station.plan) + pair_.first_ring_offset};
+  state_ = State::sending;
+}
+
+Attention PairSender::step(Time now) {
+  if (finished()) return {kNever, kNever};
+  const State before = state_;
+  const Time alarm = step_once(now);
+  if (state_ != before) return {.alarm = now};
+  const Time next_due = pair_.due(next_outcome_);
+  return {std::min(next_due, alarm), alarm};
+}
+
+// Each of these says when it wants to be called again, if nothing happens sooner.
+Time PairSender::step_once(Time now) {
+  switch (state_) {
+    case State::ringless:
+      return look_up(now);
+    case State::looking_up:
+      return request_ring(now);
+    case State::requesting:
+      return await_ring(now);
+    case State::sending:
+      return send(now);
+    case State::draining:
+      return drain(now);
+  }
+  return kNever;
+}
+
+// ---- Handing off ----
+
+Time PairSender::send(Time now) {
+  const bool quiet = completions_owed_ == 0 && progress_.put_bytes == 0;
+  if (quiet && receiver_was_replaced()) {
+    state_ = State::ringless;
+    return kNever;
+  }
+  fill_ahead(now);
+  // Blocks that are due already wait for room, which comes with a ring of the doorbell.
+  const Time next_due = pair_.due(next_fill_);
+  const Time alarm = next_fill_ < end_block_ && next_due > now ? next_due : kNever;
+
+  const std::uint64_t has_slot_below = ring_first_block_ + pair_.slots + slots_returned().value();
+  for (unsigned calls = 0; calls < kCallsPerStep; ++calls) {
+    if (parcels_issued_ == parcels_.size()) return calls > 0 ? now : alarm;
+    if (next_issue_ >= has_slot_below) return calls > 0 ? now : std::min(alarm, nudge(now));
+    const Parcel& parcel = parcels_[parcels_issued_];
+    if (!parcel.filling.finished()) return calls > 0 ? now : alarm;
+    waiting_since_.reset();
+    if (!issue_next_call(parcel)) return now + kFullQueuePause;
+  }
+  return now;
+}
+
+void PairSender::fill_ahead(Time now) {
+  const std::uint64_t due_end = std::min(pair_.blocks_due_by(now), end_block_);
+  const std::size_t most_ahead = std::min(kBatchesAhead, pair_.slots);
+  while (next_fill_ < due_end && parcels_.size() - parcels_issued_ < most_ahead) {
+    Parcel& parcel =
+        parcels_.emplace_back(Batch(pair_, next_fill_, due_end, side_.station.plan.options.check,
+                                    static_cast<std::uint64_t>(side_.outbox)));
+    const Batch& batch = parcel.batch;
+    next_fill_ = batch.end();
+    parcel.buffer = side_.sources.take(batch.bytes());
+    side_.crew.run(parcel.filling, batch.bytes(), batch.parts(), [&parcel](std::size_t part) {
+      for (std::uint64_t block = parcel.batch.first(); block < parcel.batch.end(); ++block) {
+        parcel.batch.fill(block, part, parcel.memory_of(block));
+      }
+    });
+  }
+}
+
+template <typename Call>
+auto PairSender::timed(Call call) {
+  struct Stopwatch {
+    ~Stopwatch() { samples.add((std::chrono::steady_clock::now() - start).count()); }
+    Histogram& samples;
+    std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();
+  } const stopwatch{side_.station.entry().call_ns};
+  return call();
+}
+
+// The handoff itself: puts, a fence, and an add. The endpoint may refuse any
+// call while its queue is full, so `progress_` keeps the place.
+bool PairSender::issue_next_call(const Parcel& parcel) {
+  const Options& options = side_.station.plan.options;
+  if (progress_.put_bytes < parcel.batch.block_bytes()) return put_pieces(parcel);
+
+  if (!progress_.fenced) {
+    if (options.fence) timed([&] { endpoint_.fence(); });
+    progress_.fenced = true;
+    ++side_.station.ledger.sent[parcel.batch.row().row].issued;
+  }
+  if (!progress_.counted) {
+    if (!fetch_add(*ring_, Purpose::pair_counter)) return false;
+    progress_.counted = true;
+  }
+  if (options.shared_counter &&
+      !fetch_add({receiver_.inbox, kSharedCounterOffset}, Purpose::shared_counter)) {
+    return false;
+  }
+
+  progress_ = {};
+  if (++next_issue_ == parcel.batch.end()) ++parcels_issued_;
+  return true;
+}
+
+bool PairSender::put_pieces(const Parcel& parcel) {
+  const Train& train = parcel.batch.row().train;
+  const std::byte* const block = parcel.memory_of(next_issue_);
+  const RemoteAddress slot =
+      *ring_ + pair_.slot_offset((next_issue_ - ring_first_block_) % pair_.slots);
+
+  std::array<Put, kPutsPerCall> puts;
+  std::size_t count = 0;
+  std::size_t at = progress_.put_bytes;
+  const std::size_t stop = std::min<std::size_t>(train.block_bytes, at + kBytesPerCall);
+  while (at < stop && count < puts.size()) {
+    const std::size_t bytes = std::min(train.piece_bytes, train.block_bytes - at);
+    puts[count++] = {{block + at, bytes}, slot + at};
+    at += bytes;
+  }
+  if (!accepted(timed([&] { return endpoint_.put(std::span(puts).first(count)); }))) return false;
+  progress_.put_bytes = at;
+  return true;
+}
+
+bool PairSender::fetch_add(RemoteAddress counter, Purpose purpose) {
+  if (!accepted(timed([&] { return endpoint_.fetch_add(counter, 1, tag(purpose)); }))) return false;
+  ++completions_owed_;
+  return true;
+}
+
+bool PairSender::accepted(const Status& status) {
+  if (status) return true;
+  if (status.error().code() == Errc::try_again) return false;
+  if (!endpoint_.error()) or_throw(status);  // The call made no sense, and never will.
+  begin_draining();
+  return false;
+}
+
+Time PairSender::nudge(Time now) {
+  if (completions_owed_ > 0) return kNever;
+  if (!waiting_since_) waiting_since_ = now;
+  if (now < *waiting_since_ + kNudgeInterval) return *waiting_since_ + kNudgeInterval;
+  waiting_since_ = now;
+  if (accepted(endpoint_.add(request_field(offsetof(Request, nudges)), 1, tag(Purpose::other)))) {
+    ++completions_owed_;
+  }
+  return now + kNudgeInterval;
+}
+
+// ---- Outcomes ----
+
+// Completions come in the order of issue, so a counter's is for `next_outcome_`.
+void PairSender::handle(const Completion& completion, Time now) {
+  --completions_owed_;
+  if (!completion.ok()) return begin_draining();
+
+  const Station& station = side_.station;
+  switch (static_cast<Purpose>(completion.tag & ((1U << kPurposeBits) - 1))) {
+    case Purpose::pair_counter:
+      // The next block's fence separates this add from the next, so its value is known.
+      if (completion.value != next_outcome_ - ring_first_block_) ++station.entry().wrong.fetches;
+      if (!station.plan.options.shared_counter) succeed(now);
+      break;
+    case Purpose::shared_counter: {
+      const PairRow& row = parcels_.front().batch.row();
+      if (completion.value >> kSharedCountBits ==
+          shared_counter_base(receiver_.process) >> kSharedCountBits) {
+        station.ledger.shared_fetches[row.first_handoff + next_outcome_ - row.first_block] =
+            completion.value;
+      } else {
+        ++station.entry().wrong.fetches;
+      }
+      succeed(now);
+      break;
+    }
+    case Purpose::other:
+      break;
+  }
+}
+
+void PairSender::succeed(Time now) {
+  const Parcel& parcel = parcels_.front();
+  Sent& sent = side_.station.ledger.sent[parcel.batch.row().row];
+  sent.ended = now;
+  ++sent.done;
+  ++side_.station.entry().handoffs_done;
+  if (++next_outcome_ < parcel.batch.end()) return;
+  side_.sources.give_back(parcel.buffer);
+  parcels_.pop_front();
+  --parcels_issued_;
+}
+
+void PairSender::begin_draining() {
+  if (state_ == State::draining) return;
+  state_ = State::draining;
+  or_throw(endpoint_.flush(tag(Purpose::other)));  // Speaks for puts that no add has followed.
+  ++completions_owed_;
+}
+
+// A receiver that was merely replaced costs the handoffs that had begun. One
+// that cannot be reached costs all that have been waiting for it.
+Time PairSender::drain(Time now) {
+  const auto filled = [](const Parcel& parcel) { return parcel.filling.finished(); };
+  if (completions_owed_ > 0 || !std::ranges::all_of(parcels_, filled)) return kNever;
+
+  const std::optional<Error> error = endpoint_.error();
+  const bool unreachable = !ring_ || (error && error->code() == Errc::peer_failed);
+  fail_up_to(unreachable ? pair_.blocks_due_by(now) : next_issue_ + (progress_.put_bytes > 0), now);
+  return kNever;
+}
+
+void PairSender::fail_up_to(std::uint64_t end_block, Time now) {
+  end_block = std::min(end_block, end_block_);
+  while (next_outcome_ < end_block) {
+    const PairRow& row = pair_.row_of(next_outcome_);
+    const std::uint64_t blocks = std::min(end_block, row.end_block()) - next_outcome_;
+    Sent& sent = side_.station.ledger.sent[row.row];
+    sent.ended = now;
+    sent.failed += blocks;
+    next_outcome_ += blocks;
+  }
+  for (const Parcel& parcel : parcels_) side_.sources.give_back(parcel.buffer);
+  parcels_.clear();
+  parcels_issued_ = 0;
+  progress_ = {};
+  next_issue_ = next_fill_ = next_outcome_;
+  state_ = State::ringless;
+}
+
+// ---- Getting a fresh ring ----
+
+Time PairSender::look_up(Time now) {
+  if (const Time due = pair_.due(next_outcome_); due > now) return due;
+  ring_.reset();
+  // A lookup waits for the network, which this thread must not.
+  std::promise<Result<Card>> card;
+  found_card_ = card.get_future();
+  lookup_thread_ = std::jthread([this, card = std::move(card)]() mutable {
+    card.set_value(find_card(side_.station, pair_.dst, kLookupPatience));
+    side_.doorbell.ring();
+  });
+  state_ = State::looking_up;
+  return kNever;
+}
+
+Time PairSender::request_ring(Time now) {
+  if (found_card_.wait_for(0s) != std::future_status::ready) return kNever;
+  const Result<Card> card = found_card_.get();
+  if (!card) {
+    begin_draining();
+    return kNever;
+  }
+  receiver_ = *card;
+  ring_first_block_ = next_outcome_;
+  ++ring_serial_;
+  waiting_since_ = now;
+  state_ = State::requesting;
+
+  const auto write = [&](std::size_t offset, std::uint64_t value) {
+    if (!endpoint_.swap(request_field(offset), value, tag(Purpose::other))) return begin_draining();
+    ++completions_owed_;
+  };
+  or_throw(endpoint_.reset());
+  write(offsetof(Request, first_block), ring_first_block_);
+  write(offsetof(Request, outbox_key), static_cast<std::uint64_t>(side_.outbox));
+  endpoint_.fence();
+  write(offsetof(Request, serial), ring_serial_);
+  return kNever;
+}
+
+Time PairSender::await_ring(Time now) {
+  if (!slots_returned()) return nudge(now);
+  ring_ = RemoteAddress{RegionKey{read_counter(side_.grants[receiver_.process].ring_key)}, 0};
+  state_ = State::sending;
+  return kNever;
+}
+
+bool PairSender::receiver_was_replaced() const {
+  return std::ranges::any_of(side_.station.plan.nodes[pair_.dst].processes, [&](ProcessId other) {
+    return other > receiver_.process && read_counter(side_.grants[other].greeting) != 0;
+  });
+}
+
+// Nothing until the receiver has granted the ring that was last asked for.
+std::optional<std::uint64_t> PairSender::slots_returned() const {
+  const std::uint64_t credit = read_counter(side_.grants[receiver_.process].credit);
+  if (credit >> kReturnedBits != ring_serial_) return std::nullopt;
+  return credit - (ring_serial_ << kReturnedBits);
+}
+
+RemoteAddress PairSender::request_field(std::size_t offset) const {
+  return {receiver_.inbox, request_offset(side_.station.process) + offset};
+}
+
+Tag PairSender::tag(Purpose purpose) const {
+  return {index_ << kPurposeBits | static_cast<std::uint64_t>(purpose)};
+}
+
+std::size_t PairSender::pair_of(const Completion& completion) {
+  return completion.tag >> kPurposeBits;
+}
+
+}  // namespace stile::bench::replay

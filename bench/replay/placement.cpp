@@ -1,0 +1,75 @@
+#include "bench/replay/placement.hpp"
+
+#include <fmt/core.h>
+
+#include <random>
+#include <sstream>
+#include <stdexcept>
+#include <string>
+
+namespace stile::bench::replay {
+namespace {
+
+Result<Address> resolve(const std::string& text) {
+  Address address;
+  std::istringstream lanes(text);
+  for (std::string lane; std::getline(lanes, lane, ',');) {
+    const bool fallback = lane.starts_with('+');
+    const auto socket = SocketAddress::resolve(lane.substr(fallback ? 1 : 0));
+    if (!socket) return tl::unexpected(socket.error());
+    address.lanes.push_back({*socket, fallback});
+  }
+  return address.validate().map([&] { return address; });
+}
+
+}  // namespace
+
+Config Placement::config_of(NodeId node) const {
+  Config config = settings;
+  config.lanes.clear();
+  for (const LaneAddress& lane : addresses[node].lanes) {
+    config.lanes.push_back({.listen = lane.socket.to_string(), .fallback = lane.fallback});
+  }
+  return config;
+}
+
+// A crashed node must get its address back. So the port lies below those that
+// the kernel hands out, and the run has a block of 127/8 to itself: two runs
+// collide only if they draw both the same block and the same port.
+std::vector<Address> loopback_addresses(NodeId nodes) {
+  constexpr std::uint32_t kBlockAddresses = kMaxNodes * kLanes;
+  constexpr std::uint32_t kBlocks = (1U << 24) / kBlockAddresses;
+  std::random_device random;
+  const std::uint32_t block = std::uniform_int_distribution<std::uint32_t>(1, kBlocks - 2)(random);
+  const int port = std::uniform_int_distribution(10'000, 32'000)(random);
+
+  std::vector<Address> addresses(nodes);
+  for (NodeId node = 0; node < nodes; ++node) {
+    for (unsigned lane = 0; lane < kLanes; ++lane) {
+      const std::uint32_t host = block * kBlockAddresses + node * kLanes + lane;
+      const std::string text =
+          fmt::format("127.{}.{}.{}:{}", host >> 16, host >> 8 & 0xff, host & 0xff, port);
+      addresses[node].lanes.push_back({SocketAddress::parse(text).value(), lane == kLanes - 1});
+    }
+  }
+  return addresses;
+}
+
+std::vector<Address> read_peers(std::istream& in, std::string_view name) {
+  std::vector<Address> addresses;
+  std::size_t line_number = 0;
+  for (std::string line; std::getline(in, line);) {
+    ++line_number;
+    std::erase_if(line, [](char c) { return c == ' ' || c == '\t' || c == '\r'; });
+    if (line.empty() || line.starts_with('#')) continue;
+    const Result<Address> address = resolve(line);
+    if (!address) {
+      throw std::runtime_error(
+          fmt::format("{}:{}: {}", name, line_number, address.error().message()));
+    }
+    addresses.push_back(*address);
+  }
+  return addresses;
+}
+
+}  // namespace stile::bench::replay

@@ -1,0 +1,61 @@
+// What a ledger amounts to: outcomes, wrong answers and percentiles.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "bench/quantiles.hpp"
+#include "bench/replay/ledger.hpp"
+#include "bench/replay/plan.hpp"
+
+namespace stile::bench::replay {
+
+enum class Outcome : std::uint8_t { ok, failed, skipped, unfinished };
+
+struct TrainReport {
+  std::size_t row = 0;
+  Outcome outcome = Outcome::ok;
+  bool affected = false;
+  // From when it was due, and only if it is ok.
+  std::optional<std::int64_t> seen_us{};
+  std::optional<std::int64_t> confirmed_us{};
+};
+
+struct Handoffs {
+  std::uint64_t due = 0;
+  std::uint64_t done = 0;
+  std::uint64_t failed = 0;
+  std::uint64_t skipped = 0;
+  std::uint64_t unfinished = 0;
+};
+
+struct Report {
+  Handoffs handoffs;
+  Wrong wrong;
+  std::vector<TrainReport> trains;
+  Quantiles all_us;
+  Quantiles affected_us;
+  Quantiles bystander_us;
+  Quantiles call_us;
+  std::uint64_t faults_applied = 0;
+  double per_s = 0;
+  double cpu_s = 0;
+  double peak_rss_mib = 0;  ///< Each node's peak, added up.
+  double peak_node_rss_mib = 0;
+  Counters counters;
+
+  [[nodiscard]] bool passed() const { return wrong.total() == 0 && handoffs.unfinished == 0; }
+};
+
+/// How much of the run the ledger shows.
+struct View {
+  /// False across machines: a receiver's times mean nothing to its sender, so
+  /// trains are timed to the sender's last completion.
+  bool one_clock = true;
+  std::optional<NodeId> only_sender{};
+};
+
+[[nodiscard]] Report summarise(const Plan& plan, const Ledger& ledger, const View& view = {});
+
+}  // namespace stile::bench::replay

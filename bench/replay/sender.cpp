@@ -1,0 +1,74 @@
+#include "bench/replay/sender.hpp"
+
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+namespace stile::bench::replay {
+
+Sender::Sender(const Station& station)
+    : completions_(&doorbell_),
+      outbox_memory_(grant_offset(station.plan.lives.size())),
+      outbox_(or_throw(
+          station.node.register_region(outbox_memory_.bytes(), Rights::atomic, &doorbell_))),
+      // A restarted process is late already, and takes its page faults as they come.
+      sources_(station.life().restarted ? 0
+                                        : expected_source_bytes(station.plan, station.life().node)),
+      crew_(doorbell_),
+      side_{.station = station,
+            .doorbell = doorbell_,
+            .completions = completions_,
+            .grants = {reinterpret_cast<const Grant*>(outbox_memory_.data()),
+                       station.plan.lives.size()},
+            .outbox = outbox_.handle().key,
+            .sources = sources_,
+            .crew = crew_} {
+  for (const std::size_t pair : station.node_plan().outbound) {
+    pairs_.emplace_back(side_, station.plan.pairs[pair], pairs_.size());
+  }
+}
+
+void Sender::use_first_rings(std::span<const Card> cards) {
+  const std::vector<std::size_t>& outbound = side_.station.node_plan().outbound;
+  for (std::size_t i = 0; i < pairs_.size(); ++i) {
+    pairs_[i].use_first_ring(cards[side_.station.plan.pairs[outbound[i]].dst]);
+  }
+}
+
+void Sender::run() {
+  // By default a timer may fire 50 us late, which would count against every train.
+  prctl(PR_SET_TIMERSLACK, 1UL);
+
+  const Station& station = side_.station;
+  std::vector<Attention> attention(pairs_.size());
+  for (;;) {
+    const std::uint32_t rings = doorbell_.rings();
+    if (station.now() >= station.plan.deadline) return;
+    take_completions();
+
+    const Time now = station.now();
+    Time alarm = station.plan.deadline;
+    bool finished = true;
+    for (std::size_t i = 0; i < pairs_.size(); ++i) {
+      if (attention[i].watch_from <= now) attention[i] = pairs_[i].step(now);
+      alarm = std::min(alarm, attention[i].alarm);
+      finished = finished && pairs_[i].finished();
+    }
+    if (finished) return;
+    station.wait(doorbell_, rings, alarm);
+  }
+}
+
+void Sender::take_completions() {
+  std::array<Completion, 64> completions;
+  while (const std::size_t count = completions_.poll(completions)) {
+    const Time now = side_.station.now();
+    for (const Completion& completion : std::span(completions).first(count)) {
+      pairs_[PairSender::pair_of(completion)].handle(completion, now);
+    }
+  }
+}
+
+}  // namespace stile::bench::replay

@@ -1,0 +1,81 @@
+#include "bench/replay/source_pool.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+
+namespace stile::bench::replay {
+namespace {
+
+constexpr std::size_t kArenaBytes = 32 << 20;
+
+std::size_t buffer_bytes(std::size_t wanted_bytes) {
+  return std::bit_ceil(std::max<std::size_t>(wanted_bytes, 64));
+}
+
+}  // namespace
+
+SourcePool::SourcePool(std::size_t prefaulted_bytes)
+    : untaken_(arenas_.emplace_back(prefaulted_bytes).bytes()) {}
+
+std::span<std::byte> SourcePool::take(std::size_t bytes) {
+  bytes = buffer_bytes(bytes);
+  std::vector<std::byte*>& free = free_[std::countr_zero(bytes)];
+  if (!free.empty()) {
+    std::byte* const buffer = free.back();
+    free.pop_back();
+    return {buffer, bytes};
+  }
+  if (untaken_.size() < bytes) {
+    untaken_ = arenas_.emplace_back(std::max(bytes, kArenaBytes), Buffer::Pages::on_demand).bytes();
+  }
+  const std::span<std::byte> buffer = untaken_.first(bytes);
+  untaken_ = untaken_.subspan(bytes);
+  return buffer;
+}
+
+void SourcePool::give_back(std::span<std::byte> buffer) {
+  free_[std::countr_zero(buffer.size())].push_back(buffer.data());
+}
+
+// Supposes that a train holds its buffers for as long as a slow network would
+// need, and that a pair never holds more than its ring and what it fills ahead.
+std::size_t expected_source_bytes(const Plan& plan, NodeId node) {
+  constexpr Time kDelay = std::chrono::milliseconds(100);
+  constexpr std::size_t kBytesPerNanosecond = 1;
+  struct Change {
+    Time at;
+    std::size_t pair;
+    std::int64_t bytes;
+  };
+  const std::vector<std::size_t>& outbound = plan.nodes[node].outbound;
+  std::vector<Change> changes;
+  std::vector<std::int64_t> limits;
+  for (std::size_t index = 0; index < outbound.size(); ++index) {
+    const Pair& pair = plan.pairs[outbound[index]];
+    const std::uint64_t most_blocks = pair.slots + std::min(kBatchesAhead, pair.slots);
+    limits.push_back(most_blocks * std::bit_ceil(pair.slot_bytes));
+    for (const PairRow& row : pair.rows) {
+      const Train& train = row.train;
+      const std::int64_t bytes =
+          std::min(train.blocks, most_blocks) * std::bit_ceil(train.block_bytes);
+      const Time sending(train.blocks * train.block_bytes / kBytesPerNanosecond);
+      changes.push_back({train.due, index, bytes});
+      changes.push_back({train.due + sending + kDelay, index, -bytes});
+    }
+  }
+  std::ranges::sort(changes, {}, &Change::at);
+
+  std::vector<std::int64_t> wanted(outbound.size());
+  std::int64_t held = 0;
+  std::int64_t peak = 0;
+  for (const Change& change : changes) {
+    held -= std::min(wanted[change.pair], limits[change.pair]);
+    wanted[change.pair] += change.bytes;
+    held += std::min(wanted[change.pair], limits[change.pair]);
+    peak = std::max(peak, held);
+  }
+  return peak;
+}
+
+}  // namespace stile::bench::replay

@@ -1,0 +1,115 @@
+#include "bench/scenario/command.hpp"
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "bench/replay/command.hpp"
+#include "bench/replay/files.hpp"
+#include "bench/replay/output.hpp"
+#include "bench/replay/supervisor.hpp"
+#include "bench/scenario/demo.hpp"
+#include "bench/scenario/scenario.hpp"
+
+namespace stile::bench {
+namespace {
+
+using namespace replay;
+using namespace scenario;
+
+struct Arguments {
+  std::uint64_t seed = 1;
+  Size size;
+  Options options;
+  Config settings;
+  std::string json_file;
+  std::string directory;
+};
+
+void write_workloads(const std::vector<Variant>& variants, const std::filesystem::path& directory) {
+  std::filesystem::create_directories(directory);
+  for (const Variant& variant : variants) {
+    std::ofstream trace = open_output(directory / fmt::format("{}-trace.csv", variant.name));
+    write_trace(trace, variant.workload.trains);
+    std::ofstream faults = open_output(directory / fmt::format("{}-faults.csv", variant.name));
+    write_faults(faults, variant.workload.faults);
+  }
+}
+
+void run_scenario(const Scenario& chosen, const Arguments& arguments) {
+  const std::vector<Variant> variants = chosen.generate(arguments.seed, arguments.size);
+  if (!arguments.directory.empty()) return write_workloads(variants, arguments.directory);
+
+  std::ofstream json_out;
+  if (!arguments.json_file.empty()) json_out = open_output(arguments.json_file);
+  nlohmann::ordered_json json;
+  bool passed = true;
+  for (const Variant& variant : variants) {
+    fmt::print("== {}: {}\n", variant.name, variant.description);
+    std::fflush(stdout);
+    const Plan plan(variant.workload, arguments.options);
+    Ledger ledger(plan);
+    supervise(plan,
+              {.addresses = loopback_addresses(count_nodes(plan.workload.trains)),
+               .settings = arguments.settings},
+              ledger);
+    const Report report = summarise(plan, ledger);
+    fmt::print("{}\n", as_table(report));
+    json[std::string(variant.name)] = as_json(report);
+    passed = passed && report.passed();
+  }
+  if (json_out.is_open()) json_out << json.dump(2) << std::endl;
+  if (!passed) throw CLI::RuntimeError(1);
+}
+
+void add_scenario(CLI::App& parent, const Scenario& chosen) {
+  auto arguments = std::make_shared<Arguments>();
+  Size& size = arguments->size = chosen.default_size;
+  CLI::App& command =
+      *parent.add_subcommand(std::string(chosen.name), std::string(chosen.description));
+  command.add_option("--seed", arguments->seed, "The same seed makes the same trace and faults")
+      ->capture_default_str();
+  command.add_option("--nodes", size.nodes)
+      ->check(CLI::Range(2U, kMaxNodes))
+      ->capture_default_str();
+  command.add_option("--seconds", size.seconds)->check(CLI::Range(1, 86400))->capture_default_str();
+  command.add_option("--scale", size.scale, "Multiplies the load; 1 suits 32 cores")
+      ->check(CLI::Range(0.0001, 10000.0))
+      ->capture_default_str();
+  command.add_option("--block-bytes", size.block_bytes)
+      ->check(CLI::Range(1, 1 << 30))
+      ->capture_default_str();
+  add_replay_flags(command, arguments->options, arguments->settings);
+  command.add_option("--json", arguments->json_file, "Write the figures here")->type_name("FILE");
+  command
+      .add_option("--write", arguments->directory,
+                  "Run nothing, and write the traces and faults here for `replay`")
+      ->type_name("DIR");
+  command.callback([&chosen, arguments] { run_scenario(chosen, *arguments); });
+}
+
+}  // namespace
+
+void add_scenario_command(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("scenario", "Makes a trace and faults, and runs them and a control");
+  command.require_subcommand(1);
+  for (const Scenario& each : scenarios()) add_scenario(command, each);
+}
+
+void add_demo_command(CLI::App& app) {
+  auto json_file = std::make_shared<std::string>();
+  CLI::App& command =
+      *app.add_subcommand("demo", "Eight nodes hand off checked blocks while lanes stall and die");
+  command.add_option("--json", *json_file, "Write the figures here")->type_name("FILE");
+  command.callback([json_file] {
+    const Report report = run_demo();
+    if (!json_file->empty()) open_output(*json_file) << as_json(report).dump(2) << std::endl;
+    // No fault of the demo's takes every lane, so nothing may fail either.
+    if (!report.passed() || report.handoffs.failed > 0) throw CLI::RuntimeError(1);
+  });
+}
+
+}  // namespace stile::bench

@@ -1,0 +1,49 @@
+// A scenario makes a workload from a seed. To add one, write its function in a
+// file of its own and give it a row in scenarios().
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "bench/replay/workload.hpp"
+
+namespace stile::bench::scenario {
+
+/// How large to make it.
+struct Size {
+  replay::NodeId nodes = 2;
+  unsigned seconds = 1;
+  double scale = 1;  ///< Multiplies the load, which at 1 suits a machine with 32 cores.
+  std::uint64_t block_bytes = 2 << 20;
+};
+
+/// One replay of a scenario. `name` is its key in the JSON.
+struct Variant {
+  std::string_view name;
+  std::string_view description;
+  replay::Workload workload;
+};
+
+struct Scenario {
+  std::string_view name;
+  std::string_view description;
+  Size default_size;
+  /// First "run", then "control", then any others to compare with.
+  std::vector<Variant> (*generate)(std::uint64_t seed, const Size& size);
+};
+
+[[nodiscard]] std::vector<Variant> generate_trains(std::uint64_t seed, const Size& size);
+
+[[nodiscard]] inline std::span<const Scenario> scenarios() {
+  static constexpr Scenario kScenarios[] = {
+      {"trains",
+       "Uneven trains, while every second a lane or a port stalls, goes silent or dies",
+       {.nodes = 32, .seconds = 30},
+       generate_trains},
+  };
+  return kScenarios;
+}
+
+}  // namespace stile::bench::scenario

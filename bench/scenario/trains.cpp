@@ -1,0 +1,90 @@
+// The scenario behind the number that matters most: p99 train time under lane faults.
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "bench/scenario/draws.hpp"
+#include "bench/scenario/scenario.hpp"
+
+namespace stile::bench::scenario {
+namespace {
+
+using namespace replay;
+using namespace std::chrono_literals;
+
+// One second in ten is a peak, at near six times the mean. That is about half of
+// what 32 cores can fill, carry over loopback and check.
+constexpr unsigned kSecondsPerPeak = 10;
+constexpr double kPeakHandoffs = 6000;
+constexpr double kCalmHandoffs = 550;
+constexpr std::uint64_t kPieceBytes = 64 << 10;
+
+std::vector<Train> trains_of_second(Draws& draws, Time start, double handoffs, const Size& size) {
+  std::vector<Train> trains(std::max(1L, std::lround(handoffs / Draws::kMeanTrainBlocks)));
+  for (Train& train : trains) {
+    const auto [src, dst] = draws.pair();
+    train = {start + draws.time_below(1s),
+             src,
+             dst,
+             draws.train_blocks(),
+             size.block_bytes,
+             kPieceBytes};
+  }
+  std::ranges::stable_sort(trains, {}, &Train::due);
+  return trains;
+}
+
+// Most pairs are idle most of the time, so a fault drawn blindly would seldom
+// meet a train. This one begins while `victim` is under way, however fast it goes.
+ScheduledFault fault_during(Draws& draws, const Train& victim) {
+  struct Kind {
+    Action action;
+    Time duration;
+  };
+  constexpr std::array<Kind, 3> kKinds = {
+      {{Action::stall, 50ms}, {Action::drop, 500ms}, {Action::kill, 100ms}}};
+  constexpr std::uint64_t kFastestBytesPerNanosecond = 20;
+
+  const Kind kind = kKinds[draws.below(kKinds.size())];
+  const Time shortest(victim.blocks * victim.block_bytes / kFastestBytesPerNanosecond);
+  const Time from = victim.due + draws.time_below(shortest);
+  const bool at_sender = draws.below(2) == 0;
+  const bool whole_port = draws.below(2) == 0;
+  return {.from = from,
+          .until = from + kind.duration,
+          .action = kind.action,
+          .node = at_sender ? victim.src : victim.dst,
+          .peer = whole_port ? std::nullopt : std::optional(at_sender ? victim.dst : victim.src),
+          .lane = static_cast<unsigned>(draws.below(kLanes - 1))};
+}
+
+}  // namespace
+
+std::vector<Variant> generate_trains(std::uint64_t seed, const Size& size) {
+  Draws draws(seed, size.nodes);
+  Workload run;
+  unsigned peak = 0;
+  for (unsigned second = 0; second < size.seconds; ++second) {
+    if (second % kSecondsPerPeak == 0) {
+      const unsigned choices = std::min(kSecondsPerPeak, size.seconds - second);
+      peak = second + static_cast<unsigned>(draws.below(choices));
+    }
+    const double handoffs = size.scale * (second == peak ? kPeakHandoffs : kCalmHandoffs);
+    std::vector<Train> trains = trains_of_second(draws, second * 1s, handoffs, size);
+    // A trace has as many nodes as it names, so the last one must not be left out.
+    if (const NodeId last = size.nodes - 1; second == 0 && trains[0].src != last) {
+      trains[0].dst = last;
+    }
+    run.faults.push_back(fault_during(draws, trains[draws.below(trains.size())]));
+    run.trains.insert(run.trains.end(), trains.begin(), trains.end());
+  }
+  std::ranges::stable_sort(run.faults, {}, &ScheduledFault::from);
+
+  Workload absent = run;
+  for (ScheduledFault& fault : absent.faults) fault.action = Action::kill;
+  return {{"run", "with the faults", run},
+          {"control", "the same trains without faults", {.trains = run.trains}},
+          {"absent", "each faulted lane cleanly absent for the same time", absent}};
+}
+
+}  // namespace stile::bench::scenario

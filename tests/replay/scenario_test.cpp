@@ -1,0 +1,56 @@
+#include "bench/scenario/scenario.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace stile::bench::scenario {
+namespace {
+
+using namespace replay;
+using namespace std::chrono_literals;
+
+TEST(Scenarios, TheSameSeedGivesTheSameWorkloadAndAControlWithoutFaults) {
+  for (const Scenario& scenario : scenarios()) {
+    const std::vector<Variant> variants = scenario.generate(1, scenario.default_size);
+    const Workload& run = variants.at(0).workload;
+    EXPECT_EQ(variants[0].name, "run");
+    EXPECT_TRUE(std::ranges::is_sorted(run.trains, {}, &Train::due));
+    EXPECT_EQ(count_nodes(run.trains), scenario.default_size.nodes);
+    EXPECT_EQ(scenario.generate(1, scenario.default_size)[0].workload.trains, run.trains);
+    EXPECT_NE(scenario.generate(2, scenario.default_size)[0].workload.trains, run.trains);
+    EXPECT_EQ(variants.at(1).name, "control");
+    EXPECT_TRUE(variants[1].workload.faults.empty());
+  }
+}
+
+TEST(TrainsScenario, TrafficIsUneven) {
+  constexpr unsigned kSeconds = 600;
+  std::vector<Train> trains =
+      generate_trains(1, {.nodes = 32, .seconds = kSeconds})[0].workload.trains;
+  std::vector<double> handoffs(kSeconds);
+  for (const Train& train : trains) handoffs.at(train.due / 1s) += double(train.blocks);
+  const double mean = std::reduce(handoffs.begin(), handoffs.end()) / kSeconds;
+  EXPECT_GT(std::ranges::max(handoffs), 5 * mean);
+  EXPECT_LT(std::ranges::max(handoffs), 25 * mean);
+
+  std::ranges::sort(trains, {}, &Train::blocks);
+  EXPECT_NEAR(double(trains[trains.size() / 2].blocks), 200, 10);
+  EXPECT_GT(trains.back().blocks, 1500);
+}
+
+TEST(TrainsScenario, EachSecondsFaultTakesAFabricLaneThatIsAbsentInTheThirdRun) {
+  const std::vector<Variant> variants = generate_trains(1, {.nodes = 32, .seconds = 30});
+  std::vector<ScheduledFault> faults = variants[0].workload.faults;
+  EXPECT_EQ(faults.size(), 30);
+  for (ScheduledFault& fault : faults) {
+    EXPECT_LT(fault.lane.value(), kLanes - 1);
+    fault.action = Action::kill;
+  }
+  EXPECT_EQ(variants.at(2).workload.faults, faults);
+  EXPECT_EQ(variants[2].workload.trains, variants[0].workload.trains);
+}
+
+}  // namespace
+}  // namespace stile::bench::scenario
