@@ -11,6 +11,8 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 set(STILE_SANITIZE "" CACHE STRING "What to pass to -fsanitize=")
 if(STILE_SANITIZE)
   add_compile_options(-fsanitize=${STILE_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  # This check opens a pipe, and so reports nonsense in tests that use up every descriptor.
+  add_compile_options(-fno-sanitize=vptr)
   add_link_options(-fsanitize=${STILE_SANITIZE})
 endif()
 add_compile_options(-Wall -Wextra -Wshadow -Wconversion -Wno-sign-conversion

@@ -124,15 +124,16 @@ TEST_F(Lifetime, DestroyingATargetUnderLoadStopsAllAccessToItsRegions) {
 }
 
 TEST_F(Lifetime, NodesAndEndpointsThatComeAndGoLeaveNoDescriptorBehind) {
-  const ConstBytes data = block(kBlockBytes, 1);
+  const ConstBytes data = block(kMiB, 1);
   const std::ptrdiff_t before = open_descriptors();
   for (int round = 0; round < 20; ++round) {
     Node node = must(Node::start({}));
     must(node.completions().descriptor());
     Endpoint from_new_node = node.connect(target.address());
     Endpoint from_old_node = origin.connect(target.address());
-    must(from_new_node.put(data, target.at(kSlot), Tag{}));
-    must(from_old_node.put(data, target.at(kSlot)));
+    const RemoteAddress slot = target.at(2 * round * data.size());
+    must(from_new_node.put(data, slot, Tag{}));
+    must(from_old_node.put(data, slot + data.size()));
     if (round % 2 == 0) next_completion(node.completions());
   }
   await("the descriptors are closed", [&] { return open_descriptors() == before; });
