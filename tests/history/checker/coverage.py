@@ -1,0 +1,99 @@
+"""What a run exercised. One that never put a rule to the test does not pass."""
+
+from collections import Counter
+
+from . import health, linearizability, outcomes
+from .history import SECOND
+from .timeline import Spans, Timeline
+
+FAULTS = """blip drop drop_in drop_out loss refusal reset link_down total_blip fabric_outage
+    short_outage long_outage short_stop long_stop instant_restart unseen_restart long_death
+    stranger""".split()
+CAUSES = """peer_failed peer_restarted cancelled bad_key out_of_bounds misaligned
+    access_denied""".split()
+STEPS = "handoff layer get flood probe volley own_volley reset glance".split()
+RECORDS = "block layers own_adds after_revoke after_reset closed".split()
+COUNTERS = "reissued_operations lanes_replaced duplicates_dropped connections_refused".split()
+OPS = "add swap compare_swap and or xor".split()
+
+
+def _work(history):
+    for what in STEPS:
+        yield f"steps that succeeded: {what}", sum(step.ok for step in history.steps[what])
+    for is_a in RECORDS:
+        yield f"observations: {is_a}", len(history.records[is_a])
+    yield "blocks of 2 MiB read", sum(b.bytes == 2 << 20 for b in history.records["block"])
+    yield "blocks of odd sizes read", sum(b.bytes % 2 for b in history.records["block"])
+    yield "reused slots inspected", sum(
+        s.issue.in_slot is not None for s in history.steps["handoff"]
+    )
+    yield "calls told to try again", sum(s.done.try_agains or 0 for s in history.finished("flood"))
+    yield "calls refused after an error", sum(bool(s.done.refusal) for s in history.finished())
+    atomics = Counter(
+        (atomic.op, atomic.width_bytes)
+        for word in linearizability.words(history, *range(len(OPS)))
+        for atomic in word
+        if atomic.step.stream and atomic.old is not None
+    )
+    for op, name in enumerate(OPS):
+        yield f"contended {name}, in the rarer width", min(atomics[op, 4], atomics[op, 8])
+
+
+def _faults(history):
+    faults = Counter(fault.name for fault in history.records["fault"])
+    for name in FAULTS:
+        yield f"faults: {name}", faults[name]
+    yield "connections reset", sum(fault.connections or 0 for fault in history.records["fault"])
+    counters = [life.counters for life in history.lives.values() if life.counters]
+    for name in COUNTERS:
+        yield f"the nodes' own count: {name}", sum(getattr(each, name) for each in counters)
+
+
+def _errors(history):
+    failures = list(outcomes.failures(history))
+    causes = Counter(failure.cause for failure in failures)
+    for cause in CAUSES:
+        yield f"first errors: {cause}", causes[cause]
+    yield "revocations under fire", sum(
+        f.step.issue.at_ns < f.step.window.revoked_ns < f.step.done_ns for f in failures
+    )
+    yield "recoveries from peer_failed", sum(
+        any(
+            step.ok
+            for step in f.step.stream.steps[f.step.issue.step :]
+            if step.issue.what != "reset"
+        )
+        for f in failures
+        if f.cause == "peer_failed"
+    )
+
+
+def _survival(history):
+    def during(name):
+        return [fault for fault in history.records["fault"] if fault.name == name]
+
+    good = [step for step in history.finished() if step.ok and step.stream]
+    slow = [step for step in good if step.done_ns - step.issue.at_ns > SECOND]
+    for name, as_origin in [("short_outage", True), ("short_stop", False)]:
+        yield f"steps that rode out a {name}", sum(
+            step.issue.at_ns < fault.at_least[1] - SECOND < fault.at_least[1] < step.done_ns
+            for fault in during(name)
+            for step in slow
+            if (step.life.node if as_origin else step.stream.target) == fault.node
+        )
+    for node in {fault.node for fault in during("fabric_outage")}:
+        alone = Spans(f.at_least for f in during("fabric_outage") if f.node == node)
+        yield f"handoffs to node {node} on the fallback alone", sum(
+            alone.within(s.issue.at_ns, s.done_ns) == s.done_ns - s.issue.at_ns
+            for s in history.steps["handoff"]
+            if s.ok and s.stream.target == node
+        )
+    stuck = Spans(f.at_least for name in ("long_outage", "long_stop") for f in during(name))
+    yield "probes timed while another peer was stuck", sum(
+        stuck.within(step.issue.at_ns, step.done_ns) > 0
+        for step in health.bystanders(history, Timeline(history))
+    )
+
+
+def measure(history):
+    return dict(item for part in (_work, _faults, _errors, _survival) for item in part(history))

@@ -1,0 +1,169 @@
+"""Reads the records of a run and joins them up. It judges nothing."""
+
+import gc
+import json
+import math
+import sys
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+MS = 1_000_000
+SECOND = 1000 * MS
+
+
+class Record:
+    """One line of a history. A field that the line lacks reads as None."""
+
+    def __init__(self, fields):
+        self.__dict__ = {sys.intern(key): value for key, value in fields.items()}
+
+    def __getattr__(self, _):
+        return None
+
+    def __repr__(self):
+        return json.dumps(self.__dict__)
+
+
+@dataclass(eq=False)
+class Life:
+    """One process."""
+
+    number: int
+    node: int
+    start: Record
+    end: Record = None
+    listening: Record = None
+    stderr: str = ""
+    gaps: list = field(default_factory=list)
+    counters: Record = None
+
+
+@dataclass(eq=False)
+class Stream:
+    """One thread's endpoint."""
+
+    life: Life
+    target: int
+    kind: str
+    steps: list = field(default_factory=list)
+    closings: dict = field(default_factory=dict)  # By the number of the step that came next.
+
+
+@dataclass(eq=False)
+class Window:
+    """One registration of a target's memory."""
+
+    id: int
+    life: Life = None
+    kind: str = None
+    revoking_ns: float = math.inf
+    revoked_ns: float = math.inf
+    steps: list = field(default_factory=list)
+
+
+@dataclass(eq=False, slots=True)
+class Step:
+    """A few calls and their outcome. The target's own atomics are steps with no stream."""
+
+    life: Life
+    stream: Stream
+    window: Window
+    issue: Record
+    done: Record = None
+
+    @property
+    def ok(self):
+        return self.done is not None and self.done.code in ("ok", None)
+
+    @property
+    def done_ns(self):
+        return self.done.at_ns if self.done else math.inf
+
+    def __repr__(self):
+        to = f" to node {self.stream.target}" if self.stream else ""
+        return f"life {self.life.number} (node {self.life.node}){to}: {self.issue} -> {self.done}"
+
+
+class History:
+    def __init__(self):
+        self.lives = {}
+        self.streams = {}
+        self.windows = {}
+        self.steps = defaultdict(list)  # By what they are.
+        self.records = defaultdict(list)  # All other records, by what they are.
+
+    def window(self, window_id):
+        if window_id not in self.windows:
+            self.windows[window_id] = Window(window_id)
+        return self.windows[window_id]
+
+    def windows_of(self, *kinds):
+        return [window for window in self.windows.values() if window.kind in kinds]
+
+    def finished(self, *whats):
+        """The steps of these kinds, or of all, that have an outcome."""
+        return [step for what in whats or self.steps for step in self.steps[what] if step.done]
+
+    def add_from_driver(self, record):
+        self.records[record.is_a].append(record)
+        if record.is_a == "start":
+            self.lives[record.life] = Life(record.life, record.node, record)
+        elif record.is_a == "end":
+            self.lives[record.life].end = record
+
+    def add_from_client(self, life, record):
+        match record.is_a:
+            case "issue":
+                stream = self.streams[record.stream]
+                stream.steps.append(self._add_step(record.what, life, stream, record))
+            case "done":
+                self.streams[record.stream].steps[record.step].done = record
+            case "own_volley":
+                self._add_step("own_volley", life, None, record)
+            case "own_results":
+                self.steps["own_volley"][-1].done = record
+            case "stream":
+                self.streams[record.stream] = Stream(life, record.target, record.kind)
+            case "closing":
+                self.streams[record.stream].closings[record.step] = record
+            case "offer":
+                window = self.window(record.window)
+                window.life, window.kind = life, record.kind
+            case "revoking":
+                self.window(record.window).revoking_ns = record.at_ns
+            case "gap":
+                life.gaps.append((record.since_ns, record.at_ns))
+            case "listening":
+                life.listening = record
+            case "counters":
+                life.counters = record
+            case _:
+                record.life = life.number
+                self.records[record.is_a].append(record)
+                if record.is_a == "revoked":
+                    self.window(record.window).revoked_ns = record.at_ns
+
+    def _add_step(self, what, life, stream, issue):
+        step = Step(life, stream, self.window(issue.window), issue)
+        step.window.steps.append(step)
+        self.steps[what].append(step)
+        return step
+
+
+def _records(file):
+    if file.exists():
+        with open(file) as lines:
+            # SIGKILL may have cut the last line short.
+            yield from (Record(json.loads(line)) for line in lines if line.endswith("\n"))
+
+
+def load(directory):
+    gc.disable()  # Millions of records, none of them garbage.
+    history = History()
+    for record in _records(directory / "driver.jsonl"):
+        history.add_from_driver(record)
+    for life in history.lives.values():
+        life.stderr = (directory / f"life-{life.number}.stderr").read_text(errors="replace")
+        for record in _records(directory / f"life-{life.number}.jsonl"):
+            history.add_from_client(life, record)
+    return history

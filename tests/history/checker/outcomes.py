@@ -1,0 +1,138 @@
+"""Rules about errors: each needs a reason, each reason needs its error, and errors stick."""
+
+import math
+from dataclasses import dataclass
+
+from .history import MS, SECOND, Step
+from .rules import Promise, rule
+from .timeline import Timeline
+
+PEER_TIMEOUT_NS = 2 * SECOND
+# The allowances. Time for which a process was held up is added to them, as it was measured.
+CLOCK_ERROR_NS = 20 * MS
+LATENESS_NS = 300 * MS  # From a deadline to the caller having the completion.
+DISCOVERY_NS = 350 * MS  # To find that a lane works again. A 1.5 s outage leaves 500 ms.
+
+
+@dataclass
+class Failure:
+    """The first step to fail since its endpoint was made or reset."""
+
+    step: Step
+    cause: str
+    withdrawn: bool  # The caller had reset or closed the endpoint.
+    fresh_ns: int  # When the endpoint was made or reset.
+    busy_ns: int  # When it last had nothing outstanding.
+    acquainted: bool  # It had worked on this window since.
+
+
+def eras(stream):
+    """Cuts a stream at each reset and close. Yields the steps, and when the next cut came."""
+    era = []
+    for step in stream.steps:
+        closing = stream.closings.get(step.issue.step)
+        if era and (closing or step.issue.what == "reset"):
+            yield era, (closing or step.issue).at_ns
+            era = []
+        era.append(step)
+    closing = stream.closings.get(len(stream.steps))
+    yield era, closing.at_ns if closing else math.inf
+
+
+def failures(history):
+    for stream in history.streams.values():
+        for era, cut_ns in eras(stream):
+            busy_ns, idle_ns, known = 0, 0, set()
+            for step in era:
+                if step.issue.at_ns > idle_ns:
+                    busy_ns = step.issue.at_ns
+                idle_ns = step.done_ns
+                if step.done and not step.ok:
+                    cause, fresh_ns = step.done.cause or step.done.code, era[0].issue.at_ns
+                    withdrawn, acquainted = cut_ns < step.done_ns, step.window in known
+                    yield Failure(step, cause, withdrawn, fresh_ns, busy_ns, acquainted)
+                    break
+                if step.issue.what != "reset":
+                    known.add(step.window)
+
+
+def _rejection_is_due(failure):
+    step = failure.step
+    if failure.cause == step.issue.poison:
+        return True
+    # After a reset, a client may offer a dead process's key to its replacement.
+    stale = step.window.life.end.since_ns < step.done_ns and not failure.acquainted
+    return failure.cause == "bad_key" and (step.window.revoking_ns < step.done_ns or stale)
+
+
+@rule(Promise.NOTHING_HANGS)
+def nothing_fails_without_a_reason(history):
+    for failure in failures(history):
+        if failure.cause in ("peer_failed", "peer_restarted"):
+            continue  # They have rules of their own.
+        if not (failure.cause == "cancelled" and failure.withdrawn or _rejection_is_due(failure)):
+            yield failure.step
+
+
+@rule(Promise.NOTHING_HANGS)
+def peer_failed_takes_two_seconds_without_a_lane(history):
+    timeline = Timeline(history)
+    for failure in (f for f in failures(history) if f.cause == "peer_failed"):
+        step = failure.step
+        unreachable = timeline.maybe_unreachable(step.life, step.stream.target)
+        held_up = timeline.held_up(step.life)
+        # The failure came at some moment shortly before the client saw it.
+        earliest_ns = failure.busy_ns + PEER_TIMEOUT_NS - CLOCK_ERROR_NS
+        if not any(
+            unreachable.within(at_ns - PEER_TIMEOUT_NS, at_ns) >= PEER_TIMEOUT_NS - DISCOVERY_NS
+            for at_ns in range(step.done_ns, earliest_ns, -10 * MS)
+            if step.done_ns - at_ns <= LATENESS_NS + held_up.within(at_ns, step.done_ns)
+        ):
+            outages = unreachable.clip(step.done_ns - 2 * PEER_TIMEOUT_NS, step.done_ns)
+            yield f"{step}; busy since {failure.busy_ns}; unreachable at most in {outages}"
+
+
+@rule(Promise.NOTHING_HANGS)
+def two_seconds_without_a_lane_end_every_operation(history):
+    timeline = Timeline(history)
+    for step in history.finished():
+        if step.stream and step.done_ns - step.issue.at_ns > PEER_TIMEOUT_NS:
+            unreachable = timeline.surely_unreachable(step.life.node, step.stream.target)
+            for start, end in unreachable.clip(step.issue.at_ns, step.done_ns):
+                waited_ns = end - start - timeline.held_up(step.life).within(start, end)
+                if waited_ns > PEER_TIMEOUT_NS + LATENESS_NS:
+                    yield f"waited {waited_ns // MS} ms with no lane: {step}"
+
+
+@rule(Promise.DEATH)
+def nothing_succeeds_without_a_target(history):
+    timeline = Timeline(history)
+    for step in history.finished():
+        if step.stream and step.ok and step.issue.what != "reset":
+            start, end = step.issue.at_ns, step.done_ns
+            unreachable = timeline.surely_unreachable(step.life.node, step.stream.target)
+            if start > step.window.life.end.at_ns or unreachable.within(start, end) == end - start:
+                yield step
+
+
+@rule(Promise.DEATH)
+def peer_restarted_takes_a_restart(history):
+    timeline = Timeline(history)
+    for failure in (f for f in failures(history) if f.cause == "peer_restarted"):
+        lives = timeline.lives_of(failure.step.stream.target)
+        if not any(
+            failure.fresh_ns < dead.end.at_ns and heir.start.at_ns < failure.step.done_ns
+            for dead, heir in zip(lives, lives[1:])
+        ):
+            yield failure.step
+
+
+@rule(Promise.ERRORS_STICK)
+def nothing_succeeds_between_an_error_and_a_reset(history):
+    for stream in history.streams.values():
+        for era, _ in eras(stream):
+            failed = False
+            for step in (step for step in era if step.done):
+                if step.done.successes_after_error or step.ok and (failed or step.done.refusal):
+                    yield step
+                failed = failed or not step.ok

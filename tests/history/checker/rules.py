@@ -1,0 +1,31 @@
+"""The promises, as docs/promises.md numbers them, and the register of rules that judge them."""
+
+from enum import Enum
+
+
+class Promise(Enum):
+    ORDER = "1. Order"
+    COMPLETION = "2. Completion means applied"
+    EXACTLY_ONCE = "3. Atomics happen exactly once"
+    NO_LATE_WRITES = "4. No late writes"
+    NOTHING_BLOCKS = "5. Nothing blocks"
+    NOTHING_HANGS = "6. Nothing hangs"
+    DEATH = "7. Death means error"
+    ERRORS_STICK = "8. An error stops what was fenced behind it"
+    DOUBT_ENDS = "9. Both sides can end the doubt"
+    BAD_INPUT = "Bad input gets an error and nothing else"
+    ENDURANCE = "No crash and no growth"
+
+
+RULES = []
+
+
+def rule(promise):
+    """Marks a function of a history that yields the evidence of each violation."""
+
+    def register(function):
+        function.promise = promise
+        RULES.append(function)
+        return function
+
+    return register

@@ -1,0 +1,105 @@
+"""When each pair of nodes could, and could not, talk; and when each process could run."""
+
+import bisect
+import functools
+import math
+
+from .history import SECOND
+
+LANES = range(4)
+
+
+class Spans:
+    """A set of moments."""
+
+    def __init__(self, spans=()):
+        self.spans = []
+        for start, end in sorted(map(tuple, spans)):
+            if self.spans and start <= self.spans[-1][1]:
+                self.spans[-1] = (self.spans[-1][0], max(end, self.spans[-1][1]))
+            elif start < end:
+                self.spans.append((start, end))
+        self._ends = [end for _, end in self.spans]
+
+    def __or__(self, other):
+        return Spans(self.spans + other.spans)
+
+    def __and__(self, other):
+        return Spans(part for span in self.spans for part in other.clip(*span))
+
+    def __invert__(self):
+        edges = [-math.inf, *(edge for span in self.spans for edge in span), math.inf]
+        return Spans(zip(edges[::2], edges[1::2]))
+
+    def meeting(self, start, end):
+        index = bisect.bisect_right(self._ends, start)
+        while index < len(self.spans) and self.spans[index][0] < end:
+            yield self.spans[index]
+            index += 1
+
+    def clip(self, start, end):
+        return [(max(start, first), min(end, last)) for first, last in self.meeting(start, end)]
+
+    def within(self, start, end):
+        """How much of the time from `start` to `end` is in the set."""
+        return sum(last - first for first, last in self.clip(start, end))
+
+
+class Timeline:
+    def __init__(self, history):
+        self._faults = history.records["fault"]
+        self._lives = list(history.lives.values())
+
+    def lives_of(self, node):
+        return [life for life in self._lives if life.node == node]
+
+    @functools.cache
+    def held_up(self, life):
+        """When the process was stopped, or one of its threads waited long for a core."""
+        return Spans(life.gaps) | self._stopped(life.node)
+
+    @functools.cache
+    def either_held_up(self, life, target):
+        return self.held_up(life) | self._gaps(target)
+
+    @functools.cache
+    def maybe_unreachable(self, life, target):
+        """When no lane from `life` to `target` need have worked.
+
+        That includes gaps in scheduling, but not a SIGSTOP of the origin, which must not count.
+        """
+        faults = [f for f in self._between(life.node, target) if not f.stopped]
+        lanes = [Spans(f.at_most for f in faults if lane in f.lanes) for lane in LANES]
+        stops = Spans((start - SECOND // 20, end) for start, end in self._stopped(life.node).spans)
+        own_gaps = Spans(life.gaps) & ~stops
+        absent = self._stopped(target) | self._gaps(target) | self._maybe_dead(target)
+        return functools.reduce(Spans.__and__, lanes) | absent | own_gaps
+
+    @functools.cache
+    def surely_unreachable(self, origin, target):
+        """When nothing sent from `origin` can have been answered by `target`."""
+        total = Spans(
+            fault.at_least
+            for fault in self._between(origin, target)
+            if fault.at_least and len(fault.lanes) == len(LANES)
+            if fault.node == target or not fault.stopped
+        )
+        return total | ~Spans((life.start.at_ns, life.end.at_ns) for life in self.lives_of(target))
+
+    @functools.cache
+    def disturbed(self, origin, target):
+        faults = Spans(fault.at_most for fault in self._between(origin, target))
+        return faults | self._maybe_dead(target)
+
+    def _between(self, origin, target):
+        return [fault for fault in self._faults if fault.node in (origin, target)]
+
+    def _stopped(self, node):
+        return Spans(f.at_most for f in self._faults if f.stopped and f.node == node)
+
+    def _gaps(self, node):
+        return Spans(gap for life in self.lives_of(node) for gap in life.gaps)
+
+    def _maybe_dead(self, node):
+        lives = [life for life in self.lives_of(node) if life.listening]
+        return ~Spans((life.listening.at_ns, life.end.since_ns) for life in lives)

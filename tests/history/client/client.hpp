@@ -1,0 +1,73 @@
+// What all the threads of one client share.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <random>
+#include <stop_token>
+#include <vector>
+
+#include "record.hpp"
+#include "stile/node.hpp"
+#include "window.hpp"
+
+namespace history {
+
+struct Options {
+  std::vector<stile::Address> addresses;  ///< Of every node, this one too.
+  unsigned node = 0;
+  std::uint32_t life = 0;  ///< Numbers the processes of a run, from 1.
+  std::uint64_t seed = 0;
+  std::filesystem::path directory;
+  double slowdown = 1;       ///< Stretches the pauses between bursts of work.
+  bool omit_fences = false;  ///< The negative control.
+};
+
+class Dice {
+ public:
+  explicit Dice(std::seed_seq&& seeds) : engine_(seeds) {}
+
+  std::uint64_t bits() { return engine_(); }
+  std::uint64_t between(std::uint64_t least, std::uint64_t most) {
+    return least + engine_() % (most - least + 1);
+  }
+  bool one_in(std::uint64_t times) { return engine_() % times == 0; }
+
+ private:
+  std::mt19937_64 engine_;
+};
+
+struct Client {
+  const Options& options;
+  Recorder& recorder;
+  stile::Node& node;
+  std::atomic<std::uint32_t> serial{0};
+
+  /// Never zero, and different from every other in the run.
+  [[nodiscard]] std::uint32_t unique() { return ++serial << 10U | options.life; }
+
+  [[nodiscard]] Dice dice(std::uint64_t salt) const {
+    return Dice({options.seed, std::uint64_t{options.life}, salt});
+  }
+
+  /// Where `target` keeps the window that it now offers to `origin`.
+  [[nodiscard]] std::filesystem::path offer(unsigned target, unsigned origin, Kind kind) const {
+    const unsigned guest = kind == Kind::contention ? target : origin;  // One for all.
+    return options.directory / fmt::format("{}-{}-{}.window", target, guest, name(kind));
+  }
+};
+
+/// Issues one kind of work to one peer, and carries on after every error.
+void run_origin(const std::stop_token& stop, Client& client, unsigned target, Kind kind);
+
+/// Offers windows to one peer, reads what lands in them, and revokes them under fire.
+void run_target(const std::stop_token& stop, Client& client, unsigned origin);
+
+/// Offers the words that all peers contend for, and contends for them too.
+void run_arena(const std::stop_token& stop, Client& client);
+
+/// Records when this process's threads were kept from running.
+void run_watchdog(const std::stop_token& stop, Client& client);
+
+}  // namespace history

@@ -1,0 +1,102 @@
+// The sender's half of a handoff: puts, a fence and an add, in trains, into reused slots.
+#include <algorithm>
+
+#include "pattern.hpp"
+#include "workload.hpp"
+
+namespace history {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kPieceBytes = std::size_t{64} * 1024;
+
+class Handoffs final : public Workload {
+ public:
+  Handoffs(Stream& stream, Dice& dice, Kind kind)
+      : stream_(stream), dice_(dice), kind_(kind), sources_(data_bytes(kind)) {}
+
+  void resume(const Window& window) override {
+    next_ = window.counter() + 1;
+    first_blank_ = next_ + kSlots;  // Failed handoffs may have left pieces in the others.
+  }
+
+  std::chrono::microseconds burst(const Window& window) override {
+    const std::uint64_t length = dice_.between(1, kSlots);
+    for (std::uint64_t i = 0; i < length && await_slot(window); ++i) hand_off(window, next_++);
+    return length * std::chrono::microseconds(dice_.between(0, 40'000));
+  }
+
+ private:
+  bool await_slot(const Window& window) {
+    for (unsigned turn = 1; !stream_.failed(); ++turn) {
+      if (next_ <= window.notice().consumed + kSlots && stream_.outstanding() < kSlots) return true;
+      // A target that is dead or has revoked frees no slot. Only an operation finds that out.
+      if (turn % 50 == 0 && stream_.outstanding() == 0) {
+        stream_.begin(stream_.step("knock", window));
+        stream_.atomic({.at = window.at(0), .operand = 0});
+        stream_.end();
+        stream_.drain();
+        return false;
+      }
+      stream_.pause(1ms);
+    }
+    return false;
+  }
+
+  void hand_off(const Window& window, std::uint64_t number) {
+    const auto block = window.block(number);
+    const auto source =
+        std::span(sources_).subspan(block.data() - window.data().data(), block.size());
+    paint(source, stamp_of(window.id(), number));
+    const Stamp in_slot = inspect(window.slot(number), kBlank);
+    auto pieces = cut(source, window.at(block.data() - window.region().data()));
+
+    Record issue = stream_.step("handoff", window);
+    issue.with("number", number).with("bytes", block.size());
+    if (number >= first_blank_ && window.still_open()) issue.with("in_slot", in_slot);
+    if (dice_.one_in(300)) {
+      pieces[dice_.between(0, pieces.size() - 1)].to.offset = window.region().size();
+      issue.with("poison", stile::Errc::out_of_bounds);
+    }
+    stream_.begin(issue);
+    if (dice_.one_in(2)) {
+      stream_.put(pieces);
+    } else {
+      for (const auto& piece : pieces) stream_.put(piece.from, piece.to);
+    }
+    const bool fetch = dice_.one_in(2);
+    stream_.signal({.at = window.at(0), .operand = 1, .fetch = fetch},
+                   Tagged{fetch || dice_.one_in(2)});
+    stream_.end([&window, source, fetch](const Outcome& outcome, Record& done) {
+      done.with("seen", window.counter());
+      paint(source, kScribble);
+      if (fetch && outcome.ok()) done.with("fetched", outcome.values[0]);
+    });
+  }
+
+  std::vector<stile::Put> cut(std::span<const std::byte> source, stile::RemoteAddress to) {
+    std::vector<stile::Put> pieces;
+    const std::size_t most_bytes = 1 + source.size() * 2 / dice_.between(1, 20);
+    for (std::size_t at = 0; at < source.size(); at += pieces.back().from.size()) {
+      const std::size_t bytes = kind_ == Kind::blocks ? kPieceBytes : dice_.between(1, most_bytes);
+      pieces.push_back({source.subspan(at, std::min(bytes, source.size() - at)), to + at});
+    }
+    return pieces;
+  }
+
+  Stream& stream_;
+  Dice& dice_;
+  Kind kind_;
+  std::vector<std::byte> sources_;  ///< Laid out like the slots.
+  std::uint64_t next_ = 1;
+  std::uint64_t first_blank_ = 1;
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> make_handoffs(Stream& stream, Dice& dice, Kind kind) {
+  return std::make_unique<Handoffs>(stream, dice, kind);
+}
+
+}  // namespace history

@@ -1,0 +1,109 @@
+// One node of a history run: an origin and a target for every other node.
+//
+// It works until the first SIGTERM, then finishes what it has issued, and goes
+// on serving its peers until the second.
+#include <sys/prctl.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <thread>
+
+#include "client.hpp"
+
+namespace history {
+namespace {
+
+stile::Node start_node(const Options& options) {
+  stile::Config config;
+  config.lanes.clear();
+  for (const auto& lane : options.addresses.at(options.node).lanes) {
+    config.lanes.push_back({.listen = lane.socket.to_string(), .fallback = lane.fallback});
+  }
+  config.key.emplace().bytes.fill(static_cast<std::uint8_t>(options.seed));
+  config.io_threads = 1 + options.node / 2 + options.node % 2;
+  if (options.node % 2 == 1) config.queue_depth = 2048;  // Small enough to fill.
+  auto node = stile::Node::start(config);
+  if (!node) give_up(node.error().message());
+  return std::move(*node);
+}
+
+Record counters_of(const stile::Node& node) {
+  const stile::Counters counters = node.snapshot().counters;
+  Record record("counters");
+  record.with("operations", counters.operations)
+      .with("reissued_operations", counters.reissued_operations)
+      .with("lanes_replaced", counters.lanes_replaced)
+      .with("duplicates_dropped", counters.duplicates_dropped)
+      .with("connections_refused", counters.connections_refused);
+  return record;
+}
+
+void await_signal(const sigset_t& signals, Client& client) {
+  const timespec second{.tv_sec = 1};
+  do {
+    client.recorder.write(counters_of(client.node));
+  } while (sigtimedwait(&signals, nullptr, &second) < 0);
+}
+
+void stop_all(std::vector<std::jthread>& threads) {
+  for (auto& thread : threads) thread.request_stop();
+  threads.clear();
+}
+
+void run(const Options& options) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+
+  Recorder recorder(options.directory / fmt::format("life-{}.jsonl", options.life));
+  stile::Node node = start_node(options);
+  recorder.write(Record("listening"));
+  Client client{options, recorder, node};
+
+  const std::jthread watchdog(run_watchdog, std::ref(client));
+  std::vector<std::jthread> servers;
+  std::vector<std::jthread> origins;
+  servers.emplace_back(run_arena, std::ref(client));
+  for (unsigned peer = 0; peer < options.addresses.size(); ++peer) {
+    if (peer == options.node) continue;
+    servers.emplace_back(run_target, std::ref(client), peer);
+    for (const Kind kind : {Kind::blocks, Kind::odd_blocks, Kind::layers, Kind::tally, Kind::probes,
+                            Kind::contention}) {
+      origins.emplace_back(run_origin, std::ref(client), peer, kind);
+    }
+  }
+
+  await_signal(signals, client);
+  stop_all(origins);
+  std::puts("drained");
+  std::fflush(stdout);
+  await_signal(signals, client);
+  stop_all(servers);
+}
+
+}  // namespace
+}  // namespace history
+
+int main(int argc, char** argv) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);  // However the driver ends, the load does too.
+
+  history::Options options;
+  std::vector<std::string> addresses;
+  CLI::App app("One node of a history run. run.py starts it.");
+  app.add_option("--node", options.node)->required();
+  app.add_option("--life", options.life)->required()->check(CLI::Range(1, 1023));
+  app.add_option("--seed", options.seed)->required();
+  app.add_option("--directory", options.directory)->required();
+  app.add_option("--slowdown", options.slowdown);
+  app.add_flag("--omit-fences", options.omit_fences);
+  app.add_option("addresses", addresses)->required()->expected(2, history::kMaxNodes);
+  CLI11_PARSE(app, argc, argv);
+
+  for (const auto& text : addresses) {
+    auto address = stile::Address::parse(text);
+    if (!address) history::give_up(address.error().message());
+    options.addresses.push_back(*address);
+  }
+  history::run(options);
+}

@@ -1,0 +1,58 @@
+#include "offer.hpp"
+
+#include "pattern.hpp"
+
+namespace history {
+
+Offer::Offer(Client& client, unsigned origin, Kind kind, stile::Doorbell* doorbell)
+    : client_(client),
+      window_(Window::create(draft(origin), kind)),
+      region_(open_up(stile::Rights::all, doorbell)),
+      read_only_(open_up(stile::Rights::read, nullptr)) {
+  Notice& notice = window_->notice();
+  notice.id = client.unique();
+  notice.key = region_.handle().key;
+  notice.read_only_key = read_only_.handle().key;
+  if (kind == Kind::blocks || kind == Kind::odd_blocks) {
+    for (std::size_t slot = 0; slot < kSlots; ++slot) paint(window_->slot(slot), kBlank);
+  } else {
+    paint(window_->data(), kind == Kind::layers ? stamp_of(notice.id, 0) : kBlank);
+  }
+  client.recorder.write(Record("offer").with("window", notice.id).with("kind", name(kind)));
+  std::filesystem::rename(draft(origin), client.offer(client.options.node, origin, kind));
+}
+
+void Offer::revoke() {
+  client_.recorder.write(Record("revoking").with("window", window_->id()));
+  const std::int64_t start_ns = now_ns();
+  region_.revoke();
+  read_only_.revoke();
+  Record revoked("revoked");
+  words_when_revoked_ = digest(window_->region().first(kDataOffset));
+  window_->notice().revoked = true;
+  client_.recorder.write(revoked.with("window", window_->id()).with("since_ns", start_ns));
+}
+
+void Offer::seal() {
+  paint(window_->data(), kScribble);
+}
+
+void Offer::audit() {
+  client_.recorder.write(Record("after_revoke")
+                             .with("window", window_->id())
+                             .with("at_first", words_when_revoked_)
+                             .with("later", digest(window_->region().first(kDataOffset)))
+                             .with("found", inspect(window_->data(), kScribble)));
+}
+
+std::filesystem::path Offer::draft(unsigned origin) const {
+  return client_.options.directory / fmt::format("{}-{}.draft", client_.options.life, origin);
+}
+
+stile::Region Offer::open_up(stile::Rights rights, stile::Doorbell* doorbell) const {
+  auto region = client_.node.register_region(window_->region(), rights, doorbell);
+  if (!region) give_up(region.error().message());
+  return std::move(*region);
+}
+
+}  // namespace history

@@ -1,0 +1,114 @@
+// The life of an origin: work until something fails, reset, and work again.
+#include <optional>
+
+#include "client.hpp"
+#include "workload.hpp"
+
+namespace history {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Origin {
+ public:
+  Origin(std::stop_token stop, Client& client, unsigned target, Kind kind)
+      : stop_(std::move(stop)),
+        client_(client),
+        target_(target),
+        kind_(kind),
+        dice_(client.dice(target * 10 + static_cast<unsigned>(kind))),
+        stream_(client, target, kind),
+        workload_(make_workload()) {}
+
+  void run() {
+    while (const auto window = await_offer()) {
+      workload_->resume(*window);
+      work(*window);
+      stream_.drain();
+      while (stream_.failed() && !stop_.stop_requested()) {
+        reset(*window);
+        stream_.drain();
+      }
+      if (footprint_ && !stream_.failed()) watch_for_stragglers(*window);
+    }
+  }
+
+ private:
+  std::unique_ptr<Workload> make_workload() {
+    if (kind_ == Kind::layers) return make_layers(stream_, dice_);
+    if (kind_ == Kind::tally) return make_tally(stream_, dice_);
+    if (kind_ == Kind::probes) return make_probes(stream_, dice_);
+    if (kind_ == Kind::contention) return make_contention(stream_, dice_, client_);
+    return make_handoffs(stream_, dice_, kind_);
+  }
+
+  std::unique_ptr<Window> await_offer() {
+    const Options& options = client_.options;
+    for (; !stop_.stop_requested(); stream_.pause(5ms)) {
+      auto window = Window::open(client_.offer(target_, options.node, kind_), kind_);
+      if (!window || !window->still_open()) continue;
+      if (kind_ == Kind::contention || window->claim(options.node, options.life)) return window;
+      window->notice().renewal_wanted = true;
+    }
+    return nullptr;
+  }
+
+  void work(const Window& window) {
+    while (!stream_.failed() && !stop_.stop_requested()) {
+      const auto pause = workload_->burst(window);
+      if (dice_.one_in(150)) return interrupt(window);
+      // Probes cost nothing, and contention keeps to a tick of its own.
+      const bool heavy = kind_ != Kind::probes && kind_ != Kind::contention;
+      stream_.pause(std::chrono::duration_cast<std::chrono::nanoseconds>(
+          pause * (heavy ? client_.options.slowdown : 1.0)));
+    }
+  }
+
+  // Resets with work in flight, and reads the counter without waiting for the reset.
+  void interrupt(const Window& window) {
+    stream_.pause(std::chrono::microseconds(dice_.between(0, 1) * dice_.between(0, 2000)));
+    reset(window);
+    stream_.begin(stream_.step("glance", window));
+    stream_.atomic({.at = window.at(0), .operand = 0, .fetch = true}, Tagged::yes);
+    stream_.end([&window](const Outcome& outcome, Record& done) {
+      if (!outcome.ok()) return;
+      done.with("fetched", outcome.values[0] & kCounterMask).with("seen", window.counter());
+    });
+  }
+
+  void reset(const Window& window) {
+    stream_.reset(window, [this, &window](const Outcome& outcome, Record&) {
+      if (outcome.ok()) footprint_ = workload_->footprint(window);
+    });
+  }
+
+  // The long wait outlasts TCP's first retransmission on an abandoned connection.
+  void watch_for_stragglers(const Window& window) {
+    stream_.pause(dice_.one_in(4) ? 300ms : 10ms);
+    const std::uint64_t later = workload_->footprint(window);
+    if (window.still_open()) {
+      client_.recorder.write(Record("after_reset")
+                                 .with("window", window.id())
+                                 .with("at_first", *footprint_)
+                                 .with("later", later));
+    }
+    footprint_.reset();
+  }
+
+  std::stop_token stop_;
+  Client& client_;
+  unsigned target_;
+  Kind kind_;
+  Dice dice_;
+  Stream stream_;
+  std::unique_ptr<Workload> workload_;
+  std::optional<std::uint64_t> footprint_;  ///< As it was when the last reset completed.
+};
+
+}  // namespace
+
+void run_origin(const std::stop_token& stop, Client& client, unsigned target, Kind kind) {
+  Origin(stop, client, target, kind).run();
+}
+
+}  // namespace history

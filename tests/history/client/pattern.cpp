@@ -1,0 +1,74 @@
+#include "pattern.hpp"
+
+#include <algorithm>
+
+// These functions race with the transport on purpose, or are ordered with it by
+// way of another process, which ThreadSanitizer cannot see.
+#define RACES __attribute__((no_sanitize("thread")))
+
+namespace history {
+namespace {
+
+using Word [[gnu::may_alias]] = std::uint64_t;
+
+constexpr std::uint64_t kSpread = 0x9e3779b97f4a7c15;
+constexpr std::uint64_t kGather = 0xf1de83e19937733d;
+constexpr std::uint64_t kStride = 0xd1342543de82ef95;
+static_assert(kSpread * kGather == 1);
+
+constexpr std::uint64_t encode(Stamp stamp, std::size_t index) {
+  return stamp * kSpread + index * kStride;
+}
+constexpr Stamp decode(std::uint64_t word, std::size_t index) {
+  return (word - index * kStride) * kGather;
+}
+constexpr std::byte byte_at(Stamp stamp, std::size_t offset) {
+  return static_cast<std::byte>(encode(stamp, offset / 8) >> (offset % 8 * 8));
+}
+
+}  // namespace
+
+RACES void paint(std::span<std::byte> bytes, Stamp stamp) {
+  auto* words = reinterpret_cast<Word*>(bytes.data());
+  const std::size_t count = bytes.size() / 8;
+  for (std::size_t i = 0; i < count; ++i) words[i] = encode(stamp, i);
+  for (std::size_t at = count * 8; at < bytes.size(); ++at) bytes[at] = byte_at(stamp, at);
+}
+
+RACES Stamp inspect(std::span<const std::byte> bytes, Stamp expected) {
+  const auto* words = reinterpret_cast<const Word*>(bytes.data());
+  const std::size_t count = bytes.size() / 8;
+  // A quick pass first, to catch a piece that is only microseconds late.
+  for (const std::size_t stride : {std::size_t{4096}, std::size_t{1}}) {
+    for (std::size_t left = count; left > 0; left -= std::min(left, stride)) {
+      const std::uint64_t word = words[left - 1];
+      if (word != encode(expected, left - 1)) return decode(word, left - 1);
+    }
+  }
+  for (std::size_t at = count * 8; at < bytes.size(); ++at) {
+    if (bytes[at] != byte_at(expected, at)) return ~expected;
+  }
+  return expected;
+}
+
+RACES Versions sample(std::span<const std::byte> bytes, std::uint32_t window,
+                      std::size_t stride_bytes) {
+  const auto* words = reinterpret_cast<const volatile Word*>(bytes.data());
+  Versions versions;
+  for (std::size_t left = bytes.size() / 8; left > 0; left -= std::min(left, stride_bytes / 8)) {
+    const Stamp stamp = decode(words[left - 1], left - 1);
+    if (stamp >> 32U != window) continue;
+    versions.lowest = std::min(versions.lowest, static_cast<std::uint32_t>(stamp));
+    versions.highest = std::max(versions.highest, static_cast<std::uint32_t>(stamp));
+  }
+  return versions;
+}
+
+RACES std::uint64_t digest(std::span<const std::byte> bytes) {
+  const auto* words = reinterpret_cast<const Word*>(bytes.data());
+  std::uint64_t sum = 0;
+  for (std::size_t i = 0; i < bytes.size() / 8; ++i) sum = (sum ^ words[i]) * kSpread + i;
+  return sum;
+}
+
+}  // namespace history

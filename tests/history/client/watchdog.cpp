@@ -1,0 +1,55 @@
+// Timing can be held against the transport only while the machine let it run.
+#include <algorithm>
+#include <fstream>
+#include <map>
+#include <thread>
+#include <utility>
+
+#include "client.hpp"
+
+namespace history {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::chrono::nanoseconds kTick = 10ms;
+constexpr std::chrono::nanoseconds kShortestGap = 15ms;
+
+/// The kernel's account of how long each thread has been ready to run without running.
+class RunQueueDelays {
+ public:
+  /// The most that any thread has gained since the last call.
+  std::int64_t longest_ns() {
+    std::int64_t longest = 0;
+    std::error_code gone;
+    for (const auto& task : std::filesystem::directory_iterator("/proc/self/task", gone)) {
+      std::int64_t ran_ns = 0;
+      std::int64_t waited_ns = 0;
+      if (!(std::ifstream(task.path() / "schedstat") >> ran_ns >> waited_ns)) continue;
+      longest = std::max(longest, waited_ns - std::exchange(waited_ns_[task.path()], waited_ns));
+    }
+    return longest;
+  }
+
+ private:
+  std::map<std::string, std::int64_t> waited_ns_;
+};
+
+}  // namespace
+
+// It never calls Stile: a transport that blocked it would write its own excuse.
+void run_watchdog(const std::stop_token& stop, Client& client) {
+  RunQueueDelays delays;
+  for (std::int64_t last_ns = now_ns(); !stop.stop_requested();) {
+    std::this_thread::sleep_for(kTick);
+    const std::int64_t delayed_ns = delays.longest_ns();
+    const std::int64_t at_ns = now_ns();
+    const std::int64_t gap_ns = std::max(delayed_ns, at_ns - last_ns - kTick.count());
+    if (gap_ns >= kShortestGap.count()) {
+      client.recorder.write(Record("gap", at_ns).with("since_ns", at_ns - gap_ns - kTick.count()));
+    }
+    last_ns = at_ns;
+  }
+}
+
+}  // namespace history

@@ -1,0 +1,1 @@
+"""Runs real nodes on a network of its own, and breaks both."""

@@ -1,0 +1,100 @@
+"""The client processes, and the driver's own record of what it did to them."""
+
+import json
+import os
+import select
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from .network import NODES, address, inside
+
+PATIENCE_S = 60
+
+
+class Cluster:
+    def __init__(self, command, directory):
+        self._command = [*command, "--directory", str(directory)]
+        self._directory = directory
+        self._log = open(directory / "driver.jsonl", "w", buffering=1)
+        self._lives = 0
+        self._running = {}
+
+    def record(self, is_a, **fields):
+        print(json.dumps({"is_a": is_a, "at_ns": time.monotonic_ns(), **fields}), file=self._log)
+
+    def start(self, node):
+        self._lives += 1
+        self.record("start", node=node, life=self._lives)
+        identity = ["--node", str(node), "--life", str(self._lives)]
+        with open(self._directory / f"life-{self._lives}.stderr", "w") as stderr:
+            process = subprocess.Popen(
+                [*inside(node), *self._command, *identity, *map(address, NODES)],
+                stdout=subprocess.PIPE,
+                stderr=stderr,
+            )
+        self._running[node] = (self._lives, process)
+
+    def await_work(self, node):
+        """Returns once the node has had an answer from a peer, or clearly never will."""
+        life, process = self._running[node]
+        history = self._directory / f"life-{life}.jsonl"
+        self._await(process, lambda: history.exists() and b'"code":"ok"' in history.read_bytes())
+
+    def stop(self, node):
+        _, process = self._running[node]
+        process.send_signal(signal.SIGSTOP)
+        if process.returncode is None:
+            os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def resume(self, node):
+        self._running[node][1].send_signal(signal.SIGCONT)
+
+    def kill(self, node):
+        self._end(node, signal.SIGKILL, "killed")
+
+    def all_alive(self):
+        return all(process.poll() is None for _, process in self._running.values())
+
+    def measure(self):
+        for life, process in self._running.values():
+            if process.poll() is not None:
+                continue
+            proc = Path(f"/proc/{process.pid}")
+            status = dict(line.split(":", 1) for line in (proc / "status").read_text().splitlines())
+            self.record(
+                "usage",
+                life=life,
+                memory_kib=int(status.get("RssAnon", "0").split()[0]),
+                threads=int(status["Threads"]),
+                descriptors=len(os.listdir(proc / "fd")),
+            )
+
+    def finish(self):
+        """Every origin drains while every target still serves. Then they all exit."""
+        for _, process in self._running.values():
+            process.terminate()
+        deadline = time.monotonic() + PATIENCE_S
+        for _, process in self._running.values():
+            select.select([process.stdout], [], [], max(0, deadline - time.monotonic()))
+        for node in list(self._running):
+            self._end(node, signal.SIGTERM, "finished")
+
+    def _end(self, node, how, intent):
+        life, process = self._running.pop(node)
+        since_ns = time.monotonic_ns()
+        process.send_signal(how)
+        if not self._await(process, lambda: False):
+            process.kill()
+        self.record("end", life=life, since_ns=since_ns, intent=intent, status=process.wait())
+        process.stdout.close()
+
+    @staticmethod
+    def _await(process, condition):
+        deadline = time.monotonic() + PATIENCE_S / 3
+        while process.poll() is None and not condition():
+            if time.monotonic() > deadline:
+                return False
+            time.sleep(0.002)
+        return True

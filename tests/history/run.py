@@ -1,0 +1,88 @@
+#!/usr/bin/python3
+"""Runs four nodes under load and real faults, keeps their history, and judges it."""
+
+import argparse
+import itertools
+import os
+import shutil
+import sys
+import time
+from pathlib import Path
+
+import checker
+from driver.cluster import Cluster
+from driver.episodes import Episodes
+from driver.network import NODES, Network, Unavailable
+
+SKIPPED = 77
+FULL_LOAD_CORES = 8
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("client", type=Path, help="the stile-history-client program")
+    parser.add_argument("directory", type=Path, help="where the history goes, replacing any other")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=0, help="go on dealing faults this long")
+    parser.add_argument("--slowdown", type=float, default=1, help="lighten the load by this factor")
+    parser.add_argument(
+        "--omit-fences", action="store_true", help="the control: passes if order is seen to break"
+    )
+    return parser.parse_args()
+
+
+def play(options, network, cluster):
+    """Plays one whole deck, and then more until the time is up."""
+    episodes = Episodes(network, cluster, options.seed)
+    end = time.monotonic() + options.seconds
+    deck = [episodes.flap] * 4 if options.omit_fences else episodes.deck()
+    more = itertools.chain.from_iterable(iter(episodes.deck, None))
+    for episode in itertools.chain(
+        deck, itertools.takewhile(lambda _: time.monotonic() < end, more)
+    ):
+        episodes.flap()
+        if not cluster.all_alive():
+            return
+        cluster.measure()
+        episode()
+    episodes.flap()
+
+
+def record(options, network, scratch):
+    # A machine that cannot keep up excuses so much time that the deadlines mean nothing.
+    slowdown = options.slowdown * max(1, FULL_LOAD_CORES / len(os.sched_getaffinity(0)))
+    command = [options.client, "--seed", str(options.seed), "--slowdown", str(slowdown)]
+    cluster = Cluster(command + ["--omit-fences"] * options.omit_fences, scratch)
+    try:
+        for node in NODES:
+            cluster.start(node)
+        for node in NODES:
+            cluster.await_work(node)
+        play(options, network, cluster)
+    finally:
+        cluster.finish()
+        for file in itertools.chain(scratch.glob("*.jsonl"), scratch.glob("*.stderr")):
+            shutil.move(file, options.directory)
+
+
+def main():
+    options = parse_arguments()
+    # The nodes write to memory, so that a busy disk cannot pass for a slow transport.
+    scratch = options.directory / "scratch"
+    scratch.mkdir(parents=True, exist_ok=True)
+    for pattern in ("driver.jsonl", "life-*.jsonl", "life-*.stderr"):
+        for file in options.directory.glob(pattern):
+            file.unlink()
+    try:
+        network = Network(scratch)
+    except Unavailable as why:
+        print(f"Skipped: {why}. This test needs root, iproute2 and nftables.")
+        return SKIPPED
+    print(f"Seed {options.seed}; the history goes to {options.directory}", flush=True)
+    record(options, network, scratch)
+    history = checker.load(options.directory)
+    return checker.report_control(history) if options.omit_fences else checker.report(history)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
