@@ -1,0 +1,8 @@
+add_executable(handoff handoff.cpp)
+set_target_properties(handoff PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(handoff PRIVATE stile::stile)
+
+add_test(NAME examples.HandoffDeliversTheWholeBlock COMMAND handoff)
+add_test(NAME examples.TheReadmeShowsHandoffAsItIs
+  COMMAND ${CMAKE_COMMAND} -DDOCUMENT=${PROJECT_SOURCE_DIR}/README.md
+          -DEXAMPLE=${CMAKE_CURRENT_SOURCE_DIR}/handoff.cpp -P ${CMAKE_CURRENT_SOURCE_DIR}/check_copy.cmake)

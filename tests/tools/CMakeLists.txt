@@ -1,0 +1,8 @@
+add_executable(block_watcher watcher/main.cpp)
+set_target_properties(block_watcher PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(block_watcher PRIVATE stile_values)
+
+stile_test(tools nlohmann_json::nlohmann_json)
+add_dependencies(tools_tests stile_command block_watcher)
+target_compile_definitions(tools_tests PRIVATE
+  STILE_COMMAND="$<TARGET_FILE:stile_command>" BLOCK_WATCHER="$<TARGET_FILE:block_watcher>")

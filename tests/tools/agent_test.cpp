@@ -1,0 +1,221 @@
+#include <fmt/core.h>
+
+#include <csignal>
+
+#include "stile/shared_region.hpp"
+#include "tools/running_agent.hpp"
+#include "tools/watcher/blocks.hpp"
+
+namespace stile::test {
+namespace {
+
+using std::filesystem::perms;
+
+class Agent : public testing::Test {
+ protected:
+  /// Starts an agent that must refuse to, and checks that it leaves nothing behind.
+  Outcome refused(const Arguments& arguments) {
+    const ScratchDirectory own;
+    Program agent(STILE_COMMAND, agent_in(own, arguments));
+    if (!agent.read_line().empty()) agent.signal(SIGKILL);
+    const Outcome outcome = agent.finish();
+    EXPECT_TRUE(std::filesystem::is_empty(own.path()));
+    return outcome;
+  }
+
+  std::string make_key(std::string_view name) {
+    EXPECT_THAT(run_stile({"keygen", directory / name}), ExitedCleanly());
+    return directory / name;
+  }
+
+  ScratchDirectory directory;
+};
+
+void hand_off_blocks(const Address& agent) {
+  constexpr std::uint64_t kPieceBytes = 64 << 10;
+  std::vector<std::byte> blocks(kBlocks * kBlockBytes);
+  for (std::uint64_t at = 0; at < blocks.size(); ++at) {
+    blocks[at] = block_byte(at / kBlockBytes, at % kBlockBytes);
+  }
+  auto node = Node::start({}).value();
+  const auto remote = RegionHandle::parse(node.lookup(agent, "region").value()).value();
+  auto endpoint = node.connect(agent);
+  for (std::uint64_t block = 0; block < kBlocks; ++block) {
+    for (std::uint64_t at = 0; at < kBlockBytes; at += kPieceBytes) {
+      const auto piece = std::span(blocks).subspan(block * kBlockBytes + at, kPieceBytes);
+      ASSERT_THAT(endpoint.put(piece, remote.at(slot_offset(block) + at)), Succeeds());
+    }
+    endpoint.fence();
+    ASSERT_THAT(endpoint.add(remote.at(kCounterOffset), 1), Succeeds());
+  }
+  ASSERT_THAT(endpoint.flush(Tag{}), Succeeds());
+  ASSERT_EQ(node.completions().wait(kForever).value().code, Errc::ok);
+}
+
+TEST_F(Agent, HandsAClientsBlocksToLocalProgramsThatPollOrSleep) {
+  const RunningAgent agent(agent_in(directory));
+  Program poller(BLOCK_WATCHER, {directory / "region", "poll"});
+  Program sleeper(BLOCK_WATCHER, {directory / "region", "sleep"});
+  ASSERT_EQ(poller.read_line(), "mapped");
+  ASSERT_EQ(sleeper.read_line(), "mapped");
+  ASSERT_NO_FATAL_FAILURE(hand_off_blocks(agent.address));
+  EXPECT_EQ(poller.finish().out, "every block is right\n");
+  EXPECT_EQ(sleeper.finish().out, "every block is right\n");
+}
+
+TEST_F(Agent, ListensOnFourLoopbackLanesUnlessToldOtherwise) {
+  const RunningAgent agent(agent_in(directory));
+  ASSERT_EQ(agent.address.lanes.size(), 4U);
+  for (const LaneAddress& lane : agent.address.lanes) EXPECT_TRUE(lane.socket.is_loopback());
+}
+
+TEST_F(Agent, AnnouncesItselfInAFileThatOnlyItsUserCanRead) {
+  const RunningAgent agent(agent_in(directory, {"--announce-file", directory / "ready"}));
+  EXPECT_EQ(
+      directory.read("ready"),
+      fmt::format("address={}\nhandle={}\n", agent.address.to_string(), agent.handle.to_string()));
+  EXPECT_EQ(std::filesystem::status(directory / "ready").permissions(),
+            perms::owner_read | perms::owner_write);
+}
+
+TEST_F(Agent, RemovesWhatItMadeWhenToldToStop) {
+  for (const int signal : {SIGTERM, SIGINT}) {
+    RunningAgent agent(agent_in(directory, {"--announce-file", directory / "ready"}));
+    const auto mapped = SharedRegion::open(directory / "region").value();
+    auto node = Node::start({}).value();
+    auto endpoint = node.connect(agent.address);
+    ASSERT_EQ(add_one(node, endpoint, agent.handle.at(0)), Errc::ok);
+
+    agent.program.signal(signal);
+    EXPECT_THAT(agent.program.finish(), ExitedCleanly());
+    EXPECT_TRUE(std::filesystem::is_empty(directory.path()));
+    EXPECT_TRUE(mapped.abandoned());
+    EXPECT_EQ(mapped.counter(0).value(), 1U);
+  }
+}
+
+TEST_F(Agent, StartsAgainOverWhatAKilledOneLeft) {
+  RunningAgent first(agent_in(directory));
+  first.program.signal(SIGKILL);
+  first.program.finish();
+  const RunningAgent second(agent_in(directory));
+  EXPECT_NE(second.handle.key, first.handle.key);
+  EXPECT_THAT(run_stile({"status", "-s", directory / "control"}), ExitedCleanly());
+}
+
+TEST_F(Agent, DoesNotTakeTheFilesOfOneThatRuns) {
+  const RunningAgent first(agent_in(directory));
+  EXPECT_THAT(run_stile(agent_in(directory)), Complained(1, "region is in use"));
+  EXPECT_THAT(run_stile({"agent", "--region-file", directory / "other", "--control-socket",
+                         directory / "control"}),
+              Complained(1, "control is in use"));
+  EXPECT_FALSE(std::filesystem::exists(directory / "other"));
+  EXPECT_FALSE(SharedRegion::open(directory / "region").value().abandoned());
+  EXPECT_THAT(run_stile({"status", "-s", directory / "control"}), ExitedCleanly());
+}
+
+TEST_F(Agent, TakesSettingsFromItsFileAndLetsFlagsOverrideThem) {
+  const auto file = directory.write("agent.toml", R"(
+    [[lane]]
+    listen = "127.0.0.1:0"
+    [[lane]]
+    listen = "127.0.0.2:0"
+    fallback = true
+    [agent]
+    region_file = "cache"
+    region_size = 4096
+    rights = "wa"
+    name = "from the file"
+    control_socket = "control"
+    announce_file = "ready"
+  )");
+  const RunningAgent agent({"agent", "--config", file, "--region-size", "2MiB"});
+  EXPECT_THAT(agent.address.to_string(), testing::MatchesRegex("127.0.0.1:.*,\\+127.0.0.2:[0-9]+"));
+  EXPECT_EQ(agent.handle.size_bytes, 2U << 20U);
+  EXPECT_EQ(agent.handle.rights, Rights::write | Rights::atomic);
+  for (const auto* name : {"cache", "control", "ready"}) EXPECT_TRUE(exists(directory / name));
+  EXPECT_EQ(Node::start({}).value().lookup(agent.address, "from the file").value(),
+            agent.handle.to_string());
+}
+
+TEST_F(Agent, GivesPeersOnlyTheRightsThatItWasGiven) {
+  const RunningAgent agent(agent_in(directory, {"--rights", "rw"}));
+  auto node = Node::start({}).value();
+  auto endpoint = node.connect(agent.address);
+  EXPECT_EQ(add_one(node, endpoint, agent.handle.at(0)), Errc::access_denied);
+}
+
+TEST_F(Agent, SaysWhichPortIsInUse) {
+  const auto holder = Node::start({}).value();
+  const std::string taken = holder.address().lanes[0].socket.to_string();
+  EXPECT_THAT(refused({"--listen", taken}),
+              testing::AllOf(Complained(1, taken), Complained(1, "in use")));
+}
+
+TEST_F(Agent, SaysWhatIsWrongWithItsFile) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"\nio_threads = = 2", "bad.toml: line 2"},
+      {"io_thread = 2", "line 1: unknown key \"io_thread\""},
+      {"[agent]\nregion = 'x'", "line 2: unknown key \"region\""},
+      {"[agent]\nname = 7", "line 2: name must be a string"},
+      {"[agent]\nregion_size = -1", "line 2: bad region size"},
+      {"key_file = 'lost.key'", "lost.key: No such file"},
+      {"[[lane]]\nlisten = '127.0.0.1'", "HOST:PORT"}};
+  for (const auto& [text, words] : cases) {
+    EXPECT_THAT(refused({"--config", directory.write("bad.toml", text)}), Complained(1, words));
+  }
+}
+
+TEST_F(Agent, SaysWhatIsWrongWithItsFlags) {
+  EXPECT_THAT(refused({"--config", directory / "none"}), Complained(1, "No such file"));
+  EXPECT_THAT(refused({"--region-size", "2MB"}), Complained(1, "bad region size"));
+  EXPECT_THAT(refused({"--region-size", "16777216TiB"}), Complained(1, "bad region size"));
+  EXPECT_THAT(refused({"--rights", "rx"}), Complained(1, "bad rights"));
+  EXPECT_THAT(refused({"--listen", "+127.0.0.1:0"}), Complained(1, "fallback"));
+  EXPECT_THAT(refused({"--advertise", "127.0.0.1:0"}), Complained(1, "there are 4"));
+  EXPECT_THAT(refused({"--announce-file", directory / "no/such"}), Complained(1, "cannot write"));
+  EXPECT_THAT(refused({"--lisen", "127.0.0.1:0"}), Complained(2, "--lisen"));
+}
+
+TEST_F(Agent, ListensBeyondLoopbackOnlyWithAKeyOrAnExplicitFlag) {
+  // An address reserved for documents is on no interface. Getting as far as the failure to bind
+  // it shows that the rule was passed, and opens no port to the world.
+  const std::string beyond = "192.0.2.1:0";
+  EXPECT_THAT(refused({"--listen", beyond}), Complained(1, "insecure"));
+  EXPECT_THAT(refused({"--listen", "0.0.0.0:0", "--advertise", "127.0.0.1:0"}),
+              Complained(1, "insecure"));
+  EXPECT_THAT(refused({"--listen", beyond, "--insecure"}), Complained(1, "Cannot assign"));
+  EXPECT_THAT(refused({"--listen", beyond, "--key-file", make_key("key")}),
+              Complained(1, "Cannot assign"));
+}
+
+TEST_F(Agent, AdmitsOnlyClientsThatHaveItsKey) {
+  const RunningAgent agent(agent_in(directory, {"--key-file", make_key("right")}));
+  const auto mapped = SharedRegion::open(directory / "region").value();
+  for (const Config& config :
+       {Config{}, Config{.key = ClusterKey::load(make_key("wrong")).value()}}) {
+    auto stranger = Node::start(config).value();
+    auto endpoint = stranger.connect(agent.address);
+    EXPECT_EQ(add_one(stranger, endpoint, agent.handle.at(0)), Errc::peer_failed);
+    EXPECT_THAT(std::string(endpoint.error().value().message()), testing::HasSubstr("key"));
+    EXPECT_FALSE(stranger.lookup(agent.address, "region"));
+  }
+  EXPECT_EQ(mapped.counter(0).value(), 0U);
+
+  auto member = Node::start({.key = ClusterKey::load(directory / "right").value()}).value();
+  auto endpoint = member.connect(agent.address);
+  EXPECT_EQ(add_one(member, endpoint, agent.handle.at(0)), Errc::ok);
+  EXPECT_EQ(mapped.counter(0).value(), 1U);
+}
+
+TEST(Keygen, NeverOverwritesAKey) {
+  const ScratchDirectory directory;
+  ASSERT_THAT(run_stile({"keygen", directory / "key"}), ExitedCleanly());
+  const std::string key = directory.read("key");
+  EXPECT_THAT(key, testing::MatchesRegex("[0-9a-f]{64}\n"));
+  EXPECT_THAT(run_stile({"keygen", directory / "key"}), Complained(1, "File exists"));
+  EXPECT_EQ(directory.read("key"), key);
+}
+
+}  // namespace
+}  // namespace stile::test

@@ -1,0 +1,106 @@
+#include "agent.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdio>
+#include <cstring>
+#include <system_error>
+
+#include "stile/control.hpp"
+#include "stile/node.hpp"
+#include "stile/shared_region.hpp"
+
+namespace stile::tools {
+namespace {
+
+/// Threads inherit the mask, so this must come before any starts.
+sigset_t block_stop_signals() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGTERM);
+  ::sigaddset(&signals, SIGINT);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+/// The usual soft limit of 1,024 would stop at 256 peers of four lanes.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+/// The file appears whole or not at all. Only its owner may read it, since a handle is a secret.
+Status write_atomically(const std::filesystem::path& file, std::string_view text) {
+  std::string draft = file.native() + ".XXXXXX";
+  const int descriptor = ::mkostemp(draft.data(), O_CLOEXEC);
+  const bool written = descriptor >= 0 &&
+                       ::write(descriptor, text.data(), text.size()) == std::ssize(text) &&
+                       std::rename(draft.c_str(), file.c_str()) == 0;
+  const std::error_code error(errno, std::generic_category());
+  if (descriptor >= 0) ::close(descriptor);
+  if (written) return {};
+  if (descriptor >= 0) ::unlink(draft.c_str());
+  return fail(Errc::system, fmt::format("cannot write {}: {}", file.native(), error.message()));
+}
+
+/// Scripts take this as the sign that the agent is ready.
+Status announce(const AgentSettings& settings, const Node& node, const Region& region) {
+  const std::string text = fmt::format("address={}\nhandle={}\n", node.address().to_string(),
+                                       region.handle().to_string());
+  if (!settings.announce_file.empty()) {
+    if (auto written = write_atomically(settings.announce_file, text); !written) return written;
+  }
+  std::fputs(text.c_str(), stdout);
+  std::fflush(stdout);
+
+  spdlog::info("serving {} bytes of {} as \"{}\"", settings.region_bytes,
+               settings.region_file.native(), settings.name);
+  spdlog::info("listening on {}", node.address().to_string());
+  spdlog::info("control socket {}", settings.control_socket.native());
+  if (settings.node.insecure && !settings.node.key) {
+    spdlog::warn("no cluster key: whoever can reach these ports can use the region");
+  }
+  return {};
+}
+
+}  // namespace
+
+Status run_agent(const AgentSettings& settings) {
+  const sigset_t stop_signals = block_stop_signals();
+  std::signal(SIGPIPE, SIG_IGN);  // Whoever reads our output may leave first.
+  raise_descriptor_limit();
+  spdlog::set_default_logger(spdlog::stderr_color_mt("stile"));
+
+  // They are destroyed in reverse: the region is revoked before its memory is unmapped.
+  auto node = Node::start(settings.node);
+  if (!node) return tl::unexpected(node.error());
+  const auto shared = SharedRegion::create(settings.region_file, settings.region_bytes);
+  if (!shared) return tl::unexpected(shared.error());
+  const auto region = node->register_region(shared->memory(), settings.rights, &shared->doorbell());
+  if (!region) return tl::unexpected(region.error());
+  if (auto published = node->publish(settings.name, region->handle().to_string()); !published) {
+    return published;
+  }
+  const auto control = ControlServer::start(*node, settings.control_socket,
+                                            [](auto request) { spdlog::warn("{}", request); });
+  if (!control) return tl::unexpected(control.error());
+  if (auto announced = announce(settings, *node, *region); !announced) return announced;
+
+  int signal = 0;
+  ::sigwait(&stop_signals, &signal);
+  const Counters totals = node->snapshot().counters;
+  spdlog::info("stopping on SIG{}, having applied {} operations and {} bytes",
+               ::sigabbrev_np(signal), totals.applied_operations, totals.applied_bytes);
+  if (!settings.announce_file.empty()) ::unlink(settings.announce_file.c_str());
+  return {};
+}
+
+}  // namespace stile::tools

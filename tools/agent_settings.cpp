@@ -1,0 +1,160 @@
+#include "agent_settings.hpp"
+
+#include <fmt/core.h>
+#include <toml++/toml.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <limits>
+#include <map>
+
+namespace stile::tools {
+namespace {
+
+Result<std::uint64_t> parse_size(std::string_view text) {
+  const std::map<std::string_view, unsigned> shifts = {
+      {"", 0}, {"KiB", 10}, {"MiB", 20}, {"GiB", 30}, {"TiB", 40}};
+  std::uint64_t count = 0;
+  const auto [unit, error] = std::from_chars(text.begin(), text.end(), count);
+  const auto shift = shifts.find(std::string_view(unit, text.end()));
+  if (error != std::errc{} || shift == shifts.end() || count == 0 ||
+      count > std::numeric_limits<std::uint64_t>::max() >> shift->second) {
+    return fail(Errc::invalid_argument,
+                fmt::format("bad region size \"{}\": expected bytes, KiB, MiB, GiB or TiB, as in "
+                            "256MiB",
+                            text));
+  }
+  return count << shift->second;
+}
+
+Result<Rights> parse_rights(std::string_view letters) {
+  const std::map<char, Rights> known = {
+      {'r', Rights::read}, {'w', Rights::write}, {'a', Rights::atomic}};
+  Rights rights = Rights::none;
+  for (const char letter : letters) {
+    if (!known.contains(letter)) {
+      return fail(Errc::invalid_argument,
+                  fmt::format("bad rights \"{}\": expected some of r, w and a", letters));
+    }
+    rights = rights | known.at(letter);
+  }
+  return rights;
+}
+
+/// A relative path is taken from `directory`.
+Status apply(const AgentSetting& setting, const std::filesystem::path& directory,
+             AgentSettings& settings) {
+  const auto& [key, value] = setting;
+  if (value.empty()) return fail(Errc::invalid_argument, fmt::format("{} needs a value", key));
+  if (key == "region_size") {
+    return parse_size(value).map([&](std::uint64_t bytes) { settings.region_bytes = bytes; });
+  }
+  if (key == "rights") {
+    return parse_rights(value).map([&](Rights rights) { settings.rights = rights; });
+  }
+  if (key == "name") {
+    settings.name = value;
+  } else if (key == "region_file") {
+    settings.region_file = directory / value;
+  } else if (key == "control_socket") {
+    settings.control_socket = directory / value;
+  } else if (key == "announce_file") {
+    settings.announce_file = directory / value;
+  } else {
+    return fail(Errc::invalid_argument,
+                fmt::format("unknown key \"{}\"; the keys of [agent] are region_file, region_size, "
+                            "rights, name, control_socket and announce_file",
+                            key));
+  }
+  return {};
+}
+
+Status apply(std::string key, const toml::node& value, const std::filesystem::path& directory,
+             AgentSettings& settings) {
+  if (key == "region_size" && value.is_integer()) {
+    return apply({key, std::to_string(value.as_integer()->get())}, directory, settings);
+  }
+  if (!value.is_string()) {
+    return fail(Errc::invalid_argument, fmt::format("{} must be a string", key));
+  }
+  return apply({std::move(key), value.as_string()->get()}, directory, settings);
+}
+
+Status apply_file(const std::filesystem::path& file, AgentSettings& settings) {
+  auto config = Config::load(file);
+  if (!config) return tl::unexpected(config.error());
+  settings.node = std::move(*config);
+
+  const auto bad = [&file](const toml::source_region& where, std::string_view reason) {
+    return fail(Errc::invalid_argument,
+                fmt::format("{}: line {}: {}", file.native(), where.begin.line, reason));
+  };
+  toml::table table;
+  try {
+    table = toml::parse_file(file.native());
+  } catch (const toml::parse_error& error) {
+    return bad(error.source(), error.description());
+  }
+  const toml::table* agent = table["agent"].as_table();
+  if (agent == nullptr) return {};
+  for (const auto& [key, value] : *agent) {
+    const auto applied = apply(std::string(key.str()), value, file.parent_path(), settings);
+    if (!applied) return bad(value.source(), applied.error().message());
+  }
+  return {};
+}
+
+Status apply_lane_flags(const AgentFlags& flags, std::vector<LaneConfig>& lanes) {
+  if (!flags.listen.empty()) lanes.clear();
+  for (const std::string& lane : flags.listen) {
+    const bool fallback = lane.starts_with('+');
+    lanes.push_back({.listen = lane.substr(fallback ? 1 : 0), .fallback = fallback});
+  }
+  if (!flags.advertise.empty() && flags.advertise.size() != lanes.size()) {
+    return fail(Errc::invalid_argument, fmt::format("--advertise names {} lanes, but there are {}",
+                                                    flags.advertise.size(), lanes.size()));
+  }
+  for (std::size_t lane = 0; lane < flags.advertise.size(); ++lane) {
+    const std::string& text = flags.advertise[lane];
+    lanes[lane].advertise = text.substr(text.starts_with('+') ? 1 : 0);
+  }
+  return {};
+}
+
+Status apply_flags(const AgentFlags& flags, AgentSettings& settings) {
+  for (const AgentSetting& setting : flags.agent) {
+    if (auto applied = apply(setting, {}, settings); !applied) return applied;
+  }
+  Config& config = settings.node;
+  if (flags.key_file) {
+    const auto key = ClusterKey::load(*flags.key_file);
+    if (!key) return tl::unexpected(key.error());
+    config.key = *key;
+  }
+  if (flags.insecure) config.insecure = true;
+  if (flags.io_threads) config.io_threads = *flags.io_threads;
+  if (flags.busy_poll_us) config.busy_poll = std::chrono::microseconds(*flags.busy_poll_us);
+  return apply_lane_flags(flags, config.lanes);
+}
+
+}  // namespace
+
+std::filesystem::path default_control_socket() {
+  return fmt::format("/dev/shm/stile-{}.control", ::geteuid());
+}
+
+std::filesystem::path default_region_file() {
+  return fmt::format("/dev/shm/stile-{}.region", ::geteuid());
+}
+
+Result<AgentSettings> settle(const AgentFlags& flags) {
+  AgentSettings settings;
+  if (flags.config_file) {
+    if (auto read = apply_file(*flags.config_file, settings); !read) {
+      return tl::unexpected(read.error());
+    }
+  }
+  return apply_flags(flags, settings).map([&] { return settings; });
+}
+
+}  // namespace stile::tools

@@ -1,0 +1,49 @@
+// What `stile agent` is to do: the defaults, then the file, then the flags.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "stile/config.hpp"
+#include "stile/error.hpp"
+#include "stile/region.hpp"
+
+namespace stile::tools {
+
+/// One for each user, so that `stile status` finds a lone agent without being told.
+[[nodiscard]] std::filesystem::path default_control_socket();
+[[nodiscard]] std::filesystem::path default_region_file();
+
+struct AgentSettings {
+  Config node;
+  std::filesystem::path region_file = default_region_file();
+  std::uint64_t region_bytes = std::uint64_t{32} << 20U;
+  Rights rights = Rights::all;
+  std::string name = "region";
+  std::filesystem::path control_socket = default_control_socket();
+  std::filesystem::path announce_file;  ///< Empty: none.
+};
+
+/// A key of the file's [agent] table and its value, which a flag can also give.
+struct AgentSetting {
+  std::string key;
+  std::string value;
+};
+
+struct AgentFlags {
+  std::optional<std::string> config_file;
+  std::vector<std::string> listen;
+  std::vector<std::string> advertise;
+  std::optional<std::string> key_file;
+  bool insecure = false;
+  std::optional<unsigned> io_threads;
+  std::optional<unsigned> busy_poll_us;
+  std::vector<AgentSetting> agent;
+};
+
+[[nodiscard]] Result<AgentSettings> settle(const AgentFlags& flags);
+
+}  // namespace stile::tools

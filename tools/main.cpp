@@ -1,0 +1,172 @@
+// The stile command's flags. Exits with 0, with 1 if the work failed, or with 2 for bad usage.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <map>
+
+#include "agent.hpp"
+#include "agent_settings.hpp"
+#include "status.hpp"
+#include "stile/config.hpp"
+#include "stile/control.hpp"
+
+namespace stile::tools {
+namespace {
+
+struct FaultFlags {
+  std::string action;
+  std::string peer = "*";
+  std::string lane = "*";
+  std::optional<std::uint64_t> duration_us;
+  std::string direction = "both";
+  std::uint64_t after_bytes = 0;
+};
+
+struct Flags {
+  std::string key_file;
+  AgentFlags agent;
+  std::string control_socket = default_control_socket();
+  bool json = false;
+  FaultFlags fault;
+};
+
+const std::map<std::string, FaultAction> kActions = {
+    {"stall", FaultAction::stall}, {"drop", FaultAction::drop}, {"kill", FaultAction::kill}};
+const std::map<std::string, FaultDirection> kDirections = {{"both", FaultDirection::both},
+                                                           {"sent", FaultDirection::sent},
+                                                           {"received", FaultDirection::received}};
+
+void add_node_flags(CLI::App& command, AgentFlags& flags) {
+  command.add_option("-c,--config", flags.config_file, "TOML file; flags override it")
+      ->type_name("FILE");
+  command.add_option("--listen", flags.listen, "Lanes, in order; + marks a fallback")
+      ->type_name("[+]HOST:PORT,")
+      ->delimiter(',');
+  command.add_option("--advertise", flags.advertise, "What peers dial, if not --listen")
+      ->type_name("HOST:PORT,")
+      ->delimiter(',');
+  command.add_option("--key-file", flags.key_file, "The cluster key")->type_name("FILE");
+  command.add_flag("--insecure", flags.insecure, "Allow listening beyond loopback without a key");
+  command.add_option("--io-threads", flags.io_threads, "Threads that move bytes; 0 chooses");
+  command.add_option("--busy-poll-us", flags.busy_poll_us, "How long they spin before sleeping");
+}
+
+/// These are the keys of the file's [agent] table, and go through the same checks.
+void add_region_flags(CLI::App& command, AgentFlags& flags) {
+  const auto add = [&](const std::string& key, const char* type, const char* help,
+                       const std::string& by_default) {
+    std::string flag = "--" + key;
+    std::ranges::replace(flag, '_', '-');
+    const auto record = [&flags, key](const std::string& value) {
+      flags.agent.push_back({key, value});
+    };
+    command.add_option_function<std::string>(flag, record, help)
+        ->type_name(type)
+        ->default_str(by_default);
+  };
+  const AgentSettings defaults;
+  add("region_file", "FILE", "What local programs map", defaults.region_file);
+  add("region_size", "SIZE", "Bytes, KiB, MiB, GiB or TiB",
+      fmt::format("{}MiB", defaults.region_bytes >> 20U));
+  add("rights", "LETTERS", "What peers may do: r get, w put, a atomics", "rwa");
+  add("name", "NAME", "What peers look the handle up by", defaults.name);
+  add("control_socket", "FILE", "For stile status and stile fault", defaults.control_socket);
+  add("announce_file", "FILE", "Gets the address and handle once the agent is ready", "");
+}
+
+void add_fault_flags(CLI::App& command, FaultFlags& flags) {
+  const CLI::AsNumberWithUnit as_microseconds(
+      std::map<std::string, std::uint64_t>{{"us", 1}, {"ms", 1'000}, {"s", 1'000'000}},
+      CLI::AsNumberWithUnit::UNIT_REQUIRED);
+  command.add_option("action", flags.action, "clear ends every fault")
+      ->required()
+      ->check(CLI::IsMember({"stall", "drop", "kill", "clear"}));
+  command.add_option("--peer", flags.peer, "A peer's address, or * (the default) for all");
+  command.add_option("--lane", flags.lane, "A lane's number, or * (the default) for all");
+  command.add_option("--for", flags.duration_us, "Such as 50ms; by default, until cleared")
+      ->transform(as_microseconds);
+  command.add_option("--direction", flags.direction, "Which bytes a stall or drop affects")
+      ->check(CLI::IsMember(kDirections));
+  command.add_option("--after-bytes", flags.after_bytes, "Let this many pass first")
+      ->check(CLI::NonNegativeNumber);
+}
+
+void add_commands(CLI::App& app, Flags& flags) {
+  app.add_subcommand("keygen", "Make a cluster key")
+      ->add_option("file", flags.key_file, "Where to put it; never overwritten")
+      ->required();
+
+  CLI::App* agent = app.add_subcommand("agent", "Serve a region of shared memory to peers");
+  add_node_flags(*agent, flags.agent);
+  add_region_flags(*agent, flags.agent);
+
+  CLI::App* status = app.add_subcommand("status", "Show a running node's peers, lanes and queues");
+  status->add_flag("--json", flags.json, "Print JSON");
+
+  CLI::App* fault = app.add_subcommand("fault", "Stall, drop or kill a running node's lanes");
+  add_fault_flags(*fault, flags.fault);
+
+  for (CLI::App* command : {status, fault}) {
+    command->add_option("-s,--control-socket", flags.control_socket, "The node's control socket")
+        ->type_name("FILE")
+        ->capture_default_str();
+  }
+}
+
+Result<Fault> to_fault(const FaultFlags& flags) {
+  Fault fault{.action = kActions.at(flags.action),
+              .direction = kDirections.at(flags.direction),
+              .after_bytes = flags.after_bytes};
+  if (flags.duration_us) fault.duration = std::chrono::microseconds(*flags.duration_us);
+  if (flags.peer != "*") {
+    const auto peer = Address::parse(flags.peer);
+    if (!peer) return tl::unexpected(peer.error());
+    fault.peer = *peer;
+  }
+  if (flags.lane == "*") return fault;
+  for (unsigned lane = 0; lane < kMaxLanes; ++lane) {
+    if (flags.lane == std::to_string(lane)) fault.lane = lane;
+  }
+  if (fault.lane) return fault;
+  return fail(Errc::invalid_argument,
+              fmt::format("bad lane \"{}\": expected 0 to {}, or *", flags.lane, kMaxLanes - 1));
+}
+
+Status run_fault(const ControlClient& node, const FaultFlags& flags) {
+  if (flags.action != "clear") {
+    return to_fault(flags).and_then([&](const Fault& fault) { return node.inject(fault); });
+  }
+  if (flags.peer != "*" || flags.lane != "*" || flags.duration_us) {
+    return fail(Errc::invalid_argument, "clear ends every fault; it takes no peer, lane or time");
+  }
+  return node.clear_faults();
+}
+
+Status run(std::string_view command, const Flags& flags) {
+  if (command == "keygen") return ClusterKey::generate().save(flags.key_file);
+  if (command == "agent") return settle(flags.agent).and_then(run_agent);
+  const ControlClient node(flags.control_socket);
+  return command == "status" ? print_status(node, flags.json) : run_fault(node, flags.fault);
+}
+
+}  // namespace
+}  // namespace stile::tools
+
+int main(int argc, char** argv) {
+  CLI::App app("One-sided remote writes and atomics over lanes that fail", "stile");
+  app.set_version_flag("--version", "stile " STILE_VERSION);
+  app.require_subcommand(1);
+  stile::tools::Flags flags;
+  stile::tools::add_commands(app, flags);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+
+  const std::string command = app.get_subcommands().front()->get_name();
+  const stile::Status done = stile::tools::run(command, flags);
+  if (!done) fmt::print(stderr, "stile {}: {}\n", command, done.error().message());
+  return done ? 0 : 1;
+}

@@ -1,0 +1,84 @@
+#include "status.hpp"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+namespace stile::tools {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::string field(const Json& object, const char* key) {
+  const Json& value = object.at(key);
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+template <typename... Cells>
+void print_row(fmt::format_string<Cells...> format, Cells&&... cells) {
+  const std::string row = fmt::format(format, std::forward<Cells>(cells)...);
+  fmt::print("{}\n", row.substr(0, row.find_last_not_of(' ') + 1));
+}
+
+void print_endpoint(const Json& endpoint) {
+  fmt::print("\nendpoint to {}\n", field(endpoint, "peer"));
+  fmt::print("  {} queued, {} unacknowledged\n", field(endpoint, "queued_operations"),
+             field(endpoint, "unacknowledged_operations"));
+  if (const Json& error = endpoint.at("error"); !error.is_null()) {
+    fmt::print("  {}: {}\n", field(error, "code"), field(error, "message"));
+  }
+  constexpr std::string_view kRow = "  {:<4}  {:<8}  {:<10}  {:>10}  {:>14}  {:>14}  {}";
+  print_row(kRow, "lane", "kind", "state", "generation", "unacknowledged", "sent bytes",
+            "last error");
+  for (const auto& [index, lane] : endpoint.at("lanes").items()) {
+    print_row(kRow, index, lane.at("fallback") == true ? "fallback" : "fabric",
+              field(lane, "state"), field(lane, "generation"),
+              field(lane, "unacknowledged_operations"), field(lane, "sent_bytes"),
+              field(lane, "last_error"));
+  }
+}
+
+void print_origins(const Json& origins) {
+  if (origins.empty()) return;
+  constexpr std::string_view kRow = "{:<28}  {:>11}  {:>15}  {:>12}";
+  fmt::print("\n");
+  print_row(kRow, "origin", "connections", "held operations", "kept results");
+  for (const Json& origin : origins) {
+    print_row(kRow, field(origin, "peer"), field(origin, "connections"),
+              field(origin, "held_operations"), field(origin, "kept_results"));
+  }
+}
+
+void print_table(const Json& status) {
+  fmt::print("node {}\n", field(status, "address"));
+  fmt::print("  I/O threads {}, regions {}, endpoints {}, origins {}\n",
+             field(status, "io_threads"), field(status, "regions"), status.at("endpoints").size(),
+             status.at("origins").size());
+  for (const Json& endpoint : status.at("endpoints")) print_endpoint(endpoint);
+  print_origins(status.at("origins"));
+  fmt::print("\n");
+  for (const auto& [name, count] : status.at("counters").items()) {
+    fmt::print("{:<24}  {:>16}\n", name, count.dump());
+  }
+}
+
+}  // namespace
+
+Status print_status(const ControlClient& node, bool as_json) {
+  const auto text = node.status();
+  if (!text) return tl::unexpected(text.error());
+  try {
+    const Json status = Json::parse(*text);
+    if (as_json) {
+      fmt::print("{}\n", status.dump(2));
+    } else {
+      print_table(status);
+    }
+  } catch (const Json::exception& error) {
+    return fail(Errc::system, fmt::format("the node runs another version of Stile; try --json ({})",
+                                          error.what()));
+  }
+  return {};
+}
+
+}  // namespace stile::tools
