@@ -1,0 +1,22 @@
+# Each target is a libFuzzer program under the fuzz preset (./dev fuzz), and
+# otherwise a test that replays its corpus.
+if(STILE_SANITIZE MATCHES fuzzer)
+  add_library(fuzz_entry OBJECT libfuzzer_entry.cpp)
+  target_link_options(fuzz_entry PUBLIC -fsanitize=fuzzer)
+else()
+  add_library(fuzz_entry OBJECT replay_entry.cpp)
+endif()
+target_include_directories(fuzz_entry PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(fuzz_entry PUBLIC stile::stile)
+
+add_custom_target(fuzzers)
+foreach(name address config frames handle handshake origin target)
+  add_executable(fuzz_${name} ${name}.cpp)
+  set_target_properties(fuzz_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_link_libraries(fuzz_${name} PRIVATE fuzz_entry)
+  add_dependencies(fuzzers fuzz_${name})
+  if(NOT STILE_SANITIZE MATCHES fuzzer)
+    add_test(NAME fuzz.${name}.SurvivesItsCorpus
+      COMMAND fuzz_${name} ${CMAKE_CURRENT_SOURCE_DIR}/corpus/${name}.base64)
+  endif()
+endforeach()

@@ -1,0 +1,111 @@
+// Two honest ends, and a stranger without the key who carries their bytes: it may
+// cut them up, change them, reflect them or replay an earlier connection's. An end
+// admits the other only if every byte that it read is the byte that was sent to it.
+#include "lanes/handshake.hpp"
+
+#include <sodium.h>
+
+#include <array>
+#include <vector>
+
+#include "input.hpp"
+
+namespace stile::fuzz {
+namespace {
+
+using lanes::Handshake;
+using Record = std::vector<std::byte>;
+
+struct End {
+  End(Handshake::Role role, const lanes::Credentials& credentials) : handshake(role, credentials) {
+    collect();
+  }
+
+  void collect() {
+    const Bytes output = handshake.output();
+    sent.insert(sent.end(), output.begin(), output.end());
+    handshake.wrote(output.size());
+  }
+
+  void deliver(Bytes bytes) {
+    bytes = bytes.first(std::min(bytes.size(), handshake.input().size()));
+    if (bytes.empty()) return;
+    std::ranges::copy(bytes, handshake.input().begin());
+    read.insert(read.end(), bytes.begin(), bytes.end());
+    failed |= !handshake.received(bytes.size());
+    collect();
+    STILE_CHECK(!failed || (!handshake.admitted() && !handshake.may_send()));
+  }
+
+  /// The part of `record` that lies at this end's place in its stream.
+  [[nodiscard]] Bytes next_of(const Record& record, std::size_t count = SIZE_MAX) const {
+    const Bytes rest = Bytes(record).subspan(std::min(read.size(), record.size()));
+    return rest.first(std::min(count, rest.size()));
+  }
+
+  Handshake handshake;
+  Record sent;
+  Record read;
+  bool failed = false;
+};
+
+struct Pair {
+  Pair(const lanes::Credentials& of_dialler, const lanes::Credentials& of_acceptor)
+      : ends{End(Handshake::Role::dialler, of_dialler),
+             End(Handshake::Role::acceptor, of_acceptor)} {}
+
+  void carry_the_rest() {
+    for (std::size_t turn = 0; turn < 4; ++turn) {
+      ends[turn % 2].deliver(ends[turn % 2].next_of(ends[1 - turn % 2].sent));
+    }
+  }
+
+  std::array<End, 2> ends;
+};
+
+void meddle(Input& input, Pair& now, const Pair& earlier) {
+  const std::size_t side = input.below(2);
+  End& end = now.ends[side];
+  const std::size_t count = 1 + input.below(80);
+  switch (input.below(8)) {
+    case 0:
+      return end.deliver(input.take(count));
+    case 1:
+      return end.deliver(end.next_of(earlier.ends[1 - side].sent, count));
+    case 2: {
+      const Record own = end.sent;
+      return end.deliver(Bytes(own).last(std::min(count, own.size())));
+    }
+    default:
+      return end.deliver(end.next_of(now.ends[1 - side].sent, count));
+  }
+}
+
+}  // namespace
+
+void run(Input input) {
+  STILE_CHECK(::sodium_init() >= 0);
+  static const lanes::Credentials member{.key = ClusterKey::generate()};
+  static const lanes::Credentials outsider{.key = ClusterKey::generate()};
+  Pair earlier(member, member);
+  earlier.carry_the_rest();
+  STILE_CHECK(earlier.ends[0].handshake.admitted() && earlier.ends[1].handshake.admitted());
+
+  const bool same_key = !input.one_in(8);
+  Pair now(same_key ? member : outsider, member);
+  while (!input.empty()) meddle(input, now, earlier);
+  now.carry_the_rest();
+
+  const auto& [dialler, acceptor] = now.ends;
+  if (acceptor.handshake.admitted()) {
+    STILE_CHECK(same_key && acceptor.read == dialler.sent);
+    STILE_CHECK(std::equal(acceptor.sent.begin(),
+                           acceptor.sent.begin() + sizeof(Handshake::Challenge),
+                           dialler.read.begin()));
+  }
+  if (dialler.handshake.admitted()) {
+    STILE_CHECK(acceptor.handshake.admitted() && dialler.read == acceptor.sent);
+  }
+}
+
+}  // namespace stile::fuzz

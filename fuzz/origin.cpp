@@ -1,0 +1,228 @@
+// The origin against a target that says anything. It may be lied to about what was
+// applied, but each operation still has one outcome, in order; a put's buffer is
+// never written; and no buffer is used beyond its bounds or after its completion.
+#include "protocol/origin.hpp"
+
+#include <deque>
+#include <list>
+
+#include "guarded_memory.hpp"
+#include "input.hpp"
+#include "support/forged_frames.hpp"
+
+namespace stile::fuzz {
+namespace {
+
+using namespace protocol;
+
+constexpr std::size_t kPieceBytes = 2200;
+constexpr Tuning kTuning{.piece_bytes = kPieceBytes,
+                         .bundle_bytes = 4 << 10,
+                         .window_bytes = 16 << 10,
+                         .window_operations = 24};
+
+struct Connection {
+  OriginChannel* channel = nullptr;
+  std::span<const Bytes> slices;  ///< Of the write under way, if any.
+  ByteQueue unread;               ///< Sent by the target.
+};
+
+class Attack {
+ public:
+  explicit Attack(Input input) : input_(input) {}
+
+  void run() {
+    while (!input_.empty()) {
+      if (connections_.empty() || input_.one_in(3)) {
+        act_as_application();
+      } else {
+        act_as_target(
+            *std::next(connections_.begin(), static_cast<int>(input_.below(connections_.size()))));
+      }
+      serve_wakeups();
+      take_completions();
+    }
+    origin_.cancel();
+    while (!connections_.empty()) hang_up(connections_.front());
+    take_completions();
+    STILE_CHECK(completed_ == buffers_.size() && origin_.idle());
+  }
+
+ private:
+  /// Everything that is issued has a buffer, and its tag is that buffer's index.
+  Tag next_tag(std::size_t buffer_bytes = 0) {
+    buffers_.emplace_back(buffer_bytes);
+    return {buffers_.size() - 1};
+  }
+
+  void act_as_application() {
+    switch (input_.below(12)) {
+      case 0:
+        origin_.reset(next_tag());
+        break;
+      case 1:
+        origin_.flush(next_tag());
+        break;
+      case 2:
+        origin_.fence();
+        break;
+      case 3: {
+        EndpointSnapshot snapshot;
+        origin_.describe(snapshot);
+        origin_.trim();
+        break;
+      }
+      case 4:
+      case 5:
+        for (auto ticks = input_.below(32); ticks > 0 && origin_.deadline() != kNever; --ticks) {
+          now_ = std::max(now_, origin_.deadline()) + input_.below(2) * 90ms;
+          origin_.handle_timeout(now_);
+        }
+        break;
+      default:
+        issue(static_cast<wire::Opcode>(input_.below(4)));
+    }
+    origin_.handle_issued(now_);
+  }
+
+  void issue(wire::Opcode opcode) {
+    const bool moves_bytes = opcode == wire::Opcode::put || opcode == wire::Opcode::get;
+    const std::size_t length = moves_bytes ? input_.below(5) * kPieceBytes / 2 : 8;
+    const Tag tag = next_tag(length);
+    if (opcode != wire::Opcode::get) buffers_.back().freeze();
+    origin_.issue({.opcode = opcode,
+                   .tagged = true,
+                   .tag = tag.value,
+                   .length = length,
+                   .local = moves_bytes ? buffers_.back().bytes().data() : nullptr});
+  }
+
+  void act_as_target(Connection& connection) {
+    const std::size_t action = input_.below(16);
+    if (action == 0) return hang_up(connection);
+    if (action == 1) return begin_write(connection);
+    begin_write(connection);
+    end_write(connection, action == 2 ? input_.below(4096) : SIZE_MAX);
+    if (action < 6) return;
+
+    if (action == 6) {
+      connection.unread.append(input_.take(input_.below(64)));
+    } else if (action == 7 || !connection.channel->is_up()) {
+      send_welcome(connection.unread);
+    } else if (action < 12) {
+      send_ack(connection.unread);
+    } else if (action < 14) {
+      wire::append_frame(connection.unread, wire::FrameType::results,
+                         wire::Fetched{draw_sequence(), 1});
+    } else {
+      send_reply(connection.unread);
+    }
+    read(connection, input_.one_in(8) ? input_.below(64) : SIZE_MAX);
+  }
+
+  Sequence draw_sequence() { return Sequence{input_.near(input_.below(32))}; }
+
+  void send_welcome(ByteQueue& out) {
+    const auto name = [this] { return input_.one_in(16) ? input_.below(4) : 1; };
+    wire::append_frame(out, wire::FrameType::welcome,
+                       wire::Welcome{.incarnation = Incarnation{name()},
+                                     .session = SessionId{name()},
+                                     .verdict = static_cast<wire::Verdict>(
+                                         input_.one_in(4) ? input_.below(4) : 0)});
+  }
+
+  void send_ack(ByteQueue& out) {
+    const bool rejects = input_.one_in(8);
+    const wire::Ack ack{.floor = draw_sequence(),
+                        .rejected = rejects ? draw_sequence() : Sequence::none,
+                        .reason = static_cast<Errc>(rejects ? input_.below(16) : 0),
+                        .lanes = static_cast<std::uint8_t>(input_.one_in(3) ? input_.near(3) : 0)};
+    const std::size_t ranges = input_.below(3);
+    wire::append_frame(out, wire::FrameType::ack, ack,
+                       ranges * sizeof(Range) + ack.lanes * sizeof(std::uint32_t), ranges);
+    for (std::size_t at = 0; at < ranges; ++at)
+      out.append_value(Range{draw_sequence(), draw_sequence()});
+    for (unsigned lane = 0; lane < ack.lanes; ++lane) {
+      out.append_value(lane < 3 && input_.one_in(2) ? 0U : UINT32_MAX);
+    }
+  }
+
+  void send_reply(ByteQueue& out) {
+    const wire::Reply reply{.sequence = draw_sequence(),
+                            .code = static_cast<Errc>(input_.one_in(8) ? input_.below(16) : 0)};
+    const std::size_t length = input_.near(input_.below(3) * kPieceBytes / 2) % (2 * kPieceBytes);
+    wire::append_frame(out, wire::FrameType::reply, reply, length);
+    test::append_forged_bytes(out, length);
+  }
+
+  void read(Connection& connection, std::size_t limit) {
+    if (!connection.slices.empty()) return;
+    do {
+      const MutableBytes room = origin_.begin_read(*connection.channel);
+      const std::size_t count = std::min({room.size(), connection.unread.size(), limit});
+      std::copy_n(connection.unread.bytes().data(), count, room.data());
+      connection.unread.consume(count);
+      limit -= count;
+      origin_.end_read(*connection.channel, count, now_);
+    } while (limit > 0 && !connection.unread.empty() && !connection.channel->is_closed());
+    STILE_CHECK(connection.channel->is_closed() ||
+                connection.channel->input.size() < sizeof(wire::Header) + wire::kMaxBodyBytes);
+  }
+
+  void begin_write(Connection& connection) {
+    if (connection.slices.empty()) connection.slices = origin_.begin_write(*connection.channel);
+  }
+
+  /// The buffers are read only now, after whatever the other connections brought meanwhile.
+  void end_write(Connection& connection, std::size_t limit) {
+    if (connection.slices.empty()) return;
+    ByteQueue socket;
+    for (const Bytes slice : std::exchange(connection.slices, {})) socket.append(slice);
+    origin_.end_write(*connection.channel, std::min(limit, socket.size()), now_);
+  }
+
+  void hang_up(Connection& connection) {
+    end_write(connection, 0);
+    origin_.handle_closed(*connection.channel, now_);
+    connections_.remove_if([&](const Connection& other) { return &other == &connection; });
+  }
+
+  void serve_wakeups() {
+    for (int served = 0; OriginChannel* channel = origin_.poll_wakeup(); ++served) {
+      STILE_CHECK(served < 1000);
+      if (channel->driver == nullptr)
+        channel->driver = &connections_.emplace_back(Connection{channel});
+      Connection& connection = *static_cast<Connection*>(channel->driver);
+      if (!channel->is_closed()) {
+        read(connection, 0);
+      } else if (connection.slices.empty()) {
+        hang_up(connection);
+      }
+    }
+  }
+
+  void take_completions() {
+    for (const Completion& completion : origin_.completions()) {
+      STILE_CHECK(completion.tag == completed_);
+      STILE_CHECK(completion.ok() || completion.code >= Errc::bad_key);
+      STILE_CHECK(completion.code <= Errc::peer_restarted);
+      buffers_[completed_++].seal();
+    }
+    origin_.completions().clear();
+  }
+
+  Input input_;
+  std::deque<GuardedMemory> buffers_;
+  std::size_t completed_ = 0;
+  Origin origin_{EndpointId{1}, {false, false, true}, kTuning};
+  std::list<Connection> connections_;
+  Instant now_{1h};
+};
+
+}  // namespace
+
+void run(Input input) {
+  Attack(input).run();
+}
+
+}  // namespace stile::fuzz

@@ -1,0 +1,286 @@
+// The target against an origin that has been admitted, and then says anything on
+// any number of connections. Whatever it says, the target touches only memory that
+// a valid key and its rights open, holds a bounded amount, and comes to rest.
+#include "protocol/target.hpp"
+
+#include <deque>
+#include <list>
+
+#include "guarded_memory.hpp"
+#include "input.hpp"
+#include "support/forged_frames.hpp"
+
+namespace stile::fuzz {
+namespace {
+
+using namespace protocol;
+
+constexpr Incarnation kIncarnation{7};
+constexpr SessionId kSession{9};
+constexpr std::size_t kRegionBytes = 3 * wire::kMaxInlineBytes;
+constexpr std::size_t kBudgetBytes = 24 << 10;
+constexpr std::size_t kMaxConnections = 6;
+constexpr Tuning kTuning{.held_bytes = 16 << 10, .unsent_reply_bytes = 4 << 10};
+
+/// More of them than a channel can pin at once. A region's key is its index.
+constexpr std::array kRights = {Rights::all,  Rights::all,    Rights::all, Rights::write,
+                                Rights::read, Rights::atomic, Rights::none};
+
+class Memory final : public Regions, public StagingBudget {
+ public:
+  Memory() {
+    for (const Rights rights : kRights) {
+      Entry& entry = entries_.emplace_back();
+      entry.view = {RegionKey{entries_.size() - 1}, entry.memory.bytes(), rights};
+      if (rights == Rights::read) entry.memory.freeze();
+      if (rights == Rights::none) entry.memory.seal();
+    }
+  }
+  ~Memory() { STILE_CHECK(borrowed_bytes_ == 0 && !any_pinned()); }
+
+  RegionView* pin(RegionKey key) override {
+    if (raw(key) >= entries_.size() || entries_[raw(key)].revoked) return nullptr;
+    ++entries_[raw(key)].pins;
+    return &entries_[raw(key)].view;
+  }
+  void unpin(RegionView& region, bool signalled) override {
+    Entry& entry = entries_[raw(region.key)];
+    STILE_CHECK(entry.pins > 0 && (!signalled || allows(region.rights, Rights::atomic)));
+    if (--entry.pins == 0 && entry.revoked) entry.memory.seal();
+  }
+  void revoke(std::size_t index) {
+    entries_[index].revoked = true;
+    if (entries_[index].pins == 0) entries_[index].memory.seal();
+  }
+  [[nodiscard]] bool any_pinned() const {
+    return std::ranges::any_of(entries_, [](const Entry& entry) { return entry.pins > 0; });
+  }
+
+  /// A place that the socket is about to fill.
+  void check_writable(MutableBytes slice) const {
+    for (const Entry& entry : entries_) {
+      const MutableBytes memory = entry.view.memory;
+      if (slice.data() < memory.data() || slice.data() >= memory.data() + memory.size()) continue;
+      STILE_CHECK(entry.pins > 0 && allows(entry.view.rights, Rights::write));
+      STILE_CHECK(slice.data() + slice.size() <= memory.data() + memory.size());
+    }
+  }
+
+  bool borrow(std::size_t bytes) override {
+    if (bytes > kBudgetBytes - borrowed_bytes_) return false;
+    borrowed_bytes_ += bytes;
+    return true;
+  }
+  void repay(std::size_t bytes) override {
+    STILE_CHECK(bytes <= borrowed_bytes_);
+    borrowed_bytes_ -= bytes;
+  }
+
+ private:
+  struct Entry {
+    GuardedMemory memory{kRegionBytes};
+    RegionView view;
+    unsigned pins = 0;
+    bool revoked = false;
+  };
+  std::deque<Entry> entries_;
+  std::size_t borrowed_bytes_ = 0;
+};
+
+struct Connection {
+  TargetChannel* channel = nullptr;
+  ByteQueue unread;                      ///< Sent by the origin.
+  std::span<const MutableBytes> slices;  ///< Of the read under way, if any.
+  ByteQueue answers;                     ///< Sent by the target.
+};
+
+class Attack final : Sockets {
+ public:
+  explicit Attack(Input input) : input_(input) {}
+
+  void run() {
+    while (!input_.empty()) {
+      if (connections_.empty() || input_.one_in(12)) connect();
+      act(*std::next(connections_.begin(), static_cast<int>(input_.below(connections_.size()))));
+      if (!input_.one_in(4)) serve_wakeups();
+      check_bounds();
+    }
+    while (!connections_.empty()) hang_up(connections_.front());
+  }
+
+ private:
+  bool has_unread_bytes(const TargetChannel& channel) override {
+    return channel.driver != nullptr && !static_cast<Connection*>(channel.driver)->unread.empty();
+  }
+
+  void act(Connection& connection) {
+    switch (input_.below(16)) {
+      case 0:
+        return hang_up(connection);
+      case 1:
+        return connection.unread.append(input_.take(input_.below(64)));
+      case 2:
+        return wire::append_frame(connection.unread, wire::FrameType::probe,
+                                  wire::Probe{Sequence{input_.near(raw(floor_))}});
+      case 3:
+        return memory_.revoke(input_.below(kRights.size()));
+      case 4:
+        now_ += input_.below(100) * 1ms;
+        if (connection.slices.empty()) target_.trim(*connection.channel);
+        return;
+      case 5:
+      case 6:
+        return write(connection, input_.one_in(2) ? input_.below(64) : SIZE_MAX);
+      case 7:
+      case 8:
+        return begin_read(connection);
+      case 9:
+      case 10:
+      case 11:
+        begin_read(connection);
+        return end_read(connection, input_.one_in(2) ? input_.below(4096) : SIZE_MAX);
+      default:
+        return send_bundle(connection);
+    }
+  }
+
+  void connect() {
+    if (connections_.size() == kMaxConnections) return;
+    if (input_.one_in(8)) era_ = successor(era_);
+    ByteQueue frame;
+    wire::append_frame(
+        frame, wire::FrameType::hello,
+        wire::Hello{.incarnation = input_.one_in(16) ? input_.any<Incarnation>() : kIncarnation,
+                    .session = input_.one_in(16) ? input_.any<SessionId>() : kSession,
+                    .start = Sequence{input_.near(raw(floor_))},
+                    .era = input_.one_in(16) ? input_.any<Era>() : era_,
+                    .generation = static_cast<Generation>(input_.near(++dialled_)),
+                    .keep = static_cast<Generation>(input_.below(dialled_ % 256 + 1)),
+                    .lane = static_cast<LaneId>(input_.near(input_.below(3)))});
+    // A driver hangs up on a hello that does not decode. A stale one takes its place here.
+    const wire::Hello hello = wire::decode_hello(frame.bytes()).value_or(wire::Hello{});
+    Connection& connection = connections_.emplace_back();
+    connection.channel = &target_.handle_hello(hello);
+    connection.channel->driver = &connection;
+    write(connection, SIZE_MAX);
+  }
+
+  wire::Descriptor draw_operation() {
+    const auto opcode =
+        static_cast<wire::Opcode>(input_.one_in(64) ? input_.below(256) : input_.below(4));
+    const bool moves_bytes = opcode == wire::Opcode::put || opcode == wire::Opcode::get;
+    const std::size_t length = moves_bytes ? input_.below(4) * 1100 : 4 + 4 * input_.below(2);
+    const std::size_t offset = input_.one_in(4) ? kRegionBytes - length : 8 * input_.below(8);
+    return {
+        .opcode = opcode,
+        .atomic = static_cast<AtomicOp>(input_.one_in(64) ? input_.below(256) : input_.below(6)),
+        .barrier_distance = static_cast<std::uint16_t>(input_.near(0)),
+        .length = static_cast<std::uint32_t>(input_.one_in(8) ? input_.near(length) : length),
+        .key = RegionKey{input_.near(0)},
+        .offset = input_.one_in(8) ? input_.near(offset) : offset};
+  }
+
+  void send_bundle(Connection& connection) {
+    std::vector<wire::Descriptor> operations(1 + input_.below(6));
+    for (wire::Descriptor& operation : operations) operation = draw_operation();
+    const Sequence first{input_.near(raw(input_.one_in(3) ? floor_ : next_))};
+    next_ = first + operations.size();
+    const Sequence confirmed{input_.one_in(8) ? input_.near(raw(floor_)) : raw(floor_)};
+    test::append_bundle(connection.unread, {first, confirmed}, operations, !input_.one_in(4));
+  }
+
+  void begin_read(Connection& connection) {
+    if (connection.slices.empty()) connection.slices = target_.begin_read(*connection.channel);
+  }
+
+  /// The bytes land only now, after whatever the other connections did meanwhile.
+  void end_read(Connection& connection, std::size_t limit) {
+    if (connection.slices.empty()) return;
+    std::size_t count = 0;
+    for (const MutableBytes slice : std::exchange(connection.slices, {})) {
+      memory_.check_writable(slice);
+      const std::size_t taken = std::min({slice.size(), connection.unread.size(), limit - count});
+      std::copy_n(connection.unread.bytes().data(), taken, slice.data());
+      connection.unread.consume(taken);
+      count += taken;
+    }
+    target_.end_read(*connection.channel, count, now_);
+  }
+
+  void write(Connection& connection, std::size_t limit) {
+    if (!connection.slices.empty()) return;
+    const Bytes offered = target_.begin_write(*connection.channel, now_);
+    if (offered.empty()) return;
+    const Bytes taken = offered.first(std::min(limit, offered.size()));
+    connection.answers.append(taken);
+    target_.end_write(*connection.channel, taken.size());
+
+    for (;;) {
+      wire::Frame frame = wire::peek_frame(connection.answers.bytes());
+      STILE_CHECK(frame.state != wire::Frame::State::malformed);
+      if (frame.state == wire::Frame::State::incomplete) return;
+      if (wire::Ack ack; frame.header.type == wire::FrameType::ack && wire::take(frame.body, ack)) {
+        floor_ = ack.floor;
+      }
+      connection.answers.consume(frame.size());
+    }
+  }
+
+  void hang_up(Connection& connection) {
+    end_read(connection, SIZE_MAX);
+    target_.handle_closed(*connection.channel);
+    connections_.remove_if([&](const Connection& other) { return &other == &connection; });
+  }
+
+  /// No bytes move here, so wakeups that went on for ever would be a thread that spins.
+  void serve_wakeups() {
+    for (int served = 0; TargetChannel* channel = target_.poll_wakeup(); ++served) {
+      STILE_CHECK(served < 1000);
+      Connection& connection = *static_cast<Connection*>(channel->driver);
+      if (!connection.slices.empty()) continue;
+      if (channel->is_closed()) {
+        hang_up(connection);
+        continue;
+      }
+      begin_read(connection);
+      end_read(connection, 0);
+      write(connection, 0);
+    }
+  }
+
+  void check_bounds() const {
+    constexpr std::size_t kFrameBytes = sizeof(wire::Header) + wire::kMaxBodyBytes;
+    OriginSnapshot origin;
+    target_.describe(origin);
+    STILE_CHECK(origin.held_operations <= kTuning.held_bytes / sizeof(wire::Descriptor));
+    bool reading = false;
+    for (const Connection& connection : connections_) {
+      reading |= !connection.slices.empty();
+      STILE_CHECK(connection.channel->input.size() <= 3 * kFrameBytes);
+      STILE_CHECK(connection.channel->output.size() <=
+                  kTuning.unsent_reply_bytes + kRegionBytes + kFrameBytes / 4);
+    }
+    // A pin that outlasted its read would let this origin hold up a revocation.
+    STILE_CHECK(reading || !memory_.any_pinned());
+  }
+
+  Input input_;
+  Memory memory_;
+  Target target_{{kIncarnation, memory_, memory_, *this}, kSession, kTuning};
+  std::list<Connection> connections_;
+  Instant now_{1h};
+
+  // What an honest origin would know, so that lies can stay close to the truth.
+  Era era_{1};
+  std::uint32_t dialled_ = 0;
+  Sequence floor_ = Sequence::first;
+  Sequence next_ = Sequence::first;
+};
+
+}  // namespace
+
+void run(Input input) {
+  Attack(input).run();
+}
+
+}  // namespace stile::fuzz

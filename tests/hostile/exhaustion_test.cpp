@@ -1,0 +1,185 @@
+// Attacks on a node's descriptors and memory. The attacker shares the victim's
+// process, so the limits below count what both hold.
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include <deque>
+#include <filesystem>
+
+#include "hostile/victim.hpp"
+
+namespace stile::test {
+namespace {
+
+using namespace protocol;
+using wire::Opcode;
+
+constexpr std::int64_t kMiB = 1 << 20;
+
+std::ptrdiff_t open_descriptors() {
+  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+}
+
+/// A node reads the limit when it starts, so this is set up before the Victim is.
+template <rlim_t kLimit>
+class DescriptorLimit {
+ protected:
+  DescriptorLimit() {
+    ::getrlimit(RLIMIT_NOFILE, &before_);
+    granted = limit_descriptors(kLimit);
+  }
+  ~DescriptorLimit() { ::setrlimit(RLIMIT_NOFILE, &before_); }
+
+  bool limit_descriptors(rlim_t count) {
+    const rlimit limit{count, before_.rlim_max};
+    return ::setrlimit(RLIMIT_NOFILE, &limit) == 0;
+  }
+
+  bool granted = false;
+
+ private:
+  rlimit before_{};
+};
+
+class HalfOpen : protected DescriptorLimit<12'000>, public Victim {};
+
+TEST_F(HalfOpen, FiveThousandConnectionsHoldLittleStopNobodyAndAreLetGo) {
+  constexpr std::size_t kConnections = 5000;
+  if (!granted) GTEST_SKIP() << "the hard limit on descriptors is below 12,000";
+  auto regular = honest.connect(victim.address());
+  expect_handoffs_work(regular);
+  const std::int64_t heap_before = heap_bytes();
+
+  std::deque<RawPeer> strangers;
+  for (std::size_t count = 1; count <= kConnections; ++count) {
+    RawPeer& stranger = strangers.emplace_back(port(count % 4));
+    if (count % 3 == 0) stranger.send(bytes_of(lanes::Handshake::Preamble{}));
+    if (count % 1000 != 0) continue;
+    EXPECT_LT(heap_bytes() - heap_before, 16 * kMiB);
+    expect_handoffs_work(regular);
+    expect_a_newcomer_is_served();
+  }
+  for (RawPeer& stranger : strangers) stranger.receive_to_end();
+  strangers.clear();
+  EXPECT_GE(refused(), kConnections);
+  EXPECT_LT(open_descriptors(), 200);
+  EXPECT_EQ(changed_bytes(), 0U);
+}
+
+class FewDescriptors : protected DescriptorLimit<256>, public Victim {};
+
+TEST_F(FewDescriptors, StrangersNeverGetMoreThanHalf) {
+  constexpr std::size_t kConnections = 600;
+  // The attacker's own descriptors are not to count against the victim.
+  if (!limit_descriptors(1024)) GTEST_SKIP() << "the hard limit on descriptors is below 1,024";
+  const std::ptrdiff_t before = open_descriptors();
+  std::deque<RawPeer> strangers;
+  for (std::size_t count = 0; count < kConnections; ++count) {
+    std::byte accepted{};
+    ASSERT_TRUE(strangers.emplace_back(port(count % 4)).receive({&accepted, 1}));
+  }
+  // The oldest make way for the newest, long before their own time is up.
+  for (std::size_t count = 0; count < kConnections - 128; ++count)
+    strangers[count].receive_to_end();
+  strangers.back().finish_sending();
+  strangers.back().receive_to_end();
+  EXPECT_LT(refused(), kConnections);
+  EXPECT_LE(open_descriptors() - before, kConnections + 128);
+  expect_a_newcomer_is_served();
+}
+
+TEST_F(FewDescriptors, RunningOutIsAnErrorThatSparesOldPeersAndPasses) {
+  auto regular = honest.connect(victim.address());
+  expect_handoffs_work(regular);
+  expect_a_newcomer_is_served();
+  ASSERT_TRUE(eventually([&] {
+    return std::ranges::count(victim.snapshot().origins, 0U, &OriginSnapshot::connections) == 1;
+  }));
+  RawPeer waiting;
+
+  ASSERT_TRUE(limit_descriptors(0));
+  waiting.connect(port());
+  const std::clock_t cpu_before = std::clock();
+  auto newcomer = honest.connect(victim.address());
+  const Status issued = newcomer.add(bait.handle().at(0), 1, Tag{});
+  const auto outcome = honest.completions().wait(std::chrono::minutes(1));
+  const std::clock_t cpu_used = std::clock() - cpu_before;
+  const auto another_node = Node::start({});
+  expect_handoffs_work(regular);
+  ASSERT_TRUE(limit_descriptors(256));
+
+  ASSERT_THAT(issued, Succeeds());
+  EXPECT_EQ(outcome.value().code, Errc::peer_failed);
+  EXPECT_THAT(std::string(newcomer.error()->message()), testing::HasSubstr("Too many open files"));
+  EXPECT_THAT(another_node, FailsWith(Errc::system, "Too many open files"));
+  EXPECT_LT(cpu_used, CLOCKS_PER_SEC) << "something spun for those two seconds";
+  EXPECT_TRUE(waiting.shake_hands(key));
+  ASSERT_THAT(newcomer.reset(), Succeeds());
+  expect_handoffs_work(newcomer);
+}
+
+class Greedy : public Victim {
+ protected:
+  /// A window's worth of one operation, starting at `first`.
+  static ByteQueue window_of(const wire::Descriptor& operation, Sequence first, std::size_t count) {
+    constexpr std::size_t kPerBundle = 16;
+    const std::vector operations(kPerBundle, operation);
+    ByteQueue frames;
+    for (std::size_t done = 0; done + kPerBundle <= count; done += kPerBundle) {
+      append_bundle(frames, {first + done, Sequence::first}, operations);
+    }
+    return frames;
+  }
+
+  /// Sends `attack` up to `times` times and reads nothing. Gives what the heap grew by.
+  std::int64_t growth_from(RawPeer& peer, const ByteQueue& attack, int times = 1) {
+    const std::int64_t before = heap_bytes();
+    while (times-- > 0 && peer.send_until_stuck(attack.bytes()) == attack.size()) continue;
+    return heap_bytes() - before;
+  }
+};
+
+TEST_F(Greedy, APeerThatNeverReadsItsRepliesHoldsLittle) {
+  // 4 GiB of replies, were they all composed.
+  const wire::Descriptor get{.opcode = Opcode::get, .length = 64 << 10, .key = bait.handle().key};
+  const ByteQueue gets = window_of(get, Sequence::first, wire::kWindowOperations);
+  RawPeer peer = insider();
+  EXPECT_LT(growth_from(peer, gets, 16), 4 * kMiB);
+  EXPECT_GT(victim.snapshot().counters.applied_operations, 0U);
+  EXPECT_EQ(refused(), 0U);
+  expect_a_newcomer_is_served();
+  EXPECT_EQ(changed_bytes(), 0U);
+}
+
+TEST_F(Greedy, APeerThatNeverReadsItsAcknowledgementsHoldsLittle) {
+  const wire::Descriptor fetch{.opcode = Opcode::fetch, .length = 8, .key = bait.handle().key};
+  ByteQueue attack = window_of(fetch, Sequence::first, wire::kWindowOperations);
+  for (int count = 0; count < 200'000; ++count) {
+    wire::append_frame(attack, wire::FrameType::probe, wire::Probe{Sequence::first});
+  }
+  RawPeer peer = insider();
+  EXPECT_LT(growth_from(peer, attack, 8), 8 * kMiB);
+  EXPECT_TRUE(bait.wait_until(0, wire::kWindowOperations, std::chrono::minutes(1)).value());
+  EXPECT_EQ(refused(), 0U);
+  expect_a_newcomer_is_served();
+  EXPECT_FALSE(bait.wait_until(0, wire::kWindowOperations + 1, {}).value()) << "applied twice";
+}
+
+TEST_F(Greedy, PeersThatLeaveTheirBarriersUnmetHoldABoundedAmountAndStopNobody) {
+  // Operation 1 never comes, so each of these must wait for ever: 640 MiB in all.
+  const ByteQueue early = window_of(put(64 << 10), Sequence::first + 1, 1024);
+  std::deque<RawPeer> hoarders;
+  std::int64_t growth = 0;
+  for (std::size_t count = 0; count < 10; ++count) {
+    const std::int64_t one = growth_from(hoarders.emplace_back(insider(count % 4)), early);
+    EXPECT_LT(one, 60 * kMiB);
+    growth += one;
+  }
+  EXPECT_LT(growth, 280 * kMiB);
+  EXPECT_EQ(refused(), 0U);
+  expect_a_newcomer_is_served();
+  EXPECT_EQ(changed_bytes(), 0U);
+}
+
+}  // namespace
+}  // namespace stile::test

@@ -1,0 +1,59 @@
+// A connection that says whatever a test tells it to. Its calls block.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "lanes/handshake.hpp"
+#include "protocol/wire.hpp"
+#include "values/file.hpp"
+
+namespace stile::test {
+
+template <typename T>
+Bytes bytes_of(const T& value) {
+  return std::as_bytes(std::span(&value, 1));
+}
+
+class RawPeer {
+ public:
+  /// Has a descriptor, but no connection yet.
+  RawPeer();
+  explicit RawPeer(const SocketAddress& to) : RawPeer() { connect(to); }
+  explicit RawPeer(values::File accepted) : socket_(std::move(accepted)) {}
+  void connect(const SocketAddress& to);
+
+  /// Ignores a hang-up; the next receive finds it.
+  void send(Bytes bytes);
+  /// Sends without reading until the other end has taken nothing for a while,
+  /// or has had it all. Says how much went.
+  std::size_t send_until_stuck(Bytes bytes);
+  /// Tells the other end that nothing more will come.
+  void finish_sending();
+
+  /// False if the other end hung up first.
+  [[nodiscard]] bool receive(MutableBytes into);
+  /// All that the other end says until it hangs up.
+  std::vector<std::byte> receive_to_end();
+
+  /// Plays the dialler's part honestly. True if admitted.
+  [[nodiscard]] bool shake_hands(const ClusterKey& key);
+  /// Begins a new endpoint's session. True if welcomed.
+  [[nodiscard]] bool say_hello();
+  /// Skips to the next acknowledgement, unless the other end hangs up.
+  [[nodiscard]] std::optional<protocol::wire::Ack> receive_ack();
+
+  /// Everything that send() was given, as an eavesdropper has it.
+  [[nodiscard]] Bytes recording() const { return recording_; }
+
+ private:
+  [[nodiscard]] std::optional<std::vector<std::byte>> receive_frame(protocol::wire::FrameType type);
+
+  values::File socket_;
+  std::vector<std::byte> recording_;
+};
+
+/// The hello of an endpoint that no target has met.
+[[nodiscard]] protocol::wire::Hello new_hello();
+
+}  // namespace stile::test

@@ -1,0 +1,49 @@
+// Frames as a hostile peer would write them: in the wire's layout, with any values at all.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <span>
+
+#include "protocol/wire.hpp"
+
+namespace stile::test {
+
+/// What every forged put carries.
+inline constexpr std::byte kForgedByte{0xee};
+
+inline void append_forged_bytes(protocol::ByteQueue& out, std::size_t count) {
+  std::ranges::fill(out.room(count), kForgedByte);
+  out.commit(count);
+}
+
+/// An atomic's operand is 1, and compare_swap expects 0. A put that claims to be
+/// longer than any can be gets no payload.
+inline void append_bundle(protocol::ByteQueue& out, const protocol::wire::Bundle& bundle,
+                          std::span<const protocol::wire::Descriptor> operations,
+                          bool flush = true) {
+  namespace wire = protocol::wire;
+  protocol::ByteQueue table;
+  std::size_t bulk_bytes = 0;
+  for (const wire::Descriptor& operation : operations) {
+    table.append_value(operation);
+    if (wire::is_bulk(operation.opcode, operation.length)) {
+      if (operation.length <= wire::kMaxPieceBytes) bulk_bytes += operation.length;
+    } else if (operation.opcode == wire::Opcode::put) {
+      append_forged_bytes(table, operation.length);
+    } else if (operation.opcode != wire::Opcode::get) {
+      table.append_value(std::uint64_t{1});
+      if (operation.atomic == AtomicOp::compare_swap) table.append_value(std::uint64_t{0});
+    }
+  }
+  out.append_value(
+      wire::Header{.type = wire::FrameType::bundle,
+                   .flush = flush,
+                   .count = static_cast<std::uint16_t>(operations.size()),
+                   .body_bytes = static_cast<std::uint32_t>(sizeof bundle + table.size())});
+  out.append_value(bundle);
+  out.append(table.bytes());
+  append_forged_bytes(out, bulk_bytes);
+}
+
+}  // namespace stile::test
