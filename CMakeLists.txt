@@ -32,5 +32,8 @@ enable_testing()
 include(GoogleTest)
 
 add_subdirectory(src)
+add_subdirectory(tools)
+add_subdirectory(examples)
+add_subdirectory(fuzz)
 add_subdirectory(bench)
 add_subdirectory(tests)

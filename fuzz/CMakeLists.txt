@@ -7,7 +7,7 @@ else()
   add_library(fuzz_entry OBJECT replay_entry.cpp)
 endif()
 target_include_directories(fuzz_entry PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(fuzz_entry PUBLIC stile::stile)
+target_link_libraries(fuzz_entry PUBLIC stile_protocol stile_lanes)
 
 add_custom_target(fuzzers)
 foreach(name address config frames handle handshake origin target)

@@ -12,9 +12,11 @@ stile_layer(values fmt::fmt tomlplusplus::tomlplusplus PkgConfig::sodium)
 stile_layer(protocol stile_values)
 stile_layer(lanes stile_values)
 stile_layer(node stile_protocol stile_lanes Threads::Threads)
+stile_layer(control stile_node nlohmann_json::nlohmann_json)
 
 # What applications link. It shows them the public headers only.
 add_library(stile_library INTERFACE)
 target_include_directories(stile_library INTERFACE ${PROJECT_SOURCE_DIR}/include)
-target_link_libraries(stile_library INTERFACE $<LINK_ONLY:stile_node>)
+target_link_libraries(stile_library INTERFACE $<LINK_ONLY:stile_control> $<LINK_ONLY:stile_node>)
+target_compile_features(stile_library INTERFACE cxx_std_20)
 add_library(stile::stile ALIAS stile_library)

@@ -35,6 +35,10 @@ Status validate(const Config& config) {
   if (config.lanes.empty() || config.lanes.size() > kMaxLanes) {
     return fail(Errc::invalid_argument, fmt::format("a node needs 1 to {} lanes", kMaxLanes));
   }
+  // It is what a node without a key uses, so it would admit anyone.
+  if (config.key && config.key->bytes == ClusterKey().bytes) {
+    return fail(Errc::invalid_argument, "the cluster key is all zeros; see `stile keygen`");
+  }
   if (config.io_threads > kMaxThreads) {
     return fail(Errc::invalid_argument, fmt::format("io_threads may be {} at most", kMaxThreads));
   }

@@ -69,22 +69,18 @@ TEST_F(HalfOpen, FiveThousandConnectionsHoldLittleStopNobodyAndAreLetGo) {
 class FewDescriptors : protected DescriptorLimit<256>, public Victim {};
 
 TEST_F(FewDescriptors, StrangersNeverGetMoreThanHalf) {
-  constexpr std::size_t kConnections = 600;
+  constexpr std::ptrdiff_t kConnections = 600;
   // The attacker's own descriptors are not to count against the victim.
   if (!limit_descriptors(1024)) GTEST_SKIP() << "the hard limit on descriptors is below 1,024";
   const std::ptrdiff_t before = open_descriptors();
   std::deque<RawPeer> strangers;
-  for (std::size_t count = 0; count < kConnections; ++count) {
+  for (std::ptrdiff_t count = 1; count <= kConnections; ++count) {
     std::byte accepted{};
     ASSERT_TRUE(strangers.emplace_back(port(count % 4)).receive({&accepted, 1}));
+    if (count % 50 != 0) continue;
+    // Each I/O thread may be in the middle of closing one.
+    EXPECT_LE(open_descriptors() - before - count, 128 + victim.snapshot().io_threads);
   }
-  // The oldest make way for the newest, long before their own time is up.
-  for (std::size_t count = 0; count < kConnections - 128; ++count)
-    strangers[count].receive_to_end();
-  strangers.back().finish_sending();
-  strangers.back().receive_to_end();
-  EXPECT_LT(refused(), kConnections);
-  EXPECT_LE(open_descriptors() - before, kConnections + 128);
   expect_a_newcomer_is_served();
 }
 
