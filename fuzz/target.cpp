@@ -167,8 +167,8 @@ class Attack final : Sockets {
 
   wire::Descriptor draw_operation() {
     const auto opcode =
-        static_cast<wire::Opcode>(input_.one_in(64) ? input_.below(256) : input_.below(4));
-    const bool moves_bytes = opcode == wire::Opcode::put || opcode == wire::Opcode::get;
+        static_cast<wire::Opcode>(input_.one_in(64) ? input_.below(256) : input_.below(5));
+    const bool moves_bytes = opcode != wire::Opcode::atomic && opcode != wire::Opcode::fetch;
     const std::size_t length = moves_bytes ? input_.below(4) * 1100 : 4 + 4 * input_.below(2);
     const std::size_t offset = input_.one_in(4) ? kRegionBytes - length : 8 * input_.below(8);
     return {
@@ -186,7 +186,8 @@ class Attack final : Sockets {
     const Sequence first{input_.near(raw(input_.one_in(3) ? floor_ : next_))};
     next_ = first + operations.size();
     const Sequence confirmed{input_.one_in(8) ? input_.near(raw(floor_)) : raw(floor_)};
-    test::append_bundle(connection.unread, {first, confirmed}, operations, !input_.one_in(4));
+    const bool flush = !input_.one_in(4);
+    test::append_bundle(connection.unread, {first, confirmed}, operations, flush, input_.near(0));
   }
 
   void begin_read(Connection& connection) {

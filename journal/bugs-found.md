@@ -5,3 +5,10 @@
 Each 64 KiB piece was checked against the bounds alone, so the pieces that fitted were written before
 the last one was rejected. Bad input must change no memory. Pieces now carry the length of the rest of
 their put. Found by `node.Rejected.*/LargePutOneByteTooLong`.
+
+## A cluster key of zeros opened a node to everyone
+
+A node without a key signs its handshakes with zeros. So `config.key = ClusterKey{}`, or a key file of
+zeros, passed the rule that listening beyond loopback needs a key, and then admitted any node that had
+none. `Node::start` now refuses that key. Found by reading the handshake with an attacker's eye, and
+shown by `hostile.KeyOfZeros.IsRefused`.

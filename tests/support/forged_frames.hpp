@@ -17,20 +17,23 @@ inline void append_forged_bytes(protocol::ByteQueue& out, std::size_t count) {
   out.commit(count);
 }
 
-/// An atomic's operand is 1, and compare_swap expects 0. A put that claims to be
-/// longer than any can be gets no payload.
+/// An atomic's operand is 1, compare_swap expects 0, and a put_part announces
+/// `later_bytes`. A put that claims to be longer than any can be gets no payload.
 inline void append_bundle(protocol::ByteQueue& out, const protocol::wire::Bundle& bundle,
-                          std::span<const protocol::wire::Descriptor> operations,
-                          bool flush = true) {
+                          std::span<const protocol::wire::Descriptor> operations, bool flush = true,
+                          std::uint64_t later_bytes = 0) {
   namespace wire = protocol::wire;
   protocol::ByteQueue table;
   std::size_t bulk_bytes = 0;
   for (const wire::Descriptor& operation : operations) {
     table.append_value(operation);
-    if (wire::is_bulk(operation.opcode, operation.length)) {
-      if (operation.length <= wire::kMaxPieceBytes) bulk_bytes += operation.length;
-    } else if (operation.opcode == wire::Opcode::put) {
-      append_forged_bytes(table, operation.length);
+    if (operation.opcode == wire::Opcode::put_part) table.append_value(later_bytes);
+    if (operation.opcode == wire::Opcode::put || operation.opcode == wire::Opcode::put_part) {
+      if (!wire::is_bulk(wire::Opcode::put, operation.length)) {
+        append_forged_bytes(table, operation.length);
+      } else if (operation.length <= wire::kMaxPieceBytes) {
+        bulk_bytes += operation.length;
+      }
     } else if (operation.opcode != wire::Opcode::get) {
       table.append_value(std::uint64_t{1});
       if (operation.atomic == AtomicOp::compare_swap) table.append_value(std::uint64_t{0});
