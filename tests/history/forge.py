@@ -279,6 +279,14 @@ def a_living_peer_forgets_an_endpoint(f):
     f.set(f.step("probe", lambda s: s.stream.target == 0).done, code="peer_restarted")
 
 
+@caught_by(outcomes.meeting_the_replacement_ends_the_wait)
+def an_endpoint_waits_on_though_its_peer_has_restarted(f):
+    f.idle_machine()
+    step = f.failure("peer_restarted")
+    f.set(f.history, records={**f.history.records, "fault": []})
+    f.set(step.done, at_ns=step.done_ns + 5 * SECOND)
+
+
 @caught_by(outcomes.nothing_succeeds_between_an_error_and_a_reset)
 def an_error_does_not_stick(f):
     f.set(f.history.finished("after_error")[0].done, code="ok", refusal=None)

@@ -8,7 +8,7 @@ from .timeline import Spans, Timeline
 
 FAULTS = """blip drop drop_in drop_out loss refusal reset link_down total_blip fabric_outage
     short_outage long_outage short_stop long_stop instant_restart unseen_restart long_death
-    stranger""".split()
+    short_refusal rolling_outage stranger""".split()
 CAUSES = """peer_failed peer_restarted cancelled bad_key out_of_bounds misaligned
     access_denied""".split()
 STEPS = "handoff layer get flood probe volley own_volley reset glance".split()

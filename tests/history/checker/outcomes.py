@@ -127,6 +127,21 @@ def peer_restarted_takes_a_restart(history):
             yield failure.step
 
 
+@rule(Promise.DEATH)
+def meeting_the_replacement_ends_the_wait(history):
+    timeline = Timeline(history)
+    for window in history.windows.values():
+        heirs = [life for life in timeline.lives_of(window.life.node) if life.listening]
+        heir = next((life for life in heirs if life.number > window.life.number), None)
+        for step in window.steps if heir else []:
+            start_ns = max(step.issue.at_ns, heir.listening.at_ns)
+            if step.stream and step.done and step.done_ns - start_ns > DISCOVERY_NS:
+                unreachable = timeline.maybe_unreachable(step.life, step.stream.target)
+                excused = unreachable | timeline.held_up(step.life)
+                if (~excused).within(start_ns, step.done_ns) > DISCOVERY_NS + LATENESS_NS:
+                    yield step
+
+
 @rule(Promise.ERRORS_STICK)
 def nothing_succeeds_between_an_error_and_a_reset(history):
     for stream in history.streams.values():

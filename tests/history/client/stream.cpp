@@ -64,6 +64,20 @@ void Stream::signal(stile::Atomic atomic, Tagged tagged) {
   this->atomic(atomic, tagged);
 }
 
+std::jthread Stream::repeat_alongside(const stile::Atomic& atomic, std::uint64_t count) {
+  return std::jthread([this, atomic, count] {
+    for (std::uint64_t issued = 0; issued < count;) {
+      if (const auto status = endpoint_.atomic(atomic)) {
+        ++issued;
+      } else if (status.error().code() == Errc::try_again) {
+        std::this_thread::sleep_for(1ms);
+      } else {
+        return;  // The step's flush reports it.
+      }
+    }
+  });
+}
+
 void Stream::reset(const Window& window, Witness witness) {
   fresh_since_step_ = next_step_;
   failed_ = false;

@@ -11,6 +11,7 @@
 #include <functional>
 #include <span>
 #include <string_view>
+#include <thread>
 #include <vector>
 
 #include "client.hpp"
@@ -48,6 +49,9 @@ class Stream {
   void fence();
   /// Applies `atomic` after everything before it.
   void signal(stile::Atomic atomic, Tagged tagged);
+
+  /// Issues `atomic` untagged from another thread, which must be joined before end().
+  [[nodiscard]] std::jthread repeat_alongside(const stile::Atomic& atomic, std::uint64_t count);
 
   /// A step of its own.
   void reset(const Window& window, Witness witness);

@@ -29,9 +29,12 @@ class Tally final : public Workload {
     Record issue = stream_.step("flood", window);
     stream_.begin(issue.with("base", window.counter()).with("count", count).with("fenced", fenced));
     const stile::Atomic add{.at = window.at(0), .operand = 1, .fetch = fetch};
-    for (std::uint64_t i = 0; i < count; ++i) {
+    const std::uint64_t shared = fetch ? 0 : count / 2;
+    std::jthread second = stream_.repeat_alongside(add, shared);
+    for (std::uint64_t i = shared; i < count; ++i) {
       fenced ? stream_.signal(add, Tagged{fetch}) : stream_.atomic(add, Tagged{fetch});
     }
+    second.join();
     stream_.end([&window, fetch](const Outcome& outcome, Record& done) {
       done.with("seen", window.counter());
       if (fetch && !outcome.values.empty()) summarise(outcome.values, done);

@@ -51,11 +51,13 @@ class Episodes:
             lambda: self._filter("fabric_outage", "drop", FABRIC, FATAL_MS),
             lambda: self._filter("short_outage", "drop", LANES, SURVIVABLE_MS, self._way()),
             lambda: self._filter("long_outage", "drop", LANES, FATAL_MS, self._way()),
+            lambda: self._filter("short_refusal", "refuse", LANES, SURVIVABLE_MS, "in"),
             lambda: self._stop("short_stop", SURVIVABLE_MS),
             lambda: self._stop("long_stop", FATAL_MS),
             lambda: self._kill("instant_restart", 0),
             lambda: self._kill("long_death", FATAL_MS),
             self._kill_behind_drop,
+            self._rolling_outage,
             self._link_down,
             self._reset_storm,
             self._stranger,
@@ -115,6 +117,14 @@ class Episodes:
         for _ in range(8):
             self._reset(victim, self._random.sample(LANES, self._random.randint(1, len(LANES))))
             sleep_ms(self._random.randrange(40))
+
+    def _rolling_outage(self):
+        """Only one lane works at a time, and each breaks soon after the work has moved to it."""
+        victim = self._victim()
+        for spared in self._random.sample(LANES, len(LANES)):
+            lanes = [lane for lane in LANES if lane != spared]
+            self._start_filter("rolling_outage", "drop", victim, lanes, 700, self._way())
+            sleep_ms(700)
 
     def _link_down(self):
         victim, lane = self._victim(), self._random.choice(LANES)
