@@ -12,3 +12,10 @@ A node without a key signs its handshakes with zeros. So `config.key = ClusterKe
 zeros, passed the rule that listening beyond loopback needs a key, and then admitted any node that had
 none. `Node::start` now refuses that key. Found by reading the handshake with an attacker's eye, and
 shown by `hostile.KeyOfZeros.IsRefused`.
+
+## An agent could not replace one that had just been killed
+
+A shared region's creator holds a lock on its file, to show that it lives. The lock was taken through
+the descriptor that was mapped, so it lasted as long as the mapping, and the kernel may free a large
+process's memory after its parent has seen it die. The successor then said "in use". The mapping now
+comes from a second descriptor. Found by `tools.Agent.StartsAgainOverWhatAKilledOneLeft` under TSan.

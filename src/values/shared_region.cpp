@@ -94,9 +94,9 @@ struct SharedRegion::Mapping {
     if (created && ::fstat(file.get(), &status) == 0 && status.st_nlink > 0) ::unlink(path.c_str());
   }
 
-  Status map(std::uint64_t size_bytes) {
+  Status map(const File& from, std::uint64_t size_bytes) {
     const std::size_t length = kHeaderBytes + size_bytes;
-    void* start = ::mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+    void* start = ::mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED, from.get(), 0);
     if (start == MAP_FAILED) return cannot("map", path);
     bytes = {static_cast<std::byte*>(start), length};
     return {};
@@ -127,7 +127,12 @@ Result<SharedRegion> SharedRegion::create(const std::filesystem::path& path,
   if (const int error_number = ::posix_fallocate(mapping->file.get(), 0, length)) {
     return cannot(fmt::format("reserve {} bytes for", size_bytes), path, error_number);
   }
-  if (auto mapped = mapping->map(size_bytes); !mapped) return tl::unexpected(mapped.error());
+  // A mapping would keep the lock of the descriptor that it came from, and the kernel may
+  // free a dead process's mappings only after its successor has started.
+  const File unlocked(::open(path.c_str(), kOpenFlags | O_NOFOLLOW));
+  if (!unlocked) return cannot("open", path);
+  if (auto mapped = mapping->map(unlocked, size_bytes); !mapped)
+    return tl::unexpected(mapped.error());
   return SharedRegion(std::move(mapping));
 }
 
@@ -142,7 +147,9 @@ Result<SharedRegion> SharedRegion::open(const std::filesystem::path& path) {
   if (!label || static_cast<std::uint64_t>(status.st_size) != kHeaderBytes + label->size_bytes) {
     return refuse(Errc::invalid_argument, path, "is not a Stile region, or is still being made");
   }
-  if (auto mapped = mapping->map(label->size_bytes); !mapped) return tl::unexpected(mapped.error());
+  if (auto mapped = mapping->map(mapping->file, label->size_bytes); !mapped) {
+    return tl::unexpected(mapped.error());
+  }
   return SharedRegion(std::move(mapping));
 }
 

@@ -93,6 +93,21 @@ TEST_F(SharedRegions, ReplaceWhatADeadCreatorLeft) {
   EXPECT_EQ(SharedRegion::open(path).value().counter(0).value(), 0U);
 }
 
+// The kernel closes a dead process's descriptors before its parent hears of the death, but may
+// free its memory later. Closing them by hand makes that moment last.
+TEST_F(SharedRegions, AreAbandonedEvenWhileADeadCreatorsMappingLingers) {
+  const auto create_and_lose_descriptors = [&] {
+    const auto region = SharedRegion::create(path, 8).value();
+    ::close_range(STDERR_FILENO + 1, ~0U, 0);
+    ::_exit(SharedRegion::open(path).value().abandoned() ? 0 : 1);
+  };
+  const pid_t child = ::fork();
+  if (child == 0) create_and_lose_descriptors();
+  int status = -1;
+  ::waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+}
+
 TEST_F(SharedRegions, LeaveOtherFilesAlone) {
   directory.write("region", "somebody's thesis, all of it");
   EXPECT_THAT(SharedRegion::create(path, 8), FailsWith(Errc::invalid_argument, "not a Stile"));
