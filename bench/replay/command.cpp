@@ -74,6 +74,7 @@ class Outputs {
 
 NodeId node_from_launcher() {
   for (const char* variable : {"OMPI_COMM_WORLD_RANK", "SLURM_PROCID"}) {
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): this process has one thread.
     const char* const value = std::getenv(variable);
     if (value == nullptr) continue;
     const std::string_view text = value;

@@ -61,19 +61,19 @@ class NodeProcess {
 
   [[noreturn]] void run() {
     prepare();
-    spawn([this] {
+    std::thread sending = spawn([this] {
       sender_.run();
       reach(Stage::sent);
     });
-    spawn([this] { receiver_.run(); });
+    std::thread receiving = spawn([this] { receiver_.run(); });
     if (station_.life().restarted) greet_senders();
 
-    keep_schedule();
+    or_give_up(station_.entry(), [this] { keep_schedule(); });
     if (signals_.phase == Phase::settling) station_.node.clear_faults();  // Frees held bytes.
     await(Phase::auditing);
     receiver_.stop();
-    threads_[0].join();
-    threads_[1].join();
+    sending.join();
+    receiving.join();
     account();
     reach(Stage::audited);
 
@@ -119,17 +119,19 @@ class NodeProcess {
     for (const std::size_t index : station_.node_plan().inbound) {
       const Pair& pair = station_.plan.pairs[index];
       if (pair.rows.back().train.due < station_.life().from) continue;
-      spawn([this, sender = pair.src] {
-        const Result<Card> card = find_card(station_, sender, 0s);
-        if (!card) return;
-        const CompletionQueue completions;
-        Endpoint endpoint =
-            station_.node.connect(station_.placement.addresses[sender], completions);
-        const RemoteAddress greeting{card->outbox,
-                                     grant_offset(station_.process) + offsetof(Grant, greeting)};
-        if (endpoint.add(greeting, 1, Tag{})) std::ignore = completions.wait(kRestartPatience);
-      });
+      spawn([this, sender = pair.src] { greet(sender); }).detach();
     }
+  }
+
+  // If it fails, the sender learns the hard way.
+  void greet(NodeId sender) {
+    const Result<Card> card = find_card(station_, sender, 0s);
+    if (!card) return;
+    const CompletionQueue completions;
+    Endpoint endpoint = station_.node.connect(station_.placement.addresses[sender], completions);
+    const RemoteAddress greeting{card->outbox,
+                                 grant_offset(station_.process) + offsetof(Grant, greeting)};
+    if (endpoint.add(greeting, 1, Tag{})) std::ignore = completions.wait(kRestartPatience);
   }
 
   // Injects this node's lane faults, and keeps its account fresh, until the run settles.
@@ -137,7 +139,8 @@ class NodeProcess {
     const std::vector<std::size_t>& faults = station_.node_plan().faults;
     auto next_fault = faults.begin();
     const auto next_fault_time = [&] {
-      return next_fault == faults.end() ? kNever : station_.plan.workload.faults[*next_fault].from;
+      if (next_fault == faults.end()) return kNever;
+      return station_.plan.workload.faults[*next_fault].strikes_at();
     };
     // A snapshot disturbs the node a little, so most take none until the end.
     const bool doomed = station_.life().until != kNever;
@@ -172,8 +175,9 @@ class NodeProcess {
     if (scheduled.until != kNever) {
       // A busy machine may delay a fault but never shortens it. Only time that
       // the node spent down or stopped is taken off.
-      const Time from =
-          began_earlier || was_stopped_at(scheduled.from) ? station_.now() : scheduled.from;
+      const Time now = station_.now();
+      const bool missed_start = began_earlier || was_stopped_at(scheduled.from);
+      const Time from = missed_start ? now : std::min(now, scheduled.from);
       fault.duration = std::chrono::ceil<std::chrono::microseconds>(
           std::max(scheduled.until - from, Time::zero()));
     }
@@ -211,8 +215,8 @@ class NodeProcess {
   }
 
   template <typename Work>
-  void spawn(Work work) {
-    threads_.emplace_back([this, work] { or_give_up(station_.entry(), work); });
+  [[nodiscard]] std::thread spawn(Work work) {
+    return std::thread([this, work] { or_give_up(station_.entry(), work); });
   }
 
   const Station& station_;
@@ -220,7 +224,6 @@ class NodeProcess {
   Sender sender_;
   Receiver receiver_;
   std::optional<StartLine> start_line_;
-  std::vector<std::jthread> threads_;  ///< The sender's, the receiver's, and then greeters.
   Time set_up_cpu_{};
   Counters set_up_counters_;
 };

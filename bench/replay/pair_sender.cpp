@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <thread>
 #include <utility>
 
 namespace stile::bench::replay {
@@ -272,13 +273,14 @@ void PairSender::fail_up_to(std::uint64_t end_block, Time now) {
 Time PairSender::look_up(Time now) {
   if (const Time due = pair_.due(next_outcome_); due > now) return due;
   ring_.reset();
-  // A lookup waits for the network, which this thread must not.
+  // A lookup waits for the network, which this thread must not. Nor need
+  // anyone wait for that one: a PairSender lasts until its process exits.
   std::promise<Result<Card>> card;
   found_card_ = card.get_future();
-  lookup_thread_ = std::jthread([this, card = std::move(card)]() mutable {
+  std::thread([this, card = std::move(card)]() mutable {
     card.set_value(find_card(side_.station, pair_.dst, kLookupPatience));
     side_.doorbell.ring();
-  });
+  }).detach();
   state_ = State::looking_up;
   return kNever;
 }

@@ -7,7 +7,6 @@
 #include <future>
 #include <optional>
 #include <span>
-#include <thread>
 
 #include "bench/replay/batch.hpp"
 #include "bench/replay/crew.hpp"
@@ -119,7 +118,6 @@ class PairSender {
   std::uint64_t ring_first_block_ = 0;
 
   std::future<Result<Card>> found_card_;
-  std::jthread lookup_thread_;
   Endpoint endpoint_;
 };
 

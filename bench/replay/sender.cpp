@@ -1,21 +1,32 @@
 #include "bench/replay/sender.hpp"
 
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <vector>
 
 namespace stile::bench::replay {
+namespace {
+
+// The guess may be far too high, so all the nodes here share a quarter of the memory at most.
+std::size_t source_bytes_to_prefault(const Station& station) {
+  if (station.life().restarted) return 0;  // It is late already.
+  const std::size_t machine_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  const std::size_t nodes_here = station.placement.spans_machines() ? 1 : station.plan.nodes.size();
+  return std::min(expected_source_bytes(station.plan, station.life().node),
+                  machine_bytes / 4 / nodes_here);
+}
+
+}  // namespace
 
 Sender::Sender(const Station& station)
     : completions_(&doorbell_),
       outbox_memory_(grant_offset(station.plan.lives.size())),
       outbox_(or_throw(
           station.node.register_region(outbox_memory_.bytes(), Rights::atomic, &doorbell_))),
-      // A restarted process is late already, and takes its page faults as they come.
-      sources_(station.life().restarted ? 0
-                                        : expected_source_bytes(station.plan, station.life().node)),
+      sources_(source_bytes_to_prefault(station)),
       crew_(doorbell_),
       side_{.station = station,
             .doorbell = doorbell_,

@@ -8,7 +8,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <cstring>
 #include <fstream>
 #include <map>
 #include <stdexcept>
@@ -17,7 +16,6 @@
 #include <vector>
 
 #include "bench/replay/node_process.hpp"
-#include "bench/replay/source_pool.hpp"
 
 namespace stile::bench::replay {
 namespace {
@@ -37,7 +35,7 @@ void check_memory(const Plan& plan, const Placement& placement) {
   std::size_t needed_bytes = 0;
   for (NodeId node = 0; node < plan.nodes.size(); ++node) {
     if (!placement.is_here(node)) continue;
-    needed_bytes += plan.nodes[node].first_rings_bytes + expected_source_bytes(plan, node);
+    needed_bytes += plan.nodes[node].first_rings_bytes;
   }
   std::ifstream meminfo("/proc/meminfo");
   std::size_t available_kib = 0;
@@ -45,7 +43,7 @@ void check_memory(const Plan& plan, const Placement& placement) {
     if (word != "MemAvailable:" || !(meminfo >> available_kib)) continue;
     if (needed_bytes >> 10 <= available_kib) return;
     throw std::runtime_error(fmt::format(
-        "the trace needs {} MiB for its blocks, and {} MiB are available; try a smaller --ring-mib",
+        "the trace needs {} MiB for its rings, and {} MiB are available; try a smaller --ring-mib",
         needed_bytes >> 20, available_kib >> 10));
   }
 }
@@ -72,9 +70,10 @@ std::vector<Event> events_of(const Plan& plan, const Placement& placement) {
   std::vector<Event> events;
   for (std::size_t index = 0; index < plan.workload.faults.size(); ++index) {
     const ScheduledFault& fault = plan.workload.faults[index];
-    if (fault.action == Action::crash) events.push_back({fault.from, crash, fault.node, index});
+    if (fault.action == Action::crash)
+      events.push_back({fault.strikes_at(), crash, fault.node, index});
     if (fault.action != Action::pause) continue;
-    events.push_back({fault.from, pause, fault.node, index});
+    events.push_back({fault.strikes_at(), pause, fault.node, index});
     events.push_back({fault.until, resume, fault.node, index});
   }
   for (ProcessId process = 0; process < plan.lives.size(); ++process) {
@@ -261,9 +260,11 @@ class Supervisor {
     const NodeId node = plan_.lives[process].node;
     const bool was_crashed = nodes_[node].pid != pid && WIFSIGNALED(status);
     if (status == 0 || (was_crashed && WTERMSIG(status) == SIGKILL)) return true;
-    const std::string why = entry.error[0] != 0   ? entry.error.data()
-                            : WIFSIGNALED(status) ? strsignal(WTERMSIG(status))
-                                                  : fmt::format("status {}", WEXITSTATUS(status));
+    std::string why = entry.error.data();
+    if (why.empty()) {
+      why = WIFSIGNALED(status) ? fmt::format("signal {}", WTERMSIG(status))
+                                : fmt::format("exit status {}", WEXITSTATUS(status));
+    }
     throw std::runtime_error(fmt::format("node {} ended: {}", node, why));
   }
 

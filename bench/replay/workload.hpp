@@ -41,6 +41,10 @@ struct ScheduledFault {
   std::optional<NodeId> peer{};    ///< Empty: every peer.
   std::optional<unsigned> lane{};  ///< Empty: every lane.
 
+  /// A fault at time 0 comes a moment early, so that the first rows cannot outrun it.
+  [[nodiscard]] Time strikes_at() const {
+    return from == Time::zero() ? -std::chrono::milliseconds(45) : from;
+  }
   /// As opposed to a whole process.
   [[nodiscard]] bool hits_lanes() const { return action < Action::pause; }
   [[nodiscard]] bool hits_pair(NodeId src, NodeId dst) const;

@@ -148,6 +148,13 @@ TEST_P(ReplayWithLaneFault, NoHandoffFailsAndOtherPairsAreBystanders) {
 INSTANTIATE_TEST_SUITE_P(Each, ReplayWithLaneFault, testing::Values("stall", "drop", "kill"),
                          [](const auto& each) { return each.param; });
 
+TEST_F(Replay, AFaultAtTimeZeroHoldsUpARowAtTimeZero) {
+  trains = {{0s, 0, 1}, {0s, 2, 3}};
+  const json result = replay("0,drop,1,*,*,300000\n0,pause,3,*,*,300000\n");
+  expect_all_done(result);
+  EXPECT_GE(result["train_us"]["affected"]["p50"], 300'000);
+}
+
 TEST_F(Replay, AShortPauseMakesTrainsLateAndFailsNone) {
   add_trains(0, 1, 0s, 1s);
   add_trains(1, 0, 0s, 1s);
