@@ -216,9 +216,12 @@ TEST_F(Recovery, WholeOriginalsThatArriveAfterTheirRetriesDoNotUndoNewerData) {
   use_lanes();
   const std::uint64_t sent_bytes = lane(0).sent_bytes;
   target.inject({.action = FaultAction::stall, .lane = 0});
-  must(endpoint.put(block(kBlockBytes, 1), target.at(kSlot)));
-  ASSERT_EQ(flush(), Errc::ok);
-  ASSERT_GT(lane(0).sent_bytes, sent_bytes);
+  const ConstBytes data = block(kBlockBytes, 1);
+  await("the stalled lane takes part of a block", [&] {
+    must(endpoint.put(data, target.at(kSlot)));
+    EXPECT_EQ(flush(), Errc::ok);
+    return lane(0).sent_bytes > sent_bytes;
+  });
 
   const Bytes slot = target.bytes(kSlot, kBlockBytes);
   fill_pattern(slot, 2);
