@@ -7,13 +7,30 @@
 namespace stile::test {
 namespace {
 
-using Fence = PairTest;
+class Fence : public PairTest {
+ protected:
+  // An add that ignored the fence might merely queue behind the earlier work on its
+  // lane. This is large enough to spread to the idle lanes, and shows even in part.
+  void put_later_block() { must(endpoint.put(later_block_, target.at(kLaterSlot))); }
+  [[nodiscard]] bool later_block_is_held() const {
+    return untouched(target.bytes(kLaterSlot, later_block_.size()));
+  }
+  void expect_later_block_to_land() {
+    EXPECT_EQ(flush(), Errc::ok);
+    EXPECT_TRUE(target.holds(kLaterSlot, later_block_));
+  }
+
+ private:
+  static constexpr std::size_t kLaterSlot = 32 * kMiB;
+  ConstBytes later_block_ = block(2 * kBlockBytes, 9);
+};
 
 TEST_F(Fence, HoldsAndFinishesWhenALaneAndThenItsReplacementAreReplacedDuringTheFlush) {
   use_lanes();
-  Handoffs handoffs(endpoint, origin.completions(), target, {});
+  Handoffs handoffs(endpoint, origin.completions(), target, {.block_bytes = kPieceBytes});
   must(origin.inject(stall_in_mid_piece(FaultDirection::sent)));
   handoffs.send();
+  put_later_block();
   unsigned victim = 0;
   await("a lane carries earlier work",
         [&] { return lane(victim = busiest_lane()).unacknowledged_operations > 0; });
@@ -27,11 +44,13 @@ TEST_F(Fence, HoldsAndFinishesWhenALaneAndThenItsReplacementAreReplacedDuringThe
              (now.state == LaneState::up || now.state == LaneState::silent);
     });
     ASSERT_EQ(target.counter(kCounter), 0U);
+    ASSERT_TRUE(later_block_is_held());
     ASSERT_TRUE(nothing_completed());
   }
 
   origin.clear_faults();
   EXPECT_EQ(handoffs.finish(), 0U);
+  expect_later_block_to_land();
   EXPECT_GE(counters().lanes_replaced, 2U);
 }
 
@@ -60,22 +79,23 @@ TEST_F(Fence, HoldsAndFinishesWhenEveryLaneIsReplacedTwiceWhileCarryingItsEarlie
 
 TEST_F(Fence, HoldsBackPutsAndGetsAsWellAsAtomics) {
   const ConstBytes earlier = block(kPieceBytes, 1);
-  const ConstBytes later = block(8, 2);
   const Bytes read_back = buffer(8);
   use_lanes();
+  const std::uint64_t reissued_bytes = counters().reissued_bytes;
   must(origin.inject(stall_in_mid_piece(FaultDirection::sent)));
 
   must(endpoint.put(earlier, target.at(kSlot)));
   endpoint.fence();
-  must(endpoint.put(later, target.at(kOtherCounter)));
+  put_later_block();
   must(endpoint.get(read_back, target.at(kSlot + kPieceBytes - 8)));
   await_half_written(target.bytes(kSlot, kPieceBytes));
-  EXPECT_EQ(target.counter(kOtherCounter), 0U);
+  await("the origin tries another lane",
+        [&] { return counters().reissued_bytes > reissued_bytes; });
+  EXPECT_TRUE(later_block_is_held());
 
   origin.clear_faults();
-  ASSERT_EQ(flush(), Errc::ok);
+  expect_later_block_to_land();
   EXPECT_TRUE(same(read_back, earlier.last(8)));
-  EXPECT_TRUE(target.holds(kOtherCounter, later));
 }
 
 TEST_F(Fence, AReissuedGetDoesNotSeeWhatWasFencedBehindIt) {
