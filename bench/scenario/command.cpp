@@ -95,8 +95,14 @@ void add_scenario(CLI::App& parent, const Scenario& chosen) {
 void add_scenario_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("scenario", "Makes a trace and faults, and runs them and a control");
-  command.require_subcommand(1);
-  for (const Scenario& each : scenarios()) add_scenario(command, each);
+  std::string names;
+  for (const Scenario& each : scenarios()) {
+    add_scenario(command, each);
+    names += fmt::format(" {}", each.name);
+  }
+  command.require_subcommand(0, 1)->callback([&command, names] {
+    if (command.get_subcommands().empty()) throw std::runtime_error("name a scenario:" + names);
+  });
 }
 
 void add_demo_command(CLI::App& app) {
