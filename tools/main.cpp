@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <cstdio>
 #include <map>
 
 #include "agent.hpp"
@@ -150,15 +151,12 @@ Status run(std::string_view command, const Flags& flags) {
   return command == "status" ? print_status(node, flags.json) : run_fault(node, flags.fault);
 }
 
-}  // namespace
-}  // namespace stile::tools
-
-int main(int argc, char** argv) {
+int run_command_line(int argc, char** argv) {
   CLI::App app("One-sided remote writes and atomics over lanes that fail", "stile");
   app.set_version_flag("--version", "stile " STILE_VERSION);
   app.require_subcommand(1);
-  stile::tools::Flags flags;
-  stile::tools::add_commands(app, flags);
+  Flags flags;
+  add_commands(app, flags);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
@@ -166,7 +164,20 @@ int main(int argc, char** argv) {
   }
 
   const std::string command = app.get_subcommands().front()->get_name();
-  const stile::Status done = stile::tools::run(command, flags);
+  const Status done = run(command, flags);
   if (!done) fmt::print(stderr, "stile {}: {}\n", command, done.error().message());
   return done ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace stile::tools
+
+int main(int argc, char** argv) {
+  try {
+    return stile::tools::run_command_line(argc, argv);
+  } catch (const std::exception& error) {
+    // Such as no memory, or a full disk under our output. Unwinding has removed an agent's files.
+    std::fprintf(stderr, "stile: %s\n", error.what());
+    return 1;
+  }
 }

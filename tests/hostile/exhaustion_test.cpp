@@ -148,6 +148,27 @@ TEST_F(Greedy, APeerThatNeverReadsItsRepliesHoldsLittle) {
 }
 
 TEST_F(Greedy, APeerThatNeverReadsItsAcknowledgementsHoldsLittle) {
+  // Gaps make each acknowledgement as long as one can be, and going one step at a
+  // time keeps the target from answering many probes at once: 20 MB in all.
+  RawPeer peer = insider();
+  const std::int64_t before = heap_bytes();
+  for (std::uint16_t step = 1; step <= 5000; ++step) {
+    const auto distance = static_cast<std::uint16_t>(2 * step);
+    const wire::Descriptor add{.opcode = Opcode::atomic,
+                               .barrier_distance = distance,
+                               .length = 8,
+                               .key = bait.handle().key};
+    ByteQueue frames;
+    append_bundle(frames, {Sequence::first + distance, Sequence::first}, std::array{add});
+    wire::append_frame(frames, wire::FrameType::probe, wire::Probe{Sequence::first});
+    peer.send(frames.bytes());
+    ASSERT_TRUE(bait.wait_until(0, step, std::chrono::minutes(1)).value());
+  }
+  EXPECT_LT(heap_bytes() - before, 4 * kMiB);
+  expect_a_newcomer_is_served();
+}
+
+TEST_F(Greedy, APeerThatNeverReadsItsFetchedValuesHoldsLittle) {
   const wire::Descriptor fetch{.opcode = Opcode::fetch, .length = 8, .key = bait.handle().key};
   ByteQueue attack = window_of(fetch, Sequence::first, wire::kWindowOperations);
   for (int count = 0; count < 200'000; ++count) {

@@ -81,6 +81,7 @@ TEST_F(Stranger, CannotReplayAMembersHandshake) {
   RawPeer eavesdropper(port());
   eavesdropper.send(member.recording());
   eavesdropper.send(hello_and_put().bytes());
+  eavesdropper.finish_sending();
   eavesdropper.receive_to_end();
   expect_no_access(1);
 }
