@@ -77,7 +77,7 @@ void add_region_flags(CLI::App& command, AgentFlags& flags) {
 }
 
 void add_fault_flags(CLI::App& command, FaultFlags& flags) {
-  const CLI::AsNumberWithUnit as_microseconds(
+  CLI::AsNumberWithUnit as_microseconds(
       std::map<std::string, std::uint64_t>{{"us", 1}, {"ms", 1'000}, {"s", 1'000'000}},
       CLI::AsNumberWithUnit::UNIT_REQUIRED);
   command.add_option("action", flags.action, "clear ends every fault")
@@ -86,7 +86,8 @@ void add_fault_flags(CLI::App& command, FaultFlags& flags) {
   command.add_option("--peer", flags.peer, "A peer's address, or * (the default) for all");
   command.add_option("--lane", flags.lane, "A lane's number, or * (the default) for all");
   command.add_option("--for", flags.duration_us, "Such as 50ms; by default, until cleared")
-      ->transform(as_microseconds);
+      ->type_name("TIME")
+      ->transform(as_microseconds.description(""));
   command.add_option("--direction", flags.direction, "Which bytes a stall or drop affects")
       ->check(CLI::IsMember(kDirections));
   command.add_option("--after-bytes", flags.after_bytes, "Let this many pass first")
