@@ -18,3 +18,5 @@ add_test(NAME ${forged} COMMAND ${HISTORY_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}
 set_tests_properties(${real} ${control} ${forged} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
 set_tests_properties(${real} PROPERTIES FIXTURES_SETUP history PROCESSORS 4)
 set_tests_properties(${forged} PROPERTIES FIXTURES_REQUIRED history)
+# Without fences, writes to one slot race by design.
+set_tests_properties(${control} PROPERTIES ENVIRONMENT TSAN_OPTIONS=report_bugs=0)
