@@ -1,0 +1,121 @@
+#include "sim/application.hpp"
+
+namespace stile::sim {
+
+using protocol::Request;
+using protocol::wire::Opcode;
+
+Application::Application(World& world, const Keys& keys, OriginNode& node)
+    : Task(world, node.process),
+      scenario_(world.scenario),
+      random_(world.random),
+      keys_(keys),
+      node_(node) {
+  node.application = this;
+  wake();
+}
+
+Routine Application::run() {
+  while (issued_ < scenario_.requests) {
+    issue_burst();
+    draining_ = random_.one_in(4);
+    co_await sleep(draining_ ? kNever
+                             : world_.now() + random_.spread(1us, scenario_.longest_think));
+  }
+  draining_ = true;
+  while (!node_.ledger.drained()) co_await sleep();
+
+  draining_ = false;
+  resting_ = true;
+  while (world_.faults_allowed) co_await sleep();
+
+  // The last faults may have yet to show. The checkers see to it that each error has a cause.
+  careful_ = draining_ = true;
+  do {
+    if (node_.ledger.stuck()) node_.reset(true);
+    issue_handoff();
+    node_.flush(true);
+    node_.submit();
+    while (!node_.ledger.drained()) co_await sleep();
+  } while (node_.ledger.stuck());
+}
+
+void Application::issue_burst() {
+  if (node_.ledger.stuck() && !random_.one_in(4)) node_.reset(random_.one_in(2));
+  const std::size_t end =
+      std::min(scenario_.requests, issued_ + random_.between(1, scenario_.longest_burst));
+  while (issued_ < end) {
+    if (random_.one_in(scenario_.handoff_odds)) {
+      issue_handoff();
+    } else {
+      issue_anything();
+    }
+  }
+  node_.submit();
+}
+
+void Application::issue_handoff() {
+  const bool batch = random_.one_in(3);
+  for (std::size_t left = random_.between(1, 4); left > 0; --left) {
+    Request put = draw_transfer(Opcode::put);
+    put.batch_continues = batch && left > 1;
+    issue(put);
+  }
+  Request add = draw_atomic();
+  add.atomic = AtomicOp::add;
+  node_.fence();
+  issue(add);
+}
+
+void Application::issue_anything() {
+  if (random_.one_in(scenario_.fence_odds)) node_.fence();
+  if (random_.one_in(30)) node_.flush(!random_.one_in(8));
+  if (random_.one_in(scenario_.get_odds)) {
+    issue(draw_transfer(Opcode::get));
+  } else {
+    issue(random_.one_in(scenario_.atomic_odds) ? draw_atomic() : draw_transfer(Opcode::put));
+  }
+}
+
+Request Application::draw_transfer(Opcode opcode) {
+  const std::size_t longest = scenario_.longest_transfer_bytes;
+  const std::size_t length =
+      random_.one_in(4) ? random_.spread(0, longest) : random_.between(longest / 3, longest);
+  return {.opcode = opcode,
+          .at = {draw_key(), random_.between(0, scenario_.region_bytes - length)},
+          .length = length};
+}
+
+// Few words and small values, so that origins contend and comparisons come out equal.
+Request Application::draw_atomic() {
+  const std::uint64_t width = random_.pick({4, 8});
+  return {.opcode = random_.pick({Opcode::atomic, Opcode::fetch}),
+          .atomic = static_cast<AtomicOp>(random_.between(0, protocol::raw(AtomicOp::bit_xor))),
+          .at = {draw_key(), width * random_.below(3)},
+          .length = width,
+          .operand = random_.one_in(2) ? random_.bits() : random_.below(3),
+          .expected = random_.below(3)};
+}
+
+RegionKey Application::draw_key() {
+  const std::size_t region = careful_ ? 0 : random_.below(scenario_.regions.size());
+  const bool restricted = scenario_.regions[region] != Rights::all;
+  return keys_[restricted && !random_.one_in(scenario_.mistake_odds / 4) ? 0 : region];
+}
+
+void Application::issue(Request request) {
+  if (!careful_ && random_.one_in(scenario_.mistake_odds)) {
+    if (random_.one_in(3)) {
+      request.at.key = Keys::bogus();
+    } else {
+      request.at.offset = random_.pick<std::uint64_t>(
+          {request.at.offset + 1, scenario_.region_bytes - request.length / 2, UINT64_MAX - 7});
+    }
+  }
+  request.tagged = !request.batch_continues &&
+                   (request.opcode == Opcode::fetch || random_.one_in(scenario_.tag_odds));
+  node_.issue(request);
+  ++issued_;
+}
+
+}  // namespace stile::sim

@@ -1,0 +1,38 @@
+// The caller of one endpoint. It issues bursts of whatever the scenario's mix says
+// and, once faults have stopped, handoffs until one succeeds.
+#pragma once
+
+#include "sim/origin_node.hpp"
+
+namespace stile::sim {
+
+class Application final : public Task {
+ public:
+  Application(World& world, const Keys& keys, OriginNode& node);
+
+  /// It has issued its share, and waits for faults to stop.
+  [[nodiscard]] bool resting() const { return resting_; }
+
+ private:
+  Routine run() override;
+  [[nodiscard]] bool ready() const override { return draining_ && node_.ledger.drained(); }
+
+  void issue_burst();
+  void issue_handoff();
+  void issue_anything();
+  [[nodiscard]] protocol::Request draw_transfer(protocol::wire::Opcode opcode);
+  [[nodiscard]] protocol::Request draw_atomic();
+  [[nodiscard]] RegionKey draw_key();
+  void issue(protocol::Request request);
+
+  const Scenario& scenario_;
+  Random& random_;
+  const Keys& keys_;
+  OriginNode& node_;
+  std::size_t issued_ = 0;
+  bool careful_ = false;
+  bool draining_ = false;
+  bool resting_ = false;
+};
+
+}  // namespace stile::sim

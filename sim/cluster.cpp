@@ -1,0 +1,132 @@
+#include "sim/cluster.hpp"
+
+#include "sim/markers.hpp"
+
+namespace stile::sim {
+
+Cluster::Cluster(World& world)
+    : world_(world), random_(world.random), keys_(world.scenario), network_(world) {
+  targets.emplace_back(world, keys_, 1);
+  for (std::size_t index = 0; index < world.scenario.origins; ++index) {
+    origins.emplace_back(world, network_, keys_, index,
+                         [this](Socket& end, OriginNode& origin) { return accept(end, origin); });
+    applications.emplace_back(world, keys_, origins.back());
+  }
+}
+
+Task* Cluster::accept(Socket& socket, OriginNode& origin) {
+  if (world_.now() >= down_until_) {
+    return &targets.back().accept(socket, origin.index, origin.ledger);
+  }
+  socket.close();
+  return nullptr;
+}
+
+void Cluster::strike(Fault fault) {
+  const Duration longest = world_.scenario.longest_fault;
+  const Duration span = random_.spread(random_.one_in(2) ? longest / 4 : 100us, longest);
+  OriginNode& origin = origins[random_.below(origins.size())];
+  TargetNode& target = targets.back();
+
+  if (fault == Fault::outage || fault == Fault::narrowing) {
+    impair_lanes(fault, span);
+  } else if (fault == Fault::crash) {
+    crash(random_.one_in(2) ? 0ns : span);
+  } else if (fault == Fault::forget) {
+    forget(origin);
+  } else if (fault == Fault::revoke) {
+    revoke();
+  } else if (fault == Fault::pause && !target.process.paused() && random_.one_in(2)) {
+    world_.trace("fault: the target is paused for {} us", span / 1us);
+    world_.impair(span);
+    target.process.pause(world_.now() + span);
+  } else if (fault == Fault::trim && random_.one_in(2)) {
+    target.trim();
+  } else if (!origin.process.paused()) {
+    meddle(origin, fault, span);
+  }
+}
+
+void Cluster::impair_lanes(Fault fault, Duration span) {
+  // Long enough for an endpoint to give up on a peer that answers, and does no more.
+  if (fault == Fault::narrowing && random_.one_in(400)) span = 32s;
+  const auto lanes = static_cast<unsigned>(random_.one_in(3) ? ~0U : random_.bits());
+  const unsigned deaf_sides = fault == Fault::outage ? random_.pick({1, 2, 3, 3}) : 0;
+  world_.trace("fault: lanes {:06b} {} for {} us", lanes & 0x3fU,
+               std::array{"narrow", "lose replies", "lose requests", "are down"}.at(deaf_sides),
+               span / 1us);
+  world_.impair(span, lanes);
+
+  const auto extend = [&](Instant& until) { until = std::max(until, world_.now() + span); };
+  for (std::size_t lane = 0; lane < network_.conditions.size(); ++lane) {
+    if ((lanes >> lane & 1U) == 0) continue;
+    LaneCondition& condition = network_.conditions[lane];
+    if (deaf_sides == 0) extend(condition.narrow_until);
+    if ((deaf_sides & 1U) != 0) extend(condition.deaf_until[0]);
+    if ((deaf_sides & 2U) != 0) extend(condition.deaf_until[1]);
+  }
+}
+
+// The replacement may well have the same keys, as the node's own regions do. So
+// nothing but the protocol keeps old operations from it.
+void Cluster::crash(Duration down) {
+  world_.trace("fault: the target crashes, and is back in {} us", down / 1us);
+  world_.impair(down);
+  down_until_ = world_.now() + down;
+  targets.back().crash(random_.one_in(3));
+  if (random_.one_in(4)) keys_.replace(0);
+  targets.emplace_back(world_, keys_, targets.size() + 1);
+  for (OriginNode& origin : origins) origin.ledger.excuse_restart();
+}
+
+void Cluster::forget(OriginNode& origin) {
+  if (!targets.back().forget(origin.index)) return;
+  world_.trace("fault: the target forgets origin {}", origin.index);
+  STILE_RARE_IF(!origin.engaged(), "cluster: idle session forgotten");
+  if (origin.engaged()) origin.ledger.excuse_restart();
+}
+
+void Cluster::revoke() {
+  const std::size_t region = random_.below(world_.scenario.regions.size());
+  world_.trace("fault: key {:x} is revoked", protocol::raw(keys_[region]));
+  keys_.replace(region);
+  targets.back().memory.rekey(keys_[region]);
+}
+
+void Cluster::meddle(OriginNode& origin, Fault fault, Duration span) {
+  const auto tell = [&](std::string_view what) {
+    world_.trace("fault: origin {} {}", origin.index, what);
+  };
+  if (fault == Fault::pause) {
+    tell("is paused");
+    world_.impair(span);
+    origin.pause(world_.now() + span);
+  } else if (fault == Fault::freeze && origin.index == 0 && origins.size() > 1) {
+    tell("is frozen");
+    frozen_ = true;
+    origin.pause(kNever);
+  } else if (fault == Fault::cancel) {
+    tell("cancels");
+    origin.cancel();
+    origin.submit();
+  } else if (fault == Fault::reset) {
+    origin.reset(random_.one_in(2));
+    origin.submit();
+  } else if (fault == Fault::disconnect) {
+    tell("disconnects, if it is idle");
+    origin.disconnect();
+  } else if (fault == Fault::trim) {
+    origin.trim();
+  }
+}
+
+void Cluster::thaw() {
+  if (!std::exchange(frozen_, false)) return;
+  STILE_RARE("cluster: others finish while one origin is frozen");
+  world_.trace("origin 0 thaws");
+  world_.impairments.insert(world_.impairments.begin(),
+                            {.from = Clock::kStart, .until = world_.now()});
+  origins.front().process.resume();
+}
+
+}  // namespace stile::sim

@@ -1,0 +1,40 @@
+// The nodes of one run, and the faults that strike them from outside.
+#pragma once
+
+#include <deque>
+
+#include "sim/application.hpp"
+#include "sim/target_node.hpp"
+
+namespace stile::sim {
+
+class Cluster {
+ public:
+  explicit Cluster(World& world);
+
+  void strike(Fault fault);
+  /// Lets a frozen origin go on.
+  void thaw();
+  [[nodiscard]] bool is_frozen(std::size_t origin) const { return frozen_ && origin == 0; }
+
+  std::deque<TargetNode> targets;  ///< Every process that the target has had. The last is alive.
+  std::deque<OriginNode> origins;
+  std::deque<Application> applications;
+
+ private:
+  Task* accept(Socket& socket, OriginNode& origin);
+  void impair_lanes(Fault fault, Duration span);
+  void crash(Duration down);
+  void forget(OriginNode& origin);
+  void revoke();
+  void meddle(OriginNode& origin, Fault fault, Duration span);
+
+  World& world_;
+  Random& random_;
+  Keys keys_;
+  Network network_;
+  Instant down_until_{};
+  bool frozen_ = false;
+};
+
+}  // namespace stile::sim

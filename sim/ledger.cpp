@@ -1,0 +1,83 @@
+// What the application issues.
+#include "sim/ledger.hpp"
+
+#include "sim/contents.hpp"
+
+namespace stile::sim {
+namespace {
+
+using protocol::wire::Opcode;
+
+constexpr std::size_t kFirst = protocol::raw(protocol::Sequence::first);
+/// For the handoffs that end a run, and a last burst that overshoots.
+constexpr std::size_t kSpareTransfers = 64;
+
+}  // namespace
+
+Ledger::Ledger(World& world, const Keys& keys, std::size_t origin)
+    : world_(world),
+      keys_(keys),
+      origin_(origin),
+      pieces_(kFirst),
+      stretches_{{.first = kFirst, .applied_below = kFirst}},
+      epoch_(kFirst),
+      buffers_size_(world.scenario.buffer_bytes +
+                    kSpareTransfers * world.scenario.longest_transfer_bytes),
+      buffers_(std::make_unique_for_overwrite<std::byte[]>(buffers_size_)) {
+  pieces_.reserve(2 * world.scenario.requests);
+}
+
+protocol::Request Ledger::issue(protocol::Request request) {
+  request.tag = calls_.size();
+  const bool transfer = request.opcode == Opcode::put || request.opcode == Opcode::get;
+  Bytes contents;
+  if (transfer) {
+    request.length = std::min(request.length, buffers_size_ - lent_bytes_);
+    request.local = buffers_.get() + lent_bytes_;
+    lent_bytes_ += request.length;
+    contents = draw_contents(world_.random, request.length);
+    std::copy(contents.begin(), contents.end(), request.local);
+  }
+  const std::size_t first = pieces_.size();
+  const std::size_t piece_bytes = transfer ? world_.scenario.tuning.piece_bytes : request.length;
+  for (std::size_t done = 0; done == 0 || done < request.length; done += piece_bytes) {
+    Piece piece{request, calls_.size(), epoch_, contents.data() + done};
+    piece.request.length = std::min(piece_bytes, request.length - done);
+    piece.request.local += done;
+    if (transfer) piece.request.operand = request.length - done - piece.request.length;
+    piece.request.at.offset += std::min(done, UINT64_MAX - request.at.offset);
+    pieces_.push_back(std::move(piece));
+  }
+  constexpr std::array kNouns = {"put", "get", "atomic", "fetch"};
+  world_.trace("origin {} call {}: {} of {} bytes at {:x}:{}, #{}..{} with barrier {}", origin_,
+               calls_.size(), kNouns.at(protocol::raw(request.opcode)), request.length,
+               protocol::raw(request.at.key), request.at.offset, first, pieces_.size() - 1,
+               pieces_.back().barrier);
+  record_call(request.tagged);
+  return request;
+}
+
+OptionalTag Ledger::flush(bool tagged) {
+  world_.trace("origin {} call {}: flush", origin_, calls_.size());
+  return record_call(tagged);
+}
+
+OptionalTag Ledger::reset(bool tagged) {
+  cancel();
+  world_.trace("origin {} call {}: reset", origin_, calls_.size());
+  stretches_.push_back({.first = pieces_.size(), .applied_below = pieces_.size()});
+  restart_excused_ = false;
+  fence();
+  return record_call(tagged);
+}
+
+void Ledger::cancel() {
+  if (!stuck()) stretches_.back().failure = Errc::cancelled;
+}
+
+OptionalTag Ledger::record_call(bool tagged) {
+  calls_.push_back({tagged, stuck(), stretches_.size() - 1, pieces_.size(), lent_bytes_});
+  return tagged ? OptionalTag(Tag{calls_.size() - 1}) : std::nullopt;
+}
+
+}  // namespace stile::sim

@@ -1,0 +1,116 @@
+// One endpoint's history: what was issued, what has touched the target's memory and
+// what the caller was told. Most promises are statements about these three.
+//
+// It shares no logic with the protocol. It numbers pieces by itself, and when it is
+// told that one has touched memory, it looks at the bytes.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "protocol/origin.hpp"
+#include "sim/memory.hpp"
+
+namespace stile::sim {
+
+class Ledger {
+ public:
+  Ledger(World& world, const Keys& keys, std::size_t origin);
+
+  // ledger.cpp: what the application does.
+  /// Gives the request a buffer and a tag. Buffers are never used twice.
+  [[nodiscard]] protocol::Request issue(protocol::Request request);
+  void fence() { epoch_ = pieces_.size(); }
+  [[nodiscard]] OptionalTag flush(bool tagged);
+  [[nodiscard]] OptionalTag reset(bool tagged);
+  void cancel();
+
+  // ledger_memory.cpp: what the target does.
+  /// `bytes` of `memory` were just read or written, reputedly for this piece.
+  void touched(Memory& memory, protocol::Sequence sequence, Bytes bytes);
+
+  // ledger_outcomes.cpp: what the origin says.
+  void failed(const protocol::Origin::Failure& failure);
+  void completed(std::uint64_t retired, std::span<const Completion> completions);
+  /// The origin's socket is reading these.
+  void sending(Bytes bytes);
+  void check_returned_buffers();
+
+  /// The target has crashed, or has forgotten this endpoint.
+  void excuse_restart() { restart_excused_ = true; }
+
+  [[nodiscard]] bool drained() const { return retired_ == calls_.size(); }
+  [[nodiscard]] bool stuck() const { return stretches_.back().failure != Errc::ok; }
+  [[nodiscard]] std::size_t calls() const { return calls_.size(); }
+
+ private:
+  /// A request, a flush or a reset. Its tag is its index.
+  struct Call {
+    bool tagged = false;
+    bool in_vain = false;  // Issued when an error had stuck.
+    std::size_t stretch = 0;
+    std::size_t pieces_end = 0;
+    std::size_t buffers_end = 0;
+  };
+
+  /// Indexed by sequence number.
+  struct Piece {
+    protocol::Request request;
+    std::size_t call = 0;
+    std::size_t barrier = 0;
+    const std::byte* contents = nullptr;  // Of a put.
+    std::size_t written_bytes = 0;
+    bool applied = false;
+    /// What a fetch found, or the hash of each reading of a get that was in order.
+    std::vector<std::uint64_t> results;
+  };
+
+  /// From one reset to the next.
+  struct Stretch {
+    std::size_t first = 0;
+    std::size_t applied_below = 0;
+    std::size_t overtaken_below = 0;  // Something ordered after these has touched memory.
+    const Memory* memory = nullptr;   // Of the one process that it may reach.
+    Errc failure = Errc::ok;
+    std::size_t rejected = SIZE_MAX;
+    bool error_reported = false;
+  };
+
+  OptionalTag record_call(bool tagged);
+  [[nodiscard]] bool check_allowed(Memory& memory, std::size_t number);
+  void check_put(std::size_t number, std::size_t offset, Bytes bytes, MutableBytes shadow);
+  void check_atomic(std::size_t number, Bytes word, MutableBytes shadow);
+  void check_rejection(const protocol::Request& rejected, Errc code);
+  void check_success(std::size_t index, const Completion* completion);
+  void check_error(std::size_t index, Errc code);
+  [[nodiscard]] std::size_t first_piece(std::size_t call) const {
+    return call == 0 ? stretches_.front().first : calls_[call - 1].pieces_end;
+  }
+
+  static constexpr std::byte kScribble{0xee};
+
+  World& world_;
+  const Keys& keys_;
+  const std::size_t origin_;
+
+  std::vector<Call> calls_;
+  std::vector<Piece> pieces_;
+  std::vector<Stretch> stretches_;
+  std::size_t epoch_;
+  std::size_t retired_ = 0;
+  std::size_t succeeded_below_ = 0;  // The caller has been told that these pieces are applied,
+  std::size_t sealed_below_ = 0;     // and that these are from before a reset.
+  bool restart_excused_ = false;
+
+  std::size_t buffers_size_;
+  std::unique_ptr<std::byte[]> buffers_;
+  std::size_t lent_bytes_ = 0;
+  std::size_t returned_bytes_ = 0;
+};
+
+[[nodiscard]] inline std::uint64_t hash(Bytes bytes) {
+  return std::hash<std::string_view>()({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+}  // namespace stile::sim

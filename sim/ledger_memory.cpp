@@ -1,0 +1,124 @@
+// The checks that are made each time the target touches its memory.
+#include <cstring>
+
+#include "sim/contents.hpp"
+#include "sim/ledger.hpp"
+#include "sim/markers.hpp"
+
+namespace stile::sim {
+namespace {
+
+using protocol::wire::Opcode;
+
+std::uint64_t load(Bytes word) {
+  std::uint64_t value = 0;
+  std::memcpy(&value, word.data(), word.size());
+  return value;
+}
+
+std::uint64_t outcome(const protocol::Request& atomic, std::uint64_t old, std::uint64_t mask) {
+  switch (atomic.atomic) {
+    case AtomicOp::add:
+      return old + atomic.operand;
+    case AtomicOp::swap:
+      return atomic.operand;
+    case AtomicOp::compare_swap:
+      return old == (atomic.expected & mask) ? atomic.operand : old;
+    case AtomicOp::bit_and:
+      return old & atomic.operand;
+    case AtomicOp::bit_or:
+      return old | atomic.operand;
+    case AtomicOp::bit_xor:
+      break;
+  }
+  return old ^ atomic.operand;
+}
+
+}  // namespace
+
+void Ledger::touched(Memory& memory, protocol::Sequence sequence, Bytes bytes) {
+  const std::size_t number = protocol::raw(sequence);
+  world_.trace("origin {} #{} touches {} bytes", origin_, number, bytes.size());
+  if (!check_allowed(memory, number)) return;
+  Piece& piece = pieces_[number];
+  Stretch& stretch = stretches_[calls_[piece.call].stretch];
+  const protocol::Request& request = piece.request;
+
+  const bool atomic = request.opcode == Opcode::atomic || request.opcode == Opcode::fetch;
+  const auto place = memory.admit(bytes, request, atomic);
+  if (!place) return;
+  if (atomic) {
+    check_atomic(number, bytes, place->shadow);
+  } else if (request.opcode == Opcode::put) {
+    check_put(number, place->offset, bytes, place->shadow);
+  } else {
+    // A late reading does no harm, as long as the caller is not given it.
+    if (number >= stretch.overtaken_below) piece.results.push_back(hash(place->shadow));
+    STILE_RARE_IF(piece.applied, "ledger: get is read again");
+    piece.applied = true;
+  }
+
+  stretch.overtaken_below = std::max(stretch.overtaken_below, piece.barrier);
+  sealed_below_ = std::max(sealed_below_, stretch.first);
+  while (stretch.applied_below < pieces_.size() && pieces_[stretch.applied_below].applied) {
+    ++stretch.applied_below;
+  }
+}
+
+bool Ledger::check_allowed(Memory& memory, std::size_t number) {
+  if (!world_.require(number >= stretches_.front().first && number < pieces_.size(),
+                      Checker::integrity, "#{} touched memory, and was never issued", number)) {
+    return false;
+  }
+  const Piece& piece = pieces_[number];
+  const Call& call = calls_[piece.call];
+  Stretch& stretch = stretches_[call.stretch];
+  if (stretch.memory == nullptr) stretch.memory = &memory;
+  STILE_RARE_IF(piece.call < retired_ && number >= succeeded_below_,
+                "ledger: operation lands after its error");
+
+  world_.require(stretch.memory == &memory, Checker::death,
+                 "#{} reached the process that replaced its target", number);
+  world_.require(number >= sealed_below_, Checker::doubt_ends,
+                 "#{} touched memory after a later reset had taken effect", number);
+  world_.require(!call.in_vain && piece.barrier <= stretch.rejected, Checker::error_sticks,
+                 "#{} touched memory, though it was behind an error", number);
+  world_.require(piece.barrier <= stretch.applied_below, Checker::order,
+                 "#{} touched memory before #{}, which it must follow, was applied", number,
+                 stretch.applied_below);
+  return world_.require(refusal(world_.scenario, piece.request) == Errc::ok, Checker::integrity,
+                        "#{} touched memory, and should have been refused", number);
+}
+
+// A copy may start again from the first byte for as long as nobody can know that
+// an earlier one got to the end.
+void Ledger::check_put(std::size_t number, std::size_t offset, Bytes bytes, MutableBytes shadow) {
+  Piece& piece = pieces_[number];
+  STILE_RARE_IF(piece.applied, "ledger: put is written in full, and again");
+  world_.require(number >= succeeded_below_, Checker::late_write,
+                 "put #{} wrote after it had completed", number);
+  world_.require(number >= stretches_[calls_[piece.call].stretch].overtaken_below,
+                 Checker::late_write, "put #{} wrote after what follows it was visible", number);
+  world_.require(same(bytes, {piece.contents + offset, bytes.size()}), Checker::integrity,
+                 "put #{} wrote bytes that are not its own", number);
+  std::copy(bytes.begin(), bytes.end(), shadow.begin());
+  if (offset <= piece.written_bytes) {
+    piece.written_bytes = std::max(piece.written_bytes, offset + bytes.size());
+  }
+  piece.applied = piece.written_bytes == piece.request.length;
+}
+
+void Ledger::check_atomic(std::size_t number, Bytes word, MutableBytes shadow) {
+  Piece& piece = pieces_[number];
+  const std::uint64_t mask = word.size() == 4 ? UINT32_MAX : UINT64_MAX;
+  const std::uint64_t old = load(shadow);
+  world_.require(!piece.applied, Checker::exactly_once, "atomic #{} was applied twice", number);
+  world_.require(word.size() == piece.request.length &&
+                     load(word) == (outcome(piece.request, old, mask) & mask),
+                 Checker::exactly_once, "atomic #{} left the wrong value", number);
+  std::copy(word.begin(), word.end(), shadow.begin());
+  if (piece.request.opcode == Opcode::fetch) piece.results.push_back(old);
+  piece.applied = true;
+}
+
+}  // namespace stile::sim

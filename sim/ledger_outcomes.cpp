@@ -1,0 +1,126 @@
+// The checks that are made on what the origin tells its caller.
+#include <algorithm>
+
+#include "sim/contents.hpp"
+#include "sim/ledger.hpp"
+#include "sim/markers.hpp"
+
+namespace stile::sim {
+
+using protocol::wire::Opcode;
+
+void Ledger::failed(const protocol::Origin::Failure& failure) {
+  world_.trace("origin {} fails: {}", origin_, name(failure.code));
+  stretches_.back().failure = failure.code;
+  STILE_RARE_IF(failure.code == Errc::peer_failed, "outcome: peer_failed");
+  STILE_RARE_IF(failure.code == Errc::peer_restarted, "outcome: peer_restarted");
+  if (failure.rejected) {
+    check_rejection(*failure.rejected, failure.code);
+  } else {
+    // Whether peer_failed is due is for the DeadlineChecker to say.
+    world_.require(failure.code == Errc::peer_failed ||
+                       (failure.code == Errc::peer_restarted && restart_excused_),
+                   Checker::spurious, "{} without a cause", name(failure.code));
+  }
+}
+
+void Ledger::check_rejection(const protocol::Request& rejected, Errc code) {
+  std::size_t number = first_piece(rejected.tag);
+  while (pieces_.at(number).request.local != rejected.local) ++number;
+  const Errc deserved = refusal(world_.scenario, pieces_[number].request);
+  world_.require(code == Errc::bad_key ? !keys_.is_current(rejected.at.key) : code == deserved,
+                 Checker::spurious, "call {} got {} without a cause", rejected.tag, name(code));
+
+  Stretch& stretch = stretches_.back();
+  stretch.rejected = number;
+  world_.require(stretch.overtaken_below <= number, Checker::error_sticks,
+                 "#{} was rejected, yet what follows it was applied", number);
+  const bool transfer = rejected.opcode == Opcode::put || rejected.opcode == Opcode::get;
+  world_.require(transfer || !pieces_[number].applied, Checker::exactly_once,
+                 "atomic #{} was applied, and then rejected", number);
+}
+
+void Ledger::completed(std::uint64_t retired, std::span<const Completion> completions) {
+  if (!world_.require(retired <= calls_.size(), Checker::completion, "too many outcomes")) return;
+  for (; retired_ < retired; ++retired_) {
+    const Call& call = calls_[retired_];
+    if (call.tagged) {
+      if (!world_.require(!completions.empty() && completions.front().tag == retired_,
+                          Checker::completion, "call {} did not complete in its turn", retired_)) {
+        return;
+      }
+      const Completion& completion = completions.front();
+      completions = completions.subspan(1);
+      world_.trace("origin {} call {} completes: {}", origin_, retired_, name(completion.code));
+      if (completion.ok()) {
+        check_success(retired_, &completion);
+      } else {
+        check_error(retired_, completion.code);
+      }
+    } else if (stretches_[call.stretch].failure == Errc::ok) {
+      check_success(retired_, nullptr);
+    }
+    // The buffer is the caller's again, and the caller makes use of it.
+    std::fill(buffers_.get() + returned_bytes_, buffers_.get() + call.buffers_end, kScribble);
+    returned_bytes_ = call.buffers_end;
+  }
+  world_.require(completions.empty(), Checker::completion, "a completion belongs to no call");
+}
+
+void Ledger::check_success(std::size_t index, const Completion* completion) {
+  const Call& call = calls_[index];
+  const Stretch& stretch = stretches_[call.stretch];
+  world_.require(!call.in_vain && !stretch.error_reported && call.pieces_end <= stretch.rejected,
+                 Checker::error_sticks, "call {} succeeded after an error", index);
+  world_.require(call.pieces_end <= stretch.applied_below, Checker::completion,
+                 "call {} succeeded, and #{} is not applied", index, stretch.applied_below);
+  succeeded_below_ = call.pieces_end;
+  sealed_below_ = std::max(sealed_below_, stretch.first);
+
+  for (std::size_t number = first_piece(index); number < call.pieces_end; ++number) {
+    const Piece& piece = pieces_[number];
+    const auto found = [&](std::uint64_t result) {
+      return std::find(piece.results.begin(), piece.results.end(), result) != piece.results.end();
+    };
+    if (piece.request.opcode == Opcode::fetch) {
+      world_.require(found(completion->value), Checker::exactly_once,
+                     "fetch #{} returned the wrong value", number);
+    } else if (piece.request.opcode == Opcode::get) {
+      world_.require(found(hash({piece.request.local, piece.request.length})), Checker::order,
+                     "get #{} returned what memory did not hold in its turn", number);
+    }
+  }
+}
+
+void Ledger::check_error(std::size_t index, Errc code) {
+  const Call& call = calls_[index];
+  Stretch& stretch = stretches_[call.stretch];
+  stretch.error_reported = true;
+  Errc expected = stretch.failure;
+  if (stretch.rejected != SIZE_MAX) {
+    // A batch shares the outcome of its first piece to fail.
+    std::size_t culprit = pieces_[stretch.rejected].call;
+    while (pieces_[first_piece(culprit)].request.batch_continues) ++culprit;
+    if (index != culprit) expected = index < culprit ? Errc::ok : Errc::cancelled;
+  }
+  world_.require(code == expected, Checker::spurious, "call {} got {} instead of {}", index,
+                 name(code), name(expected));
+}
+
+void Ledger::sending(Bytes bytes) {
+  const std::less<const std::byte*> before;
+  world_.require(before(bytes.data(), buffers_.get()) ||
+                     !before(bytes.data(), buffers_.get() + returned_bytes_),
+                 Checker::completion, "a buffer was read after it had gone back to the caller");
+}
+
+void Ledger::check_returned_buffers() {
+  const Bytes returned(buffers_.get(), returned_bytes_);
+  // All alike, if they are the same as themselves shifted by one.
+  world_.require(
+      returned.empty() || (returned.front() == kScribble &&
+                           same(returned.subspan(1), returned.first(returned_bytes_ - 1))),
+      Checker::completion, "a buffer was written after it had gone back to the caller");
+}
+
+}  // namespace stile::sim

@@ -1,0 +1,72 @@
+// The target's registered memory, with a shadow that changes only as the checkers
+// say it should have.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "protocol/endpoint_queue.hpp"
+#include "protocol/target_memory.hpp"
+#include "sim/world.hpp"
+
+namespace stile::sim {
+
+/// The keys that applications know of. Each names its region in its lowest byte.
+class Keys {
+ public:
+  explicit Keys(const Scenario& scenario);
+
+  [[nodiscard]] RegionKey operator[](std::size_t region) const { return current_[region]; }
+  void replace(std::size_t region);
+  [[nodiscard]] bool is_current(RegionKey key) const { return current_[region_of(key)] == key; }
+  /// One that has never been registered.
+  [[nodiscard]] static RegionKey bogus() { return RegionKey{0}; }
+  [[nodiscard]] static std::size_t region_of(RegionKey key) { return protocol::raw(key) & 0xffU; }
+
+ private:
+  std::vector<RegionKey> current_;
+  std::uint64_t drawn_ = 0;
+};
+
+/// Why a target that knew the key would have to refuse this piece, or ok.
+[[nodiscard]] Errc refusal(const Scenario& scenario, const protocol::Request& piece);
+
+class Memory final : public protocol::Regions {
+ public:
+  Memory(World& world, const Keys& keys);
+
+  /// Registers the key, and revokes the one that its region had. As in the node,
+  /// the revocation is over when its last pin has gone.
+  void rekey(RegionKey key);
+
+  protocol::RegionView* pin(RegionKey key) override;
+  void unpin(protocol::RegionView& view, bool signalled) override;
+
+  struct Place {
+    std::size_t offset;   ///< In the piece.
+    MutableBytes shadow;  ///< The same bytes there.
+  };
+  /// Checks that `touched` lies in the piece, under a key that is pinned.
+  [[nodiscard]] std::optional<Place> admit(Bytes touched, const protocol::Request& piece,
+                                           bool atomic);
+  void check_against_shadow();
+  /// For when no thread is inside a read.
+  void check_unpinned();
+
+ private:
+  struct Registration : protocol::RegionView {
+    unsigned pins = 0;
+    bool revoked = false;
+    bool owes_signal = false;
+  };
+
+  [[nodiscard]] Registration* find(RegionKey key);
+
+  World& world_;
+  std::vector<std::byte> bytes_;
+  std::vector<std::byte> shadow_;
+  std::deque<Registration> registrations_;
+  unsigned pins_ = 0;
+};
+
+}  // namespace stile::sim

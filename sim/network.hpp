@@ -1,0 +1,146 @@
+// Connections as TCP gives them: bytes in order, through a buffer of bounded size,
+// until they stall or stop. Either can happen at any byte, and to one direction alone.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "protocol/ring.hpp"
+#include "sim/task.hpp"
+#include "values/bytes.hpp"
+
+namespace stile::sim {
+
+enum class Side : std::uint8_t { origin, target };
+
+/// What is wrong with a lane at present.
+struct LaneCondition {
+  std::array<Instant, 2> deaf_until{};  ///< By the side that receives nothing.
+  Instant narrow_until{};               ///< Only small packets pass.
+};
+
+/// One end of a connection. As an actor, it takes in what is on its way there.
+class Socket final : public Actor {
+ public:
+  Socket(World& world, const LaneCondition& condition, std::size_t lane, Side side, Socket& peer);
+
+  /// Is notified of every change.
+  void watch(Task& task) { task_ = &task; }
+  /// Sends our half of the handshake. `greeted` is called at this end when the peer's arrives.
+  void greet();
+  std::function<void()> greeted;
+
+  [[nodiscard]] std::size_t room_bytes() const;
+  void write(Bytes bytes);
+  [[nodiscard]] std::size_t unread_bytes() const { return arrived_ - consumed_; }
+  void read(MutableBytes into);
+  /// What we have written may still arrive, or not; and the peer may never hear of it.
+  void close();
+
+  [[nodiscard]] bool established() const { return established_; }
+  [[nodiscard]] bool hung_up() const { return hung_up_; }
+  /// A read would give an error or the end of the stream.
+  [[nodiscard]] bool exhausted() const { return hung_up_ && unread_bytes() == 0; }
+  [[nodiscard]] bool in_motion() const { return due() != kNever || peer_.due() != kNever; }
+
+ private:
+  struct Packet {
+    enum class Kind : std::uint8_t { greeting, data, end } kind{};
+    Instant at;
+    std::uint64_t end = 0;  // In the stream.
+  };
+
+  void act() override;
+  void send_here(Packet::Kind kind, std::uint64_t end);
+  [[nodiscard]] bool is_lost(const Packet& packet);
+  void deliver(const Packet& packet);
+  void set_trap();
+  void spring_trap();
+  void hang_up();
+
+  World& world_;
+  const LaneCondition& condition_;
+  const std::size_t lane_;
+  const Side side_;
+  Socket& peer_;
+  Task* task_ = nullptr;
+
+  // The stream that flows to this end. Counts are from its start.
+  std::vector<std::byte> bytes_;  // Those up to `sent_`, back to `consumed_` at least.
+  std::uint64_t sent_ = 0;
+  std::uint64_t arrived_ = 0;
+  std::uint64_t consumed_ = 0;
+  protocol::Ring<Packet> packets_;
+  Instant stalled_until_{};
+  std::uint64_t trap_at_ = UINT64_MAX;
+
+  bool established_ = false;
+  bool hung_up_ = false;
+  bool closed_ = false;
+};
+
+struct Connection {
+  Connection(World& world, const LaneCondition& condition, std::size_t lane)
+      : at_origin(world, condition, lane, Side::origin, at_target),
+        at_target(world, condition, lane, Side::target, at_origin) {}
+
+  Socket at_origin;
+  Socket at_target;
+};
+
+class Network {
+ public:
+  explicit Network(World& world) : conditions(world.scenario.lanes()), world_(world) {}
+
+  /// The origin's end. `accept` gets the other when the handshake reaches it.
+  [[nodiscard]] Socket& dial(std::size_t lane, std::function<void(Socket&)> accept);
+
+  std::vector<LaneCondition> conditions;
+
+ private:
+  World& world_;
+  std::deque<Connection> connections_;
+};
+
+/// A system call that moves a list of slices, a stretch at a time, so that its
+/// thread can be stopped in the middle of it.
+template <typename Slice>
+class Transfer {
+ public:
+  explicit Transfer(std::span<const Slice> slices) : slices_(slices), left_(total_size(slices)) {}
+
+  /// Calls `copy(part, index of its slice)` for some of what the socket allows.
+  /// False once the call has returned.
+  template <typename Copy>
+  bool advance(Random& random, std::size_t allowed_bytes, const Copy& copy) {
+    const std::size_t possible = std::min(allowed_bytes, left_);
+    const bool interrupted = possible > 1 && random.one_in(4);
+    std::size_t count = interrupted ? random.between(1, possible - 1) : possible;
+    moved_ += count;
+    left_ -= count;
+    while (count > 0) {
+      const Slice rest = slices_[index_].subspan(offset_);
+      const Slice part = rest.first(std::min(count, rest.size()));
+      copy(part, index_);
+      count -= part.size();
+      offset_ = part.size() == rest.size() ? 0 : offset_ + part.size();
+      index_ += part.size() == rest.size() ? 1 : 0;
+    }
+    return interrupted && !random.one_in(4);
+  }
+
+  [[nodiscard]] std::size_t moved_bytes() const { return moved_; }
+  [[nodiscard]] bool complete() const { return left_ == 0; }
+
+ private:
+  std::span<const Slice> slices_;
+  std::size_t left_;
+  std::size_t moved_ = 0;
+  std::size_t index_ = 0;
+  std::size_t offset_ = 0;
+};
+
+}  // namespace stile::sim

@@ -1,0 +1,249 @@
+#include "sim/origin_node.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace stile::sim {
+
+using protocol::raw;
+
+class OriginNode::Timer final : public Task {
+ public:
+  explicit Timer(OriginNode& node) : Task(node.world_, node.process), node_(node) {}
+
+ private:
+  Routine run() override {
+    for (;;) {
+      co_await preemption();
+      node_.handle_timeout();
+      co_await sleep(node_.origin_.deadline());
+    }
+  }
+
+  OriginNode& node_;
+};
+
+class OriginNode::Outbound final : public Task {
+ public:
+  Outbound(OriginNode& node, protocol::OriginChannel& channel)
+      : Task(node.world_, node.process), node_(node), origin_(node.origin_), channel_(channel) {}
+
+  /// Something will happen on this connection without the help of the origin's timer.
+  [[nodiscard]] bool in_motion() const {
+    return due() != kNever || (socket_ != nullptr && socket_->in_motion()) ||
+           (far_end_ != nullptr && far_end_->due() != kNever);
+  }
+
+  bool trim_wanted = false;
+
+ private:
+  Routine run() override {
+    if (!channel_.is_closed()) dial();
+    while (!channel_.is_closed() && !socket_->exhausted()) {
+      bool again = false;
+      if (socket_->established()) {
+        const std::span<const Bytes> slices = origin_.begin_write(channel_);
+        node_.follow_up();
+        Transfer write(slices);
+        if (!slices.empty()) {
+          do {
+            co_await preemption();
+          } while (copy_out(write));
+          const Instant returned_at = world_.now();
+          co_await preemption();
+          end_write(write.moved_bytes(), returned_at);
+          again = write.complete();
+        }
+        blocked_ = !write.complete();
+
+        co_await preemption();
+        const MutableBytes into = origin_.begin_read(channel_);
+        Transfer<MutableBytes> read({&into, 1});
+        do {
+          co_await preemption();
+        } while (copy_in(read));
+        const Instant returned_at = world_.now();
+        co_await preemption();
+        end_read(read.moved_bytes(), returned_at);
+        again |= read.complete();
+        greeted_ = true;
+      }
+      if (std::exchange(trim_wanted, false)) protocol::Origin::trim(channel_);
+      const Suspension suspension = again ? preemption() : sleep();
+      co_await suspension;
+    }
+    co_await preemption();
+    detach();
+  }
+
+  [[nodiscard]] bool ready() const override {
+    return socket_ != nullptr &&
+           (socket_->hung_up() || socket_->unread_bytes() > 0 ||
+            (socket_->established() && !greeted_) || (blocked_ && socket_->room_bytes() > 0));
+  }
+
+  void dial() {
+    trace("dials, as connection", node_.connections_.size());
+    socket_ = &node_.network_.dial(raw(channel_.lane),
+                                   [this](Socket& end) { far_end_ = node_.accept_(end, node_); });
+    socket_->watch(*this);
+  }
+
+  bool copy_out(Transfer<Bytes>& write) {
+    return write.advance(world_.random, socket_->room_bytes(),
+                         [&](Bytes part, std::size_t /*slice*/) {
+                           node_.ledger.sending(part);
+                           socket_->write(part);
+                         });
+  }
+
+  void end_write(std::size_t count, Instant returned_at) {
+    if (world_.tracing && !channel_.flights.empty()) {
+      const protocol::Range last = channel_.flights.back().range;
+      trace(fmt::format("(last bundle #{}..{}) has written", raw(last.begin), raw(last.end) - 1),
+            count);
+    } else {
+      trace("has written", count);
+    }
+    origin_.end_write(channel_, count, returned_at);
+    node_.follow_up();
+  }
+
+  bool copy_in(Transfer<MutableBytes>& read) {
+    return read.advance(world_.random, socket_->unread_bytes(),
+                        [&](MutableBytes part, std::size_t /*slice*/) { socket_->read(part); });
+  }
+
+  void end_read(std::size_t count, Instant returned_at) {
+    if (count > 0) trace("has read", count);
+    if (count > 0 && channel_.is_up()) node_.deadline_checker_.answered(returned_at);
+    const bool was_closed = channel_.is_closed();
+    const bool was_up = channel_.is_up();
+    const bool was_silent = channel_.silent;
+    origin_.end_read(channel_, count, returned_at);
+    if (channel_.silent && !was_silent) trace("is silenced, after reading", count);
+    if (channel_.is_closed() && !was_closed && !origin_.failure()) {
+      world_.require(!was_up, Checker::spurious,
+                     "the origin took one of the target's frames for malformed");
+      node_.deadline_checker_.perhaps_answered();
+    }
+    node_.follow_up();
+  }
+
+  void detach() {
+    trace("is closed, in state", raw(channel_.state));
+    origin_.handle_closed(channel_, world_.now());
+    --node_.open_connections_;
+    node_.follow_up();
+    if (socket_ != nullptr) socket_->close();
+  }
+
+  void trace(std::string_view what, std::size_t figure) const {
+    world_.trace("origin {}: lane {}.{} {} {}", node_.index, raw(channel_.lane),
+                 raw(channel_.generation), what, figure);
+  }
+
+  OriginNode& node_;
+  protocol::Origin& origin_;
+  protocol::OriginChannel& channel_;
+  Socket* socket_ = nullptr;
+  const Task* far_end_ = nullptr;
+  bool greeted_ = false;
+  bool blocked_ = false;
+};
+
+OriginNode::OriginNode(World& world, Network& network, const Keys& keys, std::size_t its_index,
+                       Accept accept)
+    : index(its_index),
+      process(world),
+      ledger(world, keys, index),
+      world_(world),
+      network_(network),
+      accept_(std::move(accept)),
+      origin_(protocol::EndpointId{world.random.bits()}, world.scenario.fallbacks,
+              world.scenario.tuning),
+      deadline_checker_(world),
+      timer_(std::make_unique<Timer>(*this)) {}
+
+OriginNode::~OriginNode() = default;
+
+void OriginNode::fence() {
+  ledger.fence();
+  origin_.fence();
+}
+
+void OriginNode::reset(bool tagged) {
+  origin_.reset(ledger.reset(tagged));
+}
+
+void OriginNode::cancel() {
+  ledger.cancel();
+  origin_.cancel();
+}
+
+void OriginNode::submit() {
+  if (origin_.deadline() == kNever) {
+    deadline_checker_.work_began_to_wait();
+    progress_at_ = world_.now();
+  }
+  origin_.handle_issued(world_.now());
+  follow_up();
+}
+
+void OriginNode::disconnect() {
+  origin_.disconnect();
+  follow_up();
+}
+
+void OriginNode::trim() {
+  origin_.trim();
+  for (const auto& connection : connections_) {
+    connection->trim_wanted = true;
+    connection->wake();
+  }
+}
+
+void OriginNode::pause(Instant until) {
+  if (until != kNever) deadline_checker_.paused(until - world_.now());
+  process.pause(until);
+}
+
+void OriginNode::handle_timeout() {
+  const Instant due = origin_.deadline();
+  if (world_.now() < due) return;
+  world_.trace("origin {}: timer", index);
+  world_.require(world_.scenario.weather != Weather::calm || in_motion(), Checker::thrift,
+                 "work waits, and nothing but the timer would move it");
+  origin_.handle_timeout(world_.now());
+  if (!origin_.failure()) deadline_checker_.still_waiting(world_.now() - due);
+  follow_up();
+}
+
+bool OriginNode::in_motion() const {
+  return std::any_of(connections_.rbegin(), connections_.rend(),
+                     [](const auto& connection) { return connection->in_motion(); });
+}
+
+void OriginNode::follow_up() {
+  while (protocol::OriginChannel* channel = origin_.poll_wakeup()) {
+    if (channel->driver == nullptr) {
+      channel->driver =
+          connections_.emplace_back(std::make_unique<Outbound>(*this, *channel)).get();
+      ++open_connections_;
+    }
+    static_cast<Outbound*>(channel->driver)->wake();
+  }
+  timer_->wake_by(origin_.deadline());
+
+  if (const auto& failure = origin_.failure(); failure && !ledger.stuck()) {
+    ledger.failed(*failure);
+    if (failure->code == Errc::peer_failed) deadline_checker_.peer_failed(progress_at_);
+  }
+  if (origin_.retired() == retired_ && origin_.completions().empty()) return;
+  retired_ = origin_.retired();
+  ledger.completed(retired_, origin_.completions());
+  origin_.completions().clear();
+  if (ledger.drained()) application->notify();
+}
+
+}  // namespace stile::sim

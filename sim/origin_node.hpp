@@ -1,0 +1,71 @@
+// A process with one endpoint: a protocol::Origin, and tasks that do for it what
+// the node's Outbound and OutboundConnection do.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "protocol/origin.hpp"
+#include "sim/deadline_checker.hpp"
+#include "sim/ledger.hpp"
+#include "sim/network.hpp"
+
+namespace stile::sim {
+
+class OriginNode {
+ public:
+  /// Hands a connection's far end to the target, and gives the task that serves it, if any.
+  using Accept = std::function<Task*(Socket&, OriginNode&)>;
+
+  OriginNode(World& world, Network& network, const Keys& keys, std::size_t its_index,
+             Accept accept);
+  OriginNode(const OriginNode&) = delete;
+  OriginNode& operator=(const OriginNode&) = delete;
+  ~OriginNode();
+
+  // The application's calls. Those of one burst end with submit().
+  void issue(const protocol::Request& request) { origin_.issue(ledger.issue(request)); }
+  void fence();
+  void flush(bool tagged) { origin_.flush(ledger.flush(tagged)); }
+  void reset(bool tagged);
+  void cancel();
+  void submit();
+
+  void disconnect();
+  void trim();
+  /// kNever means until the process is resumed.
+  void pause(Instant until);
+
+  /// It has work outstanding, or a connection.
+  [[nodiscard]] bool engaged() const { return !ledger.drained() || open_connections_ > 0; }
+  [[nodiscard]] const Counters& counters() const { return origin_.counters(); }
+
+  const std::size_t index;
+  Process process;
+  Ledger ledger;
+  /// Is woken when nothing is outstanding any more.
+  Task* application = nullptr;
+
+ private:
+  class Outbound;
+  class Timer;
+
+  void handle_timeout();
+  /// What the driver owes the origin after every call.
+  void follow_up();
+  [[nodiscard]] bool in_motion() const;
+
+  World& world_;
+  Network& network_;
+  const Accept accept_;
+  protocol::Origin origin_;
+  DeadlineChecker deadline_checker_;
+  Instant progress_at_{};
+  std::uint64_t retired_ = 0;
+  std::unique_ptr<Timer> timer_;
+  std::vector<std::unique_ptr<Outbound>> connections_;
+  std::size_t open_connections_ = 0;
+};
+
+}  // namespace stile::sim

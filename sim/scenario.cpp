@@ -1,0 +1,124 @@
+#include "sim/scenario.hpp"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include "protocol/wire.hpp"
+
+namespace stile::sim {
+namespace {
+
+constexpr std::size_t kInline = protocol::wire::kMaxInlineBytes;
+
+void draw_workload(Scenario& scenario, Random& random) {
+  scenario.requests = random.spread(4, 100);
+  scenario.longest_burst = random.spread(1, 64);
+  scenario.longest_transfer_bytes = random.pick<std::size_t>({64, 3000, 6000, 6000, 12000});
+  if (random.one_in(40)) {
+    scenario.requests = random.spread(2, 16);
+    scenario.longest_transfer_bytes = 200 << 10;
+  } else if (random.one_in(50)) {
+    // Once in a while, enough to fill the widest window that the wire allows.
+    scenario.requests = random.one_in(50) ? 80'000 : 1000;
+    scenario.longest_burst = 2 * scenario.requests;
+    scenario.longest_transfer_bytes = 16;
+  }
+  scenario.buffer_bytes = scenario.requests * scenario.longest_transfer_bytes;
+  scenario.longest_think = random.pick<Duration>({20us, 1ms, 30ms});
+  scenario.handoff_odds = random.pick({0, 1, 2, 8});
+  scenario.get_odds = random.pick({0, 2, 6, 20});
+  scenario.atomic_odds = random.pick({0, 1, 2, 2, 6});
+  scenario.fence_odds = random.pick({0, 1, 3, 3, 12});
+  scenario.tag_odds = random.pick({1, 3, 20});
+  scenario.mistake_odds = random.pick({0, 0, 0, 15, 100});
+}
+
+void draw_topology(Scenario& scenario, Random& random) {
+  scenario.origins = random.pick({1, 1, 1, 1, 2, 3});
+  const std::size_t lanes = random.pick({1, 2, 2, 2, 3, 3, 4, 4, 5, 6});
+  const Duration slowest = random.pick<Duration>({20us, 200us, 200us, 1ms, 15ms});
+  for (std::size_t lane = 0; lane < lanes; ++lane) {
+    scenario.fallbacks.push_back(lane > 0 && random.one_in(lane + 1 == lanes ? 2 : 10));
+    scenario.latencies.push_back(random.spread(slowest / 8, slowest));
+  }
+  // Not so small that a run is spent on nothing but refilling it.
+  const std::size_t smallest = std::max<std::size_t>(24, scenario.buffer_bytes / 100);
+  scenario.socket_bytes = random.spread(smallest, 1 << 20);
+
+  scenario.regions.assign(random.pick({1, 1, 2, 6}), Rights::all);
+  if (scenario.regions.size() > 1 && scenario.mistake_odds != 0) {
+    scenario.regions.back() = static_cast<Rights>(random.below(7));
+  }
+  scenario.region_bytes = (2 * scenario.longest_transfer_bytes + 64) / 8 * 8;
+}
+
+void draw_tuning(Scenario& scenario, Random& random) {
+  protocol::Tuning& tuning = scenario.tuning;
+  const auto shrink = [&](std::size_t& value, unsigned odds, std::size_t low, std::size_t high) {
+    if (random.one_in(odds)) value = random.spread(low, high);
+  };
+  shrink(tuning.piece_bytes, 2, kInline + 1, 4 * kInline);
+  shrink(tuning.piece_bytes, 8, std::min(kInline, scenario.longest_transfer_bytes / 8), kInline);
+  if (!random.one_in(5)) tuning.bundle_bytes = random.spread(1, 16 << 10);
+  shrink(tuning.window_bytes, 3, 1, 64 << 10);
+  shrink(tuning.window_operations, 4, 1, 64);
+  if (scenario.requests > 1000) tuning = {};
+
+  scenario.budget_bytes = 256 << 20;
+  scenario.roomy = random.one_in(2);
+  if (!scenario.roomy) {
+    shrink(tuning.held_bytes, 2, 0, 32 << 10);
+    shrink(scenario.budget_bytes, 2, 1 << 10, 64 << 10);
+    shrink(tuning.unsent_reply_bytes, 2, 1, 8 << 10);
+  }
+  if (!random.one_in(3)) {
+    tuning.probe_after = random.spread(200us, 10ms);
+    tuning.reissue_after = random.spread(100us, 20ms);
+  }
+}
+
+void draw_faults(Scenario& scenario, Random& random) {
+  scenario.short_delay_odds = random.pick({0, 2, 8, 8, 50});
+  if (scenario.weather == Weather::calm) return;
+
+  scenario.long_delay_odds = random.pick({0, 20, 100, 500});
+  scenario.longest_delay = random.pick<Duration>({3ms, 30ms, 30ms, 400ms});
+  scenario.longest_fault = random.pick<Duration>({3ms, 30ms, 30ms, 400ms, 400ms, 4s});
+  scenario.strikes = random.spread(1, 30);
+  scenario.strike_odds = static_cast<unsigned>(random.spread(8, 300));
+  if (scenario.weather == Weather::slow) {
+    scenario.faults = {Fault::pause};
+    return;
+  }
+  scenario.trap_odds = random.pick({0, 1, 2, 2, 4, 10});
+  for (auto fault = 0; fault <= static_cast<int>(Fault::trim); ++fault) {
+    if (random.one_in(4)) scenario.faults.push_back(static_cast<Fault>(fault));
+  }
+}
+
+}  // namespace
+
+Scenario Scenario::draw(Random& random) {
+  Scenario scenario;
+  scenario.weather = Weather::stormy;
+  if (random.one_in(4)) scenario.weather = random.pick({Weather::calm, Weather::slow});
+  draw_workload(scenario, random);
+  draw_topology(scenario, random);
+  draw_tuning(scenario, random);
+  draw_faults(scenario, random);
+  return scenario;
+}
+
+std::string Scenario::to_string() const {
+  return fmt::format(
+      "{}; {} origins, {} requests each; fallbacks [{}], latencies [{}], sockets of {}\n"
+      "pieces of {}, bundles of {}, window of {} bytes and {} operations\n"
+      "held {}, budget {}, unsent replies {}; probe after {}, reissue after {}",
+      kWeatherNames.at(protocol::raw(weather)), origins, requests,
+      fmt::join(std::vector<int>(fallbacks.begin(), fallbacks.end()), " "),
+      fmt::join(latencies, " "), socket_bytes, tuning.piece_bytes, tuning.bundle_bytes,
+      tuning.window_bytes, tuning.window_operations, tuning.held_bytes, budget_bytes,
+      tuning.unsent_reply_bytes, tuning.probe_after, tuning.reissue_after);
+}
+
+}  // namespace stile::sim

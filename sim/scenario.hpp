@@ -1,0 +1,87 @@
+// What a seed decides before its run begins. Each seed turns most hazards off and a
+// few up, since a run with everything at once fails its endpoints before it gets far.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "protocol/tuning.hpp"
+#include "sim/random.hpp"
+#include "stile/region.hpp"
+
+namespace stile::sim {
+
+using namespace std::chrono_literals;
+
+enum class Weather : std::uint8_t {
+  calm,    ///< Threads are delayed by microseconds, and nothing else goes wrong.
+  slow,    ///< Threads and processes also stop for long. The network is sound.
+  stormy,  ///< Anything.
+};
+
+inline constexpr auto kWeatherNames = std::to_array<std::string_view>({"calm", "slow", "stormy"});
+
+enum class Fault : std::uint8_t {
+  outage,      ///< Some lanes lose everything, one way or both, for a while.
+  narrowing,   ///< Some lanes pass small packets only.
+  pause,       ///< Either process is stopped for a while.
+  freeze,      ///< One origin is stopped until all the others have finished.
+  crash,       ///< The target dies, and is replaced.
+  forget,      ///< The target forgets sessions that have no connection.
+  revoke,      ///< A key is revoked, and its memory registered under another.
+  cancel,      ///< Origin::cancel().
+  reset,       ///< Origin::reset().
+  disconnect,  ///< Origin::disconnect().
+  trim,        ///< Every task runs for no reason, and frees its buffers.
+};
+
+/// A field named `_odds` is the N of "one time in N", and zero for never.
+struct Scenario {
+  Weather weather{};
+  protocol::Tuning tuning;
+  std::size_t budget_bytes = 0;  ///< The target's, for staging.
+  /// No limit at the target is small enough to make a sound lane look stuck.
+  bool roomy = false;
+
+  // Topology.
+  std::size_t origins = 0;
+  std::vector<bool> fallbacks;
+  std::vector<Duration> latencies;  ///< One way, for each lane.
+  std::size_t socket_bytes = 0;
+  std::vector<Rights> regions;  ///< The first allows everything.
+  std::size_t region_bytes = 0;
+
+  // What each application issues.
+  std::size_t requests = 0;
+  std::size_t longest_burst = 0;
+  std::size_t longest_transfer_bytes = 0;
+  std::size_t buffer_bytes = 0;
+  Duration longest_think{};
+  unsigned handoff_odds = 0;
+  unsigned get_odds = 0;
+  unsigned atomic_odds = 0;
+  unsigned fence_odds = 0;
+  unsigned tag_odds = 0;
+  unsigned mistake_odds = 0;
+
+  // Threads, at each point where one can lose its core.
+  unsigned short_delay_odds = 0;
+  unsigned long_delay_odds = 0;
+  Duration longest_delay{};
+
+  // Faults.
+  unsigned trap_odds = 0;  ///< For each direction of each connection.
+  std::vector<Fault> faults;
+  std::size_t strikes = 0;
+  unsigned strike_odds = 0;  ///< For each step.
+  Duration longest_fault{};
+
+  [[nodiscard]] static Scenario draw(Random& random);
+  [[nodiscard]] std::size_t lanes() const { return fallbacks.size(); }
+  [[nodiscard]] std::string to_string() const;
+};
+
+}  // namespace stile::sim

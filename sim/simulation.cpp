@@ -1,0 +1,121 @@
+#include "sim/simulation.hpp"
+
+#include <algorithm>
+
+#include "sim/cluster.hpp"
+
+namespace stile::sim {
+namespace {
+
+constexpr Duration kLongestStorm = 5s;
+/// After the last fault has ended. Generous, since the slowest scenarios are very slow.
+constexpr Duration kTimeToDrain = 120s;
+/// For the run that loops while its clock stands still.
+constexpr std::uint64_t kMaxSteps = 20'000'000;
+
+class Simulation {
+ public:
+  explicit Simulation(World& world) : world_(world), cluster_(world) {}
+
+  void run() {
+    storm();
+    world_.trace("faults stop");
+    world_.faults_allowed = false;
+    for (Application& application : cluster_.applications) {
+      if (application.resting()) application.wake();
+    }
+    drain(cluster_.is_frozen(0) ? Checker::isolation : Checker::liveness);
+    cluster_.thaw();
+    drain(Checker::liveness);
+    fall_silent();
+    for (TargetNode& target : cluster_.targets) target.shut_down();
+    for (OriginNode& origin : cluster_.origins) origin.ledger.check_returned_buffers();
+    check_thrift();
+  }
+
+  [[nodiscard]] std::uint64_t steps() const { return steps_; }
+  [[nodiscard]] Counters counters() const {
+    Counters sum;
+    for (const OriginNode& origin : cluster_.origins) sum += origin.counters();
+    return sum;
+  }
+
+ private:
+  bool step() {
+    if (++steps_ % 512 == 0) cluster_.targets.back().memory.check_against_shadow();
+    world_.require(steps_ < kMaxSteps, Checker::liveness, "the run never ends");
+    return !world_.violation && world_.clock.step();
+  }
+
+  // Faults are counted in steps and not in time, so they fall where the action is:
+  // in transfers, in handshakes, and in the recovery from the last fault.
+  void storm() {
+    const Scenario& scenario = world_.scenario;
+    std::size_t strikes = scenario.faults.empty() ? 0 : scenario.strikes;
+    while (world_.now() < Clock::kStart + kLongestStorm && step()) {
+      if (strikes == 0 || !world_.random.one_in(scenario.strike_odds)) continue;
+      --strikes;
+      cluster_.strike(scenario.faults[world_.random.below(scenario.faults.size())]);
+    }
+  }
+
+  [[nodiscard]] bool finished() const {
+    for (std::size_t origin = 0; origin < cluster_.origins.size(); ++origin) {
+      if (!cluster_.is_frozen(origin) && !(cluster_.applications[origin].finished() &&
+                                           cluster_.origins[origin].ledger.drained())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  [[nodiscard]] Instant time_limit() const {
+    Instant sound_from = world_.now();
+    for (const Impairment& each : world_.impairments) sound_from = std::max(sound_from, each.until);
+    return sound_from + kTimeToDrain;
+  }
+
+  void drain(Checker checker) {
+    const Instant limit = time_limit();
+    while (!finished() && world_.now() < limit && step()) {
+    }
+    world_.require(finished(), checker, "faults have stopped, and the work never gets done");
+  }
+
+  void fall_silent() {
+    const Instant limit = time_limit();
+    while (step()) {
+      world_.require(world_.now() < limit, Checker::liveness, "idle lanes do not fall silent");
+    }
+  }
+
+  void check_thrift() {
+    const Scenario& scenario = world_.scenario;
+    if (scenario.weather == Weather::stormy || !scenario.roomy) return;
+    const std::uint64_t reissued = counters().reissued_operations;
+    world_.require(reissued == 0, Checker::thrift, "{} operations were reissued without a fault",
+                   reissued);
+  }
+
+  World& world_;
+  Cluster cluster_;
+  std::uint64_t steps_ = 0;
+};
+
+}  // namespace
+
+Outcome simulate(std::uint64_t seed, bool trace) {
+  rare_branches_reached = {};
+  World world(seed, trace);
+  if (trace) fmt::print("seed {}: {}\n", seed, world.scenario.to_string());
+  Simulation simulation(world);
+  simulation.run();
+  return {.weather = world.scenario.weather,
+          .violation = world.violation,
+          .steps = simulation.steps(),
+          .simulated = world.now() - Clock::kStart,
+          .counters = simulation.counters(),
+          .reached = rare_branches_reached};
+}
+
+}  // namespace stile::sim

@@ -1,0 +1,25 @@
+// One seed, from start to verdict.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "sim/markers.hpp"
+#include "sim/world.hpp"
+#include "stile/snapshot.hpp"
+
+namespace stile::sim {
+
+struct Outcome {
+  Weather weather{};
+  std::optional<Violation> violation;
+  std::uint64_t steps = 0;
+  Duration simulated{};
+  Counters counters;  ///< Of the origins.
+  RareBranches reached{};
+};
+
+/// The same seed always gives the same run. `trace` prints it.
+[[nodiscard]] Outcome simulate(std::uint64_t seed, bool trace);
+
+}  // namespace stile::sim

@@ -1,0 +1,45 @@
+// What many seeds add up to, for people and for programs.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "sim/simulation.hpp"
+
+namespace stile::sim {
+
+class Summary {
+ public:
+  void add(std::uint64_t seed, const Outcome& outcome);
+
+  [[nodiscard]] std::uint64_t failures() const;
+  [[nodiscard]] std::vector<std::string_view> unreached() const;
+
+  void print(double wall_seconds) const;
+  [[nodiscard]] std::string to_json(double wall_seconds) const;
+
+ private:
+  struct Totals {
+    std::uint64_t seeds = 0;
+    std::uint64_t steps = 0;
+    double simulated_seconds = 0;
+    Counters counters;
+  };
+
+  struct Failures {
+    std::uint64_t seeds = 0;
+    std::uint64_t lowest_seed = UINT64_MAX;
+    std::string what;
+  };
+
+  [[nodiscard]] std::map<std::string_view, std::uint64_t> rare_branches() const;
+
+  std::array<Totals, kWeatherNames.size()> weathers_;
+  std::array<Failures, kCheckerNames.size()> checkers_;
+  std::array<std::uint64_t, kMaxRareBranches> reached_{};
+};
+
+}  // namespace stile::sim

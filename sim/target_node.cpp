@@ -1,0 +1,237 @@
+#include "sim/target_node.hpp"
+
+#include <utility>
+
+#include "sim/markers.hpp"
+
+namespace stile::sim {
+
+namespace wire = protocol::wire;
+using protocol::raw;
+
+class TargetNode::Inbound final : public Task, Witness {
+ public:
+  Inbound(TargetNode& node, Socket& its_socket, std::size_t origin, Ledger& ledger)
+      : Task(node.world_, node.process),
+        socket(its_socket),
+        node_(node),
+        origin_(origin),
+        ledger_(ledger) {}
+
+  Socket& socket;
+  bool trim_wanted = false;
+
+ private:
+  static constexpr Duration kHelloTimeout = 3s;
+
+  Routine run() override {
+    socket.watch(*this);
+    socket.greet();
+    for (const Instant until = world_.now() + kHelloTimeout; !receive_hello();) {
+      if (socket.exhausted() || world_.now() >= until) {
+        socket.close();
+        co_return;
+      }
+      co_await sleep(until);
+    }
+    for (bool over = false; !over;) {
+      co_await preemption();
+      bool again = false;
+      const std::span<const MutableBytes> slices = begin_read();
+      reading_ = !slices.empty();
+      if (reading_) {
+        Transfer read(slices);
+        do {
+          co_await preemption();
+        } while (copy_in(read));
+        over = read.moved_bytes() == 0 && socket.exhausted();
+        const Instant returned_at = world_.now();
+        co_await preemption();
+        end_read(read.moved_bytes(), returned_at);
+        reading_ = !channel_->is_waiting();
+        again = reading_ && read.complete();
+      }
+
+      co_await preemption();
+      const Bytes output = target().begin_write(*channel_, world_.now());
+      pass_on_wakeups();
+      if (channel_->is_closed()) break;
+      Transfer<Bytes> write({&output, 1});
+      if (!output.empty()) {
+        do {
+          co_await preemption();
+        } while (copy_out(write));
+        co_await preemption();
+        target().end_write(*channel_, write.moved_bytes());
+        pass_on_wakeups();
+      }
+      blocked_ = !write.complete();
+      over |= socket.hung_up() && (blocked_ || !reading_);
+      if (again || over) continue;
+      if (std::exchange(trim_wanted, false)) target().trim(*channel_);
+      co_await sleep();
+    }
+    co_await preemption();
+    detach();
+  }
+
+  [[nodiscard]] bool ready() const override {
+    return socket.hung_up() || (reading_ && socket.unread_bytes() > 0) ||
+           (blocked_ && socket.room_bytes() > 0);
+  }
+
+  bool receive_hello() {
+    const std::size_t count = std::min(socket.unread_bytes(), hello_.size() - hello_bytes_);
+    if (count > 0) socket.read(std::span(hello_).subspan(hello_bytes_, count));
+    hello_bytes_ += count;
+    if (hello_bytes_ < hello_.size()) return false;
+
+    const wire::Hello hello = wire::decode_hello(hello_).value();
+    target_ = &node_.session(origin_);
+    channel_ = &target().handle_hello(hello);
+    channel_->driver = this;
+    trace("says hello in era", raw(hello.era));
+    pass_on_wakeups();
+    return true;
+  }
+
+  std::span<const MutableBytes> begin_read() {
+    const std::span<const MutableBytes> slices = target().begin_read(*channel_);
+    if (!slices.empty()) ++node_.reads_under_way_;
+    if (channel_->is_waiting()) trace("waits, for reason", raw(channel_->wait));
+    pass_on_wakeups();
+    return slices;
+  }
+
+  bool copy_in(Transfer<MutableBytes>& read) {
+    return read.advance(world_.random, socket.unread_bytes(),
+                        [&](MutableBytes part, std::size_t slice) {
+                          socket.read(part);
+                          const protocol::Range puts = channel_->writing;
+                          if (slice < puts.size()) touched(puts.begin + slice, part);
+                        });
+  }
+
+  void end_read(std::size_t count, Instant returned_at) {
+    if (count > 0) trace("has read", count);
+    --node_.reads_under_way_;
+    target().end_read(*channel_, count, returned_at);
+    world_.require(target_->counters().connections_refused == 0, Checker::spurious,
+                   "the target took one of the origin's frames for malformed");
+    pass_on_wakeups();
+  }
+
+  bool copy_out(Transfer<Bytes>& write) {
+    return write.advance(world_.random, socket.room_bytes(),
+                         [&](Bytes part, std::size_t /*slice*/) { socket.write(part); });
+  }
+
+  void detach() {
+    trace("is closed, in state", raw(channel_->state));
+    target().handle_closed(*channel_);
+    pass_on_wakeups();
+    socket.close();
+  }
+
+  protocol::Target& target() {
+    witness = this;
+    return *target_;
+  }
+
+  void touched(protocol::Sequence sequence, Bytes bytes) override {
+    ledger_.touched(node_.memory, sequence, bytes);
+  }
+
+  void pass_on_wakeups() {
+    while (protocol::TargetChannel* channel = target_->poll_wakeup()) {
+      static_cast<Inbound*>(channel->driver)->wake();
+    }
+    if (node_.reads_under_way_ == 0) node_.memory.check_unpinned();
+  }
+
+  void trace(std::string_view what, std::size_t figure) const {
+    world_.trace("target of {}: lane {}.{} {} {}", origin_, raw(channel_->hello.lane),
+                 raw(channel_->hello.generation), what, figure);
+  }
+
+  TargetNode& node_;
+  const std::size_t origin_;
+  Ledger& ledger_;
+  std::array<std::byte, wire::kHelloFrameBytes> hello_{};
+  std::size_t hello_bytes_ = 0;
+  protocol::Target* target_ = nullptr;
+  protocol::TargetChannel* channel_ = nullptr;
+  bool reading_ = true;
+  bool blocked_ = false;
+};
+
+TargetNode::TargetNode(World& world, const Keys& keys, std::uint64_t incarnation)
+    : process(world),
+      memory(world, keys),
+      world_(world),
+      incarnation_(protocol::Incarnation{incarnation}),
+      sessions_(world.scenario.origins) {}
+
+TargetNode::~TargetNode() {
+  sessions_.clear();
+}
+
+Task& TargetNode::accept(Socket& socket, std::size_t origin, Ledger& ledger) {
+  Task& task = *connections_.emplace_back(std::make_unique<Inbound>(*this, socket, origin, ledger));
+  task.wake();
+  return task;
+}
+
+protocol::Target& TargetNode::session(std::size_t origin) {
+  std::unique_ptr<protocol::Target>& session = sessions_[origin];
+  if (!session) {
+    last_session_ = protocol::successor(last_session_);
+    session = std::make_unique<protocol::Target>(
+        protocol::Target::Host{incarnation_, memory, *this, *this}, last_session_,
+        world_.scenario.tuning);
+  }
+  return *session;
+}
+
+void TargetNode::crash(bool silently) {
+  process.kill();
+  for (const auto& connection : connections_) {
+    if (!silently && !connection->finished()) connection->socket.close();
+  }
+}
+
+bool TargetNode::forget(std::size_t origin) {
+  if (!sessions_[origin] || sessions_[origin]->has_channels()) return false;
+  sessions_[origin].reset();
+  return true;
+}
+
+void TargetNode::trim() {
+  for (const auto& connection : connections_) {
+    connection->trim_wanted = true;
+    connection->wake();
+  }
+}
+
+void TargetNode::shut_down() {
+  memory.check_against_shadow();
+  sessions_.clear();
+  world_.require(borrowed_bytes_ == 0, Checker::isolation,
+                 "{} bytes of the staging budget were never repaid", borrowed_bytes_);
+}
+
+bool TargetNode::borrow(std::size_t bytes) {
+  if (borrowed_bytes_ + bytes > world_.scenario.budget_bytes) return false;
+  borrowed_bytes_ += bytes;
+  return true;
+}
+
+void TargetNode::repay(std::size_t bytes) {
+  borrowed_bytes_ -= bytes;
+}
+
+bool TargetNode::has_unread_bytes(const protocol::TargetChannel& channel) {
+  return static_cast<const Inbound*>(channel.driver)->socket.unread_bytes() > 0;
+}
+
+}  // namespace stile::sim

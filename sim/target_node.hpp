@@ -1,0 +1,53 @@
+// One run of the target's process: its memory, a protocol::Target for each origin,
+// and a task for each connection that does what the node's InboundConnection does.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "protocol/target.hpp"
+#include "sim/ledger.hpp"
+#include "sim/network.hpp"
+
+namespace stile::sim {
+
+class TargetNode final : protocol::StagingBudget, protocol::Sockets {
+ public:
+  TargetNode(World& world, const Keys& keys, std::uint64_t incarnation);
+  TargetNode(const TargetNode&) = delete;
+  TargetNode& operator=(const TargetNode&) = delete;
+  virtual ~TargetNode();
+
+  /// The task that serves the connection.
+  Task& accept(Socket& socket, std::size_t origin, Ledger& ledger);
+
+  /// Its host may say that the connections are gone, or go down with it.
+  void crash(bool silently);
+  /// False if the session is in use, or there is none.
+  bool forget(std::size_t origin);
+  void trim();
+
+  /// Ends the sessions, and checks that they leave nothing behind.
+  void shut_down();
+
+  Process process;
+  Memory memory;
+
+ private:
+  class Inbound;
+
+  bool borrow(std::size_t bytes) override;
+  void repay(std::size_t bytes) override;
+  bool has_unread_bytes(const protocol::TargetChannel& channel) override;
+  protocol::Target& session(std::size_t origin);
+
+  World& world_;
+  const protocol::Incarnation incarnation_;
+  std::size_t borrowed_bytes_ = 0;
+  unsigned reads_under_way_ = 0;
+  protocol::SessionId last_session_{};
+  std::vector<std::unique_ptr<protocol::Target>> sessions_;
+  std::vector<std::unique_ptr<Inbound>> connections_;
+};
+
+}  // namespace stile::sim

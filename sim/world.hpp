@@ -1,0 +1,95 @@
+// What everything in one run shares: its chance, its time and its verdict.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sim/clock.hpp"
+#include "sim/random.hpp"
+#include "sim/scenario.hpp"
+
+namespace stile::sim {
+
+/// The first nine are the promises of docs/promises.md, in order.
+enum class Checker : std::uint8_t {
+  order,
+  completion,
+  exactly_once,
+  late_write,
+  isolation,
+  deadline,
+  death,
+  error_sticks,
+  doubt_ends,
+  integrity,  ///< Memory changes only as an allowed operation says, and an atomic rings.
+  spurious,   ///< Every error has its cause.
+  liveness,   ///< All drains once faults stop, and then falls silent.
+  thrift,     ///< Without faults, nothing waits for a timer or is sent twice.
+};
+
+inline constexpr auto kCheckerNames = std::to_array<std::string_view>(
+    {"order", "completion", "exactly-once", "late-write", "isolation", "deadline", "death",
+     "error-sticks", "doubt-ends", "integrity", "spurious", "liveness", "thrift"});
+
+struct Violation {
+  Checker checker{};
+  std::string what;
+};
+
+/// A time for which some lanes could not be expected to work.
+struct Impairment {
+  static constexpr unsigned kAllLanes = ~0U;
+
+  unsigned lanes = kAllLanes;  ///< A bit for each.
+  Instant from;
+  Instant until;
+};
+
+struct World {
+  World(std::uint64_t seed, bool trace_wanted)
+      : random(seed), scenario(Scenario::draw(random)), tracing(trace_wanted) {}
+
+  [[nodiscard]] Instant now() const { return clock.now(); }
+
+  void impair(Duration span, unsigned lanes = Impairment::kAllLanes) {
+    impairments.push_back({lanes, now(), now() + span});
+  }
+
+  template <typename... Args>
+  void trace(fmt::format_string<const Args&...> format, const Args&... args) const {
+    if (tracing) [[unlikely]]
+      print(fmt::vformat(format, fmt::make_format_args(args...)));
+  }
+
+  /// The run stops after the step in which one of these does not hold.
+  template <typename... Args>
+  bool require(bool holds, Checker checker, fmt::format_string<const Args&...> format,
+               const Args&... args) {
+    if (holds || violation) [[likely]]
+      return holds;
+    violation = {checker, fmt::vformat(format, fmt::make_format_args(args...))};
+    trace("VIOLATION: {}", violation->what);
+    return false;
+  }
+
+  Random random;
+  const Scenario scenario;
+  Clock clock;
+  bool faults_allowed = scenario.weather != Weather::calm;
+  std::vector<Impairment> impairments;
+  std::optional<Violation> violation;
+  const bool tracing;
+
+ private:
+  void print(std::string_view line) const {
+    const std::chrono::duration<double, std::milli> elapsed = now() - Clock::kStart;
+    fmt::print("{:10.3f} ms  {}\n", elapsed.count(), line);
+  }
+};
+
+}  // namespace stile::sim
