@@ -164,7 +164,8 @@ void LaneTable::handle_report(OriginChannel& witness, std::span<const std::uint3
   const Duration patience = tuning_.reissue_after + round_trip();
   for (std::size_t at = 0; at < std::min(lanes_.size(), quiet_us.size()); ++at) {
     OriginChannel* channel = lanes_[at].current;
-    if (!works(channel) || channel == &witness) continue;
+    if (!works(channel) || channel == &witness || channel->drained_at > asked_at - patience)
+      continue;
     if (std::chrono::microseconds(quiet_us[at]) >= patience &&
         std::max(owes_since(*channel, floor), channel->heard_at) <= asked_at - patience) {
       channel->accused = true;

@@ -54,7 +54,9 @@ class LaneTable {
   void wake(OriginChannel& channel);
   [[nodiscard]] OriginChannel* poll_wakeup();
 
-  void observe_round_trip(Duration sample) { round_trip_ = std::min(round_trip_, sample); }
+  void observe_round_trip(Duration sample) {
+    round_trip_ = std::min({round_trip_, sample, kLongestRoundTrip});
+  }
   /// The shortest seen, or zero.
   [[nodiscard]] Duration round_trip() const {
     return round_trip_ == Duration::max() ? Duration::zero() : round_trip_;

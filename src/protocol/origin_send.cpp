@@ -116,6 +116,11 @@ std::span<const Bytes> Origin::begin_write(OriginChannel& channel) {
 
 void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
   channel.in_use = Sequence::none;
+  if (channel.blocked && count > 0) {
+    // If the target has heard nothing, that is because we were slow to write more.
+    channel.drained_at = now;
+    channel.accused = false;
+  }
   const std::size_t of_output = std::min(count, channel.output.size());
   channel.output.consume(of_output);
   for (count -= of_output; count > 0;) {

@@ -18,6 +18,9 @@ inline constexpr Duration kProgressDeadline = 30s;
 inline constexpr Duration kOwnPause = 100ms;
 /// The longest that an endpoint with work waiting goes without looking at its lanes.
 inline constexpr Duration kSlowestTick = 20ms;
+/// A longer measurement may have a pause in it. Were it believed, the deadline
+/// could pass before the first probe.
+inline constexpr Duration kLongestRoundTrip = 100ms;
 
 /// A connection that says nothing gets a rival this often. TCP's own back-off
 /// would turn an outage of 1.5 s into a failure.
