@@ -10,3 +10,16 @@ target_link_libraries(stile_sim PUBLIC stile_values CLI11::CLI11 nlohmann_json::
 file(GLOB protocol CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/protocol/*.cpp)
 add_executable(stile-sim ${protocol})
 target_link_libraries(stile-sim PRIVATE stile_sim)
+
+# From 50,000 seeds on, every rare branch must be reached too.
+if(STILE_SANITIZE)
+  set(seeds 5000)
+else()
+  set(seeds 40000)
+endif()
+add_test(NAME sim.ThePromisesHoldUnderSimulatedFaults COMMAND stile-sim --seeds ${seeds} --threads 4)
+add_test(NAME sim.ASeedReplaysExactly COMMAND bash -c
+  [[trace() { "$0" "$@" --trace | sed '/^rare branch/,$d'; }
+    alone=$(for seed in {1..20}; do trace --seeds 1 --first $seed; done)
+    test -n "$alone" && test "$alone" = "$(trace --seeds 20)"]] $<TARGET_FILE:stile-sim>)
+set_tests_properties(sim.ThePromisesHoldUnderSimulatedFaults PROPERTIES PROCESSORS 4 TIMEOUT 600)

@@ -15,9 +15,6 @@ namespace {
 
 using namespace stile::sim;
 
-/// Fewer seeds than this cannot be expected to reach every rare branch.
-constexpr std::uint64_t kSeedsForCoverage = 20'000;
-
 struct Options {
   std::uint64_t seeds = 1000;
   std::uint64_t first = 1;
@@ -77,10 +74,7 @@ int run(const Options& options) {
     fmt::print(stderr, "stile-sim: cannot write {}\n", options.json);
     return 2;
   }
-  if (summary.failures() > 0) return 1;
-  if (options.seeds < kSeedsForCoverage || summary.unreached().empty()) return 0;
-  fmt::print("FAILED coverage: no seed reached {}\n", fmt::join(summary.unreached(), "; "));
-  return 1;
+  return summary.failures() == 0 && summary.shortcomings().empty() ? 0 : 1;
 }
 
 }  // namespace

@@ -59,6 +59,13 @@ void Socket::close() {
   peer_.send_here(Packet::Kind::end, 0);
 }
 
+bool Socket::unstall() {
+  if (stalled_until_ <= world_.now()) return false;
+  stalled_until_ = {};
+  world_.clock.schedule(*this, world_.now());
+  return true;
+}
+
 void Socket::send_here(Packet::Kind kind, std::uint64_t end) {
   const Duration latency = world_.scenario.latencies[lane_];
   const Instant at = world_.now() + latency + Duration(world_.random.below(latency.count() / 4));

@@ -40,6 +40,9 @@ class Socket final : public Actor {
   /// What we have written may still arrive, or not; and the peer may never hear of it.
   void close();
 
+  /// Ends a stall now. False if there is none.
+  bool unstall();
+
   [[nodiscard]] bool established() const { return established_; }
   [[nodiscard]] bool hung_up() const { return hung_up_; }
   /// A read would give an error or the end of the stream.

@@ -91,6 +91,7 @@ void draw_faults(Scenario& scenario, Random& random) {
     return;
   }
   scenario.trap_odds = random.pick({0, 1, 2, 2, 4, 10});
+  scenario.ambush_odds = random.pick({0, 1, 3, 8});
   for (auto fault = 0; fault <= static_cast<int>(Fault::trim); ++fault) {
     if (random.one_in(4)) scenario.faults.push_back(static_cast<Fault>(fault));
   }

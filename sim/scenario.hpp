@@ -73,7 +73,8 @@ struct Scenario {
   Duration longest_delay{};
 
   // Faults.
-  unsigned trap_odds = 0;  ///< For each direction of each connection.
+  unsigned trap_odds = 0;    ///< For each direction of each connection.
+  unsigned ambush_odds = 0;  ///< For each read into a region: stalls end just then.
   std::vector<Fault> faults;
   std::size_t strikes = 0;
   unsigned strike_odds = 0;  ///< For each step.

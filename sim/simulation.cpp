@@ -40,6 +40,16 @@ class Simulation {
     return sum;
   }
 
+  // A lane that is much slower than its siblings is meant to lose its work. So is one
+  // whose thread is away for as long as it takes to dial another.
+  [[nodiscard]] bool should_not_reissue() const {
+    const Scenario& scenario = world_.scenario;
+    const auto [fastest, slowest] = std::ranges::minmax(scenario.latencies);
+    return scenario.weather != Weather::stormy && scenario.roomy &&
+           3 * slowest - 2 * fastest < scenario.tuning.reissue_after &&
+           (scenario.weather == Weather::calm || counters().lanes_replaced == 0);
+  }
+
  private:
   bool step() {
     if (++steps_ % 512 == 0) cluster_.targets.back().memory.check_against_shadow();
@@ -90,8 +100,7 @@ class Simulation {
   }
 
   void check_thrift() {
-    const Scenario& scenario = world_.scenario;
-    if (scenario.weather == Weather::stormy || !scenario.roomy) return;
+    if (world_.scenario.weather != Weather::calm || !should_not_reissue()) return;
     const std::uint64_t reissued = counters().reissued_operations;
     world_.require(reissued == 0, Checker::thrift, "{} operations were reissued without a fault",
                    reissued);
@@ -115,6 +124,7 @@ Outcome simulate(std::uint64_t seed, bool trace) {
           .steps = simulation.steps(),
           .simulated = world.now() - Clock::kStart,
           .counters = simulation.counters(),
+          .should_not_reissue = simulation.should_not_reissue(),
           .reached = rare_branches_reached};
 }
 

@@ -16,6 +16,7 @@ struct Outcome {
   std::uint64_t steps = 0;
   Duration simulated{};
   Counters counters;  ///< Of the origins.
+  bool should_not_reissue = false;
   RareBranches reached{};
 };
 

@@ -3,6 +3,14 @@
 #include <nlohmann/json.hpp>
 
 namespace stile::sim {
+namespace {
+
+constexpr std::uint64_t kSeedsForStatistics = 50'000;
+/// Of the runs with slow threads and a sound network. Some are unavoidable: a thread
+/// that stops just before it answers looks like a lane that has lost the answer.
+constexpr std::uint64_t kNeedlessReissuePercent = 5;
+
+}  // namespace
 
 void Summary::add(std::uint64_t seed, const Outcome& outcome) {
   Totals& totals = weathers_.at(protocol::raw(outcome.weather));
@@ -11,14 +19,27 @@ void Summary::add(std::uint64_t seed, const Outcome& outcome) {
   totals.simulated_seconds += std::chrono::duration<double>(outcome.simulated).count();
   totals.counters += outcome.counters;
   for (std::size_t at = 0; at < reached_.size(); ++at) reached_[at] += outcome.reached[at] ? 1 : 0;
-  if (!outcome.violation) return;
 
-  Failures& failures = checkers_.at(protocol::raw(outcome.violation->checker));
-  ++failures.seeds;
-  if (seed < failures.lowest_seed) {
-    failures.lowest_seed = seed;
-    failures.what = outcome.violation->what;
+  if (outcome.weather == Weather::slow && outcome.should_not_reissue) {
+    ++slow_but_sound_;
+    if (outcome.counters.reissued_operations > 0) reissued_needlessly_.add(seed, {});
   }
+  if (const auto& violation = outcome.violation) {
+    checkers_.at(protocol::raw(violation->checker)).add(seed, violation->what);
+  }
+}
+
+void Summary::Failures::add(std::uint64_t seed, const std::string& description) {
+  ++seeds;
+  if (seed > lowest_seed) return;
+  lowest_seed = seed;
+  what = description;
+}
+
+std::uint64_t Summary::seeds() const {
+  std::uint64_t count = 0;
+  for (const Totals& totals : weathers_) count += totals.seeds;
+  return count;
 }
 
 std::uint64_t Summary::failures() const {
@@ -35,64 +56,72 @@ std::map<std::string_view, std::uint64_t> Summary::rare_branches() const {
   return seeds;
 }
 
-std::vector<std::string_view> Summary::unreached() const {
-  std::vector<std::string_view> names;
-  for (const auto& [name, seeds] : rare_branches()) {
-    if (seeds == 0) names.push_back(name);
+std::vector<std::string> Summary::shortcomings() const {
+  std::vector<std::string> found;
+  if (seeds() < kSeedsForStatistics) return found;
+  if (100 * reissued_needlessly_.seeds > kNeedlessReissuePercent * slow_but_sound_) {
+    found.push_back(
+        fmt::format("thrift in {} of {} seeds: slow threads caused a reissue, as in seed {}",
+                    reissued_needlessly_.seeds, slow_but_sound_, reissued_needlessly_.lowest_seed));
   }
-  return names;
+  for (const auto& [name, count] : rare_branches()) {
+    if (count == 0) found.push_back(fmt::format("coverage: no seed reached \"{}\"", name));
+  }
+  return found;
 }
 
 void Summary::print(double wall_seconds) const {
   fmt::print("{:<52}{:>10}\n", "rare branch", "seeds");
-  for (const auto& [name, seeds] : rare_branches()) fmt::print("{:<52}{:>10}\n", name, seeds);
+  for (const auto& [name, count] : rare_branches()) fmt::print("{:<52}{:>10}\n", name, count);
 
   constexpr std::string_view kRow = "{:<8}{:>10}{:>13}{:>13}{:>12}{:>11}{:>11}\n";
   fmt::print("\n");
   fmt::print(kRow, "weather", "seeds", "steps", "simulated s", "operations", "errors", "reissued");
   for (std::size_t at = 0; at < weathers_.size(); ++at) {
-    const auto& [seeds, steps, simulated_seconds, counters] = weathers_[at];
-    fmt::print(kRow, kWeatherNames.at(at), seeds, steps, std::llround(simulated_seconds),
+    const auto& [count, steps, simulated_seconds, counters] = weathers_[at];
+    fmt::print(kRow, kWeatherNames.at(at), count, steps, std::llround(simulated_seconds),
                counters.operations, counters.errors, counters.reissued_operations);
   }
 
-  fmt::print("\n{} seeds failed; {:.1f} s\n", failures(), wall_seconds);
+  fmt::print("\nSlow threads alone caused a reissue in {} of {} seeds.\n",
+             reissued_needlessly_.seeds, slow_but_sound_);
+  fmt::print("{} of {} seeds failed; {:.1f} s.\n", failures(), seeds(), wall_seconds);
   for (std::size_t at = 0; at < checkers_.size(); ++at) {
-    const auto& [seeds, lowest_seed, what] = checkers_[at];
-    if (seeds == 0) continue;
+    const auto& [count, lowest_seed, what] = checkers_[at];
+    if (count == 0) continue;
     fmt::print("FAILED {} in {} seeds: {}\n  replay: stile-sim --seeds 1 --first {} --trace\n",
-               kCheckerNames.at(at), seeds, what, lowest_seed);
+               kCheckerNames.at(at), count, what, lowest_seed);
   }
+  for (const std::string& shortcoming : shortcomings()) fmt::print("FAILED {}\n", shortcoming);
 }
 
 std::string Summary::to_json(double wall_seconds) const {
   nlohmann::ordered_json json;
-  std::uint64_t all_seeds = 0;
-  for (const Totals& totals : weathers_) all_seeds += totals.seeds;
-  json["seeds"] = all_seeds;
+  json["seeds"] = seeds();
   json["failed_seeds"] = failures();
+  json["shortcomings"] = shortcomings();
   json["wall_seconds"] = wall_seconds;
   json["failures"] = nlohmann::ordered_json::array();
   for (std::size_t at = 0; at < checkers_.size(); ++at) {
-    const auto& [seeds, lowest_seed, what] = checkers_[at];
-    if (seeds == 0) continue;
+    const auto& [count, lowest_seed, what] = checkers_[at];
+    if (count == 0) continue;
     json["failures"].push_back({{"checker", kCheckerNames.at(at)},
-                                {"seeds", seeds},
+                                {"seeds", count},
                                 {"seed", lowest_seed},
                                 {"what", what}});
   }
   for (std::size_t at = 0; at < weathers_.size(); ++at) {
-    const auto& [seeds, steps, simulated_seconds, counters] = weathers_[at];
+    const auto& [count, steps, simulated_seconds, counters] = weathers_[at];
     json["weathers"][std::string(kWeatherNames.at(at))] = {
-        {"seeds", seeds},
+        {"seeds", count},
         {"steps", steps},
         {"simulated_seconds", simulated_seconds},
         {"operations", counters.operations},
         {"errors", counters.errors},
         {"reissued_operations", counters.reissued_operations}};
   }
-  for (const auto& [name, seeds] : rare_branches())
-    json["rare_branches"][std::string(name)] = seeds;
+  for (const auto& [name, count] : rare_branches())
+    json["rare_branches"][std::string(name)] = count;
   return json.dump(2);
 }
 

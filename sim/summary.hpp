@@ -15,8 +15,10 @@ class Summary {
  public:
   void add(std::uint64_t seed, const Outcome& outcome);
 
+  [[nodiscard]] std::uint64_t seeds() const;
   [[nodiscard]] std::uint64_t failures() const;
-  [[nodiscard]] std::vector<std::string_view> unreached() const;
+  /// What is wrong with the seeds as a whole, if there are enough of them to tell.
+  [[nodiscard]] std::vector<std::string> shortcomings() const;
 
   void print(double wall_seconds) const;
   [[nodiscard]] std::string to_json(double wall_seconds) const;
@@ -33,12 +35,16 @@ class Summary {
     std::uint64_t seeds = 0;
     std::uint64_t lowest_seed = UINT64_MAX;
     std::string what;
+
+    void add(std::uint64_t seed, const std::string& description);
   };
 
   [[nodiscard]] std::map<std::string_view, std::uint64_t> rare_branches() const;
 
   std::array<Totals, kWeatherNames.size()> weathers_;
   std::array<Failures, kCheckerNames.size()> checkers_;
+  std::uint64_t slow_but_sound_ = 0;
+  Failures reissued_needlessly_;
   std::array<std::uint64_t, kMaxRareBranches> reached_{};
 };
 

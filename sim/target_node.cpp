@@ -40,6 +40,7 @@ class TargetNode::Inbound final : public Task, Witness {
       const std::span<const MutableBytes> slices = begin_read();
       reading_ = !slices.empty();
       if (reading_) {
+        co_await delay(ambush());
         Transfer read(slices);
         do {
           co_await preemption();
@@ -101,6 +102,20 @@ class TargetNode::Inbound final : public Task, Witness {
     if (channel_->is_waiting()) trace("waits, for reason", raw(channel_->wait));
     pass_on_wakeups();
     return slices;
+  }
+
+  // The worst moment for a stalled lane to come back is when another has just been
+  // given a place in a region. Chance alone seldom finds it.
+  Duration ambush() {
+    if (channel_->writing.empty() || !world_.faults_allowed ||
+        !world_.random.one_in(world_.scenario.ambush_odds))
+      return 0ns;
+    bool any = false;
+    for (const auto& other : node_.connections_) {
+      any |= !other->finished() && other.get() != this && other->socket.unstall();
+    }
+    if (any) trace("is ambushed by stalled lanes at put", raw(channel_->writing.begin));
+    return any ? world_.random.spread(50us, 2ms) : 0ns;
   }
 
   bool copy_in(Transfer<MutableBytes>& read) {

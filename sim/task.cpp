@@ -41,10 +41,9 @@ void Task::act() {
   routine_.handle.resume();
 }
 
-Task::Suspension Task::preemption() {
-  const Duration delay = draw_delay();
-  if (delay > 0ns) world_.clock.schedule(*this, world_.now() + delay);
-  return {.skipped = delay == 0ns};
+Task::Suspension Task::delay(Duration span) {
+  if (span > 0ns) world_.clock.schedule(*this, world_.now() + span);
+  return {.skipped = span == 0ns};
 }
 
 Task::Suspension Task::sleep(Instant until) {
@@ -60,10 +59,9 @@ Task::Suspension Task::sleep(Instant until) {
 Duration Task::draw_delay() {
   const Scenario& scenario = world_.scenario;
   if (world_.faults_allowed && world_.random.one_in(scenario.long_delay_odds)) {
-    const Duration delay =
-        world_.random.spread(scenario.longest_delay / 16, scenario.longest_delay);
-    world_.impair(delay);
-    return delay;
+    const Duration span = world_.random.spread(scenario.longest_delay / 16, scenario.longest_delay);
+    world_.impair(span);
+    return span;
   }
   return world_.random.one_in(scenario.short_delay_odds) ? world_.random.spread(1us, 200us) : 0ns;
 }

@@ -75,7 +75,8 @@ class Task : public Actor {
     void await_resume() const {}
   };
 
-  [[nodiscard]] Suspension preemption();
+  [[nodiscard]] Suspension preemption() { return delay(draw_delay()); }
+  [[nodiscard]] Suspension delay(Duration span);
   /// Until wake(), until ready(), or until the time.
   [[nodiscard]] Suspension sleep(Instant until = kNever);
 
