@@ -97,6 +97,8 @@ void Target::answer_get(TargetChannel& channel, const Arrival& get) {
   channel.output.append(bytes);
   if (error == Errc::ok) STILE_TOUCHED(get.sequence, at, bytes.size());
   if (error != Errc::ok) {
+    // The flush that covers earlier operations may be behind this one, and never end.
+    flushes_.insert(Sequence{raw(get.sequence) - 1});
     channel.ack_due = true;
   } else if (is_wanted(get)) {
     mark_applied(get);
