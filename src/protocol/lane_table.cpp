@@ -41,8 +41,10 @@ void LaneTable::tend(Instant now, Instant waiting_since) {
   for (Lane& lane : lanes_) {
     if (!lane.fallback) tend_lane(lane, redial_after, now);
   }
+  // Fabric lanes can answer every probe and pass no data, as with a broken MTU.
+  if (now - waiting_since >= kPeerDeadline) fabric_distrusted_until_ = now + kPeerDeadline;
   // Most endpoints never need their fallback, and never open it.
-  if (fabric_is_in_doubt(now, waiting_since)) {
+  if (now < fabric_distrusted_until_ || fabric_is_in_doubt(now, waiting_since)) {
     for (Lane& lane : lanes_) {
       if (lane.fallback) tend_lane(lane, redial_after, now);
     }
@@ -101,6 +103,7 @@ void LaneTable::choose_carriers(Instant now) {
     return lane.current->is_up() ? !lane.current->silent
                                  : lane.failures == 0 && now - lane.current->dialled_at < grace;
   });
+  fallback_carries_ |= now < fabric_distrusted_until_;
 }
 
 OriginChannel* LaneTable::dial(Lane& lane, Instant now) {

@@ -95,6 +95,7 @@ class LaneTable {
   SequenceSet orphans_;
   Duration round_trip_ = Duration::max();
   bool fallback_carries_ = false;
+  Instant fabric_distrusted_until_{};
 };
 
 }  // namespace stile::protocol
