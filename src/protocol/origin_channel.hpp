@@ -53,6 +53,7 @@ struct OriginChannel {
   /// The target says that our bytes are not arriving. It remains to see whether
   /// word to the contrary is waiting in our own socket.
   bool accused = false;
+  bool pleaded = false;   ///< The last write began after the accusation.
   bool on_trial = false;  ///< The read under way began after the accusation.
   bool silent = false;    ///< It has lost its work, and gets none until it answers a probe.
 

@@ -16,7 +16,8 @@ constexpr std::size_t kLargestRead = 256 << 10;
 }  // namespace
 
 MutableBytes Origin::begin_read(OriginChannel& channel) {
-  channel.on_trial = channel.accused;
+  // A socket that was full may have had room for some time. Only a write can tell.
+  channel.on_trial = channel.accused && (channel.pleaded || !channel.blocked);
   channel.read_bytes = std::max(channel.read_bytes, kSmallestRead);
   return channel.input.room(channel.read_bytes);
 }

@@ -96,6 +96,7 @@ void Origin::invite_lanes(OriginChannel* running) {
 
 std::span<const Bytes> Origin::begin_write(OriginChannel& channel) {
   channel.slices.clear();
+  channel.pleaded = channel.accused;
   if (channel.is_closed()) return {};
   if (!channel.in_mid_frame()) compose(channel);
 

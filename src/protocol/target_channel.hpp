@@ -57,6 +57,7 @@ struct TargetChannel {
 
   // What it owes the origin.
   ByteQueue output;
+  bool blocked = false;  ///< Its socket is full.
   bool ack_due = false;
   bool report_due = false;
   Instant acknowledged_at{};
@@ -67,6 +68,9 @@ struct TargetChannel {
   [[nodiscard]] bool is_open() const { return state == State::open; }
   [[nodiscard]] bool is_closed() const { return state == State::closed; }
   [[nodiscard]] bool is_waiting() const { return wait != Wait::none; }
+  [[nodiscard]] bool is_about_to_answer() const {
+    return !blocked && (ack_due || report_due || !output.empty());
+  }
   [[nodiscard]] bool in_bundle() const { return next < arrivals.size(); }
 };
 

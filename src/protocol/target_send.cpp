@@ -34,7 +34,8 @@ Bytes Target::begin_write(TargetChannel& channel, Instant now) {
 
 void Target::end_write(TargetChannel& channel, std::size_t count) {
   channel.output.consume(count);
-  if (!channel.output.empty()) return;
+  channel.blocked = !channel.output.empty();
+  if (channel.blocked) return;
   if (channel.state == State::refused) close(channel);
   if (channel.wait == Wait::output || channel.ack_due || channel.report_due) wake(channel);
 }
@@ -103,6 +104,7 @@ void Target::compose_ack(TargetChannel& channel, Instant now) {
 // channel that waits for memory or for its origin may wait for ever, and is better
 // taken for silent: that is the way out.
 bool Target::is_busy(const TargetChannel& channel) const {
+  if (channel.is_open() && channel.is_about_to_answer()) return true;
   if (!channel.is_open() || channel.wait == Wait::memory || channel.wait == Wait::output) {
     return false;
   }
