@@ -35,6 +35,9 @@ struct Atomic {
   std::uint64_t expected = 0;  ///< compare_swap stores `operand` if the word equals this.
   Width width = Width::bits64;
   bool fetch = false;  ///< Return the old value in the completion. Needs a tag.
+  /// Apply it only after everything issued before it, as if behind a fence, and
+  /// never if any of that fails. Unlike a fence it holds back nothing after it.
+  bool release = false;
 };
 
 /// No call here waits for the network, and any number of threads may make them

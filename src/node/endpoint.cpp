@@ -81,6 +81,7 @@ Status Endpoint::atomic(const Atomic& atomic, OptionalTag tag) {
   return submit(*outbound_, Kind::request,
                 {.opcode = atomic.fetch ? Opcode::fetch : Opcode::atomic,
                  .atomic = atomic.op,
+                 .release = atomic.release,
                  .at = atomic.at,
                  .length = static_cast<std::uint64_t>(atomic.width),
                  .operand = atomic.operand,

@@ -33,7 +33,10 @@ Connection::Turn InboundConnection::take_turn(bool hung_up) {
   // A channel that is not reading would never find the end of its stream.
   const bool reading = got != Step::unwanted;
   turn.over = hung_up && !reading && !turn.again;
-  turn.interest = {.readable = reading, .writable = blocked_, .hangup = !reading};
+  turn.interest = {.readable = reading,
+                   .writable = blocked_,
+                   .hangup = !reading,
+                   .until = channel_->parked_until};
   return turn;
 }
 
@@ -59,7 +62,7 @@ bool InboundConnection::receive_hello() {
 }
 
 InboundConnection::Step InboundConnection::read() {
-  const std::span<const MutableBytes> slices = access()->begin_read(*channel_);
+  const std::span<const MutableBytes> slices = access()->begin_read(*channel_, clock_now());
   if (slices.empty()) return Step::unwanted;
   const std::size_t wanted = total_size(slices);
   const std::size_t count = link_->read(slices);

@@ -37,7 +37,8 @@ void EndpointQueue::push(const Request& request) {
 Operation& EndpointQueue::push_piece(const Request& request) {
   if (request.opcode == Opcode::get) open_gets_.push(tail());
   const bool awaits_result = request.opcode == Opcode::get || request.opcode == Opcode::fetch;
-  return operations_.push({request, epoch_.start, true, awaits_result, stuck_});
+  const Sequence barrier = request.release ? tail() : epoch_.start;
+  return operations_.push({request, barrier, true, awaits_result, stuck_});
 }
 
 void EndpointQueue::flush(OptionalTag tag) {
@@ -88,6 +89,12 @@ bool EndpointQueue::is_settled(Range range) const {
     if ((*this)[at].awaits_result) return false;
   }
   return true;
+}
+
+Range EndpointQueue::skip_settled(Range range) const {
+  range.begin = std::max(range.begin, floor_);
+  while (!range.empty() && is_settled(range.begin)) ++range.begin;
+  return range;
 }
 
 void EndpointQueue::fail(Errc first, Errc rest) {

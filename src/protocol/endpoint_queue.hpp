@@ -23,6 +23,7 @@ namespace stile::protocol {
 struct Request {
   wire::Opcode opcode{};
   AtomicOp atomic{};
+  bool release = false;  ///< Its barrier is its own sequence number.
   bool tagged = false;
   bool batch_continues = false;  ///< It shares one outcome with the next request.
   std::uint64_t tag = 0;
@@ -79,6 +80,8 @@ class EndpointQueue {
   [[nodiscard]] Sequence tail() const { return Sequence{operations_.tail()}; }
   [[nodiscard]] bool is_settled(Sequence sequence) const;
   [[nodiscard]] bool is_settled(Range range) const;
+  /// The range from its first unsettled operation on.
+  [[nodiscard]] Range skip_settled(Range range) const;
   /// The oldest get that has no reply yet, or none.
   [[nodiscard]] Sequence oldest_open_get() const {
     return open_gets_.empty() ? Sequence::none : open_gets_.front();

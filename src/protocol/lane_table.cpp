@@ -22,10 +22,16 @@ Instant in_doubt_since(const OriginChannel& channel) {
 }
 
 /// When the channel was given the oldest bytes that should have had an answer, or never.
-Instant owes_since(const OriginChannel& channel, Sequence floor) {
-  // A flight beyond the floor's epoch may have arrived, and be held.
-  const bool due = !channel.flights.empty() && channel.flights.front().barrier <= floor;
-  return std::min(channel.probe_sent_at, due ? channel.flights.front().sent_at : kNever);
+Instant owes_since(const OriginChannel& channel, const EndpointQueue& queue) {
+  for (auto at = channel.flights.head(); at != channel.flights.tail(); ++at) {
+    const Flight& flight = channel.flights[at];
+    const Range open = queue.skip_settled(flight.range);
+    // What was sent ahead of its barrier may well have arrived, and be held.
+    if (!open.empty() && queue[open.begin].barrier <= queue.floor()) {
+      return std::min(channel.probe_sent_at, flight.sent_at);
+    }
+  }
+  return channel.probe_sent_at;
 }
 
 }  // namespace
@@ -152,7 +158,7 @@ void LaneTable::handle_welcome(OriginChannel& channel, bool kept_is_busy, Instan
 }
 
 void LaneTable::handle_report(OriginChannel& witness, std::span<const std::uint32_t> quiet_us,
-                              Sequence floor, Instant now) {
+                              const EndpointQueue& queue, Instant now) {
   const Instant asked_at = std::min(now, std::exchange(witness.probe_sent_at, kNever));
   witness.probe_wanted_at = kNever;
   witness.probe_queued = false;
@@ -170,7 +176,7 @@ void LaneTable::handle_report(OriginChannel& witness, std::span<const std::uint3
     if (!works(channel) || channel == &witness || channel->drained_at > asked_at - patience)
       continue;
     if (std::chrono::microseconds(quiet_us[at]) >= patience &&
-        std::max(owes_since(*channel, floor), channel->heard_at) <= asked_at - patience) {
+        std::max(owes_since(*channel, queue), channel->heard_at) <= asked_at - patience) {
       channel->accused = true;
       wake(*channel);
     }

@@ -11,6 +11,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/endpoint_queue.hpp"
 #include "protocol/origin_channel.hpp"
 #include "protocol/sequence_set.hpp"
 #include "protocol/tuning.hpp"
@@ -41,7 +42,7 @@ class LaneTable {
   void handle_welcome(OriginChannel& channel, bool kept_is_busy, Instant now);
   /// `witness` answered a probe, and says how long each lane has been quiet.
   void handle_report(OriginChannel& witness, std::span<const std::uint32_t> quiet_us,
-                     Sequence floor, Instant now);
+                     const EndpointQueue& queue, Instant now);
   /// Takes the channel's work away until it answers a probe.
   void silence(OriginChannel& channel, Instant now);
   /// Gives the connection up as failed.

@@ -93,6 +93,7 @@ class Origin {
   [[nodiscard]] Range next_run();
   [[nodiscard]] bool may_leave(Sequence sequence, const OriginChannel& channel) const;
   [[nodiscard]] bool carries_all_earlier_work(const OriginChannel& channel) const;
+  [[nodiscard]] std::size_t window_bytes() const;
   [[nodiscard]] std::size_t flight_bytes() const;
   void compose(OriginChannel& channel);
   void compose_hello(OriginChannel& channel);
@@ -129,6 +130,7 @@ class Origin {
   Sequence unsent_ = Sequence::first;  // Nothing from here on has ever left.
   std::uint64_t unsent_bytes_ = 0;
   std::size_t unflushed_bytes_ = 0;  // Sent since we last asked for an acknowledgement.
+  Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.
   LaneId last_lane_{};
 
   // Both start when work begins to wait.

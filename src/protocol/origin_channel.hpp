@@ -15,7 +15,7 @@ namespace stile::protocol {
 /// A bundle that a channel has taken and the target has not acknowledged.
 struct Flight {
   Range range;
-  Sequence barrier{};  ///< Of its first operation.
+
   std::size_t bytes = 0;
   Instant sent_at = kNever;  ///< When the socket was first offered it.
 };

@@ -84,7 +84,13 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   incarnation_ = welcome->incarnation;
   session_ = welcome->session;
   queue_.acknowledge_reset();
-  lanes_.handle_welcome(channel, welcome->verdict == wire::Verdict::welcome_but_busy, now);
+  const bool busy = welcome->verdict == wire::Verdict::welcome_but_busy;
+  // The connection that this one replaces may have been stuck behind a frame that
+  // the target had no room for. So fall back on the flush, which needs none.
+  if (const OriginChannel* old = lanes_.other(channel); old != nullptr && old->is_up() && !busy) {
+    cautious_until_ = unsent_;
+  }
+  lanes_.handle_welcome(channel, busy, now);
   // A target that is still working through our bytes is alive.
   if (channel.is_closed()) answered_at_ = std::max(answered_at_, now);
   return true;
@@ -113,7 +119,7 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
   std::array<std::uint32_t, kMaxLanes> quiet_us{};
   quiet_us.fill(UINT32_MAX);
   std::memcpy(quiet_us.data(), body.data(), body.size());
-  lanes_.handle_report(channel, quiet_us, queue_.floor(), now);
+  lanes_.handle_report(channel, quiet_us, queue_, now);
   return true;
 }
 

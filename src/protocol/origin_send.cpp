@@ -31,6 +31,7 @@ bool Origin::may_leave(Sequence sequence, const OriginChannel& channel) const {
   if (operation.barrier <= queue_.floor()) return true;
   // A get may be reissued until its reply is here, and must not read newer data.
   if (operation.opcode == Opcode::get || queue_.oldest_open_get() < operation.barrier) return false;
+  if (tuning_.send_ahead && queue_.floor() >= cautious_until_) return true;
   // The weak fence: a connection keeps its own bytes in order.
   return !operation.is_bulk() && carries_all_earlier_work(channel);
 }
@@ -46,15 +47,20 @@ Range Origin::next_run() {
   SequenceSet& orphans = lanes_.orphans();
   orphans.erase_below(queue_.floor());
   while (!orphans.empty()) {
-    Range run = orphans.ranges().front();
-    while (!run.empty() && queue_.is_settled(run.begin)) ++run.begin;
+    const Range run = queue_.skip_settled(orphans.ranges().front());
     orphans.erase_below(run.begin);
     if (!run.empty()) return {run.begin, std::min(run.end, rejected_)};
   }
   STILE_RARE_IF(flight_bytes() >= tuning_.window_bytes, "origin: window full");
-  if (flight_bytes() >= tuning_.window_bytes) return {};
+  if (flight_bytes() >= window_bytes()) return {};
   return {unsent_,
           std::min({queue_.tail(), rejected_, queue_.floor() + tuning_.window_operations})};
+}
+
+// What is in flight sits in kernel buffers, and the less of it there is, the
+// likelier it is to be still in a cache when the target reads it.
+std::size_t Origin::window_bytes() const {
+  return tuning_.window_bytes * std::min<std::size_t>(1 + lanes_.round_trip() / 500us, 4);
 }
 
 std::size_t Origin::flight_bytes() const {
@@ -71,8 +77,7 @@ void Origin::invite_lanes(OriginChannel* running) {
   const auto lanes = lanes_.lanes();
   std::size_t wanted = lanes.size();
   if (run.begin == unsent_) {
-    const auto bytes =
-        std::min<std::uint64_t>(unsent_bytes_, tuning_.window_bytes - flight_bytes());
+    const auto bytes = std::min<std::uint64_t>(unsent_bytes_, window_bytes() - flight_bytes());
     wanted = std::max<std::size_t>(1, (bytes + tuning_.bundle_bytes / 2) / tuning_.bundle_bytes);
   }
 
@@ -203,10 +208,10 @@ void Origin::compose_bundle(OriginChannel& channel) {
   // The flush rides on the data. One acknowledgement, on whichever lane finishes
   // last, answers for all the lanes that carried the epoch.
   const Flight flight{.range = {run.begin, end},
-                      .barrier = queue_[run.begin].barrier,
+
                       .bytes = frame_bytes + payload_bytes};
   unflushed_bytes_ += flight.bytes;
-  const bool flush = awaited || !more() || unflushed_bytes_ >= tuning_.window_bytes / 4;
+  const bool flush = awaited || !more() || unflushed_bytes_ >= window_bytes() / 4;
   if (flush) unflushed_bytes_ = 0;
   channel.output.overwrite(
       frame_at,

@@ -51,8 +51,9 @@ class Target {
 
   /// Where to read to, in order. If anywhere, end_read() must follow, with zero
   /// if nothing was there. If nowhere, the driver leaves the socket alone until
-  /// the next wakeup. It calls this after every wakeup, with or without bytes.
-  [[nodiscard]] std::span<const MutableBytes> begin_read(TargetChannel& channel);
+  /// the next wakeup, or until the channel's `parked_until` (which end_read() may
+  /// set too). It calls this after every wakeup, with or without bytes.
+  [[nodiscard]] std::span<const MutableBytes> begin_read(TargetChannel& channel, Instant now);
   void end_read(TargetChannel& channel, std::size_t count, Instant now);
 
   /// What to write, to be asked after every wakeup and every read. If anything,
@@ -83,7 +84,8 @@ class Target {
   void wake(TargetChannel& channel);
 
   // target_receive.cpp: from bytes to operations. False means "cannot go on for now".
-  void advance(TargetChannel& channel);
+  void advance(TargetChannel& channel, Instant now);
+  void reconsider_parking(TargetChannel& channel);
   [[nodiscard]] bool take_frame(TargetChannel& channel);
   [[nodiscard]] bool open_bundle(TargetChannel& channel, const wire::Frame& frame);
   [[nodiscard]] bool confirm(Sequence confirmed);

@@ -37,6 +37,10 @@ Target::Destination Target::destination(TargetChannel& channel, const Arrival& p
   STILE_RARE_IF(channel.received_bytes > 0 && !is_wanted(put), "target: half a put is unwanted");
   if (!channel.staging && !is_wanted(put)) return {Kind::discard};
   if (!channel.staging && !is_ready(put)) {
+    if (channel.composed_at >= channel.gave_up_on) {
+      channel.wait = Wait::barrier;
+      return {Kind::wait};
+    }
     channel.staging = held_.reserve(put);
     if (!channel.staging) {
       STILE_RARE("target: no room to stage a put");

@@ -14,7 +14,7 @@
 
 namespace stile::protocol {
 
-/// Drivers read `state` and `wait`, and own `driver`. The rest is the protocol's.
+/// Drivers read `state`, `wait` and `parked_until`, and own `driver`. The rest is the protocol's.
 struct TargetChannel {
   enum class State : std::uint8_t {
     greeted,  ///< The welcome has yet to be sent.
@@ -26,9 +26,10 @@ struct TargetChannel {
   /// Why the channel is leaving bytes in its socket.
   enum class Wait : std::uint8_t {
     none,
-    twin,    ///< Another lane is in the middle of a write of the same put.
-    memory,  ///< The next operation is early, and there is no room to hold it.
-    output,  ///< The origin is not taking its replies.
+    barrier,  ///< The next put is early, and its turn should come soon.
+    twin,     ///< Another lane is in the middle of a write of the same put.
+    memory,   ///< The next operation is early, and there is no room to hold it.
+    output,   ///< The origin is not taking its replies.
   };
 
   TargetChannel(const wire::Hello& greeting, Regions& regions) : hello(greeting), pins(regions) {}
@@ -43,7 +44,12 @@ struct TargetChannel {
   std::size_t next = 0;                         ///< The arrivals before this are dealt with.
   std::size_t received_bytes = 0;               ///< Of that one's payload.
   std::optional<HeldOperations::Held> staging;  ///< Where that payload is going, if it is early.
+  Sequence composed_at{};                       ///< The origin's floor when it composed the bundle.
   Wait wait = Wait::none;
+  Instant parked_until = kNever;  ///< When a wait for a barrier is thought over.
+  /// The barrier that it gave up waiting for. It stages, rather than waits with,
+  /// all that the origin composed before learning that this was met.
+  Sequence gave_up_on{};
 
   // The read under way.
   ByteQueue input;

@@ -17,13 +17,31 @@ constexpr std::size_t kMaxPayloadSlices = 64;
 
 }  // namespace
 
-std::span<const MutableBytes> Target::begin_read(TargetChannel& channel) {
+std::span<const MutableBytes> Target::begin_read(TargetChannel& channel, Instant now) {
   channel.slices.clear();
   if (!channel.is_open()) return {};
-  advance(channel);
+  if (now >= channel.parked_until) reconsider_parking(channel);
+  advance(channel, now);
   if (channel.is_open() && channel.wait == Wait::none) plan_read(channel);
   channel.reading = !channel.slices.empty();
   return channel.slices;
+}
+
+// An early put is best left in the socket, which is as good a buffer as any. But
+// what it waits for may have been reissued behind it. So unless another lane is
+// visibly at work, the channels start setting puts aside, and read on.
+void Target::reconsider_parking(TargetChannel& channel) {
+  channel.parked_until = kNever;
+  const bool progress = std::any_of(channels_.begin(), channels_.end(), [&](const auto& other) {
+    if (other->wait != Wait::barrier) return is_busy(*other);
+    return other->is_open() && is_ready(other->arrivals[other->next]);
+  });
+  if (progress) return;
+  for (const auto& parked : channels_) {
+    if (parked->wait != Wait::barrier) continue;
+    parked->gave_up_on = parked->arrivals[parked->next].barrier;
+    if (parked.get() != &channel) wake(*parked);
+  }
 }
 
 void Target::plan_read(TargetChannel& channel) {
@@ -82,11 +100,11 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
   if (count == channel.slices.back().size()) {
     channel.lookahead_bytes = std::min(8 * count, kLongLookahead);
   }
-  advance(channel);
+  advance(channel, now);
 }
 
 // Works through what has been read, until more is needed or something is in the way.
-void Target::advance(TargetChannel& channel) {
+void Target::advance(TargetChannel& channel, Instant now) {
   channel.wait = Wait::none;
   for (bool going = true; going && channel.is_open();) {
     if (!channel.in_bundle()) {
@@ -97,6 +115,8 @@ void Target::advance(TargetChannel& channel) {
       going = take_small(channel, arrival);
     }
   }
+  const bool parked = channel.wait == Wait::barrier;
+  channel.parked_until = parked ? std::min(channel.parked_until, now + tuning_.park_for) : kNever;
   follow_up(channel);
 }
 
@@ -133,6 +153,7 @@ bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame) {
   // The window bounds all that this origin can make us remember.
   const Sequence last = channel.arrivals.back().sequence;
   if (last >= confirmed_ + wire::kWindowOperations) return false;
+  channel.composed_at = bundle->confirmed;
   if (frame.header.flush != 0) flushes_.insert(last);
   if (std::any_of(channel.arrivals.begin(), channel.arrivals.end(),
                   [](const Arrival& arrival) { return arrival.is_bulk(); })) {

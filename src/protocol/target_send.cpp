@@ -108,7 +108,7 @@ bool Target::is_busy(const TargetChannel& channel) const {
   if (!channel.is_open() || channel.wait == Wait::memory || channel.wait == Wait::output) {
     return false;
   }
-  return channel.reading || channel.wait == Wait::twin || host_.sockets.has_unread_bytes(channel);
+  return channel.reading || channel.is_waiting() || host_.sockets.has_unread_bytes(channel);
 }
 
 }  // namespace stile::protocol

@@ -41,16 +41,24 @@ inline constexpr Duration kHeartbeat = 50ms;
 /// What the simulator shrinks to reach rare paths, and benchmarks vary.
 struct Tuning {
   /// With no progress for this long, an endpoint probes its lanes.
-  Duration probe_after = 10ms;
+  Duration probe_after = 1ms;
   /// A lane that has delivered nothing for this long, though it was given bytes
   /// and its siblings answer, loses its work to them.
-  Duration reissue_after = 100ms;
+  Duration reissue_after = 700us;
+
+  /// Operations leave before their flush is over, and the target holds them to
+  /// their barrier. Otherwise they wait in the endpoint's queue.
+  bool send_ahead = true;
+  /// How long a target leaves an early put in its socket, in the hope of saving a
+  /// copy, before it sets it aside to see what is behind.
+  Duration park_for = 1ms;
 
   /// Large puts and gets are cut at multiples of this. At most wire::kMaxPieceBytes.
   std::size_t piece_bytes = 64 << 10;
   /// What a lane takes from the queue at a time.
   std::size_t bundle_bytes = 256 << 10;
-  /// An endpoint's unacknowledged bytes and operations.
+  /// An endpoint's unacknowledged bytes and operations. A long round trip stretches
+  /// the first, up to fourfold.
   std::size_t window_bytes = 8 << 20;
   std::size_t window_operations = 1 << 16;
 
