@@ -63,7 +63,8 @@ void Application::issue_handoff() {
   }
   Request add = draw_atomic();
   add.atomic = AtomicOp::add;
-  node_.fence();
+  add.release = random_.one_in(scenario_.release_odds);
+  if (!add.release) node_.fence();
   issue(add);
 }
 
@@ -91,6 +92,7 @@ Request Application::draw_atomic() {
   const std::uint64_t width = random_.pick({4, 8});
   return {.opcode = random_.pick({Opcode::atomic, Opcode::fetch}),
           .atomic = static_cast<AtomicOp>(random_.between(0, protocol::raw(AtomicOp::bit_xor))),
+          .release = random_.one_in(2 * scenario_.release_odds),
           .at = {draw_key(), width * random_.below(3)},
           .length = width,
           .operand = random_.one_in(2) ? random_.bits() : random_.below(3),

@@ -41,7 +41,7 @@ protocol::Request Ledger::issue(protocol::Request request) {
   const std::size_t first = pieces_.size();
   const std::size_t piece_bytes = transfer ? world_.scenario.tuning.piece_bytes : request.length;
   for (std::size_t done = 0; done == 0 || done < request.length; done += piece_bytes) {
-    Piece piece{request, calls_.size(), epoch_, contents.data() + done};
+    Piece piece{request, calls_.size(), request.release ? first : epoch_, contents.data() + done};
     piece.request.length = std::min(piece_bytes, request.length - done);
     piece.request.local += done;
     if (transfer) piece.request.operand = request.length - done - piece.request.length;

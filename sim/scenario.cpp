@@ -29,6 +29,7 @@ void draw_workload(Scenario& scenario, Random& random) {
   scenario.get_odds = random.pick({0, 2, 6, 20});
   scenario.atomic_odds = random.pick({0, 1, 2, 2, 6});
   scenario.fence_odds = random.pick({0, 1, 3, 3, 12});
+  scenario.release_odds = random.pick({0, 1, 3});
   scenario.tag_odds = random.pick({1, 3, 20});
   scenario.mistake_odds = random.pick({0, 0, 0, 15, 100});
 }
@@ -71,9 +72,11 @@ void draw_tuning(Scenario& scenario, Random& random) {
     shrink(scenario.budget_bytes, 2, 1 << 10, 64 << 10);
     shrink(tuning.unsent_reply_bytes, 2, 1, 8 << 10);
   }
-  if (!random.one_in(3)) {
+  tuning.send_ahead = !random.one_in(3);
+  if (random.one_in(2)) tuning.park_for = random.spread(10us, 10ms);
+  if (random.one_in(2)) {
     tuning.probe_after = random.spread(200us, 10ms);
-    tuning.reissue_after = random.spread(100us, 20ms);
+    tuning.reissue_after = random.spread(100us, 100ms);
   }
 }
 
@@ -114,12 +117,14 @@ std::string Scenario::to_string() const {
   return fmt::format(
       "{}; {} origins, {} requests each; fallbacks [{}], latencies [{}], sockets of {}\n"
       "pieces of {}, bundles of {}, window of {} bytes and {} operations\n"
-      "held {}, budget {}, unsent replies {}; probe after {}, reissue after {}",
+      "held {}, budget {}, unsent replies {}; probe after {}, reissue after {}\n"
+      "send ahead: {}, parking for {}",
       kWeatherNames.at(protocol::raw(weather)), origins, requests,
       fmt::join(std::vector<int>(fallbacks.begin(), fallbacks.end()), " "),
       fmt::join(latencies, " "), socket_bytes, tuning.piece_bytes, tuning.bundle_bytes,
       tuning.window_bytes, tuning.window_operations, tuning.held_bytes, budget_bytes,
-      tuning.unsent_reply_bytes, tuning.probe_after, tuning.reissue_after);
+      tuning.unsent_reply_bytes, tuning.probe_after, tuning.reissue_after, tuning.send_ahead,
+      tuning.park_for);
 }
 
 }  // namespace stile::sim

@@ -64,6 +64,7 @@ struct Scenario {
   unsigned get_odds = 0;
   unsigned atomic_odds = 0;
   unsigned fence_odds = 0;
+  unsigned release_odds = 0;
   unsigned tag_odds = 0;
   unsigned mistake_odds = 0;
 

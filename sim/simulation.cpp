@@ -8,7 +8,7 @@ namespace stile::sim {
 namespace {
 
 constexpr Duration kLongestStorm = 5s;
-/// After the last fault has ended. Generous, since the slowest scenarios are very slow.
+/// After the last fault has ended. Each request is allowed a round trip besides.
 constexpr Duration kTimeToDrain = 120s;
 /// For the run that loops while its clock stands still.
 constexpr std::uint64_t kMaxSteps = 20'000'000;
@@ -82,7 +82,9 @@ class Simulation {
   [[nodiscard]] Instant time_limit() const {
     Instant sound_from = world_.now();
     for (const Impairment& each : world_.impairments) sound_from = std::max(sound_from, each.until);
-    return sound_from + kTimeToDrain;
+    const auto& latencies = world_.scenario.latencies;
+    const Duration round_trip = 3 * *std::max_element(latencies.begin(), latencies.end());
+    return sound_from + kTimeToDrain + round_trip * static_cast<int>(world_.scenario.requests);
   }
 
   void drain(Checker checker) {

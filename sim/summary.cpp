@@ -8,7 +8,7 @@ namespace {
 constexpr std::uint64_t kSeedsForStatistics = 50'000;
 /// Of the runs with slow threads and a sound network. Some are unavoidable: a thread
 /// that stops just before it answers looks like a lane that has lost the answer.
-constexpr std::uint64_t kNeedlessReissuePercent = 5;
+constexpr std::uint64_t kNeedlessReissuePercent = 3;
 
 }  // namespace
 

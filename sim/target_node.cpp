@@ -70,7 +70,7 @@ class TargetNode::Inbound final : public Task, Witness {
       over |= socket.hung_up() && (blocked_ || !reading_);
       if (again || over) continue;
       if (std::exchange(trim_wanted, false)) target().trim(*channel_);
-      co_await sleep();
+      co_await sleep(channel_->parked_until);
     }
     co_await preemption();
     detach();
@@ -97,7 +97,7 @@ class TargetNode::Inbound final : public Task, Witness {
   }
 
   std::span<const MutableBytes> begin_read() {
-    const std::span<const MutableBytes> slices = target().begin_read(*channel_);
+    const std::span<const MutableBytes> slices = target().begin_read(*channel_, world_.now());
     if (!slices.empty()) ++node_.reads_under_way_;
     if (channel_->is_waiting()) trace("waits, for reason", raw(channel_->wait));
     pass_on_wakeups();
