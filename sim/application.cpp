@@ -21,6 +21,11 @@ Routine Application::run() {
     draining_ = random_.one_in(4);
     co_await sleep(draining_ ? kNever
                              : world_.now() + random_.spread(1us, scenario_.longest_think));
+    if (scenario_.weather == Weather::stormy && random_.one_in(20)) {
+      node_.disconnect();
+      draining_ = false;
+      co_await sleep(world_.now() + random_.spread(1us, scenario_.longest_think));
+    }
   }
   draining_ = true;
   while (!node_.ledger.drained()) co_await sleep();

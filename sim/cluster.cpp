@@ -33,7 +33,7 @@ void Cluster::strike(Fault fault) {
   } else if (fault == Fault::crash) {
     crash(random_.one_in(2) ? 0ns : span);
   } else if (fault == Fault::forget) {
-    forget(origin);
+    to_forget_ = &origin;
   } else if (fault == Fault::revoke) {
     revoke();
   } else if (fault == Fault::pause && !target.process.paused() && random_.one_in(2)) {
@@ -50,7 +50,12 @@ void Cluster::strike(Fault fault) {
 void Cluster::impair_lanes(Fault fault, Duration span) {
   // Long enough for an endpoint to give up on a peer that answers, and does no more.
   if (fault == Fault::narrowing && random_.one_in(400)) span = 32s;
-  const auto lanes = static_cast<unsigned>(random_.one_in(3) ? ~0U : random_.bits());
+  unsigned fabric = 0;
+  for (std::size_t lane = 0; lane < world_.scenario.lanes(); ++lane) {
+    fabric |= world_.scenario.fallbacks[lane] ? 0 : 1U << lane;
+  }
+  const auto some = static_cast<unsigned>(random_.bits());
+  const unsigned lanes = random_.pick({some, some, fabric, Impairment::kAllLanes});
   const unsigned deaf_sides = fault == Fault::outage ? random_.pick({1, 2, 3, 3}) : 0;
   world_.trace("fault: lanes {:06b} {} for {} us", lanes & 0x3fU,
                std::array{"narrow", "lose replies", "lose requests", "are down"}.at(deaf_sides),
@@ -79,8 +84,9 @@ void Cluster::crash(Duration down) {
   for (OriginNode& origin : origins) origin.ledger.excuse_restart();
 }
 
-void Cluster::forget(OriginNode& origin) {
-  if (!targets.back().forget(origin.index)) return;
+void Cluster::follow_up() {
+  if (to_forget_ == nullptr || !targets.back().forget(to_forget_->index)) return;
+  OriginNode& origin = *std::exchange(to_forget_, nullptr);
   world_.trace("fault: the target forgets origin {}", origin.index);
   STILE_RARE_IF(!origin.engaged(), "cluster: idle session forgotten");
   if (origin.engaged()) origin.ledger.excuse_restart();

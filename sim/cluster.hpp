@@ -13,6 +13,8 @@ class Cluster {
   explicit Cluster(World& world);
 
   void strike(Fault fault);
+  /// Carries out a fault that has been waiting for its chance.
+  void follow_up();
   /// Lets a frozen origin go on.
   void thaw();
   [[nodiscard]] bool is_frozen(std::size_t origin) const { return frozen_ && origin == 0; }
@@ -25,7 +27,7 @@ class Cluster {
   Task* accept(Socket& socket, OriginNode& origin);
   void impair_lanes(Fault fault, Duration span);
   void crash(Duration down);
-  void forget(OriginNode& origin);
+
   void revoke();
   void meddle(OriginNode& origin, Fault fault, Duration span);
 
@@ -34,6 +36,7 @@ class Cluster {
   Keys keys_;
   Network network_;
   Instant down_until_{};
+  OriginNode* to_forget_ = nullptr;
   bool frozen_ = false;
 };
 

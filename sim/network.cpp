@@ -1,6 +1,7 @@
 #include "sim/network.hpp"
 
 #include <cstring>
+#include <utility>
 
 #include "sim/markers.hpp"
 
@@ -59,6 +60,15 @@ void Socket::close() {
   peer_.send_here(Packet::Kind::end, 0);
 }
 
+void Socket::stall() {
+  if (hung_up_ || stalled_until_ > world_.now()) return;
+  world_.trace("fault: lane {} stalls in mid-put, at byte {}", lane_, consumed_);
+  world_.impair(0ns, 1U << lane_);
+  withheld_ = std::exchange(arrived_, consumed_);
+  stalled_until_ = world_.now() + world_.random.spread(1ms, 200ms);
+  world_.clock.schedule(*this, stalled_until_);
+}
+
 bool Socket::unstall() {
   if (stalled_until_ <= world_.now()) return false;
   stalled_until_ = {};
@@ -80,6 +90,7 @@ void Socket::send_here(Packet::Kind kind, std::uint64_t end) {
 }
 
 void Socket::act() {
+  if (world_.now() >= stalled_until_ && !hung_up_) arrived_ = std::max(arrived_, withheld_);
   while (!packets_.empty() && !closed_ && !hung_up_) {
     const Packet packet = packets_.front();
     if (const Instant at = std::max(packet.at, stalled_until_); at > world_.now()) {

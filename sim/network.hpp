@@ -40,6 +40,8 @@ class Socket final : public Actor {
   /// What we have written may still arrive, or not; and the peer may never hear of it.
   void close();
 
+  /// Stalls at the next byte to be read, as if those after it had not arrived yet.
+  void stall();
   /// Ends a stall now. False if there is none.
   bool unstall();
 
@@ -75,6 +77,7 @@ class Socket final : public Actor {
   std::vector<std::byte> bytes_;  // Those up to `sent_`, back to `consumed_` at least.
   std::uint64_t sent_ = 0;
   std::uint64_t arrived_ = 0;
+  std::uint64_t withheld_ = 0;  // What will have arrived once the stall is over.
   std::uint64_t consumed_ = 0;
   protocol::Ring<Packet> packets_;
   Instant stalled_until_{};

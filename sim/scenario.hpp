@@ -30,7 +30,7 @@ enum class Fault : std::uint8_t {
   pause,       ///< Either process is stopped for a while.
   freeze,      ///< One origin is stopped until all the others have finished.
   crash,       ///< The target dies, and is replaced.
-  forget,      ///< The target forgets sessions that have no connection.
+  forget,      ///< The target forgets a session, as soon as it has no connection.
   revoke,      ///< A key is revoked, and its memory registered under another.
   cancel,      ///< Origin::cancel().
   reset,       ///< Origin::reset().
@@ -75,7 +75,7 @@ struct Scenario {
 
   // Faults.
   unsigned trap_odds = 0;    ///< For each direction of each connection.
-  unsigned ambush_odds = 0;  ///< For each read into a region: stalls end just then.
+  unsigned ambush_odds = 0;  ///< For each read: a stall begins or ends just then.
   std::vector<Fault> faults;
   std::size_t strikes = 0;
   unsigned strike_odds = 0;  ///< For each step.

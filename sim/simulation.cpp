@@ -63,6 +63,7 @@ class Simulation {
     const Scenario& scenario = world_.scenario;
     std::size_t strikes = scenario.faults.empty() ? 0 : scenario.strikes;
     while (world_.now() < Clock::kStart + kLongestStorm && step()) {
+      cluster_.follow_up();
       if (strikes == 0 || !world_.random.one_in(scenario.strike_odds)) continue;
       --strikes;
       cluster_.strike(scenario.faults[world_.random.below(scenario.faults.size())]);

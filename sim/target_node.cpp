@@ -104,12 +104,13 @@ class TargetNode::Inbound final : public Task, Witness {
     return slices;
   }
 
-  // The worst moment for a stalled lane to come back is when another has just been
-  // given a place in a region. Chance alone seldom finds it.
+  // The worst moment for a lane to stall is while it is setting a put aside, and the worst
+  // for it to come back is when another has just been given a place in a region. Chance
+  // alone seldom finds both.
   Duration ambush() {
-    if (channel_->writing.empty() || !world_.faults_allowed ||
-        !world_.random.one_in(world_.scenario.ambush_odds))
-      return 0ns;
+    if (!world_.faults_allowed || !world_.random.one_in(world_.scenario.ambush_odds)) return 0ns;
+    if (channel_->staging && world_.random.one_in(2)) socket.stall();
+    if (channel_->writing.empty()) return 0ns;
     bool any = false;
     for (const auto& other : node_.connections_) {
       any |= !other->finished() && other.get() != this && other->socket.unstall();

@@ -84,7 +84,7 @@ def main():
         return
 
     build_dir = options.build.resolve()
-    subprocess.run(["ninja", "--quiet", "-C", build_dir, "stile-sim"], check=True)
+    subprocess.run(["ninja", "-C", build_dir, "stile-sim"], check=True)
     listing = ["ninja", "-C", build_dir, "-t", "commands", "stile-sim"]
     commands = subprocess.check_output(listing, text=True).splitlines()
     row = "{:<30}{:<14}{:>7}  {}"
