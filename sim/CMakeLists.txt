@@ -15,7 +15,7 @@ target_link_libraries(stile-sim PRIVATE stile_sim)
 if(STILE_SANITIZE)
   set(seeds 5000)
 else()
-  set(seeds 40000)
+  set(seeds 50000)
 endif()
 add_test(NAME sim.ThePromisesHoldUnderSimulatedFaults COMMAND stile-sim --seeds ${seeds} --threads 4)
 add_test(NAME sim.ASeedReplaysExactly COMMAND bash -c
@@ -23,3 +23,9 @@ add_test(NAME sim.ASeedReplaysExactly COMMAND bash -c
     alone=$(for seed in {1..20}; do trace --seeds 1 --first $seed; done)
     test -n "$alone" && test "$alone" = "$(trace --seeds 20)"]] $<TARGET_FILE:stile-sim>)
 set_tests_properties(sim.ThePromisesHoldUnderSimulatedFaults PROPERTIES PROCESSORS 4 TIMEOUT 600)
+
+find_package(Python3 3.11 COMPONENTS Interpreter)
+if(Python3_FOUND)
+  add_test(NAME sim.EveryPlantedBugStillApplies
+           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/planted --edits-only)
+endif()

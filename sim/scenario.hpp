@@ -16,6 +16,8 @@ namespace stile::sim {
 
 using namespace std::chrono_literals;
 
+inline constexpr Duration kLongestShortDelay = 200us;
+
 enum class Weather : std::uint8_t {
   calm,    ///< Threads are delayed by microseconds, and nothing else goes wrong.
   slow,    ///< Threads and processes also stop for long. The network is sound.
@@ -83,6 +85,10 @@ struct Scenario {
 
   [[nodiscard]] static Scenario draw(Random& random);
   [[nodiscard]] std::size_t lanes() const { return fallbacks.size(); }
+  [[nodiscard]] bool has_slow_threads() const {
+    return weather != Weather::calm ||
+           (short_delay_odds != 0 && tuning.reissue_after < 2 * kLongestShortDelay);
+  }
   [[nodiscard]] std::string to_string() const;
 };
 

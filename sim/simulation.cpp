@@ -102,8 +102,9 @@ class Simulation {
     }
   }
 
+  // Where a thread can be away for longer than the origin's patience, the Summary judges.
   void check_thrift() {
-    if (world_.scenario.weather != Weather::calm || !should_not_reissue()) return;
+    if (world_.scenario.has_slow_threads() || !should_not_reissue()) return;
     const std::uint64_t reissued = counters().reissued_operations;
     world_.require(reissued == 0, Checker::thrift, "{} operations were reissued without a fault",
                    reissued);
@@ -127,7 +128,7 @@ Outcome simulate(std::uint64_t seed, bool trace) {
           .steps = simulation.steps(),
           .simulated = world.now() - Clock::kStart,
           .counters = simulation.counters(),
-          .should_not_reissue = simulation.should_not_reissue(),
+          .slow_but_sound = world.scenario.has_slow_threads() && simulation.should_not_reissue(),
           .reached = rare_branches_reached};
 }
 

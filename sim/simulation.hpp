@@ -16,7 +16,8 @@ struct Outcome {
   std::uint64_t steps = 0;
   Duration simulated{};
   Counters counters;  ///< Of the origins.
-  bool should_not_reissue = false;
+  /// Nothing but its threads could have caused a reissue.
+  bool slow_but_sound = false;
   RareBranches reached{};
 };
 

@@ -8,7 +8,7 @@ namespace {
 constexpr std::uint64_t kSeedsForStatistics = 50'000;
 /// Of the runs with slow threads and a sound network. Some are unavoidable: a thread
 /// that stops just before it answers looks like a lane that has lost the answer.
-constexpr std::uint64_t kNeedlessReissuePercent = 3;
+constexpr std::uint64_t kNeedlessReissuePercent = 1;
 
 }  // namespace
 
@@ -20,7 +20,7 @@ void Summary::add(std::uint64_t seed, const Outcome& outcome) {
   totals.counters += outcome.counters;
   for (std::size_t at = 0; at < reached_.size(); ++at) reached_[at] += outcome.reached[at] ? 1 : 0;
 
-  if (outcome.weather == Weather::slow && outcome.should_not_reissue) {
+  if (outcome.slow_but_sound) {
     ++slow_but_sound_;
     if (outcome.counters.reissued_operations > 0) reissued_needlessly_.add(seed, {});
   }

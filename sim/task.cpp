@@ -63,7 +63,9 @@ Duration Task::draw_delay() {
     world_.impair(span);
     return span;
   }
-  return world_.random.one_in(scenario.short_delay_odds) ? world_.random.spread(1us, 200us) : 0ns;
+  return world_.random.one_in(scenario.short_delay_odds)
+             ? world_.random.spread(1us, kLongestShortDelay)
+             : 0ns;
 }
 
 }  // namespace stile::sim
