@@ -19,3 +19,29 @@ A shared region's creator holds a lock on its file, to show that it lives. The l
 the descriptor that was mapped, so it lasted as long as the mapping, and the kernel may free a large
 process's memory after its parent has seen it die. The successor then said "in use". The mapping now
 comes from a second descriptor. Found by `tools.Agent.StartsAgainOverWhatAKilledOneLeft` under TSan.
+
+## One slow handshake could fail a peer that was well
+
+The round trip that the timers allow for is the shortest seen. If the only sample had a pause in it,
+of either process, it could exceed 2 s, and the deadline passed before the first probe or redial: a
+connection that then went silent gave `peer_failed` while a new one would have worked at once. Samples
+are now capped at 100 ms. Found by the simulator's deadline checker, in about one seed of 70,000 (37296
+at the time; seeds change with the code).
+
+## A fabric that passed only small packets kept the fallback idle
+
+Its lanes lost their work, were redialled, answered a probe and took the work again, so a sound
+fallback never carried any, and after 30 s the peer failed. After 2 s without progress the fallback now
+carries data too. Found by the simulator's deadline checker (seeds 126474 and 135652).
+
+## A get that failed could leave earlier operations unacknowledged
+
+The flush that covered them was the get's own or a later one, and the floor never passes a failed get.
+The error waited for the next probe. Found by the simulator's thrift checker (seed 82869).
+
+## Slow threads made sound lanes lose their work
+
+A lane was taken for silent when the origin's thread was slow to refill a socket that had drained, or
+the target's was slow to write an answer. Neither counts against the lane now. Found by the simulator's
+thrift checker (seeds 256, 2389 and 816651). With heavy thread delays, 0.4% of runs still reissue
+something: a target that is slow to refill its socket cannot know that it has drained.

@@ -27,5 +27,5 @@ set_tests_properties(sim.ThePromisesHoldUnderSimulatedFaults PROPERTIES PROCESSO
 find_package(Python3 3.11 COMPONENTS Interpreter)
 if(Python3_FOUND)
   add_test(NAME sim.EveryPlantedBugStillApplies
-           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/planted --edits-only)
+           COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/planted --edits-only)
 endif()
