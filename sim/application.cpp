@@ -19,8 +19,10 @@ Routine Application::run() {
   while (issued_ < scenario_.requests) {
     issue_burst();
     draining_ = random_.one_in(4);
-    co_await sleep(draining_ ? kNever
-                             : world_.now() + random_.spread(1us, scenario_.longest_think));
+    // Not inside the co_await, where g++ 12 evaluates both arms, and so draws once more.
+    const Instant until =
+        draining_ ? kNever : world_.now() + random_.spread(1us, scenario_.longest_think);
+    co_await sleep(until);
     if (scenario_.weather == Weather::stormy && random_.one_in(20)) {
       node_.disconnect();
       draining_ = false;

@@ -78,9 +78,9 @@ void Memory::unpin(protocol::RegionView& view, bool signalled) {
 std::optional<Memory::Place> Memory::admit(Bytes touched, const protocol::Request& piece,
                                            bool atomic) {
   Registration* registration = find(piece.at.key);
-  const std::size_t offset = registration == nullptr
-                                 ? SIZE_MAX
-                                 : touched.data() - registration->memory.data() - piece.at.offset;
+  world_.require(registration != nullptr, Checker::integrity, "memory was touched under a bad key");
+  if (registration == nullptr) return std::nullopt;
+  const std::size_t offset = touched.data() - registration->memory.data() - piece.at.offset;
   if (!world_.require(offset <= piece.length && touched.size() <= piece.length - offset,
                       Checker::integrity, "an operation touched memory that it does not name") ||
       registration == nullptr ||

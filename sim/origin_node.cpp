@@ -69,8 +69,11 @@ class OriginNode::Outbound final : public Task {
         greeted_ = true;
       }
       if (std::exchange(trim_wanted, false)) protocol::Origin::trim(channel_);
-      const Suspension suspension = again ? preemption() : sleep();
-      co_await suspension;
+      if (again) {
+        co_await preemption();
+      } else {
+        co_await sleep();
+      }
     }
     co_await preemption();
     detach();
@@ -83,7 +86,7 @@ class OriginNode::Outbound final : public Task {
   }
 
   void dial() {
-    trace("dials, as connection", node_.connections_.size());
+    trace("dials");
     socket_ = &node_.network_.dial(raw(channel_.lane),
                                    [this](Socket& end) { far_end_ = node_.accept_(end, node_); });
     socket_->watch(*this);
@@ -98,12 +101,12 @@ class OriginNode::Outbound final : public Task {
   }
 
   void end_write(std::size_t count, Instant returned_at) {
-    if (world_.tracing && !channel_.flights.empty()) {
+    if (!channel_.flights.empty()) {
       const protocol::Range last = channel_.flights.back().range;
-      trace(fmt::format("(last bundle #{}..{}) has written", raw(last.begin), raw(last.end) - 1),
-            count);
+      trace("has written {}; its last bundle is #{}..{}", count, raw(last.begin),
+            raw(last.end) - 1);
     } else {
-      trace("has written", count);
+      trace("has written {}", count);
     }
     origin_.end_write(channel_, count, returned_at);
     node_.follow_up();
@@ -115,13 +118,13 @@ class OriginNode::Outbound final : public Task {
   }
 
   void end_read(std::size_t count, Instant returned_at) {
-    if (count > 0) trace("has read", count);
+    if (count > 0) trace("has read {}", count);
     if (count > 0 && channel_.is_up()) node_.deadline_checker_.answered(returned_at);
     const bool was_closed = channel_.is_closed();
     const bool was_up = channel_.is_up();
     const bool was_silent = channel_.silent;
     origin_.end_read(channel_, count, returned_at);
-    if (channel_.silent && !was_silent) trace("is silenced, after reading", count);
+    if (channel_.silent && !was_silent) trace("is silenced");
     if (channel_.is_closed() && !was_closed && !origin_.failure()) {
       world_.require(!was_up, Checker::spurious,
                      "the origin took one of the target's frames for malformed");
@@ -131,16 +134,18 @@ class OriginNode::Outbound final : public Task {
   }
 
   void detach() {
-    trace("is closed, in state", raw(channel_.state));
+    trace("is {}", channel_.is_closed() ? "closed" : "lost");
     origin_.handle_closed(channel_, world_.now());
     --node_.open_connections_;
     node_.follow_up();
     if (socket_ != nullptr) socket_->close();
   }
 
-  void trace(std::string_view what, std::size_t figure) const {
-    world_.trace("origin {}: lane {}.{} {} {}", node_.index, raw(channel_.lane),
-                 raw(channel_.generation), what, figure);
+  template <typename... Args>
+  void trace(fmt::format_string<const Args&...> format, const Args&... args) const {
+    if (!world_.tracing) return;
+    world_.trace("origin {}: lane {}.{} {}", node_.index, raw(channel_.lane),
+                 raw(channel_.generation), fmt::format(format, args...));
   }
 
   OriginNode& node_;

@@ -91,7 +91,7 @@ class TargetNode::Inbound final : public Task, Witness {
     target_ = &node_.session(origin_);
     channel_ = &target().handle_hello(hello);
     channel_->driver = this;
-    trace("says hello in era", raw(hello.era));
+    trace("says hello in era {}", raw(hello.era));
     pass_on_wakeups();
     return true;
   }
@@ -99,7 +99,7 @@ class TargetNode::Inbound final : public Task, Witness {
   std::span<const MutableBytes> begin_read() {
     const std::span<const MutableBytes> slices = target().begin_read(*channel_, world_.now());
     if (!slices.empty()) ++node_.reads_under_way_;
-    if (channel_->is_waiting()) trace("waits, for reason", raw(channel_->wait));
+    if (channel_->is_waiting()) trace("waits, for reason {}", raw(channel_->wait));
     pass_on_wakeups();
     return slices;
   }
@@ -115,7 +115,7 @@ class TargetNode::Inbound final : public Task, Witness {
     for (const auto& other : node_.connections_) {
       any |= !other->finished() && other.get() != this && other->socket.unstall();
     }
-    if (any) trace("is ambushed by stalled lanes at put", raw(channel_->writing.begin));
+    if (any) trace("is ambushed by stalled lanes at put #{}", raw(channel_->writing.begin));
     return any ? world_.random.spread(50us, 2ms) : 0ns;
   }
 
@@ -129,7 +129,7 @@ class TargetNode::Inbound final : public Task, Witness {
   }
 
   void end_read(std::size_t count, Instant returned_at) {
-    if (count > 0) trace("has read", count);
+    if (count > 0) trace("has read {}", count);
     --node_.reads_under_way_;
     target().end_read(*channel_, count, returned_at);
     world_.require(target_->counters().connections_refused == 0, Checker::spurious,
@@ -143,7 +143,7 @@ class TargetNode::Inbound final : public Task, Witness {
   }
 
   void detach() {
-    trace("is closed, in state", raw(channel_->state));
+    trace("is {}", channel_->is_closed() ? "closed" : "lost");
     target().handle_closed(*channel_);
     pass_on_wakeups();
     socket.close();
@@ -165,9 +165,11 @@ class TargetNode::Inbound final : public Task, Witness {
     if (node_.reads_under_way_ == 0) node_.memory.check_unpinned();
   }
 
-  void trace(std::string_view what, std::size_t figure) const {
-    world_.trace("target of {}: lane {}.{} {} {}", origin_, raw(channel_->hello.lane),
-                 raw(channel_->hello.generation), what, figure);
+  template <typename... Args>
+  void trace(fmt::format_string<const Args&...> format, const Args&... args) const {
+    if (!world_.tracing) return;
+    world_.trace("target of {}: lane {}.{} {}", origin_, raw(channel_->hello.lane),
+                 raw(channel_->hello.generation), fmt::format(format, args...));
   }
 
   TargetNode& node_;
