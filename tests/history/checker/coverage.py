@@ -27,6 +27,9 @@ def _work(history):
     yield "reused slots inspected", sum(
         s.issue.in_slot is not None for s in history.steps["handoff"]
     )
+    for what in ("handoff", "flood", "poison"):
+        released = sum(bool(step.done.releases) for step in history.finished(what))
+        yield f"steps with a release in place of a fence: {what}", released
     yield "calls told to try again", sum(s.done.try_agains or 0 for s in history.finished("flood"))
     yield "calls refused after an error", sum(bool(s.done.refusal) for s in history.finished())
     atomics = Counter(

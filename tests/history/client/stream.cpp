@@ -60,7 +60,12 @@ void Stream::fence() {
 }
 
 void Stream::signal(stile::Atomic atomic, Tagged tagged) {
-  fence();
+  atomic.release = !client_.options.omit_fences && dice_.one_in(2);
+  if (atomic.release) {
+    ++steps_.back().releases;
+  } else {
+    fence();
+  }
   this->atomic(atomic, tagged);
 }
 
@@ -186,6 +191,7 @@ void Stream::finish_steps() {
     if (step.witness) step.witness(step.outcome, done);
     done.with("stream", id_).with("step", step.number).with("code", step.outcome.code);
     done.with("call_at_ns", step.longest_call_at_ns).with("call_ns", step.longest_call_ns);
+    if (step.releases > 0) done.with("releases", step.releases);
     if (step.try_agains > 0) done.with("try_agains", step.try_agains);
     if (step.refusal != Errc::ok) done.with("refusal", step.refusal);
     if (step.successes_after_error > 0) {

@@ -47,7 +47,7 @@ class Stream {
   void get(std::span<std::byte> into, stile::RemoteAddress from, Tagged tagged = Tagged::no);
   void atomic(const stile::Atomic& atomic, Tagged tagged = Tagged::no);
   void fence();
-  /// Applies `atomic` after everything before it.
+  /// Applies `atomic` after everything before it: half the time by a fence, half by its own flag.
   void signal(stile::Atomic atomic, Tagged tagged);
 
   /// Issues `atomic` untagged from another thread, which must be joined before end().
@@ -76,6 +76,7 @@ class Stream {
     Outcome outcome;
     stile::Errc refusal = stile::Errc::ok;
     std::uint64_t successes_after_error = 0;
+    std::uint64_t releases = 0;
     std::uint64_t try_agains = 0;
     std::int64_t longest_call_at_ns = 0;
     std::int64_t longest_call_ns = 0;
