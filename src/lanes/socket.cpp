@@ -61,7 +61,13 @@ Descriptor open_socket(const SocketAddress& address) {
   set_option(fd, IPPROTO_TCP, TCP_KEEPINTVL, 10);
   // A lane should take from the queue what it can send soon, and leave the rest
   // to its siblings.
-  set_option(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, 512 << 10);
+  set_option(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, 1 << 20);
+  // BBR paces its packets, which on a fast path costs a third more CPU and sends
+  // no sooner. Cubic may be barred to unprivileged processes; Reno never is.
+  for (const std::string_view control : {"cubic", "reno"}) {
+    const auto size = static_cast<socklen_t>(control.size());
+    if (::setsockopt(fd, IPPROTO_TCP, TCP_CONGESTION, control.data(), size) == 0) break;
+  }
   return descriptor;
 }
 
