@@ -258,6 +258,11 @@ bool LaneTable::carries_data(const OriginChannel& channel) const {
   return works(&channel) && (fallback_carries_ || !lanes_[raw(channel.lane)].fallback);
 }
 
+std::size_t LaneTable::carriers() const {
+  return std::count_if(channels_.begin(), channels_.end(),
+                       [&](const auto& channel) { return carries_data(*channel); });
+}
+
 bool LaneTable::any_up() const {
   return std::any_of(channels_.begin(), channels_.end(),
                      [](const auto& channel) { return channel->is_up(); });

@@ -64,6 +64,8 @@ class LaneTable {
   }
 
   [[nodiscard]] bool carries_data(const OriginChannel& channel) const;
+  /// How many lanes do.
+  [[nodiscard]] std::size_t carriers() const;
   [[nodiscard]] bool any_up() const;
   /// The other connection on this channel's lane, if any.
   [[nodiscard]] const OriginChannel* other(const OriginChannel& channel) const;

@@ -69,6 +69,10 @@ class Origin {
   [[nodiscard]] std::uint64_t retired() const { return queue_.retired(); }
   [[nodiscard]] const std::optional<Failure>& failure() const { return failure_; }
 
+  /// More waits to be sent than a lane takes at once.
+  [[nodiscard]] bool has_backlog() const {
+    return !failure_ && unsent_bytes_ > tuning_.bundle_bytes;
+  }
   /// Everything has completed.
   [[nodiscard]] bool idle() const { return queue_.empty(); }
   /// Closes an idle endpoint's connections. They come back with the next work.
@@ -89,7 +93,12 @@ class Origin {
   void set_deadline(Instant now);
 
   // origin_send.cpp: what may leave, on which lane.
+  struct Stripe {
+    Range range;
+    std::size_t share_bytes = 0;
+  };
   void invite_lanes(OriginChannel* running);
+  [[nodiscard]] Stripe plan_stripe(Range run) const;
   [[nodiscard]] Range next_run();
   [[nodiscard]] bool may_leave(Sequence sequence, const OriginChannel& channel) const;
   [[nodiscard]] bool carries_all_earlier_work(const OriginChannel& channel) const;
@@ -131,6 +140,7 @@ class Origin {
   std::uint64_t unsent_bytes_ = 0;
   std::size_t unflushed_bytes_ = 0;  // Sent since we last asked for an acknowledgement.
   Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.
+  Stripe stripe_;                    // The block that the lanes are sharing out.
   LaneId last_lane_{};
 
   // Both start when work begins to wait.

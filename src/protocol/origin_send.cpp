@@ -15,7 +15,7 @@ namespace {
 using wire::Opcode;
 
 /// Few enough for one system call on either side.
-constexpr std::size_t kMaxBulkPerBundle = 64;
+constexpr std::size_t kMaxBulkPerBundle = 120;
 /// Leaves room for one more descriptor of the largest kind.
 constexpr std::size_t kFullTableBytes = wire::kMaxBodyBytes - 2 * wire::kMaxInlineBytes;
 
@@ -51,7 +51,7 @@ Range Origin::next_run() {
     orphans.erase_below(run.begin);
     if (!run.empty()) return {run.begin, std::min(run.end, rejected_)};
   }
-  STILE_RARE_IF(flight_bytes() >= tuning_.window_bytes, "origin: window full");
+  STILE_RARE_IF(flight_bytes() >= window_bytes(), "origin: window full");
   if (flight_bytes() >= window_bytes()) return {};
   return {unsent_,
           std::min({queue_.tail(), rejected_, queue_.floor() + tuning_.window_operations})};
@@ -78,7 +78,7 @@ void Origin::invite_lanes(OriginChannel* running) {
   std::size_t wanted = lanes.size();
   if (run.begin == unsent_) {
     const auto bytes = std::min<std::uint64_t>(unsent_bytes_, window_bytes() - flight_bytes());
-    wanted = std::max<std::size_t>(1, (bytes + tuning_.bundle_bytes / 2) / tuning_.bundle_bytes);
+    wanted = std::max<std::size_t>(1, bytes / tuning_.bundle_bytes);
   }
 
   const auto is_free = [&](const OriginChannel* channel) {
@@ -173,12 +173,35 @@ void Origin::compose_hello(OriginChannel& channel) {
   ++counters_.control_frames;
 }
 
+// A block is done when its slowest lane is, and the target cannot start on the
+// next before then. So each lane should get an equal share of each, in one write.
+Origin::Stripe Origin::plan_stripe(Range run) const {
+  const std::size_t carriers = lanes_.carriers();
+  const std::size_t most_bytes = carriers * 4 * tuning_.bundle_bytes;
+  const Sequence barrier = queue_[run.begin].barrier;
+  std::size_t bytes = 0;
+  Sequence end = run.begin;
+  for (; end < run.end && bytes < most_bytes; ++end) {
+    const Operation& operation = queue_[end];
+    if (operation.payload_bytes() == 0) continue;
+    // A put in the next epoch. Releases have barriers of their own, and no payload.
+    if (operation.barrier != barrier && bytes > 0) break;
+    bytes += operation.payload_bytes();
+  }
+  const std::size_t shares = std::min(carriers, bytes / tuning_.bundle_bytes);
+  // Blocks that are too small to be worth sharing go several to a bundle.
+  if (shares < 2) return {.range = {run.begin, run.begin}, .share_bytes = 2 * tuning_.bundle_bytes};
+  return {.range = {run.begin, end}, .share_bytes = (bytes + shares - 1) / shares};
+}
+
 void Origin::compose_bundle(OriginChannel& channel) {
   const Range run = lanes_.carries_data(channel) ? next_run() : Range{};
   if (run.empty() || !may_leave(run.begin, channel)) {
     channel.invited = false;
     return;
   }
+  if (!stripe_.range.contains(run.begin)) stripe_ = plan_stripe(run);
+  const Sequence limit = stripe_.range.empty() ? run.end : stripe_.range.end;
   const bool reissue = run.begin < unsent_;
   STILE_RARE_IF(reissue && lanes_[channel.lane].fallback, "origin: reissue on the fallback");
   const std::size_t frame_at = channel.output.size();
@@ -201,17 +224,15 @@ void Origin::compose_bundle(OriginChannel& channel) {
     frame_bytes = channel.output.size() - frame_at;
     ++end;
     // The add behind a block's last put should not need a bundle of its own.
-  } while (frame_bytes < kFullTableBytes && more() &&
+  } while (frame_bytes < kFullTableBytes && end < limit && more() &&
            (queue_[end].payload_bytes() == 0 ||
-            (payload_bytes < tuning_.bundle_bytes && channel.payloads.size() < kMaxBulkPerBundle)));
+            (payload_bytes < stripe_.share_bytes && channel.payloads.size() < kMaxBulkPerBundle)));
 
   // The flush rides on the data. One acknowledgement, on whichever lane finishes
   // last, answers for all the lanes that carried the epoch.
-  const Flight flight{.range = {run.begin, end},
-
-                      .bytes = frame_bytes + payload_bytes};
+  const Flight flight{.range = {run.begin, end}, .bytes = frame_bytes + payload_bytes};
   unflushed_bytes_ += flight.bytes;
-  const bool flush = awaited || !more() || unflushed_bytes_ >= window_bytes() / 4;
+  const bool flush = awaited || !more() || unflushed_bytes_ >= window_bytes() / 2;
   if (flush) unflushed_bytes_ = 0;
   channel.output.overwrite(
       frame_at,

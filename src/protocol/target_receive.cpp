@@ -13,7 +13,7 @@ namespace {
 // look only a little ahead among bulk puts, and far among small operations.
 constexpr std::size_t kShortLookahead = 512;
 constexpr std::size_t kLongLookahead = 64 << 10;
-constexpr std::size_t kMaxPayloadSlices = 64;
+constexpr std::size_t kMaxPayloadSlices = 120;
 
 }  // namespace
 

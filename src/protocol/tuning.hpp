@@ -55,7 +55,8 @@ struct Tuning {
 
   /// Large puts and gets are cut at multiples of this. At most wire::kMaxPieceBytes.
   std::size_t piece_bytes = 64 << 10;
-  /// What a lane takes from the queue at a time.
+  /// The least that is worth waking another lane for. A lane takes up to four
+  /// times this from the queue at once.
   std::size_t bundle_bytes = 256 << 10;
   /// An endpoint's unacknowledged bytes and operations. A long round trip stretches
   /// the first, up to fourfold.
