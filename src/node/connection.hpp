@@ -18,6 +18,9 @@ class Connection : public Task {
   /// The system calls that a connection makes in a row before others get a turn.
   static constexpr int kRoundsPerTurn = 4;
 
+  /// A copy that takes about as long as waking a thread.
+  static constexpr std::size_t kLongCopyBytes = 96 << 10;
+
   struct Turn {
     bool over = false;   ///< Nothing more is wanted of the link.
     bool again = false;  ///< It stopped only to be fair.

@@ -65,6 +65,7 @@ InboundConnection::Step InboundConnection::read() {
   const std::span<const MutableBytes> slices = access()->begin_read(*channel_, clock_now());
   if (slices.empty()) return Step::unwanted;
   const std::size_t wanted = total_size(slices);
+  if (wanted >= kLongCopyBytes) context_.scheduler.going_long();
   const std::size_t count = link_->read(slices);
   const Instant now = clock_now();
 

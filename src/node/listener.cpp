@@ -47,7 +47,7 @@ Task::Next Listener::run(std::uint32_t /*events*/) {
       next = {.at = clock_now() + kRetryAfter};
     }
   }
-  context_.scheduler.notify(true);
+  context_.scheduler.notify();
   return next;
 }
 

@@ -57,14 +57,11 @@ Outbound::Outbound(std::shared_ptr<Context> context, Address peer,
 
 Task::Next Outbound::run(std::uint32_t /*events*/) {
   Access origin(*this);
-  origin.about_to_return();
+
   if (closed_) return {.finished = true};
 
   const Instant now = clock_now();
-  if (ingest()) {
-    origin->handle_issued(now);
-    trim_at_ = now + kTrimAfter;
-  }
+  ingest(now);
   origin->handle_timeout(now);
   if (now >= trim_at_) {
     trim_at_ = origin->idle() ? kNever : now + kTrimAfter;
@@ -76,7 +73,7 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
   return {.at = timer_};
 }
 
-bool Outbound::ingest() {
+void Outbound::ingest(Instant now) {
   submissions_.take(commands_);
   for (const auto& [request, kind, fence_first] : commands_) {
     if (fence_first) origin_.fence();
@@ -93,9 +90,19 @@ bool Outbound::ingest() {
       failure_published_ = false;
     }
   }
-  const bool any = !commands_.empty();
+  if (!commands_.empty()) {
+    origin_.handle_issued(now);
+    trim_at_ = now + kTrimAfter;
+  }
   commands_.clear();
-  return any;
+  // With a backlog, new requests would only join it. The lanes collect them as
+  // they work it off, and if they are stuck, the origin's timer does.
+  attending_ = origin_.has_backlog();
+  if (attending_) submissions_.attend();
+}
+
+void Outbound::Access::top_up() const {
+  if (outbound_.attending_) outbound_.ingest(clock_now());
 }
 
 Outbound::Access::Access(Outbound& outbound, const protocol::OriginChannel* running, bool* woken)
@@ -131,7 +138,7 @@ Outbound::Access::~Access() {
   if (completed) outbound_.announcing_.fetch_add(1, std::memory_order_relaxed);
   outbound_.mutex_.unlock();
 
-  if (queued) scheduler.notify(about_to_return_);
+  if (queued) scheduler.notify();
   if (completed) {
     outbound_.completions_->announce();
     outbound_.announcing_.fetch_sub(1, std::memory_order_release);
@@ -178,7 +185,7 @@ void Outbound::close() {
     {
       const Access origin(*this);
       if (!std::exchange(closed_, true)) {
-        ingest();
+        ingest(clock_now());
         origin->cancel();
         context_->scheduler.enqueue(*this);
       }

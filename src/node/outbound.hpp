@@ -27,14 +27,14 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     ~Access();
 
     protocol::Origin* operator->() const { return &outbound_.origin_; }
+    /// For a lane that is about to take work.
+    void top_up() const;
     void note_lane_error(protocol::LaneId lane, std::string_view message) const;
-    void about_to_return() { about_to_return_ = true; }
 
    private:
     Outbound& outbound_;
     const protocol::OriginChannel* running_;
     bool* woken_;
-    bool about_to_return_ = false;
   };
 
   [[nodiscard]] static std::shared_ptr<Outbound> open(std::shared_ptr<Context> context,
@@ -68,7 +68,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
 
  private:
   // With the lock held.
-  bool ingest();
+  void ingest(Instant now);
   bool publish_outcomes();
   [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const;
 
@@ -82,6 +82,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   std::vector<Command> commands_;
   std::vector<std::string> lane_errors_;
   std::uint64_t resets_ = 0;
+  bool attending_ = false;  // Lanes look at the submissions, and nobody is woken for them.
   bool failure_published_ = false;
   bool closed_ = false;
   std::atomic<unsigned> announcing_{0};  // Threads that are about to ring the doorbell.

@@ -55,14 +55,17 @@ OutboundConnection::Step OutboundConnection::write() {
   std::span<const Bytes> slices;
   {
     const auto origin = access();
+    origin.top_up();
     if (channel_.is_closed()) return Step::closed;
     if (link_->may_write()) slices = origin->begin_write(channel_);
   }
   blocked_ = false;
   if (slices.empty()) return Step::nothing;
 
+  const std::size_t offered = total_size(slices);
+  if (offered >= kLongCopyBytes) context_.scheduler.going_long();
   const std::size_t count = link_->write(slices);
-  blocked_ = count < total_size(slices);
+  blocked_ = count < offered;
   const Instant now = clock_now();
   access()->end_write(channel_, count, now);
   return blocked_ ? Step::some : Step::all;

@@ -24,6 +24,13 @@ constexpr std::size_t kMaxWakeSignals = 8;
 constexpr std::uint64_t kClockToken = kMaxWakeSignals;
 constexpr std::uint64_t kStopToken = kMaxWakeSignals + 1;
 
+constexpr std::chrono::microseconds kTimerGrain{500};
+/// How many queued tasks a thread in a short run is expected to get through sooner
+/// than another thread could wake.
+constexpr std::size_t kTasksPerShortRun = 3;
+
+thread_local bool run_is_short = false;
+
 std::size_t slot_of(std::uint64_t token) {
   return token % kOneUse;
 }
@@ -69,6 +76,7 @@ void Scheduler::stop() {
   Lock lock(mutex_);
   stopping_ = true;
   lock.unlock();
+  rousing_.notify_all();
   if (stop_signal_) eventfd_write(stop_signal_.get(), 1);
   for (std::thread& thread : std::exchange(threads_, {})) thread.join();
 
@@ -114,17 +122,29 @@ void Scheduler::make_ready(Task& task) {
   has_ready_.store(true, std::memory_order_relaxed);
 }
 
-void Scheduler::notify(bool about_to_return) {
+void Scheduler::notify() {
   if (!has_ready_.load(std::memory_order_relaxed)) return;
   Lock lock(mutex_);
-  wake_sleepers(lock, about_to_return ? 1 : 0);
+  wake_sleepers(lock);
 }
 
-// Gives up the lock.
-void Scheduler::wake_sleepers(Lock& lock, std::size_t spare_threads) {
-  const std::size_t covered = spare_threads + spinners_;
-  const std::size_t wanted = std::min({ready_.size() - std::min(ready_.size(), covered),
-                                       std::size_t{sleepers_}, wake_signals_.size()});
+void Scheduler::going_long() {
+  if (!std::exchange(run_is_short, false)) return;
+  Lock lock(mutex_);
+  --short_runs_;
+  wake_sleepers(lock);
+}
+
+// Gives up the lock. Waking a thread costs more than a short run takes, so a
+// thread that is in one is counted on for the next few tasks as well.
+void Scheduler::wake_sleepers(Lock& lock) {
+  const std::size_t attentive = short_runs_ + (spinning_ ? 1 : 0);
+  std::size_t wanted = ready_.size() - std::min(ready_.size(), attentive * kTasksPerShortRun);
+  // Somebody has to listen to the sockets.
+  const std::size_t to_rouse = std::max<std::size_t>(wanted, attentive + sleepers_ == 0 ? 1 : 0);
+  for (; roused_ < std::min<std::size_t>(to_rouse, resters_); ++roused_) rousing_.notify_one();
+  wanted -= std::min<std::size_t>(wanted, roused_);
+  wanted = std::min({wanted, std::size_t{sleepers_}, wake_signals_.size()});
   const std::uint64_t before = signals_sent_;
   while (static_cast<std::size_t>(std::popcount(signals_sent_)) < wanted) {
     signals_sent_ |= signals_sent_ + 1;  // Sets the lowest clear bit.
@@ -146,7 +166,7 @@ void Scheduler::work() {
     }
     run_next(lock);
     // With every thread busy, nobody else is listening to the sockets.
-    if (!ready_.empty() && sleepers_ + spinners_ == 0) poll(lock, false);
+    if (!ready_.empty() && sleepers_ == 0 && !spinning_) poll(lock, false);
   }
 }
 
@@ -156,12 +176,15 @@ void Scheduler::run_next(Lock& lock) {
   has_ready_.store(!ready_.empty(), std::memory_order_relaxed);
   task.state_ = Task::State::running;
   const std::uint32_t events = std::exchange(task.events_, 0);
-  wake_sleepers(lock, 0);
+  ++short_runs_;
+  run_is_short = true;
+  wake_sleepers(lock);
 
   if (events != 0) task.watched_ = 0;
   const Task::Next next = task.run(events);
 
   lock.lock();
+  if (std::exchange(run_is_short, false)) --short_runs_;
   if (busy_poll_ > Duration::zero()) worked_at_ = clock_now();
   if (next.finished) {
     task.state_ = Task::State::finished;
@@ -179,11 +202,24 @@ void Scheduler::run_next(Lock& lock) {
 }
 
 void Scheduler::wait_for_work(Lock& lock) {
-  const bool spin = busy_poll_ > Duration::zero() && clock_now() - worked_at_ < busy_poll_;
-  unsigned& waiters = spin ? spinners_ : sleepers_;
-  ++waiters;
-  poll(lock, !spin);
-  --waiters;
+  if (busy_poll_ == Duration::zero() || clock_now() - worked_at_ >= busy_poll_) {
+    ++sleepers_;
+    poll(lock, true);
+    --sleepers_;
+  } else if (spinning_ || short_runs_ > 0) {
+    rest(lock);
+  } else {
+    spinning_ = true;
+    poll(lock, false);
+    spinning_ = false;
+  }
+}
+
+void Scheduler::rest(Lock& lock) {
+  ++resters_;
+  rousing_.wait(lock, [&] { return roused_ > 0 || stopping_; });
+  --resters_;
+  roused_ -= stopping_ ? 0 : 1;
 }
 
 void Scheduler::poll(Lock& lock, bool block) {
@@ -236,6 +272,9 @@ void Scheduler::set_timer(Task& task, Instant at) {
 
 // Timers are never cancelled or put off: the task runs early, and asks again.
 void Scheduler::add_timer(Task& task, Instant at) {
+  if (at == kNever) return;
+  // Timers that fall together cost one wakeup.
+  at += (kTimerGrain - at.time_since_epoch() % kTimerGrain) % kTimerGrain;
   if (at >= task.timer_ || stopping_) return;
   task.timer_ = at;
   timers_.emplace(at, task.token_);

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -71,11 +72,14 @@ class Scheduler {
   void enqueue(Task& task);
   void enqueue_all();
 
-  /// Wakes threads for what is queued. A task that is about to return says so,
-  /// and its own thread then takes the first.
-  void notify(bool about_to_return = false);
+  /// Wakes threads for what is queued, unless those that are awake will soon get to it.
+  void notify();
 
-  /// Runs the task no later than `at`.
+  /// From inside a run: it is about to copy enough to be worth a second thread.
+  /// Until a run says so it is taken to be short, and what is queued waits for it.
+  void going_long();
+
+  /// Runs the task at `at`, or up to half a millisecond later.
   void set_timer(Task& task, Instant at);
 
   /// From inside its own run: run the task when one of `events` next holds for `fd`.
@@ -94,7 +98,8 @@ class Scheduler {
   void wait_for_work(Lock& lock);
   void poll(Lock& lock, bool block);
   void dispatch(std::uint64_t token, std::uint32_t events);
-  void wake_sleepers(Lock& lock, std::size_t spare_threads);
+  void rest(Lock& lock);
+  void wake_sleepers(Lock& lock);
   void make_ready(Task& task);
   void add_timer(Task& task, Instant at);
   void expire_timers();
@@ -117,7 +122,13 @@ class Scheduler {
   Instant clock_set_for_ = kNever;
   std::uint64_t signals_sent_ = 0;  // A bit for each wake signal that is on its way.
   unsigned sleepers_ = 0;
-  unsigned spinners_ = 0;
+  unsigned short_runs_ = 0;
+  // Busy polling: one thread looks for work, and the others rest outside epoll,
+  // where every packet would wake them.
+  bool spinning_ = false;
+  unsigned resters_ = 0;
+  unsigned roused_ = 0;
+  std::condition_variable_any rousing_;
   bool stopping_ = false;
   Instant worked_at_{};
   std::atomic<bool> has_ready_{false};  // For looking without the lock.

@@ -28,8 +28,8 @@ class SubmissionQueue {
  public:
   explicit SubmissionQueue(std::size_t depth) : depth_(depth) {}
 
-  /// Accepts `make(0)` to `make(count - 1)`, all or none. True if the queue was
-  /// empty before, so that its reader has to be told.
+  /// Accepts `make(0)` to `make(count - 1)`, all or none. True if the queue's
+  /// reader has to be told.
   template <typename Make>
   [[nodiscard]] Result<bool> push(Command::Kind kind, std::size_t count, const Make& make) {
     const std::lock_guard lock(mutex_);
@@ -48,7 +48,8 @@ class SubmissionQueue {
       fenced_.store(false, std::memory_order_relaxed);
       commands_[first].fence_first = true;
     }
-    return first == 0;
+    if (attended_ && kind == Command::Kind::request) return false;
+    return !std::exchange(announced_, true);
   }
 
   void fence() { fenced_.store(true, std::memory_order_relaxed); }
@@ -57,6 +58,13 @@ class SubmissionQueue {
   void take(std::vector<Command>& commands) {
     const std::lock_guard lock(mutex_);
     commands_.swap(commands);
+    announced_ = attended_ = false;
+  }
+
+  /// The reader will be back for more requests without being told.
+  void attend() {
+    const std::lock_guard lock(mutex_);
+    attended_ = true;
   }
 
   void set_retired(std::uint64_t total) { retired_.store(total, std::memory_order_relaxed); }
@@ -111,6 +119,8 @@ class SubmissionQueue {
   std::uint64_t resets_ = 0;
   std::optional<Error> error_;
   bool closed_ = false;
+  bool announced_ = false;
+  bool attended_ = false;
   std::atomic<bool> fenced_{false};
   alignas(64) std::atomic<std::uint64_t> retired_{0};
 };
