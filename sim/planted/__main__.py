@@ -56,7 +56,7 @@ def hunt(bug, program):
     while first <= MOST_SEEDS:
         command = [program, "--threads=2", f"--first={first}", f"--seeds={count}"]
         output = subprocess.run(command, capture_output=True, text=True, check=False).stdout
-        failure = rf"^FAILED {bug['checker']} in .*? seeds: (.*)\n.*--first (\d+)"
+        failure = rf"^FAILED {bug['checker']} in .*? seeds: (.*)(?:\n.*--first|, as in seed) (\d+)"
         if found := re.search(failure, output, re.MULTILINE):
             return found[2], found[1]
         first, count = first + count, 2 * count
