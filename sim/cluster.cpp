@@ -48,8 +48,8 @@ void Cluster::strike(Fault fault) {
 }
 
 void Cluster::impair_lanes(Fault fault, Duration span) {
-  // Long enough for an endpoint to give up on a peer that answers, and does no more.
-  if (fault == Fault::narrowing && random_.one_in(400)) span = 32s;
+  // Long enough for an endpoint that gets answers, and makes no progress, to give up.
+  if (random_.one_in(400)) span = 32s;
   unsigned fabric = 0;
   for (std::size_t lane = 0; lane < world_.scenario.lanes(); ++lane) {
     fabric |= world_.scenario.fallbacks[lane] ? 0 : 1U << lane;

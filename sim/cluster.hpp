@@ -27,7 +27,6 @@ class Cluster {
   Task* accept(Socket& socket, OriginNode& origin);
   void impair_lanes(Fault fault, Duration span);
   void crash(Duration down);
-
   void revoke();
   void meddle(OriginNode& origin, Fault fault, Duration span);
 

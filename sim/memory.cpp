@@ -83,7 +83,6 @@ std::optional<Memory::Place> Memory::admit(Bytes touched, const protocol::Reques
   const std::size_t offset = touched.data() - registration->memory.data() - piece.at.offset;
   if (!world_.require(offset <= piece.length && touched.size() <= piece.length - offset,
                       Checker::integrity, "an operation touched memory that it does not name") ||
-      registration == nullptr ||
       !world_.require(registration->pins > 0, Checker::doubt_ends, "memory was touched {}",
                       registration->revoked ? "after its revocation" : "without a pin")) {
     return std::nullopt;
