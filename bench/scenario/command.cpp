@@ -11,6 +11,7 @@
 #include "bench/replay/output.hpp"
 #include "bench/replay/supervisor.hpp"
 #include "bench/scenario/demo.hpp"
+#include "bench/scenario/pooled.hpp"
 #include "bench/scenario/scenario.hpp"
 
 namespace stile::bench {
@@ -95,11 +96,10 @@ void add_scenario(CLI::App& parent, const Scenario& chosen) {
 void add_scenario_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("scenario", "Makes a trace and faults, and runs them and a control");
+  for (const Scenario& each : scenarios()) add_scenario(command, each);
+  add_pooled_scenarios(command);
   std::string names;
-  for (const Scenario& each : scenarios()) {
-    add_scenario(command, each);
-    names += fmt::format(" {}", each.name);
-  }
+  for (const CLI::App* each : command.get_subcommands({})) names += " " + each->get_name();
   command.require_subcommand(0, 1)->callback([&command, names] {
     if (command.get_subcommands().empty()) throw std::runtime_error("name a scenario:" + names);
   });

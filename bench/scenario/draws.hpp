@@ -28,6 +28,10 @@ class Draws {
   [[nodiscard]] std::uint64_t train_blocks();
   static constexpr double kMeanTrainBlocks = 275;
 
+  /// Most pairs are idle most of the time, so a fault drawn blindly would seldom
+  /// meet a train. This one begins while `victim` is under way, however fast it goes.
+  [[nodiscard]] replay::ScheduledFault fault_during(const replay::Train& victim);
+
  private:
   using Choice = std::discrete_distribution<replay::NodeId>;
   [[nodiscard]] Choice zipf(replay::NodeId nodes, double exponent);

@@ -1,6 +1,5 @@
 // The scenario behind the number that matters most: p99 train time under lane faults.
 #include <algorithm>
-#include <array>
 #include <cmath>
 
 #include "bench/scenario/draws.hpp"
@@ -34,30 +33,6 @@ std::vector<Train> trains_of_second(Draws& draws, Time start, double handoffs, c
   return trains;
 }
 
-// Most pairs are idle most of the time, so a fault drawn blindly would seldom
-// meet a train. This one begins while `victim` is under way, however fast it goes.
-ScheduledFault fault_during(Draws& draws, const Train& victim) {
-  struct Kind {
-    Action action;
-    Time duration;
-  };
-  constexpr std::array<Kind, 3> kKinds = {
-      {{Action::stall, 50ms}, {Action::drop, 500ms}, {Action::kill, 100ms}}};
-  constexpr std::uint64_t kFastestBytesPerNanosecond = 20;
-
-  const Kind kind = kKinds[draws.below(kKinds.size())];
-  const Time shortest(victim.blocks * victim.block_bytes / kFastestBytesPerNanosecond);
-  const Time from = victim.due + draws.time_below(shortest);
-  const bool at_sender = draws.below(2) == 0;
-  const bool whole_port = draws.below(2) == 0;
-  return {.from = from,
-          .until = from + kind.duration,
-          .action = kind.action,
-          .node = at_sender ? victim.src : victim.dst,
-          .peer = whole_port ? std::nullopt : std::optional(at_sender ? victim.dst : victim.src),
-          .lane = static_cast<unsigned>(draws.below(kLanes - 1))};
-}
-
 }  // namespace
 
 std::vector<Variant> generate_trains(std::uint64_t seed, const Size& size) {
@@ -75,7 +50,7 @@ std::vector<Variant> generate_trains(std::uint64_t seed, const Size& size) {
     if (const NodeId last = size.nodes - 1; second == 0 && trains[0].src != last) {
       trains[0].dst = last;
     }
-    run.faults.push_back(fault_during(draws, trains[draws.below(trains.size())]));
+    run.faults.push_back(draws.fault_during(trains[draws.below(trains.size())]));
     run.trains.insert(run.trains.end(), trains.begin(), trains.end());
   }
   std::ranges::stable_sort(run.faults, {}, &ScheduledFault::from);

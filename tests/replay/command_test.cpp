@@ -271,5 +271,40 @@ TEST_F(Replay, AScenarioRunsWithItsControl) {
   }
 }
 
+TEST_F(Replay, ASmallMeshHandsOffEveryBlockThroughItsPools) {
+  const Finished finished =
+      bench("scenario mesh --nodes 10 --seconds 1 --scale 0.015 --block-bytes 8192 --json s.json");
+  EXPECT_EQ(finished.exit_status, 0) << finished.output;
+  const json result = read_json("s.json");
+  for (const char* variant : {"run", "control", "few"}) {
+    EXPECT_EQ(result[variant]["handoffs"]["done"], 600);
+    EXPECT_EQ(result[variant]["wire"]["payload_bytes"], 600 * 8192);
+  }
+  EXPECT_GT(result["run"]["faults_applied"], 0);
+  for (const char* variant : {"overloaded", "sockets"}) {
+    const json& handoffs = result[variant]["handoffs"];
+    EXPECT_EQ(handoffs["done"].get<int>() + handoffs["skipped"].get<int>(), 600);
+  }
+}
+
+TEST_F(Replay, ASmallHotReceiverGetsEveryBlockOfEveryBurst) {
+  const Finished finished =
+      bench("scenario hot --nodes 6 --seconds 1 --scale 0.04 --block-bytes 131072 --json s.json");
+  EXPECT_EQ(finished.exit_status, 0) << finished.output;
+  const json result = read_json("s.json");
+  EXPECT_EQ(result["run"]["handoffs"]["done"], 3 * 5 * 8);
+  EXPECT_EQ(result["control"]["handoffs"]["done"], 3 * 5 * 8);
+  EXPECT_EQ(result["overloaded"]["handoffs"]["failed"], 0);
+}
+
+TEST_F(Replay, ASmallIdleClusterStaysConnected) {
+  const Finished finished = bench("scenario idle --nodes 5 --seconds 1 --json s.json");
+  EXPECT_EQ(finished.exit_status, 0) << finished.output;
+  const json result = read_json("s.json");
+  EXPECT_EQ(result["run"]["handoffs"]["done"], 5 * 4);
+  EXPECT_GE(result["run"]["lanes_up"], 5 * 4);
+  EXPECT_EQ(result["control"]["dials"], 0);
+}
+
 }  // namespace
 }  // namespace stile::bench::replay
