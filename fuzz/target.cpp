@@ -191,7 +191,8 @@ class Attack final : Sockets {
   }
 
   void begin_read(Connection& connection) {
-    if (connection.slices.empty()) connection.slices = target_.begin_read(*connection.channel, now_);
+    if (connection.slices.empty())
+      connection.slices = target_.begin_read(*connection.channel, now_);
   }
 
   /// The bytes land only now, after whatever the other connections did meanwhile.
