@@ -10,6 +10,7 @@
 
 #include "bench/replay/files.hpp"
 #include "bench/replay/output.hpp"
+#include "bench/replay/plain_sockets.hpp"
 #include "bench/replay/share.hpp"
 #include "bench/replay/station.hpp"
 #include "bench/replay/supervisor.hpp"
@@ -21,19 +22,17 @@ using namespace replay;
 using Json = nlohmann::ordered_json;
 
 struct Files {
-  std::string trace;
-  std::string faults;
-  std::string json;
-  std::string trains;
+  std::string trace{};
+  std::string faults{};
+  std::string json{};
+  std::string trains{};
 };
 
 struct ReplayArguments {
   Files files;
   Options options;
   Config settings;
-  std::string peers_file;
-  std::optional<NodeId> node;
-  std::string key_file;
+  Machines machines;
 };
 
 struct MergeArguments {
@@ -86,23 +85,23 @@ NodeId node_from_launcher() {
   throw std::runtime_error("--peers needs --node, SLURM_PROCID or OMPI_COMM_WORLD_RANK");
 }
 
-Placement place(const ReplayArguments& arguments, NodeId nodes) {
-  Placement placement{.settings = arguments.settings};
-  if (!arguments.key_file.empty()) {
-    placement.settings.key = or_throw(ClusterKey::load(arguments.key_file));
+Placement place(const Machines& machines, const Config& settings, NodeId nodes) {
+  Placement placement{.settings = settings};
+  if (!machines.key_file.empty()) {
+    placement.settings.key = or_throw(ClusterKey::load(machines.key_file));
   }
-  if (arguments.peers_file.empty()) {
+  if (machines.peers_file.empty()) {
     placement.addresses = loopback_addresses(nodes);
     return placement;
   }
 
-  std::ifstream peers = open_input(arguments.peers_file);
-  placement.addresses = read_peers(peers, arguments.peers_file);
+  std::ifstream peers = open_input(machines.peers_file);
+  placement.addresses = read_peers(peers, machines.peers_file);
   if (placement.addresses.size() < nodes) {
     throw std::runtime_error(fmt::format("the trace has {} nodes, but {} has only {} addresses",
-                                         nodes, arguments.peers_file, placement.addresses.size()));
+                                         nodes, machines.peers_file, placement.addresses.size()));
   }
-  placement.only_node = arguments.node ? *arguments.node : node_from_launcher();
+  placement.only_node = machines.node ? *machines.node : node_from_launcher();
   if (*placement.only_node >= nodes) {
     throw std::runtime_error(fmt::format("this is node {}, but the trace has nodes 0 to {}",
                                          *placement.only_node, nodes - 1));
@@ -110,12 +109,16 @@ Placement place(const ReplayArguments& arguments, NodeId nodes) {
   return placement;
 }
 
-void run_replay(const ReplayArguments& arguments) {
-  const Plan plan(Workload::load(arguments.files.trace, arguments.files.faults), arguments.options);
-  const Placement placement = place(arguments, static_cast<NodeId>(plan.nodes.size()));
-  Outputs outputs(arguments.files);
+void run_replay(const Plan& plan, const Machines& machines, const Config& settings,
+                const Files& files) {
+  const Placement placement = place(machines, settings, static_cast<NodeId>(plan.nodes.size()));
+  Outputs outputs(files);
   Ledger ledger(plan);
-  supervise(plan, placement, ledger);
+  if (machines.plain_sockets) {
+    replay_over_plain_sockets(plan, placement, ledger);
+  } else {
+    supervise(plan, placement, ledger);
+  }
 
   const Report report = summarise(
       plan, ledger, {.one_clock = !placement.spans_machines(), .only_sender = placement.only_node});
@@ -166,6 +169,35 @@ void add_replay_flags(CLI::App& command, Options& options, Config& settings) {
   command.add_option("--threads", settings.io_threads, "I/O threads a node; 0 lets Stile choose");
 }
 
+CLI::Option* add_machine_flags(CLI::App& command, Machines& machines, Config& settings) {
+  const std::string group = "Across machines";
+  CLI::Option* peers =
+      command.add_option("--peers", machines.peers_file, "Run one node; a line has an address")
+          ->type_name("FILE")
+          ->group(group);
+  command
+      .add_option("--node", machines.node,
+                  "Which one (default: OMPI_COMM_WORLD_RANK or SLURM_PROCID)")
+      ->needs(peers)
+      ->group(group);
+  command.add_option("--key", machines.key_file, "The cluster key, from `stile keygen`")
+      ->type_name("FILE")
+      ->group(group);
+  command.add_flag("--insecure", settings.insecure, "Go beyond loopback without a key")
+      ->group(group);
+  command
+      .add_flag("--plain-sockets", machines.plain_sockets,
+                "The comparison: no Stile, one TCP connection a pair, and no key")
+      ->needs(peers)
+      ->group(group);
+  return peers;
+}
+
+void replay_one_node(const Plan& plan, const Machines& machines, const Config& settings,
+                     const std::string& json_file) {
+  run_replay(plan, machines, settings, {.json = json_file});
+}
+
 void add_replay_command(CLI::App& app) {
   auto arguments = std::make_shared<ReplayArguments>();
   CLI::App& command =
@@ -175,23 +207,12 @@ void add_replay_command(CLI::App& app) {
   command.add_flag_callback(
       "--no-fence", [arguments] { arguments->options.fence = false; },
       "The negative control: leave the fences out, to see torn blocks reported");
-
-  const std::string group = "Across machines";
-  CLI::Option* peers =
-      command.add_option("--peers", arguments->peers_file, "Run one node; a line has an address")
-          ->type_name("FILE")
-          ->group(group);
-  command
-      .add_option("--node", arguments->node,
-                  "Which one (default: OMPI_COMM_WORLD_RANK or SLURM_PROCID)")
-      ->needs(peers)
-      ->group(group);
-  command.add_option("--key", arguments->key_file, "The cluster key, from `stile keygen`")
-      ->type_name("FILE")
-      ->group(group);
-  command.add_flag("--insecure", arguments->settings.insecure, "Go beyond loopback without a key")
-      ->group(group);
-  command.callback([arguments] { run_replay(*arguments); });
+  add_machine_flags(command, arguments->machines, arguments->settings);
+  command.callback([arguments] {
+    const Files& files = arguments->files;
+    run_replay(Plan(Workload::load(files.trace, files.faults), arguments->options),
+               arguments->machines, arguments->settings, files);
+  });
 }
 
 void add_merge_command(CLI::App& app) {

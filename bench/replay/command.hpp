@@ -1,12 +1,16 @@
 // `stile-bench replay` and `stile-bench merge`.
 #pragma once
 
+#include <optional>
+#include <string>
+
 #include "bench/replay/plan.hpp"
 #include "stile/config.hpp"
 
 namespace CLI {
 class App;
-}
+class Option;
+}  // namespace CLI
 
 namespace stile::bench {
 
@@ -15,5 +19,20 @@ void add_merge_command(CLI::App& app);
 
 /// The flags that every command that replays a trace takes.
 void add_replay_flags(CLI::App& command, replay::Options& options, Config& settings);
+
+/// What makes a replay one node of many.
+struct Machines {
+  std::string peers_file;  ///< Empty: every node runs here.
+  std::optional<replay::NodeId> node;
+  std::string key_file;
+  bool plain_sockets = false;
+};
+
+/// Returns the --peers option.
+CLI::Option* add_machine_flags(CLI::App& command, Machines& machines, Config& settings);
+
+/// Runs this machine's node, prints its figures, and writes what `merge` needs.
+void replay_one_node(const replay::Plan& plan, const Machines& machines, const Config& settings,
+                     const std::string& json_file);
 
 }  // namespace stile::bench

@@ -65,6 +65,9 @@ struct ProcessEntry {
   Histogram call_ns;
 };
 
+/// What this process has used so far, user and kernel.
+[[nodiscard]] Time process_cpu();
+
 enum class Phase : std::uint8_t { preparing, running, settling, auditing, over };
 
 struct Signals {

@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <ctime>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -43,12 +42,6 @@ Node start_node(const Config& config, bool restarted) {
     if (node || std::chrono::steady_clock::now() >= give_up) return or_throw(std::move(node));
     std::this_thread::sleep_for(1ms);
   }
-}
-
-Time process_cpu() {
-  timespec time{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Time(time.tv_nsec);
 }
 
 class NodeProcess {

@@ -27,6 +27,8 @@ struct Arguments {
   Config settings;
   std::string json_file;
   std::string directory;
+  Machines machines;
+  std::string variant = "run";
 };
 
 void write_workloads(const std::vector<Variant>& variants, const std::filesystem::path& directory) {
@@ -39,9 +41,19 @@ void write_workloads(const std::vector<Variant>& variants, const std::filesystem
   }
 }
 
+void run_one_node(const std::vector<Variant>& variants, const Arguments& arguments) {
+  const auto variant = std::ranges::find(variants, arguments.variant, &Variant::name);
+  if (variant == variants.end()) {
+    throw std::runtime_error(fmt::format("this scenario has no variant \"{}\"", arguments.variant));
+  }
+  replay_one_node(Plan(variant->workload, arguments.options), arguments.machines,
+                  arguments.settings, arguments.json_file);
+}
+
 void run_scenario(const Scenario& chosen, const Arguments& arguments) {
   const std::vector<Variant> variants = chosen.generate(arguments.seed, arguments.size);
   if (!arguments.directory.empty()) return write_workloads(variants, arguments.directory);
+  if (!arguments.machines.peers_file.empty()) return run_one_node(variants, arguments);
 
   std::ofstream json_out;
   if (!arguments.json_file.empty()) json_out = open_output(arguments.json_file);
@@ -88,6 +100,11 @@ void add_scenario(CLI::App& parent, const Scenario& chosen) {
       .add_option("--write", arguments->directory,
                   "Run nothing, and write the traces and faults here for `replay`")
       ->type_name("DIR");
+  CLI::Option* peers = add_machine_flags(command, arguments->machines, arguments->settings);
+  command.add_option("--variant", arguments->variant, "Which of the scenario's replays")
+      ->capture_default_str()
+      ->needs(peers)
+      ->group(peers->get_group());
   command.callback([&chosen, arguments] { run_scenario(chosen, *arguments); });
 }
 

@@ -35,6 +35,7 @@ struct Scenario {
 };
 
 [[nodiscard]] std::vector<Variant> generate_trains(std::uint64_t seed, const Size& size);
+[[nodiscard]] std::vector<Variant> generate_fleet(std::uint64_t seed, const Size& size);
 
 [[nodiscard]] inline std::span<const Scenario> scenarios() {
   static constexpr Scenario kScenarios[] = {
@@ -42,6 +43,10 @@ struct Scenario {
        "Uneven trains, while every second a lane or a port stalls, goes silent or dies",
        {.nodes = 32, .seconds = 30},
        generate_trains},
+      {"fleet",
+       "For separate machines: 78 handoffs/s from every node, while ports and nodes fail",
+       {.nodes = 16, .seconds = 20},
+       generate_fleet},
   };
   return kScenarios;
 }

@@ -260,6 +260,29 @@ TEST_F(Replay, NodesStartedApartRunOneTraceAndTheirResultsMerge) {
   EXPECT_THAT(bench("merge trace.csv 0.json").output, HasSubstr("other faults"));
 }
 
+TEST_F(Replay, AScenarioSpansMachinesOverStileAndOverPlainSockets) {
+  const std::string scenario = "scenario fleet --nodes 3 --seconds 1 --block-bytes 70000";
+  ASSERT_EQ(bench(scenario + " --write .").exit_status, 0);
+  for (const std::string_view flag : {"", "--plain-sockets"}) {
+    std::string peers;
+    for (const Address& address : loopback_addresses(3)) peers += address.to_string() + '\n';
+    directory.write("peers", peers);
+    const auto start = [&](NodeId node) {
+      return std::async(std::launch::async, [&, node] {
+        return bench(
+            fmt::format("{0} --variant control --peers peers --node {1} --json {1}.json {2}",
+                        scenario, node, flag));
+      });
+    };
+    for (std::future<Finished>& node : std::array{start(0), start(1), start(2)}) {
+      const Finished finished = node.get();
+      ASSERT_EQ(finished.exit_status, 0) << finished.output;
+    }
+    EXPECT_EQ(bench("merge control-trace.csv 0.json 1.json 2.json --json all.json").exit_status, 0);
+    EXPECT_EQ(read_json("all.json")["handoffs"]["done"], 3 * 80) << flag;
+  }
+}
+
 TEST_F(Replay, AScenarioRunsWithItsControl) {
   const Finished finished =
       bench("scenario trains --nodes 4 --seconds 2 --scale 0.1 --block-bytes 70000 --json s.json");

@@ -1,0 +1,68 @@
+// The load for separate machines: every node at the rate of one of Harrowgate's.
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "bench/scenario/draws.hpp"
+#include "bench/scenario/scenario.hpp"
+
+namespace stile::bench::scenario {
+namespace {
+
+using namespace replay;
+using namespace std::chrono_literals;
+
+constexpr double kHandoffsPerNodeSecond = 40'000.0 / 512;
+constexpr std::uint64_t kTrainBlocks = 4;
+constexpr std::uint64_t kPieceBytes = 64 << 10;
+
+std::vector<Train> even_trains(Draws& draws, const Size& size) {
+  const long each =
+      std::max(1L, std::lround(size.scale * size.seconds * kHandoffsPerNodeSecond / kTrainBlocks));
+  std::vector<Train> trains;
+  for (NodeId src = 0; src < size.nodes; ++src) {
+    for (long count = 0; count < each; ++count) {
+      const auto dst = static_cast<NodeId>((src + 1 + draws.below(size.nodes - 1)) % size.nodes);
+      trains.push_back({draws.time_below(size.seconds * 1s), src, dst, kTrainBlocks,
+                        size.block_bytes, kPieceBytes});
+    }
+  }
+  std::ranges::stable_sort(trains, {}, &Train::due);
+  return trains;
+}
+
+// Each begins as a train does, so that it is sure to meet one.
+std::vector<ScheduledFault> port_faults(Draws& draws, const std::vector<Train>& trains,
+                                        std::size_t count) {
+  constexpr std::array<std::pair<Action, Time>, 3> kKinds = {
+      {{Action::stall, 50ms}, {Action::drop, 500ms}, {Action::kill, 100ms}}};
+  std::vector<ScheduledFault> faults;
+  while (faults.size() < count) {
+    const Train& victim = trains[draws.below(trains.size())];
+    const auto [action, duration] = kKinds[faults.size() % kKinds.size()];
+    const Time from = victim.due + draws.time_below(1ms);
+    faults.push_back({.from = from,
+                      .until = from + duration,
+                      .action = action,
+                      .node = draws.below(2) == 0 ? victim.src : victim.dst,
+                      .lane = static_cast<unsigned>(draws.below(kLanes - 1))});
+  }
+  std::ranges::stable_sort(faults, {}, &ScheduledFault::from);
+  return faults;
+}
+
+}  // namespace
+
+std::vector<Variant> generate_fleet(std::uint64_t seed, const Size& size) {
+  Draws draws(seed, size.nodes);
+  const std::vector<Train> trains = even_trains(draws, size);
+  const Time third = size.seconds * 333ms;
+  const std::vector<ScheduledFault> outages = {
+      {.from = third, .until = third + 1s, .action = Action::pause, .node = 0},
+      {.from = 2 * third, .until = 2 * third + 3s, .action = Action::crash, .node = 1}};
+  return {{"run", "with the faults", {trains, port_faults(draws, trains, 3UL * size.seconds)}},
+          {"control", "the same trains without faults", {.trains = trains}},
+          {"outages", "node 0 is paused for 1 s, and node 1 dead for 3 s", {trains, outages}}};
+}
+
+}  // namespace stile::bench::scenario
