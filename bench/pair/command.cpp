@@ -53,6 +53,8 @@ Workload workload_from(const Arguments& arguments) {
   require(workload.op != Op::handoff || workload.depth <= kMaxHandoffDepth,
           "--depth is at most 1024 for handoffs");
   require(workload.fence || arguments.via == "stile", "--no-fence needs --via stile");
+  require(!workload.blocking_flush || (workload.fence && arguments.via == "stile"),
+          "--blocking-flush needs --via stile, with fences");
   require(!peer || arguments.rtt_us == 0, "--rtt-us needs --via stile or --via sockets");
   require(!peer || workload.threads <= 1,
           "UCX and libfabric move bytes on the caller's one thread");
@@ -121,6 +123,8 @@ void add_options(CLI::App& command, Arguments& arguments) {
       ->check(CLI::Range(0, 1'000'000));
   command.add_flag("--no-fence", arguments.no_fence,
                    "Leave out the fences, and the check unless --check is given");
+  command.add_flag("--blocking-flush", workload.blocking_flush,
+                   "For comparison: at each fence, wait until all before it has completed");
   command.add_flag("--cold", workload.cold,
                    "Also time the first operation ever, and the first after idling");
   command.add_option("--idle-seconds", arguments.idle_s, "How long --cold idles")->check(time_s);

@@ -33,6 +33,7 @@ std::string heading(std::string_view via, const Workload& workload, unsigned thr
     text += fmt::format(", {} µs round trip (the relay's CPU is not counted)",
                         workload.round_trip.count());
   }
+  if (workload.blocking_flush) text += ", blocking at each fence";
   if (!workload.fence) text += "\nNO FENCES: the same bytes, unordered. These are not handoffs.";
   return text;
 }
@@ -75,6 +76,7 @@ std::string as_json(std::string_view via, const Workload& workload, const Outcom
       {"busy_poll", workload.busy_poll},
       {"check", check_name(workload)},
       {"fence", workload.fence},
+      {"blocking_flush", workload.blocking_flush},
       {"rtt_us", workload.round_trip.count()},
       {"operations", phase.operations},
       {"seconds", phase.elapsed.count()},

@@ -1,4 +1,5 @@
 // The workloads over Stile's public API, with its default settings.
+#include <algorithm>
 #include <array>
 #include <stdexcept>
 #include <thread>
@@ -15,6 +16,7 @@ constexpr std::chrono::milliseconds kBusyPoll{10};
 // Every look at the counter takes its cache line from the thread that adds to it.
 constexpr std::chrono::microseconds kLookInterval{2};
 constexpr std::size_t kSmallBatch = 32;
+constexpr Tag kFlushTag{UINT64_MAX};
 
 template <typename T>
 T must(Result<T> result) {
@@ -65,6 +67,7 @@ class StileSender final : public Sender {
       }
       put(ring_.slot_of(n), region_.at(ring_.offset_of(n)));
       if (workload_.fence) peer_.fence();
+      if (workload_.blocking_flush) block_until_flushed();
       until_accepted([&] { return peer_.add(counter, 1, Tag{n}); });
     }
   }
@@ -103,7 +106,26 @@ class StileSender final : public Sender {
     until_accepted([&] { return peer_.put(pieces_); });
   }
 
+  // The adds that complete meanwhile are kept for collect().
+  void block_until_flushed() {
+    until_accepted([&] { return peer_.flush(kFlushTag); });
+    for (;;) {
+      for (const Completion& completion : std::span(completions_).first(poll_queue(true))) {
+        if (completion.tag == kFlushTag.value) return;
+        kept_.push_back(completion);
+      }
+    }
+  }
+
   std::size_t take_completions(bool wait) {
+    if (kept_.empty()) return poll_queue(wait);
+    const std::size_t count = kept_.size();
+    std::ranges::copy(kept_, completions_.begin());
+    kept_.clear();
+    return count;
+  }
+
+  std::size_t poll_queue(bool wait) {
     const CompletionQueue& queue = node_.completions();
     if (!wait) return queue.poll(completions_);
     if (!workload_.busy_poll) return queue.wait(completions_, kPatience);
@@ -119,6 +141,7 @@ class StileSender final : public Sender {
   RegionHandle region_;
   std::array<Put, kPieces> pieces_;
   std::vector<Completion> completions_;
+  std::vector<Completion> kept_;
   std::uint64_t next_tag_ = 0;
 };
 

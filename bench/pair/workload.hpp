@@ -35,6 +35,7 @@ struct Workload {
   unsigned threads = 0;  ///< That move bytes, on each side. 0 leaves it to the driver.
   bool busy_poll = false;
   bool fence = true;
+  bool blocking_flush = false;  ///< The caller waits at each fence for all that it has issued.
   std::chrono::microseconds round_trip{0};  ///< Added by the relay.
 
   Check check = Check::stamps;

@@ -166,6 +166,9 @@ void add_replay_flags(CLI::App& command, Options& options, Config& settings) {
           },
           "Every byte (the default), or the first and last word of each piece")
       ->check(CLI::IsMember({"full", "stamps"}));
+  command.add_flag(
+      "--blocking-flush", options.blocking_flush,
+      "For comparison: at each fence, wait until all the node's endpoints have flushed");
   command.add_option("--threads", settings.io_threads, "I/O threads a node; 0 lets Stile choose");
 }
 

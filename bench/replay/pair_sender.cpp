@@ -126,6 +126,7 @@ bool PairSender::issue_next_call(const Parcel& parcel) {
 
   if (!progress_.fenced) {
     if (options.fence) timed([&] { endpoint_.fence(); });
+    if (options.blocking_flush) timed(std::ref(side_.block_until_all_flushed));
     progress_.fenced = true;
     ++side_.station.ledger.sent[parcel.batch.row().row].issued;
   }

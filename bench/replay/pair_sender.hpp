@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <future>
 #include <optional>
 #include <span>
@@ -25,6 +26,7 @@ struct SendingSide {
   RegionKey outbox;
   SourcePool& sources;
   Crew& crew;
+  std::function<void()> block_until_all_flushed;
 };
 
 class PairSender {
@@ -39,6 +41,10 @@ class PairSender {
   /// Does a bounded amount of work, and never waits.
   [[nodiscard]] Attention step(Time now);
   void handle(const Completion& completion, Time now);
+
+  /// Its completion, which only `--blocking-flush` wants, is not for handle().
+  static constexpr Tag kFlushTag{UINT64_MAX};
+  [[nodiscard]] Status flush() { return endpoint_.flush(kFlushTag); }
 
   [[nodiscard]] bool finished() const { return next_outcome_ == end_block_; }
 

@@ -16,6 +16,8 @@ struct Options {
   bool shared_counter = false;
   Check check = Check::full;
   bool fence = true;  ///< False only in the negative control.
+  /// For comparison: at each fence a sender waits until all its endpoints have flushed.
+  bool blocking_flush = false;
 };
 
 using ProcessId = std::uint32_t;

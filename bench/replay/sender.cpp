@@ -35,7 +35,8 @@ Sender::Sender(const Station& station)
                        station.plan.lives.size()},
             .outbox = outbox_.handle().key,
             .sources = sources_,
-            .crew = crew_} {
+            .crew = crew_,
+            .block_until_all_flushed = [this] { block_until_all_flushed(); }} {
   for (const std::size_t pair : station.node_plan().outbound) {
     pairs_.emplace_back(side_, station.plan.pairs[pair], pairs_.size());
   }
@@ -72,7 +73,25 @@ void Sender::run() {
   }
 }
 
+// Every flush completes: if a peer is gone, with an error.
+void Sender::block_until_all_flushed() {
+  auto owed =
+      std::ranges::count_if(pairs_, [](PairSender& pair) { return pair.flush().has_value(); });
+  while (owed > 0) {
+    const Completion completion = *completions_.wait(Time::max());
+    if (completion.tag == PairSender::kFlushTag.value) {
+      --owed;
+    } else {
+      kept_.push_back(completion);
+    }
+  }
+}
+
 void Sender::take_completions() {
+  for (const Completion& completion : kept_) {
+    pairs_[PairSender::pair_of(completion)].handle(completion, side_.station.now());
+  }
+  kept_.clear();
   std::array<Completion, 64> completions;
   while (const std::size_t count = completions_.poll(completions)) {
     const Time now = side_.station.now();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "bench/buffer.hpp"
 #include "bench/replay/pair_sender.hpp"
@@ -22,6 +23,7 @@ class Sender {
 
  private:
   void take_completions();
+  void block_until_all_flushed();
 
   Doorbell doorbell_;
   CompletionQueue completions_;
@@ -31,6 +33,7 @@ class Sender {
   Crew crew_;
   SendingSide side_;
   std::deque<PairSender> pairs_;
+  std::vector<Completion> kept_;  // Those that came while it was blocked.
 };
 
 }  // namespace stile::bench::replay

@@ -48,14 +48,6 @@ void check_memory(const Plan& plan, const Placement& placement) {
   }
 }
 
-// A node has some sixteen sockets for each peer that it both sends to and receives from.
-void allow_all_descriptors() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 // Something that the parent does to a node. At equal times they go in this order.
 struct Event {
   enum class Kind : std::uint8_t { crash, restart, pause, resume };
@@ -279,6 +271,13 @@ class Supervisor {
 };
 
 }  // namespace
+
+void allow_all_descriptors() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
 
 void supervise(const Plan& plan, const Placement& placement, Ledger& ledger,
                const OnProgress& on_progress) {

@@ -13,6 +13,7 @@
 #include "bench/scenario/demo.hpp"
 #include "bench/scenario/pooled.hpp"
 #include "bench/scenario/scenario.hpp"
+#include "bench/star/command.hpp"
 
 namespace stile::bench {
 namespace {
@@ -115,6 +116,7 @@ void add_scenario_command(CLI::App& app) {
       *app.add_subcommand("scenario", "Makes a trace and faults, and runs them and a control");
   for (const Scenario& each : scenarios()) add_scenario(command, each);
   add_pooled_scenarios(command);
+  add_star_scenarios(command);
   std::string names;
   for (const CLI::App* each : command.get_subcommands({})) names += " " + each->get_name();
   command.require_subcommand(0, 1)->callback([&command, names] {

@@ -283,6 +283,49 @@ TEST_F(Replay, AScenarioSpansMachinesOverStileAndOverPlainSockets) {
   }
 }
 
+TEST_F(Replay, ABlockingFlushHoldsUpTheCallerUntilAStalledPeerAnswers) {
+  add_trains(0, 1, 0ms, 50ms);
+  add_trains(0, 2, 0ms, 50ms);
+  const json result = replay("0,stall,0,1,*,1000000\n", "--blocking-flush");
+  expect_all_done(result);
+  EXPECT_GT(result["call_us"]["max"], 100'000);
+}
+
+TEST_F(Replay, TheStallScenarioGetsEveryBlockThroughInEveryVariant) {
+  const Finished finished = bench(
+      "scenario stall --nodes 2 --operations 2000 --block-bytes 131072 --rounds 1 --json s.json");
+  ASSERT_EQ(finished.exit_status, 0) << finished.output;
+  const json result = read_json("s.json");
+  for (const char* variant : {"run", "control", "absent", "blocking", "blocking_control"}) {
+    EXPECT_EQ(result[variant]["handoffs"]["done"], 2 * 34 + 500) << variant;
+    EXPECT_EQ(result[variant]["train_us"]["bystander"]["n"], 500) << variant;
+  }
+  EXPECT_EQ(result["run"]["faults_applied"], 1);
+  EXPECT_EQ(result["control"]["faults_applied"], 0);
+}
+
+TEST_F(Replay, TheKillScenarioKeepsCountersExactThoughThousandsOfOperationsAreStranded) {
+  const Finished finished = bench("scenario kill --nodes 5 --rounds 4 --json s.json");
+  ASSERT_EQ(finished.exit_status, 0) << finished.output;
+  const json result = read_json("s.json");
+  EXPECT_EQ(result["run"]["faults_applied"], 4);
+  EXPECT_EQ(result["port"]["faults_applied"], 2);
+  EXPECT_GT(result["run"]["wire"]["reissued_bytes"], 0);
+  EXPECT_GE(result["targets"]["unacknowledged_operations"]["value"], 3000);
+}
+
+TEST_F(Replay, TheStormScenarioCarriesBulkAndSmallHandoffsInBothDirections) {
+  const Finished finished =
+      bench("scenario storm --nodes 5 --rounds 1 --seconds 0.3 --block-bytes 131072 --json s.json");
+  ASSERT_EQ(finished.exit_status, 0) << finished.output;
+  const json result = read_json("s.json");
+  for (const char* variant : {"run", "outward"}) {
+    EXPECT_EQ(result[variant]["peer_fences"]["n"], 5) << variant;
+    EXPECT_EQ(result[variant]["bulk_handoffs"]["n"], 4) << variant;
+    EXPECT_GT(result[variant]["handoffs"]["done"], result[variant]["train_us"]["all"]["n"]);
+  }
+}
+
 TEST_F(Replay, AScenarioRunsWithItsControl) {
   const Finished finished =
       bench("scenario trains --nodes 4 --seconds 2 --scale 0.1 --block-bytes 70000 --json s.json");

@@ -1,0 +1,130 @@
+#include "bench/star/command.hpp"
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "bench/replay/files.hpp"
+#include "bench/replay/output.hpp"
+#include "bench/star/scenarios.hpp"
+
+namespace stile::bench {
+namespace {
+
+using namespace star;
+using Json = nlohmann::ordered_json;
+
+struct Arguments {
+  Size size;
+  std::string json_file;
+};
+
+Json report_variant(const std::string& variant, const Tally& tally) {
+  const replay::Report report = tally.report();
+  fmt::print("== {}\n{}\n", variant, as_table(report));
+  Json json = as_json(report);
+  for (const auto& [name, samples] : tally.notes) {
+    if (!json.contains(name)) json[name] = Quantiles::of(samples);
+  }
+  return json;
+}
+
+Json report_target(const Target& target) {
+  const auto figure = [](double value) { return fmt::format("{:.{}f}", value, value < 9 ? 3 : 0); };
+  fmt::print("{:<34}{:>9}", target.name, figure(target.value));
+  Json json = {{"value", target.value}};
+  if (target.kind != Target::Bound::none) {
+    const bool at_most = target.kind == Target::Bound::at_most;
+    fmt::print("  at {} {}: {}", at_most ? "most" : "least", figure(target.bound),
+               target.met() ? "met" : "MISSED");
+    json[at_most ? "at_most" : "at_least"] = target.bound;
+    json["met"] = target.met();
+  }
+  fmt::print("\n");
+  return json;
+}
+
+void run_scenario(Findings (*run)(const Size&), const Arguments& arguments) {
+  std::ofstream json_out;
+  if (!arguments.json_file.empty()) json_out = replay::open_output(arguments.json_file);
+  const Findings findings = run(arguments.size);
+  Json json;
+  bool passed = true;
+  for (const auto& [variant, tally] : findings.tallies) {
+    json[variant] = report_variant(variant, tally);
+    passed = passed && tally.totals.wrong.total() == 0;
+  }
+  for (const Target& target : findings.targets)
+    json["targets"][target.name] = report_target(target);
+  if (json_out.is_open()) json_out << json.dump(2) << std::endl;
+  if (!passed) throw CLI::RuntimeError(1);
+}
+
+struct Scenario {
+  const char* name;
+  const char* description;
+  Findings (*run)(const Size&);
+  Size size;
+  // What the options mean here.
+  const char* peers;
+  const char* operations;
+};
+
+void add_scenario(CLI::App& parent, const Scenario& scenario) {
+  const auto arguments = std::make_shared<Arguments>(Arguments{.size = scenario.size});
+  Size& size = arguments->size;
+  CLI::App& command = *parent.add_subcommand(scenario.name, scenario.description);
+  command.option_defaults()->always_capture_default();
+  command.add_option("--seed", size.seed);
+  command.add_option("--nodes", size.peers, scenario.peers)->check(CLI::Range(1, 2000));
+  command.add_option("--operations", size.operations, scenario.operations)
+      ->check(CLI::Range(2, scenario.run == run_kill ? 5000 : 100'000));
+  command.add_option("--rounds", size.rounds, "Of each variant, taken in turn")
+      ->check(CLI::Range(1, 100'000));
+  if (size.seconds > 0) {
+    command.add_option("--seconds", size.seconds, "Of a round")->check(CLI::Range(0.01, 3600.0));
+  }
+  if (size.block_bytes > 0) {
+    command.add_option("--block-bytes", size.block_bytes, "Rounded up to 32 equal pieces")
+        ->check(CLI::Range(1, 64 << 20));
+  }
+  command.add_option("--threads", size.settings.io_threads,
+                     "I/O threads a node; 0 lets Stile choose");
+  command.add_option("--json", arguments->json_file, "Write the figures here")->type_name("FILE");
+  command.callback([run = scenario.run, arguments] {
+    std::size_t& bytes = arguments->size.block_bytes;
+    bytes = (bytes + kPieces - 1) / kPieces * kPieces;
+    run_scenario(run, *arguments);
+  });
+}
+
+}  // namespace
+
+void add_star_scenarios(CLI::App& scenario_command) {
+  add_scenario(scenario_command,
+               {"stall",
+                "A lane stalls for 50 ms under a backlog of 60,000 operations",
+                run_stall,
+                {.peers = 8, .rounds = 5, .operations = 60'000, .block_bytes = 512 << 10},
+                "Peers with a backlog; as many others get light traffic",
+                "In the backlog"});
+  add_scenario(scenario_command,
+               {"kill",
+                "A lane dies with 3,000 operations unacknowledged; then a port does",
+                run_kill,
+                {.peers = 511, .rounds = 100, .operations = 3000},
+                "Peers behind the port",
+                "Unacknowledged on the lane that dies, at least"});
+  add_scenario(
+      scenario_command,
+      {"storm",
+       "500 peers fence as fast as they may, beside bulk traffic",
+       run_storm,
+       {.peers = 500, .rounds = 2, .seconds = 2, .operations = 512, .block_bytes = 2 << 20},
+       "Peers that fence",
+       "That each of them has outstanding, at most"});
+}
+
+}  // namespace stile::bench

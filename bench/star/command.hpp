@@ -1,0 +1,12 @@
+// `stile-bench scenario stall`, `kill` and `storm`.
+#pragma once
+
+namespace CLI {
+class App;
+}
+
+namespace stile::bench {
+
+void add_star_scenarios(CLI::App& scenario_command);
+
+}  // namespace stile::bench

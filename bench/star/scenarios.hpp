@@ -1,0 +1,49 @@
+// The three failures that appear only at scale. docs/scale.md has the results.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "bench/star/star.hpp"
+
+namespace stile::bench::star {
+
+/// Each scenario has its own defaults, and says what a peer and a round are.
+struct Size {
+  NodeId peers = 1;
+  unsigned rounds = 1;
+  double seconds = 0;            ///< Of a round.
+  std::uint64_t operations = 0;  ///< Outstanding.
+  std::size_t block_bytes = 0;
+  std::uint64_t seed = 1;
+  Config settings{};
+};
+
+/// A figure, and what it should be. A miss is reported, and is no failure.
+struct Target {
+  enum class Bound : std::uint8_t { none, at_most, at_least };
+
+  std::string name;
+  double value = 0;
+  Bound kind = Bound::none;
+  double bound = 0;
+
+  [[nodiscard]] bool met() const {
+    return kind == Bound::at_most ? value <= bound : value >= bound;
+  }
+};
+
+struct Findings {
+  Tallies tallies;
+  std::vector<Target> targets;
+};
+
+/// A handoff of a large block has this many puts.
+inline constexpr std::size_t kPieces = 32;
+
+[[nodiscard]] Findings run_stall(const Size& size);
+[[nodiscard]] Findings run_kill(const Size& size);
+[[nodiscard]] Findings run_storm(const Size& size);
+
+}  // namespace stile::bench::star

@@ -1,0 +1,110 @@
+#include "bench/star/star.hpp"
+
+#include <fmt/core.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <ctime>
+#include <deque>
+
+#include "bench/relay/child.hpp"
+#include "bench/replay/station.hpp"
+#include "bench/replay/supervisor.hpp"
+
+namespace stile::bench::star {
+namespace {
+
+struct Arrival {
+  double share = 0;
+  std::uint64_t tallies = 0;  ///< That follow. Only a process that is leaving has any.
+};
+
+Duration process_cpu() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
+
+Member::Member(const replay::Placement& placement, NodeId id, const relay::Socket& parent)
+    : placement_(placement),
+      id_(id),
+      parent_(parent),
+      node_(replay::or_throw(Node::start(placement.config_of(id)))) {
+  // By default a timer may fire 50 us late, which would count against every train.
+  prctl(PR_SET_TIMERSLACK, 1UL);
+}
+
+double Member::meet(double share) {
+  parent_.send_value(Arrival{.share = share});
+  return parent_.receive_value<double>();
+}
+
+Tally& Member::measure(const std::string& variant, const std::function<void(Tally&)>& round) {
+  Tally& tally = tallies_[variant];
+  meet();
+  const Counters before = node_.snapshot().counters;
+  const Duration cpu = process_cpu();
+  meet();
+  const auto start = Clock::now();
+  if (round) round(tally);
+  meet();
+  if (id_ == kHub) tally.totals.elapsed += Clock::now() - start;
+  tally.totals.cpu += process_cpu() - cpu;
+  const Counters after = node_.snapshot().counters;
+  for (const CounterField& field : kCounterFields) {
+    tally.totals.counters.*field.member += after.*field.member - before.*field.member;
+  }
+  return tally;
+}
+
+void Member::leave() {
+  parent_.send_value(Arrival{.tallies = tallies_.size()});
+  for (auto& [variant, tally] : tallies_) {
+    tally.note("peak_rss_mib", peak_rss_mib());
+    parent_.send_string(variant);
+    tally.send(parent_);
+  }
+}
+
+Tallies run_star(NodeId nodes, const Config& settings, const std::function<void(Member&)>& part) {
+  replay::allow_all_descriptors();
+  const replay::Placement placement{.addresses = replay::loopback_addresses(nodes),
+                                    .settings = settings};
+  std::deque<relay::Child> children;
+  for (NodeId id = 0; id < nodes; ++id) {
+    children.emplace_back(fmt::format("node {}", id), [&](const relay::Socket& parent) {
+      Member member(placement, id, parent);
+      part(member);
+      member.leave();
+    });
+  }
+
+  Tallies tallies;
+  for (;;) {
+    double sum = 0;
+    for (const relay::Child& child : children) {
+      const auto arrival = child.socket().receive_value<Arrival>();
+      sum += arrival.share;
+      for (std::uint64_t count = 0; count < arrival.tallies; ++count) {
+        tallies[child.socket().receive_string()].receive_and_add(child.socket());
+      }
+    }
+    if (!tallies.empty()) break;
+    // The hub comes last, so that waking the others is not part of its round.
+    for (NodeId id = nodes; id-- > 0;) children[id].socket().send_value(sum);
+  }
+  for (relay::Child& child : children) {
+    if (!child.join()) throw std::runtime_error("a node did not end cleanly");
+  }
+  return tallies;
+}
+
+double peak_rss_mib() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return static_cast<double>(usage.ru_maxrss) / 1024;
+}
+
+}  // namespace stile::bench::star

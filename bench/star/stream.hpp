@@ -1,0 +1,66 @@
+// A stream is the handoffs from one sender to one ring:
+//
+//     counter | blocks checked | slot 0 | slot 1 | ...
+//
+// The sender adds to the first word, and fetches the second to learn of free slots.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <string_view>
+
+#include "bench/pattern.hpp"
+
+namespace stile::bench::star {
+
+struct Shape {
+  static constexpr std::size_t kCacheLineBytes = 64;
+  static constexpr std::size_t kCheckedOffset = kCacheLineBytes;
+
+  std::string_view name;  ///< Under which the receiver publishes its rings.
+  std::size_t block_bytes = 0;
+  std::size_t pieces = 1;  ///< The puts of a block, which they must divide.
+  std::uint64_t slots = 0;
+  bool fetch = true;  ///< Whether the add fetches.
+
+  [[nodiscard]] std::size_t piece_bytes() const { return block_bytes / pieces; }
+  [[nodiscard]] bool is_one_word() const { return block_bytes == sizeof(std::uint64_t); }
+  [[nodiscard]] std::size_t offset_of(std::uint64_t block) const {
+    return 2 * kCacheLineBytes + block % slots * block_bytes;
+  }
+  [[nodiscard]] std::size_t ring_bytes() const {
+    return (3 + slots * block_bytes / kCacheLineBytes) * kCacheLineBytes;
+  }
+};
+
+/// One ring's memory, at either end, and what belongs in it.
+struct Ring {
+  Shape shape;
+  std::byte* memory = nullptr;
+  std::uint64_t seed = 0;
+
+  [[nodiscard]] std::span<std::byte> slot_of(std::uint64_t block) const {
+    return {memory + shape.offset_of(block), shape.block_bytes};
+  }
+
+  // `Check::stamps` is the mark that a receiver leaves on a block that it has used.
+  void write(std::uint64_t block, Check what) const {
+    const std::uint64_t word = word_of(block, what);
+    if (shape.is_one_word()) return (void)std::memcpy(slot_of(block).data(), &word, sizeof word);
+    Pattern{what, shape.piece_bytes()}.fill(slot_of(block), derive_seed(seed, word));
+  }
+  [[nodiscard]] bool holds(std::uint64_t block, Check what) const {
+    const std::uint64_t word = word_of(block, what);
+    if (shape.is_one_word()) return std::memcmp(slot_of(block).data(), &word, sizeof word) == 0;
+    return Pattern{what, shape.piece_bytes()}.matches(slot_of(block), derive_seed(seed, word));
+  }
+
+  // Pattern would cost a one-word block more than sending it does.
+  [[nodiscard]] std::uint64_t word_of(std::uint64_t block, Check what) const {
+    return (seed + 2 * block + (what == Check::stamps ? 1 : 0)) * 0x9e3779b97f4a7c15;
+  }
+};
+
+}  // namespace stile::bench::star
