@@ -39,7 +39,7 @@ class Carrier {
   virtual ~Carrier() = default;
 
   [[nodiscard]] virtual Keys keys() const { return {}; }
-  virtual void meet(std::vector<Keys> /*by_node*/) {}
+  virtual void meet(const std::vector<Keys>& /*by_node*/) {}
 
   virtual void ask(NodeId dst, std::uint64_t slots) = 0;
   virtual void grant(NodeId src, std::span<const std::uint32_t> slots) = 0;

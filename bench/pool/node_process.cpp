@@ -106,7 +106,7 @@ void run_node(const Job& job, const replay::Placement& placement, NodeId node, L
   std::vector<Keys> keys(job.nodes);
   parent.send_value(process.carrier().keys());
   parent.receive(std::as_writable_bytes(std::span(keys)));
-  process.carrier().meet(std::move(keys));
+  process.carrier().meet(keys);
 
   process.work(parent.receive_value<Clock::time_point>());
   report_and_wait();

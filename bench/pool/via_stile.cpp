@@ -39,7 +39,7 @@ class StileCarrier final : public Carrier {
   [[nodiscard]] Keys keys() const override {
     return {mailbox_.handle().key, pool_ ? pool_->handle().key : RegionKey{}};
   }
-  void meet(std::vector<Keys> by_node) override { keys_ = std::move(by_node); }
+  void meet(const std::vector<Keys>& by_node) override { keys_ = by_node; }
 
   // If a request or a grant is refused, the peer has failed. That is counted, and
   // what waited for it is unfinished.
