@@ -70,7 +70,7 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
     commands_.shrink_to_fit();
   }
   timer_ = std::min(origin->deadline(), trim_at_);
-  return {.at = timer_};
+  return {.bulk = attending_, .at = timer_};
 }
 
 void Outbound::ingest(Instant now) {

@@ -28,6 +28,9 @@ constexpr std::chrono::microseconds kTimerGrain{500};
 /// How many queued tasks a thread in a short run is expected to get through sooner
 /// than another thread could wake.
 constexpr std::size_t kTasksPerShortRun = 3;
+/// The short runs between a task's long ones, for acknowledgements and timers, are
+/// part of the same work.
+constexpr std::uint8_t kRunsCountedAsBulk = 64;
 
 thread_local bool run_is_short = false;
 
@@ -118,7 +121,7 @@ void Scheduler::make_ready(Task& task) {
   if (task.state_ == Task::State::running) task.state_ = Task::State::rerun;
   if (task.state_ != Task::State::idle) return;
   task.state_ = Task::State::queued;
-  ready_.push_back(&task);
+  ready_.push(&task, task.bulk_runs_ > 0);
   has_ready_.store(true, std::memory_order_relaxed);
 }
 
@@ -171,8 +174,7 @@ void Scheduler::work() {
 }
 
 void Scheduler::run_next(Lock& lock) {
-  Task& task = *ready_.front();
-  ready_.pop_front();
+  Task& task = *ready_.pop();
   has_ready_.store(!ready_.empty(), std::memory_order_relaxed);
   task.state_ = Task::State::running;
   const std::uint32_t events = std::exchange(task.events_, 0);
@@ -181,11 +183,16 @@ void Scheduler::run_next(Lock& lock) {
   wake_sleepers(lock);
 
   if (events != 0) task.watched_ = 0;
+  const Instant began = clock_now();
   const Task::Next next = task.run(events);
+  const Instant ended = clock_now();
 
   lock.lock();
+  if (task.bulk_runs_ > 0) --task.bulk_runs_;
+  if (next.bulk || !run_is_short) task.bulk_runs_ = kRunsCountedAsBulk;
+  ready_.charge(task.bulk_runs_ > 0, ended - began);
   if (std::exchange(run_is_short, false)) --short_runs_;
-  if (busy_poll_ > Duration::zero()) worked_at_ = clock_now();
+  worked_at_ = ended;
   if (next.finished) {
     task.state_ = Task::State::finished;
     free_tokens_.push_back(task.token_);

@@ -8,7 +8,6 @@
 #include <atomic>
 #include <condition_variable>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -18,6 +17,7 @@
 
 #include "lanes/socket.hpp"
 #include "node/mutex.hpp"
+#include "node/ready_queue.hpp"
 #include "stile/error.hpp"
 #include "values/time.hpp"
 
@@ -34,6 +34,7 @@ class Task {
   struct Next {
     bool finished = false;
     bool again = false;  ///< There is more to do, after others have had a turn.
+    bool bulk = false;  ///< It sees to bulk work, though it copies none itself.
     Instant at = kNever;
   };
 
@@ -47,6 +48,7 @@ class Task {
   enum class State : std::uint8_t { idle, queued, running, rerun, finished };
 
   State state_ = State::idle;
+  std::uint8_t bulk_runs_ = 0;  // How many more it counts as bulk work for.
   std::uint64_t token_ = 0;  // Its slot, and how often that has been used.
   std::uint32_t events_ = 0;
   Instant timer_ = kNever;
@@ -117,7 +119,7 @@ class Scheduler {
   Mutex mutex_;
   std::vector<std::shared_ptr<Task>> tasks_;
   std::vector<std::uint64_t> free_tokens_;
-  std::deque<Task*> ready_;
+  ReadyQueue<Task*> ready_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   Instant clock_set_for_ = kNever;
   std::uint64_t signals_sent_ = 0;  // A bit for each wake signal that is on its way.
