@@ -91,11 +91,11 @@ Duration LaneTable::redial_interval(Instant now) const {
 }
 
 bool LaneTable::fabric_is_in_doubt(Instant now, Instant waiting_since) const {
-  const Duration patience = 3 * (tuning_.probe_after + round_trip());
+  const Duration limit = 3 * patience();
   return std::none_of(lanes_.begin(), lanes_.end(), [&](const Lane& lane) {
     return !lane.fallback && lane.current != nullptr && !lane.current->silent &&
            (lane.current->is_up() || lane.failures == 0) &&
-           now - std::max(waiting_since, lane.current->heard_at) < patience;
+           now - std::max(waiting_since, lane.current->heard_at) < limit;
   });
 }
 

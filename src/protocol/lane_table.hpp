@@ -62,6 +62,15 @@ class LaneTable {
   [[nodiscard]] Duration round_trip() const {
     return round_trip_ == Duration::max() ? Duration::zero() : round_trip_;
   }
+  /// Work waited so long for its next progress.
+  void observe_wait(Duration wait) {
+    usual_wait_ += (std::min(wait, kLongestRoundTrip) - usual_wait_) / 8;
+  }
+  /// For how long no progress is no news. If either end is overloaded that is long,
+  /// and probes would only add to the load.
+  [[nodiscard]] Duration patience() const {
+    return std::max(tuning_.probe_after + round_trip(), 2 * usual_wait_);
+  }
 
   [[nodiscard]] bool carries_data(const OriginChannel& channel) const;
   /// How many lanes do.
@@ -97,6 +106,7 @@ class LaneTable {
   std::vector<OriginChannel*> wakeups_;
   SequenceSet orphans_;
   Duration round_trip_ = Duration::max();
+  Duration usual_wait_{};
   bool fallback_carries_ = false;
   Instant fabric_distrusted_until_{};
 };

@@ -91,7 +91,7 @@ void Origin::handle_timeout(Instant now) {
     STILE_RARE_IF(now - answered_at_ < kPeerDeadline, "origin: answers but no progress");
     fail({.code = Errc::peer_failed}, Errc::peer_failed);
   } else {
-    if (now - progress_at_ >= tuning_.probe_after + lanes_.round_trip()) lanes_.probe_all(now);
+    if (now - progress_at_ >= lanes_.patience()) lanes_.probe_all(now);
     lanes_.tend(now, progress_at_);
     set_deadline(now);
   }
@@ -99,7 +99,7 @@ void Origin::handle_timeout(Instant now) {
 }
 
 void Origin::set_deadline(Instant now) {
-  const Duration patience = tuning_.probe_after + lanes_.round_trip();
+  const Duration patience = lanes_.patience();
   const Duration stuck_for = now - progress_at_;
   // The longer nothing has moved, the less a millisecond matters.
   const Duration wait =

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <utility>
 
 #include "protocol/markers.hpp"
 #include "protocol/origin.hpp"
@@ -168,7 +169,9 @@ bool Origin::handle_rejection(Sequence sequence, Errc reason) {
 // Draws the consequences of whatever has been acknowledged.
 void Origin::settle(Instant now) {
   if (failure_) return;
-  if (queue_.raise_floor()) progress_at_ = std::max(progress_at_, now);
+  if (queue_.raise_floor() && now > progress_at_) {
+    lanes_.observe_wait(now - std::exchange(progress_at_, now));
+  }
   for (const auto& channel : lanes_.channels()) {
     Ring<Flight>& flights = channel->flights;
     for (; !flights.empty() && queue_.is_settled(flights.front().range); flights.pop()) {
