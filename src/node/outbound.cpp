@@ -126,7 +126,7 @@ Outbound::Access::~Access() {
       auto connection =
           std::make_shared<OutboundConnection>(outbound_.shared_from_this(), *channel);
       channel->driver = connection.get();
-      scheduler.adopt(std::move(connection));
+      scheduler.adopt(std::move(connection), origin.has_backlog());
     }
   }
   if (origin.deadline() < outbound_.timer_) {

@@ -89,7 +89,7 @@ void Scheduler::stop() {
   lock.unlock();
 }
 
-void Scheduler::adopt(std::shared_ptr<Task> task) {
+void Scheduler::adopt(std::shared_ptr<Task> task, bool bulk) {
   const Lock lock(mutex_);
   if (stopping_) return;
   if (free_tokens_.empty()) {
@@ -99,6 +99,7 @@ void Scheduler::adopt(std::shared_ptr<Task> task) {
   task->token_ = free_tokens_.back() + kOneUse;
   if (task->token_ < kOneUse) task->token_ += kOneUse;
   free_tokens_.pop_back();
+  task->bulk_runs_ = bulk ? kRunsCountedAsBulk : 0;
   make_ready(*task);
   const std::size_t slot = slot_of(task->token_);
   tasks_[slot] = std::move(task);

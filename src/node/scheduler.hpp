@@ -69,8 +69,8 @@ class Scheduler {
 
   // These three only queue tasks, and so may be called with locks held. A call of
   // notify() must follow.
-  /// Owns the task until it has finished.
-  void adopt(std::shared_ptr<Task> task);
+  /// Owns the task until it has finished. `bulk` is as in Task::Next.
+  void adopt(std::shared_ptr<Task> task, bool bulk = false);
   void enqueue(Task& task);
   void enqueue_all();
 
