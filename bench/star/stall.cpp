@@ -34,6 +34,17 @@ constexpr std::array<Variant, 5> kVariants = {{
     {"blocking_control", std::nullopt, Fence::blocking},
 }};
 
+// The first backlog of a process also pages in its queues, whichever variant has it.
+constexpr Variant kWarmUp{"warm_up", FaultAction::stall};
+
+std::vector<Variant> schedule(const Size& size) {
+  std::vector<Variant> rounds = {kWarmUp};
+  for (unsigned round = 0; round < size.rounds; ++round) {
+    rounds.insert(rounds.end(), kVariants.begin(), kVariants.end());
+  }
+  return rounds;
+}
+
 // A tenth more than is asked for, since some of it is done before the last is issued.
 Shape backlog_shape(const Size& size) {
   const std::uint64_t operations = size.operations + size.operations / 10;
@@ -111,24 +122,20 @@ void run_hub(Member& member, const Size& size) {
   member.meet();
   Hub hub(member, size);
   std::mt19937_64 random(size.seed);
-  for (unsigned round = 0; round < size.rounds; ++round) {
+  for (const Variant& variant : schedule(size)) {
     const auto lane = static_cast<unsigned>(random() % (replay::kLanes - 1));
-    for (const Variant& variant : kVariants) {
-      hub.prepare();
-      member.measure(variant.name, [&](Tally& tally) { hub.run(variant, lane, tally); });
-      member.meet();
-    }
+    hub.prepare();
+    member.measure(variant.name, [&](Tally& tally) { hub.run(variant, lane, tally); });
+    member.meet();
   }
 }
 
 void run_peer(Member& member, const Size& size) {
   Inbox inbox(member, member.id() <= size.peers ? backlog_shape(size) : kLight);
   member.meet();
-  for (unsigned round = 0; round < size.rounds; ++round) {
-    for (const Variant& variant : kVariants) {
-      inbox.audit(member.measure(variant.name));
-      member.meet();
-    }
+  for (const Variant& variant : schedule(size)) {
+    inbox.audit(member.measure(variant.name));
+    member.meet();
   }
 }
 
@@ -149,6 +156,7 @@ Findings run_stall(const Size& size) {
           {{"outstanding_operations", tallies.at("run").least("outstanding_operations"), at_least,
             static_cast<double>(size.operations)},
            {"others_p99_us", others_p99_us("run"), at_most, 1.2 * others_p99_us("control") + 1000},
+           {"first_time_others_p99_us", others_p99_us("warm_up")},
            {"control_others_p99_us", others_p99_us("control")},
            {"blocking_others_p99_us", others_p99_us("blocking")},
            {"blocking_control_others_p99_us", others_p99_us("blocking_control")},

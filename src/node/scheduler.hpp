@@ -34,7 +34,7 @@ class Task {
   struct Next {
     bool finished = false;
     bool again = false;  ///< There is more to do, after others have had a turn.
-    bool bulk = false;  ///< It sees to bulk work, though it copies none itself.
+    bool bulk = false;   ///< It sees to bulk work, though it copies none itself.
     Instant at = kNever;
   };
 
@@ -49,7 +49,7 @@ class Task {
 
   State state_ = State::idle;
   std::uint8_t bulk_runs_ = 0;  // How many more it counts as bulk work for.
-  std::uint64_t token_ = 0;  // Its slot, and how often that has been used.
+  std::uint64_t token_ = 0;     // Its slot, and how often that has been used.
   std::uint32_t events_ = 0;
   Instant timer_ = kNever;
   std::uint32_t watched_ = 0;  // The task's own: what epoll has yet to report.
