@@ -192,6 +192,7 @@ Findings run_kill(const Size& size) {
       {"port_recovery_p50_us", port.quantiles("recovery_us").p50},
       {"port_recovery_max_us", port.quantiles("recovery_us").max},
       {"port_control_recovery_p50_us", port_control.quantiles("recovery_us").p50},
+      {"port_control_recovery_max_us", port_control.quantiles("recovery_us").max},
       {"port_reissued_share_max", port.quantiles("reissued_share").max, at_most, 1}};
   // A slow machine may have spent the whole outage recovering.
   if (port.notes.contains("wave_us") && port_control.notes.contains("wave_us")) {

@@ -7,6 +7,7 @@
 
 #include "lanes/fault_table.hpp"
 #include "lanes/handshake.hpp"
+#include "node/redial_pace.hpp"
 #include "node/region_table.hpp"
 #include "node/roster.hpp"
 #include "node/scheduler.hpp"
@@ -44,6 +45,7 @@ struct Context {
   std::shared_ptr<RegionTable> regions = std::make_shared<RegionTable>();
   SharedBudget budget;
   lanes::FaultTable faults;
+  RedialPace redials;
   Roster roster;
   Scheduler scheduler;
 };

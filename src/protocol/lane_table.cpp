@@ -118,6 +118,10 @@ OriginChannel* LaneTable::dial(Lane& lane, Instant now) {
   channel.lane = LaneId{static_cast<std::uint8_t>(&lane - lanes_.data())};
   channel.generation = lane.generation;
   channel.dialled_at = now;
+  channel.spare = !lane.fallback && lane.failures > 0 && lane.current == nullptr &&
+                  std::any_of(lanes_.begin(), lanes_.end(), [](const Lane& other) {
+                    return !other.fallback && works(other.current);
+                  });
   wake(channel);
   return &channel;
 }

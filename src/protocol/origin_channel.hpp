@@ -20,8 +20,8 @@ struct Flight {
   Instant sent_at = kNever;  ///< When the socket was first offered it.
 };
 
-/// Drivers read `lane`, `generation` and `state`, and own `driver`. The rest is
-/// the protocol's.
+/// Drivers read `lane`, `generation`, `state` and `spare`, and own `driver`. The
+/// rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -39,6 +39,7 @@ struct OriginChannel {
   LaneId lane{};
   Generation generation{};
   State state = State::dialling;
+  bool spare = false;  ///< Its lane has failed and another works, so dialling it can wait.
   void* driver = nullptr;
 
   // Health.
