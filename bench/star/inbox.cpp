@@ -1,6 +1,7 @@
 #include "bench/star/inbox.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "bench/replay/station.hpp"
@@ -10,7 +11,8 @@ namespace stile::bench::star {
 using replay::or_throw;
 
 Inbox::Inbox(Member& member, const Shape& shape, std::size_t rings)
-    : memory_(rings * shape.ring_bytes()),
+    : node_(member.node()),
+      memory_(rings * shape.ring_bytes()),
       region_(or_throw(member.node().register_region(memory_.bytes(), Rights::all, &doorbell_))),
       checked_(rings) {
   const RegionHandle handle = region_.handle();
@@ -64,6 +66,9 @@ void Inbox::audit(Tally& tally) {
     }
   }
   tally.totals.wrong += std::exchange(wrong_, {});
+  // The next round's puts follow these reads by way of other processes, where
+  // ThreadSanitizer cannot see it. This passes through the locks that they will take.
+  std::ignore = node_.snapshot();
 }
 
 }  // namespace stile::bench::star

@@ -24,6 +24,7 @@ class Inbox {
  private:
   void check_announced_blocks();
 
+  const Node& node_;
   Buffer memory_;
   Doorbell doorbell_;
   Region region_;
