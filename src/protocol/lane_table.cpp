@@ -60,7 +60,7 @@ void LaneTable::tend(Instant now, Instant waiting_since) {
 
 void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
   if (lane.current != nullptr && !lane.current->is_up() &&
-      now - lane.current->dialled_at > kPeerDeadline) {
+      now - lane.current->dialled_at > std::max(kPeerDeadline, excused_)) {
     STILE_RARE("lanes: dial timed out");
     lose(*lane.current, now);
   }
@@ -75,6 +75,7 @@ void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
   // Otherwise the longer it has been gone, the less the hurry.
   redial_after = works(lane.current) ? kRedialBlind
                                      : std::clamp((now - doubt) / 32, redial_after, kRedialBlind);
+  redial_after = std::max(redial_after, excused_);
   if (now - std::max(doubt, lane.rival ? lane.rival->dialled_at : doubt) < redial_after) return;
   if (lane.rival != nullptr) hang_up(*lane.rival);
   lane.rival = dial(lane, now);
@@ -91,7 +92,7 @@ Duration LaneTable::redial_interval(Instant now) const {
 }
 
 bool LaneTable::fabric_is_in_doubt(Instant now, Instant waiting_since) const {
-  const Duration limit = 3 * patience();
+  const Duration limit = std::max(3 * patience(), excused_);
   return std::none_of(lanes_.begin(), lanes_.end(), [&](const Lane& lane) {
     return !lane.fallback && lane.current != nullptr && !lane.current->silent &&
            (lane.current->is_up() || lane.failures == 0) &&

@@ -38,6 +38,8 @@ class LaneTable {
   /// Dials and redials. Only called while work waits: idle lanes are silent.
   void tend(Instant now, Instant waiting_since);
   void probe_all(Instant now);
+  /// How late our own timer was. Until the next call, silence is put down to that.
+  void observe_lag(Duration lag) { excused_ = kLagsPerDial * lag; }
 
   void handle_welcome(OriginChannel& channel, bool kept_is_busy, Instant now);
   /// `witness` answered a probe, and says how long each lane has been quiet.
@@ -107,6 +109,7 @@ class LaneTable {
   SequenceSet orphans_;
   Duration round_trip_ = Duration::max();
   Duration usual_wait_{};
+  Duration excused_{};
   bool fallback_carries_ = false;
   Instant fabric_distrusted_until_{};
 };

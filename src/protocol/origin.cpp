@@ -81,7 +81,8 @@ void Origin::handle_closed(OriginChannel& channel, Instant now) {
 
 void Origin::handle_timeout(Instant now) {
   if (now < deadline_) return;
-  if (const Duration late = now - deadline_; late > kOwnPause) {
+  const Duration late = now - deadline_;
+  if (late > kOwnPause) {
     // We were not listening, which is not the peer's fault.
     STILE_RARE("origin: was itself paused");
     answered_at_ = std::min(now, answered_at_ + late);
@@ -91,6 +92,8 @@ void Origin::handle_timeout(Instant now) {
     STILE_RARE_IF(now - answered_at_ < kPeerDeadline, "origin: answers but no progress");
     fail({.code = Errc::peer_failed}, Errc::peer_failed);
   } else {
+    const bool last_chance = now - answered_at_ >= kPeerDeadline - kLastChance;
+    lanes_.observe_lag(last_chance || late < kUsualLag ? Duration::zero() : late);
     if (now - progress_at_ >= lanes_.patience()) lanes_.probe_all(now);
     lanes_.tend(now, progress_at_);
     set_deadline(now);

@@ -14,8 +14,8 @@ using namespace std::chrono_literals;
 inline constexpr Duration kPeerDeadline = 2s;
 /// Probes can pass where data cannot, as on a path with a broken MTU.
 inline constexpr Duration kProgressDeadline = 30s;
-/// A timer that is later than this means that our own process was stopped.
-inline constexpr Duration kOwnPause = 100ms;
+/// A timer that is later than this means that our own process was stopped or starved.
+inline constexpr Duration kOwnPause = 20ms;
 /// The longest that an endpoint with work waiting goes without looking at its lanes.
 inline constexpr Duration kSlowestTick = 20ms;
 /// A longer measurement may have a pause in it. Were it believed, the deadline
@@ -27,6 +27,14 @@ inline constexpr Duration kLongestRoundTrip = 100ms;
 inline constexpr Duration kRedialBlind = 150ms;
 /// The same when other lanes show that the peer is well, and how fast it answers.
 inline constexpr Duration kRedialInformed = 20ms;
+/// A new connection needs eight turns on a thread, four at each end. So a node
+/// whose timers run late gives it this many times that delay before it dials
+/// another, or its dialling would feed the overload that made them late.
+inline constexpr int kLagsPerDial = 32;
+/// Timers are this late on an idle machine too.
+inline constexpr Duration kUsualLag = 1ms;
+/// This close to the deadline it dials regardless.
+inline constexpr Duration kLastChance = 600ms;
 /// A lane that keeps failing waits between attempts, from the first figure
 /// doubling up to the second, until a connection has lasted for the third.
 inline constexpr Duration kShortestBackoff = 2ms;
