@@ -1,0 +1,166 @@
+// Numbering, barriers, the floor, and the order of completions.
+#include "rigs.hpp"
+
+namespace stile::protocol {
+namespace {
+
+using wire::Opcode;
+using Outcome = std::pair<std::uint64_t, Errc>;
+
+class Queue : public testing::Test {
+ protected:
+  Request request(Opcode opcode, std::uint64_t tag, std::size_t length = 8) {
+    return {.opcode = opcode, .tagged = true, .tag = tag, .length = length, .local = bytes.data()};
+  }
+  void put(std::uint64_t tag, std::size_t length = 8) {
+    queue.push(request(Opcode::put, tag, length));
+  }
+  void acknowledge(Sequence begin, Sequence end) {
+    queue.acknowledge({begin, end});
+    queue.raise_floor();
+  }
+  std::vector<Outcome> retire(Sequence in_use = Sequence::none) {
+    std::vector<Completion> completions;
+    queue.retire(in_use, completions);
+    std::vector<Outcome> outcomes;
+    for (const Completion& each : completions) outcomes.emplace_back(each.tag, each.code);
+    return outcomes;
+  }
+  static Outcome ok(std::uint64_t tag) { return {tag, Errc::ok}; }
+
+  Buffer bytes = Buffer(3 * kPieceBytes);
+  Counters counters;
+  EndpointQueue queue{kPieceBytes, counters};
+};
+
+TEST_F(Queue, AFenceMakesTheNextNumberTheBarrierOfAllThatFollow) {
+  put(1);
+  put(2);
+  queue.fence();
+  put(3);
+  put(4);
+  EXPECT_EQ(queue[2_s].barrier, 1_s);
+  EXPECT_EQ(queue[3_s].barrier, 3_s);
+  EXPECT_EQ(queue[4_s].barrier, 3_s);
+}
+
+TEST_F(Queue, AFenceWithNothingNewBeforeItIsNotCounted) {
+  queue.fence();
+  put(1);
+  queue.fence();
+  queue.fence();
+  EXPECT_EQ(counters.fences, 1U);
+}
+
+TEST_F(Queue, AReleaseIsItsOwnBarrierAndNobodyElses) {
+  Request release = request(Opcode::atomic, 2);
+  release.release = true;
+  put(1);
+  queue.push(release);
+  put(3);
+  EXPECT_EQ(queue[2_s].barrier, 2_s);
+  EXPECT_EQ(queue[3_s].barrier, 1_s);
+}
+
+TEST_F(Queue, ALargeRequestIsCutIntoPiecesAndCompletesOnceAfterAllOfThem) {
+  put(1, 2 * kPieceBytes + 5);
+  ASSERT_EQ(queue.tail(), 4_s);
+  EXPECT_EQ(queue[1_s].operand, kPieceBytes + 5);
+  EXPECT_EQ(queue[3_s].length, 5U);
+  EXPECT_EQ(queue[3_s].at.offset, 2 * kPieceBytes);
+  EXPECT_EQ(queue[3_s].local, &bytes[2 * kPieceBytes]);
+
+  acknowledge(2_s, 4_s);
+  EXPECT_THAT(retire(), IsEmpty());
+  acknowledge(1_s, 2_s);
+  EXPECT_THAT(retire(), ElementsAre(ok(1)));
+  EXPECT_EQ(queue.retired(), 1U);
+}
+
+TEST_F(Queue, APiecesOffsetDoesNotWrapBackIntoBounds) {
+  Request get = request(Opcode::get, 1, 2 * kPieceBytes);
+  get.at.offset = UINT64_MAX - 10;
+  queue.push(get);
+  EXPECT_EQ(queue[2_s].at.offset, UINT64_MAX);
+}
+
+TEST_F(Queue, CompletionsAndFlushesKeepTheOrderOfIssue) {
+  put(1);
+  queue.flush(Tag{2});
+  put(3);
+  acknowledge(2_s, 3_s);
+  EXPECT_TRUE(queue.is_settled(2_s));
+  EXPECT_EQ(queue.skip_settled({2_s, 3_s}).size(), 0U);
+  EXPECT_THAT(retire(), IsEmpty());
+  acknowledge(1_s, 2_s);
+  EXPECT_THAT(retire(), ElementsAre(ok(1), ok(2), ok(3)));
+  EXPECT_TRUE(queue.empty());
+}
+
+TEST_F(Queue, TheFloorStopsAtAGetUntilItsResultIsIn) {
+  put(1);
+  queue.push(request(Opcode::get, 2));
+  put(3);
+  acknowledge(1_s, 4_s);
+  EXPECT_EQ(queue.floor(), 2_s);
+  EXPECT_EQ(queue.oldest_open_get(), 2_s);
+  EXPECT_FALSE(queue.is_settled(Range{1_s, 4_s}));
+
+  queue.awaiting(2_s)->awaits_result = false;
+  EXPECT_TRUE(queue.raise_floor());
+  EXPECT_EQ(queue.floor(), 4_s);
+  EXPECT_EQ(queue.oldest_open_get(), Sequence::none);
+}
+
+TEST_F(Queue, NothingCompletesFromABufferInUseOnwards) {
+  put(1);
+  put(2);
+  queue.flush(Tag{3});
+  acknowledge(1_s, 3_s);
+  EXPECT_THAT(retire(2_s), ElementsAre(ok(1)));
+  EXPECT_THAT(retire(), ElementsAre(ok(2), ok(3)));
+}
+
+TEST_F(Queue, AFailureSparesWhatIsSettledAndSticksToAllThatFollows) {
+  put(1);
+  queue.flush(Tag{2});
+  put(3, 2 * kPieceBytes);
+  queue.flush(Tag{4});
+  acknowledge(1_s, 2_s);
+  queue.fail(Errc::bad_key, Errc::cancelled);
+  put(5);
+  EXPECT_FALSE(queue.waiting());
+  EXPECT_THAT(retire(), ElementsAre(ok(1), ok(2), Outcome{3, Errc::bad_key},
+                                    Outcome{4, Errc::cancelled}, Outcome{5, Errc::cancelled}));
+}
+
+TEST_F(Queue, ABatchCompletesWithTheFirstErrorAmongItsRequests) {
+  queue.push({.opcode = Opcode::put, .batch_continues = true, .length = 8, .local = bytes.data()});
+  put(1);
+  queue.fail(Errc::out_of_bounds, Errc::cancelled);
+  EXPECT_THAT(retire(), ElementsAre(Outcome{1, Errc::out_of_bounds}));
+}
+
+TEST_F(Queue, AResetWaitsForItsAcknowledgementAndNumberingGoesOn) {
+  put(1);
+  queue.fail(Errc::peer_failed, Errc::peer_failed);
+  queue.reset(Tag{2});
+  EXPECT_TRUE(queue.waiting());
+  put(3);
+  EXPECT_EQ(queue[2_s].barrier, 2_s);
+  EXPECT_THAT(retire(), ElementsAre(Outcome{1, Errc::peer_failed}));
+  queue.acknowledge_reset();
+  acknowledge(2_s, 3_s);
+  EXPECT_THAT(retire(), ElementsAre(ok(2), ok(3)));
+}
+
+TEST_F(Queue, AResetThatIsNeverAcknowledgedFailsWithTheFlushBehindIt) {
+  queue.fail(Errc::cancelled, Errc::cancelled);
+  queue.reset(Tag{1});
+  queue.flush(Tag{2});
+  queue.fail(Errc::peer_failed, Errc::peer_failed);
+  EXPECT_THAT(retire(), ElementsAre(Outcome{1, Errc::peer_failed}, Outcome{2, Errc::peer_failed}));
+}
+
+}  // namespace
+}  // namespace stile::protocol

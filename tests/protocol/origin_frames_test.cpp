@@ -1,0 +1,206 @@
+// Each frame that an origin can be sent: old, current, duplicate, future and malformed.
+#include "rigs.hpp"
+
+namespace stile::protocol {
+namespace {
+
+using wire::FrameType;
+using wire::Verdict;
+
+class OriginWelcome : public testing::Test, public OriginRig {
+ protected:
+  OriginWelcome() {
+    add(1);
+    send();
+  }
+};
+
+TEST_F(OriginWelcome, NoOperationIsSentBeforeIt) {
+  EXPECT_THAT(lane(0).take().types, ElementsAre(FrameType::hello));
+  tell(0, forge::welcome());
+  EXPECT_THAT(lane(0).take().sequences(), ElementsAre(1));
+}
+
+TEST_F(OriginWelcome, NothingElseMayComeFirst) {
+  OriginEnd& end = lane(0);
+  tell(end, forge::ack(1_s));
+  EXPECT_TRUE(end.is_closed());
+}
+
+TEST_F(OriginWelcome, ASecondOneClosesThatConnectionAndFailsNothing) {
+  OriginEnd& end = lane(0);
+  tell(end, forge::welcome() + forge::welcome());
+  EXPECT_TRUE(end.is_closed());
+  EXPECT_THAT(outcomes(), IsEmpty());
+}
+
+TEST_F(OriginWelcome, LaterHellosNameTheIncarnationAndSessionThatItGave) {
+  EXPECT_EQ(lane(1).take().hellos.at(0).incarnation, Incarnation::unknown);
+  tell(0, forge::welcome());
+  kill(lane(1));
+  const wire::Hello hello = lane(1).take().hellos.at(0);
+  EXPECT_EQ(hello.incarnation, kIncarnation);
+  EXPECT_EQ(hello.session, kSession);
+}
+
+TEST_F(OriginWelcome, AStrangerFailsWithPeerRestarted) {
+  tell(0, forge::welcome(Verdict::stranger));
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_restarted));
+  EXPECT_THAT(take_sent(), IsEmpty());
+}
+
+TEST_F(OriginWelcome, SoDoLanesThatAreWelcomedByDifferentProcesses) {
+  tell(0, forge::welcome());
+  tell(1, forge::frame(FrameType::welcome, bytes_of(wire::Welcome{Incarnation{99}, kSession})));
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_restarted));
+}
+
+TEST_F(OriginWelcome, ItAcknowledgesAResetWhoseHelloBeginsANewEra) {
+  const Era before = lane(0).take().hellos.at(0).era;
+  origin.reset(Tag{2});
+  send();
+  const wire::Hello hello = lane(0).take().hellos.at(0);
+  EXPECT_GT(hello.era, before);
+  EXPECT_EQ(hello.start, 2_s);
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::cancelled));
+  tell(0, forge::welcome());
+  EXPECT_THAT(succeeded(), ElementsAre(2));
+}
+
+class Connected : public testing::Test, public OriginRig {
+ protected:
+  Connected() { connect(); }
+
+  /// Whether these bytes make the origin hang up on a lane that carries nothing.
+  bool refuses(const Buffer& bytes, unsigned on_lane = 2) {
+    OriginEnd& end = lane(on_lane);
+    tell(end, bytes);
+    return end.is_closed();
+  }
+};
+
+class OriginAck : public Connected {
+ protected:
+  OriginAck() {
+    for (const std::uint64_t tag : {1, 2, 3}) add(tag);
+    send();
+  }
+};
+
+TEST_F(OriginAck, ACurrentOneCompletesWhatIsBelowItsFloorWhicheverLaneBringsIt) {
+  EXPECT_FALSE(refuses(forge::ack(3_s)));
+  EXPECT_THAT(succeeded(), ElementsAre(1, 2));
+}
+
+TEST_F(OriginAck, ADuplicateOrAnOldOneChangesNothing) {
+  EXPECT_FALSE(refuses(forge::ack(3_s) + forge::ack(3_s) + forge::ack(2_s)));
+  EXPECT_THAT(succeeded(), ElementsAre(1, 2));
+  EXPECT_EQ(state().unacknowledged_operations, 1U);
+}
+
+TEST_F(OriginAck, OneForWhatWasNeverSentClosesItsConnectionAndCompletesNothing) {
+  EXPECT_TRUE(refuses(forge::ack(5_s), 1));
+  EXPECT_TRUE(refuses(forge::ack(1_s, {{1_s, 5_s}}), 2));
+  EXPECT_THAT(outcomes(), IsEmpty());
+  EXPECT_FALSE(lane(0).is_closed());
+}
+
+TEST_F(OriginAck, ItsRangesCompleteNothingButAreNotReissued) {
+  tell(0, forge::ack(1_s, {{2_s, 3_s}}));
+  EXPECT_THAT(outcomes(), IsEmpty());
+  take_sent();
+  kill(lane(0));
+  EXPECT_THAT(take_sent(), ElementsAre(1, 3));
+}
+
+TEST_F(OriginAck, ItMayArriveAByteAtATime) {
+  for (const std::byte byte : forge::ack(4_s)) {
+    EXPECT_THAT(outcomes(), IsEmpty());
+    tell(0, {byte});
+  }
+  EXPECT_THAT(succeeded(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(OriginAck, AReportThatNobodyAskedForIsMalformed) {
+  EXPECT_TRUE(refuses(forge::report(1_s, {0, 0, 0})));
+}
+
+TEST_F(OriginAck, ARejectionLetsEarlierWorkFinishThenFailsTheRestAndHangsUp) {
+  tell(0, forge::rejection(1_s, 2_s, Errc::bad_key));
+  EXPECT_THAT(outcomes(), IsEmpty());
+  tell(0, forge::rejection(2_s, 2_s, Errc::bad_key));
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::ok, Errc::bad_key, Errc::cancelled));
+  for (const OriginEnd& end : ends) EXPECT_TRUE(end.is_closed());
+}
+
+TEST_F(OriginAck, TheLowestRejectionCountsInWhateverOrderTheyCome) {
+  tell(0, forge::rejection(1_s, 2_s, Errc::misaligned));
+  tell(1, forge::rejection(1_s, 3_s, Errc::bad_key) + forge::ack(2_s));
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::ok, Errc::misaligned, Errc::cancelled));
+}
+
+TEST_F(OriginAck, ARejectionOfWhatIsSettledOrUnsentOrForNoKnownReasonIsMalformed) {
+  EXPECT_TRUE(refuses(forge::rejection(2_s, 1_s, Errc::bad_key), 0));
+  EXPECT_TRUE(refuses(forge::rejection(2_s, 4_s, Errc::bad_key), 1));
+  EXPECT_TRUE(refuses(forge::rejection(2_s, 2_s, Errc::try_again), 2));
+  EXPECT_FALSE(origin.failure());
+}
+
+class OriginAnswer : public Connected {
+ protected:
+  OriginAnswer() { send(); }
+
+  const Buffer& fetch_then_get() {
+    fetch_add(1);
+    return get(0, 8, 2);
+  }
+
+  const Buffer& got = fetch_then_get();
+};
+
+TEST_F(OriginAnswer, AnAckAloneCompletesNeitherAFetchNorAGet) {
+  tell(0, forge::ack(3_s));
+  EXPECT_THAT(outcomes(), IsEmpty());
+}
+
+TEST_F(OriginAnswer, AResultCompletesItsFetchAndADuplicateIsIgnored) {
+  EXPECT_FALSE(refuses(forge::result(1_s, 41) + forge::result(1_s, 42)));
+  EXPECT_FALSE(refuses(forge::result(1_s, 43)));
+  ASSERT_THAT(succeeded(), ElementsAre(1));
+  EXPECT_EQ(origin.completions()[0].value, 41U);
+}
+
+TEST_F(OriginAnswer, AResultForAGetOrForWhatWasNeverSentIsMalformed) {
+  EXPECT_TRUE(refuses(forge::result(2_s, 0), 1));
+  EXPECT_TRUE(refuses(forge::result(3_s, 0), 2));
+}
+
+TEST_F(OriginAnswer, AReplyFillsTheBufferAndNoTwinTouchesItAgain) {
+  EXPECT_FALSE(refuses(forge::reply(2_s, filled(8, 'a')) + forge::reply(2_s, filled(8, 'b'))));
+  EXPECT_FALSE(refuses(forge::result(1_s, 0)));
+  EXPECT_THAT(succeeded(), ElementsAre(1, 2));
+  EXPECT_FALSE(refuses(forge::reply(2_s, filled(8, 'c'))));
+  EXPECT_EQ(got, filled(8, 'a'));
+}
+
+TEST_F(OriginAnswer, HalfAReplyIsNotCopied) {
+  Buffer reply = forge::reply(2_s, filled(8, 'a'));
+  reply.pop_back();
+  tell(0, reply);
+  EXPECT_EQ(got, filled(8, 0));
+}
+
+TEST_F(OriginAnswer, AReplyOfTheWrongLengthForAFetchOrForWhatWasNeverSentIsMalformed) {
+  EXPECT_TRUE(refuses(forge::reply(2_s, filled(9, 'a')), 2));
+  EXPECT_TRUE(refuses(forge::reply(1_s, filled(8, 'a')), 1));
+  EXPECT_TRUE(refuses(forge::reply(3_s, filled(8, 'a')), 0));
+  EXPECT_EQ(got, filled(8, 0));
+}
+
+TEST_F(OriginAnswer, AReplyThatFailsRejectsItsGet) {
+  tell(0, forge::reply(2_s, {}, Errc::access_denied) + forge::result(1_s, 0));
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::ok, Errc::access_denied));
+}
+
+}  // namespace
+}  // namespace stile::protocol

@@ -1,0 +1,348 @@
+#include "rigs.hpp"
+
+#include <algorithm>
+
+namespace stile::protocol {
+namespace {
+
+constexpr Duration kStep = 100us;
+constexpr unsigned kFabricLanes = 3;
+
+template <typename Channel>
+std::size_t take_in(End<Channel>& end, Bytes bytes) {
+  bytes = bytes.first(std::min(bytes.size(), end.room_bytes));
+  end.written.insert(end.written.end(), bytes.begin(), bytes.end());
+  end.room_bytes -= bytes.size();
+  return bytes.size();
+}
+
+template <typename Channel>
+std::size_t give_out(End<Channel>& end, MutableBytes into) {
+  const auto count = static_cast<std::ptrdiff_t>(std::min(into.size(), end.unread.size()));
+  std::copy_n(end.unread.begin(), count, into.begin());
+  end.unread.erase(end.unread.begin(), end.unread.begin() + count);
+  return count;
+}
+
+}  // namespace
+
+OriginRig::OriginRig(const Tuning& tuning)
+    : origin(EndpointId{1}, {false, false, false, true}, tuning) {}
+
+void OriginRig::connect() {
+  origin.reset({});
+  send();
+  for (unsigned index = 0; index < kFabricLanes; ++index) {
+    lane(index).take();
+    tell(index, forge::welcome());
+  }
+}
+
+void OriginRig::put(unsigned first_slot, char fill, std::size_t length) {
+  origin.issue({.opcode = wire::Opcode::put,
+                .at = {kKey, slot(first_slot)},
+                .length = length,
+                .local = buffers.emplace_back(filled(length, fill)).data()});
+}
+
+Request OriginRig::atomic(std::uint64_t tag) {
+  return {.opcode = wire::Opcode::atomic,
+          .tagged = true,
+          .tag = tag,
+          .at = {kKey, kCounter},
+          .length = sizeof(std::uint64_t),
+          .operand = 1};
+}
+
+void OriginRig::release_add(std::uint64_t tag) {
+  Request request = atomic(tag);
+  request.release = true;
+  origin.issue(request);
+}
+
+void OriginRig::fetch_add(std::uint64_t tag) {
+  Request request = atomic(tag);
+  request.opcode = wire::Opcode::fetch;
+  origin.issue(request);
+}
+
+const Buffer& OriginRig::get(unsigned from_slot, std::size_t length, std::uint64_t tag) {
+  origin.issue({.opcode = wire::Opcode::get,
+                .tagged = true,
+                .tag = tag,
+                .at = {kKey, slot(from_slot)},
+                .length = length,
+                .local = buffers.emplace_back(length).data()});
+  return buffers.back();
+}
+
+void OriginRig::send() {
+  origin.handle_issued(now);
+  run();
+}
+
+void OriginRig::tell(OriginEnd& end, const Buffer& bytes) {
+  end.unread = std::move(end.unread) + bytes;
+  run(&end);
+}
+
+void OriginRig::kill(OriginEnd& end) {
+  origin.handle_closed(*std::exchange(end.channel, nullptr), now);
+  run();
+}
+
+void OriginRig::advance(Duration time) {
+  for (const Instant until = now + time; now < until;) {
+    now += kStep;
+    origin.handle_timeout(now);
+    run();
+  }
+}
+
+void OriginRig::run(OriginEnd* first) {
+  std::deque<OriginEnd*> ready;
+  const auto enqueue = [&](OriginEnd* end) {
+    if (end != nullptr && std::count(ready.begin(), ready.end(), end) == 0) ready.push_back(end);
+  };
+  for (OriginEnd* again = first;;) {
+    while (OriginChannel* channel = origin.poll_wakeup()) {
+      if (channel->driver == nullptr) {
+        channel->driver = &ends.emplace_back(OriginEnd{channel, raw(channel->lane)});
+      }
+      enqueue(static_cast<OriginEnd*>(channel->driver));
+    }
+    enqueue(std::exchange(again, nullptr));
+    if (ready.empty()) return;
+    OriginEnd& end = *ready.front();
+    ready.pop_front();
+    if (end.is_closed()) continue;
+    if (end.channel->is_closed()) {
+      origin.handle_closed(*std::exchange(end.channel, nullptr), now);
+      continue;
+    }
+    if (write(end)) again = &end;
+    read(end);
+  }
+}
+
+// True if the socket took all that there was.
+bool OriginRig::write(OriginEnd& end) {
+  const auto slices = origin.begin_write(*end.channel);
+  if (slices.empty()) return false;
+  const std::size_t offered = total_size(slices);
+  std::size_t count = 0;
+  for (const Bytes slice : slices) count += take_in(end, slice);
+  origin.end_write(*end.channel, count, now);
+  return count == offered;
+}
+
+void OriginRig::read(OriginEnd& end) {
+  do {
+    origin.end_read(*end.channel, give_out(end, origin.begin_read(*end.channel)), now);
+  } while (!end.unread.empty() && !end.channel->is_closed());
+}
+
+OriginEnd& OriginRig::lane(unsigned index) {
+  const auto newest = std::find_if(ends.rbegin(), ends.rend(),
+                                   [&](const OriginEnd& end) { return end.lane == index; });
+  if (newest == ends.rend()) throw std::runtime_error("that lane was never dialled");
+  return *newest;
+}
+
+std::size_t OriginRig::dials(unsigned index) const {
+  return std::count_if(ends.begin(), ends.end(),
+                       [&](const OriginEnd& end) { return end.lane == index; });
+}
+
+std::vector<std::uint64_t> OriginRig::take_sent() {
+  std::vector<std::uint64_t> sent;
+  for (OriginEnd& end : ends) {
+    for (const std::uint64_t sequence : end.take().sequences()) sent.push_back(sequence);
+  }
+  std::sort(sent.begin(), sent.end());
+  return sent;
+}
+
+std::vector<std::uint64_t> OriginRig::succeeded() {
+  std::vector<std::uint64_t> tags;
+  for (const Completion& completion : origin.completions()) {
+    if (completion.ok()) tags.push_back(completion.tag);
+  }
+  return tags;
+}
+
+std::vector<Errc> OriginRig::outcomes() {
+  std::vector<Errc> codes;
+  for (const Completion& completion : origin.completions()) codes.push_back(completion.code);
+  return codes;
+}
+
+EndpointSnapshot OriginRig::state() const {
+  EndpointSnapshot snapshot;
+  origin.describe(snapshot);
+  return snapshot;
+}
+
+TargetRig::TargetRig(const Tuning& tuning)
+    : target({kIncarnation, *this, *this, *this}, kSession, tuning),
+      words_(slot(kSlots) / sizeof(std::uint64_t)) {
+  region = {.key = kKey, .memory = memory(), .rights = Rights::all};
+}
+
+wire::Hello TargetRig::hello(unsigned lane) {
+  return {.start = Sequence::first,
+          .era = Era{1},
+          .generation = generations_[lane] = successor(generations_[lane]),
+          .lane = LaneId{static_cast<std::uint8_t>(lane)}};
+}
+
+TargetEnd& TargetRig::greet(const wire::Hello& greeting) {
+  TargetEnd& end = ends.emplace_back(TargetEnd{&target.handle_hello(greeting), raw(greeting.lane)});
+  end.channel->driver = &end;
+  run(&end);
+  return end;
+}
+
+TargetEnd& TargetRig::connect(unsigned lane) {
+  TargetEnd& end = greet(hello(lane));
+  end.take();
+  return end;
+}
+
+void TargetRig::tell(TargetEnd& end, const Buffer& bytes) {
+  end.unread = std::move(end.unread) + bytes;
+  run(&end);
+}
+
+void TargetRig::kill(TargetEnd& end) {
+  target.handle_closed(*std::exchange(end.channel, nullptr));
+  run();
+}
+
+void TargetRig::advance(Duration time) {
+  for (const Instant until = now + time; now < until;) {
+    now += kStep;
+    for (TargetEnd& end : ends) {
+      if (!end.is_closed() && now >= end.channel->parked_until) run(&end);
+    }
+  }
+}
+
+void TargetRig::run(TargetEnd* first) {
+  if (asleep) return;
+  if (first != nullptr) serve(*first);
+  while (TargetChannel* channel = target.poll_wakeup()) {
+    serve(*static_cast<TargetEnd*>(channel->driver));
+  }
+}
+
+void TargetRig::serve(TargetEnd& end) {
+  // One that a test has left in mid-read belongs to that test.
+  if (end.is_closed() || end.channel->reading) return;
+  for (bool more = true; more;) {
+    const auto slices = begin_read(end);
+    more = !slices.empty() && end_read(end, slices) > 0;
+    if (const Bytes output = target.begin_write(*end.channel, now); !output.empty()) {
+      target.end_write(*end.channel, take_in(end, output));
+    }
+  }
+  if (end.channel->is_closed()) target.handle_closed(*std::exchange(end.channel, nullptr));
+}
+
+std::span<const MutableBytes> TargetRig::begin_read(TargetEnd& end) {
+  return target.begin_read(*end.channel, now);
+}
+
+std::size_t TargetRig::end_read(TargetEnd& end, std::span<const MutableBytes> slices) {
+  std::size_t count = 0;
+  for (const MutableBytes slice : slices) count += give_out(end, slice);
+  target.end_read(*end.channel, count, now);
+  return count;
+}
+
+Buffer TargetRig::contents(unsigned of_slot) {
+  const Bytes bytes = memory().subspan(slot(of_slot), kPieceBytes);
+  return {bytes.begin(), bytes.end()};
+}
+
+OriginSnapshot TargetRig::state() const {
+  OriginSnapshot snapshot;
+  target.describe(snapshot);
+  return snapshot;
+}
+
+RegionView* TargetRig::pin(RegionKey key) {
+  if (key != region.key) return nullptr;
+  ++pins;
+  return &region;
+}
+
+bool TargetRig::borrow(std::size_t bytes) {
+  if (borrowed_bytes + bytes > node_budget_bytes) return false;
+  borrowed_bytes += bytes;
+  return true;
+}
+
+bool TargetRig::has_unread_bytes(const TargetChannel& channel) {
+  return !static_cast<const TargetEnd*>(channel.driver)->unread.empty();
+}
+
+PairRig::PairRig(const Tuning& tuning) : from(tuning), to(tuning) {
+  from.origin.reset({});
+  send();
+}
+
+void PairRig::send() {
+  from.send();
+  carry();
+}
+
+void PairRig::advance(Duration time) {
+  for (Duration passed{}; passed < time; passed += kStep) {
+    from.advance(kStep);
+    to.advance(kStep);
+    carry();
+  }
+}
+
+void PairRig::resume_all() {
+  stall_new_connections = false;
+  for (auto& [near, each] : paths_) each.stalled = false;
+  carry();
+}
+
+void PairRig::kill(unsigned lane) {
+  from.lane(lane).written.clear();
+  from.kill(from.lane(lane));
+  carry();
+}
+
+void PairRig::carry() {
+  for (bool moved = true; std::exchange(moved, false);) {
+    // Carrying may dial more.
+    for (std::size_t at = 0; at < from.ends.size(); ++at) moved |= carry(from.ends[at]);
+  }
+}
+
+bool PairRig::carry(OriginEnd& near) {
+  auto& [far, stalled] = path(near);
+  if (far == nullptr) {
+    if (near.is_closed()) return false;
+    far = &to.greet(near.take().hellos.at(0));
+    stalled = stall_new_connections;
+  }
+  if (!near.is_closed() && !far->written.empty()) {
+    from.tell(near, std::exchange(far->written, {}));
+  } else if (stalled) {
+    return false;
+  } else if (!far->is_closed() && !near.written.empty()) {
+    to.tell(*far, std::exchange(near.written, {}));
+  } else if (near.is_closed() != far->is_closed()) {
+    near.is_closed() ? to.kill(*far) : from.kill(near);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+}  // namespace stile::protocol

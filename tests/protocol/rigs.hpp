@@ -1,0 +1,167 @@
+// Drivers for an Origin, a Target, and the two together. Their sockets are vectors,
+// and their clocks move only when told, so a test decides every byte's fate.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <map>
+
+#include "frames.hpp"
+#include "protocol/origin.hpp"
+#include "protocol/target.hpp"
+#include "support/checks.hpp"
+
+namespace stile::protocol {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+/// One piece is worth a lane, so three pieces make a block that spans three lanes.
+[[nodiscard]] inline Tuning small_pieces(bool send_ahead = true) {
+  return {.send_ahead = send_ahead, .piece_bytes = kPieceBytes, .bundle_bytes = kPieceBytes};
+}
+
+/// One end of a connection.
+template <typename Channel>
+struct End {
+  Channel* channel = nullptr;  ///< Null once it has hung up.
+  unsigned lane = 0;
+  Buffer unread;
+  Buffer written;
+  std::size_t room_bytes = SIZE_MAX;  ///< How much more its socket will take.
+
+  [[nodiscard]] bool is_closed() const { return channel == nullptr; }
+  /// What it has written since this was last asked.
+  Transcript take() { return Transcript(std::exchange(written, {})); }
+};
+
+using OriginEnd = End<OriginChannel>;
+using TargetEnd = End<TargetChannel>;
+
+class OriginRig {
+ public:
+  /// Three fabric lanes and a fallback, none dialled yet.
+  explicit OriginRig(const Tuning& tuning = small_pieces());
+  /// Brings the fabric lanes up without using a sequence number.
+  void connect();
+
+  // Nothing leaves before send().
+  void put(unsigned first_slot, char fill, std::size_t length = kPieceBytes);
+  void put_block(unsigned first_slot, char fill) { put(first_slot, fill, 3 * kPieceBytes); }
+  void add(std::uint64_t tag) { origin.issue(atomic(tag)); }
+  void release_add(std::uint64_t tag);
+  void fetch_add(std::uint64_t tag);
+  const Buffer& get(unsigned from_slot, std::size_t length, std::uint64_t tag);
+  void send();
+
+  void tell(OriginEnd& end, const Buffer& bytes);
+  void tell(unsigned on_lane, const Buffer& bytes) { tell(lane(on_lane), bytes); }
+  void kill(OriginEnd& end);
+  void advance(Duration time);
+  /// Serves this end, and then whichever are woken, a write each in turn.
+  void run(OriginEnd* first = nullptr);
+
+  /// The lane's newest connection.
+  [[nodiscard]] OriginEnd& lane(unsigned index);
+  [[nodiscard]] std::size_t dials(unsigned index) const;
+  /// The operations that have left on any lane since this was last asked, sorted.
+  std::vector<std::uint64_t> take_sent();
+  /// The tags of what has succeeded so far.
+  [[nodiscard]] std::vector<std::uint64_t> succeeded();
+  [[nodiscard]] std::vector<Errc> outcomes();
+  [[nodiscard]] EndpointSnapshot state() const;
+
+  Origin origin;
+  Instant now = Instant{} + 1h;
+  std::deque<OriginEnd> ends;  ///< In the order dialled.
+  std::deque<Buffer> buffers;
+
+ private:
+  static Request atomic(std::uint64_t tag);
+  [[nodiscard]] bool write(OriginEnd& end);
+  void read(OriginEnd& end);
+};
+
+class TargetRig : Regions, StagingBudget, Sockets {
+ public:
+  explicit TargetRig(const Tuning& tuning = small_pieces());
+
+  /// The next hello that the origin would send on this lane.
+  [[nodiscard]] wire::Hello hello(unsigned lane);
+  TargetEnd& greet(const wire::Hello& greeting);
+  /// The same, and throws the welcome away.
+  TargetEnd& connect(unsigned lane);
+
+  void tell(TargetEnd& end, const Buffer& bytes);
+  void kill(TargetEnd& end);
+  void advance(Duration time);
+  void run(TargetEnd* first = nullptr);
+
+  // The two halves of a read, for what must happen in between.
+  [[nodiscard]] std::span<const MutableBytes> begin_read(TargetEnd& end);
+  std::size_t end_read(TargetEnd& end, std::span<const MutableBytes> slices);
+
+  [[nodiscard]] std::uint64_t counter() const { return words_[0]; }
+  [[nodiscard]] MutableBytes memory() { return std::as_writable_bytes(std::span(words_)); }
+  [[nodiscard]] Buffer contents(unsigned of_slot);
+  [[nodiscard]] bool holds(unsigned in_slot, char fill) {
+    return contents(in_slot) == filled(kPieceBytes, fill);
+  }
+  [[nodiscard]] bool untouched(unsigned in_slot) { return holds(in_slot, 0); }
+  [[nodiscard]] OriginSnapshot state() const;
+
+  RegionView region;
+  int pins = 0;
+  std::size_t node_budget_bytes = SIZE_MAX;
+  std::size_t borrowed_bytes = 0;
+  bool asleep = false;  ///< Its threads get no time.
+  Instant now = Instant{} + 1h;
+  std::deque<TargetEnd> ends;
+  Target target;
+
+ private:
+  RegionView* pin(RegionKey key) override;
+  void unpin(RegionView& /*region*/, bool /*signalled*/) override { --pins; }
+  bool borrow(std::size_t bytes) override;
+  void repay(std::size_t bytes) override { borrowed_bytes -= bytes; }
+  bool has_unread_bytes(const TargetChannel& channel) override;
+  void serve(TargetEnd& end);
+
+  std::vector<std::uint64_t> words_;
+  std::map<unsigned, Generation> generations_;
+};
+
+/// An origin and a target, with the fabric lanes up.
+class PairRig {
+ public:
+  explicit PairRig(const Tuning& tuning = small_pieces());
+
+  /// Carries bytes both ways until none are left but those of stalled connections.
+  void carry();
+  void send();
+  void advance(Duration time);
+  /// The origin's bytes on the lane's present connection stop arriving.
+  void stall(unsigned lane) { path(from.lane(lane)).stalled = true; }
+  void resume_all();
+  /// The lane's present connection ends, at both ends, with what was on the way.
+  void kill(unsigned lane);
+
+  OriginRig from;
+  TargetRig to;
+  bool stall_new_connections = false;  ///< After their hello.
+
+ private:
+  struct Path {
+    TargetEnd* far = nullptr;
+    bool stalled = false;
+  };
+
+  Path& path(OriginEnd& near) { return paths_[&near]; }
+  bool carry(OriginEnd& near);
+
+  std::map<OriginEnd*, Path> paths_;
+};
+
+}  // namespace stile::protocol
