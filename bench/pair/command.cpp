@@ -55,6 +55,10 @@ Workload workload_from(const Arguments& arguments) {
   require(workload.fence || arguments.via == "stile", "--no-fence needs --via stile");
   require(!workload.blocking_flush || (workload.fence && arguments.via == "stile"),
           "--blocking-flush needs --via stile, with fences");
+  require(!workload.release || (arguments.via == "stile" && workload.op != Op::fetch_add),
+          "--release needs --via stile, and puts to release");
+  require(!workload.release || (workload.fence && !workload.blocking_flush),
+          "--release excludes --no-fence and --blocking-flush");
   require(!peer || arguments.rtt_us == 0, "--rtt-us needs --via stile or --via sockets");
   require(!peer || workload.threads <= 1,
           "UCX and libfabric move bytes on the caller's one thread");
@@ -125,6 +129,8 @@ void add_options(CLI::App& command, Arguments& arguments) {
                    "Leave out the fences, and the check unless --check is given");
   command.add_flag("--blocking-flush", workload.blocking_flush,
                    "For comparison: at each fence, wait until all before it has completed");
+  command.add_flag("--release", workload.release,
+                   "Order each add with its release flag, in place of a fence");
   command.add_flag("--cold", workload.cold,
                    "Also time the first operation ever, and the first after idling");
   command.add_option("--idle-seconds", arguments.idle_s, "How long --cold idles")->check(time_s);

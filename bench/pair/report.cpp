@@ -34,6 +34,9 @@ std::string heading(std::string_view via, const Workload& workload, unsigned thr
                         workload.round_trip.count());
   }
   if (workload.blocking_flush) text += ", blocking at each fence";
+  if (workload.release) {
+    text += "\nRELEASE IN PLACE OF THE FENCE: each add waits for its block; later blocks do not.";
+  }
   if (!workload.fence) text += "\nNO FENCES: the same bytes, unordered. These are not handoffs.";
   return text;
 }
@@ -75,8 +78,9 @@ std::string as_json(std::string_view via, const Workload& workload, const Outcom
       {"threads", outcome.threads},
       {"busy_poll", workload.busy_poll},
       {"check", check_name(workload)},
-      {"fence", workload.fence},
       {"blocking_flush", workload.blocking_flush},
+      {"fence", workload.fence && !workload.release},
+      {"release", workload.release},
       {"rtt_us", workload.round_trip.count()},
       {"operations", phase.operations},
       {"seconds", phase.elapsed.count()},

@@ -66,9 +66,10 @@ class StileSender final : public Sender {
         continue;
       }
       put(ring_.slot_of(n), region_.at(ring_.offset_of(n)));
-      if (workload_.fence) peer_.fence();
+      if (workload_.fence && !workload_.release) peer_.fence();
       if (workload_.blocking_flush) block_until_flushed();
-      until_accepted([&] { return peer_.add(counter, 1, Tag{n}); });
+      const Atomic add{.at = counter, .operand = 1, .release = workload_.release};
+      until_accepted([&] { return peer_.atomic(add, Tag{n}); });
     }
   }
 

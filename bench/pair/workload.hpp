@@ -36,6 +36,7 @@ struct Workload {
   bool busy_poll = false;
   bool fence = true;
   bool blocking_flush = false;  ///< The caller waits at each fence for all that it has issued.
+  bool release = false;         ///< The add is a release, in place of the fence before it.
   std::chrono::microseconds round_trip{0};  ///< Added by the relay.
 
   Check check = Check::stamps;

@@ -39,7 +39,8 @@ void Handoffs::send_one() {
   }
   insist([&] { return endpoint_.put(pieces); });
   if (options_.fenced) endpoint_.fence();
-  insist([&] { return endpoint_.add(target_.at(kCounter), 1, Tag{block}); });
+  const Atomic add{.at = target_.at(kCounter), .operand = 1, .release = options_.release};
+  insist([&] { return endpoint_.atomic(add, Tag{block}); });
 }
 
 void Handoffs::await_done(std::uint64_t blocks) {

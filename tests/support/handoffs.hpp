@@ -18,7 +18,9 @@ class Handoffs {
   struct Options {
     std::size_t block_bytes = kBlockBytes;
     std::size_t slots = 4;
-    bool fenced = true;  ///< False only to show that the receiver can see a torn block.
+    /// With neither of these, the receiver can see a torn block.
+    bool fenced = true;
+    bool release = false;
   };
 
   /// Uses the target's kCounter, and its memory from kSlot on.
