@@ -45,3 +45,11 @@ A lane was taken for silent when the origin's thread was slow to refill a socket
 the target's was slow to write an answer. Neither counts against the lane now. Found by the simulator's
 thrift checker (seeds 256, 2389 and 816651). With heavy thread delays, 0.4% of runs still reissue
 something: a target that is slow to refill its socket cannot know that it has drained.
+
+## A request accepted just as its peer failed completed a second late
+
+Behind a backlog, an issuing call wakes nobody: the lanes, or else the origin's timer, collect its
+request. A failure stops the timer, and a peer that refuses connections leaves no lanes. So a request
+that was accepted between the last collection and the error's sticking waited for the timer that trims
+buffers, and would have waited for ever had that just run. A failure now runs the endpoint's task once
+more. Found by reading, and shown by `faults.LastMomentTimed.*` in eight runs of eight.

@@ -133,6 +133,11 @@ Outbound::Access::~Access() {
     outbound_.timer_ = origin.deadline();
     scheduler.set_timer(outbound_, outbound_.timer_);
   }
+  // No lane or timer is left to collect what is accepted before the error sticks.
+  if (outbound_.attending_ && origin.failure()) {
+    scheduler.enqueue(outbound_);
+    queued = true;
+  }
   // The caller's doorbell is only sure to exist until close() has returned.
   const bool completed = outbound_.publish_outcomes();
   if (completed) outbound_.announcing_.fetch_add(1, std::memory_order_relaxed);

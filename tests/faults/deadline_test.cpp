@@ -80,6 +80,24 @@ TEST_P(LongOutageTimed, FailsOperationsAtTwoSecondsAndThenAResetIsAllThatIsNeede
 
 INSTANTIATE_TEST_SUITE_P(, LongOutageTimed, testing::ValuesIn(all_outages()), outage_name);
 
+// Behind a backlog the endpoint's task is not told of new requests, and a refused
+// lane has no connection that would collect them.
+TEST(LastMomentTimed, WhatIsAcceptedAsThePeerFailsCompletesWithTheRest) {
+  Pair pair({.queue_depth = 1 << 20});
+  pair.target.kill();
+  // Failing so many takes long enough for a call to fall in the middle of it.
+  for (int backlog = 0; backlog < 200'000; ++backlog) {
+    must(pair.endpoint.add(pair.target.at(kCounter), 1));
+  }
+  std::uint64_t accepted = 0;
+  for (; pair.endpoint.add(pair.target.at(kCounter), 1, Tag{}); ++accepted) {
+    std::this_thread::sleep_for(100us);
+  }
+  const auto refused = Clock::now();
+  for (; accepted > 0; --accepted) ASSERT_EQ(pair.next().code, Errc::peer_failed);
+  EXPECT_LE(Seconds(Clock::now() - refused).count(), 0.5);
+}
+
 using ShortOutageTimed = PairTestWith<Outage>;
 
 TEST_P(ShortOutageTimed, OfOneAndAHalfSecondsFailsNothing) {
