@@ -67,6 +67,25 @@ TEST_F(OriginWelcome, ItAcknowledgesAResetWhoseHelloBeginsANewEra) {
   EXPECT_THAT(succeeded(), ElementsAre(2));
 }
 
+TEST_F(OriginWelcome, ItIsNotAnAnswerThatPutsOffTheDeadline) {
+  advance(1s);
+  tell(0, forge::welcome());
+  advance(1s);
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
+}
+
+TEST_F(OriginWelcome, AnEndpointThatLostItsLanesWhileIdleBeginsANewEraAndNamesNoSession) {
+  tell(0, forge::welcome());
+  tell(0, forge::ack(2_s));
+  for (const unsigned index : {0, 1, 2}) kill(lane(index));
+  add(2);
+  send();
+  const wire::Hello hello = lane(0).take().hellos.at(0);
+  EXPECT_EQ(hello.start, 2_s);
+  EXPECT_EQ(hello.session, SessionId::unknown);
+  EXPECT_EQ(hello.incarnation, kIncarnation);
+}
+
 class Connected : public testing::Test, public OriginRig {
  protected:
   Connected() { connect(); }

@@ -130,6 +130,19 @@ TEST_F(Early, AStagedCopyDoesNotOverwriteWhatCameAfterItsTwin) {
   EXPECT_EQ(borrowed_bytes, 0U);
 }
 
+TEST_F(Early, AStagedCopyWaitsWhileItsTwinIsInsideARead) {
+  Buffer start = later;
+  const Buffer rest = cut_off(start, kPieceBytes);
+  tell(b, start);
+  advance(park_for);
+  tell(a, earlier + start);
+  const auto slices = begin_read(a);
+  tell(b, rest);
+  EXPECT_TRUE(holds(0, 'a'));
+  end_read(a, slices);
+  expect_both_applied_in_order();
+}
+
 TEST_F(Early, WhatIsHeldBehindARejectedOperationIsDropped) {
   tell(b, later + bundle(3_s, {forge::add().fenced_at(3_s)}));
   advance(park_for);

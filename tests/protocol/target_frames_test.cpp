@@ -174,6 +174,16 @@ TEST_F(TargetBundle, ATwinWaitsWhileTheOriginalIsInsideARead) {
   EXPECT_TRUE(holds(0, 'a'));
 }
 
+TEST_F(TargetBundle, TheRegionIsPinnedDuringAReadAndNotWhileWaitingForBytes) {
+  Buffer start = bundle(1_s, {put(slot(0), 'a')});
+  start.pop_back();
+  tell(a, start);
+  EXPECT_EQ(pins, 0);
+  const auto slices = begin_read(a);
+  EXPECT_EQ(pins, 1);
+  end_read(a, slices);
+}
+
 TEST_F(TargetBundle, AKeyThatGoesInMidPutStopsTheRestOfIt) {
   Buffer start = bundle(1_s, {put(slot(0), 'a')});
   const Buffer rest = cut_off(start, 100);
