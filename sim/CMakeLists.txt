@@ -14,10 +14,16 @@ target_link_libraries(stile-sim PRIVATE stile_sim)
 # From 50,000 seeds on, every rare branch must be reached too.
 if(STILE_SANITIZE)
   set(seeds 5000)
+  set(nodes 512)
 else()
   set(seeds 50000)
+  set(nodes 4096)
 endif()
 add_test(NAME sim.ThePromisesHoldUnderSimulatedFaults COMMAND stile-sim --seeds ${seeds} --threads 4)
+add_test(NAME sim.APortFailsTowardsEveryPeerAtOnce COMMAND stile-sim --seeds 1 --port-failure ${nodes})
+# No operation fails, and some are reissued: the failure has met work.
+set_tests_properties(sim.APortFailsTowardsEveryPeerAtOnce PROPERTIES
+                     PASS_REGULAR_EXPRESSION "stormy[ 0-9]+ 0 +[1-9][0-9]*\n" FAIL_REGULAR_EXPRESSION FAILED)
 add_test(NAME sim.ASeedReplaysExactly COMMAND bash -c
   [[trace() { "$0" "$@" --trace | sed '/^rare branch/,$d'; }
     alone=$(for seed in {1..20}; do trace --seeds 1 --first $seed; done)

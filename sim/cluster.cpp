@@ -42,9 +42,19 @@ void Cluster::strike(Fault fault) {
     target.process.pause(world_.now() + span);
   } else if (fault == Fault::trim && random_.one_in(2)) {
     target.trim();
+  } else if (fault == Fault::disconnect && !target.process.paused() && random_.one_in(2)) {
+    world_.trace("fault: the target disconnects origin {}, unless it is busy", origin.index);
+    world_.impair(0ns);
+    target.disconnect(origin.index);
   } else if (!origin.process.paused()) {
     meddle(origin, fault, span);
   }
+}
+
+void Cluster::fail_port(Duration span) {
+  world_.trace("fault: the target's first port is down for {} us", span / 1us);
+  world_.impair(span, 1U);
+  network_.conditions.front().deaf_until.fill(world_.now() + span);
 }
 
 void Cluster::impair_lanes(Fault fault, Duration span) {

@@ -13,6 +13,8 @@ class Cluster {
   explicit Cluster(World& world);
 
   void strike(Fault fault);
+  /// The first lane loses everything, both ways, for every origin.
+  void fail_port(Duration span);
   /// Carries out a fault that has been waiting for its chance.
   void follow_up();
   /// Lets a frozen origin go on.

@@ -18,6 +18,7 @@ using namespace stile::sim;
 struct Options {
   std::uint64_t seeds = 1000;
   std::uint64_t first = 1;
+  std::size_t nodes = 0;
   unsigned threads = std::max(1U, std::thread::hardware_concurrency());
   bool trace = false;
   bool stop_early = false;
@@ -44,7 +45,7 @@ Summary run_seeds(const Options& options) {
   const auto work = [&] {
     for (std::uint64_t at = taken++; at < options.seeds; at = taken++) {
       running_seed = options.first + at;
-      const Outcome outcome = simulate(running_seed, options.trace);
+      const Outcome outcome = simulate(running_seed, options.nodes, options.trace);
       if (outcome.violation && options.stop_early) taken = options.seeds;
       const std::lock_guard lock(mutex);
       summary.add(running_seed, outcome);
@@ -86,6 +87,9 @@ int main(int argc, char** argv) try {
   app.option_defaults()->always_capture_default();
   app.add_option("--seeds", options.seeds, "How many runs")->check(CLI::PositiveNumber);
   app.add_option("--first", options.first, "The seed of the first");
+  app.add_option("--port-failure", options.nodes,
+                 "Instead: this many nodes, all sending to one whose port fails")
+      ->check(CLI::Range(2, 8192));
   app.add_option("--threads", options.threads, "How many at once")->check(CLI::PositiveNumber);
   app.add_option("--json", options.json, "Also write the results to this file");
   app.add_flag("--trace", options.trace, "Print everything that happens");

@@ -113,6 +113,31 @@ Scenario Scenario::draw(Random& random) {
   return scenario;
 }
 
+Scenario Scenario::port_failure(std::size_t nodes, Random& random) {
+  return {.weather = Weather::stormy,
+          .budget_bytes = 256 << 20,
+          .roomy = true,
+          .origins = nodes - 1,
+          .fallbacks = {false, false, false, true},
+          .latencies = {50us, 50us, 50us, 200us},
+          .socket_bytes = 1 << 20,
+          .regions = {Rights::all},
+          .region_bytes = 16 << 10,
+          .requests = 40,
+          .longest_burst = 8,
+          .longest_transfer_bytes = 3000,
+          .buffer_bytes = 40 * 3000,
+          .longest_think = 2ms,
+          .handoff_odds = 2,
+          .get_odds = 6,
+          .atomic_odds = 2,
+          .fence_odds = 3,
+          .release_odds = 3,
+          .tag_odds = 3,
+          .short_delay_odds = 8,
+          .port_fails_after = random.spread(500us, 1500us)};
+}
+
 std::string Scenario::to_string() const {
   return fmt::format(
       "{}; {} origins, {} requests each; fallbacks [{}], latencies [{}], sockets of {}\n"

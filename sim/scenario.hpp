@@ -36,7 +36,7 @@ enum class Fault : std::uint8_t {
   revoke,      ///< A key is revoked, and its memory registered under another.
   cancel,      ///< Origin::cancel().
   reset,       ///< Origin::reset().
-  disconnect,  ///< Origin::disconnect().
+  disconnect,  ///< Origin::disconnect(), or Target::disconnect().
   trim,        ///< Every task runs for no reason, and frees its buffers.
 };
 
@@ -82,8 +82,12 @@ struct Scenario {
   std::size_t strikes = 0;
   unsigned strike_odds = 0;  ///< For each step.
   Duration longest_fault{};
+  /// When one lane of the target's goes dark towards every origin, or zero.
+  Duration port_fails_after{};
 
   [[nodiscard]] static Scenario draw(Random& random);
+  /// One node and all its peers, with the real tuning, and no fault but that of a port.
+  [[nodiscard]] static Scenario port_failure(std::size_t nodes, Random& random);
   [[nodiscard]] std::size_t lanes() const { return fallbacks.size(); }
   [[nodiscard]] bool has_slow_threads() const {
     return weather != Weather::calm ||

@@ -18,6 +18,7 @@ class Simulation {
   explicit Simulation(World& world) : world_(world), cluster_(world) {}
 
   void run() {
+    if (world_.scenario.port_fails_after != 0ns) fail_a_port();
     storm();
     world_.trace("faults stop");
     world_.faults_allowed = false;
@@ -55,6 +56,12 @@ class Simulation {
     if (++steps_ % 512 == 0) cluster_.targets.back().memory.check_against_shadow();
     world_.require(steps_ < kMaxSteps, Checker::liveness, "the run never ends");
     return !world_.violation && world_.clock.step();
+  }
+
+  void fail_a_port() {
+    while (world_.now() < Clock::kStart + world_.scenario.port_fails_after && step()) {
+    }
+    cluster_.fail_port(kLongestStorm);
   }
 
   // Faults are counted in steps and not in time, so they fall where the action is:
@@ -117,9 +124,9 @@ class Simulation {
 
 }  // namespace
 
-Outcome simulate(std::uint64_t seed, bool trace) {
+Outcome simulate(std::uint64_t seed, std::size_t nodes, bool trace) {
   rare_branches_reached = {};
-  World world(seed, trace);
+  World world(seed, nodes, trace);
   if (trace) fmt::print("seed {}: {}\n", seed, world.scenario.to_string());
   Simulation simulation(world);
   simulation.run();

@@ -21,7 +21,8 @@ struct Outcome {
   RareBranches reached{};
 };
 
-/// The same seed always gives the same run. `trace` prints it.
-[[nodiscard]] Outcome simulate(std::uint64_t seed, bool trace);
+/// The same seed always gives the same run. `trace` prints it. With a number of `nodes`,
+/// it is that of Scenario::port_failure().
+[[nodiscard]] Outcome simulate(std::uint64_t seed, std::size_t nodes, bool trace);
 
 }  // namespace stile::sim

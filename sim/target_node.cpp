@@ -224,6 +224,14 @@ bool TargetNode::forget(std::size_t origin) {
   return true;
 }
 
+void TargetNode::disconnect(std::size_t origin) {
+  if (!sessions_[origin]) return;
+  sessions_[origin]->disconnect();
+  while (protocol::TargetChannel* channel = sessions_[origin]->poll_wakeup()) {
+    static_cast<Inbound*>(channel->driver)->wake();
+  }
+}
+
 void TargetNode::trim() {
   for (const auto& connection : connections_) {
     connection->trim_wanted = true;

@@ -25,6 +25,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets {
   void crash(bool silently);
   /// False if the session is in use, or there is none.
   bool forget(std::size_t origin);
+  void disconnect(std::size_t origin);
   void trim();
 
   /// Ends the sessions, and checks that they leave nothing behind.

@@ -51,8 +51,10 @@ struct Impairment {
 };
 
 struct World {
-  World(std::uint64_t seed, bool trace_wanted)
-      : random(seed), scenario(Scenario::draw(random)), tracing(trace_wanted) {}
+  World(std::uint64_t seed, std::size_t nodes, bool trace_wanted)
+      : random(seed),
+        scenario(nodes == 0 ? Scenario::draw(random) : Scenario::port_failure(nodes, random)),
+        tracing(trace_wanted) {}
 
   [[nodiscard]] Instant now() const { return clock.now(); }
 

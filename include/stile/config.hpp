@@ -59,6 +59,10 @@ struct Config {
 
   /// Operations that one endpoint may have outstanding before it says try_again.
   std::size_t queue_depth = 1U << 17U;
+  /// With more connections than this, in and out together, the node closes those of
+  /// the peers that have been idle longest. They come back with the next operation.
+  /// 0 is three quarters of the process's limit on descriptors.
+  std::size_t max_connections = 0;
 
   /// Reads TOML (docs/agent.md lists the keys). A relative `key_file` is taken
   /// from `directory`.

@@ -113,6 +113,8 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   if (auto started = scheduler.start(choose_threads(config), busy_poll); !started) {
     return tl::unexpected(started.error());
   }
+  context.cap = std::make_shared<ConnectionCap>(context.roster, scheduler, config.max_connections);
+  scheduler.adopt(context.cap);
   for (unsigned lane = 0; lane < sockets.size(); ++lane) {
     scheduler.adopt(std::make_shared<Listener>(context, std::move(sockets[lane]), lane));
   }

@@ -7,6 +7,7 @@
 
 #include "lanes/fault_table.hpp"
 #include "lanes/handshake.hpp"
+#include "node/connection_cap.hpp"
 #include "node/redial_pace.hpp"
 #include "node/region_table.hpp"
 #include "node/roster.hpp"
@@ -48,6 +49,7 @@ struct Context {
   RedialPace redials;
   Roster roster;
   Scheduler scheduler;
+  std::shared_ptr<ConnectionCap> cap;
 };
 
 }  // namespace stile::node

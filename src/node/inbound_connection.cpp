@@ -51,6 +51,7 @@ bool InboundConnection::receive_hello() {
     if (!failure && !turned_away_ && clock_now() < hello_deadline_) return true;
   } else if (const auto hello = protocol::wire::decode_hello(hello_)) {
     stranger_ = false;
+    context_.cap->opened();
     session_ = context_.roster.session(context_, hello->endpoint, link_->dialler_name());
     const Session::Access target(*session_);
     channel_ = &target->handle_hello(*hello);
@@ -101,6 +102,7 @@ void InboundConnection::detach() {
     target.note_hangup(clock_now());
   }
   session_.reset();
+  context_.cap->closed();
 }
 
 void InboundConnection::trim() {

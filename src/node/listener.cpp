@@ -43,6 +43,7 @@ Task::Next Listener::run(std::uint32_t /*events*/) {
       next = {.at = strangers_.empty() ? kNever : clock_now() + kTidyAfter};
     } else if (socket.error() != ECONNABORTED) {
       // Out of descriptors or memory. The socket stays readable, so wait by the clock.
+      context_.cap->socket_failed();
       turn_away_oldest(strangers_.size() / 2);
       next = {.at = clock_now() + kRetryAfter};
     }

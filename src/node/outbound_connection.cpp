@@ -26,8 +26,10 @@ bool OutboundConnection::dial() {
       lanes::Socket::dial(source_for(context_, lane, peer[lane].socket), peer[lane].socket);
   if (!socket) {
     access().note_lane_error(channel_.lane, socket.error().message());
+    context_.cap->socket_failed();
     return false;
   }
+  context_.cap->opened();
   // Once we give a lane up, what it has not sent is better not sent.
   socket->abort_on_close(true);
   link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.credentials,
@@ -83,6 +85,7 @@ OutboundConnection::Step OutboundConnection::read() {
 }
 
 void OutboundConnection::detach() {
+  if (link_) context_.cap->closed();
   const Outbound::Access origin(*endpoint_);
   if (link_ && link_->failure()) origin.note_lane_error(channel_.lane, link_->failure()->message());
   origin->handle_closed(channel_, clock_now());

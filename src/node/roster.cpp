@@ -35,6 +35,14 @@ std::shared_ptr<Session> Roster::session(Context& context, protocol::EndpointId 
   return session;
 }
 
+std::vector<std::shared_ptr<Session>> Roster::sessions() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::shared_ptr<Session>> all;
+  all.reserve(sessions_.size());
+  for (const auto& [key, session] : sessions_) all.push_back(session);
+  return all;
+}
+
 void Roster::forget_sessions(Instant before) {
   const std::lock_guard lock(mutex_);
   std::erase_if(sessions_, [&](const auto& entry) {

@@ -28,6 +28,7 @@ class Roster {
   /// It is not forgotten while anyone else refers to it.
   [[nodiscard]] std::shared_ptr<Session> session(Context& context, protocol::EndpointId endpoint,
                                                  const SocketAddress& peer);
+  [[nodiscard]] std::vector<std::shared_ptr<Session>> sessions() const;
   /// Forgets the sessions that have had no connection since `before`.
   void forget_sessions(Instant before);
   void clear();

@@ -132,6 +132,12 @@ void Origin::disconnect() {
   if (idle()) lanes_.hang_up_all();
 }
 
+Usage Origin::usage() const {
+  Usage usage{.used_at = idle() ? answered_at_ : kNever};
+  for (const auto& channel : lanes_.channels()) usage.connections += channel->is_closed() ? 0 : 1;
+  return usage;
+}
+
 void Origin::trim() {
   queue_.trim();
   completions_.shrink_to_fit();

@@ -18,6 +18,7 @@
 #include "protocol/lane_table.hpp"
 #include "protocol/origin_channel.hpp"
 #include "protocol/tuning.hpp"
+#include "protocol/usage.hpp"
 #include "protocol/wire.hpp"
 #include "stile/snapshot.hpp"
 
@@ -77,6 +78,7 @@ class Origin {
   [[nodiscard]] bool idle() const { return queue_.empty(); }
   /// Closes an idle endpoint's connections. They come back with the next work.
   void disconnect();
+  [[nodiscard]] Usage usage() const;
   /// Frees buffers that are empty. The channel's must not be between begin and end.
   void trim();
   static void trim(OriginChannel& channel);

@@ -81,6 +81,26 @@ TargetChannel* Target::poll_wakeup() {
   return channel;
 }
 
+void Target::disconnect() {
+  if (std::any_of(channels_.begin(), channels_.end(),
+                  [&](const auto& channel) { return is_busy(*channel); })) {
+    return;
+  }
+  STILE_RARE_IF(has_channels(), "target: disconnects");
+  for (const auto& channel : channels_) close(*channel);
+}
+
+Usage Target::usage() const {
+  Usage usage;
+  for (const auto& channel : channels_) {
+    if (channel->is_closed()) continue;
+    ++usage.connections;
+    const Instant used_at = std::max(channel->delivered_at, channel->acknowledged_at);
+    usage.used_at = std::max(usage.used_at, channel->is_open() ? used_at : kNever);
+  }
+  return usage;
+}
+
 void Target::trim(TargetChannel& channel) {
   results_.trim();
   held_.trim();

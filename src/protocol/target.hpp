@@ -18,6 +18,7 @@
 #include "protocol/target_channel.hpp"
 #include "protocol/target_memory.hpp"
 #include "protocol/tuning.hpp"
+#include "protocol/usage.hpp"
 #include "stile/snapshot.hpp"
 
 namespace stile::protocol {
@@ -66,6 +67,11 @@ class Target {
 
   /// A channel that is closed, or can go on. To be asked after every call.
   [[nodiscard]] TargetChannel* poll_wakeup();
+
+  /// Closes every connection, unless one has work in hand. All that keeps operations
+  /// from being applied twice stays, so to an origin that was sending it is a lost lane.
+  void disconnect();
+  [[nodiscard]] Usage usage() const;
 
   /// Frees buffers that are empty. The channel must not be between begin and end.
   void trim(TargetChannel& channel);

@@ -96,11 +96,13 @@ Status read_setting(const Setting& setting, const std::filesystem::path& directo
   if (setting.key == "io_threads") return setting.read_count(config.io_threads);
   if (setting.key == "busy_poll_us") return setting.read_count(config.busy_poll);
   if (setting.key == "queue_depth") return setting.read_count(config.queue_depth);
+  if (setting.key == "max_connections") return setting.read_count(config.max_connections);
   // That table is `stile agent`'s to read and check.
   if (setting.key == "agent")
     return setting.value.is_table() ? Status{} : setting.must_be("a table");
   return setting.unknown(
-      "key_file, insecure, io_threads, busy_poll_us, queue_depth, [[lane]] and [agent]");
+      "key_file, insecure, io_threads, busy_poll_us, queue_depth, max_connections, [[lane]] and "
+      "[agent]");
 }
 
 }  // namespace

@@ -23,7 +23,8 @@ inline Arguments agent_in(const ScratchDirectory& directory, const Arguments& mo
 
 struct RunningAgent {
   /// Returns once the agent is ready.
-  explicit RunningAgent(const Arguments& arguments) : program(STILE_COMMAND, arguments) {
+  explicit RunningAgent(const Arguments& arguments, const std::string& path = STILE_COMMAND)
+      : program(path, arguments) {
     address = Address::parse(announced("address=")).value();
     handle = RegionHandle::parse(announced("handle=")).value();
   }

@@ -23,6 +23,7 @@ TEST(Config, ReadsEverySetting) {
     io_threads = 3
     busy_poll_us = 50
     queue_depth = 1024
+    max_connections = 900
     [[lane]]
     listen = "0.0.0.0:7000"
     advertise = "10.0.0.1:7000"
@@ -37,6 +38,7 @@ TEST(Config, ReadsEverySetting) {
   EXPECT_EQ(config->io_threads, 3U);
   EXPECT_EQ(config->busy_poll.count(), 50);
   EXPECT_EQ(config->queue_depth, 1024U);
+  EXPECT_EQ(config->max_connections, 900U);
   using testing::FieldsAre;
   EXPECT_THAT(config->lanes, testing::ElementsAre(FieldsAre("0.0.0.0:7000", "10.0.0.1:7000", false),
                                                   FieldsAre("10.0.1.1:7000", "", true)));

@@ -1,0 +1,43 @@
+// Keeps a node's connections under their cap, by closing those of the endpoints
+// and origins that have gone unused for longest.
+//
+// It counts connections as they come and go, and asks who is idle only when there
+// are too many, so an operation pays nothing for it. A connection that is in use is
+// neither closed nor refused: the cap may be exceeded for as long as all are.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+
+#include "node/roster.hpp"
+#include "node/scheduler.hpp"
+
+namespace stile::node {
+
+class ConnectionCap final : public Task {
+ public:
+  /// Zero takes the cap from the process's limit on descriptors.
+  ConnectionCap(Roster& roster, Scheduler& scheduler, std::size_t max_connections);
+
+  // From any task, with no lock held.
+  void opened();
+  void closed() { open_.fetch_sub(1, std::memory_order_relaxed); }
+  /// A socket could not be made or accepted. If that was for want of a descriptor,
+  /// some are freed, whatever the cap.
+  void socket_failed();
+
+  Next run(std::uint32_t events) override;
+
+ private:
+  void wake();
+  void close_idle(std::size_t keep, Instant unused_since);
+
+  Roster& roster_;
+  Scheduler& scheduler_;
+  const std::size_t max_connections_;
+  std::atomic<std::size_t> open_{0};
+  std::atomic<bool> starved_{false};
+  Instant next_sweep_{};
+};
+
+}  // namespace stile::node
