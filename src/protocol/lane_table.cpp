@@ -175,7 +175,10 @@ void LaneTable::handle_report(OriginChannel& witness, std::span<const std::uint3
   // Only the target can tell bytes that are stuck on the way from bytes that it
   // has not had the time to read. A lane is accused if it was given bytes well
   // before the question was asked, and the target has seen nothing for as long.
-  const Duration patience = tuning_.reissue_after + round_trip();
+  // TCP can leave a sound lane quiet for a round trip, which queues stretch as they
+  // did this probe's. The bound keeps a busy peer from hiding a stall on a short path.
+  const Duration patience = tuning_.reissue_after + std::clamp(now - asked_at, round_trip(),
+                                                               kLongestStretch * round_trip());
   for (std::size_t at = 0; at < std::min(lanes_.size(), quiet_us.size()); ++at) {
     OriginChannel* channel = lanes_[at].current;
     if (!works(channel) || channel == &witness || channel->drained_at > asked_at - patience)

@@ -21,6 +21,8 @@ inline constexpr Duration kSlowestTick = 20ms;
 /// A longer measurement may have a pause in it. Were it believed, the deadline
 /// could pass before the first probe.
 inline constexpr Duration kLongestRoundTrip = 100ms;
+/// How many times the shortest round trip the queues on a path are believed to make it.
+inline constexpr int kLongestStretch = 8;
 
 /// A connection that says nothing gets a rival this often. TCP's own back-off
 /// would turn an outage of 1.5 s into a failure.
