@@ -222,6 +222,43 @@ TEST_F(Stuck, TimeForWhichOurOwnProcessWasStoppedDoesNotCount) {
   EXPECT_THAT(outcomes(), IsEmpty());
 }
 
+/// Its first dials have had no answer, and its timers run late.
+class Overloaded : public testing::Test, public OriginRig {
+ protected:
+  Overloaded() {
+    add(1);
+    send();
+  }
+
+  void run_late_for(Duration time, Duration lag) {
+    for (const Instant until = now + time; now < until && origin.deadline() != kNever;) {
+      now = origin.deadline() + lag;
+      origin.handle_timeout(now);
+      run();
+    }
+  }
+};
+
+TEST_F(Overloaded, ANodeThatIsBehindDialsNeitherRivalsNorTheFallback) {
+  run_late_for(400ms, 15ms);
+  EXPECT_EQ(dials(0), 1U);
+  EXPECT_EQ(dials(kFallback), 0U);
+}
+
+TEST_F(Overloaded, ItStillDialsOftenAsTheDeadlineNears) {
+  run_late_for(1400ms, 19ms);
+  const std::size_t before = dials(0);
+  run_late_for(500ms, 19ms);
+  EXPECT_GE(dials(0), before + 3);
+}
+
+TEST_F(Overloaded, TimeForWhichItWasStarvedDoesNotCountAgainstThePeer) {
+  run_late_for(4s, 50ms);
+  EXPECT_THAT(outcomes(), IsEmpty());
+  run_late_for(4s, 50ms);
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
+}
+
 class EarlyReissue : public testing::Test, public PairRig {
  protected:
   void hand_off() {
