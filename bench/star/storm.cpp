@@ -41,8 +41,10 @@ struct Round {
 // Blocks fall due at random times, which are the same in a run and its control.
 void send_bulk(Outbox& outbox, const Round& round, Tally& tally) {
   double done_in_time = 0;
+  const auto midway = Clock::now() + (round.end - Clock::now()) / 2;
   outbox.on_done = [&](auto, auto due, auto now) {
     (round.storm ? tally.affected_ns : tally.bystander_ns).add((now - due).count());
+    if (due >= midway) tally.note("second_half_us", in_us(now - due));
     done_in_time += now <= round.end ? 1 : 0;
   };
   std::mt19937_64 random(round.seed);
@@ -202,6 +204,7 @@ void judge(const Size& size, const Direction& direction, Findings& findings) {
             0.95 * control.sum("bulk_handoffs") / seconds},
            {"bulk_p99_us", run.report().all_us.p99, at_most, 3 * control_p99_us},
            {"control_bulk_p99_us", control_p99_us},
+           {"second_half_bulk_p99_us", run.quantiles("second_half_us").p99},
            {"fences_per_s", fences / seconds, at_least, 2e6},
            {"control_frames_per_fence",
             static_cast<double>(counters.control_frames) / static_cast<double>(counters.fences),

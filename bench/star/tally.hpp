@@ -43,7 +43,7 @@ struct Tally {
 
   void note(const std::string& name, double sample) { notes[name].push_back(sample); }
   [[nodiscard]] Quantiles quantiles(const std::string& name) const {
-    return Quantiles::of(notes.at(name));
+    return notes.contains(name) ? Quantiles::of(notes.at(name)) : Quantiles();
   }
   [[nodiscard]] double sum(const std::string& name) const;
   [[nodiscard]] double least(const std::string& name) const;
