@@ -3,6 +3,7 @@
 #include <array>
 #include <future>
 #include <random>
+#include <thread>
 
 #include "bench/star/inbox.hpp"
 #include "bench/star/outbox.hpp"
@@ -18,6 +19,8 @@ constexpr NodeId kBulkPeers = 4;
 constexpr std::array<std::string_view, kBulkPeers> kBulkNames = {"a", "b", "c", "d"};
 constexpr std::uint64_t kBulkDepthAtCapacity = 8;
 constexpr auto kFenceInterval = 4us;
+/// Keeps 500 processes' bookkeeping, before and after a round, off the cores during it.
+constexpr auto kQuietTime = 150ms;
 /// That issue the hub's small handoffs, on the way out.
 constexpr NodeId kStormThreads = 4;
 
@@ -32,6 +35,7 @@ constexpr Direction kInward{true, "run", "control", "capacity"};
 constexpr Direction kOutward{false, "outward", "outward_control", "outward_capacity"};
 
 struct Round {
+  Clock::time_point start;
   Clock::time_point end;
   std::optional<double> bulk_per_s;  ///< Of one stream. Empty: as many as it can.
   bool storm = false;
@@ -41,14 +45,15 @@ struct Round {
 // Blocks fall due at random times, which are the same in a run and its control.
 void send_bulk(Outbox& outbox, const Round& round, Tally& tally) {
   double done_in_time = 0;
-  const auto midway = Clock::now() + (round.end - Clock::now()) / 2;
+  const auto midway = round.start + (round.end - round.start) / 2;
   outbox.on_done = [&](auto, auto due, auto now) {
     (round.storm ? tally.affected_ns : tally.bystander_ns).add((now - due).count());
     if (due >= midway) tally.note("second_half_us", in_us(now - due));
     done_in_time += now <= round.end ? 1 : 0;
   };
   std::mt19937_64 random(round.seed);
-  for (auto due = Clock::now();;) {
+  std::this_thread::sleep_until(round.start);
+  for (auto due = round.start;;) {
     outbox.prepare(0, 1);
     if (round.bulk_per_s) {
       const double gap_s = std::exponential_distribution(*round.bulk_per_s)(random);
@@ -75,9 +80,9 @@ void send_storm(Outbox& outbox, const Round& round, std::uint64_t depth, Tally& 
     done_in_time[id] += now <= round.end ? 1 : 0;
     longest_wait = std::max(longest_wait, now - due);
   };
-  const auto start = Clock::now();
-  for (auto now = start; now < round.end; now = Clock::now()) {
-    const std::uint64_t due = (now - start) / kFenceInterval + 1;
+  std::this_thread::sleep_until(round.start);
+  for (auto now = Clock::now(); now < round.end; now = Clock::now()) {
+    const std::uint64_t due = (now - round.start) / kFenceInterval + 1;
     bool held_back = true;
     for (Outbox::StreamId id = 0; id < outbox.streams(); ++id) {
       const std::uint64_t room = std::min(outbox.room(id), depth - outbox.outstanding(id));
@@ -88,6 +93,8 @@ void send_storm(Outbox& outbox, const Round& round, std::uint64_t depth, Tally& 
     }
     outbox.collect(held_back ? round.end : now + kFenceInterval);
   }
+  outbox.drain();
+  std::this_thread::sleep_until(round.end + kQuietTime);
   outbox.audit(tally);
   for (const double handoffs : done_in_time) tally.note("peer_fences", handoffs);
   tally.note("longest_wait_us", in_us(longest_wait));
@@ -160,7 +167,8 @@ class Part {
 
   Tally& run_round(const char* variant, Round round) {
     Tally& tally = member_.measure(variant, [&](Tally& total) {
-      round.end = Clock::now() + std::chrono::duration_cast<Duration>(size_.seconds * 1s);
+      round.start = Clock::now() + kQuietTime;
+      round.end = round.start + std::chrono::duration_cast<Duration>(size_.seconds * 1s);
       std::deque<Tally> tallies;
       std::vector<std::future<void>> threads;
       for (Outbox& outbox : bulk_) {
