@@ -1,8 +1,10 @@
 #include "node/scheduler.hpp"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 #include <sys/timerfd.h>
 
 #include <algorithm>
@@ -38,6 +40,15 @@ std::size_t slot_of(std::uint64_t token) {
   return token % kOneUse;
 }
 
+// Once a process has threads, each doubling of its table stops all that want a
+// descriptor for 15 to 30 ms. Better now than when a thousand peers connect.
+void grow_descriptor_table(const lanes::Descriptor& any) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const auto highest = static_cast<int>(std::min<rlim_t>(limit.rlim_cur, 8192) - 1);
+  const lanes::Descriptor copy(fcntl(any.get(), F_DUPFD_CLOEXEC, highest));
+}
+
 }  // namespace
 
 Status Scheduler::start(unsigned threads, Duration busy_poll) {
@@ -58,6 +69,8 @@ Status Scheduler::start(unsigned threads, Duration busy_poll) {
     made = add(wake_signals_[at], eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), at, EPOLLET);
   }
   if (!made) return lanes::system_failure("set up the I/O threads");
+
+  grow_descriptor_table(epoll_);
 
   // The application's signals are not for our threads, which inherit this mask.
   sigset_t all;
