@@ -73,6 +73,7 @@ void judge(const Job& job, const Ledger& ledger, Outcome& outcome) {
     report.cpu_s += to_seconds(outcome.usage[node].cpu);
     call_ns += entry.call_ns;
     outcome.usage[node].own_thread_cpu = entry.own_thread_cpu;
+    outcome.usage[node].heap_growth_kib = static_cast<double>(entry.heap_growth_bytes) / 1024;
     outcome.lanes_up += entry.lanes_up;
     outcome.dials += entry.dials;
   }

@@ -54,6 +54,7 @@ struct NodeEntry {
   replay::Wrong wrong;
   std::uint64_t faults_applied;
   std::uint64_t buffer_bytes;
+  std::int64_t heap_growth_bytes;
   std::uint64_t lanes_up;
   std::uint64_t dials;
   Time own_thread_cpu;  ///< Filling, checking and issuing; with plain sockets, everything.

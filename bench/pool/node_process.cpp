@@ -1,5 +1,7 @@
 #include "bench/pool/node_process.hpp"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <ctime>
 #include <deque>
@@ -21,6 +23,11 @@ Time own_thread_cpu() {
   return std::chrono::seconds(time.tv_sec) + Time(time.tv_nsec);
 }
 
+std::int64_t heap_in_use_bytes() {
+  const auto heap = mallinfo2();
+  return static_cast<std::int64_t>(heap.uordblks + heap.hblkhd);
+}
+
 class Process {
  public:
   Process(const Job& job, const replay::Placement& placement, NodeId node, Ledger& ledger)
@@ -35,6 +42,7 @@ class Process {
   [[nodiscard]] Carrier& carrier() const { return *carrier_; }
 
   void work(Clock::time_point start) {
+    entry_.heap_growth_bytes = -heap_in_use_bytes();
     std::this_thread::sleep_until(start);
     const Time cpu_before = own_thread_cpu();
     std::vector<Event> events;
@@ -50,6 +58,7 @@ class Process {
   }
 
   void audit() {
+    entry_.heap_growth_bytes += heap_in_use_bytes();
     receiver_.audit();
     const Snapshot snapshot = carrier_->snapshot();
     entry_.counters = snapshot.counters;

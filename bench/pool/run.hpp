@@ -16,6 +16,7 @@ struct Usage {
   Time own_thread_cpu{};
   double peak_memory_mib = 0;
   double memory_growth_kib = 0;  ///< From before the first train to the end of the rest.
+  double heap_growth_kib = 0;    ///< The part of that which is still allocated.
 };
 
 struct Outcome {

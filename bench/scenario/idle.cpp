@@ -27,11 +27,16 @@ void connect_every_pair(pool::Job& job, double pairs_per_s) {
 Series::Figures resting_figures(const pool::Outcome& outcome) {
   const auto peers = static_cast<double>(outcome.usage.size() - 1);
   std::vector<double> kib;
-  for (const pool::Usage& node : outcome.usage) kib.push_back(node.memory_growth_kib / peers);
+  double worst_heap_kib = 0;
+  for (const pool::Usage& node : outcome.usage) {
+    kib.push_back(node.memory_growth_kib / peers);
+    worst_heap_kib = std::max(worst_heap_kib, node.heap_growth_kib / peers);
+  }
   const Quantiles per_peer = Quantiles::of(std::move(kib));
   return {{"resting_cores", outcome.resting_cores},
           {"kib_per_peer", per_peer.p50},
-          {"worst_kib_per_peer", per_peer.max}};
+          {"worst_kib_per_peer", per_peer.max},
+          {"worst_heap_kib_per_peer", worst_heap_kib}};
 }
 
 }  // namespace

@@ -57,6 +57,8 @@ void add_flags(CLI::App& command, Series& series) {
           },
           "Every byte (the default), or the first and last word of each piece")
       ->check(CLI::IsMember({"full", "stamps"}));
+  command.add_flag("--sockets", series.only_sockets,
+                   "Make every run over plain sockets, without faults");
   command.add_option("--only", series.only, "Leave out the runs with other names")->delimiter(',');
 }
 
@@ -90,6 +92,10 @@ std::optional<pool::Outcome> Series::run(
   std::fflush(stdout);
   job.check = check;
   job.settings = settings;
+  if (only_sockets) {
+    job.via = pool::Via::sockets;
+    job.workload.faults.clear();
+  }
   job.data_seed = random_seed();
   const pool::Outcome outcome = pool::run(job);
 

@@ -32,6 +32,7 @@ class Series {
   std::uint64_t seed = 1;
   Size size;
   Check check = Check::full;
+  bool only_sockets = false;
   Config settings;
   std::vector<std::string> only;
 
