@@ -12,7 +12,8 @@ set(STILE_SANITIZE "" CACHE STRING "What to pass to -fsanitize=")
 if(STILE_SANITIZE)
   add_compile_options(-fsanitize=${STILE_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   # This check opens a pipe, and so reports nonsense in tests that use up every descriptor.
-  add_compile_options(-fno-sanitize=vptr)
+  # They alone run without the halt_on_error that ./dev sanitize sets.
+  add_compile_options(-fsanitize-recover=vptr)
   add_link_options(-fsanitize=${STILE_SANITIZE})
 endif()
 add_compile_options(-Wall -Wextra -Wshadow -Wconversion -Wno-sign-conversion

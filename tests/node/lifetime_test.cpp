@@ -124,20 +124,23 @@ TEST_F(Lifetime, DestroyingATargetUnderLoadStopsAllAccessToItsRegions) {
 }
 
 TEST_F(Lifetime, NodesAndEndpointsThatComeAndGoLeaveNoDescriptorBehind) {
-  const ConstBytes data = block(kMiB, 1);
+  constexpr std::size_t kRounds = 20;
+  // A slot for each put, since nothing orders those of different endpoints.
+  PeerProcess peer({.size_bytes = 2 * kRounds * kBlockBytes});
+  const ConstBytes data = block(kBlockBytes, 1);
   const std::ptrdiff_t before = open_descriptors();
-  for (int round = 0; round < 20; ++round) {
+  for (std::size_t round = 0; round < kRounds; ++round) {
     Node node = must(Node::start({}));
     must(node.completions().descriptor());
-    Endpoint from_new_node = node.connect(target.address());
-    Endpoint from_old_node = origin.connect(target.address());
-    const RemoteAddress slot = target.at(2 * round * data.size());
+    Endpoint from_new_node = node.connect(peer.address());
+    Endpoint from_old_node = origin.connect(peer.address());
+    const RemoteAddress slot = peer.at(2 * round * data.size());
     must(from_new_node.put(data, slot, Tag{}));
     must(from_old_node.put(data, slot + data.size()));
     if (round % 2 == 0) next_completion(node.completions());
   }
   await("the descriptors are closed", [&] { return open_descriptors() == before; });
-  await("the target has closed its ends", [&] { return target.origins().connections == 0; });
+  await("the target has closed its ends", [&] { return peer.origins().connections == 0; });
 }
 
 // While it lives, the process can open no descriptor.
