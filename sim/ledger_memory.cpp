@@ -37,6 +37,7 @@ std::uint64_t outcome(const protocol::Request& atomic, std::uint64_t old, std::u
 }  // namespace
 
 void Ledger::touched(Memory& memory, protocol::Sequence sequence, Bytes bytes) {
+  world_.progress_at = world_.now();
   const std::size_t number = protocol::raw(sequence);
   world_.trace("origin {} #{} touches {} bytes", origin_, number, bytes.size());
   if (!check_allowed(memory, number)) return;

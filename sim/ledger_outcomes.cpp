@@ -41,6 +41,7 @@ void Ledger::check_rejection(const protocol::Request& rejected, Errc code) {
 }
 
 void Ledger::completed(std::uint64_t retired, std::span<const Completion> completions) {
+  world_.progress_at = world_.now();
   if (!world_.require(retired <= calls_.size(), Checker::completion, "too many outcomes")) return;
   for (; retired_ < retired; ++retired_) {
     const Call& call = calls_[retired_];

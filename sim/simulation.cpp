@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kLongestStorm = 5s;
 /// After the last fault has ended. Each request is allowed a round trip besides.
 constexpr Duration kTimeToDrain = 120s;
+/// However much work there is, none of that time may be spent standing still.
+constexpr Duration kLongestStandstill = 2s;
 /// For the run that loops while its clock stands still.
 constexpr std::uint64_t kMaxSteps = 20'000'000;
 
@@ -87,17 +89,26 @@ class Simulation {
     return true;
   }
 
+  [[nodiscard]] Instant faults_end() const {
+    Instant end = world_.now();
+    for (const Impairment& each : world_.impairments) end = std::max(end, each.until);
+    return end;
+  }
+
   [[nodiscard]] Instant time_limit() const {
-    Instant sound_from = world_.now();
-    for (const Impairment& each : world_.impairments) sound_from = std::max(sound_from, each.until);
     const auto& latencies = world_.scenario.latencies;
     const Duration round_trip = 3 * *std::max_element(latencies.begin(), latencies.end());
-    return sound_from + kTimeToDrain + round_trip * static_cast<int>(world_.scenario.requests);
+    return faults_end() + kTimeToDrain + round_trip * static_cast<int>(world_.scenario.requests);
   }
 
   void drain(Checker checker) {
     const Instant limit = time_limit();
-    while (!finished() && world_.now() < limit && step()) {
+    const Instant sound_from = faults_end();
+    while (!finished() && world_.now() < limit) {
+      const Instant moved_at = std::max(sound_from, world_.progress_at);
+      if (!step()) break;
+      world_.require(world_.now() - moved_at < kLongestStandstill, checker,
+                     "faults have stopped, and the work stands still");
     }
     world_.require(finished(), checker, "faults have stopped, and the work never gets done");
   }

@@ -84,6 +84,7 @@ struct World {
   Clock clock;
   bool faults_allowed = scenario.weather != Weather::calm;
   std::vector<Impairment> impairments;
+  Instant progress_at{};  ///< When an operation last touched memory or completed.
   std::optional<Violation> violation;
   const bool tracing;
 
