@@ -53,3 +53,18 @@ request. A failure stops the timer, and a peer that refuses connections leaves n
 that was accepted between the last collection and the error's sticking waited for the timer that trims
 buffers, and would have waited for ever had that just run. A failure now runs the endpoint's task once
 more. Found by reading, and shown by `faults.LastMomentTimed.*` in eight runs of eight.
+
+## Descriptors grew with the machine's load, and did not all come back
+
+In a 14-minute history (seed 7) a long-lived node went from 129.5 descriptors to 142, where the rule
+allows 8 more. Comparing the nodes' socket tables during a run showed three causes.
+
+- A few slow milliseconds are enough to dial the fallback, and it was then kept for good. It is now hung
+  up after a second without doubt.
+- Lanes are tended only while work waits, so rivals and unfinished dials outlived the work. They now go
+  when the endpoint has been idle for a second.
+- When a hang-up was lost to a fault, the target kept its end for five minutes. Nearly all such sockets
+  were on the fallback, where no reply is in flight to provoke a reset. The target now asks after 5 s there.
+
+Covered by `faults.Failover.ABusyEndpoint*`, `AnIdleEndpoint*` and `faults.LostHangUp.*`. A quiet fabric
+connection whose hang-up is lost still lasts five minutes: asking sooner would end the silence of idle lanes.

@@ -202,6 +202,7 @@ void OriginNode::disconnect() {
 
 void OriginNode::trim() {
   origin_.trim();
+  follow_up();
   for (const auto& connection : connections_) {
     connection->trim_wanted = true;
     connection->wake();

@@ -166,6 +166,10 @@ void Socket::abort_on_close(bool abort) const {
   ::setsockopt(fd(), SOL_SOCKET, SO_LINGER, &how, sizeof how);
 }
 
+void Socket::keep_alive_after(std::chrono::seconds idle) const {
+  set_option(fd(), IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle.count()));
+}
+
 SocketAddress Socket::local_address() const {
   SystemAddress at;
   ::getsockname(fd(), &at.any, &at.size);

@@ -1,6 +1,7 @@
 // Non-blocking TCP, and nothing else.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <optional>
 #include <span>
@@ -65,6 +66,9 @@ class Socket {
 
   /// Whether closing drops what is unsent and resets the connection.
   void abort_on_close(bool abort) const;
+  /// After how much silence the kernel asks whether the other end is still there.
+  /// Accepted sockets inherit it from their listener.
+  void keep_alive_after(std::chrono::seconds idle) const;
 
   [[nodiscard]] SocketAddress local_address() const;
   [[nodiscard]] int fd() const { return descriptor_.get(); }

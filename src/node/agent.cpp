@@ -71,6 +71,9 @@ Result<lanes::Socket> open_lane(const Config& config, const LaneConfig& lane, Co
 
   auto socket = lanes::Socket::listen(*listen);
   if (!socket) return socket;
+  // Origins hang up a fallback that they do not need, so a quiet one has probably been
+  // abandoned, and the news lost.
+  if (lane.fallback) socket->keep_alive_after(std::chrono::seconds(5));
   context.listening.push_back(socket->local_address());
   if (advertised->port == 0) advertised->port = context.listening.back().port;
   context.address.lanes.push_back({*advertised, lane.fallback});

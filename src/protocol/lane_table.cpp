@@ -51,11 +51,32 @@ void LaneTable::tend(Instant now, Instant waiting_since) {
   if (now - waiting_since >= kPeerDeadline) fabric_distrusted_until_ = now + kPeerDeadline;
   // Most endpoints never need their fallback, and never open it.
   if (now < fabric_distrusted_until_ || fabric_is_in_doubt(now, waiting_since)) {
+    fallback_needed_at_ = now;
     for (Lane& lane : lanes_) {
       if (lane.fallback) tend_lane(lane, redial_after, now);
     }
   }
   choose_carriers(now);
+  if (now - fallback_needed_at_ >= kFallbackLinger) release_fallbacks();
+}
+
+// A slow moment is enough to open one, so in time every endpoint would have one open.
+void LaneTable::release_fallbacks() {
+  if (fallback_carries_ || !fabric_works()) return;
+  for (Lane& lane : lanes_) {
+    while (lane.fallback && lane.current != nullptr && lane.current->flights.empty()) {
+      STILE_RARE("lanes: fallback released");
+      hang_up(*lane.current);
+    }
+  }
+}
+
+void LaneTable::hang_up_leftovers() {
+  for (Lane& lane : lanes_) {
+    if (lane.rival != nullptr) hang_up(*lane.rival);
+    if (lane.current != nullptr && !lane.current->is_up()) hang_up(*lane.current);
+  }
+  release_fallbacks();
 }
 
 void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
@@ -91,6 +112,11 @@ Duration LaneTable::redial_interval(Instant now) const {
   return interval;
 }
 
+bool LaneTable::fabric_works() const {
+  return std::any_of(lanes_.begin(), lanes_.end(),
+                     [](const Lane& lane) { return !lane.fallback && works(lane.current); });
+}
+
 bool LaneTable::fabric_is_in_doubt(Instant now, Instant waiting_since) const {
   const Duration limit = std::max(3 * patience(), excused_);
   return std::none_of(lanes_.begin(), lanes_.end(), [&](const Lane& lane) {
@@ -119,10 +145,7 @@ OriginChannel* LaneTable::dial(Lane& lane, Instant now) {
   channel.lane = LaneId{static_cast<std::uint8_t>(&lane - lanes_.data())};
   channel.generation = lane.generation;
   channel.dialled_at = now;
-  channel.spare = !lane.fallback && lane.failures > 0 && lane.current == nullptr &&
-                  std::any_of(lanes_.begin(), lanes_.end(), [](const Lane& other) {
-                    return !other.fallback && works(other.current);
-                  });
+  channel.spare = !lane.fallback && lane.failures > 0 && lane.current == nullptr && fabric_works();
   wake(channel);
   return &channel;
 }

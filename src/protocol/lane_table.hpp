@@ -51,6 +51,9 @@ class LaneTable {
   void lose(OriginChannel& channel, Instant now);
   /// Gives up all connections, and forgets their work and their failures.
   void hang_up_all();
+  /// For an idle endpoint, whose lanes nobody tends: gives up rivals, connections
+  /// that are half made, and a fallback that is not needed.
+  void hang_up_leftovers();
   /// Frees a closed channel, which its driver has finished with.
   void forget(OriginChannel& channel);
 
@@ -97,6 +100,8 @@ class LaneTable {
   void hang_up(OriginChannel& channel);
   void orphan_flights(OriginChannel& channel);
   void choose_carriers(Instant now);
+  void release_fallbacks();
+  [[nodiscard]] bool fabric_works() const;
   [[nodiscard]] bool fabric_is_in_doubt(Instant now, Instant waiting_since) const;
   [[nodiscard]] Duration redial_interval(Instant now) const;
 
@@ -111,6 +116,7 @@ class LaneTable {
   Duration usual_wait_{};
   Duration excused_{};
   bool fallback_carries_ = false;
+  Instant fallback_needed_at_{};
   Instant fabric_distrusted_until_{};
 };
 

@@ -139,6 +139,7 @@ Usage Origin::usage() const {
 }
 
 void Origin::trim() {
+  if (idle()) lanes_.hang_up_leftovers();
   queue_.trim();
   completions_.shrink_to_fit();
 }

@@ -79,7 +79,8 @@ class Origin {
   /// Closes an idle endpoint's connections. They come back with the next work.
   void disconnect();
   [[nodiscard]] Usage usage() const;
-  /// Frees buffers that are empty. The channel's must not be between begin and end.
+  /// Frees buffers that are empty and, if idle, closes the connections that only
+  /// doubt had opened. A channel's buffers must not be between begin and end.
   void trim();
   static void trim(OriginChannel& channel);
 

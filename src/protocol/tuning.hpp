@@ -44,6 +44,8 @@ inline constexpr Duration kLongestBackoff = 32ms;
 inline constexpr Duration kStableAfter = 1s;
 /// How long fabric lanes that are still connecting keep data off the fallback.
 inline constexpr Duration kFabricGrace = 10ms;
+/// A fallback is hung up once the fabric has been beyond doubt for this long.
+inline constexpr Duration kFallbackLinger = 1s;
 
 /// A target that is receiving says so this often, even if nothing is complete yet.
 inline constexpr Duration kHeartbeat = 50ms;

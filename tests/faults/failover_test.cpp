@@ -1,4 +1,10 @@
 // Work leaves a broken lane, and comes back when the lane does.
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <filesystem>
 #include <random>
 
 #include "support/handoffs.hpp"
@@ -51,6 +57,69 @@ TEST_P(Failover, WithAllFabricLanesDownHandoffsUseTheFallbackAndThenMoveBack) {
     EXPECT_EQ(handoffs_.finish(), 0U);
     return lane(kFallbackLane).sent_bytes == fallback_bytes;
   });
+}
+
+TEST_P(Failover, ABusyEndpointHangsUpTheFallbackThatItNoLongerNeeds) {
+  break_the_fabric();
+  use_lanes(kFallbackLane);
+  origin.clear_faults();
+  use_lanes();
+  await("only the fabric is connected", [&] {
+    must(endpoint.add(target.at(kOtherCounter), 1));
+    EXPECT_EQ(flush(), Errc::ok);
+    return target.origins().connections == kFabricLanes &&
+           lane(kFallbackLane).state == LaneState::idle;
+  });
+
+  break_the_fabric();
+  use_lanes(kFallbackLane);
+}
+
+TEST_P(Failover, AnIdleEndpointDropsItsDialsAndKeepsTheFallbackOnlyIfNothingElseWorks) {
+  break_the_fabric();
+  use_lanes(kFallbackLane);
+  await("the fabric's dials are given up", [&] {
+    return std::ranges::none_of(state().lanes, [](const LaneSnapshot& each) {
+      return each.state == LaneState::connecting;
+    });
+  });
+  EXPECT_EQ(lane(kFallbackLane).state, LaneState::up);
+
+  origin.clear_faults();
+  use_lanes();
+  await("only the fabric is connected", [&] {
+    return target.origins().connections == kFabricLanes &&
+           lane(kFallbackLane).state == LaneState::idle;
+  });
+}
+
+// Makes our connections to the port close without a packet, as if it had been lost.
+bool mute_hang_ups(std::uint16_t port) {
+  bool muted = false;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int fd = std::stoi(entry.path().filename());
+    sockaddr_in peer{};
+    socklen_t size = sizeof peer;
+    const int on = 1;
+    muted |= getpeername(fd, reinterpret_cast<sockaddr*>(&peer), &size) == 0 &&
+             peer.sin_family == AF_INET && ntohs(peer.sin_port) == port &&
+             setsockopt(fd, IPPROTO_TCP, TCP_REPAIR, &on, sizeof on) == 0;
+  }
+  return muted;
+}
+
+using LostHangUp = PairTest;
+
+TEST_F(LostHangUp, DoesNotLeaveTheTargetHoldingAFallback) {
+  for (unsigned index = 0; index < kFabricLanes; ++index) {
+    must(origin.inject({.action = FaultAction::kill, .lane = index}));
+  }
+  use_lanes(kFallbackLane);
+  if (!mute_hang_ups(target.address().lanes[kFallbackLane].socket.port)) {
+    GTEST_SKIP() << "TCP_REPAIR needs CAP_NET_ADMIN";
+  }
+  endpoint.close();
+  await("the target lets go", [&] { return target.origins().connections == 0; });
 }
 
 TEST_P(Failover, TheFallbackAloneKeepsAPeerAliveBeyondTheDeadline) {
