@@ -12,6 +12,7 @@ constexpr Duration kLongestStorm = 5s;
 constexpr Duration kTimeToDrain = 120s;
 /// However much work there is, none of that time may be spent standing still.
 constexpr Duration kLongestStandstill = 2s;
+constexpr std::size_t kTableEntryBytes = 40;  // Roughly.
 /// For the run that loops while its clock stands still.
 constexpr std::uint64_t kMaxSteps = 20'000'000;
 
@@ -95,19 +96,29 @@ class Simulation {
     return end;
   }
 
+  [[nodiscard]] Duration round_trips(std::size_t count) const {
+    return 3 * std::ranges::max(world_.scenario.latencies) * static_cast<int>(count);
+  }
+
   [[nodiscard]] Instant time_limit() const {
-    const auto& latencies = world_.scenario.latencies;
-    const Duration round_trip = 3 * *std::max_element(latencies.begin(), latencies.end());
-    return faults_end() + kTimeToDrain + round_trip * static_cast<int>(world_.scenario.requests);
+    return faults_end() + kTimeToDrain + round_trips(world_.scenario.requests);
+  }
+
+  // Nothing in a bundle is applied until its table has arrived, a socket's worth at a time.
+  [[nodiscard]] Duration standstill_limit() const {
+    const Scenario& scenario = world_.scenario;
+    return kLongestStandstill +
+           round_trips(scenario.requests * kTableEntryBytes / scenario.socket_bytes);
   }
 
   void drain(Checker checker) {
     const Instant limit = time_limit();
     const Instant sound_from = faults_end();
+    const Duration longest_standstill = standstill_limit();
     while (!finished() && world_.now() < limit) {
       const Instant moved_at = std::max(sound_from, world_.progress_at);
       if (!step()) break;
-      world_.require(world_.now() - moved_at < kLongestStandstill, checker,
+      world_.require(world_.now() - moved_at < longest_standstill, checker,
                      "faults have stopped, and the work stands still");
     }
     world_.require(finished(), checker, "faults have stopped, and the work never gets done");
