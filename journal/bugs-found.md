@@ -68,3 +68,9 @@ allows 8 more. Comparing the nodes' socket tables during a run showed three caus
 
 Covered by `faults.Failover.ABusyEndpoint*`, `AnIdleEndpoint*` and `faults.LostHangUp.*`. A quiet fabric
 connection whose hang-up is lost still lasts five minutes: asking sooner would end the silence of idle lanes.
+
+## A fabric that passed only handshakes could keep the fallback from being dialled
+
+Each redial's welcome counted as word from the fabric. Where waits had been long, the next one came before
+the fabric was doubted, and the peer failed beside a sound fallback. A redial now counts once it has
+brought more than its welcome. Found by the simulator's deadline checker (seed 566600).

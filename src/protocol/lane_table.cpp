@@ -21,6 +21,12 @@ Instant in_doubt_since(const OriginChannel& channel) {
   return std::max(channel.probe_wanted_at, channel.heard_at);
 }
 
+/// A redial's welcome does not count, since a path can pass handshakes and nothing else.
+Instant quiet_since(const OriginChannel& channel, Instant waiting_since) {
+  if (!channel.answered && channel.dialled_at > waiting_since) return waiting_since;
+  return std::max(waiting_since, channel.heard_at);
+}
+
 /// When the channel was given the oldest bytes that should have had an answer, or never.
 Instant owes_since(const OriginChannel& channel, const EndpointQueue& queue) {
   for (auto at = channel.flights.head(); at != channel.flights.tail(); ++at) {
@@ -122,7 +128,7 @@ bool LaneTable::fabric_is_in_doubt(Instant now, Instant waiting_since) const {
   return std::none_of(lanes_.begin(), lanes_.end(), [&](const Lane& lane) {
     return !lane.fallback && lane.current != nullptr && !lane.current->silent &&
            (lane.current->is_up() || lane.failures == 0) &&
-           now - std::max(waiting_since, lane.current->heard_at) < limit;
+           now - quiet_since(*lane.current, waiting_since) < limit;
   });
 }
 
@@ -169,6 +175,7 @@ void LaneTable::handle_welcome(OriginChannel& channel, bool kept_is_busy, Instan
     // Busy is not dead, and replacing the connection would only add to the load.
     STILE_RARE("lanes: busy connection kept");
     lane.current->heard_at = now;
+    lane.current->answered = true;
     hang_up(channel);
     return;
   }

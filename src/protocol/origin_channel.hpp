@@ -47,6 +47,7 @@ struct OriginChannel {
   Instant greeted_at = kNever;
   Duration handshake{};  ///< From dialling to the welcome.
   Instant heard_at{};
+  bool answered = false;             ///< It has brought more than its welcome.
   Instant drained_at{};              ///< When its socket, having been full, last took more.
   Instant probe_wanted_at = kNever;  ///< Set until the answer comes.
   Instant probe_sent_at = kNever;

@@ -37,6 +37,7 @@ void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
   channel.heard_at = now;
   // A welcome is not an answer: a path can pass handshakes and nothing else.
   if (channel.is_up()) answered_at_ = std::max(answered_at_, now);
+  channel.answered = channel.is_up();
   if (count == channel.read_bytes) channel.read_bytes = std::min(4 * count, kLargestRead);
   channel.input.commit(count);
 
