@@ -11,14 +11,15 @@ constexpr std::chrono::seconds kHelloTimeout{3};
 }  // namespace
 
 InboundConnection::InboundConnection(Context& context, lanes::Socket socket, unsigned lane)
-    : Connection(context), hello_deadline_(clock_now() + kHelloTimeout) {
+    : Connection(context), accepted_at_(clock_now()) {
   link_.emplace(lanes::Handshake::Role::acceptor, std::move(socket), context.credentials,
                 context.faults, lanes::Path{.lane = lane});
 }
 
 Connection::Turn InboundConnection::take_turn(bool hung_up) {
   if (channel_ == nullptr && !receive_hello()) return {.over = true};
-  if (channel_ == nullptr) return {.interest = {.readable = true, .until = hello_deadline_}};
+  if (channel_ == nullptr)
+    return {.interest = {.readable = true, .until = accepted_at_ + kHelloTimeout}};
 
   Turn turn;
   Step got = Step::nothing;
@@ -48,7 +49,7 @@ bool InboundConnection::receive_hello() {
     const auto& failure = link_->failure();
     // A dialler that changes its mind, as they often do, has not been refused.
     if (failure && failure->code() == Errc::system) return false;
-    if (!failure && !turned_away_ && clock_now() < hello_deadline_) return true;
+    if (!failure && !turned_away_ && clock_now() < accepted_at_ + kHelloTimeout) return true;
   } else if (const auto hello = protocol::wire::decode_hello(hello_)) {
     stranger_ = false;
     context_.cap->opened();

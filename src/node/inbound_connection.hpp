@@ -17,6 +17,7 @@ class InboundConnection final : public Connection {
 
   /// From any thread. It has not yet shown the key and said hello.
   [[nodiscard]] bool is_stranger() const { return stranger_; }
+  [[nodiscard]] Instant accepted_at() const { return accepted_at_; }
   /// From any thread. Makes a stranger hang up when it next runs.
   void turn_away() { turned_away_ = true; }
   /// From any thread that holds the session's lock.
@@ -34,7 +35,7 @@ class InboundConnection final : public Connection {
   [[nodiscard]] bool write();
   [[nodiscard]] Session::Access access() { return Session::Access(*session_, channel_, &woken_); }
 
-  const Instant hello_deadline_;
+  const Instant accepted_at_;
   std::array<std::byte, protocol::wire::kHelloFrameBytes> hello_{};
   std::size_t hello_bytes_ = 0;
   std::atomic<bool> stranger_{true};

@@ -12,6 +12,9 @@ namespace {
 constexpr int kAcceptsPerTurn = 16;
 constexpr std::chrono::milliseconds kRetryAfter{5};
 constexpr std::chrono::seconds kTidyAfter{4};
+/// Nobody is turned away sooner. Otherwise a crowd of real peers would push each other
+/// out before any was through; as it is, the rest wait in the kernel's backlog.
+constexpr std::chrono::milliseconds kFairChance{100};
 
 /// Together, the lanes' strangers get half the descriptors at most.
 std::size_t stranger_limit(std::size_t lanes) {
@@ -32,10 +35,11 @@ Task::Next Listener::run(std::uint32_t /*events*/) {
   Next next{.again = true};
   forget_acquaintances();
   for (int count = 0; count < kAcceptsPerTurn && next.again; ++count) {
-    auto socket = socket_.accept();
-    if (socket) {
-      // The oldest goes, not the newest: a real peer is through in two round trips.
-      if (strangers_.size() >= max_strangers_) turn_away_oldest(1);
+    // The oldest goes, not the newest: a real peer is through in two round trips.
+    if (strangers_.size() >= max_strangers_) turn_away_oldest(1);
+    if (strangers_.size() >= max_strangers_) {
+      next = {.at = clock_now() + kRetryAfter};
+    } else if (auto socket = socket_.accept()) {
       auto connection = std::make_shared<InboundConnection>(context_, std::move(*socket), lane_);
       strangers_.push_back(connection);
       context_.scheduler.adopt(std::move(connection));
@@ -61,8 +65,11 @@ void Listener::forget_acquaintances() {
 }
 
 void Listener::turn_away_oldest(std::size_t count) {
+  const Instant now = clock_now();
   for (; count > 0; --count, strangers_.pop_front()) {
-    if (const auto connection = strangers_.front().lock()) {
+    const auto connection = strangers_.front().lock();
+    if (connection && connection->is_stranger()) {
+      if (now - connection->accepted_at() < kFairChance) return;
       connection->turn_away();
       context_.scheduler.enqueue(*connection);
     }

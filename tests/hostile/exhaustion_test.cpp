@@ -84,6 +84,15 @@ TEST_F(FewDescriptors, StrangersNeverGetMoreThanHalf) {
   expect_a_newcomer_is_served();
 }
 
+TEST_F(FewDescriptors, ACrowdPushesNobodyOutBeforeItHasHadTimeToSayHello) {
+  const auto began = std::chrono::steady_clock::now();
+  RawPeer first(port());
+  std::deque<RawPeer> crowd;
+  while (crowd.size() < 40) crowd.emplace_back(port());  // A lane has room for 32.
+  first.receive_to_end();
+  EXPECT_GE(std::chrono::steady_clock::now() - began, std::chrono::milliseconds(100));
+}
+
 TEST_F(FewDescriptors, RunningOutIsAnErrorThatSparesOldPeersAndPasses) {
   auto regular = honest.connect(victim.address());
   expect_handoffs_work(regular);
