@@ -90,6 +90,11 @@ void add_scenario(CLI::App& parent, const Scenario& scenario) {
     command.add_option("--block-bytes", size.block_bytes, "Rounded up to 32 equal pieces")
         ->check(CLI::Range(1, 64 << 20));
   }
+  if (scenario.run == run_storm) {
+    command.add_flag(
+        "--own-cores", size.own_cores,
+        "Keep the peers that fence to one half of the cores, and the rest to the other");
+  }
   command.add_option("--threads", size.settings.io_threads,
                      "I/O threads a node; 0 lets Stile choose");
   command.add_option("--json", arguments->json_file, "Write the figures here")->type_name("FILE");

@@ -17,6 +17,7 @@ struct Size {
   std::uint64_t operations = 0;  ///< Outstanding.
   std::size_t block_bytes = 0;
   std::uint64_t seed = 1;
+  bool own_cores = false;
   Config settings{};
 };
 

@@ -68,13 +68,15 @@ void Member::leave() {
   }
 }
 
-Tallies run_star(NodeId nodes, const Config& settings, const std::function<void(Member&)>& part) {
+Tallies run_star(NodeId nodes, const Config& settings, const std::function<void(Member&)>& part,
+                 const std::function<void(NodeId)>& before_node_starts) {
   replay::allow_all_descriptors();
   const replay::Placement placement{.addresses = replay::loopback_addresses(nodes),
                                     .settings = settings};
   std::deque<relay::Child> children;
   for (NodeId id = 0; id < nodes; ++id) {
     children.emplace_back(fmt::format("node {}", id), [&](const relay::Socket& parent) {
+      if (before_node_starts) before_node_starts(id);
       Member member(placement, id, parent);
       part(member);
       member.leave();

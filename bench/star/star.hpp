@@ -47,7 +47,8 @@ class Member {
 /// Runs `part` in each of `nodes` processes, and adds up their tallies. Throws if
 /// any of them does. The caller must have no other threads.
 [[nodiscard]] Tallies run_star(NodeId nodes, const Config& settings,
-                               const std::function<void(Member&)>& part);
+                               const std::function<void(Member&)>& part,
+                               const std::function<void(NodeId)>& before_node_starts = {});
 
 [[nodiscard]] double peak_rss_mib();
 
