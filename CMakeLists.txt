@@ -28,7 +28,6 @@ find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(tomlplusplus REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
-pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
 
 enable_testing()
 include(GoogleTest)

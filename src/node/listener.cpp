@@ -23,27 +23,16 @@ std::size_t stranger_limit(std::size_t lanes) {
   return std::clamp<std::size_t>(limit.rlim_cur / 2 / lanes, 8, 4096);
 }
 
-// A ring's poll holds its socket until some time after a killed process has gone,
-// and the port could not be listened on again at once. An epoll set holds nothing.
-lanes::Descriptor proxy_for(const lanes::Socket& socket) {
-  lanes::Descriptor proxy(epoll_create1(EPOLL_CLOEXEC));
-  epoll_event event{.events = EPOLLIN};
-  if (proxy && epoll_ctl(proxy.get(), EPOLL_CTL_ADD, socket.fd(), &event) == 0) return proxy;
-  return {};
-}
-
 }  // namespace
 
 Listener::Listener(Context& context, lanes::Socket socket, unsigned lane)
     : context_(context),
       socket_(std::move(socket)),
-      proxy_(proxy_for(socket_)),
       lane_(lane),
       max_strangers_(stranger_limit(context.listening.size())) {}
 
 Task::Next Listener::run(std::uint32_t /*events*/) {
   Next next{.again = true};
-  const int watched = proxy_ ? proxy_.get() : socket_.fd();
   forget_acquaintances();
   for (int count = 0; count < kAcceptsPerTurn && next.again; ++count) {
     // The oldest goes, not the newest: a real peer is through in two round trips.
@@ -54,7 +43,7 @@ Task::Next Listener::run(std::uint32_t /*events*/) {
       auto connection = std::make_shared<InboundConnection>(context_, std::move(*socket), lane_);
       strangers_.push_back(connection);
       context_.scheduler.adopt(std::move(connection));
-    } else if (socket.error() == EAGAIN && context_.scheduler.watch(*this, watched, EPOLLIN)) {
+    } else if (socket.error() == EAGAIN && context_.scheduler.watch(*this, socket_.fd(), EPOLLIN)) {
       next = {.at = strangers_.empty() ? kNever : clock_now() + kTidyAfter};
     } else if (socket.error() != ECONNABORTED) {
       // Out of descriptors or memory. The socket stays readable, so wait by the clock.

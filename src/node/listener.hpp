@@ -22,7 +22,6 @@ class Listener final : public Task {
 
   Context& context_;
   lanes::Socket socket_;
-  lanes::Descriptor proxy_;  // Readable when the socket is.
   unsigned lane_;
   std::size_t max_strangers_;
   std::deque<std::weak_ptr<InboundConnection>> strangers_;  // Oldest first.

@@ -14,7 +14,6 @@
 #include <system_error>
 #include <utility>
 
-#include "node/uring.hpp"
 #include "values/check.hpp"
 
 namespace stile::node {
@@ -52,13 +51,9 @@ void grow_descriptor_table(const lanes::Descriptor& any) {
 
 }  // namespace
 
-Scheduler::Scheduler() = default;
-
-Scheduler::~Scheduler() {
-  stop();
-}
-
-bool Scheduler::make_epoll() {
+Status Scheduler::start(unsigned threads, Duration busy_poll) {
+  thread_count_ = threads;
+  busy_poll_ = busy_poll;
   const auto add = [&](lanes::Descriptor& into, int fd, std::uint64_t token, std::uint32_t how) {
     into = lanes::Descriptor(fd);
     epoll_event event{.events = EPOLLIN | how, .data = {.u64 = token}};
@@ -69,17 +64,11 @@ bool Scheduler::make_epoll() {
   bool made = epoll_ &&
               add(clock_, timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), kClockToken, EPOLLET) &&
               add(stop_signal_, eventfd(0, EFD_CLOEXEC), kStopToken, 0);
-  wake_signals_.resize(std::min<std::size_t>(thread_count_, kMaxWakeSignals));
+  wake_signals_.resize(std::min<std::size_t>(threads, kMaxWakeSignals));
   for (std::size_t at = 0; made && at < wake_signals_.size(); ++at) {
     made = add(wake_signals_[at], eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), at, EPOLLET);
   }
-  return made;
-}
-
-Status Scheduler::start(unsigned threads, Duration busy_poll) {
-  thread_count_ = threads;
-  busy_poll_ = busy_poll;
-  if (!make_rings() && !make_epoll()) return lanes::system_failure("set up the I/O threads");
+  if (!made) return lanes::system_failure("set up the I/O threads");
 
   grow_descriptor_table(epoll_);
 
@@ -91,12 +80,7 @@ Status Scheduler::start(unsigned threads, Duration busy_poll) {
   pthread_sigmask(SIG_BLOCK, &all, &before);
   Status status;
   try {
-    for (unsigned at = 0; at < threads; ++at) {
-      threads_.emplace_back([this, at] {
-        pthread_setname_np(pthread_self(), "stile-io");
-        rings_.empty() ? work() : work(*rings_[at]);
-      });
-    }
+    while (threads_.size() < threads) threads_.emplace_back([this] { work(); });
   } catch (const std::system_error& error) {
     status = fail(Errc::system, std::string("cannot start an I/O thread: ") + error.what());
   }
@@ -110,7 +94,6 @@ void Scheduler::stop() {
   lock.unlock();
   rousing_.notify_all();
   if (stop_signal_) eventfd_write(stop_signal_.get(), 1);
-  for (const auto& ring : rings_) ring->wake();
   for (std::thread& thread : std::exchange(threads_, {})) thread.join();
 
   lock.lock();
@@ -166,8 +149,6 @@ void Scheduler::going_long() {
   if (!std::exchange(run_is_short, false)) return;
   Lock lock(mutex_);
   --short_runs_;
-  // Nobody else can hear what has come to this thread's ring.
-  if (Uring* ring = own_ring(); ring != nullptr && ring->has_news()) collect(lock, *ring, false);
   wake_sleepers(lock);
 }
 
@@ -176,7 +157,6 @@ void Scheduler::going_long() {
 void Scheduler::wake_sleepers(Lock& lock) {
   const std::size_t attentive = short_runs_ + (spinning_ ? 1 : 0);
   std::size_t wanted = ready_.size() - std::min(ready_.size(), attentive * kTasksPerShortRun);
-  if (!rings_.empty()) return wake_rings(lock, wanted);
   // Somebody has to listen to the sockets.
   const std::size_t to_rouse = std::max<std::size_t>(wanted, attentive + sleepers_ == 0 ? 1 : 0);
   for (; roused_ < std::min<std::size_t>(to_rouse, resters_); ++roused_) rousing_.notify_one();
@@ -194,6 +174,7 @@ void Scheduler::wake_sleepers(Lock& lock) {
 }
 
 void Scheduler::work() {
+  pthread_setname_np(pthread_self(), "stile-io");
   Lock lock(mutex_);
   while (!stopping_) {
     if (ready_.empty()) {
@@ -211,13 +192,11 @@ void Scheduler::run_next(Lock& lock) {
   has_ready_.store(!ready_.empty(), std::memory_order_relaxed);
   task.state_ = Task::State::running;
   const std::uint32_t events = std::exchange(task.events_, 0);
-  const std::uint32_t spent = std::exchange(task.spent_, 0);
   ++short_runs_;
   run_is_short = true;
   wake_sleepers(lock);
 
-  if (events != 0 && rings_.empty()) task.watched_ = 0;
-  task.watched_ &= ~spent;
+  if (events != 0) task.watched_ = 0;
   const Instant began = clock_now();
   const Task::Next next = task.run(events);
   const Instant ended = clock_now();
@@ -294,10 +273,6 @@ bool Scheduler::watch(Task& task, int fd, std::uint32_t events) {
   // One-shot, so that bytes which arrive while the task runs wake nobody. A watch
   // that is no longer wanted costs one needless run at most.
   if ((events & ~task.watched_) == 0) return true;
-  if (!rings_.empty()) {
-    queue_watch(task, fd, events);
-    return true;
-  }
   epoll_event event{.events = events | EPOLLONESHOT, .data = {.u64 = task.token_}};
   if (epoll_ctl(epoll_.get(), task.registered_ ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, fd, &event) != 0) {
     return false;
@@ -308,16 +283,12 @@ bool Scheduler::watch(Task& task, int fd, std::uint32_t events) {
 }
 
 void Scheduler::unwatch(Task& task, int fd) {
-  if (!rings_.empty()) return end_polls(task, fd);
   if (std::exchange(task.registered_, false)) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr);
 }
 
 void Scheduler::set_timer(Task& task, Instant at) {
-  Lock lock(mutex_);
-  if (rings_.empty() || own_ring() != nullptr) return add_timer(task, at);
-  // Only a ring's own thread can set an alarm. The task runs early, and asks again.
-  make_ready(task);
-  wake_sleepers(lock);
+  const Lock lock(mutex_);
+  add_timer(task, at);
 }
 
 // Timers are never cancelled or put off: the task runs early, and asks again.
@@ -345,7 +316,6 @@ void Scheduler::expire_timers() {
 }
 
 void Scheduler::arm_clock() {
-  if (!rings_.empty()) return;
   clock_set_for_ = timers_.top().first;
   const auto ns = std::max<std::int64_t>(1, clock_set_for_.time_since_epoch().count());
   const itimerspec when{

@@ -12,7 +12,6 @@
 #include <memory>
 #include <mutex>
 #include <queue>
-#include <set>
 #include <thread>
 #include <vector>
 
@@ -23,8 +22,6 @@
 #include "values/time.hpp"
 
 namespace stile::node {
-
-class Uring;
 
 inline Instant clock_now() {
   return std::chrono::steady_clock::now();
@@ -54,7 +51,6 @@ class Task {
   std::uint8_t bulk_runs_ = 0;  // How many more it counts as bulk work for.
   std::uint64_t token_ = 0;     // Its slot, and how often that has been used.
   std::uint32_t events_ = 0;
-  std::uint32_t spent_ = 0;  // The events whose polls on a ring have ended.
   Instant timer_ = kNever;
   std::uint32_t watched_ = 0;  // The task's own: what epoll has yet to report.
   bool registered_ = false;
@@ -62,10 +58,10 @@ class Task {
 
 class Scheduler {
  public:
-  Scheduler();
+  Scheduler() = default;
   Scheduler(const Scheduler&) = delete;
   Scheduler& operator=(const Scheduler&) = delete;
-  ~Scheduler();
+  ~Scheduler() { stop(); }
 
   [[nodiscard]] Status start(unsigned threads, Duration busy_poll);
   /// Waits for the threads, then destroys the tasks.
@@ -99,13 +95,6 @@ class Scheduler {
   using Lock = std::unique_lock<Mutex>;
   using Timer = std::pair<Instant, std::uint64_t>;
 
-  struct Watch {
-    std::uint64_t token = 0;
-    int fd = -1;
-    std::uint32_t events = 0;
-  };
-
-  [[nodiscard]] bool make_epoll();
   void work();
   void run_next(Lock& lock);
   void wait_for_work(Lock& lock);
@@ -119,19 +108,6 @@ class Scheduler {
   void arm_clock();
   [[nodiscard]] Task* find(std::uint64_t token) const;
 
-  // scheduler_uring.cpp
-  [[nodiscard]] bool make_rings();
-  [[nodiscard]] Uring* own_ring() const;
-  void work(Uring& ring);
-  void wait_for_work(Lock& lock, Uring& ring);
-  void spin(Lock& lock, Uring& ring);
-  void arm(Uring& ring);
-  void collect(Lock& lock, Uring& ring, bool block);
-  void wake_rings(Lock& lock, std::size_t wanted);
-  void queue_watch(Task& task, int fd, std::uint32_t events);
-  void end_polls(Task& task, int fd);
-
-  std::vector<std::unique_ptr<Uring>> rings_;  // One for each thread, or none and then epoll.
   lanes::Descriptor epoll_;
   lanes::Descriptor clock_;
   lanes::Descriptor stop_signal_;
@@ -155,9 +131,6 @@ class Scheduler {
   unsigned resters_ = 0;
   unsigned roused_ = 0;
   std::condition_variable_any rousing_;
-  std::vector<Watch> unarmed_;
-  std::set<Instant> alarms_;    // Set on some ring.
-  std::vector<Uring*> asleep_;  // And not yet roused.
   bool stopping_ = false;
   Instant worked_at_{};
   std::atomic<bool> has_ready_{false};  // For looking without the lock.
