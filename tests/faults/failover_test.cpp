@@ -112,9 +112,11 @@ using LostHangUp = PairTest;
 
 TEST_F(LostHangUp, DoesNotLeaveTheTargetHoldingAFallback) {
   for (unsigned index = 0; index < kFabricLanes; ++index) {
-    must(origin.inject({.action = FaultAction::kill, .lane = index}));
+    must(origin.inject({.action = FaultAction::drop, .lane = index}));
   }
   use_lanes(kFallbackLane);
+  // Until then a packet of the target's may be unacknowledged, and would draw a reset.
+  await("the endpoint is at rest", [&] { return lane(0).state != LaneState::connecting; });
   if (!mute_hang_ups(target.address().lanes[kFallbackLane].socket.port)) {
     GTEST_SKIP() << "TCP_REPAIR needs CAP_NET_ADMIN";
   }
