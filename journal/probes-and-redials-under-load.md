@@ -16,5 +16,19 @@ a lone reset cost more. The second has to tell a dead port from a few dead peers
 (4619f2f) needs no verdict: a node makes at most 2,000 redials a second of lanes that have a working sibling. An endpoint with no
 working fabric lane is never held back, so no deadline depends on it. The price is that 511 lanes take a quarter of a second or more to return.
 
-Both were chosen from trials on a busy machine, whose times are not recorded. In them control frames in the storm fell to about
-a quarter, and traffic during a port's outage ran nearly as fast as without one. 8376c82 has a switch for each.
+Medians of three runs on a quiet 32-core machine, from the switches in 8376c82:
+
+| `storm`, inward and outward | Early probes | Later probes |
+|---|---|---|
+| Million fences/s | 2.4 and 2.2 | 6.1 and 4.4 |
+| Control frames a fence | 0.028 and 0.025 | 0.005 and 0.006 |
+| Bulk p99, ms | 3.3 and 2.4 | 21.7 and 2.6 |
+
+| `kill`, a port toward 511 peers | Before | Later probes, paced redials and two classes |
+|---|---|---|
+| All are done, ms | 45 | 33 |
+| A handoff to each during the outage, and in the control, ms | 36 and 23 | 9.7 and 8.3 |
+
+**A surprise.** The storm's inward p99 meets its bound with early probes and misses it with later ones. The second half of the
+storm is not affected, and with the 500 peers on cores of their own the figure is 4.7 ms. Why early probes spare the hub that
+contention is not known. Later probes stay, since they at least double the rate and the miss needs peers that share the hub's cores.

@@ -11,9 +11,15 @@ every turn, and the bulk traffic all but stopped. In `scenario stall` the revers
    or its queue is never short. Small work loses little, since its batches grow while it waits.
 4. *The same, and a turn ends after one large copy.* Light traffic then waits for one write and not four.
 
-**Chosen: 3.** With it the bulk traffic kept its rate in every trial, and the light traffic no longer queued behind the backlog.
-Option 4 shortened the light traffic's tail further but slowed the backlog, so it was left out. These trials were on a busy machine,
-and their times are not recorded. 8376c82 has a switch for each option, for a comparison on a quiet one.
+Medians of three runs on a quiet 32-core machine, from the switches in 8376c82:
+
+| | 1 (with the early probes of that time) | 3 | 4 |
+|---|---|---|---|
+| `storm`, inward: blocks/s, of about 2,200 offered | 222 | 2,255 | not run |
+| `stall`: other peers' p99, ms | 14.8 | 2.1 | 1.7 (worst 3.8) |
+| `stall`: the backlog ends, ms | 159 | 157 | 181 |
+
+**Chosen: 3.** Option 4 costs a sixth of the bulk rate for a tail that is hardly shorter.
 
 **Wrong guesses.**
 
