@@ -26,7 +26,7 @@ class Unavailable(Exception):
 
 
 def host(node, lane):
-    return f"10.77.{lane}.{node + 1}"
+    return f"10.201.{lane}.{node + 1}"
 
 
 def address(node):
@@ -34,7 +34,7 @@ def address(node):
 
 
 def inside(node):
-    return ["ip", "netns", "exec", f"node{node}"]
+    return ["ip", "netns", "exec", f"host{node}"]
 
 
 def _mac(node, lane):
@@ -57,7 +57,7 @@ def _bring_up(node, lane):
 def _ip(lines, node=None):
     _run(
         "ip",
-        *([] if node is None else ["-n", f"node{node}"]),
+        *([] if node is None else ["-n", f"host{node}"]),
         "-batch",
         "-",
         script="\n".join(lines),
@@ -97,13 +97,13 @@ class Network:
             _ip(
                 [
                     f"link add bridge{lane} up type bridge",
-                    f"addr add 10.77.{lane}.254/24 dev bridge{lane}",
+                    f"addr add 10.201.{lane}.254/24 dev bridge{lane}",
                 ]
             )
         for node in NODES:
-            _run("ip", "netns", "add", f"node{node}")
+            _run("ip", "netns", "add", f"host{node}")
             for lane in LANES:
-                peer = f"peer name lane{lane} address {_mac(node, lane)} netns node{node}"
+                peer = f"peer name lane{lane} address {_mac(node, lane)} netns host{node}"
                 _ip([f"link add port{node}{lane} up master bridge{lane} type veth {peer}"])
                 _ip(
                     [f"addr add {host(node, lane)}/24 dev lane{lane}", *_bring_up(node, lane)], node
@@ -146,5 +146,5 @@ class Network:
     @staticmethod
     def reset_connections(node, lanes):
         """Returns how many there were."""
-        subnets = " or ".join(f"dst 10.77.{lane}.0/24" for lane in lanes)
+        subnets = " or ".join(f"dst 10.201.{lane}.0/24" for lane in lanes)
         return len(_run(*inside(node), "ss", "-HKtn", "state", "established", subnets).splitlines())
