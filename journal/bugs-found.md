@@ -74,3 +74,11 @@ connection whose hang-up is lost still lasts five minutes: asking sooner would e
 Each redial's welcome counted as word from the fabric. Where waits had been long, the next one came before
 the fabric was doubted, and the peer failed beside a sound fallback. A redial now counts once it has
 brought more than its welcome. Found by the simulator's deadline checker (seed 566600).
+
+## Timers that were late now and then put peer_failed off too far
+
+To stop false failures under overload, every timer that was 20 ms late had been taken off the peer's
+2 s. On a busy machine that added up: the history check (seed 7, 14 minutes) saw 11 operations fail 2.7 s
+after their target was killed, of which the clients' own gaps excused 0.4 s. The first fix capped all such
+excuses at 120 ms, and broke the test of a node that is starved throughout. Now the cap applies unless the
+timers are *usually* that late. Neither test was changed.

@@ -168,7 +168,11 @@ OriginNode::OriginNode(World& world, Network& network, const Keys& keys, std::si
       origin_(protocol::EndpointId{world.random.bits()}, world.scenario.fallbacks,
               world.scenario.tuning),
       deadline_checker_(world),
-      timer_(std::make_unique<Timer>(*this)) {}
+      timer_(std::make_unique<Timer>(*this)) {
+  // It changes how lanes share a block. Seals themselves are below the protocol.
+  using Lending = protocol::Origin::Lending;
+  origin_.set_lending(world.random.pick({Lending::none, Lending::trains, Lending::all}));
+}
 
 OriginNode::~OriginNode() = default;
 

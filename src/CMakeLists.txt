@@ -10,7 +10,7 @@ endfunction()
 
 stile_layer(values fmt::fmt tomlplusplus::tomlplusplus PkgConfig::sodium)
 stile_layer(protocol stile_values)
-stile_layer(lanes stile_values)
+stile_layer(lanes stile_values PkgConfig::xxhash)
 stile_layer(node stile_protocol stile_lanes Threads::Threads)
 stile_layer(control stile_node nlohmann_json::nlohmann_json)
 

@@ -37,6 +37,14 @@ struct LaneConfig {
   bool fallback = false;
 };
 
+/// Whether large puts are copied into the kernel, or their pages lent to it under
+/// a checksum. The promises hold either way; docs/security.md has the fine print.
+enum class ZeroCopy : std::uint8_t {
+  automatic,  ///< For trains of blocks while the machine is busy, which is when it is faster.
+  never,
+  always,
+};
+
 struct Config {
   /// Our lane i talks to the peer's lane i.
   std::vector<LaneConfig> lanes = {
@@ -56,6 +64,8 @@ struct Config {
   /// How long an I/O thread keeps looking for work before it sleeps. Buys
   /// latency with CPU time.
   std::chrono::microseconds busy_poll{0};
+
+  ZeroCopy zero_copy = ZeroCopy::automatic;
 
   /// Operations that one endpoint may have outstanding before it says try_again.
   std::size_t queue_depth = 1U << 17U;

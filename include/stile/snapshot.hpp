@@ -22,6 +22,7 @@ struct Counters {
   std::uint64_t payload_bytes = 0;   ///< Of puts and gets, the first time they were sent.
   std::uint64_t reissued_bytes = 0;  ///< The same, every later time.
   std::uint64_t reissued_operations = 0;
+  std::uint64_t lent_bytes = 0;      ///< Payload that went in bundles marked for zero copy.
   std::uint64_t lanes_replaced = 0;  ///< Lanes that came up again after losing a connection.
   std::uint64_t peer_failures = 0;   ///< peer_failed and peer_restarted, once for each time.
 
@@ -30,7 +31,7 @@ struct Counters {
   std::uint64_t applied_bytes = 0;
   std::uint64_t staged_bytes = 0;  ///< Arrived ahead of their fence, and were copied aside.
   std::uint64_t duplicates_dropped = 0;
-  std::uint64_t connections_refused = 0;  ///< A failed handshake, or a malformed frame.
+  std::uint64_t connections_refused = 0;  ///< A bad handshake, frame or seal.
 
   /// Frames sent, in either role, that were neither operations nor their results.
   std::uint64_t control_frames = 0;
@@ -51,6 +52,7 @@ inline constexpr auto kCounterFields = std::to_array<CounterField>({
     {"payload_bytes", &Counters::payload_bytes},
     {"reissued_bytes", &Counters::reissued_bytes},
     {"reissued_operations", &Counters::reissued_operations},
+    {"lent_bytes", &Counters::lent_bytes},
     {"lanes_replaced", &Counters::lanes_replaced},
     {"peer_failures", &Counters::peer_failures},
     {"applied_operations", &Counters::applied_operations},

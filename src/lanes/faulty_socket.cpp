@@ -51,17 +51,17 @@ int FaultySocket::service() {
 // A failed write is reported as taken. The next read finds the cause, but only
 // after the bytes that arrived before it, as it would on a network that was
 // slow to bring the bad news.
-Transfer FaultySocket::send(std::span<const Bytes> from) {
-  const Transfer sent = socket_.write(from, sent_.allowance());
+Transfer FaultySocket::send(std::span<const Bytes> from, Sending how) {
+  const Transfer sent = socket_.write(from, sent_.allowance(), how);
   if (sent.error == EPIPE || sent.error == ECONNRESET) return {.bytes = total_size(from)};
   sent_.passed(sent.bytes);
   return sent;
 }
 
-Transfer FaultySocket::write(std::span<const Bytes> from) {
+Transfer FaultySocket::write(std::span<const Bytes> from, Sending how) {
   if (const int error = service()) return {.error = error};
   Transfer sent;
-  if (!sent_.shut() && !sent_.severed && held_.empty()) sent = send(from);
+  if (!sent_.shut() && !sent_.severed && held_.empty()) sent = send(from, how);
   if (sent_.shut() || sent_.severed) sent.bytes += absorb(from, sent.bytes);
   return sent;
 }

@@ -32,7 +32,7 @@ class FaultySocket {
   [[nodiscard]] int service();
 
   [[nodiscard]] Transfer read(std::span<const MutableBytes> into);
-  [[nodiscard]] Transfer write(std::span<const Bytes> from);
+  [[nodiscard]] Transfer write(std::span<const Bytes> from, Sending how = Sending::copy);
 
   /// Narrows or widens what the user wants to what there is any point in.
   [[nodiscard]] Interest filter(Interest wanted) const;
@@ -60,7 +60,7 @@ class FaultySocket {
 
   void refresh();
   void sever(Direction& direction);
-  [[nodiscard]] Transfer send(std::span<const Bytes> from);
+  [[nodiscard]] Transfer send(std::span<const Bytes> from, Sending how = Sending::copy);
   [[nodiscard]] std::size_t absorb(std::span<const Bytes> from, std::size_t skip);
   [[nodiscard]] Transfer read_and_lose();
 

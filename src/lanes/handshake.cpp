@@ -69,6 +69,7 @@ Status Handshake::advance() {
 
   if (step_ == Step::challenge) {
     response_.name = credentials_.name;
+    response_.sealed = credentials_.seals ? 1 : 0;
     randombytes_buf(response_.nonce.data(), response_.nonce.size());
     response_.mac = sign(kDiallerLabel);
     output_ = bytes_of(response_);

@@ -24,6 +24,7 @@ inline constexpr std::uint16_t kWireVersion = 1;
 struct Credentials {
   ClusterKey key;      ///< All zeros on a node without one.
   SocketAddress name;  ///< The first lane of the node's address.
+  bool seals = false;  ///< What it sends on the links that it dials is a sealed stream.
 };
 
 class Handshake {
@@ -44,13 +45,14 @@ class Handshake {
   struct Response {
     Preamble preamble;
     SocketAddress name;
+    std::uint16_t sealed = 0;
     Nonce nonce{};
     Mac mac{};
   };
   struct Verdict {
     Mac mac{};  ///< All zeros if the response was wrong.
   };
-  static_assert(sizeof(Challenge) == 24 && sizeof(Response) == 74 && sizeof(Verdict) == 32);
+  static_assert(sizeof(Challenge) == 24 && sizeof(Response) == 76 && sizeof(Verdict) == 32);
 
   /// The credentials must outlive it.
   Handshake(Role role, const Credentials& credentials);
@@ -73,6 +75,7 @@ class Handshake {
   }
   /// For an acceptor, once admitted.
   [[nodiscard]] const SocketAddress& dialler_name() const { return response_.name; }
+  [[nodiscard]] bool dialler_seals() const { return response_.sealed != 0; }
 
  private:
   enum class Step : std::uint8_t { challenge, response, verdict, done, failed };  // Awaited.

@@ -1,12 +1,15 @@
 #include "lanes/link.hpp"
 
+#include <cerrno>
 #include <system_error>
 
 namespace stile::lanes {
 
 Link::Link(Handshake::Role role, Socket socket, const Credentials& credentials,
            const FaultTable& faults, const Path& path)
-    : role_(role), stream_(std::move(socket), faults, path), handshake_(role, credentials) {}
+    : role_(role), stream_(std::move(socket), faults, path), handshake_(role, credentials) {
+  if (role == Handshake::Role::dialler && credentials.seals) sealer_ = std::make_unique<Sealer>();
+}
 
 void Link::service() {
   checked({.error = stream_.service()});
@@ -23,6 +26,8 @@ void Link::service() {
       failure_ = status.error();
     } else if (handshake_.admitted() && role_ == Handshake::Role::acceptor) {
       stream_.identify_peer(handshake_.dialler_name());
+      stream_.socket().widen_receive_buffer();
+      if (handshake_.dialler_seals()) unsealer_ = std::make_unique<Unsealer>();
     }
   }
 }
@@ -33,15 +38,19 @@ void Link::write_handshake() {
 }
 
 std::size_t Link::read(std::span<const MutableBytes> into) {
-  return may_read() ? checked(stream_.read(into)) : 0;
+  if (!may_read()) return 0;
+  return checked(unsealer_ ? unsealer_->read(stream_, into) : stream_.read(into));
 }
 
-std::size_t Link::write(std::span<const Bytes> from) {
-  return may_write() ? checked(stream_.write(from)) : 0;
+std::size_t Link::write(std::span<const Bytes> from, std::size_t lendable) {
+  if (!may_write()) return 0;
+  return checked(sealer_ ? sealer_->write(stream_, from, lendable) : stream_.write(from));
 }
 
 std::size_t Link::checked(Transfer transfer) {
-  if (transfer.error != 0 && !failure_) {
+  if (transfer.error == EBADMSG) {
+    failure_.emplace(Errc::invalid_argument, "a seal was broken");
+  } else if (transfer.error != 0 && !failure_) {
     failure_.emplace(Errc::system, std::generic_category().message(transfer.error));
   }
   return transfer.bytes;

@@ -2,11 +2,14 @@
 // key. It knows nothing of what they mean.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "lanes/faulty_socket.hpp"
 #include "lanes/handshake.hpp"
+#include "lanes/sealer.hpp"
+#include "lanes/unsealer.hpp"
 
 namespace stile::lanes {
 
@@ -19,9 +22,20 @@ class Link {
   /// interest() named has happened, or the faults have changed.
   void service();
 
-  /// Both give zero for "not now", and for a link that has failed.
+  /// Both give zero for "not now", and for a link that has failed. The last
+  /// `lendable` slices of a write are the caller's own pages (see seal.hpp).
   [[nodiscard]] std::size_t read(std::span<const MutableBytes> into);
-  [[nodiscard]] std::size_t write(std::span<const Bytes> from);
+  [[nodiscard]] std::size_t write(std::span<const Bytes> from, std::size_t lendable = 0);
+
+  /// Whether bytes have arrived since this was last asked that read() could not pass on yet.
+  [[nodiscard]] bool take_activity() { return unsealer_ && unsealer_->take_activity(); }
+  /// From any thread, once the link is admitted.
+  [[nodiscard]] bool has_unread_bytes() const {
+    return (unsealer_ && unsealer_->has_unread_bytes()) || stream_.has_unread_bytes();
+  }
+  void trim() {
+    if (unsealer_) unsealer_->trim();
+  }
 
   [[nodiscard]] bool may_read() const { return !failure_ && handshake_.admitted(); }
   [[nodiscard]] bool may_write() const { return !failure_ && handshake_.may_send(); }
@@ -41,6 +55,8 @@ class Link {
   Handshake::Role role_;
   FaultySocket stream_;
   Handshake handshake_;
+  std::unique_ptr<Sealer> sealer_;
+  std::unique_ptr<Unsealer> unsealer_;
   std::optional<Error> failure_;
 };
 

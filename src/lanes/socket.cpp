@@ -1,5 +1,6 @@
 #include "lanes/socket.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -90,6 +91,24 @@ Transfer outcome(ssize_t result) {
   return {.error = errno == EAGAIN || errno == EINTR ? 0 : errno};
 }
 
+// The kernel takes pages for a socket by way of a pipe. One is made for each loan:
+// that costs little beside the loan, and an idle node holds none of the few that
+// a user is allowed. Nothing, if the pages cannot be sent this way. The thread
+// must have SIGPIPE blocked.
+std::optional<Transfer> lend(const msghdr& message, int socket) {
+  constexpr int kPipeBytes = 512 << 10;
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return std::nullopt;
+  const Descriptor out(ends[0]);
+  const Descriptor in(ends[1]);
+  if (::fcntl(in.get(), F_SETPIPE_SZ, kPipeBytes) < 0) return std::nullopt;
+  const ssize_t taken =
+      ::vmsplice(in.get(), message.msg_iov, message.msg_iovlen, SPLICE_F_NONBLOCK);
+  if (taken <= 0) return std::nullopt;
+  // What the socket leaves in the pipe will be offered again.
+  return outcome(::splice(out.get(), nullptr, socket, nullptr, taken, SPLICE_F_NONBLOCK));
+}
+
 }  // namespace
 
 Descriptor::~Descriptor() {
@@ -145,10 +164,13 @@ Transfer Socket::read(std::span<const MutableBytes> into, std::size_t limit) con
   return outcome(::recvmsg(fd(), &message, 0));
 }
 
-Transfer Socket::write(std::span<const Bytes> from, std::size_t limit) const {
+Transfer Socket::write(std::span<const Bytes> from, std::size_t limit, Sending how) const {
   std::array<iovec, kMaxSlices> vectors;
   const msghdr message = gather(from, limit, vectors);
-  return outcome(::sendmsg(fd(), &message, MSG_NOSIGNAL));
+  if (how == Sending::lend) {
+    if (const auto sent = lend(message, fd())) return *sent;
+  }
+  return outcome(::sendmsg(fd(), &message, MSG_NOSIGNAL | (how == Sending::more ? MSG_MORE : 0)));
 }
 
 Transfer Socket::discard() const {
@@ -159,6 +181,13 @@ Transfer Socket::discard() const {
 bool Socket::has_unread_bytes() const {
   int count = 0;
   return ::ioctl(fd(), FIONREAD, &count) == 0 && count > 0;
+}
+
+// SO_RCVBUF would switch the kernel's own tuning off, and is capped low on most
+// systems. Raising the low-water mark grows the buffer to fit, and it stays grown.
+void Socket::widen_receive_buffer() const {
+  set_option(fd(), SOL_SOCKET, SO_RCVLOWAT, 4 << 20);
+  set_option(fd(), SOL_SOCKET, SO_RCVLOWAT, 1);
 }
 
 void Socket::abort_on_close(bool abort) const {

@@ -44,6 +44,13 @@ struct Transfer {
 
 inline constexpr std::size_t kMaxSlices = 128;
 
+enum class Sending : std::uint8_t {
+  copy,
+  more,  ///< A copy, with more to follow at once.
+  /// The kernel refers to the pages, and goes on doing so for as long as it likes.
+  lend,
+};
+
 class Socket {
  public:
   Socket() = default;
@@ -59,10 +66,14 @@ class Socket {
   /// Each moves at most `limit` bytes, to or from at most kMaxSlices places.
   [[nodiscard]] Transfer read(std::span<const MutableBytes> into,
                               std::size_t limit = SIZE_MAX) const;
-  [[nodiscard]] Transfer write(std::span<const Bytes> from, std::size_t limit = SIZE_MAX) const;
+  [[nodiscard]] Transfer write(std::span<const Bytes> from, std::size_t limit = SIZE_MAX,
+                               Sending how = Sending::copy) const;
   /// Reads what has arrived and throws it away.
   [[nodiscard]] Transfer discard() const;
   [[nodiscard]] bool has_unread_bytes() const;
+
+  /// Lets a whole share of a block wait here, not at the sender.
+  void widen_receive_buffer() const;
 
   /// Whether closing drops what is unsent and resets the connection.
   void abort_on_close(bool abort) const;

@@ -105,6 +105,8 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   if (auto valid = context.address.validate(); !valid) return tl::unexpected(valid.error());
 
   context.credentials = {config.key.value_or(ClusterKey()), context.address.lanes.front().socket};
+  context.credentials.seals = config.zero_copy != ZeroCopy::never;
+  context.zero_copy = config.zero_copy;
   context.queue_depth = config.queue_depth;
   while (context.incarnation == protocol::Incarnation::unknown) {
     randombytes_buf(&context.incarnation, sizeof context.incarnation);

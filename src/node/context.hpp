@@ -8,6 +8,7 @@
 #include "lanes/fault_table.hpp"
 #include "lanes/handshake.hpp"
 #include "node/connection_cap.hpp"
+#include "node/crowding.hpp"
 #include "node/redial_pace.hpp"
 #include "node/region_table.hpp"
 #include "node/roster.hpp"
@@ -41,10 +42,12 @@ struct Context {
   lanes::Credentials credentials;
   protocol::Incarnation incarnation{};
   protocol::Tuning tuning;
+  ZeroCopy zero_copy{};
   std::size_t queue_depth = 0;
 
   std::shared_ptr<RegionTable> regions = std::make_shared<RegionTable>();
   SharedBudget budget;
+  Crowding crowding;
   lanes::FaultTable faults;
   RedialPace redials;
   Roster roster;

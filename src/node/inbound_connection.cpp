@@ -33,6 +33,7 @@ Connection::Turn InboundConnection::take_turn(bool hung_up) {
   }
   // A channel that is not reading would never find the end of its stream.
   const bool reading = got != Step::unwanted;
+
   turn.over = hung_up && !reading && !turn.again;
   turn.interest = {.readable = reading,
                    .writable = blocked_,
@@ -72,6 +73,7 @@ InboundConnection::Step InboundConnection::read() {
   const Instant now = clock_now();
 
   const auto target = access();
+  if (link_->take_activity()) protocol::Target::handle_activity(*channel_, now);
   target->end_read(*channel_, count, now);
   if (channel_->is_waiting()) return Step::unwanted;
   if (count == 0) return Step::nothing;
@@ -103,11 +105,13 @@ void InboundConnection::detach() {
     target.note_hangup(clock_now());
   }
   session_.reset();
+  if (link_->failure() && link_->failure()->code() != Errc::system) context_.roster.count_refusal();
   context_.cap->closed();
 }
 
 void InboundConnection::trim() {
   access()->trim(*channel_);
+  link_->trim();
 }
 
 }  // namespace stile::node

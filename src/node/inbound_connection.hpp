@@ -21,7 +21,7 @@ class InboundConnection final : public Connection {
   /// From any thread. Makes a stranger hang up when it next runs.
   void turn_away() { turned_away_ = true; }
   /// From any thread that holds the session's lock.
-  [[nodiscard]] bool has_unread_bytes() const { return link_->stream().has_unread_bytes(); }
+  [[nodiscard]] bool has_unread_bytes() const { return link_->has_unread_bytes(); }
 
  private:
   enum class Step : std::uint8_t { nothing, some, all, unwanted };

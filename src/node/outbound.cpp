@@ -11,6 +11,8 @@
 namespace stile::node {
 namespace {
 
+using Lending = protocol::Origin::Lending;
+
 constexpr std::chrono::seconds kTrimAfter{1};
 
 protocol::EndpointId random_id() {
@@ -53,7 +55,9 @@ Outbound::Outbound(std::shared_ptr<Context> context, Address peer,
       completions_(std::move(completions)),
       submissions_(context_->queue_depth),
       origin_(random_id(), fallbacks, context_->tuning),
-      lane_errors_(fallbacks.size()) {}
+      lane_errors_(fallbacks.size()) {
+  if (context_->zero_copy == ZeroCopy::always) origin_.set_lending(Lending::all);
+}
 
 Task::Next Outbound::run(std::uint32_t /*events*/) {
   Access origin(*this);
@@ -98,7 +102,11 @@ void Outbound::ingest(Instant now) {
   // With a backlog, new requests would only join it. The lanes collect them as
   // they work it off, and if they are stuck, the origin's timer does.
   attending_ = origin_.has_backlog();
-  if (attending_) submissions_.attend();
+  if (!attending_) return;
+  submissions_.attend();
+  if (context_->zero_copy == ZeroCopy::automatic) {
+    origin_.set_lending(context_->crowding.is_crowded(now) ? Lending::trains : Lending::none);
+  }
 }
 
 void Outbound::Access::top_up() const {

@@ -67,7 +67,7 @@ OutboundConnection::Step OutboundConnection::write() {
 
   const std::size_t offered = total_size(slices);
   if (offered >= kLongCopyBytes) context_.scheduler.going_long();
-  const std::size_t count = link_->write(slices);
+  const std::size_t count = link_->write(slices, channel_.lending ? channel_.payloads.size() : 0);
   blocked_ = count < offered;
   const Instant now = clock_now();
   access()->end_write(channel_, count, now);

@@ -60,7 +60,8 @@ void Origin::fail(const Failure& failure, Errc rest) {
 
 void Origin::handle_issued(Instant now) {
   if (queue_.waiting() && deadline_ == kNever) {
-    progress_at_ = answered_at_ = now;
+    progress_at_ = now;
+    note_answer(now);
     lanes_.tend(now, progress_at_);
     set_deadline(now);
   }
@@ -82,11 +83,15 @@ void Origin::handle_closed(OriginChannel& channel, Instant now) {
 void Origin::handle_timeout(Instant now) {
   if (now < deadline_) return;
   const Duration late = now - deadline_;
-  if (late > kOwnPause) {
-    // We were not listening, which is not the peer's fault.
+  usual_lag_ += (std::min(late, kOwnPause) - usual_lag_) / 8;
+  const bool starved = std::min(late, usual_lag_) > kOwnDelay;
+  if (late > kOwnPause || starved) {
     STILE_RARE("origin: was itself paused");
-    answered_at_ = std::min(now, answered_at_ + late);
-    progress_at_ = std::min(now, progress_at_ + late);
+    excuse(late, now);
+  } else if (late > kOwnDelay) {
+    const Duration excused = std::min(late, kMostExcusedDelay - excused_delay_);
+    excused_delay_ += excused;
+    excuse(excused, now);
   }
   if (now - answered_at_ >= kPeerDeadline || now - progress_at_ >= kProgressDeadline) {
     STILE_RARE_IF(now - answered_at_ < kPeerDeadline, "origin: answers but no progress");
@@ -99,6 +104,17 @@ void Origin::handle_timeout(Instant now) {
     set_deadline(now);
   }
   follow_up();
+}
+
+// We were not listening for that long, which is not the peer's fault.
+void Origin::excuse(Duration time, Instant now) {
+  answered_at_ = std::min(now, answered_at_ + time);
+  progress_at_ = std::min(now, progress_at_ + time);
+}
+
+void Origin::note_answer(Instant now) {
+  answered_at_ = std::max(answered_at_, now);
+  excused_delay_ = {};
 }
 
 void Origin::set_deadline(Instant now) {

@@ -9,6 +9,7 @@
 // poll_wakeup() names, and arranges for handle_timeout() at deadline().
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -74,6 +75,9 @@ class Origin {
   [[nodiscard]] bool has_backlog() const {
     return !failure_ && unsent_bytes_ > tuning_.bundle_bytes;
   }
+  /// Which bulk puts the driver would rather lend than copy.
+  enum class Lending : std::uint8_t { none, trains, all };
+  void set_lending(Lending lending) { lending_ = lending; }
   /// Everything has completed.
   [[nodiscard]] bool idle() const { return queue_.empty(); }
   /// Closes an idle endpoint's connections. They come back with the next work.
@@ -93,16 +97,21 @@ class Origin {
   void fail(const Failure& failure, Errc rest);
   void follow_up(OriginChannel* running = nullptr);
   void retire();
+  void excuse(Duration time, Instant now);
+  void note_answer(Instant now);
   void set_deadline(Instant now);
 
   // origin_send.cpp: what may leave, on which lane.
   struct Stripe {
     Range range;
     std::size_t share_bytes = 0;
+    bool lend = false;
+    std::bitset<kMaxLanes> takers{};
   };
   void invite_lanes(OriginChannel* running);
   [[nodiscard]] Stripe plan_stripe(Range run) const;
   [[nodiscard]] Range next_run();
+  [[nodiscard]] bool must_leave_to_others(const OriginChannel& channel, Sequence next) const;
   [[nodiscard]] bool may_leave(Sequence sequence, const OriginChannel& channel) const;
   [[nodiscard]] bool carries_all_earlier_work(const OriginChannel& channel) const;
   [[nodiscard]] std::size_t window_bytes() const;
@@ -145,10 +154,13 @@ class Origin {
   Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.
   Stripe stripe_;                    // The block that the lanes are sharing out.
   LaneId last_lane_{};
+  Lending lending_ = Lending::none;
 
   // Both start when work begins to wait.
   Instant progress_at_{};
   Instant answered_at_{};
+  Duration usual_lag_{};      // Of our own timer.
+  Duration excused_delay_{};  // Since the last answer.
   Instant deadline_ = kNever;
 };
 

@@ -68,6 +68,7 @@ struct OriginChannel {
   // Bytes.
   ByteQueue output;        ///< Goes before the payloads.
   Ring<Payload> payloads;  ///< Of the last frame in `output`.
+  bool lending = false;    ///< The driver need not copy those, the last of the slices.
   std::vector<Bytes> slices;
   /// While a write is under way, the oldest operation whose buffer it reads.
   Sequence in_use = Sequence::none;

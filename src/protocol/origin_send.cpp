@@ -16,6 +16,8 @@ using wire::Opcode;
 
 /// Few enough for one system call on either side.
 constexpr std::size_t kMaxBulkPerBundle = 120;
+/// More than this, and it is not a block but a stream, which needs no planning.
+constexpr std::size_t kMostSmallPerStripe = 64;
 /// Leaves room for one more descriptor of the largest kind.
 constexpr std::size_t kFullTableBytes = wire::kMaxBodyBytes - 2 * wire::kMaxInlineBytes;
 
@@ -83,7 +85,7 @@ void Origin::invite_lanes(OriginChannel* running) {
 
   const auto is_free = [&](const OriginChannel* channel) {
     return channel != nullptr && lanes_.carries_data(*channel) && !channel->blocked &&
-           may_leave(run.begin, *channel);
+           may_leave(run.begin, *channel) && !must_leave_to_others(*channel, run.begin);
   };
   std::size_t invited = std::count_if(lanes.begin(), lanes.end(), [&](const auto& lane) {
     return is_free(lane.current) && lane.current->invited;
@@ -155,7 +157,9 @@ void Origin::compose(OriginChannel& channel) {
     wire::append_frame(channel.output, wire::FrameType::probe, wire::Probe{queue_.floor()});
     ++counters_.control_frames;
   }
-  if (channel.invited) compose_bundle(channel);
+  if (!channel.invited) return;
+  compose_bundle(channel);
+  if (stripe_.lend) invite_lanes(nullptr);
 }
 
 void Origin::compose_hello(OriginChannel& channel) {
@@ -180,27 +184,46 @@ Origin::Stripe Origin::plan_stripe(Range run) const {
   const std::size_t most_bytes = carriers * 4 * tuning_.bundle_bytes;
   const Sequence barrier = queue_[run.begin].barrier;
   std::size_t bytes = 0;
+  std::size_t small_operations = 0;
   Sequence end = run.begin;
-  for (; end < run.end && bytes < most_bytes; ++end) {
+  for (; end < run.end && bytes < most_bytes && small_operations < kMostSmallPerStripe; ++end) {
     const Operation& operation = queue_[end];
+    if (!operation.is_bulk()) ++small_operations;
     if (operation.payload_bytes() == 0) continue;
     // A put in the next epoch. Releases have barriers of their own, and no payload.
     if (operation.barrier != barrier && bytes > 0) break;
     bytes += operation.payload_bytes();
   }
+  // A lone block arrives sooner if it is copied.
+  const bool in_train = unsent_bytes_ > bytes + tuning_.bundle_bytes;
+  const bool lend = lending_ == Lending::all || (lending_ == Lending::trains && in_train);
   const std::size_t shares = std::min(carriers, bytes / tuning_.bundle_bytes);
   // Blocks that are too small to be worth sharing go several to a bundle.
-  if (shares < 2) return {.range = {run.begin, run.begin}, .share_bytes = 2 * tuning_.bundle_bytes};
-  return {.range = {run.begin, end}, .share_bytes = (bytes + shares - 1) / shares};
+  if (shares < 2) return {.share_bytes = 2 * tuning_.bundle_bytes, .lend = lend};
+  return {.range = {run.begin, end}, .share_bytes = (bytes + shares - 1) / shares, .lend = lend};
+}
+
+// Lending is so quick that the first lane to wake would take every share, and
+// leave the target to copy them all on one thread.
+bool Origin::must_leave_to_others(const OriginChannel& channel, Sequence next) const {
+  if (!stripe_.lend || !stripe_.range.contains(next) || !stripe_.takers[raw(channel.lane)])
+    return false;
+  return std::any_of(lanes_.channels().begin(), lanes_.channels().end(), [&](const auto& other) {
+    return lanes_.carries_data(*other) && !other->blocked && !stripe_.takers[raw(other->lane)] &&
+           may_leave(next, *other);
+  });
 }
 
 void Origin::compose_bundle(OriginChannel& channel) {
   const Range run = lanes_.carries_data(channel) ? next_run() : Range{};
-  if (run.empty() || !may_leave(run.begin, channel)) {
+  if (run.empty() || !may_leave(run.begin, channel) || must_leave_to_others(channel, run.begin)) {
     channel.invited = false;
     return;
   }
   if (!stripe_.range.contains(run.begin)) stripe_ = plan_stripe(run);
+  stripe_.takers.set(raw(channel.lane));
+  // Never a reissue: the seal may have broken because the caller is changing its buffer.
+  channel.lending = stripe_.lend && run.begin >= unsent_;
   const Sequence limit = stripe_.range.empty() ? run.end : stripe_.range.end;
   const bool reissue = run.begin < unsent_;
   STILE_RARE_IF(reissue && lanes_[channel.lane].fallback, "origin: reissue on the fallback");
@@ -279,6 +302,7 @@ void Origin::launch(OriginChannel& channel, const Flight& flight, std::size_t pa
     STILE_CHECK(flight.range.begin == unsent_);
     unsent_ = flight.range.end;
     counters_.payload_bytes += payload_bytes;
+    if (channel.lending && !channel.payloads.empty()) counters_.lent_bytes += payload_bytes;
   }
 }
 

@@ -57,6 +57,9 @@ class Target {
   [[nodiscard]] std::span<const MutableBytes> begin_read(TargetChannel& channel, Instant now);
   void end_read(TargetChannel& channel, std::size_t count, Instant now);
 
+  /// Bytes are arriving, though the driver may have none to show yet.
+  static void handle_activity(TargetChannel& channel, Instant now);
+
   /// What to write, to be asked after every wakeup and every read. If anything,
   /// end_write() must follow.
   [[nodiscard]] Bytes begin_write(TargetChannel& channel, Instant now);

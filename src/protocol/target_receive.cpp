@@ -86,10 +86,7 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
     for (const auto& other : channels_) wake(*other);
     return;
   }
-  if (count > 0) {
-    channel.delivered_at = now;
-    if (now - channel.acknowledged_at >= kHeartbeat) channel.ack_due = true;
-  }
+  if (count > 0) handle_activity(channel, now);
   for (const MutableBytes slice : std::span(channel.slices).first(channel.payload_slices)) {
     if (count == 0) break;
     const std::size_t filled = std::min(count, slice.size());
@@ -101,6 +98,11 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
     channel.lookahead_bytes = std::min(8 * count, kLongLookahead);
   }
   advance(channel, now);
+}
+
+void Target::handle_activity(TargetChannel& channel, Instant now) {
+  channel.delivered_at = now;
+  if (now - channel.acknowledged_at >= kHeartbeat) channel.ack_due = true;
 }
 
 // Works through what has been read, until more is needed or something is in the way.

@@ -88,6 +88,20 @@ Status read_key(const Setting& setting, const std::filesystem::path& directory,
   return {};
 }
 
+Status read_zero_copy(const Setting& setting, ZeroCopy& into) {
+  const std::optional<std::string> word = setting.value.value_exact<std::string>();
+  if (word == "automatic") {
+    into = ZeroCopy::automatic;
+  } else if (word == "never") {
+    into = ZeroCopy::never;
+  } else if (word == "always") {
+    into = ZeroCopy::always;
+  } else {
+    return setting.must_be(R"("automatic", "never" or "always")");
+  }
+  return {};
+}
+
 Status read_setting(const Setting& setting, const std::filesystem::path& directory,
                     Config& config) {
   if (setting.key == "lane") return read_lanes(setting, config.lanes);
@@ -95,13 +109,15 @@ Status read_setting(const Setting& setting, const std::filesystem::path& directo
   if (setting.key == "insecure") return setting.read(config.insecure);
   if (setting.key == "io_threads") return setting.read_count(config.io_threads);
   if (setting.key == "busy_poll_us") return setting.read_count(config.busy_poll);
+  if (setting.key == "zero_copy") return read_zero_copy(setting, config.zero_copy);
   if (setting.key == "queue_depth") return setting.read_count(config.queue_depth);
   if (setting.key == "max_connections") return setting.read_count(config.max_connections);
   // That table is `stile agent`'s to read and check.
   if (setting.key == "agent")
     return setting.value.is_table() ? Status{} : setting.must_be("a table");
   return setting.unknown(
-      "key_file, insecure, io_threads, busy_poll_us, queue_depth, max_connections, [[lane]] and "
+      "key_file, insecure, io_threads, busy_poll_us, zero_copy, queue_depth, max_connections, "
+      "[[lane]] and "
       "[agent]");
 }
 

@@ -41,6 +41,7 @@ struct Pair {
     unsigned lanes = 4;
     std::size_t size_bytes = 64 * kMiB;
     std::size_t queue_depth = Config{}.queue_depth;
+    ZeroCopy zero_copy = Config{}.zero_copy;
   };
 
   Pair() : Pair(Options{}) {}

@@ -1,0 +1,31 @@
+// Whether the machine is crowded.
+//
+// A copy into a socket is cheap while its pages stay in the caches. With many
+// threads copying they do not, and it costs two or three times as much. Then
+// lending is the better way to send, though alone it is the slower one.
+#pragma once
+
+#include <atomic>
+
+#include "lanes/socket.hpp"
+#include "values/time.hpp"
+
+namespace stile::node {
+
+class Crowding {
+ public:
+  Crowding();
+
+  /// From any thread. It asks the system every few milliseconds at most.
+  [[nodiscard]] bool is_crowded(Instant now);
+
+ private:
+  [[nodiscard]] unsigned runnable_threads() const;
+
+  lanes::Descriptor load_;
+  const double threshold_;
+  std::atomic<Instant> sampled_at_{};
+  std::atomic<double> runnable_{0};  // Smoothed.
+};
+
+}  // namespace stile::node

@@ -1,0 +1,76 @@
+// Pages that were lent to the kernel cannot be recalled, and the promises hold all the same.
+#include "support/pair.hpp"
+
+namespace stile::test {
+namespace {
+
+class Lending : public PairTest {
+ protected:
+  Lending() : PairTest({.zero_copy = ZeroCopy::always}) {}
+
+  // Leaves a whole handoff in the sockets of a target that is not running.
+  void hand_off_to_a_stopped_target(ConstBytes source) {
+    use_lanes();
+    target.stop();
+    const std::uint64_t lent_before = counters().lent_bytes;
+    hand_off(source, kSlot, Tag{});
+    await("the block to be lent",
+          [&] { return counters().lent_bytes - lent_before == source.size(); });
+  }
+
+  void expect_nothing_of(ConstBytes changed) {
+    target.resume();
+    await("the target to find the seal broken",
+          [&] { return target.counters().connections_refused > 0; });
+    for (std::size_t at = 0; at < changed.size(); at += 4096) {
+      ASSERT_FALSE(target.holds(kSlot + at, changed.subspan(at, 64))) << "at " << at;
+    }
+    EXPECT_TRUE(untouched(target.bytes(kCounter, 8)));
+  }
+
+  Bytes source_ = block(4 * kPieceBytes, 1);
+};
+
+TEST_F(Lending, PutsOfAnySizeAndAlignmentArriveWhole) {
+  const Bytes all = block(40 * kMiB, 1);
+  std::size_t at = 0;
+  for (std::size_t size = 1; at + size <= all.size(); at += size, size += size / 8 + 3) {
+    must(endpoint.put(all.subspan(at, size), target.at(kSlot + 5 + at)));
+    if (size % 3 == 0) endpoint.fence();
+  }
+  ASSERT_EQ(flush(), Errc::ok);
+  EXPECT_TRUE(target.holds(kSlot + 5, all.first(at)));
+  EXPECT_GT(counters().lent_bytes, at / 2);
+  EXPECT_EQ(counters().lanes_replaced, 0U) << "a seal broke";
+}
+
+TEST_F(Lending, ScatteredPiecesArriveWhole) {
+  constexpr std::size_t kPiece = 5000;
+  const Bytes all = block(2000 * kPiece, 1);
+  std::vector<Put> puts;
+  for (std::size_t piece = 0; piece < 2000; ++piece) {
+    const std::size_t at = piece * 7 % 2000 * kPiece;
+    puts.push_back({all.subspan(at, kPiece), target.at(kSlot + at)});
+  }
+  must(endpoint.put(puts));
+  ASSERT_EQ(flush(), Errc::ok);
+  EXPECT_TRUE(target.holds(kSlot, all));
+  EXPECT_EQ(counters().lanes_replaced, 0U) << "a seal broke";
+}
+
+TEST_F(Lending, ABufferChangedAfterPeerFailedNeverReachesATargetThatWakes) {
+  hand_off_to_a_stopped_target(source_);
+  ASSERT_EQ(next().code, Errc::peer_failed);
+  fill_pattern(source_, 2);
+  expect_nothing_of(source_);
+}
+
+TEST_F(Lending, ABufferChangedAfterCloseNeverReachesATargetThatWakes) {
+  hand_off_to_a_stopped_target(source_);
+  endpoint.close();
+  fill_pattern(source_, 2);
+  expect_nothing_of(source_);
+}
+
+}  // namespace
+}  // namespace stile::test
