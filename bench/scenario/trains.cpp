@@ -11,11 +11,11 @@ namespace {
 using namespace replay;
 using namespace std::chrono_literals;
 
-// One second in ten is a peak, at near six times the mean. That is about half of
+// One second in ten is a peak, at over five times the mean. That is about half of
 // what 32 cores can fill, carry over loopback and check.
 constexpr unsigned kSecondsPerPeak = 10;
-constexpr double kPeakHandoffs = 6000;
-constexpr double kCalmHandoffs = 550;
+constexpr double kPeakHandoffs = 3000;
+constexpr double kCalmHandoffs = 300;
 constexpr std::uint64_t kPieceBytes = 64 << 10;
 
 std::vector<Train> trains_of_second(Draws& draws, Time start, double handoffs, const Size& size) {
