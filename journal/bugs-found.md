@@ -82,3 +82,15 @@ To stop false failures under overload, every timer that was 20 ms late had been 
 after their target was killed, of which the clients' own gaps excused 0.4 s. The first fix capped all such
 excuses at 120 ms, and broke the test of a node that is starved throughout. Now the cap applies unless the
 timers are *usually* that late. Neither test was changed.
+
+## Runs of one byte could hold up a revocation
+
+A read of a sealed stream went on until its slices were full or the socket was empty. A member that sent
+runs of one byte, 88 on the wire, could stretch one read to over half a million system calls, with the
+regions pinned throughout. A read now stops after 64. Found by review;
+`lanes.Unsealing.RunsOfOneByteCannotKeepAReadGoing`.
+
+## Where splice was barred, every loan cost a connection
+
+Lending fell back to copying if the pipe or `vmsplice` was refused, but took a refusal of `splice` for the
+connection's failure. Found by review; `lanes.Sealer.CopiesWhereLendingIsBarred`.

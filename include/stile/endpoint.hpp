@@ -36,7 +36,8 @@ struct Atomic {
   Width width = Width::bits64;
   bool fetch = false;  ///< Return the old value in the completion. Needs a tag.
   /// Apply it only after everything issued before it, as if behind a fence, and
-  /// never if any of that fails. Unlike a fence it holds back nothing after it.
+  /// never if any of that fails. Unlike a fence it imposes no order on what
+  /// follows, though later operations can wait behind it at the origin.
   bool release = false;
 };
 

@@ -106,7 +106,10 @@ std::optional<Transfer> lend(const msghdr& message, int socket) {
       ::vmsplice(in.get(), message.msg_iov, message.msg_iovlen, SPLICE_F_NONBLOCK);
   if (taken <= 0) return std::nullopt;
   // What the socket leaves in the pipe will be offered again.
-  return outcome(::splice(out.get(), nullptr, socket, nullptr, taken, SPLICE_F_NONBLOCK));
+  const ssize_t sent = ::splice(out.get(), nullptr, socket, nullptr, taken, SPLICE_F_NONBLOCK);
+  // A sandbox may bar the call, which is no reason to give up the connection.
+  if (sent < 0 && (errno == ENOSYS || errno == EPERM || errno == EINVAL)) return std::nullopt;
+  return outcome(sent);
 }
 
 }  // namespace

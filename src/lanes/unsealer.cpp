@@ -15,6 +15,9 @@ namespace {
 constexpr std::size_t kLookaheadBytes = 1 << 10;
 /// Stays in a core's own cache between the read, the check and the copy.
 constexpr std::size_t kChunkBufferBytes = 2 * kMaxChunkBytes + kLookaheadBytes;
+/// The caller holds a thread, and regions that may be waiting to be revoked. Runs of
+/// one byte each would otherwise make it hold them for half a million reads.
+constexpr int kMostReadsPerCall = 64;
 
 // Past the caches: that saves reading the lines that are about to be overwritten,
 // and whoever wants them next is on another core.
@@ -44,15 +47,17 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
   SliceCursor<MutableBytes> cursor(into);
   const std::size_t wanted = total_size(into);
   Transfer result;
+  int reads = 0;
   for (bool drained = false; result.bytes < wanted && result.error == 0;) {
     const Found found = open_next();
     if (found == Found::damage) {
       result.error = EBADMSG;
     } else if (found == Found::bytes) {
       result.bytes += pass_on(cursor);
-    } else if (drained) {
+    } else if (drained || reads == kMostReadsPerCall) {
       break;
     } else {
+      ++reads;
       const Transfer direct = receive(socket, cursor, drained);
       result = {result.bytes + direct.bytes, direct.error};
     }

@@ -15,6 +15,7 @@ namespace stile::lanes {
 class Unsealer {
  public:
   /// As FaultySocket::read. A broken seal or a malformed run is EBADMSG.
+  /// After a short read, nothing more can be had until the socket is readable.
   [[nodiscard]] Transfer read(FaultySocket& socket, std::span<const MutableBytes> into);
 
   /// Whether the socket has delivered anything since this was last asked, even

@@ -33,7 +33,6 @@ Connection::Turn InboundConnection::take_turn(bool hung_up) {
   }
   // A channel that is not reading would never find the end of its stream.
   const bool reading = got != Step::unwanted;
-
   turn.over = hung_up && !reading && !turn.again;
   turn.interest = {.readable = reading,
                    .writable = blocked_,

@@ -117,8 +117,7 @@ Status read_setting(const Setting& setting, const std::filesystem::path& directo
     return setting.value.is_table() ? Status{} : setting.must_be("a table");
   return setting.unknown(
       "key_file, insecure, io_threads, busy_poll_us, zero_copy, queue_depth, max_connections, "
-      "[[lane]] and "
-      "[agent]");
+      "[[lane]] and [agent]");
 }
 
 }  // namespace

@@ -44,6 +44,18 @@ TEST(Config, ReadsEverySetting) {
                                                   FieldsAre("10.0.1.1:7000", "", true)));
 }
 
+TEST(Config, ZeroCopyIsOneOfThreeWords) {
+  EXPECT_EQ(Config::parse("").value().zero_copy, ZeroCopy::automatic);
+  EXPECT_EQ(Config::parse("zero_copy = 'automatic'").value().zero_copy, ZeroCopy::automatic);
+  EXPECT_EQ(Config::parse("zero_copy = 'never'").value().zero_copy, ZeroCopy::never);
+  EXPECT_EQ(Config::parse("zero_copy = 'always'").value().zero_copy, ZeroCopy::always);
+  for (const std::string value : {"'Always'", "''", "true", "1", "['never']"}) {
+    EXPECT_THAT(Config::parse("\nzero_copy = " + value),
+                FailsWith(Errc::invalid_argument, "line 2: zero_copy must be \"automatic\", "))
+        << value;
+  }
+}
+
 TEST(Config, SaysWhatIsWrongAndOnWhichLine) {
   const std::pair<const char*, const char*> cases[] = {
       {"\n\nio_thread = 2", "line 3: unknown key \"io_thread\""},

@@ -1,0 +1,158 @@
+// What a Sealer is given is what an Unsealer passes on, or else a part of it and an error.
+#include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#include <thread>
+
+#include "lanes/sealed_pair.hpp"
+#include "support/blocks.hpp"
+
+namespace stile::lanes {
+namespace {
+
+using test::kKiB;
+using test::kMiB;
+using test::pattern;
+using test::same;
+
+// Frames of up to 121 slices, as an origin's are. Some slices are neighbours in memory.
+void expect_random_frames_to_arrive(SealedPair& pair, std::size_t total_bytes) {
+  const Buffer source = pattern(4 * kMiB, 1);
+  Buffer sent;
+  while (sent.size() < total_bytes) {
+    std::vector<Bytes> slices(pair.any_size(121));
+    const std::size_t longest = std::min(total_bytes / slices.size(), 96 * kKiB);
+    std::size_t at = 0;
+    for (Bytes& slice : slices) {
+      const std::size_t size = pair.random() % 2 == 0 ? longest : pair.any_size(longest);
+      if (pair.random() % 2 == 0 || at + size > source.size()) at = pair.random() % (3 * kMiB);
+      slice = Bytes(source).subspan(at, size);
+      at += size;
+      sent.insert(sent.end(), slice.begin(), slice.end());
+    }
+    pair.send(slices, slices.size() + 1 - pair.any_size(slices.size() + 1));
+    // The end of a frame must not need the next one to push it through.
+    if (pair.random() % 2 == 0) pair.receive(sent.size());
+  }
+  pair.finish();
+  EXPECT_EQ(pair.error, ECONNRESET);
+  EXPECT_TRUE(same(pair.received, sent));
+}
+
+TEST(Sealer, FramesArriveWholeHoweverTheyAreSliced) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    SealedPair pair({}, seed);
+    expect_random_frames_to_arrive(pair, 4 * kMiB);
+  }
+}
+
+TEST(Sealer, FramesArriveWholeThroughTinySockets) {
+  for (const int socket_bytes : {4000, 9000, 30'000}) {
+    SCOPED_TRACE(socket_bytes);
+    SealedPair pair(socket_bytes, socket_bytes);
+    expect_random_frames_to_arrive(pair, 512 * kKiB);
+  }
+}
+
+// A stall takes 2 MiB and then refuses more, so a first frame of the right size
+// makes the second stop at any byte we like.
+TEST(Sealer, AWriteCanStopAtEveryByteOfAPrefaceAndGoOn) {
+  const Buffer source = pattern(2 * kMiB, 1);
+  const Bytes table = Bytes(source).first(20);
+  const Bytes payload = Bytes(source).subspan(77, 70 * kKiB);
+  for (std::size_t room = 0; room < 140; ++room) {
+    SCOPED_TRACE(room);
+    SealedPair pair;
+    pair.faults.add({.action = FaultAction::stall, .lane = 0}, std::chrono::steady_clock::now());
+    const std::size_t ballast_bytes = source.size() - sizeof(RunHeader) - room;
+    std::vector<Bytes> slices = {Bytes(source).first(ballast_bytes)};
+    ASSERT_EQ(pair.offer(slices, 0), ballast_bytes);
+    slices = {table, payload};
+    ASSERT_LE(pair.offer(slices, 1), room);
+    ASSERT_EQ(pair.offer(slices, 1), 0U);
+
+    pair.faults.clear();
+    pair.send(slices, 1);
+    pair.receive(ballast_bytes + table.size() + payload.size());
+    ASSERT_EQ(pair.error, 0);
+    const Bytes frame = Bytes(pair.received).subspan(ballast_bytes);
+    ASSERT_TRUE(same(frame.first(table.size()), table));
+    ASSERT_TRUE(same(frame.subspan(table.size()), payload));
+  }
+}
+
+TEST(Sealer, PagesThatChangeAfterTheyWereLentAreNotPassedOn) {
+  SealedPair pair;
+  Buffer source = pattern(100 + 40 * kKiB, 1);
+  std::vector<Bytes> slices = {Bytes(source).first(100), Bytes(source).subspan(100)};
+  ASSERT_GT(pair.offer(slices, 1), 100U);
+  test::fill_pattern(source, 2);
+  if (!slices.empty()) pair.send(slices, 1);
+  pair.finish();
+  EXPECT_EQ(pair.error, EBADMSG);
+  EXPECT_TRUE(same(pair.received, Bytes(pattern(source.size(), 1)).first(100)));
+}
+
+TEST(Sealer, WhatIsNotLendableOrTooSmallIsCopied) {
+  for (const auto& [size, lendable] : {std::pair{40 * kKiB, 0}, {31 * kKiB, 1}}) {
+    SealedPair pair;
+    Buffer source = pattern(size, 1);
+    std::vector<Bytes> slices = {source};
+    const std::size_t taken = pair.offer(slices, lendable);
+    ASSERT_GT(taken, 0U);
+    test::fill_pattern(source, 2);
+    pair.finish();
+    EXPECT_EQ(pair.error, ECONNRESET);
+    EXPECT_TRUE(same(pair.received, Bytes(pattern(size, 1)).first(taken)));
+  }
+}
+
+// As an origin does when a twin has completed the put, and its buffer has gone back.
+TEST(Sealer, FillerInPlaceOfAHalfSentLoanBreaksTheSeal) {
+  SealedPair pair(4000);
+  const Buffer source = pattern(256 * kKiB, 1);
+  std::vector<Bytes> slices = {source};
+  const std::size_t taken = pair.offer(slices, 1);
+  ASSERT_LT(taken, source.size());
+  const Buffer filler(source.size() - taken);
+  pair.send({filler}, 1);
+  pair.finish();
+  EXPECT_EQ(pair.error, EBADMSG);
+  EXPECT_TRUE(same(pair.received, Bytes(source).first(taken - taken % kMaxChunkBytes)));
+}
+
+// For the calling thread only.
+bool bar_system_call(unsigned number) {
+  std::array<sock_filter, 4> filter = {{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  }};
+  const sock_fprog program{.len = filter.size(), .filter = filter.data()};
+  return ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+         ::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0;
+}
+
+TEST(Sealer, CopiesWhereLendingIsBarred) {
+  const Buffer source = pattern(kMiB, 1);
+  for (const unsigned call : {SYS_pipe2, SYS_vmsplice, SYS_splice}) {
+    SCOPED_TRACE(call);
+    SealedPair pair;
+    bool barred = false;
+    std::thread([&] {
+      barred = bar_system_call(call);
+      if (barred) pair.send({source}, 1);
+    }).join();
+    if (!barred) GTEST_SKIP() << "this system has no seccomp filters";
+    pair.finish();
+    EXPECT_TRUE(same(pair.received, source));
+  }
+}
+
+}  // namespace
+}  // namespace stile::lanes
