@@ -80,8 +80,9 @@ brought more than its welcome. Found by the simulator's deadline checker (seed 5
 To stop false failures under overload, every timer that was 20 ms late had been taken off the peer's
 2 s. On a busy machine that added up: the history check (seed 7, 14 minutes) saw 11 operations fail 2.7 s
 after their target was killed, of which the clients' own gaps excused 0.4 s. The first fix capped all such
-excuses at 120 ms, and broke the test of a node that is starved throughout. Now the cap applies unless the
-timers are *usually* that late. Neither test was changed.
+excuses at 120 ms, and broke the test of a node that is starved throughout. The second lifted the cap
+when timers are *usually* that late; under TSan one operation then still took 2,316 ms. So a timer that is
+late only now and then excuses nothing. No test was changed.
 
 ## Runs of one byte could hold up a revocation
 

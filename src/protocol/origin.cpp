@@ -60,8 +60,7 @@ void Origin::fail(const Failure& failure, Errc rest) {
 
 void Origin::handle_issued(Instant now) {
   if (queue_.waiting() && deadline_ == kNever) {
-    progress_at_ = now;
-    note_answer(now);
+    progress_at_ = answered_at_ = now;
     lanes_.tend(now, progress_at_);
     set_deadline(now);
   }
@@ -86,12 +85,10 @@ void Origin::handle_timeout(Instant now) {
   usual_lag_ += (std::min(late, kOwnPause) - usual_lag_) / 8;
   const bool starved = std::min(late, usual_lag_) > kOwnDelay;
   if (late > kOwnPause || starved) {
+    // We were not listening, which is not the peer's fault.
     STILE_RARE("origin: was itself paused");
-    excuse(late, now);
-  } else if (late > kOwnDelay) {
-    const Duration excused = std::min(late, kMostExcusedDelay - excused_delay_);
-    excused_delay_ += excused;
-    excuse(excused, now);
+    answered_at_ = std::min(now, answered_at_ + late);
+    progress_at_ = std::min(now, progress_at_ + late);
   }
   if (now - answered_at_ >= kPeerDeadline || now - progress_at_ >= kProgressDeadline) {
     STILE_RARE_IF(now - answered_at_ < kPeerDeadline, "origin: answers but no progress");
@@ -104,17 +101,6 @@ void Origin::handle_timeout(Instant now) {
     set_deadline(now);
   }
   follow_up();
-}
-
-// We were not listening for that long, which is not the peer's fault.
-void Origin::excuse(Duration time, Instant now) {
-  answered_at_ = std::min(now, answered_at_ + time);
-  progress_at_ = std::min(now, progress_at_ + time);
-}
-
-void Origin::note_answer(Instant now) {
-  answered_at_ = std::max(answered_at_, now);
-  excused_delay_ = {};
 }
 
 void Origin::set_deadline(Instant now) {

@@ -97,8 +97,6 @@ class Origin {
   void fail(const Failure& failure, Errc rest);
   void follow_up(OriginChannel* running = nullptr);
   void retire();
-  void excuse(Duration time, Instant now);
-  void note_answer(Instant now);
   void set_deadline(Instant now);
 
   // origin_send.cpp: what may leave, on which lane.
@@ -159,8 +157,7 @@ class Origin {
   // Both start when work begins to wait.
   Instant progress_at_{};
   Instant answered_at_{};
-  Duration usual_lag_{};      // Of our own timer.
-  Duration excused_delay_{};  // Since the last answer.
+  Duration usual_lag_{};  // Of our own timer.
   Instant deadline_ = kNever;
 };
 

@@ -36,7 +36,7 @@ void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
   channel.accused = false;
   channel.heard_at = now;
   // A welcome is not an answer: a path can pass handshakes and nothing else.
-  if (channel.is_up()) note_answer(now);
+  if (channel.is_up()) answered_at_ = std::max(answered_at_, now);
   channel.answered = channel.is_up();
   if (count == channel.read_bytes) channel.read_bytes = std::min(4 * count, kLargestRead);
   channel.input.commit(count);
@@ -94,7 +94,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   }
   lanes_.handle_welcome(channel, busy, now);
   // A target that is still working through our bytes is alive.
-  if (channel.is_closed()) note_answer(now);
+  if (channel.is_closed()) answered_at_ = std::max(answered_at_, now);
   return true;
 }
 

@@ -17,9 +17,8 @@ inline constexpr Duration kProgressDeadline = 30s;
 /// A timer that is later than this means that our own process was stopped.
 inline constexpr Duration kOwnPause = 100ms;
 /// Timers that are usually later than this mean that it is starved. One that is so
-/// now and then puts the deadline off too, but by no more than the second in all.
+/// only now and then does not put the deadline off.
 inline constexpr Duration kOwnDelay = 20ms;
-inline constexpr Duration kMostExcusedDelay = 120ms;
 /// The longest that an endpoint with work waiting goes without looking at its lanes.
 inline constexpr Duration kSlowestTick = 20ms;
 /// A longer measurement may have a pause in it. Were it believed, the deadline
