@@ -22,6 +22,8 @@ stile::Node start_node(const Options& options) {
   config.key.emplace().bytes.fill(static_cast<std::uint8_t>(options.seed));
   config.io_threads = 1 + options.node / 2 + options.node % 2;
   if (options.node % 2 == 1) config.queue_depth = 2048;  // Small enough to fill.
+  // One node that lives through the run and one that is killed, with one queue of each depth.
+  if (options.node == 0 || options.node == 3) config.zero_copy = stile::ZeroCopy::always;
   auto node = stile::Node::start(config);
   if (!node) give_up(node.error().message());
   return std::move(*node);
@@ -32,6 +34,7 @@ Record counters_of(const stile::Node& node) {
   Record record("counters");
   record.with("operations", counters.operations)
       .with("reissued_operations", counters.reissued_operations)
+      .with("lent_bytes", counters.lent_bytes)
       .with("lanes_replaced", counters.lanes_replaced)
       .with("duplicates_dropped", counters.duplicates_dropped)
       .with("connections_refused", counters.connections_refused);
