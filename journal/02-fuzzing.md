@@ -17,6 +17,17 @@ The last two are the ones that matter most, and they got the fewest: an executio
 session. They draw frames field by field, close to what an honest peer would send, since raw bytes
 seldom get past the first check.
 
+## After lending
+
+Two minutes each on a busy machine, with the same sanitizers, once the sealed stream had been added.
+Nothing failed.
+
+| Target | Executions | What must hold |
+|---|---|---|
+| unsealer | 154,603 | It passes on what a plain reading of the whole stream finds, as soon as it can, and writes nothing else |
+| target | 341,422 | As above |
+| origin | 155,017 | As above |
+
 ## Can the checks fail?
 
 We broke the code by hand, one line at a time. These edits were not kept.
@@ -28,6 +39,7 @@ We broke the code by hand, one line at a time. These edits were not kept.
 | The target's nonce is constant | `hostile.Stranger.CannotReplayAMembersHandshake` |
 | No cap on strangers; no pause when out of descriptors | `hostile.FewDescriptors.*` |
 | No cap on unread replies, on unread acks, or on held operations | `hostile.Greedy.*` |
+| The checksum is a constant | `faults.Lending.ABufferChanged*`, and four tests in `lanes` |
 
 The cap on unread acks got away at first. The target answers a whole read of probes with one ack, so a
 flood earns few. A test that goes one probe at a time catches it.

@@ -95,3 +95,9 @@ regions pinned throughout. A read now stops after 64. Found by review;
 
 Lending fell back to copying if the pipe or `vmsplice` was refused, but took a refusal of `splice` for the
 connection's failure. Found by review; `lanes.Sealer.CopiesWhereLendingIsBarred`.
+
+## A test of release passed without release
+
+`faults.Release.WaitsForAStalledPutWhileALaterOneLands` looked at the earlier put once the release had
+completed. Completions come in order whatever the flag says, so with the flag ignored it passed ten times
+of ten. It now looks as soon as the release shows at the target.

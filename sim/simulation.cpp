@@ -107,8 +107,9 @@ class Simulation {
   // Nothing in a bundle is applied until its table has arrived, a socket's worth at a time.
   [[nodiscard]] Duration standstill_limit() const {
     const Scenario& scenario = world_.scenario;
-    return kLongestStandstill +
-           round_trips(scenario.requests * kTableEntryBytes / scenario.socket_bytes);
+    const std::size_t table_bytes =
+        std::min(scenario.requests * kTableEntryBytes, protocol::wire::kMaxBodyBytes);
+    return kLongestStandstill + round_trips(table_bytes / scenario.socket_bytes);
   }
 
   void drain(Checker checker) {

@@ -23,25 +23,29 @@ INSTANTIATE_TEST_SUITE_P(EveryFault, ReleaseUnder, every_fault_action(), action_
 
 using Release = PairTest;
 
-// The release reads a word that a later put writes, so its value shows which came
-// first. Reissue may beat the later put in any one round. Behind a fence, none could show it.
+// One release is watched for at the target: its completion would prove nothing, since
+// completions come in order anyway. Another reads a word that a later put writes, so its
+// value shows which came first. Reissue may beat the later put in any one round. Behind a
+// fence, none could show it.
 TEST_F(Release, WaitsForAStalledPutWhileALaterOneLands) {
   constexpr std::size_t kLaterSlot = 32 * kMiB;
   const ConstBytes earlier = block(kBlockBytes, 1);
   const ConstBytes later = block(kBlockBytes, 2);
-  use_lanes();
   bool overtaken = false;
-  for (unsigned round = 0; round < 300 && !overtaken; ++round) {
+  for (unsigned round = 0; round < 300 && (!overtaken || round < 10 * kFabricLanes); ++round) {
+    use_lanes();
     std::ranges::fill(target.bytes(kSlot, kBlockBytes), std::byte{});
     target.word(kLaterSlot) = 0;
     must(origin.inject({.action = FaultAction::stall, .lane = round % kFabricLanes}));
     must(endpoint.put(earlier, target.at(kSlot)));
+    must(endpoint.atomic({.at = target.at(kCounter), .operand = 1, .release = true}));
     must(endpoint.atomic({.at = target.at(kLaterSlot), .fetch = true, .release = true}, Tag{}));
     must(endpoint.put(later, target.at(kLaterSlot)));
+    await("the release", [&] { return target.counter(kCounter) == round + 1; });
+    ASSERT_TRUE(target.holds(kSlot, earlier));
     const Completion fetched = next();
     ASSERT_EQ(fetched.code, Errc::ok);
-    ASSERT_TRUE(target.holds(kSlot, earlier));
-    overtaken = fetched.value != 0;
+    overtaken |= fetched.value != 0;
     origin.clear_faults();
     ASSERT_EQ(flush(), Errc::ok);
   }
