@@ -70,6 +70,7 @@ class Attack {
         EndpointSnapshot snapshot;
         origin_.describe(snapshot);
         origin_.trim();
+        origin_.set_lending(static_cast<protocol::Origin::Lending>(input_.below(3)));
         break;
       }
       case 4:

@@ -26,7 +26,7 @@ Nothing failed.
 |---|---|---|
 | unsealer | 154,603 | It passes on what a plain reading of the whole stream finds, as soon as it can, and writes nothing else |
 | target | 341,422 | As above |
-| origin | 155,017 | As above |
+| origin | 155,017 | As above; and 64,618 more once it had been taught to switch lending on and off |
 
 ## Can the checks fail?
 
