@@ -101,3 +101,9 @@ connection's failure. Found by review; `lanes.Sealer.CopiesWhereLendingIsBarred`
 `faults.Release.WaitsForAStalledPutWhileALaterOneLands` looked at the earlier put once the release had
 completed. Completions come in order whatever the flag says, so with the flag ignored it passed ten times
 of ten. It now looks as soon as the release shows at the target.
+
+## A window that shrank could fill without asking for an acknowledgement
+
+A bundle asks for one when half a window has gone out since the last that did. The window follows the
+round trip, so it could shrink below what had gone out unasked, and the work then waited for a probe. It
+cost time only. Found by the simulator's liveness checker (seed 391494), once in 700,000 seeds.

@@ -255,7 +255,8 @@ void Origin::compose_bundle(OriginChannel& channel) {
   // last, answers for all the lanes that carried the epoch.
   const Flight flight{.range = {run.begin, end}, .bytes = frame_bytes + payload_bytes};
   unflushed_bytes_ += flight.bytes;
-  const bool flush = awaited || !more() || unflushed_bytes_ >= window_bytes() / 2;
+  // Half of the smallest window: it may shrink to that, and must not be full of unflushed bytes.
+  const bool flush = awaited || !more() || unflushed_bytes_ >= tuning_.window_bytes / 2;
   if (flush) unflushed_bytes_ = 0;
   channel.output.overwrite(
       frame_at,
