@@ -117,3 +117,6 @@ lone-reset-never-sent         liveness         1071
 
 35 of 35 bugs were caught.
 ```
+
+**Run again at 04746ed,** after the last change to the protocol: none of 1,000,000 seeds failed, and all 35
+planted bugs were caught.
