@@ -107,3 +107,11 @@ of ten. It now looks as soon as the release shows at the target.
 A bundle asks for one when half a window has gone out since the last that did. The window follows the
 round trip, so it could shrink below what had gone out unasked, and the work then waited for a probe. It
 cost time only. Found by the simulator's liveness checker (seed 391494), once in 700,000 seeds.
+
+## Slow nodes could fail a peer that had been back for half a second
+
+The history check saw it twice, once in a soak on an overloaded machine and once under TSan: after an
+outage of 1.5 s, one endpoint got `peer_failed` while the others recovered. By our reading, the lane's
+patient slot was held by a connection from before the outage, and each rival was replaced after 150 ms,
+before a slow node could finish its handshake. The histories do not show connections, so that is not
+proved. A rival that has had its challenge now takes the patient slot.

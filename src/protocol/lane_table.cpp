@@ -40,6 +40,16 @@ Instant owes_since(const OriginChannel& channel, const EndpointQueue& queue) {
   return channel.probe_sent_at;
 }
 
+/// Whether a rival that has run out of time is the better one to keep. Otherwise a
+/// connection from before an outage would stay, and between slow nodes none of its
+/// rivals would live long enough to finish a handshake.
+bool has_overtaken(const OriginChannel& rival, const OriginChannel& current, Instant now) {
+  if (rival.state != State::greeting) return false;
+  if (current.state == State::dialling) return true;
+  const Instant mute_since = current.is_up() ? in_doubt_since(current) : current.greeted_at;
+  return mute_since <= now - kPeerDeadline / 2;
+}
+
 }  // namespace
 
 LaneTable::LaneTable(const std::vector<bool>& fallbacks, const Tuning& tuning, std::uint64_t seed,
@@ -104,7 +114,12 @@ void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
                                      : std::clamp((now - doubt) / 32, redial_after, kRedialBlind);
   redial_after = std::max(redial_after, excused_);
   if (now - std::max(doubt, lane.rival ? lane.rival->dialled_at : doubt) < redial_after) return;
-  if (lane.rival != nullptr) hang_up(*lane.rival);
+  if (lane.rival != nullptr && has_overtaken(*lane.rival, *lane.current, now)) {
+    lane.lost_connection |= lane.current->is_up();
+    hang_up(*lane.current);
+  } else if (lane.rival != nullptr) {
+    hang_up(*lane.rival);
+  }
   lane.rival = dial(lane, now);
 }
 

@@ -259,6 +259,16 @@ TEST_F(Overloaded, TimeForWhichItWasStarvedDoesNotCountAgainstThePeer) {
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
 }
 
+TEST_F(Overloaded, AHandshakeThatHasBegunOutlivesAConnectionThatIsLongMute) {
+  run_late_for(1300ms, 0ms);
+  EXPECT_TRUE(ends.front().is_closed());
+  // It has outlived the dial after its own, which an unanswered rival does not.
+  const auto& older = *std::ranges::find_if(
+      ends, [](const OriginEnd& end) { return end.lane == 0 && !end.is_closed(); });
+  run_late_for(450ms, 0ms);
+  EXPECT_FALSE(older.is_closed());
+}
+
 class EarlyReissue : public testing::Test, public PairRig {
  protected:
   void hand_off() {
