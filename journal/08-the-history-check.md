@@ -33,3 +33,21 @@ This does not tell a leak from the allocator's high-water marks. Descriptors and
 Seed 7 first found descriptors growing, from 130 to 142. After that was fixed, it found `peer_failed` coming late,
 2.7 s after a kill. A run under TSan also broke promise 6, by 16 ms. All were [fixed in the transport](bugs-found.md),
 and none came back here.
+
+## After that
+
+Each was run once. Builds and other tests were running beside all of them, and at times took every core.
+
+| Commit | Run | Result |
+|---|---|---|
+| bb33fec | soak | Kept everything. |
+| bb33fec | the suite under TSan | One `peer_failed` came early, as above. 2a163ab is meant to fix that. |
+| 2a163ab | the suite under TSan | **Broke promise 6** (28 operations, up to 2,963 ms) **and the time allowed under 7** (a reset took 680 ms). |
+| 2a163ab | soak | **Broke promise 6**: three operations failed after about 2,470 ms, net of gaps. Kept promises 1 to 5. |
+
+**Still open: on a saturated machine `peer_failed` can come late.** No run has shown a wrong byte, counter or
+fetch. We think that a node whose timers wait behind its own work takes itself for starved, and excuses its
+peer. Leaving that wait out of the reckoning was tried and not kept: in its one run, under TSan and a still
+heavier load, ten operations failed early and eight late. Excusing a starved node is what ended the false
+failures in [the storm of dials](a-storm-of-dials.md), so the two have to be settled together. Whether memory
+grows is open too: one soak exceeded the limit.
