@@ -19,8 +19,10 @@ function(stile_peer name package)
   endif()
 endfunction()
 
-stile_peer(ucx ucx)
-stile_peer(libfabric libfabric)
+if(STILE_BENCH_PEERS)
+  stile_peer(ucx ucx)
+  stile_peer(libfabric libfabric)
+endif()
 
 # The subcommands are a library so that tests can link them.
 file(GLOB sources CONFIGURE_DEPENDS */*.cpp)

@@ -1,11 +1,24 @@
 # Imports point one way: node uses protocol and lanes, which do not know each other.
 # All three use the plain value types of the public headers.
 
+# What gets installed: every layer in one shared library, which exports the public API alone.
+# Until 1.0, each minor version may change the ABI.
+add_library(stile_shared SHARED)
+set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set_target_properties(stile_shared PROPERTIES
+  OUTPUT_NAME stile EXPORT_NAME stile LINK_DEPENDS ${exports} LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
+  VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+target_link_options(stile_shared PRIVATE LINKER:--version-script=${exports},-Bsymbolic-functions,--as-needed)
+target_include_directories(stile_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+target_compile_features(stile_shared INTERFACE cxx_std_20)
+
 function(stile_layer name)
   file(GLOB sources CONFIGURE_DEPENDS ${name}/*.cpp)
   add_library(stile_${name} STATIC ${sources})
   target_include_directories(stile_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR})
   target_link_libraries(stile_${name} PUBLIC ${ARGN})
+  target_sources(stile_shared PRIVATE $<TARGET_OBJECTS:stile_${name}>)
+  target_link_libraries(stile_shared PRIVATE stile_${name})
 endfunction()
 
 stile_layer(values fmt::fmt tomlplusplus::tomlplusplus PkgConfig::sodium)
@@ -14,7 +27,7 @@ stile_layer(lanes stile_values PkgConfig::xxhash)
 stile_layer(node stile_protocol stile_lanes Threads::Threads)
 stile_layer(control stile_node nlohmann_json::nlohmann_json)
 
-# What applications link. It shows them the public headers only.
+# What applications in this build link, statically. It shows them the public headers only.
 add_library(stile_library INTERFACE)
 target_include_directories(stile_library INTERFACE ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(stile_library INTERFACE $<LINK_ONLY:stile_control> $<LINK_ONLY:stile_node>)

@@ -1,0 +1,5 @@
+install(TARGETS stile_shared EXPORT stile INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ TYPE INCLUDE)
+if(TARGET stile_command)
+  install(TARGETS stile_command)
+endif()
