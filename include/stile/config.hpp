@@ -74,6 +74,11 @@ struct Config {
   /// 0 is three quarters of the process's limit on descriptors.
   std::size_t max_connections = 0;
 
+  /// The defaults, with all four lanes on "host" or "host:port". The first lane
+  /// gets the port, if one is given, and the rest get free ones: peers learn them
+  /// from Node::resolve. Beyond loopback, set `key` too. May wait for the resolver.
+  [[nodiscard]] static Result<Config> on_host(std::string_view host_port);
+
   /// Reads TOML (docs/agent.md lists the keys). A relative `key_file` is taken
   /// from `directory`.
   [[nodiscard]] static Result<Config> parse(std::string_view toml,

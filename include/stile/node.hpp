@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -22,6 +24,9 @@ namespace stile {
 namespace node {
 class Agent;
 }
+
+/// Values by name. RegionHandle::parse tells which of them are regions.
+using Publications = std::map<std::string, std::string, std::less<>>;
 
 /// The node's own threads apply what peers send; the application takes no part.
 /// Every member may be called from any thread. A node does not survive fork().
@@ -60,9 +65,18 @@ class Node {
   /// look up. An empty value withdraws the name. All entries share 16 KiB.
   [[nodiscard]] Status publish(std::string_view name, std::string_view value);
 
-  /// Asks a peer what it has published. Unlike everything else this waits for
-  /// the network: two seconds, if the peer does not answer.
+  // The next three ask a peer. Unlike everything else they wait for the network:
+  // two seconds, and then peer_failed, if the peer does not answer.
+
+  /// Learns all of a peer's lanes from the "host:port" of any one. The host may be
+  /// a name. That lane must be up; given several, joined by commas, one must be.
+  [[nodiscard]] Result<Address> resolve(std::string_view host_port);
+
+  /// One thing that a peer has published.
   [[nodiscard]] Result<std::string> lookup(const Address& peer, std::string_view name);
+
+  /// Everything that a peer has published, as it was at one moment.
+  [[nodiscard]] Result<Publications> published(const Address& peer);
 
   /// The fault is in force when this returns.
   [[nodiscard]] Status inject(const Fault& fault);

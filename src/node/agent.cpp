@@ -103,6 +103,7 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
     sockets.push_back(std::move(*socket));
   }
   if (auto valid = context.address.validate(); !valid) return tl::unexpected(valid.error());
+  agent->directory.emplace(context.regions, context.address);
 
   context.credentials = {config.key.value_or(ClusterKey()), context.address.lanes.front().socket};
   context.credentials.seals = config.zero_copy != ZeroCopy::never;

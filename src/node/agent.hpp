@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "node/context.hpp"
 #include "node/directory.hpp"
@@ -20,7 +21,7 @@ class Agent {
   ~Agent();
 
   const std::shared_ptr<Context> context = std::make_shared<Context>();
-  Directory directory{context->regions};
+  std::optional<Directory> directory;  ///< From when the address is known.
   const CompletionQueue completions;
 };
 

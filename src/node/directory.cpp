@@ -4,7 +4,8 @@
 
 namespace stile::node {
 
-Directory::Directory(std::shared_ptr<RegionTable> regions) : regions_(std::move(regions)) {
+Directory::Directory(std::shared_ptr<RegionTable> regions, const Address& address)
+    : regions_(std::move(regions)), address_(address.to_string()) {
   issue_edition({});
 }
 
@@ -31,6 +32,8 @@ Status Directory::publish(std::string_view name, std::string_view value) {
 
 void Directory::issue_edition(std::string page) {
   page.resize(kBytes);
+  page += address_;
+  page.resize(kBytes + kAddressBytes);
   auto edition = std::make_unique<std::string>(std::move(page));
   auto registration = std::make_shared<Registration>(
       regions_,
@@ -41,17 +44,15 @@ void Directory::issue_edition(std::string page) {
   page_ = std::move(edition);
 }
 
-std::optional<std::string> Directory::find(std::string_view page, std::string_view name) {
+Directory::Entries Directory::parse(std::string_view page) {
   const auto next = [&] {
     const std::string_view field = page.substr(0, page.find('\0'));
     page.remove_prefix(std::min(page.size(), field.size() + 1));
     return field;
   };
-  for (std::string_view key = next(); !key.empty(); key = next()) {
-    const std::string_view value = next();
-    if (key == name) return std::string(value);
-  }
-  return std::nullopt;
+  Entries entries;
+  for (std::string_view key = next(); !key.empty(); key = next()) entries.emplace(key, next());
+  return entries;
 }
 
 }  // namespace stile::node

@@ -10,29 +10,34 @@
 #include <string_view>
 
 #include "node/region_table.hpp"
+#include "stile/address.hpp"
 
 namespace stile::node {
 
 class Directory {
  public:
   static constexpr RegionKey kKey{1};
-  /// Within one piece, so that a get sees one edition and not parts of two.
+  /// The entries. Within one piece, so that a get sees one edition and not parts of two.
   static constexpr std::size_t kBytes = 16 << 10;
+  /// After them comes the node's address, as text. Sixteen IPv6 lanes fit.
+  static constexpr std::size_t kAddressBytes = 1 << 10;
 
-  explicit Directory(std::shared_ptr<RegionTable> regions);
+  using Entries = std::map<std::string, std::string, std::less<>>;
+
+  Directory(std::shared_ptr<RegionTable> regions, const Address& address);
 
   [[nodiscard]] Status publish(std::string_view name, std::string_view value);
 
-  /// Finds a name in a peer's directory.
-  [[nodiscard]] static std::optional<std::string> find(std::string_view page,
-                                                       std::string_view name);
+  /// Reads the entries of a peer's directory.
+  [[nodiscard]] static Entries parse(std::string_view page);
 
  private:
   void issue_edition(std::string page);
 
   const std::shared_ptr<RegionTable> regions_;
+  const std::string address_;
   std::mutex mutex_;
-  std::map<std::string, std::string, std::less<>> entries_;
+  Entries entries_;
   std::unique_ptr<std::string> page_;  // Names and values, each ended by a zero byte.
   std::optional<Region> region_;
 };

@@ -48,21 +48,7 @@ const CompletionQueue& Node::completions() const {
 }
 
 Status Node::publish(std::string_view name, std::string_view value) {
-  return agent_->directory.publish(name, value);
-}
-
-Result<std::string> Node::lookup(const Address& peer, std::string_view name) {
-  std::string page(node::Directory::kBytes, '\0');
-  const CompletionQueue queue;
-  Endpoint endpoint = connect(peer, queue);
-  const Status issued =
-      endpoint.get(std::as_writable_bytes(std::span(page)), {node::Directory::kKey}, Tag{});
-  if (!issued) return tl::unexpected(issued.error());
-  if (!queue.wait(std::chrono::nanoseconds::max())->ok()) return tl::unexpected(*endpoint.error());
-
-  if (auto value = node::Directory::find(page, name)) return std::move(*value);
-  return fail(Errc::not_found, fmt::format("peer {} publishes nothing named \"{}\"",
-                                           peer.lanes.front().socket.to_string(), name));
+  return agent_->directory->publish(name, value);
 }
 
 Status Node::inject(const Fault& fault) {
