@@ -9,6 +9,7 @@
 
 #include "bench/pair/report.hpp"
 #include "bench/pair/run.hpp"
+#include "bench/zero_copy_flag.hpp"
 
 namespace stile::bench::pair {
 namespace {
@@ -59,6 +60,8 @@ Workload workload_from(const Arguments& arguments) {
           "--release needs --via stile, and puts to release");
   require(!workload.release || (workload.fence && !workload.blocking_flush),
           "--release excludes --no-fence and --blocking-flush");
+  require(workload.zero_copy == ZeroCopy::automatic || arguments.via == "stile",
+          "--zero-copy needs --via stile");
   require(!peer || arguments.rtt_us == 0, "--rtt-us needs --via stile or --via sockets");
   require(!peer || workload.threads <= 1,
           "UCX and libfabric move bytes on the caller's one thread");
@@ -131,6 +134,7 @@ void add_options(CLI::App& command, Arguments& arguments) {
                    "For comparison: at each fence, wait until all before it has completed");
   command.add_flag("--release", workload.release,
                    "Order each add with its release flag, in place of a fence");
+  add_zero_copy_flag(command, workload.zero_copy);
   command.add_flag("--cold", workload.cold,
                    "Also time the first operation ever, and the first after idling");
   command.add_option("--idle-seconds", arguments.idle_s, "How long --cold idles")->check(time_s);

@@ -8,6 +8,7 @@
 
 #include "bench/buffer.hpp"
 #include "bench/pattern.hpp"
+#include "stile/config.hpp"
 
 namespace stile::bench::pair {
 
@@ -37,6 +38,7 @@ struct Workload {
   bool fence = true;
   bool blocking_flush = false;  ///< The caller waits at each fence for all that it has issued.
   bool release = false;         ///< The add is a release, in place of the fence before it.
+  ZeroCopy zero_copy = ZeroCopy::automatic;
   std::chrono::microseconds round_trip{0};  ///< Added by the relay.
 
   Check check = Check::stamps;

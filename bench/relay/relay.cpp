@@ -16,11 +16,6 @@ namespace {
 constexpr std::size_t kSecondOctet = 13;
 constexpr std::uint8_t kFrontOctet = 128;
 
-SocketAddress behind(SocketAddress front) {
-  front.ip[kSecondOctet] = 0;
-  return front;
-}
-
 // Returns when both directions have ended.
 void join(const Socket& client, const SocketAddress& target, std::chrono::nanoseconds round_trip) {
   // Over a real cable, the client could not have sent before its SYN was answered.
@@ -63,8 +58,13 @@ void run(const Socket& parent, std::chrono::nanoseconds round_trip) {
 }  // namespace
 
 SocketAddress front_of(SocketAddress address) {
-  address.ip[kSecondOctet] = kFrontOctet;
+  address.ip[kSecondOctet] += kFrontOctet;
   return address;
+}
+
+SocketAddress behind(SocketAddress front) {
+  front.ip[kSecondOctet] -= kFrontOctet;
+  return front;
 }
 
 void advertise_relay(Config& config) {

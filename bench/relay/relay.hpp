@@ -16,9 +16,10 @@
 
 namespace stile::bench::relay {
 
-/// Where the relay answers for a loopback address: the same port, with 127.0.x.y
-/// turned into 127.128.x.y. That port is free there because it is taken here.
+/// Where the relay answers for a loopback address: the same port, and the same place
+/// in the upper half of 127/8 that the address has in the lower.
 [[nodiscard]] SocketAddress front_of(SocketAddress address);
+[[nodiscard]] SocketAddress behind(SocketAddress front);
 
 /// Makes a node whose lanes listen on 127.0.x.y send its peers to the relay.
 void advertise_relay(Config& config);

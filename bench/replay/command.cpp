@@ -14,6 +14,7 @@
 #include "bench/replay/share.hpp"
 #include "bench/replay/station.hpp"
 #include "bench/replay/supervisor.hpp"
+#include "bench/zero_copy_flag.hpp"
 
 namespace stile::bench {
 namespace {
@@ -85,30 +86,6 @@ NodeId node_from_launcher() {
   throw std::runtime_error("--peers needs --node, SLURM_PROCID or OMPI_COMM_WORLD_RANK");
 }
 
-Placement place(const Machines& machines, const Config& settings, NodeId nodes) {
-  Placement placement{.settings = settings};
-  if (!machines.key_file.empty()) {
-    placement.settings.key = or_throw(ClusterKey::load(machines.key_file));
-  }
-  if (machines.peers_file.empty()) {
-    placement.addresses = loopback_addresses(nodes);
-    return placement;
-  }
-
-  std::ifstream peers = open_input(machines.peers_file);
-  placement.addresses = read_peers(peers, machines.peers_file);
-  if (placement.addresses.size() < nodes) {
-    throw std::runtime_error(fmt::format("the trace has {} nodes, but {} has only {} addresses",
-                                         nodes, machines.peers_file, placement.addresses.size()));
-  }
-  placement.only_node = machines.node ? *machines.node : node_from_launcher();
-  if (*placement.only_node >= nodes) {
-    throw std::runtime_error(fmt::format("this is node {}, but the trace has nodes 0 to {}",
-                                         *placement.only_node, nodes - 1));
-  }
-  return placement;
-}
-
 void run_replay(const Plan& plan, const Machines& machines, const Config& settings,
                 const Files& files) {
   const Placement placement = place(machines, settings, static_cast<NodeId>(plan.nodes.size()));
@@ -166,9 +143,14 @@ void add_replay_flags(CLI::App& command, Options& options, Config& settings) {
           },
           "Every byte (the default), or the first and last word of each piece")
       ->check(CLI::IsMember({"full", "stamps"}));
-  command.add_flag(
+  CLI::Option* blocking_flush = command.add_flag(
       "--blocking-flush", options.blocking_flush,
       "For comparison: at each fence, wait until all the node's endpoints have flushed");
+  command
+      .add_flag("--release", options.release,
+                "Order each add with its release flag, in place of a fence")
+      ->excludes(blocking_flush);
+  add_zero_copy_flag(command, settings.zero_copy);
   command.add_option("--threads", settings.io_threads, "I/O threads a node; 0 lets Stile choose");
 }
 
@@ -193,7 +175,33 @@ CLI::Option* add_machine_flags(CLI::App& command, Machines& machines, Config& se
                 "The comparison: no Stile, one TCP connection a pair, and no key")
       ->needs(peers)
       ->group(group);
+  command.add_option("--rtt-us", machines.rtt_us, "Add this round trip, by way of a relay")
+      ->check(CLI::Range(0, 1'000'000))
+      ->excludes(peers);
   return peers;
+}
+
+Placement place(const Machines& machines, const Config& settings, NodeId nodes) {
+  Placement placement{.settings = settings};
+  if (!machines.key_file.empty()) {
+    placement.settings.key = or_throw(ClusterKey::load(machines.key_file));
+  }
+  if (machines.peers_file.empty()) {
+    return on_one_machine(nodes, placement.settings, std::chrono::microseconds(machines.rtt_us));
+  }
+
+  std::ifstream peers = open_input(machines.peers_file);
+  placement.addresses = read_peers(peers, machines.peers_file);
+  if (placement.addresses.size() < nodes) {
+    throw std::runtime_error(fmt::format("the trace has {} nodes, but {} has only {} addresses",
+                                         nodes, machines.peers_file, placement.addresses.size()));
+  }
+  placement.only_node = machines.node ? *machines.node : node_from_launcher();
+  if (*placement.only_node >= nodes) {
+    throw std::runtime_error(fmt::format("this is node {}, but the trace has nodes 0 to {}",
+                                         *placement.only_node, nodes - 1));
+  }
+  return placement;
 }
 
 void replay_one_node(const Plan& plan, const Machines& machines, const Config& settings,
@@ -207,9 +215,11 @@ void add_replay_command(CLI::App& app) {
       *app.add_subcommand("replay", "Runs a trace of handoffs and faults, a process for each node");
   add_files(command, arguments->files);
   add_replay_flags(command, arguments->options, arguments->settings);
-  command.add_flag_callback(
-      "--no-fence", [arguments] { arguments->options.fence = false; },
-      "The negative control: leave the fences out, to see torn blocks reported");
+  command
+      .add_flag_callback(
+          "--no-fence", [arguments] { arguments->options.fence = false; },
+          "The negative control: leave the fences out, to see torn blocks reported")
+      ->excludes("--release");
   add_machine_flags(command, arguments->machines, arguments->settings);
   command.callback([arguments] {
     const Files& files = arguments->files;

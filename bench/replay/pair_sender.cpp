@@ -125,7 +125,7 @@ bool PairSender::issue_next_call(const Parcel& parcel) {
   if (progress_.put_bytes < parcel.batch.block_bytes()) return put_pieces(parcel);
 
   if (!progress_.fenced) {
-    if (options.fence) timed([&] { endpoint_.fence(); });
+    if (options.fence && !options.release) timed([&] { endpoint_.fence(); });
     if (options.blocking_flush) timed(std::ref(side_.block_until_all_flushed));
     progress_.fenced = true;
     ++side_.station.ledger.sent[parcel.batch.row().row].issued;
@@ -165,7 +165,9 @@ bool PairSender::put_pieces(const Parcel& parcel) {
 }
 
 bool PairSender::fetch_add(RemoteAddress counter, Purpose purpose) {
-  if (!accepted(timed([&] { return endpoint_.fetch_add(counter, 1, tag(purpose)); }))) return false;
+  const Atomic add{
+      .at = counter, .operand = 1, .fetch = true, .release = side_.station.plan.options.release};
+  if (!accepted(timed([&] { return endpoint_.atomic(add, tag(purpose)); }))) return false;
   ++completions_owed_;
   return true;
 }
@@ -199,7 +201,7 @@ void PairSender::handle(const Completion& completion, Time now) {
   const Station& station = side_.station;
   switch (static_cast<Purpose>(completion.tag & ((1U << kPurposeBits) - 1))) {
     case Purpose::pair_counter:
-      // The next block's fence separates this add from the next, so its value is known.
+      // A fence or a release orders each of these adds after the last, so its value is known.
       if (completion.value != next_outcome_ - ring_first_block_) ++station.entry().wrong.fetches;
       if (!station.plan.options.shared_counter) succeed(now);
       break;

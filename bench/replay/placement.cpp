@@ -6,6 +6,9 @@
 #include <sstream>
 #include <stdexcept>
 #include <string>
+#include <utility>
+
+#include "bench/relay/relay.hpp"
 
 namespace stile::bench::replay {
 namespace {
@@ -28,7 +31,10 @@ Config Placement::config_of(NodeId node) const {
   Config config = settings;
   config.lanes.clear();
   for (const LaneAddress& lane : addresses[node].lanes) {
-    config.lanes.push_back({.listen = lane.socket.to_string(), .fallback = lane.fallback});
+    LaneConfig own{.listen = lane.socket.to_string(), .fallback = lane.fallback};
+    if (relayed())
+      own.advertise = std::exchange(own.listen, relay::behind(lane.socket).to_string());
+    config.lanes.push_back(own);
   }
   return config;
 }
@@ -38,7 +44,7 @@ Config Placement::config_of(NodeId node) const {
 // collide only if they draw both the same block and the same port.
 std::vector<Address> loopback_addresses(NodeId nodes) {
   constexpr std::uint32_t kBlockAddresses = kMaxNodes * kLanes;
-  constexpr std::uint32_t kBlocks = (1U << 24) / kBlockAddresses;
+  constexpr std::uint32_t kBlocks = (1U << 23) / kBlockAddresses;  // The relay has the rest.
   std::random_device random;
   const std::uint32_t block = std::uniform_int_distribution<std::uint32_t>(1, kBlocks - 2)(random);
   const int port = std::uniform_int_distribution(10'000, 32'000)(random);
@@ -53,6 +59,17 @@ std::vector<Address> loopback_addresses(NodeId nodes) {
     }
   }
   return addresses;
+}
+
+Placement on_one_machine(NodeId nodes, const Config& settings,
+                         std::chrono::microseconds round_trip) {
+  Placement placement{
+      .addresses = loopback_addresses(nodes), .settings = settings, .round_trip = round_trip};
+  if (!placement.relayed()) return placement;
+  for (Address& address : placement.addresses) {
+    for (LaneAddress& lane : address.lanes) lane.socket = relay::front_of(lane.socket);
+  }
+  return placement;
 }
 
 std::vector<Address> read_peers(std::istream& in, std::string_view name) {

@@ -18,6 +18,7 @@ struct Options {
   bool fence = true;  ///< False only in the negative control.
   /// For comparison: at each fence a sender waits until all its endpoints have flushed.
   bool blocking_flush = false;
+  bool release = false;  ///< The adds are releases, in place of the fence before them.
 };
 
 using ProcessId = std::uint32_t;

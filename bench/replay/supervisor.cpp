@@ -10,11 +10,13 @@
 #include <csignal>
 #include <fstream>
 #include <map>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <system_error>
 #include <vector>
 
+#include "bench/relay/relay.hpp"
 #include "bench/replay/node_process.hpp"
 
 namespace stile::bench::replay {
@@ -242,8 +244,10 @@ class Supervisor {
   bool reap(int flags) {
     int status = 0;
     rusage usage{};
-    const auto child = children_.find(wait4(-1, &status, flags, &usage));
-    if (child == children_.end()) return false;
+    const pid_t ended = wait4(-1, &status, flags, &usage);
+    if (ended <= 0) return false;
+    const auto child = children_.find(ended);
+    if (child == children_.end()) throw std::runtime_error("the relay ended");
     const auto [pid, process] = *child;
     children_.erase(child);
     ProcessEntry& entry = ledger_.processes[process];
@@ -283,6 +287,11 @@ void supervise(const Plan& plan, const Placement& placement, Ledger& ledger,
                const OnProgress& on_progress) {
   check_memory(plan, placement);
   allow_all_descriptors();
+  std::optional<relay::Relay> relay;
+  if (placement.relayed()) {
+    relay.emplace(placement.round_trip);
+    for (const Address& address : placement.addresses) relay->serve(address);
+  }
   Supervisor(plan, placement, ledger).run(on_progress);
 }
 

@@ -30,6 +30,7 @@ struct Arguments {
   std::string directory;
   Machines machines;
   std::string variant = "run";
+  std::vector<std::string> only;
 };
 
 void write_workloads(const std::vector<Variant>& variants, const std::filesystem::path& directory) {
@@ -52,7 +53,11 @@ void run_one_node(const std::vector<Variant>& variants, const Arguments& argumen
 }
 
 void run_scenario(const Scenario& chosen, const Arguments& arguments) {
-  const std::vector<Variant> variants = chosen.generate(arguments.seed, arguments.size);
+  std::vector<Variant> variants = chosen.generate(arguments.seed, arguments.size);
+  std::erase_if(variants, [&only = arguments.only](const Variant& variant) {
+    return !only.empty() && std::ranges::find(only, variant.name) == only.end();
+  });
+  if (variants.empty()) throw std::runtime_error("--only names none of the scenario's runs");
   if (!arguments.directory.empty()) return write_workloads(variants, arguments.directory);
   if (!arguments.machines.peers_file.empty()) return run_one_node(variants, arguments);
 
@@ -65,10 +70,8 @@ void run_scenario(const Scenario& chosen, const Arguments& arguments) {
     std::fflush(stdout);
     const Plan plan(variant.workload, arguments.options);
     Ledger ledger(plan);
-    supervise(plan,
-              {.addresses = loopback_addresses(count_nodes(plan.workload.trains)),
-               .settings = arguments.settings},
-              ledger);
+    const NodeId nodes = count_nodes(plan.workload.trains);
+    supervise(plan, place(arguments.machines, arguments.settings, nodes), ledger);
     const Report report = summarise(plan, ledger);
     fmt::print("{}\n", as_table(report));
     json[std::string(variant.name)] = as_json(report);
@@ -95,6 +98,8 @@ void add_scenario(CLI::App& parent, const Scenario& chosen) {
   command.add_option("--block-bytes", size.block_bytes)
       ->check(CLI::Range(1, 1 << 30))
       ->capture_default_str();
+  command.add_option("--only", arguments->only, "Leave out the runs with other names")
+      ->delimiter(',');
   add_replay_flags(command, arguments->options, arguments->settings);
   command.add_option("--json", arguments->json_file, "Write the figures here")->type_name("FILE");
   command

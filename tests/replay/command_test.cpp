@@ -291,6 +291,62 @@ TEST_F(Replay, ABlockingFlushHoldsUpTheCallerUntilAStalledPeerAnswers) {
   EXPECT_GT(result["call_us"]["max"], 100'000);
 }
 
+TEST_F(Replay, ReleasesKeepBlocksWholeInPlaceOfFences) {
+  std::string faults;
+  for (unsigned i = 0; i < 4; ++i) {
+    trains.push_back({i * 200ms, 0, 1, 8, 2 << 20, 64 << 10});
+    if (i > 0) faults += fmt::format("{},stall,1,0,{},150000\n", i * 200'000 - 20'000, i % 3);
+  }
+  const json result = replay(faults, "--release --shared-counter");
+  expect_all_done(result);
+  EXPECT_EQ(result["wire"]["fences"], 0);
+}
+
+TEST_F(Replay, PagesAreLentOrCopiedAsTheFlagSays) {
+  trains = {{0s, 0, 1, 16, 2 << 20, 64 << 10}};
+  EXPECT_GT(replay("", "--zero-copy always")["wire"]["lent_bytes"], 0);
+  EXPECT_EQ(replay("", "--zero-copy never")["wire"]["lent_bytes"], 0);
+}
+
+TEST_F(Replay, ThroughTheRelayNoTrainIsFasterThanTheRoundTripsThatItsSlotsNeed) {
+  // A ring of two slots takes ten blocks in five turns, each but the last a whole round trip.
+  trains = {{0s, 0, 1, 10, 1 << 20, 64 << 10}, {0s, 2, 0, 10, 1 << 20, 64 << 10}};
+  const json result = replay("", "--rtt-us 50000");
+  expect_all_done(result);
+  EXPECT_GE(result["train_us"]["all"]["p50"], 4 * 50'000 + 25'000);
+}
+
+TEST_P(ReplayWithLaneFault, ThroughTheRelayItStrikesThePeerThatItNames) {
+  add_trains(0, 1, 0s, 1s);
+  add_trains(1, 0, 0s, 1s);
+  // The second is injected at one node, and so must find the connections that it accepted too.
+  const json result = replay(fmt::format("100200,{0},0,*,1,120000\n"
+                                         "600200,{0},1,0,*,300000\n",
+                                         GetParam()),
+                             "--rtt-us 2000 --shared-counter");
+  expect_all_done(result);
+  // A train due at 800 ms, either way, cannot end before that outage does.
+  std::istringstream lines(directory.read("trains.csv"));
+  std::string line;
+  std::getline(lines, line);
+  for (const Train& train : trains) {
+    std::getline(lines, line);
+    if (train.due != 800ms) continue;
+    EXPECT_GE(std::stol(line.substr(line.find(',') + 1)), 100'000) << line;
+  }
+}
+
+TEST_F(Replay, ThroughTheRelayACrashedNodeComesBack) {
+  add_trains(0, 1, 0s, 3s);
+  add_trains(1, 0, 0s, 3s);
+  add_trains(2, 0, 0s, 3s);
+  const json result = replay("300200,crash,1,*,*,500000\n", "--rtt-us 2000");
+  EXPECT_EQ(result["handoffs"]["skipped"], 10 * kTrainBlocks);
+  EXPECT_THAT(statuses(0, 1, 2500ms), are_all("ok"));
+  EXPECT_THAT(statuses(1, 0, 2500ms), are_all("ok"));
+  EXPECT_THAT(statuses(2, 0), are_all("ok"));
+}
+
 TEST_F(Replay, TheStallScenarioGetsEveryBlockThroughInEveryVariant) {
   const Finished finished = bench(
       "scenario stall --nodes 2 --operations 2000 --block-bytes 131072 --rounds 1 --json s.json");
