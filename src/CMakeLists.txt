@@ -26,10 +26,12 @@ stile_layer(protocol stile_values)
 stile_layer(lanes stile_values PkgConfig::xxhash)
 stile_layer(node stile_protocol stile_lanes Threads::Threads)
 stile_layer(control stile_node nlohmann_json::nlohmann_json)
+stile_layer(registry stile_node nlohmann_json::nlohmann_json PkgConfig::curl)
 
 # What applications in this build link, statically. It shows them the public headers only.
 add_library(stile_library INTERFACE)
 target_include_directories(stile_library INTERFACE ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(stile_library INTERFACE $<LINK_ONLY:stile_control> $<LINK_ONLY:stile_node>)
+target_link_libraries(stile_library INTERFACE $<LINK_ONLY:stile_registry>)
 target_compile_features(stile_library INTERFACE cxx_std_20)
 add_library(stile::stile ALIAS stile_library)

@@ -1,0 +1,126 @@
+// In the gateway's JSON, bytes are in base64, 64-bit numbers are strings, and a
+// field that is zero, false or empty is left out.
+#include "registry/etcd.hpp"
+
+#include <fmt/core.h>
+#include <sodium.h>
+
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+namespace stile::registry {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;
+
+std::string encode(std::string_view bytes) {
+  std::string text(sodium_base64_encoded_len(bytes.size(), kBase64), '\0');
+  sodium_bin2base64(text.data(), text.size(), reinterpret_cast<const unsigned char*>(bytes.data()),
+                    bytes.size(), kBase64);
+  text.pop_back();
+  return text;
+}
+
+template <typename Number>
+std::string encode_number(Number number) {
+  return std::to_string(static_cast<std::int64_t>(number));
+}
+
+std::string bytes_in(const json& object, const char* field) {
+  const std::string text = object.value(field, "");
+  std::string bytes(text.size(), '\0');
+  std::size_t size = 0;
+  if (sodium_base642bin(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(), text.data(),
+                        text.size(), nullptr, &size, nullptr, kBase64) != 0) {
+    throw std::invalid_argument("bad base64");
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
+template <typename Number>
+Number number_in(const json& object, const char* field) {
+  return Number(std::stoll(object.value(field, "0")));
+}
+
+std::vector<Entry> entries_in(const json& reply) {
+  std::vector<Entry> entries;
+  for (const json& each : reply.value("kvs", json::array())) {
+    entries.push_back({bytes_in(each, "key"), bytes_in(each, "value"),
+                       number_in<LeaseId>(each, "lease"),
+                       number_in<Revision>(each, "mod_revision")});
+  }
+  return entries;
+}
+
+/// `read` may throw if the reply is not of the shape that it expects.
+template <typename Read>
+auto call(Gateway& gateway, std::string_view path, const json& request, Read read)
+    -> Result<decltype(read(request))> {
+  const auto reply = gateway.post(path, request);
+  if (!reply) return tl::unexpected(reply.error());
+  try {
+    return read(*reply);
+  } catch (const std::exception& error) {
+    return fail(Errc::system,
+                fmt::format("etcd's answer to {} makes no sense: {}", path, error.what()));
+  }
+}
+
+}  // namespace
+
+Result<std::optional<Entry>> Etcd::get(std::string_view key) {
+  return call(gateway_, "/v3/kv/range", {{"key", encode(key)}}, [](const json& reply) {
+    const std::vector<Entry> entries = entries_in(reply);
+    return entries.empty() ? std::nullopt : std::optional(entries.front());
+  });
+}
+
+Result<std::vector<Entry>> Etcd::get_all(std::string_view prefix) {
+  std::string end(prefix);
+  ++end.back();
+  return call(gateway_, "/v3/kv/range", {{"key", encode(prefix)}, {"range_end", encode(end)}},
+              entries_in);
+}
+
+Result<bool> Etcd::put_if_unchanged(const Entry& entry) {
+  const json unchanged = {{"key", encode(entry.key)},
+                          {"target", "MOD"},
+                          {"result", "EQUAL"},
+                          {"mod_revision", encode_number(entry.revision)}};
+  const json put = {{"key", encode(entry.key)},
+                    {"value", encode(entry.value)},
+                    {"lease", encode_number(entry.lease)}};
+  const json request = {{"compare", json::array({unchanged})},
+                        {"success", json::array({json{{"request_put", put}}})}};
+  return call(gateway_, "/v3/kv/txn", request,
+              [](const json& reply) { return reply.value("succeeded", false); });
+}
+
+Result<LeaseId> Etcd::grant(std::chrono::seconds length) {
+  return call(
+      gateway_, "/v3/lease/grant", {{"TTL", encode_number(length.count())}},
+      [](const json& reply) { return LeaseId(std::stoll(reply.at("ID").get<std::string>())); });
+}
+
+Result<bool> Etcd::renew(LeaseId lease) {
+  return call(gateway_, "/v3/lease/keepalive", {{"ID", encode_number(lease)}},
+              [](const json& reply) { return number_in<std::int64_t>(reply, "TTL") > 0; });
+}
+
+Result<LeaseAge> Etcd::age(LeaseId lease) {
+  return call(gateway_, "/v3/lease/timetolive", {{"ID", encode_number(lease)}},
+              [](const json& reply) {
+                return LeaseAge{number_in<std::chrono::seconds>(reply, "grantedTTL"),
+                                number_in<std::chrono::seconds>(reply, "TTL")};
+              });
+}
+
+void Etcd::revoke(LeaseId lease) {
+  if (lease == LeaseId::none) return;
+  std::ignore = gateway_.post("/v3/lease/revoke", {{"ID", encode_number(lease)}});
+}
+
+}  // namespace stile::registry

@@ -1,0 +1,51 @@
+// The few calls of etcd's v3 API that a registry needs. Any thread may make them.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "registry/gateway.hpp"
+
+namespace stile::registry {
+
+enum class LeaseId : std::int64_t { none = 0 };
+/// When a key was last written.
+enum class Revision : std::int64_t { never = 0 };
+
+struct Entry {
+  std::string key;
+  std::string value;
+  LeaseId lease{};
+  Revision revision{};
+};
+
+struct LeaseAge {
+  std::chrono::seconds granted{};
+  std::chrono::seconds left{};  ///< Rounded down. Negative if there is no such lease.
+};
+
+class Etcd {
+ public:
+  explicit Etcd(const RegistryConfig& config) : gateway_(config) {}
+
+  [[nodiscard]] Result<std::optional<Entry>> get(std::string_view key);
+  /// The prefix must end in a byte below 0xff.
+  [[nodiscard]] Result<std::vector<Entry>> get_all(std::string_view prefix);
+  /// False, with nothing written, unless the key is still at `entry.revision`.
+  [[nodiscard]] Result<bool> put_if_unchanged(const Entry& entry);
+
+  [[nodiscard]] Result<LeaseId> grant(std::chrono::seconds length);
+  /// False if the lease is no more.
+  [[nodiscard]] Result<bool> renew(LeaseId lease);
+  [[nodiscard]] Result<LeaseAge> age(LeaseId lease);
+  /// Deletes its keys too. If this fails, the lease expires.
+  void revoke(LeaseId lease);
+
+ private:
+  Gateway gateway_;
+};
+
+}  // namespace stile::registry

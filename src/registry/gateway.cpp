@@ -1,0 +1,164 @@
+#include "registry/gateway.hpp"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <array>
+#include <new>
+#include <nlohmann/json.hpp>
+
+#include "values/file.hpp"
+#include "values/text.hpp"
+
+namespace stile::registry {
+namespace {
+
+using nlohmann::json;
+
+/// Room for a listing of 50,000 nodes.
+constexpr std::size_t kMaxReplyBytes = std::size_t{16} << 20U;
+
+bool uses_tls(const RegistryConfig& config) {
+  return !config.ca_file.empty() || !config.cert_file.empty();
+}
+
+Result<std::string> url_of(std::string_view endpoint, bool tls) {
+  const auto bad = [endpoint](std::string_view reason) {
+    return fail(Errc::invalid_argument,
+                fmt::format("bad etcd endpoint {}: {}", values::quote(endpoint), reason));
+  };
+  std::string_view scheme = tls ? "https" : "http";
+  std::string_view place = endpoint.substr(0, endpoint.find_last_not_of('/') + 1);
+  if (const std::size_t mark = place.find("://"); mark != std::string_view::npos) {
+    scheme = place.substr(0, mark);
+    place.remove_prefix(mark + 3);
+  }
+  const std::size_t colon = place.rfind(':');
+  if ((scheme != "http" && scheme != "https") || colon == std::string_view::npos || colon == 0 ||
+      !values::parse_digits<std::uint16_t>(place.substr(colon + 1)) ||
+      place.find_first_of("/@, ") != std::string_view::npos) {
+    return bad("expected HOST:PORT, http://HOST:PORT or https://HOST:PORT");
+  }
+  if (tls && scheme == "http") return bad("certificates are given, so it must be https");
+  return fmt::format("{}://{}", scheme, place);
+}
+
+// No exception may cross libcurl.
+std::size_t collect(char* bytes, std::size_t /*one*/, std::size_t count, void* into) noexcept {
+  std::string& reply = *static_cast<std::string*>(into);
+  if (reply.size() + count > kMaxReplyBytes) return 0;
+  try {
+    reply.append(bytes, count);
+  } catch (const std::bad_alloc&) {
+    return 0;
+  }
+  return count;
+}
+
+Result<json> interpret(long http_status, const std::string& text) {
+  json reply = json::parse(text, nullptr, false);
+  // A streaming call, such as a renewal, wraps its answer, and can fail under status 200.
+  if (reply.contains("result")) reply = json(std::move(reply["result"]));
+  if (http_status == 200 && reply.contains("header")) return reply;
+  if (reply.contains("error") && reply["error"].is_object())
+    reply = json(std::move(reply["error"]));
+  if (reply.contains("message") && reply["message"].is_string()) {
+    return fail(Errc::system, values::quote(reply["message"].get<std::string>()));
+  }
+  return fail(Errc::system, fmt::format("not an answer of etcd's v3 gateway (HTTP {}, {})",
+                                        http_status, values::quote(text)));
+}
+
+Result<json> post_to(CURL* session, const std::string& url, const std::string& body) {
+  std::string reply;
+  std::array<char, CURL_ERROR_SIZE> detail{};
+  curl_easy_setopt(session, CURLOPT_URL, url.c_str());
+  curl_easy_setopt(session, CURLOPT_POSTFIELDS, body.c_str());
+  curl_easy_setopt(session, CURLOPT_WRITEDATA, &reply);
+  curl_easy_setopt(session, CURLOPT_ERRORBUFFER, detail.data());
+  const CURLcode code = curl_easy_perform(session);
+  curl_easy_setopt(session, CURLOPT_ERRORBUFFER, nullptr);
+  if (code != CURLE_OK) {
+    return fail(Errc::system, detail.front() != '\0' ? detail.data() : curl_easy_strerror(code));
+  }
+  long http_status = 0;
+  curl_easy_getinfo(session, CURLINFO_RESPONSE_CODE, &http_status);
+  return interpret(http_status, reply);
+}
+
+}  // namespace
+
+Status Gateway::validate(const RegistryConfig& config) {
+  if (config.endpoints.empty()) {
+    return fail(Errc::invalid_argument, "a registry needs at least one etcd endpoint");
+  }
+  for (const std::string& endpoint : config.endpoints) {
+    if (auto url = url_of(endpoint, uses_tls(config)); !url) return tl::unexpected(url.error());
+  }
+  if (config.timeout.count() <= 0) {
+    return fail(Errc::invalid_argument, "the timeout for etcd must be above zero");
+  }
+  if (config.cert_file.empty() != config.key_file.empty()) {
+    return fail(Errc::invalid_argument, "a certificate for etcd and its key go together");
+  }
+  for (const auto& file : {config.ca_file, config.cert_file, config.key_file}) {
+    if (!file.empty() && ::access(file.c_str(), R_OK) != 0) return values::cannot("read", file);
+  }
+  static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
+  if (started != CURLE_OK) return fail(Errc::system, curl_easy_strerror(started));
+  return {};
+}
+
+Gateway::Gateway(RegistryConfig config) : config_(std::move(config)) {
+  for (const std::string& endpoint : config_.endpoints) {
+    urls_.push_back(url_of(endpoint, uses_tls(config_)).value());
+  }
+}
+
+Result<json> Gateway::post(std::string_view path, const json& request) {
+  Session session = take_session();
+  const std::string body = request.dump();
+  const std::size_t first = preferred_;
+  std::string failures;
+  for (std::size_t turn = 0; turn < urls_.size(); ++turn) {
+    const std::size_t at = (first + turn) % urls_.size();
+    auto reply = post_to(session.get(), fmt::format("{}{}", urls_[at], path), body);
+    if (reply) {
+      preferred_ = at;
+      const std::lock_guard lock(mutex_);
+      idle_.push_back(std::move(session));
+      return reply;
+    }
+    failures += fmt::format("{}{}: {}", turn == 0 ? "" : "; ", urls_[at], reply.error().message());
+  }
+  return fail(Errc::system, "cannot use etcd: " + failures);
+}
+
+Gateway::Session Gateway::take_session() {
+  if (const std::lock_guard lock(mutex_); !idle_.empty()) {
+    Session session = std::move(idle_.back());
+    idle_.pop_back();
+    return session;
+  }
+  Session session(curl_easy_init(), &curl_easy_cleanup);
+  CURL* const curl = session.get();
+  if (curl == nullptr) throw std::bad_alloc();
+  curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, &collect);
+  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, static_cast<long>(config_.timeout.count()));
+  curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
+  // On one port etcd tells gRPC from JSON by the version of HTTP, among other things.
+  curl_easy_setopt(curl, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
+  // An http_proxy in the environment is for the world outside the cluster.
+  curl_easy_setopt(curl, CURLOPT_PROXY, "");
+  if (!config_.ca_file.empty()) {
+    curl_easy_setopt(curl, CURLOPT_CAINFO, config_.ca_file.c_str());
+    curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);  // That authority, and no other.
+  }
+  if (!config_.cert_file.empty()) {
+    curl_easy_setopt(curl, CURLOPT_SSLCERT, config_.cert_file.c_str());
+    curl_easy_setopt(curl, CURLOPT_SSLKEY, config_.key_file.c_str());
+  }
+  return session;
+}
+
+}  // namespace stile::registry

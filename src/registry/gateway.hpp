@@ -1,0 +1,39 @@
+// Posts JSON to whichever member of an etcd cluster answers. Any thread may use it.
+#pragma once
+
+#include <curl/curl.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "stile/registry.hpp"
+
+namespace stile::registry {
+
+class Gateway {
+ public:
+  [[nodiscard]] static Status validate(const RegistryConfig& config);
+  explicit Gateway(RegistryConfig config);
+
+  /// Tries each endpoint once, from the one that answered last. So a request that
+  /// timed out may take effect twice, and must be harmless if it does.
+  [[nodiscard]] Result<nlohmann::json> post(std::string_view path, const nlohmann::json& request);
+
+ private:
+  /// One request at a time, over connections that it keeps open.
+  using Session = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
+
+  [[nodiscard]] Session take_session();
+
+  const RegistryConfig config_;
+  std::vector<std::string> urls_;
+  std::atomic<std::size_t> preferred_{0};
+  std::mutex mutex_;
+  std::vector<Session> idle_;
+};
+
+}  // namespace stile::registry

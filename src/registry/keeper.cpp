@@ -1,0 +1,74 @@
+#include "registry/keeper.hpp"
+
+#include <pthread.h>
+
+#include <csignal>
+
+namespace stile {
+namespace registry {
+namespace {
+
+Errc code_of(const Status& status) {
+  return status ? Errc::ok : status.error().code();
+}
+
+}  // namespace
+
+Keeper::Keeper(Tenure tenure, NameClaim::OnChange on_change)
+    : tenure_(std::move(tenure)), on_change_(std::move(on_change)), thread_([this] { run(); }) {}
+
+Keeper::~Keeper() {
+  stop();
+}
+
+Status Keeper::status() const {
+  const std::lock_guard lock(mutex_);
+  return stopping_ ? fail(Errc::closed, "the name has been released") : status_;
+}
+
+void Keeper::stop() {
+  std::call_once(stopped_, [this] {
+    {
+      const std::lock_guard lock(mutex_);
+      stopping_ = true;
+    }
+    stop_wanted_.notify_one();
+    thread_.join();
+  });
+}
+
+void Keeper::run() {
+  sigset_t all;  // Signals are for the application's threads.
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  ::pthread_setname_np(::pthread_self(), "stile-registry");
+
+  for (;;) {
+    std::unique_lock lock(mutex_);
+    if (stop_wanted_.wait_for(lock, tenure_.renewal_interval(), [&] { return stopping_; })) break;
+    lock.unlock();
+    const Status renewed = tenure_.renew();
+    lock.lock();
+    const bool changed = code_of(std::exchange(status_, renewed)) != code_of(renewed);
+    lock.unlock();
+    if (changed && on_change_) on_change_(renewed);
+  }
+  tenure_.end();
+}
+
+}  // namespace registry
+
+NameClaim::NameClaim(std::unique_ptr<registry::Keeper> keeper) : keeper_(std::move(keeper)) {}
+NameClaim::NameClaim(NameClaim&&) noexcept = default;
+NameClaim& NameClaim::operator=(NameClaim&&) noexcept = default;
+NameClaim::~NameClaim() = default;
+
+Status NameClaim::status() const {
+  return keeper_ ? keeper_->status() : fail(Errc::closed, "the claim has been moved");
+}
+
+void NameClaim::release() {
+  if (keeper_) keeper_->stop();
+}
+
+}  // namespace stile

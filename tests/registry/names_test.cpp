@@ -1,0 +1,188 @@
+// Claiming names and finding them, while etcd is well.
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "registry/etcd.hpp"
+#include "registry/etcd_server.hpp"
+#include "support/pair.hpp"
+#include "support/result_matchers.hpp"
+
+namespace stile::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::Key;
+
+class Names : public testing::Test {
+ protected:
+  [[nodiscard]] Registry open_with_lease(std::chrono::seconds lease) const {
+    RegistryConfig config = etcd_.config();
+    config.lease = lease;
+    return must(Registry::open(config));
+  }
+
+  /// As an operator would with etcdctl.
+  void put_by_hand(const std::string& key, const std::string& value,
+                   registry::LeaseId lease = registry::LeaseId::none) {
+    const auto revision = must(by_hand_.get(key)).value_or(registry::Entry{}).revision;
+    ASSERT_TRUE(must(by_hand_.put_if_unchanged({key, value, lease, revision})));
+  }
+
+  EtcdServer etcd_;
+  registry::Etcd by_hand_{etcd_.config()};
+  Registry registry_ = must(Registry::open(etcd_.config()));
+  Node node_ = must(Node::start({}));
+  Node other_ = must(Node::start({}));
+};
+
+TEST_F(Names, AClaimedNameIsFoundUntilItIsReleased) {
+  EXPECT_THAT(registry_.find("decode-1"), FailsWith(Errc::not_found, "/stile/decode-1"));
+  NameClaim claim = must(registry_.claim(node_, "decode-1"));
+  EXPECT_THAT(claim.status(), Succeeds());
+  EXPECT_EQ(must(registry_.find("decode-1")), node_.address());
+  EXPECT_EQ(must(registry_.connect(other_, "decode-1")).peer(), node_.address());
+  EXPECT_EQ(must(by_hand_.get("/stile/decode-1"))->value, node_.address().to_string());
+
+  claim.release();
+  EXPECT_EQ(code_of(claim.status()), Errc::closed);
+  EXPECT_EQ(code_of(registry_.connect(other_, "decode-1")), Errc::not_found);
+  EXPECT_THAT(registry_.claim(other_, "decode-1"), Succeeds());
+  EXPECT_EQ(code_of(registry_.find("decode-1")), Errc::not_found);  // That claim was dropped.
+}
+
+TEST_F(Names, AListHasTheNodesUnderItsOwnPrefixAndNothingElse) {
+  RegistryConfig config = etcd_.config();
+  config.prefix = "/stile0";  // The first key beyond the default prefix.
+  const NameClaim apart = must(must(Registry::open(config)).claim(other_, "a"));
+  const NameClaim a = must(registry_.claim(node_, "a"));
+  const NameClaim b = must(registry_.claim(other_, "pool/b"));
+  put_by_hand("/stile/note", "not an address");
+
+  const std::map<std::string, Address> expected = {{"a", node_.address()},
+                                                   {"pool/b", other_.address()}};
+  EXPECT_EQ(must(registry_.list()), expected);
+  EXPECT_THAT(must(must(Registry::open(config)).list()), ElementsAre(Key("a")));
+  EXPECT_THAT(registry_.find("note"), FailsWith(Errc::invalid_argument, "/stile/note"));
+  EXPECT_THAT(registry_.claim(node_, "note"), FailsWith(Errc::access_denied, "no node"));
+}
+
+TEST_F(Names, AWaitEndsWhenTheNameAppearsOrTheTimeIsUp) {
+  auto waited = std::async(std::launch::async, [&] {
+    return registry_.wait_for("late", std::chrono::nanoseconds::max());
+  });
+  const auto start = Clock::now();
+  EXPECT_EQ(code_of(registry_.wait_for("late", 200ms)), Errc::not_found);
+  EXPECT_GE(Clock::now() - start, 200ms);
+  const NameClaim claim = must(registry_.claim(node_, "late"));
+  EXPECT_EQ(must(waited.get()), node_.address());
+}
+
+TEST_F(Names, TheLeaseIsRenewedAndNotReplaced) {
+  const NameClaim claim = must(open_with_lease(4s).claim(node_, "kept"));
+  const registry::Entry first = *must(by_hand_.get("/stile/kept"));
+  put_by_hand("/stile/unkept", other_.address().to_string(), must(by_hand_.grant(5s)));
+  await("a longer lease that nobody renews to expire", [&] {
+    std::this_thread::sleep_for(50ms);
+    return code_of(registry_.find("unkept")) == Errc::not_found;
+  });
+  EXPECT_EQ(must(by_hand_.get("/stile/kept")).value().revision, first.revision);
+}
+
+TEST_F(Names, ALiveNodeKeepsItsName) {
+  const NameClaim claim = must(registry_.claim(node_, "mine"));
+  const auto refused = registry_.claim(other_, "mine");
+  EXPECT_THAT(refused, FailsWith(Errc::access_denied, "is alive"));
+  EXPECT_THAT(refused, FailsWith(Errc::access_denied, node_.address().lanes[0].socket.to_string()));
+  EXPECT_EQ(must(registry_.find("mine")), node_.address());
+}
+
+TEST_F(Names, ANodeThatTheClaimantCannotReachKeepsItsNameByRenewingIt) {
+  const NameClaim claim = must(open_with_lease(30s).claim(node_, "mine"));
+  must(node_.inject({.action = FaultAction::drop}));
+  EXPECT_THAT(registry_.claim(other_, "mine"), FailsWith(Errc::access_denied, "renews its lease"));
+  EXPECT_THAT(registry_.connect(other_, "mine"),
+              FailsWith(Errc::peer_failed, "is registered, but"));
+}
+
+// The lease is an hour, so it is not by waiting for it that the name comes back.
+TEST_F(Names, ANodeThatHasItsPredecessorsPortTakesItsNameAtOnce) {
+  Address predecessor = other_.address();
+  predecessor.lanes[0] = node_.address().lanes[0];
+  put_by_hand("/stile/mine", predecessor.to_string(), must(by_hand_.grant(1h)));
+  const NameClaim claim = must(registry_.claim(node_, "mine"));
+  EXPECT_EQ(must(registry_.find("mine")), node_.address());
+}
+
+TEST_F(Names, ADeadNodesNameIsTakenBeforeItsLeaseRunsOut) {
+  const Address dead = must(Node::start(config_for(private_lanes(4)))).address();
+  const auto start = Clock::now();
+  put_by_hand("/stile/mine", dead.to_string(), must(by_hand_.grant(30s)));
+  const NameClaim claim = must(registry_.claim(node_, "mine"));
+  EXPECT_GE(Clock::now() - start, 6s) << "it had not yet missed two renewals";
+  EXPECT_LT(Clock::now() - start, 29s);
+  EXPECT_EQ(must(registry_.find("mine")), node_.address());
+}
+
+TEST_F(Names, OfManyWhoClaimAtOnceExactlyOneWins) {
+  std::vector<Node> nodes;
+  for (int count = 0; count < 8; ++count) nodes.push_back(must(Node::start({.io_threads = 1})));
+  std::vector<std::future<Result<NameClaim>>> claims;
+  for (Node& node : nodes) {
+    claims.push_back(std::async(std::launch::async, [&] { return registry_.claim(node, "one"); }));
+  }
+  for (const auto& claim : claims) claim.wait();
+  const Address winner = must(registry_.find("one"));
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    EXPECT_EQ(code_of(claims[index].get()),
+              nodes[index].address() == winner ? Errc::ok : Errc::access_denied);
+  }
+}
+
+TEST_F(Names, AHolderLearnsThatItsKeyWasOverwrittenAndReturnsWhenItIsVacant) {
+  const NameClaim claim = must(open_with_lease(2s).claim(node_, "mine"));
+  const registry::LeaseId lease = must(by_hand_.grant(1h));
+  put_by_hand("/stile/mine", other_.address().to_string(), lease);
+  await("the loss to be noticed", [&] { return code_of(claim.status()) == Errc::access_denied; });
+  EXPECT_EQ(must(registry_.find("mine")), other_.address());
+
+  by_hand_.revoke(lease);
+  await("the name to be taken again", [&] { return claim.status().has_value(); });
+  EXPECT_EQ(must(registry_.wait_for("mine", kPatience)), node_.address());
+}
+
+TEST(RegistrySettings, ThoseThatMakeNoSenseAreRefusedBeforeAnybodyIsAsked) {
+  const auto refused = [](const char* words) { return FailsWith(Errc::invalid_argument, words); };
+  EXPECT_THAT(Registry::open({}), refused("at least one"));
+  for (const char* endpoint : {"", "etcd", ":2379", "ftp://etcd:2379", "etcd:1/v3", "a:1,b:2"}) {
+    EXPECT_THAT(Registry::open({{endpoint}}), refused("bad etcd endpoint")) << endpoint;
+  }
+  const std::vector<std::string> good = {"etcd:2379", "http://[fd00::1]:2379/", "https://a:1"};
+  EXPECT_THAT(Registry::open({.endpoints = good, .prefix = ""}), refused("bad prefix"));
+  EXPECT_THAT(Registry::open({.endpoints = good, .lease = 1s}), refused("lease"));
+  EXPECT_THAT(Registry::open({.endpoints = good, .timeout = 0s}), refused("timeout"));
+  EXPECT_THAT(Registry::open({.endpoints = good, .ca_file = "ca"}), refused("must be https"));
+  EXPECT_THAT(Registry::open({.endpoints = {"a:1"}, .cert_file = "cert"}), refused("together"));
+  EXPECT_THAT(Registry::open({.endpoints = {"a:1"}, .ca_file = "/no/such"}),
+              FailsWith(Errc::system, "/no/such"));
+  EXPECT_THAT(must(Registry::open({good})).wait_for("two words", 1h), refused("bad name"));
+}
+
+TEST(RegistryOverTls, EachEndNeedsTheOthersCertificate) {
+  const EtcdServer etcd({.tls = true});
+  Node node = must(Node::start({}));
+  const Registry registry = must(Registry::open(etcd.config()));
+  const NameClaim claim = must(registry.claim(node, "secure"));
+  EXPECT_EQ(must(registry.find("secure")), node.address());
+
+  RegistryConfig anonymous = etcd.config();
+  anonymous.cert_file = anonymous.key_file = "";
+  EXPECT_EQ(code_of(must(Registry::open(anonymous)).find("secure")), Errc::system);
+  RegistryConfig distrustful = etcd.config();
+  distrustful.ca_file = "";
+  EXPECT_THAT(must(Registry::open(distrustful)).find("secure"),
+              FailsWith(Errc::system, "certificate"));
+}
+
+}  // namespace
+}  // namespace stile::test

@@ -1,0 +1,116 @@
+// What happens to names and to traffic while etcd is away, and when it returns.
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "registry/etcd.hpp"
+#include "registry/etcd_server.hpp"
+#include "support/handoffs.hpp"
+#include "support/pair.hpp"
+#include "support/result_matchers.hpp"
+
+namespace stile::test {
+namespace {
+
+class Outage : public testing::Test {
+ protected:
+  void await_status(Errc code) const {
+    await("the claim's status to change", [&] { return code_of(claim_.status()) == code; });
+  }
+
+  [[nodiscard]] std::vector<Errc> changes() {
+    claim_.release();  // Nothing more is told after this.
+    return changes_;
+  }
+
+  EtcdServer etcd_;
+  Registry registry_ = must(Registry::open(etcd_.config()));
+  Node node_ = must(Node::start({}));
+  std::vector<Errc> changes_;
+  NameClaim claim_ = must(registry_.claim(
+      node_, "prefill", [this](const Status& status) { changes_.push_back(code_of(status)); }));
+};
+
+TEST_F(Outage, HandoffsGoOnUntouchedWhileEtcdHangsAndThenIsDead) {
+  const PeerProcess target;
+  registry::Etcd by_hand(etcd_.config());
+  ASSERT_TRUE(must(by_hand.put_if_unchanged({"/stile/decode", target.address().to_string()})));
+  Endpoint endpoint = must(registry_.connect(node_, "decode"));
+  Handoffs handoffs(endpoint, node_.completions(), target, {.block_bytes = 256 * kKiB});
+  handoffs.send(20);
+
+  // Both this call and the claim's thread are stuck for as long as etcd is frozen.
+  etcd_.freeze();
+  RegistryConfig patient = etcd_.config();
+  patient.timeout = 1h;
+  const Registry asker = must(Registry::open(patient));
+  auto stuck = std::async(std::launch::async, [&] { return asker.find("decode"); });
+  handoffs.send(100);
+  EXPECT_EQ(stuck.wait_for(0s), std::future_status::timeout);
+
+  etcd_.kill();
+  EXPECT_THAT(stuck.get(), FailsWith(Errc::system, etcd_.endpoint()));
+  await_status(Errc::system);
+  handoffs.send(100);
+  EXPECT_EQ(handoffs.finish(), 0U);
+  EXPECT_EQ(target.counter(kCounter), 220U);
+
+  // A known peer can even be connected to afresh.
+  Endpoint second = node_.connect(endpoint.peer());
+  must(second.add(target.at(kOtherCounter), 1, Tag{}));
+  EXPECT_TRUE(next_completion(node_.completions()).ok());
+}
+
+TEST_F(Outage, ANameIsHeldAgainWhenEtcdReturnsWithItsData) {
+  etcd_.kill();
+  await_status(Errc::system);
+  etcd_.restart();
+  await_status(Errc::ok);
+  EXPECT_EQ(must(registry_.find("prefill")), node_.address());
+  EXPECT_THAT(changes(), testing::ElementsAre(Errc::system, Errc::ok));
+  EXPECT_EQ(code_of(registry_.find("prefill")), Errc::not_found);
+}
+
+TEST_F(Outage, ANameComesBackWhenEtcdReturnsEmptyAndAWaitOutlastsTheOutage) {
+  etcd_.kill();
+  etcd_.lose_data();
+  auto waited =
+      std::async(std::launch::async, [&] { return registry_.wait_for("prefill", kPatience); });
+  await_status(Errc::system);
+  etcd_.restart();
+  EXPECT_EQ(must(waited.get()), node_.address());
+  await_status(Errc::ok);
+  EXPECT_THAT(changes(), testing::ElementsAre(Errc::system, Errc::ok));
+  EXPECT_EQ(code_of(registry_.find("prefill")), Errc::not_found);
+}
+
+TEST_F(Outage, AnErrorNamesEachEndpointAndWhatWasWrongWithIt) {
+  etcd_.freeze();
+  const std::string closed = must(Node::start(config_for(private_lanes(1)))).address().to_string();
+  const Registry registry =
+      must(Registry::open({.endpoints = {etcd_.endpoint(), closed}, .timeout = 200ms}));
+  const auto claim = registry.claim(node_, "another");
+  EXPECT_THAT(claim, FailsWith(Errc::system, etcd_.endpoint() + ": "));
+  EXPECT_THAT(claim, FailsWith(Errc::system, "timed out"));
+  EXPECT_THAT(claim, FailsWith(Errc::system, closed + ": "));
+  etcd_.kill();
+}
+
+TEST(OutageOfOneMember, TheOthersServeWhetherItHangsOrDies) {
+  EtcdServer etcd({.members = 3});
+  RegistryConfig config = etcd.config();
+  config.timeout = 1s;
+  config.lease = 30s;  // Long enough for a busy machine to hold an election.
+  const Registry registry = must(Registry::open(config));
+  Node node = must(Node::start({}));
+  const NameClaim before = must(must(Registry::open(etcd.config())).claim(node, "before"));
+
+  etcd.freeze(0);
+  EXPECT_EQ(must(registry.wait_for("before", kPatience)), node.address());
+  etcd.kill(0);
+  const NameClaim after = must(must(Registry::open(etcd.config())).claim(node, "after"));
+  EXPECT_EQ(must(registry.wait_for("after", kPatience)), node.address());
+}
+
+}  // namespace
+}  // namespace stile::test
