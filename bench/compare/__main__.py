@@ -1,127 +1,129 @@
-"""Runs `stile-bench pair` over Stile and its peers, alternately, and compares them."""
+"""Runs a suite of benchmarks and holds it to its targets, or reports on saved records."""
 
 import argparse
-import dataclasses
 import json
-import os
-import platform
-import re
-import subprocess
 import sys
-import tempfile
 from pathlib import Path
 
-import plan
-import summary
+import measure
+import plots
+import records
+import tables
+from suites import pair, scale, trade_offs, trains
 
 ROOT = Path(__file__).resolve().parents[2]
+SUITES = {"pair": pair, "trains": trains, "trade-offs": trade_offs, "scale": scale}
 VIAS = ("stile", "sockets", "ucx", "libfabric")
 
 
-def parse_arguments():
-    names = list(plan.cases(stile_threads=0))
-    parser = argparse.ArgumentParser(prog="./dev bench", description=__doc__, allow_abbrev=False)
-    add = parser.add_argument
-    add("--rounds", type=int, default=5, help="default: 5")
-    add("--seconds", type=float, default=2, help="of each run; default: 2")
-    add("--idle-seconds", type=float, default=10, help="before a cold handoff; default: 10")
+def add_suite_options(add, suite):
+    names = list(suite.CASES)
     add("--cases", nargs="+", choices=names, default=names, metavar="CASE", help=", ".join(names))
+    add("--rounds", type=int, choices=range(1, 100), default=5, metavar="N", help="default: 5")
+    add("--seed", type=int, default=1, help="of the first round; each takes the next")
+    add("--seconds", type=float, help="of each run, in the cases that are not of a fixed length")
+    add("--quick", action="store_true", help="toy sizes, to see that it works")
     add("--via", nargs="+", choices=VIAS, default=VIAS, metavar="VIA", help=", ".join(VIAS))
-    add("--earlier", type=Path, metavar="PROGRAM", help="another stile-bench, to run Stile in too")
-    add("--plots", action="store_true", help="draw comparison.png too")
+    add("--earlier", type=Path, metavar="PROGRAM", help="the baseline's stile-bench, to run too")
+    add("--brief", action="store_true", help="print the records, and nothing else")
+    add("--json", type=Path, metavar="FILE", help="write all that every run reported")
+    add("--plots", action="store_true", help="draw the suite's picture too")
     add("--out", type=Path, default=ROOT / "build/comparison", help="default: build/comparison")
-    add("--program", type=Path, default=ROOT / "build/stile-bench", help=argparse.SUPPRESS)
-    arguments = parser.parse_args()
-    if arguments.rounds < 1:
-        parser.error("--rounds is at least 1")
-    return arguments
+    add("--commit", help="to name in the records, where git cannot tell")
+    add("--build", type=Path, default=ROOT / "build", help=argparse.SUPPRESS)
 
 
-def run_pair(program, options):
-    """One run. A failure or a wrong answer ends the whole comparison."""
-    with tempfile.NamedTemporaryFile("r") as result:
-        command = [str(program), "pair", *options.split()]
-        done = subprocess.run([*command, "--json", result.name], stdout=subprocess.PIPE, text=True)
-        if done.returncode != 0:
-            sys.exit(f"{done.stdout}failed: {' '.join(command)}")
-        return json.load(result)
+def parse_options(words):
+    parser = argparse.ArgumentParser(prog="./dev bench", description=__doc__)
+    commands = parser.add_subparsers(dest="suite", required=True)
+    for name, suite in SUITES.items():
+        command = commands.add_parser(name, help=suite.TITLE, allow_abbrev=False)
+        add_suite_options(command.add_argument, suite)
+    add = commands.add_parser("report", help="Tables and plots from records").add_argument
+    saved = sorted((ROOT / "docs/results").glob("*.txt"))
+    add("files", nargs="*", type=Path, default=saved, help="default: docs/results/*.txt")
+    add("--out", type=Path, default=ROOT / "docs", help="for results.md and plots; default: docs")
+    if not words or (words[0].startswith("--") and words[0] != "--help"):
+        words = ["pair", *words]
+    return parser.parse_args(words)
 
 
-def output_of(*command):
+def conditions_of(found):
+    cases = {}
+    for record in found:
+        rounds = cases.setdefault(record.conditions, {})
+        rounds[record.case] = rounds.get(record.case, 0) + 1
+    lines = []
+    for conditions, rounds in cases.items():
+        counts = set(rounds.values())
+        each = ", ".join(f"{count} of {case}" for case, count in rounds.items())
+        alike = len(cases) == 1 and len(counts) == 1
+        lines.append(f"{conditions}. Rounds: {counts.pop() if alike else each}.")
+    return lines
+
+
+def tables_of(suite, found):
+    return [table for table in suite.tables(records.by_case(found)) if len(table[1]) > 1]
+
+
+def draw(suite, found, directory):
+    panels = suite.panels(records.by_case(found))
+    return plots.draw(directory / suite.PLOT, panels, conditions_of(found))
+
+
+def run_suite(options):
+    suite = SUITES[options.suite]
+    found, whole, failure = [], [], None
     try:
-        return subprocess.run(command, capture_output=True, text=True, cwd=ROOT).stdout.strip()
-    except OSError:
-        return ""
+        for record, results in measure.rounds(suite, options):
+            found.append(record)
+            whole.append({"case": record.case, "conditions": record.conditions, "runs": results})
+    except (measure.Failed, OSError) as error:
+        failure = str(error)  # The rounds so far are still worth having.
+
+    options.out.mkdir(parents=True, exist_ok=True)
+    saved = options.out / f"{options.suite}.txt"
+    saved.write_text(records.as_text(found))
+    if options.json:
+        options.json.write_text(json.dumps(whole, indent=1) + "\n")
+    if options.plots:
+        draw(suite, found, options.out)
+    if options.brief:
+        print(records.as_text(found), end="")
+    else:
+        for title, rows in tables_of(suite, found):
+            print(f"\n{title}\n{tables.as_plain(rows)}")
+        print("", *conditions_of(found), f"The records are in {saved}", sep="\n")
+    sys.stdout.flush()
+    sys.exit(failure)
 
 
-def describe_machine():
-    model = re.search(r"^model name\s*: (.*)", Path("/proc/cpuinfo").read_text(), re.MULTILINE)
-    return {
-        "cpu": model[1] if model else platform.machine(),
-        "cores": len(os.sched_getaffinity(0)),
-        "memory_gib": round(os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2**30),
-        "kernel": platform.release(),
-        "congestion_control": Path("/proc/sys/net/ipv4/tcp_congestion_control").read_text().strip(),
-        "load_before": round(os.getloadavg()[0], 1),
-        "commit": output_of("git", "describe", "--always", "--dirty") or "unknown",
-        "ucx": output_of("pkg-config", "--modversion", "ucx"),
-        "libfabric": output_of("pkg-config", "--modversion", "libfabric"),
-    }
+def report(options):
+    cases = {case for suite in SUITES.values() for case in suite.CASES}
+    try:
+        found = [r for file in options.files for r in records.parse(file.read_text(), file, cases)]
+    except (ValueError, OSError) as error:
+        sys.exit(str(error))
+    if not found:
+        sys.exit("there are no records")
 
-
-def conditions_of(machine, arguments):
-    return (
-        "{cpu}, {cores} cores, {memory_gib} GiB, Linux {kernel} ({congestion_control}), loopback, "
-        "load {load_before} before. Stile {commit}, UCX {ucx}, libfabric {libfabric}; "
-        "{rounds} rounds of {seconds:g} s."
-    ).format(**machine, rounds=arguments.rounds, seconds=arguments.seconds)
-
-
-def schedule(cases, arguments):
-    """Yields (case, entrant, program, options) for each run of a round."""
-    timing = f"--seconds {arguments.seconds} --idle-seconds {arguments.idle_seconds}"
-    for name in dict.fromkeys(arguments.cases):
-        for entrant, own_options in cases[name].entrants.items():
-            options = f"{cases[name].options} {own_options} {timing}"
-            via = re.search(r"--via (\w+)", options)
-            if (via[1] if via else "stile") in arguments.via:
-                yield name, entrant, arguments.program, options
-            if entrant == "stile" and arguments.earlier:
-                yield name, plan.EARLIER, arguments.earlier, options
-
-
-def measure(cases, arguments):
-    steps = list(schedule(cases, arguments))
-    runs = {}
-    for number in range(arguments.rounds):
-        # Every other round goes backwards, so that nobody always follows the same run.
-        for case, entrant, program, options in steps[:: -1 if number % 2 else 1]:
-            run = run_pair(program, options)
-            runs.setdefault(case, {}).setdefault(entrant, []).append(run)
-            figures = f"{summary.number(run['per_s'])}/s, p50 {summary.number(run['p50_us'])} µs"
-            print(f"round {number + 1}, {case}, {entrant}: {figures}", flush=True)
-    return runs
+    options.out.mkdir(parents=True, exist_ok=True)
+    parts = ["# Results", "`./dev bench report` writes this page and its plots from the records."]
+    for suite in SUITES.values():
+        if own := [record for record in found if record.case in suite.CASES]:
+            parts += [f"## {suite.TITLE}", *conditions_of(own)]
+            if draw(suite, own, options.out):
+                parts.append(f"![The figures below, as bars]({suite.PLOT})")
+            for title, rows in tables_of(suite, own):
+                parts += [f"### {title}", tables.as_markdown(rows)]
+    page = "\n\n".join(parts) + "\n"
+    (options.out / "results.md").write_text(page)
+    print(page, end="")
 
 
 def main():
-    arguments = parse_arguments()
-    machine = describe_machine()
-    conditions = conditions_of(machine, arguments)
-    trial = run_pair(arguments.program, "--seconds 0 --warm-up-seconds 0 --ring-mib 4")
-    cases = plan.cases(stile_threads=trial["threads"])
-    runs = measure(cases, arguments)
-
-    ratios = summary.ratios(runs)
-    record = {"machine": machine, "ratios": list(map(dataclasses.asdict, ratios)), "runs": runs}
-    arguments.out.mkdir(parents=True, exist_ok=True)
-    (arguments.out / "comparison.json").write_text(json.dumps(record, indent=1) + "\n")
-    (arguments.out / "comparison.md").write_text(summary.markdown(conditions, cases, runs))
-    if arguments.plots:
-        import plots  # Only this needs matplotlib.
-
-        plots.draw(arguments.out / "comparison.png", conditions, cases, runs)
-    print(f"\nWritten to {arguments.out}\n{conditions}")
-    print(summary.plain_table(summary.ratio_rows(ratios)))
+    options = parse_options(sys.argv[1:])
+    (report if options.suite == "report" else run_suite)(options)
 
 
 main()

@@ -1,90 +1,51 @@
-"""What the comparison runs, and what it hopes to see."""
+"""The words in which a suite says what to run.
 
+A suite is a module with `TITLE`, `PLOT` (a file's name), `CASES` (by name, and no two suites
+share one), `tables(results)` and `panels(results)`.
+"""
+
+import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
-PEERS = ("ucx", "libfabric", "ucx, spinning", "libfabric, spinning")
-EARLIER = "stile, earlier"
+EARLIER = "earlier"  # Runs whose names begin so use --earlier's program, or are left out.
+
+
+@dataclass(frozen=True)
+class Run:
+    """One call of stile-bench."""
+
+    arguments: str  # With {size}, {seed}, {scratch}, and whatever its case's `prepare` gave.
+    figures: dict  # By name, a function of the call's JSON.
+    program: str = "stile-bench"
+    may_be_late: bool = False  # A rival's replay that is unfinished has lost, and is no error.
 
 
 @dataclass(frozen=True)
 class Case:
-    title: str
-    figure: str  # The one that its plot shows.
-    options: str  # Of `stile-bench pair`, for all of its entrants...
-    entrants: dict  # ...and for each by name.
+    """What makes one line of a record. A figure of a run is named `run.figure` there."""
+
+    runs: dict
+    size: str = ""  # With {seconds}.
+    quick: str = ""  # The size under --quick.
+    seconds: float = 0
+    # Called before each round, with a way to call stile-bench and with the placeholders.
+    prepare: Callable | None = None
 
 
-@dataclass(frozen=True)
-class Target:
-    """The median, over the rounds, of Stile's `figure` in `case` over a rival's."""
+def at(path, scale=1):
+    """A figure: the value at a dotted path of the JSON."""
 
-    title: str
-    case: str
-    figure: str
-    rivals: tuple  # The one with the best median counts.
-    bound: float | None
-    rival_case: str = ""  # If it is another.
+    def read(result):
+        *parents, last = path.split(".")
+        for key in parents:
+            result = result[key]
+        if result.get("n") == 0:
+            return None
+        return math.inf if result[last] is None else result[last] * scale
 
-
-def higher_is_better(figure):
-    return figure == "per_s"
+    return read
 
 
-def cases(stile_threads):
-    stile = {"stile": "--via stile"}
-    # Spinning is the peers' habit and may be faster, but sleeping may cost less. They get both.
-    handoffs = {
-        **stile,
-        "sockets": f"--via sockets --threads {stile_threads}",
-        "ucx": "--via ucx",
-        "libfabric": "--via libfabric",
-        "ucx, spinning": "--via ucx --busy-poll",
-        "libfabric, spinning": "--via libfabric --busy-poll",
-    }
-    everyone = {via: f"--via {via}" for via in ("stile", "sockets", "ucx", "libfabric")}
-    return {
-        "rate": Case("Handoffs, depth 8", "per_s", "--depth 8", handoffs),
-        "one-thread": Case(
-            "Handoffs, depth 8, one I/O thread",
-            "per_s",
-            "--depth 8 --threads 1",
-            {**stile, "sockets": "--via sockets"},
-        ),
-        "latency": Case("Handoffs, depth 1", "p50_us", "--depth 1", handoffs),
-        "small": Case("Small handoffs, depth 256", "per_s", "--op small --depth 256", everyone),
-        "fetch-add": Case("Fetch-add, depth 1", "p50_us", "--op fetch-add", everyone),
-        "train": Case(
-            "Handoffs, depth 64, 2 ms round trip",
-            "per_s",
-            "--depth 64 --rtt-us 2000",
-            {**stile, "stile, no fences": "--no-fence", "sockets": handoffs["sockets"]},
-        ),
-        "cold": Case(
-            "Cold handoffs",
-            "us",
-            "",
-            {
-                "stile": "--cold",
-                "sockets": f"--cold {handoffs['sockets']}",
-                "round trip": "--op fetch-add --no-busy-poll",
-            },
-        ),
-    }
-
-
-TARGETS = (
-    Target("handoffs/s", "rate", "per_s", PEERS, 3),
-    Target("handoffs/s", "rate", "per_s", ("sockets",), 0.9),
-    Target("handoffs/s, one thread", "one-thread", "per_s", PEERS, 1.1, rival_case="rate"),
-    Target("handoff p50", "latency", "p50_us", PEERS, 0.45),
-    Target("CPU a handoff", "rate", "cpu_ms_per_op", PEERS, 0.75),
-    Target("small handoffs/s", "small", "per_s", PEERS, 30),
-    Target("fetch-add p50", "fetch-add", "p50_us", PEERS, 1.25),
-    Target("train at 2 ms", "train", "per_s", ("stile, no fences",), 0.9),
-)
-
-# The first handoff after idling, over a warm one; and the first ever, less the
-# round trips that connecting is allowed, over a warm one.
-AFTER_IDLE_BOUND = 1.5
-FIRST_BOUND = 2
-FIRST_ROUND_TRIPS = 3
+def in_ms(path):
+    return at(path, 1e-3)

@@ -1,46 +1,70 @@
-"""One picture: a bar for each entrant's median, and a dot for each round."""
+"""A suite's picture: in each panel, a bar for each median and a dot for each round."""
 
-from statistics import median
+import math
+import textwrap
+from dataclasses import dataclass
 
-from matplotlib.figure import Figure
-from matplotlib.ticker import EngFormatter
-
-import plan
-import summary
+from series import number
 
 COLUMNS = 2
+OURS, BASELINE, OTHERS, INK, TARGET = "#2b6cb0", "#a3c1e3", "#c3c8cd", "#30363b", "#c0392b"
 
 
-def draw_panel(axes, title, figure, entrants):
-    for row, (name, rounds) in enumerate(entrants.items()):
-        values = summary.column(rounds, figure)
-        axes.barh(row, median(values), color="#2b7bba" if name == "stile" else "#b5bcc2")
-        axes.plot(values, [row] * len(values), ".", color="#30363b", markersize=4)
-        label = summary.number(median(values))
-        axes.annotate(label, (max(values), row), (5, 0), textcoords="offset points", va="center")
-    axes.set_yticks(range(len(entrants)), list(entrants))
-    axes.invert_yaxis()
+@dataclass(frozen=True)
+class Panel:
+    title: str
+    unit: str
+    bars: dict  # A Series for each name.
+    target: float | None = None
+    ours: int = 1  # So many bars, from the first, are what is on trial.
+
+
+def draw_panel(axes, panel, room_bars):
+    bars = [(at, *bar) for at, bar in enumerate(panel.bars.items()) if bar[1]]
+    for row, (at, name, series) in enumerate(bars):
+        finite = list(filter(math.isfinite, series.values))
+        colour = OURS if at < panel.ours else BASELINE if "baseline" in name else OTHERS
+        median = series.median()
+        axes.barh(row, median if math.isfinite(median) else 0, height=0.7, color=colour)
+        axes.plot(finite, [row] * len(finite), "o", color=INK, markersize=2.5)
+        lost = len(series.values) - len(finite)
+        label = number(median) + (f" ({lost} never ended)" if lost else "")
+        place = {"xytext": (6, 0), "textcoords": "offset points", "va": "center"}
+        backing = {"facecolor": "white", "edgecolor": "none", "pad": 1}
+        axes.annotate(label, (max([0, *finite]), row), bbox=backing, **place)
+    if panel.target is not None:
+        axes.axvline(panel.target, color=TARGET, linestyle="--", linewidth=1)
+    axes.set_yticks(range(len(bars)), [name for _, name, _ in bars])
+    axes.set_ylim(room_bars - 0.5, -0.6)
     axes.margins(x=0.2)
-    axes.xaxis.set_major_formatter(EngFormatter() if figure == "per_s" else "{x:g}")
+    axes.locator_params(axis="x", nbins=5)
+    axes.xaxis.set_major_formatter(lambda value, _: number(value))
+    axes.tick_params(axis="y", length=0)
     axes.spines[["top", "right"]].set_visible(False)
-    axes.set_title(title, loc="left", fontweight="bold", fontsize=11)
-    better = "more" if plan.higher_is_better(figure) else "less"
-    axes.set_xlabel(f"{summary.LABELS[figure]} ({better} is better)")
+    axes.set_title(panel.title, loc="left", fontweight="bold", fontsize=10.5)
+    axes.set_xlabel(panel.unit, color=INK)
 
 
-def draw(file, conditions, cases, runs):
-    panels = [(cases[name].title, cases[name].figure, runs[name]) for name in runs if name != "cold"]
-    if "rate" in runs:
-        panels.insert(1, ("CPU at both ends, depth 8", "cpu_ms_per_op", runs["rate"]))
-    if "stile" in runs.get("cold", {}):
-        kinds = {"warm": "p50_us", "after idling": "after_idle_us", "first ever": "first_us"}
-        rounds = runs["cold"]["stile"]
-        times = {kind: [{"us": run[key]} for run in rounds] for kind, key in kinds.items()}
-        panels.append((cases["cold"].title, "us", times))
+def draw(file, panels, conditions):
+    """Returns whether there was anything to draw."""
+    from matplotlib.figure import Figure  # Measuring does without it.
 
-    rows = -(-len(panels) // COLUMNS)
-    picture = Figure(figsize=(11, 2.5 * rows + 0.6), layout="constrained")
-    for index, panel in enumerate(panels):
-        draw_panel(picture.add_subplot(rows, COLUMNS, index + 1), *panel)
-    picture.supxlabel(conditions.replace(". ", ".\n", 1), fontsize=8)
-    picture.savefig(file, dpi=110)
+    panels = [panel for panel in panels if any(panel.bars.values())]
+    if not panels:
+        return False
+    caption = "Bars are medians, and dots are rounds."
+    if any(panel.target is not None for panel in panels):
+        caption += " Dashed lines are targets."
+    caption = "\n".join([caption, *(textwrap.fill(line, 150) for line in conditions)])
+
+    rows = [panels[at : at + COLUMNS] for at in range(0, len(panels), COLUMNS)]
+    bars = [max(sum(map(bool, panel.bars.values())) for panel in row) for row in rows]
+    height_inches = 0.26 * sum(bars) + 1.05 * len(rows) + 0.5
+    picture = Figure(figsize=(10.5, height_inches), layout="constrained")
+    picture.get_layout_engine().set(h_pad=0.1, w_pad=0.1)
+    places = picture.add_gridspec(len(rows), COLUMNS, height_ratios=bars)
+    for at, panel in enumerate(panels):
+        draw_panel(picture.add_subplot(places[at]), panel, bars[at // COLUMNS])
+    picture.supxlabel(caption, fontsize=8, color=INK)
+    picture.savefig(file, dpi=100)
+    return True
