@@ -51,6 +51,27 @@ Status write_atomically(const std::filesystem::path& file, std::string_view text
   return fail(Errc::system, fmt::format("cannot write {}: {}", file.native(), error.message()));
 }
 
+Result<std::optional<NameClaim>> claim_name(const AgentSettings& settings, Node& node) {
+  if (settings.node_name.empty() != settings.etcd.endpoints.empty()) {
+    return fail(Errc::invalid_argument, "to register, the agent needs both etcd and node_name");
+  }
+  if (settings.node_name.empty()) return std::nullopt;
+  const auto log = [name = settings.node_name](const Status& status) {
+    if (status) {
+      spdlog::info("registered in etcd as {}", name);
+    } else {
+      spdlog::warn("cannot keep the name {}, and will go on trying: {}", name,
+                   status.error().message());
+    }
+  };
+  auto claim = Registry::open(settings.etcd).and_then([&](const Registry& registry) {
+    return registry.claim(node, settings.node_name, log);
+  });
+  if (!claim) return tl::unexpected(claim.error());
+  log({});
+  return std::move(*claim);
+}
+
 /// Scripts take this as the sign that the agent is ready.
 Status announce(const AgentSettings& settings, const Node& node, const Region& region) {
   const std::string text = fmt::format("address={}\nhandle={}\n", node.address().to_string(),
@@ -92,6 +113,9 @@ Status run_agent(const AgentSettings& settings) {
   const auto control = ControlServer::start(*node, settings.control_socket,
                                             [](auto request) { spdlog::warn("{}", request); });
   if (!control) return tl::unexpected(control.error());
+  // Last, so that whoever finds the name finds the region too.
+  const auto claim = claim_name(settings, *node);
+  if (!claim) return tl::unexpected(claim.error());
   if (auto announced = announce(settings, *node, *region); !announced) return announced;
 
   int signal = 0;

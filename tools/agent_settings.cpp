@@ -8,6 +8,8 @@
 #include <limits>
 #include <map>
 
+#include "etcd_settings.hpp"
+
 namespace stile::tools {
 namespace {
 
@@ -52,8 +54,11 @@ Status apply(const AgentSetting& setting, const std::filesystem::path& directory
   if (key == "rights") {
     return parse_rights(value).map([&](Rights rights) { settings.rights = rights; });
   }
+  if (key.starts_with("etcd")) return apply_etcd_setting(key, value, directory, settings.etcd);
   if (key == "name") {
     settings.name = value;
+  } else if (key == "node_name") {
+    settings.node_name = value;
   } else if (key == "region_file") {
     settings.region_file = directory / value;
   } else if (key == "control_socket") {
@@ -61,17 +66,18 @@ Status apply(const AgentSetting& setting, const std::filesystem::path& directory
   } else if (key == "announce_file") {
     settings.announce_file = directory / value;
   } else {
-    return fail(Errc::invalid_argument,
-                fmt::format("unknown key \"{}\"; the keys of [agent] are region_file, region_size, "
-                            "rights, name, control_socket and announce_file",
-                            key));
+    return fail(
+        Errc::invalid_argument,
+        fmt::format("unknown key \"{}\"; the keys of [agent] are region_file, region_size, "
+                    "rights, name, node_name, etcd, etcd_*, control_socket and announce_file",
+                    key));
   }
   return {};
 }
 
 Status apply(std::string key, const toml::node& value, const std::filesystem::path& directory,
              AgentSettings& settings) {
-  if (key == "region_size" && value.is_integer()) {
+  if ((key == "region_size" || key == "etcd_lease_s") && value.is_integer()) {
     return apply({key, std::to_string(value.as_integer()->get())}, directory, settings);
   }
   if (!value.is_string()) {
@@ -105,6 +111,11 @@ Status apply_file(const std::filesystem::path& file, AgentSettings& settings) {
 }
 
 Status apply_lane_flags(const AgentFlags& flags, std::vector<LaneConfig>& lanes) {
+  if (flags.host) {
+    const auto config = Config::on_host(*flags.host);
+    if (!config) return tl::unexpected(config.error());
+    lanes = config->lanes;
+  }
   if (!flags.listen.empty()) lanes.clear();
   for (const std::string& lane : flags.listen) {
     const bool fallback = lane.starts_with('+');

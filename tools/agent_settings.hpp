@@ -10,6 +10,7 @@
 #include "stile/config.hpp"
 #include "stile/error.hpp"
 #include "stile/region.hpp"
+#include "stile/registry.hpp"
 
 namespace stile::tools {
 
@@ -25,6 +26,8 @@ struct AgentSettings {
   std::string name = "region";
   std::filesystem::path control_socket = default_control_socket();
   std::filesystem::path announce_file;  ///< Empty: none.
+  std::string node_name;                ///< Empty: the agent does not register.
+  RegistryConfig etcd;
 };
 
 /// A key of the file's [agent] table and its value, which a flag can also give.
@@ -36,6 +39,7 @@ struct AgentSetting {
 struct AgentFlags {
   std::optional<std::string> config_file;
   std::vector<std::string> listen;
+  std::optional<std::string> host;
   std::vector<std::string> advertise;
   std::optional<std::string> key_file;
   bool insecure = false;

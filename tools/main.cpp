@@ -8,6 +8,8 @@
 
 #include "agent.hpp"
 #include "agent_settings.hpp"
+#include "etcd_settings.hpp"
+#include "show.hpp"
 #include "status.hpp"
 #include "stile/config.hpp"
 #include "stile/control.hpp"
@@ -30,6 +32,7 @@ struct Flags {
   std::string control_socket = default_control_socket();
   bool json = false;
   FaultFlags fault;
+  ShowFlags show;
 };
 
 const std::map<std::string, FaultAction> kActions = {
@@ -44,6 +47,9 @@ void add_node_flags(CLI::App& command, AgentFlags& flags) {
   command.add_option("--listen", flags.listen, "Lanes, in order; + marks a fallback")
       ->type_name("[+]HOST:PORT,")
       ->delimiter(',');
+  command.add_option("--host", flags.host, "Four lanes on this host, the first on this port")
+      ->type_name("HOST[:PORT]")
+      ->excludes("--listen");
   command.add_option("--advertise", flags.advertise, "What peers dial, if not --listen")
       ->type_name("HOST:PORT,")
       ->delimiter(',');
@@ -74,6 +80,26 @@ void add_region_flags(CLI::App& command, AgentFlags& flags) {
   add("name", "NAME", "What peers look the handle up by", defaults.name);
   add("control_socket", "FILE", "For stile status and stile fault", defaults.control_socket);
   add("announce_file", "FILE", "Gets the address and handle once the agent is ready", "");
+  add("node_name", "NAME", "What to register as in etcd", "");
+}
+
+void add_etcd_flags(CLI::App& command, std::vector<AgentSetting>& settings) {
+  for (const EtcdKey& each : kEtcdKeys) {
+    std::string flag = fmt::format("--{}", each.key);
+    std::ranges::replace(flag, '_', '-');
+    const auto record = [&](const std::string& value) { settings.push_back({each.key, value}); };
+    command.add_option_function<std::string>(flag, record, each.help)
+        ->type_name(each.type)
+        ->default_str(each.by_default);
+  }
+}
+
+void add_show_flags(CLI::App& command, ShowFlags& flags) {
+  command.add_option("peer", flags.peer, "HOST:PORT; with --etcd a name, or none to list them");
+  command.add_option("--key-file", flags.key_file, "The cluster key")->type_name("FILE");
+  command.add_flag("--json", flags.json, "Print JSON");
+  add_etcd_flags(command, flags.etcd);
+  command.remove_option(command.get_option("--etcd-lease-s"));
 }
 
 void add_fault_flags(CLI::App& command, FaultFlags& flags) {
@@ -102,6 +128,9 @@ void add_commands(CLI::App& app, Flags& flags) {
   CLI::App* agent = app.add_subcommand("agent", "Serve a region of shared memory to peers");
   add_node_flags(*agent, flags.agent);
   add_region_flags(*agent, flags.agent);
+  add_etcd_flags(*agent, flags.agent.agent);
+
+  add_show_flags(*app.add_subcommand("show", "Show a peer's lanes and regions"), flags.show);
 
   CLI::App* status = app.add_subcommand("status", "Show a running node's peers, lanes and queues");
   status->add_flag("--json", flags.json, "Print JSON");
@@ -148,6 +177,7 @@ Status run_fault(const ControlClient& node, const FaultFlags& flags) {
 Status run(std::string_view command, const Flags& flags) {
   if (command == "keygen") return ClusterKey::generate().save(flags.key_file);
   if (command == "agent") return settle(flags.agent).and_then(run_agent);
+  if (command == "show") return run_show(flags.show);
   const ControlClient node(flags.control_socket);
   return command == "status" ? print_status(node, flags.json) : run_fault(node, flags.fault);
 }

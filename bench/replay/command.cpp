@@ -22,6 +22,8 @@ namespace {
 using namespace replay;
 using Json = nlohmann::ordered_json;
 
+constexpr const char* kMachinesGroup = "Across machines";
+
 struct Files {
   std::string trace{};
   std::string faults{};
@@ -50,6 +52,30 @@ void add_files(CLI::App& command, Files& files) {
   command.add_option("--json", files.json, "Write the figures here")->type_name("FILE");
   command.add_option("--trains", files.trains, "Write each train's times and status here")
       ->type_name("OUT.csv");
+}
+
+// Returns the --etcd option.
+CLI::Option* add_rendezvous_flags(CLI::App& command, Rendezvous& rendezvous) {
+  RegistryConfig& config = rendezvous.etcd;
+  CLI::Option* etcd =
+      command.add_option("--etcd", config.endpoints, "Run one node, and meet the others here")
+          ->type_name("HOST:PORT,")
+          ->delimiter(',')
+          ->allow_extra_args(false)
+          ->group(kMachinesGroup);
+  const auto add = [&](const char* flag, auto& value, const char* type, const char* help) {
+    return command.add_option(flag, value, help)
+        ->type_name(type)
+        ->needs(etcd)
+        ->group(kMachinesGroup);
+  };
+  add("--lanes", rendezvous.lanes, "HOST[:PORT]", "Ours, or a whole address (default: hostname)");
+  add("--etcd-prefix", config.prefix, "TEXT", "Runs at the same time need different ones")
+      ->capture_default_str();
+  add("--etcd-ca-file", config.ca_file, "FILE", "For https: who signed etcd's certificate");
+  add("--etcd-cert-file", config.cert_file, "FILE", "For https: our certificate");
+  add("--etcd-key-file", config.key_file, "FILE", "For https: its key");
+  return etcd;
 }
 
 // Opens its files at once, so that a wrong path does not cost a whole run.
@@ -83,7 +109,7 @@ NodeId node_from_launcher() {
     if (error == std::errc() && end == text.end()) return node;
     throw std::runtime_error(fmt::format("{} is \"{}\", not a node number", variable, text));
   }
-  throw std::runtime_error("--peers needs --node, SLURM_PROCID or OMPI_COMM_WORLD_RANK");
+  throw std::runtime_error("which node is this? Give --node, SLURM_PROCID or OMPI_COMM_WORLD_RANK");
 }
 
 void run_replay(const Plan& plan, const Machines& machines, const Config& settings,
@@ -154,31 +180,32 @@ void add_replay_flags(CLI::App& command, Options& options, Config& settings) {
   command.add_option("--threads", settings.io_threads, "I/O threads a node; 0 lets Stile choose");
 }
 
-CLI::Option* add_machine_flags(CLI::App& command, Machines& machines, Config& settings) {
-  const std::string group = "Across machines";
+void only_across_machines(const CLI::App& command, CLI::Option* option) {
+  option->group(kMachinesGroup)->check([&command](const std::string& /*value*/) {
+    return command.count("--peers") + command.count("--etcd") > 0 ? "" : "needs --peers or --etcd";
+  });
+}
+
+void add_machine_flags(CLI::App& command, Machines& machines, Config& settings) {
   CLI::Option* peers =
       command.add_option("--peers", machines.peers_file, "Run one node; a line has an address")
           ->type_name("FILE")
-          ->group(group);
-  command
-      .add_option("--node", machines.node,
-                  "Which one (default: OMPI_COMM_WORLD_RANK or SLURM_PROCID)")
-      ->needs(peers)
-      ->group(group);
+          ->group(kMachinesGroup);
+  CLI::Option* etcd = add_rendezvous_flags(command, machines.rendezvous)->excludes(peers);
+  only_across_machines(
+      command, command.add_option("--node", machines.node,
+                                  "Which one (default: OMPI_COMM_WORLD_RANK or SLURM_PROCID)"));
   command.add_option("--key", machines.key_file, "The cluster key, from `stile keygen`")
       ->type_name("FILE")
-      ->group(group);
+      ->group(kMachinesGroup);
   command.add_flag("--insecure", settings.insecure, "Go beyond loopback without a key")
-      ->group(group);
-  command
-      .add_flag("--plain-sockets", machines.plain_sockets,
-                "The comparison: no Stile, one TCP connection a pair, and no key")
-      ->needs(peers)
-      ->group(group);
+      ->group(kMachinesGroup);
+  only_across_machines(
+      command, command.add_flag("--plain-sockets", machines.plain_sockets,
+                                "The comparison: no Stile, one TCP connection a pair, and no key"));
   command.add_option("--rtt-us", machines.rtt_us, "Add this round trip, by way of a relay")
       ->check(CLI::Range(0, 1'000'000))
-      ->excludes(peers);
-  return peers;
+      ->excludes(peers, etcd);
 }
 
 Placement place(const Machines& machines, const Config& settings, NodeId nodes) {
@@ -186,20 +213,26 @@ Placement place(const Machines& machines, const Config& settings, NodeId nodes) 
   if (!machines.key_file.empty()) {
     placement.settings.key = or_throw(ClusterKey::load(machines.key_file));
   }
-  if (machines.peers_file.empty()) {
+  if (!machines.are_many()) {
     return on_one_machine(nodes, placement.settings, std::chrono::microseconds(machines.rtt_us));
   }
 
+  const NodeId self = machines.node ? *machines.node : node_from_launcher();
+  if (self >= nodes) {
+    throw std::runtime_error(
+        fmt::format("this is node {}, but the trace has nodes 0 to {}", self, nodes - 1));
+  }
+  placement.only_node = self;
+  if (machines.peers_file.empty()) {
+    placement.settings.insecure |= machines.plain_sockets;  // The run itself has no key either.
+    placement.addresses = meet(machines.rendezvous, placement.settings, self, nodes);
+    return placement;
+  }
   std::ifstream peers = open_input(machines.peers_file);
   placement.addresses = read_peers(peers, machines.peers_file);
   if (placement.addresses.size() < nodes) {
     throw std::runtime_error(fmt::format("the trace has {} nodes, but {} has only {} addresses",
                                          nodes, machines.peers_file, placement.addresses.size()));
-  }
-  placement.only_node = machines.node ? *machines.node : node_from_launcher();
-  if (*placement.only_node >= nodes) {
-    throw std::runtime_error(fmt::format("this is node {}, but the trace has nodes 0 to {}",
-                                         *placement.only_node, nodes - 1));
   }
   return placement;
 }

@@ -6,6 +6,7 @@
 
 #include "bench/replay/placement.hpp"
 #include "bench/replay/plan.hpp"
+#include "bench/replay/rendezvous.hpp"
 #include "stile/config.hpp"
 
 namespace CLI {
@@ -23,15 +24,22 @@ void add_replay_flags(CLI::App& command, replay::Options& options, Config& setti
 
 /// What makes a replay one node of many, or sets the nodes of one machine apart.
 struct Machines {
-  std::string peers_file;  ///< Empty: every node runs here.
+  std::string peers_file;
+  replay::Rendezvous rendezvous;  ///< In place of that file.
   std::optional<replay::NodeId> node;
   std::string key_file;
   bool plain_sockets = false;
   unsigned rtt_us = 0;
+
+  /// Otherwise every node runs here.
+  [[nodiscard]] bool are_many() const {
+    return !peers_file.empty() || !rendezvous.etcd.endpoints.empty();
+  }
 };
 
-/// Returns the --peers option.
-CLI::Option* add_machine_flags(CLI::App& command, Machines& machines, Config& settings);
+void add_machine_flags(CLI::App& command, Machines& machines, Config& settings);
+/// Refuses the option unless --peers or --etcd is given too.
+void only_across_machines(const CLI::App& command, CLI::Option* option);
 
 [[nodiscard]] replay::Placement place(const Machines& machines, const Config& settings,
                                       replay::NodeId nodes);

@@ -59,7 +59,7 @@ void run_scenario(const Scenario& chosen, const Arguments& arguments) {
   });
   if (variants.empty()) throw std::runtime_error("--only names none of the scenario's runs");
   if (!arguments.directory.empty()) return write_workloads(variants, arguments.directory);
-  if (!arguments.machines.peers_file.empty()) return run_one_node(variants, arguments);
+  if (arguments.machines.are_many()) return run_one_node(variants, arguments);
 
   std::ofstream json_out;
   if (!arguments.json_file.empty()) json_out = open_output(arguments.json_file);
@@ -106,11 +106,11 @@ void add_scenario(CLI::App& parent, const Scenario& chosen) {
       .add_option("--write", arguments->directory,
                   "Run nothing, and write the traces and faults here for `replay`")
       ->type_name("DIR");
-  CLI::Option* peers = add_machine_flags(command, arguments->machines, arguments->settings);
-  command.add_option("--variant", arguments->variant, "Which of the scenario's replays")
-      ->capture_default_str()
-      ->needs(peers)
-      ->group(peers->get_group());
+  add_machine_flags(command, arguments->machines, arguments->settings);
+  only_across_machines(
+      command,
+      command.add_option("--variant", arguments->variant, "Which of the scenario's replays")
+          ->capture_default_str());
   command.callback([&chosen, arguments] { run_scenario(chosen, *arguments); });
 }
 

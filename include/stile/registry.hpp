@@ -46,7 +46,7 @@ struct RegistryConfig {
 class NameClaim {
  public:
   /// Told, on that thread, whenever status() changes from one code to another.
-  /// It must not release or destroy the claim.
+  /// It must not throw, nor release or destroy the claim.
   using OnChange = std::function<void(const Status& status)>;
 
   explicit NameClaim(std::unique_ptr<registry::Keeper> keeper);

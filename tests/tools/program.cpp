@@ -56,6 +56,12 @@ std::string Program::read_line() {
   return line;
 }
 
+std::string Program::errors() const {
+  // Opened afresh, since our descriptor shares its position with the program's.
+  const std::string path = "/proc/self/fd/" + std::to_string(err_.get());
+  return read_to_end(values::File(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+}
+
 void Program::signal(int number) const {
   if (pid_ > 0) ::kill(pid_, number);
 }

@@ -1,0 +1,51 @@
+#include "etcd_settings.hpp"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <sstream>
+
+namespace stile::tools {
+namespace {
+
+Result<std::chrono::seconds> parse_seconds(std::string_view text) {
+  std::uint32_t count = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
+  if (error == std::errc{} && end == text.end()) return std::chrono::seconds(count);
+  return fail(Errc::invalid_argument, fmt::format("bad lease \"{}\": expected seconds", text));
+}
+
+std::vector<std::string> split_at_commas(const std::string& text) {
+  std::vector<std::string> parts;
+  std::istringstream in(text);
+  for (std::string part; std::getline(in, part, ',');) parts.push_back(part);
+  return parts;
+}
+
+}  // namespace
+
+Status apply_etcd_setting(const std::string& key, const std::string& value,
+                          const std::filesystem::path& directory, RegistryConfig& config) {
+  if (key == "etcd_lease_s") {
+    return parse_seconds(value).map([&](std::chrono::seconds lease) { config.lease = lease; });
+  }
+  if (key == "etcd") {
+    config.endpoints = split_at_commas(value);
+  } else if (key == "etcd_prefix") {
+    config.prefix = value;
+  } else if (key == "etcd_ca_file") {
+    config.ca_file = directory / value;
+  } else if (key == "etcd_cert_file") {
+    config.cert_file = directory / value;
+  } else if (key == "etcd_key_file") {
+    config.key_file = directory / value;
+  } else {
+    std::string known;
+    for (const EtcdKey& each : kEtcdKeys) (known += ' ') += each.key;
+    return fail(Errc::invalid_argument,
+                fmt::format("unknown key \"{}\"; the keys for etcd are:{}", key, known));
+  }
+  return {};
+}
+
+}  // namespace stile::tools
