@@ -6,3 +6,10 @@ add_test(NAME examples.HandoffDeliversTheWholeBlock COMMAND handoff)
 add_test(NAME examples.TheReadmeShowsHandoffAsItIs
   COMMAND ${CMAKE_COMMAND} -DDOCUMENT=${PROJECT_SOURCE_DIR}/README.md
           -DEXAMPLE=${CMAKE_CURRENT_SOURCE_DIR}/handoff.cpp -P ${CMAKE_CURRENT_SOURCE_DIR}/check_copy.cmake)
+
+if(TARGET stile_c)
+  add_executable(handoff_c handoff.c)
+  set_target_properties(handoff_c PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_link_libraries(handoff_c PRIVATE stile::stile)
+  add_test(NAME examples.HandoffInCDeliversTheWholeBlock COMMAND handoff_c)
+endif()

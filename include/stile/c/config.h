@@ -1,0 +1,67 @@
+// A node's settings, and the key of its cluster.
+#pragma once
+
+#include "stile/c/status.h"
+
+STILE_BEGIN_C
+
+/// The secret that the nodes of one cluster share. It never crosses the network.
+typedef struct stile_cluster_key {
+  uint8_t bytes[32];
+} stile_cluster_key;
+
+stile_status stile_cluster_key_generate(stile_cluster_key* key);
+/// Reads a file of 64 hexadecimal digits, as `stile keygen` writes.
+stile_status stile_cluster_key_load(const char* file, stile_cluster_key* key);
+/// Creates the file, readable by its owner alone. Never overwrites one.
+stile_status stile_cluster_key_save(const stile_cluster_key* key, const char* file);
+
+/// Read once, by stile_node_start(), which is also what judges the values.
+typedef struct stile_config stile_config;
+
+/// The defaults: three fabric lanes and a fallback, on loopback, without a key.
+stile_status stile_config_new(stile_config** config);
+/// The defaults, with all four lanes on "host" or "host:port". The first lane gets the
+/// port and the rest get free ones, which peers learn from stile_node_resolve().
+stile_status stile_config_on_host(const char* host_port, stile_config** config);
+/// Reads TOML (docs/agent.md lists the keys). A relative `key_file` is taken from
+/// `directory`, or from the working directory if that is NULL.
+stile_status stile_config_parse(const char* toml, const char* directory, stile_config** config);
+stile_status stile_config_load(const char* file, stile_config** config);
+void stile_config_free(stile_config* config);
+
+typedef struct stile_lane_config {
+  const char* listen;     ///< "host:port"; port 0 picks a free one.
+  const char* advertise;  ///< What peers should dial, or NULL for `listen`.
+  bool fallback;
+} stile_lane_config;
+
+/// Replaces all the lanes. Our lane i talks to the peer's lane i.
+stile_status stile_config_set_lanes(stile_config* config, const stile_lane_config* lanes,
+                                    size_t count);
+
+/// NULL removes the key.
+stile_status stile_config_set_key(stile_config* config, const stile_cluster_key* key);
+
+/// Allows listening beyond loopback without a key.
+stile_status stile_config_set_insecure(stile_config* config, bool insecure);
+
+/// Threads that move bytes; 0 chooses.
+stile_status stile_config_set_io_threads(stile_config* config, unsigned threads);
+
+/// How long an I/O thread keeps looking for work before it sleeps.
+stile_status stile_config_set_busy_poll(stile_config* config, int64_t duration_us);
+
+/// Whether large puts are copied into the kernel, or their pages lent to it.
+typedef int stile_zero_copy;
+enum { STILE_ZERO_COPY_AUTOMATIC, STILE_ZERO_COPY_NEVER, STILE_ZERO_COPY_ALWAYS };
+stile_status stile_config_set_zero_copy(stile_config* config, stile_zero_copy when);
+
+/// Operations that one endpoint may have outstanding before it says STILE_TRY_AGAIN.
+stile_status stile_config_set_queue_depth(stile_config* config, size_t operations);
+
+/// Beyond this many connections the node closes idle ones. 0 is three quarters of
+/// the process's limit on descriptors.
+stile_status stile_config_set_max_connections(stile_config* config, size_t connections);
+
+STILE_END_C

@@ -1,0 +1,53 @@
+// A node: the agent that serves this process's memory, and the source of endpoints.
+#pragma once
+
+#include "stile/c/completion.h"
+#include "stile/c/config.h"
+#include "stile/c/doorbell.h"
+#include "stile/c/endpoint.h"
+#include "stile/c/fault.h"
+#include "stile/c/region.h"
+#include "stile/c/snapshot.h"
+#include "stile/c/status.h"
+
+STILE_BEGIN_C
+
+/// Its own threads apply what peers send; the application takes no part. It does
+/// not survive fork().
+typedef struct stile_node stile_node;
+
+/// Listens on every lane and starts the I/O threads. A NULL `config` means the defaults.
+stile_status stile_node_start(const stile_config* config, stile_node** node);
+
+/// Closes its endpoints and stops all access to its regions. Each of those must still
+/// be freed, before this or after.
+void stile_node_free(stile_node* node);
+
+/// What peers pass to stile_node_connect(). The text lives as long as the node.
+const char* stile_node_address(const stile_node* node);
+
+/// Opens `memory` to whoever learns the region's handle. The memory, and `doorbell`
+/// unless it is NULL, must stay valid until the region is revoked.
+stile_status stile_node_register(stile_node* node, void* memory, size_t size_bytes,
+                                 stile_rights rights, stile_doorbell* doorbell,
+                                 stile_region** region);
+
+/// Returns at once; lanes connect when there is work for them. Every call makes a
+/// new endpoint. Its completions go to `queue`, or to the node's own if that is NULL.
+stile_status stile_node_connect(stile_node* node, const char* peer, const stile_queue* queue,
+                                stile_endpoint** endpoint);
+
+/// The node's own queue, which is freed with it.
+const stile_queue* stile_node_queue(const stile_node* node);
+
+/// Posts a short text, usually a region's handle, for every admitted peer to look up.
+/// An empty value withdraws the name. All entries share 16 KiB.
+stile_status stile_node_publish(stile_node* node, const char* name, const char* value);
+
+/// The fault is in force when this returns.
+stile_status stile_node_inject(stile_node* node, const stile_fault* fault);
+stile_status stile_node_clear_faults(stile_node* node);
+
+stile_status stile_node_snapshot(const stile_node* node, stile_snapshot** snapshot);
+
+STILE_END_C

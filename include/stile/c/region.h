@@ -1,0 +1,54 @@
+// Memory that peers may use, and the handles by which they name it.
+#pragma once
+
+#include "stile/c/status.h"
+
+STILE_BEGIN_C
+
+typedef unsigned stile_rights;
+enum {
+  STILE_RIGHTS_READ = 1,    ///< get
+  STILE_RIGHTS_WRITE = 2,   ///< put
+  STILE_RIGHTS_ATOMIC = 4,  ///< every atomic, the fetching ones too
+  STILE_RIGHTS_ALL = 7,
+};
+
+/// One byte of a peer's memory.
+typedef struct stile_remote {
+  uint64_t key;
+  uint64_t offset;
+} stile_remote;
+
+/// What a peer needs in order to use a region. As text: "9f3c2a7be01d4c55:2097152:rwa".
+/// The size and rights are for the peer's information; only the target enforces them.
+typedef struct stile_handle {
+  uint64_t key;  ///< Whoever knows it has the region's rights.
+  uint64_t size_bytes;
+  stile_rights rights;
+} stile_handle;
+
+stile_remote stile_handle_at(stile_handle handle, uint64_t offset);
+stile_status stile_handle_parse(const char* text, stile_handle* handle);
+/// Free the text with stile_text_free().
+stile_status stile_handle_format(stile_handle handle, char** text);
+
+/// A registration of the caller's own memory, from stile_node_register().
+typedef struct stile_region stile_region;
+
+stile_handle stile_region_handle(const stile_region* region);
+/// Its size is in the handle.
+void* stile_region_memory(const stile_region* region);
+
+/// Sleeps until remote atomics have brought the 64-bit counter at `offset` to `value`
+/// or above, or STILE_TIMED_OUT. Revoking the region ends the wait with STILE_CLOSED.
+stile_status stile_region_wait_until(const stile_region* region, uint64_t offset, uint64_t value,
+                                     int64_t timeout_ns);
+
+/// Once this returns, the memory is never touched under this key again. It waits
+/// for copies that are under way, never for the network.
+void stile_region_revoke(stile_region* region);
+
+/// Revokes it first. The memory stays the caller's.
+void stile_region_free(stile_region* region);
+
+STILE_END_C

@@ -1,0 +1,71 @@
+// What a node is doing. stile/snapshot.hpp explains each counter and field.
+#pragma once
+
+#include "stile/c/status.h"
+
+STILE_BEGIN_C
+
+/// A total that only grows. They go by name so that new ones change no layout.
+typedef struct stile_counter {
+  const char* name;
+  uint64_t value;
+} stile_counter;
+
+typedef int stile_lane_state;
+enum {
+  STILE_LANE_IDLE,        ///< Not connected, and nothing says that it could not be.
+  STILE_LANE_CONNECTING,  ///< Dialled, and not yet welcomed.
+  STILE_LANE_UP,
+  STILE_LANE_SILENT,  ///< Connected but not delivering. Its work has moved to other lanes.
+  STILE_LANE_DOWN,    ///< Its last connection, or attempt at one, failed.
+};
+
+/// Such as "silent". The text is static.
+const char* stile_lane_state_name(stile_lane_state state);
+
+typedef struct stile_lane_snapshot {
+  stile_lane_state state;
+  bool fallback;
+  uint32_t generation;
+  uint64_t unacknowledged_operations;
+  uint64_t sent_bytes;
+  const char* last_error;  ///< Why its last connection ended; empty if none has.
+} stile_lane_snapshot;
+
+typedef struct stile_endpoint_snapshot {
+  const char* peer;
+  uint64_t queued_operations;
+  uint64_t unacknowledged_operations;
+  stile_status error;
+  const char* error_message;  ///< Empty while `error` is STILE_OK.
+  const stile_lane_snapshot* lanes;
+  size_t lane_count;
+} stile_endpoint_snapshot;
+
+/// A peer's endpoint, as its target sees it.
+typedef struct stile_origin_snapshot {
+  const char* peer;  ///< The first lane of its node's address.
+  uint64_t connections;
+  uint64_t held_operations;
+  uint64_t kept_results;
+} stile_origin_snapshot;
+
+/// From stile_node_snapshot(). It owns all that it points to, and may outlive the node.
+typedef struct stile_snapshot {
+  const stile_counter* counters;
+  size_t counter_count;
+  const stile_endpoint_snapshot* endpoints;
+  size_t endpoint_count;
+  const stile_origin_snapshot* origins;
+  size_t origin_count;
+  uint64_t regions;
+  unsigned io_threads;
+} stile_snapshot;
+
+/// Finds a counter, such as "reissued_bytes", or says STILE_NOT_FOUND.
+stile_status stile_snapshot_counter(const stile_snapshot* snapshot, const char* name,
+                                    uint64_t* value);
+
+void stile_snapshot_free(stile_snapshot* snapshot);
+
+STILE_END_C

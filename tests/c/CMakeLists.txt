@@ -1,0 +1,28 @@
+# The C API's tests are written in C, with cmocka.
+if(NOT TARGET stile_c)
+  return()
+endif()
+pkg_check_modules(cmocka REQUIRED IMPORTED_TARGET cmocka)
+
+add_library(c_test_support OBJECT support.c)
+target_compile_definitions(c_test_support PUBLIC _GNU_SOURCE)
+target_compile_options(c_test_support PUBLIC $<$<COMPILE_LANGUAGE:C>:-Wpedantic -Wstrict-prototypes>)
+target_link_libraries(c_test_support PUBLIC stile::stile PkgConfig::cmocka)
+
+# Each file is a program, and each TEST(name) in it a test.
+add_custom_target(c_tests)
+file(GLOB files CONFIGURE_DEPENDS *_test.c)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
+foreach(file IN LISTS files)
+  cmake_path(GET file STEM program)
+  add_executable(c_${program} ${file})
+  set_target_properties(c_${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_link_libraries(c_${program} PRIVATE c_test_support)
+  add_dependencies(c_tests c_${program})
+  file(STRINGS ${file} tests REGEX "^TEST\\(")
+  list(TRANSFORM tests REPLACE "^TEST\\((.*)\\).*" "\\1")
+  foreach(test IN LISTS tests)
+    add_test(NAME c.${test} COMMAND c_${program} ${test})
+    set_tests_properties(c.${test} PROPERTIES TIMEOUT 180)
+  endforeach()
+endforeach()
