@@ -3,6 +3,10 @@ project(stile VERSION 0.1.0 LANGUAGES C CXX
   DESCRIPTION "One-sided remote writes and atomics over lanes that fail")
 
 include(CMakeDependentOption)
+# Debian searches this directory under /usr/local too, so one build serves both prefixes.
+if(PROJECT_IS_TOP_LEVEL AND CMAKE_LIBRARY_ARCHITECTURE)
+  set(CMAKE_INSTALL_LIBDIR lib/${CMAKE_LIBRARY_ARCHITECTURE} CACHE STRING "Where libraries go")
+endif()
 include(GNUInstallDirs)
 
 # With all of these off, only the library's own dependencies are needed.
@@ -39,6 +43,7 @@ find_package(PkgConfig REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
+find_package(tl-expected REQUIRED)
 find_package(tomlplusplus REQUIRED)
 pkg_check_modules(curl REQUIRED IMPORTED_TARGET libcurl)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)

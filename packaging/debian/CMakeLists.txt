@@ -1,0 +1,35 @@
+# The .deb is what `cmake --install` gives, and the agent as a service. The service's
+# files have fixed places, so no other installation gets them.
+set(service COMPONENT service EXCLUDE_FROM_ALL)
+install(FILES stile-agent.service DESTINATION /lib/systemd/system ${service})
+install(FILES agent.toml DESTINATION /etc/stile ${service})
+set(CPACK_INSTALL_CMAKE_PROJECTS
+  ${PROJECT_BINARY_DIR} stile ALL /
+  ${PROJECT_BINARY_DIR} stile service /)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_SOURCE_GENERATOR "")
+set(CPACK_VERBATIM_VARIABLES ON)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_INSTALL_DEFAULT_DIRECTORY_PERMISSIONS  # Whatever the umask is.
+  OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
+set(CPACK_PACKAGE_CONTACT "Stile's maintainers <maintainers@stile.example>")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "\
+Stile carries puts, gets and atomics into a peer's memory over several TCP
+lanes, with fences that keep them in order while lanes stall, die and are
+replaced. This package has the library with its C and C++ headers, the stile
+command, and a systemd unit for the agent.")
+
+# dpkg-shlibdeps finds the libraries. It cannot know what headers and scripts need.
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, libexpected-dev")
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS_POLICY ">=")
+
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA conffiles postinst postrm prerm triggers)
+list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+
+include(CPack)

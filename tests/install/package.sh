@@ -1,0 +1,52 @@
+#!/usr/bin/env bash
+# Makes the .deb and unpacks it into a scratch directory. It installs nothing.
+# shellcheck source=tests/install/checks.sh
+. "$(dirname "$0")/checks.sh"
+
+cpack --config "$build/CPackConfig.cmake" -B made >/dev/null
+deb=made/stile_${VERSION}_$(dpkg --print-architecture).deb
+dpkg-deb --raw-extract "$deb" root
+listing=$(dpkg-deb --contents "$deb")
+libdir=usr/${LIBDIR:?}
+unit=root/lib/systemd/system/stile-agent.service
+
+for file in usr/bin/stile usr/include/{stile.h,stile/stile.h,stile/stile.hpp} \
+  "$libdir"/libstile.so{,."${VERSION%.*}",."$VERSION"} "$libdir/pkgconfig/stile.pc" \
+  "$libdir/cmake/stile/stile-config.cmake" usr/share/doc/stile/docs/install.md; do
+  [[ -e root/$file ]] || fail "there is no /$file"
+done
+diff -r "$source/include" root/usr/include
+if grep -v ' root/root ' <<<"$listing"; then fail "root does not own those"; fi
+if grep -E '^[-d](....w|.......w)' <<<"$listing"; then fail "others can write to those"; fi
+if readelf --dynamic root/usr/bin/stile "root/$libdir/libstile.so" | grep PATH; then
+  fail "a search path from the build is left"
+fi
+
+depends=$(dpkg-deb --field "$deb" Depends)
+for package in 'libc6 \(>=' 'libstdc\+\+6 \(>=' libsodium libexpected-dev adduser; do
+  has "(^|, )$package" "$depends"
+done
+has "^libstile ${VERSION%.*} stile" "$(<root/DEBIAN/shlibs)"
+has '^/etc/stile/agent.toml$' "$(<root/DEBIAN/conffiles)"
+[[ -x root/DEBIAN/postinst && -x root/DEBIAN/prerm && -x root/DEBIAN/postrm ]] ||
+  fail "a script cannot be run"
+
+# It only warns of a setting that it does not know, so any word from it is a failure.
+sed "s|^ExecStart=|&$scratch/root|" "$unit" >stile-agent.service
+complaints=$(systemd-analyze verify ./stile-agent.service 2>&1) || fail "$complaints"
+if grep stile <<<"$complaints"; then fail "systemd does not like the unit"; fi
+
+# The unit's own command line and the sample configuration, moved to free ports and to here.
+sed -i -e 's/:7000"/:0"/' -e "s|\"/dev/shm/|\"$scratch/|" -e "s|\"/run/stile/|\"$scratch/|" \
+  root/etc/stile/agent.toml
+read -ra command < <(sed -n '/^ExecStart=/{s/^[^=]*=/ /; s| /| root/|gp}' "$unit")
+has cluster.key "$(timeout 60 "${command[@]}" 2>&1)"
+root/usr/bin/stile keygen root/etc/stile/cluster.key
+coproc agent { exec timeout 60 "${command[@]}"; }
+agent_pid=$!
+read -r address <&"${agent[0]}"
+status=$(root/usr/bin/stile status --json --control-socket control)
+kill "$agent_pid"
+wait "$agent_pid"
+has '^address=127.0.0.1:.*,\+127.0.0.4:' "$address"
+[[ $status == *"${address#address=}"* ]] || fail "the control socket is not this agent's"
