@@ -106,6 +106,9 @@ class Endpoint {
   /// accepted even after an error, as the way to learn that buffers are free.
   [[nodiscard]] Status flush(Tag tag);
 
+  /// A get of nothing, which needs no region: it completes once the peer has answered it.
+  [[nodiscard]] Status ping(Tag tag);
+
   /// Cancels whatever is outstanding, clears the error and starts afresh with
   /// whichever process has the peer's address now. New operations may follow at
   /// once. Once the reset has completed with ok (or anything after it has),

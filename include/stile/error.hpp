@@ -1,6 +1,7 @@
 // Errors are values. Nothing in Stile throws, except when memory runs out.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -30,6 +31,7 @@ enum class Errc : std::uint8_t {
   peer_failed,     ///< No lane has worked for two seconds.
   peer_restarted,  ///< The peer's address now belongs to a process that does not know us.
 };
+inline constexpr std::size_t kErrorCodes = static_cast<std::size_t>(Errc::peer_restarted) + 1;
 
 /// The enumerator's own name, such as "peer_failed".
 [[nodiscard]] std::string_view name(Errc code);

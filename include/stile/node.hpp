@@ -16,6 +16,7 @@
 #include "stile/endpoint.hpp"
 #include "stile/error.hpp"
 #include "stile/fault.hpp"
+#include "stile/lane_watch.hpp"
 #include "stile/region.hpp"
 #include "stile/snapshot.hpp"
 
@@ -83,6 +84,9 @@ class Node {
   void clear_faults();
 
   [[nodiscard]] Snapshot snapshot() const;
+
+  /// Every change in a lane from now on; the routine ones only if asked for.
+  [[nodiscard]] LaneWatch watch_lanes(bool routine = false);
 
  private:
   explicit Node(std::unique_ptr<node::Agent> agent);

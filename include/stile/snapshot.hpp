@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -10,6 +11,7 @@
 
 #include "stile/address.hpp"
 #include "stile/error.hpp"
+#include "stile/lane_watch.hpp"
 
 namespace stile {
 
@@ -31,7 +33,8 @@ struct Counters {
   std::uint64_t applied_bytes = 0;
   std::uint64_t staged_bytes = 0;  ///< Arrived ahead of their fence, and were copied aside.
   std::uint64_t duplicates_dropped = 0;
-  std::uint64_t connections_refused = 0;  ///< A bad handshake, frame or seal.
+  std::uint64_t connections_refused = 0;  ///< A bad handshake or frame.
+  std::uint64_t seals_broken = 0;         ///< Lent pages that had changed by the time they arrived.
 
   /// Frames sent, in either role, that were neither operations nor their results.
   std::uint64_t control_frames = 0;
@@ -60,10 +63,24 @@ inline constexpr auto kCounterFields = std::to_array<CounterField>({
     {"staged_bytes", &Counters::staged_bytes},
     {"duplicates_dropped", &Counters::duplicates_dropped},
     {"connections_refused", &Counters::connections_refused},
+    {"seals_broken", &Counters::seals_broken},
     {"control_frames", &Counters::control_frames},
 });
 static_assert(sizeof(Counters) == kCounterFields.size() * sizeof(std::uint64_t),
               "every counter needs its row in kCounterFields");
+
+struct WaitHistogram {
+  static constexpr auto kBoundsUs =
+      std::to_array<std::uint32_t>({10, 25, 50, 100, 250, 500, 1'000, 2'500, 5'000, 10'000, 25'000,
+                                    50'000, 100'000, 250'000, 500'000, 1'000'000, 2'500'000});
+
+  /// Each wait is counted once: under the first bound that it does not exceed, or last.
+  std::array<std::uint64_t, kBoundsUs.size() + 1> counts{};
+  std::chrono::duration<double> total{};
+
+  void record(std::chrono::nanoseconds wait, std::uint64_t times);
+  WaitHistogram& operator+=(const WaitHistogram& other);
+};
 
 enum class LaneState : std::uint8_t {
   idle,        ///< Not connected, and nothing says that it could not be.
@@ -85,6 +102,7 @@ struct LaneSnapshot {
 };
 
 struct EndpointSnapshot {
+  std::uint64_t id = 0;  ///< No other endpoint of this node has had it.
   Address peer;
   /// Waiting in the endpoint's queue, and sent but not yet acknowledged. Large
   /// puts and gets count once for each 64 KiB piece.
@@ -92,14 +110,32 @@ struct EndpointSnapshot {
   std::uint64_t unacknowledged_operations = 0;
   std::optional<Error> error;
   std::vector<LaneSnapshot> lanes;
+  /// For each fence and release that succeeded: from when an I/O thread took it
+  /// until all that was issued before it was known to be applied.
+  WaitHistogram fence_waits;
+};
+
+struct InboundLaneSnapshot {
+  LaneState state = LaneState::idle;  ///< Idle, up or down: a target cannot see the others.
+  std::uint32_t generation = 0;
+  std::uint64_t received_bytes = 0;  ///< Frames and their payload, over all generations.
 };
 
 /// A peer's endpoint, as its target sees it.
 struct OriginSnapshot {
-  SocketAddress peer;  ///< The first lane of its node's address.
+  std::uint64_t id = 0;  ///< No other origin at this node has had it.
+  SocketAddress peer;    ///< The first lane of its node's address.
   std::uint64_t connections = 0;
   std::uint64_t held_operations = 0;  ///< Waiting for their fence.
   std::uint64_t kept_results = 0;     ///< Fetched values that the origin has not confirmed.
+  std::vector<InboundLaneSnapshot> lanes;
+};
+
+/// One lane, over all the endpoints and origins that there have been.
+struct LaneTotals {
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t received_bytes = 0;
+  std::array<std::uint64_t, kLaneEvents> changes{};  ///< By LaneEvent.
 };
 
 struct Snapshot {
@@ -108,6 +144,13 @@ struct Snapshot {
   std::vector<OriginSnapshot> origins;
   std::uint64_t regions = 0;
   unsigned io_threads = 0;
+  std::chrono::system_clock::time_point started_at;
+
+  // Like the counters, these only grow.
+  std::vector<LaneTotals> lanes;  ///< As many as the node has, or any peer that it has used.
+  WaitHistogram fence_waits;
+  /// By Errc: the errors that have stuck to an endpoint, other than by reset() or close().
+  std::array<std::uint64_t, kErrorCodes> endpoint_errors{};
 };
 
 }  // namespace stile

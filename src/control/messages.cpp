@@ -29,7 +29,8 @@ Json encode_lane(const LaneSnapshot& lane) {
 Json encode_endpoint(const EndpointSnapshot& endpoint) {
   Json lanes = Json::array();
   for (const LaneSnapshot& lane : endpoint.lanes) lanes.push_back(encode_lane(lane));
-  return {{"peer", endpoint.peer.to_string()},
+  return {{"id", endpoint.id},
+          {"peer", endpoint.peer.to_string()},
           {"queued_operations", endpoint.queued_operations},
           {"unacknowledged_operations", endpoint.unacknowledged_operations},
           {"error", endpoint.error ? encode_error(*endpoint.error) : Json()},
@@ -37,10 +38,28 @@ Json encode_endpoint(const EndpointSnapshot& endpoint) {
 }
 
 Json encode_origin(const OriginSnapshot& origin) {
-  return {{"peer", origin.peer.to_string()},
+  Json lanes = Json::array();
+  for (const InboundLaneSnapshot& lane : origin.lanes) {
+    lanes.push_back({{"state", name(lane.state)},
+                     {"generation", lane.generation},
+                     {"received_bytes", lane.received_bytes}});
+  }
+  return {{"id", origin.id},
+          {"peer", origin.peer.to_string()},
           {"connections", origin.connections},
           {"held_operations", origin.held_operations},
-          {"kept_results", origin.kept_results}};
+          {"kept_results", origin.kept_results},
+          {"lanes", std::move(lanes)}};
+}
+
+Json encode_totals(const LaneTotals& lane) {
+  Json changes = Json::object();
+  for (std::size_t event = 0; event < kLaneEvents; ++event) {
+    changes[std::string(name(static_cast<LaneEvent>(event)))] = lane.changes[event];
+  }
+  return {{"sent_bytes", lane.sent_bytes},
+          {"received_bytes", lane.received_bytes},
+          {"changes", std::move(changes)}};
 }
 
 template <typename Enum>
@@ -88,6 +107,17 @@ Json encode_status(const Address& address, const Snapshot& snapshot) {
     status["endpoints"].push_back(encode_endpoint(endpoint));
   }
   for (const auto& origin : snapshot.origins) status["origins"].push_back(encode_origin(origin));
+  for (const auto& lane : snapshot.lanes) status["lanes"].push_back(encode_totals(lane));
+  status["started_at_ns"] =
+      std::chrono::nanoseconds(snapshot.started_at.time_since_epoch()).count();
+  status["fence_waits"] = {{"bounds_us", WaitHistogram::kBoundsUs},
+                           {"counts", snapshot.fence_waits.counts},
+                           {"total_s", snapshot.fence_waits.total.count()}};
+  status["endpoint_errors"] = Json::object();
+  for (std::size_t code = 0; code < kErrorCodes; ++code) {
+    const std::uint64_t count = snapshot.endpoint_errors[code];
+    if (count > 0) status["endpoint_errors"][std::string(name(static_cast<Errc>(code)))] = count;
+  }
   return status;
 }
 

@@ -43,6 +43,19 @@ SystemAddress to_system(const SocketAddress& address) {
   return out;
 }
 
+SocketAddress from_system(const SystemAddress& at) {
+  SocketAddress out;
+  if (at.any.sa_family == AF_INET) {
+    out.ip[kMappedPrefixBytes - 2] = out.ip[kMappedPrefixBytes - 1] = 0xff;
+    std::memcpy(&out.ip[kMappedPrefixBytes], &at.v4.sin_addr, sizeof at.v4.sin_addr);
+    out.port = ntohs(at.v4.sin_port);
+  } else {
+    std::memcpy(out.ip.data(), &at.v6.sin6_addr, out.ip.size());
+    out.port = ntohs(at.v6.sin6_port);
+  }
+  return out;
+}
+
 // Options are for speed or housekeeping. A system that refuses one still works.
 void set_option(int fd, int level, int option, int value) {
   ::setsockopt(fd, level, option, &value, sizeof value);
@@ -205,16 +218,13 @@ void Socket::keep_alive_after(std::chrono::seconds idle) const {
 SocketAddress Socket::local_address() const {
   SystemAddress at;
   ::getsockname(fd(), &at.any, &at.size);
-  SocketAddress out;
-  if (at.any.sa_family == AF_INET) {
-    out.ip[kMappedPrefixBytes - 2] = out.ip[kMappedPrefixBytes - 1] = 0xff;
-    std::memcpy(&out.ip[kMappedPrefixBytes], &at.v4.sin_addr, sizeof at.v4.sin_addr);
-    out.port = ntohs(at.v4.sin_port);
-  } else {
-    std::memcpy(out.ip.data(), &at.v6.sin6_addr, out.ip.size());
-    out.port = ntohs(at.v6.sin6_port);
-  }
-  return out;
+  return from_system(at);
+}
+
+SocketAddress Socket::remote_address() const {
+  SystemAddress at;
+  ::getpeername(fd(), &at.any, &at.size);
+  return from_system(at);
 }
 
 }  // namespace stile::lanes

@@ -82,6 +82,8 @@ class Socket {
   void keep_alive_after(std::chrono::seconds idle) const;
 
   [[nodiscard]] SocketAddress local_address() const;
+  /// All zeros once the connection has been reset.
+  [[nodiscard]] SocketAddress remote_address() const;
   [[nodiscard]] int fd() const { return descriptor_.get(); }
 
  private:

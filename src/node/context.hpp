@@ -9,6 +9,7 @@
 #include "lanes/handshake.hpp"
 #include "node/connection_cap.hpp"
 #include "node/crowding.hpp"
+#include "node/lane_news.hpp"
 #include "node/redial_pace.hpp"
 #include "node/region_table.hpp"
 #include "node/roster.hpp"
@@ -44,11 +45,13 @@ struct Context {
   protocol::Tuning tuning;
   ZeroCopy zero_copy{};
   std::size_t queue_depth = 0;
+  std::chrono::system_clock::time_point started_at = std::chrono::system_clock::now();
 
   std::shared_ptr<RegionTable> regions = std::make_shared<RegionTable>();
   SharedBudget budget;
   Crowding crowding;
   lanes::FaultTable faults;
+  LaneNews news;
   RedialPace redials;
   Roster roster;
   Scheduler scheduler;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "node/directory.hpp"
 #include "node/outbound.hpp"
 
 namespace stile {
@@ -95,6 +96,10 @@ void Endpoint::fence() {
 
 Status Endpoint::flush(Tag tag) {
   return submit(*outbound_, Kind::flush, {}, tag);
+}
+
+Status Endpoint::ping(Tag tag) {
+  return get({}, {node::Directory::kKey}, tag);
 }
 
 Status Endpoint::reset(OptionalTag tag) {

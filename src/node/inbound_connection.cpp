@@ -11,7 +11,7 @@ constexpr std::chrono::seconds kHelloTimeout{3};
 }  // namespace
 
 InboundConnection::InboundConnection(Context& context, lanes::Socket socket, unsigned lane)
-    : Connection(context), accepted_at_(clock_now()) {
+    : Connection(context), lane_(lane), accepted_at_(clock_now()) {
   link_.emplace(lanes::Handshake::Role::acceptor, std::move(socket), context.credentials,
                 context.faults, lanes::Path{.lane = lane});
 }
@@ -50,6 +50,7 @@ bool InboundConnection::receive_hello() {
     // A dialler that changes its mind, as they often do, has not been refused.
     if (failure && failure->code() == Errc::system) return false;
     if (!failure && !turned_away_ && clock_now() < accepted_at_ + kHelloTimeout) return true;
+    refuse(failure ? failure->message() : "it did not finish its handshake in time");
   } else if (const auto hello = protocol::wire::decode_hello(hello_)) {
     stranger_ = false;
     context_.cap->opened();
@@ -57,10 +58,23 @@ bool InboundConnection::receive_hello() {
     const Session::Access target(*session_);
     channel_ = &target->handle_hello(*hello);
     channel_->driver = this;
+    admitted_ =
+        !channel_->is_closed() && channel_->state != protocol::TargetChannel::State::refused;
+    if (admitted_) target.health().note_opened(lane_, *hello);
     return true;
+  } else {
+    refuse("its hello was malformed");
   }
-  context_.roster.count_refusal();
   return false;
+}
+
+void InboundConnection::refuse(std::string_view reason) {
+  context_.news.tell({.event = LaneEvent::refused,
+                      .lane = lane_,
+                      .inbound = true,
+                      .peer = link_->stream().socket().remote_address(),
+                      .reason = std::string(reason)});
+  context_.roster.count(&Counters::connections_refused);
 }
 
 InboundConnection::Step InboundConnection::read() {
@@ -74,6 +88,7 @@ InboundConnection::Step InboundConnection::read() {
   const auto target = access();
   if (link_->take_activity()) protocol::Target::handle_activity(*channel_, now);
   target->end_read(*channel_, count, now);
+  target.health().note_received(lane_, count, now);
   if (channel_->is_waiting()) return Step::unwanted;
   if (count == 0) return Step::nothing;
   return count == wanted ? Step::all : Step::some;
@@ -98,13 +113,20 @@ bool InboundConnection::write() {
 void InboundConnection::detach() {
   stranger_ = false;
   if (channel_ == nullptr) return;
+  // Once a link is admitted, nothing else about it can be wrong but its socket.
+  const bool seal_broke = link_->failure() && link_->failure()->code() != Errc::system;
   {
     const Session::Access target(*session_);
+    const Instant now = clock_now();
+    if (admitted_) {
+      if (seal_broke) target.health().note_broken(lane_, link_->failure()->message());
+      target.health().note_closed(lane_, channel_->hello, channel_->is_closed(), now);
+    }
     target->handle_closed(*std::exchange(channel_, nullptr));
-    target.note_hangup(clock_now());
+    target.note_hangup(now);
   }
   session_.reset();
-  if (link_->failure() && link_->failure()->code() != Errc::system) context_.roster.count_refusal();
+  if (seal_broke) context_.roster.count(&Counters::seals_broken);
   context_.cap->closed();
 }
 

@@ -31,10 +31,12 @@ class InboundConnection final : public Connection {
   void trim() override;
 
   [[nodiscard]] bool receive_hello();
+  void refuse(std::string_view reason);
   [[nodiscard]] Step read();
   [[nodiscard]] bool write();
   [[nodiscard]] Session::Access access() { return Session::Access(*session_, channel_, &woken_); }
 
+  const unsigned lane_;
   const Instant accepted_at_;
   std::array<std::byte, protocol::wire::kHelloFrameBytes> hello_{};
   std::size_t hello_bytes_ = 0;
@@ -43,7 +45,8 @@ class InboundConnection final : public Connection {
 
   std::shared_ptr<Session> session_;
   protocol::TargetChannel* channel_ = nullptr;
-  bool woken_ = false;  // By our own call into the protocol.
+  bool admitted_ = false;  // The session took its hello.
+  bool woken_ = false;     // By our own call into the protocol.
   bool blocked_ = false;
 };
 

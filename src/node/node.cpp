@@ -78,8 +78,15 @@ void Node::clear_faults() {
 Snapshot Node::snapshot() const {
   const node::Context& context = *agent_->context;
   Snapshot snapshot{.regions = context.regions->size(), .io_threads = context.scheduler.threads()};
+  snapshot.started_at = context.started_at;
+  snapshot.lanes.resize(context.address.lanes.size());
   context.roster.describe(snapshot);
+  context.news.describe(snapshot);
   return snapshot;
+}
+
+LaneWatch Node::watch_lanes(bool routine) {
+  return LaneWatch(agent_->context->news.subscribe(routine));
 }
 
 }  // namespace stile

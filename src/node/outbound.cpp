@@ -55,7 +55,8 @@ Outbound::Outbound(std::shared_ptr<Context> context, Address peer,
       completions_(std::move(completions)),
       submissions_(context_->queue_depth),
       origin_(random_id(), fallbacks, context_->tuning),
-      lane_errors_(fallbacks.size()) {
+      lane_errors_(fallbacks.size()),
+      health_(context_->news, peer_, fallbacks.size()) {
   if (context_->zero_copy == ZeroCopy::always) origin_.set_lending(Lending::all);
 }
 
@@ -166,6 +167,7 @@ void Outbound::Access::note_lane_error(protocol::LaneId lane, std::string_view m
 // room that it has made in the queue.
 bool Outbound::publish_outcomes() {
   if (origin_.failure() && !std::exchange(failure_published_, true)) {
+    health_.note_failure(origin_.failure()->code);
     submissions_.set_error(explain(*origin_.failure()), resets_);
   }
   submissions_.set_retired(origin_.retired());

@@ -8,6 +8,7 @@
 
 #include "node/completions.hpp"
 #include "node/context.hpp"
+#include "node/outbound_health.hpp"
 #include "node/submission_queue.hpp"
 #include "protocol/origin.hpp"
 
@@ -30,6 +31,12 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     /// For a lane that is about to take work.
     void top_up() const;
     void note_lane_error(protocol::LaneId lane, std::string_view message) const;
+    void note_read(const protocol::OriginChannel& channel) const {
+      outbound_.health_.observe(channel, outbound_.origin_.counters());
+    }
+    void note_closing(const protocol::OriginChannel& channel, Instant now) const {
+      outbound_.health_.note_closing(channel, outbound_.lane_errors_[raw(channel.lane)], now);
+    }
 
    private:
     Outbound& outbound_;
@@ -81,6 +88,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   protocol::Origin origin_;
   std::vector<Command> commands_;
   std::vector<std::string> lane_errors_;
+  OutboundHealth health_;
   std::uint64_t resets_ = 0;
   bool attending_ = false;  // Lanes look at the submissions, and nobody is woken for them.
   bool failure_published_ = false;

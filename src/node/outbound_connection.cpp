@@ -79,7 +79,9 @@ OutboundConnection::Step OutboundConnection::read() {
   const MutableBytes into = access()->begin_read(channel_);
   const std::size_t count = link_->read({&into, 1});
   const Instant now = clock_now();
-  access()->end_read(channel_, count, now);
+  const auto origin = access();
+  origin->end_read(channel_, count, now);
+  origin.note_read(channel_);
   if (count == 0) return Step::nothing;
   return count == into.size() ? Step::all : Step::some;
 }
@@ -88,7 +90,9 @@ void OutboundConnection::detach() {
   if (link_) context_.cap->closed();
   const Outbound::Access origin(*endpoint_);
   if (link_ && link_->failure()) origin.note_lane_error(channel_.lane, link_->failure()->message());
-  origin->handle_closed(channel_, clock_now());
+  const Instant now = clock_now();
+  origin.note_closing(channel_, now);
+  origin->handle_closed(channel_, now);
 }
 
 void OutboundConnection::trim() {

@@ -4,23 +4,50 @@
 #include "node/session.hpp"
 
 namespace stile::node {
+namespace {
+
+LaneTotals& lane_totals(Snapshot& totals, std::size_t lane) {
+  if (lane >= totals.lanes.size()) totals.lanes.resize(lane + 1);
+  return totals.lanes[lane];
+}
+
+EndpointSnapshot add_up(const Outbound& endpoint, Snapshot& totals) {
+  EndpointSnapshot snapshot = endpoint.describe();
+  totals.counters += endpoint.counters();
+  totals.fence_waits += snapshot.fence_waits;
+  for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
+    lane_totals(totals, lane).sent_bytes += snapshot.lanes[lane].sent_bytes;
+  }
+  return snapshot;
+}
+
+OriginSnapshot add_up(const Session& session, Snapshot& totals) {
+  OriginSnapshot snapshot = session.describe();
+  totals.counters += session.counters();
+  for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
+    lane_totals(totals, lane).received_bytes += snapshot.lanes[lane].received_bytes;
+  }
+  return snapshot;
+}
+
+}  // namespace
 
 void Roster::add(const std::shared_ptr<Outbound>& endpoint) {
   const std::lock_guard lock(mutex_);
-  endpoints_.emplace(endpoint.get(), endpoint);
+  endpoints_.emplace(endpoint.get(), Member{endpoint, ++last_endpoint_});
 }
 
 void Roster::remove(const Outbound& endpoint) {
   const std::lock_guard lock(mutex_);
   const auto entry = endpoints_.extract(&endpoint);
-  if (entry) departed_ += entry.mapped()->counters();
+  if (entry) add_up(endpoint, departed_);
 }
 
 std::vector<std::shared_ptr<Outbound>> Roster::endpoints() const {
   const std::lock_guard lock(mutex_);
   std::vector<std::shared_ptr<Outbound>> all;
   all.reserve(endpoints_.size());
-  for (const auto& [key, endpoint] : endpoints_) all.push_back(endpoint);
+  for (const auto& [key, member] : endpoints_) all.push_back(member.endpoint);
   return all;
 }
 
@@ -48,7 +75,7 @@ void Roster::forget_sessions(Instant before) {
   std::erase_if(sessions_, [&](const auto& entry) {
     const std::shared_ptr<Session>& session = entry.second;
     if (session.use_count() > 1 || session->last_hangup() >= before) return false;
-    departed_ += session->counters();
+    add_up(*session, departed_);
     return true;
   });
 }
@@ -58,22 +85,23 @@ void Roster::clear() {
   sessions_.clear();
 }
 
-void Roster::count_refusal() {
+void Roster::count(std::uint64_t Counters::*counter) {
   const std::lock_guard lock(mutex_);
-  ++departed_.connections_refused;
+  ++(departed_.counters.*counter);
 }
 
 void Roster::describe(Snapshot& snapshot) const {
   const std::lock_guard lock(mutex_);
-  snapshot.counters = departed_;
-  for (const auto& [key, endpoint] : endpoints_) {
-    snapshot.counters += endpoint->counters();
-    snapshot.endpoints.push_back(endpoint->describe());
+  snapshot.counters = departed_.counters;
+  snapshot.fence_waits = departed_.fence_waits;
+  for (std::size_t lane = 0; lane < departed_.lanes.size(); ++lane) {
+    lane_totals(snapshot, lane) = departed_.lanes[lane];
   }
-  for (const auto& [key, session] : sessions_) {
-    snapshot.counters += session->counters();
-    snapshot.origins.push_back(session->describe());
+  for (const auto& [key, member] : endpoints_) {
+    snapshot.endpoints.emplace_back(add_up(*member.endpoint, snapshot)).id = member.id;
   }
+  for (const auto& [key, session] : sessions_)
+    snapshot.origins.push_back(add_up(*session, snapshot));
 }
 
 }  // namespace stile::node

@@ -33,15 +33,22 @@ class Roster {
   void forget_sessions(Instant before);
   void clear();
 
-  void count_refusal();
+  /// For what happens outside any endpoint or session.
+  void count(std::uint64_t Counters::*counter);
   void describe(Snapshot& snapshot) const;
 
  private:
+  struct Member {
+    std::shared_ptr<Outbound> endpoint;
+    std::uint64_t id = 0;
+  };
+
   mutable std::mutex mutex_;
-  std::unordered_map<const Outbound*, std::shared_ptr<Outbound>> endpoints_;
+  std::unordered_map<const Outbound*, Member> endpoints_;
+  std::uint64_t last_endpoint_ = 0;
   std::unordered_map<protocol::EndpointId, std::shared_ptr<Session>> sessions_;
   protocol::SessionId last_session_ = protocol::SessionId::unknown;
-  Counters departed_;  // Of the endpoints and sessions that are no more.
+  Snapshot departed_;  // The totals of the endpoints and sessions that are no more.
 };
 
 }  // namespace stile::node

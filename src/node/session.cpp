@@ -6,8 +6,10 @@ namespace stile::node {
 
 Session::Session(Context& context, protocol::SessionId id, const SocketAddress& peer)
     : scheduler_(context.scheduler),
+      id_(id),
       peer_(peer),
-      target_({context.incarnation, *context.regions, context.budget, *this}, id, context.tuning) {}
+      target_({context.incarnation, *context.regions, context.budget, *this}, id, context.tuning),
+      health_(context.news, context.address, peer) {}
 
 Session::Access::Access(Session& session, const protocol::TargetChannel* running, bool* woken)
     : session_(session), running_(running), woken_(woken) {
@@ -43,9 +45,10 @@ Counters Session::counters() const {
 }
 
 OriginSnapshot Session::describe() const {
-  OriginSnapshot snapshot{.peer = peer_};
+  OriginSnapshot snapshot{.id = raw(id_), .peer = peer_};
   const std::lock_guard lock(mutex_);
   target_.describe(snapshot);
+  health_.describe(snapshot);
   return snapshot;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "node/context.hpp"
+#include "node/inbound_health.hpp"
 #include "node/mutex.hpp"
 #include "protocol/target.hpp"
 
@@ -22,6 +23,7 @@ class Session final : private protocol::Sockets {
     ~Access();
 
     protocol::Target* operator->() const { return &session_.target_; }
+    [[nodiscard]] InboundHealth& health() const { return session_.health_; }
     void note_hangup(Instant now) const { session_.last_hangup_ = now; }
 
    private:
@@ -40,9 +42,11 @@ class Session final : private protocol::Sockets {
   bool has_unread_bytes(const protocol::TargetChannel& channel) override;
 
   Scheduler& scheduler_;
+  const protocol::SessionId id_;
   const SocketAddress peer_;
   mutable Mutex mutex_;
   protocol::Target target_;
+  InboundHealth health_;
   Instant last_hangup_{};
 };
 

@@ -11,9 +11,11 @@ using wire::Opcode;
 
 // The whole of a fence. Whatever is issued from now on has everything issued so
 // far below its barrier. A fence with nothing before it changes nothing.
-void EndpointQueue::fence() {
-  if (epoch_.start != tail()) ++counters_.fences;
+bool EndpointQueue::fence() {
+  if (epoch_.start == tail()) return false;
   epoch_.start = tail();
+  ++counters_.fences;
+  return true;
 }
 
 void EndpointQueue::push(const Request& request) {

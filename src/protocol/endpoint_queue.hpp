@@ -54,7 +54,8 @@ class EndpointQueue {
 
   // Issue. After fail(), whatever is issued fails, until reset().
   void push(const Request& request);
-  void fence();
+  /// False if there was nothing to put it behind.
+  bool fence();
   void flush(OptionalTag tag);
   /// Only after fail(). The reset completes when it is acknowledged.
   void reset(OptionalTag tag);

@@ -22,6 +22,7 @@ void Origin::issue(const Request& request) {
   // The target may forget an endpoint that has no connection. With everything
   // settled there is nothing for it to remember, so do not ask it to.
   if (!queue_.waiting() && !failure_ && !lanes_.any_up()) begin_era();
+  if (request.release && !failure_) fence_timer_.note(queue_.tail());
   queue_.push(request);
   unsent_bytes_ += request.length;
 }
@@ -52,6 +53,7 @@ void Origin::begin_era() {
 // way through a frame whose buffer the caller is about to get back.
 void Origin::fail(const Failure& failure, Errc rest) {
   failure_ = failure;
+  fence_timer_.abandon();
   if (rest != Errc::cancelled) ++counters_.peer_failures;
   queue_.fail(failure.code, rest);
   lanes_.hang_up_all();
@@ -59,6 +61,8 @@ void Origin::fail(const Failure& failure, Errc rest) {
 }
 
 void Origin::handle_issued(Instant now) {
+  fence_timer_.start(now);
+  fence_timer_.stop_below(queue_.floor(), now);
   if (queue_.waiting() && deadline_ == kNever) {
     progress_at_ = answered_at_ = now;
     lanes_.tend(now, progress_at_);
@@ -143,6 +147,7 @@ Usage Origin::usage() const {
 void Origin::trim() {
   if (idle()) lanes_.hang_up_leftovers();
   queue_.trim();
+  fence_timer_.trim();
   completions_.shrink_to_fit();
 }
 
@@ -163,6 +168,7 @@ void Origin::describe(EndpointSnapshot& snapshot) const {
     }
     return count;
   };
+  snapshot.fence_waits = fence_timer_.waits();
   snapshot.queued_operations = queue_.tail() - std::max(unsent_, queue_.floor());
   snapshot.unacknowledged_operations = unsettled({queue_.floor(), unsent_});
 

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "protocol/endpoint_queue.hpp"
+#include "protocol/fence_timer.hpp"
 #include "protocol/lane_table.hpp"
 #include "protocol/origin_channel.hpp"
 #include "protocol/tuning.hpp"
@@ -39,7 +40,9 @@ class Origin {
 
   // What the application issues. Nothing leaves before handle_issued().
   void issue(const Request& request);
-  void fence() { queue_.fence(); }
+  void fence() {
+    if (queue_.fence() && !failure_) fence_timer_.note(queue_.tail());
+  }
   void flush(OptionalTag tag) { queue_.flush(tag); }
   void reset(OptionalTag tag);
   /// Fails everything outstanding, and all that follows until a reset.
@@ -134,6 +137,7 @@ class Origin {
   EndpointQueue queue_;
   LaneTable lanes_;
   std::vector<Completion> completions_;
+  FenceTimer fence_timer_;
 
   // The session.
   const EndpointId id_;

@@ -173,6 +173,7 @@ void Origin::settle(Instant now) {
   if (queue_.raise_floor() && now > progress_at_) {
     lanes_.observe_wait(now - std::exchange(progress_at_, now));
   }
+  fence_timer_.stop_below(queue_.floor(), now);
   for (const auto& channel : lanes_.channels()) {
     Ring<Flight>& flights = channel->flights;
     for (; !flights.empty() && queue_.is_settled(flights.front().range); flights.pop()) {

@@ -20,8 +20,7 @@ class Lending : public PairTest {
 
   void expect_nothing_of(ConstBytes changed) {
     target.resume();
-    await("the target to find the seal broken",
-          [&] { return target.counters().connections_refused > 0; });
+    await("the target to find the seal broken", [&] { return target.counters().seals_broken > 0; });
     for (std::size_t at = 0; at < changed.size(); at += 4096) {
       ASSERT_FALSE(target.holds(kSlot + at, changed.subspan(at, 64))) << "at " << at;
     }

@@ -64,12 +64,19 @@ struct Finish {
 
 using Request = std::variant<Start, Register, Revoke, Inject, ClearFaults, Report, HandOff, Finish>;
 
+/// An OriginSnapshot's figures, summed over all origins.
+struct OriginSums {
+  std::uint64_t connections = 0;
+  std::uint64_t held_operations = 0;
+  std::uint64_t kept_results = 0;
+};
+
 struct Reply {
   Errc code = Errc::ok;
   FlatAddress address;
   RegionHandle handle;
   Counters counters;
-  OriginSnapshot origins;  ///< Summed over all of them.
+  OriginSums origins;
 };
 
 static_assert(std::is_trivially_copyable_v<Request> && std::is_trivially_copyable_v<Reply>);

@@ -134,7 +134,7 @@ Counters PeerProcess::counters() {
   return ask(peer::Report{}).counters;
 }
 
-OriginSnapshot PeerProcess::origins() {
+peer::OriginSums PeerProcess::origins() {
   return ask(peer::Report{}).origins;
 }
 

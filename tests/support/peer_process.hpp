@@ -59,7 +59,7 @@ class PeerProcess {
   void inject(const Fault& fault);
   void clear_faults();
   [[nodiscard]] Counters counters();
-  [[nodiscard]] OriginSnapshot origins();
+  [[nodiscard]] peer::OriginSums origins();
 
   /// The peer as an origin: puts the start of its memory, fences, adds 1 and flushes.
   void hand_off(const Address& to, std::size_t size_bytes, RemoteAddress slot,

@@ -37,7 +37,7 @@ Record counters_of(const stile::Node& node) {
       .with("lent_bytes", counters.lent_bytes)
       .with("lanes_replaced", counters.lanes_replaced)
       .with("duplicates_dropped", counters.duplicates_dropped)
-      .with("connections_refused", counters.connections_refused);
+      .with("connections_refused", counters.connections_refused + counters.seals_broken);
   return record;
 }
 

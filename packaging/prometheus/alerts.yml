@@ -1,0 +1,85 @@
+# Alerts for Stile nodes. docs/operations.md says what to do about each.
+#
+# Lanes flap several times an hour and Stile rides that out, so nothing here fires
+# for one flap. What is critical is what makes an application's operations fail.
+groups:
+  - name: stile
+    rules:
+      - alert: StilePeersFailing
+        # For longer than the window, so that one failure wakes nobody.
+        expr: |
+          increase(stile_endpoint_errors_total{code="peer_failed"}[2m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} keeps finding a peer with no working lane"
+
+      - alert: StileOperationsRejected
+        expr: |
+          increase(stile_endpoint_errors_total{code=~"out_of_bounds|misaligned|access_denied"}[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Peers reject operations from {{ $labels.instance }} with {{ $labels.code }}"
+
+      - alert: StilePortDown
+        # Only while another fabric lane works: peers that have gone are down on every lane.
+        expr: |
+          sum without (state, direction) (stile_lanes{kind="fabric", state=~"down|silent|connecting"})
+            > sum without (state, direction) (stile_lanes{kind="fabric", state="up"})
+          and ignoring (lane)
+            max without (lane) (sum without (state, direction) (stile_lanes{kind="fabric", state="up"}))
+            > 2 * min without (lane) (sum without (state, direction) (stile_lanes{kind="fabric", state="up"}))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Lane {{ $labels.lane }} of {{ $labels.instance }} fails toward most peers"
+
+      - alert: StileOnFallback
+        expr: |
+          sum without (lane, kind) (rate(stile_lane_sent_bytes_total{kind="fallback"}[5m]))
+            > 0.1 * sum without (lane, kind) (rate(stile_lane_sent_bytes_total[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over a tenth of what {{ $labels.instance }} sends takes the fallback"
+
+      - alert: StileLaneFlapping
+        # A port that flaps goes down once for each peer.
+        expr: |
+          sum without (event, kind) (increase(stile_lane_changes_total{event="down"}[15m]))
+            > ignoring (lane) group_left 15 * clamp_min(stile_endpoints + stile_origins, 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Lane {{ $labels.lane }} of {{ $labels.instance }} goes down more than once a minute"
+
+      - alert: StileReissuing
+        expr: |
+          rate(stile_reissued_bytes_total[5m]) > 0.1 * rate(stile_payload_bytes_total[5m])
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} sends over a tenth of its payload twice"
+
+      - alert: StileFencesSlow
+        expr: |
+          histogram_quantile(0.99, rate(stile_fence_wait_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One fence in a hundred on {{ $labels.instance }} waits over 250 ms"
+
+      - alert: StileQueueDeep
+        # Half of the default queue_depth.
+        expr: stile_deepest_queue_operations > 65536
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "An endpoint on {{ $labels.instance }} issues faster than its peer takes"
+
+      - alert: StileConnectionsRefused
+        expr: increase(stile_connections_refused_total[2m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing connections"

@@ -1,0 +1,77 @@
+#include "node/lane_news.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace stile::node {
+
+void LaneSubscription::offer(const LaneChange& change) {
+  if (is_routine(change.event) && !routine_) return;
+  const std::lock_guard lock(mutex_);
+  if (closed_) return;
+  if (batch_.changes.size() == LaneWatch::kCapacity) {
+    ++batch_.missed;
+    return;
+  }
+  batch_.changes.push_back(change);
+  if (batch_.changes.size() == 1) arrived_.notify_one();
+}
+
+LaneWatch::Batch LaneSubscription::take(std::chrono::nanoseconds timeout) {
+  // Any longer might overflow the clock.
+  timeout = std::min<std::chrono::nanoseconds>(timeout, std::chrono::years(100));
+  std::unique_lock lock(mutex_);
+  arrived_.wait_for(lock, timeout, [&] { return closed_ || !batch_.changes.empty(); });
+  return std::exchange(batch_, {});
+}
+
+void LaneSubscription::close() {
+  const std::lock_guard lock(mutex_);
+  closed_ = true;
+  arrived_.notify_all();
+}
+
+std::shared_ptr<LaneSubscription> LaneNews::subscribe(bool routine) {
+  auto subscription = std::make_shared<LaneSubscription>(routine);
+  const std::lock_guard lock(mutex_);
+  std::erase_if(subscriptions_, [](const auto& old) { return old.expired(); });
+  subscriptions_.push_back(subscription);
+  return subscription;
+}
+
+void LaneNews::tell(LaneChange change) {
+  ++changes_[change.lane][static_cast<std::size_t>(change.event)];
+  change.at = std::chrono::system_clock::now();
+  const std::lock_guard lock(mutex_);
+  for (const auto& weak : subscriptions_) {
+    if (const auto subscription = weak.lock()) subscription->offer(change);
+  }
+}
+
+void LaneNews::count_endpoint_error(Errc code) {
+  ++endpoint_errors_[static_cast<std::size_t>(code)];
+}
+
+void LaneNews::describe(Snapshot& snapshot) const {
+  std::ranges::copy(endpoint_errors_, snapshot.endpoint_errors.begin());
+  for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
+    std::ranges::copy(changes_[lane], snapshot.lanes[lane].changes.begin());
+  }
+}
+
+}  // namespace stile::node
+
+namespace stile {
+
+LaneWatch::LaneWatch(std::shared_ptr<node::LaneSubscription> subscription)
+    : subscription_(std::move(subscription)) {}
+
+LaneWatch::Batch LaneWatch::wait(std::chrono::nanoseconds timeout) const {
+  return subscription_->take(timeout);
+}
+
+void LaneWatch::close() const {
+  subscription_->close();
+}
+
+}  // namespace stile

@@ -1,0 +1,69 @@
+#include "node/outbound_health.hpp"
+
+#include <utility>
+
+namespace stile::node {
+namespace {
+
+/// A dial that is given up sooner was only overtaken, or is no longer needed.
+constexpr Duration kUnanswered = protocol::kPeerDeadline / 2;
+
+}  // namespace
+
+void OutboundHealth::note_change(const protocol::OriginChannel& channel, const Counters& counters) {
+  const unsigned index = protocol::raw(channel.lane);
+  const LaneState before = lanes_[index].state;
+  lanes_[index] = {channel.silent ? LaneState::silent : LaneState::up, channel.generation};
+  // After a reset, the new connection may be up before the old one's task has ended.
+  const bool replaced = counters.lanes_replaced != replacements_;
+  replacements_ = counters.lanes_replaced;
+
+  if (channel.silent) {
+    tell(index, LaneEvent::silent);
+  } else if (before == LaneState::silent || before == LaneState::down) {
+    tell(index, LaneEvent::recovered);
+  } else {
+    tell(index, replaced ? LaneEvent::replaced : LaneEvent::connected);
+  }
+}
+
+void OutboundHealth::note_closing(const protocol::OriginChannel& channel, std::string_view error,
+                                  Instant now) {
+  const unsigned index = protocol::raw(channel.lane);
+  Lane& lane = lanes_[index];
+  const bool in_use = lane.state != LaneState::idle;
+  if (lane.state == LaneState::down || (in_use && channel.generation != lane.generation)) return;
+
+  if (!channel.is_closed()) {
+    lane.generation = channel.generation;
+    note_down(index, error);
+  } else if (lane.state == LaneState::up) {
+    lane.state = LaneState::idle;
+    tell(index, LaneEvent::closed);
+  } else if (channel.handshake == Duration::zero() && now - channel.dialled_at >= kUnanswered) {
+    lane.generation = channel.generation;
+    note_down(index, "no answer");
+  }
+}
+
+void OutboundHealth::note_failure(Errc code) {
+  if (code == Errc::cancelled) return;
+  news_.count_endpoint_error(code);
+  if (code != Errc::peer_failed) return;
+  for (unsigned lane = 0; lane < lanes_.size(); ++lane) note_down(lane, "no answer");
+}
+
+void OutboundHealth::note_down(unsigned lane, std::string_view reason) {
+  if (std::exchange(lanes_[lane].state, LaneState::down) == LaneState::down) return;
+  tell(lane, LaneEvent::down, reason);
+}
+
+void OutboundHealth::tell(unsigned lane, LaneEvent event, std::string_view reason) {
+  news_.tell({.event = event,
+              .lane = lane,
+              .peer = peer_.lanes.front().socket,
+              .generation = protocol::raw(lanes_[lane].generation),
+              .reason = std::string(reason)});
+}
+
+}  // namespace stile::node

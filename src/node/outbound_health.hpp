@@ -1,0 +1,47 @@
+// Turns what happens to an endpoint's connections into changes of its lanes. A dead
+// lane is dialled many times a second, and rivals come and go; none of that is news.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "node/lane_news.hpp"
+#include "protocol/origin.hpp"
+
+namespace stile::node {
+
+/// Under the endpoint's lock.
+class OutboundHealth {
+ public:
+  OutboundHealth(LaneNews& news, const Address& peer, std::size_t lanes)
+      : news_(news), peer_(peer), lanes_(lanes) {}
+
+  /// After every read, which is where a channel is welcomed, silenced or acquitted.
+  void observe(const protocol::OriginChannel& channel, const Counters& counters) {
+    const Lane& lane = lanes_[protocol::raw(channel.lane)];
+    const LaneState state = channel.silent ? LaneState::silent : LaneState::up;
+    if (channel.is_up() && (lane.state != state || lane.generation != channel.generation)) {
+      note_change(channel, counters);
+    }
+  }
+  /// Before the channel is freed. `error` is why its socket failed, if that is the cause.
+  void note_closing(const protocol::OriginChannel& channel, std::string_view error, Instant now);
+  void note_failure(Errc code);
+
+ private:
+  struct Lane {
+    LaneState state = LaneState::idle;  // As last told. Never `connecting`.
+    protocol::Generation generation{};
+  };
+
+  void note_change(const protocol::OriginChannel& channel, const Counters& counters);
+  void note_down(unsigned lane, std::string_view reason);
+  void tell(unsigned lane, LaneEvent event, std::string_view reason = {});
+
+  LaneNews& news_;
+  const Address& peer_;
+  std::vector<Lane> lanes_;
+  std::uint64_t replacements_ = 0;
+};
+
+}  // namespace stile::node

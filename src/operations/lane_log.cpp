@@ -1,0 +1,98 @@
+#include "stile/lane_log.hpp"
+
+#include <fmt/core.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "operations/lane_lines.hpp"
+#include "operations/signals_blocked.hpp"
+#include "stile/node.hpp"
+
+namespace stile {
+namespace operations {
+namespace {
+
+using Sink = decltype(LaneLogOptions::sink);
+
+Sink spdlog_sink() {
+  auto logger = spdlog::get("stile");
+  if (!logger) {
+    // Not registered: the name stays free for the application.
+    logger = std::make_shared<spdlog::logger>(
+        "stile", std::make_shared<spdlog::sinks::stderr_color_sink_mt>());
+    logger->set_level(spdlog::level::debug);
+  }
+  return [logger](LogLevel level, std::string_view line) {
+    constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn};
+    logger->log(kLevels.at(static_cast<std::size_t>(level)), "{}", line);
+  };
+}
+
+}  // namespace
+
+class LogWriter {
+ public:
+  LogWriter(LaneWatch watch, LaneLogOptions options)
+      : watch_(std::move(watch)),
+        lines_(options.level, options.lines_per_period, options.period),
+        sink_(options.sink ? std::move(options.sink) : spdlog_sink()),
+        thread_([this] { run(); }) {}
+  LogWriter(const LogWriter&) = delete;
+  LogWriter& operator=(const LogWriter&) = delete;
+  ~LogWriter() {
+    stopping_ = true;
+    watch_.close();
+    thread_.join();
+  }
+
+ private:
+  void run() {
+    using Clock = std::chrono::steady_clock;
+    for (bool last = false; !last;) {
+      last = stopping_;
+      const auto batch = watch_.wait(lines_.deadline() - Clock::now());
+      write(lines_.take(batch, Clock::now()));
+    }
+    write(lines_.take({}, kNever));
+  }
+
+  void write(const std::vector<Line>& lines) {
+    for (const Line& line : lines) {
+      try {
+        sink_(line.level, line.text);
+      } catch (const std::exception&) {
+        // There is nowhere to tell of it, and a lost line is no reason to end the process.
+      }
+    }
+  }
+
+  const LaneWatch watch_;
+  LaneLines lines_;
+  const Sink sink_;
+  std::atomic<bool> stopping_{false};
+  std::thread thread_;
+};
+
+}  // namespace operations
+
+Result<LaneLog> LaneLog::start(Node& node, LaneLogOptions options) {
+  if (options.period.count() <= 0 || options.period > std::chrono::days(1)) {
+    return fail(Errc::invalid_argument, "a log's period must be from a millisecond to a day");
+  }
+  LaneWatch watch = node.watch_lanes(/*routine=*/options.level == LogLevel::debug);
+  try {
+    const operations::SignalsBlocked blocked;
+    return LaneLog(std::make_unique<operations::LogWriter>(std::move(watch), std::move(options)));
+  } catch (const std::system_error& error) {
+    return fail(Errc::system, fmt::format("cannot start the log's thread: {}", error.what()));
+  }
+}
+
+LaneLog::LaneLog(std::unique_ptr<operations::LogWriter> writer) : writer_(std::move(writer)) {}
+LaneLog::LaneLog(LaneLog&&) noexcept = default;
+LaneLog& LaneLog::operator=(LaneLog&&) noexcept = default;
+LaneLog::~LaneLog() = default;
+
+}  // namespace stile

@@ -1,0 +1,181 @@
+#include "operations/metric_families.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <limits>
+
+namespace stile::operations {
+namespace {
+
+using prometheus::ClientMetric;
+using prometheus::MetricFamily;
+using prometheus::MetricType;
+using Families = std::vector<MetricFamily>;
+using Labels = std::vector<ClientMetric::Label>;
+
+struct CounterHelp {
+  std::uint64_t Counters::*member;
+  const char* help;
+};
+
+constexpr auto kCounterHelp = std::to_array<CounterHelp>({
+    {&Counters::operations, "Puts, gets and atomics issued here that have an outcome."},
+    {&Counters::errors, "Operations issued here that failed."},
+    {&Counters::fences, "Fences issued here, other than empty ones."},
+    {&Counters::payload_bytes, "Bytes of puts and gets, the first time they were sent."},
+    {&Counters::reissued_bytes, "Bytes of puts and gets that were sent again."},
+    {&Counters::reissued_operations, "Operations that were sent again."},
+    {&Counters::lent_bytes, "Payload that was lent to the kernel, not copied."},
+    {&Counters::lanes_replaced, "Lanes that came up again after losing a connection."},
+    {&Counters::peer_failures, "Times that an endpoint got peer_failed or peer_restarted."},
+    {&Counters::applied_operations, "Peers' operations applied here, by pieces of 64 KiB."},
+    {&Counters::applied_bytes, "Bytes of peers' operations applied here."},
+    {&Counters::staged_bytes, "Bytes that came ahead of their fence and were copied aside."},
+    {&Counters::duplicates_dropped, "Copies of operations that were not applied again."},
+    {&Counters::connections_refused, "Connections ended for a bad handshake or frame."},
+    {&Counters::seals_broken, "Connections ended because lent pages had changed."},
+    {&Counters::control_frames, "Frames sent that were neither operations nor results."},
+});
+static_assert(std::ranges::equal(kCounterHelp, kCounterFields, {}, &CounterHelp::member,
+                                 &CounterField::member),
+              "every counter needs its help, in the order of kCounterFields");
+
+constexpr std::array kStickyErrors = {Errc::bad_key,     Errc::out_of_bounds,
+                                      Errc::misaligned,  Errc::access_denied,
+                                      Errc::peer_failed, Errc::peer_restarted};
+constexpr std::array kOutboundStates = {LaneState::idle, LaneState::connecting, LaneState::up,
+                                        LaneState::silent, LaneState::down};
+constexpr std::array kInboundStates = {LaneState::idle, LaneState::up, LaneState::down};
+
+MetricFamily& family(Families& all, MetricType type, std::string_view name, const char* help) {
+  const std::string_view suffix = type == MetricType::Counter ? "_total" : "";
+  return all.emplace_back(MetricFamily{fmt::format("stile_{}{}", name, suffix), help, type});
+}
+
+template <typename Number>
+void add(MetricFamily& to, Number value, Labels labels = {}) {
+  ClientMetric& metric = to.metric.emplace_back(ClientMetric{.label = std::move(labels)});
+  metric.counter.value = metric.gauge.value = static_cast<double>(value);
+}
+
+template <typename Peer>
+std::uint64_t sum(const std::vector<Peer>& peers, std::uint64_t Peer::*member) {
+  std::uint64_t total = 0;
+  for (const Peer& peer : peers) total += peer.*member;
+  return total;
+}
+
+void add_counters(Families& all, const Snapshot& snapshot) {
+  for (std::size_t at = 0; at < kCounterFields.size(); ++at) {
+    add(family(all, MetricType::Counter, kCounterFields[at].name, kCounterHelp[at].help),
+        snapshot.counters.*kCounterFields[at].member);
+  }
+  auto& errors = family(all, MetricType::Counter, "endpoint_errors",
+                        "Errors that stuck to an endpoint: the causes of failed operations.");
+  for (const Errc code : kStickyErrors) {
+    add(errors, snapshot.endpoint_errors[static_cast<std::size_t>(code)],
+        {{"code", std::string(name(code))}});
+  }
+}
+
+void add_fence_waits(Families& all, const WaitHistogram& waits) {
+  ClientMetric::Histogram histogram{.sample_sum = waits.total.count()};
+  for (std::size_t at = 0; at < waits.counts.size(); ++at) {
+    histogram.sample_count += waits.counts[at];
+    const double bound_s = at < WaitHistogram::kBoundsUs.size()
+                               ? WaitHistogram::kBoundsUs[at] / 1e6
+                               : std::numeric_limits<double>::infinity();
+    histogram.bucket.push_back({histogram.sample_count, bound_s});
+  }
+  family(all, MetricType::Histogram, "fence_wait_seconds",
+         "From taking a fence or release until all before it was known to be applied.")
+      .metric.push_back({.histogram = std::move(histogram)});
+}
+
+void add_gauges(Families& all, const Snapshot& snapshot) {
+  const auto gauge = [&](std::string_view name, const char* help, auto value) {
+    add(family(all, MetricType::Gauge, name, help), value);
+  };
+  std::uint64_t deepest = 0;
+  std::uint64_t failed = 0;
+  for (const EndpointSnapshot& endpoint : snapshot.endpoints) {
+    deepest = std::max(deepest, endpoint.queued_operations + endpoint.unacknowledged_operations);
+    failed += endpoint.error ? 1 : 0;
+  }
+  gauge("queued_operations", "Operations that have not been sent yet.",
+        sum(snapshot.endpoints, &EndpointSnapshot::queued_operations));
+  gauge("unacknowledged_operations", "Operations that were sent and have no answer yet.",
+        sum(snapshot.endpoints, &EndpointSnapshot::unacknowledged_operations));
+  gauge("deepest_queue_operations", "The most that any one endpoint has of those two.", deepest);
+  gauge("held_operations", "Peers' operations that wait here for their fence.",
+        sum(snapshot.origins, &OriginSnapshot::held_operations));
+  gauge("endpoints", "Endpoints that are open.", snapshot.endpoints.size());
+  gauge("failed_endpoints", "Endpoints that have an error, and await reset().", failed);
+  gauge("origins", "Peers' endpoints that this node remembers.", snapshot.origins.size());
+  gauge("regions", "Regions that are registered.", snapshot.regions);
+  gauge("start_time_seconds", "When the node started, since the Unix epoch.",
+        std::chrono::duration<double>(snapshot.started_at.time_since_epoch()).count());
+}
+
+Labels lane_labels(const Address& address, std::size_t lane, const Labels& more = {}) {
+  const bool fallback = lane < address.lanes.size() && address.lanes[lane].fallback;
+  Labels labels = {{"lane", std::to_string(lane)}, {"kind", fallback ? "fallback" : "fabric"}};
+  labels.insert(labels.end(), more.begin(), more.end());
+  return labels;
+}
+
+void add_lane_states(Families& all, const Address& address, const Snapshot& snapshot) {
+  auto& states = family(all, MetricType::Gauge, "lanes", "Peers that have a lane in a state.");
+  const auto count = [&](const char* direction, const auto& peers, const auto& possible) {
+    for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
+      for (const LaneState state : possible) {
+        const auto is_in_state = [&](const auto& peer) {
+          return lane < peer.lanes.size() && peer.lanes[lane].state == state;
+        };
+        add(states, std::ranges::count_if(peers, is_in_state),
+            lane_labels(address, lane,
+                        {{"direction", direction}, {"state", std::string(name(state))}}));
+      }
+    }
+  };
+  count("out", snapshot.endpoints, kOutboundStates);
+  count("in", snapshot.origins, kInboundStates);
+}
+
+void add_lane_totals(Families& all, const Address& address, const std::vector<LaneTotals>& lanes) {
+  const auto bytes = [&](std::string_view name, const char* help, auto member) {
+    auto& total = family(all, MetricType::Counter, name, help);
+    for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
+      add(total, lanes[lane].*member, lane_labels(address, lane));
+    }
+  };
+  bytes("lane_sent_bytes", "Payload of operations issued on a lane, reissues included.",
+        &LaneTotals::sent_bytes);
+  bytes("lane_received_bytes", "Frames and payload from origins on a lane.",
+        &LaneTotals::received_bytes);
+
+  auto& changes = family(all, MetricType::Counter, "lane_changes",
+                         "Changes in a lane, to or from any peer, whether logged or not.");
+  for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
+    for (std::size_t event = 0; event < kLaneEvents; ++event) {
+      add(changes, lanes[lane].changes[event],
+          lane_labels(address, lane,
+                      {{"event", std::string(name(static_cast<LaneEvent>(event)))}}));
+    }
+  }
+}
+
+}  // namespace
+
+Families metric_families(const Address& address, const Snapshot& snapshot) {
+  Families all;
+  add_counters(all, snapshot);
+  add_fence_waits(all, snapshot.fence_waits);
+  add_gauges(all, snapshot);
+  add_lane_states(all, address, snapshot);
+  add_lane_totals(all, address, snapshot.lanes);
+  return all;
+}
+
+}  // namespace stile::operations

@@ -1,0 +1,16 @@
+// A snapshot, as Prometheus sees it. Peers are summed away, so the number of series
+// depends only on the number of lanes.
+#pragma once
+
+#include <prometheus/metric_family.h>
+
+#include <vector>
+
+#include "stile/snapshot.hpp"
+
+namespace stile::operations {
+
+[[nodiscard]] std::vector<prometheus::MetricFamily> metric_families(const Address& address,
+                                                                    const Snapshot& snapshot);
+
+}  // namespace stile::operations

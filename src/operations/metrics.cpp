@@ -1,0 +1,85 @@
+#include "stile/metrics.hpp"
+
+#include <fmt/core.h>
+#include <prometheus/exposer.h>
+#include <prometheus/text_serializer.h>
+
+#include "operations/metric_families.hpp"
+#include "operations/signals_blocked.hpp"
+#include "stile/node.hpp"
+
+namespace stile {
+namespace operations {
+namespace {
+
+class Collector final : public prometheus::Collectable {
+ public:
+  explicit Collector(const Node& node) : node_(node) {}
+
+  std::vector<prometheus::MetricFamily> Collect() const override {
+    return metric_families(node_.address(), node_.snapshot());
+  }
+
+ private:
+  const Node& node_;
+};
+
+/// A client that says nothing holds one of the threads, so it is not given long.
+std::vector<std::string> server_options(const SocketAddress& listen) {
+  return {"listening_ports", listen.to_string(), "num_threads", "4", "request_timeout_ms", "2000"};
+}
+
+}  // namespace
+
+class Exporter {
+ public:
+  Exporter(const Node& node, const SocketAddress& listen)
+      : collector_(std::make_shared<Collector>(node)),
+        exposer_(server_options(listen)),
+        address_(listen) {
+    exposer_.RegisterCollectable(collector_);
+    address_.port = static_cast<std::uint16_t>(exposer_.GetListeningPorts().at(0));
+  }
+
+  [[nodiscard]] const SocketAddress& address() const { return address_; }
+
+ private:
+  const std::shared_ptr<Collector> collector_;
+  prometheus::Exposer exposer_;
+  SocketAddress address_;
+};
+
+}  // namespace operations
+
+Result<MetricsServer> MetricsServer::start(const Node& node, std::string_view listen) {
+  const bool port_alone = listen.find_first_not_of("0123456789") == std::string_view::npos;
+  const auto address =
+      SocketAddress::resolve(fmt::format("{}{}", port_alone ? "127.0.0.1:" : "", listen));
+  if (!address) return tl::unexpected(address.error());
+  try {
+    const operations::SignalsBlocked blocked;
+    return MetricsServer(std::make_unique<operations::Exporter>(node, *address));
+  } catch (const std::runtime_error&) {
+    // The library does not say why.
+    return fail(Errc::system,
+                fmt::format("cannot serve metrics on {}: is the port in use, or the address "
+                            "another machine's?",
+                            address->to_string()));
+  }
+}
+
+std::string MetricsServer::text(const Node& node) {
+  return prometheus::TextSerializer().Serialize(operations::Collector(node).Collect());
+}
+
+MetricsServer::MetricsServer(std::unique_ptr<operations::Exporter> exporter)
+    : exporter_(std::move(exporter)) {}
+MetricsServer::MetricsServer(MetricsServer&&) noexcept = default;
+MetricsServer& MetricsServer::operator=(MetricsServer&&) noexcept = default;
+MetricsServer::~MetricsServer() = default;
+
+const SocketAddress& MetricsServer::address() const {
+  return exporter_->address();
+}
+
+}  // namespace stile

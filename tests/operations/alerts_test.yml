@@ -1,0 +1,133 @@
+# Each alert stays quiet through what is usual, and fires for what is not.
+rule_files: [../../packaging/prometheus/alerts.yml]
+tests:
+  - name: one failure is not an alert, and repeated ones are
+    interval: 1m
+    input_series:
+      - {series: 'stile_endpoint_errors_total{instance="a", code="peer_failed"}', values: '0x4 1x15 2+1x15'}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: StilePeersFailing}
+      - {eval_time: 11m, alertname: StilePeersFailing}
+      - eval_time: 30m
+        alertname: StilePeersFailing
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical, code: peer_failed}
+            exp_annotations: {summary: "a keeps finding a peer with no working lane"}
+
+  - name: a revoked region is not a bug, and a bad offset is
+    interval: 1m
+    input_series:
+      - {series: 'stile_endpoint_errors_total{instance="a", code="bad_key"}', values: '0+5x30'}
+      - {series: 'stile_endpoint_errors_total{instance="a", code="out_of_bounds"}', values: '0x19 1x10'}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: StileOperationsRejected}
+      - eval_time: 21m
+        alertname: StileOperationsRejected
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, code: out_of_bounds}
+            exp_annotations: {summary: "Peers reject operations from a with out_of_bounds"}
+
+  - name: one peer's lane is not a port, nor is a short outage
+    interval: 1m
+    input_series:
+      - {series: 'stile_lanes{instance="a", lane="0", kind="fabric", direction="out", state="up"}', values: '511x40'}
+      - {series: 'stile_lanes{instance="a", lane="0", kind="fabric", direction="out", state="down"}', values: '0x40'}
+      - {series: 'stile_lanes{instance="a", lane="1", kind="fabric", direction="out", state="up"}', values: '510x9 0x2 511x9 0x20'}
+      - {series: 'stile_lanes{instance="a", lane="1", kind="fabric", direction="out", state="down"}', values: '1x9 511x2 0x9 511x20'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: StilePortDown}
+      - {eval_time: 12m, alertname: StilePortDown}
+      - eval_time: 30m
+        alertname: StilePortDown
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, lane: "1", kind: fabric}
+            exp_annotations: {summary: "Lane 1 of a fails toward most peers"}
+
+  - name: peers that have gone are not a port
+    interval: 1m
+    input_series:
+      - {series: 'stile_lanes{instance="a", lane="0", kind="fabric", direction="out", state="up"}', values: '2x20'}
+      - {series: 'stile_lanes{instance="a", lane="0", kind="fabric", direction="out", state="down"}', values: '9x20'}
+      - {series: 'stile_lanes{instance="a", lane="1", kind="fabric", direction="out", state="up"}', values: '2x20'}
+      - {series: 'stile_lanes{instance="a", lane="1", kind="fabric", direction="out", state="down"}', values: '9x20'}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: StilePortDown}
+
+  - name: a trickle on the fallback is usual
+    interval: 1m
+    input_series:
+      - {series: 'stile_lane_sent_bytes_total{instance="a", lane="0", kind="fabric"}', values: '0+1000x50'}
+      - {series: 'stile_lane_sent_bytes_total{instance="a", lane="3", kind="fallback"}', values: '0+10x20 200+500x30'}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: StileOnFallback}
+      - eval_time: 45m
+        alertname: StileOnFallback
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "Over a tenth of what a sends takes the fallback"}
+
+  - name: a port may flap several times an hour
+    interval: 1m
+    input_series:
+      - {series: 'stile_endpoints{instance="a"}', values: '511x60'}
+      - {series: 'stile_origins{instance="a"}', values: '511x60'}
+      - {series: 'stile_lane_changes_total{instance="a", lane="2", kind="fabric", event="down"}', values: '0+100x30 3000+2000x30'}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: StileLaneFlapping}
+      - eval_time: 55m
+        alertname: StileLaneFlapping
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, lane: "2"}
+            exp_annotations: {summary: "Lane 2 of a goes down more than once a minute"}
+
+  - name: a few reissues are usual
+    interval: 1m
+    input_series:
+      - {series: 'stile_payload_bytes_total{instance="a"}', values: '0+1000x50'}
+      - {series: 'stile_reissued_bytes_total{instance="a"}', values: '0+30x20 600+300x30'}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: StileReissuing}
+      - eval_time: 45m
+        alertname: StileReissuing
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a sends over a tenth of its payload twice"}
+
+  - name: a rare slow fence is usual
+    interval: 1m
+    input_series:
+      - {series: 'stile_fence_wait_seconds_bucket{instance="a", le="0.25"}', values: '0+999x20 19980+900x30'}
+      - {series: 'stile_fence_wait_seconds_bucket{instance="a", le="0.5"}', values: '0+1000x20 20000+1000x30'}
+      - {series: 'stile_fence_wait_seconds_bucket{instance="a", le="+Inf"}', values: '0+1000x20 20000+1000x30'}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: StileFencesSlow}
+      - eval_time: 45m
+        alertname: StileFencesSlow
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "One fence in a hundred on a waits over 250 ms"}
+
+  - name: a queue may fill for a moment
+    interval: 1m
+    input_series:
+      - {series: 'stile_deepest_queue_operations{instance="a"}', values: '0 131072 131072 10x7 100000x10'}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: StileQueueDeep}
+      - eval_time: 18m
+        alertname: StileQueueDeep
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "An endpoint on a issues faster than its peer takes"}
+
+  - name: one port scan is not an alert
+    interval: 1m
+    input_series:
+      - {series: 'stile_connections_refused_total{instance="a"}', values: '0 4x19 5+30x20'}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: StileConnectionsRefused}
+      - {eval_time: 12m, alertname: StileConnectionsRefused}
+      - eval_time: 35m
+        alertname: StileConnectionsRefused
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a keeps refusing connections"}
