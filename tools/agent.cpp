@@ -13,6 +13,8 @@
 #include <system_error>
 
 #include "stile/control.hpp"
+#include "stile/lane_log.hpp"
+#include "stile/metrics.hpp"
 #include "stile/node.hpp"
 #include "stile/shared_region.hpp"
 
@@ -72,10 +74,23 @@ Result<std::optional<NameClaim>> claim_name(const AgentSettings& settings, Node&
   return std::move(*claim);
 }
 
+void open_log(std::optional<LogLevel> level) {
+  constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn};
+  spdlog::set_default_logger(spdlog::stderr_color_mt("stile"));
+  spdlog::set_level(level ? kLevels.at(static_cast<std::size_t>(*level)) : spdlog::level::off);
+}
+
+Result<std::optional<MetricsServer>> serve_metrics(const Node& node, const std::string& listen) {
+  if (listen.empty()) return std::nullopt;
+  return MetricsServer::start(node, listen);
+}
+
 /// Scripts take this as the sign that the agent is ready.
-Status announce(const AgentSettings& settings, const Node& node, const Region& region) {
-  const std::string text = fmt::format("address={}\nhandle={}\n", node.address().to_string(),
-                                       region.handle().to_string());
+Status announce(const AgentSettings& settings, const Node& node, const Region& region,
+                const std::optional<MetricsServer>& metrics) {
+  std::string text = fmt::format("address={}\nhandle={}\n", node.address().to_string(),
+                                 region.handle().to_string());
+  if (metrics) text += fmt::format("metrics=http://{}/metrics\n", metrics->address().to_string());
   if (!settings.announce_file.empty()) {
     if (auto written = write_atomically(settings.announce_file, text); !written) return written;
   }
@@ -98,11 +113,15 @@ Status run_agent(const AgentSettings& settings) {
   const sigset_t stop_signals = block_stop_signals();
   std::signal(SIGPIPE, SIG_IGN);  // Whoever reads our output may leave first.
   raise_descriptor_limit();
-  spdlog::set_default_logger(spdlog::stderr_color_mt("stile"));
+  open_log(settings.log_level);
 
   // They are destroyed in reverse: the region is revoked before its memory is unmapped.
   auto node = Node::start(settings.node);
   if (!node) return tl::unexpected(node.error());
+  const auto log = LaneLog::start(*node, {.level = settings.log_level.value_or(LogLevel::warning)});
+  if (!log) return tl::unexpected(log.error());
+  const auto metrics = serve_metrics(*node, settings.metrics);
+  if (!metrics) return tl::unexpected(metrics.error());
   const auto shared = SharedRegion::create(settings.region_file, settings.region_bytes);
   if (!shared) return tl::unexpected(shared.error());
   const auto region = node->register_region(shared->memory(), settings.rights, &shared->doorbell());
@@ -116,7 +135,7 @@ Status run_agent(const AgentSettings& settings) {
   // Last, so that whoever finds the name finds the region too.
   const auto claim = claim_name(settings, *node);
   if (!claim) return tl::unexpected(claim.error());
-  if (auto announced = announce(settings, *node, *region); !announced) return announced;
+  if (auto announced = announce(settings, *node, *region, *metrics); !announced) return announced;
 
   int signal = 0;
   ::sigwait(&stop_signals, &signal);

@@ -43,6 +43,16 @@ Result<Rights> parse_rights(std::string_view letters) {
   return rights;
 }
 
+Result<std::optional<LogLevel>> parse_log_level(std::string_view text) {
+  const std::map<std::string_view, std::optional<LogLevel>> known = {{"debug", LogLevel::debug},
+                                                                     {"info", LogLevel::info},
+                                                                     {"warning", LogLevel::warning},
+                                                                     {"off", {}}};
+  if (known.contains(text)) return known.at(text);
+  return fail(Errc::invalid_argument,
+              fmt::format("bad log level \"{}\": expected debug, info, warning or off", text));
+}
+
 /// A relative path is taken from `directory`.
 Status apply(const AgentSetting& setting, const std::filesystem::path& directory,
              AgentSettings& settings) {
@@ -54,11 +64,16 @@ Status apply(const AgentSetting& setting, const std::filesystem::path& directory
   if (key == "rights") {
     return parse_rights(value).map([&](Rights rights) { settings.rights = rights; });
   }
+  if (key == "log_level") {
+    return parse_log_level(value).map([&](auto level) { settings.log_level = level; });
+  }
   if (key.starts_with("etcd")) return apply_etcd_setting(key, value, directory, settings.etcd);
   if (key == "name") {
     settings.name = value;
   } else if (key == "node_name") {
     settings.node_name = value;
+  } else if (key == "metrics") {
+    settings.metrics = value;
   } else if (key == "region_file") {
     settings.region_file = directory / value;
   } else if (key == "control_socket") {
@@ -66,18 +81,18 @@ Status apply(const AgentSetting& setting, const std::filesystem::path& directory
   } else if (key == "announce_file") {
     settings.announce_file = directory / value;
   } else {
-    return fail(
-        Errc::invalid_argument,
-        fmt::format("unknown key \"{}\"; the keys of [agent] are region_file, region_size, "
-                    "rights, name, node_name, etcd, etcd_*, control_socket and announce_file",
-                    key));
+    return fail(Errc::invalid_argument,
+                fmt::format("unknown key \"{}\"; the keys of [agent] are region_file, region_size, "
+                            "rights, name, node_name, etcd, etcd_*, control_socket, announce_file, "
+                            "metrics and log_level",
+                            key));
   }
   return {};
 }
 
 Status apply(std::string key, const toml::node& value, const std::filesystem::path& directory,
              AgentSettings& settings) {
-  if ((key == "region_size" || key == "etcd_lease_s") && value.is_integer()) {
+  if ((key == "region_size" || key == "etcd_lease_s" || key == "metrics") && value.is_integer()) {
     return apply({key, std::to_string(value.as_integer()->get())}, directory, settings);
   }
   if (!value.is_string()) {

@@ -9,6 +9,7 @@
 
 #include "stile/config.hpp"
 #include "stile/error.hpp"
+#include "stile/lane_log.hpp"
 #include "stile/region.hpp"
 #include "stile/registry.hpp"
 
@@ -28,6 +29,8 @@ struct AgentSettings {
   std::filesystem::path announce_file;  ///< Empty: none.
   std::string node_name;                ///< Empty: the agent does not register.
   RegistryConfig etcd;
+  std::string metrics;                                 ///< Where to serve them. Empty: nowhere.
+  std::optional<LogLevel> log_level = LogLevel::info;  ///< Empty: no log.
 };
 
 /// A key of the file's [agent] table and its value, which a flag can also give.

@@ -9,10 +9,12 @@
 #include "agent.hpp"
 #include "agent_settings.hpp"
 #include "etcd_settings.hpp"
+#include "ping.hpp"
 #include "show.hpp"
 #include "status.hpp"
 #include "stile/config.hpp"
 #include "stile/control.hpp"
+#include "top.hpp"
 
 namespace stile::tools {
 namespace {
@@ -33,6 +35,10 @@ struct Flags {
   bool json = false;
   FaultFlags fault;
   ShowFlags show;
+  std::uint64_t interval_us = 1'000'000;
+  std::optional<std::uint64_t> frames;
+  std::string peer;
+  unsigned pings = 10;
 };
 
 const std::map<std::string, FaultAction> kActions = {
@@ -78,9 +84,11 @@ void add_region_flags(CLI::App& command, AgentFlags& flags) {
       fmt::format("{}MiB", defaults.region_bytes >> 20U));
   add("rights", "LETTERS", "What peers may do: r get, w put, a atomics", "rwa");
   add("name", "NAME", "What peers look the handle up by", defaults.name);
-  add("control_socket", "FILE", "For stile status and stile fault", defaults.control_socket);
+  add("control_socket", "FILE", "For stile status, top and fault", defaults.control_socket);
   add("announce_file", "FILE", "Gets the address and handle once the agent is ready", "");
   add("node_name", "NAME", "What to register as in etcd", "");
+  add("metrics", "[HOST:]PORT", "Serve /metrics there; a port alone is on loopback", "");
+  add("log_level", "LEVEL", "debug, info, warning or off", "info");
 }
 
 void add_etcd_flags(CLI::App& command, std::vector<AgentSetting>& settings) {
@@ -102,10 +110,36 @@ void add_show_flags(CLI::App& command, ShowFlags& flags) {
   command.remove_option(command.get_option("--etcd-lease-s"));
 }
 
+CLI::Validator as_microseconds() {
+  return CLI::AsNumberWithUnit(
+             std::map<std::string, std::uint64_t>{{"us", 1}, {"ms", 1'000}, {"s", 1'000'000}},
+             CLI::AsNumberWithUnit::UNIT_REQUIRED)
+      .description("");
+}
+
+void add_top_flags(CLI::App& command, Flags& flags) {
+  command.add_option("-i,--interval", flags.interval_us, "Between frames, from 10ms to 3600s")
+      ->type_name("TIME")
+      ->default_str("1s")
+      ->transform(as_microseconds())
+      ->check(CLI::Range(std::uint64_t{10'000}, std::uint64_t{3'600'000'000}).description(""));
+  command.add_option("-n,--count", flags.frames, "Print so many frames as plain text, and exit")
+      ->check(CLI::PositiveNumber.description(""));
+}
+
+void add_ping_flags(CLI::App& command, Flags& flags) {
+  command.add_option("peer", flags.peer, "Its address, or the HOST:PORT of any one lane")
+      ->required();
+  command
+      .add_option("-c,--config", flags.agent.config_file, "For the key, and the hosts to dial from")
+      ->type_name("FILE");
+  command.add_option("--key-file", flags.agent.key_file, "The cluster key")->type_name("FILE");
+  command.add_option("-n,--count", flags.pings, "Round trips on each lane")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 1'000'000).description(""));
+}
+
 void add_fault_flags(CLI::App& command, FaultFlags& flags) {
-  CLI::AsNumberWithUnit as_microseconds(
-      std::map<std::string, std::uint64_t>{{"us", 1}, {"ms", 1'000}, {"s", 1'000'000}},
-      CLI::AsNumberWithUnit::UNIT_REQUIRED);
   command.add_option("action", flags.action, "clear ends every fault")
       ->required()
       ->check(CLI::IsMember({"stall", "drop", "kill", "clear"}));
@@ -113,7 +147,7 @@ void add_fault_flags(CLI::App& command, FaultFlags& flags) {
   command.add_option("--lane", flags.lane, "A lane's number, or * (the default) for all");
   command.add_option("--for", flags.duration_us, "Such as 50ms; by default, until cleared")
       ->type_name("TIME")
-      ->transform(as_microseconds.description(""));
+      ->transform(as_microseconds());
   command.add_option("--direction", flags.direction, "Which bytes a stall or drop affects")
       ->check(CLI::IsMember(kDirections));
   command.add_option("--after-bytes", flags.after_bytes, "Let this many pass first")
@@ -135,10 +169,15 @@ void add_commands(CLI::App& app, Flags& flags) {
   CLI::App* status = app.add_subcommand("status", "Show a running node's peers, lanes and queues");
   status->add_flag("--json", flags.json, "Print JSON");
 
+  CLI::App* top = app.add_subcommand("top", "Watch a running node's lanes; q quits");
+  add_top_flags(*top, flags);
+
+  add_ping_flags(*app.add_subcommand("ping", "Try each of a peer's lanes"), flags);
+
   CLI::App* fault = app.add_subcommand("fault", "Stall, drop or kill a running node's lanes");
   add_fault_flags(*fault, flags.fault);
 
-  for (CLI::App* command : {status, fault}) {
+  for (CLI::App* command : {status, top, fault}) {
     command->add_option("-s,--control-socket", flags.control_socket, "The node's control socket")
         ->type_name("FILE")
         ->capture_default_str();
@@ -178,7 +217,14 @@ Status run(std::string_view command, const Flags& flags) {
   if (command == "keygen") return ClusterKey::generate().save(flags.key_file);
   if (command == "agent") return settle(flags.agent).and_then(run_agent);
   if (command == "show") return run_show(flags.show);
+  if (command == "ping") {
+    return settle(flags.agent).and_then([&](const AgentSettings& settings) {
+      return run_ping(settings.node, flags.peer, flags.pings);
+    });
+  }
   const ControlClient node(flags.control_socket);
+  if (command == "top")
+    return run_top(node, {std::chrono::microseconds(flags.interval_us), flags.frames});
   return command == "status" ? print_status(node, flags.json) : run_fault(node, flags.fault);
 }
 

@@ -39,7 +39,8 @@ struct LaneChange {
   LaneEvent event{};
   unsigned lane = 0;
   bool inbound = false;  ///< The peer dialled it.
-  /// The first lane of the peer's address. For `refused`, where the connection came from.
+  /// The first lane of the peer's address. For `refused`, where the connection came from,
+  /// or all zeros if it has been reset since.
   SocketAddress peer;
   std::uint32_t generation = 0;
   std::string reason;  ///< For `down` and `refused`.

@@ -25,8 +25,8 @@ void InboundHealth::note_opened(unsigned lane, const protocol::wire::Hello& hell
   opened.newest = hello.generation;
   if (++opened.connections > 1) return;
 
-  opened.generation = hello.generation;
-  const bool lost = std::exchange(opened.lost_at, kNever) != kNever;
+  const bool redial = std::exchange(opened.generation, hello.generation) < hello.generation;
+  const bool lost = std::exchange(opened.lost_at, kNever) != kNever && redial;
   if (std::exchange(opened.down, false)) {
     tell(lane, LaneEvent::recovered);
   } else {
@@ -39,7 +39,8 @@ void InboundHealth::note_closed(unsigned lane, const protocol::wire::Hello& hell
   Lane& closed = lanes_[lane];
   const bool same_era = hello.era == era_;
   if (--closed.connections > 0) {
-    if (hello.generation != closed.generation) return;  // A rival that lost.
+    // A rival that lost, or one of several lanes of the origin's that came in by this one.
+    if (hello.generation != closed.generation || closed.newest <= closed.generation) return;
     closed.generation = closed.newest;
     if (std::exchange(closed.down, false)) {
       tell(lane, LaneEvent::recovered);

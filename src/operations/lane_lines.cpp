@@ -14,8 +14,10 @@ LogLevel level_of(LaneEvent event) {
 }
 
 std::string describe(const LaneChange& change) {
-  std::string text = fmt::format("lane {} {} {}: {}", change.lane, change.inbound ? "from" : "to",
-                                 change.peer.to_string(), name(change.event));
+  const bool known = change.peer != SocketAddress();
+  std::string text =
+      fmt::format("lane {} {} {}: {}", change.lane, change.inbound ? "from" : "to",
+                  known ? change.peer.to_string() : "someone now gone", name(change.event));
   if (change.generation != 0) text += fmt::format(", generation {}", change.generation);
   if (!change.reason.empty()) text += fmt::format(" ({})", change.reason);
   return text;

@@ -4,6 +4,9 @@
 #include <prometheus/exposer.h>
 #include <prometheus/text_serializer.h>
 
+#include <future>
+
+#include "lanes/socket.hpp"
 #include "operations/metric_families.hpp"
 #include "operations/signals_blocked.hpp"
 #include "stile/node.hpp"
@@ -11,6 +14,8 @@
 namespace stile {
 namespace operations {
 namespace {
+
+constexpr std::chrono::milliseconds kKnockEvery{5};
 
 class Collector final : public prometheus::Collectable {
  public:
@@ -35,17 +40,29 @@ class Exporter {
  public:
   Exporter(const Node& node, const SocketAddress& listen)
       : collector_(std::make_shared<Collector>(node)),
-        exposer_(server_options(listen)),
+        exposer_(std::in_place, server_options(listen)),
         address_(listen) {
-    exposer_.RegisterCollectable(collector_);
-    address_.port = static_cast<std::uint16_t>(exposer_.GetListeningPorts().at(0));
+    exposer_->RegisterCollectable(collector_);
+    address_.port = static_cast<std::uint16_t>(exposer_->GetListeningPorts().at(0));
+  }
+  Exporter(const Exporter&) = delete;
+  Exporter& operator=(const Exporter&) = delete;
+
+  // The server looks whether it is to stop every two seconds, and whenever someone connects.
+  ~Exporter() {
+    const auto stopped =
+        std::async(std::launch::async | std::launch::deferred, [this] { exposer_.reset(); });
+    for (Result<lanes::Socket> knock;
+         stopped.wait_for(kKnockEvery) == std::future_status::timeout;) {
+      knock = lanes::Socket::dial({}, address_);
+    }
   }
 
   [[nodiscard]] const SocketAddress& address() const { return address_; }
 
  private:
   const std::shared_ptr<Collector> collector_;
-  prometheus::Exposer exposer_;
+  std::optional<prometheus::Exposer> exposer_;
   SocketAddress address_;
 };
 

@@ -62,6 +62,12 @@ std::string Program::errors() const {
   return read_to_end(values::File(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
 }
 
+std::string Program::err() const {
+  // Opened anew, since the program shares our offset.
+  const std::string path = "/proc/self/fd/" + std::to_string(err_.get());
+  return read_to_end(values::File(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+}
+
 void Program::signal(int number) const {
   if (pid_ > 0) ::kill(pid_, number);
 }
@@ -76,8 +82,7 @@ Outcome Program::finish() {
   int status = 0;
   ::waitpid(std::exchange(pid_, 0), &status, 0);
   outcome.exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
-  ::lseek(err_.get(), 0, SEEK_SET);
-  outcome.err = read_to_end(err_);
+  outcome.err = err();
   return outcome;
 }
 

@@ -35,6 +35,8 @@ class Program {
   [[nodiscard]] std::string read_line();
   /// What it has written to standard error so far.
   [[nodiscard]] std::string errors() const;
+  /// What it has written to standard error so far.
+  [[nodiscard]] std::string err() const;
   void signal(int number) const;
   /// SIGSTOP, in force when this returns.
   void stop() const;

@@ -1,0 +1,86 @@
+#include "top_sample.hpp"
+
+#include <fmt/core.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+namespace stile::tools {
+namespace {
+
+using Json = nlohmann::json;
+
+PeerSample parse_peer(const Json& json, bool inbound) {
+  const std::string address = json.at("peer");
+  PeerSample peer{
+      .inbound = inbound,
+      .id = json.at("id"),
+      .peer = address.substr(0, address.find(',')),
+      .waiting_operations = json.at(inbound ? "held_operations" : "queued_operations"),
+      .unacknowledged_operations = json.value("unacknowledged_operations", std::uint64_t{0})};
+  if (!inbound && !json.at("error").is_null()) {
+    peer.failed = true;
+    peer.trouble = json.at("error").at("code");
+  }
+  for (const Json& lane : json.at("lanes")) {
+    const std::string state = lane.at("state");
+    if (peer.trouble.empty() && state != "up" && state != "idle") {
+      const std::string error = state == "silent" ? "" : lane.value("last_error", "");
+      peer.trouble = fmt::format("lane {}: {}", peer.lanes.size(), error.empty() ? state : error);
+    }
+    peer.lanes.push_back(
+        {state, lane.at("generation"), lane.at(inbound ? "received_bytes" : "sent_bytes")});
+  }
+  return peer;
+}
+
+}  // namespace
+
+Result<Sample> parse_sample(std::string_view status) {
+  Sample sample{.at = std::chrono::steady_clock::now()};
+  try {
+    const Json json = Json::parse(status);
+    const auto address = Address::parse(json.at("address").get<std::string>());
+    if (!address) return tl::unexpected(address.error());
+    sample.address = *address;
+    sample.started_at_ns = json.at("started_at_ns");
+    for (const CounterField& field : kCounterFields) {
+      sample.counters.*field.member = json.at("counters").at(std::string(field.name));
+    }
+    json.at("fence_waits").at("counts").get_to(sample.fence_waits.counts);
+    for (const Json& lane : json.at("lanes")) {
+      sample.lanes.push_back({lane.at("sent_bytes"), lane.at("received_bytes")});
+    }
+    for (const Json& peer : json.at("endpoints")) sample.peers.push_back(parse_peer(peer, false));
+    for (const Json& peer : json.at("origins")) sample.peers.push_back(parse_peer(peer, true));
+  } catch (const Json::exception& error) {
+    return fail(Errc::system,
+                fmt::format("the node runs another version of Stile ({})", error.what()));
+  }
+  return sample;
+}
+
+Sample growth(const Sample& before, Sample now) {
+  for (const CounterField& field : kCounterFields) {
+    now.counters.*field.member -= before.counters.*field.member;
+  }
+  for (std::size_t at = 0; at < now.fence_waits.counts.size(); ++at) {
+    now.fence_waits.counts[at] -= before.fence_waits.counts[at];
+  }
+  for (std::size_t at = 0; at < std::min(now.lanes.size(), before.lanes.size()); ++at) {
+    now.lanes[at].sent_bytes -= before.lanes[at].sent_bytes;
+    now.lanes[at].received_bytes -= before.lanes[at].received_bytes;
+  }
+  std::map<std::pair<bool, std::uint64_t>, const PeerSample*> known;
+  for (const PeerSample& peer : before.peers) known[{peer.inbound, peer.id}] = &peer;
+  for (PeerSample& peer : now.peers) {
+    const auto old = known.find({peer.inbound, peer.id});
+    if (old == known.end()) continue;
+    for (std::size_t at = 0; at < std::min(peer.lanes.size(), old->second->lanes.size()); ++at) {
+      peer.lanes[at].bytes -= old->second->lanes[at].bytes;
+    }
+  }
+  return now;
+}
+
+}  // namespace stile::tools

@@ -1,0 +1,49 @@
+// What `stile top` takes from a node's status, and the rates between two of those.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "stile/snapshot.hpp"
+
+namespace stile::tools {
+
+struct LaneSample {
+  std::string state;
+  std::uint64_t generation = 0;
+  std::uint64_t bytes = 0;
+};
+
+/// An endpoint of the node's, or one of a peer's that writes to it.
+struct PeerSample {
+  bool inbound = false;
+  std::uint64_t id = 0;
+  std::string peer;
+  std::uint64_t waiting_operations = 0;  ///< Queued, or held for their fence.
+  std::uint64_t unacknowledged_operations = 0;
+  std::string trouble;  ///< Its error, or else what is wrong with its first bad lane.
+  bool failed = false;
+  std::vector<LaneSample> lanes;
+};
+
+struct Sample {
+  Address address;
+  std::int64_t started_at_ns = 0;
+  std::chrono::steady_clock::time_point at;
+  Counters counters;
+  WaitHistogram fence_waits;
+  std::vector<LaneTotals> lanes;
+  std::vector<PeerSample> peers;
+};
+
+/// From what ControlClient::status() has just returned.
+[[nodiscard]] Result<Sample> parse_sample(std::string_view status);
+
+/// `now`, with each total replaced by how much it has grown since `before`.
+[[nodiscard]] Sample growth(const Sample& before, Sample now);
+
+}  // namespace stile::tools
