@@ -25,17 +25,19 @@ def draw_panel(axes, panel, room_bars):
         finite = list(filter(math.isfinite, series.values))
         colour = OURS if at < panel.ours else BASELINE if "baseline" in name else OTHERS
         median = series.median()
-        axes.barh(row, median if math.isfinite(median) else 0, height=0.7, color=colour)
-        axes.plot(finite, [row] * len(finite), "o", color=INK, markersize=2.5)
+        length = median if math.isfinite(median) else 0
+        axes.barh(row, length, height=0.6, color=colour)
+        # Under the bar, where they leave room for its figure.
+        axes.plot(finite, [row + 0.38] * len(finite), "o", color=INK, markersize=2)
         lost = len(series.values) - len(finite)
         label = number(median) + (f" ({lost} never ended)" if lost else "")
         place = {"xytext": (6, 0), "textcoords": "offset points", "va": "center"}
-        backing = {"facecolor": "white", "edgecolor": "none", "pad": 1}
-        axes.annotate(label, (max([0, *finite]), row), bbox=backing, **place)
+        backing = {"facecolor": "white", "edgecolor": "none", "pad": 0}
+        axes.annotate(label, (length, row), bbox=backing, **place)
     if panel.target is not None:
         axes.axvline(panel.target, color=TARGET, linestyle="--", linewidth=1)
     axes.set_yticks(range(len(bars)), [name for _, name, _ in bars])
-    axes.set_ylim(room_bars - 0.5, -0.6)
+    axes.set_ylim(room_bars - 0.4, -0.6)
     axes.margins(x=0.2)
     axes.locator_params(axis="x", nbins=5)
     axes.xaxis.set_major_formatter(lambda value, _: number(value))
@@ -59,7 +61,7 @@ def draw(file, panels, conditions):
 
     rows = [panels[at : at + COLUMNS] for at in range(0, len(panels), COLUMNS)]
     bars = [max(sum(map(bool, panel.bars.values())) for panel in row) for row in rows]
-    height_inches = 0.26 * sum(bars) + 1.05 * len(rows) + 0.5
+    height_inches = 0.3 * sum(bars) + 1.05 * len(rows) + 0.5
     picture = Figure(figsize=(10.5, height_inches), layout="constrained")
     picture.get_layout_engine().set(h_pad=0.1, w_pad=0.1)
     places = picture.add_gridspec(len(rows), COLUMNS, height_ratios=bars)

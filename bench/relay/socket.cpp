@@ -5,6 +5,7 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -157,10 +158,13 @@ void Socket::finish_sending() const {
 }
 
 // Connecting to no address is Linux's way to abort a connection and keep the
-// descriptor, which other threads may still be using.
+// descriptor, which other threads may still be using. The call is made directly
+// because ThreadSanitizer takes the C library's connect() to make a new descriptor.
 void Socket::reset() const {
   const sockaddr nowhere{.sa_family = AF_UNSPEC};
-  if (::connect(descriptor_, &nowhere, sizeof nowhere) != 0) shutdown(descriptor_, SHUT_RDWR);
+  if (syscall(SYS_connect, descriptor_, &nowhere, sizeof nowhere) != 0) {
+    shutdown(descriptor_, SHUT_RDWR);
+  }
 }
 
 }  // namespace stile::bench::relay
