@@ -115,6 +115,13 @@ stile_status stile_flush(stile_endpoint* endpoint, uint64_t tag) {
   });
 }
 
+stile_status stile_ping(stile_endpoint* endpoint, uint64_t tag) {
+  return guard({endpoint}, [&]() -> Status {
+    if (tag == STILE_NO_TAG) return fail(Errc::invalid_argument, "a ping needs a tag");
+    return endpoint->endpoint.ping(Tag{tag});
+  });
+}
+
 stile_status stile_endpoint_reset(stile_endpoint* endpoint, uint64_t tag) {
   return guard({endpoint}, [&] { return endpoint->endpoint.reset(optional_tag(tag)); });
 }

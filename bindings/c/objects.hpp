@@ -39,6 +39,10 @@ inline Doorbell* from_c(stile_doorbell* doorbell) {
   return reinterpret_cast<Doorbell*>(doorbell);
 }
 
+inline int64_t unix_ns(std::chrono::system_clock::time_point time) {
+  return std::chrono::nanoseconds(time.time_since_epoch()).count();
+}
+
 stile_listing* new_listing(Publications texts);
 Result<Rights> rights_from_c(stile_rights rights);
 Result<Fault> from_c(const stile_fault& fault);

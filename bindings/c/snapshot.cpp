@@ -1,4 +1,5 @@
 #include <deque>
+#include <memory>
 #include <vector>
 
 #include "boundary.hpp"
@@ -11,68 +12,113 @@ static_assert(same(STILE_LANE_IDLE, LaneState::idle) &&
               same(STILE_LANE_CONNECTING, LaneState::connecting) &&
               same(STILE_LANE_UP, LaneState::up) && same(STILE_LANE_SILENT, LaneState::silent) &&
               same(STILE_LANE_DOWN, LaneState::down));
+static_assert(same(STILE_EVENT_CONNECTED, LaneEvent::connected) &&
+              same(STILE_EVENT_CLOSED, LaneEvent::closed) &&
+              same(STILE_EVENT_SILENT, LaneEvent::silent) &&
+              same(STILE_EVENT_DOWN, LaneEvent::down) &&
+              same(STILE_EVENT_RECOVERED, LaneEvent::recovered) &&
+              same(STILE_EVENT_REPLACED, LaneEvent::replaced) &&
+              same(STILE_EVENT_REFUSED, LaneEvent::refused) &&
+              kLaneEvents == STILE_EVENT_REFUSED + 1);
 
 namespace {
 
-/// What the caller sees, followed by all that it points to.
+/// What the caller sees, followed by all that it points to. Where it can, it points into
+/// the C++ snapshot.
 class OwnedSnapshot : public stile_snapshot {
  public:
-  explicit OwnedSnapshot(const Snapshot& snapshot) : stile_snapshot{} {
-    for (const auto& [name, member] : kCounterFields) {
-      counters_.push_back({keep(name), snapshot.counters.*member});
-    }
-    for (const EndpointSnapshot& endpoint : snapshot.endpoints) add(endpoint);
-    for (const OriginSnapshot& origin : snapshot.origins) {
-      origins_.push_back({.peer = keep(origin.peer.to_string()),
-                          .connections = origin.connections,
-                          .held_operations = origin.held_operations,
-                          .kept_results = origin.kept_results});
-    }
-    static_cast<stile_snapshot&>(*this) = {.counters = counters_.data(),
-                                           .counter_count = counters_.size(),
-                                           .endpoints = endpoints_.data(),
-                                           .endpoint_count = endpoints_.size(),
-                                           .origins = origins_.data(),
-                                           .origin_count = origins_.size(),
-                                           .regions = snapshot.regions,
-                                           .io_threads = snapshot.io_threads};
+  explicit OwnedSnapshot(Snapshot snapshot) : stile_snapshot{}, source_(std::move(snapshot)) {
+    static_cast<stile_snapshot&>(*this) = {.counters = view_each(kCounterFields),
+                                           .counter_count = kCounterFields.size(),
+                                           .endpoints = view_each(source_.endpoints),
+                                           .endpoint_count = source_.endpoints.size(),
+                                           .origins = view_each(source_.origins),
+                                           .origin_count = source_.origins.size(),
+                                           .regions = source_.regions,
+                                           .io_threads = source_.io_threads,
+                                           .started_at_unix_ns = unix_ns(source_.started_at),
+                                           .lanes = view_each(source_.lanes),
+                                           .lane_count = source_.lanes.size(),
+                                           .fence_waits = view(source_.fence_waits),
+                                           .endpoint_errors = source_.endpoint_errors.data()};
   }
 
  private:
-  const char* keep(std::string_view text) { return texts_.emplace_back(text).c_str(); }
-
-  void add(const EndpointSnapshot& endpoint) {
-    std::vector<stile_lane_snapshot>& lanes = lanes_.emplace_back();
-    for (const LaneSnapshot& lane : endpoint.lanes) {
-      lanes.push_back({.state = static_cast<stile_lane_state>(lane.state),
-                       .fallback = lane.fallback,
-                       .generation = lane.generation,
-                       .unacknowledged_operations = lane.unacknowledged_operations,
-                       .sent_bytes = lane.sent_bytes,
-                       .last_error = keep(lane.last_error)});
-    }
-    const std::optional<Error>& error = endpoint.error;
-    endpoints_.push_back({.peer = keep(endpoint.peer.to_string()),
-                          .queued_operations = endpoint.queued_operations,
-                          .unacknowledged_operations = endpoint.unacknowledged_operations,
-                          .error = static_cast<stile_status>(error ? error->code() : Errc::ok),
-                          .error_message = error ? keep(error->message()) : "",
-                          .lanes = lanes.data(),
-                          .lane_count = lanes.size()});
+  stile_counter view(const CounterField& field) {
+    return {keep(field.name), source_.counters.*field.member};
   }
 
-  std::vector<stile_counter> counters_;
-  std::vector<stile_endpoint_snapshot> endpoints_;
-  std::vector<stile_origin_snapshot> origins_;
-  // A deque moves nothing as it grows.
-  std::deque<std::vector<stile_lane_snapshot>> lanes_;
-  std::deque<std::string> texts_;
+  static stile_histogram view(const WaitHistogram& waits) {
+    return {.bounds_us = WaitHistogram::kBoundsUs.data(),
+            .bound_count = WaitHistogram::kBoundsUs.size(),
+            .counts = waits.counts.data(),
+            .total_s = waits.total.count()};
+  }
+
+  static stile_lane_totals view(const LaneTotals& lane) {
+    return {lane.sent_bytes, lane.received_bytes, lane.changes.data()};
+  }
+
+  static stile_lane_snapshot view(const LaneSnapshot& lane) {
+    return {.state = static_cast<stile_lane_state>(lane.state),
+            .fallback = lane.fallback,
+            .generation = lane.generation,
+            .unacknowledged_operations = lane.unacknowledged_operations,
+            .sent_bytes = lane.sent_bytes,
+            .last_error = lane.last_error.c_str()};
+  }
+
+  static stile_inbound_lane_snapshot view(const InboundLaneSnapshot& lane) {
+    return {static_cast<stile_lane_state>(lane.state), lane.generation, lane.received_bytes};
+  }
+
+  stile_endpoint_snapshot view(const EndpointSnapshot& endpoint) {
+    const std::optional<Error>& error = endpoint.error;
+    return {.id = endpoint.id,
+            .peer = keep(endpoint.peer.to_string()),
+            .queued_operations = endpoint.queued_operations,
+            .unacknowledged_operations = endpoint.unacknowledged_operations,
+            .error = static_cast<stile_status>(error ? error->code() : Errc::ok),
+            .error_message = error ? keep(error->message()) : "",
+            .lanes = view_each(endpoint.lanes),
+            .lane_count = endpoint.lanes.size(),
+            .fence_waits = view(endpoint.fence_waits)};
+  }
+
+  stile_origin_snapshot view(const OriginSnapshot& origin) {
+    return {.id = origin.id,
+            .peer = keep(origin.peer.to_string()),
+            .connections = origin.connections,
+            .held_operations = origin.held_operations,
+            .kept_results = origin.kept_results,
+            .lanes = view_each(origin.lanes),
+            .lane_count = origin.lanes.size()};
+  }
+
+  template <typename Items>
+  auto view_each(const Items& items) -> const decltype(this->view(items[0]))* {
+    const auto views = std::make_shared<std::vector<decltype(view(items[0]))>>();
+    for (const auto& item : items) views->push_back(view(item));
+    arrays_.push_back(views);
+    return views->data();
+  }
+
+  const char* keep(std::string_view text) { return texts_.emplace_back(text).c_str(); }
+
+  const Snapshot source_;
+  std::vector<std::shared_ptr<void>> arrays_;
+  std::deque<std::string> texts_;  // A deque moves nothing as it grows.
 };
 
 }  // namespace
 
 const char* stile_lane_state_name(stile_lane_state state) {
   return is_up_to(LaneState::down, state) ? name(static_cast<LaneState>(state)).data() : "unknown";
+}
+
+const char* stile_lane_event_name(stile_lane_event event) {
+  return is_up_to(LaneEvent::refused, event) ? name(static_cast<LaneEvent>(event)).data()
+                                             : "unknown";
 }
 
 stile_status stile_node_snapshot(const stile_node* node, stile_snapshot** snapshot) {

@@ -20,6 +20,8 @@ static_assert(same(STILE_OK, Errc::ok) && same(STILE_TRY_AGAIN, Errc::try_again)
               same(STILE_PEER_FAILED, Errc::peer_failed) &&
               same(STILE_PEER_RESTARTED, Errc::peer_restarted));
 
+static_assert(kErrorCodes == STILE_PEER_RESTARTED + 1, "a new code needs its name in C");
+
 // An array, so that there is room to say that memory has run out.
 thread_local std::array<char, 2048> last_error{};
 

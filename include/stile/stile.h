@@ -20,6 +20,8 @@
 #include "stile/c/doorbell.h"
 #include "stile/c/endpoint.h"
 #include "stile/c/fault.h"
+#include "stile/c/lane_watch.h"
+#include "stile/c/metrics.h"
 #include "stile/c/node.h"
 #include "stile/c/region.h"
 #include "stile/c/registry.h"

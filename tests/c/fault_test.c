@@ -90,6 +90,18 @@ TEST(a_snapshot_shows_both_ends_and_outlives_them) {
   OK(stile_snapshot_counter(origin, "payload_bytes", &value));
   assert_int_equal(value, BLOCK_BYTES);
   FAILS(stile_snapshot_counter(origin, "sheep", &value), STILE_NOT_FOUND, "sheep");
+
+  uint64_t sent_bytes = 0, received_bytes = 0, fences = 0;
+  for (size_t lane = 0; lane < origin->lane_count; ++lane)
+    sent_bytes += origin->lanes[lane].sent_bytes;
+  for (size_t lane = 0; lane < target->origins[0].lane_count; ++lane) {
+    received_bytes += target->origins[0].lanes[lane].received_bytes;
+  }
+  for (size_t at = 0; at <= endpoint->fence_waits.bound_count; ++at) {
+    fences += endpoint->fence_waits.counts[at];
+  }
+  assert_true(sent_bytes >= BLOCK_BYTES && received_bytes > 0);
+  assert_int_equal(fences, 1);
   stile_snapshot_free(origin);
   stile_snapshot_free(target);
 }
@@ -105,6 +117,7 @@ TEST(a_dead_peer_fails_the_handoff_and_each_lane_says_why) {
   OK(stile_node_snapshot(p->origin, &snapshot));
   assert_int_equal(snapshot->endpoints[0].error, STILE_PEER_FAILED);
   assert_string_equal(snapshot->endpoints[0].error_message, stile_last_error());
+  assert_int_equal(snapshot->endpoint_errors[STILE_PEER_FAILED], 1);
   assert_string_not_equal(snapshot->endpoints[0].lanes[0].last_error, "");
   stile_snapshot_free(snapshot);
 }

@@ -12,7 +12,8 @@ unit=root/lib/systemd/system/stile-agent.service
 
 for file in usr/bin/stile usr/include/{stile.h,stile/stile.h,stile/stile.hpp} \
   "$libdir"/libstile.so{,."${VERSION%.*}",."$VERSION"} "$libdir/pkgconfig/stile.pc" \
-  "$libdir/cmake/stile/stile-config.cmake" usr/share/doc/stile/docs/install.md; do
+  "$libdir/cmake/stile/stile-config.cmake" usr/share/doc/stile/docs/install.md \
+  usr/share/doc/stile/packaging/prometheus/alerts.yml; do
   [[ -e root/$file ]] || fail "there is no /$file"
 done
 diff -r "$source/include" root/usr/include

@@ -95,6 +95,9 @@ void stile_fence(stile_endpoint* endpoint);
 /// It is accepted even after an error, as the way to learn that buffers are free.
 STILE_NODISCARD stile_status stile_flush(stile_endpoint* endpoint, uint64_t tag);
 
+/// A get of nothing, which needs no region: it completes once the peer has answered it.
+STILE_NODISCARD stile_status stile_ping(stile_endpoint* endpoint, uint64_t tag);
+
 /// Cancels whatever is outstanding, clears the error and starts afresh with whichever
 /// process has the peer's address now. New operations may follow at once. Once the
 /// reset has completed with STILE_OK, nothing from before it lands.

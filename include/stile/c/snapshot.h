@@ -23,6 +23,29 @@ enum {
 /// Such as "silent". The text is static.
 const char* stile_lane_state_name(stile_lane_state state);
 
+/// A lane that keeps failing is down once, however often it is redialled.
+typedef int stile_lane_event;
+enum {
+  STILE_EVENT_CONNECTED,  ///< Routine: there was work for it.
+  STILE_EVENT_CLOSED,     ///< Routine: it is no longer needed.
+  STILE_EVENT_SILENT,     ///< Still connected, but its work has moved to other lanes.
+  STILE_EVENT_DOWN,       ///< Its connection was lost, or cannot be made.
+  STILE_EVENT_RECOVERED,  ///< It works again, having been silent or down.
+  STILE_EVENT_REPLACED,   ///< A new connection took over from one not seen to fail.
+  STILE_EVENT_REFUSED,    ///< Something connected, and did not get through the handshake.
+};
+
+/// Such as "recovered". The text is static.
+const char* stile_lane_event_name(stile_lane_event event);
+
+/// Each wait is counted once: under the first bound that it does not exceed, or last.
+typedef struct stile_histogram {
+  const uint32_t* bounds_us;
+  size_t bound_count;
+  const uint64_t* counts;  ///< One more than there are bounds.
+  double total_s;
+} stile_histogram;
+
 typedef struct stile_lane_snapshot {
   stile_lane_state state;
   bool fallback;
@@ -33,6 +56,7 @@ typedef struct stile_lane_snapshot {
 } stile_lane_snapshot;
 
 typedef struct stile_endpoint_snapshot {
+  uint64_t id;
   const char* peer;
   uint64_t queued_operations;
   uint64_t unacknowledged_operations;
@@ -40,15 +64,32 @@ typedef struct stile_endpoint_snapshot {
   const char* error_message;  ///< Empty while `error` is STILE_OK.
   const stile_lane_snapshot* lanes;
   size_t lane_count;
+  stile_histogram fence_waits;
 } stile_endpoint_snapshot;
+
+typedef struct stile_inbound_lane_snapshot {
+  stile_lane_state state;  ///< Idle, up or down: a target cannot see the others.
+  uint32_t generation;
+  uint64_t received_bytes;
+} stile_inbound_lane_snapshot;
 
 /// A peer's endpoint, as its target sees it.
 typedef struct stile_origin_snapshot {
+  uint64_t id;
   const char* peer;  ///< The first lane of its node's address.
   uint64_t connections;
   uint64_t held_operations;
   uint64_t kept_results;
+  const stile_inbound_lane_snapshot* lanes;
+  size_t lane_count;
 } stile_origin_snapshot;
+
+/// One lane, over all the endpoints and origins that there have been.
+typedef struct stile_lane_totals {
+  uint64_t sent_bytes;
+  uint64_t received_bytes;
+  const uint64_t* changes;  ///< By stile_lane_event.
+} stile_lane_totals;
 
 /// From stile_node_snapshot(). It owns all that it points to, and may outlive the node.
 typedef struct stile_snapshot {
@@ -60,6 +101,12 @@ typedef struct stile_snapshot {
   size_t origin_count;
   uint64_t regions;
   unsigned io_threads;
+  int64_t started_at_unix_ns;
+  const stile_lane_totals* lanes;
+  size_t lane_count;
+  stile_histogram fence_waits;
+  /// Errors that have stuck to an endpoint, by stile_status, up to STILE_PEER_RESTARTED.
+  const uint64_t* endpoint_errors;
 } stile_snapshot;
 
 /// Finds a counter, such as "reissued_bytes", or says STILE_NOT_FOUND.
