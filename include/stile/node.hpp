@@ -49,9 +49,14 @@ class Node {
   /// Opens `memory` to whoever learns the region's handle. The memory, and the
   /// doorbell if one is given, must stay valid until the region is revoked.
   /// Registering touches no page, and regions may overlap.
+  ///
+  /// Peers call its first byte `first_offset`: give its address, and they can use
+  /// this process's pointers as offsets. A put that begins before that fails,
+  /// but those of its later 64 KiB pieces that lie inside the region may land.
   [[nodiscard]] Result<Region> register_region(std::span<std::byte> memory,
                                                Rights rights = Rights::all,
-                                               Doorbell* doorbell = nullptr);
+                                               Doorbell* doorbell = nullptr,
+                                               std::uint64_t first_offset = 0);
 
   /// Returns at once; lanes connect when there is work for them. Every call
   /// makes a new endpoint, with an order, an error and lanes of its own. If the

@@ -22,15 +22,19 @@ const Address& Node::address() const {
   return agent_->context->address;
 }
 
-Result<Region> Node::register_region(std::span<std::byte> memory, Rights rights,
-                                     Doorbell* doorbell) {
+Result<Region> Node::register_region(std::span<std::byte> memory, Rights rights, Doorbell* doorbell,
+                                     std::uint64_t first_offset) {
   if (memory.data() == nullptr || memory.empty()) {
     return fail(Errc::invalid_argument, "a region needs at least one byte of memory");
   }
   if (!allows(Rights::all, rights)) return fail(Errc::invalid_argument, "there are no such rights");
+  if (first_offset > UINT64_MAX - memory.size()) {
+    return fail(Errc::invalid_argument, "the region's offsets do not fit in 64 bits");
+  }
   const auto& table = agent_->context->regions;
   auto registration = std::make_shared<node::Registration>(
-      table, protocol::RegionView{.memory = memory, .rights = rights}, doorbell);
+      table, protocol::RegionView{.memory = memory, .rights = rights, .first_offset = first_offset},
+      doorbell);
   table->add(*registration);
   return Region(std::move(registration));
 }

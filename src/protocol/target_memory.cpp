@@ -54,11 +54,13 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
   const Rights needed = needed_for(operation.opcode);
   if (!allows(pin.region->rights, needed)) return {.error = Errc::access_denied};
   const std::uint64_t later_bytes = operation.opcode == Opcode::put ? arrival.operand : 0;
-  if (operation.offset > memory.size() || operation.length > memory.size() - operation.offset ||
-      later_bytes > memory.size() - operation.offset - operation.length) {
+  // What lies before the region wraps around, to beyond its end.
+  const std::uint64_t offset = operation.offset - pin.region->first_offset;
+  if (offset > memory.size() || operation.length > memory.size() - offset ||
+      later_bytes > memory.size() - offset - operation.length) {
     return {.error = Errc::out_of_bounds};
   }
-  std::byte* at = memory.data() + operation.offset;
+  std::byte* at = memory.data() + offset;
   if (needed == Rights::atomic) {
     if ((reinterpret_cast<std::uintptr_t>(at) & (operation.length - 1)) != 0) {
       return {.error = Errc::misaligned};

@@ -15,6 +15,7 @@ struct RegionView {
   RegionKey key{};
   MutableBytes memory;
   Rights rights = Rights::none;
+  std::uint64_t first_offset = 0;
 };
 
 /// The node's regions. A revocation refuses new pins, and returns when the last

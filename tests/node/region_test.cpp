@@ -35,6 +35,22 @@ TEST_F(Regions, AHandleAndAnAddressWorkAfterATripThroughText) {
   EXPECT_TRUE(same(std::span(memory_).first(kBlockBytes), data_));
 }
 
+TEST_F(Regions, OffsetsMayBeginAnywhereAndNothingOutsideThemIsReached) {
+  constexpr std::uint64_t kFirst = std::uint64_t{1} << 40U;
+  const Bytes inner = std::span(memory_).subspan(kKiB, kBlockBytes);
+  const Region region = must(target_.register_region(inner, Rights::all, nullptr, kFirst));
+  for (const std::uint64_t outside : {std::uint64_t{0}, kFirst - 1, kFirst + kBlockBytes - 1}) {
+    EXPECT_EQ(outcome(endpoint_.put(std::span(data_).first(2), region.handle().at(outside), Tag{})),
+              Errc::out_of_bounds);
+    must(endpoint_.reset());
+  }
+  EXPECT_TRUE(untouched(memory_));
+  EXPECT_EQ(outcome(endpoint_.put(data_, region.handle().at(kFirst), Tag{})), Errc::ok);
+  EXPECT_TRUE(same(inner, data_));
+  EXPECT_EQ(code_of(target_.register_region(inner, Rights::all, nullptr, UINT64_MAX - 8)),
+            Errc::invalid_argument);
+}
+
 TEST_F(Regions, KeysAreAllDifferentAndEveryBitOfThemVaries) {
   std::set<RegionKey> keys;
   std::array<int, 64> ones{};

@@ -1,0 +1,71 @@
+#include "provider.hpp"
+
+#include <rdma/providers/fi_log.h>
+#include <rdma/providers/fi_prov.h>
+
+#include <cerrno>
+
+#include "domain.hpp"
+#include "info.hpp"
+
+namespace stile::fabric {
+namespace {
+
+int open_fabric(fi_fabric_attr* /*attr*/, fid_fabric** out, void* context) {
+  return Fabric::create(out, context);
+}
+
+fi_provider provider{.version = FI_VERSION(STILE_VERSION_MAJOR, STILE_VERSION_MINOR),
+                     .fi_version = FI_VERSION(1, 17),
+                     .name = kName,
+                     .getinfo = get_info,
+                     .fabric = open_fabric};
+
+std::optional<std::filesystem::path> path_setting(const char* name) {
+  char* value = nullptr;
+  if (fi_param_get_str(&provider, name, &value) != FI_SUCCESS || *value == '\0') return {};
+  return value;
+}
+
+}  // namespace
+
+Result<Config> load_config() {
+  const auto file = path_setting("config");
+  return file ? Config::load(*file) : Config{};
+}
+
+std::optional<std::filesystem::path> control_directory() {
+  return path_setting("control_dir");
+}
+
+void warn(std::string_view message) {
+  FI_WARN(&provider, FI_LOG_CORE, "%.*s\n", static_cast<int>(message.size()), message.data());
+}
+
+Fabric::Fabric() {
+  static fi_ops_fabric table{.size = sizeof table,
+                             .domain = kCall<&Fabric::open_domain>,
+                             .passive_ep = kUnsupported,
+                             .eq_open = kUnsupported,
+                             .wait_open = kUnsupported,
+                             .trywait = kUnsupported,
+                             .domain2 = kUnsupported};
+  ops = &table;
+}
+
+int Fabric::open_domain(fi_info* info, fid_domain** out, void* context) {
+  return Domain::open(*this, *info, out, context);
+}
+
+}  // namespace stile::fabric
+
+extern "C" FI_EXT_INI {
+  using stile::fabric::provider;
+  fi_param_define(&provider, "config", FI_PARAM_STRING,
+                  "A TOML file with the lanes, key and threads of each domain's node "
+                  "(default: four lanes on loopback)");
+  fi_param_define(&provider, "control_dir", FI_PARAM_STRING,
+                  "A directory in which each domain opens PID-N.sock, for `stile status` and "
+                  "`stile fault` (default: none)");
+  return &provider;
+}

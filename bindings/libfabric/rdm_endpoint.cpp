@@ -1,0 +1,179 @@
+#include "rdm_endpoint.hpp"
+
+#include <rdma/fi_cm.h>
+#include <rdma/fi_collective.h>
+#include <rdma/fi_tagged.h>
+
+#include <algorithm>
+
+#include "atomics.hpp"
+#include "rma.hpp"
+
+namespace stile::fabric {
+namespace {
+
+constexpr Unsupported kNo;
+fi_ops_ep no_options{sizeof no_options, kNo, kNo, kNo, kNo, kNo, kNo, kNo};
+fi_ops_msg no_messages{sizeof no_messages, kNo, kNo, kNo, kNo, kNo, kNo, kNo, kNo, kNo};
+fi_ops_tagged no_tags{sizeof no_tags, kNo, kNo, kNo, kNo, kNo, kNo, kNo, kNo, kNo};
+fi_ops_collective no_collectives{
+    sizeof no_collectives, kNo, kNo, kNo, kNo, kNo, kNo, kNo, kNo, kNo, kNo, kNo};
+
+}  // namespace
+
+int RdmEndpoint::open(Domain& domain, const fi_info& info, fid_ep** out, void* context) {
+  if (info.ep_attr->type != FI_EP_RDM || !within(info.tx_attr->op_flags, kOperationFlags)) {
+    return -FI_EOPNOTSUPP;
+  }
+  return create(out, context, domain, info);
+}
+
+RdmEndpoint::RdmEndpoint(Domain& domain, const fi_info& info)
+    : domain_(domain),
+      default_flags_(info.tx_attr->op_flags),
+      initiates_((info.caps & (FI_READ | FI_WRITE)) != 0) {
+  static fi_ops_cm naming{
+      sizeof naming, kNo, kCall<&RdmEndpoint::get_name>, kNo, kNo, kNo, kNo, kNo, kNo, kNo};
+  ops = &no_options;
+  cm = &naming;
+  msg = &no_messages;
+  rma = &rma_table;
+  tagged = &no_tags;
+  atomic = &atomic_table;
+  collective = &no_collectives;
+}
+
+// libfabric has what is outstanding dropped in silence, so the audience leaves first.
+RdmEndpoint::~RdmEndpoint() {
+  const auto held = domain_->progress().lock();
+  domain_->progress().collect();
+  audience_ = {};
+  by_index_.clear();
+  if (vector_) vector_->detach(*this);
+}
+
+int RdmEndpoint::bind(fid_t other, std::uint64_t flags) {
+  const auto held = domain_->progress().lock();
+  if (enabled_) return -FI_EOPBADSTATE;
+  switch (other->fclass) {
+    case FI_CLASS_AV:
+      return bind_vector(AddressVector::from(other));
+    case FI_CLASS_CQ:
+      return bind_queue(Cq::from(other), flags);
+    case FI_CLASS_CNTR:
+      return bind_counter(Counter::from(other), flags);
+    default:
+      return -FI_ENOSYS;
+  }
+}
+
+int RdmEndpoint::bind_vector(AddressVector& vector) {
+  if (&vector.domain() != &*domain_) return -FI_EDOMAIN;
+  if (vector_) return -FI_EINVAL;
+  vector_ = Use(vector);
+  vector.attach(*this);
+  return FI_SUCCESS;
+}
+
+int RdmEndpoint::bind_queue(Cq& queue, std::uint64_t flags) {
+  if (&queue.domain() != &*domain_) return -FI_EDOMAIN;
+  if (!within(flags, FI_TRANSMIT | FI_RECV | FI_SELECTIVE_COMPLETION)) return -FI_EOPNOTSUPP;
+  const bool transmit = (flags & FI_TRANSMIT) != 0;
+  const bool receive = (flags & FI_RECV) != 0;
+  if ((transmit && audience_.queue) || (receive && receive_queue_)) return -FI_EINVAL;
+  if (receive) receive_queue_ = Use(queue);
+  if (transmit) {
+    audience_.queue = Use(queue);
+    selective_ = (flags & FI_SELECTIVE_COMPLETION) != 0;
+  }
+  return FI_SUCCESS;
+}
+
+// There are no messages to count, so FI_SEND and FI_RECV are no lie. A target is not
+// told of what lands, so FI_REMOTE_READ and FI_REMOTE_WRITE would be.
+int RdmEndpoint::bind_counter(Counter& counter, std::uint64_t flags) {
+  if (&counter.domain() != &*domain_) return -FI_EDOMAIN;
+  if (!within(flags, FI_READ | FI_WRITE | FI_SEND | FI_RECV)) return -FI_EOPNOTSUPP;
+  const bool reads = (flags & FI_READ) != 0;
+  const bool writes = (flags & FI_WRITE) != 0;
+  if ((reads && audience_.reads) || (writes && audience_.writes)) return -FI_EINVAL;
+  if (reads) audience_.reads = Use(counter);
+  if (writes) audience_.writes = Use(counter);
+  return FI_SUCCESS;
+}
+
+int RdmEndpoint::control(int command, void* /*argument*/) {
+  if (command != FI_ENABLE) return -FI_ENOSYS;
+  const auto held = domain_->progress().lock();
+  return enabled_ ? recover() : enable();
+}
+
+int RdmEndpoint::enable() {
+  if (initiates_ && !vector_) return -FI_ENOAV;
+  if (initiates_ && !audience_.queue && !audience_.reads && !audience_.writes) return -FI_ENOCQ;
+  enabled_ = true;
+  return FI_SUCCESS;
+}
+
+// Enabling again is how libfabric goes on after an error, and reset() is how Stile does. An
+// error sticks so that no signal can follow a loss that the application has not seen. So
+// every error must have been read, and a peer whose failure is still on its way stays stuck.
+int RdmEndpoint::recover() {
+  const auto has_more_errors = [](const std::shared_ptr<Peer>& peer) {
+    return peer && peer->failed() && peer->outstanding() > 0;
+  };
+  if (audience_.has_unread_error() || std::ranges::any_of(by_index_, has_more_errors)) {
+    return -FI_EAVAIL;
+  }
+  for (const std::shared_ptr<Peer>& peer : by_index_) {
+    if (peer && peer->failed()) peer->reset();
+  }
+  return FI_SUCCESS;
+}
+
+int RdmEndpoint::get_name(void* into, std::size_t* room) {
+  return copy_out(&domain_->name(), sizeof(Name), into, room);
+}
+
+tl::expected<Peer*, int> RdmEndpoint::begin(const Request& request) {
+  if (!enabled_) return tl::unexpected(-FI_EOPBADSTATE);
+  if (!initiates_ || !within(request.flags, kOperationFlags | kSilent)) {
+    return tl::unexpected(-FI_EOPNOTSUPP);
+  }
+  Peer* const peer = find(request.peer);
+  if (peer == nullptr) return tl::unexpected(-FI_EINVAL);
+
+  const auto has_room = [&] {
+    return peer->outstanding() < kMaxOperations && domain_->progress().has_room();
+  };
+  if (!has_room()) domain_->progress().collect();
+  if (!has_room() || (audience_.queue && !audience_.queue->has_room())) {
+    return tl::unexpected(-FI_EAGAIN);
+  }
+
+  const bool announce =
+      (request.flags & kSilent) == 0 && (!selective_ || (request.flags & FI_COMPLETION) != 0);
+  peer->begin({request.context, request.kind, announce}, (request.flags & FI_FENCE) != 0);
+  return peer;
+}
+
+Peer* RdmEndpoint::find(fi_addr_t index) {
+  if (index < by_index_.size() && by_index_[index]) return by_index_[index].get();
+  const Address* address = vector_->find(index);
+  if (address == nullptr) return nullptr;
+
+  std::weak_ptr<Peer>& known = by_address_[address->to_string()];
+  std::shared_ptr<Peer> peer = known.lock();
+  if (!peer) known = peer = std::make_shared<Peer>(*domain_, *address, audience_);
+  by_index_.resize(std::max(by_index_.size(), index + 1));
+  by_index_[index] = peer;
+  return peer.get();
+}
+
+void RdmEndpoint::forget(fi_addr_t index) {
+  if (index >= by_index_.size()) return;
+  const std::shared_ptr<Peer> peer = std::move(by_index_[index]);
+  if (peer.use_count() == 1) by_address_.erase(peer->address().to_string());
+}
+
+}  // namespace stile::fabric
