@@ -1,0 +1,105 @@
+// Unmodified Open MPI on four ranks, while their lanes are killed. The programs check their own
+// answers; this checks, from Stile's counters, that it carried the bytes and lost lanes under them.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "libfabric/support/target.hpp"
+
+namespace stile::test {
+namespace {
+
+constexpr unsigned kRanks = 4;
+constexpr std::uint64_t kMpiBlockBytes = 512 * kKiB;
+constexpr std::uint64_t kTickets = 8;
+constexpr unsigned kLeastKills = 80;
+
+class Mpi : public testing::Test {
+ protected:
+  void run(const Arguments& program) {
+    // Open MPI's own files go to the scratch directory too, so that runs cannot meet.
+    Arguments arguments = {"stile",
+                           "-np",
+                           std::to_string(kRanks),
+                           "--mca",
+                           "orte_tmpdir_base",
+                           scratch_.path(),
+                           "-x",
+                           "FI_STILE_CONTROL_DIR=" + scratch_.path().native()};
+    arguments.insert(arguments.end(), program.begin(), program.end());
+    arguments.push_back(scratch_.path());
+    Program mpirun(MPI_SOURCES "/mpirun", arguments);
+    ASSERT_EQ(mpirun.read_line(), "ready") << mpirun.finish();
+    for (const auto& file : std::filesystem::directory_iterator(scratch_.path())) {
+      if (file.path().extension() == ".sock") nodes_.emplace_back(file.path());
+    }
+
+    EXPECT_NO_THROW({
+      kill_lanes();
+      scratch_.write("stop", "");
+      expect_stile_carried(std::stoull(mpirun.read_line()));
+    });
+    scratch_.write("stop", "");
+    scratch_.write("exit", "");
+    const Outcome outcome = mpirun.finish();
+    EXPECT_EQ(outcome.exit_code, 0) << outcome;
+  }
+
+ private:
+  [[nodiscard]] std::uint64_t total(const char* counter) const {
+    std::uint64_t sum = 0;
+    for (const ControlClient& node : nodes_) sum += stile_counter(node, counter);
+    return sum;
+  }
+
+  [[nodiscard]] bool every_rank_has(const char* counter) const {
+    return std::ranges::all_of(nodes_,
+                               [&](auto& node) { return stile_counter(node, counter) > 0; });
+  }
+
+  // Each lane of each rank in turn, and then all of a rank's at once, with work between kills.
+  void kill_lanes() const {
+    ASSERT_EQ(nodes_.size(), kRanks);
+    unsigned kills = 0;
+    await("every rank has had lanes killed under its operations", [&] {
+      const unsigned lane = kills / kRanks % 5;
+      must(nodes_[kills % kRanks].inject({.action = FaultAction::kill,
+                                          .lane = lane < 4 ? std::optional(lane) : std::nullopt,
+                                          .duration = 2ms}));
+      const std::uint64_t before = total("operations");
+      await("the ranks go on", [&] { return total("operations") > before + 20; });
+      return ++kills >= kLeastKills && every_rank_has("reissued_operations") &&
+             every_rank_has("lanes_replaced");
+    });
+  }
+
+  // In a round every rank puts a block and gets one, and all but one draw tickets, swap,
+  // and get and put under a lock.
+  void expect_stile_carried(std::uint64_t rounds) const {
+    EXPECT_GE(rounds, kRanks);
+    for (const ControlClient& node : nodes_) {
+      EXPECT_GE(stile_counter(node, "payload_bytes"), rounds * 2 * kMpiBlockBytes);
+      EXPECT_GE(stile_counter(node, "applied_bytes"), rounds * kMpiBlockBytes);
+    }
+    EXPECT_GE(total("operations"), rounds * (kRanks * 2 + (kRanks - 1) * (kTickets + 3)));
+    EXPECT_EQ(total("errors"), 0U);
+    for (const char* counter :
+         {"operations", "payload_bytes", "lanes_replaced", "reissued_operations"}) {
+      std::cout << counter << ": " << total(counter) << " in " << rounds << " rounds\n";
+    }
+  }
+
+  ScratchDirectory scratch_;
+  std::vector<ControlClient> nodes_;
+};
+
+TEST_F(Mpi, AProgramInCGetsTheRightAnswersWhileLanesAreKilled) {
+  run({MPI_WINDOWS});
+}
+
+TEST_F(Mpi, AProgramWithMpi4pyGetsTheRightAnswersWhileLanesAreKilled) {
+  run({"/usr/bin/python3", "-B", "-m", "mpi4py", MPI_SOURCES "/windows.py"});
+}
+
+}  // namespace
+}  // namespace stile::test
