@@ -63,7 +63,7 @@ Workload workload_from(const Arguments& arguments) {
   require(workload.zero_copy == ZeroCopy::automatic || arguments.via == "stile",
           "--zero-copy needs --via stile");
   require(!peer || arguments.rtt_us == 0, "--rtt-us needs --via stile or --via sockets");
-  require(!peer || workload.threads <= 1,
+  require(!peer || arguments.via == "provider" || workload.threads <= 1,
           "UCX and libfabric move bytes on the caller's one thread");
   require(!workload.cold || workload.depth == 1, "--cold compares single operations, at --depth 1");
   return workload;
@@ -71,11 +71,11 @@ Workload workload_from(const Arguments& arguments) {
 
 // UCX and libfabric hook the allocator and signals as they load, and take a
 // while over it. So their drivers are modules, and load only when asked for.
-Driver load_peer_driver(const std::string& via) {
+Driver load_peer_driver(const std::string& via, const char* symbol) {
   const auto file = std::filesystem::read_symlink("/proc/self/exe")
                         .replace_filename("stile-bench-" + via + ".so");
   void* const module = dlopen(file.c_str(), RTLD_NOW);
-  void* const driver = module == nullptr ? nullptr : dlsym(module, "stile_bench_driver");
+  void* const driver = module == nullptr ? nullptr : dlsym(module, symbol);
   if (driver == nullptr) {
     // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread so far.
     throw std::runtime_error(fmt::format("{}; `./dev build` makes it", dlerror()));
@@ -88,7 +88,8 @@ Driver choose_driver(const std::string& via, Op op) {
   if (via == "sockets") {
     return op == Op::handoff ? striped_sockets_driver() : batched_sockets_driver();
   }
-  return load_peer_driver(via);
+  if (via == "provider") return load_peer_driver("libfabric", "stile_bench_provider_driver");
+  return load_peer_driver(via, "stile_bench_driver");
 }
 
 void run_command(const Arguments& arguments) {
@@ -109,8 +110,9 @@ void add_options(CLI::App& command, Arguments& arguments) {
   command.option_defaults()->always_capture_default();
   command.add_option("--op", arguments.op, "What to repeat")
       ->check(CLI::IsMember({"handoff", "small", "fetch-add"}));
-  command.add_option("--via", arguments.via, "The transport")
-      ->check(CLI::IsMember({"stile", "sockets", "ucx", "libfabric"}));
+  command
+      .add_option("--via", arguments.via, "The transport; provider is Stile by way of libfabric")
+      ->check(CLI::IsMember({"stile", "sockets", "ucx", "libfabric", "provider"}));
   command.add_option("--depth", workload.depth, "Operations outstanding")
       ->check(CLI::Range(std::size_t{1}, kMaxDepth));
   command.add_option("--seconds", arguments.seconds, "How long to measure")->check(time_s);

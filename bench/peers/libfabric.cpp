@@ -1,4 +1,6 @@
-// The workloads over libfabric's `tcp;ofi_rxm`, its TCP stack that has atomics.
+// The workloads over libfabric, with one of two providers.
+//
+// `stile` is ours, and each add has FI_FENCE. `tcp;ofi_rxm` is the TCP stack that has atomics.
 // It has no FI_FENCE, but it carries an endpoint's writes and atomics on one
 // connection and applies them in that order. The driver relies on this instead
 // of waiting a round trip before each add, and the receiver's check confirms it.
@@ -11,11 +13,15 @@
 #include <rdma/fi_endpoint.h>
 #include <rdma/fi_errno.h>
 #include <rdma/fi_rma.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <array>
 #include <cstdlib>
 #include <cstring>
+#include <filesystem>
 #include <stdexcept>
+#include <thread>
 
 #include "bench/pair/driver.hpp"
 #include "bench/peers/outstanding.hpp"
@@ -24,8 +30,11 @@
 namespace stile::bench::pair {
 namespace {
 
-constexpr std::uint64_t kKey = 1;
+enum class Provider : std::uint8_t { tcp, stile };
+
 constexpr std::chrono::seconds kHangTime{20};
+// libfabric cannot wake a target when an add lands, so one that must not spin naps.
+constexpr std::chrono::microseconds kNap{100};
 
 void check(ssize_t status, const char* call) {
   if (status < 0) {
@@ -48,7 +57,7 @@ struct Owned {
 
 using Info = std::unique_ptr<fi_info, void (*)(fi_info*)>;
 
-Info find_provider() {
+Info find_tcp() {
   const Info hints(fi_allocinfo(), fi_freeinfo);
   hints->caps = FI_RMA | FI_ATOMIC;
   hints->ep_attr->type = FI_EP_RDM;
@@ -61,19 +70,43 @@ Info find_provider() {
   return {info, fi_freeinfo};
 }
 
+// With the settings of `--via stile`. They go in a file that lasts as long as the process.
+Info find_stile(const Workload& workload) {
+  const std::string settings = fmt::format("io_threads = {}\nbusy_poll_us = {}\n", workload.threads,
+                                           workload.busy_poll ? 10'000 : 0);
+  const int file = memfd_create("settings", MFD_CLOEXEC);
+  if (write(file, settings.data(), settings.size()) < 0) check(-errno, "writing the settings");
+  const auto beside = std::filesystem::read_symlink("/proc/self/exe").parent_path();
+  // NOLINTBEGIN(concurrency-mt-unsafe): there is one thread so far.
+  setenv("FI_STILE_CONFIG", fmt::format("/proc/self/fd/{}", file).c_str(), 1);
+  setenv("FI_PROVIDER_PATH", beside.c_str(), 0);
+  // NOLINTEND(concurrency-mt-unsafe)
+
+  const Info hints(fi_allocinfo(), fi_freeinfo);
+  hints->caps = FI_RMA | FI_ATOMIC | FI_FENCE;
+  hints->domain_attr->mr_mode = FI_MR_PROV_KEY;
+  hints->fabric_attr->prov_name = strdup("stile");
+  fi_info* info = nullptr;
+  check(fi_getinfo(FI_VERSION(1, 17), nullptr, nullptr, 0, hints.get(), &info), "fi_getinfo");
+  return {info, fi_freeinfo};
+}
+
 /// What both ends need: an endpoint, with the ring registered.
 class Port {
  public:
-  explicit Port(const Side& side) : spin_(side.workload.busy_poll), info_(find_provider()) {
+  Port(const Side& side, Provider provider)
+      : wait_(side.workload.busy_poll     ? FI_WAIT_NONE
+              : provider == Provider::tcp ? FI_WAIT_FD
+                                          : FI_WAIT_UNSPEC),
+        info_(provider == Provider::tcp ? find_tcp() : find_stile(side.workload)) {
     check(fi_fabric(info_->fabric_attr, &fabric_.object, nullptr), "fi_fabric");
     check(fi_domain(fabric_.object, info_.get(), &domain_.object, nullptr), "fi_domain");
     fi_av_attr table{.type = FI_AV_TABLE};
     check(fi_av_open(domain_.object, &table, &addresses_.object, nullptr), "fi_av_open");
-    fi_cq_attr queue{.format = FI_CQ_FORMAT_CONTEXT, .wait_obj = spin_ ? FI_WAIT_NONE : FI_WAIT_FD};
+    fi_cq_attr queue{.format = FI_CQ_FORMAT_CONTEXT, .wait_obj = wait_};
     check(fi_cq_open(domain_.object, &queue, &queue_.object, nullptr), "fi_cq_open");
     check(fi_mr_reg(domain_.object, side.ring.memory().data(), side.ring.memory().size(),
-                    FI_WRITE | FI_REMOTE_READ | FI_REMOTE_WRITE, 0, kKey, 0, &memory_.object,
-                    nullptr),
+                    FI_WRITE | FI_REMOTE_READ | FI_REMOTE_WRITE, 0, 1, 0, &memory_.object, nullptr),
           "fi_mr_reg");
 
     check(fi_endpoint(domain_.object, info_.get(), &endpoint_.object, nullptr), "fi_endpoint");
@@ -83,10 +116,13 @@ class Port {
                      FI_TRANSMIT | FI_RECV | FI_SELECTIVE_COMPLETION),
           "fi_ep_bind");
     check(fi_enable(endpoint()), "fi_enable");
-    if (!spin_) check(fi_control(&queue_.object->fid, FI_GETWAIT, &descriptor_), "fi_control");
+    if (wait_ == FI_WAIT_FD) {
+      check(fi_control(&queue_.object->fid, FI_GETWAIT, &descriptor_), "fi_control");
+    }
   }
 
   [[nodiscard]] fid_ep* endpoint() const { return endpoint_.object; }
+  [[nodiscard]] std::uint64_t key() const { return fi_mr_key(memory_.object); }
 
   [[nodiscard]] std::string address() const {
     std::array<char, FI_NAME_MAX> name{};
@@ -102,9 +138,11 @@ class Port {
   }
 
   /// Moves bytes, and marks the replies that have arrived.
-  void progress() const {
+  void progress(bool sleep = false) const {
     std::array<fi_cq_entry, 64> entries;
-    const ssize_t count = fi_cq_read(queue_.object, entries.data(), entries.size());
+    const ssize_t count = sleep ? fi_cq_sread(queue_.object, entries.data(), entries.size(),
+                                              nullptr, kPatience.count())
+                                : fi_cq_read(queue_.object, entries.data(), entries.size());
     if (count == -FI_EAGAIN) return;
     if (count == -FI_EAVAIL) {
       fi_cq_err_entry failure{};
@@ -124,7 +162,8 @@ class Port {
       progress();
       return done();
     };
-    if (spin_) return spin_until(step);
+    if (wait_ == FI_WAIT_NONE) return spin_until(step);
+    if (wait_ == FI_WAIT_UNSPEC) return progress(/*sleep=*/true);
     for (const auto deadline = Clock::now() + kPatience; !step() && Clock::now() < deadline;) {
       fid* queue = &queue_.object->fid;
       if (fi_trywait(fabric_.object, &queue, 1) != FI_SUCCESS || done()) continue;
@@ -134,7 +173,7 @@ class Port {
   }
 
  private:
-  bool spin_;
+  fi_wait_obj wait_;
   Info info_;
   Owned<fid_fabric> fabric_;
   Owned<fid_domain> domain_;
@@ -145,13 +184,16 @@ class Port {
   int descriptor_ = -1;
 };
 
+template <Provider Via>
 class FabricSender final : public Sender {
  public:
   explicit FabricSender(const Side& side)
       : ring_(side.ring),
+        fence_(Via == Provider::stile && side.workload.op != Op::fetch_add ? FI_FENCE : 0),
         outstanding_(side.workload.depth),
-        port_(side),
-        peer_(port_.learn(side.other.receive_string())) {}
+        port_(side, Via),
+        peer_(port_.learn(side.other.receive_string())),
+        key_(side.other.receive_value<std::uint64_t>()) {}
 
   void issue(std::uint64_t first, std::uint64_t end) override {
     for (std::uint64_t n = first; n < end; ++n) {
@@ -159,7 +201,7 @@ class FabricSender final : public Sender {
       for (std::size_t at = 0; at < block.size(); at += kPieceBytes) {
         until_accepted("fi_write", [&] {
           return fi_write(port_.endpoint(), &block[at], std::min(kPieceBytes, block.size()),
-                          nullptr, peer_, ring_.offset_of(n) + at, kKey, nullptr);
+                          nullptr, peer_, ring_.offset_of(n) + at, key_, nullptr);
         });
       }
       fetch_add(outstanding_.reply_to(n));
@@ -173,10 +215,17 @@ class FabricSender final : public Sender {
     return outstanding_.take(fetched);
   }
 
+  // libfabric does not say how many a provider has, but all except this one are its.
+  unsigned threads() const override {
+    if (Via == Provider::tcp) return 1;
+    const std::filesystem::directory_iterator tasks("/proc/self/task");
+    return static_cast<unsigned>(std::distance(begin(tasks), end(tasks))) - 1;
+  }
+
  private:
   void fetch_add(Outstanding::Reply& reply) {
     const fi_ioc operand{&one_, 1};
-    const fi_rma_ioc counter{ring_.counter_offset(), 1, kKey};
+    const fi_rma_ioc counter{ring_.counter_offset(), 1, key_};
     const fi_msg_atomic add{.msg_iov = &operand,
                             .iov_count = 1,
                             .addr = peer_,
@@ -187,7 +236,8 @@ class FabricSender final : public Sender {
                             .context = &reply};
     fi_ioc result{&reply.value, 1};
     until_accepted("fi_fetch_atomicmsg", [&] {
-      return fi_fetch_atomicmsg(port_.endpoint(), &add, &result, nullptr, 1, FI_COMPLETION);
+      return fi_fetch_atomicmsg(port_.endpoint(), &add, &result, nullptr, 1,
+                                FI_COMPLETION | fence_);
     });
   }
 
@@ -206,29 +256,41 @@ class FabricSender final : public Sender {
   }
 
   const Ring& ring_;
+  std::uint64_t fence_;
   std::uint64_t one_ = 1;
   Outstanding outstanding_;
   Port port_;
   fi_addr_t peer_;
+  std::uint64_t key_;
 };
 
+template <Provider Via>
 class FabricReceiver final : public Receiver {
  public:
-  explicit FabricReceiver(const Side& side) : counter_(side.ring.counter()), port_(side) {
+  explicit FabricReceiver(const Side& side)
+      : spin_(side.workload.busy_poll), counter_(side.ring.counter()), port_(side, Via) {
     side.other.send_string(port_.address());
+    side.other.send_value(port_.key());
   }
 
   void await_change(std::uint64_t seen) override {
-    port_.progress_until([&] { return read_counter(counter_) != seen; });
+    const auto changed = [&] { return read_counter(counter_) != seen; };
+    if (Via == Provider::tcp) return port_.progress_until(changed);
+    if (spin_) return spin_until(changed);
+    if (!changed()) std::this_thread::sleep_for(kNap);
   }
 
  private:
+  bool spin_;
   const std::uint64_t& counter_;
   Port port_;
 };
 
 }  // namespace
 
-extern "C" const Driver stile_bench_driver = driver_of<FabricSender, FabricReceiver>();
+extern "C" const Driver stile_bench_driver =
+    driver_of<FabricSender<Provider::tcp>, FabricReceiver<Provider::tcp>>();
+extern "C" const Driver stile_bench_provider_driver =
+    driver_of<FabricSender<Provider::stile>, FabricReceiver<Provider::stile>>();
 
 }  // namespace stile::bench::pair

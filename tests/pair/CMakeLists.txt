@@ -15,6 +15,9 @@ if(NOT STILE_SANITIZE)  # UCX and libfabric bring allocator hooks of their own.
       list(APPEND vias ${peer})
     endif()
   endforeach()
+  if(TARGET stile-bench-libfabric AND TARGET stile-fi)
+    list(APPEND vias provider)
+  endif()
 endif()
 
 foreach(via IN LISTS vias)
