@@ -115,3 +115,15 @@ outage of 1.5 s, one endpoint got `peer_failed` while the others recovered. By o
 patient slot was held by a connection from before the outage, and each rival was replaced after 150 ms,
 before a slow node could finish its handshake. The histories do not show connections, so that is not
 proved. A rival that has had its challenge now takes the patient slot.
+
+## Running out of memory in a call left the node in a wrong state
+
+The C API turns `bad_alloc` into a status, which says that nothing was issued. Its tests fail each
+allocation of a call in turn, and found that to be untrue in three ways:
+
+- A batch that ran out while the queue grew left its first puts in it, and they were applied. A reset
+  cleared the error in the same way, without being queued. The room is now reserved first.
+- A `connect` that ran out left a task marked as queued, or in the roster, that no thread would ever run.
+  The test hung. Any call that woke an I/O thread could have done the same, since the ready queue
+  allocated as it went. It now has room for every task from the time that the task is adopted.
+- A node that ran out while starting its threads left the caller with every signal blocked.

@@ -38,9 +38,10 @@ std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, const
   auto outbound =
       std::make_shared<Outbound>(std::move(context), peer, fallbacks, std::move(completions));
   if (valid) {
-    outbound->context_->roster.add(outbound);
     outbound->context_->scheduler.adopt(outbound);
     outbound->context_->scheduler.notify();
+    // Last: if memory runs out, the node must not be left to close a task that it never adopted.
+    outbound->context_->roster.add(outbound);
   } else {
     outbound->submissions_.close(valid.error());
     outbound->closed_ = true;

@@ -10,8 +10,8 @@
 #include <algorithm>
 #include <chrono>
 #include <cstddef>
-#include <deque>
 
+#include "protocol/ring.hpp"
 #include "values/time.hpp"
 
 namespace stile::node {
@@ -21,15 +21,21 @@ class ReadyQueue {
  public:
   [[nodiscard]] bool empty() const { return bulk_.empty() && small_.empty(); }
   [[nodiscard]] std::size_t size() const { return bulk_.size() + small_.size(); }
-  void clear() { *this = {}; }
+  void clear() { *this = ReadyQueue(); }
 
-  void push(Item item, bool bulk) { (bulk ? bulk_ : small_).push_back(item); }
+  /// Up to this many items, push() cannot fail. A task that is to be woken has work already.
+  void reserve(std::size_t count) {
+    bulk_.reserve(count);
+    small_.reserve(count);
+  }
+
+  void push(Item item, bool bulk) { (bulk ? bulk_ : small_).push(item); }
 
   Item pop() {
     const bool small = bulk_.empty() || (!small_.empty() && owed_to_small_ >= Duration::zero());
-    std::deque<Item>& line = small ? small_ : bulk_;
+    protocol::Ring<Item>& line = small ? small_ : bulk_;
     const Item item = line.front();
-    line.pop_front();
+    line.pop();
     return item;
   }
 
@@ -43,8 +49,8 @@ class ReadyQueue {
   static constexpr int kBulkWeight = 7;
   static constexpr Duration kLongestDebt = std::chrono::milliseconds(1);
 
-  std::deque<Item> bulk_;
-  std::deque<Item> small_;
+  protocol::Ring<Item> bulk_;
+  protocol::Ring<Item> small_;
   Duration owed_to_small_{};
 };
 

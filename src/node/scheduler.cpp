@@ -83,6 +83,9 @@ Status Scheduler::start(unsigned threads, Duration busy_poll) {
     while (threads_.size() < threads) threads_.emplace_back([this] { work(); });
   } catch (const std::system_error& error) {
     status = fail(Errc::system, std::string("cannot start an I/O thread: ") + error.what());
+  } catch (const std::bad_alloc&) {
+    pthread_sigmask(SIG_SETMASK, &before, nullptr);
+    throw;
   }
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
   return status;
@@ -106,8 +109,9 @@ void Scheduler::adopt(std::shared_ptr<Task> task, bool bulk) {
   const Lock lock(mutex_);
   if (stopping_) return;
   if (free_tokens_.empty()) {
-    free_tokens_.push_back(tasks_.size());
+    ready_.reserve(tasks_.size() + 1);
     tasks_.emplace_back();
+    free_tokens_.push_back(tasks_.size() - 1);
   }
   task->token_ = free_tokens_.back() + kOneUse;
   if (task->token_ < kOneUse) task->token_ += kOneUse;

@@ -35,11 +35,13 @@ class SubmissionQueue {
     const std::lock_guard lock(mutex_);
     if (error_ && (closed_ || kind == Command::Kind::request)) return tl::unexpected(*error_);
     if (!has_room(kind, count)) return fail(Errc::try_again);
+    const std::size_t first = commands_.size();
+    // If memory is to run out, it must do so before anything has changed.
+    if (first + count > commands_.capacity()) commands_.reserve(2 * first + count);
     if (kind == Command::Kind::reset) {
       error_.reset();
       ++resets_;
     }
-    const std::size_t first = commands_.size();
     for (std::size_t at = 0; at < count; ++at) commands_.push_back({make(at), kind});
     accepted_ += count;
     // If a fence comes between this look and this store, everything issued before

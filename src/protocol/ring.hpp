@@ -26,6 +26,10 @@ class Ring {
   [[nodiscard]] const T& front() const { return (*this)[head_]; }
   T& back() { return (*this)[tail_ - 1]; }
 
+  void reserve(std::size_t count) {
+    while (capacity_ < count) grow();
+  }
+
   T& push(const T& item) {
     if (size() == capacity_) grow();
     return (*this)[tail_++] = item;

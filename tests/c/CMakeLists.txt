@@ -26,3 +26,6 @@ foreach(file IN LISTS files)
     set_tests_properties(c.${test} PROPERTIES TIMEOUT 180)
   endforeach()
 endforeach()
+
+target_sources(c_memory_test PRIVATE failing_new.cpp)
+target_link_options(c_memory_test PRIVATE LINKER:--wrap=_Znwm,--wrap=_Znam)
