@@ -38,13 +38,11 @@ typedef struct etcd {
   pid_t process;
 } etcd;
 
-/// It gets a loopback address of this process's own, where any port is free.
+/// Its ports lie below those that the system picks, so on our own address they are free.
 static etcd start_etcd(void) {
   etcd server;
   char clients[64], peers[64], members[80];
-  const int id = getpid();
-  char host[16];
-  sprintf(host, "127.%d.%d.%d", 192 + (id >> 16 & 63), id >> 8 & 255, id & 255);
+  const char* host = private_host();
   sprintf(server.endpoint, "%s:12379", host);
   sprintf(clients, "http://%s:12379", host);
   sprintf(peers, "http://%s:12380", host);

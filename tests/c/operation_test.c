@@ -80,7 +80,7 @@ static void add_is_rejected(pair* p, stile_remote at, stile_status status) {
   OK(stile_add(p->endpoint, at, 1, 1));
   assert_int_equal(completion_of(p->origin, 1).status, status);
   FAILS(stile_endpoint_error(p->endpoint), status, "rejected an atomic");
-  FAILS(stile_add(p->endpoint, stile_handle_at(p->handle, 0), 1, 2), status, "peer 127.0.0.1:");
+  FAILS(stile_add(p->endpoint, stile_handle_at(p->handle, 0), 1, 2), status, private_host());
   OK(stile_endpoint_reset(p->endpoint, 3));
   OK(completion_of(p->origin, 3).status);
   OK(stile_endpoint_error(p->endpoint));

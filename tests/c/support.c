@@ -4,6 +4,13 @@
 #include <stdlib.h>
 #include <unistd.h>
 
+const char* private_host(void) {
+  static char host[16];
+  const unsigned pid = (unsigned)getpid();
+  sprintf(host, "127.%u.%u.1", 1 + pid / 256 % 254, pid % 256);
+  return host;
+}
+
 static int set_up(void** state) {
   pair* p = calloc(1, sizeof *p);
   *state = p;
@@ -13,7 +20,10 @@ static int set_up(void** state) {
 
   p->inbox = calloc(1, sizeof *p->inbox);
   OK(stile_node_start(NULL, &p->origin));
-  OK(stile_node_start(NULL, &p->target));
+  stile_config* config;
+  OK(stile_config_on_host(private_host(), &config));
+  OK(stile_node_start(config, &p->target));
+  stile_config_free(config);
   OK(stile_node_register(p->target, p->inbox, sizeof *p->inbox, STILE_RIGHTS_ALL, NULL,
                          &p->region));
   p->handle = stile_region_handle(p->region);

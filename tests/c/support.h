@@ -30,6 +30,10 @@ typedef struct pair {
   char directory[64];  ///< Empty, and the working directory.
 } pair;
 
+/// A loopback address of this process's own. Once a node on it has gone, no other test's
+/// node can be given its ports, and answer for it.
+const char* private_host(void);
+
 void add_test(const char* name, CMUnitTestFunction function);
 
 /// Defines a test, whose body has the pair as `p`.
