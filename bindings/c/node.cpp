@@ -22,9 +22,18 @@ stile_status stile_node_register(stile_node* node, void* memory, size_t size_byt
                                  stile_rights rights, stile_doorbell* doorbell,
                                  stile_region** region) {
   return guard({node, memory, cleared(region)}, [&] {
+    return stile_node_register_at(node, memory, size_bytes, rights, doorbell, 0, region);
+  });
+}
+
+stile_status stile_node_register_at(stile_node* node, void* memory, size_t size_bytes,
+                                    stile_rights rights, stile_doorbell* doorbell,
+                                    uint64_t first_offset, stile_region** region) {
+  return guard({node, memory, cleared(region)}, [&] {
     return rights_from_c(rights).and_then([&](Rights granted) {
       const std::span bytes(static_cast<std::byte*>(memory), size_bytes);
-      return hand_out(node->node.register_region(bytes, granted, from_c(doorbell)), region);
+      return hand_out(node->node.register_region(bytes, granted, from_c(doorbell), first_offset),
+                      region);
     });
   });
 }

@@ -1,11 +1,17 @@
-# The .deb is what `cmake --install` gives, and the agent as a service. The service's
-# files have fixed places, so no other installation gets them.
-set(service COMPONENT service EXCLUDE_FROM_ALL)
-install(FILES stile-agent.service DESTINATION /lib/systemd/system ${service})
-install(FILES agent.toml DESTINATION /etc/stile ${service})
+# The .deb is what `cmake --install` gives, with the agent as a service and the Python
+# package. Those have fixed places, so no other installation gets them.
+set(only_here COMPONENT debian EXCLUDE_FROM_ALL)
+install(FILES stile-agent.service DESTINATION /lib/systemd/system ${only_here})
+install(FILES agent.toml DESTINATION /etc/stile ${only_here})
+if(TARGET stile_python)
+  install(TARGETS stile_python DESTINATION lib/python3/dist-packages/stile ${only_here})
+  install(DIRECTORY ${PROJECT_SOURCE_DIR}/bindings/python/stile DESTINATION lib/python3/dist-packages
+    ${only_here} PATTERN __pycache__ EXCLUDE)
+  set(CPACK_DEBIAN_PACKAGE_RECOMMENDS python3)
+endif()
 set(CPACK_INSTALL_CMAKE_PROJECTS
   ${PROJECT_BINARY_DIR} stile ALL /
-  ${PROJECT_BINARY_DIR} stile service /)
+  ${PROJECT_BINARY_DIR} stile debian /)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_SOURCE_GENERATOR "")
@@ -20,7 +26,7 @@ set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "\
 Stile carries puts, gets and atomics into a peer's memory over several TCP
 lanes, with fences that keep them in order while lanes stall, die and are
 replaced. This package has the library with its C and C++ headers, the stile
-command, and a systemd unit for the agent.")
+command, a systemd unit for the agent, and whichever bindings were built.")
 
 # dpkg-shlibdeps finds the libraries. It cannot know what headers and scripts need.
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)

@@ -18,6 +18,17 @@ TEST(a_get_behind_a_fence_reads_what_a_batch_wrote) {
   assert_memory_equal(read_back, block, BLOCK_BYTES);
 }
 
+TEST(a_region_registered_at_its_address_takes_pointers_as_offsets) {
+  stile_region* region;
+  OK(stile_node_register_at(p->target, p->inbox, sizeof(inbox), STILE_RIGHTS_ALL, NULL,
+                            (uintptr_t)p->inbox, &region));
+  const stile_remote at = {stile_region_handle(region).key, (uintptr_t)&p->inbox->counter};
+  OK(stile_add(p->endpoint, at, 9, STILE_NO_TAG));
+  OK(flushed(p));
+  assert_int_equal(stile_read_counter(&p->inbox->counter), 9);
+  stile_region_free(region);
+}
+
 TEST(each_atomic_returns_what_the_one_before_it_left) {
   const stile_remote at = stile_handle_at(p->handle, COUNTER);
   const struct {

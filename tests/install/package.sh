@@ -32,6 +32,14 @@ has '^/etc/stile/agent.toml$' "$(<root/DEBIAN/conffiles)"
 [[ -x root/DEBIAN/postinst && -x root/DEBIAN/prerm && -x root/DEBIAN/postrm ]] ||
   fail "a script cannot be run"
 
+if built libstile-fi.so; then
+  [[ -f root/$libdir/libfabric/libstile-fi.so ]] || fail "there is no provider for libfabric"
+fi
+if built python/stile; then
+  has "^$scratch/root/" "$(PYTHONPATH=$scratch/root/usr/lib/python3/dist-packages \
+    /usr/bin/python3 -B -c 'import stile, stile.mooncake; stile.Node().close(); print(stile.__file__)')"
+fi
+
 # It only warns of a setting that it does not know, so any word from it is a failure.
 sed "s|^ExecStart=|&$scratch/root|" "$unit" >stile-agent.service
 complaints=$(systemd-analyze verify ./stile-agent.service 2>&1) || fail "$complaints"
