@@ -13,11 +13,12 @@ namespace {
 using Lines = std::vector<std::string>;
 using Row = std::vector<std::string>;
 
-/// How much of a lane a peer's row shows.
+/// How much of a lane a peer's row shows. With initials, the queues are left out too.
 enum class Detail : std::uint8_t { rate, generation, state, initial };
 
 /// The table of lanes makes way rather than leave fewer rows than this for the peers.
 constexpr std::size_t kFewestPeerRows = 4;
+constexpr std::size_t kShortestNote = 14;  // Enough for the name of any error.
 
 /// At most four characters and a prefix: 999, 1.20k, 31.4M.
 std::string brief(double value) {
@@ -63,10 +64,26 @@ Lines tabulate(const std::vector<Row>& rows, std::size_t first_number, std::size
   return lines;
 }
 
+std::size_t width_of(const Lines& lines) {
+  return std::ranges::max(lines, {}, [](const std::string& line) { return line.size(); }).size();
+}
+
 std::uint64_t bytes_of(const PeerSample& peer) {
   std::uint64_t bytes = 0;
   for (const LaneSample& lane : peer.lanes) bytes += lane.bytes;
   return bytes;
+}
+
+/// Where there is no room for notes, an endpoint's error takes the place of its figures.
+void add_notes(Lines& table, std::span<const PeerSample* const> peers, std::size_t columns) {
+  const std::size_t notes_at = width_of(table) + 2;
+  const bool room = notes_at + kShortestNote <= columns;
+  const std::size_t figures_at = table.front().find("  B/s");
+  for (std::size_t row = 0; row < peers.size(); ++row) {
+    if (peers[row]->trouble.empty() || !(room || peers[row]->failed)) continue;
+    table[row + 1].resize(room ? notes_at : figures_at, ' ');
+    table[row + 1] += peers[row]->trouble;
+  }
 }
 
 class Frame {
@@ -121,8 +138,9 @@ class Frame {
     Lines lines;
     for (const Detail detail : {Detail::rate, Detail::generation, Detail::state, Detail::initial}) {
       lines = peer_table(shown, detail);
-      if (lines.front().find("NOTE") <= size.columns) break;
+      if (width_of(lines) <= size.columns) break;
     }
+    add_notes(lines, shown, size.columns);
     if (const std::size_t more = sample_.peers.size() - shown.size(); more > 0) {
       lines.push_back(fmt::format("... and {} more", more));
     }
@@ -148,7 +166,6 @@ class Frame {
     for (std::size_t lane = 0; lane < sample_.lanes.size(); ++lane) {
       rows[0].push_back(fmt::format("{}{}", detail < Detail::state ? "LANE " : "", lane));
     }
-    rows[0].emplace_back("NOTE");
     for (const PeerSample* peer : shown) {
       Row row = {fmt::format("{:<4} {}", peer->inbound ? "from" : "to", peer->peer),
                  rate(bytes_of(*peer)), brief(static_cast<double>(peer->waiting_operations)),
@@ -156,10 +173,11 @@ class Frame {
       for (std::size_t lane = 0; lane < sample_.lanes.size(); ++lane) {
         row.push_back(lane < peer->lanes.size() ? cell(peer->lanes[lane], detail) : "");
       }
-      row.push_back(peer->trouble);
       rows.push_back(std::move(row));
     }
-    return tabulate(rows, 1, 4);
+    if (detail != Detail::initial) return tabulate(rows, 1, 4);
+    for (Row& row : rows) row.erase(row.begin() + 2, row.begin() + 4);
+    return tabulate(rows, 1, 2);
   }
 
   const Sample& sample_;

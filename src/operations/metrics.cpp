@@ -78,10 +78,10 @@ Result<MetricsServer> MetricsServer::start(const Node& node, std::string_view li
     return MetricsServer(std::make_unique<operations::Exporter>(node, *address));
   } catch (const std::runtime_error&) {
     // The library does not say why.
+    const char* guess = address->is_ipv4() ? "is the port in use, or the address another machine's?"
+                                           : "the HTTP library may have been built without IPv6";
     return fail(Errc::system,
-                fmt::format("cannot serve metrics on {}: is the port in use, or the address "
-                            "another machine's?",
-                            address->to_string()));
+                fmt::format("cannot serve metrics on {}: {}", address->to_string(), guess));
   }
 }
 

@@ -137,7 +137,7 @@ TEST_F(Top, PrintsEveryPeerAndNoEscapesIntoAPipe) {
 
 TEST_F(Top, FitsAnyTerminalAndPutsTroubleFirst) {
   connect_512_peers();
-  Screen screen(directory / "application", 24, 100);
+  Screen screen(directory / "application", 24, 80);
   const auto usual = screen.frame();
   ASSERT_EQ(usual.size(), 24U);
   EXPECT_THAT(usual[12], HasSubstr("misaligned"));

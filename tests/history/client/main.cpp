@@ -32,6 +32,7 @@ stile::Node start_node(const Options& options) {
 Record counters_of(const stile::Node& node) {
   const stile::Counters counters = node.snapshot().counters;
   Record record("counters");
+  // To the checker, a broken seal is one more reason to refuse a connection.
   record.with("operations", counters.operations)
       .with("reissued_operations", counters.reissued_operations)
       .with("lent_bytes", counters.lent_bytes)
