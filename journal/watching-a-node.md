@@ -2,7 +2,7 @@
 
 ## Timing fences
 
-**Problem.** An endpoint takes three million fences a second. Reading the clock twice for each would be a tenth of its time.
+**Problem.** An endpoint takes three million fences a second. That leaves 330 ns for each, and no room to read the clock twice.
 
 | Option | Why not, or why |
 |---|---|

@@ -25,7 +25,11 @@ std::string brief(double value) {
   constexpr std::string_view kPrefixes = "kMGTPE";
   if (value < 999.5) return fmt::format("{:.0f}", value);
   std::size_t prefix = 0;
-  for (value /= 1000; value >= 999.5; value /= 1000) ++prefix;
+  value /= 1000;
+  while (value >= 999.5) {
+    value /= 1000;
+    ++prefix;
+  }
   const int decimals = value < 9.995 ? 2 : value < 99.95 ? 1 : 0;
   return fmt::format("{:.{}f}{}", value, decimals, kPrefixes[prefix]);
 }
