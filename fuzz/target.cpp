@@ -20,7 +20,8 @@ constexpr SessionId kSession{9};
 constexpr std::size_t kRegionBytes = 3 * wire::kMaxInlineBytes;
 constexpr std::size_t kBudgetBytes = 24 << 10;
 constexpr std::size_t kMaxConnections = 6;
-constexpr Tuning kTuning{.held_bytes = 16 << 10, .unsent_reply_bytes = 4 << 10};
+constexpr Tuning kTuning{
+    .held_bytes = 16 << 10, .release_bytes = 4 << 10, .unsent_reply_bytes = 4 << 10};
 
 /// More of them than a channel can pin at once. A region's key is its index.
 constexpr std::array kRights = {Rights::all,  Rights::all,    Rights::all, Rights::write,

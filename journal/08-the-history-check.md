@@ -45,7 +45,7 @@ Each was run once. Builds and other tests were running beside all of them, and a
 | 2a163ab | the suite under TSan | **Broke promise 6** (28 operations, up to 2,963 ms) **and the time allowed under 7** (a reset took 680 ms). |
 | 2a163ab | soak | **Broke promise 6**: three operations failed after about 2,470 ms, net of gaps. Kept promises 1 to 5. |
 
-**Still open: on a saturated machine `peer_failed` can come late.** No run has shown a wrong byte, counter or
+**That left it open that on a saturated machine `peer_failed` can come late** ([since settled](09-deadlines-on-a-busy-node.md)). No run has shown a wrong byte, counter or
 fetch. We think that a node whose timers wait behind its own work takes itself for starved, and excuses its
 peer. Leaving that wait out of the reckoning was tried and not kept: in its one run, under TSan and a still
 heavier load, ten operations failed early and eight late. Excusing a starved node is what ended the false

@@ -29,4 +29,4 @@ Medians of three runs on a quiet 32-core machine, from the switches in 8376c82:
   `accept` or `socket` for 15 to 30 ms whenever the descriptor table doubled; it is now grown before they start (68d51a1). And when
   500 processes start at once on one machine, they take the cores from the hub.
 
-Small work is not divided further: a light peer does wait its turn among a storm's.
+A third line, for what deadlines hang on, [came later](09-deadlines-on-a-busy-node.md).

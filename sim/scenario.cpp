@@ -65,6 +65,7 @@ void draw_tuning(Scenario& scenario, Random& random) {
   shrink(tuning.window_operations, 4, 1, 64);
   if (scenario.requests > 1000) tuning = {};
 
+  shrink(tuning.release_bytes, 2, 1, 16 << 10);
   scenario.budget_bytes = 256 << 20;
   scenario.roomy = random.one_in(2);
   if (!scenario.roomy) {

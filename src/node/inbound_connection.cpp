@@ -23,13 +23,14 @@ Connection::Turn InboundConnection::take_turn(bool hung_up) {
 
   Turn turn;
   Step got = Step::nothing;
+  const Instant until = clock_now() + kLongTurn;
   for (int round = 0; round < kRoundsPerTurn; ++round) {
     woken_ = false;
     got = read();
     if (!write() || link_->failure()) return {.over = true};
     turn.moved_bytes |= got == Step::some || got == Step::all;
     turn.again = got == Step::all || woken_;
-    if (!turn.again) break;
+    if (!turn.again || clock_now() >= until) break;
   }
   // A channel that is not reading would never find the end of its stream.
   const bool reading = got != Step::unwanted;

@@ -42,7 +42,7 @@ Task::Next Listener::run(std::uint32_t /*events*/) {
     } else if (auto socket = socket_.accept()) {
       auto connection = std::make_shared<InboundConnection>(context_, std::move(*socket), lane_);
       strangers_.push_back(connection);
-      context_.scheduler.adopt(std::move(connection));
+      context_.scheduler.adopt(std::move(connection), Line::urgent);
     } else if (socket.error() == EAGAIN && context_.scheduler.watch(*this, socket_.fd(), EPOLLIN)) {
       next = {.at = strangers_.empty() ? kNever : clock_now() + kTidyAfter};
     } else if (socket.error() != ECONNABORTED) {
@@ -53,6 +53,7 @@ Task::Next Listener::run(std::uint32_t /*events*/) {
     }
   }
   context_.scheduler.notify();
+  next.urgent = true;
   return next;
 }
 

@@ -38,7 +38,7 @@ std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, const
   auto outbound =
       std::make_shared<Outbound>(std::move(context), peer, fallbacks, std::move(completions));
   if (valid) {
-    outbound->context_->scheduler.adopt(outbound);
+    outbound->context_->scheduler.adopt(outbound, Line::urgent);
     outbound->context_->scheduler.notify();
     // Last: if memory runs out, the node must not be left to close a task that it never adopted.
     outbound->context_->roster.add(outbound);
@@ -68,7 +68,8 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
 
   const Instant now = clock_now();
   ingest(now);
-  origin->handle_timeout(now);
+  if (now >= origin->deadline())
+    origin->handle_timeout(now, Scheduler::worked_since(origin->deadline()));
   if (now >= trim_at_) {
     trim_at_ = origin->idle() ? kNever : now + kTrimAfter;
     origin->trim();
@@ -76,11 +77,13 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
     commands_.shrink_to_fit();
   }
   timer_ = std::min(origin->deadline(), trim_at_);
-  return {.bulk = attending_, .at = timer_};
+  return {.urgent = true, .at = timer_};
 }
 
-void Outbound::ingest(Instant now) {
-  submissions_.take(commands_);
+// True if more is waiting, which the endpoint's task will come back for.
+bool Outbound::ingest(Instant now) {
+  const bool more = submissions_.take(commands_);
+  if (more) context_->scheduler.enqueue(*this);
   for (const auto& [request, kind, fence_first] : commands_) {
     if (fence_first) origin_.fence();
     if (kind == Command::Kind::request) {
@@ -104,11 +107,11 @@ void Outbound::ingest(Instant now) {
   // With a backlog, new requests would only join it. The lanes collect them as
   // they work it off, and if they are stuck, the origin's timer does.
   attending_ = origin_.has_backlog();
-  if (!attending_) return;
-  submissions_.attend();
-  if (context_->zero_copy == ZeroCopy::automatic) {
+  if (attending_) submissions_.attend();
+  if (attending_ && context_->zero_copy == ZeroCopy::automatic) {
     origin_.set_lending(context_->crowding.is_crowded(now) ? Lending::trains : Lending::none);
   }
+  return more;
 }
 
 void Outbound::Access::top_up() const {
@@ -136,7 +139,8 @@ Outbound::Access::~Access() {
       auto connection =
           std::make_shared<OutboundConnection>(outbound_.shared_from_this(), *channel);
       channel->driver = connection.get();
-      scheduler.adopt(std::move(connection), origin.has_backlog());
+      const Line usual = origin.has_backlog() ? Line::bulk : Line::small;
+      scheduler.adopt(std::move(connection), channel->urgent ? Line::urgent : usual);
     }
   }
   if (origin.deadline() < outbound_.timer_) {
@@ -201,7 +205,7 @@ void Outbound::close() {
     {
       const Access origin(*this);
       if (!std::exchange(closed_, true)) {
-        ingest(clock_now());
+        while (ingest(clock_now())) continue;
         origin->cancel();
         context_->scheduler.enqueue(*this);
       }

@@ -75,7 +75,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
 
  private:
   // With the lock held.
-  void ingest(Instant now);
+  bool ingest(Instant now);
   bool publish_outcomes();
   [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const;
 

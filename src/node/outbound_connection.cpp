@@ -41,6 +41,7 @@ bool OutboundConnection::dial() {
 Connection::Turn OutboundConnection::take_turn(bool /*hung_up*/) {
   if (!link_ && !dial()) return {.over = true};
   Turn turn;
+  const Instant until = clock_now() + kLongTurn;
   for (int round = 0; round < kRoundsPerTurn; ++round) {
     woken_ = false;
     const Step wrote = write();
@@ -48,7 +49,7 @@ Connection::Turn OutboundConnection::take_turn(bool /*hung_up*/) {
     if (got == Step::closed || link_->failure()) return {.over = true};
     turn.moved_bytes |= wrote != Step::nothing || got != Step::nothing;
     turn.again = wrote == Step::all || got == Step::all || woken_;
-    if (!turn.again) break;
+    if (!turn.again || clock_now() >= until) break;
   }
   turn.interest = {.readable = true, .writable = blocked_};
   return turn;

@@ -1,57 +1,89 @@
-// The order in which ready tasks run: in turn within two classes, which share the
+// The order in which ready tasks run: in turn within three lines, which share the
 // threads by time.
 //
 // In one line, a block would wait behind every peer that has a few bytes to say,
-// and those behind every block of a backlog. Here neither class waits for the
-// other while it uses less than its share. Bulk work has the larger one, because
-// small work gets cheaper by waiting: it comes in bigger batches.
+// those behind every block of a backlog, and a handshake behind both, eight times
+// over. Here no line waits for another while it uses less than its share.
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <cstddef>
+#include <cstdint>
 
 #include "protocol/ring.hpp"
 #include "values/time.hpp"
 
 namespace stile::node {
 
+enum class Line : std::uint8_t {
+  /// What deadlines hang on: timers and handshakes. It may have half the time, so
+  /// that a busy node still tells a dead peer from a live one, and in time.
+  urgent,
+  /// An eighth of the rest. It gets cheaper by waiting, as it comes in bigger batches.
+  small,
+  bulk,
+};
+
 template <typename Item>
 class ReadyQueue {
  public:
-  [[nodiscard]] bool empty() const { return bulk_.empty() && small_.empty(); }
-  [[nodiscard]] std::size_t size() const { return bulk_.size() + small_.size(); }
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] std::size_t size() const { return size_; }
   void clear() { *this = ReadyQueue(); }
 
   /// Up to this many items, push() cannot fail. A task that is to be woken has work already.
   void reserve(std::size_t count) {
-    bulk_.reserve(count);
-    small_.reserve(count);
+    for (auto& line : lines_) line.reserve(count);
   }
 
-  void push(Item item, bool bulk) { (bulk ? bulk_ : small_).push(item); }
+  void push(Item item, Line line) {
+    items(line).push(item);
+    ++size_;
+  }
 
   Item pop() {
-    const bool small = bulk_.empty() || (!small_.empty() && owed_to_small_ >= Duration::zero());
-    protocol::Ring<Item>& line = small ? small_ : bulk_;
-    const Item item = line.front();
-    line.pop();
+    const Line line = is_next(Line::urgent, urgent_) ? Line::urgent
+                      : is_next(Line::small, small_) ? Line::small
+                      : !items(Line::bulk).empty()   ? Line::bulk
+                                                     : Line::small;
+    const Item item = items(line).front();
+    items(line).pop();
+    --size_;
     return item;
   }
 
-  /// A run of that class took so long.
-  void charge(bool bulk, Duration time) {
-    owed_to_small_ += bulk ? time / kBulkWeight : -time;
-    owed_to_small_ = std::clamp(owed_to_small_, -kLongestDebt, kLongestDebt);
+  /// A run from that line took so long.
+  void charge(Line line, Duration time) {
+    urgent_.add(line == Line::urgent ? -time : time);
+    if (line != Line::urgent) small_.add(line == Line::small ? -time : time / kBulkWeight);
   }
 
  private:
   static constexpr int kBulkWeight = 7;
-  static constexpr Duration kLongestDebt = std::chrono::milliseconds(1);
 
-  protocol::Ring<Item> bulk_;
-  protocol::Ring<Item> small_;
-  Duration owed_to_small_{};
+  /// The time that a line is owed. Neither debt nor credit is saved up, except that
+  /// a long run is made up for. Within reason: the process may have been stopped in it.
+  struct Credit {
+    static constexpr Duration kSaved = std::chrono::milliseconds(1);
+    static constexpr Duration kMost = std::chrono::milliseconds(20);
+
+    void add(Duration time) {
+      owed = std::clamp(owed + time, -kSaved, std::clamp(std::max(owed, time), kSaved, kMost));
+    }
+    Duration owed{};
+  };
+
+  protocol::Ring<Item>& items(Line line) { return lines_[static_cast<std::size_t>(line)]; }
+  bool is_next(Line line, const Credit& credit) {
+    return !items(line).empty() && (credit.owed >= Duration::zero() || items(line).size() == size_);
+  }
+
+  std::array<protocol::Ring<Item>, 3> lines_;
+  std::size_t size_ = 0;
+  Credit urgent_;
+  Credit small_;
 };
 
 }  // namespace stile::node

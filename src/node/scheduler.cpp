@@ -14,6 +14,7 @@
 #include <system_error>
 #include <utility>
 
+#include "node/work_log.hpp"
 #include "values/check.hpp"
 
 namespace stile::node {
@@ -33,8 +34,20 @@ constexpr std::size_t kTasksPerShortRun = 3;
 /// The short runs between a task's long ones, for acknowledgements and timers, are
 /// part of the same work.
 constexpr std::uint8_t kRunsCountedAsBulk = 64;
+/// Enough for a handshake, and for the first answer after it.
+constexpr std::uint8_t kRunsCountedAsUrgent = 8;
+/// Small work that has been quiet for this long is as urgent as a new connection's,
+/// so a light peer does not wait its turn among chatty ones.
+constexpr std::chrono::milliseconds kQuietSpell{20};
 
 thread_local bool run_is_short = false;
+thread_local WorkLog work_log;
+
+Duration thread_cpu_time() {
+  timespec clock{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &clock);
+  return std::chrono::seconds(clock.tv_sec) + Duration(clock.tv_nsec);
+}
 
 std::size_t slot_of(std::uint64_t token) {
   return token % kOneUse;
@@ -50,6 +63,11 @@ void grow_descriptor_table(const lanes::Descriptor& any) {
 }
 
 }  // namespace
+
+void Task::join(Line line) {
+  line_ = line;
+  runs_in_line_ = line == Line::bulk ? kRunsCountedAsBulk : kRunsCountedAsUrgent;
+}
 
 Status Scheduler::start(unsigned threads, Duration busy_poll) {
   thread_count_ = threads;
@@ -105,7 +123,7 @@ void Scheduler::stop() {
   lock.unlock();
 }
 
-void Scheduler::adopt(std::shared_ptr<Task> task, bool bulk) {
+void Scheduler::adopt(std::shared_ptr<Task> task, Line line) {
   const Lock lock(mutex_);
   if (stopping_) return;
   if (free_tokens_.empty()) {
@@ -116,7 +134,7 @@ void Scheduler::adopt(std::shared_ptr<Task> task, bool bulk) {
   task->token_ = free_tokens_.back() + kOneUse;
   if (task->token_ < kOneUse) task->token_ += kOneUse;
   free_tokens_.pop_back();
-  task->bulk_runs_ = bulk ? kRunsCountedAsBulk : 0;
+  task->join(line);
   make_ready(*task);
   const std::size_t slot = slot_of(task->token_);
   tasks_[slot] = std::move(task);
@@ -139,7 +157,9 @@ void Scheduler::make_ready(Task& task) {
   if (task.state_ == Task::State::running) task.state_ = Task::State::rerun;
   if (task.state_ != Task::State::idle) return;
   task.state_ = Task::State::queued;
-  ready_.push(&task, task.bulk_runs_ > 0);
+  if (task.line_ == Line::small && worked_at_ - kQuietSpell >= task.ran_at_)
+    task.join(Line::urgent);
+  ready_.push(&task, task.line_);
   has_ready_.store(true, std::memory_order_relaxed);
 }
 
@@ -154,6 +174,10 @@ void Scheduler::going_long() {
   Lock lock(mutex_);
   --short_runs_;
   wake_sleepers(lock);
+}
+
+Duration Scheduler::worked_since(Instant then) {
+  return work_log.since(then);
 }
 
 // Gives up the lock. Waking a thread costs more than a short run takes, so a
@@ -202,15 +226,17 @@ void Scheduler::run_next(Lock& lock) {
 
   if (events != 0) task.watched_ = 0;
   const Instant began = clock_now();
+  if (work_log.wants_reading(began)) work_log.note(began, thread_cpu_time());
   const Task::Next next = task.run(events);
   const Instant ended = clock_now();
 
   lock.lock();
-  if (task.bulk_runs_ > 0) --task.bulk_runs_;
-  if (next.bulk || !run_is_short) task.bulk_runs_ = kRunsCountedAsBulk;
-  ready_.charge(task.bulk_runs_ > 0, ended - began);
+  if (!run_is_short) task.join(Line::bulk);
+  ready_.charge(task.line_, ended - began);
+  if (--task.runs_in_line_ == 0) task.join(Line::small);
+  if (next.urgent) task.join(Line::urgent);
   if (std::exchange(run_is_short, false)) --short_runs_;
-  worked_at_ = ended;
+  worked_at_ = task.ran_at_ = ended;
   if (next.finished) {
     task.state_ = Task::State::finished;
     free_tokens_.push_back(task.token_);

@@ -33,8 +33,8 @@ class Task {
  public:
   struct Next {
     bool finished = false;
-    bool again = false;  ///< There is more to do, after others have had a turn.
-    bool bulk = false;   ///< It sees to bulk work, though it copies none itself.
+    bool again = false;   ///< There is more to do, after others have had a turn.
+    bool urgent = false;  ///< Its next run belongs in that line.
     Instant at = kNever;
   };
 
@@ -47,11 +47,15 @@ class Task {
   friend class Scheduler;
   enum class State : std::uint8_t { idle, queued, running, rerun, finished };
 
+  void join(Line line);
+
   State state_ = State::idle;
-  std::uint8_t bulk_runs_ = 0;  // How many more it counts as bulk work for.
-  std::uint64_t token_ = 0;     // Its slot, and how often that has been used.
+  Line line_ = Line::small;
+  std::uint8_t runs_in_line_ = 0;  // After so many more, it is small work again.
+  std::uint64_t token_ = 0;        // Its slot, and how often that has been used.
   std::uint32_t events_ = 0;
   Instant timer_ = kNever;
+  Instant ran_at_ = kNever;
   std::uint32_t watched_ = 0;  // The task's own: what epoll has yet to report.
   bool registered_ = false;
 };
@@ -69,8 +73,8 @@ class Scheduler {
 
   // These three only queue tasks, and so may be called with locks held. A call of
   // notify() must follow.
-  /// Owns the task until it has finished. `bulk` is as in Task::Next.
-  void adopt(std::shared_ptr<Task> task, bool bulk = false);
+  /// Owns the task until it has finished. Its first runs are in `line`.
+  void adopt(std::shared_ptr<Task> task, Line line = Line::small);
   void enqueue(Task& task);
   void enqueue_all();
 
@@ -80,6 +84,9 @@ class Scheduler {
   /// From inside a run: it is about to copy enough to be worth a second thread.
   /// Until a run says so it is taken to be short, and what is queued waits for it.
   void going_long();
+
+  /// From inside a run: for how long this thread has computed since `then`, at least.
+  [[nodiscard]] static Duration worked_since(Instant then);
 
   /// Runs the task at `at`, or up to half a millisecond later.
   void set_timer(Task& task, Instant at);

@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <list>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -35,8 +36,9 @@ class SubmissionQueue {
     const std::lock_guard lock(mutex_);
     if (error_ && (closed_ || kind == Command::Kind::request)) return tl::unexpected(*error_);
     if (!has_room(kind, count)) return fail(Errc::try_again);
-    const std::size_t first = commands_.size();
     // If memory is to run out, it must do so before anything has changed.
+    if (commands_.size() >= kPageCommands) turn_page();
+    const std::size_t first = commands_.size();
     if (first + count > commands_.capacity()) commands_.reserve(2 * first + count);
     if (kind == Command::Kind::reset) {
       error_.reset();
@@ -56,11 +58,15 @@ class SubmissionQueue {
 
   void fence() { fenced_.store(true, std::memory_order_relaxed); }
 
-  /// Exchanges the queue for `commands`, which is empty.
-  void take(std::vector<Command>& commands) {
+  /// Exchanges the oldest page for `commands`, which is empty. True if there are
+  /// more, of which the reader will not be told again.
+  [[nodiscard]] bool take(std::vector<Command>& commands) {
     const std::lock_guard lock(mutex_);
-    commands_.swap(commands);
-    announced_ = attended_ = false;
+    attended_ = false;
+    announced_ = !full_pages_.empty();
+    (announced_ ? full_pages_.front() : commands_).swap(commands);
+    if (announced_) full_pages_.pop_front();
+    return announced_;
   }
 
   /// The reader will be back for more requests without being told.
@@ -96,13 +102,24 @@ class SubmissionQueue {
   [[nodiscard]] std::size_t depth() const { return depth_; }
   [[nodiscard]] std::size_t size() const {
     const std::lock_guard lock(mutex_);
-    return commands_.size();
+    std::size_t count = commands_.size();
+    for (const auto& page : full_pages_) count += page.size();
+    return count;
   }
 
  private:
   /// Flushes and resets are how a caller deals with a full queue, so they get a
   /// little room of their own.
   static constexpr std::size_t kRoomForMarkers = 64;
+
+  /// A flood is kept in pages, so that no call has to move it to a larger place, and
+  /// the reader can take it in a little at a time. A batch is never divided.
+  static constexpr std::size_t kPageCommands = 1024;
+
+  void turn_page() {
+    full_pages_.emplace_back().swap(commands_);
+    commands_.reserve(kPageCommands);
+  }
 
   bool has_room(Command::Kind kind, std::size_t count) {
     const std::size_t limit = depth_ + (kind == Command::Kind::request ? 0 : kRoomForMarkers);
@@ -116,6 +133,7 @@ class SubmissionQueue {
   const std::size_t depth_;
   alignas(64) mutable Mutex mutex_;
   std::vector<Command> commands_;
+  std::list<std::vector<Command>> full_pages_;  // Older than those.
   std::uint64_t accepted_ = 0;
   std::uint64_t retired_seen_ = 0;
   std::uint64_t resets_ = 0;

@@ -167,6 +167,7 @@ OriginChannel* LaneTable::dial(Lane& lane, Instant now) {
   channel.generation = lane.generation;
   channel.dialled_at = now;
   channel.spare = !lane.fallback && lane.failures > 0 && lane.current == nullptr && fabric_works();
+  channel.urgent = redial_interval(now) == kRedialBlind;
   wake(channel);
   return &channel;
 }

@@ -83,16 +83,17 @@ void Origin::handle_closed(OriginChannel& channel, Instant now) {
   follow_up();
 }
 
-void Origin::handle_timeout(Instant now) {
+void Origin::handle_timeout(Instant now, Duration worked) {
   if (now < deadline_) return;
   const Duration late = now - deadline_;
-  usual_lag_ += (std::min(late, kOwnPause) - usual_lag_) / 8;
-  const bool starved = std::min(late, usual_lag_) > kOwnDelay;
-  if (late > kOwnPause || starved) {
+  const Duration away = late - std::min(late, worked);
+  usually_away_ += (std::min(away, kOwnPause) - usually_away_) / 8;
+  const bool starved = std::min(away, usually_away_) > kOwnDelay;
+  if (away > kOwnPause || starved) {
     // We were not listening, which is not the peer's fault.
     STILE_RARE("origin: was itself paused");
-    answered_at_ = std::min(now, answered_at_ + late);
-    progress_at_ = std::min(now, progress_at_ + late);
+    answered_at_ = std::min(now, answered_at_ + away);
+    progress_at_ = std::min(now, progress_at_ + away);
   }
   if (now - answered_at_ >= kPeerDeadline || now - progress_at_ >= kProgressDeadline) {
     STILE_RARE_IF(now - answered_at_ < kPeerDeadline, "origin: answers but no progress");

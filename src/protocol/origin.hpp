@@ -63,7 +63,9 @@ class Origin {
   /// The connection is gone, by our wish or not. The channel is freed.
   void handle_closed(OriginChannel& channel, Instant now);
 
-  void handle_timeout(Instant now);
+  /// If the call is late, `worked` is how much of the delay went on the node's own
+  /// work. For the rest it was stopped or starved.
+  void handle_timeout(Instant now, Duration worked = {});
   [[nodiscard]] Instant deadline() const { return deadline_; }
 
   /// A channel that is new, closed, or has something to write or to check.
@@ -161,7 +163,7 @@ class Origin {
   // Both start when work begins to wait.
   Instant progress_at_{};
   Instant answered_at_{};
-  Duration usual_lag_{};  // Of our own timer.
+  Duration usually_away_{};  // When our timer was due.
   Instant deadline_ = kNever;
 };
 

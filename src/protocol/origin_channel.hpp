@@ -20,7 +20,7 @@ struct Flight {
   Instant sent_at = kNever;  ///< When the socket was first offered it.
 };
 
-/// Drivers read `lane`, `generation`, `state` and `spare`, and own `driver`. The
+/// Drivers read `lane`, `generation`, `state`, `spare` and `urgent`, and own `driver`. The
 /// rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
@@ -39,7 +39,8 @@ struct OriginChannel {
   LaneId lane{};
   Generation generation{};
   State state = State::dialling;
-  bool spare = false;  ///< Its lane has failed and another works, so dialling it can wait.
+  bool spare = false;   ///< Its lane has failed and another works, so dialling it can wait.
+  bool urgent = false;  ///< No lane has been heard from lately, so the deadline may hang on it.
   void* driver = nullptr;
 
   // Health.

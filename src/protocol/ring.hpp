@@ -5,12 +5,16 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <vector>
+#include <memory>
+#include <new>
+#include <type_traits>
 
 namespace stile::protocol {
 
 template <typename T>
 class Ring {
+  static_assert(std::is_trivially_copyable_v<T>);
+
  public:
   explicit Ring(std::uint64_t first = 0) : head_(first), tail_(first) {}
 
@@ -39,21 +43,29 @@ class Ring {
 
   void trim() {
     if (!empty()) return;
-    items_ = std::vector<T>();
+    items_.reset();
     capacity_ = 0;
   }
 
  private:
+  struct Free {
+    void operator()(T* items) const { ::operator delete(items); }
+  };
+
+  // It may be megabytes, so the new half is left untouched until it is needed.
   void grow() {
-    std::vector<T> larger(std::max<std::size_t>(8, 2 * capacity_));
-    for (auto number = head_; number != tail_; ++number) {
-      larger[number & (larger.size() - 1)] = (*this)[number];
+    const std::size_t capacity = std::max<std::size_t>(8, 2 * capacity_);
+    std::unique_ptr<T[], Free> larger(static_cast<T*>(::operator new(capacity * sizeof(T))));
+    for (auto number = head_; number != tail_;) {
+      const std::size_t run = std::min(tail_ - number, capacity_ - (number & (capacity_ - 1)));
+      std::copy_n(&(*this)[number], run, &larger[number & (capacity - 1)]);
+      number += run;
     }
     items_ = std::move(larger);
-    capacity_ = items_.size();
+    capacity_ = capacity;
   }
 
-  std::vector<T> items_;
+  std::unique_ptr<T[], Free> items_;
   std::size_t capacity_ = 0;  // A power of two.
   std::uint64_t head_;
   std::uint64_t tail_;

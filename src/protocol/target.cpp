@@ -67,6 +67,9 @@ void Target::handle_closed(TargetChannel& channel) {
   if (channel.staging) held_.release(*channel.staging);
   std::erase(wakeups_, &channel);
   std::erase_if(channels_, [&](const auto& owned) { return owned.get() == &channel; });
+  // It may have been the one to come back for held operations.
+  if (held_.next_ready(applied_.floor()) == nullptr) return;
+  for (const auto& other : channels_) wake(*other);
 }
 
 void Target::wake(TargetChannel& channel) {

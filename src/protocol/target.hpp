@@ -117,6 +117,7 @@ class Target {
   void answer_get(TargetChannel& channel, const Arrival& get);
   void mark_applied(const Arrival& arrival);
   void reject(TargetChannel& channel, Sequence sequence, Errc reason);
+  void release_held(TargetChannel& channel);
   void follow_up(TargetChannel& channel);
 
   // target_send.cpp: welcomes, results and acknowledgements.

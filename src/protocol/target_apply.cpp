@@ -126,16 +126,30 @@ void Target::reject(TargetChannel& channel, Sequence sequence, Errc reason) {
   channel.ack_due = true;
 }
 
-// Does whatever this channel's work has made possible, on any lane.
-void Target::follow_up(TargetChannel& channel) {
+// A whole window may have been waiting for one put. It is applied a part at a time,
+// so that the thread is free for other peers in between.
+void Target::release_held(TargetChannel& channel) {
+  constexpr std::size_t kOperationBytes = 1 << 10;  // As long as one takes, in bytes copied.
+  std::size_t bytes = 0;
   while (const Arrival* ready = held_.next_ready(applied_.floor())) {
     // The twin's own follow-up will come back to it.
     STILE_RARE_IF(twin_is_writing(*ready), "target: held put waits for its twin");
     if (twin_is_writing(*ready)) break;
+    if (bytes >= tuning_.release_bytes) {
+      STILE_RARE("target: held operations are left for the next turn");
+      wake(channel);
+      break;
+    }
     const HeldOperations::Held held = held_.pop();
     apply(channel, held.arrival);
     held_.release(held);
+    bytes += kOperationBytes + held.arrival.descriptor.length;
   }
+}
+
+// Does whatever this channel's work has made possible, on any lane.
+void Target::follow_up(TargetChannel& channel) {
+  release_held(channel);
   channel.pins.release();
 
   if (!flushes_.empty() && flushes_.ranges().front().begin < applied_.floor()) {

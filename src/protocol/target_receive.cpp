@@ -36,7 +36,7 @@ void Target::reconsider_parking(TargetChannel& channel) {
     if (other->wait != Wait::barrier) return is_busy(*other);
     return other->is_open() && is_ready(other->arrivals[other->next]);
   });
-  if (progress) return;
+  if (progress || held_.next_ready(applied_.floor()) != nullptr) return;
   for (const auto& parked : channels_) {
     if (parked->wait != Wait::barrier) continue;
     parked->gave_up_on = parked->arrivals[parked->next].barrier;

@@ -108,7 +108,8 @@ bool Target::is_busy(const TargetChannel& channel) const {
   if (!channel.is_open() || channel.wait == Wait::memory || channel.wait == Wait::output) {
     return false;
   }
-  return channel.reading || channel.is_waiting() || host_.sockets.has_unread_bytes(channel);
+  return channel.reading || channel.is_waiting() || held_.next_ready(applied_.floor()) != nullptr ||
+         host_.sockets.has_unread_bytes(channel);
 }
 
 }  // namespace stile::protocol

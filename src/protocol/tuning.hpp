@@ -80,6 +80,8 @@ struct Tuning {
 
   /// What a target holds for one origin, ahead of its barriers.
   std::size_t held_bytes = 48 << 20;
+  /// How much of that it applies in one go.
+  std::size_t release_bytes = 1 << 20;
   /// A target stops reading a connection while this much waits to be written to it.
   std::size_t unsent_reply_bytes = 256 << 10;
 };

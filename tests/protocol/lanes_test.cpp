@@ -259,6 +259,17 @@ TEST_F(Overloaded, TimeForWhichItWasStarvedDoesNotCountAgainstThePeer) {
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
 }
 
+TEST_F(Overloaded, TimeThatWentOnItsOwnWorkDoesCount) {
+  const Instant began = now;
+  while (origin.deadline() != kNever) {
+    now = origin.deadline() + 150ms;
+    origin.handle_timeout(now, 145ms);
+    run();
+  }
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
+  EXPECT_LE(now - began, kPeerDeadline + 150ms);
+}
+
 TEST_F(Overloaded, AHandshakeThatHasBegunOutlivesAConnectionThatIsLongMute) {
   run_late_for(1300ms, 0ms);
   EXPECT_TRUE(ends.front().is_closed());

@@ -1,0 +1,49 @@
+# Deadlines on a busy node
+
+**Problem.** [The history check](08-the-history-check.md) kept breaking the *timing* of promises 5, 6 and 7 under TSan, and
+once in a soak: `peer_failed` up to a second late, sometimes early, and probes between healthy nodes that took over 500 ms. We had
+blamed other work on the machine, and had adjusted three times which late timers excuse a peer. Each change traded
+late failures for early ones.
+
+**How we found out.** It failed with the machine to itself too. So we logged every run of every task: how long it had waited,
+how long it took, and its CPU time. The nodes were not starved at all. They were busy, and in the wrong order.
+
+| The node with one I/O thread, under TSan; ms | Before | With an urgent line and short turns |
+|---|---|---|
+| An endpoint's timer waits, p90 / p99 | 24 / 115 | 1 / 18 |
+| A listener waits | 61 / 145 | 7 / 46 |
+| A large read's turn, p99 | 26 | 12 |
+
+A handshake is eight such waits. After an outage, handshakes and timers stood in the line of small work, which has an eighth of
+the time; worse, its credit was capped at 1 ms however long the bulk run before it had been. The late timers then looked like
+starvation, and put the deadline off.
+
+**What changed.**
+
+1. *A third line* for timers, listeners, a connection's first eight runs, and small work that has been quiet for 20 ms. It may have
+   half the time. A dial is urgent only if no lane of its endpoint has been heard from lately.
+2. *No long runs.* A turn ends after a millisecond. Held operations are applied a mebibyte at a time, and submissions are taken in by the
+   page, which also spares an issuing call the copying of a growing queue.
+3. *Busy is not starved.* A thread notes its CPU time every 5 ms, and what it spent computing is taken off a late timer's excuse.
+
+A first version of 3 used the thread's share of the CPU over the last 10 ms. It was never committed: after a pause, a node with
+500 timers due would have reached most of them with a share of 1, and blamed its peers. The log gives a lower bound instead.
+
+**What was not ours.** Runs of 0.5 to 2.5 s remained, in one run of four. We guessed the heap of held operations, and bounded it, which
+was right for other reasons. A profile of those moments showed only TSan: `ReportRace` and `RestoreStack`, over and over, for
+a race that it never reported. Clang 14's run-time does that after resetting its shadow memory. With Clang 16's there were none in 18 runs, so
+the `tsan` preset uses it.
+
+**Result.** The test was not changed. Worst cases in ms, from the checker's own reckoning, with 1.6 times the test's load under TSan and two
+runs at once on 16 cores:
+
+| | Allowed | Before, at the test's own load, alone | After: median of 18 runs | Worst |
+|---|---|---|---|---|
+| `peer_failed` is late by | 300 | 411 | 58 | 324 |
+| A probe between healthy nodes | 500 | over 500 | 149 | 180 |
+| Meeting a restarted peer | 650 | over 650 | 188 | 487 |
+
+One of those 18 was over a limit. What is left of the lateness is an answer that reached the socket before the outage and was read
+during it, behind other bulk work: the two seconds count from when the origin saw progress, not from when the kernel did.
+
+[The storm of dials](a-storm-of-dials.md), which needs the excuse, is as it was: all 25,440 handoffs, 85,000 dials and no false failure, twice.
