@@ -1,0 +1,48 @@
+# Leaves the package in python/stile of the build folder, for PYTHONPATH or for a wheel.
+
+# A sanitizer's runtime has to be in the program from the start, and the interpreter has none.
+if(STILE_SANITIZE)
+  return()
+endif()
+
+# The system's interpreter is the one that sees the system's NumPy. pip names its own.
+if(NOT DEFINED Python_EXECUTABLE AND EXISTS /usr/bin/python3)
+  set(Python_EXECUTABLE /usr/bin/python3)
+endif()
+find_package(Python 3.11 COMPONENTS Interpreter Development.Module)
+if(Python_FOUND)
+  find_package(pybind11 2.10 CONFIG)
+endif()
+if(NOT pybind11_FOUND)
+  message(WARNING "Leaving out the Python package, which needs python3-dev and pybind11-dev")
+  return()
+endif()
+
+set(package ${PROJECT_BINARY_DIR}/python/stile)
+
+file(GLOB sources CONFIGURE_DEPENDS core/*.cpp)
+Python_add_library(stile_python MODULE WITH_SOABI ${sources})
+set_target_properties(stile_python PROPERTIES
+  OUTPUT_NAME _core LIBRARY_OUTPUT_DIRECTORY ${package} CXX_VISIBILITY_PRESET hidden)
+target_compile_definitions(stile_python PRIVATE STILE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(stile_python PRIVATE stile::stile fmt::fmt pybind11::headers)
+target_link_options(stile_python PRIVATE LINKER:--exclude-libs,ALL,--as-needed)
+
+file(GLOB_RECURSE modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/stile
+  stile/*.py stile/*.pyi stile/py.typed)
+foreach(module IN LISTS modules)
+  add_custom_command(OUTPUT ${package}/${module} DEPENDS stile/${module}
+    COMMAND ${CMAKE_COMMAND} -E copy ${CMAKE_CURRENT_SOURCE_DIR}/stile/${module} ${package}/${module})
+  target_sources(stile_python PRIVATE ${package}/${module})
+endforeach()
+
+if(STILE_BUILD_TESTS)
+  file(GLOB tests CONFIGURE_DEPENDS tests/*_test.py)
+  foreach(test IN LISTS tests)
+    cmake_path(GET test STEM name)
+    string(REGEX REPLACE _test$ "" name python.${name})
+    add_test(NAME ${name} COMMAND ${Python_EXECUTABLE} -m pytest -q -p no:cacheprovider ${test})
+    set_tests_properties(${name} PROPERTIES TIMEOUT 1200
+      ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;PYTHONDONTWRITEBYTECODE=1")
+  endforeach()
+endif()

@@ -1,0 +1,42 @@
+// From a process's raw addresses to the regions that hold them, for stile.mooncake.
+// A batch there has thousands of small pieces, too many to translate in Python.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+
+#include "batch.hpp"
+
+namespace stile::python {
+
+class AddressMap {
+ public:
+  void insert(std::uint64_t address, std::uint64_t size_bytes, RegionKey key);
+  void erase(std::uint64_t address) { buffers_.erase(address); }
+  [[nodiscard]] bool overlaps(std::uint64_t address, std::uint64_t size_bytes) const;
+
+  /// Where the buffers start that these ranges lie in. Throws if one byte lies in none.
+  [[nodiscard]] std::set<std::uint64_t> holders(const Numbers& addresses,
+                                                const Numbers& sizes_bytes) const;
+
+  /// Pairs local addresses, which the caller answers for, with those of this map. A range that
+  /// runs on into the next buffer is cut there. Throws not_found if one byte lies in none.
+  [[nodiscard]] Batch translate(const Numbers& local, const Numbers& remote,
+                                const Numbers& sizes_bytes) const;
+
+ private:
+  struct Buffer {
+    std::uint64_t size_bytes;
+    RegionKey key;
+  };
+
+  /// Calls `visit(remote address, bytes visited before, bytes)` for each buffer that the range
+  /// crosses. False if it comes to a gap.
+  template <typename Visit>
+  bool walk(std::uint64_t address, std::uint64_t size_bytes, const Visit& visit) const;
+
+  std::map<std::uint64_t, Buffer> buffers_;
+};
+
+}  // namespace stile::python

@@ -1,0 +1,26 @@
+// The pieces of one put or get.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "memory.hpp"
+#include "stile/endpoint.hpp"
+
+namespace stile::python {
+
+using Numbers = std::vector<std::uint64_t>;
+
+struct Batch {
+  std::vector<Put> pieces;  ///< For a get, the bytes flow the other way.
+  std::vector<Memory> held;
+
+  void add(const Memory& local, RemoteAddress remote);
+  void add_parts(const Memory& local, RemoteAddress remote, const Numbers& local_offsets,
+                 const Numbers& remote_offsets, const Numbers& sizes_bytes);
+};
+
+/// Throws unless the three lists that describe some pieces are equally long.
+void require_equal_lengths(const Numbers& local, const Numbers& remote, const Numbers& sizes_bytes);
+
+}  // namespace stile::python

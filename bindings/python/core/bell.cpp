@@ -1,0 +1,54 @@
+#include "bell.hpp"
+
+#include <sys/eventfd.h>
+
+#include <csignal>
+
+namespace stile::python {
+
+void Alarms::raise() const {
+  for (const int descriptor : descriptors_) eventfd_write(descriptor, 1);
+}
+
+Bell::~Bell() {
+  if (!thread_.joinable()) return;
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  changed_.notify_one();
+  doorbell_->ring();
+  thread_.join();
+}
+
+void Bell::add(int alarm) {
+  const std::lock_guard lock(mutex_);
+  if (!thread_.joinable()) thread_ = std::thread([this] { relay(); });
+  alarms_.add(alarm);
+  changed_.notify_one();
+}
+
+void Bell::remove(int alarm) {
+  const std::lock_guard lock(mutex_);
+  alarms_.remove(alarm);
+}
+
+void Bell::relay() {
+  sigset_t all{};
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, nullptr);  // They are for the application's threads.
+
+  std::unique_lock lock(mutex_);
+  for (;;) {
+    changed_.wait(lock, [this] { return stopping_ || !alarms_.empty(); });
+    if (stopping_) return;
+    // The alarms answer for every ring up to here, and the wait for every later one.
+    const std::uint32_t seen = doorbell_->rings();
+    alarms_.raise();
+    lock.unlock();
+    doorbell_->wait(seen, std::chrono::nanoseconds::max());
+    lock.lock();
+  }
+}
+
+}  // namespace stile::python

@@ -1,0 +1,57 @@
+#include "bindings.hpp"
+#include "stream.hpp"
+
+namespace stile::python {
+namespace {
+
+// It stays in being when closed, for its operations to look at.
+using Self = Owned<Stream>;
+
+Self connect(const OwnedNode& node, std::string_view peer) {
+  return Self("endpoint", *node.node(), must(Address::parse(peer)), node.queue_depth());
+}
+
+std::shared_ptr<Outcome> atomic(const Self& self, std::uint8_t op, std::uint64_t key,
+                                std::uint64_t offset, std::uint64_t operand, std::uint64_t expected,
+                                std::uint8_t width_bytes, bool fetch, bool release) {
+  return self->atomic({.op = AtomicOp{op},
+                       .at = {RegionKey{key}, offset},
+                       .operand = operand,
+                       .expected = expected,
+                       .width = Width{width_bytes},
+                       .fetch = fetch,
+                       .release = release});
+}
+
+}  // namespace
+
+void bind_endpoint(py::module_& module) {
+  py::class_<Outcome, std::shared_ptr<Outcome>>(module, "Outcome")
+      .def_readonly("done", &Outcome::done)
+      .def_readonly("value", &Outcome::value)
+      .def("error", [](const Outcome& self) { return to_exception(self.error); });
+
+  py::class_<Self>(module, "Endpoint")
+      .def(py::init(&connect))
+      .def("put", [](const Self& self, const Batch& batch) { return self->put(batch); })
+      .def("get", [](const Self& self, const Batch& batch) { return self->get(batch); })
+      .def("atomic", &atomic)
+      .def("fence", [](const Self& self) { self->fence(); })
+      .def("flush", [](const Self& self) { return self->flush(); })
+      .def("reset", [](const Self& self) { return self->reset(); })
+      .def("error", [](const Self& self) { return to_exception(self->error()); })
+      .def("collect", [](const Self& self) { self->collect(); })
+      .def("wait", [](const Self& self, const Outcome& outcome,
+                      double seconds) { return self->wait(outcome, from_seconds(seconds)); })
+      .def("descriptors", [](const Self& self) { return std::vector{self->descriptor()}; })
+      .def("add_alarm", [](const Self& self, int alarm) { self->alarms().add(alarm); })
+      .def("remove_alarm",
+           [](const Self& self, int alarm) {
+             if (!self.closed()) self->alarms().remove(alarm);
+           })
+      .def("close", [](const Self& self) {
+        if (!self.closed()) self->close();
+      });
+}
+
+}  // namespace stile::python

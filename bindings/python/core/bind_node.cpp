@@ -1,0 +1,90 @@
+#include <thread>
+
+#include "bindings.hpp"
+
+namespace stile::python {
+namespace {
+
+using namespace py::literals;
+
+py::dict describe(const EndpointSnapshot& endpoint) {
+  py::list lanes;
+  for (const LaneSnapshot& lane : endpoint.lanes) {
+    lanes.append(py::dict(
+        "state"_a = name(lane.state), "fallback"_a = lane.fallback,
+        "generation"_a = lane.generation,
+        "unacknowledged_operations"_a = lane.unacknowledged_operations,
+        "sent_bytes"_a = lane.sent_bytes, "last_error"_a = to_text(lane.last_error)));
+  }
+  return py::dict("peer"_a = endpoint.peer.to_string(),
+                  "queued_operations"_a = endpoint.queued_operations,
+                  "unacknowledged_operations"_a = endpoint.unacknowledged_operations,
+                  "error"_a = to_exception(endpoint.error), "lanes"_a = lanes);
+}
+
+py::dict describe(const OriginSnapshot& origin) {
+  return py::dict("peer"_a = origin.peer.to_string(), "connections"_a = origin.connections,
+                  "held_operations"_a = origin.held_operations,
+                  "kept_results"_a = origin.kept_results);
+}
+
+py::dict describe(const Snapshot& snapshot) {
+  py::dict counters;
+  for (const auto& [field, member] : kCounterFields) {
+    counters[to_text(field)] = snapshot.counters.*member;
+  }
+  py::list endpoints;
+  for (const auto& endpoint : snapshot.endpoints) endpoints.append(describe(endpoint));
+  py::list origins;
+  for (const auto& origin : snapshot.origins) origins.append(describe(origin));
+  return py::dict("counters"_a = counters, "endpoints"_a = endpoints, "origins"_a = origins,
+                  "regions"_a = snapshot.regions, "io_threads"_a = snapshot.io_threads);
+}
+
+void inject(const OwnedNode& self, std::uint8_t action, const std::optional<std::string>& peer,
+            std::optional<unsigned> lane, std::optional<std::int64_t> duration_us,
+            std::uint8_t direction, std::uint64_t after_bytes) {
+  Fault fault{.action = FaultAction{action},
+              .lane = lane,
+              .direction = FaultDirection{direction},
+              .after_bytes = after_bytes};
+  if (peer) fault.peer = must(Address::parse(*peer));
+  if (duration_us) fault.duration = std::chrono::microseconds(*duration_us);
+  must(self.node()->inject(fault));
+}
+
+py::str lookup(OwnedNode& self, std::string_view peer, const std::string& name) {
+  const Address address = must(Address::parse(peer));
+  return to_text(must(self.unlocked([&](Node& node) { return node.lookup(address, name); })));
+}
+
+}  // namespace
+
+OwnedNode::OwnedNode(const Config& config)
+    : queue_depth_(config.queue_depth),
+      bell_("node", std::make_shared<Doorbell>()),
+      node_("node", must(Node::start(config))) {}
+
+void OwnedNode::close() {
+  std::shared_ptr<Node> node = node_.close();
+  if (node_.inherited()) return;
+  const Unlocked unlocked;
+  while (calls_ != 0) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  node.reset();
+}
+
+void bind_node(py::module_& module) {
+  py::class_<OwnedNode>(module, "Node")
+      .def(py::init<const Config&>())
+      .def("address", [](const OwnedNode& self) { return self.node()->address().to_string(); })
+      .def("publish", [](const OwnedNode& self, std::string_view name,
+                         std::string_view value) { must(self.node()->publish(name, value)); })
+      .def("lookup", &lookup)
+      .def("inject", &inject)
+      .def("clear_faults", [](const OwnedNode& self) { self.node()->clear_faults(); })
+      .def("snapshot", [](const OwnedNode& self) { return describe(self.node()->snapshot()); })
+      .def("closed", [](const OwnedNode& self) { return self.node().closed(); })
+      .def("close", &OwnedNode::close);
+}
+
+}  // namespace stile::python

@@ -1,0 +1,100 @@
+#include <pybind11/stl/filesystem.h>
+
+#include "bindings.hpp"
+#include "memory.hpp"
+#include "stile/shared_region.hpp"
+
+namespace stile::python {
+namespace {
+
+using OwnedBell = Owned<Bell>;
+using OwnedShared = Owned<SharedRegion>;
+
+/// A region, and all that must outlast its registration.
+class OwnedRegion {
+ public:
+  OwnedRegion(const OwnedNode& node, Memory memory, std::uint8_t rights, OwnedBell bell)
+      : memory_(std::move(memory)),
+        bell_(std::move(bell)),
+        region_("region", must(node.node()->register_region(memory_.bytes, Rights{rights},
+                                                            &bell_->doorbell()))) {}
+
+  [[nodiscard]] std::string handle() const { return region_->handle().to_string(); }
+
+  [[nodiscard]] std::uint64_t counter(std::uint64_t offset) const {
+    must(region_->wait_until(offset, 0, {}));  // Sees that there is a word there.
+    return read_counter(*reinterpret_cast<const std::uint64_t*>(&memory_.bytes[offset]));
+  }
+
+  [[nodiscard]] bool wait(std::uint64_t offset, std::uint64_t value, double seconds) const {
+    const std::shared_ptr<Region> region = region_.share();
+    const Unlocked unlocked;
+    return must(region->wait_until(offset, value, from_seconds(seconds)));
+  }
+
+  void revoke() {
+    if (region_.closed()) return;
+    region_.close()->revoke();
+    const Memory released = std::exchange(memory_, {});
+  }
+
+ private:
+  Memory memory_;
+  OwnedBell bell_;
+  Owned<Region> region_;
+};
+
+void bind_shared_region(py::module_& module) {
+  using Path = std::filesystem::path;
+  py::class_<OwnedShared>(module, "SharedRegion")
+      .def_static("create",
+                  [](const Path& path, std::uint64_t size_bytes) {
+                    const Unlocked unlocked;  // Reserving gigabytes takes a while.
+                    return OwnedShared("region", must(SharedRegion::create(path, size_bytes)));
+                  })
+      .def_static(
+          "open",
+          [](const Path& path) { return OwnedShared("region", must(SharedRegion::open(path))); })
+      .def("memory",
+           [](const OwnedShared& self) {
+             return Memory{self->memory(), false, self.share()};
+           })
+      .def("new_bell",
+           [](const OwnedShared& self) {
+             return OwnedBell("region", std::shared_ptr<Doorbell>(self.share(), &self->doorbell()));
+           })
+      .def("counter",
+           [](const OwnedShared& self, std::uint64_t offset) { return must(self->counter(offset)); })
+      .def("wait",
+           [](const OwnedShared& self, std::uint64_t offset, std::uint64_t value, double seconds) {
+             const std::shared_ptr<SharedRegion> region = self.share();
+             const Unlocked unlocked;
+             return must(region->wait_until(offset, value, from_seconds(seconds)));
+           })
+      .def("abandoned", [](const OwnedShared& self) { return self->abandoned(); })
+      .def("close", [](OwnedShared& self) {
+        if (!self.closed()) self.close()->doorbell().ring();  // Tasks that wait will look again.
+      });
+}
+
+}  // namespace
+
+void bind_regions(py::module_& module) {
+  py::class_<OwnedBell>(module, "Bell")
+      .def(py::init([](const OwnedNode& node) { return node.bell(); }))
+      .def("add_alarm", [](const OwnedBell& self, int alarm) { self->add(alarm); })
+      .def("remove_alarm", [](const OwnedBell& self, int alarm) {
+        if (!self.closed()) self->remove(alarm);
+      });
+
+  py::class_<OwnedRegion>(module, "Region")
+      .def(py::init<const OwnedNode&, Memory, std::uint8_t, OwnedBell>())
+      .def("handle", &OwnedRegion::handle)
+      .def("counter", &OwnedRegion::counter)
+      .def("wait", &OwnedRegion::wait)
+      .def("revoke", &OwnedRegion::revoke);
+
+  bind_shared_region(module);
+}
+
+}  // namespace stile::python

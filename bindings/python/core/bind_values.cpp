@@ -1,0 +1,120 @@
+// Addresses, handles, configurations and memory: what needs no node.
+#include <pybind11/stl/filesystem.h>
+
+#include <algorithm>
+
+#include "address_map.hpp"
+#include "bindings.hpp"
+
+namespace stile::python {
+namespace {
+
+using Path = std::filesystem::path;
+
+py::bytes to_bytes(const ClusterKey& key) {
+  return {reinterpret_cast<const char*>(key.bytes.data()), key.bytes.size()};
+}
+
+ClusterKey to_key(std::string_view secret) {
+  ClusterKey key;
+  if (secret.size() != key.bytes.size()) {
+    throw Failure(Errc::invalid_argument, "a cluster key has 32 bytes");
+  }
+  std::ranges::copy(secret, key.bytes.begin());
+  return key;
+}
+
+void bind_config(py::module_& module) {
+  module.def("generate_key", [] { return to_bytes(ClusterKey::generate()); });
+  module.def("load_key", [](const Path& file) { return to_bytes(must(ClusterKey::load(file))); });
+  module.def("save_key",
+             [](std::string_view secret, const Path& file) { must(to_key(secret).save(file)); });
+
+  py::class_<LaneConfig>(module, "Lane")
+      .def(py::init<std::string, std::string, bool>())
+      .def_readonly("listen", &LaneConfig::listen)
+      .def_readonly("advertise", &LaneConfig::advertise)
+      .def_readonly("fallback", &LaneConfig::fallback);
+
+  py::class_<Config>(module, "Config")
+      .def(py::init<>())
+      .def_static("parse",
+                  [](std::string_view toml, const Path& directory) {
+                    return must(Config::parse(toml, directory));
+                  })
+      .def_static("load", [](const Path& file) { return must(Config::load(file)); })
+      .def_readwrite("lanes", &Config::lanes)
+      .def_readwrite("insecure", &Config::insecure)
+      .def_readwrite("io_threads", &Config::io_threads)
+      .def_readwrite("queue_depth", &Config::queue_depth)
+      .def_readwrite("max_connections", &Config::max_connections)
+      .def_property(
+          "key",
+          [](const Config& self) {
+            return self.key ? std::optional(to_bytes(*self.key)) : std::nullopt;
+          },
+          [](Config& self, std::string_view secret) { self.key = to_key(secret); })
+      .def_property(
+          "busy_poll_us", [](const Config& self) { return self.busy_poll.count(); },
+          [](Config& self, std::int64_t us) { self.busy_poll = std::chrono::microseconds(us); })
+      .def_property(
+          "zero_copy", [](const Config& self) { return static_cast<int>(self.zero_copy); },
+          [](Config& self, std::uint8_t value) { self.zero_copy = ZeroCopy{value}; });
+}
+
+void bind_memory(py::module_& module) {
+  module.def("has_buffer", [](py::handle object) { return PyObject_CheckBuffer(object.ptr()) != 0; });
+
+  py::class_<Memory>(module, "Memory", py::buffer_protocol())
+      .def_static("of_buffer", [](py::handle object) { return Memory::of_buffer(object.ptr()); })
+      .def_static("of_tensor", [](py::handle capsule) { return Memory::of_tensor(capsule.ptr()); })
+      .def_static("at", &Memory::at)
+      .def_readonly("read_only", &Memory::read_only)
+      .def_property_readonly(
+          "address",
+          [](const Memory& self) { return reinterpret_cast<std::uintptr_t>(self.bytes.data()); })
+      .def_buffer([](const Memory& self) {
+        return py::buffer_info(reinterpret_cast<std::uint8_t*>(self.bytes.data()),
+                               static_cast<py::ssize_t>(self.bytes.size()), self.read_only);
+      });
+
+  py::class_<Batch>(module, "Batch")
+      .def(py::init<>())
+      .def("add",
+           [](Batch& self, const Memory& local, std::uint64_t key, std::uint64_t offset) {
+             self.add(local, {RegionKey{key}, offset});
+           })
+      .def("add_parts", [](Batch& self, const Memory& local, std::uint64_t key,
+                           std::uint64_t offset, const Numbers& local_offsets,
+                           const Numbers& remote_offsets, const Numbers& sizes_bytes) {
+        self.add_parts(local, {RegionKey{key}, offset}, local_offsets, remote_offsets, sizes_bytes);
+      });
+
+  py::class_<AddressMap>(module, "AddressMap")
+      .def(py::init<>())
+      .def("insert", [](AddressMap& self, std::uint64_t address, std::uint64_t size_bytes,
+                        std::uint64_t key) { self.insert(address, size_bytes, RegionKey{key}); })
+      .def("erase", &AddressMap::erase)
+      .def("overlaps", &AddressMap::overlaps)
+      .def("holders", &AddressMap::holders)
+      .def("translate", &AddressMap::translate);
+}
+
+}  // namespace
+
+void bind_values(py::module_& module) {
+  module.def("normal_address",
+             [](std::string_view text) { return must(Address::parse(text)).to_string(); });
+  module.def("parse_handle", [](std::string_view text) {
+    const RegionHandle handle = must(RegionHandle::parse(text));
+    return std::tuple(static_cast<std::uint64_t>(handle.key), handle.size_bytes,
+                      static_cast<int>(handle.rights));
+  });
+  module.def("format_handle", [](std::uint64_t key, std::uint64_t size_bytes, std::uint8_t rights) {
+    return RegionHandle{RegionKey{key}, size_bytes, Rights{rights}}.to_string();
+  });
+  bind_config(module);
+  bind_memory(module);
+}
+
+}  // namespace stile::python

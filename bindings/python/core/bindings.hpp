@@ -1,0 +1,68 @@
+// The parts of stile._core. It answers for memory and lifetimes; the Python
+// package around it answers for names, types and documentation.
+#pragma once
+
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+
+#include <atomic>
+#include <chrono>
+#include <string_view>
+
+#include "bell.hpp"
+#include "interpreter.hpp"
+#include "owned.hpp"
+#include "stile/node.hpp"
+
+namespace stile::python {
+
+namespace py = pybind11;
+
+void bind_values(py::module_& module);
+void bind_node(py::module_& module);
+void bind_endpoint(py::module_& module);
+void bind_regions(py::module_& module);
+void bind_services(py::module_& module);
+
+/// The instance of stile.Error that stands for `error`, or None.
+py::object to_exception(const std::optional<Error>& error);
+
+/// Messages and published values can quote a peer's bytes, which need not be UTF-8.
+py::str to_text(std::string_view bytes);
+
+inline std::chrono::nanoseconds from_seconds(double seconds) {
+  return std::chrono::ceil<std::chrono::nanoseconds>(std::chrono::duration<double>(seconds));
+}
+
+/// What Python holds of a node.
+class OwnedNode {
+ public:
+  explicit OwnedNode(const Config& config);
+
+  [[nodiscard]] const Owned<Node>& node() const { return node_; }
+  [[nodiscard]] std::size_t queue_depth() const { return queue_depth_; }
+  /// All of the node's regions ring this, so that one thread serves every asyncio wait.
+  [[nodiscard]] const Owned<Bell>& bell() const { return bell_; }
+
+  /// Makes a call that waits for the network, while other Python threads run.
+  template <typename Call>
+  auto unlocked(const Call& call) {
+    Node& node = *node_;
+    ++calls_;
+    const Unlocked unlocked;
+    const auto leave = [](std::atomic<unsigned>* calls) { --*calls; };
+    const std::unique_ptr<std::atomic<unsigned>, decltype(leave)> in_call(&calls_);
+    return call(node);
+  }
+
+  /// Waits for such calls, so that no thread of Stile's is left when the process exits.
+  void close();
+
+ private:
+  std::size_t queue_depth_;
+  std::atomic<unsigned> calls_{0};
+  Owned<Bell> bell_;
+  Owned<Node> node_;
+};
+
+}  // namespace stile::python

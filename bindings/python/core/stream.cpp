@@ -1,0 +1,134 @@
+#include "stream.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+
+#include "failure.hpp"
+#include "interpreter.hpp"
+
+namespace stile::python {
+
+Stream::Stream(Node& node, const Address& peer, std::size_t queue_depth)
+    : queue_depth_(queue_depth), endpoint_(node.connect(peer, completions_)) {}
+
+// The memory is held before the endpoint hears of it, and no Python code runs in between.
+template <typename Call>
+std::shared_ptr<Outcome> Stream::issue(Pending pending, const Call& call) {
+  collect();
+  Pending& queued = pending_.emplace_back(std::move(pending));
+  if (const Status accepted = call(queued); !accepted) {
+    const Pending refused = std::move(queued);
+    pending_.pop_back();
+    throw Failure(accepted.error());
+  }
+  places_taken_ += queued.places;
+  return queued.outcome;
+}
+
+std::shared_ptr<Outcome> Stream::put(const Batch& batch) {
+  if (batch.pieces.empty()) return flush();
+  return issue({.held = batch.held, .places = batch.pieces.size()},
+               [&](Pending&) { return endpoint_.put(batch.pieces, Tag{}); });
+}
+
+// The endpoint takes gets one by one, so it is for us to see that there is room for them all.
+std::shared_ptr<Outcome> Stream::get(const Batch& batch) {
+  const std::size_t count = batch.pieces.size();
+  if (count == 0) return flush();
+  if (count > queue_depth_) {
+    throw Failure(Errc::invalid_argument,
+                  fmt::format("a batch of {} gets can never fit a queue_depth of {}; split it",
+                              count, queue_depth_));
+  }
+  const auto get_all = [&](Pending& pending) -> Status {
+    if (places_taken_ + count > queue_depth_ && !error()) return fail(Errc::try_again);
+    for (const auto& [local, remote] : batch.pieces) {
+      const std::span into(const_cast<std::byte*>(local.data()), local.size());
+      if (Status accepted = endpoint_.get(into, remote, Tag{}); !accepted) {
+        if (pending.completions == 0) return accepted;
+        pending.outcome->error = accepted.error();  // The endpoint has failed just now.
+        break;
+      }
+      ++pending.completions;
+    }
+    return {};
+  };
+  return issue({.held = batch.held, .places = count, .completions = 0}, get_all);
+}
+
+std::shared_ptr<Outcome> Stream::atomic(const Atomic& atomic) {
+  return issue({}, [&](Pending&) { return endpoint_.atomic(atomic, Tag{}); });
+}
+
+std::shared_ptr<Outcome> Stream::flush() {
+  return issue({}, [&](Pending&) { return endpoint_.flush(Tag{}); });
+}
+
+std::shared_ptr<Outcome> Stream::reset() {
+  return issue({}, [&](Pending& own) {
+    const std::optional<Error> before = error();
+    Status accepted = endpoint_.reset(Tag{});
+    if (accepted) remember_cause(before);
+    own.cause.reset();
+    return accepted;
+  });
+}
+
+void Stream::close() {
+  remember_cause(error());
+  endpoint_.close();
+  collect();
+}
+
+void Stream::remember_cause(const std::optional<Error>& error) {
+  for (Pending& pending : pending_) {
+    if (!pending.cause) pending.cause = error.value_or(Error(Errc::cancelled));
+  }
+}
+
+// An operation speaks for those before it. So one that was cancelled by their failure reports
+// that failure, just as it would have if it had been issued a moment later.
+Error Stream::explain(const Pending& pending, Errc code) const {
+  const std::optional<Error> cause = pending.cause ? pending.cause : error();
+  return cause && cause->code() != Errc::cancelled ? *cause : Error(code);
+}
+
+void Stream::collect() {
+  // Letting go of memory can run Python code that comes back here, so that is done last.
+  std::vector<Pending> finished;
+  std::array<Completion, 32> arrived;
+  while (const std::size_t count = completions_.poll(arrived)) {
+    for (const Completion& completion : std::span(arrived).first(count)) {
+      Pending& oldest = pending_.front();
+      Outcome& outcome = *oldest.outcome;
+      if (!completion.ok() && !outcome.error) outcome.error = explain(oldest, completion.code);
+      if (--oldest.completions > 0) continue;
+      outcome.value = completion.value;
+      outcome.done = true;
+      places_taken_ -= oldest.places;
+      finished.push_back(std::move(oldest));
+      pending_.pop_front();
+    }
+  }
+  if (!finished.empty()) alarms_.raise();
+}
+
+bool Stream::wait(const Outcome& outcome, std::chrono::nanoseconds timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (;;) {
+    const std::uint32_t seen = doorbell_.rings();
+    collect();
+    const auto left = deadline - std::chrono::steady_clock::now();
+    if (outcome.done || left.count() <= 0) return outcome.done;
+    const Unlocked unlocked;
+    doorbell_.wait(seen, left);
+  }
+}
+
+int Stream::descriptor() const {
+  return must(completions_.descriptor());
+}
+
+}  // namespace stile::python
