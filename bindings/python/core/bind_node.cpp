@@ -58,6 +58,18 @@ py::str lookup(OwnedNode& self, std::string_view peer, const std::string& name) 
   return to_text(must(self.unlocked([&](Node& node) { return node.lookup(address, name); })));
 }
 
+std::string resolve(OwnedNode& self, const std::string& host_port) {
+  return must(self.unlocked([&](Node& node) { return node.resolve(host_port); })).to_string();
+}
+
+py::dict published(OwnedNode& self, std::string_view peer) {
+  const Address address = must(Address::parse(peer));
+  const auto entries = must(self.unlocked([&](Node& node) { return node.published(address); }));
+  py::dict result;
+  for (const auto& [name, value] : entries) result[to_text(name)] = to_text(value);
+  return result;
+}
+
 }  // namespace
 
 OwnedNode::OwnedNode(const Config& config)
@@ -79,7 +91,9 @@ void bind_node(py::module_& module) {
       .def("address", [](const OwnedNode& self) { return self.node()->address().to_string(); })
       .def("publish", [](const OwnedNode& self, std::string_view name,
                          std::string_view value) { must(self.node()->publish(name, value)); })
+      .def("resolve", &resolve)
       .def("lookup", &lookup)
+      .def("published", &published)
       .def("inject", &inject)
       .def("clear_faults", [](const OwnedNode& self) { self.node()->clear_faults(); })
       .def("snapshot", [](const OwnedNode& self) { return describe(self.node()->snapshot()); })

@@ -3,9 +3,12 @@
 
 #include "bindings.hpp"
 #include "stile/control.hpp"
+#include "stile/registry.hpp"
 
 namespace stile::python {
 namespace {
+
+using Path = std::filesystem::path;
 
 /// Keeps the node in place for as long as the server refers to it.
 template <typename Server>
@@ -18,6 +21,11 @@ template <typename Server>
 using Service = Owned<Beside<Server>>;
 
 template <typename Server>
+Service<Server> beside(const OwnedNode& node, const char* noun, Server server) {
+  return Service<Server>(noun, Beside<Server>{node.node().share(), std::move(server)});
+}
+
+template <typename Server>
 py::class_<Service<Server>> bind_service(py::module_& module, const char* name) {
   return py::class_<Service<Server>>(module, name).def("close", [](Service<Server>& self) {
     auto closing = self.close();
@@ -26,15 +34,55 @@ py::class_<Service<Server>> bind_service(py::module_& module, const char* name) 
   });
 }
 
+Owned<Registry> open_registry(const std::vector<std::string>& endpoints, const std::string& prefix,
+                              std::uint32_t lease_s, std::uint32_t timeout_ms, const Path& ca_file,
+                              const Path& cert_file, const Path& key_file) {
+  return Owned<Registry>("registry",
+                         must(Registry::open({.endpoints = endpoints,
+                                              .prefix = prefix,
+                                              .lease = std::chrono::seconds(lease_s),
+                                              .timeout = std::chrono::milliseconds(timeout_ms),
+                                              .ca_file = ca_file,
+                                              .cert_file = cert_file,
+                                              .key_file = key_file})));
+}
+
+Service<NameClaim> claim(const Owned<Registry>& self, OwnedNode& owner, const std::string& name) {
+  const Registry& registry = *self;
+  auto held = must(owner.unlocked([&](Node& node) { return registry.claim(node, name); }));
+  return beside(owner, "claim", std::move(held));
+}
+
+void bind_registry(py::module_& module) {
+  bind_service<NameClaim>(module, "NameClaim").def("error", [](const Service<NameClaim>& self) {
+    const Status status = self->server.status();
+    return status ? py::none() : to_exception(status.error());
+  });
+
+  py::class_<Owned<Registry>>(module, "Registry")
+      .def(py::init(&open_registry))
+      .def("claim", &claim)
+      .def("find",
+           [](const Owned<Registry>& self, const std::string& name) {
+             const Unlocked unlocked;
+             return must(self->find(name)).to_string();
+           })
+      .def("list", [](const Owned<Registry>& self) {
+        const Unlocked unlocked;
+        std::map<std::string, std::string> names;
+        for (const auto& [name, address] : must(self->list())) names[name] = address.to_string();
+        return names;
+      });
+}
+
 }  // namespace
 
 void bind_services(py::module_& module) {
+  bind_registry(module);
+
   bind_service<ControlServer>(module, "ControlServer")
-      .def(py::init([](const OwnedNode& node, const std::filesystem::path& socket) {
-        return Service<ControlServer>(
-            "control server",
-            Beside<ControlServer>{node.node().share(),
-                                  must(ControlServer::start(*node.node(), socket))});
+      .def(py::init([](const OwnedNode& node, const Path& socket) {
+        return beside(node, "control server", must(ControlServer::start(*node.node(), socket)));
       }));
 }
 

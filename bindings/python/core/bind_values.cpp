@@ -42,6 +42,11 @@ void bind_config(py::module_& module) {
                   [](std::string_view toml, const Path& directory) {
                     return must(Config::parse(toml, directory));
                   })
+      .def_static("on_host",
+                  [](const std::string& host_port) {
+                    const Unlocked unlocked;
+                    return must(Config::on_host(host_port));
+                  })
       .def_static("load", [](const Path& file) { return must(Config::load(file)); })
       .def_readwrite("lanes", &Config::lanes)
       .def_readwrite("insecure", &Config::insecure)

@@ -1,0 +1,58 @@
+"""One-sided remote writes, reads and atomics, kept in order while network lanes fail.
+
+    with stile.Node() as node:                       # The receiver.
+        inbox = node.register(array)
+        node.publish("inbox", inbox.handle)
+        inbox.wait_until(COUNTER, 1)
+
+    with stile.Node() as node:                       # The sender.
+        inbox = stile.RegionHandle.parse(node.lookup(receiver, "inbox"))
+        peer = node.connect(receiver)
+        peer.put(block, inbox.at(0))
+        peer.fence()
+        peer.add(inbox.at(COUNTER), 1).wait()
+"""
+
+from . import _core
+from ._config import ClusterKey, Config, Lane, ZeroCopy
+from ._endpoint import AtomicOp, Endpoint, Operation
+from ._errors import (
+    AccessDenied,
+    BadKey,
+    Cancelled,
+    Closed,
+    Error,
+    InvalidArgument,
+    Misaligned,
+    NotFound,
+    NotHostMemory,
+    OutcomeUnknown,
+    OutOfBounds,
+    PeerFailed,
+    PeerRestarted,
+    Rejected,
+    SystemFailure,
+    Timeout,
+    TryAgain,
+)
+from ._node import Direction, Fault, Node
+from ._region import Region, SharedRegion
+from ._registry import NameClaim, Registry
+from ._services import ControlServer
+from ._snapshot import EndpointSnapshot, LaneSnapshot, OriginSnapshot, Snapshot
+from ._values import Address, RegionHandle, RemoteAddress, Rights
+
+__version__: str = _core.VERSION
+
+# fmt: off
+__all__ = [
+    "Node", "Endpoint", "Operation", "AtomicOp", "Region", "SharedRegion",
+    "Address", "RegionHandle", "RemoteAddress", "Rights",
+    "Config", "Lane", "ClusterKey", "ZeroCopy",
+    "Fault", "Direction", "Snapshot", "EndpointSnapshot", "LaneSnapshot", "OriginSnapshot",
+    "Registry", "NameClaim", "ControlServer",
+    "Error", "TryAgain", "InvalidArgument", "NotHostMemory", "Closed", "NotFound", "SystemFailure",
+    "Rejected", "BadKey", "OutOfBounds", "Misaligned", "AccessDenied",
+    "OutcomeUnknown", "Cancelled", "PeerFailed", "PeerRestarted", "Timeout",
+]
+# fmt: on

@@ -1,0 +1,121 @@
+"""A node's settings. docs/agent.md explains each."""
+
+from __future__ import annotations
+
+import enum
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Any, TypeAlias
+
+from . import _core
+from ._values import expect
+
+Path: TypeAlias = "str | os.PathLike[str]"
+
+_DEFAULTS = _core.Config()
+_PLAIN_SETTINGS = ("insecure", "io_threads", "busy_poll_us", "queue_depth", "max_connections")
+
+
+@dataclass(frozen=True, slots=True)
+class ClusterKey:
+    """The 32-byte secret that the nodes of one cluster share."""
+
+    secret: bytes = field(repr=False)
+
+    @staticmethod
+    def generate() -> ClusterKey:
+        """Draws a new key."""
+        return ClusterKey(_core.generate_key())
+
+    @staticmethod
+    def load(file: Path) -> ClusterKey:
+        """Reads a file that `save()` or `stile keygen` wrote."""
+        return ClusterKey(_core.load_key(file))
+
+    def save(self, file: Path) -> None:
+        """Creates the file, readable by its owner alone. Never overwrites one."""
+        _core.save_key(self.secret, os.fspath(file))
+
+
+@dataclass(frozen=True, slots=True)
+class Lane:
+    """Where one lane listens, as "host:port". Port 0 picks a free one.
+
+    `advertise` is what peers should dial, if not that. A `fallback` carries data only while no
+    other lane works.
+    """
+
+    listen: str
+    advertise: str = ""
+    fallback: bool = False
+
+
+class ZeroCopy(enum.Enum):
+    """Whether large puts are copied into the kernel, or their pages lent to it."""
+
+    AUTOMATIC = 0
+    NEVER = 1
+    ALWAYS = 2
+
+
+def _lanes_of(config: _core.Config) -> tuple[Lane, ...]:
+    return tuple(Lane(lane.listen, lane.advertise, lane.fallback) for lane in config.lanes)
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Config:
+    """Read once, when a node starts. By default there are four lanes on loopback.
+
+    Listening anywhere else needs a `key`, or `insecure`. Zero `io_threads` or `max_connections`
+    leaves the choice to Stile. `queue_depth` is how much one endpoint may have outstanding.
+    """
+
+    lanes: Sequence[Lane] = _lanes_of(_DEFAULTS)
+    key: ClusterKey | None = None
+    insecure: bool = _DEFAULTS.insecure
+    io_threads: int = _DEFAULTS.io_threads
+    busy_poll_us: int = _DEFAULTS.busy_poll_us
+    zero_copy: ZeroCopy = ZeroCopy(_DEFAULTS.zero_copy)
+    queue_depth: int = _DEFAULTS.queue_depth
+    max_connections: int = _DEFAULTS.max_connections
+
+    @staticmethod
+    def on_host(host_port: str, **settings: Any) -> Config:
+        """All four lanes on "host" or "host:port", with any other `settings`.
+
+        The first lane gets the port. Peers learn the others from `Node.resolve()`.
+        """
+        return Config(lanes=_lanes_of(_core.Config.on_host(expect(str, host_port))), **settings)
+
+    @staticmethod
+    def parse(toml: str, directory: Path = "") -> Config:
+        """Reads TOML. A relative `key_file` is taken from `directory`."""
+        return _from_core(_core.Config.parse(expect(str, toml), directory))
+
+    @staticmethod
+    def load(file: Path) -> Config:
+        """Reads a TOML file, the same that `stile agent` takes."""
+        return _from_core(_core.Config.load(file))
+
+
+def _from_core(config: _core.Config) -> Config:
+    return Config(
+        lanes=_lanes_of(config),
+        key=ClusterKey(config.key) if config.key else None,
+        zero_copy=ZeroCopy(config.zero_copy),
+        **{name: getattr(config, name) for name in _PLAIN_SETTINGS},
+    )
+
+
+def to_core(config: Config) -> _core.Config:
+    expect(Config, config)
+    result = _core.Config()
+    lanes = [expect(Lane, lane) for lane in config.lanes]
+    result.lanes = [_core.Lane(lane.listen, lane.advertise, lane.fallback) for lane in lanes]
+    result.zero_copy = expect(ZeroCopy, config.zero_copy).value
+    if config.key is not None:
+        result.key = expect(bytes, expect(ClusterKey, config.key).secret)
+    for name in _PLAIN_SETTINGS:
+        setattr(result, name, getattr(config, name))
+    return result

@@ -1,0 +1,238 @@
+"""One ordered stream of operations on one peer's memory."""
+
+from __future__ import annotations
+
+import enum
+import operator
+from collections.abc import Generator, Iterable, Sequence
+from typing import TYPE_CHECKING, Any, Literal
+
+from . import _core, _waiting
+from ._closing import Closing
+from ._errors import Error, InvalidArgument, Timeout
+from ._memory import Buffer, borrow
+from ._values import Address, RemoteAddress, expect
+
+if TYPE_CHECKING:
+    from ._node import Node
+
+
+class AtomicOp(enum.Enum):
+    """What an atomic does to its word."""
+
+    ADD = 0
+    SWAP = 1
+    COMPARE_SWAP = 2
+    AND = 3
+    OR = 4
+    XOR = 5
+
+
+class Operation:
+    """Something that an endpoint has accepted. Call `wait()`, or await it, or ignore it.
+
+    Operations finish in the order of issue, so each speaks for all before it: if it succeeded,
+    they were applied too (since the last reset), and if one of them failed, it raises that error.
+    """
+
+    __slots__ = ("_endpoint", "_outcome")
+
+    def __init__(self, endpoint: Endpoint, outcome: _core.Outcome):
+        self._endpoint = endpoint
+        self._outcome = outcome
+
+    def done(self) -> bool:
+        """Whether it has finished, well or badly. Its buffers are then yours again."""
+        return self._endpoint._core.wait(self._outcome, 0)
+
+    def wait(self, timeout: float | None = None) -> int:
+        """Sleeps until it is applied. Returns the old word for a fetching atomic, otherwise 0.
+
+        Raises its error, or Timeout after `timeout` seconds. Neither a timeout, nor Ctrl-C, nor
+        cancelling a task that awaits it, stops the operation: `Endpoint.reset()` does.
+        """
+        core, outcome = self._endpoint._core, self._outcome
+        if not _waiting.block(lambda seconds: core.wait(outcome, seconds), timeout):
+            raise Timeout(f"peer {self._endpoint.peer.lanes[0]}: not finished after {timeout} s")
+        if error := outcome.error():
+            raise error
+        return outcome.value
+
+    def __await__(self) -> Generator[Any, None, int]:
+        core, outcome = self._endpoint._core, self._outcome
+        core.collect()
+        yield from _waiting.suspend(core, lambda: outcome.done).__await__()
+        return self.wait()
+
+
+class Endpoint(Closing):
+    """Issues operations on one peer. `Node.connect()` makes one.
+
+    No call here waits for the network, any thread may make them, and one that raises has issued
+    nothing. Operations between two fences may be applied in any order. The endpoint keeps their
+    buffers alive, but until they finish a put's must not change, and a get's must not be used.
+
+    After the first operation that fails, every later one raises that error, until `reset()`.
+    Dropping the last reference to an endpoint and to its operations closes it.
+    """
+
+    def __init__(self, node: Node, peer: Address):
+        self._node = node
+        self._peer = peer
+        self._core = _core.Endpoint(node._core, peer.text)
+
+    @property
+    def peer(self) -> Address:
+        """Whose memory it acts on."""
+        return self._peer
+
+    @property
+    def error(self) -> Error | None:
+        """The error that has stuck, if any."""
+        return self._core.error()
+
+    def put(self, source: Buffer, to: RemoteAddress) -> Operation:
+        """Writes all of `source` to the peer. A large one spreads over the lanes by itself."""
+        return self._put(_whole([(source, to)], writable=False))
+
+    def put_batch(self, pieces: Iterable[tuple[Buffer, RemoteAddress]]) -> Operation:
+        """Writes each (source, to) as one operation, which is accepted whole or not at all."""
+        return self._put(_whole(pieces, writable=False))
+
+    def put_pages(
+        self,
+        source: Buffer,
+        to: RemoteAddress,
+        local_offsets: Sequence[int],
+        remote_offsets: Sequence[int],
+        size_bytes: int | Sequence[int],
+    ) -> Operation:
+        """A batch of parts of one buffer, with no Python object for each.
+
+        Part i goes from byte `local_offsets[i]` of `source` to `to + remote_offsets[i]`.
+        `size_bytes` is one size for all, or one for each. NumPy arrays will do for the lists.
+        """
+        memory = borrow(source, writable=False)
+        return self._put(_parts(memory, to, local_offsets, remote_offsets, size_bytes))
+
+    def get(self, into: Buffer, source: RemoteAddress) -> Operation:
+        """Fills all of `into` from the peer."""
+        return self._get(_whole([(into, source)], writable=True))
+
+    def get_batch(self, pieces: Iterable[tuple[Buffer, RemoteAddress]]) -> Operation:
+        """Reads each (into, source) as one operation, which is accepted whole or not at all."""
+        return self._get(_whole(pieces, writable=True))
+
+    def get_pages(
+        self,
+        into: Buffer,
+        source: RemoteAddress,
+        local_offsets: Sequence[int],
+        remote_offsets: Sequence[int],
+        size_bytes: int | Sequence[int],
+    ) -> Operation:
+        """As `put_pages()`, the other way."""
+        memory = borrow(into, writable=True)
+        return self._get(_parts(memory, source, local_offsets, remote_offsets, size_bytes))
+
+    def atomic(
+        self,
+        op: AtomicOp,
+        at: RemoteAddress,
+        operand: int,
+        *,
+        expected: int = 0,
+        bits: Literal[32, 64] = 64,
+        fetch: bool = False,
+        release: bool = False,
+    ) -> Operation:
+        """Changes one aligned word, exactly once, whatever happens to the lanes.
+
+        COMPARE_SWAP stores `operand` if the word equals `expected`. Negative numbers are taken in
+        two's complement. With `fetch`, the operation yields the old word, unsigned. With `release`
+        it is applied only after everything before it, but unlike a fence holds back nothing later.
+        """
+        if bits not in (32, 64):
+            raise InvalidArgument(f"a word has 32 or 64 bits, not {bits!r}")
+        code, word = expect(AtomicOp, op).value, expect(RemoteAddress, at)
+        values = _unsigned(operand, bits), _unsigned(expected, bits)
+        outcome = self._core.atomic(code, word.key, word.offset, *values, bits // 8, fetch, release)
+        return Operation(self, outcome)
+
+    def add(self, at: RemoteAddress, addend: int, *, release: bool = False) -> Operation:
+        """Adds to a 64-bit word. After a fence, this is how a block is announced."""
+        return self.atomic(AtomicOp.ADD, at, addend, release=release)
+
+    def fetch_add(self, at: RemoteAddress, addend: int) -> Operation:
+        """Adds to a 64-bit word, and yields what it was."""
+        return self.atomic(AtomicOp.ADD, at, addend, fetch=True)
+
+    def swap(self, at: RemoteAddress, value: int) -> Operation:
+        """Stores a 64-bit word, and yields what it was."""
+        return self.atomic(AtomicOp.SWAP, at, value, fetch=True)
+
+    def compare_swap(self, at: RemoteAddress, expected: int, desired: int) -> Operation:
+        """Stores `desired` if the 64-bit word equals `expected`, and yields what it was."""
+        return self.atomic(AtomicOp.COMPARE_SWAP, at, desired, expected=expected, fetch=True)
+
+    def fence(self) -> None:
+        """Nothing issued after this is visible at the peer before everything issued before it."""
+        self._core.fence()
+
+    def flush(self) -> Operation:
+        """Finishes once everything before it has. It is accepted even after an error."""
+        return Operation(self, self._core.flush())
+
+    def reset(self) -> Operation:
+        """Cancels what is outstanding, clears the error and starts afresh.
+
+        New operations may follow at once. Once this has succeeded, nothing from before it lands.
+        """
+        return Operation(self, self._core.reset())
+
+    def close(self) -> None:
+        """Cancels what is outstanding and hangs up. On return every buffer is free."""
+        self._core.close()
+
+    def __repr__(self) -> str:
+        return f"<stile.Endpoint to {self._peer}>"
+
+    def _put(self, batch: _core.Batch) -> Operation:
+        return Operation(self, self._core.put(batch))
+
+    def _get(self, batch: _core.Batch) -> Operation:
+        return Operation(self, self._core.get(batch))
+
+
+def _whole(pieces: Iterable[tuple[Buffer, RemoteAddress]], *, writable: bool) -> _core.Batch:
+    batch = _core.Batch()
+    for buffer, remote in pieces:
+        expect(RemoteAddress, remote)
+        batch.add(borrow(buffer, writable=writable), remote.key, remote.offset)
+    return batch
+
+
+def _parts(
+    memory: _core.Memory,
+    remote: RemoteAddress,
+    local_offsets: Sequence[int],
+    remote_offsets: Sequence[int],
+    size_bytes: int | Sequence[int],
+) -> _core.Batch:
+    expect(RemoteAddress, remote)
+    # An array gives up its numbers much faster all at once.
+    here, there, sizes = (
+        numbers.tolist() if hasattr(numbers, "tolist") else numbers
+        for numbers in (local_offsets, remote_offsets, size_bytes)
+    )
+    batch = _core.Batch()
+    each = [sizes] * len(local_offsets) if isinstance(sizes, int) else sizes
+    batch.add_parts(memory, remote.key, remote.offset, here, there, each)
+    return batch
+
+
+def _unsigned(value: int, bits: int) -> int:
+    number = operator.index(value)
+    if not -(1 << bits - 1) <= number < 1 << bits:
+        raise InvalidArgument(f"{number} does not fit in {bits} bits")
+    return number % (1 << bits)

@@ -1,0 +1,116 @@
+"""One exception for each of Stile's error codes."""
+
+from typing import ClassVar
+
+
+class Error(Exception):
+    """Any error of Stile's. The message says what happened, to which peer, and what to do."""
+
+    code: ClassVar[str] = ""
+    """The error's name in the C++ API and in the documents, such as "peer_failed"."""
+
+    __module__ = "stile"  # For tracebacks.
+
+    def __init_subclass__(cls) -> None:
+        if cls.__module__ == __name__:
+            cls.__module__ = "stile"
+
+
+class TryAgain(Error):
+    """The endpoint's queue is full. Nothing was issued: wait for an operation and call again."""
+
+    code = "try_again"
+
+
+class InvalidArgument(Error, ValueError):
+    """The call, a buffer, an address or a configuration makes no sense."""
+
+    code = "invalid_argument"
+
+
+class NotHostMemory(InvalidArgument):
+    """The memory is on a GPU or another device. Stage it through host memory."""
+
+
+class Closed(Error):
+    """The object has been closed or revoked, or this process has only inherited it by fork()."""
+
+    code = "closed"
+
+
+class NotFound(Error, LookupError):
+    """Nothing is published or registered under that name."""
+
+    code = "not_found"
+
+
+class SystemFailure(Error, OSError):
+    """The operating system said no: a port in use, no descriptors left."""
+
+    code = "system"
+
+
+class Rejected(Error):
+    """The target refused an operation. The error sticks to the endpoint until `reset()`."""
+
+
+class BadKey(Rejected):
+    """The target has no such region: it was never registered, or has been revoked."""
+
+    code = "bad_key"
+
+
+class OutOfBounds(Rejected):
+    """The range is not inside the region."""
+
+    code = "out_of_bounds"
+
+
+class Misaligned(Rejected):
+    """An atomic's word, or a counter, is not aligned to its size."""
+
+    code = "misaligned"
+
+
+class AccessDenied(Rejected):
+    """The region's rights do not allow the operation."""
+
+    code = "access_denied"
+
+
+class OutcomeUnknown(Error):
+    """The operation was applied at most once, perhaps in part."""
+
+
+class Cancelled(OutcomeUnknown):
+    """The endpoint was reset or closed while the operation was outstanding."""
+
+    code = "cancelled"
+
+
+class PeerFailed(OutcomeUnknown):
+    """No lane has worked for two seconds. It sticks until `reset()`."""
+
+    code = "peer_failed"
+
+
+class PeerRestarted(OutcomeUnknown):
+    """Another process has the peer's address now. Get fresh handles, then `reset()`."""
+
+    code = "peer_restarted"
+
+
+class Timeout(Error, TimeoutError):
+    """A wait's time ran out. What it waited for may still happen."""
+
+
+_BY_CODE = {
+    kind.code: kind
+    for kind in list(globals().values())
+    if isinstance(kind, type) and issubclass(kind, Error) and "code" in vars(kind)
+}
+
+
+def from_code(code: str, message: str) -> Error:
+    """Makes the exception for an error of the C++ library."""
+    return _BY_CODE.get(code, Error)(message)

@@ -1,0 +1,150 @@
+"""A node: the agent that serves this process's memory, and the source of endpoints."""
+
+from __future__ import annotations
+
+import atexit
+import contextlib
+import enum
+import weakref
+
+from . import _config, _core, _snapshot
+from ._closing import Closing
+from ._config import Config
+from ._endpoint import Endpoint
+from ._memory import Buffer
+from ._region import Region
+from ._snapshot import Snapshot
+from ._values import Address, RegionHandle, Rights, expect, to_address
+
+
+class Fault(enum.Enum):
+    """How to break a lane on purpose.
+
+    STALL holds its bytes and delivers them later, DROP loses them silently, and KILL resets the
+    connection and refuses new ones.
+    """
+
+    STALL = 0
+    DROP = 1
+    KILL = 2
+
+
+class Direction(enum.Enum):
+    """Which bytes a stall or a drop affects, seen from the node that injects it."""
+
+    BOTH = 0
+    SENT = 1
+    RECEIVED = 2
+
+
+class Node(Closing):
+    """Listens on every lane, and applies what peers send on threads that never take the GIL.
+
+    Any thread may use it. It is closed when the interpreter exits, if not before. In a forked
+    child it, and all that came from it, raises Closed; the child may start a node of its own.
+    """
+
+    def __init__(self, config: Config = Config()):
+        self._core = _core.Node(_config.to_core(config))
+        self._address = Address(self._core.address())
+        self._bell = _core.Bell(self._core)
+        self._endpoints: weakref.WeakSet[Closing] = weakref.WeakSet()
+        self._dependents: set[Closing] = set()
+        _nodes.add(self)
+
+    @property
+    def address(self) -> Address:
+        """What peers pass to `connect()`."""
+        return self._address
+
+    @property
+    def closed(self) -> bool:
+        """True after `close()`, and in a forked child."""
+        return self._core.closed()
+
+    def register(self, buffer: Buffer, rights: Rights = Rights.ALL) -> Region:
+        """Opens `buffer` to whoever learns the region's handle. Nothing is copied."""
+        region = Region(self, buffer, rights)
+        self._dependents.add(region)
+        return region
+
+    def connect(self, peer: Address | str) -> Endpoint:
+        """Returns at once. Every call makes a new endpoint, with its own order and error.
+
+        It uses the lanes that `peer` lists. Given one "host:port", `resolve()` finds the rest.
+        """
+        endpoint = Endpoint(self, to_address(peer))
+        self._endpoints.add(endpoint)
+        return endpoint
+
+    def publish(self, name: str, value: str | RegionHandle) -> None:
+        """Posts a short text for peers to look up; "" withdraws it. All entries share 16 KiB."""
+        text = str(value) if isinstance(value, RegionHandle) else expect(str, value)
+        self._core.publish(expect(str, name), text)
+
+    def resolve(self, host_port: str) -> Address:
+        """Learns all of a peer's lanes from the "host:port" of any one. The host may be a name.
+
+        This waits for the network, two seconds at most.
+        """
+        return Address(self._core.resolve(expect(str, host_port)))
+
+    def published(self, peer: Address | str) -> dict[str, str]:
+        """All that a peer has published. This waits for the network, two seconds at most."""
+        return self._core.published(to_address(peer).text)
+
+    def lookup(self, peer: Address | str, name: str) -> str:
+        """Asks a peer what it has published. This waits for the network, two seconds at most."""
+        return self._core.lookup(to_address(peer).text, expect(str, name))
+
+    def inject(
+        self,
+        fault: Fault,
+        *,
+        peer: Address | str | None = None,
+        lane: int | None = None,
+        seconds: float | None = None,
+        direction: Direction = Direction.BOTH,
+        after_bytes: int = 0,
+    ) -> None:
+        """Breaks lanes: by default all of them, to all peers, until `clear_faults()`.
+
+        A stall or a drop first lets `after_bytes` more pass on each connection.
+        """
+        self._core.inject(
+            expect(Fault, fault).value,
+            None if peer is None else to_address(peer).text,
+            lane,
+            None if seconds is None else round(seconds * 1e6),
+            expect(Direction, direction).value,
+            after_bytes,
+        )
+
+    def clear_faults(self) -> None:
+        """Ends every injected fault."""
+        self._core.clear_faults()
+
+    def snapshot(self) -> Snapshot:
+        """Counters, endpoints and lanes as they are now."""
+        return _snapshot.from_core(self._core.snapshot())
+
+    def close(self) -> None:
+        """Closes its endpoints, revokes its regions and stops its threads."""
+        _close_all(self._endpoints)
+        _close_all(self._dependents)
+        self._core.close()
+
+    def __repr__(self) -> str:
+        return f"<stile.Node at {self._address}{', closed' if self.closed else ''}>"
+
+
+def _close_all(members: set[Closing] | weakref.WeakSet[Closing]) -> None:
+    # Other threads may change the set meanwhile, which an iterator would not survive.
+    with contextlib.suppress(KeyError):
+        while True:
+            members.pop().close()
+
+
+# Peers must stop writing before the interpreter starts to free memory.
+_nodes: weakref.WeakSet[Closing] = weakref.WeakSet()
+atexit.register(_close_all, _nodes)

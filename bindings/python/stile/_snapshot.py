@@ -1,0 +1,63 @@
+"""What a node is doing. The fields are those of stile/snapshot.hpp."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any, Literal
+
+from ._errors import Error
+from ._values import Address
+
+
+@dataclass(frozen=True, slots=True)
+class LaneSnapshot:
+    """One lane of an endpoint. Each attempt to connect takes a new `generation`."""
+
+    state: Literal["idle", "connecting", "up", "silent", "down"]
+    fallback: bool
+    generation: int
+    unacknowledged_operations: int
+    sent_bytes: int
+    last_error: str
+
+
+@dataclass(frozen=True, slots=True)
+class EndpointSnapshot:
+    """One of this node's endpoints. Large operations count once for each 64 KiB piece."""
+
+    peer: Address
+    queued_operations: int
+    unacknowledged_operations: int
+    error: Error | None
+    lanes: tuple[LaneSnapshot, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class OriginSnapshot:
+    """A peer's endpoint, as this node sees it. `peer` is that node's first lane."""
+
+    peer: str
+    connections: int
+    held_operations: int
+    kept_results: int
+
+
+@dataclass(frozen=True, slots=True)
+class Snapshot:
+    """A whole node. `counters` holds totals that only grow, such as "reissued_bytes"."""
+
+    counters: Mapping[str, int]
+    endpoints: tuple[EndpointSnapshot, ...]
+    origins: tuple[OriginSnapshot, ...]
+    regions: int
+    io_threads: int
+
+
+def from_core(fields: dict[str, Any]) -> Snapshot:
+    for endpoint in fields["endpoints"]:
+        endpoint["peer"] = Address(endpoint["peer"])
+        endpoint["lanes"] = tuple(LaneSnapshot(**lane) for lane in endpoint["lanes"])
+    fields["endpoints"] = tuple(EndpointSnapshot(**endpoint) for endpoint in fields["endpoints"])
+    fields["origins"] = tuple(OriginSnapshot(**origin) for origin in fields["origins"])
+    return Snapshot(**fields)

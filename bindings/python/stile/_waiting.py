@@ -1,0 +1,81 @@
+"""How a thread waits, and how a task does."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import math
+import os
+import time
+from collections.abc import Callable
+
+from . import _core
+from ._errors import InvalidArgument
+
+# Python runs signal handlers between calls, so this is how late Ctrl-C can be.
+_LONGEST_SLEEP_S = 0.05
+
+
+def block(wait: Callable[[float], bool], timeout: float | None) -> bool:
+    """Calls `wait(seconds)` until it says True. False if `timeout` ran out first."""
+    if timeout is not None and math.isnan(timeout):
+        raise InvalidArgument("a timeout must be a number of seconds, or None")
+    left = math.inf if timeout is None else max(timeout, 0)
+    deadline = time.monotonic() + left
+    while not wait(min(left, _LONGEST_SLEEP_S)):
+        left = deadline - time.monotonic()
+        if left <= 0:
+            return False
+    return True
+
+
+async def suspend(source: _core.Endpoint | _core.Bell, ready: Callable[[], bool]) -> None:
+    """Returns once `ready()`, which is asked whenever `source` has news. It may raise."""
+    if ready():
+        return
+    loop = asyncio.get_running_loop()
+    watch = _watches.get((loop, source))
+    if watch is None:
+        watch = _watches[loop, source] = _Watch(loop, source)
+    woken = loop.create_future()
+    watch.waiting[woken] = ready
+    try:
+        if not ready():  # The news may have come before the watch began.
+            await woken
+    finally:
+        del watch.waiting[woken]
+        if not watch.waiting:
+            _watches.pop((loop, source)).close()
+
+
+class _Watch:
+    """The tasks of one event loop that wait on one source. They share its descriptors."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop, source: _core.Endpoint | _core.Bell):
+        self.waiting: dict[asyncio.Future[None], Callable[[], bool]] = {}
+        self._source = source
+        descriptors = source.descriptors() if isinstance(source, _core.Endpoint) else []
+        with contextlib.ExitStack() as undo:
+            self._alarm = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
+            undo.callback(os.close, self._alarm)
+            source.add_alarm(self._alarm)
+            undo.callback(source.remove_alarm, self._alarm)
+            for descriptor in (self._alarm, *descriptors):
+                loop.add_reader(descriptor, self._look)
+                undo.callback(loop.remove_reader, descriptor)
+            self.close = undo.pop_all().close
+
+    def _look(self) -> None:
+        if isinstance(self._source, _core.Endpoint):
+            self._source.collect()
+        with contextlib.suppress(BlockingIOError):
+            os.eventfd_read(self._alarm)
+        for woken, ready in list(self.waiting.items()):
+            try:
+                if not woken.done() and ready():
+                    woken.set_result(None)
+            except Exception as error:
+                woken.set_exception(error)
+
+
+_watches: dict[tuple[asyncio.AbstractEventLoop, object], _Watch] = {}

@@ -1,0 +1,142 @@
+"""An engine's own registered memory, which its caller names by raw addresses."""
+
+import collections
+import contextlib
+import mmap
+import threading
+from collections.abc import Callable, Iterator, Sequence
+
+from .. import (
+    InvalidArgument,
+    Node,
+    NotHostMemory,
+    Operation,
+    OutcomeUnknown,
+    Region,
+    Rejected,
+    _core,
+)
+from ._table import Table
+
+
+class NotRegistered(InvalidArgument):
+    """No registered buffer starts at the address."""
+
+
+class Overlap(InvalidArgument):
+    """Some of the memory is registered already."""
+
+
+class Buffers:
+    """Any thread may use it."""
+
+    def __init__(self, node: Node):
+        self._node = node
+        self._lock = threading.Lock()
+        self._table = Table(node)
+        self._map = _core.AddressMap()
+        self._regions: dict[int, Region] = {}
+        self._allocated: dict[int, _core.Memory] = {}
+        # Our operations that may be unfinished, with the buffers that each reads or fills.
+        self._users: collections.deque[tuple[Operation, set[int]]] = collections.deque()
+
+    def register(self, addresses: Sequence[int], sizes: Sequence[int]) -> None:
+        """All of them, or none."""
+        if len(addresses) != len(sizes):
+            raise InvalidArgument(f"there are {len(addresses)} addresses and {len(sizes)} sizes")
+        memories = [_core.Memory.at(address, size) for address, size in zip(addresses, sizes)]
+        writable = _writable_memory()
+        for address, size in zip(addresses, sizes):
+            _require_host_memory(writable, address, size)
+        with self._lock:
+            batch = _core.AddressMap()
+            for address, size in zip(addresses, sizes):
+                if self._map.overlaps(address, size) or batch.overlaps(address, size):
+                    raise Overlap(f"the {size} bytes at {address:#x} overlap another buffer")
+                batch.insert(address, size, 0)
+            self._table.require_room(len(memories))
+            for memory in memories:
+                self._add(memory)
+
+    def unregister(self, addresses: Sequence[int]) -> None:
+        """All of them, or none. On return neither peers nor our own transfers use them."""
+        starts = set(addresses)
+        with self._lock:
+            if strangers := starts - self._regions.keys():
+                raise NotRegistered(f"no registered buffer starts at {strangers.pop():#x}")
+            for address in starts:
+                self._table.remove(address)
+                self._map.erase(address)
+                self._regions.pop(address).revoke()
+            users = [operation for operation, used in self._users if used & starts]
+        for operation in users:
+            with contextlib.suppress(Rejected, OutcomeUnknown):
+                operation.wait()
+
+    def allocate(self, size_bytes: int) -> int:
+        """Maps zeroed memory, and registers it."""
+        try:
+            memory = _core.Memory.of_buffer(mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE))
+        except (OSError, OverflowError) as error:
+            raise InvalidArgument(f"cannot allocate {size_bytes} bytes: {error}") from error
+        with self._lock:
+            if self._map.overlaps(memory.address, size_bytes):
+                raise Overlap(f"the memory at {memory.address:#x} was freed while registered")
+            self._table.require_room(1)
+            self._add(memory)
+            self._allocated[memory.address] = memory
+        return memory.address
+
+    def free(self, address: int) -> None:
+        """Unregisters what `allocate()` returned, and then unmaps it."""
+        if address not in self._allocated:
+            raise NotRegistered(f"no managed buffer starts at {address:#x}")
+        self.unregister([address])
+        del self._allocated[address]
+
+    def use(
+        self, addresses: Sequence[int], sizes: Sequence[int], issue: Callable[[], Operation]
+    ) -> Operation:
+        """Issues an operation on these bytes, which `unregister()` will then wait for."""
+        with self._lock:
+            while self._users and self._users[0][0].done():
+                self._users.popleft()
+            used = self._map.holders(addresses, sizes)
+            self._users.append((operation := issue(), used))
+        return operation
+
+    @contextlib.contextmanager
+    def view(self, address: int, size_bytes: int) -> Iterator[memoryview]:
+        """Registered bytes, which stay registered meanwhile."""
+        with self._lock:
+            self._map.holders([address], [size_bytes])  # Raises at a gap.
+            yield memoryview(_core.Memory.at(address, size_bytes))  # type: ignore[arg-type]
+
+    def _add(self, memory: _core.Memory) -> None:
+        region = self._regions[memory.address] = self._node.register(memory)
+        self._map.insert(memory.address, region.handle.size_bytes, region.handle.key)
+        self._table.add(memory.address, region.handle)
+
+
+def _writable_memory() -> _core.AddressMap:
+    """What the processor may read and write. A GPU's addresses are unmapped, or mapped `---`."""
+    writable = _core.AddressMap()
+    with open("/proc/self/maps", "rb") as mappings:
+        for line in mappings:
+            span, permissions, _ = line.split(b" ", 2)
+            if permissions.startswith(b"rw"):
+                start, end = (int(bound, 16) for bound in span.split(b"-"))
+                writable.insert(start, end - start, 0)
+    return writable
+
+
+def _require_host_memory(writable: _core.AddressMap, address: int, size_bytes: int) -> None:
+    if size_bytes == 0:
+        raise InvalidArgument(f"the buffer at {address:#x} is empty")
+    try:
+        writable.holders([address], [size_bytes])
+    except InvalidArgument:
+        raise NotHostMemory(
+            f"the {size_bytes} bytes at {address:#x} are not writable host memory. If that is a "
+            "GPU pointer: Stile moves host memory only, so stage the data through a CPU buffer"
+        ) from None

@@ -1,0 +1,356 @@
+"""Stands in for `mooncake.engine`: its names, its arguments and its return codes."""
+
+from __future__ import annotations
+
+import enum
+import functools
+import itertools
+import logging
+import weakref
+from collections.abc import Callable, Sequence
+from typing import ParamSpec
+
+from .. import Closed, Error, InvalidArgument, NotFound, NotHostMemory
+from .._values import expect
+from . import _setup
+from ._buffers import Buffers, NotRegistered, Overlap
+from ._peer import Peer, Request, Transfer
+
+__all__ = ["TransferEngine", "TransferOpcode"]
+
+_log = logging.getLogger("stile.mooncake")
+_Arguments = ParamSpec("_Arguments")
+_CODES: dict[type[Error], int] = {NotRegistered: -3, Overlap: -7}
+
+
+class TransferOpcode(enum.IntEnum):
+    """Which way a transfer goes."""
+
+    Read = 0
+    Write = 1
+
+
+def _on_error(code: int) -> Callable[[Callable[_Arguments, int]], Callable[_Arguments, int]]:
+    """A call that fails logs the reason, and returns `code` unless a more exact one exists."""
+
+    def decorate(call: Callable[_Arguments, int]) -> Callable[_Arguments, int]:
+        @functools.wraps(call)
+        def coded(*arguments: _Arguments.args, **keywords: _Arguments.kwargs) -> int:
+            try:
+                return call(*arguments, **keywords)
+            except Error as error:
+                _log.error("%s failed: %s", call.__name__.lstrip("_"), str(error))
+                return code and _CODES.get(type(error), code)
+
+        return coded
+
+    return decorate
+
+
+class _Running:
+    """What an engine has once it is initialized."""
+
+    def __init__(self, local_hostname: str, metadata_server: str):
+        self.registry = _setup.open_registry(metadata_server)
+        self.node = _setup.start_node(local_hostname)
+        # The caller may free registered memory as soon as it has dropped the engine.
+        weakref.finalize(self, self.node.close)
+        self.buffers = Buffers(self.node)
+        self.batches: dict[int, Transfer] = {}
+        self._peers: dict[str, Peer] = {}
+        if self.registry is not None:
+            self.registry.claim(self.node, local_hostname)
+
+    def peer(self, name: str) -> Peer:
+        if expect(str, name) not in self._peers:
+            find = self.node.resolve if self.registry is None else self.registry.find
+            peer = Peer(self.node, self.buffers, functools.partial(find, name))
+            self._peers.setdefault(name, peer)
+        return self._peers[name]
+
+
+class TransferEngine:
+    """Copies between this process's registered memory and a peer's, by raw address.
+
+    Calls return 0 or a negative code, and log why to the logger "stile.mooncake". Any thread may
+    make them, and those that wait release the GIL. `transport_hint` is accepted and ignored.
+    """
+
+    TransferOpcode = TransferOpcode
+
+    def __init__(self) -> None:
+        self._state: _Running | None = None
+        self._batch_ids = itertools.count(1)
+
+    @_on_error(-1)
+    def initialize(
+        self, local_hostname: str, metadata_server: str, protocol: str, device_name: str | None
+    ) -> int:
+        """Listens on `local_hostname`, "host" or "host:port".
+
+        With "P2PHANDSHAKE" for `metadata_server`, peers call this engine "host:PORT", where
+        `get_rpc_port()` gives the port. With "etcd://host:port" they call it `local_hostname`.
+        Lanes are TCP whatever `protocol` and `device_name` say.
+        """
+        if self._state is not None and not self._state.node.closed:
+            raise InvalidArgument("the engine is initialized already")
+        self._state = _Running(expect(str, local_hostname), expect(str, metadata_server))
+        return 0
+
+    def initialize_ext(
+        self,
+        local_hostname: str,
+        metadata_server: str,
+        protocol: str,
+        device_name: str | None,
+        metadata_type: str,
+    ) -> int:
+        """As `initialize()`, with the metadata server's scheme given apart."""
+        if metadata_server != "P2PHANDSHAKE" and "://" not in metadata_server:
+            metadata_server = f"{metadata_type}://{metadata_server}"
+        return self.initialize(local_hostname, metadata_server, protocol, device_name)
+
+    @_on_error(-1)
+    def get_rpc_port(self) -> int:
+        """The port by which peers find this engine."""
+        return int(self._running().node.address.lanes[0].rpartition(":")[2])
+
+    @_on_error(-1)
+    def send_probe(self, peer_server_name: str) -> int:
+        """0 if the peer answers. It also finds a peer again after a restart."""
+        self._running().peer(peer_server_name).rows()
+        return 0
+
+    # Memory.
+
+    def register_memory(self, buffer_addr: int, capacity: int, location: str = "*") -> int:
+        """Opens host memory to peers, and to this engine's transfers. -7 if it overlaps any."""
+        return self.batch_register_memory([buffer_addr], [capacity], location)
+
+    @_on_error(-1)
+    def batch_register_memory(
+        self, buffer_addresses: Sequence[int], capacities: Sequence[int], location: str = "*"
+    ) -> int:
+        """Registers all of them, or none. They must stay allocated until they are unregistered."""
+        if expect(str, location) not in ("", "*") and not location.startswith("cpu"):
+            raise NotHostMemory(f"Stile moves host memory only, not memory on {location}")
+        self._running().buffers.register(buffer_addresses, capacities)
+        return 0
+
+    def unregister_memory(self, buffer_addr: int) -> int:
+        """On return no peer touches the buffer, and it may be freed. -3 if it is unknown."""
+        return self.batch_unregister_memory([buffer_addr])
+
+    @_on_error(-1)
+    def batch_unregister_memory(self, buffer_addresses: Sequence[int]) -> int:
+        """Unregisters all of them, or none. Waits for this engine's transfers that use them."""
+        self._running().buffers.unregister(buffer_addresses)
+        return 0
+
+    @_on_error(0)
+    def allocate_managed_buffer(self, length: int) -> int:
+        """The address of new, registered memory, or 0."""
+        return self._running().buffers.allocate(length)
+
+    @_on_error(-1)
+    def free_managed_buffer(self, buffer_addr: int, length: int) -> int:
+        """Unregisters and frees what `allocate_managed_buffer()` returned."""
+        self._running().buffers.free(buffer_addr)
+        return 0
+
+    @_on_error(0)
+    def get_first_buffer_address(self, segment_name: str) -> int:
+        """The address of the peer's oldest registered buffer, or 0."""
+        rows = self._running().peer(segment_name).rows()
+        if not rows:
+            raise NotFound(f"peer {segment_name} has registered no memory")
+        return min(rows, key=lambda row: row.serial).address
+
+    @_on_error(-1)
+    def write_bytes_to_buffer(self, dest_address: int, src_ptr: bytes | str, length: int) -> int:
+        """Copies the first `length` bytes of `src_ptr` into this engine's registered memory."""
+        data = memoryview(src_ptr.encode() if isinstance(src_ptr, str) else src_ptr).cast("B")
+        if length > len(data):
+            raise InvalidArgument(f"{length} bytes cannot be taken from {len(data)}")
+        with self._running().buffers.view(dest_address, length) as view:
+            view[:] = data[:length]
+        return 0
+
+    def read_bytes_from_buffer(self, source_address: int, length: int) -> bytes:
+        """Copies bytes out of this engine's registered memory. Having no code, it raises."""
+        with self._running().buffers.view(source_address, length) as view:
+            return bytes(view)
+
+    # Transfers that wait. 0 means that every byte has arrived.
+
+    def transfer_sync_write(
+        self,
+        target_hostname: str,
+        buffer: int,
+        peer_buffer_address: int,
+        length: int,
+        transport_hint: str = "",
+    ) -> int:
+        """Writes `length` bytes from `buffer` to the peer."""
+        one = [buffer], [peer_buffer_address], [length]
+        return self.batch_transfer_sync_write(target_hostname, *one)
+
+    def transfer_sync_read(
+        self,
+        target_hostname: str,
+        buffer: int,
+        peer_buffer_address: int,
+        length: int,
+        transport_hint: str = "",
+    ) -> int:
+        """Reads `length` bytes from the peer into `buffer`."""
+        one = [buffer], [peer_buffer_address], [length]
+        return self.batch_transfer_sync_read(target_hostname, *one)
+
+    def transfer_sync(
+        self,
+        target_hostname: str,
+        buffer: int,
+        peer_buffer_address: int,
+        length: int,
+        opcode: int,
+        *,
+        transport_hint: str = "",
+    ) -> int:
+        """Writes or reads, as `opcode` says."""
+        one = [buffer], [peer_buffer_address], [length]
+        return self.batch_transfer_sync(target_hostname, *one, opcode)
+
+    def batch_transfer_sync_write(
+        self,
+        target_hostname: str,
+        buffers: Sequence[int],
+        peer_buffer_addresses: Sequence[int],
+        lengths: Sequence[int],
+        transport_hint: str = "",
+    ) -> int:
+        """Writes many ranges, in no particular order."""
+        ranges = buffers, peer_buffer_addresses, lengths
+        return self.batch_transfer_sync(target_hostname, *ranges, TransferOpcode.Write)
+
+    def batch_transfer_sync_read(
+        self,
+        target_hostname: str,
+        buffers: Sequence[int],
+        peer_buffer_addresses: Sequence[int],
+        lengths: Sequence[int],
+        transport_hint: str = "",
+    ) -> int:
+        """Reads many ranges, in no particular order."""
+        ranges = buffers, peer_buffer_addresses, lengths
+        return self.batch_transfer_sync(target_hostname, *ranges, TransferOpcode.Read)
+
+    @_on_error(-1)
+    def batch_transfer_sync(
+        self,
+        target_hostname: str,
+        buffers: Sequence[int],
+        peer_buffer_addresses: Sequence[int],
+        lengths: Sequence[int],
+        opcode: int,
+        *,
+        transport_hint: str = "",
+    ) -> int:
+        """Writes or reads many ranges, as `opcode` says."""
+        self._start(target_hostname, buffers, peer_buffer_addresses, lengths, opcode).finish()
+        return 0
+
+    # Transfers that return a batch id, or 0 if they could not start.
+
+    def transfer_submit_write(
+        self,
+        target_hostname: str,
+        buffer: int,
+        peer_buffer_address: int,
+        length: int,
+        transport_hint: str = "",
+    ) -> int:
+        """Starts to write `length` bytes from `buffer` to the peer."""
+        one = [buffer], [peer_buffer_address], [length]
+        return self.batch_transfer_async_write(target_hostname, *one)
+
+    def batch_transfer_async_write(
+        self,
+        target_hostname: str,
+        buffers: Sequence[int],
+        peer_buffer_addresses: Sequence[int],
+        lengths: Sequence[int],
+        transport_hint: str = "",
+    ) -> int:
+        """Starts to write many ranges."""
+        ranges = buffers, peer_buffer_addresses, lengths
+        return self.batch_transfer_async(target_hostname, *ranges, TransferOpcode.Write)
+
+    def batch_transfer_async_read(
+        self,
+        target_hostname: str,
+        buffers: Sequence[int],
+        peer_buffer_addresses: Sequence[int],
+        lengths: Sequence[int],
+        transport_hint: str = "",
+    ) -> int:
+        """Starts to read many ranges."""
+        ranges = buffers, peer_buffer_addresses, lengths
+        return self.batch_transfer_async(target_hostname, *ranges, TransferOpcode.Read)
+
+    @_on_error(0)
+    def batch_transfer_async(
+        self,
+        target_hostname: str,
+        buffers: Sequence[int],
+        peer_buffer_addresses: Sequence[int],
+        lengths: Sequence[int],
+        opcode: int,
+        transport_hint: str = "",
+    ) -> int:
+        """Starts to write or read many ranges, as `opcode` says."""
+        transfer = self._start(target_hostname, buffers, peer_buffer_addresses, lengths, opcode)
+        batch_id = next(self._batch_ids)
+        self._running().batches[batch_id] = transfer
+        return batch_id
+
+    def get_batch_transfer_status(self, batch_ids: Sequence[int]) -> int:
+        """Waits for all of them, and forgets them. 0 if every one succeeded, else -1."""
+        return min([self._finish_batch(batch_id) for batch_id in dict.fromkeys(batch_ids)], default=0)
+
+    @_on_error(-1)
+    def transfer_check_status(self, batch_id: int) -> int:
+        """0 while it is under way. Then, once, 1 if it succeeded or -1 if it failed."""
+        transfer = self._running().batches.get(batch_id)
+        if transfer is not None and transfer.is_pending():
+            return 0
+        return self._finish_batch(batch_id) or 1
+
+    def _running(self) -> _Running:
+        if self._state is None:
+            raise Closed("the engine has not been initialized")
+        # Before any lock is touched, since a forked child may have inherited it locked.
+        if self._state.node.closed:
+            raise Closed("the engine has stopped, or this process has only inherited it by fork()")
+        return self._state
+
+    def _start(
+        self,
+        name: str,
+        local: Sequence[int],
+        remote: Sequence[int],
+        sizes: Sequence[int],
+        opcode: int,
+    ) -> Transfer:
+        running = self._running()
+        write = TransferOpcode(opcode) is TransferOpcode.Write
+        request = Request(write, list(local), list(remote), list(sizes))
+        return running.peer(name).start(request)
+
+    @_on_error(-1)
+    def _finish_batch(self, batch_id: int) -> int:
+        transfer = self._running().batches.pop(batch_id, None)
+        if transfer is None:
+            raise NotFound(f"there is no batch {batch_id}, or its status has been taken already")
+        transfer.finish()
+        return 0
