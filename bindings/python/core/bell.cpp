@@ -3,8 +3,18 @@
 #include <sys/eventfd.h>
 
 #include <csignal>
+#include <system_error>
+
+#include "failure.hpp"
 
 namespace stile::python {
+
+int Alarms::open() {
+  const int descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  if (descriptor >= 0) return descriptor;
+  throw Failure(Errc::system,
+                "cannot make a descriptor to wait on: " + std::generic_category().message(errno));
+}
 
 void Alarms::raise() const {
   for (const int descriptor : descriptors_) eventfd_write(descriptor, 1);

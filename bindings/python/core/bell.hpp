@@ -14,6 +14,9 @@ namespace stile::python {
 /// One eventfd for each event loop that is waiting. They stay the loops'.
 class Alarms {
  public:
+  /// Makes one that never blocks, for the caller to close.
+  [[nodiscard]] static int open();
+
   void add(int descriptor) { descriptors_.insert(descriptor); }
   void remove(int descriptor) { descriptors_.erase(descriptor); }
   [[nodiscard]] bool empty() const { return descriptors_.empty(); }

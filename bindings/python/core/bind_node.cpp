@@ -10,11 +10,11 @@ using namespace py::literals;
 py::dict describe(const EndpointSnapshot& endpoint) {
   py::list lanes;
   for (const LaneSnapshot& lane : endpoint.lanes) {
-    lanes.append(py::dict(
-        "state"_a = name(lane.state), "fallback"_a = lane.fallback,
-        "generation"_a = lane.generation,
-        "unacknowledged_operations"_a = lane.unacknowledged_operations,
-        "sent_bytes"_a = lane.sent_bytes, "last_error"_a = to_text(lane.last_error)));
+    lanes.append(py::dict("state"_a = name(lane.state), "fallback"_a = lane.fallback,
+                          "generation"_a = lane.generation,
+                          "unacknowledged_operations"_a = lane.unacknowledged_operations,
+                          "sent_bytes"_a = lane.sent_bytes,
+                          "last_error"_a = to_text(lane.last_error)));
   }
   return py::dict("peer"_a = endpoint.peer.to_string(),
                   "queued_operations"_a = endpoint.queued_operations,

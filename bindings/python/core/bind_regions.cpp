@@ -28,6 +28,7 @@ class OwnedRegion {
 
   [[nodiscard]] bool wait(std::uint64_t offset, std::uint64_t value, double seconds) const {
     const std::shared_ptr<Region> region = region_.share();
+    const std::shared_ptr<Bell> slept_on = bell_.share();
     const Unlocked unlocked;
     return must(region->wait_until(offset, value, from_seconds(seconds)));
   }
@@ -35,6 +36,7 @@ class OwnedRegion {
   void revoke() {
     if (region_.closed()) return;
     region_.close()->revoke();
+    bell_.close();
     const Memory released = std::exchange(memory_, {});
   }
 
@@ -63,8 +65,8 @@ void bind_shared_region(py::module_& module) {
            [](const OwnedShared& self) {
              return OwnedBell("region", std::shared_ptr<Doorbell>(self.share(), &self->doorbell()));
            })
-      .def("counter",
-           [](const OwnedShared& self, std::uint64_t offset) { return must(self->counter(offset)); })
+      .def("counter", [](const OwnedShared& self,
+                         std::uint64_t offset) { return must(self->counter(offset)); })
       .def("wait",
            [](const OwnedShared& self, std::uint64_t offset, std::uint64_t value, double seconds) {
              const std::shared_ptr<SharedRegion> region = self.share();
@@ -80,6 +82,7 @@ void bind_shared_region(py::module_& module) {
 }  // namespace
 
 void bind_regions(py::module_& module) {
+  module.def("new_alarm", &Alarms::open);
   py::class_<OwnedBell>(module, "Bell")
       .def(py::init([](const OwnedNode& node) { return node.bell(); }))
       .def("add_alarm", [](const OwnedBell& self, int alarm) { self->add(alarm); })

@@ -68,7 +68,8 @@ void bind_config(py::module_& module) {
 }
 
 void bind_memory(py::module_& module) {
-  module.def("has_buffer", [](py::handle object) { return PyObject_CheckBuffer(object.ptr()) != 0; });
+  module.def("has_buffer",
+             [](py::handle object) { return PyObject_CheckBuffer(object.ptr()) != 0; });
 
   py::class_<Memory>(module, "Memory", py::buffer_protocol())
       .def_static("of_buffer", [](py::handle object) { return Memory::of_buffer(object.ptr()); })

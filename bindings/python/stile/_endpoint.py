@@ -79,7 +79,7 @@ class Endpoint(Closing):
     def __init__(self, node: Node, peer: Address):
         self._node = node
         self._peer = peer
-        self._core = _core.Endpoint(node._core, peer.text)
+        self._core: _core.Endpoint = _core.Endpoint(node._core, peer.text)
 
     @property
     def peer(self) -> Address:

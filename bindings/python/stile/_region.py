@@ -4,9 +4,12 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING
 
-from . import _core, _waiting
+from . import _waiting
 from ._closing import Closing
 from ._config import Path
+from ._core import Bell
+from ._core import Region as CoreRegion
+from ._core import SharedRegion as CoreSharedRegion
 from ._errors import Closed, Timeout
 from ._memory import Buffer, borrow
 from ._values import RegionHandle, Rights, expect
@@ -16,8 +19,8 @@ if TYPE_CHECKING:
 
 
 class _Counters(Closing):
-    _core: _core.Region | _core.SharedRegion
-    _bell: _core.Bell | None
+    _core: CoreRegion | CoreSharedRegion
+    _bell: Bell | None
 
     def counter(self, offset: int) -> int:
         """Reads the 64-bit counter at byte `offset`, which must be aligned.
@@ -40,9 +43,9 @@ class _Counters(Closing):
         await _waiting.suspend(self._open_bell(), lambda: self.counter(offset) >= value)
         return self.counter(offset)
 
-    def _open_bell(self) -> _core.Bell:
+    def _open_bell(self) -> Bell:
         if self._bell is None:
-            raise Closed("the region has been closed")
+            raise Closed("the region has been closed or revoked")
         return self._bell
 
 
@@ -52,7 +55,7 @@ class Region(_Counters):
     It stays open, and keeps the buffer alive, until it is revoked or its node is closed.
     """
 
-    _core: _core.Region
+    _core: CoreRegion
 
     def __init__(self, node: Node, buffer: Buffer, rights: Rights):
         writable = bool(expect(Rights, rights) & ~Rights.READ)
@@ -62,7 +65,7 @@ class Region(_Counters):
             memory, bell = borrow(buffer, writable=writable), node._bell
         self._node = node
         self._bell = bell
-        self._core = _core.Region(node._core, memory, rights.value, bell)
+        self._core = CoreRegion(node._core, memory, rights.value, bell)
         self._handle = RegionHandle.parse(self._core.handle())
 
     @property
@@ -76,6 +79,7 @@ class Region(_Counters):
         Not even a put that is half received goes on. It does not wait for the network.
         """
         self._core.revoke()
+        self._bell = None
         self._node._dependents.discard(self)
 
     def close(self) -> None:
@@ -92,21 +96,21 @@ class SharedRegion(_Counters):
     A program that only opens one needs no Node. To serve one, pass it to `Node.register()`.
     """
 
-    _core: _core.SharedRegion
+    _core: CoreSharedRegion
 
-    def __init__(self, core: _core.SharedRegion):
+    def __init__(self, core: CoreSharedRegion):
         self._core = core
         self._bell = core.new_bell()
 
     @staticmethod
     def create(path: Path, size_bytes: int) -> SharedRegion:
         """Makes a file of zeros, usually under /dev/shm, that is removed when it is unmapped."""
-        return SharedRegion(_core.SharedRegion.create(path, size_bytes))
+        return SharedRegion(CoreSharedRegion.create(path, size_bytes))
 
     @staticmethod
     def open(path: Path) -> SharedRegion:
         """Maps what another process created, such as `stile agent`."""
-        return SharedRegion(_core.SharedRegion.open(path))
+        return SharedRegion(CoreSharedRegion.open(path))
 
     @property
     def memory(self) -> memoryview:

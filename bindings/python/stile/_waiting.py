@@ -56,7 +56,7 @@ class _Watch:
         self._source = source
         descriptors = source.descriptors() if isinstance(source, _core.Endpoint) else []
         with contextlib.ExitStack() as undo:
-            self._alarm = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
+            self._alarm = _core.new_alarm()
             undo.callback(os.close, self._alarm)
             source.add_alarm(self._alarm)
             undo.callback(source.remove_alarm, self._alarm)
@@ -69,7 +69,7 @@ class _Watch:
         if isinstance(self._source, _core.Endpoint):
             self._source.collect()
         with contextlib.suppress(BlockingIOError):
-            os.eventfd_read(self._alarm)
+            os.read(self._alarm, 8)
         for woken, ready in list(self.waiting.items()):
             try:
                 if not woken.done() and ready():

@@ -349,8 +349,13 @@ class TransferEngine:
 
     @_on_error(-1)
     def _finish_batch(self, batch_id: int) -> int:
-        transfer = self._running().batches.pop(batch_id, None)
+        batches = self._running().batches
+        transfer = batches.pop(batch_id, None)
         if transfer is None:
             raise NotFound(f"there is no batch {batch_id}, or its status has been taken already")
-        transfer.finish()
+        try:
+            transfer.finish()
+        except KeyboardInterrupt:
+            batches[batch_id] = transfer  # It goes on, so the caller may wait again.
+            raise
         return 0

@@ -1,0 +1,172 @@
+"""Which objects count as memory, and how long they are kept."""
+
+import array
+import ctypes
+import gc
+import mmap
+import weakref
+
+import numpy as np
+import pytest
+import stile
+from support import MIB, eventually, noise
+
+
+class Tensor:
+    """Offers an array through DLPack alone, as torch does."""
+
+    def __init__(self, values, device=1):
+        self.values = values
+        self.device = device
+
+    def __dlpack__(self):
+        assert self.device != 2, "a GPU tensor must not even be exported"
+        return self.values.__dlpack__()
+
+    def __dlpack_device__(self):
+        return self.device, 0
+
+
+class CudaArray:
+    __cuda_array_interface__ = {"shape": (8,), "typestr": "|u1", "data": (0x7F00000000, False)}
+
+
+def every_use(pair, buffer):
+    yield lambda: pair.target.register(buffer)
+    yield lambda: pair.peer.get(buffer, pair.at(0))
+    yield lambda: pair.peer.get_batch([(buffer, pair.at(0))])
+    yield lambda: pair.peer.get_pages(buffer, pair.at(0), [0], [0], 1)
+    yield lambda: pair.peer.put(buffer, pair.at(0))
+    yield lambda: pair.peer.put_batch([(buffer, pair.at(0))])
+    yield lambda: pair.peer.put_pages(buffer, pair.at(0), [0], [0], 1)
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: bytearray(64),
+        lambda: memoryview(bytearray(100))[3:67],
+        lambda: array.array("d", [0] * 8),
+        lambda: mmap.mmap(-1, 64),
+        lambda: (ctypes.c_uint16 * 32)(),
+        lambda: np.zeros((2, 4, 4), np.float16),
+        lambda: np.zeros(8, "datetime64[s]"),
+        lambda: np.zeros(8, [("Only", "u8")]),
+        lambda: Tensor(np.zeros((4, 1, 4), np.float32)),
+        lambda: Tensor(np.zeros((3, 8), np.int64)[1:2], device=3),
+    ],
+)
+def test_a_peer_writes_straight_into_any_contiguous_buffer(pair, make):
+    buffer = make()
+    handle = pair.target.register(buffer).handle
+    assert handle.size_bytes == 64
+    pair.peer.put(noise(64), handle.at(0)).wait()
+    own = buffer.values if isinstance(buffer, Tensor) else buffer
+    assert (own.tobytes() if isinstance(own, np.ndarray) else bytes(own)) == noise(64).tobytes()
+
+
+def test_torch_tensors_are_used_in_place(pair):
+    torch = pytest.importorskip("torch")
+    source = torch.randn(4, 16, 32).to(torch.bfloat16)
+    cache = torch.zeros(8, 16, 32, dtype=torch.bfloat16, requires_grad=True)
+    pair.peer.put(source[1:], pair.target.register(cache[2:5]).handle.at(0)).wait()
+    assert torch.equal(cache[2:5], source[1:]) and not cache[:2].any() and not cache[5:].any()
+    for unusable in (source.transpose(0, 1), torch.zeros(4, device="meta"), source.to_sparse()):
+        with pytest.raises(stile.InvalidArgument):
+            pair.peer.put(unusable, pair.at(0))
+
+
+@pytest.mark.parametrize(
+    "buffer, kind, words",
+    [
+        (np.zeros(8)[::2], stile.InvalidArgument, "contiguous"),
+        (np.zeros(8)[::-1], stile.InvalidArgument, "contiguous"),
+        (np.zeros((2, 3)).T, stile.InvalidArgument, "contiguous"),
+        (Tensor(np.zeros((2, 3)).T), stile.InvalidArgument, "contiguous"),
+        (np.array([None, None]), stile.InvalidArgument, "Python objects"),
+        (np.zeros(2, [("a", "u8"), ("b", "O")]), stile.InvalidArgument, "Python objects"),
+        (Tensor(np.zeros(8), device=2), stile.NotHostMemory, "GPU"),
+        (CudaArray(), stile.NotHostMemory, "GPU"),
+        ("text", TypeError, "not str"),
+        (0x7F00000000, TypeError, "not int"),
+        ([1, 2], TypeError, "not list"),
+        (None, TypeError, "not NoneType"),
+    ],
+)
+def test_what_is_not_plain_host_memory_is_refused_with_the_reason(pair, buffer, kind, words):
+    for use in every_use(pair, buffer):
+        with pytest.raises(kind, match=words):
+            use()
+
+
+def test_a_closed_mapping_is_refused(pair):
+    with mmap.mmap(-1, 8) as closed:
+        pass
+    for use in every_use(pair, closed):
+        with pytest.raises(stile.InvalidArgument, match="closed"):
+            use()
+
+
+@pytest.mark.parametrize("buffer", [b"constant", np.frombuffer(b"constant", np.uint8)])
+def test_read_only_memory_can_be_sent_and_read_but_never_written(pair, buffer):
+    uses = list(every_use(pair, buffer))
+    for write in uses[:4] + [lambda: pair.target.register(buffer, stile.Rights.ATOMIC)]:
+        with pytest.raises(stile.InvalidArgument, match="read-only"):
+            write()
+    for read in uses[4:]:
+        read().wait()
+    copy = bytearray(8)
+    pair.peer.get(copy, pair.target.register(buffer, stile.Rights.READ).handle.at(0)).wait()
+    assert copy == b"constant"
+
+
+@pytest.mark.parametrize("wrap", [np.asarray, Tensor])
+def test_a_region_keeps_its_buffer_until_it_is_revoked(pair, wrap):
+    values = np.zeros(MIB, np.uint8)
+    alive = weakref.ref(values)
+    region = pair.target.register(wrap(values))
+    del values
+    gc.collect()
+    pair.peer.put(b"x", region.handle.at(0)).wait()
+    assert alive()[0] == ord("x")
+    region.revoke()
+    assert alive() is None
+
+
+def test_a_region_that_nobody_refers_to_stays_open(pair):
+    handle = pair.target.register(bytearray(8)).handle
+    gc.collect()
+    pair.peer.add(handle.at(0), 1).wait()
+
+
+@pytest.mark.parametrize("wrap", [np.asarray, Tensor])
+def test_an_ignored_operation_keeps_its_buffer_until_it_has_finished(pair, wrap):
+    values = noise(MIB).copy()
+    alive = weakref.ref(values)
+    pair.origin.inject(stile.Fault.STALL)
+    pair.peer.put(wrap(values), pair.at(0))
+    del values
+    flushed = pair.peer.flush()
+    assert alive() is not None
+    pair.origin.clear_faults()
+    eventually(flushed.done)
+    assert alive() is None
+    assert np.array_equal(pair.memory[:MIB], noise(MIB))
+
+
+def test_a_buffer_in_use_cannot_be_resized(pair):
+    buffer = bytearray(8)
+    with pair.target.register(buffer), pytest.raises(BufferError):
+        buffer.extend(b"more")
+    buffer.extend(b"more")
+
+
+def test_a_buffer_may_use_the_endpoint_as_it_dies(pair):
+    for _ in range(100):
+        values = np.zeros(8, np.uint8)
+        weakref.finalize(values, pair.peer.add, pair.at(64), 1)
+        pair.peer.put(values, pair.at(0))
+    del values
+    pair.peer.flush().wait()
+    pair.peer.flush().wait()
+    assert pair.region.counter(64) == 100

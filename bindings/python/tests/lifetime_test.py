@@ -1,0 +1,168 @@
+"""Wrong types, closed objects, fork and exit: an exception or a clean exit, never a crash."""
+
+import contextlib
+import gc
+import inspect
+import itertools
+import weakref
+
+import pytest
+import stile
+from support import MIB, run_program
+
+# Leaves 64 MiB of puts and gets under way between two nodes.
+BUSY = """
+        import asyncio, os, sys, threading, stile
+        origin, target = stile.Node(), stile.Node()
+        region = target.register(bytearray(32 << 20))
+        at = region.handle.at
+        peer = origin.connect(target.address)
+        peer.add(at(0), 0).wait()
+        peer.put(bytearray(16 << 20), at(16 << 20))
+        peer.put(bytearray(16 << 20), at(16 << 20))
+        last = peer.get(bytearray(32 << 20), at(0))
+"""
+
+
+def test_no_method_crashes_on_arguments_of_the_wrong_type(pair):
+    junk = [None, -1, 2**64, float("nan"), "\0", "\ud800", b"", [None], object(), pair.at(0)]
+    closing = ("close", "revoke")
+    for subject in (pair.origin, pair.peer, pair.region, pair.region.handle, stile.Config):
+        for name in (name for name in dir(subject) if name[0] != "_" and name not in closing):
+            method = getattr(subject, name)
+            if not inspect.isroutine(method) or inspect.iscoroutinefunction(method):
+                continue
+            parameters = inspect.signature(method).parameters.values()
+            count = sum(p.default is p.empty and p.kind != p.VAR_KEYWORD for p in parameters)
+            for arguments in itertools.product(junk, repeat=min(count, 3)):
+                with contextlib.suppress(TypeError, ValueError, stile.Error):
+                    method(*arguments, *arguments[: count - len(arguments)])
+    pair.peer.reset()
+    assert pair.peer.fetch_add(pair.at(8), 1).wait() == 0
+
+
+@pytest.mark.parametrize(
+    "call, words",
+    [
+        (lambda pair: pair.peer.put(b"x", 0), "expected RemoteAddress, not int"),
+        (lambda pair: pair.peer.put(b"x", pair.region.handle), "not RegionHandle"),
+        (lambda pair: pair.peer.add(pair.at(0), 1.5), "float"),
+        (lambda pair: pair.origin.connect(pair.target), "expected Address, not Node"),
+        (lambda pair: pair.origin.register(bytearray(1), 7), "expected Rights, not int"),
+        (lambda pair: stile.Node({"io_threads": 1}), "expected Config, not dict"),
+        (lambda pair: stile.Node(stile.Config(lanes=["127.0.0.1:0"])), "expected Lane, not str"),
+    ],
+)
+def test_a_wrong_type_is_named(pair, call, words):
+    with pytest.raises(TypeError, match=words):
+        call(pair)
+
+
+def test_everything_from_a_closed_node_says_so(pair):
+    finished = pair.peer.fetch_add(pair.at(0), 1)
+    finished.wait()
+    for _ in range(2):
+        pair.origin.close()
+        pair.target.close()
+        pair.peer.close()
+        pair.region.revoke()
+    for call in (
+        lambda: pair.origin.connect(pair.target.address),
+        lambda: pair.origin.register(bytearray(1)),
+        lambda: pair.origin.publish("a", "b"),
+        lambda: pair.origin.lookup(pair.target.address, "a"),
+        lambda: pair.origin.inject(stile.Fault.KILL),
+        pair.origin.snapshot,
+        lambda: pair.peer.put(b"x", pair.at(0)),
+        lambda: pair.peer.get(bytearray(1), pair.at(0)),
+        lambda: pair.peer.add(pair.at(0), 1),
+        pair.peer.flush,
+        pair.peer.reset,
+        lambda: pair.region.counter(0),
+        lambda: pair.region.wait_until(0, 1),
+    ):
+        with pytest.raises(stile.Closed):
+            call()
+    assert pair.origin.closed and finished.wait() == 0
+
+
+def test_an_operation_keeps_its_endpoint_and_node_and_then_lets_them_go(pair):
+    node = stile.Node()
+    alive = weakref.ref(node)
+    written = node.connect(pair.target.address).put(b"x" * MIB, pair.at(0))
+    del node
+    gc.collect()
+    written.wait()
+    del written
+    assert alive() is None
+
+
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "pass",
+        "origin.inject(stile.Fault.STALL)",
+        "del origin, target, region, peer, last; import gc; gc.collect()",
+        "import atexit; atexit._clear()",
+    ],
+)
+def test_the_interpreter_exits_cleanly_with_work_in_flight(ending):
+    run_program(f"{BUSY}\n        {ending}")
+
+
+@pytest.mark.parametrize("closed_at_exit", [True, False])
+def test_the_interpreter_exits_cleanly_under_daemon_threads(closed_at_exit):
+    # The slow destructor keeps the interpreter exiting while their waits come to an end.
+    run_program(
+        f"""{BUSY}
+        import atexit, contextlib, time
+
+        def repeat(work):
+            with contextlib.suppress(stile.Error):
+                while True:
+                    work()
+
+        for work in (
+            lambda: region.wait_until(0, 1),
+            lambda: asyncio.run(region.until(0, 1)),
+            lambda: peer.put(bytearray(1 << 20), at(8)).wait(),
+            lambda: origin.published(target.address),
+        ):
+            threading.Thread(target=repeat, args=(work,), daemon=True).start()
+        last.wait()
+
+        class Slow:
+            def __del__(self, sleep=time.sleep):
+                sleep(0.2)
+
+        sys.modules["slow"] = Slow()
+        {closed_at_exit} or atexit._clear()
+        """
+    )
+
+
+def test_a_forked_child_is_told_can_start_afresh_and_leaves_the_parent_unharmed(tmp_path):
+    output = run_program(
+        f"""{BUSY}
+        shared = stile.SharedRegion.create("{tmp_path}/shared", 4096)
+        control = stile.ControlServer(target, "{tmp_path}/control")
+        if os.fork() == 0:
+            for call in (last.wait, last.done, peer.flush, peer.fence, origin.snapshot,
+                         lambda: region.counter(0), lambda: target.register(bytearray(1))):
+                try:
+                    call()
+                except stile.Closed as error:
+                    assert "forked" in str(error)
+                else:
+                    sys.exit("no exception")
+            with stile.Node() as own:
+                own.connect(target.address).add(at(0), 5).wait()
+            shared.close()
+            origin.close()
+            sys.exit()
+        assert os.wait()[1] == 0
+        last.wait()
+        print(peer.fetch_add(at(0), 1).wait(), sorted(os.listdir("{tmp_path}")))
+        """
+    )
+    assert output == "5 ['control', 'shared']\n"

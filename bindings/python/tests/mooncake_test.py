@@ -1,0 +1,404 @@
+"""stile.mooncake, against a peer in another process."""
+
+import itertools
+import mmap
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import stile
+from stile import Fault
+from stile.mooncake import TransferEngine, TransferOpcode
+from support import MIB, eventually, noise, private_host, run_program
+
+SIZE = 32 * MIB
+PAGE = 4096
+
+
+class Worker:
+    """An engine and a pool of memory, which it leaves to the test to register."""
+
+    def __init__(self, name="127.0.0.1", metadata_server="P2PHANDSHAKE"):
+        self.engine = TransferEngine()
+        assert self.engine.initialize(name, metadata_server, "rdma", "") == 0
+        self.name = f"{name.partition(':')[0]}:{self.engine.get_rpc_port()}"
+        self.pool = np.zeros(SIZE, np.uint8)
+        self.base = self.pool.ctypes.data
+        self.node = self.engine._running().node  # For faults and counters.
+
+    def describe(self):
+        return self.name, self.base
+
+    def call(self, method, *arguments):
+        return getattr(self.engine, method)(*arguments)
+
+    def read(self, offset=0, size=SIZE):
+        return self.pool[offset : offset + size].tobytes()
+
+    def register_pages(self, count):
+        return {self.engine.register_memory(self.base + PAGE * at, PAGE) for at in range(count)}
+
+    def start_churning(self):
+        def churn():
+            while True:
+                assert self.engine.register_memory(self.base + SIZE - PAGE, PAGE) == 0
+                assert self.engine.unregister_memory(self.base + SIZE - PAGE) == 0
+
+        threading.Thread(target=churn, daemon=True).start()
+
+
+class Far:
+    """A Worker in another process."""
+
+    def __init__(self, spawn, *arguments):
+        self.process = spawn(Worker, *arguments)
+        self.name, self.base = self.process.describe()
+        self.read = self.process.read
+
+    def register(self, offset=0, size=SIZE):
+        assert self.process.call("register_memory", self.base + offset, size) == 0
+        return self
+
+    def unregister(self, offset=0):
+        assert self.process.call("unregister_memory", self.base + offset) == 0
+
+
+class Near(Worker):
+    """A Worker in this process, with all of its pool registered and full of noise."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.pool[:] = noise(SIZE)
+        assert self.engine.register_memory(self.base, SIZE) == 0
+
+    def write(self, far, offset=0, size=PAGE):
+        return self.engine.transfer_sync_write(far.name, self.base + offset, far.base + offset, size)
+
+    def submit(self, far, offset=0, size=PAGE):
+        one = far.name, self.base + offset, far.base + offset, size
+        batch_id = self.engine.transfer_submit_write(*one)
+        assert batch_id > 0
+        return batch_id
+
+    def status(self, *batch_ids):
+        return self.engine.get_batch_transfer_status(batch_ids)
+
+
+@pytest.fixture
+def near():
+    worker = Near()
+    yield worker
+    worker.node.close()
+
+
+@pytest.fixture
+def far(spawn):
+    return Far(spawn)
+
+
+def test_every_form_of_write_and_read_moves_its_bytes(near, far):
+    far.register()
+    engine, name = near.engine, far.name
+
+    def finish(batch_id):
+        return eventually(lambda: engine.transfer_check_status(batch_id)) - 1
+
+    def many(here, there):
+        return name, [here + 100, here], np.array([there + 100, there]), (MIB - 100, 100)
+
+    writes = [
+        lambda *at: engine.transfer_sync_write(name, *at, MIB),
+        lambda *at: engine.transfer_sync(name, *at, MIB, engine.TransferOpcode.Write),
+        lambda *at: engine.batch_transfer_sync_write(*many(*at), transport_hint="tcp"),
+        lambda *at: near.status(engine.batch_transfer_async_write(*many(*at))),
+        lambda *at: finish(engine.transfer_submit_write(name, *at, MIB)),
+    ]
+    reads = [
+        lambda *at: engine.transfer_sync_read(name, *at, MIB),
+        lambda *at: engine.transfer_sync(name, *at, MIB, TransferOpcode.Read),
+        lambda *at: engine.batch_transfer_sync_read(*many(*at)),
+        lambda *at: near.status(engine.batch_transfer_async_read(*many(*at))),
+        lambda *at: finish(engine.batch_transfer_async(*many(*at), TransferOpcode.Read)),
+    ]
+    for offset, write, read in zip(range(0, SIZE, MIB), writes, reads):
+        assert write(near.base + offset, far.base + offset) == 0
+        assert far.read(offset, MIB) == near.read(offset, MIB)
+        assert read(near.base + SIZE - MIB, far.base + offset) == 0
+        assert near.read(SIZE - MIB) == near.read(offset, MIB)
+    assert engine.batch_transfer_sync_write(name, [], [], []) == 0
+
+
+def test_managed_buffers_are_registered_until_they_are_freed(near, far):
+    assert near.engine.get_first_buffer_address(far.name) == 0
+    first, second = (far.process.call("allocate_managed_buffer", 100) for _ in range(2))
+    assert near.engine.get_first_buffer_address(far.name) == first
+    own = near.engine.allocate_managed_buffer(100)
+    assert near.engine.write_bytes_to_buffer(own, b"hello, world", 5) == 0
+    assert near.engine.transfer_sync_write(far.name, own, first + 1, 6) == 0
+    assert far.process.call("read_bytes_from_buffer", first, 7) == b"\0hello\0"
+
+    assert far.process.call("free_managed_buffer", first, 100) == 0
+    assert far.process.call("free_managed_buffer", first, 100) < 0
+    assert near.engine.transfer_sync_write(far.name, own, first, 6) < 0
+    far.register()  # It takes the row that has come free, but is not the oldest.
+    assert near.engine.get_first_buffer_address(far.name) == second
+
+    assert near.engine.allocate_managed_buffer(0) == near.engine.allocate_managed_buffer(2**62) == 0
+    assert near.engine.write_bytes_to_buffer(own + 99, b"ab", 2) < 0
+    assert near.engine.write_bytes_to_buffer(own, b"ab", 3) < 0
+    with pytest.raises(ValueError):
+        near.engine.read_bytes_from_buffer(own, 101)
+
+
+def test_registration_takes_a_whole_batch_or_none_and_gives_mooncakes_codes():
+    worker = Worker()
+    engine, base = worker.engine, worker.base
+    assert engine.batch_register_memory([base + 100, base + 200], [100, 100], "cpu:0") == 0
+    for start, size in ((100, 100), (0, 101), (299, 5), (150, 1), (0, 1000)):
+        assert engine.batch_register_memory([base + 5000, base + start], [10, size]) == -7
+    assert engine.batch_register_memory([base + 5000, base + 5009], [10, 10]) == -7
+    assert engine.batch_register_memory([base + 5000, base], [10, 0]) == -1
+    assert engine.batch_register_memory([base + 5000, base], [10]) == -1
+    assert engine.unregister_memory(base + 5000) == engine.unregister_memory(base + 101) == -3
+    assert engine.batch_unregister_memory([base + 100, base]) == -3
+    assert engine.batch_unregister_memory([base + 100, base + 200]) == 0
+    with pytest.raises(TypeError):
+        engine.register_memory(worker.pool, SIZE)
+
+
+def test_a_pointer_to_what_is_not_writable_host_memory_is_refused(near, caplog):
+    like_a_gpu = mmap.mmap(-1, PAGE, prot=0)  # As CUDA reserves its addresses.
+    constant = mmap.mmap(-1, PAGE, prot=mmap.PROT_READ)
+    addresses = [np.frombuffer(memory, np.uint8).ctypes.data for memory in (like_a_gpu, constant)]
+    for address in (*addresses, 0, 2**63, 2**64 - 1):
+        caplog.clear()
+        assert near.engine.register_memory(address, PAGE) == -1
+        assert "GPU pointer" in caplog.text
+    assert near.engine.register_memory(near.base, PAGE, location="cuda:0") == -1
+    assert "host memory only, not memory on cuda:0" in caplog.text
+
+
+def test_a_batch_with_one_address_outside_registered_memory_writes_nothing(near, far, caplog):
+    far.register(PAGE, PAGE).register(3 * PAGE, PAGE)
+    good = near.base, far.base + PAGE, 8
+    for bad in (
+        (near.base, far.base + PAGE - 1, 2),
+        (near.base, far.base + 2 * PAGE - 1, 2),
+        (near.base, far.base + PAGE, 3 * PAGE),
+        (near.base, 2**64 - 1, 2),
+        (near.base + SIZE - 1, far.base + PAGE, 2),
+        (0, far.base + PAGE, 2),
+    ):
+        caplog.clear()
+        assert near.engine.batch_transfer_sync_write(far.name, *zip(good, bad)) == -1
+        assert near.engine.batch_transfer_async_read(far.name, *zip(good, bad)) == 0
+        assert "not all registered" in caplog.text
+    assert near.engine.batch_transfer_sync_write(far.name, [near.base], [], [8]) == -1
+    assert far.read() == bytes(SIZE)
+    assert near.write(far, PAGE) == 0
+
+
+def test_thousands_of_buffers_work_and_a_transfer_may_span_neighbours(near, far):
+    count = 5000
+    assert far.process.register_pages(count) == {0}
+    offsets = np.random.default_rng(1).permutation(count) * PAGE
+    ranges = (near.base + offsets).tolist(), (far.base + offsets).tolist(), [PAGE] * count
+    assert near.engine.batch_transfer_sync_write(far.name, *ranges) == 0
+    assert far.read(0, count * PAGE) == near.read(0, count * PAGE)
+    near.pool[:] = noise(SIZE, seed=2)
+    assert near.write(far, 100, (count - 1) * PAGE) == 0
+    assert far.read(100, (count - 1) * PAGE) == near.read(100, (count - 1) * PAGE)
+
+
+def test_a_batch_may_be_longer_than_a_default_queue(near, far):
+    far.register()
+    offsets = np.arange(stile.Config().queue_depth + 1) * 8
+    ranges = (near.base + offsets).tolist(), (far.base + offsets).tolist(), [8] * len(offsets)
+    assert near.engine.batch_transfer_sync_write(far.name, *ranges) == 0
+    assert far.read(0, MIB + 8) == near.read(0, MIB + 8)
+
+
+def test_memory_may_be_registered_late_unregistered_and_registered_again(near, far):
+    assert near.engine.send_probe(far.name) == 0
+    assert near.write(far) == -1
+    far.register()
+    assert near.write(far) == 0
+    far.unregister()
+    assert near.write(far, PAGE) == -1
+    assert far.read(PAGE, PAGE) == bytes(PAGE)
+    for start in range(1, 5):  # No failure in between tells the writer that its key is stale.
+        far.register(start * PAGE, MIB)
+        assert near.write(far, (start + 1) * PAGE) == 0
+        assert far.read((start + 1) * PAGE, PAGE) == near.read((start + 1) * PAGE, PAGE)
+        far.unregister(start * PAGE)
+
+
+def test_unregistering_stops_a_transfer_in_mid_frame_and_fails_no_other(near, far):
+    far.register(0, 8 * MIB).register(8 * MIB, 8 * MIB)
+    assert near.engine.send_probe(far.name) == 0
+    near.node.inject(Fault.STALL, direction=stile.Direction.SENT, after_bytes=30_000)
+    doomed = near.submit(far, 0, 8 * MIB)
+    others = [near.submit(far, at * MIB, MIB) for at in range(8, 16)]
+    eventually(lambda: any(far.read(0, PAGE)))
+    assert near.engine.transfer_check_status(doomed) == 0
+    far.unregister(0)
+    frozen = far.read(0, 8 * MIB)
+    near.node.clear_faults()
+    assert (near.status(*others), near.status(doomed)) == (0, -1)
+    assert far.read(0, 16 * MIB) == frozen + near.read(8 * MIB, 8 * MIB)
+    assert near.status(doomed) == near.engine.transfer_check_status(others[0]) == -1
+
+
+def test_unregistering_waits_for_our_own_transfers(near, far):
+    far.register()
+    batch_id = near.submit(far, 0, SIZE)
+    assert near.engine.unregister_memory(near.base) == 0
+    near.pool[:] = 0
+    assert near.status(batch_id) == 0
+    assert far.read() == noise(SIZE).tobytes()
+
+
+def test_threads_succeed_while_lanes_die_and_a_neighbours_buffer_comes_and_goes(near, far):
+    far.register(0, SIZE - PAGE).process.start_churning()
+    finished = threading.Event()
+
+    def meddle():
+        for turn in itertools.count():
+            near.write(far, SIZE - PAGE)  # It may go either way.
+            near.node.inject(Fault.KILL, lane=turn % 3, seconds=0)
+            if finished.wait(0.002):
+                return
+
+    def echo(thread):
+        start, spare = thread * 2 * MIB, (2 * thread + 1) * MIB
+        for turn in range(40):
+            near.pool[start : start + MIB] = noise(MIB, seed=100 * thread + turn)
+            assert near.write(far, start, MIB) == 0
+            back = far.name, near.base + spare, far.base + start, MIB
+            assert near.engine.transfer_sync_read(*back) == 0
+            assert near.read(spare, MIB) == near.read(start, MIB)
+
+    with ThreadPoolExecutor(7) as threads:
+        meddler = threads.submit(meddle)
+        try:
+            list(threads.map(echo, range(6)))
+        finally:
+            finished.set()
+        meddler.result()
+
+
+def test_a_transfer_survives_the_loss_of_every_lane_but_the_fallback(near, far):
+    far.register()
+    assert near.write(far) == 0
+    near.node.inject(Fault.STALL, lane=0, after_bytes=MIB)
+    batch_id = near.submit(far, 0, SIZE)
+    eventually(lambda: any(far.read(PAGE, MIB)))
+    for lane in range(3):
+        near.node.inject(Fault.KILL, lane=lane)
+    assert near.status(batch_id) == 0
+    assert far.read() == near.read()
+
+
+def test_a_frozen_peer_fails_only_its_own_transfers_and_its_late_bytes_never_land(near, far, spawn):
+    other = Far(spawn).register()
+    assert near.write(far.register()) == 0
+    far.process.freeze()
+    lost = near.submit(far, 0, MIB)
+    assert near.write(other) == 0
+    assert near.status(lost) == near.engine.send_probe(far.name) == -1
+    far.process.thaw()
+    near.pool[:] = noise(SIZE, seed=2)
+    assert near.write(far, 0, MIB) == 0
+    assert far.read(0, MIB) == near.read(0, MIB)
+
+
+def test_a_restarted_peer_is_found_again_and_gets_nothing_meant_for_the_old_one(near, spawn):
+    old = Far(spawn, private_host()).register()
+    assert near.write(old) == 0
+    old.process.kill()
+    in_flight = near.engine.transfer_submit_write(old.name, near.base, old.base, PAGE)
+    new = Far(spawn, old.name).register()
+    assert new.name == old.name
+    assert near.status(in_flight) == -1
+    assert new.read() == bytes(SIZE)
+    assert near.write(new) == 0
+
+    new.process.kill()
+    newest = Far(spawn, old.name).register()
+    assert near.engine.send_probe(newest.name) == near.write(newest) == 0
+    assert newest.read(0, PAGE) == near.read(0, PAGE)
+
+
+def test_a_restart_costs_no_failure_when_the_new_address_gives_it_away(near):
+    old = Worker(private_host())
+    assert old.engine.register_memory(old.base, SIZE) == near.write(old) == 0
+    old.engine = None  # Dropping it stops it, and its pool stays where it is.
+    new = Worker(old.name)
+    assert new.name == old.name
+    assert new.engine.register_memory(new.base, SIZE) == near.write(new) == 0
+
+
+def test_peers_that_are_not_there_give_mooncakes_codes(near):
+    with stile.Node() as not_an_engine:
+        for name in (not_an_engine.address.lanes[0], "no port"):
+            assert near.engine.send_probe(name) == -1
+            assert near.engine.transfer_sync_write(name, near.base, near.base, 8) == -1
+            assert near.engine.transfer_submit_write(name, near.base, near.base, 8) == 0
+            assert near.engine.get_first_buffer_address(name) == 0
+
+
+def test_initialize_takes_another_port_if_it_must_and_refuses_what_it_cannot_do(near, caplog):
+    assert Worker(near.name).name != near.name
+    assert near.engine.initialize("127.0.0.1", "P2PHANDSHAKE", "tcp", "") == -1
+    engine = TransferEngine()
+    assert engine.get_rpc_port() == engine.register_memory(near.base, 8) == -1
+    assert engine.initialize("127.0.0.1", "redis://127.0.0.1:6379", "tcp", "") == -1
+    assert engine.initialize("192.0.2.1", "P2PHANDSHAKE", "tcp", "") == -1
+    assert "needs a cluster key" in caplog.text and "STILE_CONFIG" in caplog.text
+    assert engine.initialize_ext("localhost", "P2PHANDSHAKE", "tcp", None, "p2p") == 0
+    assert near.engine.send_probe(f"localhost:{engine.get_rpc_port()}") == 0
+
+
+def test_stile_config_supplies_the_key_and_the_lanes(near, tmp_path, monkeypatch):
+    stile.ClusterKey.generate().save(tmp_path / "key")
+    settings = tmp_path / "stile.toml"
+    monkeypatch.setenv("STILE_CONFIG", str(settings))
+    settings.write_text('key_file = "key"')
+    first = Worker()
+    settings.write_text('key_file = "key"\n' + '[[lane]]\nlisten = "127.0.0.1:0"\n' * 2)
+    second = Worker()
+    assert len(second.node.address.lanes) == 2
+    assert second.engine.send_probe(first.name) == 0
+    assert near.engine.send_probe(first.name) == -1
+
+
+def test_with_etcd_a_peer_goes_by_its_own_name_even_after_a_restart(spawn, etcd):
+    near, name = Near("127.0.0.1", f"etcd://{etcd}"), private_host()
+    for _ in range(2):
+        far = Far(spawn, name, etcd).register()
+        far.name = name
+        assert near.engine.send_probe(name) == near.write(far) == 0
+        assert far.read(0, PAGE) == near.read(0, PAGE)
+        far.process.kill()
+
+
+def test_a_fork_and_an_exit_with_a_transfer_in_flight_are_clean():
+    output = run_program(
+        """
+        import logging, os, sys
+        from stile.mooncake.engine import TransferEngine
+        logging.basicConfig(stream=sys.stdout, format="%(message)s")
+        engine = TransferEngine()
+        engine.initialize("127.0.0.1", "P2PHANDSHAKE", "tcp", "")
+        name, size = f"127.0.0.1:{engine.get_rpc_port()}", 64 << 20
+        buffers = engine.allocate_managed_buffer(size), engine.allocate_managed_buffer(size)
+        batch = engine.transfer_submit_write(name, *buffers, size)
+        if os.fork() == 0:
+            assert engine.get_batch_transfer_status([batch]) == -1
+            sys.exit(engine.initialize("127.0.0.1", "P2PHANDSHAKE", "tcp", ""))
+        assert os.wait()[1] == engine.get_batch_transfer_status([batch]) == 0
+        assert engine.transfer_submit_write(name, *buffers, size) > 0
+        """
+    )
+    assert "fork()" in output

@@ -1,0 +1,90 @@
+"""What the tests share: patience, other processes, and programs run to their end."""
+
+import multiprocessing
+import os
+import random
+import signal
+import subprocess
+import sys
+import textwrap
+import time
+from pathlib import Path
+
+import numpy as np
+
+ROOT = Path(__file__).resolve().parents[3]
+PATIENCE_S = 60  # Only a test that fails waits this long.
+MIB = 1 << 20
+
+
+def noise(size_bytes, seed=0):
+    return np.frombuffer(bytearray(np.random.default_rng(seed).bytes(size_bytes)), np.uint8)
+
+
+def private_host():
+    """A loopback address on which no other test will take a port that we have let go."""
+    draw = random.SystemRandom()
+    return f"127.{draw.randint(16, 254)}.{draw.randint(0, 255)}.{draw.randint(1, 254)}"
+
+
+def eventually(condition):
+    deadline = time.monotonic() + PATIENCE_S
+    while not (result := condition()):
+        assert time.monotonic() < deadline
+        time.sleep(0.001)
+    return result
+
+
+def run_program(source):
+    """Runs Python source in a new interpreter, which must exit cleanly. Returns its output."""
+    result = subprocess.run(
+        [sys.executable, "-X", "dev", "-c", textwrap.dedent(source)],
+        capture_output=True,
+        text=True,
+        timeout=2 * PATIENCE_S,
+        check=False,
+    )
+    assert (result.returncode, result.stderr) == (0, "")
+    return result.stdout
+
+
+class Remote:
+    """An instance of `kind` in a process of its own. Its methods are called through this."""
+
+    def __init__(self, kind, *arguments):
+        context = multiprocessing.get_context("spawn")
+        self._pipe, theirs = context.Pipe()
+        self._process = context.Process(target=_serve, args=(theirs, kind, arguments), daemon=True)
+        self._process.start()
+        theirs.close()
+        self._answer()
+
+    def __getattr__(self, method):
+        def call(*arguments):
+            self._pipe.send((method, arguments))
+            return self._answer()
+
+        return call
+
+    def freeze(self):
+        os.kill(self._process.pid, signal.SIGSTOP)
+        os.waitpid(self._process.pid, os.WUNTRACED)
+
+    def thaw(self):
+        os.kill(self._process.pid, signal.SIGCONT)
+
+    def kill(self):
+        self._process.kill()
+        self._process.join()
+
+    def _answer(self):
+        assert self._pipe.poll(PATIENCE_S)
+        return self._pipe.recv()
+
+
+def _serve(pipe, kind, arguments):
+    instance = kind(*arguments)
+    pipe.send(None)
+    while True:
+        method, arguments = pipe.recv()
+        pipe.send(getattr(instance, method)(*arguments))
