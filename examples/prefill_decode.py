@@ -70,16 +70,18 @@ def prefill(decode_host_port, channel):
         done = send(peer, cache, channel.recv())
         node.inject(stile.Fault.KILL, lane=0)
         done.wait(PATIENCE_S)
-        print(f"prefill: a lane died; {node.snapshot().counters['reissued_bytes']} bytes went again")
+        reissued_bytes = node.snapshot().counters["reissued_bytes"]
+        print(f"prefill: a lane died, and {reissued_bytes} bytes were sent again")
 
         # The network holds most of this request back, until decode has given its pages away.
         node.inject(stile.Fault.STALL, direction=stile.Direction.SENT, after_bytes=PAGE_BYTES * 3)
         done = send(peer, cache, channel.recv())
+        channel.send("it is on its way")
         request = channel.recv()
         node.clear_faults()
         try:
             done.wait(PATIENCE_S)
-        except stile.BadKey as refusal:
+        except stile.BadKey as refusal:  # Had it come sooner, send() would have raised it.
             print(f"prefill: the cancelled request was refused: {refusal.code}")
             peer.reset()
 
@@ -125,6 +127,7 @@ def decode(node, channel):
     pages = free_pages[-PAGES_PER_REQUEST:]
     second = Admission(node, cache, IS_CANCELLED, pages)
     channel.send(second.request)
+    channel.recv()
     while not cache[0, pages].any():  # Its user hangs up just as it begins to arrive.
         time.sleep(0.001)
     second.end()

@@ -37,6 +37,7 @@ void bind_endpoint(py::module_& module) {
       .def("get", [](const Self& self, const Batch& batch) { return self->get(batch); })
       .def("atomic", &atomic)
       .def("fence", [](const Self& self) { self->fence(); })
+      .def("ping", [](const Self& self) { return self->ping(); })
       .def("flush", [](const Self& self) { return self->flush(); })
       .def("reset", [](const Self& self) { return self->reset(); })
       .def("error", [](const Self& self) { return to_exception(self->error()); })

@@ -3,6 +3,8 @@
 
 #include "bindings.hpp"
 #include "stile/control.hpp"
+#include "stile/lane_log.hpp"
+#include "stile/metrics.hpp"
 #include "stile/registry.hpp"
 
 namespace stile::python {
@@ -75,10 +77,50 @@ void bind_registry(py::module_& module) {
       });
 }
 
+void bind_metrics(py::module_& module) {
+  module.def("metrics_text",
+             [](const OwnedNode& node) { return MetricsServer::text(*node.node()); });
+  bind_service<MetricsServer>(module, "MetricsServer")
+      .def(py::init([](const OwnedNode& node, std::string_view listen) {
+        return beside(node, "metrics server", must(MetricsServer::start(*node.node(), listen)));
+      }))
+      .def("address",
+           [](const Service<MetricsServer>& self) { return self->server.address().to_string(); });
+}
+
+py::tuple take_changes(const Service<LaneWatch>& self, double seconds) {
+  const LaneWatch::Batch batch = [watch = self->server, seconds] {
+    const Unlocked unlocked;
+    return watch.wait(from_seconds(seconds));
+  }();
+  py::list changes;
+  for (const LaneChange& change : batch.changes) {
+    const std::chrono::duration<double> at = change.at.time_since_epoch();
+    changes.append(py::make_tuple(name(change.event), change.lane, change.inbound,
+                                  change.peer.to_string(), change.generation,
+                                  to_text(change.reason), at.count()));
+  }
+  return py::make_tuple(changes, batch.missed);
+}
+
+void bind_lane_news(py::module_& module) {
+  bind_service<LaneWatch>(module, "LaneWatch")
+      .def(py::init([](const OwnedNode& node, bool routine) {
+        return beside(node, "watch", node.node()->watch_lanes(routine));
+      }))
+      .def("wait", &take_changes);
+  bind_service<LaneLog>(module, "LaneLog")
+      .def(py::init([](const OwnedNode& node, std::uint8_t level) {
+        return beside(node, "log", must(LaneLog::start(*node.node(), {.level = LogLevel{level}})));
+      }));
+}
+
 }  // namespace
 
 void bind_services(py::module_& module) {
   bind_registry(module);
+  bind_metrics(module);
+  bind_lane_news(module);
 
   bind_service<ControlServer>(module, "ControlServer")
       .def(py::init([](const OwnedNode& node, const Path& socket) {

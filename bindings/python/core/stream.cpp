@@ -62,6 +62,10 @@ std::shared_ptr<Outcome> Stream::atomic(const Atomic& atomic) {
   return issue({}, [&](Pending&) { return endpoint_.atomic(atomic, Tag{}); });
 }
 
+std::shared_ptr<Outcome> Stream::ping() {
+  return issue({}, [&](Pending&) { return endpoint_.ping(Tag{}); });
+}
+
 std::shared_ptr<Outcome> Stream::flush() {
   return issue({}, [&](Pending&) { return endpoint_.flush(Tag{}); });
 }

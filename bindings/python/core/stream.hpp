@@ -29,6 +29,7 @@ class Stream {
   std::shared_ptr<Outcome> put(const Batch& batch);
   std::shared_ptr<Outcome> get(const Batch& batch);
   std::shared_ptr<Outcome> atomic(const Atomic& atomic);
+  std::shared_ptr<Outcome> ping();
   std::shared_ptr<Outcome> flush();
   std::shared_ptr<Outcome> reset();
 

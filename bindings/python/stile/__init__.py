@@ -38,7 +38,7 @@ from ._errors import (
 from ._node import Direction, Fault, Node
 from ._region import Region, SharedRegion
 from ._registry import NameClaim, Registry
-from ._services import ControlServer
+from ._services import ControlServer, LaneChange, LaneLog, LaneWatch, MetricsServer
 from ._snapshot import EndpointSnapshot, LaneSnapshot, OriginSnapshot, Snapshot
 from ._values import Address, RegionHandle, RemoteAddress, Rights
 
@@ -50,7 +50,8 @@ __all__ = [
     "Address", "RegionHandle", "RemoteAddress", "Rights",
     "Config", "Lane", "ClusterKey", "ZeroCopy",
     "Fault", "Direction", "Snapshot", "EndpointSnapshot", "LaneSnapshot", "OriginSnapshot",
-    "Registry", "NameClaim", "ControlServer",
+    "Registry", "NameClaim",
+    "ControlServer", "MetricsServer", "LaneLog", "LaneWatch", "LaneChange",
     "Error", "TryAgain", "InvalidArgument", "NotHostMemory", "Closed", "NotFound", "SystemFailure",
     "Rejected", "BadKey", "OutOfBounds", "Misaligned", "AccessDenied",
     "OutcomeUnknown", "Cancelled", "PeerFailed", "PeerRestarted", "Timeout",

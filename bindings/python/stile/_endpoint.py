@@ -179,6 +179,10 @@ class Endpoint(Closing):
         """Nothing issued after this is visible at the peer before everything issued before it."""
         self._core.fence()
 
+    def ping(self) -> Operation:
+        """Finishes once the peer has answered it. It needs no region."""
+        return Operation(self, self._core.ping())
+
     def flush(self) -> Operation:
         """Finishes once everything before it has. It is accepted even after an error."""
         return Operation(self, self._core.flush())

@@ -1,4 +1,4 @@
-"""What a node is doing. The fields are those of stile/snapshot.hpp."""
+"""What a node is doing. stile/snapshot.hpp explains the fields; MetricsServer has more."""
 
 from __future__ import annotations
 

@@ -1,5 +1,6 @@
 """stile.mooncake, against a peer in another process."""
 
+import ctypes
 import itertools
 import mmap
 import threading
@@ -175,6 +176,13 @@ def test_a_pointer_to_what_is_not_writable_host_memory_is_refused(near, caplog):
         caplog.clear()
         assert near.engine.register_memory(address, PAGE) == -1
         assert "GPU pointer" in caplog.text
+    guarded = mmap.mmap(-1, 3 * mmap.PAGESIZE, flags=mmap.MAP_PRIVATE)
+    start = np.frombuffer(guarded, np.uint8).ctypes.data
+    guarded.madvise(mmap.MADV_DONTFORK, 0, mmap.PAGESIZE)  # Cuts the mapping in two.
+    last = ctypes.c_void_p(start + 2 * mmap.PAGESIZE)
+    assert ctypes.CDLL(None).mprotect(last, ctypes.c_size_t(mmap.PAGESIZE), 0) == 0
+    assert near.engine.register_memory(start, 2 * mmap.PAGESIZE + 1) == -1
+    assert near.engine.register_memory(start, 2 * mmap.PAGESIZE) == 0
     assert near.engine.register_memory(near.base, PAGE, location="cuda:0") == -1
     assert "host memory only, not memory on cuda:0" in caplog.text
 
@@ -300,7 +308,7 @@ def test_a_transfer_survives_the_loss_of_every_lane_but_the_fallback(near, far):
     assert far.read() == near.read()
 
 
-def test_a_frozen_peer_fails_only_its_own_transfers_and_its_late_bytes_never_land(near, far, spawn):
+def test_a_frozen_peer_fails_only_its_own_transfers_and_is_used_again_when_it_thaws(near, far, spawn):
     other = Far(spawn).register()
     assert near.write(far.register()) == 0
     far.process.freeze()

@@ -1,6 +1,8 @@
 """Settings, names, discovery, shared regions and what runs beside a node."""
 
 import asyncio
+import contextlib
+import http.client
 import json
 import pickle
 import subprocess
@@ -117,6 +119,30 @@ def test_the_stile_command_reaches_a_python_node(pair, tmp_path):
     assert json.loads(status)["address"] == str(pair.target.address)
     pair.target.close()
     assert not socket.exists()
+
+
+def test_prometheus_can_scrape_a_python_node(pair):
+    server = stile.MetricsServer(pair.origin, 0)
+    pair.peer.put(bytes(1234), pair.at(0)).wait()
+    with contextlib.closing(http.client.HTTPConnection(server.address)) as connection:
+        connection.request("GET", "/metrics")
+        scraped = connection.getresponse().read().decode()
+    for text in (scraped, stile.MetricsServer.text(pair.origin)):
+        assert "stile_payload_bytes_total 1234" in text
+    pair.origin.close()
+    with pytest.raises(stile.Closed):
+        print(server.address)
+
+
+def test_a_lane_that_dies_is_reported_and_logged(pair, capfd):
+    watch = stile.LaneWatch(pair.origin)
+    with stile.LaneLog(pair.origin, "warning"):
+        assert watch.wait(0) == []
+        pair.origin.inject(stile.Fault.KILL, lane=0)
+        pair.peer.ping().wait()
+        change = watch.wait(PATIENCE_S)[0]
+    assert (change.event, change.lane, change.peer) == ("down", 0, pair.target.address.lanes[0])
+    assert change.peer in capfd.readouterr().err
 
 
 def test_nodes_find_each_other_by_name_in_etcd(pair, etcd):

@@ -1,10 +1,14 @@
 """An engine's own registered memory, which its caller names by raw addresses."""
 
+import bisect
 import collections
 import contextlib
+import itertools
 import mmap
+import operator
 import threading
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 
 from .. import (
     InvalidArgument,
@@ -44,10 +48,12 @@ class Buffers:
         """All of them, or none."""
         if len(addresses) != len(sizes):
             raise InvalidArgument(f"there are {len(addresses)} addresses and {len(sizes)} sizes")
+        # NumPy's integers would wrap around, or turn into floats, in the sums below.
+        addresses, sizes = list(map(operator.index, addresses)), list(map(operator.index, sizes))
         memories = [_core.Memory.at(address, size) for address, size in zip(addresses, sizes)]
-        writable = _writable_memory()
+        mappings = Path("/proc/self/maps").read_bytes().splitlines()
         for address, size in zip(addresses, sizes):
-            _require_host_memory(writable, address, size)
+            _require_host_memory(mappings, address, size)
         with self._lock:
             batch = _core.AddressMap()
             for address, size in zip(addresses, sizes):
@@ -118,25 +124,24 @@ class Buffers:
         self._table.add(memory.address, region.handle)
 
 
-def _writable_memory() -> _core.AddressMap:
-    """What the processor may read and write. A GPU's addresses are unmapped, or mapped `---`."""
-    writable = _core.AddressMap()
-    with open("/proc/self/maps", "rb") as mappings:
-        for line in mappings:
-            span, permissions, _ = line.split(b" ", 2)
-            if permissions.startswith(b"rw"):
-                start, end = (int(bound, 16) for bound in span.split(b"-"))
-                writable.insert(start, end - start, 0)
-    return writable
-
-
-def _require_host_memory(writable: _core.AddressMap, address: int, size_bytes: int) -> None:
+def _require_host_memory(mappings: list[bytes], address: int, size_bytes: int) -> None:
+    """Given the lines of /proc/self/maps. A GPU's addresses are unmapped there, or `---`."""
     if size_bytes == 0:
         raise InvalidArgument(f"the buffer at {address:#x} is empty")
-    try:
-        writable.holders([address], [size_bytes])
-    except InvalidArgument:
-        raise NotHostMemory(
-            f"the {size_bytes} bytes at {address:#x} are not writable host memory. If that is a "
-            "GPU pointer: Stile moves host memory only, so stage the data through a CPU buffer"
-        ) from None
+    writable_until = address
+    first = bisect.bisect_right(mappings, address, key=lambda line: _span(line)[1])
+    for line in itertools.islice(mappings, first, None):
+        start, end = _span(line)
+        if start > writable_until or not line.split()[1].startswith(b"rw"):
+            break
+        if (writable_until := end) >= address + size_bytes:
+            return
+    raise NotHostMemory(
+        f"the {size_bytes} bytes at {address:#x} are not writable host memory. If that is a "
+        "GPU pointer: Stile moves host memory only, so stage the data through a CPU buffer"
+    )
+
+
+def _span(mapping: bytes) -> tuple[int, int]:
+    start, end = mapping.partition(b" ")[0].split(b"-")
+    return int(start, 16), int(end, 16)
