@@ -74,7 +74,8 @@ class Near(Worker):
         assert self.engine.register_memory(self.base, SIZE) == 0
 
     def write(self, far, offset=0, size=PAGE):
-        return self.engine.transfer_sync_write(far.name, self.base + offset, far.base + offset, size)
+        one = far.name, self.base + offset, far.base + offset, size
+        return self.engine.transfer_sync_write(*one)
 
     def submit(self, far, offset=0, size=PAGE):
         one = far.name, self.base + offset, far.base + offset, size
@@ -308,7 +309,7 @@ def test_a_transfer_survives_the_loss_of_every_lane_but_the_fallback(near, far):
     assert far.read() == near.read()
 
 
-def test_a_frozen_peer_fails_only_its_own_transfers_and_is_used_again_when_it_thaws(near, far, spawn):
+def test_a_frozen_peer_fails_only_its_own_transfers_and_works_again_later(near, far, spawn):
     other = Far(spawn).register()
     assert near.write(far.register()) == 0
     far.process.freeze()

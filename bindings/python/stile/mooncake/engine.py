@@ -316,7 +316,7 @@ class TransferEngine:
 
     def get_batch_transfer_status(self, batch_ids: Sequence[int]) -> int:
         """Waits for all of them, and forgets them. 0 if every one succeeded, else -1."""
-        return min([self._finish_batch(batch_id) for batch_id in dict.fromkeys(batch_ids)], default=0)
+        return min(map(self._finish_batch, dict.fromkeys(batch_ids)), default=0)
 
     @_on_error(-1)
     def transfer_check_status(self, batch_id: int) -> int:
