@@ -69,7 +69,7 @@ void bind_shared_region(py::module_& module) {
                          std::uint64_t offset) { return must(self->counter(offset)); })
       .def("wait",
            [](const OwnedShared& self, std::uint64_t offset, std::uint64_t value, double seconds) {
-             const std::shared_ptr<SharedRegion> region = self.share();
+             const std::shared_ptr<const SharedRegion> region = self.share();
              const Unlocked unlocked;
              return must(region->wait_until(offset, value, from_seconds(seconds)));
            })

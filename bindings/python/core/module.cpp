@@ -18,10 +18,9 @@ PYBIND11_MODULE(_core, module) {
   using namespace stile::python;
   module.attr("VERSION") = STILE_VERSION;
 
-  // NOLINTNEXTLINE(performance-unnecessary-value-param): pybind11 fixes the signature.
   py::register_local_exception_translator([](std::exception_ptr thrown) {
     try {
-      std::rethrow_exception(thrown);
+      std::rethrow_exception(std::move(thrown));
     } catch (const Failure& failure) {
       const py::object exception = to_exception(failure.error());
       PyErr_SetObject(exception.get_type().ptr(), exception.ptr());
