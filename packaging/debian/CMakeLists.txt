@@ -31,11 +31,14 @@ command, a systemd unit for the agent, and whichever bindings were built.")
 # dpkg-shlibdeps finds the libraries. It cannot know what headers and scripts need.
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, libexpected-dev")
-set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
-set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS_POLICY ">=")
+
+# For packages that are built on ours. CPack's own would complain of the two plug-ins.
+get_target_property(soversion stile_shared SOVERSION)
+file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/shlibs "libstile ${soversion} stile (>= ${PROJECT_VERSION})\n")
 
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA conffiles postinst postrm prerm triggers)
 list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
+list(APPEND CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_BINARY_DIR}/shlibs)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 
 include(CPack)
