@@ -97,8 +97,9 @@ class Buffers:
         """Unregisters what `allocate()` returned, and then unmaps it."""
         if address not in self._allocated:
             raise NotRegistered(f"no managed buffer starts at {address:#x}")
-        self.unregister([address])
-        del self._allocated[address]
+        with contextlib.suppress(NotRegistered):  # The caller may have done it.
+            self.unregister([address])
+        self._allocated.pop(address, None)
 
     def use(
         self, addresses: Sequence[int], sizes: Sequence[int], issue: Callable[[], Operation]
