@@ -269,19 +269,19 @@ def test_unregistering_waits_for_our_own_transfers(near, far):
 
 
 def test_threads_succeed_while_lanes_die_and_a_neighbours_buffer_comes_and_goes(near, far):
-    far.register(0, SIZE - PAGE).process.start_churning()
-    finished = threading.Event()
+    far.register(0, SIZE - 2 * PAGE).process.start_churning()
 
     def meddle():
-        for turn in itertools.count():
+        for turn in range(30):
             near.write(far, SIZE - PAGE)  # It may go either way.
+            assert near.write(far.register(SIZE - 2 * PAGE, PAGE), SIZE - 2 * PAGE) == 0
+            far.unregister(SIZE - 2 * PAGE)
+            assert near.write(far, SIZE - 2 * PAGE) == -1  # This fails the shared endpoint.
             near.node.inject(Fault.KILL, lane=turn % 3, seconds=0)
-            if finished.wait(0.002):
-                return
 
     def echo(thread):
         start, spare = thread * 2 * MIB, (2 * thread + 1) * MIB
-        for turn in range(40):
+        for turn in itertools.takewhile(lambda n: n < 40 or not meddler.done(), itertools.count()):
             near.pool[start : start + MIB] = noise(MIB, seed=100 * thread + turn)
             assert near.write(far, start, MIB) == 0
             back = far.name, near.base + spare, far.base + start, MIB
@@ -290,10 +290,7 @@ def test_threads_succeed_while_lanes_die_and_a_neighbours_buffer_comes_and_goes(
 
     with ThreadPoolExecutor(7) as threads:
         meddler = threads.submit(meddle)
-        try:
-            list(threads.map(echo, range(6)))
-        finally:
-            finished.set()
+        list(threads.map(echo, range(6)))
         meddler.result()
 
 
