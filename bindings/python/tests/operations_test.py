@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import stile
 from stile import AtomicOp, Fault
-from support import MIB, PATIENCE_S, noise
+from support import MIB, PATIENCE_S, eventually, noise
 
 BLOCK = 2 * MIB
 
@@ -95,20 +95,32 @@ def test_threads_that_share_an_endpoint_each_get_their_own_results(pair):
 
 @pytest.mark.parametrize("release", [False, True])
 def test_another_process_sees_whole_blocks_while_lanes_stall_and_die(spawn, release):
-    blocks = 24
+    blocks = 25
     receiver = spawn(Receiver, blocks)
     with stile.Node() as node:
         peer = node.connect(node.resolve(receiver.first_lane()))
         inbox = stile.RegionHandle.parse(node.lookup(peer.peer, "inbox"))
-        for block in range(blocks):
-            node.inject(Fault.STALL, lane=block % 3, seconds=0.02, after_bytes=100_000)
+
+        def hand_off(block):
             peer.put(noise(BLOCK, block), inbox.at(block * BLOCK))
             if not release:
                 peer.fence()
-            done = peer.add(inbox.at(blocks * BLOCK), 1, release=release)
+            return peer.add(inbox.at(blocks * BLOCK), 1, release=release)
+
+        # Brief faults may all miss on a slow machine, so the first block dies in mid-frame.
+        node.inject(Fault.STALL, after_bytes=1000)
+        done = hand_off(0)
+        eventually(lambda: any(lane.sent_bytes for lane in node.snapshot().endpoints[0].lanes))
+        node.inject(Fault.KILL, seconds=0)
+        eventually(lambda: node.snapshot().counters["reissued_bytes"])
+        node.clear_faults()
+        done.wait(PATIENCE_S)
+
+        for block in range(1, blocks):
+            node.inject(Fault.STALL, lane=block % 3, seconds=0.02, after_bytes=100_000)
+            done = hand_off(block)
             node.inject(Fault.KILL, lane=(block + 1) % 3, seconds=0)
             done.wait(PATIENCE_S)
-        assert node.snapshot().counters["reissued_bytes"] > 0
     assert receiver.result() == (blocks, blocks)
 
 
