@@ -11,7 +11,7 @@
 namespace stile::fabric {
 namespace {
 
-int open_fabric(fi_fabric_attr* /*attr*/, fid_fabric** out, void* context) {
+int open_fabric(fi_fabric_attr* /*attr*/, fid_fabric** out, void* context) noexcept {
   return Fabric::create(out, context);
 }
 

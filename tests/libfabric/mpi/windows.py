@@ -14,6 +14,9 @@ from mpi4py import MPI
 BLOCK_WORDS = 1 << 16
 TICKETS = 8
 TICKET, SWAPPED, LOCKED, BLOCK = range(4)
+# Blocks are cut from this. Made afresh, they would take most of a round, and few kills
+# would meet an operation.
+NUMBERS = array("q", range(1 << 40, (1 << 40) + 2 * BLOCK_WORDS))
 
 world = MPI.COMM_WORLD
 rank, ranks = world.rank, world.size
@@ -38,8 +41,8 @@ def word(value=-1):
 
 
 def block_of(round_, writer):
-    first = (round_ * ranks + writer) * BLOCK_WORDS
-    return array("q", range(first, first + BLOCK_WORDS))
+    first = (round_ * ranks + writer) % BLOCK_WORDS
+    return NUMBERS[first : first + BLOCK_WORDS]
 
 
 def pass_blocks(round_):
