@@ -172,6 +172,22 @@ OriginChannel* LaneTable::dial(Lane& lane, Instant now) {
   return &channel;
 }
 
+// A wait that a fault prolonged says nothing of the path. If it counted, a lane
+// that keeps stalling would teach us to wait for it.
+void LaneTable::observe_wait(Duration wait) {
+  wait = std::min(wait, kLongestRoundTrip);
+  usual_wait_ += (wait - usual_wait_) / 8;
+  if (!disturbed_) calm_wait_ += (wait - calm_wait_) / 8;
+  disturbed_ = std::any_of(channels_.begin(), channels_.end(),
+                           [](const auto& channel) { return channel->silent; });
+}
+
+std::chrono::milliseconds LaneTable::lull() const {
+  const Duration queued = std::max(calm_wait_ - round_trip(), Duration::zero());
+  return std::chrono::floor<std::chrono::milliseconds>(
+      std::min({kQueuesPerLull * queued, kRoundTripsPerLull * round_trip(), kLongestRoundTrip}));
+}
+
 void LaneTable::probe_all(Instant now) {
   for (Lane& lane : lanes_) {
     if (lane.current != nullptr && lane.current->is_up()) probe(*lane.current, now);
@@ -223,8 +239,8 @@ void LaneTable::handle_report(OriginChannel& witness, std::span<const std::uint3
   // before the question was asked, and the target has seen nothing for as long.
   // TCP can leave a sound lane quiet for a round trip, which queues stretch as they
   // did this probe's. The bound keeps a busy peer from hiding a stall on a short path.
-  const Duration patience = tuning_.reissue_after + std::clamp(now - asked_at, round_trip(),
-                                                               kLongestStretch * round_trip());
+  const Duration probe = std::clamp(now - asked_at, round_trip(), kLongestStretch * round_trip());
+  const Duration patience = std::max<Duration>(tuning_.reissue_after + probe, lull());
   for (std::size_t at = 0; at < std::min(lanes_.size(), quiet_us.size()); ++at) {
     OriginChannel* channel = lanes_[at].current;
     if (!works(channel) || channel == &witness || channel->drained_at > asked_at - patience)
@@ -284,6 +300,7 @@ void LaneTable::hang_up_all() {
 // A dead lane is not a flushed lane: its operations stay unsettled, and so the
 // flush follows them to whichever lane takes them next.
 void LaneTable::orphan_flights(OriginChannel& channel) {
+  disturbed_ |= !channel.flights.empty();
   for (; !channel.flights.empty(); channel.flights.pop()) {
     orphans_.insert(channel.flights.front().range);
   }

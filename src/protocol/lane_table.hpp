@@ -68,13 +68,13 @@ class LaneTable {
     return round_trip_ == Duration::max() ? Duration::zero() : round_trip_;
   }
   /// Work waited so long for its next progress.
-  void observe_wait(Duration wait) {
-    usual_wait_ += (std::min(wait, kLongestRoundTrip) - usual_wait_) / 8;
-  }
+  void observe_wait(Duration wait);
+  /// For how long the path's queues may keep a sound lane quiet. Zero if it has none.
+  [[nodiscard]] std::chrono::milliseconds lull() const;
   /// For how long no progress is no news. If either end is overloaded that is long,
   /// and probes would only add to the load.
   [[nodiscard]] Duration patience() const {
-    return std::max(tuning_.probe_after + round_trip(), 2 * usual_wait_);
+    return std::max<Duration>({tuning_.probe_after + round_trip(), 2 * usual_wait_, lull()});
   }
 
   [[nodiscard]] bool carries_data(const OriginChannel& channel) const;
@@ -114,6 +114,8 @@ class LaneTable {
   SequenceSet orphans_;
   Duration round_trip_ = Duration::max();
   Duration usual_wait_{};
+  Duration calm_wait_{};    // The same, over the waits in which no lane lost its work.
+  bool disturbed_ = false;  // This wait is not one of those.
   Duration excused_{};
   bool fallback_carries_ = false;
   Instant fallback_needed_at_{};

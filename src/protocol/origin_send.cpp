@@ -21,6 +21,8 @@ constexpr std::size_t kMostSmallPerStripe = 64;
 /// Leaves room for one more descriptor of the largest kind.
 constexpr std::size_t kFullTableBytes = wire::kMaxBodyBytes - 2 * wire::kMaxInlineBytes;
 
+static_assert(kLongestRoundTrip <= wire::kMaxLullMs * 1ms, "a lull must fit in a header");
+
 /// What a frame is finished with when its buffer has gone back to the caller.
 const std::array<std::byte, wire::kMaxPieceBytes> kFiller{};
 
@@ -261,7 +263,8 @@ void Origin::compose_bundle(OriginChannel& channel) {
   channel.output.overwrite(
       frame_at,
       wire::Header{.type = wire::FrameType::bundle,
-                   .flush = static_cast<std::uint8_t>(flush),
+                   .flush = flush,
+                   .lull_ms = static_cast<std::uint8_t>(lanes_.lull().count() & wire::kMaxLullMs),
                    .count = static_cast<std::uint16_t>(flight.range.size()),
                    .body_bytes = static_cast<std::uint32_t>(frame_bytes - sizeof(wire::Header))});
   launch(channel, flight, payload_bytes);

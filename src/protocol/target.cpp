@@ -67,6 +67,12 @@ void Target::handle_closed(TargetChannel& channel) {
   if (channel.staging) held_.release(*channel.staging);
   std::erase(wakeups_, &channel);
   std::erase_if(channels_, [&](const auto& owned) { return owned.get() == &channel; });
+  // What it carried is reissued at once, perhaps behind a put that is waiting out a lull.
+  for (const auto& other : channels_) {
+    if (other->wait != Wait::barrier || lull_ <= tuning_.park_for) continue;
+    other->parked_until = Instant{};
+    wake(*other);
+  }
   // It may have been the one to come back for held operations.
   if (held_.next_ready(applied_.floor()) == nullptr) return;
   for (const auto& other : channels_) wake(*other);

@@ -94,7 +94,7 @@ class Target {
 
   // target_receive.cpp: from bytes to operations. False means "cannot go on for now".
   void advance(TargetChannel& channel, Instant now);
-  void reconsider_parking(TargetChannel& channel);
+  void reconsider_parking(TargetChannel& channel, Instant now);
   [[nodiscard]] bool take_frame(TargetChannel& channel);
   [[nodiscard]] bool open_bundle(TargetChannel& channel, const wire::Frame& frame);
   [[nodiscard]] bool confirm(Sequence confirmed);
@@ -142,6 +142,7 @@ class Target {
   Ring<wire::Fetched> results_;  // In the order applied, until confirmed.
   SequenceSet flushes_;          // Acknowledge when the floor passes one of these.
   HeldOperations held_;
+  Duration lull_{};  // From the latest bundle.
 
   std::vector<std::unique_ptr<TargetChannel>> channels_;
   std::vector<TargetChannel*> wakeups_;

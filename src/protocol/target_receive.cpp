@@ -20,7 +20,7 @@ constexpr std::size_t kMaxPayloadSlices = 120;
 std::span<const MutableBytes> Target::begin_read(TargetChannel& channel, Instant now) {
   channel.slices.clear();
   if (!channel.is_open()) return {};
-  if (now >= channel.parked_until) reconsider_parking(channel);
+  if (now >= channel.parked_until) reconsider_parking(channel, now);
   advance(channel, now);
   if (channel.is_open() && channel.wait == Wait::none) plan_read(channel);
   channel.reading = !channel.slices.empty();
@@ -29,14 +29,24 @@ std::span<const MutableBytes> Target::begin_read(TargetChannel& channel, Instant
 
 // An early put is best left in the socket, which is as good a buffer as any. But
 // what it waits for may have been reissued behind it. So unless another lane is
-// visibly at work, the channels start setting puts aside, and read on.
-void Target::reconsider_parking(TargetChannel& channel) {
+// visibly at work, or in a lull that the origin too will wait out, the channels
+// start setting puts aside, and read on.
+void Target::reconsider_parking(TargetChannel& channel, Instant now) {
   channel.parked_until = kNever;
   const bool progress = std::any_of(channels_.begin(), channels_.end(), [&](const auto& other) {
     if (other->wait != Wait::barrier) return is_busy(*other);
     return other->is_open() && is_ready(other->arrivals[other->next]);
   });
   if (progress || held_.next_ready(applied_.floor()) != nullptr) return;
+  for (const auto& other : channels_) {
+    // Between bundles it may be delivering nothing but probes, for ever.
+    const bool receiving = other->is_open() && other->in_bundle() && !other->is_waiting();
+    if (receiving && now < other->delivered_at + lull_) {
+      STILE_RARE("target: parked through a lull");
+      channel.parked_until = other->delivered_at + lull_;
+      return;
+    }
+  }
   for (const auto& parked : channels_) {
     if (parked->wait != Wait::barrier) continue;
     parked->gave_up_on = parked->arrivals[parked->next].barrier;
@@ -118,7 +128,8 @@ void Target::advance(TargetChannel& channel, Instant now) {
     }
   }
   const bool parked = channel.wait == Wait::barrier;
-  channel.parked_until = parked ? std::min(channel.parked_until, now + tuning_.park_for) : kNever;
+  const Duration park_for = std::max(tuning_.park_for, lull_);
+  channel.parked_until = parked ? std::min(channel.parked_until, now + park_for) : kNever;
   follow_up(channel);
 }
 
@@ -156,7 +167,8 @@ bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame) {
   const Sequence last = channel.arrivals.back().sequence;
   if (last >= confirmed_ + wire::kWindowOperations) return false;
   channel.composed_at = bundle->confirmed;
-  if (frame.header.flush != 0) flushes_.insert(last);
+  lull_ = std::chrono::milliseconds(frame.header.lull_ms);
+  if (frame.header.flush) flushes_.insert(last);
   if (std::any_of(channel.arrivals.begin(), channel.arrivals.end(),
                   [](const Arrival& arrival) { return arrival.is_bulk(); })) {
     channel.lookahead_bytes = std::max(kShortLookahead, frame.size() + frame.size() / 2);

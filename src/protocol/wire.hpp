@@ -24,6 +24,7 @@ inline constexpr std::size_t kMaxPieceBytes = 64 << 10;
 inline constexpr std::size_t kMaxInlineBytes = 2 << 10;
 inline constexpr std::size_t kMaxBodyBytes = kMaxPieceBytes + 64;
 inline constexpr std::size_t kMaxAckRanges = 256;
+inline constexpr std::uint8_t kMaxLullMs = 127;
 
 enum class FrameType : std::uint8_t {
   // From the origin.
@@ -40,7 +41,9 @@ enum class FrameType : std::uint8_t {
 struct Header {
   FrameType type{};
   /// In a bundle: acknowledge as soon as everything up to my end is applied.
-  std::uint8_t flush = 0;
+  bool flush : 1 = false;
+  /// In a bundle: a lane that is quiet for less than this will keep its work.
+  std::uint8_t lull_ms : 7 = 0;
   /// Descriptors in a bundle, ranges in an ack.
   std::uint16_t count = 0;
   /// What follows, apart from a bundle's bulk payloads.

@@ -101,7 +101,7 @@ Buffer bundle(Sequence first, const std::vector<Operation>& operations, BundleOp
     ++sequence;
   }
   Buffer made = frame(FrameType::bundle, table, operations.size()) + payloads;
-  made.at(offsetof(wire::Header, flush)) = static_cast<std::byte>(options.flush);
+  made.at(sizeof(FrameType)) = static_cast<std::byte>(2 * options.lull.count() + options.flush);
   return made;
 }
 
@@ -153,7 +153,9 @@ Transcript::Bundle read_bundle(const wire::Frame& frame, Bytes& rest) {
   std::vector<wire::Arrival> arrivals;
   const Sequence first =
       wire::decode_bundle(frame.body, frame.header.count, arrivals).value().first;
-  Transcript::Bundle bundle{{first, first + arrivals.size()}, frame.header.flush != 0};
+  Transcript::Bundle bundle{{first, first + arrivals.size()},
+                            frame.header.flush,
+                            std::chrono::milliseconds(frame.header.lull_ms)};
   std::size_t payload_bytes = 0;
   for (const wire::Arrival& arrival : arrivals) {
     bundle.barriers.push_back(arrival.barrier);

@@ -65,6 +65,7 @@ struct Operation {
 struct BundleOptions {
   Sequence confirmed = Sequence::first;
   bool flush = true;
+  std::chrono::milliseconds lull{};
 };
 
 [[nodiscard]] Buffer frame(wire::FrameType type, const Buffer& body, std::size_t count = 0);
@@ -85,6 +86,7 @@ struct Transcript {
   struct Bundle {
     Range range;
     bool flush = false;
+    std::chrono::milliseconds lull{};
     std::vector<Sequence> barriers;
     Buffer payload;
   };
