@@ -171,7 +171,8 @@ class Attack {
   }
 
   void begin_write(Connection& connection) {
-    if (connection.slices.empty()) connection.slices = origin_.begin_write(*connection.channel);
+    if (connection.slices.empty())
+      connection.slices = origin_.begin_write(*connection.channel, now_);
   }
 
   /// The buffers are read only now, after whatever the other connections brought meanwhile.

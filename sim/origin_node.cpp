@@ -42,7 +42,7 @@ class OriginNode::Outbound final : public Task {
     while (!channel_.is_closed() && !socket_->exhausted()) {
       bool again = false;
       if (socket_->established()) {
-        const std::span<const Bytes> slices = origin_.begin_write(channel_);
+        const std::span<const Bytes> slices = origin_.begin_write(channel_, world_.now());
         node_.follow_up();
         Transfer write(slices);
         if (!slices.empty()) {

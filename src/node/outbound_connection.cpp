@@ -61,7 +61,7 @@ OutboundConnection::Step OutboundConnection::write() {
     const auto origin = access();
     origin.top_up();
     if (channel_.is_closed()) return Step::closed;
-    if (link_->may_write()) slices = origin->begin_write(channel_);
+    if (link_->may_write()) slices = origin->begin_write(channel_, clock_now());
   }
   blocked_ = false;
   if (slices.empty()) return Step::nothing;

@@ -52,7 +52,7 @@ class Origin {
   /// What to write next, or nothing. If something, end_write() must follow, with
   /// how much the socket took. Having been given less than all, the driver asks
   /// again when there is room; having been given all, at once.
-  [[nodiscard]] std::span<const Bytes> begin_write(OriginChannel& channel);
+  [[nodiscard]] std::span<const Bytes> begin_write(OriginChannel& channel, Instant now);
   void end_write(OriginChannel& channel, std::size_t count, Instant now);
 
   /// Where to read to. end_read() must follow, with zero if nothing was there.

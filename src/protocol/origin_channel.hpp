@@ -17,6 +17,7 @@ struct Flight {
   Range range;
 
   std::size_t bytes = 0;
+  Instant composed_at = kNever;
   Instant sent_at = kNever;  ///< When the socket was first offered it.
 };
 

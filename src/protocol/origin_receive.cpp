@@ -178,7 +178,8 @@ void Origin::settle(Instant now) {
     Ring<Flight>& flights = channel->flights;
     for (; !flights.empty() && queue_.is_settled(flights.front().range); flights.pop()) {
       channel->flight_bytes -= flights.front().bytes;
-      if (flights.front().sent_at < now) lanes_.observe_round_trip(now - flights.front().sent_at);
+      const Instant composed_at = flights.front().composed_at;
+      if (composed_at < now) lanes_.observe_round_trip(now - composed_at);
     }
   }
   // What was issued before a rejected operation still gets its true outcome.

@@ -103,11 +103,17 @@ void Origin::invite_lanes(OriginChannel* running) {
   }
 }
 
-std::span<const Bytes> Origin::begin_write(OriginChannel& channel) {
+std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) {
   channel.slices.clear();
   channel.pleaded = channel.accused;
   if (channel.is_closed()) return {};
   if (!channel.in_mid_frame()) compose(channel);
+  // Round trips are timed from here. After the write the thread may have been kept
+  // from its clock until the answer was back, and the shortest is never forgotten.
+  channel.greeted_at = std::min(channel.greeted_at, now);
+  if (!channel.flights.empty()) {
+    channel.flights.back().composed_at = std::min(channel.flights.back().composed_at, now);
+  }
 
   if (!channel.output.empty()) channel.slices.push_back(channel.output.bytes());
   for (auto at = channel.payloads.head(); at != channel.payloads.tail(); ++at) {
@@ -144,7 +150,6 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
 
   // Stamped now and not when composed: until the socket has been offered the
   // bytes, any delay is ours and not the lane's.
-  channel.greeted_at = std::min(channel.greeted_at, now);
   if (channel.probe_queued) channel.probe_sent_at = std::min(channel.probe_sent_at, now);
   if (!channel.flights.empty()) {
     channel.flights.back().sent_at = std::min(channel.flights.back().sent_at, now);

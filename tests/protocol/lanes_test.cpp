@@ -121,7 +121,7 @@ TEST_F(Lanes, ACompletionWaitsForAWriteThatIsReadingItsBuffer) {
   origin.flush(Tag{1});
   origin.handle_issued(now);
   OriginChannel& writer = *origin.poll_wakeup();
-  ASSERT_THAT(origin.begin_write(writer), SizeIs(2));
+  ASSERT_THAT(origin.begin_write(writer, now), SizeIs(2));
   tell(1, forge::ack(2_s));
   EXPECT_THAT(outcomes(), IsEmpty());
   origin.end_write(writer, 0, now);

@@ -53,7 +53,6 @@ class Path : public testing::Test, public OriginRig {
     tell(2, forge::report(floor_, {0, 0, 0}));
   }
 
- private:
   Sequence floor_ = Sequence::first;
 };
 
@@ -98,6 +97,21 @@ TEST_F(Path, ALaneThatKeepsStallingTeachesNoPatience) {
     end_stall();
   }
   EXPECT_EQ(send_block(), 0ms);
+}
+
+TEST_F(Path, AThreadThatLosesItsCoreAfterAWriteDoesNotMakeItLookShort) {
+  connect_after(2ms);
+  hand_off_blocks(7ms);
+  add(1);
+  origin.handle_issued(now);
+  OriginChannel& writer = *origin.poll_wakeup();
+  const std::size_t count = total_size(origin.begin_write(writer, now));
+  now += 7ms;
+  origin.end_write(writer, count, now);
+  now += 5us;
+  floor_ = floor_ + 1;
+  tell(0, forge::ack(floor_));
+  EXPECT_EQ(send_block(), 29ms);
 }
 
 class Lull : public testing::Test, public TargetRig {

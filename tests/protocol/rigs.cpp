@@ -127,7 +127,7 @@ void OriginRig::run(OriginEnd* first) {
 
 // True if the socket took all that there was.
 bool OriginRig::write(OriginEnd& end) {
-  const auto slices = origin.begin_write(*end.channel);
+  const auto slices = origin.begin_write(*end.channel, now);
   if (slices.empty()) return false;
   const std::size_t offered = total_size(slices);
   std::size_t count = 0;
