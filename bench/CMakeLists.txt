@@ -11,7 +11,7 @@ endif()
 
 # stile_peer(NAME PACKAGE) builds the module behind `pair --via NAME`, if pkg-config knows PACKAGE.
 function(stile_peer name package)
-  pkg_check_modules(${name} IMPORTED_TARGET ${package})
+  pkg_check_modules(${name} ${REQUIRED_BY_TESTS} IMPORTED_TARGET ${package})
   if(${name}_FOUND)
     add_library(stile-bench-${name} MODULE peers/${name}.cpp relay/socket.cpp)
     target_link_libraries(stile-bench-${name} PRIVATE stile_bench_common PkgConfig::${name})

@@ -11,6 +11,10 @@ file(GLOB protocol CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/protocol/*.cpp)
 add_executable(stile-sim ${protocol})
 target_link_libraries(stile-sim PRIVATE stile_sim)
 
+if(NOT STILE_BUILD_TESTS)
+  return()
+endif()
+
 # From 50,000 seeds on, every rare branch must be reached too.
 if(STILE_SANITIZE)
   set(seeds 5000)
@@ -30,8 +34,5 @@ add_test(NAME sim.ASeedReplaysExactly COMMAND bash -c
     test -n "$alone" && test "$alone" = "$(trace --seeds 20)"]] $<TARGET_FILE:stile-sim>)
 set_tests_properties(sim.ThePromisesHoldUnderSimulatedFaults PROPERTIES PROCESSORS 4 TIMEOUT 600)
 
-find_package(Python3 3.11 COMPONENTS Interpreter)
-if(Python3_FOUND)
-  add_test(NAME sim.EveryPlantedBugStillApplies
-           COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/planted --edits-only)
-endif()
+add_test(NAME sim.EveryPlantedBugStillApplies
+         COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/planted --edits-only)

@@ -1,11 +1,5 @@
 # Each folder here is one GoogleTest executable, unless it has a CMakeLists.txt of its own.
 
-if(TARGET stile::stile)
-  set(STILE_UNDER_TEST stile::stile)
-else()
-  set(STILE_UNDER_TEST stile_values)
-endif()
-
 # stile_test(NAME [LIBRARY...]) builds NAME_tests from every .cpp file in tests/NAME.
 # A suite whose name ends in "Timed" checks a deadline, so ctest runs its tests alone.
 # One that ends in "Descriptors" uses them all up, which misleads UBSan's vptr check.
@@ -13,8 +7,7 @@ function(stile_test name)
   file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
   add_executable(${name}_tests ${sources})
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name}_tests PRIVATE
-    $<TARGET_NAME_IF_EXISTS:stile_test_support> ${STILE_UNDER_TEST} GTest::gmock GTest::gtest_main ${ARGN})
+  target_link_libraries(${name}_tests PRIVATE stile_test_support GTest::gmock GTest::gtest_main ${ARGN})
   set(discovery TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
   gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "-*Timed.*:*Descriptors.*" PROPERTIES TIMEOUT 180)
   gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "*Descriptors.*"

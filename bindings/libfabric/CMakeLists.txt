@@ -1,4 +1,4 @@
-pkg_check_modules(libfabric IMPORTED_TARGET libfabric>=1.17)
+pkg_check_modules(libfabric ${REQUIRED_BY_TESTS} IMPORTED_TARGET libfabric>=1.17)
 if(NOT libfabric_FOUND)
   message(WARNING "Without libfabric 1.17, the provider is not built")
   return()

@@ -5,7 +5,7 @@
 
 absent=(-DCMAKE_DISABLE_FIND_PACKAGE_{GTest,CLI11,Python,Python3,pybind11}"=ON")
 cmake -S "$source" -B alone -G Ninja "${absent[@]}" \
-  -DSTILE_{BUILD_COMMAND,BUILD_BENCH,BINDING_PYTHON,BINDING_LIBFABRIC}=OFF >/dev/null
+  -DSTILE_{BUILD_COMMAND,BUILD_BENCH,BUILD_SIM,BINDING_PYTHON,BINDING_LIBFABRIC}=OFF >/dev/null
 
 mkdir parent
 cat >parent/CMakeLists.txt <<TEXT

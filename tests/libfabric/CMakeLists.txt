@@ -24,20 +24,16 @@ if(STILE_SANITIZE)
   return()
 endif()
 
-find_program(FI_INFO fi_info)
-if(FI_INFO)
-  add_test(NAME libfabric.FiInfoListsTheProvider COMMAND ${FI_INFO} -p stile)
-  set_tests_properties(libfabric.FiInfoListsTheProvider PROPERTIES
-    ENVIRONMENT FI_PROVIDER_PATH=${PROJECT_BINARY_DIR} PASS_REGULAR_EXPRESSION "provider: stile")
-endif()
+find_program(FI_INFO fi_info REQUIRED)
+add_test(NAME libfabric.FiInfoListsTheProvider COMMAND ${FI_INFO} -p stile)
+set_tests_properties(libfabric.FiInfoListsTheProvider PROPERTIES
+  ENVIRONMENT FI_PROVIDER_PATH=${PROJECT_BINARY_DIR} PASS_REGULAR_EXPRESSION "provider: stile")
 
-pkg_check_modules(open_mpi IMPORTED_TARGET ompi-c)
-if(open_mpi_FOUND)
-  add_executable(mpi_windows mpi/windows.c)
-  set_target_properties(mpi_windows PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-  target_link_libraries(mpi_windows PRIVATE PkgConfig::open_mpi)
-  target_sources(libfabric_tests PRIVATE mpi/mpi_test.cpp)
-  target_compile_definitions(libfabric_tests PRIVATE
-    MPI_WINDOWS="$<TARGET_FILE:mpi_windows>" MPI_SOURCES="${CMAKE_CURRENT_SOURCE_DIR}/mpi")
-  add_dependencies(libfabric_tests mpi_windows)
-endif()
+pkg_check_modules(open_mpi REQUIRED IMPORTED_TARGET ompi-c)
+add_executable(mpi_windows mpi/windows.c)
+set_target_properties(mpi_windows PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(mpi_windows PRIVATE PkgConfig::open_mpi)
+target_sources(libfabric_tests PRIVATE mpi/mpi_test.cpp)
+target_compile_definitions(libfabric_tests PRIVATE
+  MPI_WINDOWS="$<TARGET_FILE:mpi_windows>" MPI_SOURCES="${CMAKE_CURRENT_SOURCE_DIR}/mpi")
+add_dependencies(libfabric_tests mpi_windows)

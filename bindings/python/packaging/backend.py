@@ -83,6 +83,7 @@ def _compile(build):
         "Python_EXECUTABLE": sys.executable,
         "STILE_BUILD_BENCH": "OFF",
         "STILE_BUILD_COMMAND": "OFF",
+        "STILE_BUILD_SIM": "OFF",
         "STILE_INSTALL": "OFF",
     }
     for binding in ROOT.glob("bindings/*/CMakeLists.txt"):
