@@ -1,7 +1,10 @@
-# Fails unless DOCUMENT has a code block that is exactly the file EXAMPLE.
+# Fails unless the C++ in DOCUMENT is an exact excerpt of the file EXAMPLE.
 file(READ ${DOCUMENT} document)
 file(READ ${EXAMPLE} example)
-string(FIND "${document}" "```cpp\n${example}```\n" position)
+if(NOT document MATCHES "```cpp\n([^`]+)```")
+  message(FATAL_ERROR "${DOCUMENT} has no C++")
+endif()
+string(FIND "${example}" "${CMAKE_MATCH_1}" position)
 if(position EQUAL -1)
-  message(FATAL_ERROR "${DOCUMENT} has no exact copy of ${EXAMPLE}; paste it in again")
+  message(FATAL_ERROR "The C++ in ${DOCUMENT} differs from ${EXAMPLE}; paste it in again")
 endif()

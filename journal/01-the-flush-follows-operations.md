@@ -1,6 +1,6 @@
 # The flush follows operations, not lanes
 
-**Problem.** The brief asks for a flush of "only the lanes that carried earlier work" that "reconciles
+**Problem.** The requirements ask for a flush of "only the lanes that carried earlier work" that "reconciles
 with the new topology" when a lane is replaced. UCX does that with a mask of lanes and a counter that it
 patches in mid-flush, and most of the failure-path bugs in our survey of it are in that patching.
 

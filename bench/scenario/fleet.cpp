@@ -1,4 +1,4 @@
-// The load for separate machines: every node at the rate of one of Harrowgate's.
+// The load for separate machines: each node at its share of 40,000 handoffs a second among 512.
 #include <algorithm>
 #include <array>
 #include <cmath>

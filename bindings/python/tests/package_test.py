@@ -40,8 +40,8 @@ def test_everything_public_has_a_docstring():
 
 
 def test_the_code_in_the_documents_runs():
-    for document in ("python.md", "mooncake.md"):
-        blocks = re.findall(r"```python\n(.*?)```", (ROOT / "docs" / document).read_text(), re.S)
+    for document in ("README.md", "docs/python.md", "docs/mooncake.md"):
+        blocks = re.findall(r"```python\n(.*?)```", (ROOT / document).read_text(), re.S)
         assert blocks
         run_program("\n".join(blocks))
 
