@@ -184,8 +184,9 @@ void LaneTable::observe_wait(Duration wait) {
 
 std::chrono::milliseconds LaneTable::lull() const {
   const Duration queued = std::max(calm_wait_ - round_trip(), Duration::zero());
-  return std::chrono::floor<std::chrono::milliseconds>(
-      std::min({kQueuesPerLull * queued, kRoundTripsPerLull * round_trip(), kLongestRoundTrip}));
+  const Duration lull =
+      std::min({kQueuesPerLull * queued, kRoundTripsPerLull * round_trip(), kLongestRoundTrip});
+  return lull < kShortestLull ? 0ms : std::chrono::floor<std::chrono::milliseconds>(lull);
 }
 
 void LaneTable::probe_all(Instant now) {

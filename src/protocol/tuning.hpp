@@ -28,9 +28,10 @@ inline constexpr Duration kLongestRoundTrip = 100ms;
 inline constexpr int kLongestStretch = 8;
 /// On a congested path a sound lane has lulls of several times what its queues
 /// usually add to a wait. They are believed up to the second figure, in round trips,
-/// which on a short path is nothing: there a long wait means a busy peer.
+/// and from the third. So a short path has none: there a long wait means a busy peer.
 inline constexpr int kQueuesPerLull = 6;
 inline constexpr int kRoundTripsPerLull = 32;
+inline constexpr Duration kShortestLull = 5ms;
 
 /// A connection that says nothing gets a rival this often. TCP's own back-off
 /// would turn an outage of 1.5 s into a failure.

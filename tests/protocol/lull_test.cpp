@@ -84,7 +84,7 @@ TEST_F(Path, ItIsForgottenWhenTheQueuesHaveGone) {
 }
 
 TEST_F(Path, IfItIsShortThenLongWaitsArePutDownToABusyPeer) {
-  connect_after(0ms);
+  connect_after(100us);
   hand_off_blocks(7ms);
   EXPECT_EQ(send_block(), 0ms);
 }
