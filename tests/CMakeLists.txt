@@ -6,7 +6,6 @@
 function(stile_test name)
   file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
   add_executable(${name}_tests ${sources})
-  target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_tests PRIVATE stile_test_support GTest::gmock GTest::gtest_main ${ARGN})
   set(discovery TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
   gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "-*Timed.*:*Descriptors.*" PROPERTIES TIMEOUT 180)

@@ -12,12 +12,11 @@
 
 #include "bench/pair/workload.hpp"
 #include "bench/relay/relay.hpp"
-#include "bench/relay/socket.hpp"
+#include "bench/socket.hpp"
 
 namespace stile::bench::pair {
 
 using Clock = std::chrono::steady_clock;
-using relay::Socket;
 
 /// About the longest that a driver waits before it returns with nothing.
 inline constexpr std::chrono::milliseconds kPatience{20};

@@ -72,8 +72,7 @@ Seconds cpu_time(pid_t process) {
 
 class ClosedLoop {
  public:
-  ClosedLoop(const Workload& workload, const Ring& ring, Sender& sender,
-             const relay::Child& receiver)
+  ClosedLoop(const Workload& workload, const Ring& ring, Sender& sender, const Child& receiver)
       : workload_(workload),
         ring_(ring),
         sender_(sender),
@@ -101,7 +100,7 @@ class ClosedLoop {
   const Workload& workload_;
   const Ring& ring_;
   Sender& sender_;
-  const relay::Child& receiver_;
+  const Child& receiver_;
 
   Progress progress_;
   std::uint64_t issued_ = 0;
@@ -199,7 +198,7 @@ void ClosedLoop::conclude(Outcome& outcome) {
       std::max(progress_.checked, issued_) - std::min(progress_.checked, issued_);
 }
 
-Outcome send_and_time(const Side& side, const Driver& driver, const relay::Child& receiver) {
+Outcome send_and_time(const Side& side, const Driver& driver, const Child& receiver) {
   const Workload& workload = side.workload;
   // Stamps leave most of a block alone, and that part should not be zeros.
   Pattern{Check::full}.fill(side.ring.memory(), ~workload.seed);
@@ -225,8 +224,8 @@ Outcome send_and_time(const Side& side, const Driver& driver, const relay::Child
 Outcome run(const Workload& workload, const Driver& driver) {
   std::optional<relay::Relay> relay;
   if (workload.round_trip.count() > 0) relay.emplace(workload.round_trip);
-  relay::Child receiver("receiver",
-                        [&](const Socket& sender) { receive_and_check(workload, driver, sender); });
+  Child receiver("receiver",
+                 [&](const Socket& sender) { receive_and_check(workload, driver, sender); });
 
   const Ring ring(workload);
   const Side side{workload, ring, receiver.socket(), relay ? &*relay : nullptr};

@@ -11,7 +11,7 @@ namespace stile::bench::pair {
 
 /// The receiver's half of a connection. Lane i listens where Stile's does, on 127.0.0.(i + 1).
 [[nodiscard]] inline Socket answer(const Side& side, unsigned lane) {
-  const Socket listener = Socket::listen(relay::loopback(lane + 1));
+  const Socket listener = Socket::listen(loopback(lane + 1));
   side.other.send_value(listener.local_address());
   Socket socket = listener.accept();
   if (side.workload.busy_poll) socket.spin();

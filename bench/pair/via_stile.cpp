@@ -5,6 +5,7 @@
 #include <thread>
 #include <vector>
 
+#include "bench/or_throw.hpp"
 #include "bench/pair/driver.hpp"
 #include "stile/stile.hpp"
 
@@ -17,12 +18,6 @@ constexpr std::chrono::milliseconds kBusyPoll{10};
 constexpr std::chrono::microseconds kLookInterval{2};
 constexpr std::size_t kSmallBatch = 32;
 constexpr Tag kFlushTag{UINT64_MAX};
-
-template <typename T>
-T must(Result<T> result) {
-  if (!result) throw std::runtime_error(std::string(result.error().message()));
-  return std::move(*result);
-}
 
 // The queue drains by itself, so a full one only needs time.
 template <typename Call>
@@ -52,8 +47,8 @@ class StileSender final : public Sender {
   explicit StileSender(const Side& side)
       : workload_(side.workload),
         ring_(side.ring),
-        node_(must(Node::start(config_for(workload_)))),
-        peer_(node_.connect(must(Address::parse(side.other.receive_string())))),
+        node_(or_throw(Node::start(config_for(workload_)))),
+        peer_(node_.connect(or_throw(Address::parse(side.other.receive_string())))),
         region_(side.other.receive_value<RegionHandle>()),
         completions_(workload_.depth) {
     if (side.relay != nullptr) side.relay->serve(peer_.peer());
@@ -152,9 +147,9 @@ class StileReceiver final : public Receiver {
   explicit StileReceiver(const Side& side)
       : workload_(side.workload),
         counter_(side.ring.counter()),
-        node_(must(Node::start(config_for(workload_)))),
-        region_(must(node_.register_region(side.ring.memory(), Rights::all,
-                                           workload_.busy_poll ? nullptr : &doorbell_))) {
+        node_(or_throw(Node::start(config_for(workload_)))),
+        region_(or_throw(node_.register_region(side.ring.memory(), Rights::all,
+                                               workload_.busy_poll ? nullptr : &doorbell_))) {
     side.other.send_string(node_.address().to_string());
     side.other.send_value(region_.handle());
   }

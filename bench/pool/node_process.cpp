@@ -3,12 +3,12 @@
 #include <malloc.h>
 
 #include <algorithm>
-#include <ctime>
 #include <deque>
 #include <thread>
 
 #include "bench/pool/receiver.hpp"
 #include "bench/pool/sender.hpp"
+#include "bench/resources.hpp"
 
 namespace stile::bench::pool {
 namespace {
@@ -16,12 +16,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Time kLongestSleep = std::chrono::milliseconds(200);
-
-Time own_thread_cpu() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Time(time.tv_nsec);
-}
 
 std::int64_t heap_in_use_bytes() {
   const auto heap = mallinfo2();
@@ -44,7 +38,7 @@ class Process {
   void work(Clock::time_point start) {
     entry_.heap_growth_bytes = -heap_in_use_bytes();
     std::this_thread::sleep_until(start);
-    const Time cpu_before = own_thread_cpu();
+    const Time cpu_before = thread_cpu();
     std::vector<Event> events;
     while (!entry_.must_stop) {
       const Time now = Clock::now() - start;
@@ -54,7 +48,7 @@ class Process {
       const Time next = std::min(next_fault, sender_.step(*carrier_, now));
       carrier_->poll(events, std::clamp(next - (Clock::now() - start), Time{}, kLongestSleep));
     }
-    entry_.own_thread_cpu = own_thread_cpu() - cpu_before;
+    entry_.own_thread_cpu = thread_cpu() - cpu_before;
   }
 
   void audit() {
@@ -106,7 +100,7 @@ class Process {
 }  // namespace
 
 void run_node(const Job& job, const replay::Placement& placement, NodeId node, Ledger& ledger,
-              const relay::Socket& parent) {
+              const Socket& parent) {
   const auto report_and_wait = [&] {
     parent.send_value(std::byte{});
     (void)parent.receive_value<std::byte>();

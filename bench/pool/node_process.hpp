@@ -2,8 +2,8 @@
 #pragma once
 
 #include "bench/pool/ledger.hpp"
-#include "bench/relay/socket.hpp"
 #include "bench/replay/placement.hpp"
+#include "bench/socket.hpp"
 
 namespace stile::bench::pool {
 
@@ -11,6 +11,6 @@ namespace stile::bench::pool {
 /// until its entry says to stop. Then it sends a byte and waits for one, twice:
 /// when it has stopped, and when its entry is complete.
 void run_node(const Job& job, const replay::Placement& placement, NodeId node, Ledger& ledger,
-              const relay::Socket& parent);
+              const Socket& parent);
 
 }  // namespace stile::bench::pool

@@ -1,19 +1,18 @@
 #include "bench/pool/run.hpp"
 
 #include <fmt/core.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <ctime>
 #include <deque>
 #include <fstream>
 #include <thread>
 
+#include "bench/child.hpp"
 #include "bench/pool/carrier.hpp"
 #include "bench/pool/judge.hpp"
 #include "bench/pool/node_process.hpp"
-#include "bench/relay/child.hpp"
+#include "bench/resources.hpp"
 
 namespace stile::bench::pool {
 namespace {
@@ -39,15 +38,8 @@ double tcp_memory_mib() {
   return figure_in("/proc/net/sockstat", "mem") * getpagesize() / (1 << 20);
 }
 
-double status_kib(const relay::Child& child, std::string_view label) {
+double status_kib(const Child& child, std::string_view label) {
   return figure_in(fmt::format("/proc/{}/status", child.pid()), label);
-}
-
-Time cpu_of(const relay::Child& child) {
-  clockid_t clock{};
-  timespec time{};
-  if (clock_getcpuclockid(child.pid(), &clock) == 0) clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Time(time.tv_nsec);
 }
 
 class Cluster {
@@ -56,12 +48,9 @@ class Cluster {
       : job_(job),
         ledger_(ledger),
         placement_{.addresses = replay::loopback_addresses(job.nodes), .settings = job.settings} {
-    rlimit descriptors{};
-    getrlimit(RLIMIT_NOFILE, &descriptors);
-    descriptors.rlim_cur = descriptors.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &descriptors);
+    allow_all_descriptors();
     for (NodeId node = 0; node < job.nodes; ++node) {
-      children_.emplace_back(fmt::format("node {}", node), [&](const relay::Socket& parent) {
+      children_.emplace_back(fmt::format("node {}", node), [&](const Socket& parent) {
         run_node(job, placement_, node, ledger, parent);
       });
     }
@@ -69,9 +58,9 @@ class Cluster {
 
   Outcome run() {
     introduce();
-    for (const relay::Child& child : children_) {
+    for (const Child& child : children_) {
       outcome_.usage.push_back(
-          {.cpu = -cpu_of(child), .memory_growth_kib = -status_kib(child, "RssAnon:")});
+          {.cpu = -process_cpu(child.pid()), .memory_growth_kib = -status_kib(child, "RssAnon:")});
     }
     const Clock::time_point start = Clock::now() + 50ms + job_.nodes * 200us;
     tell_all(start);
@@ -79,7 +68,7 @@ class Cluster {
     for (NodeEntry& entry : ledger_.nodes) entry.must_stop = true;
     hear_from_all();
     for (NodeId node = 0; node < job_.nodes; ++node) {
-      outcome_.usage[node].cpu += cpu_of(children_[node]);
+      outcome_.usage[node].cpu += process_cpu(children_[node].pid());
     }
     if (job_.rest > Time::zero()) watch_rest();
     measure_memory();
@@ -87,7 +76,7 @@ class Cluster {
     tell_all(std::byte{});
     hear_from_all();
     tell_all(std::byte{});
-    for (relay::Child& child : children_) {
+    for (Child& child : children_) {
       if (!child.join()) throw std::runtime_error("a node ended badly");
     }
     return outcome_;
@@ -95,17 +84,16 @@ class Cluster {
 
  private:
   void tell_all(const auto& value) const {
-    for (const relay::Child& child : children_) child.socket().send_value(value);
+    for (const Child& child : children_) child.socket().send_value(value);
   }
   void hear_from_all() const {
-    for (const relay::Child& child : children_) (void)child.socket().receive_value<std::byte>();
+    for (const Child& child : children_) (void)child.socket().receive_value<std::byte>();
   }
 
   void introduce() const {
     std::vector<Keys> keys;
-    for (const relay::Child& child : children_)
-      keys.push_back(child.socket().receive_value<Keys>());
-    for (const relay::Child& child : children_) child.socket().send(std::as_bytes(std::span(keys)));
+    for (const Child& child : children_) keys.push_back(child.socket().receive_value<Keys>());
+    for (const Child& child : children_) child.socket().send(std::as_bytes(std::span(keys)));
   }
 
   void await_traffic(Clock::time_point start) {
@@ -130,9 +118,9 @@ class Cluster {
     std::this_thread::sleep_for(kTimeToSettle);
     const Clock::time_point from = Clock::now();
     Time cpu{};
-    for (const relay::Child& child : children_) cpu -= cpu_of(child);
+    for (const Child& child : children_) cpu -= process_cpu(child.pid());
     std::this_thread::sleep_for(job_.rest);
-    for (const relay::Child& child : children_) cpu += cpu_of(child);
+    for (const Child& child : children_) cpu += process_cpu(child.pid());
     outcome_.resting_cores = std::chrono::duration<double>(cpu) / (Clock::now() - from);
   }
 
@@ -151,7 +139,7 @@ class Cluster {
   const Job& job_;
   Ledger& ledger_;
   const replay::Placement placement_;
-  std::deque<relay::Child> children_;
+  std::deque<Child> children_;
   Outcome outcome_;
 };
 

@@ -12,12 +12,10 @@
 #include <system_error>
 
 #include "bench/pool/carrier.hpp"
-#include "bench/relay/socket.hpp"
+#include "bench/socket.hpp"
 
 namespace stile::bench::pool {
 namespace {
-
-using relay::Socket;
 
 /// A block follows a header that says `landed`, whose value is the slot.
 struct Header {

@@ -4,6 +4,7 @@
 #include <set>
 #include <stdexcept>
 
+#include "bench/or_throw.hpp"
 #include "bench/pool/carrier.hpp"
 #include "stile/node.hpp"
 
@@ -15,12 +16,6 @@ namespace {
 //   landed   its counter
 //   grants   a ring of kMaxWindow words, each a grant's number from 1 above its slot
 constexpr unsigned kSlotBits = 32;
-
-template <typename T>
-T or_throw(Result<T> result) {
-  if (!result) throw std::runtime_error(std::string(result.error().message()));
-  return std::move(*result);
-}
 
 class StileCarrier final : public Carrier {
  public:

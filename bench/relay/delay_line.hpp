@@ -11,7 +11,7 @@
 #include <thread>
 #include <vector>
 
-#include "bench/relay/socket.hpp"
+#include "bench/socket.hpp"
 
 namespace stile::bench::relay {
 

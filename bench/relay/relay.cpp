@@ -2,13 +2,13 @@
 
 #include <fmt/core.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 
 #include <memory>
 #include <stdexcept>
 #include <thread>
 
 #include "bench/relay/delay_line.hpp"
+#include "bench/resources.hpp"
 
 namespace stile::bench::relay {
 namespace {
@@ -38,10 +38,7 @@ void accept_for_ever(const Socket& listener, std::chrono::nanoseconds round_trip
 // Answers each address that the parent sends with an error, or an empty string.
 void run(const Socket& parent, std::chrono::nanoseconds round_trip) {
   prctl(PR_SET_TIMERSLACK, 1);  // By default every sleep may be 50 µs too long.
-  rlimit descriptors{};
-  getrlimit(RLIMIT_NOFILE, &descriptors);
-  descriptors.rlim_cur = descriptors.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &descriptors);
+  allow_all_descriptors();
 
   for (;;) {
     const auto front = parent.receive_value<SocketAddress>();

@@ -10,7 +10,7 @@
 
 #include <chrono>
 
-#include "bench/relay/child.hpp"
+#include "bench/child.hpp"
 #include "stile/address.hpp"
 #include "stile/config.hpp"
 

@@ -8,6 +8,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "bench/or_throw.hpp"
 #include "bench/replay/files.hpp"
 #include "bench/replay/output.hpp"
 #include "bench/replay/plain_sockets.hpp"

@@ -3,17 +3,10 @@
 #include <sys/mman.h>
 
 #include <cerrno>
-#include <ctime>
 #include <system_error>
 #include <type_traits>
 
 namespace stile::bench::replay {
-
-Time process_cpu() {
-  timespec time{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Time(time.tv_nsec);
-}
 
 Wrong& Wrong::operator+=(const Wrong& other) {
   blocks += other.blocks;

@@ -65,9 +65,6 @@ struct ProcessEntry {
   Histogram call_ns;
 };
 
-/// What this process has used so far, user and kernel.
-[[nodiscard]] Time process_cpu();
-
 enum class Phase : std::uint8_t { preparing, running, settling, auditing, over };
 
 struct Signals {

@@ -5,6 +5,8 @@
 #include <sstream>
 #include <thread>
 
+#include "bench/or_throw.hpp"
+
 namespace stile::bench::replay {
 namespace {
 

@@ -7,9 +7,11 @@
 #include <thread>
 #include <vector>
 
+#include "bench/or_throw.hpp"
 #include "bench/replay/receiver.hpp"
 #include "bench/replay/sender.hpp"
 #include "bench/replay/start_line.hpp"
+#include "bench/resources.hpp"
 
 namespace stile::bench::replay {
 namespace {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "bench/or_throw.hpp"
+
 namespace stile::bench::replay {
 namespace {
 

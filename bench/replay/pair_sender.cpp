@@ -5,6 +5,8 @@
 #include <thread>
 #include <utility>
 
+#include "bench/or_throw.hpp"
+
 namespace stile::bench::replay {
 namespace {
 

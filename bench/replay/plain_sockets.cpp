@@ -11,13 +11,13 @@
 #include <vector>
 
 #include "bench/buffer.hpp"
-#include "bench/relay/socket.hpp"
+#include "bench/resources.hpp"
+#include "bench/socket.hpp"
 
 namespace stile::bench::replay {
 namespace {
 
 using namespace std::chrono_literals;
-using relay::Socket;
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::minutes kSetUpPatience{5};

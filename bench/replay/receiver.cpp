@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "bench/or_throw.hpp"
+
 namespace stile::bench::replay {
 
 Receiver::Receiver(const Station& station)

@@ -11,6 +11,7 @@
 #include <sstream>
 #include <thread>
 
+#include "bench/or_throw.hpp"
 #include "bench/replay/station.hpp"
 
 namespace stile::bench::replay {

@@ -7,6 +7,8 @@
 #include <array>
 #include <vector>
 
+#include "bench/or_throw.hpp"
+
 namespace stile::bench::replay {
 namespace {
 

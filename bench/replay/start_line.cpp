@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "bench/or_throw.hpp"
 #include "bench/replay/mailbox.hpp"
 
 namespace stile::bench::replay {

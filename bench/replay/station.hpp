@@ -2,9 +2,6 @@
 #pragma once
 
 #include <chrono>
-#include <stdexcept>
-#include <string>
-#include <utility>
 
 #include "bench/replay/ledger.hpp"
 #include "bench/replay/placement.hpp"
@@ -42,12 +39,5 @@ struct Attention {
   Time watch_from = Time::min();  ///< From then on, whenever the thread wakes.
   Time alarm = kNever;            ///< And then in any case. Never before `watch_from`.
 };
-
-/// For calls that have no reason to fail, so that the run is void if one does.
-template <typename T>
-T or_throw(Result<T> result) {
-  if (!result) throw std::runtime_error(std::string(result.error().message()));
-  if constexpr (!std::is_void_v<T>) return *std::move(result);
-}
 
 }  // namespace stile::bench::replay

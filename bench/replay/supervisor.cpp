@@ -18,6 +18,7 @@
 
 #include "bench/relay/relay.hpp"
 #include "bench/replay/node_process.hpp"
+#include "bench/resources.hpp"
 
 namespace stile::bench::replay {
 namespace {
@@ -275,13 +276,6 @@ class Supervisor {
 };
 
 }  // namespace
-
-void allow_all_descriptors() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 void supervise(const Plan& plan, const Placement& placement, Ledger& ledger,
                const OnProgress& on_progress) {

@@ -10,9 +10,6 @@
 
 namespace stile::bench::replay {
 
-/// A node has some sixteen sockets for each peer that it both sends to and receives from.
-void allow_all_descriptors();
-
 /// Called about once a second while the clock runs.
 using OnProgress = std::function<void(Time now)>;
 

@@ -4,11 +4,9 @@
 #include <tuple>
 #include <utility>
 
-#include "bench/replay/station.hpp"
+#include "bench/or_throw.hpp"
 
 namespace stile::bench::star {
-
-using replay::or_throw;
 
 Inbox::Inbox(Member& member, const Shape& shape, std::size_t rings)
     : node_(member.node()),

@@ -7,7 +7,7 @@
 #include <array>
 #include <thread>
 
-#include "bench/replay/station.hpp"
+#include "bench/or_throw.hpp"
 #include "bench/star/inbox.hpp"
 #include "bench/star/outbox.hpp"
 #include "bench/star/scenarios.hpp"
@@ -17,7 +17,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using replay::kLanes;
-using replay::or_throw;
 
 /// Two puts and a fetch-add.
 constexpr std::uint64_t kOperationsPerHandoff = 3;

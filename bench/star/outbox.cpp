@@ -4,13 +4,12 @@
 #include <array>
 #include <thread>
 
-#include "bench/replay/station.hpp"
+#include "bench/or_throw.hpp"
 
 namespace stile::bench::star {
 namespace {
 
 using namespace std::chrono_literals;
-using replay::or_throw;
 
 constexpr unsigned kPurposeBits = 2;
 constexpr Duration kPatience = 10s;

@@ -2,7 +2,7 @@
 #include <array>
 #include <random>
 
-#include "bench/replay/station.hpp"
+#include "bench/or_throw.hpp"
 #include "bench/star/inbox.hpp"
 #include "bench/star/outbox.hpp"
 #include "bench/star/scenarios.hpp"
@@ -100,7 +100,7 @@ class Hub {
  private:
   void strike(FaultAction action, unsigned lane, Tally& tally) {
     for (NodeId peer = 1; peer <= peers_; ++peer) {
-      replay::or_throw(member_.node().inject(
+      or_throw(member_.node().inject(
           {.action = action, .peer = member_.address_of(peer), .lane = lane, .duration = kStall}));
     }
     ++tally.totals.faults;

@@ -4,12 +4,11 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
-#include <ctime>
 #include <deque>
 
-#include "bench/relay/child.hpp"
-#include "bench/replay/station.hpp"
-#include "bench/replay/supervisor.hpp"
+#include "bench/child.hpp"
+#include "bench/or_throw.hpp"
+#include "bench/resources.hpp"
 
 namespace stile::bench::star {
 namespace {
@@ -19,19 +18,13 @@ struct Arrival {
   std::uint64_t tallies = 0;  ///< That follow. Only a process that is leaving has any.
 };
 
-Duration process_cpu() {
-  timespec time{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
-
 }  // namespace
 
-Member::Member(const replay::Placement& placement, NodeId id, const relay::Socket& parent)
+Member::Member(const replay::Placement& placement, NodeId id, const Socket& parent)
     : placement_(placement),
       id_(id),
       parent_(parent),
-      node_(replay::or_throw(Node::start(placement.config_of(id)))) {
+      node_(or_throw(Node::start(placement.config_of(id)))) {
   // By default a timer may fire 50 us late, which would count against every train.
   prctl(PR_SET_TIMERSLACK, 1UL);
 }
@@ -70,12 +63,12 @@ void Member::leave() {
 
 Tallies run_star(NodeId nodes, const Config& settings, const std::function<void(Member&)>& part,
                  const std::function<void(NodeId)>& before_node_starts) {
-  replay::allow_all_descriptors();
+  allow_all_descriptors();
   const replay::Placement placement{.addresses = replay::loopback_addresses(nodes),
                                     .settings = settings};
-  std::deque<relay::Child> children;
+  std::deque<Child> children;
   for (NodeId id = 0; id < nodes; ++id) {
-    children.emplace_back(fmt::format("node {}", id), [&](const relay::Socket& parent) {
+    children.emplace_back(fmt::format("node {}", id), [&](const Socket& parent) {
       if (before_node_starts) before_node_starts(id);
       Member member(placement, id, parent);
       part(member);
@@ -86,7 +79,7 @@ Tallies run_star(NodeId nodes, const Config& settings, const std::function<void(
   Tallies tallies;
   for (;;) {
     double sum = 0;
-    for (const relay::Child& child : children) {
+    for (const Child& child : children) {
       const auto arrival = child.socket().receive_value<Arrival>();
       sum += arrival.share;
       for (std::uint64_t count = 0; count < arrival.tallies; ++count) {
@@ -97,7 +90,7 @@ Tallies run_star(NodeId nodes, const Config& settings, const std::function<void(
     // The hub comes last, so that waking the others is not part of its round.
     for (NodeId id = nodes; id-- > 0;) children[id].socket().send_value(sum);
   }
-  for (relay::Child& child : children) {
+  for (Child& child : children) {
     if (!child.join()) throw std::runtime_error("a node did not end cleanly");
   }
   return tallies;

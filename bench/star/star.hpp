@@ -20,7 +20,7 @@ inline constexpr NodeId kHub = 0;
 /// One process's view of the star.
 class Member {
  public:
-  Member(const replay::Placement& placement, NodeId id, const relay::Socket& parent);
+  Member(const replay::Placement& placement, NodeId id, const Socket& parent);
 
   [[nodiscard]] NodeId id() const { return id_; }
   [[nodiscard]] Node& node() { return node_; }
@@ -39,7 +39,7 @@ class Member {
  private:
   const replay::Placement& placement_;
   const NodeId id_;
-  const relay::Socket& parent_;
+  const Socket& parent_;
   Node node_;
   Tallies tallies_;
 };

@@ -60,7 +60,7 @@ replay::Report Tally::report() const {
           .counters = totals.counters};
 }
 
-void Tally::send(const relay::Socket& socket) const {
+void Tally::send(const Socket& socket) const {
   socket.send_value(totals);
   socket.send_string(nlohmann::json(notes).dump());
   for (const auto histogram : kHistograms) {
@@ -68,7 +68,7 @@ void Tally::send(const relay::Socket& socket) const {
   }
 }
 
-void Tally::receive_and_add(const relay::Socket& socket) {
+void Tally::receive_and_add(const Socket& socket) {
   const auto receive = [&] { return nlohmann::json::parse(socket.receive_string()); };
   add(totals, socket.receive_value<Totals>());
   add(*this, receive().get<decltype(notes)>());

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "bench/quantiles.hpp"
-#include "bench/relay/socket.hpp"
 #include "bench/replay/report.hpp"
+#include "bench/socket.hpp"
 
 namespace stile::bench::star {
 
@@ -51,8 +51,8 @@ struct Tally {
   Tally& operator+=(const Tally& other);
   [[nodiscard]] replay::Report report() const;
 
-  void send(const relay::Socket& socket) const;
-  void receive_and_add(const relay::Socket& socket);
+  void send(const Socket& socket) const;
+  void receive_and_add(const Socket& socket);
 };
 
 /// By variant.

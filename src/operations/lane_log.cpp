@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "operations/lane_lines.hpp"
-#include "operations/signals_blocked.hpp"
 #include "stile/node.hpp"
+#include "values/signals_blocked.hpp"
 
 namespace stile {
 namespace operations {
@@ -83,7 +83,7 @@ Result<LaneLog> LaneLog::start(Node& node, LaneLogOptions options) {
   }
   LaneWatch watch = node.watch_lanes(/*routine=*/options.level == LogLevel::debug);
   try {
-    const operations::SignalsBlocked blocked;
+    const values::SignalsBlocked blocked;
     return LaneLog(std::make_unique<operations::LogWriter>(std::move(watch), std::move(options)));
   } catch (const std::system_error& error) {
     return fail(Errc::system, fmt::format("cannot start the log's thread: {}", error.what()));

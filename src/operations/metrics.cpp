@@ -8,8 +8,8 @@
 
 #include "lanes/socket.hpp"
 #include "operations/metric_families.hpp"
-#include "operations/signals_blocked.hpp"
 #include "stile/node.hpp"
+#include "values/signals_blocked.hpp"
 
 namespace stile {
 namespace operations {
@@ -74,7 +74,7 @@ Result<MetricsServer> MetricsServer::start(const Node& node, std::string_view li
       SocketAddress::resolve(fmt::format("{}{}", port_alone ? "127.0.0.1:" : "", listen));
   if (!address) return tl::unexpected(address.error());
   try {
-    const operations::SignalsBlocked blocked;
+    const values::SignalsBlocked blocked;
     return MetricsServer(std::make_unique<operations::Exporter>(node, *address));
   } catch (const std::runtime_error&) {
     // The library does not say why.

@@ -2,7 +2,7 @@
 
 #include <pthread.h>
 
-#include <csignal>
+#include "values/signals_blocked.hpp"
 
 namespace stile {
 namespace registry {
@@ -15,7 +15,10 @@ Errc code_of(const Status& status) {
 }  // namespace
 
 Keeper::Keeper(Tenure tenure, NameClaim::OnChange on_change)
-    : tenure_(std::move(tenure)), on_change_(std::move(on_change)), thread_([this] { run(); }) {}
+    : tenure_(std::move(tenure)), on_change_(std::move(on_change)) {
+  const values::SignalsBlocked blocked;
+  thread_ = std::thread([this] { run(); });
+}
 
 Keeper::~Keeper() {
   stop();
@@ -38,9 +41,6 @@ void Keeper::stop() {
 }
 
 void Keeper::run() {
-  sigset_t all;  // Signals are for the application's threads.
-  ::sigfillset(&all);
-  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
   ::pthread_setname_np(::pthread_self(), "stile-registry");
 
   for (;;) {

@@ -14,9 +14,8 @@ set_target_properties(fabric_target PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_
 target_link_libraries(fabric_target PRIVATE fabric_test_support)
 
 stile_test(libfabric fabric_test_support nlohmann_json::nlohmann_json)
-target_sources(libfabric_tests PRIVATE support/target.cpp ../tools/program.cpp)
-target_compile_definitions(libfabric_tests PRIVATE
-  FABRIC_TARGET="$<TARGET_FILE:fabric_target>" STILE_COMMAND="$<TARGET_FILE:stile_command>")
+target_sources(libfabric_tests PRIVATE support/target.cpp)
+target_compile_definitions(libfabric_tests PRIVATE FABRIC_TARGET="$<TARGET_FILE:fabric_target>")
 add_dependencies(libfabric_tests fabric_target)
 
 # Open MPI, Python and fi_info are not instrumented, so they cannot load a provider that is.

@@ -4,12 +4,12 @@
 #include <gmock/gmock.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <future>
 #include <mutex>
 #include <regex>
 
+#include "support/descriptors.hpp"
 #include "support/pair.hpp"
 #include "support/result_matchers.hpp"
 
@@ -203,11 +203,7 @@ TEST_F(BothEnds, ATargetSeesALaneGoDownWhenItsPeerGoesOnWithoutIt) {
 
 TEST_F(BothEnds, APortThatFailsToward511PeersTakesSixLines) {
   constexpr std::uint64_t kPeers = 511;
-  // Both ends of a connection are ours, and descriptors may be few.
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
+  allow_all_descriptors();
   target = must(Node::start({}));
   origin = must(Node::start({}));
 

@@ -10,7 +10,7 @@
 #include "registry/etcd_server.hpp"
 #include "stile/shared_region.hpp"
 #include "support/pair.hpp"
-#include "tools/running_agent.hpp"
+#include "support/running_agent.hpp"
 
 namespace stile::test {
 namespace {
@@ -98,7 +98,7 @@ TEST_F(RegisteredAgent, ReplacedWhilePausedItSaysSoAndWaitsForItsTurn) {
   NameClaim claim = must(registry_.claim(node_, "decode"));
   paused.program.signal(SIGCONT);
   await("the agent to log its loss",
-        [&] { return paused.program.errors().find("out of touch") != std::string::npos; });
+        [&] { return paused.program.err().find("out of touch") != std::string::npos; });
   EXPECT_EQ(must(registry_.find("decode")), node_.address());
   claim.release();
   EXPECT_EQ(must(registry_.wait_for("decode", kPatience)), paused.address);

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "stile/registry.hpp"
+#include "support/program.hpp"
 #include "support/scratch_directory.hpp"
-#include "tools/program.hpp"
 
 namespace stile::test {
 

@@ -1,112 +1,14 @@
-// stile-bench itself, with real processes and sockets.
-#include <fmt/core.h>
-#include <gmock/gmock.h>
-#include <sys/wait.h>
-
-#include <cstdio>
+// `stile-bench replay` and `merge`.
 #include <future>
-#include <nlohmann/json.hpp>
 
 #include "bench/replay/placement.hpp"
-#include "bench/replay/workload.hpp"
-#include "support/scratch_directory.hpp"
+#include "replay/replay_fixture.hpp"
 
 namespace stile::bench::replay {
 namespace {
 
-using namespace std::chrono_literals;
-using nlohmann::json;
 using testing::ContainsRegex;
 using testing::HasSubstr;
-
-struct Finished {
-  int exit_status = 0;
-  std::string output;
-};
-
-class Replay : public testing::Test {
- protected:
-  // A train every 50 ms. Slots are reused within a train, and pieces are ragged.
-  void add_trains(NodeId src, NodeId dst, Time from, Time until) {
-    for (Time due = from; due < until; due += 50ms) {
-      trains.push_back({due, src, dst, kTrainBlocks, 300'001, 16'384});
-    }
-  }
-
-  void write_workload(std::string_view faults) {
-    std::ranges::stable_sort(trains, {}, &Train::due);
-    std::ofstream trace(directory / "trace.csv");
-    write_trace(trace, trains);
-    directory.write("faults.csv",
-                    fmt::format("at_us,action,node,peer,lane,duration_us\n{}", faults));
-  }
-
-  [[nodiscard]] Finished bench(std::string_view arguments, std::string_view variables = "") const {
-    const std::string command = fmt::format("cd {} && {} '{}' {} 2>&1", directory.path().string(),
-                                            variables, STILE_BENCH, arguments);
-    FILE* const pipe = popen(command.c_str(), "r");
-    Finished finished;
-    for (int c = 0; (c = std::fgetc(pipe)) != EOF;) finished.output += static_cast<char>(c);
-    const int status = pclose(pipe);
-    finished.exit_status = WIFEXITED(status) ? WEXITSTATUS(status) : -1;
-    return finished;
-  }
-
-  [[nodiscard]] json read_json(std::string_view name) const {
-    return json::parse(directory.read(name));
-  }
-
-  // Expects a run in which nothing is wrong and every fault is applied.
-  json replay(std::string_view faults, std::string_view flags = "") {
-    write_workload(faults);
-    const Finished finished = bench(fmt::format("{} {}", kReplay, flags));
-    EXPECT_EQ(finished.exit_status, 0) << finished.output;
-    json result = read_json("out.json");
-    EXPECT_EQ(result["wrong"],
-              json({{"blocks", 0}, {"late_writes", 0}, {"counters", 0}, {"fetches", 0}}));
-    EXPECT_EQ(result["faults_applied"], std::ranges::count(faults, '\n'));
-    EXPECT_EQ(result["handoffs"]["due"], handoffs_due());
-    return result;
-  }
-
-  void expect_all_done(const json& result) const {
-    EXPECT_EQ(result["handoffs"]["done"], handoffs_due());
-    EXPECT_EQ(result["peer_failures"], 0);
-    EXPECT_TRUE(result["train_us"]["all"]["max"].is_number());
-  }
-
-  // Of the trains from `src` to `dst` that were due in [from, until).
-  [[nodiscard]] std::vector<std::string> statuses(NodeId src, NodeId dst, Time from = 0s,
-                                                  Time until = kNever) const {
-    std::istringstream lines(directory.read("trains.csv"));
-    std::vector<std::string> found;
-    std::string line;
-    std::getline(lines, line);
-    for (const Train& train : trains) {
-      std::getline(lines, line);
-      if (train.src != src || train.dst != dst || train.due < from || train.due >= until) continue;
-      found.push_back(line.substr(line.rfind(',') + 1));
-    }
-    return found;
-  }
-
-  static auto are_all(const std::string& status) {
-    return testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(status));
-  }
-
-  [[nodiscard]] std::uint64_t handoffs_due() const {
-    std::uint64_t blocks = 0;
-    for (const Train& train : trains) blocks += train.blocks;
-    return blocks;
-  }
-
-  static constexpr std::uint64_t kTrainBlocks = 5;
-  static constexpr std::string_view kReplay =
-      "replay trace.csv --faults faults.csv --ring-mib 1 --json out.json --trains trains.csv";
-
-  test::ScratchDirectory directory;
-  std::vector<Train> trains;
-};
 
 TEST_F(Replay, BlocksOfEverySizeArriveAndAreAccountedFor) {
   trains = {{0ms, 0, 1, 3000, 1, 1},        {0ms, 2, 1, 3, (5 << 20) + 3, 1 << 20},
@@ -345,87 +247,6 @@ TEST_F(Replay, ThroughTheRelayACrashedNodeComesBack) {
   EXPECT_THAT(statuses(0, 1, 2500ms), are_all("ok"));
   EXPECT_THAT(statuses(1, 0, 2500ms), are_all("ok"));
   EXPECT_THAT(statuses(2, 0), are_all("ok"));
-}
-
-TEST_F(Replay, TheStallScenarioGetsEveryBlockThroughInEveryVariant) {
-  const Finished finished = bench(
-      "scenario stall --nodes 2 --operations 2000 --block-bytes 131072 --rounds 1 --json s.json");
-  ASSERT_EQ(finished.exit_status, 0) << finished.output;
-  const json result = read_json("s.json");
-  for (const char* variant : {"run", "control", "absent", "blocking", "blocking_control"}) {
-    EXPECT_EQ(result[variant]["handoffs"]["done"], 2 * 34 + 500) << variant;
-    EXPECT_EQ(result[variant]["train_us"]["bystander"]["n"], 500) << variant;
-  }
-  EXPECT_EQ(result["run"]["faults_applied"], 1);
-  EXPECT_EQ(result["control"]["faults_applied"], 0);
-}
-
-TEST_F(Replay, TheKillScenarioKeepsCountersExactThoughThousandsOfOperationsAreStranded) {
-  const Finished finished = bench("scenario kill --nodes 5 --rounds 4 --json s.json");
-  ASSERT_EQ(finished.exit_status, 0) << finished.output;
-  const json result = read_json("s.json");
-  EXPECT_EQ(result["run"]["faults_applied"], 4);
-  EXPECT_EQ(result["port"]["faults_applied"], 2);
-  EXPECT_GT(result["run"]["wire"]["reissued_bytes"], 0);
-  EXPECT_GE(result["targets"]["unacknowledged_operations"]["value"], 3000);
-}
-
-TEST_F(Replay, TheStormScenarioCarriesBulkAndSmallHandoffsInBothDirections) {
-  const Finished finished =
-      bench("scenario storm --nodes 5 --rounds 1 --seconds 0.3 --block-bytes 131072 --json s.json");
-  ASSERT_EQ(finished.exit_status, 0) << finished.output;
-  const json result = read_json("s.json");
-  for (const char* variant : {"run", "outward"}) {
-    EXPECT_EQ(result[variant]["peer_fences"]["n"], 5) << variant;
-    EXPECT_EQ(result[variant]["bulk_handoffs"]["n"], 4) << variant;
-    EXPECT_GT(result[variant]["handoffs"]["done"], result[variant]["train_us"]["all"]["n"]);
-  }
-}
-
-TEST_F(Replay, AScenarioRunsWithItsControl) {
-  const Finished finished =
-      bench("scenario trains --nodes 4 --seconds 2 --scale 0.1 --block-bytes 70000 --json s.json");
-  EXPECT_EQ(finished.exit_status, 0) << finished.output;
-  const json result = read_json("s.json");
-  for (const char* variant : {"run", "control", "absent"}) {
-    EXPECT_EQ(result[variant]["handoffs"]["done"], result["run"]["handoffs"]["due"]);
-    EXPECT_EQ(result[variant]["faults_applied"], variant == std::string("control") ? 0 : 2);
-  }
-}
-
-TEST_F(Replay, ASmallMeshHandsOffEveryBlockThroughItsPools) {
-  const Finished finished =
-      bench("scenario mesh --nodes 10 --seconds 1 --scale 0.015 --block-bytes 8192 --json s.json");
-  EXPECT_EQ(finished.exit_status, 0) << finished.output;
-  const json result = read_json("s.json");
-  for (const char* variant : {"run", "control", "few"}) {
-    EXPECT_EQ(result[variant]["handoffs"]["done"], 600);
-    EXPECT_EQ(result[variant]["wire"]["payload_bytes"], 600 * 8192);
-  }
-  EXPECT_GT(result["run"]["faults_applied"], 0);
-  for (const char* variant : {"overloaded", "sockets"}) {
-    const json& handoffs = result[variant]["handoffs"];
-    EXPECT_EQ(handoffs["done"].get<int>() + handoffs["skipped"].get<int>(), 600);
-  }
-}
-
-TEST_F(Replay, ASmallHotReceiverGetsEveryBlockOfEveryBurst) {
-  const Finished finished =
-      bench("scenario hot --nodes 6 --seconds 1 --scale 0.04 --block-bytes 131072 --json s.json");
-  EXPECT_EQ(finished.exit_status, 0) << finished.output;
-  const json result = read_json("s.json");
-  EXPECT_EQ(result["run"]["handoffs"]["done"], 3 * 5 * 8);
-  EXPECT_EQ(result["control"]["handoffs"]["done"], 3 * 5 * 8);
-  EXPECT_EQ(result["overloaded"]["handoffs"]["failed"], 0);
-}
-
-TEST_F(Replay, ASmallIdleClusterStaysConnected) {
-  const Finished finished = bench("scenario idle --nodes 5 --seconds 1 --json s.json");
-  EXPECT_EQ(finished.exit_status, 0) << finished.output;
-  const json result = read_json("s.json");
-  EXPECT_EQ(result["run"]["handoffs"]["done"], 5 * 4);
-  EXPECT_GE(result["run"]["lanes_up"], 5 * 4);
-  EXPECT_EQ(result["control"]["dials"], 0);
 }
 
 }  // namespace

@@ -3,7 +3,6 @@ set_target_properties(block_watcher PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_
 target_link_libraries(block_watcher PRIVATE stile_values)
 
 stile_test(tools nlohmann_json::nlohmann_json)
-add_dependencies(tools_tests stile_command block_watcher)
+add_dependencies(tools_tests block_watcher)
 target_compile_definitions(tools_tests PRIVATE
-  SOURCE_DIR="${PROJECT_SOURCE_DIR}"
-  STILE_COMMAND="$<TARGET_FILE:stile_command>" BLOCK_WATCHER="$<TARGET_FILE:block_watcher>")
+  SOURCE_DIR="${PROJECT_SOURCE_DIR}" BLOCK_WATCHER="$<TARGET_FILE:block_watcher>")

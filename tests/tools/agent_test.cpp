@@ -3,7 +3,7 @@
 #include <csignal>
 
 #include "stile/shared_region.hpp"
-#include "tools/running_agent.hpp"
+#include "support/running_agent.hpp"
 #include "tools/watcher/blocks.hpp"
 
 namespace stile::test {

@@ -7,7 +7,7 @@
 
 #include "control/socket.hpp"
 #include "stile/control.hpp"
-#include "tools/running_agent.hpp"
+#include "support/running_agent.hpp"
 
 namespace stile::test {
 namespace {

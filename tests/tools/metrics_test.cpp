@@ -2,15 +2,15 @@
 #include "stile/metrics.hpp"
 
 #include <fmt/core.h>
-#include <sys/resource.h>
 
 #include <csignal>
 #include <regex>
 #include <set>
 
 #include "lanes/socket.hpp"
+#include "support/descriptors.hpp"
 #include "support/pair.hpp"
-#include "tools/running_agent.hpp"
+#include "support/running_agent.hpp"
 
 namespace stile::test {
 namespace {
@@ -160,10 +160,7 @@ TEST_F(Metrics, AreServedDespiteClientsThatSayNothing) {
 
 TEST(MetricsAtScale, HaveTheSameSeriesWith512PeersAsWithNone) {
   constexpr std::size_t kPeers = 512;
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
+  allow_all_descriptors();
   const ScratchDirectory directory;
   RunningAgent agent(agent_in(directory, {"--metrics", "0"}));
   const std::string url = agent.program.read_line().substr(std::strlen("metrics="));

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "stile/control.hpp"
-#include "tools/running_agent.hpp"
+#include "support/running_agent.hpp"
 
 namespace stile::test {
 namespace {

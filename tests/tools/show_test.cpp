@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "support/checks.hpp"
-#include "tools/running_agent.hpp"
+#include "support/running_agent.hpp"
 
 namespace stile::test {
 namespace {

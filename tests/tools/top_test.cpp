@@ -9,7 +9,7 @@
 
 #include "stile/control.hpp"
 #include "support/checks.hpp"
-#include "tools/running_agent.hpp"
+#include "support/running_agent.hpp"
 
 namespace stile::test {
 namespace {

@@ -8,8 +8,8 @@
 #include "stile/control.hpp"
 #include "stile/doorbell.hpp"
 #include "support/blocks.hpp"
+#include "support/program.hpp"
 #include "support/scratch_directory.hpp"
-#include "tools/program.hpp"
 
 namespace stile::test {
 

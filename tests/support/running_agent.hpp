@@ -5,9 +5,9 @@
 #include <stdexcept>
 
 #include "stile/stile.hpp"
+#include "support/program.hpp"
 #include "support/result_matchers.hpp"
 #include "support/scratch_directory.hpp"
-#include "tools/program.hpp"
 
 namespace stile::test {
 

@@ -6,9 +6,9 @@
 #include <functional>
 #include <string_view>
 
-#include "bench/relay/socket.hpp"
+#include "bench/socket.hpp"
 
-namespace stile::bench::relay {
+namespace stile::bench {
 
 /// The process never outlives this object, nor the thread that made it.
 class Child {
@@ -30,4 +30,4 @@ class Child {
   pid_t pid_ = 0;
 };
 
-}  // namespace stile::bench::relay
+}  // namespace stile::bench

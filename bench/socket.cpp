@@ -1,4 +1,4 @@
-#include "bench/relay/socket.hpp"
+#include "bench/socket.hpp"
 
 #include <fcntl.h>
 #include <netinet/in.h>
@@ -12,7 +12,7 @@
 #include <stdexcept>
 #include <system_error>
 
-namespace stile::bench::relay {
+namespace stile::bench {
 namespace {
 
 constexpr std::size_t kIpv4At = 12;  // Where SocketAddress keeps the four bytes.
@@ -167,4 +167,4 @@ void Socket::reset() const {
   }
 }
 
-}  // namespace stile::bench::relay
+}  // namespace stile::bench

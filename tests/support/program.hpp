@@ -34,8 +34,6 @@ class Program {
   /// The next line of its output; empty if it ended first.
   [[nodiscard]] std::string read_line();
   /// What it has written to standard error so far.
-  [[nodiscard]] std::string errors() const;
-  /// What it has written to standard error so far.
   [[nodiscard]] std::string err() const;
   void signal(int number) const;
   /// SIGSTOP, in force when this returns.

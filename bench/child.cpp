@@ -1,4 +1,4 @@
-#include "bench/relay/child.hpp"
+#include "bench/child.hpp"
 
 #include <fmt/core.h>
 #include <sys/prctl.h>
@@ -8,7 +8,7 @@
 #include <csignal>
 #include <system_error>
 
-namespace stile::bench::relay {
+namespace stile::bench {
 
 Child::Child(std::string_view name, const std::function<void(const Socket&)>& body) {
   auto [ours, theirs] = Socket::pair();
@@ -46,4 +46,4 @@ bool Child::join() {
   return status == 0;
 }
 
-}  // namespace stile::bench::relay
+}  // namespace stile::bench

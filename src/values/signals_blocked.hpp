@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-namespace stile::operations {
+namespace stile::values {
 
 class SignalsBlocked {
  public:
@@ -21,4 +21,4 @@ class SignalsBlocked {
   sigset_t before_{};
 };
 
-}  // namespace stile::operations
+}  // namespace stile::values

@@ -1,4 +1,4 @@
-#include "tools/program.hpp"
+#include "support/program.hpp"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -56,14 +56,8 @@ std::string Program::read_line() {
   return line;
 }
 
-std::string Program::errors() const {
-  // Opened afresh, since our descriptor shares its position with the program's.
-  const std::string path = "/proc/self/fd/" + std::to_string(err_.get());
-  return read_to_end(values::File(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
-}
-
 std::string Program::err() const {
-  // Opened anew, since the program shares our offset.
+  // Opened afresh, since our descriptor shares its position with the program's.
   const std::string path = "/proc/self/fd/" + std::to_string(err_.get());
   return read_to_end(values::File(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
 }

@@ -11,7 +11,7 @@
 
 #include "stile/address.hpp"
 
-namespace stile::bench::relay {
+namespace stile::bench {
 
 /// 127.0.0.`host`, with any port.
 [[nodiscard]] SocketAddress loopback(unsigned host);
@@ -72,4 +72,4 @@ class Socket {
   int descriptor_ = -1;
 };
 
-}  // namespace stile::bench::relay
+}  // namespace stile::bench

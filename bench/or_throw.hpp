@@ -1,0 +1,19 @@
+#pragma once
+
+#include <stdexcept>
+#include <string>
+#include <type_traits>
+#include <utility>
+
+#include "stile/error.hpp"
+
+namespace stile::bench {
+
+/// For calls that have no reason to fail, so that the run is void if one does.
+template <typename T>
+T or_throw(Result<T> result) {
+  if (!result) throw std::runtime_error(std::string(result.error().message()));
+  if constexpr (!std::is_void_v<T>) return *std::move(result);
+}
+
+}  // namespace stile::bench
