@@ -7,7 +7,7 @@
 
 namespace stile::bench {
 
-/// Raises the soft limit on descriptors to the hard one.
+/// A node has some sixteen sockets for each peer that it both sends to and receives from.
 void allow_all_descriptors();
 
 /// Of the calling thread.
