@@ -28,7 +28,7 @@ stile_layer(lanes stile_values PkgConfig::xxhash)
 stile_layer(node stile_protocol stile_lanes Threads::Threads)
 stile_layer(control stile_node nlohmann_json::nlohmann_json)
 stile_layer(registry stile_node nlohmann_json::nlohmann_json PkgConfig::curl)
-stile_layer(operations stile_node spdlog::spdlog PkgConfig::prometheus)
+stile_layer(operations stile_node spdlog::spdlog PkgConfig::prometheus civetweb-cpp)
 
 # What applications in this build link, statically. It shows them the public headers only.
 add_library(stile_library INTERFACE)

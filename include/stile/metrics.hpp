@@ -18,8 +18,6 @@ class Exporter;
 
 /// Serves /metrics over HTTP, from threads of its own, to anyone who can reach it. Each
 /// scrape is one Node::snapshot(); in between it costs the node nothing. No label names a peer.
-///
-/// The HTTP library makes the whole process ignore SIGPIPE.
 class MetricsServer {
  public:
   /// `listen` is "host:port", or a port alone, which is then on loopback; port 0 picks a

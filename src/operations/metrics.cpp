@@ -8,6 +8,7 @@
 
 #include "lanes/socket.hpp"
 #include "operations/metric_families.hpp"
+#include "operations/sigpipe_kept.hpp"
 #include "stile/node.hpp"
 #include "values/signals_blocked.hpp"
 
@@ -16,6 +17,7 @@ namespace operations {
 namespace {
 
 constexpr std::chrono::milliseconds kKnockEvery{5};
+constexpr unsigned kWorkers = 4;
 
 class Collector final : public prometheus::Collectable {
  public:
@@ -31,7 +33,8 @@ class Collector final : public prometheus::Collectable {
 
 /// A client that says nothing holds one of the threads, so it is not given long.
 std::vector<std::string> server_options(const SocketAddress& listen) {
-  return {"listening_ports", listen.to_string(), "num_threads", "4", "request_timeout_ms", "2000"};
+  return {"listening_ports",        listen.to_string(),   "num_threads",
+          std::to_string(kWorkers), "request_timeout_ms", "2000"};
 }
 
 }  // namespace
@@ -39,9 +42,10 @@ std::vector<std::string> server_options(const SocketAddress& listen) {
 class Exporter {
  public:
   Exporter(const Node& node, const SocketAddress& listen)
-      : collector_(std::make_shared<Collector>(node)),
-        exposer_(std::in_place, server_options(listen)),
-        address_(listen) {
+      : collector_(std::make_shared<Collector>(node)), address_(listen) {
+    const SigpipeKept sigpipe;
+    exposer_.emplace(server_options(listen), sigpipe.callbacks());
+    SigpipeKept::await_threads(kWorkers + 1);  // And the one that accepts.
     exposer_->RegisterCollectable(collector_);
     address_.port = static_cast<std::uint16_t>(exposer_->GetListeningPorts().at(0));
   }

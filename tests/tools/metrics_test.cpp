@@ -191,6 +191,18 @@ TEST(MetricsAtScale, HaveTheSameSeriesWith512PeersAsWithNone) {
   EXPECT_THAT(receiver.promtool(), ExitedCleanly());
 }
 
+TEST(MetricsServer, LeavesTheApplicationsHandlerOfSigpipeInPlace) {
+  const sighandler_t own = [](int) {};
+  const sighandler_t before = std::signal(SIGPIPE, own);
+  const Node node = must(Node::start({}));
+  {
+    const auto server = must(MetricsServer::start(node, "0"));
+    EXPECT_EQ(Scrape(server)["endpoints"], 0);
+    EXPECT_FALSE(MetricsServer::start(node, server.address().to_string()));
+  }
+  EXPECT_EQ(std::signal(SIGPIPE, before), own);
+}
+
 TEST(AgentMetrics, AreSetInItsFileAndEndWithIt) {
   const ScratchDirectory directory;
   const auto file = directory.write("agent.toml", "[agent]\nmetrics = \"127.0.0.7:0\"\n");
