@@ -76,8 +76,7 @@ TEST(regions_and_names_survive_running_out_of_memory) {
   STARVE(stile_node_register(p->target, p->inbox, 8, STILE_RIGHTS_ALL, NULL, &region));
   STARVE(stile_handle_format(stile_region_handle(region), &text));
   STARVE(stile_node_publish(p->target, "word", text));
-  // A lookup closes an endpoint, and no memory for that ends the process (docs/c.md).
-  OK(stile_node_lookup(p->origin, stile_node_address(p->target), "word", &found));
+  STARVE(stile_node_lookup(p->origin, stile_node_address(p->target), "word", &found));
   assert_string_equal(found, text);
   stile_text_free(found);
   stile_text_free(text);
