@@ -95,7 +95,7 @@ def test_threads_that_share_an_endpoint_each_get_their_own_results(pair):
 
 @pytest.mark.parametrize("release", [False, True])
 def test_another_process_sees_whole_blocks_while_lanes_stall_and_die(spawn, release):
-    blocks = 25
+    blocks = 65
     receiver = spawn(Receiver, blocks)
     with stile.Node() as node:
         peer = node.connect(node.resolve(receiver.first_lane()))
@@ -116,11 +116,23 @@ def test_another_process_sees_whole_blocks_while_lanes_stall_and_die(spawn, rele
         node.clear_faults()
         done.wait(PATIENCE_S)
 
-        for block in range(1, blocks):
+        for block in range(1, 25):
             node.inject(Fault.STALL, lane=block % 3, seconds=0.02, after_bytes=100_000)
             done = hand_off(block)
             node.inject(Fault.KILL, lane=(block + 1) % 3, seconds=0)
             done.wait(PATIENCE_S)
+
+        # Those faults overlap, and the one lane that they leave keeps order by itself. These
+        # come one at a time, so that an add which is not held back overtakes its block.
+        def every_lane_is_up():
+            peer.get(bytearray(BLOCK), inbox.at(0)).wait(PATIENCE_S)
+            return all(lane.state == "up" for lane in node.snapshot().endpoints[0].lanes[:3])
+
+        for block in range(25, blocks):
+            node.clear_faults()
+            eventually(every_lane_is_up)
+            node.inject(Fault.STALL, lane=block % 3, after_bytes=1000)
+            hand_off(block).wait(PATIENCE_S)
     assert receiver.result() == (blocks, blocks)
 
 
