@@ -127,3 +127,27 @@ allocation of a call in turn, and found that to be untrue in three ways:
   The test hung. Any call that woke an I/O thread could have done the same, since the ready queue
   allocated as it went. It now has room for every task from the time that the task is adopted.
 - A node that ran out while starting its threads left the caller with every signal blocked.
+
+## Mooncake transfers outlived their registrations
+
+A review found three ways, each now with a test in `mooncake_test.py`:
+
+- A transfer that met `bad_key` was repeated with the newest keys, so it wrote into whatever had been registered at that
+  address since ([raw-addresses.md](raw-addresses.md)).
+- The same at our own end: a read that a neighbour's failure had interrupted was repeated when its status was taken, into a buffer that
+  had been unregistered and registered again meanwhile.
+- If Ctrl-C interrupted `unregister_memory`, `free_managed_buffer` then unmapped the buffer under a transfer.
+
+Under a preloaded TSan those tests time out, and that is not a bug. The peer's test code reads memory that a put has filled, on word
+that came from another process, where TSan cannot see it. TSan then spends minutes on a race for each eight bytes. With
+`ignore_interceptors_accesses=1` it reports nothing, and all pass but the test of fork: TSan allows no new thread after one.
+
+## The metrics server took away the application's handler of SIGPIPE
+
+Each of the HTTP library's threads sets the signal to be ignored, for the whole process and for the programs that it starts.
+`MetricsServer::start` now waits for those threads, and puts back what was there.
+
+## The Python test of handoffs passed without the fence
+
+With `fence()` made to do nothing, or `release` dropped, it still passed. Its stalls overlapped and left one lane, as
+[the provider's](a-libfabric-provider.md) once did. It now ends with forty blocks that each meet one stall.

@@ -10,8 +10,7 @@ writer needs the peer's table of buffers. There may be thousands, they come and 
 | Publish a handle to a new edition after each change | Registering n buffers copies n² bytes, and a reader whose edition is revoked under it starts again, perhaps for ever |
 | **One table that changes in place, with a checksum in each row** | Chosen. A change writes 32 bytes. A row that is torn was coming or going, so it can be left out |
 
-Writers keep a copy and read it again only when it proves wrong: an address is missing, or the target says `bad_key`. A
-transfer is then one batch, with no round trip before it.
+Writers keep a copy, and read it again when an address is missing or the table's count of removals has moved.
 
 **Errors stick, but Mooncake's transfers fail one by one.** An endpoint for each transfer would cost three
 connections for each of a thousand batch ids. So they share one, and when a stale key fails it, all that were on it are
@@ -19,7 +18,16 @@ repeated after a reset, one at a time, on a second endpoint. Repeating them on t
 keeps meeting stale keys. Endpoints are reset and not replaced, because only a reset keeps the late bytes of a failed transfer
 from landing on a later one.
 
-**What raw addresses cannot do.** A writer that meets a new key at an old address cannot tell whether its transfer was meant for
-the old registration or the new. The first must fail and the second must work, and the second is far commoner: allocators
-reuse addresses. Asking for the table before every transfer would not settle it, since the question can be delayed just as the bytes can.
-After a restart we choose the other way, and fail once.
+**A new key at an old address.** A transfer that began under the old registration must fail. One that began under the new must
+work, since allocators reuse addresses. The first version sent with the keys it had, and on `bad_key` read the table and sent again. That cannot
+tell the two apart, and a stalled transfer of 8 MiB went on into memory that had been unregistered and put to another use.
+
+| Option | Why not, or why |
+|---|---|
+| Never change keys, and never ask | The first transfer to every reused address would fail |
+| Compare the times of registration and submission | Safety would rest on two machines' clocks |
+| The target tells its writers | It would have to know and reach them, and wait for the dead ones |
+| **Ask before each transfer, and never change keys after** | Chosen. It costs a round trip, for 8 bytes |
+
+The question can be delayed just as the bytes can, but its caller is then still in the call that begins the transfer, and has sent nothing.
+After half a second the old keys are used, which is safe. After a restart we do not look for the new process either, and fail once.

@@ -1,10 +1,12 @@
 """stile.mooncake, against a peer in another process."""
 
+import contextlib
 import ctypes
 import itertools
 import mmap
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -259,6 +261,56 @@ def test_unregistering_stops_a_transfer_in_mid_frame_and_fails_no_other(near, fa
     assert near.status(doomed) == near.engine.transfer_check_status(others[0]) == -1
 
 
+@pytest.mark.parametrize("arrives_bytes", [0, 30_000])
+def test_a_transfer_never_goes_on_into_a_later_registration(near, far, arrives_bytes):
+    assert near.write(far.register()) == 0
+    near.node.inject(Fault.STALL, direction=stile.Direction.SENT, after_bytes=arrives_bytes)
+    late = near.submit(far, PAGE, 8 * MIB)
+    eventually(lambda: not arrives_bytes or any(far.read(PAGE, PAGE)))
+    far.unregister()
+    before = far.register().read()
+    near.node.clear_faults()
+    assert near.status(late) == -1
+    assert far.read() == before
+    assert near.write(far, 16 * MIB) == 0
+
+
+def test_an_interrupted_read_is_not_repeated_into_a_later_registration_of_ours(near, far):
+    far.register(0, 8 * MIB).register(8 * MIB, MIB)
+    assert near.engine.send_probe(far.name) == 0
+    near.node.inject(Fault.STALL, direction=stile.Direction.SENT, after_bytes=30_000)
+    doomed = near.submit(far, 0, 8 * MIB)
+    behind = [near.base + 8 * MIB], [far.base + 8 * MIB], [MIB]
+    interrupted = near.engine.batch_transfer_async_read(far.name, *behind)
+    far.unregister(0)
+    near.node.clear_faults()
+    assert near.engine.unregister_memory(near.base) == 0
+    near.pool[:] = 7
+    assert near.engine.register_memory(near.base, SIZE) == 0
+    assert (near.status(interrupted), near.status(doomed)) == (-1, -1)
+    assert (near.pool == 7).all()
+
+
+def test_a_batch_with_one_address_that_is_no_longer_registered_writes_nothing(near, far):
+    far.register(0, PAGE).register(PAGE, PAGE)
+    assert near.engine.send_probe(far.name) == 0
+    far.unregister(PAGE)
+    assert near.write(far, 0, 2 * PAGE) == -1
+    assert far.read(0, PAGE) == bytes(PAGE)
+
+
+def test_freeing_waits_for_our_transfers_even_if_unregistering_was_interrupted(near, far):
+    own = near.engine.allocate_managed_buffer(MIB)
+    assert near.write(far.register()) == 0
+    far.process.freeze()
+    batch_id = near.engine.batch_transfer_async_read(far.name, [own], [far.base], [MIB])
+    with mock.patch.object(stile.Operation, "wait", side_effect=KeyboardInterrupt):
+        with pytest.raises(KeyboardInterrupt):
+            near.engine.unregister_memory(own)
+    assert near.engine.free_managed_buffer(own, MIB) == 0
+    assert near.engine.transfer_check_status(batch_id) == -1
+
+
 def test_unregistering_waits_for_our_own_transfers(near, far):
     far.register()
     batch_id = near.submit(far, 0, SIZE)
@@ -270,18 +322,27 @@ def test_unregistering_waits_for_our_own_transfers(near, far):
 
 def test_threads_succeed_while_lanes_die_and_a_neighbours_buffer_comes_and_goes(near, far):
     far.register(0, SIZE - 2 * PAGE).process.start_churning()
+    assert near.engine.send_probe(far.name) == 0
+    shared = near.engine._running().peer(far.name)._link.shared
+    meddled, finished = threading.Event(), threading.Event()
 
     def meddle():
-        for turn in range(30):
+        for turn in itertools.takewhile(lambda _: not finished.is_set(), itertools.count()):
             near.write(far, SIZE - PAGE)  # It may go either way.
             assert near.write(far.register(SIZE - 2 * PAGE, PAGE), SIZE - 2 * PAGE) == 0
             far.unregister(SIZE - 2 * PAGE)
-            assert near.write(far, SIZE - 2 * PAGE) == -1  # This fails the shared endpoint.
+            assert near.write(far, SIZE - 2 * PAGE) == -1
+            with contextlib.suppress(stile.Error):  # As if it had gone under a transfer.
+                shared.put(b"x", stile.RemoteAddress(12345, 0)).wait()
             near.node.inject(Fault.KILL, lane=turn % 3, seconds=0)
+            if turn == 30:
+                meddled.set()
 
     def echo(thread):
         start, spare = thread * 2 * MIB, (2 * thread + 1) * MIB
-        for turn in itertools.takewhile(lambda n: n < 40 or not meddler.done(), itertools.count()):
+        for turn in itertools.count():
+            if turn >= 40 and meddled.is_set():
+                return
             near.pool[start : start + MIB] = noise(MIB, seed=100 * thread + turn)
             assert near.write(far, start, MIB) == 0
             back = far.name, near.base + spare, far.base + start, MIB
@@ -290,7 +351,11 @@ def test_threads_succeed_while_lanes_die_and_a_neighbours_buffer_comes_and_goes(
 
     with ThreadPoolExecutor(7) as threads:
         meddler = threads.submit(meddle)
-        list(threads.map(echo, range(6)))
+        meddler.add_done_callback(lambda _: meddled.set())  # If it fails.
+        try:
+            list(threads.map(echo, range(6)))
+        finally:
+            finished.set()
         meddler.result()
 
 

@@ -22,6 +22,8 @@ from .. import (
 )
 from ._table import Table
 
+Holders = dict[int, Region]  # By the address at which each starts.
+
 
 class NotRegistered(InvalidArgument):
     """No registered buffer starts at the address."""
@@ -74,10 +76,7 @@ class Buffers:
                 self._table.remove(address)
                 self._map.erase(address)
                 self._regions.pop(address).revoke()
-            users = [operation for operation, used in self._users if used & starts]
-        for operation in users:
-            with contextlib.suppress(Rejected, OutcomeUnknown):
-                operation.wait()
+        self._await_users(starts)
 
     def allocate(self, size_bytes: int) -> int:
         """Maps zeroed memory, and registers it."""
@@ -99,17 +98,23 @@ class Buffers:
             raise NotRegistered(f"no managed buffer starts at {address:#x}")
         with contextlib.suppress(NotRegistered):  # The caller may have done it.
             self.unregister([address])
+        self._await_users({address})  # If so, it may not have waited to the end.
         self._allocated.pop(address, None)
 
-    def use(
-        self, addresses: Sequence[int], sizes: Sequence[int], issue: Callable[[], Operation]
-    ) -> Operation:
-        """Issues an operation on these bytes, which `unregister()` will then wait for."""
+    def holders(self, addresses: Sequence[int], sizes: Sequence[int]) -> Holders:
+        """The registrations that these bytes lie in now. Raises at a gap."""
+        with self._lock:
+            return {start: self._regions[start] for start in self._map.holders(addresses, sizes)}
+
+    def use(self, holders: Holders, issue: Callable[[], Operation]) -> Operation:
+        """Issues an operation on their bytes, which `unregister()` will then wait for."""
         with self._lock:
             while self._users and self._users[0][0].done():
                 self._users.popleft()
-            used = self._map.holders(addresses, sizes)
-            self._users.append((operation := issue(), used))
+            for start, region in holders.items():
+                if self._regions.get(start) is not region:
+                    raise InvalidArgument(f"the buffer at {start:#x} was unregistered meanwhile")
+            self._users.append((operation := issue(), set(holders)))
         return operation
 
     @contextlib.contextmanager
@@ -118,6 +123,13 @@ class Buffers:
         with self._lock:
             self._map.holders([address], [size_bytes])  # Raises at a gap.
             yield memoryview(_core.Memory.at(address, size_bytes))  # type: ignore[arg-type]
+
+    def _await_users(self, starts: set[int]) -> None:
+        with self._lock:
+            users = [operation for operation, used in self._users if used & starts]
+        for operation in users:
+            with contextlib.suppress(Rejected, OutcomeUnknown):
+                operation.wait()
 
     def _add(self, memory: _core.Memory) -> None:
         region = self._regions[memory.address] = self._node.register(memory)

@@ -1,8 +1,9 @@
 """Transfers to one peer by raw address, each of which succeeds or fails by itself.
 
-They share an endpoint, and a copy of the peer's table that is read again only when it proves
-wrong. One stale key fails all that is outstanding on that endpoint. Puts and gets can be repeated,
-so after a reset each of those transfers is tried again alone, where nothing else can fail it.
+They share an endpoint, and a copy of the peer's table. A transfer is bound to the registrations at
+both ends before its first byte is sent, and never to others. One revoked key fails all that is
+outstanding on the endpoint. Puts and gets can be repeated, so after a reset each of those
+transfers is tried again alone, where nothing else can fail it.
 """
 
 from __future__ import annotations
@@ -24,10 +25,14 @@ from .. import (
     PeerFailed,
     RegionHandle,
     Rejected,
+    Timeout,
     _core,
 )
 from . import _table
-from ._buffers import Buffers
+from ._buffers import Buffers, Holders
+
+# A later answer might speak of a registration made long after the transfer was asked for.
+_EDITION_TIMEOUT_S = 0.5
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,6 +43,15 @@ class Request:
     sizes: list[int]
 
 
+@dataclass(frozen=True, slots=True)
+class Bound:
+    """A request, tied to the peer's keys and to our own registrations."""
+
+    write: bool
+    batch: _core.Batch
+    holders: Holders
+
+
 class Link:
     """Our endpoints to one process, and what we know of its memory."""
 
@@ -45,16 +59,27 @@ class Link:
         self.table = table  # Its key is random, so it also tells a process from its successor.
         self.shared = node.connect(address)
         self.alone = node.connect(address)  # For whoever has the peer's turn.
+        self._asking = node.connect(address)  # For questions, which must not queue behind data.
+        self._endpoints = self.shared, self.alone, self._asking
         self.rows: list[_table.Row] = []
+        self._edition = b""
         self._buffers = buffers
         self._map = _core.AddressMap()
         self._resetting = False
 
     def is_sound(self) -> bool:
-        return self.shared.error is None and self.alone.error is None and not self._resetting
+        return not self._resetting and all(each.error is None for each in self._endpoints)
 
     def has_lost_contact(self) -> bool:
-        return any(isinstance(each.error, OutcomeUnknown) for each in (self.shared, self.alone))
+        return any(isinstance(each.error, OutcomeUnknown) for each in self._endpoints)
+
+    def is_outdated(self) -> bool:
+        """Asks the peer. Without an answer the old keys are used, which at worst are refused."""
+        try:
+            edition = _table.read_edition(self._asking, self.table, _EDITION_TIMEOUT_S)
+        except (Timeout, Rejected, OutcomeUnknown):
+            return False
+        return edition != self._edition
 
     def mend(self) -> None:
         """Clears errors, and reads the table. Raises BadKey if the process has been replaced.
@@ -62,23 +87,28 @@ class Link:
         The endpoints are reset rather than replaced, because only a reset makes sure that the
         late bytes of a failed transfer do not land on top of a later one.
         """
-        # If the last resets were not seen to succeed, both are reset again.
-        doubtful = [each for each in (self.shared, self.alone) if self._resetting or each.error]
+        # If the last resets were not seen to succeed, all are reset again.
+        doubtful = [each for each in self._endpoints if self._resetting or each.error]
         self._resetting = bool(doubtful)
         for reset in [each.reset() for each in doubtful]:
             reset.wait()
         self._resetting = False
+        edition = _table.read_edition(self.alone, self.table)
         self.rows = _table.read(self.alone, self.table)
         fresh = _core.AddressMap()
         for row in self.rows:
             fresh.insert(row.address, row.size_bytes, row.key)
         self._map = fresh
+        self._edition = edition  # Last, or another thread could take the old map for current.
 
-    def issue(self, endpoint: Endpoint, request: Request) -> Operation:
+    def bind(self, request: Request) -> Bound:
         """Raises NotFound if our copy of the table lacks one of the remote addresses."""
         batch = self._map.translate(request.local, request.remote, request.sizes)
-        issue = endpoint._put if request.write else endpoint._get
-        return self._buffers.use(request.local, request.sizes, lambda: issue(batch))
+        return Bound(request.write, batch, self._buffers.holders(request.local, request.sizes))
+
+    def issue(self, endpoint: Endpoint, bound: Bound) -> Operation:
+        issue = endpoint._put if bound.write else endpoint._get
+        return self._buffers.use(bound.holders, lambda: issue(bound.batch))
 
 
 class Peer:
@@ -93,32 +123,35 @@ class Peer:
         self._last_failure: PeerFailed | None = None
 
     def start(self, request: Request) -> Transfer:
-        """Waits for the network only on first use, after a failure, or for an unknown address."""
+        """Waits until it knows the keys: for one round trip, if nothing has changed."""
         link = self._link
-        if link is not None and link.is_sound():
-            with contextlib.suppress(NotFound, Rejected, OutcomeUnknown):
-                return Transfer(self, link, request, link.issue(link.shared, request))
+        if link is not None and link.is_sound() and not link.is_outdated():
+            with contextlib.suppress(NotFound, OutcomeUnknown):
+                return self._first_try(link, request)
         with self._turn():
-            link = self._reconnect()
-            try:
-                return Transfer(self, link, request, link.issue(link.shared, request))
-            except Rejected:  # Another transfer has failed the endpoint again already.
-                return Transfer(self, link, request, None)
+            return self._first_try(self._reconnect(), request)
 
     def rows(self) -> list[_table.Row]:
         """Asks the peer what is registered now."""
         with self._turn():
             return self._reconnect().rows
 
-    def repeat(self, link: Link, request: Request) -> None:
+    def repeat(self, link: Link, bound: Bound) -> None:
         """Never on another link: what was meant for a process must not reach its successor."""
         with self._turn():
             link.mend()
             try:
-                link.issue(link.alone, request).wait()
-            except Rejected:  # Its memory has been unregistered just now.
+                link.issue(link.alone, bound).wait()
+            except Rejected:  # Its memory has been unregistered.
                 link.mend()
                 raise
+
+    def _first_try(self, link: Link, request: Request) -> Transfer:
+        bound = link.bind(request)
+        try:
+            return Transfer(self, link, bound, link.issue(link.shared, bound))
+        except Rejected:  # Another transfer has failed the endpoint just now.
+            return Transfer(self, link, bound, None)
 
     def _reconnect(self) -> Link:
         link = self._link
@@ -151,7 +184,7 @@ class Peer:
 class Transfer:
     peer: Peer
     link: Link
-    request: Request
+    bound: Bound
     first_try: Operation | None
 
     def is_pending(self) -> bool:
@@ -163,4 +196,4 @@ class Transfer:
             with contextlib.suppress(Rejected, Cancelled):
                 self.first_try.wait()
                 return
-        self.peer.repeat(self.link, self.request)
+        self.peer.repeat(self.link, self.bound)
