@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "lanes/slices.hpp"
+#include "values/check.hpp"
+
 namespace stile::lanes {
 namespace {
 
@@ -42,8 +45,8 @@ int FaultySocket::service() {
   if (killed_) return ECONNRESET;
   if (!held_.empty() && !sent_.shut() && !sent_.severed) {
     const Bytes all(held_);
-    held_.erase(held_.begin(), held_.begin() + static_cast<std::ptrdiff_t>(send({&all, 1}).bytes));
-    if (held_.empty()) held_.shrink_to_fit();
+    held_ = held_.subspan(send({&all, 1}).bytes);
+    if (held_.empty()) store_.reset();
   }
   return 0;
 }
@@ -75,7 +78,7 @@ std::size_t FaultySocket::absorb(std::span<const Bytes> from, std::size_t skip) 
     slice = slice.first(std::min(slice.size(), kPathCapacityBytes - held_.size() - lost_bytes_));
     if (slice.empty()) continue;
     if (sent_.stalled() && !sent_.severed) {
-      held_.insert(held_.end(), slice.begin(), slice.end());
+      hold(slice, total_size(from) >= kPathCapacityBytes / 16);
     } else {
       sever(sent_);
       lost_bytes_ += slice.size();
@@ -83,6 +86,15 @@ std::size_t FaultySocket::absorb(std::span<const Bytes> from, std::size_t skip) 
     absorbed += slice.size();
   }
   return absorbed;
+}
+
+void FaultySocket::hold(Bytes more, bool much) {
+  if (!store_) store_ = std::make_unique<Pages>(kPathCapacityBytes, much);
+  const MutableBytes room = store_->bytes();
+  STILE_CHECK(!room.empty());
+  if (held_.data() != room.data()) std::copy(held_.begin(), held_.end(), room.begin());
+  std::copy(more.begin(), more.end(), &room[held_.size()]);
+  held_ = room.first(held_.size() + more.size());
 }
 
 Transfer FaultySocket::read(std::span<const MutableBytes> into) {

@@ -6,10 +6,11 @@
 
 #include <atomic>
 #include <cstdint>
-#include <vector>
+#include <memory>
 
 #include "lanes/fault_table.hpp"
 #include "lanes/socket.hpp"
+#include "values/pages.hpp"
 
 namespace stile::lanes {
 
@@ -62,6 +63,7 @@ class FaultySocket {
   void sever(Direction& direction);
   [[nodiscard]] Transfer send(std::span<const Bytes> from, Sending how = Sending::copy);
   [[nodiscard]] std::size_t absorb(std::span<const Bytes> from, std::size_t skip);
+  void hold(Bytes more, bool much);
   [[nodiscard]] Transfer read_and_lose();
 
   Socket socket_;
@@ -73,7 +75,8 @@ class FaultySocket {
   bool killed_ = false;
   Direction sent_;
   Direction received_;
-  std::vector<std::byte> held_;
+  std::unique_ptr<Pages> store_;  // Holding bytes is the network's work, and must cost us little.
+  MutableBytes held_;
   std::size_t lost_bytes_ = 0;
   bool hangup_hidden_ = false;
   std::atomic<bool> deaf_{false};

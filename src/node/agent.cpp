@@ -121,6 +121,8 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   }
   context.cap = std::make_shared<ConnectionCap>(context.roster, scheduler, config.max_connections);
   scheduler.adopt(context.cap);
+  context.staging = std::make_shared<StagingArea>(scheduler);
+  scheduler.adopt(context.staging);
   for (unsigned lane = 0; lane < sockets.size(); ++lane) {
     scheduler.adopt(std::make_shared<Listener>(context, std::move(sockets[lane]), lane));
   }

@@ -1,7 +1,6 @@
 // What all the tasks of one node share. Handles keep it alive after the node has gone.
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -14,27 +13,10 @@
 #include "node/region_table.hpp"
 #include "node/roster.hpp"
 #include "node/scheduler.hpp"
-#include "protocol/held_operations.hpp"
+#include "node/staging_area.hpp"
 #include "protocol/tuning.hpp"
 
 namespace stile::node {
-
-/// What the node will hold, over all its origins, for operations that came early.
-class SharedBudget final : public protocol::StagingBudget {
- public:
-  bool borrow(std::size_t bytes) override {
-    if (used_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes <= kBytes) return true;
-    repay(bytes);
-    return false;
-  }
-  void repay(std::size_t bytes) override {
-    used_bytes_.fetch_sub(bytes, std::memory_order_relaxed);
-  }
-
- private:
-  static constexpr std::size_t kBytes = 256 << 20;
-  std::atomic<std::size_t> used_bytes_{0};
-};
 
 struct Context {
   // Fixed once the node has started.
@@ -48,7 +30,7 @@ struct Context {
   std::chrono::system_clock::time_point started_at = std::chrono::system_clock::now();
 
   std::shared_ptr<RegionTable> regions = std::make_shared<RegionTable>();
-  SharedBudget budget;
+  std::shared_ptr<StagingArea> staging;
   Crowding crowding;
   lanes::FaultTable faults;
   LaneNews news;

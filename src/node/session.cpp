@@ -8,7 +8,7 @@ Session::Session(Context& context, protocol::SessionId id, const SocketAddress& 
     : scheduler_(context.scheduler),
       id_(id),
       peer_(peer),
-      target_({context.incarnation, *context.regions, context.budget, *this}, id, context.tuning),
+      target_({context.incarnation, *context.regions, *context.staging, *this}, id, context.tuning),
       health_(context.news, context.address, peer) {}
 
 Session::Access::Access(Session& session, const protocol::TargetChannel* running, bool* woken)

@@ -38,11 +38,18 @@ std::optional<Held> HeldOperations::reserve(const wire::Arrival& arrival) {
   used_bytes_ = needed;
 
   Held held{.arrival = arrival};
-  if (payload_bytes(arrival) > 0) {
-    held.payload = std::make_unique_for_overwrite<std::byte[]>(payload_bytes(arrival));
-  }
+  if (payload_bytes(arrival) > 0) held.payload = allocate(payload_bytes(arrival));
   held.arrival.data = held.payload.get();
   return held;
+}
+
+HeldOperations::Payload HeldOperations::allocate(std::size_t bytes) {
+  std::byte* const slot = bytes >= wire::kMaxPieceBytes / 4 ? budget_.take_slot() : nullptr;
+  return slot != nullptr ? Payload(slot, {&budget_}) : Payload(new std::byte[bytes], {nullptr});
+}
+
+void HeldOperations::FreePayload::operator()(std::byte* payload) const {
+  lender != nullptr ? lender->return_slot(payload) : delete[] payload;
 }
 
 void HeldOperations::hold(Held held) {

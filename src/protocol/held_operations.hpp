@@ -15,6 +15,9 @@ class StagingBudget {
  public:
   [[nodiscard]] virtual bool borrow(std::size_t bytes) = 0;
   virtual void repay(std::size_t bytes) = 0;
+  /// Room for a whole piece, if there is any that is quicker to be had than the heap's.
+  [[nodiscard]] virtual std::byte* take_slot() { return nullptr; }
+  virtual void return_slot(std::byte* /*slot*/) {}
 
  protected:
   ~StagingBudget() = default;
@@ -22,9 +25,15 @@ class StagingBudget {
 
 class HeldOperations {
  public:
+  struct FreePayload {
+    StagingBudget* lender;  ///< Null for the heap.
+    void operator()(std::byte* payload) const;
+  };
+  using Payload = std::unique_ptr<std::byte[], FreePayload>;
+
   struct Held {
     wire::Arrival arrival;
-    std::unique_ptr<std::byte[]> payload;  ///< Of a put. `arrival.data` points to it.
+    Payload payload;  ///< Of a put. `arrival.data` points to it.
   };
 
   HeldOperations(StagingBudget& budget, std::size_t limit_bytes)
@@ -52,6 +61,8 @@ class HeldOperations {
   void trim() { heap_.shrink_to_fit(); }
 
  private:
+  [[nodiscard]] Payload allocate(std::size_t bytes);
+
   StagingBudget& budget_;
   std::size_t limit_bytes_;
   std::size_t used_bytes_ = 0;

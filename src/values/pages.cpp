@@ -1,0 +1,28 @@
+#include "values/pages.hpp"
+
+#include <sys/mman.h>
+
+#include <cstdint>
+
+namespace stile {
+
+Pages::Pages(std::size_t bytes, bool huge) {
+  const std::size_t mapped_bytes = bytes + kHugePageBytes;
+  void* const start = ::mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE,
+                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (start == MAP_FAILED) return;
+  mapping_ = {static_cast<std::byte*>(start), mapped_bytes};
+  bytes_ = mapping_.subspan(-reinterpret_cast<std::uintptr_t>(start) % kHugePageBytes, bytes);
+  ::madvise(bytes_.data(), bytes, huge ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+}
+
+Pages::~Pages() {
+  if (!mapping_.empty()) ::munmap(mapping_.data(), mapping_.size());
+}
+
+void Pages::release_from(std::size_t offset) const {
+  const MutableBytes rest = bytes_.subspan(offset);
+  ::madvise(rest.data(), rest.size(), MADV_DONTNEED);
+}
+
+}  // namespace stile

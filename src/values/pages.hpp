@@ -1,0 +1,30 @@
+// Memory straight from the kernel, for buffers that are large, rare and wanted in a
+// hurry. On a virtual machine a fresh 4 KiB page costs ten times what filling it does.
+#pragma once
+
+#include <cstddef>
+
+#include "values/bytes.hpp"
+
+namespace stile {
+
+inline constexpr std::size_t kHugePageBytes = 2 << 20;
+
+class Pages {
+ public:
+  /// Only address space, until it is touched. Empty if there is none to be had.
+  Pages(std::size_t bytes, bool huge);
+  Pages(const Pages&) = delete;
+  Pages& operator=(const Pages&) = delete;
+  ~Pages();
+
+  [[nodiscard]] MutableBytes bytes() const { return bytes_; }
+  /// Gives the kernel back all from `offset` on, which is a multiple of kHugePageBytes.
+  void release_from(std::size_t offset) const;
+
+ private:
+  MutableBytes mapping_;
+  MutableBytes bytes_;  // The part of it that begins at a huge page.
+};
+
+}  // namespace stile
