@@ -53,7 +53,7 @@ Task::Next Listener::run(std::uint32_t /*events*/) {
     }
   }
   context_.scheduler.notify();
-  next.urgent = true;
+  next.line = Line::urgent;
   return next;
 }
 

@@ -56,10 +56,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     if (tagged && completions_->is_full()) return fail(Errc::try_again);
     const Result<bool> first = submissions_.push(kind, count, make);
     if (!first) return tl::unexpected(first.error());
-    if (*first) {
-      context_->scheduler.enqueue(*this);
-      context_->scheduler.notify();
-    }
+    if (*first) announce(tagged, count >= 16);
     return {};
   }
 
@@ -74,6 +71,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   Next run(std::uint32_t events) override;
 
  private:
+  void announce(bool awaited, bool big);
+
   // With the lock held.
   bool ingest(Instant now);
   bool publish_outcomes();
@@ -90,6 +89,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   std::vector<std::string> lane_errors_;
   OutboundHealth health_;
   std::uint64_t resets_ = 0;
+  bool claiming_ = false;
+  std::atomic<bool> quiet_{true};
   bool attending_ = false;  // Lanes look at the submissions, and nobody is woken for them.
   bool failure_published_ = false;
   bool closed_ = false;

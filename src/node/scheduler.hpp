@@ -11,6 +11,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <queue>
 #include <thread>
 #include <vector>
@@ -20,6 +21,7 @@
 #include "node/ready_queue.hpp"
 #include "stile/error.hpp"
 #include "values/time.hpp"
+#include "values/knob.hpp"
 
 namespace stile::node {
 
@@ -34,7 +36,7 @@ class Task {
   struct Next {
     bool finished = false;
     bool again = false;   ///< There is more to do, after others have had a turn.
-    bool urgent = false;  ///< Its next run belongs in that line.
+    std::optional<Line> line{};  ///< Where its next runs belong, if it knows better.
     Instant at = kNever;
   };
 
@@ -80,6 +82,14 @@ class Scheduler {
 
   /// Wakes threads for what is queued, unless those that are awake will soon get to it.
   void notify();
+  /// enqueue() and notify() in one.
+  void wake(Task& task, std::size_t spare = 0);
+
+  /// Nothing is queued or running, so a caller who lends a hand saves a thread's wakeup.
+  
+  /// Takes an idle task for the calling thread, which must then call run_claimed().
+  [[nodiscard]] bool claim(Task& task);
+  void run_claimed(Task& task);
 
   /// From inside a run: it is about to copy enough to be worth a second thread.
   /// Until a run says so it is taken to be short, and what is queued waits for it.
@@ -87,6 +97,10 @@ class Scheduler {
 
   /// From inside a run: for how long this thread has computed since `then`, at least.
   [[nodiscard]] static Duration worked_since(Instant then);
+
+  /// From inside its own run: whether a task that last had work at `since` may ask to run
+  /// again at once, in place of watching its socket. Only when busy polling, and few do.
+  [[nodiscard]] bool may_spin(const Task& task, Instant since);
 
   /// Runs the task at `at`, or up to half a millisecond later.
   void set_timer(Task& task, Instant at);
@@ -104,11 +118,12 @@ class Scheduler {
 
   void work();
   void run_next(Lock& lock);
+  void run(Task& task, Lock& lock);
   void wait_for_work(Lock& lock);
   void poll(Lock& lock, bool block);
   void dispatch(std::uint64_t token, std::uint32_t events);
   void rest(Lock& lock);
-  void wake_sleepers(Lock& lock);
+  void wake_sleepers(Lock& lock, std::size_t spare = 0);
   void make_ready(Task& task);
   void add_timer(Task& task, Instant at);
   void expire_timers();
@@ -140,6 +155,8 @@ class Scheduler {
   std::condition_variable_any rousing_;
   bool stopping_ = false;
   Instant worked_at_{};
+  unsigned running_ = 0;
+  std::atomic<bool> idle_{true};
   std::atomic<bool> has_ready_{false};  // For looking without the lock.
 };
 

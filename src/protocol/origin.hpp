@@ -83,6 +83,10 @@ class Origin {
   /// Which bulk puts the driver would rather lend than copy.
   enum class Lending : std::uint8_t { none, trains, all };
   void set_lending(Lending lending) { lending_ = lending; }
+  /// Work waits and the peer has not answered for a while, so the timer has things to decide.
+  [[nodiscard]] bool is_in_doubt(Instant now) const {
+    return queue_.waiting() && now - answered_at_ >= kInDoubtAfter;
+  }
   /// Everything has completed.
   [[nodiscard]] bool idle() const { return queue_.empty(); }
   /// Closes an idle endpoint's connections. They come back with the next work.

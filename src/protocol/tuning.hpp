@@ -33,6 +33,9 @@ inline constexpr int kQueuesPerLull = 6;
 inline constexpr int kRoundTripsPerLull = 32;
 inline constexpr Duration kShortestLull = 5ms;
 
+/// With no answer for this long, an endpoint's timer goes ahead of other work. Sooner,
+/// and the endpoints of a node that is merely flat out would all do so.
+inline constexpr Duration kInDoubtAfter = 100ms;
 /// A connection that says nothing gets a rival this often. TCP's own back-off
 /// would turn an outage of 1.5 s into a failure.
 inline constexpr Duration kRedialBlind = 150ms;
