@@ -19,12 +19,11 @@ Task::Next Connection::run(std::uint32_t events) {
   if (!turn.over && !link_->failure()) {
     if (turn.again) return {.again = true};
     const lanes::Interest interest = link_->interest(turn.interest);
-    const Instant now = clock_now();
-    if (turn.moved_bytes) trim_at_ = now + kTrimAfter;
-    if (trim_at_ != kNever && interest.readable && context_.scheduler.may_spin(*this, trim_at_ - kTrimAfter)) return {.again = true};
     if (watch(interest)) {
+      const Instant now = clock_now();
+      if (turn.moved_bytes) trim_at_ = now + kTrimAfter;
       if (now >= trim_at_) {
- if (KNOB("TRIM",1)) trim();
+        trim();
         trim_at_ = kNever;
       }
       return {.at = std::min(interest.until, trim_at_)};

@@ -61,18 +61,6 @@ Outbound::Outbound(std::shared_ptr<Context> context, Address peer,
   if (context_->zero_copy == ZeroCopy::always) origin_.set_lending(Lending::all);
 }
 
-void Outbound::announce(bool awaited, bool big) {
-  if (KNOB("PRE", 0) && big && quiet_.load(std::memory_order_relaxed)) return context_->scheduler.wake(*this, 2);
-  if (KNOB("INLINE", 0) > 0 && quiet_.load(std::memory_order_relaxed) && (awaited || KNOB("ANY",1))) {
-    const Access origin(*this);
-    if (closed_) return;
-    ingest(clock_now());
-    claiming_ = KNOB("INLINE", 0) > 1 && awaited && !origin->has_backlog();
-    return; }
- if (KNOB("LOOKS",1)>1) return context_->scheduler.wake(*this); context_->scheduler.enqueue(*this);
-  context_->scheduler.notify();
-}
-
 Task::Next Outbound::run(std::uint32_t /*events*/) {
   Access origin(*this);
 
@@ -84,7 +72,9 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
     origin->handle_timeout(now, Scheduler::worked_since(origin->deadline()));
   if (now >= trim_at_) {
     trim_at_ = origin->idle() ? kNever : now + kTrimAfter;
-    if (KNOB("TRIM",1)) {origin->trim(); submissions_.trim(); commands_.shrink_to_fit();}
+    origin->trim();
+    submissions_.trim();
+    commands_.shrink_to_fit();
   }
   timer_ = std::min(origin->deadline(), trim_at_);
   if (origin->is_in_doubt(now)) return {.line = Line::urgent, .at = timer_};
@@ -138,16 +128,9 @@ Outbound::Access::~Access() {
   Scheduler& scheduler = outbound_.context_->scheduler;
   protocol::Origin& origin = outbound_.origin_;
   bool queued = false;
-  Task* claimed = nullptr;
-  const bool claiming = std::exchange(outbound_.claiming_, false);
-  if (outbound_.quiet_.load(std::memory_order_relaxed) != origin.idle()) outbound_.quiet_.store(origin.idle(), std::memory_order_relaxed);
   while (protocol::OriginChannel* channel = origin.poll_wakeup()) {
     if (channel == running_) {
       *woken_ = true;
-      continue;
-    }
-    if (claiming && !claimed && channel->driver && scheduler.claim(*static_cast<OutboundConnection*>(channel->driver))) {
-      claimed = static_cast<OutboundConnection*>(channel->driver);
       continue;
     }
     queued = true;
@@ -176,7 +159,6 @@ Outbound::Access::~Access() {
   outbound_.mutex_.unlock();
 
   if (queued) scheduler.notify();
-  if (claimed) scheduler.run_claimed(*claimed);
   if (completed) {
     outbound_.completions_->announce();
     outbound_.announcing_.fetch_sub(1, std::memory_order_release);

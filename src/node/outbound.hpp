@@ -56,7 +56,10 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     if (tagged && completions_->is_full()) return fail(Errc::try_again);
     const Result<bool> first = submissions_.push(kind, count, make);
     if (!first) return tl::unexpected(first.error());
-    if (*first) announce(tagged, count >= 16);
+    if (*first) {
+      context_->scheduler.enqueue(*this);
+      context_->scheduler.notify();
+    }
     return {};
   }
 
@@ -71,8 +74,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   Next run(std::uint32_t events) override;
 
  private:
-  void announce(bool awaited, bool big);
-
   // With the lock held.
   bool ingest(Instant now);
   bool publish_outcomes();
@@ -89,8 +90,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   std::vector<std::string> lane_errors_;
   OutboundHealth health_;
   std::uint64_t resets_ = 0;
-  bool claiming_ = false;
-  std::atomic<bool> quiet_{true};
   bool attending_ = false;  // Lanes look at the submissions, and nobody is woken for them.
   bool failure_published_ = false;
   bool closed_ = false;

@@ -20,7 +20,6 @@ std::optional<SocketAddress> source_for(const Context& context, unsigned lane,
 bool OutboundConnection::dial() {
   if (const auto origin = access(); channel_.is_closed()) return false;
   if (channel_.spare && !context_.redials.admit(clock_now())) return false;
-  if (KNOB("DIAL",0)) context_.scheduler.going_long();
   const unsigned lane = protocol::raw(channel_.lane);
   const auto& peer = endpoint_->peer().lanes;
   auto socket =

@@ -36,9 +36,6 @@ constexpr std::size_t kTasksPerShortRun = 3;
 constexpr std::uint8_t kRunsCountedAsBulk = 64;
 /// Enough for a handshake.
 constexpr std::uint8_t kRunsCountedAsUrgent = 4;
-/// Small work that has been quiet for this long is as urgent as a new connection's,
-/// so a light peer does not wait its turn among chatty ones.
-constexpr std::chrono::milliseconds kQuietSpell{20};
 
 thread_local bool run_is_short = false;
 thread_local WorkLog work_log;
@@ -145,12 +142,6 @@ void Scheduler::enqueue(Task& task) {
   make_ready(task);
 }
 
-void Scheduler::wake(Task& task, std::size_t spare) {
-  Lock lock(mutex_);
-  make_ready(task);
-  wake_sleepers(lock, spare);
-}
-
 void Scheduler::enqueue_all() {
   const Lock lock(mutex_);
   for (const auto& task : tasks_) {
@@ -163,8 +154,6 @@ void Scheduler::make_ready(Task& task) {
   if (task.state_ == Task::State::running) task.state_ = Task::State::rerun;
   if (task.state_ != Task::State::idle) return;
   task.state_ = Task::State::queued;
-  if (KNOB("QUIET",1) && task.line_ == Line::small && worked_at_ - std::chrono::milliseconds(KNOB("Q",20)) >= task.ran_at_)
-    task.join(Line::urgent);
   ready_.push(&task, task.line_);
   has_ready_.store(true, std::memory_order_relaxed);
 }
@@ -186,19 +175,11 @@ Duration Scheduler::worked_since(Instant then) {
   return work_log.since(then);
 }
 
-bool Scheduler::may_spin(const Task& task, Instant since) {
-  if (!KNOB("SPIN",0) || busy_poll_ == Duration::zero() || !run_is_short) return false;
-  if (clock_now() - since >= std::min<Duration>(busy_poll_, std::chrono::microseconds(50))) return false;
-  const Lock lock(mutex_);
-  return task.line_ != Line::bulk && ready_.size() <= 1;
-}
-
 // Gives up the lock. Waking a thread costs more than a short run takes, so a
 // thread that is in one is counted on for the next few tasks as well.
-void Scheduler::wake_sleepers(Lock& lock, std::size_t spare) {
+void Scheduler::wake_sleepers(Lock& lock) {
   const std::size_t attentive = short_runs_ + (spinning_ ? 1 : 0);
   std::size_t wanted = ready_.size() - std::min(ready_.size(), attentive * kTasksPerShortRun);
-  wanted += spare;
   // Somebody has to listen to the sockets.
   const std::size_t to_rouse = std::max<std::size_t>(wanted, attentive + sleepers_ == 0 ? 1 : 0);
   for (; roused_ < std::min<std::size_t>(to_rouse, resters_); ++roused_) rousing_.notify_one();
@@ -233,23 +214,6 @@ void Scheduler::run_next(Lock& lock) {
   Task& task = *ready_.pop();
   has_ready_.store(!ready_.empty(), std::memory_order_relaxed);
   task.state_ = Task::State::running;
-  run(task, lock);
-}
-
-bool Scheduler::claim(Task& task) {
-  const Lock lock(mutex_);
-  if (stopping_ || task.state_ != Task::State::idle) return false;
-  task.state_ = Task::State::running;
-  return true;
-}
-
-void Scheduler::run_claimed(Task& task) {
-  Lock lock(mutex_);
-  run(task, lock);
-  wake_sleepers(lock);
-}
-
-void Scheduler::run(Task& task, Lock& lock) {
   const std::uint32_t events = std::exchange(task.events_, 0);
   ++short_runs_;
   run_is_short = true;
@@ -267,7 +231,7 @@ void Scheduler::run(Task& task, Lock& lock) {
   if (--task.runs_in_line_ == 0) task.join(Line::small);
   if (next.line) task.join(*next.line);
   if (std::exchange(run_is_short, false)) --short_runs_;
-  worked_at_ = task.ran_at_ = ended;
+  worked_at_ = ended;
   if (next.finished) {
     task.state_ = Task::State::finished;
     free_tokens_.push_back(task.token_);
@@ -306,13 +270,9 @@ void Scheduler::rest(Lock& lock) {
 
 void Scheduler::poll(Lock& lock, bool block) {
   // A sleeper takes one event and leaves the rest to wake other threads.
-  std::array<epoll_event, 64> events; const bool mine = spinning_ && !block;
+  std::array<epoll_event, 64> events;
   lock.unlock();
-  int count = 0;
-  for (int looks = mine ? KNOB("LOOKS",1) : 1; looks > 0 && count <= 0; --looks) {
-    count = epoll_wait(epoll_.get(), events.data(), block ? 1 : events.size(), -block);
-    if (has_ready_.load(std::memory_order_relaxed)) break;
-  }
+  const int count = epoll_wait(epoll_.get(), events.data(), block ? 1 : events.size(), -block);
   lock.lock();
   for (int at = 0; at < count; ++at) dispatch(events[at].data.u64, events[at].events);
 }

@@ -21,7 +21,6 @@
 #include "node/ready_queue.hpp"
 #include "stile/error.hpp"
 #include "values/time.hpp"
-#include "values/knob.hpp"
 
 namespace stile::node {
 
@@ -57,7 +56,7 @@ class Task {
   std::uint64_t token_ = 0;        // Its slot, and how often that has been used.
   std::uint32_t events_ = 0;
   Instant timer_ = kNever;
-  Instant ran_at_ = kNever;
+  
   std::uint32_t watched_ = 0;  // The task's own: what epoll has yet to report.
   bool registered_ = false;
 };
@@ -82,14 +81,6 @@ class Scheduler {
 
   /// Wakes threads for what is queued, unless those that are awake will soon get to it.
   void notify();
-  /// enqueue() and notify() in one.
-  void wake(Task& task, std::size_t spare = 0);
-
-  /// Nothing is queued or running, so a caller who lends a hand saves a thread's wakeup.
-  
-  /// Takes an idle task for the calling thread, which must then call run_claimed().
-  [[nodiscard]] bool claim(Task& task);
-  void run_claimed(Task& task);
 
   /// From inside a run: it is about to copy enough to be worth a second thread.
   /// Until a run says so it is taken to be short, and what is queued waits for it.
@@ -97,10 +88,6 @@ class Scheduler {
 
   /// From inside a run: for how long this thread has computed since `then`, at least.
   [[nodiscard]] static Duration worked_since(Instant then);
-
-  /// From inside its own run: whether a task that last had work at `since` may ask to run
-  /// again at once, in place of watching its socket. Only when busy polling, and few do.
-  [[nodiscard]] bool may_spin(const Task& task, Instant since);
 
   /// Runs the task at `at`, or up to half a millisecond later.
   void set_timer(Task& task, Instant at);
@@ -118,12 +105,11 @@ class Scheduler {
 
   void work();
   void run_next(Lock& lock);
-  void run(Task& task, Lock& lock);
   void wait_for_work(Lock& lock);
   void poll(Lock& lock, bool block);
   void dispatch(std::uint64_t token, std::uint32_t events);
   void rest(Lock& lock);
-  void wake_sleepers(Lock& lock, std::size_t spare = 0);
+  void wake_sleepers(Lock& lock);
   void make_ready(Task& task);
   void add_timer(Task& task, Instant at);
   void expire_timers();
@@ -155,8 +141,6 @@ class Scheduler {
   std::condition_variable_any rousing_;
   bool stopping_ = false;
   Instant worked_at_{};
-  unsigned running_ = 0;
-  std::atomic<bool> idle_{true};
   std::atomic<bool> has_ready_{false};  // For looking without the lock.
 };
 
