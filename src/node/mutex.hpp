@@ -14,6 +14,7 @@ class Mutex {
   ~Mutex() { pthread_mutex_destroy(&mutex_); }
 
   void lock() { pthread_mutex_lock(&mutex_); }
+  [[nodiscard]] bool try_lock() { return pthread_mutex_trylock(&mutex_) == 0; }
   void unlock() { pthread_mutex_unlock(&mutex_); }
 
  private:

@@ -81,6 +81,17 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
   return {.line = attending_ ? std::optional(Line::bulk) : std::nullopt, .at = timer_};
 }
 
+// On the caller's thread, if the endpoint has nothing in hand. The lanes' threads are
+// then woken side by side, and not by one that has first to wake itself. Running out
+// of memory in here ends the process, as it would have on that thread.
+// False if the endpoint's task is needed after all.
+bool Outbound::start_lanes() noexcept {
+  if (!mutex_.try_lock()) return false;
+  const Access origin(*this, std::adopt_lock);
+  if (closed_ || !origin->idle()) return false;
+  return !ingest(clock_now());
+}
+
 // True if more is waiting, which the endpoint's task will come back for.
 bool Outbound::ingest(Instant now) {
   const bool more = submissions_.take(commands_);

@@ -2,7 +2,9 @@
 // task that feeds it what the application submits and what the clock says.
 #pragma once
 
+#include <algorithm>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -23,6 +25,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     /// told through `*woken` instead.
     explicit Access(Outbound& outbound, const protocol::OriginChannel* running = nullptr,
                     bool* woken = nullptr);
+    Access(Outbound& outbound, std::adopt_lock_t /*locked*/) : outbound_(outbound) {}
     Access(const Access&) = delete;
     Access& operator=(const Access&) = delete;
     ~Access();
@@ -40,8 +43,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
 
    private:
     Outbound& outbound_;
-    const protocol::OriginChannel* running_;
-    bool* woken_;
+    const protocol::OriginChannel* running_ = nullptr;
+    bool* woken_ = nullptr;
   };
 
   [[nodiscard]] static std::shared_ptr<Outbound> open(std::shared_ptr<Context> context,
@@ -56,7 +59,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     if (tagged && completions_->is_full()) return fail(Errc::try_again);
     const Result<bool> first = submissions_.push(kind, count, make);
     if (!first) return tl::unexpected(first.error());
-    if (*first) {
+    if (*first && !(is_a_block(count, make) && start_lanes())) {
       context_->scheduler.enqueue(*this);
       context_->scheduler.notify();
     }
@@ -74,6 +77,17 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   Next run(std::uint32_t events) override;
 
  private:
+  /// Enough for several lanes, and little enough to be cut up in a few microseconds.
+  template <typename Make>
+  [[nodiscard]] static bool is_a_block(std::size_t count, const Make& make) {
+    if (count > 256) return false;
+    std::uint64_t bytes = 0;
+    for (std::size_t at = 0; at < count; ++at)
+      bytes += std::min<std::uint64_t>(make(at).length, 1U << 30U);
+    return bytes >= 512 << 10 && bytes <= 16 << 20;
+  }
+  [[nodiscard]] bool start_lanes() noexcept;
+
   // With the lock held.
   bool ingest(Instant now);
   bool publish_outcomes();

@@ -34,7 +34,7 @@ class Task {
  public:
   struct Next {
     bool finished = false;
-    bool again = false;   ///< There is more to do, after others have had a turn.
+    bool again = false;          ///< There is more to do, after others have had a turn.
     std::optional<Line> line{};  ///< Where its next runs belong, if it knows better.
     Instant at = kNever;
   };
@@ -56,7 +56,7 @@ class Task {
   std::uint64_t token_ = 0;        // Its slot, and how often that has been used.
   std::uint32_t events_ = 0;
   Instant timer_ = kNever;
-  
+
   std::uint32_t watched_ = 0;  // The task's own: what epoll has yet to report.
   bool registered_ = false;
 };

@@ -1,6 +1,6 @@
 // Between the application's threads and an endpoint's protocol state.
 //
-// An issuing call takes this queue's lock and no other, and nobody holds that
+// An issuing call waits for this queue's lock and not the endpoint's, and nobody holds it
 // across a system call. So the call takes as long during a stall as at any time.
 #pragma once
 
