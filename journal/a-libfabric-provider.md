@@ -10,10 +10,10 @@ little: RMA and atomics on one RDM endpoint, keys from the provider, and a name 
 | Put the base in the key | All 64 bits are random, because the key is the right |
 | Ask the target for the base | A protocol of the provider's own, and a wait inside `fi_write` |
 | Require `FI_MR_RAW`, whose keys carry a base | Leaves out `FI_MR_BASIC`, and whoever just passes a pointer and a key |
-| **Let a region's offsets begin anywhere** | Chosen. One subtraction at the target, and nothing on the wire |
+| **Let a region's offsets begin anywhere** | Chosen. One subtraction at the target |
 
-It has a price. Each piece of a put says how many bytes follow it, so a put that overruns the end writes nothing. None says
-how many came before, so a long put that begins before such a region fails, but its later pieces may land inside.
+At first it had a price. Each piece of a put said how many bytes follow it, so a put that overran the end wrote nothing. None said
+how many came before, so a long put that began before such a region failed, but its later pieces could land inside. Pieces now say both.
 
 **Errors that stick.** libfabric has no `reset()`. Resetting by itself after an error would let the add of a handoff
 announce a block whose write had failed, unseen. Never resetting would make two seconds of outage permanent. libfabric

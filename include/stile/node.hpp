@@ -51,8 +51,7 @@ class Node {
   /// Registering touches no page, and regions may overlap.
   ///
   /// Peers call its first byte `first_offset`: give its address, and they can use
-  /// this process's pointers as offsets. A put that begins before that fails,
-  /// but those of its later 64 KiB pieces that lie inside the region may land.
+  /// this process's pointers as offsets.
   [[nodiscard]] Result<Region> register_region(std::span<std::byte> memory,
                                                Rights rights = Rights::all,
                                                Doorbell* doorbell = nullptr,

@@ -25,6 +25,7 @@ void EndpointQueue::push(const Request& request) {
     Request rest = *piece;
     rest.length -= piece_bytes_;
     rest.local += piece_bytes_;
+    rest.expected += piece_bytes_;
     // An offset that wrapped around could be in bounds again.
     rest.at.offset += std::min<std::uint64_t>(piece_bytes_, UINT64_MAX - rest.at.offset);
     piece->length = piece_bytes_;

@@ -31,7 +31,7 @@ struct Request {
   std::uint64_t length = 0;    ///< For an atomic, the width of its word.
   std::byte* local = nullptr;  ///< A put's source or a get's destination.
   std::uint64_t operand = 0;   ///< For a piece, the bytes of the pieces after it.
-  std::uint64_t expected = 0;
+  std::uint64_t expected = 0;  ///< For a piece, the bytes of the pieces before it.
 };
 
 /// A request, or one piece of a large one.

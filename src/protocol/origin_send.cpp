@@ -279,7 +279,8 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence) {
   const Operation& operation = queue_[sequence];
   // What is below the floor is applied, so the barrier loses nothing by this.
   const Sequence barrier = std::max(operation.barrier, queue_.floor());
-  const bool part = operation.opcode == Opcode::put && !operation.last_piece;
+  const bool part =
+      operation.opcode == Opcode::put && (!operation.last_piece || operation.expected > 0);
   channel.output.append_value(
       wire::Descriptor{.opcode = part ? Opcode::put_part : operation.opcode,
                        .atomic = operation.atomic,
@@ -287,7 +288,7 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence) {
                        .length = static_cast<std::uint32_t>(operation.length),
                        .key = operation.at.key,
                        .offset = operation.at.offset});
-  if (part) channel.output.append_value(operation.operand);
+  if (part) channel.output.append_value(std::array{operation.operand, operation.expected});
   if (operation.is_bulk()) {
     channel.payloads.push({sequence, {operation.local, operation.length}});
   } else if (operation.opcode == Opcode::put) {

@@ -53,11 +53,13 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
   const MutableBytes memory = pin.region->memory;
   const Rights needed = needed_for(operation.opcode);
   if (!allows(pin.region->rights, needed)) return {.error = Errc::access_denied};
-  const std::uint64_t later_bytes = operation.opcode == Opcode::put ? arrival.operand : 0;
+  const bool put = operation.opcode == Opcode::put;
+  const std::uint64_t later_bytes = put ? arrival.operand : 0;
+  const std::uint64_t earlier_bytes = put ? arrival.expected : 0;
   // What lies before the region wraps around, to beyond its end.
   const std::uint64_t offset = operation.offset - pin.region->first_offset;
   if (offset > memory.size() || operation.length > memory.size() - offset ||
-      later_bytes > memory.size() - offset - operation.length) {
+      later_bytes > memory.size() - offset - operation.length || earlier_bytes > offset) {
     return {.error = Errc::out_of_bounds};
   }
   std::byte* at = memory.data() + offset;

@@ -13,13 +13,13 @@ bool decode_arrival(Bytes& body, Arrival& arrival) {
     return false;
   }
   arrival.barrier = Sequence{raw(arrival.sequence) - descriptor.barrier_distance};
-  arrival.operand = 0;
+  arrival.operand = arrival.expected = 0;
 
   switch (descriptor.opcode) {
     case Opcode::get:
       return true;
     case Opcode::put_part:
-      if (!take(body, arrival.operand)) return false;
+      if (!take(body, arrival.operand) || !take(body, arrival.expected)) return false;
       descriptor.opcode = Opcode::put;
       [[fallthrough]];
     case Opcode::put:

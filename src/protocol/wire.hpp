@@ -89,14 +89,13 @@ enum class Opcode : std::uint8_t {
   get,
   atomic,
   fetch,
-  /// A piece of a put that is not its last. Its operand is how many bytes the later
-  /// pieces have, so that none of a put that overruns its region is written. It is
-  /// decoded as a put.
+  /// One of several pieces of a put. Its two operands are how many bytes the later
+  /// and the earlier pieces have, so that none of a put that does not fit its region
+  /// is written. It is decoded as a put.
   put_part,
 };
 
-/// Followed by the operand of an atomic or a put_part, and then by an inline
-/// put's bytes or a compare_swap's expected value.
+/// Followed by the operands of an atomic or a put_part, and then by an inline put's bytes.
 struct Descriptor {
   Opcode opcode{};
   AtomicOp atomic{};

@@ -66,6 +66,8 @@ TEST_F(Queue, ALargeRequestIsCutIntoPiecesAndCompletesOnceAfterAllOfThem) {
   put(1, 2 * kPieceBytes + 5);
   ASSERT_EQ(queue.tail(), 4_s);
   EXPECT_EQ(queue[1_s].operand, kPieceBytes + 5);
+  EXPECT_EQ(queue[3_s].operand, 0U);
+  EXPECT_EQ(queue[3_s].expected, 2 * kPieceBytes);
   EXPECT_EQ(queue[3_s].length, 5U);
   EXPECT_EQ(queue[3_s].at.offset, 2 * kPieceBytes);
   EXPECT_EQ(queue[3_s].local, &bytes[2 * kPieceBytes]);

@@ -59,10 +59,11 @@ Operation put(std::uint64_t offset, char fill, std::size_t length) {
   return made;
 }
 
-Operation put_part(std::uint64_t offset, char fill, std::uint64_t later_bytes) {
+Operation put_part(std::uint64_t offset, char fill, std::uint64_t later_bytes,
+                   std::uint64_t earlier_bytes) {
   Operation made = put(offset, fill);
   made.descriptor.opcode = Opcode::put_part;
-  made.operands = bytes_of(later_bytes);
+  made.operands = bytes_of(later_bytes) + bytes_of(earlier_bytes);
   return made;
 }
 

@@ -214,6 +214,13 @@ TEST_F(TargetRejection, NoPieceOfAPutThatOverrunsItsRegionIsWritten) {
   EXPECT_EQ(a.take().acks.at(0).reason, Errc::out_of_bounds);
 }
 
+TEST_F(TargetRejection, NoPieceOfAPutThatBeginsBeforeItsRegionIsWritten) {
+  region.first_offset = 1 << 20;
+  tell(a, bundle(2_s, {forge::put_part(region.first_offset + slot(1), 'a', 0, slot(1) + 1)}));
+  EXPECT_TRUE(untouched(1));
+  EXPECT_EQ(a.take().acks.at(0).reason, Errc::out_of_bounds);
+}
+
 TEST_F(TargetRejection, CopiesAreRecognisedBeforeKeysAreChecked) {
   tell(a, bundle(1_s, {add()}));
   region.key = RegionKey{};

@@ -33,8 +33,7 @@ stile_status stile_node_register(stile_node* node, void* memory, size_t size_byt
                                  stile_region** region);
 
 /// The same, but peers call its first byte `first_offset`: give its address, and they can
-/// use this process's pointers as offsets. A put that begins before that fails, but those
-/// of its later 64 KiB pieces that lie inside the region may land.
+/// use this process's pointers as offsets.
 stile_status stile_node_register_at(stile_node* node, void* memory, size_t size_bytes,
                                     stile_rights rights, stile_doorbell* doorbell,
                                     uint64_t first_offset, stile_region** region);

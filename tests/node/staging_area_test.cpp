@@ -1,0 +1,61 @@
+#include "node/staging_area.hpp"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include <cstring>
+#include <set>
+
+namespace stile::node {
+namespace {
+
+constexpr std::size_t kSlotBytes = protocol::wire::kMaxPieceBytes;
+
+// Its scheduler has no threads, so the tests say when it runs.
+class Staging : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(scheduler.start(0, {})); }
+
+  std::byte* take_and_fill(int value) {
+    return static_cast<std::byte*>(std::memset(area.take_slot(), value, kSlotBytes));
+  }
+
+  static bool is_resident(std::byte* slot) {
+    unsigned char resident = 0;
+    return ::mincore(slot, 1, &resident) == 0 && (resident & 1U) != 0;
+  }
+
+  Scheduler scheduler;
+  StagingArea area{scheduler};
+};
+
+TEST_F(Staging, NoSlotIsGivenOutTwiceAndTheyRunOut) {
+  std::set<std::byte*> slots;
+  while (std::byte* slot = area.take_slot()) ASSERT_TRUE(slots.insert(slot).second);
+  EXPECT_EQ(slots.size() * kSlotBytes, 256U << 20);
+  std::byte* const middle = *std::next(slots.begin(), 1000);
+  area.return_slot(middle);
+  EXPECT_EQ(area.take_slot(), middle);
+}
+
+TEST_F(Staging, PagesGoBackOnceUnusedButNeverFromUnderASlot) {
+  std::vector<std::byte*> slots;
+  for (int at = 0; at < 100; ++at) slots.push_back(take_and_fill(at));
+  for (int at = 0; at < 100; ++at) {
+    if (at != 40) area.return_slot(slots[at]);
+  }
+  EXPECT_NE(area.run(0).at, kNever);
+  EXPECT_TRUE(is_resident(slots[99]));
+
+  EXPECT_NE(area.run(0).at, kNever);
+  EXPECT_FALSE(is_resident(slots[99]));
+  EXPECT_EQ(slots[40][kSlotBytes - 1], std::byte{40});
+
+  area.return_slot(slots[40]);
+  area.run(0);
+  EXPECT_EQ(area.run(0).at, kNever);
+  EXPECT_FALSE(is_resident(slots[0]));
+}
+
+}  // namespace
+}  // namespace stile::node
