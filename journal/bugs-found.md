@@ -151,3 +151,14 @@ Each of the HTTP library's threads sets the signal to be ignored, for the whole 
 
 With `fence()` made to do nothing, or `release` dropped, it still passed. Its stalls overlapped and left one lane, as
 [the provider's](a-libfabric-provider.md) once did. It now ends with forty blocks that each meet one stall.
+
+## Part of a put that began before its region could land
+
+In a region whose offsets do not start at zero, the first piece of such a put was rejected, but a later one that came
+first on another lane lay inside the region. Found by review; `protocol.TargetRejection.NoPieceOfAPutThatBeginsBeforeItsRegionIsWritten`.
+
+## A negative control that could miss
+
+`faults.NegativeControl.WithoutTheFenceTheCheckerReportsTornBlocks` stalled another lane for 20 ms before each block. Blocks
+take less than that, so from the third on all three were stalled, and on the fallback alone nothing can overtake. It saw no torn block in
+12 runs of 60, and its fenced twin proved as little. Both now have all three lanes back before each stall.

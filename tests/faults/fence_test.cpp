@@ -151,10 +151,12 @@ TEST(SelectiveFlush, AStallOnALaneThatCarriedNoEarlierWorkDoesNotDelayAFence) {
 // One workload, with and without the fence: each block meets a stall on one lane.
 std::uint64_t torn_blocks(bool fenced, unsigned most_blocks) {
   Pair pair;
-  pair.use_lanes();
   Handoffs handoffs(pair.endpoint, pair.origin.completions(), pair.target, {.fenced = fenced});
   std::uint64_t torn = 0;
   for (unsigned block = 0; block < most_blocks && torn == 0; ++block) {
+    // Stalls that overlapped would leave only the fallback, on which nothing overtakes.
+    pair.origin.clear_faults();
+    pair.use_lanes();
     must(pair.origin.inject(
         {.action = FaultAction::stall, .lane = block % kFabricLanes, .duration = 20ms}));
     handoffs.send();
