@@ -29,7 +29,7 @@ inline constexpr int kLongestStretch = 8;
 /// On a congested path a sound lane has lulls of several times what its queues
 /// usually add to a wait. They are believed up to the second figure, in round trips,
 /// and from the third. So a short path has none: there a long wait means a busy peer.
-inline constexpr int kQueuesPerLull = 6;
+inline constexpr int kQueuesPerLull = 3;
 inline constexpr int kRoundTripsPerLull = 32;
 inline constexpr Duration kShortestLull = 5ms;
 

@@ -66,14 +66,14 @@ TEST_F(Path, WithQueuesALaneKeepsItsWorkForSeveralTimesWhatTheyAdd) {
   connect_after(2ms);
   hand_off_blocks(7ms);
   const Duration kept_for = stall_a_lane();
-  EXPECT_GT(kept_for, 25ms);
-  EXPECT_LT(kept_for, 40ms);
+  EXPECT_GE(kept_for, 14ms);
+  EXPECT_LT(kept_for, 20ms);
 }
 
 TEST_F(Path, BundlesTellTheTargetOfIt) {
   connect_after(2ms);
   hand_off_blocks(7ms);
-  EXPECT_EQ(send_block(), 29ms);
+  EXPECT_EQ(send_block(), 14ms);
 }
 
 TEST_F(Path, ItIsForgottenWhenTheQueuesHaveGone) {
@@ -111,7 +111,7 @@ TEST_F(Path, AThreadThatLosesItsCoreAfterAWriteDoesNotMakeItLookShort) {
   now += 5us;
   floor_ = floor_ + 1;
   tell(0, forge::ack(floor_));
-  EXPECT_EQ(send_block(), 29ms);
+  EXPECT_EQ(send_block(), 14ms);
 }
 
 class Lull : public testing::Test, public TargetRig {
