@@ -32,7 +32,8 @@ the delay line, only between [separate machines](real-round-trips.md), and there
 **Chosen: 3, then 1, then a new connection.** A lane parks for a millisecond, and stages only if no sibling
 has bytes to work on. If there is no room to stage, it looks silent and is replaced, and the origin falls
 back on the flush. So no "send it again" message exists: the way out is the lane failure that has to work anyway.
-On loopback that rule seldom fires. Between real machines lanes drift further apart, and half the payload is staged.
+On loopback that rule seldom fires. Between real machines lanes drift further apart, and half the payload was staged
+until the wait [followed the path](real-round-trips.md#lulls).
 
 ## Equal shares
 

@@ -162,3 +162,10 @@ first on another lane lay inside the region. Found by review; `protocol.TargetRe
 `faults.NegativeControl.WithoutTheFenceTheCheckerReportsTornBlocks` stalled another lane for 20 ms before each block. Blocks
 take less than that, so from the third on all three were stalled, and on the fallback alone nothing can overtake. It saw no torn block in
 12 runs of 60, and its fenced twin proved as little. Both now have all three lanes back before each stall.
+
+## A preempted thread made a path look short for good
+
+A write was timed when it returned. If the thread then lost its core, the answer was already waiting, and a
+path of 2 ms was measured as 7 µs. The shortest round trip is never forgotten, so that endpoint kept the
+smallest window and the least patience. Round trips are now timed from before the write. Found in a log of
+needless reissues, and shown by `protocol.Path.AThreadThatLosesItsCoreAfterAWriteDoesNotMakeItLookShort`.

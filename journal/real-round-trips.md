@@ -1,9 +1,9 @@
 # Real round trips
 
 **Problem.** The timers were tuned on loopback, where a round trip is always about as short as the shortest. Between 16 virtual
-machines, with plain sockets at 78 blocks a second each, it was 1 to 3 ms when idle and 18 to 93 ms at p99. The last section
-is from such machines. The counts before it are from four network namespaces behind a delay line with a round trip of 2 ms,
-one run each.
+machines, with plain sockets at 78 blocks a second each, it was 1 to 3 ms when idle and 18 to 93 ms at p99. The first section
+is from four network namespaces behind a delay line with a round trip of 2 ms, one run each. The others are from such machines, whose
+network is tunnelled and varies; [scale.md](../docs/scale.md#separate-machines) has the final figures.
 
 ## When is a quiet lane silent?
 
@@ -21,39 +21,73 @@ The third was chosen. It has no state, costs nothing while a long path is calm, 
 round trips. Learning from accusations that proved false was rejected: a stall that ends looks just the same, so a
 flapping lane would teach the origin to wait. What remains under hiccups is the feature at work.
 
-## Staging: left as it is
+## Lulls
 
-The guess was that reissues would be the cost of a real network. It is staging instead.
+On the machines that rule still reissued 1.3 to 2.5% of the payload with no fault, and half of it was staged. **We had taken
+these for two problems**, and left staging alone: parking for 10 ms in place of 1 still staged 37%, and 100 ms would be added to
+every stall.
 
-| An early put stays in its socket for | Staged | CPU, relative |
+A log of each silence showed one cause. **We expected slow probes**, cut short by the bound of eight round trips. But the probe
+was typically back in 3 ms, while the accused lane had delivered nothing for 17 ms, and answered 15 ms later. Connections on this
+network do stop, one at a time, for as long as several blocks take. The target staged through each such stop, and the origin reissued.
+
+No single gap tells such a lull from a stall. The path does: on a calm one the floor moves within about a round trip, and here it took
+7.7 ms against 1.6. So the origin waits for a multiple of that excess, and names it in every bundle, so that the target parks for as long and the
+two waits run together. Waits in which a lane lost its work are not counted, so a flapping lane teaches it nothing.
+
+| The multiple | Reissued | Staged | With port faults: p50 of the trains that met one, over that of all, ms |
+|---|---|---|---|
+| 0, as before | 1.4 to 1.9% | 52% | 9, 9, 25, 25 |
+| **3** | 0.4 to 0.6% | 11% | 20, 21, 23, 30 |
+| 6 | 0.2 to 0.4% | 5% | 20, 26, 30, 34 |
+| 10 | 0.1% | 5% | |
+
+Six was the first choice, until the last column was measured. It is noisy: the last two figures for 0 and for 3 are from a slower hour.
+**This is a trade**: on a congested path a real fault now costs more. On a short or calm one it does not, since lulls under 5 ms count as none. Eight blocks through a 50 ms stall took 8.6 ms
+before and after on loopback, and 17.6 and 18.2 ms through the 2 ms relay (multiple 6; medians of 32 runs on those machines, whose quartiles are
+2 and 4 ms apart).
+
+The 1.4% once seen through that relay came from a busy machine. `scenario trains --seconds 1 --rtt-us 2000` reissued 0.17% before
+and 0.10% after on 16 cores, but 2.4% and 1.6% on six (multiple 6, medians of eight and five runs, beside other work). Starved of cores, the relay really stalls lanes.
+
+The log also showed a shortest round trip of 7 µs through the relay. A write was timed when it returned, and a thread that then lost its core
+found the answer waiting. That endpoint kept the smallest window for good. Round trips are now timed from before the write.
+
+## Twice the CPU
+
+Microseconds for each 2 MiB handoff, at both ends. Runs of 14 s, two each except the second row; the multiple was 6.
+
+| | In all | I/O threads | The benchmark's threads |
+|---|---|---|---|
+| Plain sockets | 920 | | |
+| Stile, before lulls | 2,010 | 1,510 | 500 |
+| Stile | 1,750 | 1,240 | 510 |
+| ...with one lane | 1,670 | 1,150 | 520 |
+| ...with rings so large that no slot is returned | 1,690 | 1,200 | 490 |
+| ...with blocks stamped, not filled and checked | 1,420 | 1,250 | 160 |
+| Plain sockets, the same | 760 | | |
+
+So of the 1,090 µs between the first two rows:
+
+- **About 390 are the benchmark's.** Filling and checking cost plain sockets 160 µs, in the threads that write and read. Over Stile each
+  block is checked twice, to catch late writes, every step is handed to another thread, and slots are returned.
+- **270 were staging and reissues**, which that multiple removed. The final one leaves a little of them.
+- **90 are for three lanes** that share one interface.
+- **The other 340 or so are the price of an event loop.** Bytes come a packet or two at a time, and both programs wake for each. A blocked
+  `recv` stays in the kernel; Stile returns from `epoll_wait`, reads, and arms the socket again. It makes 25, 33 and 22 of those calls
+  a handoff. `perf` shows no hot spot there, only a long tail; we suppose that the tunnel leaves the caches cold.
+
+**We guessed wrong** that it was timers and probes: there were 4.8 and 0.9 of them a handoff, and more than half of the timers only
+give buffers back. The machines as a whole, tunnels included, took about six times the CPU of these processes.
+
+| Also tried | CPU | |
 |---|---|---|
-| **1 ms** | 40% | 1 |
-| 10 ms | 19% | 1 |
-| 100 ms | 0% | 0.9 |
+| `SO_RCVLOWAT` for the rest of a bundle | −8% | Not kept; see below |
+| Timers for giving buffers back rounded to 250 ms | −2% | Not kept: near the noise |
+| One I/O thread; two | −5%; 0% | One run each, before lulls |
+| BBR; a `TCP_NOTSENT_LOWAT` of 128 KiB | +7%; +7% | The same |
+| Lending everything (commit d1f6a2d) | +15% | Targets also refused 56 connections, probably for seals that needless reissues broke |
 
-Train times did not change. Probes queue behind a parked put, so this wait is added to every stall. A tenth of the CPU is not
-worth 100 ms.
-
-## On 16 machines
-
-The [figures](../docs/scale.md#separate-machines) are from virtual machines whose network is tunnelled and varies. No timer was
-changed after them. With no fault, no peer was given up; 1.3 to 1.5% of the bytes were reissued, five times as many as under the
-delay line's hiccups, and 50 to 75 lanes were replaced in 20 s, among 480 endpoints. A split of 1.2 s failed nothing.
-
-The staging experiment was repeated there, at commit 26bdf60:
-
-| An early put stays in its socket for | Staged | Reissued | CPU, s | Train p50, ms | p99 |
-|---|---|---|---|---|---|
-| **1 ms** (two runs) | 53% | 1.5%, 1.3% | 42.0, 42.3 | 39 | 268, 267 |
-| 10 ms | 37% | 1.0% | 41.3 | 40 | 252 |
-| 100 ms | 2% | 0.5% | 38.3 | 43 | 266 |
-| Plain sockets (two runs) | | | 20.8, 20.0 | 45 | 363, 318 |
-
-Again it is a tenth of the CPU, so the decision stands. Two things are open:
-
-- **Twice the CPU of plain sockets.** Staging is about 4 s of the 22 s between them. The rest was not profiled.
-- **Lending does not pay on this network.** At commit d1f6a2d, lending everything took 52.6 s of CPU, and the default, which lent
-  2%, took 45.9 s. That is also more than the 42 s of the earlier commit, a quarter of an hour before, while plain sockets went
-  from about 20.4 s to 21.2 s. With everything lent and no fault, targets refused 56 connections, against none by default, and 122
-  lanes were replaced, against 51. The likely cause is a seal broken by a needless reissue: the second copy completes, the caller
-  refills its buffer, and the first is still on its way. The counter does not say why it refused. Nothing failed or was wrong.
+`SO_RCVLOWAT` nearly halves the wakeups. But bytes that wait below the mark make a stalled lane look busy, and a mark that is too high
+stops a sound one: our trial forgot the sealed bytes already buffered, and p99.9 went from 0.3 s to 1 s. Making it safe takes a timer for
+each bundle and delays every reissue, to save about 1% of these machines' CPU. On loopback it [had gained nothing](04-sending-ahead.md#equal-shares).
