@@ -170,9 +170,9 @@ void run(Input input) {
   // What is written to one of these can be read at once, so an input always does the same.
   std::array<int, 2> ends{};
   STILE_CHECK(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()) == 0);
-  const lanes::Socket sending{lanes::Descriptor(ends[0])};
+  const lanes::Socket sending{values::File(ends[0])};
   const lanes::FaultTable faults;
-  lanes::FaultySocket receiving(lanes::Socket(lanes::Descriptor{ends[1]}), faults, {});
+  lanes::FaultySocket receiving(lanes::Socket(values::File{ends[1]}), faults, {});
 
   lanes::Unsealer unsealer;
   std::size_t passed = 0;

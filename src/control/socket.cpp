@@ -10,6 +10,8 @@
 #include <optional>
 #include <vector>
 
+#include "values/signals_blocked.hpp"
+
 namespace stile::control {
 namespace {
 
@@ -127,6 +129,7 @@ Listener::Listener(std::filesystem::path path, File socket, File stop, Answer an
       stop_(std::move(stop)),
       answer_(std::move(answer)) {
   ::lstat(path_.c_str(), &bound_);
+  const values::SignalsBlocked blocked;
   thread_ = std::thread([this] { run(); });
 }
 

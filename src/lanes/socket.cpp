@@ -62,9 +62,9 @@ void set_option(int fd, int level, int option, int value) {
 }
 
 // Accepted sockets inherit these from their listener.
-Descriptor open_socket(const SocketAddress& address) {
-  Descriptor descriptor(::socket(address.is_ipv4() ? AF_INET : AF_INET6,
-                                 SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+values::File open_socket(const SocketAddress& address) {
+  values::File descriptor(::socket(address.is_ipv4() ? AF_INET : AF_INET6,
+                                   SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor) return descriptor;
   const int fd = descriptor.get();
   set_option(fd, IPPROTO_TCP, TCP_NODELAY, 1);
@@ -112,8 +112,8 @@ std::optional<Transfer> lend(const msghdr& message, int socket) {
   constexpr int kPipeBytes = 512 << 10;
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return std::nullopt;
-  const Descriptor out(ends[0]);
-  const Descriptor in(ends[1]);
+  const values::File out(ends[0]);
+  const values::File in(ends[1]);
   if (::fcntl(in.get(), F_SETPIPE_SZ, kPipeBytes) < 0) return std::nullopt;
   const ssize_t taken =
       ::vmsplice(in.get(), message.msg_iov, message.msg_iovlen, SPLICE_F_NONBLOCK);
@@ -127,10 +127,6 @@ std::optional<Transfer> lend(const msghdr& message, int socket) {
 
 }  // namespace
 
-Descriptor::~Descriptor() {
-  if (fd_ >= 0) ::close(fd_);
-}
-
 tl::unexpected<Error> system_failure(const std::string& attempt) {
   return fail(Errc::system,
               fmt::format("cannot {}: {}", attempt, std::generic_category().message(errno)));
@@ -138,7 +134,7 @@ tl::unexpected<Error> system_failure(const std::string& attempt) {
 
 Result<Socket> Socket::listen(const SocketAddress& address) {
   const std::string attempt = "listen on " + address.to_string();
-  Descriptor descriptor = open_socket(address);
+  values::File descriptor = open_socket(address);
   if (!descriptor) return system_failure(attempt);
   set_option(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   const SystemAddress at = to_system(address);
@@ -151,7 +147,7 @@ Result<Socket> Socket::listen(const SocketAddress& address) {
 
 Result<Socket> Socket::dial(const std::optional<SocketAddress>& from, const SocketAddress& to) {
   const std::string attempt = "connect to " + to.to_string();
-  Descriptor descriptor = open_socket(to);
+  values::File descriptor = open_socket(to);
   if (!descriptor) return system_failure(attempt);
   // So that a port which we happen to leave from cannot keep a node from restarting on it.
   set_option(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
@@ -169,7 +165,7 @@ Result<Socket> Socket::dial(const std::optional<SocketAddress>& from, const Sock
 }
 
 tl::expected<Socket, int> Socket::accept() const {
-  Descriptor descriptor(::accept4(fd(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  values::File descriptor(::accept4(fd(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!descriptor) return tl::unexpected(errno);
   return Socket(std::move(descriptor));
 }

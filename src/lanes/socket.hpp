@@ -11,27 +11,9 @@
 #include "stile/address.hpp"
 #include "stile/error.hpp"
 #include "values/bytes.hpp"
+#include "values/file.hpp"
 
 namespace stile::lanes {
-
-/// Owns a file descriptor.
-class Descriptor {
- public:
-  Descriptor() = default;
-  explicit Descriptor(int fd) : fd_(fd) {}
-  Descriptor(Descriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
-  Descriptor& operator=(Descriptor&& other) noexcept {
-    std::swap(fd_, other.fd_);
-    return *this;
-  }
-  ~Descriptor();
-
-  [[nodiscard]] int get() const { return fd_; }
-  explicit operator bool() const { return fd_ >= 0; }
-
- private:
-  int fd_ = -1;
-};
 
 /// "cannot do this: the system's reason", from errno.
 [[nodiscard]] tl::unexpected<Error> system_failure(const std::string& attempt);
@@ -54,7 +36,7 @@ enum class Sending : std::uint8_t {
 class Socket {
  public:
   Socket() = default;
-  explicit Socket(Descriptor descriptor) : descriptor_(std::move(descriptor)) {}
+  explicit Socket(values::File descriptor) : descriptor_(std::move(descriptor)) {}
 
   [[nodiscard]] static Result<Socket> listen(const SocketAddress& address);
   /// Returns before the connection is made; a read tells how that went.
@@ -87,7 +69,7 @@ class Socket {
   [[nodiscard]] int fd() const { return descriptor_.get(); }
 
  private:
-  Descriptor descriptor_;
+  values::File descriptor_;
 };
 
 }  // namespace stile::lanes

@@ -55,7 +55,7 @@ std::size_t Completions::wait(std::span<Completion> out, std::chrono::nanosecond
 Result<int> Completions::descriptor() {
   const std::lock_guard lock(mutex_);
   if (!event_) {
-    event_ = lanes::Descriptor(eventfd(queue_.empty() ? 0 : 1, EFD_CLOEXEC | EFD_NONBLOCK));
+    event_ = values::File(eventfd(queue_.empty() ? 0 : 1, EFD_CLOEXEC | EFD_NONBLOCK));
     if (!event_) return lanes::system_failure("make a descriptor for a completion queue");
   }
   return event_.get();

@@ -33,7 +33,7 @@ class Completions {
   Doorbell& doorbell_;
   Mutex mutex_;
   protocol::Ring<Completion> queue_;
-  lanes::Descriptor event_;  // Made on demand: keeping it true costs system calls.
+  values::File event_;  // Made on demand: keeping it true costs system calls.
   std::atomic<bool> empty_{true};
   alignas(64) std::atomic<bool> full_{false};  // Read by every tagged operation.
 };

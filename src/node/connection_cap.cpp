@@ -54,7 +54,7 @@ void ConnectionCap::opened() {
 }
 
 void ConnectionCap::socket_failed() {
-  if (starved_ || lanes::Descriptor(eventfd(0, EFD_CLOEXEC))) return;
+  if (starved_ || values::File(eventfd(0, EFD_CLOEXEC))) return;
   starved_ = true;
   wake();
 }

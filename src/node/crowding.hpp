@@ -22,7 +22,7 @@ class Crowding {
  private:
   [[nodiscard]] unsigned runnable_threads() const;
 
-  lanes::Descriptor load_;
+  values::File load_;
   const double threshold_;
   std::atomic<Instant> sampled_at_{};
   std::atomic<double> runnable_{0};  // Smoothed.

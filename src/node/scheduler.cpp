@@ -10,12 +10,12 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <csignal>
 #include <system_error>
 #include <utility>
 
 #include "node/work_log.hpp"
 #include "values/check.hpp"
+#include "values/signals_blocked.hpp"
 
 namespace stile::node {
 namespace {
@@ -52,11 +52,11 @@ std::size_t slot_of(std::uint64_t token) {
 
 // Once a process has threads, each doubling of its table stops all that want a
 // descriptor for 15 to 30 ms. Better now than when a thousand peers connect.
-void grow_descriptor_table(const lanes::Descriptor& any) {
+void grow_descriptor_table(const values::File& any) {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   const auto highest = static_cast<int>(std::min<rlim_t>(limit.rlim_cur, 8192) - 1);
-  const lanes::Descriptor copy(fcntl(any.get(), F_DUPFD_CLOEXEC, highest));
+  const values::File copy(fcntl(any.get(), F_DUPFD_CLOEXEC, highest));
 }
 
 }  // namespace
@@ -69,12 +69,12 @@ void Task::join(Line line) {
 Status Scheduler::start(unsigned threads, Duration busy_poll) {
   thread_count_ = threads;
   busy_poll_ = busy_poll;
-  const auto add = [&](lanes::Descriptor& into, int fd, std::uint64_t token, std::uint32_t how) {
-    into = lanes::Descriptor(fd);
+  const auto add = [&](values::File& into, int fd, std::uint64_t token, std::uint32_t how) {
+    into = values::File(fd);
     epoll_event event{.events = EPOLLIN | how, .data = {.u64 = token}};
     return into && epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event) == 0;
   };
-  epoll_ = lanes::Descriptor(epoll_create1(EPOLL_CLOEXEC));
+  epoll_ = values::File(epoll_create1(EPOLL_CLOEXEC));
   // An edge wakes one thread and needs no read. The stop signal's level wakes them all.
   bool made = epoll_ &&
               add(clock_, timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), kClockToken, EPOLLET) &&
@@ -87,23 +87,13 @@ Status Scheduler::start(unsigned threads, Duration busy_poll) {
 
   grow_descriptor_table(epoll_);
 
-  // The application's signals are not for our threads, which inherit this mask.
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGPROF}) sigdelset(&all, fault);
-  pthread_sigmask(SIG_BLOCK, &all, &before);
-  Status status;
+  const values::SignalsBlocked blocked;
   try {
     while (threads_.size() < threads) threads_.emplace_back([this] { work(); });
   } catch (const std::system_error& error) {
-    status = fail(Errc::system, std::string("cannot start an I/O thread: ") + error.what());
-  } catch (const std::bad_alloc&) {
-    pthread_sigmask(SIG_SETMASK, &before, nullptr);
-    throw;
+    return fail(Errc::system, std::string("cannot start an I/O thread: ") + error.what());
   }
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  return status;
+  return {};
 }
 
 void Scheduler::stop() {

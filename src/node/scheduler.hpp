@@ -116,10 +116,10 @@ class Scheduler {
   void arm_clock();
   [[nodiscard]] Task* find(std::uint64_t token) const;
 
-  lanes::Descriptor epoll_;
-  lanes::Descriptor clock_;
-  lanes::Descriptor stop_signal_;
-  std::vector<lanes::Descriptor> wake_signals_;  // Each wakes one sleeper.
+  values::File epoll_;
+  values::File clock_;
+  values::File stop_signal_;
+  std::vector<values::File> wake_signals_;  // Each wakes one sleeper.
   std::vector<std::thread> threads_;
   unsigned thread_count_ = 0;
   Duration busy_poll_{};

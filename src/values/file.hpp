@@ -17,7 +17,8 @@ namespace stile::values {
 /// Owns a descriptor, or nothing if the call that was to make it failed.
 class File {
  public:
-  explicit File(int descriptor = -1) : descriptor_(descriptor) {}
+  File() = default;
+  explicit File(int descriptor) : descriptor_(descriptor) {}
   File(File&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
   File& operator=(File&& other) noexcept {
     std::swap(descriptor_, other.descriptor_);
@@ -31,7 +32,7 @@ class File {
   [[nodiscard]] int get() const { return descriptor_; }
 
  private:
-  int descriptor_;
+  int descriptor_ = -1;
 };
 
 /// "cannot <action> <path>: <what the system says of error_number>".
