@@ -5,11 +5,6 @@
 #include <algorithm>
 
 namespace stile::node {
-namespace {
-
-constexpr std::chrono::seconds kTrimAfter{1};
-
-}  // namespace
 
 Task::Next Connection::run(std::uint32_t events) {
   if (detached_) return linger(events);
@@ -21,12 +16,12 @@ Task::Next Connection::run(std::uint32_t events) {
     const lanes::Interest interest = link_->interest(turn.interest);
     if (watch(interest)) {
       const Instant now = clock_now();
-      if (turn.moved_bytes) trim_at_ = now + kTrimAfter;
+      if (turn.moved_bytes) trim_at_ = trim_time(now);
       if (now >= trim_at_) {
         trim();
         trim_at_ = kNever;
       }
-      return {.at = std::min(interest.until, trim_at_)};
+      return {.expected_by = turn.expected_by, .at = std::min(interest.until, trim_at_)};
     }
   }
   detach();

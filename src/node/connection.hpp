@@ -28,6 +28,7 @@ class Connection : public Task {
     bool again = false;  ///< It stopped only to be fair.
     bool moved_bytes = false;
     lanes::Interest interest{};
+    Instant expected_by{};  ///< As in Task::Next.
   };
 
   explicit Connection(Context& context) : context_(context) {}

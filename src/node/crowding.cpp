@@ -21,16 +21,17 @@ constexpr double kOnePair = 10;
 
 Crowding::Crowding()
     : load_(::open("/proc/loadavg", O_RDONLY | O_CLOEXEC)),
-      threshold_(std::max(kOnePair, get_nprocs() / 3.0)) {}
+      cores_(get_nprocs()),
+      threshold_(std::max(kOnePair, cores_ / 3)) {}
 
-bool Crowding::is_crowded(Instant now) {
+double Crowding::runnable(Instant now) {
   double runnable = runnable_.load(std::memory_order_relaxed);
   Instant last = sampled_at_.load(std::memory_order_relaxed);
   if (now - last >= kSampleEvery && sampled_at_.compare_exchange_strong(last, now)) {
     runnable += (runnable_threads() - runnable) * std::min(1.0, (now - last) / kMemory);
     runnable_.store(runnable, std::memory_order_relaxed);
   }
-  return runnable > threshold_;
+  return runnable;
 }
 
 // The 3 in "0.20 0.18 0.12 3/80 11206", or zero if the system does not say.

@@ -16,13 +16,17 @@ class Crowding {
  public:
   Crowding();
 
-  /// From any thread. It asks the system every few milliseconds at most.
-  [[nodiscard]] bool is_crowded(Instant now);
+  /// Both from any thread. They ask the system every few milliseconds at most.
+  [[nodiscard]] bool is_crowded(Instant now) { return runnable(now) > threshold_; }
+  /// So many that a thread which spins takes nothing from others.
+  [[nodiscard]] bool has_idle_cores(Instant now) { return runnable(now) < cores_ / 2; }
 
  private:
+  [[nodiscard]] double runnable(Instant now);
   [[nodiscard]] unsigned runnable_threads() const;
 
   values::File load_;
+  const double cores_;
   const double threshold_;
   std::atomic<Instant> sampled_at_{};
   std::atomic<double> runnable_{0};  // Smoothed.

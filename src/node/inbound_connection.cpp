@@ -1,5 +1,6 @@
 #include "node/inbound_connection.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace stile::node {
@@ -7,6 +8,8 @@ namespace {
 
 /// Longer than a dialler keeps trying.
 constexpr std::chrono::seconds kHelloTimeout{3};
+/// About what a lane takes to copy its share of a block.
+constexpr Duration kShortPark = std::chrono::microseconds(200);
 
 }  // namespace
 
@@ -39,7 +42,18 @@ Connection::Turn InboundConnection::take_turn(bool hung_up) {
                    .writable = blocked_,
                    .hangup = !reading,
                    .until = channel_->parked_until};
+  if (!turn.again) turn.expected_by = expect_to_go_on(turn.moved_bytes);
   return turn;
+}
+
+// In a train, the lanes wait for the slowest at every fence, and the time that they then
+// take to wake is lost to all. So where such waits are short, one is spent awake.
+Instant InboundConnection::expect_to_go_on(bool moved_bytes) {
+  if (channel_->wait != protocol::TargetChannel::Wait::barrier) return {};
+  if (!moved_bytes && parked_at_ != kNever) return {};
+  parked_at_ = clock_now();
+  const bool worth_it = usual_park_ < kShortPark && context_.crowding.has_idle_cores(parked_at_);
+  return worth_it ? parked_at_ + kShortPark : Instant();
 }
 
 // False if there will never be one.
@@ -81,6 +95,10 @@ void InboundConnection::refuse(std::string_view reason) {
 InboundConnection::Step InboundConnection::read() {
   const std::span<const MutableBytes> slices = access()->begin_read(*channel_, clock_now());
   if (slices.empty()) return Step::unwanted;
+  if (parked_at_ != kNever) {
+    const Duration park = clock_now() - std::exchange(parked_at_, kNever);
+    usual_park_ += (std::min(park, 5 * kShortPark) - usual_park_) / 8;
+  }
   const std::size_t wanted = total_size(slices);
   if (wanted >= kLongCopyBytes) context_.scheduler.going_long();
   const std::size_t count = link_->read(slices);

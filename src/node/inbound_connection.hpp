@@ -32,6 +32,7 @@ class InboundConnection final : public Connection {
 
   [[nodiscard]] bool receive_hello();
   void refuse(std::string_view reason);
+  [[nodiscard]] Instant expect_to_go_on(bool moved_bytes);
   [[nodiscard]] Step read();
   [[nodiscard]] bool write();
   [[nodiscard]] Session::Access access() { return Session::Access(*session_, channel_, &woken_); }
@@ -48,6 +49,8 @@ class InboundConnection final : public Connection {
   bool admitted_ = false;  // The session took its hello.
   bool woken_ = false;     // By our own call into the protocol.
   bool blocked_ = false;
+  Instant parked_at_ = kNever;
+  Duration usual_park_{};
 };
 
 }  // namespace stile::node

@@ -13,8 +13,6 @@ namespace {
 
 using Lending = protocol::Origin::Lending;
 
-constexpr std::chrono::seconds kTrimAfter{1};
-
 protocol::EndpointId random_id() {
   protocol::EndpointId id{};
   randombytes_buf(&id, sizeof id);
@@ -71,7 +69,7 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
   if (now >= origin->deadline())
     origin->handle_timeout(now, Scheduler::worked_since(origin->deadline()));
   if (now >= trim_at_) {
-    trim_at_ = origin->idle() ? kNever : now + kTrimAfter;
+    trim_at_ = origin->idle() ? kNever : trim_time(now);
     origin->trim();
     submissions_.trim();
     commands_.shrink_to_fit();
@@ -113,7 +111,7 @@ bool Outbound::ingest(Instant now) {
   }
   if (!commands_.empty()) {
     origin_.handle_issued(now);
-    trim_at_ = now + kTrimAfter;
+    trim_at_ = trim_time(now);
   }
   commands_.clear();
   // With a backlog, new requests would only join it. The lanes collect them as

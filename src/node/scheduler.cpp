@@ -28,6 +28,7 @@ constexpr std::uint64_t kClockToken = kMaxWakeSignals;
 constexpr std::uint64_t kStopToken = kMaxWakeSignals + 1;
 
 constexpr std::chrono::microseconds kTimerGrain{500};
+constexpr std::chrono::microseconds kHoverBetweenPolls{10};
 /// How many queued tasks a thread in a short run is expected to get through sooner
 /// than another thread could wake.
 constexpr std::size_t kTasksPerShortRun = 3;
@@ -38,6 +39,7 @@ constexpr std::uint8_t kRunsCountedAsBulk = 64;
 constexpr std::uint8_t kRunsCountedAsUrgent = 4;
 
 thread_local bool run_is_short = false;
+thread_local Instant hover_until;
 thread_local WorkLog work_log;
 
 Duration thread_cpu_time() {
@@ -170,6 +172,7 @@ Duration Scheduler::worked_since(Instant then) {
 void Scheduler::wake_sleepers(Lock& lock) {
   const std::size_t attentive = short_runs_ + (spinning_ ? 1 : 0);
   std::size_t wanted = ready_.size() - std::min(ready_.size(), attentive * kTasksPerShortRun);
+  wanted -= std::min<std::size_t>(wanted, hoverers_);
   // Somebody has to listen to the sockets.
   const std::size_t to_rouse = std::max<std::size_t>(wanted, attentive + sleepers_ == 0 ? 1 : 0);
   for (; roused_ < std::min<std::size_t>(to_rouse, resters_); ++roused_) rousing_.notify_one();
@@ -216,6 +219,7 @@ void Scheduler::run_next(Lock& lock) {
   const Instant ended = clock_now();
 
   lock.lock();
+  hover_until = next.expected_by;
   if (!run_is_short) task.join(Line::bulk);
   ready_.charge(task.line_, ended - began);
   if (--task.runs_in_line_ == 0) task.join(Line::small);
@@ -238,7 +242,9 @@ void Scheduler::run_next(Lock& lock) {
 }
 
 void Scheduler::wait_for_work(Lock& lock) {
-  if (busy_poll_ == Duration::zero() || clock_now() - worked_at_ >= busy_poll_) {
+  if (hover_until != Instant() && clock_now() < hover_until) {
+    hover(lock);
+  } else if (busy_poll_ == Duration::zero() || clock_now() - worked_at_ >= busy_poll_) {
     ++sleepers_;
     poll(lock, true);
     --sleepers_;
@@ -249,6 +255,16 @@ void Scheduler::wait_for_work(Lock& lock) {
     poll(lock, false);
     spinning_ = false;
   }
+}
+
+void Scheduler::hover(Lock& lock) {
+  ++hoverers_;
+  lock.unlock();
+  const Instant until = clock_now() + kHoverBetweenPolls;
+  while (!has_ready_.load(std::memory_order_relaxed) && clock_now() < until) continue;
+  lock.lock();
+  if (ready_.empty()) poll(lock, false);
+  --hoverers_;
 }
 
 void Scheduler::rest(Lock& lock) {

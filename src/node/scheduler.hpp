@@ -28,13 +28,23 @@ inline Instant clock_now() {
   return std::chrono::steady_clock::now();
 }
 
+/// When buffers that were last used `now` are to be given back. It is rounded, so that one
+/// wakeup serves many.
+inline Instant trim_time(Instant now) {
+  using Quarters = std::chrono::duration<std::int64_t, std::ratio<1, 4>>;
+  return std::chrono::floor<Quarters>(now) + std::chrono::seconds(1);
+}
+
 /// Runs on one thread at a time, never blocks, and must put up with being run
 /// for no reason.
 class Task {
  public:
   struct Next {
     bool finished = false;
-    bool again = false;          ///< There is more to do, after others have had a turn.
+    bool again = false;  ///< There is more to do, after others have had a turn.
+    /// It expects another thread to wake it by then. If there is nothing else to do,
+    /// this one stays awake for that.
+    Instant expected_by{};
     std::optional<Line> line{};  ///< Where its next runs belong, if it knows better.
     Instant at = kNever;
   };
@@ -108,6 +118,7 @@ class Scheduler {
   void wait_for_work(Lock& lock);
   void poll(Lock& lock, bool block);
   void dispatch(std::uint64_t token, std::uint32_t events);
+  void hover(Lock& lock);
   void rest(Lock& lock);
   void wake_sleepers(Lock& lock);
   void make_ready(Task& task);
@@ -133,6 +144,7 @@ class Scheduler {
   std::uint64_t signals_sent_ = 0;  // A bit for each wake signal that is on its way.
   unsigned sleepers_ = 0;
   unsigned short_runs_ = 0;
+  unsigned hoverers_ = 0;  // Awake in the hope of a task that is expected back.
   // Busy polling: one thread looks for work, and the others rest outside epoll,
   // where every packet would wake them.
   bool spinning_ = false;
