@@ -169,3 +169,9 @@ A write was timed when it returned. If the thread then lost its core, the answer
 path of 2 ms was measured as 7 µs. The shortest round trip is never forgotten, so that endpoint kept the
 smallest window and the least patience. Round trips are now timed from before the write. Found in a log of
 needless reissues, and shown by `protocol.Path.AThreadThatLosesItsCoreAfterAWriteDoesNotMakeItLookShort`.
+
+## A parked channel's timer was read without the lock
+
+Only a channel's own task had ever written `parked_until`, so its driver read it unlocked. Then closing one lane was made to end
+its siblings' wait, from another thread. TSan reported the race in the history check, once in seven runs. The driver now takes a copy
+while it has the lock.

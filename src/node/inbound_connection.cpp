@@ -38,10 +38,8 @@ Connection::Turn InboundConnection::take_turn(bool hung_up) {
   // A channel that is not reading would never find the end of its stream.
   const bool reading = got != Step::unwanted;
   turn.over = hung_up && !reading && !turn.again;
-  turn.interest = {.readable = reading,
-                   .writable = blocked_,
-                   .hangup = !reading,
-                   .until = channel_->parked_until};
+  turn.interest = {
+      .readable = reading, .writable = blocked_, .hangup = !reading, .until = parked_until_};
   if (!turn.again) turn.expected_by = expect_to_go_on(turn.moved_bytes);
   return turn;
 }
@@ -49,7 +47,7 @@ Connection::Turn InboundConnection::take_turn(bool hung_up) {
 // In a train, the lanes wait for the slowest at every fence, and the time that they then
 // take to wake is lost to all. So where such waits are short, one is spent awake.
 Instant InboundConnection::expect_to_go_on(bool moved_bytes) {
-  if (channel_->wait != protocol::TargetChannel::Wait::barrier) return {};
+  if (parked_until_ == kNever) return {};
   if (!moved_bytes && parked_at_ != kNever) return {};
   parked_at_ = clock_now();
   const bool worth_it = usual_park_ < kShortPark && context_.crowding.has_idle_cores(parked_at_);
@@ -120,6 +118,7 @@ bool InboundConnection::write() {
     const auto target = access();
     from = target->begin_write(*channel_, clock_now());
     if (channel_->is_closed()) return false;
+    parked_until_ = channel_->parked_until;
   }
   blocked_ = false;
   if (from.empty()) return true;

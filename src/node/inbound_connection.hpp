@@ -49,6 +49,7 @@ class InboundConnection final : public Connection {
   bool admitted_ = false;  // The session took its hello.
   bool woken_ = false;     // By our own call into the protocol.
   bool blocked_ = false;
+  Instant parked_until_ = kNever;  // The channel's, as it was when we last had the lock.
   Instant parked_at_ = kNever;
   Duration usual_park_{};
 };
