@@ -20,7 +20,7 @@ starvation, and put the deadline off.
 
 **What changed.**
 
-1. *A third line* for timers, listeners, a connection's first eight runs, and small work that has been quiet for 20 ms. It may have
+1. *A third line* for listeners, handshakes, and the timers of endpoints that have had no answer for 100 ms. It may have
    half the time. A dial is urgent only if no lane of its endpoint has been heard from lately.
 2. *No long runs.* A turn ends after a millisecond. Held operations are applied a mebibyte at a time, and submissions are taken in by the
    page, which also spares an issuing call the copying of a growing queue.
@@ -47,3 +47,11 @@ One of those 18 was over a limit. What is left of the lateness is an answer that
 during it, behind other bulk work: the two seconds count from when the origin saw progress, not from when the kernel did.
 
 [The storm of dials](a-storm-of-dials.md), which needs the excuse, is as it was: all 25,440 handoffs, 85,000 dials and no false failure, twice.
+
+**Too much was urgent, at first** (ee24bea, which the figures above are from): every endpoint's task, a connection's first eight runs, and any small work after 20 ms of
+quiet. In the outward `storm` 500 endpoints then took their half, bulk p99 went from 2.6 ms to 50, and the fences halved. Each of the three had a
+part in it. With the line narrowed (afbf64b), six more runs at 1.6 times the load had worst cases of 83, 268 and 211 ms.
+
+**One more way to be late** is not ours to fix. In a soak, a stopped target's *kernel* seems to have retransmitted an answer that had been lost just before the stop: the deadline
+moved by 166 ms, which is TCP's 200 ms from that loss. A second loss would make it up to 600 ms from the first, and may be what the earlier soak's 2,470 ms were. The promise counts from the last
+answer, so it is kept; the checker counts from the stop.
