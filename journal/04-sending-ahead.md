@@ -64,4 +64,4 @@ says how long each lane has been quiet, counting unread bytes as delivered. That
 With the lane killed instead, the train takes 4.5 ms. **We guessed wrong** that the remaining 6 ms were
 timers: five times more eagerness changes nothing. What is left is to stage the window, into freshly
 allocated memory, and copy it again. That has not been separated from the cost of the injected stall
-itself, and is the next thing to look at.
+itself here, but [was later](11-what-a-stall-costs.md).

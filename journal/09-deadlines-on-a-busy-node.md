@@ -52,6 +52,9 @@ during it, behind other bulk work: the two seconds count from when the origin sa
 quiet. In the outward `storm` 500 endpoints then took their half, bulk p99 went from 2.6 ms to 50, and the fences halved. Each of the three had a
 part in it. With the line narrowed (afbf64b), six more runs at 1.6 times the load had worst cases of 83, 268 and 211 ms.
 
+Later, with four such runs at once at 1.3 times the load and other work beside them, 28 runs had one failure, by 2 ms; on 16 cores, 2 runs of 4 failed, by more. Backing off
+less from dials when the lag is our own work did not help (8 runs each way). So on a node that is saturated *and* slowed tenfold the allowances can still be exceeded.
+
 **One more way to be late** is not ours to fix. In a soak, a stopped target's *kernel* seems to have retransmitted an answer that had been lost just before the stop: the deadline
 moved by 166 ms, which is TCP's 200 ms from that loss. A second loss would make it up to 600 ms from the first, and may be what the earlier soak's 2,470 ms were. The promise counts from the last
 answer, so it is kept; the checker counts from the stop.

@@ -21,17 +21,18 @@ class WorkLog {
   /// Erring the other way would blame a peer for our own pause.
   [[nodiscard]] Duration since(Instant then) const {
     Duration least{};
-    for (const Reading& reading : readings_) {
-      if (reading.at == Instant()) continue;
+    for (std::size_t back = 0; back < std::min(count_, kReadings); ++back) {
+      const Reading& reading = readings_[(count_ - back) % kReadings];
       const Duration too_early = std::max(then - reading.at, Duration::zero());
       least = std::max(least, last().cpu_time - reading.cpu_time - too_early);
+      if (reading.at <= then) break;
     }
     return least;
   }
 
  private:
   static constexpr Duration kReadEvery = std::chrono::milliseconds(5);
-  static constexpr std::size_t kReadings = 32;
+  static constexpr std::size_t kReadings = 128;
 
   struct Reading {
     Instant at{};
