@@ -120,6 +120,18 @@ TEST_F(Fence, AReissuedGetDoesNotSeeWhatWasFencedBehindIt) {
   EXPECT_TRUE(target.holds(kSlot, new_bytes));
 }
 
+// A block takes less than a stall, so the stalls pile up, and end under later blocks.
+TEST_F(Fence, HoldsWhileStallsOverlap) {
+  use_lanes();
+  Handoffs handoffs(endpoint, origin.completions(), target, {});
+  for (unsigned block = 0; block < 60; ++block) {
+    must(origin.inject(
+        {.action = FaultAction::stall, .lane = block % kFabricLanes, .duration = 20ms}));
+    handoffs.send();
+    ASSERT_EQ(handoffs.finish(), 0U);
+  }
+}
+
 TEST(SelectiveFlush, AStallOnALaneThatCarriedNoEarlierWorkDoesNotDelayAFence) {
   Pair pair({.lanes = 8});
   pair.use_lanes();
