@@ -31,6 +31,11 @@ def _work(history):
     for what in ("handoff", "flood", "poison"):
         released = sum(bool(step.done.releases) for step in history.finished(what))
         yield f"steps with a release in place of a fence: {what}", released
+    for end in ("start", "end"):
+        yield f"long puts astride the {end} of a region with a first_offset", sum(
+            bool(s.issue.astride == end and s.issue.first_offset and s.done.in_window is not None)
+            for s in history.finished("poison")
+        )
     yield "calls told to try again", sum(s.done.try_agains or 0 for s in history.finished("flood"))
     yield "calls refused after an error", sum(bool(s.done.refusal) for s in history.finished())
     for node in LENDERS:

@@ -58,7 +58,7 @@ std::vector<Atomic> draw(Client& client, Dice& dice, const Window& window, Recor
   std::vector<std::vector<std::uint64_t>> rows;
   rows.reserve(volley.size());
   for (const Atomic& atomic : volley) {
-    rows.push_back({atomic.at.offset, static_cast<std::uint64_t>(atomic.width),
+    rows.push_back({window.offset_of(atomic.at), static_cast<std::uint64_t>(atomic.width),
                     static_cast<std::uint64_t>(atomic.op), atomic.operand, atomic.expected});
   }
   issue.with("atomics", rows);
@@ -67,7 +67,7 @@ std::vector<Atomic> draw(Client& client, Dice& dice, const Window& window, Recor
 
 template <typename T>
 T apply_locally(const Window& window, const Atomic& atomic) {
-  const auto word = window.word<T>(atomic.at.offset);
+  const auto word = window.word<T>(window.offset_of(atomic.at));
   const auto operand = static_cast<T>(atomic.operand);
   auto old = static_cast<T>(atomic.expected);
   switch (atomic.op) {

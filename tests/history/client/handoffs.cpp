@@ -56,7 +56,7 @@ class Handoffs final : public Workload {
     issue.with("number", number).with("bytes", block.size());
     if (number >= first_blank_ && window.still_open()) issue.with("in_slot", in_slot);
     if (dice_.one_in(300)) {
-      pieces[dice_.between(0, pieces.size() - 1)].to.offset = window.region().size();
+      pieces[dice_.between(0, pieces.size() - 1)].to = window.at(window.region().size());
       issue.with("poison", stile::Errc::out_of_bounds);
     }
     stream_.begin(issue);

@@ -1,18 +1,33 @@
 #include "offer.hpp"
 
+#include <array>
+
 #include "pattern.hpp"
 
 namespace history {
+namespace {
+
+/// Zero, less than a piece, the memory's own address, or so high that a long put wraps round.
+std::uint64_t choose_first_offset(const Window& window, std::uint32_t unique) {
+  const auto region = window.region();
+  const std::array<std::uint64_t, 4> choices{
+      0, 4096, reinterpret_cast<std::uintptr_t>(region.data()), 0 - region.size() - 4096};
+  return choices.at(Dice({unique}).between(0, choices.size() - 1));
+}
+
+}  // namespace
 
 Offer::Offer(Client& client, unsigned origin, Kind kind, stile::Doorbell* doorbell)
     : client_(client),
       window_(Window::create(draft(origin), kind)),
+      first_offset_(choose_first_offset(*window_, client.unique())),
       region_(open_up(stile::Rights::all, doorbell)),
       read_only_(open_up(stile::Rights::read, nullptr)) {
   Notice& notice = window_->notice();
   notice.id = client.unique();
   notice.key = region_.handle().key;
   notice.read_only_key = read_only_.handle().key;
+  notice.first_offset = first_offset_;
   if (kind == Kind::blocks || kind == Kind::odd_blocks) {
     for (std::size_t slot = 0; slot < kSlots; ++slot) paint(window_->slot(slot), kBlank);
   } else {
@@ -50,7 +65,7 @@ std::filesystem::path Offer::draft(unsigned origin) const {
 }
 
 stile::Region Offer::open_up(stile::Rights rights, stile::Doorbell* doorbell) const {
-  auto region = client_.node.register_region(window_->region(), rights, doorbell);
+  auto region = client_.node.register_region(window_->region(), rights, doorbell, first_offset_);
   if (!region) give_up(region.error().message());
   return std::move(*region);
 }

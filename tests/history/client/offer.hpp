@@ -27,6 +27,7 @@ class Offer {
 
   Client& client_;
   std::unique_ptr<Window> window_;
+  std::uint64_t first_offset_;
   stile::Region region_;
   stile::Region read_only_;
   std::uint64_t words_when_revoked_ = 0;

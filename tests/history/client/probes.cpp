@@ -10,11 +10,13 @@ using stile::Errc;
 
 /// Only operations that must never be applied are aimed at this word.
 constexpr std::uint64_t kTrapOffset = 8;
+constexpr std::size_t kPieceBytes = std::size_t{64} << 10U;
 
 class Probes final : public Workload {
  public:
   Probes(Stream& stream, Dice& dice)
-      : stream_(stream), dice_(dice), copy_(data_bytes(Kind::probes)), junk_(64) {
+      : stream_(stream), dice_(dice), copy_(4096), junk_(64), long_junk_(data_bytes(Kind::probes)) {
+    paint(long_junk_, kScribble);
     paint(copy_, kScribble);
     paint(junk_, kScribble);
   }
@@ -37,21 +39,20 @@ class Probes final : public Workload {
   void probe(const Window& window) {
     const Stamp in_buffer = inspect(copy_, kScribble);
     stream_.begin(stream_.step("probe", window).with("in_buffer", in_buffer));
-    stream_.get(copy_, {window.notice().read_only_key, kDataOffset}, Tagged::yes);
+    stream_.get(copy_, window.read_only_at(kDataOffset), Tagged::yes);
     stream_.end([this, &window](const Outcome&, Record& done) {
       done.with("found", inspect(copy_, kBlank));
       paint(copy_, kScribble);
-      witness(window, done);
+      witness(window, done, copy_.size());
     });
   }
 
   void poison(const Window& window) {
-    const stile::RegionKey read_only = window.notice().read_only_key;
     const stile::RemoteAddress across_end = window.at(window.region().size() - junk_.size() / 2);
     const auto begin = [&](Errc poison) {
       stream_.begin(stream_.step("poison", window).with("poison", poison));
     };
-    switch (dice_.between(0, 5)) {
+    switch (dice_.between(0, 8)) {
       case 0:
         begin(Errc::bad_key);
         stream_.put(junk_, {stile::RegionKey{dice_.bits()}, kDataOffset});
@@ -70,14 +71,34 @@ class Probes final : public Workload {
         break;
       case 4:
         begin(Errc::access_denied);
-        stream_.put(junk_, {read_only, kDataOffset});
+        stream_.put(junk_, window.read_only_at(kDataOffset));
+        break;
+      case 5:
+      case 6:
+      case 7:
+        put_astride_an_end(window);
         break;
       default:
         begin(Errc::access_denied);
-        stream_.atomic({.at = {read_only, kTrapOffset}, .operand = 1});
+        stream_.atomic({.at = window.read_only_at(kTrapOffset), .operand = 1});
     }
     stream_.signal({.at = window.at(kTrapOffset), .operand = 1}, Tagged::yes);
     stream_.end([&window](const Outcome&, Record& done) { witness(window, done); });
+  }
+
+  // Most of its pieces lie inside the region, and would be in order by themselves.
+  void put_astride_an_end(const Window& window) {
+    // Only a put that spreads over lanes has pieces that can overtake the one that is rejected.
+    const std::uint64_t pieces = dice_.one_in(2) ? 32 : dice_.between(2, 31);
+    const auto junk = std::span(long_junk_).first(pieces * kPieceBytes + 8);
+    const std::uint64_t outside = dice_.one_in(2) ? 1 : dice_.between(1, kPieceBytes + 8);
+    const bool before = dice_.one_in(2);
+    stream_.begin(stream_.step("poison", window)
+                      .with("poison", Errc::out_of_bounds)
+                      .with("astride", std::string_view(before ? "start" : "end"))
+                      .with("first_offset", window.notice().first_offset));
+    const std::uint64_t last_fit = window.region().size() - junk.size();
+    stream_.put(junk, window.at(before ? 0 - outside : last_fit + outside));
   }
 
   // With no fence: the error alone must stop it.
@@ -87,9 +108,10 @@ class Probes final : public Workload {
     stream_.end([&window](const Outcome&, Record& done) { witness(window, done); });
   }
 
-  static void witness(const Window& window, Record& done) {
+  static void witness(const Window& window, Record& done,
+                      std::size_t bytes = data_bytes(Kind::probes)) {
     done.with("trap", window.word(kTrapOffset).load());
-    const Stamp in_window = inspect(window.data(), kBlank);
+    const Stamp in_window = inspect(window.data().first(bytes), kBlank);
     if (window.still_open()) done.with("in_window", in_window);
   }
 
@@ -97,6 +119,7 @@ class Probes final : public Workload {
   Dice& dice_;
   std::vector<std::byte> copy_;
   std::vector<std::byte> junk_;
+  std::vector<std::byte> long_junk_;
 };
 
 }  // namespace

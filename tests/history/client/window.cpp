@@ -23,7 +23,7 @@ constexpr std::array<Shape, 6> kShapes{{{"blocks", kSlots * 2048 * kKiB},
                                         {"odd_blocks", kSlots * 320 * kKiB},
                                         {"layers", 384 * kKiB},
                                         {"tally", 0},
-                                        {"probes", 4 * kKiB},
+                                        {"probes", 2052 * kKiB},
                                         {"contention", 0}}};
 
 }  // namespace

@@ -37,6 +37,8 @@ struct Notice {
   std::uint32_t id;
   stile::RegionKey key;
   stile::RegionKey read_only_key;
+  /// What peers call the region's first byte, under either key.
+  std::uint64_t first_offset;
   /// For each node, the first of its lives to use the window.
   std::atomic<std::uint32_t> guests[kMaxNodes];
   std::atomic<bool> renewal_wanted;
@@ -63,7 +65,13 @@ class Window {
   [[nodiscard]] std::span<std::byte> region() const { return mapping_.subspan(kNoticeBytes); }
   [[nodiscard]] std::span<std::byte> data() const { return region().subspan(kDataOffset); }
   [[nodiscard]] stile::RemoteAddress at(std::uint64_t offset) const {
-    return {notice().key, offset};
+    return {notice().key, notice().first_offset + offset};
+  }
+  [[nodiscard]] stile::RemoteAddress read_only_at(std::uint64_t offset) const {
+    return {notice().read_only_key, notice().first_offset + offset};
+  }
+  [[nodiscard]] std::uint64_t offset_of(stile::RemoteAddress address) const {
+    return address.offset - notice().first_offset;
   }
 
   template <typename T = std::uint64_t>
