@@ -1,0 +1,132 @@
+"""One node: a Mooncake engine and a plain Node, each an origin and a target for every other node.
+
+It works until the first SIGTERM, then finishes what it has issued, and goes on serving its peers
+until the second.
+"""
+
+import argparse
+import contextlib
+import ctypes
+import itertools
+import json
+import logging
+import os
+import random
+import signal
+import threading
+import time
+from pathlib import Path
+
+import stile
+from stile.mooncake import TransferEngine
+
+from .origin import EngineOrigin, PlainOrigin
+from .target import EngineTarget, PlainTarget
+from .window import KINDS
+
+ENGINE_PORT = 7001
+PR_SET_PDEATHSIG = 1
+TICK_NS, SHORTEST_GAP_NS = 25_000_000, 15_000_000
+
+
+class Client:
+    def __init__(self, options):
+        self.options = options
+        self.draining = threading.Event()
+        self._serials = itertools.count(1)
+        flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
+        self._history = os.open(options.directory / f"life-{options.life}.jsonl", flags, 0o644)
+        self.node = stile.Node(stile.Config.load(self._settings(None)))
+        os.environ["STILE_CONFIG"] = str(self._settings(ENGINE_PORT))
+        self.engine = TransferEngine()
+        name = self.engine_name(options.node)
+        assert self.engine.initialize(name, "P2PHANDSHAKE", "rdma", "") == 0
+        assert self.engine.get_rpc_port() == ENGINE_PORT
+        self.record("listening")
+
+    def _settings(self, port):
+        lines = ["insecure = true", "io_threads = 2"]
+        lines += ['zero_copy = "always"'] * (self.options.node in (0, 3))
+        for lane in self.options.addresses[self.options.node].split(","):
+            host, own_port = lane.removeprefix("+").split(":")
+            lines += ["[[lane]]", f'listen = "{host}:{port or own_port}"']
+            lines += ["fallback = true"] * lane.startswith("+")
+        file = self.options.directory / f"{self.options.life}-{port}.toml"
+        file.write_text("\n".join(lines))
+        return file
+
+    def engine_name(self, node):
+        return f"{self.options.addresses[node].partition(':')[0]}:{ENGINE_PORT}"
+
+    def record(self, is_a, **fields):
+        fields = {"is_a": is_a, "at_ns": time.monotonic_ns(), **fields}
+        os.write(self._history, json.dumps(fields, separators=(",", ":")).encode() + b"\n")
+        return fields["at_ns"]
+
+    def unique(self):
+        return next(self._serials) << 10 | self.options.life
+
+    def dice(self, *salt):
+        return random.Random(repr((self.options.seed, self.options.life, salt)))
+
+    def file(self, target, origin, kind):
+        return self.options.directory / f"{target}-{origin}-{kind}.window"
+
+    def watch_for_gaps(self, stop):
+        """Only the kernel's word counts: a call that kept the GIL must not write its own excuse."""
+        waited_ns, last_ns = {}, time.monotonic_ns()
+        while not stop.wait(TICK_NS / 1e9):
+            gap_ns, now_ns = 0, time.monotonic_ns()
+            for task in os.listdir("/proc/self/task"):
+                with contextlib.suppress(OSError, IndexError):
+                    total = int(Path(f"/proc/self/task/{task}/schedstat").read_bytes().split()[1])
+                    gap_ns, waited_ns[task] = max(gap_ns, total - waited_ns.get(task, 0)), total
+            if gap_ns >= max(SHORTEST_GAP_NS, (now_ns - last_ns) // 4):
+                self.record("gap", since_ns=min(last_ns, now_ns - gap_ns))
+            last_ns = now_ns
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    for name in ("--node", "--life", "--seed"):
+        parser.add_argument(name, type=int, required=True)
+    parser.add_argument("--directory", type=Path, required=True)
+    parser.add_argument("--slowdown", type=float, default=1)
+    parser.add_argument("--control", action="store_true")
+    parser.add_argument("addresses", nargs="+")
+    return parser.parse_args()
+
+
+def start(functions, stop):
+    threads = [threading.Thread(target=function, args=(stop,)) for function in functions]
+    for thread in threads:
+        thread.start()
+    return threads
+
+
+def end_on_signal(threads, stop):
+    signal.sigwait({signal.SIGTERM})
+    stop.set()
+    for thread in threads:
+        thread.join()
+
+
+def main():
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)  # The load ends with the driver.
+    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})
+    logging.basicConfig(format="%(relativeCreated)d ms: %(message)s")
+    client, closing = Client(parse_arguments()), threading.Event()
+    peers = set(range(len(client.options.addresses))) - {client.options.node}
+    pairs = list(itertools.product(peers, KINDS))
+
+    def workers(plain, engine):
+        return [(plain if kind == "plain" else engine)(client, to, kind).run for to, kind in pairs]
+
+    servers = start([client.watch_for_gaps, *workers(PlainTarget, EngineTarget)], closing)
+    end_on_signal(start(workers(PlainOrigin, EngineOrigin), client.draining), client.draining)
+    print("drained", flush=True)
+    end_on_signal(servers, closing)
+
+
+if __name__ == "__main__":
+    main()
