@@ -118,5 +118,8 @@ lone-reset-never-sent         liveness         1071
 35 of 35 bugs were caught.
 ```
 
-**Run again at 04746ed,** after the last change to the protocol: none of 1,000,000 seeds failed, and all 35
+**Run again at 04746ed:** none of 1,000,000 seeds failed, and all 35
 planted bugs were caught.
+
+**And at 8939a60,** with lulls, held operations applied in parts, and the longer `put_part`: none of 1,000,000 seeds failed, and
+all 35 planted bugs were caught.

@@ -25,6 +25,10 @@ doing. The seed was not run again. Keep the shell open.
 In soak 6, one node's memory went from 135,008 to 139,972 KiB: 3.7%, where 5% and 2 MiB are allowed. The
 other three long lives grew by 1.2% or less.
 
+**After the last fixes,** at 8939a60, a second checker ran two more soaks side by side, with the workload as it was before the additions below.
+Seeds 6 and 31 kept every promise, over 514,168 and 509,961 handoffs, 62,684 reset connections and 115 kills. The
+busiest node's memory fell by 8% in one and rose by 4% in the other.
+
 ## Promises that had no history
 
 **Regions with a `first_offset`.** Three regions in four now have one, so every rule applies to them. Probes
