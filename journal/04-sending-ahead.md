@@ -19,8 +19,19 @@ All four are on main: `--blocking-flush` in the benchmarks (8dd6943), `Tuning::s
 | Release ordering, in place of the fence | 3,957 | 1,896 | | |
 
 Release ordering buys nothing that we can measure once fenced work is sent ahead. We had expected 20%,
-which is what leaving the fences out gave before lanes had equal shares. Uneven traffic was not run through
-the delay line, only between [separate machines](real-round-trips.md), and there only with send-ahead.
+which is what leaving the fences out gave before lanes had equal shares.
+
+Later, at 8d3c458, `./dev bench trade-offs` ran uneven trains at both distances: five rounds, a trace for each, and half the load at 2 ms,
+where the relay needs cores too. These are medians of the ratio to sending ahead; [results.md](../docs/results.md#trade-offs) has the times.
+
+| | Train p99, loopback | At 2 ms | CPU a handoff, loopback | At 2 ms |
+|---|---|---|---|---|
+| Blocking flush of all lanes | 2.12 | 4.22 | 1.03 | 0.70 |
+| Selective flush | 1.28 | 3.93 | 1.04 | 0.75 |
+| Release ordering | 0.93 | 0.96 | 0.96 | 0.95 |
+
+Sending ahead stays the default: both flushes lost every round, and distance takes away nearly all that a selective flush gains over a blocking one.
+Their lower CPU at 2 ms is probably that of a machine left mostly idle. On this traffic release ordering does buy something, about 5%, and it stays the caller's choice.
 
 ## Where an early put waits
 
@@ -65,3 +76,15 @@ With the lane killed instead, the train takes 4.5 ms. **We guessed wrong** that 
 timers: five times more eagerness changes nothing. What is left is to stage the window, into freshly
 allocated memory, and copy it again. That has not been separated from the cost of the injected stall
 itself here, but [was later](11-what-a-stall-costs.md).
+
+The same five rounds at 8d3c458, at loopback and at 2 ms:
+
+| Probe after / reissue after | 8 blocks through the stall, p50, ms | At 2 ms | Uneven trains, no fault: p99 over the default's | At 2 ms | Reissued at 2 ms |
+|---|---|---|---|---|---|
+| 5 ms / 5 ms | 10.4 | 19.4 | 0.99 | 1.02 | 0.07% |
+| **1 ms / 0.7 ms** | 6.9 | 15.5 | 1 | 1 | 0.23% |
+| 0.2 ms / 0.1 ms | 6.8 | 14.6 | 0.98 | 1.01 | 0.48% |
+| The lane is killed instead | 4.2 | 11.0 | | | |
+
+Without a fault the setting does not show in train times, and on loopback next to nothing is reissued. Patience costs nearly 4 ms a stall. More eagerness
+gains under 1 ms, and doubles the needless reissues at 2 ms. The default stays.

@@ -61,5 +61,16 @@ two. That was neat and gained almost nothing, because what lending saves is the 
 which neither end sees as its own problem. So the node looks at the number of runnable threads instead. The
 threshold, a third of the cores and at least ten, comes from this one kind of machine.
 
+Later, at 8d3c458, five rounds of uneven trains at both distances, as medians of the ratio to automatic
+([results.md](../docs/results.md#trade-offs) has the times):
+
+| | Train p99, loopback | At 2 ms | CPU a handoff, loopback | At 2 ms |
+|---|---|---|---|---|
+| Never | 1.28 | 1.13 | 1.19 | 1.04 |
+| Always | 1.02 | 0.97 | 0.98 | 0.97 |
+
+Automatic stays the default. On a crowded machine it cannot be told from always lending, and it spares a lone pair the cost shown above.
+The gain is smaller at 2 ms, where copying won one round of the five; our guess is that the relay, which copies every byte twice, dilutes it.
+
 Between separate machines on a tunnelled network, lending always cost 15% more CPU, and the default lent 2%
 of the bytes. The gain is shown for loopback only, and no real network card has been tried.

@@ -16,7 +16,7 @@ a lone reset cost more. The second has to tell a dead port from a few dead peers
 (4619f2f) needs no verdict: a node makes at most 2,000 redials a second of lanes that have a working sibling. An endpoint with no
 working fabric lane is never held back, so no deadline depends on it. The price is that 511 lanes take a quarter of a second or more to return.
 
-Medians of three runs on a quiet 32-core machine, from the switches in 8376c82:
+Medians of three runs on a quiet 32-core machine, from an earlier commit, with switches:
 
 | `storm`, inward and outward | Early probes | Later probes |
 |---|---|---|

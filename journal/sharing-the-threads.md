@@ -11,7 +11,7 @@ every turn, and the bulk traffic all but stopped. In `scenario stall` the revers
    or its queue is never short. Small work loses little, since its batches grow while it waits.
 4. *The same, and a turn ends after one large copy.* Light traffic then waits for one write and not four.
 
-Medians of three runs on a quiet 32-core machine, from the switches in 8376c82:
+Medians of three runs on a quiet 32-core machine, from an earlier commit, with switches:
 
 | | 1 (with the early probes of that time) | 3 | 4 |
 |---|---|---|---|
