@@ -43,3 +43,5 @@ time cannot tell a peer that is starved for 2 s from a dead one, and must not tr
 **Not needed.** We had expected to add receiver credit against incast. `scenario hot` met its targets without: TCP's
 windows push back, an endpoint has 8 MiB in flight, and connections take turns. [docs/scale.md](../docs/scale.md) has the figures, and what that costs in
 kernel memory.
+
+**Since then** false peer failures have come back: `idle` failed in three rounds of five at 8d3c458. That is [open](../docs/scale.md#512-nodes-on-one-machine).
