@@ -83,9 +83,10 @@ class Origin {
   /// Which bulk puts the driver would rather lend than copy.
   enum class Lending : std::uint8_t { none, trains, all };
   void set_lending(Lending lending) { lending_ = lending; }
-  /// Work waits and the peer has not answered for a while, so the timer has things to decide.
+  /// Work waits, and there is no lane or no answer. The timer then decides when to dial
+  /// again, and its lateness has to show how long the handshakes are being kept waiting.
   [[nodiscard]] bool is_in_doubt(Instant now) const {
-    return queue_.waiting() && now - answered_at_ >= kInDoubtAfter;
+    return queue_.waiting() && (now - answered_at_ >= kInDoubtAfter || !lanes_.any_up());
   }
   /// Everything has completed.
   [[nodiscard]] bool idle() const { return queue_.empty(); }

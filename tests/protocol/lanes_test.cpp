@@ -245,6 +245,10 @@ TEST_F(Overloaded, ANodeThatIsBehindDialsNeitherRivalsNorTheFallback) {
   EXPECT_EQ(dials(kFallback), 0U);
 }
 
+TEST_F(Overloaded, AnEndpointThatIsStillDiallingIsInDoubtFromTheStart) {
+  EXPECT_TRUE(origin.is_in_doubt(now));
+}
+
 TEST_F(Overloaded, ItStillDialsOftenAsTheDeadlineNears) {
   run_late_for(1400ms, 19ms);
   const std::size_t before = dials(0);
