@@ -58,3 +58,16 @@ less from dials when the lag is our own work did not help (8 runs each way). So 
 **One more way to be late** is not ours to fix. In a soak, a stopped target's *kernel* seems to have retransmitted an answer that had been lost just before the stop: the deadline
 moved by 166 ms, which is TCP's 200 ms from that loss. A second loss would make it up to 600 ms from the first, and may be what the earlier soak's 2,470 ms were. The promise counts from the last
 answer, so it is kept; the checker counts from the stop.
+
+**Narrowing the line brought back the storm of dials,** and we did not run that case again until the last measurements did: three of five rounds of `idle` failed. A node backs
+off from dialling by how late its timer is. A new endpoint's timer now stood in the short line of small work, and was on time, while the handshakes queued in the urgent one.
+The timer has to stand where they do, so an endpoint with no lane up is urgent too (c7ccc61). With 160 nodes on four cores, several such runs at once:
+
+| | Handoffs done, of 25,440 | False peer failures |
+|---|---|---|
+| Before any urgent line | 25,289 to 25,440 | 80, 26, 2, 0 |
+| Narrowed | 5,974 and 22,943 | 190, 206 |
+| ...and no timer ever urgent | 841 | 4,347 |
+| **...and urgent with no lane up** | 25,324 to 25,440 | 0, 6, 62 |
+
+So it is as it was, and no better. At 512 nodes one round of five still failed, on a host that was short of cores. That is open.
