@@ -175,3 +175,10 @@ needless reissues, and shown by `protocol.Path.AThreadThatLosesItsCoreAfterAWrit
 Only a channel's own task had ever written `parked_until`, so its driver read it unlocked. Then closing one lane was made to end
 its siblings' wait, from another thread. TSan reported the race in the history check, once in seven runs. The driver now takes a copy
 while it has the lock.
+
+## Open: one false `peer_failed` among 4,095 peers
+
+`tools.Closing/ManyPeers.AreAllServedExactlyOnceByAnAgentWithTooFewDescriptors/AtBothEndsAtOnce` failed once, under ASan at c7ccc61, beside
+other tests and a soak: a handoff got `peer_failed` 2.2 s into the run. Some 90 further runs of the three variants at that commit, made to find the cause, did not show it. The
+test does not print the agent's last words, so we do not know whether the agent was alive. One guess is that UBSan's vptr check ended it when
+descriptors ran out, as it does in other tests. The test is unchanged.
