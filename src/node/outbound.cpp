@@ -13,6 +13,9 @@ namespace {
 
 using Lending = protocol::Origin::Lending;
 
+/// About as much work as a connection does in a turn. On a busy node each turn is a long wait.
+constexpr int kPagesPerTurn = 16;
+
 protocol::EndpointId random_id() {
   protocol::EndpointId id{};
   randombytes_buf(&id, sizeof id);
@@ -60,23 +63,31 @@ Outbound::Outbound(std::shared_ptr<Context> context, Address peer,
 }
 
 Task::Next Outbound::run(std::uint32_t /*events*/) {
-  Access origin(*this);
+  for (int pages = 1;; ++pages) {
+    const Access origin(*this);
+    if (closed_) return {.finished = true};
+    const Instant now = clock_now();
+    const bool more = ingest(now);
+    if (more && pages < kPagesPerTurn) continue;
 
-  if (closed_) return {.finished = true};
+    keep_time(now);
+    // A failure's deadline is not met until the last of what it cancels has been told.
+    const bool overdue = more && origin->failure();
+    if (overdue || origin->is_in_doubt(now)) return {.line = Line::urgent, .at = timer_};
+    return {.line = attending_ ? std::optional(Line::bulk) : std::nullopt, .at = timer_};
+  }
+}
 
-  const Instant now = clock_now();
-  ingest(now);
-  if (now >= origin->deadline())
-    origin->handle_timeout(now, Scheduler::worked_since(origin->deadline()));
+void Outbound::keep_time(Instant now) {
+  if (now >= origin_.deadline())
+    origin_.handle_timeout(now, Scheduler::worked_since(origin_.deadline()));
   if (now >= trim_at_) {
-    trim_at_ = origin->idle() ? kNever : trim_time(now);
-    origin->trim();
+    trim_at_ = origin_.idle() ? kNever : trim_time(now);
+    origin_.trim();
     submissions_.trim();
     commands_.shrink_to_fit();
   }
-  timer_ = std::min(origin->deadline(), trim_at_);
-  if (origin->is_in_doubt(now)) return {.line = Line::urgent, .at = timer_};
-  return {.line = attending_ ? std::optional(Line::bulk) : std::nullopt, .at = timer_};
+  timer_ = std::min(origin_.deadline(), trim_at_);
 }
 
 // On the caller's thread, if the endpoint has nothing in hand. The lanes' threads are

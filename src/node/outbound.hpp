@@ -90,6 +90,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
 
   // With the lock held.
   bool ingest(Instant now);
+  void keep_time(Instant now);
   bool publish_outcomes();
   [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const;
 

@@ -1,0 +1,47 @@
+// An endpoint's task, run by hand on a node that has no threads.
+#include "node/outbound.hpp"
+
+#include <gtest/gtest.h>
+
+namespace stile::node {
+namespace {
+
+class AFlood : public testing::Test {
+ protected:
+  static constexpr std::size_t kAdds = 60'000;
+
+  void SetUp() override {
+    context_->queue_depth = kAdds;
+    context_->scheduler.stop();  // So that it queues nothing.
+    endpoint_ = std::make_shared<Outbound>(context_, *Address::parse("127.0.0.1:1"),
+                                           std::vector{false}, completions_);
+    // Once it has failed it dials nobody, and refuses nothing that came before it said so.
+    const Outbound::Access origin(*endpoint_);
+    origin->cancel();
+    const auto add = [](std::size_t) {
+      return protocol::Request{.opcode = protocol::wire::Opcode::atomic, .length = 8};
+    };
+    for (std::size_t at = 0; at < kAdds; ++at) {
+      ASSERT_TRUE(endpoint_->submissions().push(Command::Kind::request, 1, add));
+    }
+  }
+
+  std::shared_ptr<Context> context_ = std::make_shared<Context>();
+  std::shared_ptr<Completions> completions_ = std::make_shared<Completions>(nullptr);
+  std::shared_ptr<Outbound> endpoint_;
+};
+
+TEST_F(AFlood, IsTakenInWithinFourTurns) {
+  for (int turn = 0; turn < 4; ++turn) endpoint_->run(0);
+  EXPECT_EQ(endpoint_->counters().operations, kAdds);
+}
+
+TEST_F(AFlood, ThatHasFailedIsUrgentUntilAllOfItHasItsOutcome) {
+  EXPECT_EQ(endpoint_->run(0).line, Line::urgent);
+  ASSERT_LT(endpoint_->counters().operations, kAdds);
+  while (endpoint_->submissions().size() > 0) endpoint_->run(0);
+  EXPECT_EQ(endpoint_->run(0).line, std::nullopt);
+}
+
+}  // namespace
+}  // namespace stile::node
