@@ -32,7 +32,7 @@ set(STILE_SANITIZE "" CACHE STRING "What to pass to -fsanitize=")
 if(STILE_SANITIZE)
   add_compile_options(-fsanitize=${STILE_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   # This check opens a pipe, and so reports nonsense in tests that use up every descriptor.
-  # They alone run without the halt_on_error that ./dev sanitize sets.
+  # They suppress it, as only a recoverable check can be. Elsewhere ./dev sanitize has it halt.
   add_compile_options(-fsanitize-recover=vptr)
   add_link_options(-fsanitize=${STILE_SANITIZE})
 endif()

@@ -176,9 +176,12 @@ Only a channel's own task had ever written `parked_until`, so its driver read it
 its siblings' wait, from another thread. TSan reported the race in the history check, once in seven runs. The driver now takes a copy
 while it has the lock.
 
-## Open: one false `peer_failed` among 4,095 peers
+## A `peer_failed` among 4,095 peers was UBSan's doing
 
-`tools.Closing/ManyPeers.AreAllServedExactlyOnceByAnAgentWithTooFewDescriptors/AtBothEndsAtOnce` failed once, under ASan at c7ccc61, beside
-other tests and a soak: a handoff got `peer_failed` 2.2 s into the run. Some 90 further runs of the three variants at that commit, made to find the cause, did not show it. The
-test does not print the agent's last words, so we do not know whether the agent was alive. One guess is that UBSan's vptr check ended it when
-descriptors ran out, as it does in other tests. The test is unchanged.
+The test of an agent with too few descriptors failed once under ASan, 2.26 s in, and 90 further runs did not show why. It did not print
+the agent's last words. Once it did, a run under `strace` failed in the same way: `pipe2` gave `EMFILE`, and UBSan ended the agent for an
+"invalid vptr" in `std::generic_category()`. That check opens a pipe the first time that it meets a type, so the agent died only if
+its first broken connection came in one of the moments when it had no descriptor. The peers were right to fail.
+
+The suite is now `tools.Closing/TooFewDescriptors`, which puts it with the others that are spared the check, and the agent must exit cleanly.
+They now suppress the report, where they used to go on after it: printing one can hold an I/O thread while a symbolizer starts.

@@ -2,7 +2,7 @@
 
 # stile_test(NAME [LIBRARY...]) builds NAME_tests from every .cpp file in tests/NAME.
 # A suite whose name ends in "Timed" checks a deadline, so ctest runs its tests alone.
-# One that ends in "Descriptors" uses them all up, which misleads UBSan's vptr check.
+# One that ends in "Descriptors" uses them all up, in any of its processes, which misleads UBSan's vptr check.
 function(stile_test name)
   file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
   add_executable(${name}_tests ${sources})
@@ -10,7 +10,8 @@ function(stile_test name)
   set(discovery TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
   gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "-*Timed.*:*Descriptors.*" PROPERTIES TIMEOUT 180)
   gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "*Descriptors.*"
-    PROPERTIES TIMEOUT 180 ENVIRONMENT UBSAN_OPTIONS=halt_on_error=0)
+    PROPERTIES TIMEOUT 180
+    ENVIRONMENT "UBSAN_OPTIONS=suppressions='${PROJECT_SOURCE_DIR}/tests/support/no_descriptors.supp'")
   gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "*Timed.*" PROPERTIES TIMEOUT 180 RUN_SERIAL ON)
 endfunction()
 

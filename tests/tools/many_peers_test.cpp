@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <csignal>
 #include <numeric>
 #include <random>
 
@@ -33,7 +34,7 @@ struct Limits {
 };
 
 /// Each endpoint is a peer: the agent shares nothing between two, whichever node they are on.
-class ManyPeers : public testing::TestWithParam<Limits> {
+class TooFewDescriptors : public testing::TestWithParam<Limits> {
  protected:
   Arguments limited_agent() {
     directory.write("agent.toml",
@@ -43,6 +44,12 @@ class ManyPeers : public testing::TestWithParam<Limits> {
         arguments.begin(),
         {"-c", fmt::format(R"(ulimit -n {} && exec "$0" "$@")", kDescriptors), STILE_COMMAND});
     return arguments;
+  }
+
+  // A dead agent shows at its peers only as peer_failed, so it is asked for its own account.
+  void TearDown() override {
+    agent.program.signal(SIGTERM);
+    EXPECT_THAT(agent.program.finish(), ExitedCleanly());
   }
 
   void hand_off(std::uint64_t peer, std::uint64_t round) {
@@ -57,7 +64,9 @@ class ManyPeers : public testing::TestWithParam<Limits> {
 
   void await_one() {
     const Completion done = node.completions().wait(kForever).value();
-    if (!done.ok()) throw std::runtime_error("a handoff failed: " + std::string(name(done.code)));
+    if (!done.ok()) {
+      throw std::runtime_error(std::string(endpoints[done.tag].error().value().message()));
+    }
     fetched.push_back(done.value);
   }
 
@@ -69,7 +78,7 @@ class ManyPeers : public testing::TestWithParam<Limits> {
   std::vector<std::uint64_t> fetched;
 };
 
-TEST_P(ManyPeers, AreAllServedExactlyOnceByAnAgentWithTooFewDescriptors) {
+TEST_P(TooFewDescriptors, AnAgentServesEachOfManyPeersExactlyOnce) {
   std::vector<std::uint64_t> order(kPeers);
   std::iota(order.begin(), order.end(), 0);
   while (endpoints.size() < kPeers) endpoints.push_back(node.connect(agent.address));
@@ -100,7 +109,7 @@ TEST_P(ManyPeers, AreAllServedExactlyOnceByAnAgentWithTooFewDescriptors) {
 
 constexpr std::size_t kNoCap = 1 << 30;
 
-INSTANTIATE_TEST_SUITE_P(Closing, ManyPeers,
+INSTANTIATE_TEST_SUITE_P(Closing, TooFewDescriptors,
                          testing::Values(Limits{"AtTheAgentsCap", 0, kNoCap},
                                          Limits{"WhenDescriptorsRunOut", kNoCap, kNoCap},
                                          Limits{"AtBothEndsAtOnce", 600, 600}),
