@@ -40,9 +40,9 @@ std::shared_ptr<LaneSubscription> LaneNews::subscribe(bool routine) {
 }
 
 void LaneNews::tell(LaneChange change) {
-  ++changes_[change.lane][static_cast<std::size_t>(change.event)];
   change.at = std::chrono::system_clock::now();
   const std::lock_guard lock(mutex_);
+  ++changes_[change.lane][static_cast<std::size_t>(change.event)];
   for (const auto& weak : subscriptions_) {
     if (const auto subscription = weak.lock()) subscription->offer(change);
   }
@@ -54,6 +54,7 @@ void LaneNews::count_endpoint_error(Errc code) {
 
 void LaneNews::describe(Snapshot& snapshot) const {
   std::ranges::copy(endpoint_errors_, snapshot.endpoint_errors.begin());
+  const std::lock_guard lock(mutex_);
   for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
     std::ranges::copy(changes_[lane], snapshot.lanes[lane].changes.begin());
   }

@@ -41,11 +41,9 @@ class LaneNews {
   void describe(Snapshot& snapshot) const;
 
  private:
-  using Count = std::atomic<std::uint64_t>;
-
-  std::array<std::array<Count, kLaneEvents>, kMaxLanes> changes_{};
-  std::array<Count, kErrorCodes> endpoint_errors_{};
-  std::mutex mutex_;
+  std::array<std::atomic<std::uint64_t>, kErrorCodes> endpoint_errors_{};
+  mutable std::mutex mutex_;  // For the rest, so that what is counted has reached every watch.
+  std::array<std::array<std::uint64_t, kLaneEvents>, kMaxLanes> changes_{};
   std::vector<std::weak_ptr<LaneSubscription>> subscriptions_;
 };
 
