@@ -213,11 +213,13 @@ TEST_F(Recovery, AStreamMayBeCutAtAnyByteOfAHeaderOrItsPayload) {
 // NVMe/TCP (linux-nvme, February 2025): a write was retried on another path, and then
 // the original landed on newer data. tests/faults has the same in mid-frame.
 TEST_F(Recovery, WholeOriginalsThatArriveAfterTheirRetriesDoNotUndoNewerData) {
-  use_lanes();
-  const std::uint64_t sent_bytes = lane(0).sent_bytes;
-  target.inject({.action = FaultAction::stall, .lane = 0});
   const ConstBytes data = block(kBlockBytes, 1);
   await("the stalled lane takes part of a block", [&] {
+    // If the others took all of the last, a probe may have found the lane out, and it gets no more.
+    target.clear_faults();
+    use_lanes();
+    const std::uint64_t sent_bytes = lane(0).sent_bytes;
+    target.inject({.action = FaultAction::stall, .lane = 0});
     must(endpoint.put(data, target.at(kSlot)));
     EXPECT_EQ(flush(), Errc::ok);
     return lane(0).sent_bytes > sent_bytes;
