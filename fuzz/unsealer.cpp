@@ -158,9 +158,7 @@ bool read_and_compare(Input& input, lanes::Unsealer& unsealer, lanes::FaultySock
   return got.bytes == total_size<MutableBytes>(slices);
 }
 
-}  // namespace
-
-void run(Input input) {
+void unseal(Input input, std::size_t plenty_of_buffers) {
   Record stream;
   for (std::size_t runs = 1 + input.below(6); runs > 0; --runs) {
     if (stream.size() < kLongestStreamBytes) append_run(input, stream);
@@ -174,7 +172,9 @@ void run(Input input) {
   const lanes::FaultTable faults;
   lanes::FaultySocket receiving(lanes::Socket(values::File{ends[1]}), faults, {});
 
-  lanes::Unsealer unsealer;
+  lanes::ChunkBuffers buffers(plenty_of_buffers);
+  const auto anothers = buffers.take();
+  lanes::Unsealer unsealer(buffers);
   std::size_t passed = 0;
   for (std::size_t arrived = 0; arrived < stream.size();) {
     const Bytes unsent = Bytes(stream).subspan(arrived);
@@ -193,6 +193,13 @@ void run(Input input) {
     STILE_CHECK(got.error == (arrived >= reading.damage_known_at ? EBADMSG : 0));
     if (got.error != 0) return;
   }
+}
+
+}  // namespace
+
+// Buffers are always scarce, or only while the Unsealer has one, or never.
+void run(Input input) {
+  for (const std::size_t plenty : {0, 1, 2}) unseal(input, plenty);
 }
 
 }  // namespace stile::fuzz

@@ -46,6 +46,7 @@ class FaultySocket {
   [[nodiscard]] bool must_linger() const;
 
   [[nodiscard]] const Socket& socket() const { return socket_; }
+  [[nodiscard]] const Path& path() const { return path_; }
 
  private:
   struct Direction {

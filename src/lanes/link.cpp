@@ -6,35 +6,44 @@
 namespace stile::lanes {
 
 Link::Link(Handshake::Role role, Socket socket, const Credentials& credentials,
-           const FaultTable& faults, const Path& path)
-    : role_(role), stream_(std::move(socket), faults, path), handshake_(role, credentials) {
+           const FaultTable& faults, const Path& path, ChunkBuffers& buffers)
+    : role_(role),
+      stream_(std::move(socket), faults, path),
+      buffers_(buffers),
+      handshake_(std::make_unique<Handshake>(role, credentials)) {
   if (role == Handshake::Role::dialler && credentials.seals) sealer_ = std::make_unique<Sealer>();
 }
 
 void Link::service() {
   checked({.error = stream_.service()});
+  if (!handshake_) return;
+  shake_hands();
+  if (handshake_->admitted() && handshake_->output().empty()) handshake_.reset();
+}
+
+void Link::shake_hands() {
   while (!failure_) {
     write_handshake();
-    const MutableBytes into = handshake_.input();
+    const MutableBytes into = handshake_->input();
     // A message is answered only once our own last one is out.
-    if (into.empty() || !handshake_.output().empty()) return;
+    if (into.empty() || !handshake_->output().empty()) return;
     const std::size_t count = checked(stream_.read({&into, 1}));
     if (count == 0) return;
 
-    if (const Status status = handshake_.received(count); !status) {
+    if (const Status status = handshake_->received(count); !status) {
       write_handshake();
       failure_ = status.error();
-    } else if (handshake_.admitted() && role_ == Handshake::Role::acceptor) {
-      stream_.identify_peer(handshake_.dialler_name());
+    } else if (handshake_->admitted() && role_ == Handshake::Role::acceptor) {
+      stream_.identify_peer(handshake_->dialler_name());
       stream_.socket().widen_receive_buffer();
-      if (handshake_.dialler_seals()) unsealer_ = std::make_unique<Unsealer>();
+      if (handshake_->dialler_seals()) unsealer_ = std::make_unique<Unsealer>(buffers_);
     }
   }
 }
 
 void Link::write_handshake() {
-  const Bytes from = handshake_.output();
-  if (!from.empty()) handshake_.wrote(checked(stream_.write({&from, 1})));
+  const Bytes from = handshake_->output();
+  if (!from.empty()) handshake_->wrote(checked(stream_.write({&from, 1})));
 }
 
 std::size_t Link::read(std::span<const MutableBytes> into) {
@@ -57,9 +66,9 @@ std::size_t Link::checked(Transfer transfer) {
 }
 
 Interest Link::interest(Interest wanted) const {
-  const bool speaking = !handshake_.output().empty();
-  if (!handshake_.admitted()) wanted.readable = !speaking;
-  wanted.writable = speaking || (wanted.writable && handshake_.may_send());
+  const bool speaking = handshake_ && !handshake_->output().empty();
+  if (!admitted()) wanted.readable = !speaking;
+  wanted.writable = speaking || (wanted.writable && may_send());
   return stream_.filter(wanted);
 }
 

@@ -16,7 +16,7 @@ namespace stile::lanes {
 class Link {
  public:
   Link(Handshake::Role role, Socket socket, const Credentials& credentials,
-       const FaultTable& faults, const Path& path);
+       const FaultTable& faults, const Path& path, ChunkBuffers& buffers);
 
   /// Takes the handshake as far as it will go. To be called whenever what
   /// interest() named has happened, or the faults have changed.
@@ -29,32 +29,41 @@ class Link {
 
   /// Whether bytes have arrived since this was last asked that read() could not pass on yet.
   [[nodiscard]] bool take_activity() { return unsealer_ && unsealer_->take_activity(); }
+  /// The last read was short, though there may be more (see Unsealer).
+  [[nodiscard]] bool stopped_at_chunk() const { return unsealer_ && unsealer_->stopped_at_chunk(); }
   /// From any thread, once the link is admitted.
   [[nodiscard]] bool has_unread_bytes() const {
     return (unsealer_ && unsealer_->has_unread_bytes()) || stream_.has_unread_bytes();
   }
   void trim() {
+    if (sealer_) sealer_->trim();
     if (unsealer_) unsealer_->trim();
   }
 
-  [[nodiscard]] bool may_read() const { return !failure_ && handshake_.admitted(); }
-  [[nodiscard]] bool may_write() const { return !failure_ && handshake_.may_send(); }
-  [[nodiscard]] bool admitted() const { return handshake_.admitted(); }
+  [[nodiscard]] bool may_read() const { return !failure_ && admitted(); }
+  [[nodiscard]] bool may_write() const { return !failure_ && may_send(); }
+  [[nodiscard]] bool admitted() const { return !handshake_ || handshake_->admitted(); }
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 
   /// What to wait for, given what the link's user is waiting for.
   [[nodiscard]] Interest interest(Interest wanted) const;
 
-  [[nodiscard]] const SocketAddress& dialler_name() const { return handshake_.dialler_name(); }
+  /// Once the link is admitted.
+  [[nodiscard]] SocketAddress peer_name() const {
+    return stream_.path().peer.value_or(SocketAddress{});
+  }
   [[nodiscard]] const FaultySocket& stream() const { return stream_; }
 
  private:
   std::size_t checked(Transfer transfer);
+  void shake_hands();
   void write_handshake();
+  [[nodiscard]] bool may_send() const { return !handshake_ || handshake_->may_send(); }
 
   Handshake::Role role_;
   FaultySocket stream_;
-  Handshake handshake_;
+  ChunkBuffers& buffers_;
+  std::unique_ptr<Handshake> handshake_;  // Until both ends have had their say.
   std::unique_ptr<Sealer> sealer_;
   std::unique_ptr<Unsealer> unsealer_;
   std::optional<Error> failure_;

@@ -44,7 +44,8 @@ void Sealer::begin_run(SliceCursor<Bytes> from, std::size_t bytes, std::size_t l
   std::size_t loan = std::min(bytes, lendable_bytes);
   if (loan < kLeastLoanBytes) loan = 0;
   plain_bytes_ = bytes - loan;
-  RunHeader& header = preface_.header;
+  if (!preface_) preface_ = std::make_unique<Preface>();
+  RunHeader& header = preface_->header;
   header = {.plain_bytes = static_cast<std::uint32_t>(plain_bytes_)};
   std::size_t preface_bytes = sizeof header;
 
@@ -55,7 +56,7 @@ void Sealer::begin_run(SliceCursor<Bytes> from, std::size_t bytes, std::size_t l
     SliceCursor<Bytes> chunks(lent.slices());
     for (Bytes chunk;
          header.chunks < kMaxChunks && !(chunk = chunks.take(kMaxChunkBytes)).empty();) {
-      preface_.seals_and_padding[header.chunks++] = {chunk.size(), checksum(chunk)};
+      preface_->seals_and_padding[header.chunks++] = {chunk.size(), checksum(chunk)};
       lent_bytes_ += chunk.size();
       preface_bytes += sizeof(Seal);
     }
@@ -63,7 +64,7 @@ void Sealer::begin_run(SliceCursor<Bytes> from, std::size_t bytes, std::size_t l
     header.padding_bytes = (address - (position_ + preface_bytes + plain_bytes_)) % kCacheLineBytes;
   }
   unsent_preface_ =
-      std::as_bytes(std::span(&preface_, 1)).first(preface_bytes + header.padding_bytes);
+      std::as_bytes(std::span(preface_.get(), 1)).first(preface_bytes + header.padding_bytes);
 }
 
 }  // namespace stile::lanes

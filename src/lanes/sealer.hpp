@@ -1,6 +1,8 @@
 // The sending end of a sealed stream (seal.hpp).
 #pragma once
 
+#include <memory>
+
 #include "lanes/faulty_socket.hpp"
 #include "lanes/seal.hpp"
 #include "lanes/slices.hpp"
@@ -14,13 +16,19 @@ class Sealer {
   [[nodiscard]] Transfer write(FaultySocket& socket, std::span<const Bytes> from,
                                std::size_t lendable);
 
+  /// Gives back the memory that has nothing in it.
+  void trim() {
+    if (unsent_preface_.empty()) preface_.reset();
+  }
+
  private:
   void begin_run(SliceCursor<Bytes> from, std::size_t bytes, std::size_t lendable_bytes);
 
   struct Preface {
     RunHeader header;
     std::array<Seal, kMaxChunks + kCacheLineBytes / sizeof(Seal)> seals_and_padding;
-  } preface_{};
+  };
+  std::unique_ptr<Preface> preface_;
   std::size_t position_ = 0;  // In the stream.
 
   // What is left of the run.

@@ -11,10 +11,6 @@
 namespace stile::lanes {
 namespace {
 
-/// Read beyond what is known to be coming: enough for any preface.
-constexpr std::size_t kLookaheadBytes = 1 << 10;
-/// Stays in a core's own cache between the read, the check and the copy.
-constexpr std::size_t kChunkBufferBytes = 2 * kMaxChunkBytes + kLookaheadBytes;
 /// The caller holds a thread, and regions that may be waiting to be revoked. Runs of
 /// one byte each would otherwise make it hold them for half a million reads.
 constexpr int kMostReadsPerCall = 64;
@@ -43,11 +39,17 @@ void copy_for_good(Bytes from, std::byte* to) {
 
 }  // namespace
 
+Unsealer::~Unsealer() {
+  if (large_) buffers_.give_back(std::move(large_));
+  if (has_taken_buffer_) buffers_.trim();
+}
+
 Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into) {
   SliceCursor<MutableBytes> cursor(into);
   const std::size_t wanted = total_size(into);
   Transfer result;
   int reads = 0;
+  stopped_at_chunk_ = false;
   for (bool drained = false; result.bytes < wanted && result.error == 0;) {
     const Found found = open_next();
     if (found == Found::damage) {
@@ -57,18 +59,25 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
     } else if (drained || reads == kMostReadsPerCall) {
       break;
     } else {
+      // With nothing else to show for the call, it takes a chunk however little is wanted.
+      const std::size_t ahead = std::min(wanted, result.bytes + open_bytes_);
+      const std::size_t room = ahead > 0 ? wanted - ahead : std::max(wanted, kMaxChunkBytes);
+      const std::size_t chunk_bytes = chunk_bytes_within(buffers_.scarce() ? room : SIZE_MAX);
+      stopped_at_chunk_ = open_bytes_ == 0 && chunk_bytes == 0 && next_seal_ < seals_.size();
+      if (stopped_at_chunk_) break;
       ++reads;
-      const Transfer direct = receive(socket, cursor, drained);
+      const Transfer direct = receive(socket, cursor, chunk_bytes, drained);
       result = {result.bytes + direct.bytes, direct.error};
     }
   }
+  if (large_ && buffered().size() <= kLookaheadBytes && buffers_.scarce()) give_back_large_buffer();
   unread_.store(result.bytes == wanted && begin_ < end_, std::memory_order_relaxed);
   return result;
 }
 
 Unsealer::Found Unsealer::open_next() {
   while (open_bytes_ == 0) {
-    if (next_seal_ == seal_count_) {
+    if (next_seal_ == seals_.size()) {
       if (const Found found = open_run(); found != Found::bytes) return found;
       continue;
     }
@@ -91,7 +100,8 @@ Unsealer::Found Unsealer::open_run() {
       (header.chunks == 0 && header.plain_bytes == 0)) {
     return Found::damage;
   }
-  const auto seals = std::span(seals_).first(header.chunks);
+  std::array<Seal, kMaxChunks> storage;
+  const auto seals = std::span(storage).first(header.chunks);
   const std::size_t preface_bytes = sizeof header + seals.size_bytes() + header.padding_bytes;
   if (buffered().size() < preface_bytes) return Found::too_little;
   std::memcpy(seals.data(), buffered().data() + sizeof header, seals.size_bytes());
@@ -100,7 +110,7 @@ Unsealer::Found Unsealer::open_run() {
 
   begin_ += preface_bytes;
   next_seal_ = 0;
-  seal_count_ = seals.size();
+  seals_.assign(seals.begin(), seals.end());
   open_bytes_ = header.plain_bytes;
   open_is_chunk_ = false;
   return Found::bytes;
@@ -118,19 +128,26 @@ std::size_t Unsealer::pass_on(SliceCursor<MutableBytes>& into) {
   return to.size();
 }
 
+// Whole chunks, so that little is left over to move.
+std::size_t Unsealer::chunk_bytes_within(std::size_t room_bytes) const {
+  room_bytes = std::min(room_bytes, kChunkBufferBytes - kLookaheadBytes);
+  std::size_t bytes = 0;
+  for (const Seal& seal : std::span(seals_).subspan(next_seal_)) {
+    if (bytes + seal.bytes > room_bytes) break;
+    bytes += seal.bytes;
+  }
+  return bytes;
+}
+
 // One read of the socket. Says how many bytes went directly `into` their place.
-Transfer Unsealer::receive(FaultySocket& socket, SliceCursor<MutableBytes>& into, bool& drained) {
+Transfer Unsealer::receive(FaultySocket& socket, SliceCursor<MutableBytes>& into,
+                           std::size_t chunk_bytes, bool& drained) {
   // If any bytes are open they are plain ones, and the buffer is empty.
   SliceList<MutableBytes> list;
   list.push(into, open_bytes_);
   const std::size_t direct_bytes = list.bytes();
   if (direct_bytes == open_bytes_) {
-    // Ask for whole chunks, so that little is left over to move.
-    std::size_t goal = kLookaheadBytes;
-    for (std::size_t at = next_seal_; at < seal_count_; goal += seals_[at++].bytes) {
-      if (goal + seals_[at].bytes > kChunkBufferBytes) break;
-    }
-    list.push(make_room(goal, position_ + direct_bytes));
+    list.push(make_room(chunk_bytes + kLookaheadBytes, position_ + direct_bytes));
   }
 
   const Transfer got = socket.read(list.slices());
@@ -144,27 +161,49 @@ Transfer Unsealer::receive(FaultySocket& socket, SliceCursor<MutableBytes>& into
   return {direct, got.error};
 }
 
-// Room for the stream from `position` on. What is buffered moves to the front,
-// and everything keeps its place in the cache line.
+// Room for the stream from `position` on.
 MutableBytes Unsealer::make_room(std::size_t goal_bytes, std::size_t position) {
-  const Bytes kept = buffered();
-  std::unique_ptr<std::byte[]> old;
-  if (goal_bytes > capacity_) {
-    capacity_ = goal_bytes == kLookaheadBytes ? kLookaheadBytes : kChunkBufferBytes;
-    old = std::exchange(buffer_,
-                        std::make_unique_for_overwrite<std::byte[]>(capacity_ + kCacheLineBytes));
+  if (goal_bytes > kLookaheadBytes && !large_) {
+    ChunkBuffers::Buffer taken = buffers_.take();
+    has_taken_buffer_ = true;
+    move_to(taken.get(), position);
+    large_ = std::move(taken);
+  } else {
+    move_to(large_ ? large_.get() : small_buffer(), position);
   }
-  const auto address = reinterpret_cast<std::uintptr_t>(buffer_.get());
-  begin_ = (position - kept.size() - address) % kCacheLineBytes;
+  return {(large_ ? large_ : small_).get() + end_, goal_bytes - buffered().size()};
+}
+
+// What is buffered, which ends at `position` in the stream, goes to the front of
+// `buffer`. Everything keeps its place in the cache line.
+void Unsealer::move_to(std::byte* buffer, std::size_t position) {
+  const Bytes kept = buffered();
+  begin_ = (position - kept.size() - reinterpret_cast<std::uintptr_t>(buffer)) % kCacheLineBytes;
   end_ = begin_ + kept.size();
-  if (!kept.empty()) std::memmove(buffer_.get() + begin_, kept.data(), kept.size());
-  return {buffer_.get() + end_, goal_bytes - kept.size()};
+  if (!kept.empty()) std::memmove(buffer + begin_, kept.data(), kept.size());
+}
+
+std::byte* Unsealer::small_buffer() {
+  if (!small_)
+    small_ = std::make_unique_for_overwrite<std::byte[]>(kLookaheadBytes + kCacheLineBytes);
+  return small_.get();
+}
+
+void Unsealer::give_back_large_buffer() {
+  move_to(small_buffer(), position_);
+  buffers_.give_back(std::move(large_));
 }
 
 void Unsealer::trim() {
+  if (next_seal_ == seals_.size()) {
+    seals_ = std::vector<Seal>();
+    next_seal_ = 0;
+  }
   if (begin_ < end_) return;
-  buffer_.reset();
-  capacity_ = begin_ = end_ = 0;
+  begin_ = end_ = 0;
+  small_.reset();
+  if (large_) buffers_.give_back(std::move(large_));
+  if (std::exchange(has_taken_buffer_, false)) buffers_.trim();
 }
 
 }  // namespace stile::lanes

@@ -16,9 +16,11 @@ Task::Next Connection::run(std::uint32_t events) {
     const lanes::Interest interest = link_->interest(turn.interest);
     if (watch(interest)) {
       const Instant now = clock_now();
-      if (turn.moved_bytes) trim_at_ = trim_time(now);
+      // A turn that found nothing has still made buffers to look with.
+      if (turn.moved_bytes || trim_at_ == kNever) trim_at_ = trim_time(now);
       if (now >= trim_at_) {
         trim();
+        link_->trim();
         trim_at_ = kNever;
       }
       return {.expected_by = turn.expected_by, .at = std::min(interest.until, trim_at_)};

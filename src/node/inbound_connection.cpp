@@ -16,7 +16,7 @@ constexpr Duration kShortPark = std::chrono::microseconds(200);
 InboundConnection::InboundConnection(Context& context, lanes::Socket socket, unsigned lane)
     : Connection(context), lane_(lane), accepted_at_(clock_now()) {
   link_.emplace(lanes::Handshake::Role::acceptor, std::move(socket), context.credentials,
-                context.faults, lanes::Path{.lane = lane});
+                context.faults, lanes::Path{.lane = lane}, context.chunk_buffers);
 }
 
 Connection::Turn InboundConnection::take_turn(bool hung_up) {
@@ -67,7 +67,7 @@ bool InboundConnection::receive_hello() {
   } else if (const auto hello = protocol::wire::decode_hello(hello_)) {
     stranger_ = false;
     context_.cap->opened();
-    session_ = context_.roster.session(context_, hello->endpoint, link_->dialler_name());
+    session_ = context_.roster.session(context_, hello->endpoint, link_->peer_name());
     const Session::Access target(*session_);
     channel_ = &target->handle_hello(*hello);
     channel_->driver = this;
@@ -108,7 +108,7 @@ InboundConnection::Step InboundConnection::read() {
   target.health().note_received(lane_, count, now);
   if (channel_->is_waiting()) return Step::unwanted;
   if (count == 0) return Step::nothing;
-  return count == wanted ? Step::all : Step::some;
+  return count == wanted || link_->stopped_at_chunk() ? Step::all : Step::some;
 }
 
 // False if the channel is closed.
@@ -149,8 +149,7 @@ void InboundConnection::detach() {
 }
 
 void InboundConnection::trim() {
-  access()->trim(*channel_);
-  link_->trim();
+  if (channel_ != nullptr) access()->trim(*channel_);
 }
 
 }  // namespace stile::node

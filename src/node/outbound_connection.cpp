@@ -33,7 +33,8 @@ bool OutboundConnection::dial() {
   // Once we give a lane up, what it has not sent is better not sent.
   socket->abort_on_close(true);
   link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.credentials,
-                context_.faults, lanes::Path{.lane = lane, .peer = peer.front().socket});
+                context_.faults, lanes::Path{.lane = lane, .peer = peer.front().socket},
+                context_.chunk_buffers);
   link_->service();
   return true;
 }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <gmock/gmock.h>
-#include <malloc.h>
 
 #include <algorithm>
 #include <chrono>
@@ -11,20 +10,10 @@
 #include "hostile/raw_peer.hpp"
 #include "stile/stile.hpp"
 #include "support/forged_frames.hpp"
+#include "support/heap.hpp"
 #include "support/result_matchers.hpp"
 
-// The sanitizers replace malloc, and keep their own account of it.
-extern "C" [[gnu::weak]] std::size_t __sanitizer_get_current_allocated_bytes();
-
 namespace stile::test {
-
-inline std::int64_t heap_bytes() {
-  if (__sanitizer_get_current_allocated_bytes != nullptr) {
-    return static_cast<std::int64_t>(__sanitizer_get_current_allocated_bytes());
-  }
-  const auto heap = ::mallinfo2();
-  return static_cast<std::int64_t>(heap.uordblks + heap.hblkhd);
-}
 
 /// For what a node shows only in its snapshot. False after a minute.
 template <typename Condition>

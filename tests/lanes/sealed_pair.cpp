@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <bit>
@@ -57,6 +58,7 @@ std::size_t SealedPair::any_size(std::size_t most) {
 std::size_t SealedPair::offer(std::vector<Bytes>& slices, std::size_t lendable) {
   const Transfer sent = sealer.write(*sending, slices, std::min(lendable, slices.size()));
   EXPECT_EQ(sent.error, 0);
+  if (++offers_ % 3 == 0) sealer.trim();
   for (std::size_t left = sent.bytes; left > 0;) {
     const std::size_t taken = std::min(left, slices.at(0).size());
     slices.front() = slices.front().subspan(taken);
@@ -82,6 +84,20 @@ void SealedPair::send_raw(Bytes bytes) {
   });
 }
 
+void SealedPair::deposit(Bytes stream) {
+  test::await("the stream to arrive", [&, unsent = stream]() mutable {
+    if (!unsent.empty()) unsent = unsent.subspan(sending->write({&unsent, 1}).bytes);
+    int count = 0;
+    ::ioctl(receiving->socket().fd(), FIONREAD, &count);
+    return static_cast<std::size_t>(count) == stream.size();
+  });
+}
+
+void SealedPair::make_buffers_scarce(bool scarce) {
+  for (; !hoard_.empty(); hoard_.pop_back()) buffers.give_back(std::move(hoard_.back()));
+  while (scarce && hoard_.size() < 2) hoard_.push_back(buffers.take());
+}
+
 void SealedPair::receive_some() {
   if (error != 0 || (!read_was_full_ && !is_readable(receiving->socket()))) return;
   // With tiny buffers, every delayed acknowledgement would stop the sender.
@@ -94,6 +110,7 @@ void SealedPair::receive_some() {
     slice = MutableBytes(scratch_).subspan(at, any_size(kLongestSliceBytes));
     at += slice.size();
   }
+  if (scarcity_varies) make_buffers_scarce(random() % 4 != 0);
   const Transfer got = unsealer.read(*receiving, slices);
   error = got.error;
   read_was_full_ = got.bytes == total_size<MutableBytes>(slices);

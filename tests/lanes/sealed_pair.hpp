@@ -25,12 +25,17 @@ class SealedPair {
   void send(std::vector<Bytes> slices, std::size_t lendable);
   /// The same, past the sealer.
   void send_raw(Bytes bytes);
+  /// Past the sealer too, and leaves all of it waiting in the receiver's socket.
+  void deposit(Bytes stream);
   /// Reads into slices of random sizes, if a node would.
   void receive_some();
   /// Until there are that many in all, or an error.
   void receive(std::size_t bytes);
   /// Ends the stream, and reads to its end or to an error.
   void finish();
+
+  /// By taking more than there are to spare, or giving those back.
+  void make_buffers_scarce(bool scarce);
 
   /// From 1 to `most`, the small as likely as the large.
   [[nodiscard]] std::size_t any_size(std::size_t most);
@@ -40,13 +45,18 @@ class SealedPair {
   std::optional<FaultySocket> sending;
   std::optional<FaultySocket> receiving;
   Sealer sealer;
-  Unsealer unsealer;
+  ChunkBuffers buffers{1};
+  Unsealer unsealer{buffers};
+  /// Other connections come and go, between the reads of receive_some().
+  bool scarcity_varies = false;
 
   Buffer received;
   int error = 0;
 
  private:
   Buffer scratch_;
+  std::vector<ChunkBuffers::Buffer> hoard_;
+  std::size_t offers_ = 0;
   bool read_was_full_ = false;
 };
 

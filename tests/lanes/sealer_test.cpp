@@ -58,6 +58,16 @@ TEST(Sealer, FramesArriveWholeThroughTinySockets) {
   }
 }
 
+TEST(Sealer, FramesArriveWholeAsBuffersGrowScarceAndPlentiful) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    const bool tiny = seed % 4 == 0;
+    SealedPair pair(tiny ? std::optional(9000) : std::nullopt, seed);
+    pair.scarcity_varies = true;
+    expect_random_frames_to_arrive(pair, tiny ? 512 * kKiB : 4 * kMiB);
+  }
+}
+
 // A stall takes 2 MiB and then refuses more, so a first frame of the right size
 // makes the second stop at any byte we like.
 TEST(Sealer, AWriteCanStopAtEveryByteOfAPrefaceAndGoOn) {

@@ -1,13 +1,11 @@
 // An Unsealer, and streams that no Sealer wrote.
 #include <gtest/gtest.h>
-#include <sys/ioctl.h>
 
 #include <functional>
 #include <map>
 
 #include "lanes/sealed_pair.hpp"
 #include "support/blocks.hpp"
-#include "support/checks.hpp"
 #include "support/sealed_runs.hpp"
 
 namespace stile::lanes {
@@ -34,16 +32,6 @@ class Unsealing : public testing::Test {
     return stream;
   }
 
-  /// Leaves all of it waiting in the receiver's socket.
-  static void deposit(SealedPair& pair, Bytes stream) {
-    test::await("the stream to arrive", [&, unsent = stream]() mutable {
-      if (!unsent.empty()) unsent = unsent.subspan(pair.sending->write({&unsent, 1}).bytes);
-      int count = 0;
-      ::ioctl(pair.receiving->socket().fd(), FIONREAD, &count);
-      return static_cast<std::size_t>(count) == stream.size();
-    });
-  }
-
   static Transfer read(SealedPair& pair, MutableBytes into) {
     return pair.unsealer.read(*pair.receiving, {&into, 1});
   }
@@ -57,7 +45,7 @@ TEST_F(Unsealing, AStreamMayComeAByteAtATime) {
   Buffer into(200);
   std::size_t count = 0;
   for (const std::byte& byte : stream) {
-    deposit(pair, {&byte, 1});
+    pair.deposit({&byte, 1});
     const Transfer got = read(pair, MutableBytes(into).subspan(count));
     ASSERT_EQ(got.error, 0);
     count += got.bytes;
@@ -110,7 +98,7 @@ TEST_F(Unsealing, ADamagedChunkDoesNotTouchItsDestinationHoweverOftenItIsRead) {
   SealedRun damaged({}, {part(0, 4 * kKiB)});
   damaged.contents.back() ^= std::byte{1};
   SealedPair pair;
-  deposit(pair, stream_of({damaged, small_run()}));
+  pair.deposit(stream_of({damaged, small_run()}));
   Buffer into(8 * kKiB);
   for (int attempt = 0; attempt < 3; ++attempt) EXPECT_EQ(read(pair, into).error, EBADMSG);
   EXPECT_TRUE(test::untouched(into));
@@ -140,7 +128,7 @@ TEST_F(Unsealing, NothingOfAMalformedRunIsPassedOn) {
 
 TEST_F(Unsealing, BytesLeftInTheBufferAreOwnedUpToAndSurviveATrim) {
   SealedPair pair;
-  deposit(pair, stream_of({small_run()}));
+  pair.deposit(stream_of({small_run()}));
   Buffer into(100);
   ASSERT_EQ(read(pair, MutableBytes(into).first(50)).bytes, 50U);
   ASSERT_FALSE(pair.receiving->has_unread_bytes());
@@ -157,7 +145,7 @@ TEST_F(Unsealing, RunsOfOneByteCannotKeepAReadGoing) {
   Buffer stream;
   for (std::size_t at = 0; at < kRuns; ++at) SealedRun({}, {part(at, 1)}, 63).append_to(stream);
   SealedPair pair(200'000);
-  deposit(pair, stream);
+  pair.deposit(stream);
   pair.received.resize(kRuns);
   pair.received.resize(read(pair, pair.received).bytes);
   EXPECT_TRUE(pair.receiving->has_unread_bytes());
