@@ -185,3 +185,20 @@ its first broken connection came in one of the moments when it had no descriptor
 
 The suite is now `tools.Closing/TooFewDescriptors`, which puts it with the others that are spared the check, and the agent must exit cleanly.
 They now suppress the report, where they used to go on after it: printing one can hold an I/O thread while a symbolizer starts.
+
+## A refusal could lose the address of whoever was refused
+
+The address was asked of the socket after the verdict had been sent. A dialler with the wrong key resets as soon as it reads that, and the
+log then said "someone now gone": 89 times in some 2,800 on two busy cores, and none since. It is now noted when the connection is accepted.
+Found by `tools.Ping.NamesAWrongKeyAndSoDoesTheAgentsLog` under load.
+
+## A snapshot could count a lane's change that no watch had yet
+
+A log that was closed on the strength of the count lacked its last line. Both now happen under one lock. Found by
+`operations.BothEnds.APortThatFailsToward511PeersTakesSixLines` under load.
+
+## A test waited for a stalled lane to be given work
+
+`prior_art.Recovery.WholeOriginalsThatArriveAfterTheirRetriesDoNotUndoNewerData` sent blocks until the stalled lane took part of one. On a busy
+machine the other lanes often take a whole block, and in 3 runs of 240 a probe found the stalled lane out meanwhile. It was then rightly
+given nothing. Each attempt now begins with a lane that works.

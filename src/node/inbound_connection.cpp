@@ -14,7 +14,10 @@ constexpr Duration kShortPark = std::chrono::microseconds(200);
 }  // namespace
 
 InboundConnection::InboundConnection(Context& context, lanes::Socket socket, unsigned lane)
-    : Connection(context), lane_(lane), accepted_at_(clock_now()) {
+    : Connection(context),
+      lane_(lane),
+      accepted_at_(clock_now()),
+      remote_(socket.remote_address()) {
   link_.emplace(lanes::Handshake::Role::acceptor, std::move(socket), context.credentials,
                 context.faults, lanes::Path{.lane = lane}, context.chunk_buffers);
 }
@@ -85,7 +88,7 @@ void InboundConnection::refuse(std::string_view reason) {
   context_.news.tell({.event = LaneEvent::refused,
                       .lane = lane_,
                       .inbound = true,
-                      .peer = link_->stream().socket().remote_address(),
+                      .peer = remote_,
                       .reason = std::string(reason)});
   context_.roster.count(&Counters::connections_refused);
 }

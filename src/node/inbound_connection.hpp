@@ -39,6 +39,8 @@ class InboundConnection final : public Connection {
 
   const unsigned lane_;
   const Instant accepted_at_;
+  /// Asked for at once: a dialler that is refused resets, and then its socket has no peer.
+  const SocketAddress remote_;
   std::array<std::byte, protocol::wire::kHelloFrameBytes> hello_{};
   std::size_t hello_bytes_ = 0;
   std::atomic<bool> stranger_{true};
