@@ -22,6 +22,11 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
                 context.faults, lanes::Path{.lane = lane}, context.chunk_buffers);
 }
 
+bool InboundConnection::challenge() {
+  link_->service();
+  return !link_->failure() || link_->failure()->code() != Errc::system;
+}
+
 Connection::Turn InboundConnection::take_turn(bool hung_up) {
   if (channel_ == nullptr && !receive_hello()) return {.over = true};
   if (channel_ == nullptr)

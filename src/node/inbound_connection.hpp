@@ -15,6 +15,9 @@ class InboundConnection final : public Connection {
  public:
   InboundConnection(Context& context, lanes::Socket socket, unsigned lane);
 
+  /// Before it is adopted, to save the dialler a turn. False if that has gone already.
+  [[nodiscard]] bool challenge();
+
   /// From any thread. It has not yet shown the key and said hello.
   [[nodiscard]] bool is_stranger() const { return stranger_; }
   [[nodiscard]] Instant accepted_at() const { return accepted_at_; }

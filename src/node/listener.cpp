@@ -9,7 +9,9 @@
 namespace stile::node {
 namespace {
 
-constexpr int kAcceptsPerTurn = 16;
+/// One turn serves every peer that is dialling, so it is a long one. A backlog that is
+/// not cleared fills with the rivals that the wait provokes.
+constexpr int kAcceptsPerTurn = 256;
 constexpr std::chrono::milliseconds kRetryAfter{5};
 constexpr std::chrono::seconds kTidyAfter{4};
 /// Nobody is turned away sooner. Otherwise a crowd of real peers would push each other
@@ -41,6 +43,7 @@ Task::Next Listener::run(std::uint32_t /*events*/) {
       next = {.at = clock_now() + kRetryAfter};
     } else if (auto socket = socket_.accept()) {
       auto connection = std::make_shared<InboundConnection>(context_, std::move(*socket), lane_);
+      if (!connection->challenge()) continue;
       strangers_.push_back(connection);
       context_.scheduler.adopt(std::move(connection), Line::urgent);
     } else if (socket.error() == EAGAIN && context_.scheduler.watch(*this, socket_.fd(), EPOLLIN)) {

@@ -96,7 +96,9 @@ void LaneTable::hang_up_leftovers() {
 }
 
 void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
-  if (lane.current != nullptr && !lane.current->is_up() &&
+  // With no lane up, the dial may be near the head of a slow peer's queue, and the
+  // endpoint's own deadline will do.
+  if (lane.current != nullptr && !lane.current->is_up() && any_up() &&
       now - lane.current->dialled_at > std::max(kPeerDeadline, excused_)) {
     STILE_RARE("lanes: dial timed out");
     lose(*lane.current, now);

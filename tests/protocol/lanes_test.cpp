@@ -263,6 +263,15 @@ TEST_F(Overloaded, TimeForWhichItWasStarvedDoesNotCountAgainstThePeer) {
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
 }
 
+TEST_F(Overloaded, ADialKeepsItsPlaceInThePeersQueueForAsLongAsTheEndpointWaits) {
+  challenged = false;
+  origin.reset({});
+  send();
+  const OriginEnd& first = lane(0);
+  run_late_for(3s, 50ms);
+  EXPECT_FALSE(first.is_closed());
+}
+
 TEST_F(Overloaded, TimeThatWentOnItsOwnWorkDoesCount) {
   const Instant began = now;
   while (origin.deadline() != kNever) {

@@ -127,6 +127,7 @@ void OriginRig::run(OriginEnd* first) {
 
 // True if the socket took all that there was.
 bool OriginRig::write(OriginEnd& end) {
+  if (!challenged && end.channel->state == OriginChannel::State::dialling) return false;
   const auto slices = origin.begin_write(*end.channel, now);
   if (slices.empty()) return false;
   const std::size_t offered = total_size(slices);

@@ -77,6 +77,7 @@ class OriginRig {
   Instant now = Instant{} + 1h;
   std::deque<OriginEnd> ends;  ///< In the order dialled.
   std::deque<Buffer> buffers;
+  bool challenged = true;  ///< The peer speaks on new connections, so that they can say hello.
 
  private:
   static Request atomic(std::uint64_t tag);

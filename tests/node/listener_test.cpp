@@ -1,0 +1,42 @@
+// A listener's task, run by hand on a node that has no threads.
+#include "node/listener.hpp"
+
+#include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sodium.h>
+
+#include "support/pair.hpp"
+
+namespace stile::node {
+namespace {
+
+unsigned queue_length(int listening) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(listening, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_unacked;
+}
+
+TEST(Listener, OneTurnChallengesEveryoneInALongQueue) {
+  ASSERT_GE(sodium_init(), 0);
+  Context context;
+  context.scheduler.stop();  // So that no connection gets a turn of its own.
+  auto socket = lanes::Socket::listen(*SocketAddress::resolve("127.0.0.1:0"));
+  context.listening.push_back(socket->local_address());
+  context.cap = std::make_shared<ConnectionCap>(context.roster, context.scheduler, 0);
+
+  std::vector<lanes::Socket> callers;
+  while (callers.size() < 100) {
+    callers.push_back(*lanes::Socket::dial(std::nullopt, context.listening.front()));
+  }
+  test::await("all are queued", [&] { return queue_length(socket->fd()) == callers.size(); });
+  Listener(context, std::move(*socket), 0).run(0);
+
+  for (const lanes::Socket& caller : callers) {
+    test::await("it is challenged", [&] { return caller.has_unread_bytes(); });
+  }
+}
+
+}  // namespace
+}  // namespace stile::node
