@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import stile
 from stile import AtomicOp, Fault
-from support import MIB, PATIENCE_S, eventually, noise
+from support import MIB, PATIENCE_S, eventually, noise, private_host
 
 BLOCK = 2 * MIB
 
@@ -15,7 +15,7 @@ class Receiver:
     """Checks each block at the moment when the counter announces it."""
 
     def __init__(self, blocks):
-        self.node = stile.Node()
+        self.node = stile.Node(stile.Config.on_host(private_host()))  # It may be killed.
         self.memory = np.zeros(blocks * BLOCK + 8, np.uint8)
         self.region = self.node.register(self.memory)
         self.node.publish("inbox", self.region.handle)
