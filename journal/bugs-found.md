@@ -202,3 +202,9 @@ A log that was closed on the strength of the count lacked its last line. Both no
 `prior_art.Recovery.WholeOriginalsThatArriveAfterTheirRetriesDoNotUndoNewerData` sent blocks until the stalled lane took part of one. On a busy
 machine the other lanes often take a whole block, and in 3 runs of 240 a probe found the stalled lane out meanwhile. It was then rightly
 given nothing. Each attempt now begins with a lane that works.
+
+## A lane that was never used never gave its buffers back
+
+Only a turn that moved work set a connection's timer for trimming, but any turn makes buffers. So each inbound lane that had
+only been greeted kept 1.9 KiB for good. Found by [a census of the heap](what-an-idle-peer-costs.md), and shown by
+`node.Memory.AnIdlePeerKeepsNoBufferOnAnyLane`.
