@@ -107,5 +107,22 @@ def _survival(history):
     )
 
 
+def _deadlines(history):
+    """If the record of traffic showed answers where there were none, no failure could be late."""
+    timeline = Timeline(history)
+    long_ns = outcomes.PEER_TIMEOUT_NS - outcomes.LATENESS_NS
+    starts = [
+        start
+        for step in history.finished()
+        if step.stream and step.done_ns - step.issue.at_ns > long_ns
+        for start, end in timeline.silences(step)
+        if end - start > long_ns
+    ]
+    for name in ("long_outage", "long_stop", "long_death"):
+        spans = Spans(fault.at_most for fault in history.records["fault"] if fault.name == name)
+        yield f"silences timed in a {name}", sum(spans.within(at, at + 1) for at in starts)
+
+
 def measure(history):
-    return dict(item for part in (_work, _faults, _errors, _survival) for item in part(history))
+    parts = _work, _faults, _errors, _survival, _deadlines
+    return dict(item for part in parts for item in part(history))

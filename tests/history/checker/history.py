@@ -35,6 +35,7 @@ class Life:
     listening: Record = None
     stderr: str = ""
     gaps: list = field(default_factory=list)
+    traffic: list = field(default_factory=list)
     counters: Record = None
 
 
@@ -133,6 +134,8 @@ class History:
                 self.window(record.window).revoking_ns = record.at_ns
             case "gap":
                 life.gaps.append((record.since_ns, record.at_ns))
+            case "traffic":
+                life.traffic.append(record)
             case "listening":
                 life.listening = record
             case "counters":

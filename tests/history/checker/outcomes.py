@@ -97,8 +97,7 @@ def two_seconds_without_a_lane_end_every_operation(history):
     timeline = Timeline(history)
     for step in history.finished():
         if step.stream and step.done_ns - step.issue.at_ns > PEER_TIMEOUT_NS:
-            unreachable = timeline.surely_unreachable(step.life.node, step.stream.target)
-            for start, end in unreachable.clip(step.issue.at_ns, step.done_ns):
+            for start, end in timeline.silences(step):
                 waited_ns = end - start - timeline.held_up(step.life).within(start, end)
                 if waited_ns > PEER_TIMEOUT_NS + LATENESS_NS:
                     yield f"waited {waited_ns // MS} ms with no lane: {step}"

@@ -2,6 +2,7 @@
 
 import bisect
 import functools
+import itertools
 import math
 
 from .history import SECOND
@@ -77,7 +78,7 @@ class Timeline:
 
     @functools.cache
     def surely_unreachable(self, origin, target):
-        """When nothing sent from `origin` can have been answered by `target`."""
+        """When nothing that `origin` sends can be answered by `target`."""
         total = Spans(
             fault.at_least
             for fault in self._between(origin, target)
@@ -85,6 +86,42 @@ class Timeline:
             if fault.node == target or not fault.stopped
         )
         return total | ~Spans((life.start.at_ns, life.end.at_ns) for life in self.lives_of(target))
+
+    def silences(self, step):
+        """The stretches of a step's wait in which no lane to its target worked.
+
+        A fault stops new requests at once. But what was asked or answered before it may still be
+        in a queue, and each such answer is progress, from which the promise counts afresh.
+        """
+        reads = self._reads(step.life, step.stream.target)
+        unreachable = self.surely_unreachable(step.life.node, step.stream.target)
+        for first, last in unreachable.clip(step.issue.at_ns, step.done_ns):
+            inside = reads[bisect.bisect(reads, (first,)) : bisect.bisect(reads, (last,))]
+            answers = sorted(max(first, at_ns - unasked_ns) for at_ns, unasked_ns in inside)
+            yield from itertools.pairwise([first, *answers, last])
+
+    @functools.cache
+    def _reads(self, life, target):
+        """When, at the earliest, `life` read new bytes from `target`, and how unasked they were.
+
+        That is how long the target had run without reading when it last wrote. Only an answer
+        shows that a lane works, so that time is to be taken off: talking unasked gains nothing.
+        """
+        written_ns, unasked_ns = [-math.inf], [0]
+        for speaker in self.lives_of(target):
+            asked_ns = speaker.start.at_ns
+            for look in speaker.traffic:
+                if look.asked >> life.node & 1:
+                    asked_ns = look.at_ns
+                if look.answered >> life.node & 1:
+                    span = asked_ns, max(asked_ns, look.since_ns)
+                    written_ns.append(look.since_ns)
+                    unasked_ns.append(span[1] - span[0] - self.held_up(speaker).within(*span))
+        return [
+            (look.since_ns, unasked_ns[bisect.bisect(written_ns, look.at_ns) - 1])
+            for look in life.traffic
+            if look.heard >> target & 1
+        ]
 
     @functools.cache
     def disturbed(self, origin, target):

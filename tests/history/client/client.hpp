@@ -70,4 +70,7 @@ void run_arena(const std::stop_token& stop, Client& client);
 /// Records when this process's threads were kept from running.
 void run_watchdog(const std::stop_token& stop, Client& client);
 
+/// Records when, by the kernel's count, this process read from each peer and wrote to it.
+void run_traffic_watch(const std::stop_token& stop, Client& client);
+
 }  // namespace history

@@ -66,6 +66,7 @@ void run(const Options& options) {
   Client client{options, recorder, node};
 
   const std::jthread watchdog(run_watchdog, std::ref(client));
+  const std::jthread traffic_watch(run_traffic_watch, std::ref(client));
   std::vector<std::jthread> servers;
   std::vector<std::jthread> origins;
   servers.emplace_back(run_arena, std::ref(client));
