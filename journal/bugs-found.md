@@ -192,10 +192,11 @@ The address was asked of the socket after the verdict had been sent. A dialler w
 log then said "someone now gone": 89 times in some 2,800 on two busy cores, and none since. It is now noted when the connection is accepted.
 Found by `tools.Ping.NamesAWrongKeyAndSoDoesTheAgentsLog` under load.
 
-## A snapshot could count a lane's change that no watch had yet
+## A lane's change could be seen before it had reached the log
 
-A log that was closed on the strength of the count lacked its last line. Both now happen under one lock. Found by
-`operations.BothEnds.APortThatFailsToward511PeersTakesSixLines` under load.
+A log that was closed once a snapshot had counted the change, or another watch had shown it, lacked its last line. One lock now covers the
+counts and every watch. Found under load by `operations.BothEnds.APortThatFailsToward511PeersTakesSixLines`, and by Python's
+`test_a_lane_that_dies_is_reported_and_logged`.
 
 ## A test waited for a stalled lane to be given work
 

@@ -6,9 +6,7 @@
 namespace stile::node {
 
 void LaneSubscription::offer(const LaneChange& change) {
-  if (is_routine(change.event) && !routine_) return;
-  const std::lock_guard lock(mutex_);
-  if (closed_) return;
+  if (closed_ || (is_routine(change.event) && !routine_)) return;
   if (batch_.changes.size() == LaneWatch::kCapacity) {
     ++batch_.missed;
     return;
@@ -20,20 +18,20 @@ void LaneSubscription::offer(const LaneChange& change) {
 LaneWatch::Batch LaneSubscription::take(std::chrono::nanoseconds timeout) {
   // Any longer might overflow the clock.
   timeout = std::min<std::chrono::nanoseconds>(timeout, std::chrono::years(100));
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock(*mutex_);
   arrived_.wait_for(lock, timeout, [&] { return closed_ || !batch_.changes.empty(); });
   return std::exchange(batch_, {});
 }
 
 void LaneSubscription::close() {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(*mutex_);
   closed_ = true;
   arrived_.notify_all();
 }
 
 std::shared_ptr<LaneSubscription> LaneNews::subscribe(bool routine) {
-  auto subscription = std::make_shared<LaneSubscription>(routine);
-  const std::lock_guard lock(mutex_);
+  auto subscription = std::make_shared<LaneSubscription>(routine, mutex_);
+  const std::lock_guard lock(*mutex_);
   std::erase_if(subscriptions_, [](const auto& old) { return old.expired(); });
   subscriptions_.push_back(subscription);
   return subscription;
@@ -41,7 +39,7 @@ std::shared_ptr<LaneSubscription> LaneNews::subscribe(bool routine) {
 
 void LaneNews::tell(LaneChange change) {
   change.at = std::chrono::system_clock::now();
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(*mutex_);
   ++changes_[change.lane][static_cast<std::size_t>(change.event)];
   for (const auto& weak : subscriptions_) {
     if (const auto subscription = weak.lock()) subscription->offer(change);
@@ -54,7 +52,7 @@ void LaneNews::count_endpoint_error(Errc code) {
 
 void LaneNews::describe(Snapshot& snapshot) const {
   std::ranges::copy(endpoint_errors_, snapshot.endpoint_errors.begin());
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(*mutex_);
   for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
     std::ranges::copy(changes_[lane], snapshot.lanes[lane].changes.begin());
   }

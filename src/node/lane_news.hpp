@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <memory>
 #include <mutex>
+#include <utility>
 #include <vector>
 
 #include "stile/lane_watch.hpp"
@@ -16,15 +17,17 @@ namespace stile::node {
 
 class LaneSubscription {
  public:
-  explicit LaneSubscription(bool routine) : routine_(routine) {}
+  LaneSubscription(bool routine, std::shared_ptr<std::mutex> mutex)
+      : routine_(routine), mutex_(std::move(mutex)) {}
 
+  /// With the mutex held.
   void offer(const LaneChange& change);
   [[nodiscard]] LaneWatch::Batch take(std::chrono::nanoseconds timeout);
   void close();
 
  private:
   const bool routine_;
-  std::mutex mutex_;  // The reader holds it only to swap the batch out.
+  const std::shared_ptr<std::mutex> mutex_;  // The reader holds it only to swap the batch out.
   std::condition_variable arrived_;
   LaneWatch::Batch batch_;
   bool closed_ = false;
@@ -42,7 +45,9 @@ class LaneNews {
 
  private:
   std::array<std::atomic<std::uint64_t>, kErrorCodes> endpoint_errors_{};
-  mutable std::mutex mutex_;  // For the rest, so that what is counted has reached every watch.
+  /// For the rest, and for the subscriptions, which may outlive us. So a change that shows in the
+  /// counts or in one watch has reached them all.
+  const std::shared_ptr<std::mutex> mutex_ = std::make_shared<std::mutex>();
   std::array<std::array<std::uint64_t, kLaneEvents>, kMaxLanes> changes_{};
   std::vector<std::weak_ptr<LaneSubscription>> subscriptions_;
 };
