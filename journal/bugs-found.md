@@ -209,3 +209,8 @@ given nothing. Each attempt now begins with a lane that works.
 Only a turn that moved work set a connection's timer for trimming, but any turn makes buffers. So each inbound lane that had
 only been greeted kept 1.9 KiB for good. Found by [a census of the heap](what-an-idle-peer-costs.md), and shown by
 `node.Memory.AnIdlePeerKeepsNoBufferOnAnyLane`.
+
+## A test expected a target to tell a lost lane from a hang-up
+
+`operations.BothEnds.ATargetSeesALaneGoDownWhenItsPeerGoesOnWithoutIt` killed lane 1 as soon as it was up. In 4 busy runs of 4,800 no other
+was up yet, so the origin began a new era, as it does after hanging up, and the target rightly logged `closed`. Lane 0 now comes up first.

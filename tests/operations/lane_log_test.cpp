@@ -187,6 +187,8 @@ TEST_F(BothEnds, LanesThatComeAndGoWithTheWorkShowOnlyAtDebugLevel) {
 TEST_F(BothEnds, ATargetSeesALaneGoDownWhenItsPeerGoesOnWithoutIt) {
   Transcript log(target);
   Endpoint endpoint = origin.connect(target.address());
+  // An origin that loses its only connection starts afresh, which to the target is a hang-up.
+  use_until_up(endpoint, 0);
   use_until_up(endpoint, 1);
   must(origin.inject({.action = FaultAction::kill, .lane = 1}));
   const std::string prefix = "lane 1 from " + origin.address().lanes[0].socket.to_string();
