@@ -4,6 +4,9 @@
 // In one line, a block would wait behind every peer that has a few bytes to say,
 // those behind every block of a backlog, and a handshake behind both, eight times
 // over. Here no line waits for another while it uses less than its share.
+//
+// A few tasks are served at once, but a crowd must not outvote the blocks. So the
+// share of the first two lines starts at a half, and shrinks as they lengthen.
 #pragma once
 
 #include <algorithm>
@@ -18,10 +21,10 @@
 namespace stile::node {
 
 enum class Line : std::uint8_t {
-  /// What deadlines hang on: timers and handshakes. It may have half the time, so
-  /// that a busy node still tells a dead peer from a live one, and in time.
+  /// What deadlines hang on: timers and handshakes. Down to a quarter of the time. With
+  /// more, the rivals that slow answers provoke would keep the answers slow for ever.
   urgent,
-  /// An eighth of the rest. It gets cheaper by waiting, as it comes in bigger batches.
+  /// Down to an eighth of the rest. It gets cheaper by waiting, as it comes in bigger batches.
   small,
   bulk,
 };
@@ -56,13 +59,12 @@ class ReadyQueue {
 
   /// A run from that line took so long.
   void charge(Line line, Duration time) {
-    urgent_.add(line == Line::urgent ? -time : time);
-    if (line != Line::urgent) small_.add(line == Line::small ? -time : time / kBulkWeight);
+    urgent_.add(line == Line::urgent ? -time : time / odds(Line::urgent, 32, 3));
+    if (line == Line::urgent) return;
+    small_.add(line == Line::small ? -time : time / odds(Line::small, 16, 7));
   }
 
  private:
-  static constexpr int kBulkWeight = 7;
-
   /// The time that a line is owed. Neither debt nor credit is saved up, except that
   /// a long run is made up for. Within reason: the process may have been stopped in it.
   struct Credit {
@@ -76,6 +78,10 @@ class ReadyQueue {
   };
 
   protocol::Ring<Item>& items(Line line) { return lines_[static_cast<std::size_t>(line)]; }
+  /// How many times its own time a line leaves to those after it.
+  int odds(Line line, std::size_t tasks_per_step, std::size_t most) {
+    return static_cast<int>(std::clamp<std::size_t>(items(line).size() / tasks_per_step, 1, most));
+  }
   bool is_next(Line line, const Credit& credit) {
     return !items(line).empty() && (credit.owed >= Duration::zero() || items(line).size() == size_);
   }

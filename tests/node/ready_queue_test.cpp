@@ -27,6 +27,15 @@ TEST(ReadyQueue, OneBulkTaskGetsSevenEighthsOfTheTimeAgainstFiveHundredSmallOnes
   EXPECT_NEAR(small_runs, 1000, 1);
 }
 
+TEST(ReadyQueue, AFewSmallTasksGetHalfOfIt) {
+  ReadyQueue<Work> queue;
+  for (int peer = 0; peer < 24; ++peer) queue.push(small, small);
+  queue.push(bulk, bulk);
+  int small_runs = 0;
+  for (int run = 0; run < 8000; ++run) small_runs += run_next(queue, 70us, 70us) == small ? 1 : 0;
+  EXPECT_NEAR(small_runs, 4000, 1);
+}
+
 TEST(ReadyQueue, LightSmallWorkPassesABacklog) {
   ReadyQueue<Work> queue;
   for (int lane = 0; lane < 24; ++lane) queue.push(bulk, bulk);
@@ -60,19 +69,19 @@ TEST(ReadyQueue, AHandshakePassesBothABacklogAndAStorm) {
   }
 }
 
-TEST(ReadyQueue, AFloodOfHandshakesLeavesHalfTheTime) {
+TEST(ReadyQueue, AFloodOfHandshakesLeavesThreeQuartersOfTheTime) {
   ReadyQueue<Work> queue;
   for (int stranger = 0; stranger < 5000; ++stranger) queue.push(urgent, urgent);
   queue.push(bulk, bulk);
   int bulk_runs = 0;
   for (int run = 0; run < 8000; ++run) bulk_runs += run_next(queue, 70us, 70us) == bulk ? 1 : 0;
-  EXPECT_NEAR(bulk_runs, 4000, 1);
+  EXPECT_NEAR(bulk_runs, 6000, 2);
 }
 
 TEST(ReadyQueue, ALongRunIsMadeUpFor) {
   ReadyQueue<Work> queue;
   queue.push(bulk, bulk);
-  queue.push(small, small);
+  for (int peer = 0; peer < 500; ++peer) queue.push(small, small);
   queue.charge(bulk, 70ms);
   int small_runs = 0;
   while (run_next(queue, 1ms, 1ms) == small) ++small_runs;
