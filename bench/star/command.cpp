@@ -94,6 +94,9 @@ void add_scenario(CLI::App& parent, const Scenario& scenario) {
     command.add_flag(
         "--own-cores", size.own_cores,
         "Keep the peers that fence to one half of the cores, and the rest to the other");
+    command
+        .add_option("--pause-ms", size.pause_ms, "Stop the hub for so long, early in each storm")
+        ->check(CLI::Range(0, 1500));
   }
   command.add_option("--threads", size.settings.io_threads,
                      "I/O threads a node; 0 lets Stile choose");

@@ -18,6 +18,7 @@ struct Size {
   std::size_t block_bytes = 0;
   std::uint64_t seed = 1;
   bool own_cores = false;
+  unsigned pause_ms = 0;
   Config settings{};
 };
 

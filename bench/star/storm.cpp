@@ -1,8 +1,10 @@
 // Hundreds of peers fence as fast as they may, at a node that also carries bulk
 // traffic at half its capacity: first into that node, then out of it.
 #include <sched.h>
+#include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <future>
 #include <random>
 #include <thread>
@@ -102,6 +104,14 @@ void send_storm(Outbox& outbox, const Round& round, std::uint64_t depth, Tally& 
   tally.note("longest_wait_us", in_us(longest_wait));
 }
 
+// Every peer then has doubts at once, and the hub wakes to their probes and dials.
+void pause(pid_t hub, const Round& round, Duration length) {
+  std::this_thread::sleep_until(round.start + (round.end - round.start) / 16);
+  ::kill(hub, SIGSTOP);
+  std::this_thread::sleep_for(length);
+  ::kill(hub, SIGCONT);
+}
+
 // What one process sends and receives. Each outbox gets a thread.
 class Part {
  public:
@@ -110,7 +120,7 @@ class Part {
     const NodeId id = member.id();
     const bool sends = direction.inward == (id != kHub);
     if (!sends) open_inboxes();
-    member.meet();
+    hub_ = static_cast<pid_t>(member.meet(id == kHub ? getpid() : 0));
     if (sends) open_outboxes();
     for (Outbox& outbox : bulk_) outbox.warm_up();
     for (Outbox& outbox : storm_) outbox.warm_up();
@@ -183,6 +193,8 @@ class Part {
         threads.push_back(std::async(std::launch::async, send_storm, std::ref(outbox), round,
                                      depth_, std::ref(tallies.emplace_back())));
       }
+      if (round.storm && size_.pause_ms > 0 && member_.id() == 1)
+        pause(hub_, round, size_.pause_ms * 1ms);
       for (auto& thread : threads) thread.get();
       for (const Tally& each : tallies) total += each;
     });
@@ -194,6 +206,7 @@ class Part {
   const Size& size_;
   const Direction& direction_;
   const std::uint64_t depth_;  // Small handoffs that a peer has outstanding.
+  pid_t hub_ = 0;
   std::deque<Inbox> inboxes_;
   std::deque<Outbox> bulk_;
   std::deque<Outbox> storm_;

@@ -44,13 +44,13 @@ def storm_figures(prefix, variant):
     }
 
 
-def storm(options):
+def storm(options, seconds=1.5):
     return scenario(
         f"storm {options} --rounds 1",
         "--seconds {seconds}",
         "--nodes 8 --seconds 0.2 --block-bytes 131072",
         storm_figures("in", "") | storm_figures("out", "outward_"),
-        seconds=1.5,
+        seconds=seconds,
     )
 
 
@@ -118,6 +118,7 @@ CASES = {
     "kill": scenario("kill", "", "--nodes 5 --rounds 4", KILL),
     "storm": storm(""),
     "storm-apart": storm("--own-cores"),
+    "storm-paused": storm("--own-cores --pause-ms 300", seconds=3),
     "mesh": scenario("mesh", TIMED, f"{TOY} --scale 0.02", MESH, seconds=4),
     "mesh-2mib": scenario(
         "mesh --only control,few --block-bytes 2097152",
@@ -167,6 +168,7 @@ def storm_table(results, way):
         return results[case](f"{way}.{name}")
 
     apart = figure("p99", "storm-apart") / figure("control", "storm-apart")
+    paused = figure("late", "storm-paused") / figure("control", "storm-paused")
     return against_targets(
         f"`storm`, {way}ward: 500 peers fence beside bulk traffic",
         more("Bulk blocks/s", figure("bulk")),
@@ -175,6 +177,7 @@ def storm_table(results, way):
         less("...over the control's", figure("p99") / figure("control"), 3),
         less("...the same in the storm's second half", figure("late") / figure("control")),
         less("...the same when the 500 have cores of their own", apart, 3),
+        less("...in the second half, after the hub was stopped for 300 ms", paused, 3),
         more("Million fences/s", figure("fences"), 2),
         less("Control frames a fence", figure("frames"), 0.1),
         more("The slowest peer's rate, over the mean", figure("least"), 0.5),
