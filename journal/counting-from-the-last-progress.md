@@ -30,3 +30,11 @@ new rule measured at most 14 ms less than the old.
 
 **The result.** Twelve runs under TSan on a saturated machine all passed. The old rule would have failed three, in which
 the origin was still reading answers 796, 1,006 and 1,209 ms into the outage. The second had the shape of the undecidable one.
+
+**The review.** Someone else, who has not read the transport either, agreed that the old rule was wrong, but found the
+new one less strict. Real histories were forged to look as if a peer's endpoints shared one deadline. The old rule
+caught three of four, and the new one none. So each read now names its socket, and a second rule wants a different
+socket for each endpoint that waits on. With no time excused, it caught that forgery in four new histories of four.
+It objected to none of nine true ones, even with an allowance of 30 ms.
+What can still hide is in [the check's README](../tests/history/README.md#the-last-progress).
+The forgeries also no longer need the driver to have started the outage within 280 ms.

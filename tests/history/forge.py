@@ -4,6 +4,7 @@
 Every rule must have a forgery. The argument is the directory of a run that passed.
 """
 
+import dataclasses
 import functools
 import sys
 from pathlib import Path
@@ -94,6 +95,8 @@ class LoneWait:
         victim = [life for life in forger.history.lives.values() if life.node == fault.node]
         if fault.at_least:
             self._start_ns = fault.at_least[0]
+            # A slow driver vouches for less of the outage than the stories need.
+            forger.set(fault, at_least=[self._start_ns, self._start_ns + 3 * SECOND])
         else:
             self._start_ns = next(v.end.at_ns for v in victim if v.end.at_ns > fault.at_most[0])
         self._step = forger.step(
@@ -113,14 +116,19 @@ class LoneWait:
     def target_writes(self, at_ms):
         self._look(self._target, at_ms, answered=1 << self._origin.node)
 
-    def origin_reads(self, at_ms, from_another=False):
-        target = 1 << self._target.node
-        self._look(self._origin, at_ms, heard=~target if from_another else target)
+    def origin_reads(self, at_ms, socket=1, from_another=False):
+        peer = self._target.node ^ 1 if from_another else self._target.node
+        self._look(self._origin, at_ms, heard=[[peer, socket]])
 
-    def answer(self, at_ms):
+    def answer(self, at_ms, socket=1):
         self.target_reads(at_ms)
         self.target_writes(at_ms)
-        self.origin_reads(at_ms)
+        self.origin_reads(at_ms, socket)
+
+    def add_sibling(self):
+        """Another endpoint to the same target, which waits just as long."""
+        sibling = dataclasses.replace(self._step, stream=dataclasses.replace(self._step.stream))
+        self._forger.history.steps["probe"].append(sibling)
 
     def fails(self, at_ms):
         self._forger.set(self._step.done, code="peer_failed", at_ns=self._start_ns + at_ms * MS)
@@ -128,7 +136,7 @@ class LoneWait:
     def _look(self, life, at_ms, **peers):
         since_ns = self._start_ns + at_ms * MS
         times = {"since_ns": since_ns, "at_ns": since_ns + self.LOOK_MS * MS}
-        life.traffic.append(Record({"heard": 0, "asked": 0, "answered": 0} | times | peers))
+        life.traffic.append(Record({"heard": [], "asked": 0, "answered": 0} | times | peers))
 
 
 def caught_by(rule):
@@ -409,6 +417,18 @@ def an_answer_comes_when_the_failure_is_long_overdue(f):
     wait = LoneWait(f, "long_outage", victim_is_origin=True)
     wait.answer(2400)
     wait.fails(2500)
+
+
+@caught_by(outcomes.an_answer_excuses_only_one_endpoint)
+def an_endpoint_waits_on_because_its_sibling_was_answered(f):
+    wait = LoneWait(f, "long_outage", victim_is_origin=True)
+    wait.add_sibling()
+    wait.answer(100, socket=2)
+    wait.answer(500)
+    wait.answer(600)
+    wait.fails(2390)
+    assert not any(outcomes.an_answer_excuses_only_one_endpoint(f.history)), "both were answered"
+    wait.fails(2410)
 
 
 @caught_by(outcomes.nothing_succeeds_without_a_target)

@@ -12,6 +12,7 @@ PEER_TIMEOUT_NS = 2 * SECOND
 CLOCK_ERROR_NS = 20 * MS
 LATENESS_NS = 300 * MS  # From a deadline to the caller having the completion.
 DISCOVERY_NS = 350 * MS  # To find that a lane works again. A 1.5 s outage leaves 500 ms.
+OVERDUE_NS = PEER_TIMEOUT_NS + LATENESS_NS
 
 
 @dataclass
@@ -92,15 +93,41 @@ def peer_failed_takes_two_seconds_without_a_lane(history):
             yield f"{step}; busy since {failure.busy_ns}; unreachable at most in {outages}"
 
 
+def _long_steps(history):
+    return [s for s in history.finished() if s.stream and s.done_ns - s.issue.at_ns > OVERDUE_NS]
+
+
+def _waited_ns(timeline, step, start, end):
+    return end - start - timeline.held_up(step.life).within(start, end)
+
+
 @rule(Promise.NOTHING_HANGS)
 def two_seconds_without_a_lane_end_every_operation(history):
     timeline = Timeline(history)
-    for step in history.finished():
-        if step.stream and step.done_ns - step.issue.at_ns > PEER_TIMEOUT_NS:
-            for start, end in timeline.silences(step):
-                waited_ns = end - start - timeline.held_up(step.life).within(start, end)
-                if waited_ns > PEER_TIMEOUT_NS + LATENESS_NS:
-                    yield f"waited {waited_ns // MS} ms with no lane: {step}"
+    for step in _long_steps(history):
+        for start, end in timeline.silences(step):
+            if (waited_ns := _waited_ns(timeline, step, start, end)) > OVERDUE_NS:
+                yield f"waited {waited_ns // MS} ms with no lane: {step}"
+
+
+@rule(Promise.NOTHING_HANGS)
+def an_answer_excuses_only_one_endpoint(history):
+    """A socket does not show whose it is, but no two endpoints share one."""
+    timeline = Timeline(history)
+    excuses = {}  # For an overdue endpoint and the sockets that could excuse it, the step.
+    for step in _long_steps(history):
+        for first, last, answers in timeline.outages(step):
+            sockets = frozenset(
+                (step.life, socket)
+                for at_ns, socket in answers
+                if _waited_ns(timeline, step, at_ns, last) <= OVERDUE_NS
+            )
+            if sockets and _waited_ns(timeline, step, first, last) > OVERDUE_NS:
+                excuses[step.stream, sockets] = step
+    for (_, sockets), step in excuses.items():
+        endpoints = {stream for stream, theirs in excuses if theirs <= sockets}
+        if len(endpoints) > len(sockets):
+            yield f"{len(endpoints)} endpoints waited on, with answers for {len(sockets)}: {step}"
 
 
 @rule(Promise.DEATH)

@@ -87,9 +87,10 @@ class Timeline:
         )
         return total | ~Spans((life.start.at_ns, life.end.at_ns) for life in self.lives_of(target))
 
-    def silences(self, step):
-        """The stretches of a step's wait in which no lane to its target worked.
+    def outages(self, step):
+        """The stretches of a step's wait in which its target was surely unreachable.
 
+        With each come the answers that the origin read from it even so: when, and on which socket.
         A fault stops new requests at once. But what was asked or answered before it may still be
         in a queue, and each such answer is progress, from which the promise counts afresh.
         """
@@ -97,14 +98,19 @@ class Timeline:
         unreachable = self.surely_unreachable(step.life.node, step.stream.target)
         for first, last in unreachable.clip(step.issue.at_ns, step.done_ns):
             inside = reads[bisect.bisect(reads, (first,)) : bisect.bisect(reads, (last,))]
-            answers = sorted(max(first, at_ns - unasked_ns) for at_ns, unasked_ns in inside)
-            yield from itertools.pairwise([first, *answers, last])
+            answers = [(max(first, at - unasked), socket) for at, unasked, socket in inside]
+            yield first, last, sorted(answers)
+
+    def silences(self, step):
+        """The stretches of a step's wait in which no lane to its target worked."""
+        for first, last, answers in self.outages(step):
+            yield from itertools.pairwise([first, *(at_ns for at_ns, _ in answers), last])
 
     @functools.cache
     def _reads(self, life, target):
-        """When, at the earliest, `life` read new bytes from `target`, and how unasked they were.
+        """When, at the earliest, `life` read new bytes from `target`, how unasked, and where.
 
-        That is how long the target had run without reading when it last wrote. Only an answer
+        "Unasked" is how long the target had run without reading when it last wrote. Only an answer
         shows that a lane works, so that time is to be taken off: talking unasked gains nothing.
         """
         written_ns, unasked_ns = [-math.inf], [0]
@@ -118,9 +124,10 @@ class Timeline:
                     written_ns.append(look.since_ns)
                     unasked_ns.append(span[1] - span[0] - self.held_up(speaker).within(*span))
         return [
-            (look.since_ns, unasked_ns[bisect.bisect(written_ns, look.at_ns) - 1])
+            (look.since_ns, unasked_ns[bisect.bisect(written_ns, look.at_ns) - 1], socket)
             for look in life.traffic
-            if look.heard >> target & 1
+            for peer, socket in look.heard
+            if peer == target
         ]
 
     @functools.cache

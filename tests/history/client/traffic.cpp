@@ -8,11 +8,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <bitset>
 #include <cerrno>
 #include <optional>
 #include <thread>
 #include <utility>
+#include <vector>
 
 #include "client.hpp"
 
@@ -42,13 +44,21 @@ struct Connection {
   int unread_bytes = 0;
 };
 
-/// With which peers bytes moved since the last look: a bit for each.
-struct Traffic {
-  std::bitset<kMaxNodes> heard;     ///< Read, as an origin.
-  std::bitset<kMaxNodes> asked;     ///< Read, as a target.
-  std::bitset<kMaxNodes> answered;  ///< Written, as a target.
+using PeerAndCookie = std::array<std::uint64_t, 2>;
 
-  void note_read(const Connection& from) { (from.dialled ? heard : asked).set(from.peer); }
+/// With which peers bytes moved since the last look.
+struct Traffic {
+  std::vector<PeerAndCookie> heard;  ///< Read, as an origin.
+  std::bitset<kMaxNodes> asked;      ///< Read, as a target.
+  std::bitset<kMaxNodes> answered;   ///< Written, as a target.
+
+  void note_read(const Connection& from) {
+    if (from.dialled) {
+      heard.push_back({from.peer, from.cookie});
+    } else {
+      asked.set(from.peer);
+    }
+  }
 };
 
 class Sockets {
@@ -130,7 +140,7 @@ void run_traffic_watch(const std::stop_token& stop, Client& client) {
     const Traffic traffic = sockets.look();
     client.recorder.write(Record("traffic")
                               .with("since_ns", std::exchange(since_ns, start_ns))
-                              .with("heard", traffic.heard.to_ulong())
+                              .with("heard", traffic.heard)
                               .with("asked", traffic.asked.to_ulong())
                               .with("answered", traffic.answered.to_ulong()));
   }
