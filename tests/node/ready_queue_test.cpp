@@ -51,7 +51,7 @@ TEST(ReadyQueue, TimeThatOneClassHadToItselfIsNotHeldAgainstItForLong) {
   ReadyQueue<Work> queue;
   queue.charge(small, 1h);
   queue.push(bulk, bulk);
-  queue.push(small, small);
+  for (int peer = 0; peer < 500; ++peer) queue.push(small, small);
   int bulk_runs = 0;
   while (bulk_runs < 100 && run_next(queue, 1ms, 1ms) == bulk) ++bulk_runs;
   EXPECT_LE(bulk_runs, 8);
@@ -69,13 +69,22 @@ TEST(ReadyQueue, AHandshakePassesBothABacklogAndAStorm) {
   }
 }
 
+TEST(ReadyQueue, AFewUrgentTasksGetHalfTheTime) {
+  ReadyQueue<Work> queue;
+  for (int peer = 0; peer < 24; ++peer) queue.push(urgent, urgent);
+  queue.push(bulk, bulk);
+  int bulk_runs = 0;
+  for (int run = 0; run < 8000; ++run) bulk_runs += run_next(queue, 70us, 70us) == bulk ? 1 : 0;
+  EXPECT_NEAR(bulk_runs, 4000, 1);
+}
+
 TEST(ReadyQueue, AFloodOfHandshakesLeavesThreeQuartersOfTheTime) {
   ReadyQueue<Work> queue;
   for (int stranger = 0; stranger < 5000; ++stranger) queue.push(urgent, urgent);
   queue.push(bulk, bulk);
   int bulk_runs = 0;
   for (int run = 0; run < 8000; ++run) bulk_runs += run_next(queue, 70us, 70us) == bulk ? 1 : 0;
-  EXPECT_NEAR(bulk_runs, 6000, 2);
+  EXPECT_NEAR(bulk_runs, 6000, 1);
 }
 
 TEST(ReadyQueue, ALongRunIsMadeUpFor) {
