@@ -6,7 +6,7 @@
 // over. Here no line waits for another while it uses less than its share.
 //
 // A few tasks are served at once, but a crowd must not outvote the blocks. So the
-// share of the first two lines starts at a half, and shrinks as they lengthen.
+// shares of the first two lines shrink as they lengthen.
 #pragma once
 
 #include <algorithm>
@@ -21,10 +21,11 @@
 namespace stile::node {
 
 enum class Line : std::uint8_t {
-  /// What deadlines hang on: timers and handshakes. Down to a quarter of the time. With
-  /// more, the rivals that slow answers provoke would keep the answers slow for ever.
+  /// What deadlines hang on: timers and handshakes. From half the time down to a quarter.
+  /// With more, the rivals that slow answers provoke would keep the answers slow for ever.
   urgent,
-  /// Down to an eighth of the rest. It gets cheaper by waiting, as it comes in bigger batches.
+  /// From a third of the rest down to an eighth. It gets cheaper by waiting, as it
+  /// comes in bigger batches.
   small,
   bulk,
 };
@@ -59,12 +60,21 @@ class ReadyQueue {
 
   /// A run from that line took so long.
   void charge(Line line, Duration time) {
-    urgent_.add(line == Line::urgent ? -time : time / odds(Line::urgent, 32, 3));
+    urgent_.add(line == Line::urgent ? -time : time / odds(Line::urgent, kUrgentOdds));
     if (line == Line::urgent) return;
-    small_.add(line == Line::small ? -time : time / odds(Line::small, 16, 7));
+    small_.add(line == Line::small ? -time : time / odds(Line::small, kSmallOdds));
   }
 
  private:
+  /// How many times its own time a line leaves to those after it.
+  struct Odds {
+    std::size_t least;
+    std::size_t most;
+    std::size_t tasks_per_step;
+  };
+  static constexpr Odds kUrgentOdds{.least = 1, .most = 3, .tasks_per_step = 32};
+  static constexpr Odds kSmallOdds{.least = 2, .most = 7, .tasks_per_step = 16};
+
   /// The time that a line is owed. Neither debt nor credit is saved up, except that
   /// a long run is made up for. Within reason: the process may have been stopped in it.
   struct Credit {
@@ -78,9 +88,9 @@ class ReadyQueue {
   };
 
   protocol::Ring<Item>& items(Line line) { return lines_[static_cast<std::size_t>(line)]; }
-  /// How many times its own time a line leaves to those after it.
-  int odds(Line line, std::size_t tasks_per_step, std::size_t most) {
-    return static_cast<int>(std::clamp<std::size_t>(items(line).size() / tasks_per_step, 1, most));
+  int odds(Line line, const Odds& range) {
+    return static_cast<int>(
+        std::clamp(items(line).size() / range.tasks_per_step, range.least, range.most));
   }
   bool is_next(Line line, const Credit& credit) {
     return !items(line).empty() && (credit.owed >= Duration::zero() || items(line).size() == size_);

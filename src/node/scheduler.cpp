@@ -35,8 +35,7 @@ constexpr std::size_t kTasksPerShortRun = 3;
 /// The short runs between a task's long ones, for acknowledgements and timers, are
 /// part of the same work.
 constexpr std::uint8_t kRunsCountedAsBulk = 64;
-/// Enough for a handshake.
-constexpr std::uint8_t kRunsCountedAsUrgent = 4;
+constexpr std::uint8_t kRunsInAHandshake = 4;
 
 thread_local bool run_is_short = false;
 thread_local Instant hover_until;
@@ -63,9 +62,9 @@ void grow_descriptor_table(const values::File& any) {
 
 }  // namespace
 
-void Task::join(Line line) {
+void Task::join(Line line, std::uint8_t runs) {
   line_ = line;
-  runs_in_line_ = line == Line::bulk ? kRunsCountedAsBulk : kRunsCountedAsUrgent;
+  runs_in_line_ = line == Line::bulk ? kRunsCountedAsBulk : runs;
 }
 
 Status Scheduler::start(unsigned threads, Duration busy_poll) {
@@ -123,7 +122,7 @@ void Scheduler::adopt(std::shared_ptr<Task> task, Line line) {
   task->token_ = free_tokens_.back() + kOneUse;
   if (task->token_ < kOneUse) task->token_ += kOneUse;
   free_tokens_.pop_back();
-  task->join(line);
+  task->join(line, kRunsInAHandshake);
   make_ready(*task);
   const std::size_t slot = slot_of(task->token_);
   tasks_[slot] = std::move(task);

@@ -45,7 +45,7 @@ class Task {
     /// It expects another thread to wake it by then. If there is nothing else to do,
     /// this one stays awake for that.
     Instant expected_by{};
-    std::optional<Line> line{};  ///< Where its next runs belong, if it knows better.
+    std::optional<Line> line{};  ///< Where its next run belongs, if it knows better.
     Instant at = kNever;
   };
 
@@ -58,7 +58,7 @@ class Task {
   friend class Scheduler;
   enum class State : std::uint8_t { idle, queued, running, rerun, finished };
 
-  void join(Line line);
+  void join(Line line, std::uint8_t runs = 1);
 
   State state_ = State::idle;
   Line line_ = Line::small;

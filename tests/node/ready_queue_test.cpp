@@ -27,13 +27,13 @@ TEST(ReadyQueue, OneBulkTaskGetsSevenEighthsOfTheTimeAgainstFiveHundredSmallOnes
   EXPECT_NEAR(small_runs, 1000, 1);
 }
 
-TEST(ReadyQueue, AFewSmallTasksGetHalfOfIt) {
+TEST(ReadyQueue, AFewSmallTasksGetAThirdOfIt) {
   ReadyQueue<Work> queue;
   for (int peer = 0; peer < 24; ++peer) queue.push(small, small);
   queue.push(bulk, bulk);
   int small_runs = 0;
-  for (int run = 0; run < 8000; ++run) small_runs += run_next(queue, 70us, 70us) == small ? 1 : 0;
-  EXPECT_NEAR(small_runs, 4000, 1);
+  for (int run = 0; run < 9000; ++run) small_runs += run_next(queue, 70us, 70us) == small ? 1 : 0;
+  EXPECT_NEAR(small_runs, 3000, 1);
 }
 
 TEST(ReadyQueue, LightSmallWorkPassesABacklog) {
