@@ -17,8 +17,6 @@ class Connection : public Task {
  protected:
   /// The system calls that a connection makes in a row before others get a turn.
   static constexpr int kRoundsPerTurn = 4;
-  /// A turn that has lasted so long ends sooner.
-  static constexpr Duration kLongTurn = std::chrono::milliseconds(1);
 
   /// A copy that takes about as long as waking a thread.
   static constexpr std::size_t kLongCopyBytes = 96 << 10;

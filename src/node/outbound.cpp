@@ -13,8 +13,8 @@ namespace {
 
 using Lending = protocol::Origin::Lending;
 
-/// About as much work as a connection does in a turn. On a busy node each turn is a long wait.
-constexpr int kPagesPerTurn = 16;
+/// On a busy node each turn is a long wait, so a flood must not need many.
+constexpr int kMostPagesPerTurn = 16;
 
 protocol::EndpointId random_id() {
   protocol::EndpointId id{};
@@ -63,16 +63,18 @@ Outbound::Outbound(std::shared_ptr<Context> context, Address peer,
 }
 
 Task::Next Outbound::run(std::uint32_t /*events*/) {
+  Instant until = kNever;
   for (int pages = 1;; ++pages) {
     const Access origin(*this);
     if (closed_) return {.finished = true};
     const Instant now = clock_now();
     const bool more = ingest(now);
-    if (more && pages < kPagesPerTurn) continue;
-
-    keep_time(now);
+    until = std::min(until, now + kLongTurn);
     // A failure's deadline is not met until the last of what it cancels has been told.
     const bool overdue = more && origin->failure();
+    if (more && pages < kMostPagesPerTurn && (overdue || now < until)) continue;
+
+    keep_time(now);
     if (overdue || origin->is_in_doubt(now)) return {.line = Line::urgent, .at = timer_};
     return {.line = attending_ ? std::optional(Line::bulk) : std::nullopt, .at = timer_};
   }

@@ -54,6 +54,10 @@ class Task {
   /// `events` are the epoll events that have come since the last run.
   virtual Next run(std::uint32_t events) = 0;
 
+ protected:
+  /// A run that has lasted so long leaves the rest for its next turn.
+  static constexpr Duration kLongTurn = std::chrono::milliseconds(1);
+
  private:
   friend class Scheduler;
   enum class State : std::uint8_t { idle, queued, running, rerun, finished };

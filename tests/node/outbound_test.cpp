@@ -6,7 +6,7 @@
 namespace stile::node {
 namespace {
 
-class AFlood : public testing::Test {
+class AFailedFlood : public testing::Test {
  protected:
   static constexpr std::size_t kAdds = 60'000;
 
@@ -31,12 +31,12 @@ class AFlood : public testing::Test {
   std::shared_ptr<Outbound> endpoint_;
 };
 
-TEST_F(AFlood, IsTakenInWithinFourTurns) {
+TEST_F(AFailedFlood, IsTakenInWithinFourTurns) {
   for (int turn = 0; turn < 4; ++turn) endpoint_->run(0);
   EXPECT_EQ(endpoint_->counters().operations, kAdds);
 }
 
-TEST_F(AFlood, ThatHasFailedIsUrgentUntilAllOfItHasItsOutcome) {
+TEST_F(AFailedFlood, IsUrgentUntilAllOfItHasItsOutcome) {
   EXPECT_EQ(endpoint_->run(0).line, Line::urgent);
   ASSERT_LT(endpoint_->counters().operations, kAdds);
   while (endpoint_->submissions().size() > 0) endpoint_->run(0);
