@@ -81,8 +81,10 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
 }
 
 void Outbound::keep_time(Instant now) {
-  if (now >= origin_.deadline())
-    origin_.handle_timeout(now, Scheduler::worked_since(origin_.deadline()));
+  if (now >= origin_.deadline()) {
+    origin_.handle_timeout(now, Scheduler::worked_since(origin_.deadline()),
+                           OutboundConnection::has_unread_bytes);
+  }
   if (now >= trim_at_) {
     trim_at_ = origin_.idle() ? kNever : trim_time(now);
     origin_.trim();

@@ -13,6 +13,11 @@ class OutboundConnection final : public Connection {
   OutboundConnection(std::shared_ptr<Outbound> endpoint, protocol::OriginChannel& channel)
       : Connection(endpoint->context()), endpoint_(std::move(endpoint)), channel_(channel) {}
 
+  /// From any thread that holds the endpoint's lock, for a channel that is up.
+  [[nodiscard]] static bool has_unread_bytes(const protocol::OriginChannel& channel) {
+    return static_cast<const OutboundConnection*>(channel.driver)->link_->has_unread_bytes();
+  }
+
  private:
   enum class Step : std::uint8_t { nothing, some, all, closed };
 

@@ -83,7 +83,8 @@ void Origin::handle_closed(OriginChannel& channel, Instant now) {
   follow_up();
 }
 
-void Origin::handle_timeout(Instant now, Duration worked) {
+void Origin::handle_timeout(Instant now, Duration worked,
+                            bool (*has_unread_bytes)(const OriginChannel&)) {
   if (now < deadline_) return;
   const Duration late = now - deadline_;
   const Duration away = late - std::min(late, worked);
@@ -94,6 +95,12 @@ void Origin::handle_timeout(Instant now, Duration worked) {
     STILE_RARE("origin: was itself paused");
     answered_at_ = std::min(now, answered_at_ + away);
     progress_at_ = std::min(now, progress_at_ + away);
+  }
+  // On a busy node the timer can overtake the task that would read the answer.
+  if (now - answered_at_ >= kPeerDeadline && has_unread_bytes != nullptr) {
+    for (const auto& channel : lanes_.channels()) {
+      if (channel->is_up() && has_unread_bytes(*channel)) answered_at_ = now;
+    }
   }
   if (now - answered_at_ >= kPeerDeadline || now - progress_at_ >= kProgressDeadline) {
     STILE_RARE_IF(now - answered_at_ < kPeerDeadline, "origin: answers but no progress");

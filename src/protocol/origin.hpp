@@ -65,7 +65,9 @@ class Origin {
 
   /// If the call is late, `worked` is how much of the delay went on the node's own
   /// work. For the rest it was stopped or starved.
-  void handle_timeout(Instant now, Duration worked = {});
+  /// `has_unread_bytes` is asked of channels that are up, before the peer is given up.
+  void handle_timeout(Instant now, Duration worked = {},
+                      bool (*has_unread_bytes)(const OriginChannel&) = nullptr);
   [[nodiscard]] Instant deadline() const { return deadline_; }
 
   /// A channel that is new, closed, or has something to write or to check.

@@ -216,6 +216,32 @@ TEST_F(Stuck, TheEndpointFailsWhenNothingHasAnsweredForTwoSeconds) {
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
 }
 
+TEST_F(Stuck, AnAnswerThatWaitsInOurOwnSocketIsAnAnswer) {
+  challenged = false;
+  advance(2s - 2ms);
+  now = origin.deadline() + 2ms;
+  origin.handle_timeout(now, {},
+                        [](const OriginChannel& channel) { return raw(channel.lane) == 2; });
+  run();
+  advance(1s);
+  EXPECT_THAT(outcomes(), IsEmpty());
+}
+
+TEST_F(Stuck, TheBytesOfAHandshakeAreNot) {
+  advance(2s - 2ms);
+  now = origin.deadline() + 2ms;
+  origin.handle_timeout(now, {}, [](const OriginChannel& channel) { return !channel.is_up(); });
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
+}
+
+TEST_F(Stuck, ARivalThatWinsLateSendsAProbeAheadOfItsWork) {
+  advance(1s);
+  OriginEnd& rival = lane(0);
+  rival.take();
+  tell(rival, forge::welcome());
+  EXPECT_THAT(rival.take().types, ElementsAre(wire::FrameType::probe, wire::FrameType::bundle));
+}
+
 TEST_F(Stuck, TimeForWhichOurOwnProcessWasStoppedDoesNotCount) {
   now += 10s;
   advance(1s);
