@@ -73,6 +73,7 @@ void draw_tuning(Scenario& scenario, Random& random) {
     shrink(scenario.budget_bytes, 2, 1 << 10, 64 << 10);
     shrink(tuning.unsent_reply_bytes, 2, 1, 8 << 10);
   }
+  scenario.credits = scenario.requests <= 1000 && random.one_in(4);
   tuning.send_ahead = !random.one_in(3);
   if (random.one_in(2)) tuning.park_for = random.spread(10us, 10ms);
   if (random.one_in(2)) {
@@ -144,13 +145,13 @@ std::string Scenario::to_string() const {
       "{}; {} origins, {} requests each; fallbacks [{}], latencies [{}], sockets of {}\n"
       "pieces of {}, bundles of {}, window of {} bytes and {} operations\n"
       "held {}, budget {}, unsent replies {}; probe after {}, reissue after {}\n"
-      "send ahead: {}, parking for {}",
+      "send ahead: {}, parking for {}, credits: {}",
       kWeatherNames.at(protocol::raw(weather)), origins, requests,
       fmt::join(std::vector<int>(fallbacks.begin(), fallbacks.end()), " "),
       fmt::join(latencies, " "), socket_bytes, tuning.piece_bytes, tuning.bundle_bytes,
       tuning.window_bytes, tuning.window_operations, tuning.held_bytes, budget_bytes,
       tuning.unsent_reply_bytes, tuning.probe_after, tuning.reissue_after, tuning.send_ahead,
-      tuning.park_for);
+      tuning.park_for, credits);
 }
 
 }  // namespace stile::sim

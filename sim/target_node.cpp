@@ -54,6 +54,10 @@ class TargetNode::Inbound final : public Task, Witness {
       }
 
       co_await preemption();
+      if (world_.scenario.credits && world_.random.one_in(4)) {
+        const auto bytes = static_cast<std::uint32_t>(world_.random.spread(1, 64 << 10));
+        target().set_credit(world_.random.one_in(3) ? 0 : bytes);
+      }
       const Bytes output = target().begin_write(*channel_, world_.now());
       pass_on_wakeups();
       if (channel_->is_closed()) break;

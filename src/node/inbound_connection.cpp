@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "node/credit.hpp"
+
 namespace stile::node {
 namespace {
 
@@ -124,6 +126,7 @@ bool InboundConnection::write() {
   Bytes from;
   {
     const auto target = access();
+    target->set_credit(credit_bytes(context_.scheduler.backlog()));
     from = target->begin_write(*channel_, clock_now());
     if (channel_->is_closed()) return false;
     parked_until_ = channel_->parked_until;

@@ -35,6 +35,9 @@ class ReadyQueue {
  public:
   [[nodiscard]] bool empty() const { return size_ == 0; }
   [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] std::size_t size(Line line) const {
+    return lines_[static_cast<std::size_t>(line)].size();
+  }
   void clear() { *this = ReadyQueue(); }
 
   /// Up to this many items, push() cannot fail. A task that is to be woken has work already.

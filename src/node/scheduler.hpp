@@ -111,6 +111,8 @@ class Scheduler {
   /// From inside its own run, before closing `fd`.
   void unwatch(Task& task, int fd);
 
+  /// How long the bulk line was when a task last began its run.
+  [[nodiscard]] std::size_t backlog() const { return backlog_.load(std::memory_order_relaxed); }
   [[nodiscard]] unsigned threads() const { return thread_count_; }
 
  private:
@@ -158,6 +160,7 @@ class Scheduler {
   bool stopping_ = false;
   Instant worked_at_{};
   std::atomic<bool> has_ready_{false};  // For looking without the lock.
+  std::atomic<std::size_t> backlog_{0};
 };
 
 }  // namespace stile::node

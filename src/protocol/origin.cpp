@@ -153,7 +153,10 @@ Usage Origin::usage() const {
 }
 
 void Origin::trim() {
-  if (idle()) lanes_.hang_up_leftovers();
+  if (idle()) {
+    lanes_.hang_up_leftovers();
+    credit_bytes_ = SIZE_MAX;  // The crowd that it was for has probably gone.
+  }
   queue_.trim();
   fence_timer_.trim();
   completions_.shrink_to_fit();

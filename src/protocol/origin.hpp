@@ -125,6 +125,7 @@ class Origin {
   [[nodiscard]] bool may_leave(Sequence sequence, const OriginChannel& channel) const;
   [[nodiscard]] bool carries_all_earlier_work(const OriginChannel& channel) const;
   [[nodiscard]] std::size_t window_bytes() const;
+  [[nodiscard]] bool owes_flush() const;
   [[nodiscard]] std::size_t flight_bytes() const;
   void compose(OriginChannel& channel);
   void compose_hello(OriginChannel& channel);
@@ -161,9 +162,10 @@ class Origin {
   // Sending.
   Sequence unsent_ = Sequence::first;  // Nothing from here on has ever left.
   std::uint64_t unsent_bytes_ = 0;
-  std::size_t unflushed_bytes_ = 0;  // Sent since we last asked for an acknowledgement.
-  Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.
-  Stripe stripe_;                    // The block that the lanes are sharing out.
+  std::size_t unflushed_bytes_ = 0;      // Sent since we last asked for an acknowledgement.
+  std::size_t credit_bytes_ = SIZE_MAX;  // As the last acknowledgement had it.
+  Sequence cautious_until_{};            // Nothing is sent ahead while the floor is below this.
+  Stripe stripe_;                        // The block that the lanes are sharing out.
   LaneId last_lane_{};
   Lending lending_ = Lending::none;
 

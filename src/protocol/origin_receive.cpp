@@ -108,6 +108,7 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
       body.size() != frame.header.count * sizeof(Range) + ack.lanes * sizeof(std::uint32_t)) {
     return false;
   }
+  credit_bytes_ = ack.credit_bytes != 0 ? ack.credit_bytes : SIZE_MAX;
   queue_.acknowledge({Sequence{0}, ack.floor});
   for (unsigned at = 0; at < frame.header.count; ++at) {
     Range range;

@@ -55,8 +55,11 @@ Range Origin::next_run() {
     orphans.erase_below(run.begin);
     if (!run.empty()) return {run.begin, std::min(run.end, rejected_)};
   }
-  STILE_RARE_IF(flight_bytes() >= window_bytes(), "origin: window full");
-  if (flight_bytes() >= window_bytes()) return {};
+  if (flight_bytes() >= window_bytes()) {
+    STILE_RARE("origin: window full");
+    if (!owes_flush()) return {};
+    STILE_RARE("origin: credit shrank before a flush");
+  }
   return {unsent_,
           std::min({queue_.tail(), rejected_, queue_.floor() + tuning_.window_operations})};
 }
@@ -64,7 +67,14 @@ Range Origin::next_run() {
 // What is in flight sits in kernel buffers, and the less of it there is, the
 // likelier it is to be still in a cache when the target reads it.
 std::size_t Origin::window_bytes() const {
-  return tuning_.window_bytes * std::min<std::size_t>(1 + lanes_.round_trip() / 500us, 4);
+  const auto stretch = std::min<std::size_t>(1 + lanes_.round_trip() / 500us, 4);
+  return std::min(tuning_.window_bytes * stretch, credit_bytes_);
+}
+
+// The window may shrink to its smallest, and must not be full of bytes that the
+// target has not been asked to acknowledge.
+bool Origin::owes_flush() const {
+  return 2 * unflushed_bytes_ >= std::min(tuning_.window_bytes, credit_bytes_);
 }
 
 std::size_t Origin::flight_bytes() const {
@@ -81,7 +91,8 @@ void Origin::invite_lanes(OriginChannel* running) {
   const auto lanes = lanes_.lanes();
   std::size_t wanted = lanes.size();
   if (run.begin == unsent_) {
-    const auto bytes = std::min<std::uint64_t>(unsent_bytes_, window_bytes() - flight_bytes());
+    const std::size_t room = window_bytes() - std::min(window_bytes(), flight_bytes());
+    const auto bytes = std::min<std::uint64_t>(unsent_bytes_, room);
     wanted = std::max<std::size_t>(1, bytes / tuning_.bundle_bytes);
   }
 
@@ -262,8 +273,7 @@ void Origin::compose_bundle(OriginChannel& channel) {
   // last, answers for all the lanes that carried the epoch.
   const Flight flight{.range = {run.begin, end}, .bytes = frame_bytes + payload_bytes};
   unflushed_bytes_ += flight.bytes;
-  // Half of the smallest window: it may shrink to that, and must not be full of unflushed bytes.
-  const bool flush = awaited || !more() || unflushed_bytes_ >= tuning_.window_bytes / 2;
+  const bool flush = awaited || !more() || owes_flush();
   if (flush) unflushed_bytes_ = 0;
   channel.output.overwrite(
       frame_at,

@@ -65,6 +65,9 @@ class Target {
   [[nodiscard]] Bytes begin_write(TargetChannel& channel, Instant now);
   void end_write(TargetChannel& channel, std::size_t count);
 
+  /// For acknowledgements to pass on (see wire::Ack).
+  void set_credit(std::uint32_t bytes) { credit_bytes_ = bytes; }
+
   /// The connection is gone, by our wish or not. The channel is freed.
   void handle_closed(TargetChannel& channel);
 
@@ -130,6 +133,7 @@ class Target {
   const Host host_;
   const SessionId session_;
   const Tuning tuning_;
+  std::uint32_t credit_bytes_ = 0;
   Counters counters_;
 
   // All of this outlives any connection.

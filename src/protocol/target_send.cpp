@@ -89,8 +89,11 @@ void Target::compose_ack(TargetChannel& channel, Instant now) {
   auto ranges = applied_.ranges().subspan(1);
   ranges = ranges.first(std::min(ranges.size(), wire::kMaxAckRanges));
 
-  const wire::Ack ack{
-      .floor = applied_.floor(), .rejected = rejected_, .reason = rejection_, .lanes = lanes};
+  const wire::Ack ack{.floor = applied_.floor(),
+                      .rejected = rejected_,
+                      .reason = rejection_,
+                      .lanes = lanes,
+                      .credit_bytes = credit_bytes_};
   wire::append_frame(channel.output, wire::FrameType::ack, ack, ranges.size_bytes() + report.size(),
                      ranges.size());
   channel.output.append(std::as_bytes(ranges));

@@ -117,7 +117,8 @@ struct Ack {
   Sequence rejected{};  ///< The lowest operation that failed, or none.
   Errc reason{};
   std::uint8_t lanes = 0;
-  std::uint8_t unused[6]{};
+  std::uint8_t unused[2]{};
+  std::uint32_t credit_bytes = 0;  ///< The most to have unacknowledged from now on, unless zero.
 };
 
 /// A results frame is an array of these.
