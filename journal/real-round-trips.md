@@ -91,3 +91,51 @@ give buffers back. The machines as a whole, tunnels included, took about six tim
 `SO_RCVLOWAT` nearly halves the wakeups. But bytes that wait below the mark make a stalled lane look busy, and a mark that is too high
 stops a sound one: our trial forgot the sealed bytes already buffered, and p99.9 went from 0.3 s to 1 s. Making it safe takes a timer for
 each bundle and delays every reissue, to save about 1% of these machines' CPU. On loopback it [had gained nothing](04-sending-ahead.md#equal-shares).
+
+## Runs at earlier commits
+
+The load and the columns are those of [scale.md](../docs/scale.md#separate-machines). Here Stile is commit 9588bdc, and "before" is 1825371,
+which did not wait out lulls.
+
+| No fault, three times in turn | Done | p50 | p99 | p99.9 | CPU | Reissued | Staged | Peer failures |
+|---|---|---|---|---|---|---|---|---|
+| Plain sockets | all | 64 | 321 | 573 | 24.6 | | | |
+| | all | 72 | 363 | 574 | 25.6 | | | |
+| | all | 67 | 355 | 552 | 25.2 | | | |
+| Stile, before | all | 61 | 303 | 406 | 55.6 | 1.4% | 52% | 0 |
+| | all | 61 | 281 | 472 | 55.3 | 1.4% | 52% | 0 |
+| | all | 60 | 378 | 557 | 55.5 | 1.5% | 51% | 0 |
+| Stile | all | 66 | 324 | 444 | 50.7 | 0.5% | 12% | 0 |
+| | all | 61 | 282 | 416 | 49.5 | 0.4% | 11% | 0 |
+| | all | 65 | 421 | 920 | 51.5 | 0.5% | 11% | 0 |
+
+| With faults or delay | Done | p50 | p99 | p99.9 | CPU | Reissued | Staged | Peer failures |
+|---|---|---|---|---|---|---|---|---|
+| Three port faults a second, before | all | 66 | 461 | 869 | 57.6 | 2.8% | 50% | 0 |
+| ...again | all | 69 | 360 | 604 | 60.2 | 2.7% | 49% | 0 |
+| Three port faults a second | all | 70 | 331 | 527 | 54.2 | 2.0% | 12% | 0 |
+| ...again | all | 80 | 650 | 1,424 | 56.8 | 1.9% | 13% | 0 |
+| `outages`: a process paused for 1 s, another dead for 3 s | 24,564 | 80 | 1,786 | – | 58.0 | 0.6% | 14% | 15 |
+| A round trip of 20 ms between the halves: plain sockets | all | 170 | 566 | 803 | 27.8 | | | |
+| ...Stile, before | all | 138 | 635 | 946 | 60.3 | 1.0% | 53% | 0 |
+| ...Stile | all | 140 | 654 | 1,127 | 58.1 | 0.5% | 32% | 0 |
+| Split in halves for 1.2 s | all | 95 | 2,009 | 2,590 | 64.4 | 0.9% | 13% | 0 |
+| Split in halves for 3 s | 23,645 | 128 | – | – | 72.0 | 0.7% | 14% | 193 |
+| A machine paused for 1 s, another's power cut (15 report) | 22,992 | 91 | – | – | 57.1 | 0.4% | 13% | 59 |
+
+The median train that met a port fault took 93 and 110 ms, against 91 and 94 before. The machines grew slower during the second table:
+a quarter of an hour earlier, its delayed run of plain sockets had taken 23.4 s of CPU, with a p50 of 150 ms.
+
+Commit a3a89bd was measured on other machines, where plain sockets had a p50 of 48 ms and not 67. So 9588bdc was run there too:
+
+| No fault | Done | p50 | p99 | p99.9 | CPU | Reissued | Staged | Peer failures |
+|---|---|---|---|---|---|---|---|---|
+| a3a89bd | all | 45 | 226 | 461 | 45.0 | 0.3% | 12% | 0 |
+| | all | 44 | 215 | 372 | 43.8 | 0.4% | 13% | 0 |
+| | all | 42 | 234 | 417 | 44.2 | 0.4% | 11% | 0 |
+| 9588bdc | all | 46 | 207 | 321 | 45.5 | 0.5% | 10% | 0 |
+| | all | 44 | 177 | 327 | 44.0 | 0.4% | 11% | 0 |
+| | all | 44 | 205 | 319 | 44.7 | 0.4% | 11% | 0 |
+
+The newer commit has the longer tail in every run. But all its runs came first, and in three of its later ones, with faults, it too staged only 9 or 10%.
+It would take more runs, in turn, to tell a regression from drift.
