@@ -1,6 +1,7 @@
 #include "bench/relay/delay_line.hpp"
 
 #include <system_error>
+#include <thread>
 
 namespace stile::bench::relay {
 namespace {
@@ -15,13 +16,19 @@ constexpr std::size_t kExtraChunks = 16;
 
 }  // namespace
 
-DelayLine::DelayLine(const Socket& from, const Socket& to, std::chrono::nanoseconds delay)
+DelayLine::DelayLine(const Socket& from, const Socket& to, std::chrono::nanoseconds delay,
+                     Workers& workers)
     : from_(from),
       to_(to),
       delay_(delay),
       unmade_chunks_(delay.count() * kBytesPerNanosecond / kChunkBytes + kExtraChunks),
-      reader_([this] { read_stream(); }),
-      writer_([this] { write_stream(); }) {}
+      reader_(workers.start([this] { read_stream(); })),
+      writer_(workers.start([this] { write_stream(); })) {}
+
+DelayLine::~DelayLine() {
+  reader_.wait();
+  writer_.wait();
+}
 
 void DelayLine::read_stream() {
   try {

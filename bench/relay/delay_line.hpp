@@ -8,9 +8,9 @@
 #include <memory>
 #include <mutex>
 #include <span>
-#include <thread>
 #include <vector>
 
+#include "bench/relay/workers.hpp"
 #include "bench/socket.hpp"
 
 namespace stile::bench::relay {
@@ -20,7 +20,10 @@ namespace stile::bench::relay {
 /// The destructor waits for the stream to end.
 class DelayLine {
  public:
-  DelayLine(const Socket& from, const Socket& to, std::chrono::nanoseconds delay);
+  DelayLine(const Socket& from, const Socket& to, std::chrono::nanoseconds delay, Workers& workers);
+  DelayLine(const DelayLine&) = delete;
+  DelayLine& operator=(const DelayLine&) = delete;
+  ~DelayLine();
 
  private:
   using Chunk = std::unique_ptr<std::byte[]>;
@@ -56,8 +59,8 @@ class DelayLine {
   std::vector<Chunk> spare_chunks_;  // Newest last, as the likeliest to be in a cache.
   std::size_t unmade_chunks_;
 
-  std::jthread reader_;
-  std::jthread writer_;
+  std::future<void> reader_;
+  std::future<void> writer_;
 };
 
 }  // namespace stile::bench::relay

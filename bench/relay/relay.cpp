@@ -15,9 +15,12 @@ namespace {
 
 constexpr std::size_t kSecondOctet = 13;
 constexpr std::uint8_t kFrontOctet = 128;
+/// Enough for two connections.
+constexpr std::size_t kWorkersPerPort = 10;
 
 // Returns when both directions have ended.
-void join(const Socket& client, const SocketAddress& target, std::chrono::nanoseconds round_trip) {
+void join(const Socket& client, const SocketAddress& target, std::chrono::nanoseconds round_trip,
+          Workers& workers) {
   // Over a real cable, the client could not have sent before its SYN was answered.
   std::this_thread::sleep_for(round_trip);
   Socket server;
@@ -26,25 +29,31 @@ void join(const Socket& client, const SocketAddress& target, std::chrono::nanose
   } catch (const std::exception&) {
     return client.reset();
   }
-  const DelayLine there(client, server, round_trip / 2);
-  const DelayLine back(server, client, round_trip / 2);
+  const DelayLine there(client, server, round_trip / 2, workers);
+  const DelayLine back(server, client, round_trip / 2, workers);
 }
 
-void accept_for_ever(const Socket& listener, std::chrono::nanoseconds round_trip) {
+void accept_for_ever(const Socket& listener, std::chrono::nanoseconds round_trip,
+                     Workers& workers) {
   const SocketAddress target = behind(listener.local_address());
-  for (;;) std::thread(join, listener.accept(), target, round_trip).detach();
+  for (;;) {
+    workers.start(
+        [=, &workers, client = listener.accept()] { join(client, target, round_trip, workers); });
+  }
 }
 
 // Answers each address that the parent sends with an error, or an empty string.
 void run(const Socket& parent, std::chrono::nanoseconds round_trip) {
   prctl(PR_SET_TIMERSLACK, 1);  // By default every sleep may be 50 µs too long.
   allow_all_descriptors();
+  static Workers& workers = *new Workers;
 
   for (;;) {
     const auto front = parent.receive_value<SocketAddress>();
     std::string failure;
     try {
-      std::thread(accept_for_ever, Socket::listen(front), round_trip).detach();
+      workers.add(kWorkersPerPort);
+      std::thread(accept_for_ever, Socket::listen(front), round_trip, std::ref(workers)).detach();
     } catch (const std::exception& error) {
       failure = error.what();
     }
