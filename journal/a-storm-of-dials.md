@@ -40,8 +40,31 @@ time cannot tell a peer that is starved for 2 s from a dead one, and must not tr
 
 **Result.** At 21309b1, with the load unchanged, every pair connects, with 0.85 million dials and no peer failure.
 
-**Not needed.** We had expected to add receiver credit against incast. `scenario hot` met its targets without: TCP's
+**Not needed**, [we thought](receiver-credit.md). We had expected to add receiver credit against incast. `scenario hot` met its targets without: TCP's
 windows push back, an endpoint has 8 MiB in flight, and connections take turns. [docs/scale.md](../docs/scale.md) has the figures, and what that costs in
 kernel memory.
 
-**Since then** false peer failures have come back: `idle` failed in three rounds of five at 8d3c458. That is [open](../docs/scale.md#512-nodes-on-one-machine).
+## The listener was the bottleneck
+
+False peer failures came back: `idle` failed in three rounds of five at 8d3c458, and in one of five after [a fix](09-deadlines-on-a-busy-node.md).
+This time we printed every lane of every endpoint that failed. Most were at their fifteenth dial and *had never been challenged*, while their own
+timers were nearly on time. So it was the target. A listener took 16 connections a turn, one turn among hundreds, and its queue
+filled with rivals that had been given up before they reached the head. "One slow node cannot start a storm" was wrong.
+
+200 nodes on four cores, four such runs at once, on a busy machine:
+
+| | Handoffs done, of 39,800 | False peer failures |
+|---|---|---|
+| Before | 23,032 to 32,094 | 92 to 211 |
+| 512 accepts a turn | 36,100 to 39,734 | 37 to 396 |
+| 256, and the listener itself challenges them and drops the dead | 39,770 or more | 0, 6, 8, 21 |
+| **...and with no lane up, a dial keeps its place beyond 2 s** (19d5e51) | 39,795 or more | 0, 0, 0, 0, 0, 1, 2, 5 |
+| ...and the first challenge and welcome restart the deadline | 39,786 or more | nine runs with none; 1, 1, 9 |
+| ...that, and no rivals for a dial until the end | 18,232 to 39,800 | 0, 8, 13, 29 |
+| ...that, with rivals, and new dials behind all else | 33,550 or more | seven runs with none; 3 |
+| 19d5e51, and no cold endpoint starts while 12 handshakes wait | 26,206 or more | none in eight runs |
+
+We had expected fewer rivals to be the cure, and had begun to design for it; the sixth row says otherwise. Counting a handshake as progress was built, with tests, and
+taken out: an older test rightly objected that it bends promise 6, and it bought little. Holding back cold endpoints ends the failures, but the work is done much later, and a dead peer would be found late.
+
+At 512 nodes, ten runs of ten have since connected every pair.

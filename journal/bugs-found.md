@@ -214,3 +214,26 @@ only been greeted kept 1.9 KiB for good. Found by [a census of the heap](what-an
 
 `operations.BothEnds.ATargetSeesALaneGoDownWhenItsPeerGoesOnWithoutIt` killed lane 1 as soon as it was up. In 4 busy runs of 4,800 no other
 was up yet, so the origin began a new era, as it does after hanging up, and the target rightly logged `closed`. Lane 0 now comes up first.
+
+## A flood's errors came 800 ms after the restart
+
+Submissions were taken in one page a turn, so 60,000 adds needed 59 turns, and on a busy node each is a wait of 10 ms. The peer's restart was known at once, but
+the step was not over until its last page had been taken in and failed. The history check caught it in CI, on the one such flood that a kill happened to hit. A log of
+the pages showed floods of 600 ms in every run that we had passed. A turn now takes up to sixteen, and a failed flood is urgent: `node.AFailedFlood.*`.
+
+Sixteen pages, regardless, were a turn of 70 ms under TSan. So unless it has failed, the turn ends after a millisecond.
+
+## A peer was given up 430 ms after its lanes were back
+
+Once in twelve history runs under TSan, six at a time. The record does not say where the time went, but we found two ways to lose it. A new connection began with half a
+mebibyte of reissues, so its first answer waited for the bulk line at both ends; it now sends a probe first. And the timer, being urgent, could overtake the task that
+would have read the answer; it now looks at the sockets before it gives up. In eighteen more such runs, the most that was used of the 350 ms allowed was 115.
+
+## A hub that had been paused never recovered
+
+See [shares that shrink](shares-that-shrink.md).
+
+## The relay could not keep up with its own connections
+
+It started five threads for each. Under ASan, on a virtual machine whose host was short of cores, that took so long that rivals piled up and the nodes gave each other up: nine of
+fifteen tests failed. With threads that are made beforehand and used again, none of fifteen did, run in turn with those.
