@@ -235,5 +235,5 @@ See [shares that shrink](shares-that-shrink.md).
 
 ## The relay could not keep up with its own connections
 
-It started five threads for each. Under ASan, on a virtual machine whose host was short of cores, that took so long that rivals piled up and the nodes gave each other up: nine of
+It started five threads for each. Under ASan, on a virtual machine whose host was short of cores, that took so long that rivals piled up and the nodes gave each other up: ten of
 fifteen tests failed. With threads that are made beforehand and used again, none of fifteen did, run in turn with those.
