@@ -1,5 +1,6 @@
 // Timing can be held against the transport only while the machine let it run.
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <map>
 #include <thread>
@@ -35,11 +36,42 @@ class RunQueueDelays {
   std::map<std::string, std::int64_t> waited_ns_;
 };
 
+/// A virtual machine's host may keep its cores waiting, which no thread's account shows. One
+/// such core holds up every thread of a process that changes its page tables.
+class StolenTime {
+ public:
+  static constexpr std::chrono::nanoseconds kLookEvery = 100ms;
+
+  StolenTime() { is_severe(); }
+
+  /// Whether, since the last call, the host has withheld a fifth of what the cores asked for.
+  bool is_severe() {
+    std::ifstream stat("/proc/stat");
+    std::string label;
+    std::array<std::int64_t, 8> ticks{};
+    stat >> label;
+    for (std::int64_t& count : ticks) stat >> count;
+    const auto [user, nice, system, idle, iowait, irq, softirq, steal] = ticks;
+    const std::int64_t busy = user + nice + system + irq + softirq;
+    const std::int64_t ran = busy - std::exchange(busy_ticks_, busy);
+    const std::int64_t stolen = steal - std::exchange(stolen_ticks_, steal);
+    return stolen >= kLeastTicks && 5 * stolen >= ran + stolen;
+  }
+
+ private:
+  static constexpr std::int64_t kLeastTicks = 5;  // Of 10 ms.
+
+  std::int64_t busy_ticks_ = 0;
+  std::int64_t stolen_ticks_ = 0;
+};
+
 }  // namespace
 
 // It never calls Stile: a transport that blocked it would write its own excuse.
 void run_watchdog(const std::stop_token& stop, Client& client) {
   RunQueueDelays delays;
+  StolenTime stolen;
+  std::int64_t looked_ns = now_ns();
   for (std::int64_t last_ns = now_ns(); !stop.stop_requested();) {
     std::this_thread::sleep_for(kTick);
     const std::int64_t delayed_ns = delays.longest_ns();
@@ -47,6 +79,11 @@ void run_watchdog(const std::stop_token& stop, Client& client) {
     const std::int64_t gap_ns = std::max(delayed_ns, at_ns - last_ns - kTick.count());
     if (gap_ns >= kShortestGap.count()) {
       client.recorder.write(Record("gap", at_ns).with("since_ns", at_ns - gap_ns - kTick.count()));
+    }
+    if (at_ns - looked_ns >= StolenTime::kLookEvery.count()) {
+      if (stolen.is_severe())
+        client.recorder.write(Record("gap", at_ns).with("since_ns", looked_ns));
+      looked_ns = at_ns;
     }
     last_ns = at_ns;
   }
