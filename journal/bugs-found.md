@@ -237,3 +237,10 @@ See [shares that shrink](shares-that-shrink.md).
 
 It started five threads for each. Under ASan, on a virtual machine whose host was short of cores, that took so long that rivals piled up and the nodes gave each other up: ten of
 fifteen tests failed. With threads that are made beforehand and used again, none of fifteen did, run in turn with those.
+
+## The history check could not see a crowded host
+
+It excuses the time for which the kernel keeps a thread off a core. For half an hour the *host* withheld nearly half of what our virtual cores asked for, and under TSan every timing
+rule broke, with probes of five seconds and calls of 300 ms, of which 9% was excused. No rule about memory did. Confined to eight cores, where the waiting was the kernel's and
+so on record, the same build passed at the same moment. The clients now read the kernel's count of stolen time too. On a sound host that changes nothing. On that one it excused 96%, so
+the run judged order and counts but hardly any deadline, and its report said so.
