@@ -6,6 +6,7 @@ Every rule must have a forgery. The argument is the directory of a run that pass
 
 import dataclasses
 import functools
+import math
 import sys
 from pathlib import Path
 
@@ -499,6 +500,23 @@ def a_descriptor_leaks_with_each_restart(f):
     )
 
 
+def stolen_time_keeps_no_promise(f):
+    """It turns a missed deadline into no verdict, and does nothing for a wrong answer."""
+    for forgery, stolen, expected in [
+        (an_endpoint_waits_on_though_its_peer_has_restarted, [], checker.BROKEN),
+        (an_endpoint_waits_on_though_its_peer_has_restarted, [(0, math.inf)], checker.NOT_JUDGED),
+        (a_put_lands_after_revoke, [(0, math.inf)], checker.BROKEN),
+    ]:
+        promise = next(rule.promise for each, rule in FORGERIES if each is forgery)
+        for life in f.history.lives.values():
+            f.set(life, stolen=stolen)
+        forgery(f)
+        verdict, _ = checker.judge(f.history, [promise])[promise]
+        if verdict != expected:
+            yield f"{forgery.__name__}, with {stolen} stolen, is {verdict}"
+        f.restore()
+
+
 def main():
     directory = Path(sys.argv[1])
     if not (directory / "driver.jsonl").exists():
@@ -506,14 +524,16 @@ def main():
         return SKIPPED
     forger = Forger(checker.load(directory))
     problems = [
-        f"{rule.__name__} {problem}"
+        f"{rule.__name__} has no forgery"
         for rule in checker.RULES
-        for problem, present in [
-            ("has no forgery", all(rule is not its_rule for _, its_rule in FORGERIES)),
-            ("objects to the true history", any(rule(forger.history))),
-        ]
-        if present
+        if all(rule is not its_rule for _, its_rule in FORGERIES)
     ]
+    problems += [
+        f"the true history breaks {promise.value}"
+        for promise, (verdict, _) in checker.judge(forger.history).items()
+        if verdict == checker.BROKEN
+    ]
+    problems += stolen_time_keeps_no_promise(forger)
     for forgery, rule in FORGERIES:
         forgery(forger)
         if not any(rule(forger.history)):

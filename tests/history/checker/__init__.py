@@ -1,11 +1,44 @@
 """Judges a history against the promises. It knows Stile only from its public documents."""
 
+import contextlib
+
 from . import coverage, health, linearizability, memory, outcomes  # noqa: F401 (they add rules)
 from .history import load  # noqa: F401
 from .rules import RULES, Promise
 from .timeline import Spans
 
 EXAMPLES = 3
+SKIPPED = 77
+KEPT, NOT_JUDGED, BROKEN = "kept", "not judged", "BROKEN"
+
+
+@contextlib.contextmanager
+def stolen_time_excused(history):
+    gaps = {life: life.gaps for life in history.lives.values()}
+    for life in gaps:
+        life.gaps = life.gaps + life.stolen
+    yield
+    for life, own in gaps.items():
+        life.gaps = own
+
+
+def judge(history, promises=Promise):
+    """Each promise's verdict, and the violations by rule.
+
+    Stolen time is too coarse an excuse to keep a promise by. It can only leave one unjudged.
+    """
+
+    def violations(promise):
+        return {rule: list(rule(history)) for rule in RULES if rule.promise is promise}
+
+    verdicts = {}
+    for promise in promises:
+        found = violations(promise)
+        verdicts[promise] = KEPT, found
+        if any(found.values()):
+            with stolen_time_excused(history):
+                verdicts[promise] = BROKEN if any(violations(promise).values()) else NOT_JUDGED, found
+    return verdicts
 
 
 def report(history):
@@ -15,17 +48,24 @@ def report(history):
         print(f"{count:>10}  {what}" + ("" if count else "   NOT EXERCISED"))
     for life, resource, early, late in health.usage_trends(history):
         print(f"Life {life}: {resource} {early:.0f} early, {late:.0f} late")
-    print(f"Gaps in scheduling excused {_excused_share(history):.1%} of the nodes' time.")
+    gaps = _share(history, lambda life: life.gaps)
+    print(f"Gaps in scheduling excused {gaps:.1%} of the nodes' time.")
+    stolen = _share(history, lambda life: life.stolen)
+    print(f"The machine's host withheld a fifth of its cores' time in {stolen:.1%} of it.")
 
-    broken = 0
-    for promise in Promise:
-        found = {rule: list(rule(history)) for rule in RULES if rule.promise is promise}
-        print(f"{'BROKEN' if any(found.values()) else 'kept':>10}  {promise.value}")
+    verdicts = judge(history)
+    for promise, (verdict, found) in verdicts.items():
+        print(f"{verdict:>10}  {promise.value}")
         for rule, violations in found.items():
-            broken += len(violations)
             for violation in violations[:EXAMPLES]:
                 print(f"    {rule.__name__} ({len(violations)} in all): {violation}")
-    return 0 if all(exercised.values()) and not broken else 1
+    words = {verdict for verdict, _ in verdicts.values()}
+    if BROKEN in words or not all(exercised.values()):
+        return 1
+    if NOT_JUDGED in words:
+        print("Skipped: deadlines were missed, but only while the host was withholding the cores.")
+        return SKIPPED
+    return 0
 
 
 def report_control(history):
@@ -46,11 +86,11 @@ def report_control(history):
     return 0 if all(counts[rule.__name__] for rule in needed) and not crashes else 1
 
 
-def _excused_share(history):
+def _share(history, spans_of):
     stops = [fault for fault in history.records["fault"] if fault.stopped]
     excused = lived = 0
     for life in history.lives.values():
-        gaps = Spans(life.gaps) & ~Spans(stop.at_most for stop in stops if stop.node == life.node)
-        excused += gaps.within(life.start.at_ns, life.end.at_ns)
+        stopped = Spans(stop.at_most for stop in stops if stop.node == life.node)
+        excused += (Spans(spans_of(life)) & ~stopped).within(life.start.at_ns, life.end.at_ns)
         lived += life.end.at_ns - life.start.at_ns
     return excused / lived

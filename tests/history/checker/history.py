@@ -35,6 +35,7 @@ class Life:
     listening: Record = None
     stderr: str = ""
     gaps: list = field(default_factory=list)
+    stolen: list = field(default_factory=list)
     traffic: list = field(default_factory=list)
     counters: Record = None
 
@@ -134,6 +135,8 @@ class History:
                 self.window(record.window).revoking_ns = record.at_ns
             case "gap":
                 life.gaps.append((record.since_ns, record.at_ns))
+            case "stolen":
+                life.stolen.append((record.since_ns, record.at_ns))
             case "traffic":
                 life.traffic.append(record)
             case "listening":

@@ -36,8 +36,7 @@ class RunQueueDelays {
   std::map<std::string, std::int64_t> waited_ns_;
 };
 
-/// A virtual machine's host may keep its cores waiting, which no thread's account shows. One
-/// such core holds up every thread of a process that changes its page tables.
+/// A virtual machine's host may keep its cores waiting, which no thread's account shows.
 class StolenTime {
  public:
   static constexpr std::chrono::nanoseconds kLookEvery = 100ms;
@@ -82,7 +81,7 @@ void run_watchdog(const std::stop_token& stop, Client& client) {
     }
     if (at_ns - looked_ns >= StolenTime::kLookEvery.count()) {
       if (stolen.is_severe())
-        client.recorder.write(Record("gap", at_ns).with("since_ns", looked_ns));
+        client.recorder.write(Record("stolen", at_ns).with("since_ns", looked_ns));
       looked_ns = at_ns;
     }
     last_ns = at_ns;
