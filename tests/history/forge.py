@@ -503,17 +503,17 @@ def a_descriptor_leaks_with_each_restart(f):
 def stolen_time_keeps_no_promise(f):
     """It turns a missed deadline into no verdict, and does nothing for a wrong answer."""
     for forgery, stolen, expected in [
-        (an_endpoint_waits_on_though_its_peer_has_restarted, [], checker.BROKEN),
-        (an_endpoint_waits_on_though_its_peer_has_restarted, [(0, math.inf)], checker.NOT_JUDGED),
-        (a_put_lands_after_revoke, [(0, math.inf)], checker.BROKEN),
+        (an_endpoint_waits_on_though_its_peer_has_restarted, [], 1),
+        (an_endpoint_waits_on_though_its_peer_has_restarted, [(0, math.inf)], SKIPPED),
+        (a_put_lands_after_revoke, [(0, math.inf)], 1),
     ]:
         promise = next(rule.promise for each, rule in FORGERIES if each is forgery)
         for life in f.history.lives.values():
             f.set(life, stolen=stolen)
         forgery(f)
-        verdict, _ = checker.judge(f.history, [promise])[promise]
-        if verdict != expected:
-            yield f"{forgery.__name__}, with {stolen} stolen, is {verdict}"
+        status = checker.exit_status(checker.judge(f.history, [promise]))
+        if status != expected:
+            yield f"{forgery.__name__}, with {stolen} stolen, gives status {status}"
         f.restore()
 
 
@@ -528,11 +528,10 @@ def main():
         for rule in checker.RULES
         if all(rule is not its_rule for _, its_rule in FORGERIES)
     ]
-    problems += [
-        f"the true history breaks {promise.value}"
-        for promise, (verdict, _) in checker.judge(forger.history).items()
-        if verdict == checker.BROKEN
-    ]
+    verdicts = checker.judge(forger.history)
+    for _, found in verdicts.values():
+        for rule in (rule for rule in found if found[rule]):
+            print(f"{rule.__name__} objects to the true history, so its forgeries prove nothing")
     problems += stolen_time_keeps_no_promise(forger)
     for forgery, rule in FORGERIES:
         forgery(forger)
@@ -540,7 +539,7 @@ def main():
             problems.append(f"{rule.__name__} missed it when {forgery.__name__}")
         forger.restore()
     print(f"{len(FORGERIES)} forgeries for {len(checker.RULES)} rules", *problems, sep="\n")
-    return 1 if problems else 0
+    return 1 if problems else checker.exit_status(verdicts)
 
 
 if __name__ == "__main__":

@@ -37,8 +37,14 @@ def judge(history, promises=Promise):
         verdicts[promise] = KEPT, found
         if any(found.values()):
             with stolen_time_excused(history):
-                verdicts[promise] = BROKEN if any(violations(promise).values()) else NOT_JUDGED, found
+                survives = any(violations(promise).values())
+            verdicts[promise] = (BROKEN if survives else NOT_JUDGED), found
     return verdicts
+
+
+def exit_status(verdicts):
+    words = {verdict for verdict, _ in verdicts.values()}
+    return 1 if BROKEN in words else SKIPPED if NOT_JUDGED in words else 0
 
 
 def report(history):
@@ -59,13 +65,10 @@ def report(history):
         for rule, violations in found.items():
             for violation in violations[:EXAMPLES]:
                 print(f"    {rule.__name__} ({len(violations)} in all): {violation}")
-    words = {verdict for verdict, _ in verdicts.values()}
-    if BROKEN in words or not all(exercised.values()):
-        return 1
-    if NOT_JUDGED in words:
+    status = exit_status(verdicts) if all(exercised.values()) else 1
+    if status == SKIPPED:
         print("Skipped: deadlines were missed, but only while the host was withholding the cores.")
-        return SKIPPED
-    return 0
+    return status
 
 
 def report_control(history):
