@@ -227,7 +227,8 @@ void LaneTable::handle_welcome(OriginChannel& channel, bool kept_is_busy, Instan
   choose_carriers(now);
 }
 
-void LaneTable::handle_report(OriginChannel& witness, std::span<const std::uint32_t> quiet_us,
+void LaneTable::handle_report(OriginChannel& witness,
+                              std::span<const std::uint32_t, kMaxLanes> quiet_us,
                               const EndpointQueue& queue, Instant now) {
   const Instant asked_at = std::min(now, std::exchange(witness.probe_sent_at, kNever));
   witness.probe_wanted_at = kNever;
@@ -244,12 +245,24 @@ void LaneTable::handle_report(OriginChannel& witness, std::span<const std::uint3
   // did this probe's. The bound keeps a busy peer from hiding a stall on a short path.
   const Duration probe = std::clamp(now - asked_at, round_trip(), kLongestStretch * round_trip());
   const Duration patience = std::max<Duration>(tuning_.reissue_after + probe, lull());
-  for (std::size_t at = 0; at < std::min(lanes_.size(), quiet_us.size()); ++at) {
-    OriginChannel* channel = lanes_[at].current;
-    if (!works(channel) || channel == &witness || channel->drained_at > asked_at - patience)
-      continue;
-    if (std::chrono::microseconds(quiet_us[at]) >= patience &&
-        std::max(owes_since(*channel, queue), channel->heard_at) <= asked_at - patience) {
+  const auto is_overdue = [&](const OriginChannel& channel, Instant since) {
+    return std::chrono::microseconds(quiet_us[raw(channel.lane)]) >= patience &&
+           std::max({since, channel.heard_at, channel.drained_at}) <= asked_at - patience;
+  };
+  // A full socket cannot take a probe, so it owes nothing while none of its work is due.
+  // On a congested path that is usual, and no harm as long as one carrier moves or owes.
+  // If none does, they are all that keeps the work from the witness, which is a fallback.
+  const bool jammed = std::all_of(channels_.begin(), channels_.end(), [&](const auto& channel) {
+    return !carries_data(*channel) ||
+           (channel->blocked && is_overdue(*channel, channel->probe_wanted_at) &&
+            owes_since(*channel, queue) == kNever);
+  });
+  for (const Lane& lane : lanes_) {
+    OriginChannel* channel = lane.current;
+    if (!works(channel) || channel == &witness) continue;
+    const bool in_the_way = jammed && carries_data(*channel);
+    STILE_RARE_IF(in_the_way, "lanes: every carrier is jammed");
+    if (in_the_way || is_overdue(*channel, owes_since(*channel, queue))) {
       channel->accused = true;
       wake(*channel);
     }

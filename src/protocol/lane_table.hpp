@@ -43,7 +43,7 @@ class LaneTable {
 
   void handle_welcome(OriginChannel& channel, bool kept_is_busy, Instant now);
   /// `witness` answered a probe, and says how long each lane has been quiet.
-  void handle_report(OriginChannel& witness, std::span<const std::uint32_t> quiet_us,
+  void handle_report(OriginChannel& witness, std::span<const std::uint32_t, kMaxLanes> quiet_us,
                      const EndpointQueue& queue, Instant now);
   /// Takes the channel's work away until it answers a probe.
   void silence(OriginChannel& channel, Instant now);

@@ -161,6 +161,37 @@ TEST_P(Failover, AFaultOnAPortTakesThatLaneFromEveryPeer) {
 
 INSTANTIATE_TEST_SUITE_P(, Failover, every_fault_action(), action_name);
 
+using FullSockets = PairTest;
+
+// One lane has the first piece, and the train behind it fills the sockets of all three
+// before any is probed. After 2 s the fallback would join in whatever their state, so
+// it is stopped in that piece, where nothing more changes, to see what let it begin.
+TEST_F(FullSockets, ThatDeliverNothingAreFoundSilentBeforeTheFallbackTakesOver) {
+  const ConstBytes first = block(kPieceBytes, 1);
+  const ConstBytes train = block(8 * kBlockBytes, 2);
+  use_lanes();
+  const std::uint64_t before_bytes = lane(kFallbackLane).sent_bytes;
+  for (unsigned index = 0; index < kFabricLanes; ++index) {
+    must(origin.inject({.action = FaultAction::drop, .lane = index}));
+  }
+  Fault in_mid_piece = stall_in_mid_piece(FaultDirection::sent);
+  in_mid_piece.lane = kFallbackLane;
+  must(origin.inject(in_mid_piece));
+
+  must(endpoint.put(first, target.at(kSlot)));
+  endpoint.fence();
+  must(endpoint.put(train, target.at(kSlot + first.size())));
+  await("the fallback takes over", [&] { return lane(kFallbackLane).sent_bytes > before_bytes; });
+  for (unsigned index = 0; index < kFabricLanes; ++index) {
+    EXPECT_NE(lane(index).state, LaneState::up) << "lane " << index;
+  }
+
+  origin.clear_faults();
+  EXPECT_EQ(flush(), Errc::ok);
+  EXPECT_TRUE(target.holds(kSlot, first));
+  EXPECT_TRUE(target.holds(kSlot + first.size(), train));
+}
+
 using Flapping = PairTestWith<unsigned>;
 
 TEST_P(Flapping, LanesThatBreakAtRandomFromEitherEndTearNoBlockAndFailNothing) {
