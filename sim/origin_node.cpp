@@ -244,6 +244,11 @@ void OriginNode::follow_up() {
     static_cast<Outbound*>(channel->driver)->wake();
   }
   timer_->wake_by(origin_.deadline());
+  const std::uint64_t calls = ledger.calls() - origin_.retired();
+  world_.require(origin_.failure() ||
+                     origin_.unsent_pieces() <= calls + world_.scenario.tuning.cut_ahead_pieces,
+                 Checker::isolation, "{} calls are kept as {} unsent pieces", calls,
+                 origin_.unsent_pieces());
 
   if (const auto& failure = origin_.failure(); failure && !ledger.stuck()) {
     ledger.failed(*failure);

@@ -63,6 +63,7 @@ void draw_tuning(Scenario& scenario, Random& random) {
   if (!random.one_in(5)) tuning.bundle_bytes = random.spread(1, 16 << 10);
   shrink(tuning.window_bytes, 3, 1, 64 << 10);
   shrink(tuning.window_operations, 4, 1, 64);
+  shrink(tuning.cut_ahead_pieces, 3, 1, 32);
   if (scenario.requests > 1000) tuning = {};
 
   shrink(tuning.release_bytes, 2, 1, 16 << 10);
@@ -143,15 +144,15 @@ Scenario Scenario::port_failure(std::size_t nodes, Random& random) {
 std::string Scenario::to_string() const {
   return fmt::format(
       "{}; {} origins, {} requests each; fallbacks [{}], latencies [{}], sockets of {}\n"
-      "pieces of {}, bundles of {}, window of {} bytes and {} operations\n"
+      "pieces of {}, cut {} ahead, bundles of {}, window of {} bytes and {} operations\n"
       "held {}, budget {}, unsent replies {}; probe after {}, reissue after {}\n"
       "send ahead: {}, parking for {}, credits: {}",
       kWeatherNames.at(protocol::raw(weather)), origins, requests,
       fmt::join(std::vector<int>(fallbacks.begin(), fallbacks.end()), " "),
-      fmt::join(latencies, " "), socket_bytes, tuning.piece_bytes, tuning.bundle_bytes,
-      tuning.window_bytes, tuning.window_operations, tuning.held_bytes, budget_bytes,
-      tuning.unsent_reply_bytes, tuning.probe_after, tuning.reissue_after, tuning.send_ahead,
-      tuning.park_for, credits);
+      fmt::join(latencies, " "), socket_bytes, tuning.piece_bytes, tuning.cut_ahead_pieces,
+      tuning.bundle_bytes, tuning.window_bytes, tuning.window_operations, tuning.held_bytes,
+      budget_bytes, tuning.unsent_reply_bytes, tuning.probe_after, tuning.reissue_after,
+      tuning.send_ahead, tuning.park_for, credits);
 }
 
 }  // namespace stile::sim

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/markers.hpp"
 #include "values/check.hpp"
 
 namespace stile::protocol {
@@ -19,29 +20,46 @@ bool EndpointQueue::fence() {
 }
 
 void EndpointQueue::push(const Request& request) {
-  Operation* piece = &push_piece(request);
-  // Cut once, here, so that every copy of a sequence number means the same bytes.
-  while (piece->payload_bytes() > piece_bytes_) {
-    Request rest = *piece;
+  const bool awaits_result = request.opcode == Opcode::get || request.opcode == Opcode::fetch;
+  const Sequence barrier = request.release ? tail() : epoch_.start;
+  if (uncut_.empty() && request.length <= piece_bytes_) {
+    const bool get = request.opcode == Opcode::get;
+    if (get) open_gets_.reserve(open_gets_.size() + 1);
+    operations_.push({request, barrier, true, awaits_result, stuck_});
+    if (get) open_gets_.push(tail_);
+    ++tail_;
+  } else {
+    tail_ = tail_ + pieces(uncut_.push({request, barrier, true, awaits_result, stuck_}));
+  }
+  if (stuck_ != Errc::ok) settle_all();
+}
+
+std::uint64_t EndpointQueue::pieces(const Operation& operation) const {
+  return 1 + (std::max<std::size_t>(operation.payload_bytes(), 1) - 1) / piece_bytes_;
+}
+
+// A piece is cut once, so every copy of a sequence number means the same bytes. What
+// has failed is never cut: it is retired whole, as soon as no write is under way.
+void EndpointQueue::cut(Sequence end) {
+  while (cut_end() < end && !uncut_.empty() && uncut_.front().outcome == Errc::ok) {
+    Operation& rest = uncut_.front();
+    operations_.reserve(operations_.size() + 1);
+    if (rest.opcode == Opcode::get) open_gets_.push(cut_end());
+    Operation& piece = operations_.push(rest);
+    if (rest.payload_bytes() <= piece_bytes_) {
+      uncut_.pop();
+      continue;
+    }
+    piece.length = piece_bytes_;
+    piece.operand = rest.length - piece_bytes_;
+    piece.last_piece = false;
+    piece.tagged = false;
     rest.length -= piece_bytes_;
     rest.local += piece_bytes_;
     rest.expected += piece_bytes_;
     // An offset that wrapped around could be in bounds again.
     rest.at.offset += std::min<std::uint64_t>(piece_bytes_, UINT64_MAX - rest.at.offset);
-    piece->length = piece_bytes_;
-    piece->operand = rest.length;
-    piece->last_piece = false;
-    piece->tagged = false;
-    piece = &push_piece(rest);
   }
-  if (stuck_ != Errc::ok) settle_all();
-}
-
-Operation& EndpointQueue::push_piece(const Request& request) {
-  if (request.opcode == Opcode::get) open_gets_.push(tail());
-  const bool awaits_result = request.opcode == Opcode::get || request.opcode == Opcode::fetch;
-  const Sequence barrier = request.release ? tail() : epoch_.start;
-  return operations_.push({request, barrier, true, awaits_result, stuck_});
 }
 
 void EndpointQueue::flush(OptionalTag tag) {
@@ -57,7 +75,7 @@ void EndpointQueue::reset(OptionalTag tag) {
 }
 
 void EndpointQueue::acknowledge(Range applied) {
-  STILE_CHECK(applied.end <= tail());
+  STILE_CHECK(applied.end <= std::max(floor_, cut_end()));
   applied_.insert(applied);
 }
 
@@ -69,7 +87,7 @@ void EndpointQueue::acknowledge_reset() {
 }
 
 Operation* EndpointQueue::awaiting(Sequence sequence) {
-  if (!Range{floor_, tail()}.contains(sequence)) return nullptr;
+  if (!Range{floor_, cut_end()}.contains(sequence)) return nullptr;
   Operation& operation = operations_[raw(sequence)];
   return operation.awaits_result ? &operation : nullptr;
 }
@@ -101,8 +119,11 @@ Range EndpointQueue::skip_settled(Range range) const {
 }
 
 void EndpointQueue::fail(Errc first, Errc rest) {
-  for (Sequence at = floor_; at < tail(); ++at) {
-    operations_[raw(at)].outcome = at == floor_ ? first : rest;
+  for (Sequence at = floor_; at < cut_end(); ++at) {
+    operations_[raw(at)].outcome = std::exchange(first, rest);
+  }
+  for (auto at = uncut_.head(); at != uncut_.tail(); ++at) {
+    if (uncut_[at].outcome == Errc::ok) uncut_[at].outcome = std::exchange(first, rest);
   }
   bool failing = false;
   for (auto at = markers_.head(); at != markers_.tail(); ++at) {
@@ -133,27 +154,40 @@ void EndpointQueue::retire(Sequence in_use, std::vector<Completion>& completions
   retire_operations(end, completions);
 }
 
-void EndpointQueue::retire_operations(Sequence end, std::vector<Completion>& completions) {
-  for (; operations_.head() < raw(end); operations_.pop()) {
-    const Operation& operation = operations_.front();
-    if (request_error_ == Errc::ok) request_error_ = operation.outcome;
-    if (!operation.last_piece) continue;
+inline void EndpointQueue::retire_operation(const Operation& operation,
+                                            std::vector<Completion>& completions) {
+  if (request_error_ == Errc::ok) request_error_ = operation.outcome;
+  if (!operation.last_piece) return;
 
-    const bool ok = request_error_ == Errc::ok;
-    ++retired_;
-    ++counters_.operations;
-    counters_.errors += ok ? 0 : 1;
-    if (operation.tagged) {
-      // A fetch's result has taken the place of its operand.
-      const bool fetched = ok && operation.opcode == Opcode::fetch;
-      completions.push_back({operation.tag, fetched ? operation.operand : 0, request_error_});
-    }
-    if (!operation.batch_continues) request_error_ = Errc::ok;
+  const bool ok = request_error_ == Errc::ok;
+  // First, so that if memory runs out nothing is counted twice.
+  if (operation.tagged) {
+    // A fetch's result has taken the place of its operand.
+    const bool fetched = ok && operation.opcode == Opcode::fetch;
+    completions.push_back({operation.tag, fetched ? operation.operand : 0, request_error_});
+  }
+  ++retired_;
+  ++counters_.operations;
+  counters_.errors += ok ? 0 : 1;
+  if (!operation.batch_continues) request_error_ = Errc::ok;
+}
+
+void EndpointQueue::retire_operations(Sequence end, std::vector<Completion>& completions) {
+  for (const Sequence last = std::min(end, cut_end()); operations_.head() < raw(last);
+       operations_.pop()) {
+    retire_operation(operations_.front(), completions);
+  }
+  // Only a failure settles what has not been cut, and it settles whole requests.
+  for (; cut_end() < end; uncut_.pop()) {
+    STILE_RARE("queue: request fails before it is cut");
+    retire_operation(uncut_.front(), completions);
+    operations_.skip(pieces(uncut_.front()));
   }
 }
 
 void EndpointQueue::trim() {
   operations_.trim();
+  uncut_.trim();
   markers_.trim();
   open_gets_.trim();
 }

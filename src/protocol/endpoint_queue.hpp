@@ -4,6 +4,10 @@
 // when the floor, below which every operation is settled, has reached it. So a
 // lane that dies or is replaced in mid-flush moves operations about, and there is
 // no mask or count of lanes to patch.
+//
+// A large request takes a sequence number for each of its pieces when it is issued, but
+// is cut into them only as they are about to be sent. So neither memory nor work
+// depends on how many bytes are queued.
 #pragma once
 
 #include <cstddef>
@@ -34,7 +38,7 @@ struct Request {
   std::uint64_t expected = 0;  ///< For a piece, the bytes of the pieces before it.
 };
 
-/// A request, or one piece of a large one.
+/// A request, one piece of a large one, or what is left of one that is being cut.
 struct Operation : Request {
   Sequence barrier{};
   bool last_piece = true;
@@ -53,12 +57,17 @@ class EndpointQueue {
       : piece_bytes_(piece_bytes), counters_(counters) {}
 
   // Issue. After fail(), whatever is issued fails, until reset().
+  /// If memory runs out, nothing has changed.
   void push(const Request& request);
   /// False if there was nothing to put it behind.
   bool fence();
   void flush(OptionalTag tag);
   /// Only after fail(). The reset completes when it is acknowledged.
   void reset(OptionalTag tag);
+
+  /// Makes pieces of what is numbered below `end`. Only those below cut_end() may be sent.
+  void cut(Sequence end);
+  [[nodiscard]] Sequence cut_end() const { return Sequence{operations_.tail()}; }
 
   // What the target says.
   void acknowledge(Range applied);
@@ -69,16 +78,18 @@ class EndpointQueue {
   bool raise_floor();
 
   /// Gives `first` to the operation at the floor, and `rest` to all after it.
+  /// It allocates nothing.
   void fail(Errc first, Errc rest);
 
   /// Completes, in order, what is settled and below `in_use`.
   void retire(Sequence in_use, std::vector<Completion>& completions);
 
+  /// From the floor up to cut_end().
   [[nodiscard]] const Operation& operator[](Sequence sequence) const {
     return operations_[raw(sequence)];
   }
   [[nodiscard]] Sequence floor() const { return floor_; }
-  [[nodiscard]] Sequence tail() const { return Sequence{operations_.tail()}; }
+  [[nodiscard]] Sequence tail() const { return tail_; }
   [[nodiscard]] bool is_settled(Sequence sequence) const;
   [[nodiscard]] bool is_settled(Range range) const;
   /// The range from its first unsettled operation on.
@@ -90,7 +101,7 @@ class EndpointQueue {
 
   /// Something needs the target.
   [[nodiscard]] bool waiting() const { return floor_ < tail() || resetting_; }
-  [[nodiscard]] bool empty() const { return operations_.empty() && markers_.empty(); }
+  [[nodiscard]] bool empty() const { return operations_.head() == raw(tail_) && markers_.empty(); }
   /// Requests, flushes and resets that have completed, ever.
   [[nodiscard]] std::uint64_t retired() const { return retired_; }
 
@@ -105,16 +116,21 @@ class EndpointQueue {
     Errc outcome = Errc::ok;
   };
 
-  Operation& push_piece(const Request& request);
+  [[nodiscard]] std::uint64_t pieces(const Operation& operation) const;
   void settle_all();
   void retire_operations(Sequence end, std::vector<Completion>& completions);
+  void retire_operation(const Operation& operation, std::vector<Completion>& completions);
 
   std::size_t piece_bytes_;
   Counters& counters_;
 
+  // Every number that has not been retired is in one of these two: an entry a piece
+  // below cut_end(), and an entry a request from there up to the tail.
   Ring<Operation> operations_{raw(Sequence::first)};
+  Ring<Operation> uncut_;
+  Sequence tail_ = Sequence::first;
   Ring<Marker> markers_;
-  Ring<Sequence> open_gets_;
+  Ring<Sequence> open_gets_;  // Among the pieces.
 
   Epoch epoch_;
   SequenceSet applied_ = SequenceSet::below(Sequence::first);

@@ -9,6 +9,7 @@
 // poll_wakeup() names, and arranges for handle_timeout() at deadline().
 #pragma once
 
+#include <algorithm>
 #include <bitset>
 #include <cstdint>
 #include <optional>
@@ -89,6 +90,10 @@ class Origin {
   /// again, and its lateness has to show how long the handshakes are being kept waiting.
   [[nodiscard]] bool is_in_doubt(Instant now) const {
     return queue_.waiting() && (now - answered_at_ >= kInDoubtAfter || !lanes_.any_up());
+  }
+  /// Small requests, and pieces that have been cut from large ones, that have yet to leave.
+  [[nodiscard]] std::uint64_t unsent_pieces() const {
+    return std::max(queue_.cut_end(), unsent_) - unsent_;
   }
   /// Everything has completed.
   [[nodiscard]] bool idle() const { return queue_.empty(); }

@@ -60,8 +60,9 @@ Range Origin::next_run() {
     if (!owes_flush()) return {};
     STILE_RARE("origin: credit shrank before a flush");
   }
+  queue_.cut(unsent_ + tuning_.cut_ahead_pieces);
   return {unsent_,
-          std::min({queue_.tail(), rejected_, queue_.floor() + tuning_.window_operations})};
+          std::min({queue_.cut_end(), rejected_, queue_.floor() + tuning_.window_operations})};
 }
 
 // What is in flight sits in kernel buffers, and the less of it there is, the

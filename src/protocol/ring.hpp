@@ -40,6 +40,8 @@ class Ring {
   }
   void pop() { ++head_; }
   void clear() { head_ = tail_; }
+  /// Leaves this many numbers unused. Only when it is empty.
+  void skip(std::uint64_t count) { head_ = tail_ += count; }
 
   void trim() {
     if (!empty()) return;

@@ -79,6 +79,8 @@ struct Tuning {
 
   /// Large puts and gets are cut at multiples of this. At most wire::kMaxPieceBytes.
   std::size_t piece_bytes = 64 << 10;
+  /// How many pieces are cut before any is sent: more than the lanes take at once.
+  std::size_t cut_ahead_pieces = 1 << 10;
   /// The least that is worth waking another lane for. A lane takes up to four
   /// times this from the queue at once.
   std::size_t bundle_bytes = 256 << 10;

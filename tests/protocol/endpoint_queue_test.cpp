@@ -65,6 +65,7 @@ TEST_F(Queue, AReleaseIsItsOwnBarrierAndNobodyElses) {
 TEST_F(Queue, ALargeRequestIsCutIntoPiecesAndCompletesOnceAfterAllOfThem) {
   put(1, 2 * kPieceBytes + 5);
   ASSERT_EQ(queue.tail(), 4_s);
+  queue.cut(queue.tail());
   EXPECT_EQ(queue[1_s].operand, kPieceBytes + 5);
   EXPECT_EQ(queue[3_s].operand, 0U);
   EXPECT_EQ(queue[3_s].expected, 2 * kPieceBytes);
@@ -79,10 +80,48 @@ TEST_F(Queue, ALargeRequestIsCutIntoPiecesAndCompletesOnceAfterAllOfThem) {
   EXPECT_EQ(queue.retired(), 1U);
 }
 
+TEST_F(Queue, PiecesAreCutOnlyAsFarAsAskedAndWhatFollowsKeepsItsNumberAndBarrier) {
+  queue.push(request(Opcode::get, 1, 3 * kPieceBytes));
+  queue.fence();
+  put(2);
+  EXPECT_EQ(queue.tail(), 5_s);
+  queue.cut(3_s);
+  EXPECT_EQ(queue.cut_end(), 3_s);
+  EXPECT_EQ(queue.oldest_open_get(), 1_s);
+  EXPECT_EQ(queue.awaiting(3_s), nullptr);
+
+  queue.cut(Sequence::none);
+  EXPECT_EQ(queue.cut_end(), 5_s);
+  EXPECT_EQ(queue[3_s].local, &bytes[2 * kPieceBytes]);
+  EXPECT_EQ(queue[4_s].barrier, 4_s);
+}
+
+TEST_F(Queue, WhatFailsUncutCompletesInItsTurnAndAheadOfWhatFollowsAReset) {
+  put(1, 3 * kPieceBytes);
+  queue.flush(Tag{2});
+  put(3, 2 * kPieceBytes);
+  queue.cut(2_s);
+  queue.fail(Errc::bad_key, Errc::cancelled);
+  queue.reset({});
+  put(4, 2 * kPieceBytes);
+  queue.cut(queue.tail());
+  EXPECT_THAT(retire(1_s), IsEmpty());
+  EXPECT_THAT(retire(), ElementsAre(Outcome{1, Errc::bad_key}, Outcome{2, Errc::cancelled},
+                                    Outcome{3, Errc::cancelled}));
+
+  queue.acknowledge_reset();
+  queue.cut(queue.tail());
+  EXPECT_EQ(queue[7_s].at.offset, kPieceBytes);
+  acknowledge(6_s, 8_s);
+  EXPECT_THAT(retire(), ElementsAre(ok(4)));
+  EXPECT_TRUE(queue.empty());
+}
+
 TEST_F(Queue, APiecesOffsetDoesNotWrapBackIntoBounds) {
   Request get = request(Opcode::get, 1, 2 * kPieceBytes);
   get.at.offset = UINT64_MAX - 10;
   queue.push(get);
+  queue.cut(queue.tail());
   EXPECT_EQ(queue[2_s].at.offset, UINT64_MAX);
 }
 
