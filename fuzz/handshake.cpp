@@ -1,14 +1,17 @@
 // Two honest ends, and a stranger without the key who carries their bytes: it may
-// cut them up, change them, reflect them or replay an earlier connection's. An end
-// admits the other only if every byte that it read is the byte that was sent to it.
+// cut them up, change them and mend the checksum, reflect them or replay an earlier
+// connection's. An end admits the other only if every byte that it read is the byte that
+// was sent to it, and then both use the highest version that they share.
 #include "lanes/handshake.hpp"
 
 #include <sodium.h>
 
 #include <array>
+#include <cstring>
 #include <vector>
 
 #include "input.hpp"
+#include "lanes/seal.hpp"
 
 namespace stile::fuzz {
 namespace {
@@ -55,13 +58,31 @@ struct Pair {
              End(Handshake::Role::acceptor, of_acceptor)} {}
 
   void carry_the_rest() {
-    for (std::size_t turn = 0; turn < 4; ++turn) {
+    for (std::size_t turn = 0; turn < 6; ++turn) {
       ends[turn % 2].deliver(ends[turn % 2].next_of(ends[1 - turn % 2].sent));
     }
   }
 
   std::array<End, 2> ends;
 };
+
+/// Changes one byte of the message that `end` awaits, so that only a MAC can tell.
+void forge(Input& input, End& end, const End& sender) {
+  const std::size_t size = end.handshake.input().size();
+  const Bytes genuine = end.next_of(sender.sent, size);
+  if (genuine.size() < size || size <= sizeof(std::uint64_t)) return;
+  Record message(genuine.begin(), genuine.end());
+  const MutableBytes body = std::span(message).first(size - sizeof(std::uint64_t));
+  body[input.below(body.size())] = static_cast<std::byte>(input.below(256));
+  const std::uint64_t checksum = lanes::checksum(body);
+  std::memcpy(&message[body.size()], &checksum, sizeof checksum);
+  end.deliver(message);
+}
+
+lanes::Versions draw_versions(Input& input) {
+  const auto lowest = static_cast<std::uint16_t>(2 + input.below(3));
+  return {lowest, static_cast<std::uint16_t>(lowest + input.below(3))};
+}
 
 void meddle(Input& input, Pair& now, const Pair& earlier) {
   const std::size_t side = input.below(2);
@@ -76,6 +97,8 @@ void meddle(Input& input, Pair& now, const Pair& earlier) {
       const Record own = end.sent;
       return end.deliver(Bytes(own).last(std::min(count, own.size())));
     }
+    case 3:
+      return forge(input, end, now.ends[1 - side]);
     default:
       return end.deliver(end.next_of(now.ends[1 - side].sent, count));
   }
@@ -92,7 +115,10 @@ void run(Input input) {
   STILE_CHECK(earlier.ends[0].handshake.admitted() && earlier.ends[1].handshake.admitted());
 
   const bool same_key = !input.one_in(8);
-  Pair now(same_key ? member : outsider, member);
+  const lanes::Credentials of_dialler{.key = (same_key ? member : outsider).key,
+                                      .versions = draw_versions(input)};
+  const lanes::Credentials of_acceptor{.key = member.key, .versions = draw_versions(input)};
+  Pair now(of_dialler, of_acceptor);
   while (!input.empty()) meddle(input, now, earlier);
   now.carry_the_rest();
 
@@ -100,8 +126,12 @@ void run(Input input) {
   if (acceptor.handshake.admitted()) {
     STILE_CHECK(same_key && acceptor.read == dialler.sent);
     STILE_CHECK(std::equal(acceptor.sent.begin(),
-                           acceptor.sent.begin() + sizeof(Handshake::Challenge),
+                           acceptor.sent.begin() + sizeof(Handshake::Opening),
                            dialler.read.begin()));
+    const std::uint16_t version = acceptor.handshake.version();
+    STILE_CHECK(version == dialler.handshake.version());
+    STILE_CHECK(version == std::min(of_dialler.versions.highest, of_acceptor.versions.highest));
+    STILE_CHECK(version >= std::max(of_dialler.versions.lowest, of_acceptor.versions.lowest));
   }
   if (dialler.handshake.admitted()) {
     STILE_CHECK(acceptor.handshake.admitted() && dialler.read == acceptor.sent);

@@ -3,7 +3,13 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
+#include <algorithm>
 #include <cstddef>
+#include <functional>
+#include <numeric>
+
+#include "lanes/seal.hpp"
+#include "values/check.hpp"
 
 namespace stile::lanes {
 namespace {
@@ -12,25 +18,72 @@ namespace {
 constexpr char kDiallerLabel = 'D';
 constexpr char kAcceptorLabel = 'A';
 
+constexpr Handshake::Magic kMagicOfVersion1 = {'S', 'T', 'I', 'L', 'E', '\n', 1, 0};
+
 template <typename Message>
-MutableBytes bytes_of(Message& message) {
+MutableBytes room_for(Message& message) {
   return std::as_writable_bytes(std::span(&message, 1));
+}
+
+template <typename Message>
+Bytes bytes_of(const Message& message) {
+  return std::as_bytes(std::span(&message, 1));
+}
+
+template <typename Message>
+std::uint64_t checksum_of(const Message& message) {
+  return checksum(bytes_of(message).first(offsetof(Message, checksum)));
+}
+
+Handshake::Mac sign(const ClusterKey& key, std::initializer_list<Bytes> parts) {
+  crypto_auth_hmacsha256_state state;
+  crypto_auth_hmacsha256_init(&state, key.bytes.data(), key.bytes.size());
+  for (const Bytes part : parts) {
+    crypto_auth_hmacsha256_update(&state, reinterpret_cast<const unsigned char*>(part.data()),
+                                  part.size());
+  }
+  Handshake::Mac mac;
+  crypto_auth_hmacsha256_final(&state, mac.data());
+  return mac;
 }
 
 bool same(const Handshake::Mac& a, const Handshake::Mac& b) {
   return crypto_verify_32(a.data(), b.data()) == 0;
 }
 
-Status check(const Handshake::Preamble& preamble) {
-  if (preamble.magic != Handshake::Preamble().magic) {
-    return fail(Errc::invalid_argument, "the other end is not a Stile node");
+Handshake::Lanes pack(const Address& address) {
+  STILE_CHECK(address.lanes.size() <= kMaxLanes);
+  Handshake::Lanes packed;
+  for (const LaneAddress& lane : address.lanes) {
+    if (lane.fallback) packed.fallbacks |= 1U << packed.count;
+    packed.sockets[packed.count++] = lane.socket;
   }
-  if (preamble.version != kWireVersion) {
-    return fail(Errc::invalid_argument,
-                fmt::format("the other end speaks protocol version {}, and this node version {}",
-                            preamble.version, kWireVersion));
+  return packed;
+}
+
+Address unpack(const Handshake::Lanes& packed) {
+  Address address;
+  for (std::size_t at = 0; at < std::min<std::size_t>(packed.count, kMaxLanes); ++at) {
+    address.lanes.push_back({packed.sockets[at], (packed.fallbacks & (1U << at)) != 0});
   }
-  return {};
+  return address;
+}
+
+/// One wrong byte may be damage, which the checksum will tell.
+bool is_foreign(const Handshake::Magic& magic) {
+  return std::inner_product(magic.begin(), magic.end(), Handshake::Opening().magic.begin(), 0,
+                            std::plus(), std::not_equal_to()) > 1;
+}
+
+std::string to_string(Versions versions) {
+  if (versions.lowest == versions.highest) return fmt::format("version {}", versions.lowest);
+  return fmt::format("versions {} to {}", versions.lowest, versions.highest);
+}
+
+tl::unexpected<Error> no_common_version(Versions theirs, Versions ours) {
+  return fail(Errc::invalid_argument,
+              fmt::format("the other end speaks protocol {}, and this node {}; upgrade the older",
+                          to_string(theirs), to_string(ours)));
 }
 
 tl::unexpected<Error> wrong_key() {
@@ -39,20 +92,36 @@ tl::unexpected<Error> wrong_key() {
 
 }  // namespace
 
-Handshake::Handshake(Role role, const Credentials& credentials)
-    : credentials_(credentials), step_(role == Role::dialler ? Step::challenge : Step::response) {
+Handshake::Handshake(Role role, const Credentials& credentials, const Setting& setting)
+    : credentials_(credentials), role_(role), local_(setting.local), lane_(setting.lane) {
+  Opening& ours = role == Role::dialler ? reply_.opening : challenge_;
+  ours.versions = credentials.versions;
+  randombytes_buf(ours.nonce.data(), ours.nonce.size());
+  ours.checksum = checksum_of(ours);
+
   if (role == Role::dialler) {
-    input_ = bytes_of(challenge_);
+    reply_.response = {.name = credentials.identity.name(),
+                       .dialled = setting.sought.dialled,
+                       .alias = setting.sought.alias,
+                       .sought = pack(setting.sought.address),
+                       .sealed = credentials.seals};
+    input_ = room_for(challenge_);
   } else {
-    randombytes_buf(challenge_.nonce.data(), challenge_.nonce.size());
     output_ = bytes_of(challenge_);
-    input_ = bytes_of(response_);
+    input_ = room_for(reply_.opening);
   }
 }
 
 Status Handshake::received(std::size_t count) {
   input_ = input_.subspan(count);
-  Status status = advance();
+  Status status;
+  if (step_ == Step::opening) {
+    status = handle_opening();
+  } else if (step_ == Step::response && input_.empty()) {
+    status = handle_response();
+  } else if (step_ == Step::verdict && input_.empty()) {
+    status = handle_verdict();
+  }
   if (!status) {
     step_ = Step::failed;
     input_ = {};
@@ -60,45 +129,95 @@ Status Handshake::received(std::size_t count) {
   return status;
 }
 
-Status Handshake::advance() {
-  // Preambles start out right and are overwritten by what arrives, so a stranger
-  // is turned away at its first wrong byte.
-  if (auto status = check(challenge_.preamble); !status) return status;
-  if (auto status = check(response_.preamble); !status) return status;
+Status Handshake::handle_opening() {
+  const Opening& theirs = role_ == Role::dialler ? challenge_ : reply_.opening;
+  const Versions ours = credentials_.versions;
+  // The magic starts out right and is overwritten by what arrives, so nobody waits for
+  // the rest of an opening that is none.
+  if (theirs.magic == kMagicOfVersion1) return no_common_version({1, 1}, ours);
+  if (is_foreign(theirs.magic)) {
+    return fail(Errc::invalid_argument, "the other end is not a Stile node");
+  }
   if (!input_.empty()) return {};
+  if (theirs.checksum != checksum_of(theirs)) return fail_as_damaged();
 
-  if (step_ == Step::challenge) {
-    response_.name = credentials_.name;
-    response_.sealed = credentials_.seals ? 1 : 0;
-    randombytes_buf(response_.nonce.data(), response_.nonce.size());
-    response_.mac = sign(kDiallerLabel);
-    output_ = bytes_of(response_);
-    input_ = bytes_of(verdict_);
+  const std::uint16_t highest = std::min(ours.highest, theirs.versions.highest);
+  if (highest < std::max(ours.lowest, theirs.versions.lowest)) {
+    // So that the acceptor can name both ranges too.
+    if (role_ == Role::dialler) output_ = bytes_of(reply_.opening);
+    return no_common_version(theirs.versions, ours);
+  }
+  version_ = highest;
+
+  if (role_ == Role::dialler) {
+    reply_.response.mac = response_mac();
+    reply_.response.checksum = checksum_of(reply_.response);
+    output_ = bytes_of(reply_);
+    input_ = room_for(verdict_);
     step_ = Step::verdict;
-  } else if (step_ == Step::response) {
-    output_ = bytes_of(verdict_);
-    if (!same(response_.mac, sign(kDiallerLabel))) return wrong_key();
-    verdict_.mac = sign(kAcceptorLabel);
-    step_ = Step::done;
-  } else if (step_ == Step::verdict) {
-    if (!same(verdict_.mac, sign(kAcceptorLabel))) return wrong_key();
-    step_ = Step::done;
+  } else {
+    input_ = room_for(reply_.response);
+    step_ = Step::response;
   }
   return {};
 }
 
-Handshake::Mac Handshake::sign(char label) const {
-  crypto_auth_hmacsha256_state state;
-  const auto add = [&](const void* bytes, std::size_t size) {
-    crypto_auth_hmacsha256_update(&state, static_cast<const unsigned char*>(bytes), size);
-  };
-  crypto_auth_hmacsha256_init(&state, credentials_.key.bytes.data(), credentials_.key.bytes.size());
-  add(&label, sizeof label);
-  add(&challenge_, sizeof challenge_);
-  add(&response_, offsetof(Response, mac));
-  Mac mac;
-  crypto_auth_hmacsha256_final(&state, mac.data());
-  return mac;
+Status Handshake::handle_response() {
+  const Response& response = reply_.response;
+  if (response.checksum != checksum_of(response)) return fail_as_damaged();
+
+  const bool has_key = same(response.mac, response_mac());
+  if (has_key) {
+    const Sought sought{response.dialled, unpack(response.sought), response.alias};
+    verdict_ = {.address = pack(credentials_.identity.address),
+                .lane = static_cast<std::uint8_t>(lane_),
+                .recognition = recognise(credentials_.identity, local_, sought)};
+    verdict_.mac = verdict_mac();
+  }
+  verdict_.checksum = checksum_of(verdict_);
+  output_ = bytes_of(verdict_);
+
+  if (!has_key) return wrong_key();
+  if (verdict_.recognition == Recognition::someone_else) {
+    return fail(Errc::not_found,
+                fmt::format("{} is looking for {}, which no longer has this port",
+                            response.name.to_string(), response.sought.sockets[0].to_string()));
+  }
+  step_ = Step::done;
+  return {};
+}
+
+Status Handshake::handle_verdict() {
+  if (verdict_.checksum != checksum_of(verdict_)) return fail_as_damaged();
+  if (!same(verdict_.mac, verdict_mac())) return wrong_key();
+  if (verdict_.recognition == Recognition::someone_else) {
+    return fail(Errc::not_found, fmt::format("another node, {}, answers at this port",
+                                             verdict_.address.sockets[0].to_string()));
+  }
+  step_ = Step::done;
+  return {};
+}
+
+tl::unexpected<Error> Handshake::fail_as_damaged() {
+  damaged_ = true;
+  return fail(Errc::invalid_argument, "the handshake was damaged on its way");
+}
+
+Answerer Handshake::answerer() const {
+  return {unpack(verdict_.address), verdict_.lane, verdict_.recognition};
+}
+
+// Both openings are under it, so whoever narrows a range to force a downgrade is found out.
+Handshake::Mac Handshake::response_mac() const {
+  return sign(credentials_.key,
+              {bytes_of(kDiallerLabel), bytes_of(challenge_), bytes_of(reply_.opening),
+               bytes_of(reply_.response).first(offsetof(Response, mac))});
+}
+
+// The response's MAC stands for everything before it.
+Handshake::Mac Handshake::verdict_mac() const {
+  return sign(credentials_.key, {bytes_of(kAcceptorLabel), bytes_of(reply_.response.mac),
+                                 bytes_of(verdict_).first(offsetof(Verdict, mac))});
 }
 
 }  // namespace stile::lanes

@@ -1,16 +1,24 @@
-// How the two ends of a new connection prove to each other that they have the
-// cluster key. It only turns bytes into bytes; a Link moves them.
+// How the two ends of a new connection agree on a version, prove to each other that
+// they have the cluster key, and make sure that the right node has answered. It only
+// turns bytes into bytes; a Link moves them.
 //
-//     acceptor -> dialler   Challenge   a nonce
-//     dialler -> acceptor   Response    its name, a nonce, a MAC over both messages
-//     acceptor -> dialler   Verdict     a MAC over the same, under another label
+//     acceptor -> dialler   Opening    the versions that it speaks, a nonce
+//     dialler -> acceptor   Opening    the same
+//                           Response   its name, whom it wants, a MAC over all so far
+//     acceptor -> dialler   Verdict    its address, whether it is that node, a MAC
 //
-// The dialler may send behind its response without waiting for the verdict.
+// The dialler may send behind its response without waiting for the verdict. That is why
+// the acceptor is the judge: the wrong node reads none of it.
+//
+// Every message has a fixed size and ends in a checksum, so damage can neither make an
+// end wait for bytes that will not come, nor pass for a wrong key or version.
 #pragma once
 
 #include <array>
 #include <cstdint>
+#include <type_traits>
 
+#include "lanes/identity.hpp"
 #include "stile/address.hpp"
 #include "stile/config.hpp"
 #include "stile/error.hpp"
@@ -18,44 +26,86 @@
 
 namespace stile::lanes {
 
-/// Of everything that crosses a lane, the protocol's frames included.
-inline constexpr std::uint16_t kWireVersion = 1;
+/// Of everything that crosses a lane after the openings, the protocol's frames included.
+/// The defaults are what this build speaks; docs/protocol.md says how to add one.
+struct Versions {
+  std::uint16_t lowest = 2;
+  std::uint16_t highest = 2;
+};
 
 struct Credentials {
-  ClusterKey key;      ///< All zeros on a node without one.
-  SocketAddress name;  ///< The first lane of the node's address.
+  ClusterKey key;  ///< All zeros on a node without one.
+  Identity identity;
+  Versions versions;
   bool seals = false;  ///< What it sends on the links that it dials is a sealed stream.
+};
+
+/// What a dialler learns of the node that admitted it.
+struct Answerer {
+  Address address;
+  unsigned lane = 0;  ///< The one of those that took the connection.
+  Recognition recognition{};
 };
 
 class Handshake {
  public:
   enum class Role : std::uint8_t { dialler, acceptor };
 
+  /// What one end knows of the connection beforehand.
+  struct Setting {
+    Sought sought;        ///< A dialler's.
+    SocketAddress local;  ///< An acceptor's end of it,
+    unsigned lane = 0;    ///< and the lane that took it.
+  };
+
   using Nonce = std::array<std::uint8_t, 16>;
   using Mac = std::array<std::uint8_t, 32>;
+  using Magic = std::array<char, 8>;
 
-  struct Preamble {
-    std::array<char, 6> magic = {'S', 'T', 'I', 'L', 'E', '\n'};
-    std::uint16_t version = kWireVersion;
-  };
-  struct Challenge {
-    Preamble preamble;
+  /// The same in every version, for ever.
+  struct Opening {
+    Magic magic = {'S', 'T', 'I', 'L', 'E', '\n', 2, 0};  ///< Version 1 had its number here.
+    Versions versions;
+    std::array<std::uint8_t, 4> unused{};
     Nonce nonce{};
+    std::uint64_t checksum = 0;
+  };
+  struct Lanes {
+    std::uint16_t count = 0;
+    std::uint16_t fallbacks = 0;  ///< A bit for each.
+    std::array<SocketAddress, kMaxLanes> sockets{};
   };
   struct Response {
-    Preamble preamble;
     SocketAddress name;
+    SocketAddress dialled;
+    SocketAddress alias;
+    Lanes sought;
     std::uint16_t sealed = 0;
-    Nonce nonce{};
+    std::array<std::uint8_t, 4> unused{};
     Mac mac{};
+    std::uint64_t checksum = 0;
   };
+  /// All zeros but its checksum if the response had the wrong MAC.
   struct Verdict {
-    Mac mac{};  ///< All zeros if the response was wrong.
+    Lanes address;
+    std::uint8_t lane = 0;
+    Recognition recognition{};
+    std::array<std::uint8_t, 2> unused{};
+    Mac mac{};
+    std::uint64_t checksum = 0;
   };
-  static_assert(sizeof(Challenge) == 24 && sizeof(Response) == 76 && sizeof(Verdict) == 32);
+  /// All that a dialler says.
+  struct Reply {
+    Opening opening;
+    Response response;
+  };
+  static_assert(sizeof(Opening) == 40 && sizeof(Response) == 392 && sizeof(Verdict) == 336);
+  static_assert(std::has_unique_object_representations_v<Reply> &&
+                std::has_unique_object_representations_v<Verdict>);
 
   /// The credentials must outlive it.
-  Handshake(Role role, const Credentials& credentials);
+  Handshake(Role role, const Credentials& credentials, const Setting& setting);
+  Handshake(Role role, const Credentials& credentials) : Handshake(role, credentials, {}) {}
   Handshake(const Handshake&) = delete;
   Handshake& operator=(const Handshake&) = delete;
 
@@ -67,26 +117,42 @@ class Handshake {
   [[nodiscard]] MutableBytes input() const { return input_; }
   [[nodiscard]] Status received(std::size_t count);
 
-  /// The other end has proved that it has the key.
+  /// The other end has proved that it has the key, and is not known to be the wrong node.
   [[nodiscard]] bool admitted() const { return step_ == Step::done; }
+  /// It failed because a message changed on its way.
+  [[nodiscard]] bool damaged() const { return damaged_; }
   /// Our own part is written, so other bytes may follow.
   [[nodiscard]] bool may_send() const {
     return (step_ == Step::verdict || step_ == Step::done) && output_.empty();
   }
+  /// The highest that both ends speak. Zero until the other's opening is in.
+  [[nodiscard]] std::uint16_t version() const { return version_; }
+
   /// For an acceptor, once admitted.
-  [[nodiscard]] const SocketAddress& dialler_name() const { return response_.name; }
-  [[nodiscard]] bool dialler_seals() const { return response_.sealed != 0; }
+  [[nodiscard]] const SocketAddress& dialler_name() const { return reply_.response.name; }
+  [[nodiscard]] bool dialler_seals() const { return reply_.response.sealed != 0; }
+  /// For a dialler, once admitted.
+  [[nodiscard]] Answerer answerer() const;
 
  private:
-  enum class Step : std::uint8_t { challenge, response, verdict, done, failed };  // Awaited.
+  enum class Step : std::uint8_t { opening, response, verdict, done, failed };  // Awaited.
 
-  [[nodiscard]] Status advance();
-  [[nodiscard]] Mac sign(char label) const;
+  [[nodiscard]] Status handle_opening();
+  [[nodiscard]] Status handle_response();
+  [[nodiscard]] Status handle_verdict();
+  [[nodiscard]] tl::unexpected<Error> fail_as_damaged();
+  [[nodiscard]] Mac response_mac() const;
+  [[nodiscard]] Mac verdict_mac() const;
 
   const Credentials& credentials_;
-  Step step_;
-  Challenge challenge_;
-  Response response_;
+  const Role role_;
+  Step step_ = Step::opening;
+  bool damaged_ = false;
+  std::uint16_t version_ = 0;
+  const SocketAddress local_;
+  const unsigned lane_;
+  Opening challenge_;  // The acceptor's.
+  Reply reply_;
   Verdict verdict_;
   Bytes output_;
   MutableBytes input_;

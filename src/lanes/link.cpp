@@ -6,11 +6,11 @@
 namespace stile::lanes {
 
 Link::Link(Handshake::Role role, Socket socket, const Credentials& credentials,
-           const FaultTable& faults, const Path& path, ChunkBuffers& buffers)
-    : role_(role),
-      stream_(std::move(socket), faults, path),
-      buffers_(buffers),
-      handshake_(std::make_unique<Handshake>(role, credentials)) {
+           const FaultTable& faults, const Path& path, ChunkBuffers& buffers, const Sought& sought)
+    : role_(role), stream_(std::move(socket), faults, path), buffers_(buffers) {
+  Handshake::Setting setting{.sought = sought, .lane = path.lane};
+  if (role == Handshake::Role::acceptor) setting.local = stream_.socket().local_address();
+  handshake_ = std::make_unique<Handshake>(role, credentials, setting);
   if (role == Handshake::Role::dialler && credentials.seals) sealer_ = std::make_unique<Sealer>();
 }
 
@@ -30,10 +30,14 @@ void Link::shake_hands() {
     const std::size_t count = checked(stream_.read({&into, 1}));
     if (count == 0) return;
 
-    if (const Status status = handshake_->received(count); !status) {
+    const Status status = handshake_->received(count);
+    version_ = handshake_->version();
+    if (!status) {
       write_handshake();
       failure_ = status.error();
-    } else if (handshake_->admitted() && role_ == Handshake::Role::acceptor) {
+    } else if (handshake_->admitted() && role_ == Handshake::Role::dialler) {
+      answerer_ = std::make_unique<Answerer>(handshake_->answerer());
+    } else if (handshake_->admitted()) {
       stream_.identify_peer(handshake_->dialler_name());
       stream_.socket().widen_receive_buffer();
       if (handshake_->dialler_seals()) unsealer_ = std::make_unique<Unsealer>(buffers_);

@@ -15,8 +15,10 @@ namespace stile::lanes {
 
 class Link {
  public:
+  /// `sought` is for a dialler.
   Link(Handshake::Role role, Socket socket, const Credentials& credentials,
-       const FaultTable& faults, const Path& path, ChunkBuffers& buffers);
+       const FaultTable& faults, const Path& path, ChunkBuffers& buffers,
+       const Sought& sought = {});
 
   /// Takes the handshake as far as it will go. To be called whenever what
   /// interest() named has happened, or the faults have changed.
@@ -45,6 +47,9 @@ class Link {
   [[nodiscard]] bool admitted() const { return !handshake_ || handshake_->admitted(); }
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 
+  /// The failure is that the handshake changed on its way.
+  [[nodiscard]] bool handshake_damaged() const { return handshake_ && handshake_->damaged(); }
+
   /// What to wait for, given what the link's user is waiting for.
   [[nodiscard]] Interest interest(Interest wanted) const;
 
@@ -52,6 +57,10 @@ class Link {
   [[nodiscard]] SocketAddress peer_name() const {
     return stream_.path().peer.value_or(SocketAddress{});
   }
+  /// The one that the two ends agreed on, from when the link may be written.
+  [[nodiscard]] std::uint16_t version() const { return version_; }
+  /// For a dialler, once: who admitted it.
+  [[nodiscard]] std::unique_ptr<Answerer> take_answerer() { return std::move(answerer_); }
   [[nodiscard]] const FaultySocket& stream() const { return stream_; }
 
  private:
@@ -61,9 +70,11 @@ class Link {
   [[nodiscard]] bool may_send() const { return !handshake_ || handshake_->may_send(); }
 
   Handshake::Role role_;
+  std::uint16_t version_ = 0;
   FaultySocket stream_;
   ChunkBuffers& buffers_;
   std::unique_ptr<Handshake> handshake_;  // Until both ends have had their say.
+  std::unique_ptr<Answerer> answerer_;
   std::unique_ptr<Sealer> sealer_;
   std::unique_ptr<Unsealer> unsealer_;
   std::optional<Error> failure_;

@@ -1,24 +1,37 @@
 // Asking a peer about itself. Every question is a get from its directory.
 #include <fmt/format.h>
 
+#include "lanes/identity.hpp"
+#include "node/agent.hpp"
 #include "node/directory.hpp"
+#include "node/outbound.hpp"
 #include "stile/node.hpp"
 
 namespace stile {
 namespace {
 
 using node::Directory;
+using Answerers = node::PeerLanes::Answerers;
 
-Result<std::string> read_directory(Node& node, const Address& peer, std::size_t offset,
-                                   std::size_t size_bytes) {
+Result<std::string> read_directory(const node::Agent& agent, node::PeerLanes peer,
+                                   std::size_t offset, std::size_t size_bytes) {
   std::string text(size_bytes, '\0');
-  const CompletionQueue queue;
-  Endpoint endpoint = node.connect(peer, queue);
+  const auto queue = std::make_shared<node::Completions>(nullptr);
+  Endpoint endpoint(node::Outbound::open(agent.context, std::move(peer), queue));
   const Status issued =
       endpoint.get(std::as_writable_bytes(std::span(text)), {Directory::kKey, offset}, Tag{});
   if (!issued) return tl::unexpected(issued.error());
-  if (!queue.wait(std::chrono::nanoseconds::max())->ok()) return tl::unexpected(*endpoint.error());
+  Completion done;
+  std::ignore = queue->wait({&done, 1}, std::chrono::nanoseconds::max());
+  if (!done.ok()) return tl::unexpected(*endpoint.error());
   return text;
+}
+
+Result<Address> read_address(const node::Agent& agent, const Address& way, Answerers answerers) {
+  const auto text = read_directory(agent, node::PeerLanes(way, answerers), Directory::kBytes,
+                                   Directory::kAddressBytes);
+  if (!text) return tl::unexpected(text.error());
+  return Address::parse(std::string_view(*text).substr(0, text->find('\0')));
 }
 
 /// An address that is good enough for one question. A node serves whoever comes in
@@ -44,13 +57,18 @@ Result<Address> way_in(std::string_view host_ports, std::size_t own_lanes) {
 Result<Address> Node::resolve(std::string_view host_port) {
   const auto way = way_in(host_port, address().lanes.size());
   if (!way) return tl::unexpected(way.error());
-  const auto text = read_directory(*this, *way, Directory::kBytes, Directory::kAddressBytes);
-  if (!text) return tl::unexpected(text.error());
-  return Address::parse(std::string_view(*text).substr(0, text->find('\0')));
+  auto first = read_address(*agent_, *way, Answerers::anyone);
+  // The ports may be an old address, and whoever was quickest a neighbour that has one now.
+  const bool in_doubt =
+      first ? host_port.find(',') != std::string_view::npos && !lanes::names(*way, *first)
+            : first.error().code() == Errc::peer_restarted;
+  if (!in_doubt) return first;
+  const auto named = read_address(*agent_, *way, Answerers::named);
+  return named ? named : first;
 }
 
 Result<Publications> Node::published(const Address& peer) {
-  return read_directory(*this, peer, 0, Directory::kBytes).map(Directory::parse);
+  return read_directory(*agent_, node::PeerLanes(peer), 0, Directory::kBytes).map(Directory::parse);
 }
 
 Result<std::string> Node::lookup(const Address& peer, std::string_view name) {

@@ -44,7 +44,7 @@ Endpoint Node::connect(const Address& peer) {
 }
 
 Endpoint Node::connect(const Address& peer, const CompletionQueue& completions) {
-  return Endpoint(node::Outbound::open(agent_->context, peer, completions.queue_));
+  return Endpoint(node::Outbound::open(agent_->context, node::PeerLanes(peer), completions.queue_));
 }
 
 const CompletionQueue& Node::completions() const {

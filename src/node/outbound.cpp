@@ -29,15 +29,15 @@ std::string_view noun(protocol::wire::Opcode opcode) {
 
 }  // namespace
 
-std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, const Address& peer,
+std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, PeerLanes peer,
                                          std::shared_ptr<Completions> completions) {
-  const Status valid = peer.validate();
+  const Status valid = peer.given().validate();
   std::vector<bool> fallbacks;
-  for (const LaneAddress& lane : peer.lanes) fallbacks.push_back(lane.fallback);
+  for (const LaneAddress& lane : peer.given().lanes) fallbacks.push_back(lane.fallback);
   if (!valid) fallbacks = {false};
 
-  auto outbound =
-      std::make_shared<Outbound>(std::move(context), peer, fallbacks, std::move(completions));
+  auto outbound = std::make_shared<Outbound>(std::move(context), std::move(peer), fallbacks,
+                                             std::move(completions));
   if (valid) {
     outbound->context_->scheduler.adopt(outbound);
     outbound->context_->scheduler.notify();
@@ -50,15 +50,15 @@ std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, const
   return outbound;
 }
 
-Outbound::Outbound(std::shared_ptr<Context> context, Address peer,
+Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
                    const std::vector<bool>& fallbacks, std::shared_ptr<Completions> completions)
     : context_(std::move(context)),
-      peer_(std::move(peer)),
       completions_(std::move(completions)),
       submissions_(context_->queue_depth),
+      peer_(std::move(peer)),
       origin_(random_id(), fallbacks, context_->tuning),
       lane_errors_(fallbacks.size()),
-      health_(context_->news, peer_, fallbacks.size()) {
+      health_(context_->news, peer_.given(), fallbacks.size()) {
   if (context_->zero_copy == ZeroCopy::always) origin_.set_lending(Lending::all);
 }
 
@@ -209,7 +209,7 @@ bool Outbound::publish_outcomes() {
 }
 
 Error Outbound::explain(const protocol::Origin::Failure& failure) const {
-  std::string message = fmt::format("peer {}", peer_.lanes.front().socket.to_string());
+  std::string message = fmt::format("peer {}", peer().lanes.front().socket.to_string());
   if (const auto& request = failure.rejected) {
     message += fmt::format(" rejected {} of {} bytes at offset {}", noun(request->opcode),
                            request->length, request->at.offset);
@@ -249,7 +249,7 @@ Counters Outbound::counters() const {
 }
 
 EndpointSnapshot Outbound::describe() const {
-  EndpointSnapshot snapshot{.peer = peer_, .error = submissions_.error()};
+  EndpointSnapshot snapshot{.peer = peer(), .error = submissions_.error()};
   const std::lock_guard lock(mutex_);
   origin_.describe(snapshot);
   snapshot.queued_operations += submissions_.size();

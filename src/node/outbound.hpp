@@ -11,6 +11,7 @@
 #include "node/completions.hpp"
 #include "node/context.hpp"
 #include "node/outbound_health.hpp"
+#include "node/peer_lanes.hpp"
 #include "node/submission_queue.hpp"
 #include "protocol/origin.hpp"
 
@@ -31,6 +32,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     ~Access();
 
     protocol::Origin* operator->() const { return &outbound_.origin_; }
+    [[nodiscard]] PeerLanes& peer() const { return outbound_.peer_; }
     /// For a lane that is about to take work.
     void top_up() const;
     void note_lane_error(protocol::LaneId lane, std::string_view message) const;
@@ -48,9 +50,9 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   };
 
   [[nodiscard]] static std::shared_ptr<Outbound> open(std::shared_ptr<Context> context,
-                                                      const Address& peer,
+                                                      PeerLanes peer,
                                                       std::shared_ptr<Completions> completions);
-  Outbound(std::shared_ptr<Context> context, Address peer, const std::vector<bool>& fallbacks,
+  Outbound(std::shared_ptr<Context> context, PeerLanes peer, const std::vector<bool>& fallbacks,
            std::shared_ptr<Completions> completions);
 
   template <typename Make>
@@ -69,7 +71,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] SubmissionQueue& submissions() { return submissions_; }
   void close();
 
-  [[nodiscard]] const Address& peer() const { return peer_; }
+  [[nodiscard]] const Address& peer() const { return peer_.given(); }
   [[nodiscard]] Context& context() const { return *context_; }
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] EndpointSnapshot describe() const;
@@ -95,11 +97,11 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const;
 
   const std::shared_ptr<Context> context_;
-  const Address peer_;
   const std::shared_ptr<Completions> completions_;
   SubmissionQueue submissions_;
 
   alignas(64) mutable Mutex mutex_;
+  PeerLanes peer_;
   protocol::Origin origin_;
   std::vector<Command> commands_;
   std::vector<std::string> lane_errors_;

@@ -18,7 +18,12 @@ std::optional<SocketAddress> source_for(const Context& context, unsigned lane,
 }  // namespace
 
 bool OutboundConnection::dial() {
-  if (const auto origin = access(); channel_.is_closed()) return false;
+  lanes::Sought sought;
+  {
+    const auto origin = access();
+    if (channel_.is_closed()) return false;
+    sought = origin.peer().sought(channel_.lane);
+  }
   if (channel_.spare && !context_.redials.admit(clock_now())) return false;
   const unsigned lane = protocol::raw(channel_.lane);
   const auto& peer = endpoint_->peer().lanes;
@@ -34,13 +39,16 @@ bool OutboundConnection::dial() {
   socket->abort_on_close(true);
   link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.credentials,
                 context_.faults, lanes::Path{.lane = lane, .peer = peer.front().socket},
-                context_.chunk_buffers);
+                context_.chunk_buffers, sought);
   link_->service();
   return true;
 }
 
 Connection::Turn OutboundConnection::take_turn(bool /*hung_up*/) {
   if (!link_ && !dial()) return {.over = true};
+  if (const auto answerer = link_->take_answerer()) {
+    access().peer().learn(endpoint_->peer().lanes[raw(channel_.lane)].socket, *answerer);
+  }
   Turn turn;
   const Instant until = clock_now() + kLongTurn;
   for (int round = 0; round < kRoundsPerTurn; ++round) {

@@ -53,7 +53,7 @@ TEST_F(HalfOpen, FiveThousandConnectionsHoldLittleStopNobodyAndAreLetGo) {
   std::deque<RawPeer> strangers;
   for (std::size_t count = 1; count <= kConnections; ++count) {
     RawPeer& stranger = strangers.emplace_back(port(count % 4));
-    if (count % 3 == 0) stranger.send(bytes_of(lanes::Handshake::Preamble{}));
+    if (count % 3 == 0) stranger.send(bytes_of(lanes::Handshake::Opening{}.magic));
     if (count % 1000 != 0) continue;
     EXPECT_LT(heap_bytes() - heap_before, 16 * kMiB);
     expect_handoffs_work(regular);

@@ -4,6 +4,7 @@
 
 #include "hostile/victim.hpp"
 #include "lanes/socket.hpp"
+#include "support/handshakes.hpp"
 
 namespace stile::test {
 namespace {
@@ -71,7 +72,7 @@ TEST_F(Stranger, GetsNowhereWithAnotherKeyOrNone) {
 TEST_F(Stranger, CannotSkipTheHandshake) {
   RawPeer peer(port());
   peer.send(hello_and_put().bytes());
-  EXPECT_LE(peer.receive_to_end().size(), sizeof(Handshake::Challenge));
+  EXPECT_LE(peer.receive_to_end().size(), sizeof(Handshake::Opening));
   expect_no_access(1);
 }
 
@@ -87,42 +88,65 @@ TEST_F(Stranger, CannotReplayAMembersHandshake) {
 }
 
 TEST_F(Stranger, OfAnotherVersionIsToldOursAndTurnedAway) {
+  LaneWatch watch = victim.watch_lanes();
   RawPeer peer(port());
-  Handshake::Challenge challenge{.preamble = {.magic = {}, .version = 0}};
-  ASSERT_TRUE(peer.receive(std::as_writable_bytes(std::span(&challenge, 1))));
-  EXPECT_EQ(challenge.preamble.version, lanes::kWireVersion);
-  peer.send(bytes_of(Handshake::Response{.preamble = {.version = lanes::kWireVersion + 1}}));
+  Handshake::Opening theirs{.magic = {}, .versions = {0, 0}};
+  ASSERT_TRUE(peer.receive(std::as_writable_bytes(std::span(&theirs, 1))));
+  EXPECT_EQ(theirs.versions.lowest, lanes::Versions().lowest);
+  EXPECT_EQ(theirs.versions.highest, lanes::Versions().highest);
+  peer.send(bytes_of(checksummed(Handshake::Opening{.versions = {998, 999}})));
+  peer.send(bytes_of(Handshake::Response{}));
   peer.send(hello_and_put().bytes());
   EXPECT_THAT(peer.receive_to_end(), testing::IsEmpty());
+  EXPECT_THAT(watch.wait(std::chrono::minutes(1)).changes.at(0).reason,
+              HasSubstr("versions 998 to 999, and this node version 2"));
   expect_no_access(1);
 }
 
 TEST_F(Stranger, IsHungUpOnIfItStopsHalfWay) {
   RawPeer silent(port());
   RawPeer halting(port());
+  halting.send(bytes_of(checksummed(Handshake::Opening{})));
   halting.send(bytes_of(Handshake::Response{}).first(sizeof(Handshake::Response) - 1));
-  EXPECT_EQ(silent.receive_to_end().size(), sizeof(Handshake::Challenge));
-  EXPECT_EQ(halting.receive_to_end().size(), sizeof(Handshake::Challenge));
+  EXPECT_EQ(silent.receive_to_end().size(), sizeof(Handshake::Opening));
+  EXPECT_EQ(halting.receive_to_end().size(), sizeof(Handshake::Opening));
   expect_no_access(2);
 }
 
 TEST_F(Stranger, PosingAsATargetIsSentNoOperation) {
   ByteQueue greeting;
-  greeting.append(bytes_of(Handshake::Challenge{}));
-  greeting.append(bytes_of(Handshake::Verdict{}));
+  greeting.append(bytes_of(checksummed(Handshake::Opening{})));
+  greeting.append(
+      bytes_of(checksummed(Handshake::Verdict{.recognition = lanes::Recognition::advertised})));
   wire::append_frame(greeting, wire::FrameType::welcome,
                      wire::Welcome{Incarnation{1}, SessionId{1}});
   const auto [error, most_bytes] = dial_impostor(greeting.bytes());
   EXPECT_EQ(error.code(), Errc::peer_failed);
   EXPECT_THAT(std::string(error.message()), HasSubstr("cluster key"));
-  EXPECT_LE(most_bytes, sizeof(Handshake::Response) + wire::kHelloFrameBytes);
+  EXPECT_LE(most_bytes, sizeof(Handshake::Reply) + wire::kHelloFrameBytes);
 }
 
 TEST_F(Stranger, OfAnotherVersionIsNamedInTheDiallersError) {
   const auto [error, most_bytes] =
-      dial_impostor(bytes_of(Handshake::Challenge{.preamble = {.version = 999}}));
-  EXPECT_THAT(std::string(error.message()), HasSubstr("version 999"));
+      dial_impostor(bytes_of(checksummed(Handshake::Opening{.versions = {999, 999}})));
+  EXPECT_THAT(std::string(error.message()), HasSubstr("version 999, and this node version 2"));
+  EXPECT_EQ(most_bytes, sizeof(Handshake::Opening));
+}
+
+// All that an acceptor of version 1 says is this and a nonce: less than an opening.
+constexpr std::array<char, 24> kOfVersion1 = {'S', 'T', 'I', 'L', 'E', '\n', 1, 0};
+
+TEST_F(Stranger, OfVersion1IsNamedInTheDiallersError) {
+  const auto [error, most_bytes] = dial_impostor(bytes_of(kOfVersion1));
+  EXPECT_THAT(std::string(error.message()), HasSubstr("version 1, and this node version 2"));
   EXPECT_EQ(most_bytes, 0U);
+}
+
+TEST_F(Stranger, OfVersion1FindsANewerVersionWhereItLooksForOne) {
+  RawPeer peer(port());
+  std::array<char, 8> preamble{};
+  ASSERT_TRUE(peer.receive(std::as_writable_bytes(std::span(preamble))));
+  EXPECT_THAT(preamble, testing::ElementsAre('S', 'T', 'I', 'L', 'E', '\n', 2, 0));
 }
 
 // A node without a key uses zeros, so every stranger has this one.

@@ -1,7 +1,7 @@
 add_executable(stile-test-peer peer_main.cpp)
 target_link_libraries(stile-test-peer PRIVATE stile::stile)
 
-add_library(stile_test_support STATIC blocks.cpp handoffs.cpp pair.cpp peer_process.cpp program.cpp)
+add_library(stile_test_support STATIC blocks.cpp forwarder.cpp handoffs.cpp pair.cpp peer_process.cpp program.cpp)
 target_include_directories(stile_test_support PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(stile_test_support PUBLIC stile::stile GTest::gtest)
 target_compile_definitions(stile_test_support

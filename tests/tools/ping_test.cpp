@@ -83,8 +83,9 @@ TEST_F(Ping, NamesAWrongKeyAndSoDoesTheAgentsLog) {
 TEST_F(Ping, NamesAnotherVersion) {
   const auto listener = must(lanes::Socket::listen(must(SocketAddress::parse("127.0.0.1:0"))));
   const std::jthread impostor([&](const std::stop_token& stop) {
-    const lanes::Handshake::Challenge challenge{.preamble = {.version = 999}};
-    const stile::Bytes bytes = std::as_bytes(std::span(&challenge, 1));
+    const lanes::Credentials later{.versions = {999, 999}};
+    const lanes::Handshake handshake(lanes::Handshake::Role::acceptor, later);
+    const stile::Bytes bytes = handshake.output();
     std::vector<lanes::Socket> callers;
     await("the test to end", [&] {
       if (auto caller = listener.accept()) {

@@ -1,0 +1,47 @@
+// Whether the node that answers at a port is the one that an address names.
+//
+// Ports are reused: when a peer restarts, a neighbour may get one of its old ones. But
+// an address may also be made of a relay's ports, which its node has never heard of. So a
+// node says "that is not me" only if it was dialled at a socket of its own.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "stile/address.hpp"
+
+namespace stile::lanes {
+
+/// What a node knows of itself.
+struct Identity {
+  Address address;                       ///< As advertised. Its first lane is the node's name.
+  std::vector<SocketAddress> listening;  ///< Where each lane is bound.
+
+  [[nodiscard]] SocketAddress name() const {
+    return address.lanes.empty() ? SocketAddress() : address.lanes.front().socket;
+  }
+};
+
+/// Whom a dialler wants.
+struct Sought {
+  SocketAddress dialled;
+  Address address;      ///< With no lanes, anyone will do.
+  SocketAddress alias;  ///< The name of a node known to be behind `address`, or zeros.
+};
+
+enum class Recognition : std::uint8_t {
+  someone_else,
+  advertised,  ///< The node sought, at a socket that it advertises.
+  bound,       ///< The node sought, at a socket that it listens on and does not advertise.
+  translated,  ///< Reached through a relay or NAT, so there is no telling.
+};
+
+/// An address names the node whose first lane is its first, whatever has become of the
+/// other ports, and the node that has every one of its lanes.
+[[nodiscard]] bool names(const Address& address, const Address& node);
+
+/// `local` is the acceptor's end of the connection.
+[[nodiscard]] Recognition recognise(const Identity& self, const SocketAddress& local,
+                                    const Sought& sought);
+
+}  // namespace stile::lanes

@@ -1,0 +1,192 @@
+// The handshake: its versions, and what damage and meddling can do to it.
+#include <gmock/gmock.h>
+#include <sodium.h>
+
+#include <cstring>
+#include <functional>
+
+#include "lanes/link.hpp"
+#include "support/checks.hpp"
+#include "support/handshakes.hpp"
+
+namespace stile::lanes {
+namespace {
+
+using test::await;
+using test::must;
+using testing::HasSubstr;
+using Role = Handshake::Role;
+
+const Address kAcceptors = must(Address::parse("10.0.0.1:7000,[fd00::1]:7001,+10.0.2.1:7002"));
+
+class Handshakes : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_GE(sodium_init(), 0); }
+
+  const ClusterKey key = ClusterKey::generate();
+  Credentials of_dialler{.key = key};
+  Credentials of_acceptor{.key = key, .identity = {kAcceptors}};
+};
+
+class InMemory : public Handshakes {
+ protected:
+  struct End {
+    Handshake handshake;
+    std::vector<std::byte> sent{};
+    std::size_t read_bytes = 0;
+    std::string error{};
+  };
+  /// Is shown all that an end has sent, each time that grows by what is from `fresh` on.
+  using Meddler = std::function<void(Role sender, MutableBytes sent, std::size_t fresh)>;
+
+  /// Carries a byte at a time, for as long as there are any.
+  void shake(const Meddler& meddle = [](Role, MutableBytes, std::size_t) {}) {
+    const Handshake::Setting setting{.sought = {kAcceptors.lanes[2].socket, kAcceptors}, .lane = 2};
+    dialler.reset(new End{{Role::dialler, of_dialler, setting}});
+    acceptor.reset(new End{{Role::acceptor, of_acceptor, setting}});
+    for (int round = 0; round < 2; ++round) {
+      carry(Role::acceptor, *acceptor, *dialler, meddle);
+      carry(Role::dialler, *dialler, *acceptor, meddle);
+    }
+  }
+
+  std::unique_ptr<End> dialler;
+  std::unique_ptr<End> acceptor;
+
+ private:
+  static void carry(Role sender, End& from, End& to, const Meddler& meddle) {
+    const Bytes output = from.handshake.output();
+    const std::size_t fresh = from.sent.size();
+    from.sent.insert(from.sent.end(), output.begin(), output.end());
+    from.handshake.wrote(output.size());
+    if (!output.empty()) meddle(sender, from.sent, fresh);
+    while (to.read_bytes < from.sent.size() && !to.handshake.input().empty()) {
+      to.handshake.input()[0] = from.sent[to.read_bytes++];
+      if (const Status status = to.handshake.received(1); !status) {
+        to.error = status.error().message();
+      }
+    }
+  }
+};
+
+TEST_F(InMemory, TheDiallerLearnsTheAcceptorsLanesAndWhichOneItReached) {
+  shake();
+  ASSERT_TRUE(dialler->handshake.admitted() && acceptor->handshake.admitted());
+  EXPECT_EQ(dialler->handshake.answerer().address, kAcceptors);
+  EXPECT_EQ(dialler->handshake.answerer().lane, 2U);
+}
+
+TEST_F(InMemory, ADiallerWithoutTheKeyIsToldNoLaneAndIsNotTakenForDamage) {
+  of_dialler.key = ClusterKey::generate();
+  shake();
+  for (const End* end : {dialler.get(), acceptor.get()}) {
+    EXPECT_THAT(end->error, HasSubstr("cluster key"));
+    EXPECT_FALSE(end->handshake.damaged());
+  }
+  const Bytes verdict = Bytes(acceptor->sent).subspan(sizeof(Handshake::Opening));
+  EXPECT_THAT(verdict.first(offsetof(Handshake::Verdict, checksum)), testing::Each(std::byte{0}));
+}
+
+TEST_F(InMemory, EveryFlippedBitIsFoundToBeDamageByTheEndThatReadsIt) {
+  shake();
+  const std::size_t sizes[] = {dialler->sent.size(), acceptor->sent.size()};
+  for (const Role victim : {Role::dialler, Role::acceptor}) {
+    for (std::size_t bit = 0; bit < 8 * sizes[victim == Role::dialler ? 0 : 1]; ++bit) {
+      shake([&](Role sender, MutableBytes sent, std::size_t fresh) {
+        if (sender == victim && bit / 8 >= fresh && bit / 8 < sent.size()) {
+          sent[bit / 8] ^= std::byte{1} << (bit % 8);
+        }
+      });
+      const End& reader = victim == Role::dialler ? *acceptor : *dialler;
+      ASSERT_TRUE(reader.handshake.damaged()) << "bit " << bit << ": " << reader.error;
+      ASSERT_FALSE(reader.handshake.admitted() || dialler->handshake.admitted()) << "bit " << bit;
+    }
+  }
+}
+
+TEST_F(InMemory, NobodyCanForceADowngrade) {
+  of_dialler.versions = of_acceptor.versions = {2, 3};
+  shake([](Role, MutableBytes sent, std::size_t fresh) {
+    if (fresh != 0) return;
+    Handshake::Opening opening;
+    std::memcpy(&opening, sent.data(), sizeof opening);
+    opening.versions.highest = 2;
+    opening = test::checksummed(opening);
+    std::memcpy(sent.data(), &opening, sizeof opening);
+  });
+  ASSERT_EQ(dialler->handshake.version(), 2);
+  ASSERT_EQ(acceptor->handshake.version(), 2);
+  EXPECT_FALSE(dialler->handshake.admitted() || acceptor->handshake.admitted());
+}
+
+TEST_F(InMemory, NobodyCanChangeTheLanesThatTheDiallerLearns) {
+  shake([](Role sender, MutableBytes sent, std::size_t fresh) {
+    if (sender != Role::acceptor || fresh == 0) return;
+    Handshake::Verdict verdict;
+    std::memcpy(&verdict, &sent[fresh], sizeof verdict);
+    ++verdict.address.sockets[1].port;
+    verdict = test::checksummed(verdict);
+    std::memcpy(&sent[fresh], &verdict, sizeof verdict);
+  });
+  EXPECT_TRUE(acceptor->handshake.admitted());
+  EXPECT_FALSE(dialler->handshake.admitted());
+}
+
+class OverSockets : public Handshakes {
+ protected:
+  void shake(Versions diallers, Versions acceptors) {
+    of_dialler.versions = diallers;
+    of_acceptor.versions = acceptors;
+    const Socket listener = must(Socket::listen(must(SocketAddress::parse("127.0.0.1:0"))));
+    dialler.emplace(Role::dialler, must(Socket::dial(std::nullopt, listener.local_address())),
+                    of_dialler, faults_, Path{}, buffers_);
+    tl::expected<Socket, int> accepted;
+    await("the connection", [&] { return (accepted = listener.accept()).has_value(); });
+    acceptor.emplace(Role::acceptor, std::move(*accepted), of_acceptor, faults_, Path{}, buffers_);
+    await("both ends to finish", [&] {
+      bool over = true;
+      for (Link* link : {&*acceptor, &*dialler}) {
+        link->service();
+        over &= link->admitted() || link->failure();
+      }
+      return over;
+    });
+  }
+
+  void expect_agreement(Versions one, Versions other, std::uint16_t version) {
+    for (const bool swapped : {false, true}) {
+      shake(swapped ? other : one, swapped ? one : other);
+      EXPECT_TRUE(dialler->may_write() && acceptor->may_read());
+      EXPECT_EQ(dialler->version(), version);
+      EXPECT_EQ(acceptor->version(), version);
+    }
+  }
+
+ private:
+  FaultTable faults_;
+  ChunkBuffers buffers_;
+
+ protected:
+  std::optional<Link> dialler;
+  std::optional<Link> acceptor;
+};
+
+TEST_F(OverSockets, OldAndNewNodesUseTheHighestVersionThatTheyShareWhicheverDials) {
+  expect_agreement({}, {}, Versions().highest);
+  expect_agreement({2, 2}, {2, 3}, 2);
+  expect_agreement({2, 3}, {2, 3}, 3);
+  expect_agreement({2, 3}, {3, 4}, 3);
+  expect_agreement({2, 9}, {4, 5}, 5);
+}
+
+TEST_F(OverSockets, WithNoVersionInCommonBothEndsNameBothRanges) {
+  shake({2, 3}, {4, 5});
+  EXPECT_THAT(std::string(dialler->failure().value().message()),
+              HasSubstr("versions 4 to 5, and this node versions 2 to 3"));
+  EXPECT_THAT(std::string(acceptor->failure().value().message()),
+              HasSubstr("versions 2 to 3, and this node versions 4 to 5"));
+  EXPECT_FALSE(dialler->handshake_damaged() || acceptor->handshake_damaged());
+}
+
+}  // namespace
+}  // namespace stile::lanes
