@@ -40,6 +40,8 @@ int error_number(Errc code) {
       return FI_EHOSTUNREACH;
     case Errc::peer_restarted:
       return FI_ECONNRESET;
+    case Errc::origin_failed:
+      return FI_ENOMEM;
     default:
       return FI_EIO;
   }

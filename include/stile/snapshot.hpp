@@ -38,6 +38,8 @@ struct Counters {
 
   /// Frames sent, in either role, that were neither operations nor their results.
   std::uint64_t control_frames = 0;
+  /// Times that the node ran out of memory, and gave up a connection, an endpoint or a chore.
+  std::uint64_t allocation_failures = 0;
 
   Counters& operator+=(const Counters& other);
 };
@@ -65,6 +67,7 @@ inline constexpr auto kCounterFields = std::to_array<CounterField>({
     {"connections_refused", &Counters::connections_refused},
     {"seals_broken", &Counters::seals_broken},
     {"control_frames", &Counters::control_frames},
+    {"allocation_failures", &Counters::allocation_failures},
 });
 static_assert(sizeof(Counters) == kCounterFields.size() * sizeof(std::uint64_t),
               "every counter needs its row in kCounterFields");

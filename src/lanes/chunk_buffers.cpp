@@ -1,19 +1,27 @@
 #include "lanes/chunk_buffers.hpp"
 
+#include <new>
 #include <utility>
 
 namespace stile::lanes {
 
 ChunkBuffers::Buffer ChunkBuffers::take() {
+  Buffer buffer = take_spare();
+  if (!buffer) {
+    buffer = std::make_unique_for_overwrite<std::byte[]>(kChunkBufferBytes + kCacheLineBytes);
+  }
   out_.fetch_add(1, std::memory_order_relaxed);
-  if (Buffer spare = take_spare()) return spare;
-  return std::make_unique_for_overwrite<std::byte[]>(kChunkBufferBytes + kCacheLineBytes);
+  return buffer;
 }
 
-void ChunkBuffers::give_back(Buffer buffer) {
+void ChunkBuffers::give_back(Buffer buffer) noexcept {
   out_.fetch_sub(1, std::memory_order_relaxed);
   const std::lock_guard lock(mutex_);
-  spares_.push_back(std::move(buffer));
+  try {
+    spares_.push_back(std::move(buffer));
+  } catch (const std::bad_alloc&) {
+    buffer.reset();
+  }
 }
 
 void ChunkBuffers::trim() {

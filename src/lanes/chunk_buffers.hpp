@@ -29,7 +29,7 @@ class ChunkBuffers {
   explicit ChunkBuffers(std::size_t plenty = 32) : plenty_(plenty) {}
 
   [[nodiscard]] Buffer take();
-  void give_back(Buffer buffer);
+  void give_back(Buffer buffer) noexcept;
   /// Frees a spare one. Every taker does so as it falls idle, so an idle node has none.
   void trim();
 

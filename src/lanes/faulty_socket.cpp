@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <new>
 
 #include "lanes/slices.hpp"
-#include "values/check.hpp"
 
 namespace stile::lanes {
 namespace {
@@ -91,7 +91,7 @@ std::size_t FaultySocket::absorb(std::span<const Bytes> from, std::size_t skip) 
 void FaultySocket::hold(Bytes more, bool much) {
   if (!store_) store_ = std::make_unique<Pages>(kPathCapacityBytes, much);
   const MutableBytes room = store_->bytes();
-  STILE_CHECK(!room.empty());
+  if (room.empty()) throw std::bad_alloc();
   if (held_.data() != room.data()) std::copy(held_.begin(), held_.end(), room.begin());
   std::copy(more.begin(), more.end(), &room[held_.size()]);
   held_ = room.first(held_.size() + more.size());

@@ -133,7 +133,7 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
 
 Agent::~Agent() {
   // Closing an endpoint may have to wait for a thread to finish a write.
-  for (const auto& endpoint : context->roster.endpoints()) endpoint->close();
+  while (const auto endpoint = context->roster.any_endpoint()) endpoint->close();
   context->scheduler.stop();
   context->roster.clear();
   context->regions->clear();

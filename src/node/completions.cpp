@@ -2,6 +2,8 @@
 
 #include <sys/eventfd.h>
 
+#include <algorithm>
+#include <bit>
 #include <mutex>
 
 #include "node/scheduler.hpp"
@@ -13,6 +15,21 @@ namespace {
 constexpr std::size_t kMaxUnread = 1 << 20;
 
 }  // namespace
+
+Completions::Place::Place(Completions& completions) : completions_(&completions) {
+  std::size_t taken = completions.places_.load(std::memory_order_relaxed);
+  do {
+    if (taken >= completions.room_.load(std::memory_order_acquire))
+      completions.make_room(taken + 1);
+  } while (!completions.places_.compare_exchange_weak(taken, taken + 1, std::memory_order_relaxed));
+}
+
+void Completions::make_room(std::size_t places) {
+  const std::lock_guard lock(mutex_);
+  const std::size_t room = std::max(std::bit_ceil(places), room_.load(std::memory_order_relaxed));
+  queue_.reserve(room);
+  room_.store(room, std::memory_order_release);
+}
 
 void Completions::push(std::span<const Completion> completions) {
   const std::lock_guard lock(mutex_);
@@ -27,6 +44,9 @@ std::size_t Completions::poll(std::span<Completion> out) {
   const bool was_empty = queue_.empty();
   std::size_t count = 0;
   for (; count < out.size() && !queue_.empty(); queue_.pop()) out[count++] = queue_.front();
+  places_.fetch_sub(count, std::memory_order_relaxed);
+  // A reader that keeps up touches little of the room.
+  if (queue_.empty()) queue_.rewind();
   size_changed(was_empty);
   return count;
 }

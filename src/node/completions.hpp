@@ -13,10 +13,27 @@ namespace stile::node {
 
 class Completions {
  public:
+  /// Room for one completion, taken before its operation is accepted, so that an
+  /// outcome can be told when memory has run out. It is given back unless it is kept.
+  class Place {
+   public:
+    explicit Place(Completions& completions);
+    Place(const Place&) = delete;
+    Place& operator=(const Place&) = delete;
+    ~Place() {
+      if (completions_ != nullptr) completions_->places_.fetch_sub(1, std::memory_order_relaxed);
+    }
+    void keep() { completions_ = nullptr; }
+
+   private:
+    Completions* completions_;
+  };
+
   explicit Completions(Doorbell* doorbell)
       : doorbell_(doorbell != nullptr ? *doorbell : own_doorbell_) {}
 
   /// In two steps, so that nobody is woken into a lock that the caller still holds.
+  /// Each completion has had a Place kept for it.
   void push(std::span<const Completion> completions);
   void announce() { doorbell_.ring(); }
 
@@ -27,6 +44,7 @@ class Completions {
   [[nodiscard]] bool is_full() const { return full_.load(std::memory_order_relaxed); }
 
  private:
+  void make_room(std::size_t places);
   void size_changed(bool was_empty);
 
   Doorbell own_doorbell_;
@@ -35,7 +53,10 @@ class Completions {
   protocol::Ring<Completion> queue_;
   values::File event_;  // Made on demand: keeping it true costs system calls.
   std::atomic<bool> empty_{true};
-  alignas(64) std::atomic<bool> full_{false};  // Read by every tagged operation.
+  // Every tagged operation uses these, and the I/O threads seldom do.
+  alignas(64) std::atomic<bool> full_{false};
+  std::atomic<std::size_t> places_{0};  // Owed or unread. Never more than there is room for.
+  std::atomic<std::size_t> room_{0};
 };
 
 }  // namespace stile::node

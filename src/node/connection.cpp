@@ -8,6 +8,7 @@ namespace stile::node {
 
 Task::Next Connection::run(std::uint32_t events) {
   if (detached_) return linger(events);
+  if (ran_out_of_memory_) return hang_up();
   if (link_) link_->service();
   const Turn turn = take_turn((events & (EPOLLHUP | EPOLLRDHUP | EPOLLERR)) != 0);
 
@@ -26,8 +27,18 @@ Task::Next Connection::run(std::uint32_t events) {
       return {.expected_by = turn.expected_by, .at = std::min(interest.until, trim_at_)};
     }
   }
-  detach();
+  return hang_up();
+}
+
+// It cannot go round for ever: each of serving, detaching and lingering is tried once.
+Task::Next Connection::handle_no_memory() noexcept {
+  ran_out_of_memory_ = true;
+  return {.again = true, .line = Line::urgent};
+}
+
+Task::Next Connection::hang_up() {
   detached_ = true;
+  detach();
   return linger(0);
 }
 
@@ -42,7 +53,8 @@ bool Connection::watch(const lanes::Interest& interest) {
 Task::Next Connection::linger(std::uint32_t events) {
   if (!link_) return {.finished = true};
   const lanes::FaultySocket& stream = link_->stream();
-  if (link_->admitted() && stream.must_linger() && (events & (EPOLLHUP | EPOLLERR)) == 0) {
+  const bool over = ran_out_of_memory_ || (events & (EPOLLHUP | EPOLLERR)) != 0;
+  if (link_->admitted() && stream.must_linger() && !over) {
     stream.socket().abort_on_close(false);
     link_->service();
     const lanes::Interest interest = stream.filter({});

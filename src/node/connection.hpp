@@ -13,6 +13,8 @@ namespace stile::node {
 class Connection : public Task {
  public:
   Next run(std::uint32_t events) final;
+  /// The link may be in the middle of anything, so it is given up.
+  Next handle_no_memory() noexcept final;
 
  protected:
   /// The system calls that a connection makes in a row before others get a turn.
@@ -33,19 +35,24 @@ class Connection : public Task {
 
   /// Moves what bytes it can. If there is no link yet, it makes one or ends.
   virtual Turn take_turn(bool hung_up) = 0;
-  /// Called once, when the link has failed or a turn has said that it is over.
+  /// Called once, when the link has failed, memory has run out or a turn has said that it
+  /// is over. Even if it throws, it has let go of everything.
   virtual void detach() = 0;
   virtual void trim() = 0;
+
+  [[nodiscard]] bool ran_out_of_memory() const { return ran_out_of_memory_; }
 
   Context& context_;
   std::optional<lanes::Link> link_;
 
  private:
   [[nodiscard]] bool watch(const lanes::Interest& interest);
+  Next hang_up();
   Next linger(std::uint32_t events);
 
   Instant trim_at_ = kNever;
   bool detached_ = false;
+  bool ran_out_of_memory_ = false;
 };
 
 }  // namespace stile::node

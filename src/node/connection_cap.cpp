@@ -84,11 +84,14 @@ void ConnectionCap::close_idle(std::size_t keep, Instant unused_since) {
     open += connections;
     if (connections > 0 && used_at <= unused_since) idle.push_back(std::move(candidate));
   };
+  // No lock is held while the list grows: a failure there would be laid at that peer's door.
   for (const auto& endpoint : roster_.endpoints()) {
-    consider({.usage = Outbound::Access(*endpoint)->usage(), .endpoint = endpoint});
+    const protocol::Usage usage = Outbound::Access(*endpoint)->usage();
+    consider({.usage = usage, .endpoint = endpoint});
   }
   for (const auto& session : roster_.sessions()) {
-    consider({.usage = Session::Access(*session)->usage(), .session = session});
+    const protocol::Usage usage = Session::Access(*session)->usage();
+    consider({.usage = usage, .session = session});
   }
   // The peers' own figures include dials that have no socket, and ours those being closed.
   open = std::min(open, open_.load(std::memory_order_relaxed));

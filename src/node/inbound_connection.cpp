@@ -75,15 +75,8 @@ bool InboundConnection::receive_hello() {
     if (!failure && !turned_away_ && clock_now() < accepted_at_ + kHelloTimeout) return true;
     refuse(failure ? failure->message() : "it did not finish its handshake in time");
   } else if (const auto hello = protocol::wire::decode_hello(hello_)) {
-    stranger_ = false;
+    attach(*hello);
     context_.cap->opened();
-    session_ = context_.roster.session(context_, hello->endpoint, link_->peer_name());
-    const Session::Access target(*session_);
-    channel_ = &target->handle_hello(*hello);
-    channel_->driver = this;
-    admitted_ =
-        !channel_->is_closed() && channel_->state != protocol::TargetChannel::State::refused;
-    if (admitted_) target.health().note_opened(lane_, *hello);
     return true;
   } else {
     refuse("its hello was malformed");
@@ -91,12 +84,19 @@ bool InboundConnection::receive_hello() {
   return false;
 }
 
+void InboundConnection::attach(const protocol::wire::Hello& hello) {
+  stranger_ = false;
+  session_ = context_.roster.session(context_, hello.endpoint, link_->peer_name());
+  const Session::Access target(*session_);
+  channel_ = &target->handle_hello(hello);
+  channel_->driver = this;
+  admitted_ = !channel_->is_closed() && channel_->state != protocol::TargetChannel::State::refused;
+  if (admitted_) target.health().note_opened(lane_, hello);
+}
+
 void InboundConnection::refuse(std::string_view reason) {
-  context_.news.tell({.event = LaneEvent::refused,
-                      .lane = lane_,
-                      .inbound = true,
-                      .peer = remote_,
-                      .reason = std::string(reason)});
+  context_.news.tell({.event = LaneEvent::refused, .lane = lane_, .inbound = true, .peer = remote_},
+                     reason);
   context_.roster.count(&Counters::connections_refused);
 }
 
@@ -141,7 +141,10 @@ bool InboundConnection::write() {
 
 void InboundConnection::detach() {
   stranger_ = false;
-  if (channel_ == nullptr) return;
+  if (channel_ == nullptr) {
+    if (ran_out_of_memory()) refuse(kOutOfMemory);
+    return;
+  }
   // Once a link is admitted, nothing else about it can be wrong but its socket.
   const bool seal_broke = link_->failure() && link_->failure()->code() != Errc::system;
   {
@@ -149,6 +152,7 @@ void InboundConnection::detach() {
     const Instant now = clock_now();
     if (admitted_) {
       if (seal_broke) target.health().note_broken(lane_, link_->failure()->message());
+      if (ran_out_of_memory()) target.health().note_broken(lane_, kOutOfMemory);
       target.health().note_closed(lane_, channel_->hello, channel_->is_closed(), now);
     }
     target->handle_closed(*std::exchange(channel_, nullptr));

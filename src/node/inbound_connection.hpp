@@ -34,6 +34,7 @@ class InboundConnection final : public Connection {
   void trim() override;
 
   [[nodiscard]] bool receive_hello();
+  void attach(const protocol::wire::Hello& hello);
   void refuse(std::string_view reason);
   [[nodiscard]] Instant expect_to_go_on(bool moved_bytes);
   [[nodiscard]] Step read();

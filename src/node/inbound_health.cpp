@@ -89,8 +89,8 @@ void InboundHealth::tell(unsigned lane, LaneEvent event, std::string_view reason
               .lane = lane,
               .inbound = true,
               .peer = peer_,
-              .generation = protocol::raw(lanes_[lane].generation),
-              .reason = std::string(reason)});
+              .generation = protocol::raw(lanes_[lane].generation)},
+             reason);
 }
 
 }  // namespace stile::node

@@ -1,17 +1,37 @@
 #include "node/lane_news.hpp"
 
 #include <algorithm>
+#include <new>
 #include <utility>
 
 namespace stile::node {
+namespace {
 
-void LaneSubscription::offer(const LaneChange& change) {
+/// With room for a few changes, so that the news that memory has run out gets through.
+LaneWatch::Batch empty_batch() {
+  LaneWatch::Batch batch;
+  batch.changes.reserve(kMaxLanes);
+  return batch;
+}
+
+}  // namespace
+
+LaneSubscription::LaneSubscription(bool routine, std::shared_ptr<std::mutex> mutex)
+    : routine_(routine), mutex_(std::move(mutex)), batch_(empty_batch()) {}
+
+void LaneSubscription::offer(const LaneChange& change, std::string_view reason) noexcept {
   if (closed_ || (is_routine(change.event) && !routine_)) return;
   if (batch_.changes.size() == LaneWatch::kCapacity) {
     ++batch_.missed;
     return;
   }
-  batch_.changes.push_back(change);
+  try {
+    LaneChange copy = change;
+    copy.reason = reason;
+    batch_.changes.push_back(std::move(copy));
+  } catch (const std::bad_alloc&) {
+    ++batch_.missed;
+  }
   if (batch_.changes.size() == 1) arrived_.notify_one();
 }
 
@@ -20,7 +40,7 @@ LaneWatch::Batch LaneSubscription::take(std::chrono::nanoseconds timeout) {
   timeout = std::min<std::chrono::nanoseconds>(timeout, std::chrono::years(100));
   std::unique_lock lock(*mutex_);
   arrived_.wait_for(lock, timeout, [&] { return closed_ || !batch_.changes.empty(); });
-  return std::exchange(batch_, {});
+  return std::exchange(batch_, empty_batch());
 }
 
 void LaneSubscription::close() {
@@ -37,12 +57,12 @@ std::shared_ptr<LaneSubscription> LaneNews::subscribe(bool routine) {
   return subscription;
 }
 
-void LaneNews::tell(LaneChange change) {
+void LaneNews::tell(LaneChange change, std::string_view reason) noexcept {
   change.at = std::chrono::system_clock::now();
   const std::lock_guard lock(*mutex_);
   ++changes_[change.lane][static_cast<std::size_t>(change.event)];
   for (const auto& weak : subscriptions_) {
-    if (const auto subscription = weak.lock()) subscription->offer(change);
+    if (const auto subscription = weak.lock()) subscription->offer(change, reason);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <memory>
 #include <mutex>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -15,13 +16,15 @@
 
 namespace stile::node {
 
+/// A reason that is short enough to be copied when there is no memory.
+inline constexpr std::string_view kOutOfMemory = "out of memory";
+
 class LaneSubscription {
  public:
-  LaneSubscription(bool routine, std::shared_ptr<std::mutex> mutex)
-      : routine_(routine), mutex_(std::move(mutex)) {}
+  LaneSubscription(bool routine, std::shared_ptr<std::mutex> mutex);
 
   /// With the mutex held.
-  void offer(const LaneChange& change);
+  void offer(const LaneChange& change, std::string_view reason) noexcept;
   [[nodiscard]] LaneWatch::Batch take(std::chrono::nanoseconds timeout);
   void close();
 
@@ -37,8 +40,9 @@ class LaneNews {
  public:
   [[nodiscard]] std::shared_ptr<LaneSubscription> subscribe(bool routine);
 
-  // These two may be called with an endpoint's or a session's lock held.
-  void tell(LaneChange change);
+  // These two may be called with an endpoint's or a session's lock held. A change that
+  // there is no memory to queue is still counted, and its watchers hear that they missed one.
+  void tell(LaneChange change, std::string_view reason) noexcept;
   void count_endpoint_error(Errc code);
 
   void describe(Snapshot& snapshot) const;

@@ -85,6 +85,7 @@ Snapshot Node::snapshot() const {
   snapshot.started_at = context.started_at;
   snapshot.lanes.resize(context.address.lanes.size());
   context.roster.describe(snapshot);
+  snapshot.counters.allocation_failures = context.scheduler.allocation_failures();
   context.news.describe(snapshot);
   return snapshot;
 }

@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <new>
 #include <thread>
 
 #include "node/outbound_connection.hpp"
@@ -11,6 +12,7 @@
 namespace stile::node {
 namespace {
 
+using protocol::Request;
 using Lending = protocol::Origin::Lending;
 
 /// On a busy node each turn is a long wait, so a flood must not need many.
@@ -95,40 +97,38 @@ void Outbound::keep_time(Instant now) {
 }
 
 // On the caller's thread, if the endpoint has nothing in hand. The lanes' threads are
-// then woken side by side, and not by one that has first to wake itself. Running out
-// of memory in here ends the process, as it would have on that thread.
+// then woken side by side, and not by one that has first to wake itself. The work has
+// been accepted, so running out of memory here fails the endpoint, not the call.
 // False if the endpoint's task is needed after all.
 bool Outbound::start_lanes() noexcept {
   if (!mutex_.try_lock()) return false;
-  const Access origin(*this, std::adopt_lock);
-  if (closed_ || !origin->idle()) return false;
-  return !ingest(clock_now());
+  try {
+    const Access origin(*this, std::adopt_lock);
+    return !closed_ && origin->idle() && !ingest(clock_now());
+  } catch (const std::bad_alloc&) {
+    context_->scheduler.count_allocation_failure();
+    return false;
+  }
 }
 
 // True if more is waiting, which the endpoint's task will come back for.
 bool Outbound::ingest(Instant now) {
-  const bool more = submissions_.take(commands_);
+  const bool resumed = !commands_.empty();
+  bool more = !resumed && submissions_.take(commands_);
   if (more) context_->scheduler.enqueue(*this);
-  for (const auto& [request, kind, fence_first] : commands_) {
-    if (fence_first) origin_.fence();
-    if (kind == Command::Kind::request) {
-      origin_.issue(request);
-      continue;
-    }
-    const OptionalTag tag = request.tagged ? OptionalTag(Tag{request.tag}) : std::nullopt;
-    if (kind == Command::Kind::flush) {
-      origin_.flush(tag);
-    } else {
-      origin_.reset(tag);
-      ++resets_;
-      failure_published_ = false;
-    }
+  while (taken_ < commands_.size() && take(commands_[taken_])) ++taken_;
+  const bool issued = taken_ > 0;
+  if (taken_ == commands_.size()) {
+    commands_.clear();
+    taken_ = 0;
+    // Word of other pages may have come and gone meanwhile.
+    if (resumed) context_->scheduler.enqueue(*this);
+    more |= resumed;
   }
-  if (!commands_.empty()) {
+  if (issued) {
     origin_.handle_issued(now);
     trim_at_ = trim_time(now);
   }
-  commands_.clear();
   // With a backlog, new requests would only join it. The lanes collect them as
   // they work it off, and if they are stuck, the origin's timer does.
   attending_ = origin_.has_backlog();
@@ -137,6 +137,39 @@ bool Outbound::ingest(Instant now) {
     origin_.set_lending(context_->crowding.is_crowded(now) ? Lending::trains : Lending::none);
   }
   return more;
+}
+
+// False if it has to wait. If this throws, the command is taken again once the origin
+// has failed.
+bool Outbound::take(Command& command) {
+  const Request& request = command.request;
+  const OptionalTag tag = request.tagged ? OptionalTag(Tag{request.tag}) : std::nullopt;
+  if (command.fence_first) origin_.fence();
+  if (command.kind == Command::Kind::reset) {
+    command.kind = Command::Kind::flush;  // All that is left of a reset that fails.
+    ++resets_;
+    failure_published_ = false;
+    origin_.reset(tag);
+  } else if (origin_.failure()) {
+    // Its completion comes after those that are waiting for a write to return.
+    if (!origin_.idle()) return false;
+    refuse(command);
+  } else if (command.kind == Command::Kind::flush) {
+    origin_.flush(tag);
+  } else {
+    origin_.issue(request);
+  }
+  return true;
+}
+
+// What was accepted before the error stuck is not queued, so its outcome takes no memory.
+void Outbound::refuse(const Command& command) {
+  const Errc outcome = origin_.pass_over(command.kind == Command::Kind::request);
+  if (!command.request.tagged) return;
+  publish_outcomes();
+  const Completion completion{.tag = command.request.tag, .code = outcome};
+  completions_->push({&completion, 1});
+  completed_ = true;
 }
 
 void Outbound::Access::top_up() const {
@@ -151,21 +184,16 @@ Outbound::Access::Access(Outbound& outbound, const protocol::OriginChannel* runn
 Outbound::Access::~Access() {
   Scheduler& scheduler = outbound_.context_->scheduler;
   protocol::Origin& origin = outbound_.origin_;
+  if (unwinding_) origin.abandon();
   bool queued = false;
   while (protocol::OriginChannel* channel = origin.poll_wakeup()) {
-    if (channel == running_) {
-      *woken_ = true;
-      continue;
-    }
-    queued = true;
-    if (channel->driver != nullptr) {
-      scheduler.enqueue(*static_cast<OutboundConnection*>(channel->driver));
-    } else {
-      auto connection =
-          std::make_shared<OutboundConnection>(outbound_.shared_from_this(), *channel);
-      channel->driver = connection.get();
-      const Line usual = origin.has_backlog() ? Line::bulk : Line::small;
-      scheduler.adopt(std::move(connection), channel->urgent ? Line::urgent : usual);
+    queued |= channel != running_;
+    try {
+      wake(*channel);
+    } catch (const std::bad_alloc&) {
+      // That closes the channel, which comes round again and then needs nothing.
+      scheduler.count_allocation_failure();
+      origin.abandon();
     }
   }
   if (origin.deadline() < outbound_.timer_) {
@@ -173,12 +201,14 @@ Outbound::Access::~Access() {
     scheduler.set_timer(outbound_, outbound_.timer_);
   }
   // No lane or timer is left to collect what is accepted before the error sticks.
-  if (outbound_.attending_ && origin.failure()) {
+  const bool resumable = !outbound_.commands_.empty() && origin.idle();
+  if (resumable || (outbound_.attending_ && origin.failure())) {
     scheduler.enqueue(outbound_);
     queued = true;
   }
+  outbound_.publish_outcomes();
   // The caller's doorbell is only sure to exist until close() has returned.
-  const bool completed = outbound_.publish_outcomes();
+  const bool completed = std::exchange(outbound_.completed_, false);
   if (completed) outbound_.announcing_.fetch_add(1, std::memory_order_relaxed);
   outbound_.mutex_.unlock();
 
@@ -189,26 +219,49 @@ Outbound::Access::~Access() {
   }
 }
 
-void Outbound::Access::note_lane_error(protocol::LaneId lane, std::string_view message) const {
-  outbound_.lane_errors_[protocol::raw(lane)] = message;
+void Outbound::Access::wake(protocol::OriginChannel& channel) const {
+  Scheduler& scheduler = outbound_.context_->scheduler;
+  if (&channel == running_) {
+    *woken_ = true;
+  } else if (channel.driver != nullptr) {
+    scheduler.enqueue(*static_cast<OutboundConnection*>(channel.driver));
+  } else if (channel.is_closed()) {
+    outbound_.origin_.handle_closed(channel, clock_now());
+  } else {
+    const auto connection =
+        std::make_shared<OutboundConnection>(outbound_.shared_from_this(), channel);
+    const Line usual = outbound_.origin_.has_backlog() ? Line::bulk : Line::small;
+    scheduler.adopt(connection, channel.urgent ? Line::urgent : usual);
+    channel.driver = connection.get();
+  }
+}
+
+void Outbound::Access::note_lane_error(protocol::LaneId lane,
+                                       std::string_view message) const noexcept {
+  std::string& error = outbound_.lane_errors_[protocol::raw(lane)];
+  try {
+    error = message;
+  } catch (const std::bad_alloc&) {
+    error.clear();
+  }
 }
 
 // In this order, so that whoever sees a completion also finds its error, and the
 // room that it has made in the queue.
-bool Outbound::publish_outcomes() {
+void Outbound::publish_outcomes() noexcept {
   if (origin_.failure() && !std::exchange(failure_published_, true)) {
     health_.note_failure(origin_.failure()->code);
-    submissions_.set_error(explain(*origin_.failure()), resets_);
+    if (!closed_) submissions_.set_error(explain(*origin_.failure()), resets_);
   }
   submissions_.set_retired(origin_.retired());
   std::vector<Completion>& completions = origin_.completions();
-  if (completions.empty()) return false;
+  if (completions.empty()) return;
   completions_->push(completions);
   completions.clear();
-  return true;
+  completed_ = true;
 }
 
-Error Outbound::explain(const protocol::Origin::Failure& failure) const {
+Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept try {
   std::string message = fmt::format("peer {}", peer().lanes.front().socket.to_string());
   if (const auto& request = failure.rejected) {
     message += fmt::format(" rejected {} of {} bytes at offset {}", noun(request->opcode),
@@ -222,22 +275,28 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const {
     }
   }
   return {failure.code, std::move(message)};
+} catch (const std::bad_alloc&) {
+  return Error(failure.code);
 }
 
-void Outbound::close() {
+// False while a thread is inside a write from one of the caller's buffers.
+bool Outbound::wind_up() {
+  const Access origin(*this);
+  if (!std::exchange(closed_, true)) context_->scheduler.enqueue(*this);
+  while (ingest(clock_now())) continue;
+  origin->cancel();
+  return origin->idle() && commands_.empty() && announcing_.load(std::memory_order_acquire) == 0;
+}
+
+void Outbound::close() noexcept {
   submissions_.close(Error(Errc::closed));
-  for (bool idle = false; !idle;) {
-    {
-      const Access origin(*this);
-      if (!std::exchange(closed_, true)) {
-        while (ingest(clock_now())) continue;
-        origin->cancel();
-        context_->scheduler.enqueue(*this);
-      }
-      // Until then a thread is inside a write from one of the caller's buffers.
-      idle = origin->idle() && announcing_.load(std::memory_order_acquire) == 0;
+  for (;; std::this_thread::sleep_for(std::chrono::microseconds(10))) {
+    try {
+      if (wind_up()) break;
+    } catch (const std::bad_alloc&) {
+      // The origin has failed, and from there on only a reset can throw, once.
+      context_->scheduler.count_allocation_failure();
     }
-    if (!idle) std::this_thread::sleep_for(std::chrono::microseconds(10));
   }
   context_->scheduler.notify();
   context_->roster.remove(*this);
@@ -248,11 +307,16 @@ Counters Outbound::counters() const {
   return origin_.counters();
 }
 
+void Outbound::add_to(Snapshot& totals) const {
+  const std::lock_guard lock(mutex_);
+  origin_.add_to(totals);
+}
+
 EndpointSnapshot Outbound::describe() const {
   EndpointSnapshot snapshot{.peer = peer(), .error = submissions_.error()};
   const std::lock_guard lock(mutex_);
   origin_.describe(snapshot);
-  snapshot.queued_operations += submissions_.size();
+  snapshot.queued_operations += submissions_.size() + commands_.size() - taken_;
   for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
     snapshot.lanes[lane].last_error = lane_errors_[lane];
   }

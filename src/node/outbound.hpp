@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,7 @@
 #include "node/outbound_health.hpp"
 #include "node/peer_lanes.hpp"
 #include "node/submission_queue.hpp"
+#include "node/unwinding.hpp"
 #include "protocol/origin.hpp"
 
 namespace stile::node {
@@ -20,6 +22,7 @@ namespace stile::node {
 class Outbound final : public Task, public std::enable_shared_from_this<Outbound> {
  public:
   /// The Origin, locked. Letting go of it acts on whatever it has asked for.
+  /// Letting go by an exception fails it, before any other thread can see it half changed.
   class Access {
    public:
     /// `running` is the channel whose task this is, which needs no waking: it is
@@ -35,7 +38,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     [[nodiscard]] PeerLanes& peer() const { return outbound_.peer_; }
     /// For a lane that is about to take work.
     void top_up() const;
-    void note_lane_error(protocol::LaneId lane, std::string_view message) const;
+    void note_lane_error(protocol::LaneId lane, std::string_view message) const noexcept;
     void note_read(const protocol::OriginChannel& channel) const {
       outbound_.health_.observe(channel, outbound_.origin_.counters());
     }
@@ -44,9 +47,12 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     }
 
    private:
+    void wake(protocol::OriginChannel& channel) const;
+
     Outbound& outbound_;
     const protocol::OriginChannel* running_ = nullptr;
     bool* woken_ = nullptr;
+    Unwinding unwinding_;
   };
 
   [[nodiscard]] static std::shared_ptr<Outbound> open(std::shared_ptr<Context> context,
@@ -59,8 +65,11 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] Status submit(Command::Kind kind, bool tagged, std::size_t count,
                               const Make& make) {
     if (tagged && completions_->is_full()) return fail(Errc::try_again);
+    std::optional<Completions::Place> place;
+    if (tagged) place.emplace(*completions_);
     const Result<bool> first = submissions_.push(kind, count, make);
     if (!first) return tl::unexpected(first.error());
+    if (place) place->keep();
     if (*first && !(is_a_block(count, make) && start_lanes())) {
       context_->scheduler.enqueue(*this);
       context_->scheduler.notify();
@@ -69,12 +78,13 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   }
 
   [[nodiscard]] SubmissionQueue& submissions() { return submissions_; }
-  void close();
+  void close() noexcept;
 
   [[nodiscard]] const Address& peer() const { return peer_.given(); }
   [[nodiscard]] Context& context() const { return *context_; }
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] EndpointSnapshot describe() const;
+  void add_to(Snapshot& totals) const;
 
   Next run(std::uint32_t events) override;
 
@@ -89,12 +99,15 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     return bytes >= 512 << 10 && bytes <= 16 << 20;
   }
   [[nodiscard]] bool start_lanes() noexcept;
+  [[nodiscard]] bool wind_up();
 
   // With the lock held.
   bool ingest(Instant now);
+  [[nodiscard]] bool take(Command& command);
+  void refuse(const Command& command);
   void keep_time(Instant now);
-  bool publish_outcomes();
-  [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const;
+  void publish_outcomes() noexcept;
+  [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const noexcept;
 
   const std::shared_ptr<Context> context_;
   const std::shared_ptr<Completions> completions_;
@@ -103,12 +116,16 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   alignas(64) mutable Mutex mutex_;
   PeerLanes peer_;
   protocol::Origin origin_;
+  // A page of the submissions. It outlasts ingest() only if the origin has failed, and
+  // then those from `taken_` on have yet to be given to it.
   std::vector<Command> commands_;
+  std::size_t taken_ = 0;
   std::vector<std::string> lane_errors_;
   OutboundHealth health_;
   std::uint64_t resets_ = 0;
   bool attending_ = false;  // Lanes look at the submissions, and nobody is woken for them.
   bool failure_published_ = false;
+  bool completed_ = false;  // Since the lock was taken.
   bool closed_ = false;
   std::atomic<unsigned> announcing_{0};  // Threads that are about to ring the doorbell.
   Instant timer_ = kNever;

@@ -34,12 +34,12 @@ bool OutboundConnection::dial() {
     context_.cap->socket_failed();
     return false;
   }
-  context_.cap->opened();
   // Once we give a lane up, what it has not sent is better not sent.
   socket->abort_on_close(true);
   link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.credentials,
                 context_.faults, lanes::Path{.lane = lane, .peer = peer.front().socket},
                 context_.chunk_buffers, sought);
+  context_.cap->opened();
   link_->service();
   return true;
 }
@@ -99,7 +99,11 @@ OutboundConnection::Step OutboundConnection::read() {
 void OutboundConnection::detach() {
   if (link_) context_.cap->closed();
   const Outbound::Access origin(*endpoint_);
-  if (link_ && link_->failure()) origin.note_lane_error(channel_.lane, link_->failure()->message());
+  if (ran_out_of_memory()) {
+    origin.note_lane_error(channel_.lane, kOutOfMemory);
+  } else if (link_ && link_->failure()) {
+    origin.note_lane_error(channel_.lane, link_->failure()->message());
+  }
   const Instant now = clock_now();
   origin.note_closing(channel_, now);
   origin->handle_closed(channel_, now);

@@ -49,8 +49,9 @@ void OutboundHealth::note_closing(const protocol::OriginChannel& channel, std::s
 void OutboundHealth::note_failure(Errc code) {
   if (code == Errc::cancelled) return;
   news_.count_endpoint_error(code);
-  if (code != Errc::peer_failed) return;
-  for (unsigned lane = 0; lane < lanes_.size(); ++lane) note_down(lane, "no answer");
+  if (code != Errc::peer_failed && code != Errc::origin_failed) return;
+  const std::string_view reason = code == Errc::peer_failed ? "no answer" : kOutOfMemory;
+  for (unsigned lane = 0; lane < lanes_.size(); ++lane) note_down(lane, reason);
 }
 
 void OutboundHealth::note_down(unsigned lane, std::string_view reason) {
@@ -62,8 +63,8 @@ void OutboundHealth::tell(unsigned lane, LaneEvent event, std::string_view reaso
   news_.tell({.event = event,
               .lane = lane,
               .peer = peer_.lanes.front().socket,
-              .generation = protocol::raw(lanes_[lane].generation),
-              .reason = std::string(reason)});
+              .generation = protocol::raw(lanes_[lane].generation)},
+             reason);
 }
 
 }  // namespace stile::node

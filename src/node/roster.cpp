@@ -11,16 +11,6 @@ LaneTotals& lane_totals(Snapshot& totals, std::size_t lane) {
   return totals.lanes[lane];
 }
 
-EndpointSnapshot add_up(const Outbound& endpoint, Snapshot& totals) {
-  EndpointSnapshot snapshot = endpoint.describe();
-  totals.counters += endpoint.counters();
-  totals.fence_waits += snapshot.fence_waits;
-  for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
-    lane_totals(totals, lane).sent_bytes += snapshot.lanes[lane].sent_bytes;
-  }
-  return snapshot;
-}
-
 OriginSnapshot add_up(const Session& session, Snapshot& totals) {
   OriginSnapshot snapshot = session.describe();
   totals.counters += session.counters();
@@ -40,7 +30,12 @@ void Roster::add(const std::shared_ptr<Outbound>& endpoint) {
 void Roster::remove(const Outbound& endpoint) {
   const std::lock_guard lock(mutex_);
   const auto entry = endpoints_.extract(&endpoint);
-  if (entry) add_up(endpoint, departed_);
+  if (entry) endpoint.add_to(departed_);
+}
+
+std::shared_ptr<Outbound> Roster::any_endpoint() const {
+  const std::lock_guard lock(mutex_);
+  return endpoints_.empty() ? nullptr : endpoints_.begin()->second.endpoint;
 }
 
 std::vector<std::shared_ptr<Outbound>> Roster::endpoints() const {
@@ -54,11 +49,10 @@ std::vector<std::shared_ptr<Outbound>> Roster::endpoints() const {
 std::shared_ptr<Session> Roster::session(Context& context, protocol::EndpointId endpoint,
                                          const SocketAddress& peer) {
   const std::lock_guard lock(mutex_);
-  std::shared_ptr<Session>& session = sessions_[endpoint];
-  if (!session) {
-    last_session_ = protocol::successor(last_session_);
-    session = std::make_shared<Session>(context, last_session_, peer);
-  }
+  if (const auto found = sessions_.find(endpoint); found != sessions_.end()) return found->second;
+  last_session_ = protocol::successor(last_session_);
+  auto session = std::make_shared<Session>(context, last_session_, peer);
+  sessions_.emplace(endpoint, session);
   return session;
 }
 
@@ -98,7 +92,8 @@ void Roster::describe(Snapshot& snapshot) const {
     lane_totals(snapshot, lane) = departed_.lanes[lane];
   }
   for (const auto& [key, member] : endpoints_) {
-    snapshot.endpoints.emplace_back(add_up(*member.endpoint, snapshot)).id = member.id;
+    snapshot.endpoints.emplace_back(member.endpoint->describe()).id = member.id;
+    member.endpoint->add_to(snapshot);
   }
   for (const auto& [key, session] : sessions_)
     snapshot.origins.push_back(add_up(*session, snapshot));

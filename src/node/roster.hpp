@@ -20,8 +20,12 @@ class Session;
 
 class Roster {
  public:
+  Roster() { departed_.lanes.reserve(kMaxLanes); }
+
   void add(const std::shared_ptr<Outbound>& endpoint);
+  /// These two take no memory, so that closing needs none.
   void remove(const Outbound& endpoint);
+  [[nodiscard]] std::shared_ptr<Outbound> any_endpoint() const;
   [[nodiscard]] std::vector<std::shared_ptr<Outbound>> endpoints() const;
 
   /// The session with this endpoint of a peer's, which is begun if there is none.

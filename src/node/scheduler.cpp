@@ -10,11 +10,13 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <new>
 #include <system_error>
 #include <utility>
 
 #include "node/work_log.hpp"
 #include "values/check.hpp"
+#include "values/room.hpp"
 #include "values/signals_blocked.hpp"
 
 namespace stile::node {
@@ -115,7 +117,10 @@ void Scheduler::adopt(std::shared_ptr<Task> task, Line line) {
   const Lock lock(mutex_);
   if (stopping_) return;
   if (free_tokens_.empty()) {
-    ready_.reserve(tasks_.size() + 1);
+    const std::size_t count = tasks_.size() + 1;
+    ready_.reserve(count);
+    make_room(free_tokens_, count);
+    make_room(timers_, 2 * count);
     tasks_.emplace_back();
     free_tokens_.push_back(tasks_.size() - 1);
   }
@@ -215,7 +220,7 @@ void Scheduler::run_next(Lock& lock) {
   if (events != 0) task.watched_ = 0;
   const Instant began = clock_now();
   if (work_log.wants_reading(began)) work_log.note(began, thread_cpu_time());
-  const Task::Next next = task.run(events);
+  const Task::Next next = run_task(task, events);
   const Instant ended = clock_now();
 
   lock.lock();
@@ -239,6 +244,15 @@ void Scheduler::run_next(Lock& lock) {
   task.state_ = Task::State::idle;
   if (again) make_ready(task);
   add_timer(task, next.at);
+}
+
+Task::Next Scheduler::run_task(Task& task, std::uint32_t events) {
+  try {
+    return task.run(events);
+  } catch (const std::bad_alloc&) {
+    count_allocation_failure();
+    return task.handle_no_memory();
+  }
 }
 
 void Scheduler::wait_for_work(Lock& lock) {
@@ -328,15 +342,26 @@ void Scheduler::add_timer(Task& task, Instant at) {
   // Timers that fall together cost one wakeup.
   at += (kTimerGrain - at.time_since_epoch() % kTimerGrain) % kTimerGrain;
   if (at >= task.timer_ || stopping_) return;
+  if (timers_.size() == timers_.capacity()) drop_stale_timers();
   task.timer_ = at;
-  timers_.emplace(at, task.token_);
+  timers_.emplace_back(at, task.token_);
+  std::ranges::push_heap(timers_, std::greater());
   if (at < clock_set_for_) arm_clock();
+}
+
+void Scheduler::drop_stale_timers() {
+  timers_.clear();
+  for (const auto& task : tasks_) {
+    if (task && task->timer_ != kNever) timers_.emplace_back(task->timer_, task->token_);
+  }
+  std::ranges::make_heap(timers_, std::greater());
 }
 
 void Scheduler::expire_timers() {
   const Instant now = clock_now();
-  for (; !timers_.empty() && timers_.top().first <= now; timers_.pop()) {
-    const auto [at, token] = timers_.top();
+  for (; !timers_.empty() && timers_.front().first <= now; timers_.pop_back()) {
+    const auto [at, token] = timers_.front();
+    std::ranges::pop_heap(timers_, std::greater());
     if (Task* task = find(token); task != nullptr && task->timer_ == at) {
       task->timer_ = kNever;
       make_ready(*task);
@@ -347,7 +372,7 @@ void Scheduler::expire_timers() {
 }
 
 void Scheduler::arm_clock() {
-  clock_set_for_ = timers_.top().first;
+  clock_set_for_ = timers_.front().first;
   const auto ns = std::max<std::int64_t>(1, clock_set_for_.time_since_epoch().count());
   const itimerspec when{
       .it_value = {.tv_sec = ns / std::nano::den, .tv_nsec = ns % std::nano::den}};

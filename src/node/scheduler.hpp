@@ -3,6 +3,9 @@
 // No connection belongs to a thread. Any idle thread runs any task that is ready,
 // so one peer's lanes spread over the cores when they are free, and close ranks
 // when they are not.
+//
+// Only adopt() takes memory. It takes all that its task can ever need here, so waking a
+// task or setting its timer is possible when memory has run out.
 #pragma once
 
 #include <atomic>
@@ -12,7 +15,6 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <queue>
 #include <thread>
 #include <vector>
 
@@ -53,8 +55,11 @@ class Task {
 
   /// `events` are the epoll events that have come since the last run.
   virtual Next run(std::uint32_t events) = 0;
+  /// Takes over from a run that has thrown std::bad_alloc. Most tasks can just try later.
+  virtual Next handle_no_memory() noexcept { return {.at = clock_now() + kAwaitMemory}; }
 
  protected:
+  static constexpr Duration kAwaitMemory = std::chrono::milliseconds(10);
   /// A run that has lasted so long leaves the rest for its next turn.
   static constexpr Duration kLongTurn = std::chrono::milliseconds(1);
 
@@ -111,6 +116,10 @@ class Scheduler {
   /// From inside its own run, before closing `fd`.
   void unwatch(Task& task, int fd);
 
+  /// For a caller's thread that has done a task's work, and caught what its run would have thrown.
+  void count_allocation_failure() { allocation_failures_.fetch_add(1, std::memory_order_relaxed); }
+  [[nodiscard]] std::uint64_t allocation_failures() const { return allocation_failures_; }
+
   /// How long the bulk line was when a task last began its run.
   [[nodiscard]] std::size_t backlog() const { return backlog_.load(std::memory_order_relaxed); }
   [[nodiscard]] unsigned threads() const { return thread_count_; }
@@ -121,6 +130,7 @@ class Scheduler {
 
   void work();
   void run_next(Lock& lock);
+  Task::Next run_task(Task& task, std::uint32_t events);
   void wait_for_work(Lock& lock);
   void poll(Lock& lock, bool block);
   void dispatch(std::uint64_t token, std::uint32_t events);
@@ -129,6 +139,7 @@ class Scheduler {
   void wake_sleepers(Lock& lock);
   void make_ready(Task& task);
   void add_timer(Task& task, Instant at);
+  void drop_stale_timers();
   void expire_timers();
   void arm_clock();
   [[nodiscard]] Task* find(std::uint64_t token) const;
@@ -145,7 +156,9 @@ class Scheduler {
   std::vector<std::shared_ptr<Task>> tasks_;
   std::vector<std::uint64_t> free_tokens_;
   ReadyQueue<Task*> ready_;
-  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  // A heap, soonest first. An entry is stale unless it is its task's `timer_`. There is
+  // room for two a task, so dropping the stale ones always frees half.
+  std::vector<Timer> timers_;
   Instant clock_set_for_ = kNever;
   std::uint64_t signals_sent_ = 0;  // A bit for each wake signal that is on its way.
   unsigned sleepers_ = 0;
@@ -161,6 +174,7 @@ class Scheduler {
   Instant worked_at_{};
   std::atomic<bool> has_ready_{false};  // For looking without the lock.
   std::atomic<std::size_t> backlog_{0};
+  std::atomic<std::uint64_t> allocation_failures_{0};
 };
 
 }  // namespace stile::node

@@ -17,6 +17,7 @@ Session::Access::Access(Session& session, const protocol::TargetChannel* running
 }
 
 Session::Access::~Access() {
+  if (unwinding_) session_.target_.abandon();
   bool queued = false;
   while (protocol::TargetChannel* channel = session_.target_.poll_wakeup()) {
     if (channel == running_) {

@@ -5,6 +5,7 @@
 #include "node/context.hpp"
 #include "node/inbound_health.hpp"
 #include "node/mutex.hpp"
+#include "node/unwinding.hpp"
 #include "protocol/target.hpp"
 
 namespace stile::node {
@@ -12,6 +13,7 @@ namespace stile::node {
 class Session final : private protocol::Sockets {
  public:
   /// The Target, locked. Letting go of it wakes the channels that it has asked for.
+  /// Letting go by an exception closes them all.
   class Access {
    public:
     /// `running` is the channel whose task this is, which needs no waking: it is
@@ -30,6 +32,7 @@ class Session final : private protocol::Sockets {
     Session& session_;
     const protocol::TargetChannel* running_;
     bool* woken_;
+    Unwinding unwinding_;
   };
 
   Session(Context& context, protocol::SessionId id, const SocketAddress& peer);

@@ -36,14 +36,15 @@ constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {&Counters::connections_refused, "Connections ended for a bad handshake or frame."},
     {&Counters::seals_broken, "Connections ended because lent pages had changed."},
     {&Counters::control_frames, "Frames sent that were neither operations nor results."},
+    {&Counters::allocation_failures, "Times that the node gave something up for want of memory."},
 });
 static_assert(std::ranges::equal(kCounterHelp, kCounterFields, {}, &CounterHelp::member,
                                  &CounterField::member),
               "every counter needs its help, in the order of kCounterFields");
 
-constexpr std::array kStickyErrors = {Errc::bad_key,     Errc::out_of_bounds,
-                                      Errc::misaligned,  Errc::access_denied,
-                                      Errc::peer_failed, Errc::peer_restarted};
+constexpr std::array kStickyErrors = {
+    Errc::bad_key,     Errc::out_of_bounds,  Errc::misaligned,   Errc::access_denied,
+    Errc::peer_failed, Errc::peer_restarted, Errc::origin_failed};
 constexpr std::array kOutboundStates = {LaneState::idle, LaneState::connecting, LaneState::up,
                                         LaneState::silent, LaneState::down};
 constexpr std::array kInboundStates = {LaneState::idle, LaneState::up, LaneState::down};

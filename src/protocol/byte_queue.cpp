@@ -10,8 +10,9 @@ void ByteQueue::make_room(std::size_t count) {
   const Bytes kept = bytes();
   std::unique_ptr<std::byte[]> old;
   if (kept.size() + count > capacity_) {
-    capacity_ = std::bit_ceil(std::max<std::size_t>(kept.size() + count, 256));
-    old = std::exchange(storage_, std::make_unique_for_overwrite<std::byte[]>(capacity_));
+    const std::size_t capacity = std::bit_ceil(std::max<std::size_t>(kept.size() + count, 256));
+    old = std::exchange(storage_, std::make_unique_for_overwrite<std::byte[]>(capacity));
+    capacity_ = capacity;
   }
   if (!kept.empty()) std::memmove(storage_.get(), kept.data(), kept.size());
   begin_ = 0;

@@ -136,6 +136,15 @@ void EndpointQueue::fail(Errc first, Errc rest) {
   settle_all();
 }
 
+Errc EndpointQueue::pass_over(bool request) {
+  STILE_CHECK(stuck_ != Errc::ok && empty());
+  request_error_ = Errc::ok;  // It may be the end of a batch whose start was queued.
+  ++retired_;
+  counters_.operations += request ? 1 : 0;
+  counters_.errors += request ? 1 : 0;
+  return stuck_;
+}
+
 void EndpointQueue::settle_all() {
   floor_ = tail();
   applied_.insert({Sequence{0}, floor_});

@@ -35,11 +35,10 @@ std::optional<Held> HeldOperations::reserve(const wire::Arrival& arrival) {
     if (!budget_.borrow(loan)) return std::nullopt;
     borrowed_bytes_ += loan;
   }
-  used_bytes_ = needed;
-
   Held held{.arrival = arrival};
   if (payload_bytes(arrival) > 0) held.payload = allocate(payload_bytes(arrival));
   held.arrival.data = held.payload.get();
+  used_bytes_ = needed;
   return held;
 }
 

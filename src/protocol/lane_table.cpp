@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "protocol/markers.hpp"
-#include "values/check.hpp"
+#include "values/room.hpp"
 
 namespace stile::protocol {
 namespace {
@@ -164,6 +164,7 @@ void LaneTable::choose_carriers(Instant now) {
 
 OriginChannel* LaneTable::dial(Lane& lane, Instant now) {
   lane.generation = successor(lane.generation);
+  make_room(wakeups_, channels_.size() + 1);
   OriginChannel& channel = *channels_.emplace_back(std::make_unique<OriginChannel>());
   channel.lane = LaneId{static_cast<std::uint8_t>(&lane - lanes_.data())};
   channel.generation = lane.generation;
@@ -299,11 +300,16 @@ void LaneTable::hang_up(OriginChannel& channel) {
   if (&channel == lane.current) lane.current = lane.rival;
   lane.rival = nullptr;
   channel.state = State::closed;
-  orphan_flights(channel);
   wake(channel);
+  orphan_flights(channel);
 }
 
 void LaneTable::hang_up_all() {
+  for (const auto& channel : channels_) {
+    disturbed_ |= !channel->flights.empty();
+    channel->flights.clear();
+    channel->flight_bytes = 0;
+  }
   for (Lane& lane : lanes_) {
     while (lane.current != nullptr) hang_up(*lane.current);
     lane.failures = 0;
@@ -323,10 +329,14 @@ void LaneTable::orphan_flights(OriginChannel& channel) {
   channel.flight_bytes = 0;
 }
 
-void LaneTable::forget(OriginChannel& channel) {
-  STILE_CHECK(channel.is_closed() && channel.in_use == Sequence::none);
+std::unique_ptr<OriginChannel> LaneTable::forget(OriginChannel& channel) {
   std::erase(wakeups_, &channel);
-  std::erase_if(channels_, [&](const auto& owned) { return owned.get() == &channel; });
+  channel.wakeup_queued = true;  // So that wake() passes it by.
+  const auto found = std::find_if(channels_.begin(), channels_.end(),
+                                  [&](const auto& owned) { return owned.get() == &channel; });
+  std::unique_ptr<OriginChannel> owned = std::move(*found);
+  channels_.erase(found);
+  return owned;
 }
 
 void LaneTable::wake(OriginChannel& channel) {

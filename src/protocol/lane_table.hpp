@@ -49,13 +49,14 @@ class LaneTable {
   void silence(OriginChannel& channel, Instant now);
   /// Gives the connection up as failed.
   void lose(OriginChannel& channel, Instant now);
-  /// Gives up all connections, and forgets their work and their failures.
+  /// Gives up all connections, and forgets their work and their failures. It takes no memory.
   void hang_up_all();
   /// For an idle endpoint, whose lanes nobody tends: gives up rivals, connections
   /// that are half made, and a fallback that is not needed.
   void hang_up_leftovers();
-  /// Frees a closed channel, which its driver has finished with.
-  void forget(OriginChannel& channel);
+  /// Takes out a channel that its driver has finished with. If it is not closed, lose()
+  /// must follow. It is never woken again.
+  [[nodiscard]] std::unique_ptr<OriginChannel> forget(OriginChannel& channel);
 
   void wake(OriginChannel& channel);
   [[nodiscard]] OriginChannel* poll_wakeup();
@@ -110,7 +111,7 @@ class LaneTable {
   std::minstd_rand jitter_;
   std::vector<Lane> lanes_;
   std::vector<std::unique_ptr<OriginChannel>> channels_;
-  std::vector<OriginChannel*> wakeups_;
+  std::vector<OriginChannel*> wakeups_;  // It has room for them all.
   SequenceSet orphans_;
   Duration round_trip_ = Duration::max();
   Duration usual_wait_{};

@@ -5,6 +5,7 @@
 
 #include "protocol/markers.hpp"
 #include "values/check.hpp"
+#include "values/room.hpp"
 
 namespace stile::protocol {
 
@@ -23,20 +24,41 @@ void Origin::issue(const Request& request) {
   // settled there is nothing for it to remember, so do not ask it to.
   if (!queue_.waiting() && !failure_ && !lanes_.any_up()) begin_era();
   if (request.release && !failure_) fence_timer_.note(queue_.tail());
+  make_room_for_completion(request.tagged);
   queue_.push(request);
+  completions_owed_ += request.tagged ? 1 : 0;
   unsent_bytes_ += request.length;
+}
+
+void Origin::flush(OptionalTag tag) {
+  make_room_for_completion(tag.has_value());
+  queue_.flush(tag);
+  completions_owed_ += tag ? 1 : 0;
 }
 
 void Origin::reset(OptionalTag tag) {
   cancel();
   failure_.reset();
   incarnation_ = Incarnation::unknown;
+  make_room_for_completion(tag.has_value());
   queue_.reset(tag);
+  completions_owed_ += tag ? 1 : 0;
   begin_era();
+}
+
+void Origin::make_room_for_completion(bool tagged) {
+  if (tagged) make_room(completions_, completions_.size() + completions_owed_ + 1);
 }
 
 void Origin::cancel() {
   if (!failure_) fail({.code = Errc::cancelled}, Errc::cancelled);
+  retire();
+}
+
+// Whatever was half done concerned an operation that now fails or a channel that now
+// closes, so none of it is looked at again.
+void Origin::abandon() noexcept {
+  if (!failure_) fail({.code = Errc::origin_failed}, Errc::origin_failed);
   retire();
 }
 
@@ -54,7 +76,7 @@ void Origin::begin_era() {
 void Origin::fail(const Failure& failure, Errc rest) {
   failure_ = failure;
   fence_timer_.abandon();
-  if (rest != Errc::cancelled) ++counters_.peer_failures;
+  if (rest == Errc::peer_failed || rest == Errc::peer_restarted) ++counters_.peer_failures;
   queue_.fail(failure.code, rest);
   lanes_.hang_up_all();
   deadline_ = kNever;
@@ -73,8 +95,8 @@ void Origin::handle_issued(Instant now) {
 
 void Origin::handle_closed(OriginChannel& channel, Instant now) {
   const bool was_up = channel.is_up();
+  const std::unique_ptr<OriginChannel> forgotten = lanes_.forget(channel);
   lanes_.lose(channel, now);
-  lanes_.forget(channel);
   if (queue_.waiting()) {
     // An acknowledgement may have gone down with it.
     if (was_up) lanes_.probe_all(now);
@@ -139,7 +161,9 @@ void Origin::retire() {
   Sequence in_use = Sequence::none;
   for (const auto& channel : lanes_.channels()) in_use = std::min(in_use, channel->in_use);
   STILE_RARE_IF(in_use < queue_.floor(), "origin: completion waits for a write");
+  const std::size_t before = completions_.size();
   queue_.retire(in_use, completions_);
+  completions_owed_ -= completions_.size() - before;
 }
 
 void Origin::disconnect() {
@@ -159,7 +183,7 @@ void Origin::trim() {
   }
   queue_.trim();
   fence_timer_.trim();
-  completions_.shrink_to_fit();
+  if (completions_owed_ == 0) completions_.shrink_to_fit();
 }
 
 void Origin::trim(OriginChannel& channel) {
@@ -169,6 +193,16 @@ void Origin::trim(OriginChannel& channel) {
   channel.input.trim();
   channel.slices = std::vector<Bytes>();
   channel.read_bytes = 0;
+}
+
+void Origin::add_to(Snapshot& totals) const {
+  const auto lanes = lanes_.lanes();
+  if (totals.lanes.size() < lanes.size()) totals.lanes.resize(lanes.size());
+  totals.counters += counters_;
+  totals.fence_waits += fence_timer_.waits();
+  for (std::size_t at = 0; at < lanes.size(); ++at) {
+    totals.lanes[at].sent_bytes += lanes[at].sent_bytes;
+  }
 }
 
 void Origin::describe(EndpointSnapshot& snapshot) const {

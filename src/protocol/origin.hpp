@@ -7,6 +7,10 @@
 //
 // After every call, the driver takes the completions, sees to the channels that
 // poll_wakeup() names, and arranges for handle_timeout() at deadline().
+//
+// A call may throw std::bad_alloc and leave anything half done. The driver's next call is
+// then abandon(). Failing takes no memory, and nor does anything asked of an origin that
+// has failed, other than queueing more.
 #pragma once
 
 #include <algorithm>
@@ -39,15 +43,20 @@ class Origin {
   Origin(const Origin&) = delete;
   Origin& operator=(const Origin&) = delete;
 
-  // What the application issues. Nothing leaves before handle_issued().
+  // What the application issues. Nothing leaves before handle_issued(). What throws has
+  // not been queued, and will have no completion.
   void issue(const Request& request);
   void fence() {
     if (queue_.fence() && !failure_) fence_timer_.note(queue_.tail());
   }
-  void flush(OptionalTag tag) { queue_.flush(tag); }
+  void flush(OptionalTag tag);
   void reset(OptionalTag tag);
   /// Fails everything outstanding, and all that follows until a reset.
   void cancel();
+  /// The same with origin_failed, because memory has run out.
+  void abandon() noexcept;
+  /// In place of issue() or flush(), once it has failed and is idle. Returns the outcome.
+  [[nodiscard]] Errc pass_over(bool request) { return queue_.pass_over(request); }
   void handle_issued(Instant now);
 
   /// What to write next, or nothing. If something, end_write() must follow, with
@@ -61,7 +70,8 @@ class Origin {
   [[nodiscard]] MutableBytes begin_read(OriginChannel& channel);
   void end_read(OriginChannel& channel, std::size_t count, Instant now);
 
-  /// The connection is gone, by our wish or not. The channel is freed.
+  /// The connection is gone, by our wish or not, and perhaps between a begin_ call and
+  /// its end_ call. The channel is freed, even if this throws.
   void handle_closed(OriginChannel& channel, Instant now);
 
   /// If the call is late, `worked` is how much of the delay went on the node's own
@@ -107,12 +117,15 @@ class Origin {
 
   [[nodiscard]] const Counters& counters() const { return counters_; }
   void describe(EndpointSnapshot& snapshot) const;
+  /// Adds to the totals. It takes no memory if they have room for every lane.
+  void add_to(Snapshot& totals) const;
 
  private:
   // origin.cpp: the session and its deadlines.
   void begin_era();
   void fail(const Failure& failure, Errc rest);
   void follow_up(OriginChannel* running = nullptr);
+  void make_room_for_completion(bool tagged);
   void retire();
   void set_deadline(Instant now);
 
@@ -151,7 +164,8 @@ class Origin {
   Counters counters_;
   EndpointQueue queue_;
   LaneTable lanes_;
-  std::vector<Completion> completions_;
+  std::vector<Completion> completions_;  // It has room for those that are owed.
+  std::size_t completions_owed_ = 0;
   FenceTimer fence_timer_;
 
   // The session.

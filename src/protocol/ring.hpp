@@ -43,6 +43,9 @@ class Ring {
   /// Leaves this many numbers unused. Only when it is empty.
   void skip(std::uint64_t count) { head_ = tail_ += count; }
 
+  /// Only when it is empty. Numbers start again, and so does the use of its memory.
+  void rewind() { head_ = tail_ = 0; }
+
   void trim() {
     if (!empty()) return;
     items_.reset();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/ids.hpp"
+#include "values/room.hpp"
 
 namespace stile::protocol {
 
@@ -28,6 +29,8 @@ class SequenceSet {
   }
   void erase_below(Sequence bound);
   void clear() { ranges_.clear(); }
+  /// The next insert() will not allocate.
+  void make_room() { stile::make_room(ranges_, ranges_.size() + 1); }
 
   [[nodiscard]] bool empty() const { return ranges_.empty(); }
   [[nodiscard]] bool contains(Range range) const;

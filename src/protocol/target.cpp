@@ -2,10 +2,11 @@
 #include "protocol/target.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "protocol/markers.hpp"
-#include "values/check.hpp"
+#include "values/room.hpp"
 
 namespace stile::protocol {
 
@@ -15,8 +16,11 @@ Target::Target(const Host& host, SessionId session, const Tuning& tuning)
     : host_(host), session_(session), tuning_(tuning), held_(host.budget, tuning.held_bytes) {}
 
 TargetChannel& Target::handle_hello(const wire::Hello& hello) {
-  TargetChannel& channel =
-      *channels_.emplace_back(std::make_unique<TargetChannel>(hello, host_.regions));
+  // All the memory comes first: a channel that the driver never got would never be closed.
+  auto owned = std::make_unique<TargetChannel>(hello, host_.regions);
+  std::ignore = owned->output.room(sizeof(wire::Header) + sizeof(wire::Welcome));
+  make_room(wakeups_, channels_.size() + 1);
+  TargetChannel& channel = *channels_.emplace_back(std::move(owned));
 
   // Without the record of what was applied, a reissue could be applied again.
   if ((hello.incarnation != Incarnation::unknown && hello.incarnation != host_.incarnation) ||
@@ -45,9 +49,10 @@ TargetChannel& Target::handle_hello(const wire::Hello& hello) {
   return channel;
 }
 
-void Target::begin_era(const wire::Hello& hello) {
+void Target::begin_era(const wire::Hello& hello) noexcept {
   era_ = hello.era;
-  applied_ = SequenceSet::below(hello.start);
+  applied_.clear();  // It keeps its memory.
+  applied_.insert({Sequence{0}, hello.start});
   confirmed_ = hello.start;
   rejected_ = Sequence::none;
   rejection_ = Errc::ok;
@@ -61,8 +66,12 @@ void Target::close(TargetChannel& channel) {
   wake(channel);
 }
 
-void Target::handle_closed(TargetChannel& channel) {
-  STILE_CHECK(!channel.reading);
+void Target::abandon() noexcept {
+  for (const auto& channel : channels_) close(*channel);
+}
+
+void Target::handle_closed(TargetChannel& channel) noexcept {
+  const bool was_writing = !channel.writing.empty();
   STILE_RARE_IF(channel.staging, "target: closed while staging");
   if (channel.staging) held_.release(*channel.staging);
   std::erase(wakeups_, &channel);
@@ -73,8 +82,9 @@ void Target::handle_closed(TargetChannel& channel) {
     other->parked_until = Instant{};
     wake(*other);
   }
-  // It may have been the one to come back for held operations.
-  if (held_.next_ready(applied_.floor()) == nullptr) return;
+  // It may have been the one to come back for held operations, or the write that a twin
+  // or a welcome was waiting for.
+  if (held_.next_ready(applied_.floor()) == nullptr && !was_writing) return;
   for (const auto& other : channels_) wake(*other);
 }
 
@@ -96,7 +106,7 @@ void Target::disconnect() {
     return;
   }
   STILE_RARE_IF(has_channels(), "target: disconnects");
-  for (const auto& channel : channels_) close(*channel);
+  abandon();
 }
 
 Usage Target::usage() const {

@@ -4,6 +4,10 @@
 //
 // It trusts the origin with nothing: it checks order, keys and bounds itself,
 // and applies each sequence number at most once, whatever lane brings it.
+//
+// A call may throw std::bad_alloc. The record of what was applied is then still true,
+// since it is given room before memory is touched, but a channel may be left with
+// anything half done. The driver's next call is abandon().
 #pragma once
 
 #include <array>
@@ -68,8 +72,11 @@ class Target {
   /// For acknowledgements to pass on (see wire::Ack).
   void set_credit(std::uint32_t bytes) { credit_bytes_ = bytes; }
 
-  /// The connection is gone, by our wish or not. The channel is freed.
-  void handle_closed(TargetChannel& channel);
+  /// The connection is gone, by our wish or not, and perhaps between a begin_ call and
+  /// its end_ call. The channel is freed.
+  void handle_closed(TargetChannel& channel) noexcept;
+  /// Closes every connection. The origin sends again whatever it has not heard about.
+  void abandon() noexcept;
 
   /// A channel that is closed, or can go on. To be asked after every call.
   [[nodiscard]] TargetChannel* poll_wakeup();
@@ -91,7 +98,7 @@ class Target {
   using Wait = TargetChannel::Wait;
 
   // target.cpp: which connections are let in.
-  void begin_era(const wire::Hello& hello);
+  void begin_era(const wire::Hello& hello) noexcept;
   void close(TargetChannel& channel);
   void wake(TargetChannel& channel);
 
@@ -149,7 +156,7 @@ class Target {
   Duration lull_{};  // From the latest bundle.
 
   std::vector<std::unique_ptr<TargetChannel>> channels_;
-  std::vector<TargetChannel*> wakeups_;
+  std::vector<TargetChannel*> wakeups_;  // It has room for them all.
 };
 
 }  // namespace stile::protocol

@@ -74,6 +74,9 @@ void Target::apply(TargetChannel& channel, const Arrival& arrival) {
     reject(channel, arrival.sequence, error);
     return;
   }
+  // Memory must not run out after this: what was applied and not recorded is applied again.
+  applied_.make_room();
+  if (arrival.descriptor.opcode == Opcode::fetch) results_.reserve(results_.size() + 1);
   if (arrival.descriptor.opcode == Opcode::put) {
     std::copy_n(arrival.data, arrival.descriptor.length, at);
   } else {
@@ -141,8 +144,8 @@ void Target::release_held(TargetChannel& channel) {
       break;
     }
     const HeldOperations::Held held = held_.pop();
-    apply(channel, held.arrival);
     held_.release(held);
+    apply(channel, held.arrival);
     bytes += kOperationBytes + held.arrival.descriptor.length;
   }
 }

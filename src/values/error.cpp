@@ -36,6 +36,10 @@ Words words(Errc code) {
       return {"peer_failed", "no lane has worked for two seconds; reset() to try again"};
     case Errc::peer_restarted:
       return {"peer_restarted", "the peer no longer knows us; get fresh handles, then reset()"};
+    case Errc::origin_failed:
+      return {"origin_failed",
+              "this node ran out of memory, and what was outstanding may or may not have been "
+              "applied; reset() to go on"};
   }
   return {"unknown", "an unknown error"};
 }

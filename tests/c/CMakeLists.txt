@@ -28,4 +28,4 @@ foreach(file IN LISTS files)
 endforeach()
 
 target_sources(c_memory_test PRIVATE failing_new.cpp)
-target_link_options(c_memory_test PRIVATE LINKER:--wrap=_Znwm,--wrap=_Znam,--wrap=_ZN5stile4node8Outbound5closeEv)
+target_link_options(c_memory_test PRIVATE LINKER:--wrap=_Znwm,--wrap=_Znam)

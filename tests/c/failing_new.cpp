@@ -40,14 +40,3 @@ void* wrapped_new_array(size_t bytes) {
   count_allocation();
   return real_new_array(bytes);
 }
-
-// No memory for closing an endpoint ends the process (docs/c.md). So that alone is spared,
-// and the rest of a call that closes one, such as a lookup, is not.
-void real_close(void* outbound) asm("__real__ZN5stile4node8Outbound5closeEv");
-void wrapped_close(void* outbound) asm("__wrap__ZN5stile4node8Outbound5closeEv");
-
-void wrapped_close(void* outbound) {
-  const int left = std::exchange(successes_left, -1);
-  real_close(outbound);
-  successes_left = left;
-}

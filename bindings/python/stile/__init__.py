@@ -26,6 +26,7 @@ from ._errors import (
     Misaligned,
     NotFound,
     NotHostMemory,
+    OriginFailed,
     OutcomeUnknown,
     OutOfBounds,
     PeerFailed,
@@ -54,6 +55,6 @@ __all__ = [
     "ControlServer", "MetricsServer", "LaneLog", "LaneWatch", "LaneChange",
     "Error", "TryAgain", "InvalidArgument", "NotHostMemory", "Closed", "NotFound", "SystemFailure",
     "Rejected", "BadKey", "OutOfBounds", "Misaligned", "AccessDenied",
-    "OutcomeUnknown", "Cancelled", "PeerFailed", "PeerRestarted", "Timeout",
+    "OutcomeUnknown", "Cancelled", "PeerFailed", "PeerRestarted", "OriginFailed", "Timeout",
 ]
 # fmt: on

@@ -100,6 +100,12 @@ class PeerRestarted(OutcomeUnknown):
     code = "peer_restarted"
 
 
+class OriginFailed(OutcomeUnknown):
+    """This node ran out of memory while working for the endpoint. It sticks until `reset()`."""
+
+    code = "origin_failed"
+
+
 class Timeout(Error, TimeoutError):
     """A wait's time ran out. What it waited for may still happen."""
 

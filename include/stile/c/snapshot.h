@@ -105,7 +105,7 @@ typedef struct stile_snapshot {
   const stile_lane_totals* lanes;
   size_t lane_count;
   stile_histogram fence_waits;
-  /// Errors that have stuck to an endpoint, by stile_status, up to STILE_PEER_RESTARTED.
+  /// Errors that have stuck to an endpoint, by stile_status, up to STILE_ORIGIN_FAILED.
   const uint64_t* endpoint_errors;
 } stile_snapshot;
 

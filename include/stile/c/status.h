@@ -41,6 +41,7 @@ enum {
   STILE_CANCELLED = 10,       ///< An earlier one failed, or the endpoint was reset or closed.
   STILE_PEER_FAILED = 11,     ///< No lane has worked for two seconds.
   STILE_PEER_RESTARTED = 12,  ///< The peer's address belongs to a process that does not know us.
+  STILE_ORIGIN_FAILED = 13,   ///< This node ran out of memory while working for the endpoint.
 
   // What C++ says in other ways. No completion carries these.
   STILE_TIMED_OUT = 100,  ///< A wait ran out of time.

@@ -1,0 +1,167 @@
+// Each workload is run again and again between two fresh nodes, with the first allocation
+// failing, then the second, and so on, until it gets through untouched.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <optional>
+
+#include "starvation/shortage.hpp"
+#include "starvation/stream.hpp"
+#include "support/pair.hpp"
+
+namespace stile::test {
+namespace {
+
+using testing::AnyOf;
+
+/// Enough for a target to turn several dials away, and over long before the peer's deadline.
+constexpr std::int64_t kSpell = 12;
+
+/// Two endpoints between two nodes. Each is the other's bystander.
+struct Rig {
+  explicit Rig(ZeroCopy zero_copy, bool caller_too = false)
+      : origin(start(origin_threads, zero_copy)),
+        target(start(target_threads, zero_copy)),
+        streams{Stream(*origin, *target, caller_too), Stream(*origin, *target, caller_too)} {}
+
+  static Node start(Threads& threads, ZeroCopy zero_copy) {
+    Config config;
+    config.zero_copy = zero_copy;
+    return noting_threads(threads, [&] { return must(Node::start(config)); });
+  }
+
+  void issue_round() {
+    for (Stream& stream : streams) stream.issue_round();
+  }
+  void settle() {
+    for (Stream& stream : streams) stream.settle();
+  }
+
+  /// From cold, then with a stall that makes the target hold work, and a lane lost.
+  void issue_work() {
+    issue_round();
+    settle();
+    must(origin->inject({.action = FaultAction::stall,
+                         .lane = 0,
+                         .duration = 5ms,
+                         .after_bytes = kPieceBytes / 2}));
+    issue_round();
+    issue_round();
+    must(origin->inject({.action = FaultAction::kill, .lane = 1, .duration = 0us}));
+    issue_round();
+  }
+
+  /// Memory is back, so a reset is all that anyone needs.
+  void expect_recovery() {
+    Shortage::end();
+    for (Stream& stream : streams) stream.recover();
+    issue_round();
+    settle();
+    EXPECT_EQ(failed_streams(), 0);
+    for (Stream& stream : streams) stream.revoke();  // It would wait for a leaked pin.
+  }
+
+  [[nodiscard]] int failed_streams() const {
+    int failed = 0;
+    for (const Stream& stream : streams) {
+      EXPECT_THAT(stream.failure(), AnyOf(Errc::ok, Errc::origin_failed));
+      failed += stream.failure() != Errc::ok ? 1 : 0;
+    }
+    return failed;
+  }
+
+  Threads origin_threads;
+  Threads target_threads;
+  std::optional<Node> origin;
+  std::optional<Node> target;
+  std::array<Stream, 2> streams;
+};
+
+class RunningOutOfMemory : public testing::TestWithParam<ZeroCopy> {
+ protected:
+  /// How much is allocated varies a little from run to run, so one clean run is not the end.
+  template <typename Run>
+  static void for_every_allocation(Run run, bool caller_too = false) {
+    constexpr int kCleanRuns = 10;
+    std::int64_t successes = 0;
+    for (int clean = 0; clean < kCleanRuns && !HasFailure(); ++successes) {
+      SCOPED_TRACE(testing::Message() << "after " << successes << " allocations");
+      Rig rig(GetParam(), caller_too);
+      run(rig, successes);
+      clean = Shortage::failures() == 0 ? clean + 1 : 0;
+    }
+    EXPECT_GT(successes, 3 * kCleanRuns) << "hardly anything was allocated";
+    RecordProperty("runs", static_cast<int>(successes));
+  }
+
+  static void expect_target_to_ride_out(std::int64_t failures) {
+    for_every_allocation([&](Rig& rig, std::int64_t successes) {
+      const Shortage shortage(rig.target_threads, successes, failures);
+      rig.issue_work();
+      rig.settle();
+      EXPECT_EQ(rig.failed_streams(), 0);
+      rig.expect_recovery();
+    });
+  }
+};
+
+TEST_P(RunningOutOfMemory, OnceAtTheTargetFailsNothing) {
+  expect_target_to_ride_out(1);
+}
+
+TEST_P(RunningOutOfMemory, ForASpellAtTheTargetFailsNothing) {
+  expect_target_to_ride_out(kSpell);
+}
+
+TEST_P(RunningOutOfMemory, OnceAtTheOriginFailsOneEndpointAtMost) {
+  int failed = 0;
+  const auto run = [&](Rig& rig, std::int64_t successes) {
+    const Shortage shortage(rig.origin_threads, successes, 1);
+    rig.issue_work();
+    rig.settle();
+    EXPECT_LE(rig.failed_streams(), Shortage::failures());
+    failed += rig.failed_streams();
+    rig.expect_recovery();
+  };
+  for_every_allocation(run, /*caller_too=*/true);
+  EXPECT_GT(failed, 0);
+}
+
+TEST_P(RunningOutOfMemory, ForGoodAtTheOriginStillGivesEveryOperationItsOutcome) {
+  const auto run = [](Rig& rig, std::int64_t successes) {
+    const Shortage shortage(rig.origin_threads, successes, Shortage::kEndless);
+    rig.issue_work();
+    rig.settle();
+    for (Stream& stream : rig.streams) stream.issue_reset();
+    rig.settle();
+    std::ignore = rig.failed_streams();
+    rig.expect_recovery();
+  };
+  for_every_allocation(run, /*caller_too=*/true);
+}
+
+TEST_P(RunningOutOfMemory, ForGoodAtBothEndsStopsNothingFromClosing) {
+  for_every_allocation([](Rig& rig, std::int64_t successes) {
+    rig.issue_round();
+    rig.settle();
+    rig.origin_threads.merge(rig.target_threads);
+    const Shortage shortage(rig.origin_threads, successes, Shortage::kEndless);
+    for (Stream& stream : rig.streams) stream.issue_reset();
+    rig.issue_round();
+    rig.streams[0].close();
+    Shortage::exposed([&] {
+      rig.streams[0].revoke();
+      rig.origin.reset();
+      rig.target.reset();
+    });
+    rig.streams[1].close();
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(, RunningOutOfMemory, testing::Values(ZeroCopy::never, ZeroCopy::always),
+                         [](const auto& test) {
+                           return test.param == ZeroCopy::never ? "Copying" : "Lending";
+                         });
+
+}  // namespace
+}  // namespace stile::test

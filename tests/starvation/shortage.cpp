@@ -1,0 +1,102 @@
+// Operator new is replaced and not wrapped, so that the shared libraries' strings fail too.
+#include "starvation/shortage.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstdlib>
+#include <filesystem>
+#include <new>
+
+namespace stile::test {
+namespace {
+
+// All relaxed: they must not order the threads, which would hide races from the sanitizer.
+constexpr auto kRelaxed = std::memory_order_relaxed;
+std::array<std::atomic<pid_t>, 16> victims{};
+std::atomic<std::int64_t> successes_left{0};
+std::atomic<std::int64_t> failures_left{0};
+std::atomic<std::int64_t> failed{0};
+thread_local bool is_exposed = false;
+
+bool must_fail() {
+  if (failures_left.load(kRelaxed) <= 0) return false;
+  thread_local const pid_t self = gettid();
+  const auto is_self = [](const auto& victim) { return victim.load(kRelaxed) == self; };
+  if (!is_exposed && std::ranges::none_of(victims, is_self)) return false;
+  if (successes_left.fetch_sub(1, kRelaxed) > 0) return false;
+  if (failures_left.fetch_sub(1, kRelaxed) <= 0) return false;
+  failed.fetch_add(1, kRelaxed);
+  return true;
+}
+
+void* allocate(std::size_t bytes, std::align_val_t alignment) noexcept {
+  void* memory = nullptr;
+  if (must_fail() || posix_memalign(&memory, std::size_t(alignment), bytes) != 0) return nullptr;
+  return memory;
+}
+
+void* or_throw(void* memory) {
+  if (memory == nullptr) throw std::bad_alloc();
+  return memory;
+}
+
+constexpr std::align_val_t kUsual{__STDCPP_DEFAULT_NEW_ALIGNMENT__};
+
+}  // namespace
+
+Threads all_threads() {
+  Threads threads;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    threads.insert(std::stoi(task.path().filename()));
+  }
+  return threads;
+}
+
+Shortage::Shortage(const Threads& threads, std::int64_t successes, std::int64_t failures) {
+  for (auto& victim : victims) victim.store(0, kRelaxed);
+  std::size_t count = 0;
+  for (const pid_t thread : threads) victims.at(count++).store(thread, kRelaxed);
+  failed.store(0, kRelaxed);
+  successes_left.store(successes, kRelaxed);
+  failures_left.store(failures, kRelaxed);
+}
+
+void Shortage::end() {
+  failures_left.store(0, kRelaxed);
+}
+
+std::int64_t Shortage::failures() {
+  return failed.load(kRelaxed);
+}
+
+Shortage::Exposure::Exposure() {
+  is_exposed = true;
+}
+
+Shortage::Exposure::~Exposure() {
+  is_exposed = false;
+}
+
+}  // namespace stile::test
+
+using stile::test::allocate;
+using stile::test::kUsual;
+using stile::test::or_throw;
+using Size = std::size_t;
+using Align = std::align_val_t;
+
+// clang-format off
+void* operator new(Size bytes) { return or_throw(allocate(bytes, kUsual)); }
+void* operator new[](Size bytes) { return or_throw(allocate(bytes, kUsual)); }
+void* operator new(Size bytes, Align alignment) { return or_throw(allocate(bytes, alignment)); }
+void* operator new(Size bytes, const std::nothrow_t& /*tag*/) noexcept { return allocate(bytes, kUsual); }
+void operator delete(void* memory) noexcept { std::free(memory); }
+void operator delete[](void* memory) noexcept { std::free(memory); }
+void operator delete(void* memory, Size /*bytes*/) noexcept { std::free(memory); }
+void operator delete[](void* memory, Size /*bytes*/) noexcept { std::free(memory); }
+void operator delete(void* memory, Align /*alignment*/) noexcept { std::free(memory); }
+void operator delete(void* memory, Size /*bytes*/, Align /*alignment*/) noexcept { std::free(memory); }
+// clang-format on
