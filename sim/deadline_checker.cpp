@@ -15,6 +15,18 @@ constexpr Duration kTimeToFindALane = 600ms;
 
 }  // namespace
 
+DeadlineChecker::DeadlineChecker(World& world)
+    : world_(world),
+      known_since_(world.scenario.lanes(), world.scenario.given_lane ? kNever : Instant()) {
+  known_since_[world.scenario.given_lane.value_or(0)] = Instant();
+}
+
+void DeadlineChecker::told_of(std::size_t lanes) {
+  for (std::size_t lane = 0; lane < known_since_.size(); ++lane) {
+    known_since_[lane] = lane < lanes ? std::min(known_since_[lane], world_.now()) : kNever;
+  }
+}
+
 void DeadlineChecker::work_began_to_wait() {
   answered_at_ = world_.now();
   not_before_ = not_after_ = world_.now() + kDeadline;
@@ -55,7 +67,8 @@ void DeadlineChecker::peer_failed(Instant last_progress) {
 }
 
 Duration DeadlineChecker::longest_sound_spell(std::size_t lane) const {
-  Instant sound_from = world_.now() - kDeadline;
+  if (known_since_[lane] == kNever) return {};
+  Instant sound_from = std::max(world_.now() - kDeadline, known_since_[lane]);
   Duration longest{};
   for (const Impairment& impairment : world_.impairments) {
     if ((impairment.lanes >> lane & 1U) == 0) continue;

@@ -2,13 +2,18 @@
 // and not after.
 #pragma once
 
+#include <vector>
+
 #include "sim/world.hpp"
 
 namespace stile::sim {
 
 class DeadlineChecker {
  public:
-  explicit DeadlineChecker(World& world) : world_(world) {}
+  explicit DeadlineChecker(World& world);
+
+  /// The origin now knows the target's first so many lanes, and no others.
+  void told_of(std::size_t lanes);
 
   void work_began_to_wait();
   /// Bytes came on a connection that had been welcomed.
@@ -26,6 +31,7 @@ class DeadlineChecker {
   [[nodiscard]] Duration longest_sound_spell(std::size_t lane) const;
 
   World& world_;
+  std::vector<Instant> known_since_;  // For each lane.
   Instant answered_at_{};
   Instant not_before_{};
   Instant not_after_{};

@@ -87,7 +87,7 @@ class OriginNode::Outbound final : public Task {
 
   void dial() {
     trace("dials");
-    socket_ = &node_.network_.dial(raw(channel_.lane),
+    socket_ = &node_.network_.dial(node_.network_lane(raw(channel_.lane)),
                                    [this](Socket& end) { far_end_ = node_.accept_(end, node_); });
     socket_->watch(*this);
   }
@@ -119,6 +119,8 @@ class OriginNode::Outbound final : public Task {
 
   void end_read(std::size_t count, Instant returned_at) {
     if (count > 0) trace("has read {}", count);
+    // The handshake's last message comes just before the welcome.
+    if (count > 0 && !std::exchange(met_, true) && !channel_.is_closed()) node_.learn_lanes();
     if (count > 0 && channel_.is_up()) node_.deadline_checker_.answered(returned_at);
     const bool was_closed = channel_.is_closed();
     const bool was_up = channel_.is_up();
@@ -144,7 +146,7 @@ class OriginNode::Outbound final : public Task {
   template <typename... Args>
   void trace(fmt::format_string<const Args&...> format, const Args&... args) const {
     if (!world_.tracing) return;
-    world_.trace("origin {}: lane {}.{} {}", node_.index, raw(channel_.lane),
+    world_.trace("origin {}: lane {}.{} {}", node_.index, node_.network_lane(raw(channel_.lane)),
                  raw(channel_.generation), fmt::format(format, args...));
   }
 
@@ -154,6 +156,7 @@ class OriginNode::Outbound final : public Task {
   Socket* socket_ = nullptr;
   const Task* far_end_ = nullptr;
   bool greeted_ = false;
+  bool met_ = false;
   bool blocked_ = false;
 };
 
@@ -165,7 +168,8 @@ OriginNode::OriginNode(World& world, Network& network, const Keys& keys, std::si
       world_(world),
       network_(network),
       accept_(std::move(accept)),
-      origin_(protocol::EndpointId{world.random.bits()}, world.scenario.fallbacks,
+      origin_(protocol::EndpointId{world.random.bits()},
+              world.scenario.given_lane ? std::vector{false} : world.scenario.fallbacks,
               world.scenario.tuning),
       deadline_checker_(world),
       timer_(std::make_unique<Timer>(*this)) {
@@ -216,6 +220,28 @@ void OriginNode::trim() {
 void OriginNode::pause(Instant until) {
   if (until != kNever) deadline_checker_.paused(until - world_.now());
   process.pause(until);
+}
+
+// As in the node, the lane that was given trades places with the target's first.
+std::size_t OriginNode::network_lane(std::size_t lane) const {
+  const std::size_t given = world_.scenario.given_lane.value_or(0);
+  if (lane == 0) return given;
+  return lane == given ? 0 : lane;
+}
+
+// In a storm the target's last lanes come and go, as between one of its runs and the next.
+void OriginNode::learn_lanes() {
+  const Scenario& scenario = world_.scenario;
+  if (!scenario.given_lane) return;
+  std::size_t count = scenario.lanes();
+  if (world_.faults_allowed && scenario.weather == Weather::stormy && world_.random.one_in(4)) {
+    count -= world_.random.below(count - *scenario.given_lane);
+  }
+  world_.trace("origin {}: learns of {} lanes", index, count);
+  std::vector<bool> fallbacks(count);
+  for (std::size_t at = 0; at < count; ++at) fallbacks[at] = scenario.fallbacks[network_lane(at)];
+  deadline_checker_.told_of(count);
+  origin_.handle_lanes(fallbacks, world_.now());
 }
 
 void OriginNode::handle_timeout() {

@@ -51,6 +51,8 @@ class OriginNode {
   class Outbound;
   class Timer;
 
+  [[nodiscard]] std::size_t network_lane(std::size_t lane) const;
+  void learn_lanes();
   void handle_timeout();
   /// What the driver owes the origin after every call.
   void follow_up();

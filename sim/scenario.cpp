@@ -42,6 +42,7 @@ void draw_topology(Scenario& scenario, Random& random) {
     scenario.fallbacks.push_back(lane > 0 && random.one_in(lane + 1 == lanes ? 2 : 10));
     scenario.latencies.push_back(random.spread(slowest / 8, slowest));
   }
+  if (random.one_in(6)) scenario.given_lane = random.below(lanes);
   // Not so small that a run is spent on nothing but refilling it.
   const std::size_t smallest = std::max<std::size_t>(24, scenario.buffer_bytes / 100);
   scenario.socket_bytes = random.spread(smallest, 1 << 20);
@@ -146,13 +147,14 @@ std::string Scenario::to_string() const {
       "{}; {} origins, {} requests each; fallbacks [{}], latencies [{}], sockets of {}\n"
       "pieces of {}, cut {} ahead, bundles of {}, window of {} bytes and {} operations\n"
       "held {}, budget {}, unsent replies {}; probe after {}, reissue after {}\n"
-      "send ahead: {}, parking for {}, credits: {}",
+      "send ahead: {}, parking for {}, credits: {}, given {}",
       kWeatherNames.at(protocol::raw(weather)), origins, requests,
       fmt::join(std::vector<int>(fallbacks.begin(), fallbacks.end()), " "),
       fmt::join(latencies, " "), socket_bytes, tuning.piece_bytes, tuning.cut_ahead_pieces,
       tuning.bundle_bytes, tuning.window_bytes, tuning.window_operations, tuning.held_bytes,
       budget_bytes, tuning.unsent_reply_bytes, tuning.probe_after, tuning.reissue_after,
-      tuning.send_ahead, tuning.park_for, credits);
+      tuning.send_ahead, tuning.park_for, credits,
+      given_lane ? fmt::format("lane {}", *given_lane) : "every lane");
 }
 
 }  // namespace stile::sim

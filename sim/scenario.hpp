@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -53,6 +54,8 @@ struct Scenario {
   std::size_t origins = 0;
   std::vector<bool> fallbacks;
   std::vector<Duration> latencies;  ///< One way, for each lane.
+  /// The one lane that origins know of at first. Handshakes tell them the rest.
+  std::optional<std::size_t> given_lane;
   std::size_t socket_bytes = 0;
   std::vector<Rights> regions;  ///< The first allows everything.
   std::size_t region_bytes = 0;

@@ -53,7 +53,8 @@ Result<std::string> ping_lane(Config config, std::size_t lane, SocketAddress to,
   config.lanes[0].fallback = false;
   auto node = Node::start(config);
   if (!node) return tl::unexpected(node.error());
-  Endpoint endpoint = node->connect({.lanes = {{to}}});
+  // Given it once, the endpoint would learn the peer's other lanes, and use those too.
+  Endpoint endpoint = node->connect({.lanes = {{to}, {to}}});
 
   const auto first = round_trip(*node, endpoint);
   if (!first) return tl::unexpected(first.error());

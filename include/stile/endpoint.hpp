@@ -118,6 +118,7 @@ class Endpoint {
   /// The error that has stuck, if any. It is set before its completion appears.
   [[nodiscard]] std::optional<Error> error() const;
 
+  /// As it was given to connect(). A snapshot has the lanes that have been learnt since.
   [[nodiscard]] const Address& peer() const;
 
   /// Cancels whatever is outstanding and hangs up. On return every completion

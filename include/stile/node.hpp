@@ -60,6 +60,10 @@ class Node {
   /// Returns at once; lanes connect when there is work for them. Every call
   /// makes a new endpoint, with an order, an error and lanes of its own. If the
   /// address is not valid, every operation on the endpoint says so.
+  ///
+  /// Given one lane, it sends its first work over that and learns the peer's others
+  /// as it connects, unless a relay or NAT is in between. A node that has come by one of
+  /// the peer's old ports is not taken for it. docs/discovery.md has both rules.
   [[nodiscard]] Endpoint connect(const Address& peer);
   [[nodiscard]] Endpoint connect(const Address& peer, const CompletionQueue& completions);
 

@@ -106,7 +106,7 @@ struct LaneSnapshot {
 
 struct EndpointSnapshot {
   std::uint64_t id = 0;  ///< No other endpoint of this node has had it.
-  Address peer;
+  Address peer;          ///< As given to connect(), or as the peer has told it since.
   /// Waiting in the endpoint's queue, and sent but not yet acknowledged. Large
   /// puts and gets count once for each 64 KiB piece.
   std::uint64_t queued_operations = 0;

@@ -19,8 +19,8 @@ FaultySocket::FaultySocket(Socket socket, const FaultTable& faults, Path path)
   refresh();
 }
 
-void FaultySocket::identify_peer(const SocketAddress& name) {
-  path_.peer = name;
+void FaultySocket::identify(const Path& path) {
+  path_ = path;
   refresh();
 }
 

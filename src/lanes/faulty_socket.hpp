@@ -26,7 +26,8 @@ class FaultySocket {
  public:
   FaultySocket(Socket socket, const FaultTable& faults, Path path);
 
-  void identify_peer(const SocketAddress& name);
+  /// For when the handshake has told more than was known.
+  void identify(const Path& path);
 
   /// Catches up with the faults, and delivers what a stall has let go of.
   /// Returns an errno if the connection has been killed.

@@ -38,7 +38,7 @@ void Link::shake_hands() {
     } else if (handshake_->admitted() && role_ == Handshake::Role::dialler) {
       answerer_ = std::make_unique<Answerer>(handshake_->answerer());
     } else if (handshake_->admitted()) {
-      stream_.identify_peer(handshake_->dialler_name());
+      identify({.lane = stream_.path().lane, .peer = handshake_->dialler_name()});
       stream_.socket().widen_receive_buffer();
       if (handshake_->dialler_seals()) unsealer_ = std::make_unique<Unsealer>(buffers_);
     }

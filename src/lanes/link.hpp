@@ -61,6 +61,7 @@ class Link {
   [[nodiscard]] std::uint16_t version() const { return version_; }
   /// For a dialler, once: who admitted it.
   [[nodiscard]] std::unique_ptr<Answerer> take_answerer() { return std::move(answerer_); }
+  void identify(const Path& path) { stream_.identify(path); }
   [[nodiscard]] const FaultySocket& stream() const { return stream_; }
 
  private:

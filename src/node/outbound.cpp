@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <array>
 #include <new>
 #include <thread>
 
@@ -34,9 +35,7 @@ std::string_view noun(protocol::wire::Opcode opcode) {
 std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, PeerLanes peer,
                                          std::shared_ptr<Completions> completions) {
   const Status valid = peer.given().validate();
-  std::vector<bool> fallbacks;
-  for (const LaneAddress& lane : peer.given().lanes) fallbacks.push_back(lane.fallback);
-  if (!valid) fallbacks = {false};
+  const std::vector<bool> fallbacks = valid ? peer.fallbacks() : std::vector{false};
 
   auto outbound = std::make_shared<Outbound>(std::move(context), std::move(peer), fallbacks,
                                              std::move(completions));
@@ -60,7 +59,7 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
       peer_(std::move(peer)),
       origin_(random_id(), fallbacks, context_->tuning),
       lane_errors_(fallbacks.size()),
-      health_(context_->news, peer_.given(), fallbacks.size()) {
+      health_(context_->news, peer_, fallbacks.size()) {
   if (context_->zero_copy == ZeroCopy::always) origin_.set_lending(Lending::all);
 }
 
@@ -246,6 +245,22 @@ void Outbound::Access::note_lane_error(protocol::LaneId lane,
   }
 }
 
+void Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
+                                     const lanes::Answerer& answerer) const {
+  // One that has been given up may tell of a process that is no more.
+  if (channel.is_closed()) return;
+  auto layout = outbound_.peer_.hear(channel.lane, answerer);
+  if (!layout) return;
+  // All the room first, so that the four agree on the lanes even if memory runs out.
+  const std::vector<bool> fallbacks = layout->fallbacks();
+  const std::size_t lanes = std::max(fallbacks.size(), outbound_.lane_errors_.size());
+  outbound_.health_.grow(lanes);
+  outbound_.lane_errors_.resize(lanes);
+  outbound_.origin_.reserve_lanes(lanes);
+  outbound_.peer_.adopt(std::move(*layout));
+  outbound_.origin_.handle_lanes(fallbacks, clock_now());
+}
+
 // In this order, so that whoever sees a completion also finds its error, and the
 // room that it has made in the queue.
 void Outbound::publish_outcomes() noexcept {
@@ -262,15 +277,15 @@ void Outbound::publish_outcomes() noexcept {
 }
 
 Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept try {
-  std::string message = fmt::format("peer {}", peer().lanes.front().socket.to_string());
+  std::string message = fmt::format("peer {}", peer_.name().to_string());
   if (const auto& request = failure.rejected) {
     message += fmt::format(" rejected {} of {} bytes at offset {}", noun(request->opcode),
                            request->length, request->at.offset);
   }
   message += fmt::format(": {}", stile::describe(failure.code));
   if (failure.code == Errc::peer_failed) {
-    for (std::size_t lane = 0; lane < lane_errors_.size(); ++lane) {
-      const std::string& error = lane_errors_[lane];
+    for (unsigned lane = 0; lane < peer_.address().lanes.size(); ++lane) {
+      const std::string& error = lane_errors_[raw(peer_.lane(lane))];
       message += fmt::format("; lane {}: {}", lane, error.empty() ? "no answer" : error);
     }
   }
@@ -309,17 +324,21 @@ Counters Outbound::counters() const {
 
 void Outbound::add_to(Snapshot& totals) const {
   const std::lock_guard lock(mutex_);
-  origin_.add_to(totals);
+  std::array<unsigned, kMaxLanes> places{};
+  for (unsigned at = 0; at < kMaxLanes; ++at) places[raw(peer_.lane(at))] = at;
+  origin_.add_to(totals, places);
 }
 
 EndpointSnapshot Outbound::describe() const {
-  EndpointSnapshot snapshot{.peer = peer(), .error = submissions_.error()};
+  EndpointSnapshot snapshot{.error = submissions_.error()};
   const std::lock_guard lock(mutex_);
+  snapshot.peer = peer_.address();
   origin_.describe(snapshot);
   snapshot.queued_operations += submissions_.size() + commands_.size() - taken_;
   for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
     snapshot.lanes[lane].last_error = lane_errors_[lane];
   }
+  std::swap(snapshot.lanes.front(), snapshot.lanes[peer_.number(protocol::LaneId{0})]);
   return snapshot;
 }
 

@@ -35,7 +35,9 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     ~Access();
 
     protocol::Origin* operator->() const { return &outbound_.origin_; }
-    [[nodiscard]] PeerLanes& peer() const { return outbound_.peer_; }
+    [[nodiscard]] const PeerLanes& peer() const { return outbound_.peer_; }
+    void note_answerer(const protocol::OriginChannel& channel,
+                       const lanes::Answerer& answerer) const;
     /// For a lane that is about to take work.
     void top_up() const;
     void note_lane_error(protocol::LaneId lane, std::string_view message) const noexcept;
@@ -120,7 +122,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   // then those from `taken_` on have yet to be given to it.
   std::vector<Command> commands_;
   std::size_t taken_ = 0;
-  std::vector<std::string> lane_errors_;
+  std::vector<std::string> lane_errors_;  // By LaneId, for every lane that there has been.
   OutboundHealth health_;
   std::uint64_t resets_ = 0;
   bool attending_ = false;  // Lanes look at the submissions, and nobody is woken for them.

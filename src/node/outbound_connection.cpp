@@ -15,20 +15,24 @@ std::optional<SocketAddress> source_for(const Context& context, unsigned lane,
   return from;
 }
 
+lanes::Path path_to(const PeerLanes& peer, protocol::LaneId lane) {
+  return {.lane = peer.number(lane), .peer = peer.name()};
+}
+
 }  // namespace
 
 bool OutboundConnection::dial() {
   lanes::Sought sought;
+  lanes::Path path;
   {
     const auto origin = access();
     if (channel_.is_closed()) return false;
     sought = origin.peer().sought(channel_.lane);
+    path = path_to(origin.peer(), channel_.lane);
   }
   if (channel_.spare && !context_.redials.admit(clock_now())) return false;
-  const unsigned lane = protocol::raw(channel_.lane);
-  const auto& peer = endpoint_->peer().lanes;
   auto socket =
-      lanes::Socket::dial(source_for(context_, lane, peer[lane].socket), peer[lane].socket);
+      lanes::Socket::dial(source_for(context_, path.lane, sought.dialled), sought.dialled);
   if (!socket) {
     access().note_lane_error(channel_.lane, socket.error().message());
     context_.cap->socket_failed();
@@ -37,18 +41,26 @@ bool OutboundConnection::dial() {
   // Once we give a lane up, what it has not sent is better not sent.
   socket->abort_on_close(true);
   link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.credentials,
-                context_.faults, lanes::Path{.lane = lane, .peer = peer.front().socket},
-                context_.chunk_buffers, sought);
+                context_.faults, path, context_.chunk_buffers, sought);
   context_.cap->opened();
   link_->service();
   return true;
 }
 
+// Only now may it be known which of whose lanes this is.
+void OutboundConnection::meet(const lanes::Answerer& answerer) {
+  lanes::Path path;
+  {
+    const auto origin = access();
+    origin.note_answerer(channel_, answerer);
+    path = path_to(origin.peer(), channel_.lane);
+  }
+  link_->identify(path);
+}
+
 Connection::Turn OutboundConnection::take_turn(bool /*hung_up*/) {
   if (!link_ && !dial()) return {.over = true};
-  if (const auto answerer = link_->take_answerer()) {
-    access().peer().learn(endpoint_->peer().lanes[raw(channel_.lane)].socket, *answerer);
-  }
+  if (const auto answerer = link_->take_answerer()) meet(*answerer);
   Turn turn;
   const Instant until = clock_now() + kLongTurn;
   for (int round = 0; round < kRoundsPerTurn; ++round) {

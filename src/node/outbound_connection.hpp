@@ -26,6 +26,7 @@ class OutboundConnection final : public Connection {
   void trim() override;
 
   [[nodiscard]] bool dial();
+  void meet(const lanes::Answerer& answerer);
   [[nodiscard]] Step write();
   [[nodiscard]] Step read();
   [[nodiscard]] Outbound::Access access() {

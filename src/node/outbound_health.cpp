@@ -51,7 +51,7 @@ void OutboundHealth::note_failure(Errc code) {
   news_.count_endpoint_error(code);
   if (code != Errc::peer_failed && code != Errc::origin_failed) return;
   const std::string_view reason = code == Errc::peer_failed ? "no answer" : kOutOfMemory;
-  for (unsigned lane = 0; lane < lanes_.size(); ++lane) note_down(lane, reason);
+  for (unsigned lane = 0; lane < peer_.address().lanes.size(); ++lane) note_down(lane, reason);
 }
 
 void OutboundHealth::note_down(unsigned lane, std::string_view reason) {
@@ -61,8 +61,8 @@ void OutboundHealth::note_down(unsigned lane, std::string_view reason) {
 
 void OutboundHealth::tell(unsigned lane, LaneEvent event, std::string_view reason) {
   news_.tell({.event = event,
-              .lane = lane,
-              .peer = peer_.lanes.front().socket,
+              .lane = peer_.number(protocol::LaneId{static_cast<std::uint8_t>(lane)}),
+              .peer = peer_.name(),
               .generation = protocol::raw(lanes_[lane].generation)},
              reason);
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/lane_news.hpp"
+#include "node/peer_lanes.hpp"
 #include "protocol/origin.hpp"
 
 namespace stile::node {
@@ -13,9 +14,11 @@ namespace stile::node {
 /// Under the endpoint's lock.
 class OutboundHealth {
  public:
-  OutboundHealth(LaneNews& news, const Address& peer, std::size_t lanes)
+  OutboundHealth(LaneNews& news, const PeerLanes& peer, std::size_t lanes)
       : news_(news), peer_(peer), lanes_(lanes) {}
 
+  /// Makes room for lanes that have been learnt.
+  void grow(std::size_t lanes) { lanes_.resize(std::max(lanes, lanes_.size())); }
   /// After every read, which is where a channel is welcomed, silenced or acquitted.
   void observe(const protocol::OriginChannel& channel, const Counters& counters) {
     const Lane& lane = lanes_[protocol::raw(channel.lane)];
@@ -39,7 +42,7 @@ class OutboundHealth {
   void tell(unsigned lane, LaneEvent event, std::string_view reason = {});
 
   LaneNews& news_;
-  const Address& peer_;
+  const PeerLanes& peer_;
   std::vector<Lane> lanes_;
   std::uint64_t replacements_ = 0;
 };

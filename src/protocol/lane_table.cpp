@@ -58,6 +58,23 @@ LaneTable::LaneTable(const std::vector<bool>& fallbacks, const Tuning& tuning, s
   for (const bool fallback : fallbacks) lanes_.push_back({.fallback = fallback});
 }
 
+void LaneTable::reshape(const std::vector<bool>& fallbacks, Instant now) {
+  lanes_.resize(std::max(lanes_.size(), fallbacks.size()));
+  for (std::size_t at = 0; at < lanes_.size(); ++at) {
+    Lane& lane = lanes_[at];
+    lane.gone = at >= fallbacks.size();
+    if (lane.gone) continue;
+    led_by_fallback_ |= fallbacks[at] && !lane.fallback && lane.current != nullptr;
+    lane.fallback = fallbacks[at];
+  }
+  for (Lane& lane : lanes_) {
+    STILE_RARE_IF(lane.gone && lane.current != nullptr, "lanes: a lane in use is gone");
+    while (lane.gone && lane.current != nullptr) hang_up(*lane.current);
+  }
+  STILE_RARE_IF(led_by_fallback_, "lanes: the lane given is a fallback");
+  choose_carriers(now);
+}
+
 void LaneTable::tend(Instant now, Instant waiting_since) {
   const Duration redial_after = redial_interval(now);
   for (Lane& lane : lanes_) {
@@ -96,6 +113,7 @@ void LaneTable::hang_up_leftovers() {
 }
 
 void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
+  if (lane.gone) return;
   // With no lane up, the dial may be near the head of a slow peer's queue, and the
   // endpoint's own deadline will do.
   if (lane.current != nullptr && !lane.current->is_up() && any_up() &&
@@ -154,6 +172,8 @@ void LaneTable::choose_carriers(Instant now) {
   for (const Lane& lane : lanes_) {
     if (lane.fallback && works(lane.current)) grace += 2 * lane.current->handshake;
   }
+  // The fabric was dialled a whole handshake later, and the work does not wait for it.
+  if (led_by_fallback_) grace = {};
   fallback_carries_ = std::none_of(lanes_.begin(), lanes_.end(), [&](const Lane& lane) {
     if (lane.fallback || lane.current == nullptr) return false;
     return lane.current->is_up() ? !lane.current->silent
@@ -316,7 +336,7 @@ void LaneTable::hang_up_all() {
     lane.retry_at = {};
   }
   orphans_.clear();
-  fallback_carries_ = false;
+  fallback_carries_ = led_by_fallback_ = false;
 }
 
 // A dead lane is not a flushed lane: its operations stay unsettled, and so the

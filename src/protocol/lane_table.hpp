@@ -23,6 +23,7 @@ class LaneTable {
  public:
   struct Lane {
     bool fallback = false;
+    bool gone = false;  // The peer no longer has it. It keeps its generation, in case it returns.
     OriginChannel* current = nullptr;
     OriginChannel* rival = nullptr;
     Generation generation = Generation::none;  // The last one dialled.
@@ -34,6 +35,10 @@ class LaneTable {
 
   LaneTable(const std::vector<bool>& fallbacks, const Tuning& tuning, std::uint64_t seed,
             Counters& counters);
+
+  /// As in Origin::handle_lanes().
+  void reshape(const std::vector<bool>& fallbacks, Instant now);
+  void reserve(std::size_t count) { lanes_.reserve(count); }
 
   /// Dials and redials. Only called while work waits: idle lanes are silent.
   void tend(Instant now, Instant waiting_since);
@@ -119,6 +124,7 @@ class LaneTable {
   bool disturbed_ = false;  // This wait is not one of those.
   Duration excused_{};
   bool fallback_carries_ = false;
+  bool led_by_fallback_ = false;  // A connection made for the work has turned out to be one.
   Instant fallback_needed_at_{};
   Instant fabric_distrusted_until_{};
 };

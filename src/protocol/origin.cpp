@@ -93,6 +93,13 @@ void Origin::handle_issued(Instant now) {
   follow_up();
 }
 
+void Origin::handle_lanes(const std::vector<bool>& fallbacks, Instant now) {
+  STILE_CHECK(!fallbacks.empty() && fallbacks.size() <= kMaxLanes);
+  lanes_.reshape(fallbacks, now);
+  if (queue_.waiting()) lanes_.tend(now, progress_at_);
+  follow_up();
+}
+
 void Origin::handle_closed(OriginChannel& channel, Instant now) {
   const bool was_up = channel.is_up();
   const std::unique_ptr<OriginChannel> forgotten = lanes_.forget(channel);
@@ -195,13 +202,13 @@ void Origin::trim(OriginChannel& channel) {
   channel.read_bytes = 0;
 }
 
-void Origin::add_to(Snapshot& totals) const {
+void Origin::add_to(Snapshot& totals, std::span<const unsigned, kMaxLanes> places) const {
   const auto lanes = lanes_.lanes();
   if (totals.lanes.size() < lanes.size()) totals.lanes.resize(lanes.size());
   totals.counters += counters_;
   totals.fence_waits += fence_timer_.waits();
   for (std::size_t at = 0; at < lanes.size(); ++at) {
-    totals.lanes[at].sent_bytes += lanes[at].sent_bytes;
+    totals.lanes[places[at]].sent_bytes += lanes[at].sent_bytes;
   }
 }
 
@@ -218,6 +225,7 @@ void Origin::describe(EndpointSnapshot& snapshot) const {
   snapshot.unacknowledged_operations = unsettled({queue_.floor(), unsent_});
 
   for (const LaneTable::Lane& lane : lanes_.lanes()) {
+    if (lane.gone) break;
     LaneSnapshot& out = snapshot.lanes.emplace_back();
     out.fallback = lane.fallback;
     out.sent_bytes = lane.sent_bytes;

@@ -70,6 +70,12 @@ class Origin {
   [[nodiscard]] MutableBytes begin_read(OriginChannel& channel);
   void end_read(OriginChannel& channel, std::size_t count, Instant now);
 
+  /// The peer has said which lanes it has: more or fewer than were known, or of other kinds.
+  /// A lane that stays keeps its connection and its work.
+  void handle_lanes(const std::vector<bool>& fallbacks, Instant now);
+  /// After this, handle_lanes() takes up to so many even if it runs out of memory.
+  void reserve_lanes(std::size_t count) { lanes_.reserve(count); }
+
   /// The connection is gone, by our wish or not, and perhaps between a begin_ call and
   /// its end_ call. The channel is freed, even if this throws.
   void handle_closed(OriginChannel& channel, Instant now);
@@ -118,7 +124,8 @@ class Origin {
   [[nodiscard]] const Counters& counters() const { return counters_; }
   void describe(EndpointSnapshot& snapshot) const;
   /// Adds to the totals. It takes no memory if they have room for every lane.
-  void add_to(Snapshot& totals) const;
+  /// `places` says where among them each lane counts.
+  void add_to(Snapshot& totals, std::span<const unsigned, kMaxLanes> places) const;
 
  private:
   // origin.cpp: the session and its deadlines.

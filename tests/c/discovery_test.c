@@ -33,6 +33,21 @@ TEST(one_host_and_port_lead_to_all_of_a_peers_lanes_and_names) {
   stile_node_free(node);
 }
 
+TEST(an_endpoint_given_one_port_learns_the_other_lanes) {
+  char lane[32];
+  assert_int_equal(sscanf(stile_node_address(p->target), "%31[^,]", lane), 1);
+  stile_endpoint_free(p->endpoint);
+  OK(stile_node_connect(p->origin, lane, NULL, &p->endpoint));
+  OK(stile_ping(p->endpoint, 1));
+  assert_int_equal(completion_of(p->origin, 1).status, STILE_OK);
+
+  stile_snapshot* snapshot;
+  OK(stile_node_snapshot(p->origin, &snapshot));
+  assert_string_equal(snapshot->endpoints[0].peer, stile_node_address(p->target));
+  assert_string_equal(stile_endpoint_peer(p->endpoint), lane);
+  stile_snapshot_free(snapshot);
+}
+
 typedef struct etcd {
   char endpoint[32];
   pid_t process;

@@ -158,6 +158,27 @@ TEST_P(RunningOutOfMemory, ForGoodAtBothEndsStopsNothingFromClosing) {
   });
 }
 
+TEST_P(RunningOutOfMemory, WhileLanesAreBeingLearntLeavesThemAllOrNone) {
+  for_every_allocation([](Rig& rig, std::int64_t successes) {
+    const CompletionQueue queue;
+    const Address& whole = rig.target->address();
+    Endpoint endpoint = rig.origin->connect({{{whole.lanes.back().socket}}}, queue);
+    const Shortage shortage(rig.origin_threads, successes, 1);
+    must(endpoint.ping(Tag{}));
+    EXPECT_THAT(queue.wait(kPatience).value().code, AnyOf(Errc::ok, Errc::origin_failed));
+    Shortage::end();
+    for (const EndpointSnapshot& each : rig.origin->snapshot().endpoints) {
+      EXPECT_EQ(each.lanes.size(), each.peer.lanes.size());
+    }
+    must(endpoint.reset());
+    must(endpoint.ping(Tag{}));
+    EXPECT_EQ(queue.wait(kPatience).value().code, Errc::ok);
+    for (const EndpointSnapshot& each : rig.origin->snapshot().endpoints) {
+      EXPECT_EQ(each.peer, whole);
+    }
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(, RunningOutOfMemory, testing::Values(ZeroCopy::never, ZeroCopy::always),
                          [](const auto& test) {
                            return test.param == ZeroCopy::never ? "Copying" : "Lending";

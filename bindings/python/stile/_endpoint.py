@@ -83,7 +83,7 @@ class Endpoint(Closing):
 
     @property
     def peer(self) -> Address:
-        """Whose memory it acts on."""
+        """Whose memory it acts on, as given to `connect()`."""
         return self._peer
 
     @property

@@ -71,7 +71,8 @@ class Node(Closing):
     def connect(self, peer: Address | str) -> Endpoint:
         """Returns at once. Every call makes a new endpoint, with its own order and error.
 
-        It uses the lanes that `peer` lists. Given one "host:port", `resolve()` finds the rest.
+        Given one lane's numeric "host:port", it learns the peer's others as it connects, unless a
+        relay or NAT is in between. For a host's name, use `resolve()` first.
         """
         endpoint = Endpoint(self, to_address(peer))
         self._endpoints.add(endpoint)

@@ -78,6 +78,15 @@ def test_one_port_leads_to_every_lane_and_every_published_name(pair):
         pair.origin.lookup(address, "gone")
 
 
+def test_an_endpoint_given_one_port_learns_the_other_lanes_and_outlives_that_one(pair):
+    pair.peer.close()
+    peer = pair.origin.connect(pair.target.address.lanes[1])
+    peer.add(pair.at(0), 1).wait()
+    assert pair.origin.snapshot().endpoints[0].peer == pair.target.address
+    pair.target.inject(stile.Fault.DROP, lane=1)
+    assert peer.fetch_add(pair.at(0), 1).wait() == 1
+
+
 def test_a_snapshot_shows_endpoints_lanes_and_errors(pair):
     pair.peer.put(bytes(1000), pair.at(0)).wait()
     assert pair.target.snapshot().regions == 1

@@ -107,7 +107,7 @@ STILE_NODISCARD stile_status stile_endpoint_reset(stile_endpoint* endpoint, uint
 /// set before its completion appears.
 stile_status stile_endpoint_error(const stile_endpoint* endpoint);
 
-/// The peer's address. The text lives as long as the endpoint.
+/// The peer's address, as it was given. The text lives as long as the endpoint.
 const char* stile_endpoint_peer(const stile_endpoint* endpoint);
 
 /// Cancels whatever is outstanding and hangs up. On return every completion is in

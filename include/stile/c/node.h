@@ -40,6 +40,8 @@ stile_status stile_node_register_at(stile_node* node, void* memory, size_t size_
 
 /// Returns at once; lanes connect when there is work for them. Every call makes a
 /// new endpoint. Its completions go to `queue`, or to the node's own if that is NULL.
+/// Given one lane's numeric "host:port", it learns the peer's others as it connects, unless a
+/// relay or NAT is in between.
 stile_status stile_node_connect(stile_node* node, const char* peer, const stile_queue* queue,
                                 stile_endpoint** endpoint);
 
