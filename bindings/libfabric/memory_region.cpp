@@ -22,7 +22,14 @@ int register_vector(fid_t object, const iovec* segments, std::size_t count, std:
   const std::span memory(static_cast<std::byte*>(segments->iov_base), segments->iov_len);
   const std::uint64_t first_offset =
       domain.has_virtual_addresses() ? reinterpret_cast<std::uintptr_t>(memory.data()) : 0;
-  auto region = domain.node().register_region(memory, rights_for(access), nullptr, first_offset);
+  const Rights rights = rights_for(access);
+  auto region = domain.node().register_region(memory, rights, nullptr, first_offset);
+  // Open MPI asks for every right on whatever it sends from, constants included. Memory
+  // that cannot be written is opened for reading, and a peer that writes to it is refused.
+  if (!region && allows(rights, Rights::read | Rights::write)) {
+    warn(region.error().message());
+    region = domain.node().register_region(memory, Rights::read, nullptr, first_offset);
+  }
   if (!region) {
     warn(region.error().message());
     return -FI_EINVAL;

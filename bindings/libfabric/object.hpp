@@ -9,6 +9,8 @@
 #include <memory>
 #include <utility>
 
+#include "stile/process_local.hpp"
+
 namespace stile::fabric {
 
 /// Fits any slot of any table, and says -FI_ENOSYS. libfabric calls through a slot unchecked.
@@ -78,11 +80,14 @@ class Object : public Fid {
 
   static int close(fid_t object) {
     Self* const self = &from(object);
+    // In a forked child its locks may be held by threads that are not there.
+    if (self->birth_.inherited()) return FI_SUCCESS;
     if (self->users_ > 0) return -FI_EBUSY;
     delete self;
     return FI_SUCCESS;
   }
 
+  const Birth birth_;
   std::atomic<std::size_t> users_{0};
 };
 

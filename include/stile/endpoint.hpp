@@ -10,6 +10,7 @@
 #include "stile/address.hpp"
 #include "stile/completion.hpp"
 #include "stile/error.hpp"
+#include "stile/process_local.hpp"
 #include "stile/region.hpp"
 
 namespace stile {
@@ -58,9 +59,17 @@ struct Atomic {
 /// too, until reset(): in its completion if it was already accepted, otherwise
 /// in the call. What was fenced behind the failure is never applied. Any other
 /// operation that reports an error was applied at most once, perhaps in part.
+///
+/// **Buffers** must be host memory, readable for a put and writable for a get. As
+/// with memcpy(), nothing checks that: a GPU pointer, or memory that is unmapped too
+/// soon, can end the process. Slow page faults hold up the whole node; see Region.
+///
+/// **Destroying an endpoint cancels its work**, since the buffers may be about to go
+/// too. Only tagged operations tell of that. A function that puts, adds and lets its
+/// endpoint go may deliver nothing: first wait for the last completion, or a flush's.
 class Endpoint {
  public:
-  explicit Endpoint(std::shared_ptr<node::Outbound> outbound);
+  explicit Endpoint(std::shared_ptr<node::Outbound> outbound, Birth birth = {});
   Endpoint(Endpoint&&) noexcept = default;
   Endpoint& operator=(Endpoint&& other) noexcept;
   ~Endpoint();
@@ -126,7 +135,7 @@ class Endpoint {
   void close();
 
  private:
-  std::shared_ptr<node::Outbound> outbound_;
+  detail::ProcessLocal<node::Outbound> outbound_;
 };
 
 }  // namespace stile

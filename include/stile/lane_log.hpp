@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "stile/error.hpp"
+#include "stile/process_local.hpp"
 
 namespace stile {
 
@@ -47,7 +48,7 @@ class LaneLog {
 
  private:
   explicit LaneLog(std::unique_ptr<operations::LogWriter> writer);
-  std::unique_ptr<operations::LogWriter> writer_;
+  detail::ProcessLocal<operations::LogWriter> writer_;
 };
 
 }  // namespace stile

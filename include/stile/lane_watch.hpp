@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "stile/address.hpp"
+#include "stile/process_local.hpp"
 
 namespace stile {
 
@@ -48,7 +49,8 @@ struct LaneChange {
 };
 
 /// A bounded queue of changes, from Node::watch_lanes(). The node never waits for
-/// its reader. Copies share the queue, any thread may use it, and it may outlive the node.
+/// its reader. Copies share the queue, any thread may use it, and it may outlive the node:
+/// only close() ends a wait early. In a forked child an inherited watch is closed.
 class LaneWatch {
  public:
   static constexpr std::size_t kCapacity = 4096;
@@ -68,7 +70,7 @@ class LaneWatch {
   void close() const;
 
  private:
-  std::shared_ptr<node::LaneSubscription> subscription_;
+  detail::ProcessLocal<node::LaneSubscription> subscription_;
 };
 
 }  // namespace stile

@@ -17,6 +17,7 @@
 #include "stile/error.hpp"
 #include "stile/fault.hpp"
 #include "stile/lane_watch.hpp"
+#include "stile/process_local.hpp"
 #include "stile/region.hpp"
 #include "stile/snapshot.hpp"
 
@@ -30,10 +31,14 @@ class Agent;
 using Publications = std::map<std::string, std::string, std::less<>>;
 
 /// The node's own threads apply what peers send; the application takes no part.
-/// Every member may be called from any thread. A node does not survive fork().
+/// Every member may be called from any thread.
 ///
-/// Destroying it closes its endpoints and stops all access to its regions.
-/// Their handles may outlive it.
+/// Destroying it closes its endpoints, which cancels their work, and revokes its
+/// regions. Their handles may outlive it.
+///
+/// A node does not survive fork(). In the child, calls on it and on all that came
+/// from it give `closed`, or do nothing. Destroying them there, as exit() may, does
+/// nothing to the parent. The child may start a node of its own.
 class Node {
  public:
   /// Listens on every lane and starts the I/O threads.
@@ -48,7 +53,9 @@ class Node {
 
   /// Opens `memory` to whoever learns the region's handle. The memory, and the
   /// doorbell if one is given, must stay valid until the region is revoked.
-  /// Registering touches no page, and regions may overlap.
+  /// Registering touches no page, and regions may overlap. Memory that is not
+  /// writable can be given Rights::read alone, and what is not readable nothing:
+  /// `invalid_argument`. See Region for what else is required of the memory.
   ///
   /// Peers call its first byte `first_offset`: give its address, and they can use
   /// this process's pointers as offsets.
@@ -67,7 +74,8 @@ class Node {
   [[nodiscard]] Endpoint connect(const Address& peer);
   [[nodiscard]] Endpoint connect(const Address& peer, const CompletionQueue& completions);
 
-  /// Where completions go unless connect() was given a queue.
+  /// Where completions go unless connect() was given a queue. A thread that may
+  /// still be waiting when the node is destroyed needs a copy of its own.
   [[nodiscard]] const CompletionQueue& completions() const;
 
   /// Posts a short text, usually a region's handle, for every admitted peer to
@@ -98,7 +106,7 @@ class Node {
 
  private:
   explicit Node(std::unique_ptr<node::Agent> agent);
-  std::unique_ptr<node::Agent> agent_;
+  detail::ProcessLocal<node::Agent> agent_;
 };
 
 }  // namespace stile

@@ -39,7 +39,8 @@ bool connect_to(const File& socket, const sockaddr_un& address) {
 }
 
 File nonblocking_socket() {
-  return File(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  return File::closed_on_fork(
+      [] { return ::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0); });
 }
 
 std::optional<uid_t> peer_user(const File& socket) {
@@ -164,7 +165,8 @@ bool Listener::wait_for_work() {
 }
 
 void Listener::accept_one() {
-  File socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+  File socket = File::closed_on_fork(
+      [&] { return ::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK); });
   accept_failed_ = !socket && errno != EAGAIN;
   if (!socket) return;
   // The file's mode should have kept others out, but a mode can be changed.

@@ -63,8 +63,10 @@ void set_option(int fd, int level, int option, int value) {
 
 // Accepted sockets inherit these from their listener.
 values::File open_socket(const SocketAddress& address) {
-  values::File descriptor(::socket(address.is_ipv4() ? AF_INET : AF_INET6,
-                                   SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  auto descriptor = values::File::closed_on_fork([&] {
+    return ::socket(address.is_ipv4() ? AF_INET : AF_INET6,
+                    SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  });
   if (!descriptor) return descriptor;
   const int fd = descriptor.get();
   set_option(fd, IPPROTO_TCP, TCP_NODELAY, 1);
@@ -165,7 +167,8 @@ Result<Socket> Socket::dial(const std::optional<SocketAddress>& from, const Sock
 }
 
 tl::expected<Socket, int> Socket::accept() const {
-  values::File descriptor(::accept4(fd(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  auto descriptor = values::File::closed_on_fork(
+      [&] { return ::accept4(fd(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); });
   if (!descriptor) return tl::unexpected(errno);
   return Socket(std::move(descriptor));
 }

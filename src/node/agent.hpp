@@ -8,6 +8,7 @@
 #include "node/directory.hpp"
 #include "stile/completion.hpp"
 #include "stile/config.hpp"
+#include "values/memory_map.hpp"
 
 namespace stile::node {
 
@@ -23,6 +24,7 @@ class Agent {
   const std::shared_ptr<Context> context = std::make_shared<Context>();
   std::optional<Directory> directory;  ///< From when the address is known.
   const CompletionQueue completions;
+  const values::MemoryMap memory_map;
 };
 
 }  // namespace stile::node

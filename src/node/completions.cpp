@@ -87,21 +87,22 @@ CompletionQueue::CompletionQueue(Doorbell* doorbell)
     : queue_(std::make_shared<node::Completions>(doorbell)) {}
 
 std::size_t CompletionQueue::poll(std::span<Completion> out) const {
-  return queue_->poll(out);
+  return queue_.inherited() ? 0 : queue_->poll(out);
 }
 
 std::size_t CompletionQueue::wait(std::span<Completion> out,
                                   std::chrono::nanoseconds timeout) const {
-  return queue_->wait(out, timeout);
+  return queue_.inherited() ? 0 : queue_->wait(out, timeout);
 }
 
 std::optional<Completion> CompletionQueue::wait(std::chrono::nanoseconds timeout) const {
   Completion completion;
-  if (queue_->wait({&completion, 1}, timeout) == 0) return std::nullopt;
+  if (wait({&completion, 1}, timeout) == 0) return std::nullopt;
   return completion;
 }
 
 Result<int> CompletionQueue::descriptor() const {
+  if (queue_.inherited()) return Birth::refusal();
   return queue_->descriptor();
 }
 

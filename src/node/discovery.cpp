@@ -55,6 +55,7 @@ Result<Address> way_in(std::string_view host_ports, std::size_t own_lanes) {
 }  // namespace
 
 Result<Address> Node::resolve(std::string_view host_port) {
+  if (agent_.inherited()) return Birth::refusal();
   const auto way = way_in(host_port, address().lanes.size());
   if (!way) return tl::unexpected(way.error());
   auto first = read_address(*agent_, *way, Answerers::anyone);
@@ -68,6 +69,7 @@ Result<Address> Node::resolve(std::string_view host_port) {
 }
 
 Result<Publications> Node::published(const Address& peer) {
+  if (agent_.inherited()) return Birth::refusal();
   return read_directory(*agent_, node::PeerLanes(peer), 0, Directory::kBytes).map(Directory::parse);
 }
 

@@ -26,14 +26,17 @@ Request put_request(const Put& put) {
           .local = const_cast<std::byte*>(put.from.data())};
 }
 
-Status submit(node::Outbound& outbound, Kind kind, const Request& request, OptionalTag tag) {
-  return outbound.submit(kind, tag.has_value(), 1,
-                         [&](std::size_t) { return tagged(request, tag); });
+Status submit(const detail::ProcessLocal<node::Outbound>& outbound, Kind kind,
+              const Request& request, OptionalTag tag) {
+  if (outbound.inherited()) return Birth::refusal();
+  return outbound->submit(kind, tag.has_value(), 1,
+                          [&](std::size_t) { return tagged(request, tag); });
 }
 
 }  // namespace
 
-Endpoint::Endpoint(std::shared_ptr<node::Outbound> outbound) : outbound_(std::move(outbound)) {}
+Endpoint::Endpoint(std::shared_ptr<node::Outbound> outbound, Birth birth)
+    : outbound_(std::move(outbound), birth) {}
 
 Endpoint& Endpoint::operator=(Endpoint&& other) noexcept {
   if (this != &other) {
@@ -48,10 +51,11 @@ Endpoint::~Endpoint() {
 }
 
 Status Endpoint::put(std::span<const std::byte> from, RemoteAddress to, OptionalTag tag) {
-  return submit(*outbound_, Kind::request, put_request({from, to}), tag);
+  return submit(outbound_, Kind::request, put_request({from, to}), tag);
 }
 
 Status Endpoint::put(std::span<const Put> puts, OptionalTag tag) {
+  if (outbound_.inherited()) return Birth::refusal();
   if (puts.empty()) return tag ? flush(*tag) : Status();
   if (const std::size_t depth = outbound_->submissions().depth(); puts.size() > depth) {
     return fail(Errc::invalid_argument,
@@ -66,7 +70,7 @@ Status Endpoint::put(std::span<const Put> puts, OptionalTag tag) {
 }
 
 Status Endpoint::get(std::span<std::byte> into, RemoteAddress from, OptionalTag tag) {
-  return submit(*outbound_, Kind::request,
+  return submit(outbound_, Kind::request,
                 {.opcode = Opcode::get, .at = from, .length = into.size(), .local = into.data()},
                 tag);
 }
@@ -79,7 +83,7 @@ Status Endpoint::atomic(const Atomic& atomic, OptionalTag tag) {
   if (atomic.fetch && !tag) {
     return fail(Errc::invalid_argument, "a fetching atomic needs a tag, to return its value under");
   }
-  return submit(*outbound_, Kind::request,
+  return submit(outbound_, Kind::request,
                 {.opcode = atomic.fetch ? Opcode::fetch : Opcode::atomic,
                  .atomic = atomic.op,
                  .release = atomic.release,
@@ -95,7 +99,7 @@ void Endpoint::fence() {
 }
 
 Status Endpoint::flush(Tag tag) {
-  return submit(*outbound_, Kind::flush, {}, tag);
+  return submit(outbound_, Kind::flush, {}, tag);
 }
 
 Status Endpoint::ping(Tag tag) {
@@ -103,10 +107,11 @@ Status Endpoint::ping(Tag tag) {
 }
 
 Status Endpoint::reset(OptionalTag tag) {
-  return submit(*outbound_, Kind::reset, {}, tag);
+  return submit(outbound_, Kind::reset, {}, tag);
 }
 
 std::optional<Error> Endpoint::error() const {
+  if (outbound_.inherited()) return Birth::refusal().value();
   return outbound_->submissions().error();
 }
 
@@ -115,7 +120,7 @@ const Address& Endpoint::peer() const {
 }
 
 void Endpoint::close() {
-  if (outbound_) outbound_->close();
+  if (outbound_.usable()) outbound_->close();
 }
 
 }  // namespace stile

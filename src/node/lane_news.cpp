@@ -86,11 +86,11 @@ LaneWatch::LaneWatch(std::shared_ptr<node::LaneSubscription> subscription)
     : subscription_(std::move(subscription)) {}
 
 LaneWatch::Batch LaneWatch::wait(std::chrono::nanoseconds timeout) const {
-  return subscription_->take(timeout);
+  return subscription_.inherited() ? Batch() : subscription_->take(timeout);
 }
 
 void LaneWatch::close() const {
-  subscription_->close();
+  if (subscription_.usable()) subscription_->close();
 }
 
 }  // namespace stile

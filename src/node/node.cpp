@@ -6,6 +6,25 @@
 #include "node/outbound.hpp"
 
 namespace stile {
+namespace {
+
+/// A peer's operation on memory that does not allow it would end this process.
+Status check_protection(const values::MemoryMap& map, Bytes memory, Rights rights) {
+  using values::Protection;
+  if (rights == Rights::none) return {};
+  const Protection found = map.weakest(memory);
+  if (found >= (rights == Rights::read ? Protection::read_only : Protection::writable)) return {};
+  const char* const advice =
+      found == Protection::read_only
+          ? "writable, so peers cannot have the right to put or to apply atomics; register them "
+            "with the read right alone"
+          : "readable host memory; check the address and the size, and if it is a GPU pointer, "
+            "stage the data through a host buffer";
+  return fail(Errc::invalid_argument, fmt::format("the {} bytes at {} are not all {}",
+                                                  memory.size(), fmt::ptr(memory.data()), advice));
+}
+
+}  // namespace
 
 Result<Node> Node::start(const Config& config) {
   auto agent = node::Agent::start(config);
@@ -24,12 +43,16 @@ const Address& Node::address() const {
 
 Result<Region> Node::register_region(std::span<std::byte> memory, Rights rights, Doorbell* doorbell,
                                      std::uint64_t first_offset) {
+  if (agent_.inherited()) return Birth::refusal();
   if (memory.data() == nullptr || memory.empty()) {
     return fail(Errc::invalid_argument, "a region needs at least one byte of memory");
   }
   if (!allows(Rights::all, rights)) return fail(Errc::invalid_argument, "there are no such rights");
   if (first_offset > UINT64_MAX - memory.size()) {
     return fail(Errc::invalid_argument, "the region's offsets do not fit in 64 bits");
+  }
+  if (auto allowed = check_protection(agent_->memory_map, memory, rights); !allowed) {
+    return tl::unexpected(allowed.error());
   }
   const auto& table = agent_->context->regions;
   auto registration = std::make_shared<node::Registration>(
@@ -44,7 +67,11 @@ Endpoint Node::connect(const Address& peer) {
 }
 
 Endpoint Node::connect(const Address& peer, const CompletionQueue& completions) {
-  return Endpoint(node::Outbound::open(agent_->context, node::PeerLanes(peer), completions.queue_));
+  // What is made from something inherited is inherited too. With no address it takes no lock.
+  const Birth birth = agent_.inherited() ? agent_.birth() : completions.queue_.birth();
+  node::PeerLanes lanes(birth.inherited() ? Address() : peer);
+  return Endpoint(
+      node::Outbound::open(agent_->context, std::move(lanes), completions.queue_.share()), birth);
 }
 
 const CompletionQueue& Node::completions() const {
@@ -52,10 +79,12 @@ const CompletionQueue& Node::completions() const {
 }
 
 Status Node::publish(std::string_view name, std::string_view value) {
+  if (agent_.inherited()) return Birth::refusal();
   return agent_->directory->publish(name, value);
 }
 
 Status Node::inject(const Fault& fault) {
+  if (agent_.inherited()) return Birth::refusal();
   if (fault.peer) {
     if (auto valid = fault.peer->validate(); !valid) return valid;
   }
@@ -73,6 +102,7 @@ Status Node::inject(const Fault& fault) {
 }
 
 void Node::clear_faults() {
+  if (agent_.inherited()) return;
   node::Context& context = *agent_->context;
   context.faults.clear();
   context.scheduler.enqueue_all();
@@ -81,9 +111,12 @@ void Node::clear_faults() {
 
 Snapshot Node::snapshot() const {
   const node::Context& context = *agent_->context;
-  Snapshot snapshot{.regions = context.regions->size(), .io_threads = context.scheduler.threads()};
+  Snapshot snapshot;
   snapshot.started_at = context.started_at;
   snapshot.lanes.resize(context.address.lanes.size());
+  if (agent_.inherited()) return snapshot;
+  snapshot.regions = context.regions->size();
+  snapshot.io_threads = context.scheduler.threads();
   context.roster.describe(snapshot);
   snapshot.counters.allocation_failures = context.scheduler.allocation_failures();
   context.news.describe(snapshot);
@@ -91,6 +124,7 @@ Snapshot Node::snapshot() const {
 }
 
 LaneWatch Node::watch_lanes(bool routine) {
+  if (agent_.inherited()) return LaneWatch(node::LaneNews().subscribe(routine));  // Never any news.
   return LaneWatch(agent_->context->news.subscribe(routine));
 }
 

@@ -1,9 +1,29 @@
 #include "stile/region.hpp"
 
+#include <optional>
+
 #include "node/region_table.hpp"
 #include "node/scheduler.hpp"
 
 namespace stile {
+namespace {
+
+/// Nothing, if the region is revoked first.
+std::optional<bool> sleep_until(const node::Registration& region, const std::uint64_t& counter,
+                                std::uint64_t value, std::chrono::nanoseconds timeout) {
+  const Instant start = node::clock_now();
+  for (;;) {
+    // In this order, a revocation is either seen here or has yet to ring.
+    const std::uint32_t seen = region.doorbell().rings();
+    if (region.is_revoked()) return std::nullopt;
+    const bool reached = read_counter(counter) >= value;
+    const Duration waited = node::clock_now() - start;
+    if (reached || waited >= timeout) return reached;
+    region.doorbell().wait(seen, timeout - waited);
+  }
+}
+
+}  // namespace
 
 Region::Region(std::shared_ptr<node::Registration> registration)
     : registration_(std::move(registration)) {}
@@ -30,6 +50,7 @@ std::span<std::byte> Region::memory() const {
 
 Result<bool> Region::wait_until(std::uint64_t offset, std::uint64_t value,
                                 std::chrono::nanoseconds timeout) const {
+  if (registration_.inherited()) return Birth::refusal();
   node::Registration& region = *registration_;
   if (offset > region.memory.size() || region.memory.size() - offset < sizeof value) {
     return fail(Errc::out_of_bounds, "the counter is not inside the region");
@@ -39,23 +60,18 @@ Result<bool> Region::wait_until(std::uint64_t offset, std::uint64_t value,
     return fail(Errc::misaligned, "the counter is not aligned to 8 bytes");
   }
 
-  const Instant start = node::clock_now();
-  for (;;) {
-    // Another thread may revoke the region and free its memory while we sleep.
-    if (region.table().pin(region.key) == nullptr) {
-      return fail(Errc::closed, "the region has been revoked");
-    }
-    const std::uint32_t seen = region.doorbell().rings();
-    const bool reached = read_counter(*reinterpret_cast<const std::uint64_t*>(word)) >= value;
-    region.table().unpin(region, false);
-    const Duration waited = node::clock_now() - start;
-    if (reached || waited >= timeout) return reached;
-    region.doorbell().wait(seen, timeout - waited);
-  }
+  // The pin lasts through the sleep, since whoever revokes may then free the doorbell too.
+  const auto revoked = [] { return fail(Errc::closed, "the region has been revoked"); };
+  if (region.table().pin(region.key) == nullptr) return revoked();
+  const std::optional<bool> reached =
+      sleep_until(region, *reinterpret_cast<const std::uint64_t*>(word), value, timeout);
+  region.table().unpin(region, false);
+  if (!reached) return revoked();
+  return *reached;
 }
 
 void Region::revoke() {
-  if (registration_) registration_->table().revoke(*registration_);
+  if (registration_.usable()) registration_->table().revoke(*registration_);
 }
 
 }  // namespace stile

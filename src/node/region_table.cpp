@@ -8,6 +8,19 @@
 
 namespace stile::node {
 
+void Registration::announce_revocation() {
+  revoked_ = true;
+  doorbell_.ring();
+}
+
+// A pin lasts for one non-blocking system call or until a sleeper has woken, never across a
+// wait for bytes.
+void Registration::await_unpinned() const {
+  while (pins_.load(std::memory_order_acquire) != 0) {
+    std::this_thread::sleep_for(std::chrono::microseconds(10));
+  }
+}
+
 void RegionTable::add(Registration& region) {
   for (;;) {
     randombytes_buf(&region.key, sizeof region.key);
@@ -25,20 +38,19 @@ void RegionTable::replace(Registration& region) {
 void RegionTable::revoke(Registration& region) {
   std::unique_lock lock(mutex_);
   const auto found = regions_.find(region.key);
-  const bool registered = found != regions_.end() && found->second == &region;
-  if (registered) regions_.erase(found);
-  lock.unlock();
-
-  // A pin lasts for one non-blocking system call, never across a wait for bytes.
-  while (region.pins_.load(std::memory_order_acquire) != 0) {
-    std::this_thread::sleep_for(std::chrono::microseconds(10));
+  if (found != regions_.end() && found->second == &region) {
+    regions_.erase(found);
+    region.announce_revocation();
   }
-  if (registered) region.doorbell().ring();
+  lock.unlock();
+  region.await_unpinned();
 }
 
+// The lock keeps the regions from being destroyed meanwhile. Giving up a pin does not need it.
 void RegionTable::clear() {
   const std::unique_lock lock(mutex_);
-  for (const auto& [key, region] : regions_) region->doorbell().ring();
+  for (const auto& [key, region] : regions_) region->announce_revocation();
+  for (const auto& [key, region] : regions_) region->await_unpinned();
   regions_.clear();
 }
 

@@ -22,14 +22,22 @@ class Registration : public protocol::RegionView {
 
   [[nodiscard]] RegionTable& table() const { return *table_; }
   [[nodiscard]] Doorbell& doorbell() const { return doorbell_; }
+  [[nodiscard]] bool is_revoked() const { return revoked_; }
 
  private:
   friend class RegionTable;
 
+  /// Tells the threads that sleep with a pin to give it up.
+  void announce_revocation();
+  void await_unpinned() const;
+
   std::shared_ptr<RegionTable> table_;
   Doorbell own_doorbell_;
   Doorbell& doorbell_;
+  // The memory and the doorbell are used only under a pin, or under the table's lock while the
+  // region is in the table. Once it is out, no pin is added.
   std::atomic<std::uint32_t> pins_{0};
+  std::atomic<bool> revoked_{false};
 };
 
 class RegionTable final : public protocol::Regions {
@@ -42,6 +50,7 @@ class RegionTable final : public protocol::Regions {
   /// Puts the region in the place of whichever has its key. That one is still to be revoked.
   void replace(Registration& region);
   void revoke(Registration& region);
+  /// Revokes them all.
   void clear();
 
   protocol::RegionView* pin(RegionKey key) override;

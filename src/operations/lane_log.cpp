@@ -19,9 +19,10 @@ using Sink = decltype(LaneLogOptions::sink);
 Sink spdlog_sink() {
   auto logger = spdlog::get("stile");
   if (!logger) {
-    // Not registered: the name stays free for the application.
+    // Not registered: the name stays free for the application. And without the lock
+    // that all of spdlog's consoles share, which a forked child could find held for ever.
     logger = std::make_shared<spdlog::logger>(
-        "stile", std::make_shared<spdlog::sinks::stderr_color_sink_mt>());
+        "stile", std::make_shared<spdlog::sinks::stderr_color_sink_st>());
     logger->set_level(spdlog::level::debug);
   }
   return [logger](LogLevel level, std::string_view line) {

@@ -125,8 +125,9 @@ Result<json> Gateway::post(std::string_view path, const json& request) {
     auto reply = post_to(session.get(), fmt::format("{}{}", urls_[at], path), body);
     if (reply) {
       preferred_ = at;
-      const std::lock_guard lock(mutex_);
-      idle_.push_back(std::move(session));
+      if (pool_.inherited()) return reply;
+      const std::lock_guard lock(pool_->mutex);
+      pool_->idle.push_back(std::move(session));
       return reply;
     }
     failures += fmt::format("{}{}: {}", turn == 0 ? "" : "; ", urls_[at], reply.error().message());
@@ -135,10 +136,12 @@ Result<json> Gateway::post(std::string_view path, const json& request) {
 }
 
 Gateway::Session Gateway::take_session() {
-  if (const std::lock_guard lock(mutex_); !idle_.empty()) {
-    Session session = std::move(idle_.back());
-    idle_.pop_back();
-    return session;
+  if (!pool_.inherited()) {
+    if (const std::lock_guard lock(pool_->mutex); !pool_->idle.empty()) {
+      Session session = std::move(pool_->idle.back());
+      pool_->idle.pop_back();
+      return session;
+    }
   }
   Session session(curl_easy_init(), &curl_easy_cleanup);
   CURL* const curl = session.get();

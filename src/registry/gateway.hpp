@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "stile/process_local.hpp"
 #include "stile/registry.hpp"
 
 namespace stile::registry {
@@ -27,13 +28,18 @@ class Gateway {
   /// One request at a time, over connections that it keeps open.
   using Session = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
 
+  struct Pool {
+    std::mutex mutex;
+    std::vector<Session> idle;
+  };
+
   [[nodiscard]] Session take_session();
 
   const RegistryConfig config_;
   std::vector<std::string> urls_;
   std::atomic<std::size_t> preferred_{0};
-  std::mutex mutex_;
-  std::vector<Session> idle_;
+  /// A forked child does without, since these connections are its parent's.
+  const detail::ProcessLocal<Pool> pool_{std::make_shared<Pool>()};
 };
 
 }  // namespace stile::registry

@@ -64,11 +64,12 @@ NameClaim& NameClaim::operator=(NameClaim&&) noexcept = default;
 NameClaim::~NameClaim() = default;
 
 Status NameClaim::status() const {
-  return keeper_ ? keeper_->status() : fail(Errc::closed, "the claim has been moved");
+  if (keeper_.inherited()) return Birth::refusal();
+  return keeper_.usable() ? keeper_->status() : fail(Errc::closed, "the claim has been moved");
 }
 
 void NameClaim::release() {
-  if (keeper_) keeper_->stop();
+  if (keeper_.usable()) keeper_->stop();
 }
 
 }  // namespace stile

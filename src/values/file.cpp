@@ -8,6 +8,13 @@
 
 namespace stile::values {
 
+File::~File() {
+  if (!*this) return;
+  std::optional<ForkHeldOff> hold;
+  if (owner_) set_close_on_fork(hold.emplace(), descriptor_, false);
+  ::close(descriptor_);
+}
+
 tl::unexpected<Error> cannot(std::string_view action, const std::filesystem::path& path,
                              int error_number) {
   return fail(Errc::system, fmt::format("cannot {} {}: {}", action, path.native(),

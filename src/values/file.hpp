@@ -6,11 +6,14 @@
 #include <cerrno>
 #include <cstddef>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
 
 #include "stile/error.hpp"
+#include "stile/process_local.hpp"
+#include "values/fork.hpp"
 
 namespace stile::values {
 
@@ -19,20 +22,31 @@ class File {
  public:
   File() = default;
   explicit File(int descriptor) : descriptor_(descriptor) {}
-  File(File&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  File(File&& other) noexcept { *this = std::move(other); }
   File& operator=(File&& other) noexcept {
     std::swap(descriptor_, other.descriptor_);
+    std::swap(owner_, other.owner_);
     return *this;
   }
-  ~File() {
-    if (descriptor_ >= 0) ::close(descriptor_);
+  ~File();
+
+  /// What `make()` returns, which must not block. In a forked child the result owns nothing.
+  template <typename Make>
+  [[nodiscard]] static File closed_on_fork(const Make& make) {
+    const ForkHeldOff hold;
+    File file(make());
+    if (!file) return file;
+    set_close_on_fork(hold, file.descriptor_, true);
+    file.owner_.emplace();
+    return file;
   }
 
-  explicit operator bool() const { return descriptor_ >= 0; }
-  [[nodiscard]] int get() const { return descriptor_; }
+  explicit operator bool() const { return get() >= 0; }
+  [[nodiscard]] int get() const { return owner_ && owner_->inherited() ? -1 : descriptor_; }
 
  private:
   int descriptor_ = -1;
+  std::optional<Birth> owner_;  // Only if it is closed on fork.
 };
 
 /// "cannot <action> <path>: <what the system says of error_number>".

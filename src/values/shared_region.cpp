@@ -83,20 +83,20 @@ Result<const std::uint64_t*> find_word(std::span<std::byte> memory, std::uint64_
 
 struct SharedRegion::Mapping {
   File file;
+  File lock;  ///< Only the creator has it, and not even its children.
   std::filesystem::path path;
-  bool created = false;
   std::span<std::byte> bytes{};
 
   ~Mapping() {
     if (!bytes.empty()) ::munmap(bytes.data(), bytes.size());
     // Someone may have removed our file by hand and made their own.
     struct stat status {};
-    if (created && ::fstat(file.get(), &status) == 0 && status.st_nlink > 0) ::unlink(path.c_str());
+    if (lock && ::fstat(lock.get(), &status) == 0 && status.st_nlink > 0) ::unlink(path.c_str());
   }
 
-  Status map(const File& from, std::uint64_t size_bytes) {
+  Status map(std::uint64_t size_bytes) {
     const std::size_t length = kHeaderBytes + size_bytes;
-    void* start = ::mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED, from.get(), 0);
+    void* start = ::mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
     if (start == MAP_FAILED) return cannot("map", path);
     bytes = {static_cast<std::byte*>(start), length};
     return {};
@@ -113,26 +113,25 @@ Result<SharedRegion> SharedRegion::create(const std::filesystem::path& path,
 
   auto mapping = std::make_unique<Mapping>();
   mapping->path = path;
-  mapping->file = File(::open(path.c_str(), kOpenFlags | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR));
-  if (!mapping->file) return cannot("create", path);
-  mapping->created = true;
+  mapping->lock = File::closed_on_fork(
+      [&] { return ::open(path.c_str(), kOpenFlags | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR); });
+  if (!mapping->lock) return cannot("create", path);
 
   // The label goes in before the slow part, so that a crash there leaves a file that we know.
   const Label label{.size_bytes = size_bytes};
-  if (!take_lock(mapping->file) ||
-      ::pwrite(mapping->file.get(), &label, sizeof label, 0) != sizeof label) {
+  if (!take_lock(mapping->lock) ||
+      ::pwrite(mapping->lock.get(), &label, sizeof label, 0) != sizeof label) {
     return cannot("write", path);
   }
   const auto length = static_cast<off_t>(kHeaderBytes + size_bytes);
-  if (const int error_number = ::posix_fallocate(mapping->file.get(), 0, length)) {
+  if (const int error_number = ::posix_fallocate(mapping->lock.get(), 0, length)) {
     return cannot(fmt::format("reserve {} bytes for", size_bytes), path, error_number);
   }
   // A mapping would keep the lock of the descriptor that it came from, and the kernel may
   // free a dead process's mappings only after its successor has started.
-  const File unlocked(::open(path.c_str(), kOpenFlags | O_NOFOLLOW));
-  if (!unlocked) return cannot("open", path);
-  if (auto mapped = mapping->map(unlocked, size_bytes); !mapped)
-    return tl::unexpected(mapped.error());
+  mapping->file = File(::open(path.c_str(), kOpenFlags | O_NOFOLLOW));
+  if (!mapping->file) return cannot("open", path);
+  if (auto mapped = mapping->map(size_bytes); !mapped) return tl::unexpected(mapped.error());
   return SharedRegion(std::move(mapping));
 }
 
@@ -147,7 +146,7 @@ Result<SharedRegion> SharedRegion::open(const std::filesystem::path& path) {
   if (!label || static_cast<std::uint64_t>(status.st_size) != kHeaderBytes + label->size_bytes) {
     return refuse(Errc::invalid_argument, path, "is not a Stile region, or is still being made");
   }
-  if (auto mapped = mapping->map(mapping->file, label->size_bytes); !mapped) {
+  if (auto mapped = mapping->map(label->size_bytes); !mapped) {
     return tl::unexpected(mapped.error());
   }
   return SharedRegion(std::move(mapping));
@@ -180,7 +179,7 @@ Result<bool> SharedRegion::wait_until(std::uint64_t offset, std::uint64_t value,
 }
 
 bool SharedRegion::abandoned() const {
-  return !mapping_->created && !locked_by_another(mapping_->file);
+  return !locked_by_another(mapping_->file);
 }
 
 }  // namespace stile

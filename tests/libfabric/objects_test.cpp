@@ -4,6 +4,8 @@
 #include <rdma/fi_tagged.h>
 
 #include "libfabric/support/target.hpp"
+#include "support/forked_child.hpp"
+#include "support/mapping.hpp"
 
 namespace stile::test {
 namespace {
@@ -153,6 +155,36 @@ TEST(MemoryRegions, EveryFormOfRegistrationGivesAKeyThatWorksUntilItIsClosed) {
               FI_EKEYREJECTED);
     ok(fi_enable(port.ep()));
   }
+}
+
+TEST(MemoryRegions, ConstantsThatAreRegisteredWithEveryRightCanOnlyBeRead) {
+  const Mapping constants(1, PROT_READ);
+  const Port port;
+  const fi_addr_t self = port.insert(port.name());
+  const Owned<fid_mr> region = port.expose(constants.all(), FI_REMOTE_READ | FI_REMOTE_WRITE);
+  const std::uint64_t key = fi_mr_key(region.get());
+  std::uint64_t word = 1;
+  EXPECT_EQ(port.outcome(fi_read(port.ep(), &word, 8, nullptr, self, 0, key, nullptr)), 0);
+  EXPECT_EQ(word, 0U);
+  EXPECT_EQ(port.outcome(fi_write(port.ep(), &word, 8, nullptr, self, 0, key, nullptr)), FI_EACCES);
+  EXPECT_ANY_THROW((void)port.expose(constants.all(), FI_REMOTE_WRITE));
+}
+
+TEST(Objects, AForkedChildThatClosesThemLeavesItsParentUnharmed) {
+  std::uint64_t word = 0;
+  std::optional<Port> port(std::in_place);
+  const fi_addr_t self = port->insert(port->name());
+  Owned<fid_mr> region = port->expose(std::as_writable_bytes(std::span(&word, 1)), FI_REMOTE_WRITE);
+  const std::uint64_t key = fi_mr_key(region.get());
+  const auto write = [&] {
+    return port->outcome(fi_write(port->ep(), &key, 8, nullptr, self, 0, key, nullptr));
+  };
+  ASSERT_EQ(write(), 0);
+  ASSERT_TRUE(ForkedChild([&] {
+                region.reset();
+                port.reset();
+              }).succeeds());
+  EXPECT_EQ(write(), 0);
 }
 
 TEST(MemoryRegions, ARawKeyMapsBackToTheKey) {

@@ -4,7 +4,9 @@
 
 #include <set>
 
+#include "support/mapping.hpp"
 #include "support/pair.hpp"
+#include "support/result_matchers.hpp"
 
 namespace stile::test {
 namespace {
@@ -78,10 +80,42 @@ TEST_F(Regions, EachRightAloneAllowsItsOwnOperation) {
 }
 
 TEST_F(Regions, RegisteringTouchesNoPage) {
-  void* forbidden = mmap(nullptr, kMiB, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  ASSERT_NE(forbidden, MAP_FAILED);
-  EXPECT_TRUE(target_.register_region({static_cast<std::byte*>(forbidden), kMiB}));
-  munmap(forbidden, kMiB);
+  std::array<unsigned char, 256> resident{};
+  const Mapping fresh(resident.size());
+  const auto count_resident = [&] {
+    EXPECT_EQ(mincore(fresh.all().data(), fresh.all().size(), resident.data()), 0);
+    return std::ranges::count_if(resident, [](unsigned char page) { return page % 2 == 1; });
+  };
+  EXPECT_TRUE(target_.register_region(fresh.all()));
+  EXPECT_EQ(count_resident(), 0);
+  EXPECT_TRUE(untouched(fresh.pages(7, 1)));
+  EXPECT_GT(count_resident(), 0);  // So even a read would have shown.
+}
+
+TEST_F(Regions, MemoryThatIsNotAllWritableCanBeRegisteredOnlyForReading) {
+  const Mapping memory(3);
+  memory.protect(1, PROT_READ);
+  for (const Rights rights : {Rights::all, Rights::write, Rights::atomic}) {
+    EXPECT_THAT(target_.register_region(memory.all(), rights),
+                FailsWith(Errc::invalid_argument, "the read right alone"));
+  }
+  const Region readable = must(target_.register_region(memory.all(), Rights::read));
+  const Bytes into = std::span(data_).first(memory.all().size());
+  EXPECT_EQ(outcome(endpoint_.get(into, readable.handle().at(0), Tag{})), Errc::ok);
+  EXPECT_TRUE(untouched(into));
+  EXPECT_EQ(outcome(endpoint_.put(into, readable.handle().at(0), Tag{})), Errc::access_denied);
+}
+
+TEST_F(Regions, MemoryThatIsNotAllReadableGetsNoRights) {
+  const Mapping like_a_gpus(3);
+  like_a_gpus.protect(2, PROT_NONE);
+  for (const Bytes memory : {like_a_gpus.all(), unmapped_memory()}) {
+    for (const Rights rights : {Rights::all, Rights::read, Rights::write, Rights::atomic}) {
+      EXPECT_THAT(target_.register_region(memory, rights),
+                  FailsWith(Errc::invalid_argument, "GPU pointer"));
+    }
+    EXPECT_THAT(target_.register_region(memory, Rights::none), Succeeds());
+  }
 }
 
 TEST_F(Regions, RevokingOneKeyLeavesAnotherOnTheSameMemory) {

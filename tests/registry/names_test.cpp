@@ -5,6 +5,7 @@
 
 #include "registry/etcd.hpp"
 #include "registry/etcd_server.hpp"
+#include "support/forked_child.hpp"
 #include "support/pair.hpp"
 #include "support/result_matchers.hpp"
 
@@ -35,6 +36,20 @@ class Names : public testing::Test {
   Node node_ = must(Node::start({}));
   Node other_ = must(Node::start({}));
 };
+
+TEST_F(Names, AForkedChildMayUseTheRegistryAndCannotReleaseItsParentsClaim) {
+  std::optional claim = must(registry_.claim(node_, "decode-1"));
+  const auto in_child = [&] {
+    ASSERT_THAT(claim->status(), FailsWith(Errc::closed, "forked"));
+    claim->release();
+    claim.reset();
+    const Registry inherited = std::move(registry_);
+    EXPECT_EQ(must(inherited.find("decode-1")), node_.address());
+  };
+  EXPECT_TRUE(ForkedChild(in_child).succeeds());
+  EXPECT_THAT(claim->status(), Succeeds());
+  EXPECT_EQ(must(registry_.find("decode-1")), node_.address());
+}
 
 TEST_F(Names, AClaimedNameIsFoundUntilItIsReleased) {
   EXPECT_THAT(registry_.find("decode-1"), FailsWith(Errc::not_found, "/stile/decode-1"));

@@ -13,6 +13,10 @@
 //
 // Errors stick. After the first operation that fails, every later one fails too,
 // until a reset. What was fenced behind the failure is never applied.
+//
+// Buffers must be host memory, readable for a put and writable for a get. As with
+// memcpy(), nothing checks that: a GPU pointer, or memory that is unmapped too soon,
+// can end the process. Slow page faults hold up the whole node; see stile_region.
 #pragma once
 
 #include "stile/c/completion.h"
@@ -114,7 +118,7 @@ const char* stile_endpoint_peer(const stile_endpoint* endpoint);
 /// its queue and every buffer is free. Later operations get STILE_CLOSED.
 void stile_endpoint_close(stile_endpoint* endpoint);
 
-/// Closes it first.
+/// Closes it first, which cancels its work. Wait for the last completion, or a flush's, before.
 void stile_endpoint_free(stile_endpoint* endpoint);
 
 STILE_END_C

@@ -13,7 +13,8 @@
 STILE_BEGIN_C
 
 /// Its own threads apply what peers send; the application takes no part. It does
-/// not survive fork().
+/// not survive fork(): in the child, calls on it and on all that came from it give
+/// STILE_CLOSED or do nothing, and freeing them there does nothing to the parent.
 typedef struct stile_node stile_node;
 
 /// Listens on every lane and starts the I/O threads. A NULL `config` means the defaults.
@@ -27,7 +28,8 @@ void stile_node_free(stile_node* node);
 const char* stile_node_address(const stile_node* node);
 
 /// Opens `memory` to whoever learns the region's handle. The memory, and `doorbell`
-/// unless it is NULL, must stay valid until the region is revoked.
+/// unless it is NULL, must stay valid until the region is revoked. Memory that is not
+/// writable can be given STILE_RIGHTS_READ alone; stile_region says what else is required.
 stile_status stile_node_register(stile_node* node, void* memory, size_t size_bytes,
                                  stile_rights rights, stile_doorbell* doorbell,
                                  stile_region** region);

@@ -33,6 +33,12 @@ stile_status stile_handle_parse(const char* text, stile_handle* handle);
 stile_status stile_handle_format(stile_handle handle, char** text);
 
 /// A registration of the caller's own memory, from stile_node_register().
+///
+/// The memory is not pinned. Until it is revoked it must stay mapped, and as readable and
+/// writable as its rights need: after an munmap(), an mprotect() or the truncation of its
+/// file, a peer's operation ends this process. And its page faults must be quick. Swap, a
+/// file on disk or NFS, userfaultfd and managed GPU memory can hold up every peer of the
+/// node, until they get STILE_PEER_FAILED. Fault such memory in and mlock() it first.
 typedef struct stile_region stile_region;
 
 stile_handle stile_region_handle(const stile_region* region);

@@ -1,0 +1,95 @@
+#include "values/fork.hpp"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <bit>
+#include <cstdint>
+#include <thread>
+
+#include "stile/process_local.hpp"
+#include "values/check.hpp"
+
+namespace stile {
+namespace {
+
+/// How many lie between the program's start and this process.
+std::atomic<unsigned> forks{0};
+
+// A fork goes ahead only while `holds` is 0, and a hold begins only while `forking` is. This is
+// a readers' and writers' lock, but pthread's cannot be released by the child.
+std::atomic<unsigned> forking{0};
+std::atomic<unsigned> holds{0};
+
+// A bit for each descriptor that Linux allows by default. Marking one needs no memory, and so
+// cannot fail. A child keeps any beyond these.
+constexpr unsigned kWordBits = 64;
+std::array<std::atomic<std::uint64_t>, (1U << 20U) / kWordBits> marks{};
+
+void await_zero(const std::atomic<unsigned>& count) {
+  while (count != 0) std::this_thread::sleep_for(std::chrono::microseconds(10));
+}
+
+void before_fork() {
+  ++forking;
+  await_zero(holds);
+}
+
+void in_parent() {
+  --forking;
+}
+
+void in_child() {
+  ++forks;
+  forking = 0;
+  holds = 0;
+  for (unsigned word = 0; word < marks.size(); ++word) {
+    while (const std::uint64_t bits = marks[word]) {
+      ::close(static_cast<int>(word * kWordBits) + std::countr_zero(bits));
+      marks[word] = bits & (bits - 1);
+    }
+  }
+}
+
+// Ahead of the program's own static objects, which may be nodes.
+[[gnu::constructor(101)]] void watch_for_forks() {
+  STILE_CHECK(::pthread_atfork(before_fork, in_parent, in_child) == 0);
+}
+
+}  // namespace
+
+Birth::Birth() : forks_(forks.load(std::memory_order_relaxed)) {}
+
+bool Birth::inherited() const {
+  return forks_ != forks.load(std::memory_order_relaxed);
+}
+
+tl::unexpected<Error> Birth::refusal() {
+  return fail(Errc::closed,
+              "this belongs to the process that this one was forked from; make a new one here");
+}
+
+namespace values {
+
+ForkHeldOff::ForkHeldOff() {
+  for (++holds; forking != 0; ++holds) {
+    --holds;
+    await_zero(forking);
+  }
+}
+
+ForkHeldOff::~ForkHeldOff() {
+  --holds;
+}
+
+void set_close_on_fork(const ForkHeldOff& /*hold*/, int descriptor, bool close) {
+  const auto number = static_cast<unsigned>(descriptor);
+  if (number / kWordBits >= marks.size()) return;
+  const std::uint64_t bit = std::uint64_t{1} << number % kWordBits;
+  close ? marks[number / kWordBits] |= bit : marks[number / kWordBits] &= ~bit;
+}
+
+}  // namespace values
+}  // namespace stile

@@ -1,0 +1,37 @@
+// What this process may do with a range of its own memory, learned without touching it.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <mutex>
+
+#include "values/bytes.hpp"
+#include "values/file.hpp"
+
+namespace stile::values {
+
+/// Each allows less than the next.
+enum class Protection : std::uint8_t { unmapped, unreadable, read_only, writable };
+
+/// Any thread may use it. It keeps the file open, so that it still works when the process has
+/// run out of descriptors.
+class MemoryMap {
+ public:
+  explicit MemoryMap(const std::filesystem::path& maps = "/proc/self/maps");
+
+  /// That of the page which allows least. Without /proc only holes can be found, and
+  /// whatever is mapped is taken to be writable.
+  [[nodiscard]] Protection weakest(Bytes memory) const;
+
+ private:
+  class Survey;
+
+  // Each is false if the system gave no answer.
+  [[nodiscard]] bool query(Survey& survey) const;
+  [[nodiscard]] bool read(Survey& survey) const;
+
+  const File maps_;
+  mutable std::mutex reading_;  // The kernel keeps one position in the list for each open file.
+};
+
+}  // namespace stile::values

@@ -1,0 +1,79 @@
+#include "values/memory_map.hpp"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "support/mapping.hpp"
+#include "support/scratch_directory.hpp"
+
+namespace stile::test {
+namespace {
+
+using values::MemoryMap;
+using values::Protection;
+
+class MemoryMaps : public testing::Test {
+ protected:
+  /// Only the kernel's own file answers queries, so a copy has to be read as on an older one.
+  [[nodiscard]] MemoryMap as_text() const {
+    std::ofstream(directory_ / "maps") << std::ifstream("/proc/self/maps").rdbuf();
+    return MemoryMap(directory_ / "maps");
+  }
+
+  ScratchDirectory directory_;
+};
+
+TEST_F(MemoryMaps, ARangeIsAsWeakAsItsWeakestPageWhetherQueriedOrRead) {
+  using enum Protection;
+  constexpr std::array kLayout = {writable, read_only, writable,  writable, unreadable,
+                                  writable, unmapped,  read_only, writable};
+  const Mapping many(2000);  // Their lines fill many reads.
+  for (std::size_t page = 0; page < 2000; page += 2) many.protect(page, PROT_READ);
+  const Mapping memory(kLayout.size());
+  memory.protect(1, PROT_READ);
+  memory.protect(4, PROT_NONE);
+  memory.protect(7, PROT_READ);
+  ::madvise(memory.pages(2, 1).data(), 1, MADV_DONTFORK);  // Two mappings, alike in protection.
+  ::munmap(memory.pages(6, 1).data(), 1);
+
+  const auto check = [&](const MemoryMap& map) {
+    for (std::size_t first = 0; first < kLayout.size(); ++first) {
+      Protection expected = writable;
+      for (std::size_t count = 1; first + count <= kLayout.size(); ++count) {
+        expected = std::min(expected, kLayout[first + count - 1]);
+        const auto pages = memory.pages(first, count);
+        EXPECT_EQ(map.weakest(pages), expected) << first << "+" << count;
+        // One byte of the last page counts for as much as all of it.
+        EXPECT_EQ(map.weakest(pages.first(pages.size() - Mapping::page_bytes() + 1)), expected);
+      }
+    }
+    EXPECT_EQ(map.weakest(many.all()), read_only);
+    EXPECT_EQ(map.weakest(many.pages(1999, 1)), writable);
+    EXPECT_EQ(map.weakest(unmapped_memory()), unmapped);
+    EXPECT_EQ(map.weakest({reinterpret_cast<std::byte*>(-8192), 64}), unmapped);
+    EXPECT_EQ(map.weakest({memory.all().data(), SIZE_MAX - 1}), unmapped);
+  };
+  check(MemoryMap());
+  check(as_text());
+}
+
+TEST_F(MemoryMaps, AChangeOfProtectionShowsAtOnce) {
+  const MemoryMap map;
+  const Mapping memory(1);
+  EXPECT_EQ(map.weakest(memory.all()), Protection::writable);
+  memory.protect(0, PROT_READ);
+  EXPECT_EQ(map.weakest(memory.all()), Protection::read_only);
+}
+
+TEST_F(MemoryMaps, WithoutProcOnlyHolesAreFound) {
+  const Mapping memory(2, PROT_READ);
+  for (const auto& maps : {directory_ / "missing", directory_.write("empty", ""),
+                           directory_.write("other", "something else\n")}) {
+    EXPECT_EQ(MemoryMap(maps).weakest(memory.all().subspan(1)), Protection::writable);
+    EXPECT_EQ(MemoryMap(maps).weakest(unmapped_memory()), Protection::unmapped);
+  }
+}
+
+}  // namespace
+}  // namespace stile::test
