@@ -1,23 +1,14 @@
 // Objects that can be closed, and that a forked child must leave alone.
 #pragma once
 
-#include <pthread.h>
-
-#include <atomic>
 #include <memory>
 #include <string>
 #include <utility>
 
 #include "failure.hpp"
+#include "stile/process_local.hpp"
 
 namespace stile::python {
-
-/// Tells a process from its descendants, without a system call.
-inline unsigned fork_depth() {
-  static std::atomic<unsigned> depth{0};
-  [[maybe_unused]] static const int counting = pthread_atfork(nullptr, nullptr, [] { ++depth; });
-  return depth.load(std::memory_order_relaxed);
-}
 
 /// A forked child has a copy of the object, but none of the threads that may hold its locks, and
 /// its sockets and files are still the parent's. So there it is neither used nor destroyed.
@@ -27,12 +18,11 @@ class Owned {
   template <typename... Arguments>
   explicit Owned(const char* noun, Arguments&&... arguments)
       : noun_(noun),
-        depth_(fork_depth()),
-        object_(new T(std::forward<Arguments>(arguments)...), [depth = depth_](T* object) {
-          if (depth == fork_depth()) delete object;
+        object_(new T(std::forward<Arguments>(arguments)...), [birth = birth_](T* object) {
+          if (!birth.inherited()) delete object;
         }) {}
 
-  [[nodiscard]] bool inherited() const { return depth_ != fork_depth(); }
+  [[nodiscard]] bool inherited() const { return birth_.inherited(); }
   [[nodiscard]] bool closed() const { return !object_ || inherited(); }
 
   /// Whoever gives up the interpreter's lock keeps a copy, in case another thread closes this.
@@ -50,7 +40,7 @@ class Owned {
 
  private:
   const char* noun_;
-  unsigned depth_;
+  Birth birth_;
   std::shared_ptr<T> object_;
 };
 

@@ -9,6 +9,14 @@
 #include "interpreter.hpp"
 
 namespace stile::python {
+namespace {
+
+bool speaks_of_accepted_work(const Error& error) {
+  const Errc code = error.code();
+  return code != Errc::try_again && code != Errc::invalid_argument && code != Errc::closed;
+}
+
+}  // namespace
 
 Stream::Stream(Node& node, const Address& peer, std::size_t queue_depth)
     : queue_depth_(queue_depth), endpoint_(node.connect(peer, completions_)) {}
@@ -21,8 +29,10 @@ std::shared_ptr<Outcome> Stream::issue(Pending pending, const Call& call) {
   if (const Status accepted = call(queued); !accepted) {
     const Pending refused = std::move(queued);
     pending_.pop_back();
+    if (speaks_of_accepted_work(accepted.error())) note_heard();
     throw Failure(accepted.error());
   }
+  queued.outcome->resets = resets_;
   places_taken_ += queued.places;
   return queued.outcome;
 }
@@ -74,8 +84,13 @@ std::shared_ptr<Outcome> Stream::reset() {
   return issue({}, [&](Pending& own) {
     const std::optional<Error> before = error();
     Status accepted = endpoint_.reset(Tag{});
-    if (accepted) remember_cause(before);
+    if (!accepted) return accepted;
+    remember_cause(before);
     own.cause.reset();
+    // Whoever resets has given up on all that went before.
+    ++resets_;
+    heard_ = false;
+    loss_.reset();
     return accepted;
   });
 }
@@ -84,6 +99,39 @@ void Stream::close() {
   remember_cause(error());
   endpoint_.close();
   collect();
+}
+
+std::shared_ptr<Outcome> Stream::last_outstanding() {
+  collect();
+  return pending_.empty() ? nullptr : pending_.back().outcome;
+}
+
+const std::optional<Loss>& Stream::loss() {
+  collect();
+  return loss_;
+}
+
+void Stream::note_heard() {
+  heard_ = true;
+  loss_.reset();
+}
+
+std::optional<Error> Stream::tell_error() {
+  std::optional<Error> stuck = error();
+  if (stuck && speaks_of_accepted_work(*stuck)) note_heard();
+  return stuck;
+}
+
+std::optional<Error> Stream::tell_error(const Outcome& outcome) {
+  if (outcome.error && outcome.resets == resets_) note_heard();
+  return outcome.error;
+}
+
+void Stream::note_failed(const std::shared_ptr<Outcome>& outcome) {
+  if (heard_ || outcome->resets != resets_) return;
+  if (!loss_) loss_ = Loss{.first_error = *outcome->error};
+  ++loss_->operations;
+  loss_->last = outcome;
 }
 
 void Stream::remember_cause(const std::optional<Error>& error) {
@@ -111,6 +159,7 @@ void Stream::collect() {
       if (--oldest.completions > 0) continue;
       outcome.value = completion.value;
       outcome.done = true;
+      if (outcome.error) note_failed(oldest.outcome);
       places_taken_ -= oldest.places;
       finished.push_back(std::move(oldest));
       pending_.pop_front();

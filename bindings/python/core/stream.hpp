@@ -19,6 +19,14 @@ struct Outcome {
   bool done = false;
   std::uint64_t value = 0;
   std::optional<Error> error;
+  std::uint64_t resets = 0;  ///< Up to this operation, and including it.
+};
+
+/// Operations that have failed since the last reset, when no caller has been told of any.
+struct Loss {
+  Error first_error;
+  std::size_t operations = 0;
+  std::weak_ptr<Outcome> last;
 };
 
 class Stream {
@@ -36,6 +44,16 @@ class Stream {
   void fence() { endpoint_.fence(); }
   [[nodiscard]] std::optional<Error> error() const { return endpoint_.error(); }
   void close();
+
+  /// Null if everything has finished.
+  [[nodiscard]] std::shared_ptr<Outcome> last_outstanding();
+  [[nodiscard]] const std::optional<Loss>& loss();
+  /// Errors stick, so a caller who is given one has heard of every failure up to the next reset.
+  void note_heard();
+
+  // For a caller to see, who has then heard.
+  [[nodiscard]] std::optional<Error> tell_error();
+  [[nodiscard]] std::optional<Error> tell_error(const Outcome& outcome);
 
   /// Settles what has completed, and lets go of its memory.
   void collect();
@@ -59,10 +77,14 @@ class Stream {
   template <typename Call>
   std::shared_ptr<Outcome> issue(Pending pending, const Call& call);
   [[nodiscard]] Error explain(const Pending& pending, Errc code) const;
+  void note_failed(const std::shared_ptr<Outcome>& outcome);
   void remember_cause(const std::optional<Error>& error);
 
   const std::size_t queue_depth_;
   std::size_t places_taken_ = 0;
+  std::uint64_t resets_ = 0;
+  bool heard_ = false;
+  std::optional<Loss> loss_;  // Never once `heard_`.
   Alarms alarms_;
   Doorbell doorbell_;
   CompletionQueue completions_{&doorbell_};

@@ -12,6 +12,7 @@ from ._closing import Closing
 from ._errors import Error, InvalidArgument, Timeout
 from ._memory import Buffer, borrow
 from ._values import Address, RemoteAddress, expect
+from ._work import Work
 
 if TYPE_CHECKING:
     from ._node import Node
@@ -40,6 +41,8 @@ class Operation:
     def __init__(self, endpoint: Endpoint, outcome: _core.Outcome):
         self._endpoint = endpoint
         self._outcome = outcome
+        if endpoint._work.dropped:  # By a finalizer, in the same garbage as the endpoint.
+            endpoint._work.drop()
 
     def done(self) -> bool:
         """Whether it has finished, well or badly. Its buffers are then yours again."""
@@ -54,7 +57,7 @@ class Operation:
         core, outcome = self._endpoint._core, self._outcome
         if not _waiting.block(lambda seconds: core.wait(outcome, seconds), timeout):
             raise Timeout(f"peer {self._endpoint.peer.lanes[0]}: not finished after {timeout} s")
-        if error := outcome.error():
+        if error := core.error_of(outcome):
             raise error
         return outcome.value
 
@@ -73,13 +76,15 @@ class Endpoint(Closing):
     buffers alive, but until they finish a put's must not change, and a get's must not be used.
 
     After the first operation that fails, every later one raises that error, until `reset()`.
-    Dropping the last reference to an endpoint and to its operations closes it.
+
+    Work goes on when the endpoint is dropped, and a failure that nobody has seen is then logged.
+    The end of a `with` block waits for the work, raises such a failure, and closes the endpoint.
     """
 
     def __init__(self, node: Node, peer: Address):
-        self._node = node
         self._peer = peer
         self._core: _core.Endpoint = _core.Endpoint(node._core, peer.text)
+        self._work: Work = Work(node, peer.lanes[0], self._core)
 
     @property
     def peer(self) -> Address:
@@ -197,6 +202,20 @@ class Endpoint(Closing):
     def close(self) -> None:
         """Cancels what is outstanding and hangs up. On return every buffer is free."""
         self._core.close()
+        self._work.report(cancellation=False)
+
+    def __exit__(self, *exception: object) -> None:
+        try:
+            if exception[0] is None:
+                self._work.finish()
+                if error := self._work.take_unheard():
+                    raise error
+        finally:
+            self._work.abandon()
+
+    def __del__(self) -> None:
+        if hasattr(self, "_work"):  # Unless __init__ raised.
+            self._work.drop()
 
     def __repr__(self) -> str:
         return f"<stile.Endpoint to {self._peer}>"

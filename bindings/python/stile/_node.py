@@ -5,9 +5,10 @@ from __future__ import annotations
 import atexit
 import contextlib
 import enum
+import threading
 import weakref
 
-from . import _config, _core, _snapshot
+from . import _config, _core, _snapshot, _work
 from ._closing import Closing
 from ._config import Config
 from ._endpoint import Endpoint
@@ -40,15 +41,15 @@ class Direction(enum.Enum):
 class Node(Closing):
     """Listens on every lane, and applies what peers send on threads that never take the GIL.
 
-    Any thread may use it. It is closed when the interpreter exits, if not before. In a forked
-    child it, and all that came from it, raises Closed; the child may start a node of its own.
+    Any thread may use it. The end of a `with` block, and the interpreter's exit, wait for the work
+    of its endpoints and then close it. In a forked child it, and all that came from it, raises
+    Closed; the child may start a node of its own.
     """
 
     def __init__(self, config: Config = Config()):
         self._core = _core.Node(_config.to_core(config))
         self._address = Address(self._core.address())
         self._bell = _core.Bell(self._core)
-        self._endpoints: weakref.WeakSet[Closing] = weakref.WeakSet()
         self._dependents: set[Closing] = set()
         _nodes.add(self)
 
@@ -63,7 +64,11 @@ class Node(Closing):
         return self._core.closed()
 
     def register(self, buffer: Buffer, rights: Rights = Rights.ALL) -> Region:
-        """Opens `buffer` to whoever learns the region's handle. Nothing is copied."""
+        """Opens `buffer` to whoever learns the region's handle. Nothing is copied.
+
+        A file that it maps must not be truncated, and its pages must be quick to fault in: while
+        the node's threads wait for swap or for a disk, they serve no peer at all.
+        """
         region = Region(self, buffer, rights)
         self._dependents.add(region)
         return region
@@ -74,9 +79,7 @@ class Node(Closing):
         Given one lane's numeric "host:port", it learns the peer's others as it connects, unless a
         relay or NAT is in between. For a host's name, use `resolve()` first.
         """
-        endpoint = Endpoint(self, to_address(peer))
-        self._endpoints.add(endpoint)
-        return endpoint
+        return Endpoint(self, to_address(peer))
 
     def publish(self, name: str, value: str | RegionHandle) -> None:
         """Posts a short text for peers to look up; "" withdraws it. All entries share 16 KiB."""
@@ -130,10 +133,22 @@ class Node(Closing):
         return _snapshot.from_core(self._core.snapshot())
 
     def close(self) -> None:
-        """Closes its endpoints, revokes its regions and stops its threads."""
-        _close_all(self._endpoints)
+        """Closes its endpoints, revokes its regions and stops its threads.
+
+        Work that is outstanding is cancelled, and logged if nobody is left to wait for it.
+        """
+        for work in _work.of(self):
+            work.abandon()
         _close_all(self._dependents)
         self._core.close()
+
+    def __exit__(self, *exception: object) -> None:
+        try:
+            if exception[0] is None:
+                for work in _work.of(self):
+                    work.finish()
+        finally:
+            self.close()
 
     def __repr__(self) -> str:
         return f"<stile.Node at {self._address}{', closed' if self.closed else ''}>"
@@ -146,6 +161,17 @@ def _close_all(members: set[Closing] | weakref.WeakSet[Closing]) -> None:
             members.pop().close()
 
 
-# Peers must stop writing before the interpreter starts to free memory.
+@atexit.register
+def _at_exit() -> None:
+    try:
+        _work.at_exit()
+    finally:
+        _close_all(_nodes)  # Peers must stop writing before the interpreter starts to free memory.
+
+
 _nodes: weakref.WeakSet[Closing] = weakref.WeakSet()
-atexit.register(_close_all, _nodes)
+
+# A process that multiprocessing has forked ends without atexit, but not without this hook, which
+# concurrent.futures relies on too. It is refused once the interpreter has begun to exit.
+with contextlib.suppress(AttributeError, RuntimeError):
+    threading._register_atexit(_work.finish_all)  # type: ignore[attr-defined]

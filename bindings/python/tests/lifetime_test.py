@@ -8,7 +8,7 @@ import weakref
 
 import pytest
 import stile
-from support import MIB, run_program
+from support import MIB, run_program, unheard
 
 # Leaves 64 MiB of puts and gets under way between two nodes.
 BUSY = """
@@ -98,16 +98,20 @@ def test_an_operation_keeps_its_endpoint_and_node_and_then_lets_them_go(pair):
 
 
 @pytest.mark.parametrize(
-    "ending",
+    "ending, stderr",
     [
-        "pass",
-        "origin.inject(stile.Fault.STALL)",
-        "del origin, target, region, peer, last; import gc; gc.collect()",
-        "import atexit; atexit._clear()",
+        ("pass", ""),
+        ("origin.inject(stile.Fault.STALL); peer.ping()", unheard("peer_failed")),
+        # The work races with the end of its target.
+        (
+            "del origin, target, region, peer, last; import gc; gc.collect()",
+            f"({unheard('(bad_key|peer_failed)')})?",
+        ),
+        ("import atexit; atexit._clear()", ""),
     ],
 )
-def test_the_interpreter_exits_cleanly_with_work_in_flight(ending):
-    run_program(f"{BUSY}\n        {ending}")
+def test_the_interpreter_exits_cleanly_with_work_in_flight(ending, stderr):
+    run_program(f"{BUSY}\n        {ending}", stderr)
 
 
 @pytest.mark.parametrize("closed_at_exit", [True, False])

@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -35,8 +36,11 @@ def eventually(condition):
     return result
 
 
-def run_program(source):
-    """Runs Python source in a new interpreter, which must exit cleanly. Returns its output."""
+def run_program(source, stderr=""):
+    """Runs Python source in a new interpreter, and returns its output.
+
+    It must succeed, and all of its standard error must match the pattern `stderr`.
+    """
     result = subprocess.run(
         [sys.executable, "-X", "dev", "-c", textwrap.dedent(source)],
         capture_output=True,
@@ -44,8 +48,13 @@ def run_program(source):
         timeout=2 * PATIENCE_S,
         check=False,
     )
-    assert (result.returncode, result.stderr) == (0, "")
+    assert result.returncode == 0 and re.fullmatch(stderr, result.stderr), result.stderr
     return result.stdout
+
+
+def unheard(code):
+    """A pattern for the line that reports operations which failed with `code`, unseen."""
+    return rf"\d+ operation\(s\) to \S+ failed, and nobody waited for them: {code}: .*\n"
 
 
 class Remote:

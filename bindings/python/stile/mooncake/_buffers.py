@@ -1,14 +1,11 @@
 """An engine's own registered memory, which its caller names by raw addresses."""
 
-import bisect
 import collections
 import contextlib
-import itertools
 import mmap
 import operator
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from pathlib import Path
 
 from .. import (
     InvalidArgument,
@@ -53,18 +50,18 @@ class Buffers:
         # NumPy's integers would wrap around, or turn into floats, in the sums below.
         addresses, sizes = list(map(operator.index, addresses)), list(map(operator.index, sizes))
         memories = [_core.Memory.at(address, size) for address, size in zip(addresses, sizes)]
-        mappings = Path("/proc/self/maps").read_bytes().splitlines()
-        for address, size in zip(addresses, sizes):
-            _require_host_memory(mappings, address, size)
-        with self._lock:
+        with self._lock, contextlib.ExitStack() as undo:
+            # No peer knows their keys until they are in the table.
+            regions = [undo.enter_context(self._open(memory)) for memory in memories]
             batch = _core.AddressMap()
             for address, size in zip(addresses, sizes):
                 if self._map.overlaps(address, size) or batch.overlaps(address, size):
                     raise Overlap(f"the {size} bytes at {address:#x} overlap another buffer")
                 batch.insert(address, size, 0)
             self._table.require_room(len(memories))
-            for memory in memories:
-                self._add(memory)
+            undo.pop_all()
+            for address, region in zip(addresses, regions):
+                self._add(address, region)
 
     def unregister(self, addresses: Sequence[int]) -> None:
         """All of them, or none. On return neither peers nor our own transfers use them."""
@@ -88,7 +85,7 @@ class Buffers:
             if self._map.overlaps(memory.address, size_bytes):
                 raise Overlap(f"the memory at {memory.address:#x} was freed while registered")
             self._table.require_room(1)
-            self._add(memory)
+            self._add(memory.address, self._open(memory))
             self._allocated[memory.address] = memory
         return memory.address
 
@@ -131,30 +128,17 @@ class Buffers:
             with contextlib.suppress(Rejected, OutcomeUnknown):
                 operation.wait()
 
-    def _add(self, memory: _core.Memory) -> None:
-        region = self._regions[memory.address] = self._node.register(memory)
-        self._map.insert(memory.address, region.handle.size_bytes, region.handle.key)
-        self._table.add(memory.address, region.handle)
+    def _open(self, memory: _core.Memory) -> Region:
+        try:
+            return self._node.register(memory)
+        except InvalidArgument as error:
+            raise NotHostMemory(
+                f"the buffer at {memory.address:#x} is empty, or not all writable host memory. If "
+                "that is a GPU pointer: Stile moves host memory only, so stage the data through a "
+                "CPU buffer"
+            ) from error
 
-
-def _require_host_memory(mappings: list[bytes], address: int, size_bytes: int) -> None:
-    """Given the lines of /proc/self/maps. A GPU's addresses are unmapped there, or `---`."""
-    if size_bytes == 0:
-        raise InvalidArgument(f"the buffer at {address:#x} is empty")
-    writable_until = address
-    first = bisect.bisect_right(mappings, address, key=lambda line: _span(line)[1])
-    for line in itertools.islice(mappings, first, None):
-        start, end = _span(line)
-        if start > writable_until or not line.split()[1].startswith(b"rw"):
-            break
-        if (writable_until := end) >= address + size_bytes:
-            return
-    raise NotHostMemory(
-        f"the {size_bytes} bytes at {address:#x} are not writable host memory. If that is a "
-        "GPU pointer: Stile moves host memory only, so stage the data through a CPU buffer"
-    )
-
-
-def _span(mapping: bytes) -> tuple[int, int]:
-    start, end = mapping.partition(b" ")[0].split(b"-")
-    return int(start, 16), int(end, 16)
+    def _add(self, address: int, region: Region) -> None:
+        self._regions[address] = region
+        self._map.insert(address, region.handle.size_bytes, region.handle.key)
+        self._table.add(address, region.handle)

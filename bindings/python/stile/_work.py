@@ -1,0 +1,141 @@
+"""Work that an endpoint has accepted either goes on to its outcome or is reported.
+
+An endpoint that is dropped with work outstanding leaves it here as an orphan, with its buffers
+and its node. One thread, which exists only while there are orphans, lets each go when it is done.
+
+The collector can drop an endpoint between any two bytecodes of any thread. So nothing on that
+path waits for a lock, and the thread comes from `_thread`: `Thread.start()` would.
+"""
+
+from __future__ import annotations
+
+import _thread
+import functools
+import logging
+import os
+import sys
+import weakref
+
+from . import _core, _waiting
+from ._errors import Cancelled, Error, from_code
+
+_log = logging.getLogger("stile")
+
+# How long an orphan that is done can wait behind one that is not.
+_SWEEP_EVERY_S = 0.01
+
+
+class Work:
+    """The part of an Endpoint that can outlive it."""
+
+    def __init__(self, node: object, peer: str, core: _core.Endpoint):
+        self.node = node
+        self.core = core
+        self.dropped = False
+        self._peer = peer
+        _everything[id(self)] = self
+
+    def finish(self) -> None:
+        """Waits for all that has been accepted so far. Other threads cannot prolong that."""
+        if last := self.core.last_outstanding():
+            _waiting.block(functools.partial(self.core.wait, last), None)
+
+    def take_unheard(self) -> Error | None:
+        """The failure that no caller has been told of, if any. It is given out once."""
+        loss = self.core.take_loss()
+        return from_code(*loss[1:]) if loss else None
+
+    def report(self, *, cancellation: bool = True) -> None:
+        """Logs that failure. A caller who asked for a cancellation need not be told of it."""
+        if loss := self.core.take_loss():
+            count, code, message = loss
+            if cancellation or code != Cancelled.code:
+                line = "%d operation(s) to %s failed, and nobody waited for them: %s: %s"
+                _log.error(line, count, self._peer, code, message)
+
+    def abandon(self) -> None:
+        """Cancels what is outstanding, though its owner has not asked for that."""
+        self.core.close()
+        if not self.core.can_hear_of_loss():
+            self.report()
+
+    def drop(self) -> None:
+        """Nobody can wait for it any more."""
+        self.dropped = True
+        if self.core.is_settled():
+            return
+        if _exiting or sys.is_finalizing():  # Nobody would wait for the thread.
+            self.finish()
+        if not self.core.last_outstanding():
+            self.report()
+            return
+        # The collector clears weak references to whatever it finalizes.
+        _orphans[id(self)] = _everything[id(self)] = self
+        if _tending.acquire(blocking=False):
+            try:
+                _thread.start_new_thread(_tend, ())
+            except RuntimeError:  # The work goes on, and waits for the next try or for the exit.
+                _tending.release()
+
+
+_everything: weakref.WeakValueDictionary[int, Work] = weakref.WeakValueDictionary()
+_orphans: dict[int, Work] = {}
+_tending = _thread.allocate_lock()  # Held while the thread exists.
+_sweeping = _thread.allocate_lock()  # Held while it may have a failure in hand, not yet logged.
+_exiting = False
+
+
+def of(node: object | None) -> list[Work]:
+    """That of one node's endpoints, or of all."""
+    # Other threads may change the dictionary meanwhile, which an iterator would not survive.
+    alive = (reference() for reference in _everything.valuerefs())
+    return [work for work in alive if work and (node is None or work.node is node)]
+
+
+def finish_all() -> None:
+    """Waits for all work, and reports what failed."""
+    for work in of(None):
+        work.finish()
+        work.report()
+    with _sweeping:
+        pass
+
+
+def at_exit() -> None:
+    """From now on a dropped endpoint waits for its work: other exit handlers may yet make some."""
+    global _exiting
+    _exiting = True
+    finish_all()
+
+
+def _tend() -> None:
+    while True:
+        try:
+            while _orphans:
+                _sweep()
+        finally:
+            _tending.release()
+        # An orphan that came just now found the lock held, and started no thread.
+        if not (_orphans and _tending.acquire(blocking=False)):
+            return
+
+
+def _sweep() -> None:
+    patience_s = _SWEEP_EVERY_S
+    for key, work in _orphans.copy().items():
+        if last := work.core.last_outstanding():
+            work.core.wait(last, patience_s)
+            patience_s = 0
+            continue
+        with _sweeping:
+            del _orphans[key]
+            work.drop()  # It reports, or comes back if a finalizer has just issued more.
+
+
+def _forget_the_parents() -> None:
+    global _tending, _sweeping
+    _tending, _sweeping = _thread.allocate_lock(), _thread.allocate_lock()
+    _orphans.clear()
+
+
+os.register_at_fork(after_in_child=_forget_the_parents)

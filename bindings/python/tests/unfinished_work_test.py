@@ -1,0 +1,255 @@
+"""Work that was accepted goes on or is reported, whatever becomes of its endpoint and its node."""
+
+import asyncio
+import gc
+import weakref
+
+import numpy as np
+import pytest
+import stile
+from support import MIB, PATIENCE_S, eventually, noise, run_program, unheard
+
+COUNTER = 2 * MIB
+NOWHERE = stile.RemoteAddress(12345, 0)
+
+
+def hand_off(peer, at, block=None):
+    peer.put(noise(MIB) if block is None else block, at(0))
+    peer.fence()
+    return peer.add(at(COUNTER), 1)
+
+
+def assert_delivered(pair):
+    assert pair.region.wait_until(COUNTER, 1, PATIENCE_S) == 1
+    assert np.array_equal(pair.memory[:MIB], noise(MIB))
+
+
+def stall_briefly(node):
+    """So that work is still outstanding when the next few lines run."""
+    node.inject(stile.Fault.STALL, seconds=0.2)
+
+
+@pytest.mark.parametrize("in_a_cycle", [False, True])
+def test_a_dropped_endpoint_delivers_and_then_lets_everything_go(pair, caplog, in_a_cycle):
+    def send():
+        node, block = stile.Node(), noise(MIB).copy()
+        peer = node.connect(pair.target.address)
+        if in_a_cycle:
+            node.peer = peer
+        hand_off(peer, pair.at, block)
+        return weakref.ref(block)
+
+    pair.target.inject(stile.Fault.STALL)
+    block = send()
+    gc.collect()
+    assert block() is not None
+    pair.target.clear_faults()
+    assert_delivered(pair)
+    eventually(lambda: block() is None)
+
+    def node_is_gone():
+        gc.collect()
+        return not any(isinstance(it, stile.Node) and not it.closed for it in others())
+
+    def others():
+        return (it for it in gc.get_objects() if it is not pair.origin and it is not pair.target)
+
+    eventually(node_is_gone)
+    assert not caplog.records
+
+
+def test_many_dropped_endpoints_all_deliver_though_one_is_stuck(pair):
+    with stile.Node() as stuck:
+        stuck.inject(stile.Fault.STALL)
+        pair.origin.connect(stuck.address).ping()
+        for _ in range(100):
+            pair.origin.connect(pair.target.address).add(pair.at(COUNTER), 1)
+        assert pair.region.wait_until(COUNTER, 100, PATIENCE_S) == 100
+        stuck.clear_faults()
+        eventually(lambda: len(pair.origin.snapshot().endpoints) == 1)
+
+
+def test_work_that_a_finalizer_issues_on_an_endpoint_in_the_same_garbage_goes_on(pair):
+    class Farewell:
+        def __del__(self):
+            hand_off(self.peer, pair.at)
+
+    peer = pair.origin.connect(pair.target.address)  # The older is finalized first.
+    farewell = Farewell()
+    farewell.peer, farewell.itself = peer, farewell
+    pair.target.inject(stile.Fault.STALL)
+    del peer, farewell
+    gc.collect()
+    gc.collect()
+    pair.target.clear_faults()
+    assert_delivered(pair)
+
+
+@pytest.mark.parametrize("fails_first", [False, True])
+def test_a_failure_that_nobody_can_see_any_more_is_logged_once(pair, caplog, fails_first):
+    peer = pair.origin.connect(pair.target.address)
+    if not fails_first:
+        pair.origin.inject(stile.Fault.STALL)
+    failing = peer.put(b"x", NOWHERE)
+    if fails_first:
+        eventually(failing.done)
+    assert not caplog.records
+    del peer, failing
+    pair.origin.clear_faults()
+    eventually(lambda: len(pair.origin.snapshot().endpoints) == 1)
+    (record,) = caplog.records
+    assert (record.name, record.levelname) == ("stile", "ERROR")
+    assert f"1 operation(s) to {pair.target.address.lanes[0]}" in record.message
+    assert "bad_key" in record.message
+
+
+async def awaiting(operation):
+    await operation
+
+
+@pytest.mark.parametrize(
+    "see",
+    [
+        lambda peer, failed: failed.wait(),
+        lambda peer, failed: asyncio.run(awaiting(failed)),
+        lambda peer, failed: peer.ping(),
+        lambda peer, failed: peer.error,
+        lambda peer, failed: peer.reset().wait(),
+    ],
+)
+def test_a_failure_that_was_seen_or_reset_is_not_logged(pair, caplog, see):
+    failed = pair.peer.put(b"x", NOWHERE)
+    eventually(failed.done)
+    try:
+        see(pair.peer, failed)
+    except stile.BadKey:
+        pass
+    pair.peer.close()
+    assert not caplog.records
+
+
+def test_seeing_an_old_failure_does_not_hide_one_after_a_reset(pair, caplog):
+    old = pair.peer.put(b"x", NOWHERE)
+    eventually(old.done)
+    pair.peer.reset()
+    eventually(pair.peer.put(b"x", pair.at(1 << 40)).done)
+    with pytest.raises(stile.BadKey):
+        old.wait()
+    pair.peer.close()
+    assert "out_of_bounds" in caplog.text
+
+
+def test_closing_an_endpoint_cancels_and_has_nothing_to_report(pair, caplog):
+    pair.origin.inject(stile.Fault.STALL)
+    hand_off(pair.peer, pair.at)
+    pair.peer.close()
+    pair.origin.close()
+    assert pair.region.counter(COUNTER) == 0 and not caplog.records
+
+
+@pytest.mark.parametrize("dropped", [False, True])
+def test_closing_a_node_reports_the_work_that_it_cancels(pair, caplog, dropped):
+    pair.origin.inject(stile.Fault.STALL)
+    hand_off(pair.origin.connect(pair.target.address) if dropped else pair.peer, pair.at)
+    pair.origin.close()
+    eventually(lambda: caplog.records)
+    assert "2 operation(s)" in caplog.text and "cancelled" in caplog.text
+
+
+def test_what_a_closed_node_cancelled_is_logged_only_when_its_operation_goes_unseen(pair, caplog):
+    pair.origin.inject(stile.Fault.STALL)
+    held = hand_off(pair.origin.connect(pair.target.address), pair.at)
+    pair.origin.close()
+    assert not caplog.records
+    del held
+    assert "cancelled" in caplog.text
+
+
+def test_the_end_of_an_endpoints_block_waits_for_its_work(pair):
+    with pair.origin.connect(pair.target.address) as peer:
+        stall_briefly(pair.origin)
+        hand_off(peer, pair.at)
+    assert pair.region.counter(COUNTER) == 1
+    with pytest.raises(stile.Closed):
+        peer.ping()
+
+
+def test_the_end_of_an_endpoints_block_raises_a_failure_that_was_not_seen(pair, caplog):
+    with pytest.raises(stile.BadKey), pair.origin.connect(pair.target.address) as peer:
+        peer.put(b"x", NOWHERE)
+    with pair.origin.connect(pair.target.address) as peer, pytest.raises(stile.BadKey):
+        peer.put(b"x", NOWHERE).wait()
+    assert not caplog.records
+
+
+def test_the_end_of_a_nodes_block_waits_for_its_work(pair):
+    with stile.Node() as node:
+        stall_briefly(node)
+        hand_off(node.connect(pair.target.address), pair.at)
+    assert pair.region.counter(COUNTER) == 1 and node.closed
+
+
+def test_an_exception_that_ends_a_block_cancels_and_reports(pair, caplog):
+    pair.origin.inject(stile.Fault.STALL)
+    with pytest.raises(KeyError), pair.origin.connect(pair.target.address) as peer:
+        hand_off(peer, pair.at)
+        raise KeyError
+    assert "cancelled" in caplog.text
+
+
+def sender(pair, to):
+    return f"""
+        import atexit
+        last_of_all = []
+        atexit.register(lambda: [call() and None for call in last_of_all])
+        import multiprocessing, stile
+
+        def send():
+            node = stile.Node()
+            node.inject(stile.Fault.STALL, seconds=0.2)
+            peer = node.connect("{pair.target.address}")
+            peer.put(bytes(1 << 20), stile.RemoteAddress({to.key}, 0))
+            peer.fence()
+            peer.add(stile.RemoteAddress({to.key}, {COUNTER}), 1)
+            return peer
+        """
+
+
+ENDINGS = [
+    "send()",
+    "kept = send()",
+    "atexit.register(send)",
+    "last_of_all.append(send)",
+    "last_of_all.append(lambda: globals().update(kept=send()))",
+    "(child := multiprocessing.get_context('fork').Process(target=send)).start(); child.join()",
+]
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_a_process_that_ends_delivers_first(pair, ending):
+    run_program(f"{sender(pair, pair.at(0))}\n        {ending}")
+    assert pair.region.counter(COUNTER) == 1
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_a_process_that_ends_reports_what_it_could_not_deliver(pair, ending):
+    run_program(f"{sender(pair, NOWHERE)}\n        {ending}", stderr=unheard("bad_key"))
+
+
+def test_a_forked_child_tends_its_own_orphans_and_not_its_parents(pair):
+    run_program(
+        f"""{sender(pair, pair.at(0))}
+        import os, sys, time, warnings, weakref
+        warnings.simplefilter("ignore", DeprecationWarning)  # Of a fork among threads.
+        send()
+        if os.fork() == 0:
+            node = stile.Node()
+            node.inject(stile.Fault.STALL, seconds=0.2)
+            node.connect("{pair.target.address}").ping()
+            while node.snapshot().endpoints:
+                time.sleep(0.001)
+            sys.exit()
+        assert os.wait()[1] == 0
+        """
+    )
+    assert pair.region.counter(COUNTER) == 1
