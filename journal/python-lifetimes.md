@@ -22,3 +22,20 @@ CMake makes the whole package anyway, so the backend is a hundred lines in the t
 
 **Wrong guess.** A revoked region kept its doorbell. For a `SharedRegion` that is inside the mapping, so the file outlived `close()`, and
 readers never saw it abandoned. A test found it.
+
+## Work that nobody refers to
+
+**Problem.** A function that put, fenced, added and returned dropped its endpoint, which cancelled all three in silence. That was documented, and still wrong.
+
+| Option | Why not, or why |
+|---|---|
+| Warn, and cancel | The obvious program would still deliver nothing |
+| Wait in `__del__` | Two seconds, for a dead peer, wherever the collector happens to run |
+| The node keeps it until its next call | There may be no next call, and so no report |
+| **A Python thread keeps it until it is done** | Chosen. It exists only while there is such work, so a program that waits for its operations never has it |
+
+A failure that no caller was given goes to `logging`, as asyncio's unretrieved exceptions do. `warnings` would fold repeats into one.
+
+Three things about exit. A process that `multiprocessing` forks runs no `atexit` handlers, so the work is also waited for in `threading`'s own
+hook. A handler that runs after ours may make more work, so from then on a dropped endpoint does wait in `__del__`. And the first version
+built an exception in order to log it, which a test showed to be an `ImportError` at the very end of an exit.
