@@ -7,6 +7,7 @@
 #include <sys/un.h>
 
 #include <array>
+#include <new>
 #include <optional>
 #include <vector>
 
@@ -143,11 +144,19 @@ Listener::~Listener() {
 }
 
 void Listener::run() {
-  while (wait_for_work()) {
-    std::erase_if(clients_, [this](Client& client) {
-      return !serve(client) || Clock::now() > client.deadline;
-    });
-    accept_one();
+  for (;;) {
+    try {
+      if (!wait_for_work()) return;
+      std::erase_if(clients_, [this](Client& client) {
+        return !serve(client) || Clock::now() > client.deadline;
+      });
+      accept_one();
+    } catch (const std::bad_alloc&) {
+      // Those who were asking are hung up on, and may ask again.
+      clients_.clear();
+      pollfd stop{.fd = stop_.get(), .events = POLLIN};
+      if (::poll(&stop, 1, kTickMilliseconds) > 0) return;
+    }
   }
 }
 

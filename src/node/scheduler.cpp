@@ -10,8 +10,10 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <exception>
 #include <new>
 #include <system_error>
+#include <tuple>
 #include <utility>
 
 #include "node/work_log.hpp"
@@ -195,6 +197,9 @@ void Scheduler::wake_sleepers(Lock& lock) {
 
 void Scheduler::work() {
   pthread_setname_np(pthread_self(), "stile-io");
+  // In a library that was loaded late, as by Python, a thread's record of exceptions is
+  // allocated on first use, and the process ends if that is when memory has run out.
+  std::ignore = std::current_exception();
   Lock lock(mutex_);
   while (!stopping_) {
     if (ready_.empty()) {

@@ -26,6 +26,14 @@ std::string describe(const LaneChange& change) {
 }  // namespace
 
 std::vector<Line> LaneLines::take(const LaneWatch::Batch& batch, Instant now) {
+  // On a copy: if memory runs out, the batch comes again and must not be counted twice.
+  LaneLines next = *this;
+  std::vector<Line> lines = next.admit(batch, now);
+  periods_ = std::move(next.periods_);
+  return lines;
+}
+
+std::vector<Line> LaneLines::admit(const LaneWatch::Batch& batch, Instant now) {
   std::vector<Line> lines;
   end_periods(now, lines);
   for (const LaneChange& change : batch.changes) {

@@ -36,6 +36,7 @@ class LaneLines {
     std::uint64_t changes = 0;
   };
 
+  [[nodiscard]] std::vector<Line> admit(const LaneWatch::Batch& batch, Instant now);
   void end_periods(Instant now, std::vector<Line>& lines);
 
   const LogLevel level_;

@@ -4,6 +4,7 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <new>
 #include <thread>
 
 #include "operations/lane_lines.hpp"
@@ -15,6 +16,8 @@ namespace operations {
 namespace {
 
 using Sink = decltype(LaneLogOptions::sink);
+
+constexpr std::chrono::milliseconds kAwaitMemory{10};
 
 Sink spdlog_sink() {
   auto logger = spdlog::get("stile");
@@ -53,10 +56,20 @@ class LogWriter {
     using Clock = std::chrono::steady_clock;
     for (bool last = false; !last;) {
       last = stopping_;
-      const auto batch = watch_.wait(lines_.deadline() - Clock::now());
-      write(lines_.take(batch, Clock::now()));
+      try {
+        write_batch();
+        batch_ = watch_.wait(lines_.deadline() - Clock::now());
+        write_batch();
+        if (last) write(lines_.take({}, kNever));
+      } catch (const std::bad_alloc&) {
+        std::this_thread::sleep_for(kAwaitMemory);
+      }
     }
-    write(lines_.take({}, kNever));
+  }
+
+  void write_batch() {
+    write(lines_.take(batch_, std::chrono::steady_clock::now()));
+    batch_ = {};
   }
 
   void write(const std::vector<Line>& lines) {
@@ -70,6 +83,8 @@ class LogWriter {
   }
 
   const LaneWatch watch_;
+  // Kept until there is memory for its lines, one of which may say that there was none.
+  LaneWatch::Batch batch_;
   LaneLines lines_;
   const Sink sink_;
   std::atomic<bool> stopping_{false};

@@ -5,6 +5,7 @@
 #include <prometheus/text_serializer.h>
 
 #include <future>
+#include <new>
 
 #include "lanes/socket.hpp"
 #include "operations/metric_families.hpp"
@@ -24,7 +25,11 @@ class Collector final : public prometheus::Collectable {
   explicit Collector(const Node& node) : node_(node) {}
 
   std::vector<prometheus::MetricFamily> Collect() const override {
-    return metric_families(node_.address(), node_.snapshot());
+    try {
+      return metric_families(node_.address(), node_.snapshot());
+    } catch (const std::bad_alloc&) {
+      return {};  // The server is written in C, and an exception would end the process.
+    }
   }
 
  private:
@@ -90,7 +95,7 @@ Result<MetricsServer> MetricsServer::start(const Node& node, std::string_view li
 }
 
 std::string MetricsServer::text(const Node& node) {
-  return prometheus::TextSerializer().Serialize(operations::Collector(node).Collect());
+  return prometheus::TextSerializer().Serialize(operations::metric_families(node.address(), node.snapshot()));
 }
 
 MetricsServer::MetricsServer(std::unique_ptr<operations::Exporter> exporter)

@@ -67,7 +67,10 @@ void Target::close(TargetChannel& channel) {
 }
 
 void Target::abandon() noexcept {
-  for (const auto& channel : channels_) close(*channel);
+  for (const auto& channel : channels_) {
+    close(*channel);
+    if (!channel->reading) channel->pins.release();
+  }
 }
 
 void Target::handle_closed(TargetChannel& channel) noexcept {

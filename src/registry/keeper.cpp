@@ -2,6 +2,9 @@
 
 #include <pthread.h>
 
+#include <new>
+#include <tuple>
+
 #include "values/signals_blocked.hpp"
 
 namespace stile {
@@ -10,6 +13,16 @@ namespace {
 
 Errc code_of(const Status& status) {
   return status ? Errc::ok : status.error().code();
+}
+
+/// To have no memory is to be unable to reach etcd: the lease is renewed later, or runs out.
+template <typename Call>
+Status unless_out_of_memory(Call call) {
+  try {
+    return call();
+  } catch (const std::bad_alloc&) {
+    return fail(Errc::system);
+  }
 }
 
 }  // namespace
@@ -47,13 +60,16 @@ void Keeper::run() {
     std::unique_lock lock(mutex_);
     if (stop_wanted_.wait_for(lock, tenure_.renewal_interval(), [&] { return stopping_; })) break;
     lock.unlock();
-    const Status renewed = tenure_.renew();
+    const Status renewed = unless_out_of_memory([&] { return tenure_.renew(); });
     lock.lock();
     const bool changed = code_of(std::exchange(status_, renewed)) != code_of(renewed);
     lock.unlock();
     if (changed && on_change_) on_change_(renewed);
   }
-  tenure_.end();
+  std::ignore = unless_out_of_memory([&] {
+    tenure_.end();
+    return Status();
+  });
 }
 
 }  // namespace registry
