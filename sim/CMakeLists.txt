@@ -10,6 +10,7 @@ target_link_libraries(stile_sim PUBLIC stile_values CLI11::CLI11 nlohmann_json::
 file(GLOB protocol CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/protocol/*.cpp)
 add_executable(stile-sim ${protocol})
 target_link_libraries(stile-sim PRIVATE stile_sim)
+target_link_options(stile-sim PRIVATE LINKER:--wrap=_Znwm,--wrap=_Znam)  # See shortage.cpp.
 
 if(NOT STILE_BUILD_TESTS)
   return()

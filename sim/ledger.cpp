@@ -71,8 +71,8 @@ OptionalTag Ledger::reset(bool tagged) {
   return record_call(tagged);
 }
 
-void Ledger::cancel() {
-  if (!stuck()) stretches_.back().failure = Errc::cancelled;
+void Ledger::give_up(Errc cause) {
+  if (!stuck()) stretches_.back().failure = cause;
 }
 
 OptionalTag Ledger::record_call(bool tagged) {

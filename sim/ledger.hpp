@@ -24,7 +24,8 @@ class Ledger {
   void fence() { epoch_ = pieces_.size(); }
   [[nodiscard]] OptionalTag flush(bool tagged);
   [[nodiscard]] OptionalTag reset(bool tagged);
-  void cancel();
+  void cancel() { give_up(Errc::cancelled); }
+  void give_up(Errc cause);
 
   // ledger_memory.cpp: what the target does.
   /// `bytes` of `memory` were just read or written, reputedly for this piece.

@@ -3,9 +3,23 @@
 #include <algorithm>
 #include <utility>
 
+#include "sim/markers.hpp"
+
 namespace stile::sim {
 
 using protocol::raw;
+
+template <typename Call>
+bool OriginNode::attempt(Call call) {
+  if (shortage_.spares(call)) return true;
+  STILE_RARE("origin: memory runs out");
+  world_.trace("origin {} runs out of memory", index);
+  // The call may have failed the endpoint for another reason first.
+  if (origin_.failure() && !ledger.stuck()) ledger.failed(*origin_.failure());
+  ledger.give_up(Errc::origin_failed);
+  shortage_.forbid_allocation([&] { origin_.abandon(); });
+  return false;
+}
 
 class OriginNode::Timer final : public Task {
  public:
@@ -42,13 +56,17 @@ class OriginNode::Outbound final : public Task {
     while (!channel_.is_closed() && !socket_->exhausted()) {
       bool again = false;
       if (socket_->established()) {
-        const std::span<const Bytes> slices = origin_.begin_write(channel_, world_.now());
+        std::span<const Bytes> slices;
+        const bool composed =
+            node_.attempt([&] { slices = origin_.begin_write(channel_, world_.now()); });
         node_.follow_up();
+        if (!composed) break;
         Transfer write(slices);
         if (!slices.empty()) {
           do {
             co_await preemption();
           } while (copy_out(write));
+          if (link_runs_out()) break;
           const Instant returned_at = world_.now();
           co_await preemption();
           end_write(write.moved_bytes(), returned_at);
@@ -57,7 +75,11 @@ class OriginNode::Outbound final : public Task {
         blocked_ = !write.complete();
 
         co_await preemption();
-        const MutableBytes into = origin_.begin_read(channel_);
+        MutableBytes into;
+        if (!node_.attempt([&] { into = origin_.begin_read(channel_); })) {
+          node_.follow_up();
+          break;
+        }
         Transfer<MutableBytes> read({&into, 1});
         do {
           co_await preemption();
@@ -92,6 +114,13 @@ class OriginNode::Outbound final : public Task {
     socket_->watch(*this);
   }
 
+  bool link_runs_out() {
+    if (!node_.shortage_.strikes()) return false;
+    STILE_RARE("origin: memory runs out in mid-write");
+    world_.impair(0ns);
+    return true;
+  }
+
   bool copy_out(Transfer<Bytes>& write) {
     return write.advance(world_.random, socket_->room_bytes(),
                          [&](Bytes part, std::size_t /*slice*/) {
@@ -108,7 +137,7 @@ class OriginNode::Outbound final : public Task {
     } else {
       trace("has written {}", count);
     }
-    origin_.end_write(channel_, count, returned_at);
+    node_.attempt([&] { origin_.end_write(channel_, count, returned_at); });
     node_.follow_up();
   }
 
@@ -125,7 +154,7 @@ class OriginNode::Outbound final : public Task {
     const bool was_closed = channel_.is_closed();
     const bool was_up = channel_.is_up();
     const bool was_silent = channel_.silent;
-    origin_.end_read(channel_, count, returned_at);
+    node_.attempt([&] { origin_.end_read(channel_, count, returned_at); });
     if (channel_.silent && !was_silent) trace("is silenced");
     if (channel_.is_closed() && !was_closed && !origin_.failure()) {
       world_.require(!was_up, Checker::spurious,
@@ -137,7 +166,12 @@ class OriginNode::Outbound final : public Task {
 
   void detach() {
     trace("is {}", channel_.is_closed() ? "closed" : "lost");
-    origin_.handle_closed(channel_, world_.now());
+    const auto close = [&] { origin_.handle_closed(channel_, world_.now()); };
+    if (origin_.failure()) {
+      node_.shortage_.forbid_allocation(close);
+    } else {
+      node_.attempt(close);
+    }
     --node_.open_connections_;
     node_.follow_up();
     if (socket_ != nullptr) socket_->close();
@@ -171,6 +205,7 @@ OriginNode::OriginNode(World& world, Network& network, const Keys& keys, std::si
       origin_(protocol::EndpointId{world.random.bits()},
               world.scenario.given_lane ? std::vector{false} : world.scenario.fallbacks,
               world.scenario.tuning),
+      shortage_(world, world.scenario.origin_shortage_odds),
       deadline_checker_(world),
       timer_(std::make_unique<Timer>(*this)) {
   // It changes how lanes share a block. Seals themselves are below the protocol.
@@ -180,18 +215,30 @@ OriginNode::OriginNode(World& world, Network& network, const Keys& keys, std::si
 
 OriginNode::~OriginNode() = default;
 
+// What throws is issued again, and then fails, as it does in the node.
+void OriginNode::issue(const protocol::Request& request) {
+  const protocol::Request issued = ledger.issue(request);
+  if (!attempt([&] { origin_.issue(issued); })) origin_.issue(issued);
+}
+
+void OriginNode::flush(bool tagged) {
+  const OptionalTag tag = ledger.flush(tagged);
+  if (!attempt([&] { origin_.flush(tag); })) origin_.flush(tag);
+}
+
 void OriginNode::fence() {
   ledger.fence();
-  origin_.fence();
+  attempt([&] { origin_.fence(); });
 }
 
 void OriginNode::reset(bool tagged) {
-  origin_.reset(ledger.reset(tagged));
+  const OptionalTag tag = ledger.reset(tagged);
+  if (!attempt([&] { origin_.reset(tag); })) origin_.flush(tag);
 }
 
 void OriginNode::cancel() {
   ledger.cancel();
-  origin_.cancel();
+  shortage_.forbid_allocation([&] { origin_.cancel(); });
 }
 
 void OriginNode::submit() {
@@ -199,7 +246,7 @@ void OriginNode::submit() {
     deadline_checker_.work_began_to_wait();
     progress_at_ = world_.now();
   }
-  origin_.handle_issued(world_.now());
+  attempt([&] { origin_.handle_issued(world_.now()); });
   follow_up();
 }
 
@@ -250,7 +297,7 @@ void OriginNode::handle_timeout() {
   world_.trace("origin {}: timer", index);
   world_.require(world_.scenario.weather != Weather::calm || in_motion(), Checker::thrift,
                  "work waits, and nothing but the timer would move it");
-  origin_.handle_timeout(world_.now());
+  attempt([&] { origin_.handle_timeout(world_.now()); });
   if (!origin_.failure()) deadline_checker_.still_waiting(world_.now() - due);
   follow_up();
 }

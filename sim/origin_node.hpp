@@ -10,6 +10,7 @@
 #include "sim/deadline_checker.hpp"
 #include "sim/ledger.hpp"
 #include "sim/network.hpp"
+#include "sim/shortage.hpp"
 
 namespace stile::sim {
 
@@ -25,9 +26,9 @@ class OriginNode {
   ~OriginNode();
 
   // The application's calls. Those of one burst end with submit().
-  void issue(const protocol::Request& request) { origin_.issue(ledger.issue(request)); }
+  void issue(const protocol::Request& request);
   void fence();
-  void flush(bool tagged) { origin_.flush(ledger.flush(tagged)); }
+  void flush(bool tagged);
   void reset(bool tagged);
   void cancel();
   void submit();
@@ -53,6 +54,9 @@ class OriginNode {
 
   [[nodiscard]] std::size_t network_lane(std::size_t lane) const;
   void learn_lanes();
+  /// False if memory ran out in the call, and the origin has been abandoned.
+  template <typename Call>
+  bool attempt(Call call);
   void handle_timeout();
   /// What the driver owes the origin after every call.
   void follow_up();
@@ -62,6 +66,7 @@ class OriginNode {
   Network& network_;
   const Accept accept_;
   protocol::Origin origin_;
+  Shortage shortage_;
   DeadlineChecker deadline_checker_;
   Instant progress_at_{};
   std::uint64_t retired_ = 0;

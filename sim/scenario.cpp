@@ -99,6 +99,8 @@ void draw_faults(Scenario& scenario, Random& random) {
   }
   scenario.trap_odds = random.pick({0, 1, 2, 2, 4, 10});
   scenario.ambush_odds = random.pick({0, 1, 3, 8});
+  if (random.one_in(10)) scenario.origin_shortage_odds = random.pick({15, 50, 200});
+  if (random.one_in(10)) scenario.target_shortage_odds = random.pick({8, 25, 100});
   for (auto fault = 0; fault <= static_cast<int>(Fault::trim); ++fault) {
     if (random.one_in(4)) scenario.faults.push_back(static_cast<Fault>(fault));
   }

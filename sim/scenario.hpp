@@ -80,8 +80,10 @@ struct Scenario {
   Duration longest_delay{};
 
   // Faults.
-  unsigned trap_odds = 0;    ///< For each direction of each connection.
-  unsigned ambush_odds = 0;  ///< For each read: a stall begins or ends just then.
+  unsigned trap_odds = 0;             ///< For each direction of each connection.
+  unsigned ambush_odds = 0;           ///< For each read: a stall begins or ends just then.
+  unsigned origin_shortage_odds = 0;  ///< For each allocation: it fails.
+  unsigned target_shortage_odds = 0;
   std::vector<Fault> faults;
   std::size_t strikes = 0;
   unsigned strike_odds = 0;  ///< For each step.

@@ -28,7 +28,7 @@ class TargetNode::Inbound final : public Task, Witness {
     socket.watch(*this);
     socket.greet();
     for (const Instant until = world_.now() + kHelloTimeout; !receive_hello();) {
-      if (socket.exhausted() || world_.now() >= until) {
+      if (ran_out_ || socket.exhausted() || world_.now() >= until) {
         socket.close();
         co_return;
       }
@@ -38,6 +38,7 @@ class TargetNode::Inbound final : public Task, Witness {
       co_await preemption();
       bool again = false;
       const std::span<const MutableBytes> slices = begin_read();
+      if (ran_out_) break;
       reading_ = !slices.empty();
       if (reading_) {
         co_await delay(ambush());
@@ -45,10 +46,12 @@ class TargetNode::Inbound final : public Task, Witness {
         do {
           co_await preemption();
         } while (copy_in(read));
+        if (link_runs_out()) break;
         over = read.moved_bytes() == 0 && socket.exhausted();
         const Instant returned_at = world_.now();
         co_await preemption();
         end_read(read.moved_bytes(), returned_at);
+        if (ran_out_) break;
         reading_ = !channel_->is_waiting();
         again = reading_ && read.complete();
       }
@@ -58,7 +61,8 @@ class TargetNode::Inbound final : public Task, Witness {
         const auto bytes = static_cast<std::uint32_t>(world_.random.spread(1, 64 << 10));
         target().set_credit(world_.random.one_in(3) ? 0 : bytes);
       }
-      const Bytes output = target().begin_write(*channel_, world_.now());
+      Bytes output;
+      attempt([&] { output = target().begin_write(*channel_, world_.now()); });
       pass_on_wakeups();
       if (channel_->is_closed()) break;
       Transfer<Bytes> write({&output, 1});
@@ -93,7 +97,11 @@ class TargetNode::Inbound final : public Task, Witness {
 
     const wire::Hello hello = wire::decode_hello(hello_).value();
     target_ = &node_.session(origin_);
-    channel_ = &target().handle_hello(hello);
+    attempt([&] { channel_ = &target().handle_hello(hello); });
+    if (ran_out_) {
+      pass_on_wakeups();
+      return false;
+    }
     channel_->driver = this;
     trace("says hello in era {}", raw(hello.era));
     pass_on_wakeups();
@@ -101,7 +109,8 @@ class TargetNode::Inbound final : public Task, Witness {
   }
 
   std::span<const MutableBytes> begin_read() {
-    const std::span<const MutableBytes> slices = target().begin_read(*channel_, world_.now());
+    std::span<const MutableBytes> slices;
+    attempt([&] { slices = target().begin_read(*channel_, world_.now()); });
     if (!slices.empty()) ++node_.reads_under_way_;
     if (channel_->is_waiting()) trace("waits, for reason {}", raw(channel_->wait));
     pass_on_wakeups();
@@ -135,7 +144,7 @@ class TargetNode::Inbound final : public Task, Witness {
   void end_read(std::size_t count, Instant returned_at) {
     if (count > 0) trace("has read {}", count);
     --node_.reads_under_way_;
-    target().end_read(*channel_, count, returned_at);
+    attempt([&] { target().end_read(*channel_, count, returned_at); });
     world_.require(target_->counters().connections_refused == 0, Checker::spurious,
                    "the target took one of the origin's frames for malformed");
     pass_on_wakeups();
@@ -148,9 +157,27 @@ class TargetNode::Inbound final : public Task, Witness {
 
   void detach() {
     trace("is {}", channel_->is_closed() ? "closed" : "lost");
-    target().handle_closed(*channel_);
+    if (channel_->reading) --node_.reads_under_way_;
+    node_.shortage_.forbid_allocation([&] { target().handle_closed(*channel_); });
     pass_on_wakeups();
     socket.close();
+  }
+
+  template <typename Call>
+  void attempt(Call call) {
+    if (node_.shortage_.spares(call)) return;
+    STILE_RARE("target: memory runs out");
+    world_.trace("target of {} runs out of memory", origin_);
+    world_.impair(0ns);
+    ran_out_ = true;
+    node_.shortage_.forbid_allocation([&] { target().abandon(); });
+  }
+
+  bool link_runs_out() {
+    if (!node_.shortage_.strikes()) return false;
+    STILE_RARE("target: memory runs out in mid-read");
+    world_.impair(0ns);
+    return true;
   }
 
   protocol::Target& target() {
@@ -159,7 +186,7 @@ class TargetNode::Inbound final : public Task, Witness {
   }
 
   void touched(protocol::Sequence sequence, Bytes bytes) override {
-    ledger_.touched(node_.memory, sequence, bytes);
+    Shortage::exempt([&] { ledger_.touched(node_.memory, sequence, bytes); });
   }
 
   void pass_on_wakeups() {
@@ -185,6 +212,7 @@ class TargetNode::Inbound final : public Task, Witness {
   protocol::TargetChannel* channel_ = nullptr;
   bool reading_ = true;
   bool blocked_ = false;
+  bool ran_out_ = false;
 };
 
 TargetNode::TargetNode(World& world, const Keys& keys, std::uint64_t incarnation)
@@ -192,6 +220,7 @@ TargetNode::TargetNode(World& world, const Keys& keys, std::uint64_t incarnation
       memory(world, keys),
       world_(world),
       incarnation_(protocol::Incarnation{incarnation}),
+      shortage_(world, world.scenario.target_shortage_odds),
       sessions_(world.scenario.origins) {}
 
 TargetNode::~TargetNode() {

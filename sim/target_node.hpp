@@ -8,6 +8,7 @@
 #include "protocol/target.hpp"
 #include "sim/ledger.hpp"
 #include "sim/network.hpp"
+#include "sim/shortage.hpp"
 
 namespace stile::sim {
 
@@ -44,6 +45,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets {
 
   World& world_;
   const protocol::Incarnation incarnation_;
+  Shortage shortage_;
   std::size_t borrowed_bytes_ = 0;
   unsigned reads_under_way_ = 0;
   protocol::SessionId last_session_{};

@@ -95,7 +95,8 @@ Result<MetricsServer> MetricsServer::start(const Node& node, std::string_view li
 }
 
 std::string MetricsServer::text(const Node& node) {
-  return prometheus::TextSerializer().Serialize(operations::metric_families(node.address(), node.snapshot()));
+  return prometheus::TextSerializer().Serialize(
+      operations::metric_families(node.address(), node.snapshot()));
 }
 
 MetricsServer::MetricsServer(std::unique_ptr<operations::Exporter> exporter)

@@ -31,7 +31,8 @@ TEST_F(AShortage, IsCountedAndLoggedOnceItIsOver) {
   options.sink = [&](LogLevel level, std::string_view line) {
     if (level == LogLevel::warning && line.ends_with("(out of memory)")) logged = true;
   };
-  const LaneLog log = noting_threads(threads, [&] { return must(LaneLog::start(origin, options)); });
+  const LaneLog log =
+      noting_threads(threads, [&] { return must(LaneLog::start(origin, options)); });
   {
     const Shortage shortage(threads, 0, Shortage::kEndless);
     stream.issue_round();
@@ -51,7 +52,8 @@ TEST_F(AShortage, IsCountedAndLoggedOnceItIsOver) {
 TEST_F(AShortage, CostsTheControlSocketOnlyTheRequestInHand) {
   const ScratchDirectory directory;
   const auto socket = directory / "control";
-  const ControlServer server = noting_threads(threads, [&] { return must(ControlServer::start(origin, socket)); });
+  const ControlServer server =
+      noting_threads(threads, [&] { return must(ControlServer::start(origin, socket)); });
   {
     const Shortage shortage(threads, 0, 1);
     std::ignore = ControlClient(socket).status();
