@@ -174,6 +174,17 @@ TEST_F(TargetBundle, ATwinWaitsWhileTheOriginalIsInsideARead) {
   EXPECT_TRUE(holds(0, 'a'));
 }
 
+TEST_F(TargetBundle, ATwinGoesOnIfTheOriginalsReadNeverEnds) {
+  Buffer start = bundle(1_s, {put(slot(0), 'a')});
+  const Buffer rest = cut_off(start, kPieceBytes);
+  tell(a, start);
+  std::ignore = begin_read(a);
+  tell(b, start + rest);
+  kill(a);
+  EXPECT_TRUE(holds(0, 'a'));
+  EXPECT_EQ(pins, 0);
+}
+
 TEST_F(TargetBundle, TheRegionIsPinnedDuringAReadAndNotWhileWaitingForBytes) {
   Buffer start = bundle(1_s, {put(slot(0), 'a')});
   start.pop_back();

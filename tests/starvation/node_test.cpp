@@ -135,6 +135,7 @@ TEST_P(RunningOutOfMemory, ForGoodAtTheOriginStillGivesEveryOperationItsOutcome)
     for (Stream& stream : rig.streams) stream.issue_reset();
     rig.settle();
     std::ignore = rig.failed_streams();
+    EXPECT_LT(Shortage::failures(), 200) << "something keeps trying";
     rig.expect_recovery();
   };
   for_every_allocation(run, /*caller_too=*/true);
