@@ -1,5 +1,7 @@
 stile_test(starvation)
-# It replaces operator new, as the C++ part of the thread sanitizer's runtime would.
+# It replaces operator new. So does the thread sanitizer, whose own gives way only if it is shared.
 if(STILE_SANITIZE STREQUAL "thread")
-  target_link_options(starvation_tests PRIVATE -fno-sanitize-link-c++-runtime)
+  execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-runtime-dir
+                  OUTPUT_VARIABLE runtime OUTPUT_STRIP_TRAILING_WHITESPACE)
+  target_link_options(starvation_tests PRIVATE -shared-libsan LINKER:-rpath,${runtime})
 endif()
