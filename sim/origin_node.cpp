@@ -288,7 +288,8 @@ void OriginNode::learn_lanes() {
   std::vector<bool> fallbacks(count);
   for (std::size_t at = 0; at < count; ++at) fallbacks[at] = scenario.fallbacks[network_lane(at)];
   deadline_checker_.told_of(count);
-  origin_.handle_lanes(fallbacks, world_.now());
+  origin_.reserve_lanes(count);
+  attempt([&] { origin_.handle_lanes(fallbacks, world_.now()); });
 }
 
 void OriginNode::handle_timeout() {
