@@ -5,7 +5,7 @@
 
 #include <sys/socket.h>
 
-#include <cerrno>
+#include <algorithm>
 #include <deque>
 #include <vector>
 
@@ -23,7 +23,7 @@ constexpr std::size_t kLongestStreamBytes = 400 << 10;
 
 std::size_t any_size(Input& input) {
   if (input.one_in(16)) return kMaxChunkBytes + 1 - input.below(4);
-  return 1 + input.below(input.one_in(8) ? 65'536 : 256);
+  return 1 + input.below(input.one_in(8) ? kMaxChunkBytes : 256);
 }
 
 Bytes any_bytes(Input& input) {
@@ -36,23 +36,24 @@ Bytes any_bytes(Input& input) {
   return Bytes(noise).subspan(at, any_size(input));
 }
 
-void append_run(Input& input, Record& stream) {
-  const Bytes plain = input.one_in(2) ? any_bytes(input) : Bytes();
+void append_run(Input& input, test::SealedStream& stream) {
   std::vector<Bytes> chunks;
-  const std::size_t count = input.below(input.one_in(8) ? lanes::kMaxChunks + 2 : 4);
+  const std::size_t count = 1 + input.below(input.one_in(8) ? lanes::kMaxChunksPerRun + 1 : 4);
   while (chunks.size() < count && total_size<Bytes>(chunks) < kLongestStreamBytes) {
     chunks.push_back(any_bytes(input));
   }
-  const auto padding_bytes = static_cast<std::uint16_t>(input.below(lanes::kCacheLineBytes + 1));
-  test::SealedRun run(plain, chunks, padding_bytes);
+  const auto padding_bytes = static_cast<std::uint8_t>(input.below(lanes::kCacheLineBytes + 1));
+  test::SealedRun run(chunks, padding_bytes, input.one_in(2));
   if (input.one_in(8)) {
-    run.header.plain_bytes = static_cast<std::uint32_t>(input.near(run.header.plain_bytes));
-    run.header.chunks = static_cast<std::uint16_t>(input.near(run.header.chunks));
-    for (lanes::Seal& seal : run.seals) seal.bytes = input.near(seal.bytes);
+    for (lanes::Seal& seal : run.seals) {
+      seal.chunk_bytes = static_cast<std::uint16_t>(input.near(seal.chunk_bytes));
+      seal.flags = static_cast<std::uint8_t>(input.near(seal.flags));
+    }
   }
-  run.append_to(stream);
+  stream.append(run);
+  Record& bytes = stream.bytes;
   if (input.one_in(16))
-    stream[stream.size() - 1 - input.below(65'536) % stream.size()] ^= std::byte{1};
+    bytes[bytes.size() - 1 - input.below(65'536) % bytes.size()] ^= std::byte{1};
 }
 
 /// What a stream holds, and how much of it must have arrived for each part to be known.
@@ -65,69 +66,62 @@ class Reading {
 
   [[nodiscard]] std::size_t known_after(std::size_t arrived) const {
     std::size_t known = 0;
-    for (const Part& part : parts_) {
-      const std::size_t here = std::min(part.size, arrived - std::min(arrived, part.at));
-      if (here == part.size || !part.sealed) known += here;
-    }
+    for (const Part& part : parts_) known += part.at + part.size <= arrived ? part.size : 0;
     return known;
   }
 
   Record contents;
   std::size_t damage_known_at = SIZE_MAX;
+  int error = 0;
 
  private:
   struct Part {
     std::size_t at;
     std::size_t size;
-    bool sealed;
   };
 
   [[nodiscard]] std::size_t left() const { return stream_.size() - at_; }
 
-  bool damaged() {
+  Bytes take(std::size_t size) {
+    at_ += size;
+    return stream_.subspan(at_ - size, size);
+  }
+
+  bool damaged(int how = lanes::Unsealer::kDamaged) {
     damage_known_at = at_;
+    error = how;
     return false;
   }
 
-  void pass_on(std::size_t size, bool sealed) {
-    parts_.push_back({at_, size, sealed});
-    const Bytes bytes = stream_.subspan(at_, size);
-    contents.insert(contents.end(), bytes.begin(), bytes.end());
-    at_ += size;
-  }
-
-  template <typename T>
-  T take() {
-    at_ += sizeof(T);
-    return Input(stream_.subspan(at_ - sizeof(T))).any<T>();
-  }
-
   bool read_run() {
-    if (left() < sizeof(lanes::RunHeader)) return false;
-    const auto header = take<lanes::RunHeader>();
-    if (header.chunks > lanes::kMaxChunks || header.padding_bytes >= lanes::kCacheLineBytes ||
-        (header.chunks == 0 && header.plain_bytes == 0)) {
-      return damaged();
-    }
-    if (left() < header.chunks * sizeof(lanes::Seal) + header.padding_bytes) return false;
-    std::vector<lanes::Seal> seals(header.chunks);
-    for (lanes::Seal& seal : seals) seal = take<lanes::Seal>();
-    at_ += header.padding_bytes;
-    for (const lanes::Seal& seal : seals) {
-      if (seal.bytes == 0 || seal.bytes > kMaxChunkBytes) return damaged();
-    }
-    pass_on(std::min<std::size_t>(header.plain_bytes, left()), false);
-    for (const lanes::Seal& seal : seals) {
-      if (left() < seal.bytes) return false;
-      if (lanes::checksum(stream_.subspan(at_, seal.bytes)) != seal.checksum) {
-        at_ += seal.bytes;
+    std::vector<lanes::Seal> seals;
+    do {
+      if (left() < sizeof(lanes::Seal)) return false;
+      const lanes::Seal seal = seals.emplace_back(Input(take(sizeof seal)).any<lanes::Seal>());
+      if (seal.check != seal.own_check(seals_++) || seal.chunk_bytes == 0 ||
+          seal.chunk_bytes > kMaxChunkBytes || seal.padding_bytes >= lanes::kCacheLineBytes ||
+          seals.size() > lanes::kMaxChunksPerRun) {
         return damaged();
       }
-      pass_on(seal.bytes, true);
+      if (left() < seal.padding_bytes) return false;
+      if (!std::ranges::equal(take(seal.padding_bytes), Record(seal.padding_bytes)))
+        return damaged();
+    } while ((seals.back().flags & lanes::Seal::kMoreFollow) != 0);
+
+    for (const lanes::Seal& seal : seals) {
+      if (left() < seal.chunk_bytes) return false;
+      const Bytes chunk = take(seal.chunk_bytes);
+      if (lanes::checksum(chunk) != seal.checksum) {
+        return (seal.flags & lanes::Seal::kLent) != 0 ? damaged(lanes::Unsealer::kLoanSpoilt)
+                                                      : damaged();
+      }
+      parts_.push_back({at_ - chunk.size(), chunk.size()});
+      contents.insert(contents.end(), chunk.begin(), chunk.end());
     }
     return true;
   }
 
+  std::uint64_t seals_ = 0;
   Bytes stream_;
   std::size_t at_ = 0;
   std::vector<Part> parts_;
@@ -158,11 +152,14 @@ bool read_and_compare(Input& input, lanes::Unsealer& unsealer, lanes::FaultySock
   return got.bytes == total_size<MutableBytes>(slices);
 }
 
-void unseal(Input input, std::size_t plenty_of_buffers) {
-  Record stream;
+}  // namespace
+
+void run(Input input) {
+  test::SealedStream sealed;
   for (std::size_t runs = 1 + input.below(6); runs > 0; --runs) {
-    if (stream.size() < kLongestStreamBytes) append_run(input, stream);
+    if (sealed.bytes.size() < kLongestStreamBytes) append_run(input, sealed);
   }
+  const Record& stream = sealed.bytes;
   const Reading reading(stream);
 
   // What is written to one of these can be read at once, so an input always does the same.
@@ -172,9 +169,7 @@ void unseal(Input input, std::size_t plenty_of_buffers) {
   const lanes::FaultTable faults;
   lanes::FaultySocket receiving(lanes::Socket(values::File{ends[1]}), faults, {});
 
-  lanes::ChunkBuffers buffers(plenty_of_buffers);
-  const auto anothers = buffers.take();
-  lanes::Unsealer unsealer(buffers);
+  lanes::Unsealer unsealer;
   std::size_t passed = 0;
   for (std::size_t arrived = 0; arrived < stream.size();) {
     const Bytes unsent = Bytes(stream).subspan(arrived);
@@ -190,16 +185,9 @@ void unseal(Input input, std::size_t plenty_of_buffers) {
       if (input.one_in(4)) unsealer.trim();
     }
     STILE_CHECK(passed == reading.known_after(arrived));
-    STILE_CHECK(got.error == (arrived >= reading.damage_known_at ? EBADMSG : 0));
+    STILE_CHECK(got.error == (arrived >= reading.damage_known_at ? reading.error : 0));
     if (got.error != 0) return;
   }
-}
-
-}  // namespace
-
-// Buffers are always scarce, or only while the Unsealer has one, or never.
-void run(Input input) {
-  for (const std::size_t plenty : {0, 1, 2}) unseal(input, plenty);
 }
 
 }  // namespace stile::fuzz

@@ -19,7 +19,8 @@ static_assert(same(STILE_EVENT_CONNECTED, LaneEvent::connected) &&
               same(STILE_EVENT_RECOVERED, LaneEvent::recovered) &&
               same(STILE_EVENT_REPLACED, LaneEvent::replaced) &&
               same(STILE_EVENT_REFUSED, LaneEvent::refused) &&
-              kLaneEvents == STILE_EVENT_REFUSED + 1);
+              same(STILE_EVENT_DAMAGED, LaneEvent::damaged) &&
+              kLaneEvents == STILE_EVENT_DAMAGED + 1);
 
 namespace {
 
@@ -117,7 +118,7 @@ const char* stile_lane_state_name(stile_lane_state state) {
 }
 
 const char* stile_lane_event_name(stile_lane_event event) {
-  return is_up_to(LaneEvent::refused, event) ? name(static_cast<LaneEvent>(event)).data()
+  return is_up_to(LaneEvent::damaged, event) ? name(static_cast<LaneEvent>(event)).data()
                                              : "unknown";
 }
 

@@ -37,8 +37,8 @@ struct LaneConfig {
   bool fallback = false;
 };
 
-/// Whether large puts are copied into the kernel, or their pages lent to it under
-/// a checksum. The promises hold either way; docs/security.md has the fine print.
+/// Whether large puts are copied into the kernel, or their pages lent to it.
+/// The promises hold either way; docs/security.md has the fine print.
 enum class ZeroCopy : std::uint8_t {
   automatic,  ///< For trains of blocks while the machine is busy, which is when it is faster.
   never,

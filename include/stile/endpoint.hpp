@@ -57,8 +57,13 @@ struct Atomic {
 ///
 /// **Errors stick.** After the first operation that fails, every later one fails
 /// too, until reset(): in its completion if it was already accepted, otherwise
-/// in the call. What was fenced behind the failure is never applied. Any other
-/// operation that reports an error was applied at most once, perhaps in part.
+/// in the call. If an operation is not applied, nothing fenced behind it is.
+///
+/// **An error need not mean "not applied".** Only a rejection by the target does.
+/// After any other, the operation was applied at most once, perhaps in part: when
+/// only the answers were lost, a put and the add behind it both report peer_failed,
+/// and both have landed. So do not just repeat the add, which would count twice.
+/// reset(), and then read the counter.
 ///
 /// **Buffers** must be host memory, readable for a put and writable for a get. As
 /// with memcpy(), nothing checks that: a GPU pointer, or memory that is unmapped too

@@ -27,8 +27,10 @@ enum class LaneEvent : std::uint8_t {
   recovered,  ///< It works again, having been silent or down.
   replaced,   ///< A new connection took over from one that had not been seen to fail.
   refused,    ///< Something connected to our lane, and did not get through the handshake.
+  damaged,    ///< Bytes changed on their way here. The connection is replaced, and they are sent
+              ///< again.
 };
-inline constexpr std::size_t kLaneEvents = static_cast<std::size_t>(LaneEvent::refused) + 1;
+inline constexpr std::size_t kLaneEvents = static_cast<std::size_t>(LaneEvent::damaged) + 1;
 
 [[nodiscard]] std::string_view name(LaneEvent event);
 
@@ -44,7 +46,7 @@ struct LaneChange {
   /// or all zeros if it has been reset since.
   SocketAddress peer;
   std::uint32_t generation = 0;
-  std::string reason;  ///< For `down` and `refused`.
+  std::string reason;  ///< For `down`, `refused` and `damaged`.
   std::chrono::system_clock::time_point at;
 };
 

@@ -34,12 +34,14 @@ struct Counters {
   std::uint64_t staged_bytes = 0;  ///< Arrived ahead of their fence, and were copied aside.
   std::uint64_t duplicates_dropped = 0;
   std::uint64_t connections_refused = 0;  ///< A bad handshake or frame.
-  std::uint64_t seals_broken = 0;         ///< Lent pages that had changed by the time they arrived.
+  std::uint64_t seals_broken = 0;         ///< Lent pages that arrived changed, or damaged.
 
   /// Frames sent, in either role, that were neither operations nor their results.
   std::uint64_t control_frames = 0;
   /// Times that the node ran out of memory, and gave up a connection, an endpoint or a chore.
   std::uint64_t allocation_failures = 0;
+  /// Connections given up, in either role, because bytes changed on their way. None were acted on.
+  std::uint64_t damaged_connections = 0;
 
   Counters& operator+=(const Counters& other);
 };
@@ -68,6 +70,7 @@ inline constexpr auto kCounterFields = std::to_array<CounterField>({
     {"seals_broken", &Counters::seals_broken},
     {"control_frames", &Counters::control_frames},
     {"allocation_failures", &Counters::allocation_failures},
+    {"damaged_connections", &Counters::damaged_connections},
 });
 static_assert(sizeof(Counters) == kCounterFields.size() * sizeof(std::uint64_t),
               "every counter needs its row in kCounterFields");

@@ -77,6 +77,14 @@ groups:
         annotations:
           summary: "An endpoint on {{ $labels.instance }} issues faster than its peer takes"
 
+      - alert: StileDataDamaged
+        # Sound hardware never does this, so once is enough.
+        expr: |
+          sum without (event, kind) (increase(stile_lane_changes_total{event="damaged"}[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Lane {{ $labels.lane }} of {{ $labels.instance }} receives bytes that changed on their way"
+
       - alert: StileConnectionsRefused
         expr: increase(stile_connections_refused_total[2m]) > 0
         for: 10m

@@ -55,6 +55,8 @@ int FaultySocket::service() {
 // after the bytes that arrived before it, as it would on a network that was
 // slow to bring the bad news.
 Transfer FaultySocket::send(std::span<const Bytes> from, Sending how) {
+  // The rest may not follow, and the kernel would keep what it has for that.
+  if (sent_.faulty() && how == Sending::more) how = Sending::copy;
   const Transfer sent = socket_.write(from, sent_.allowance(), how);
   if (sent.error == EPIPE || sent.error == ECONNRESET) return {.bytes = total_size(from)};
   sent_.passed(sent.bytes);

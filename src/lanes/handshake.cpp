@@ -103,8 +103,7 @@ Handshake::Handshake(Role role, const Credentials& credentials, const Setting& s
     reply_.response = {.name = credentials.identity.name(),
                        .dialled = setting.sought.dialled,
                        .alias = setting.sought.alias,
-                       .sought = pack(setting.sought.address),
-                       .sealed = credentials.seals};
+                       .sought = pack(setting.sought.address)};
     input_ = room_for(challenge_);
   } else {
     output_ = bytes_of(challenge_);

@@ -37,7 +37,6 @@ struct Credentials {
   ClusterKey key;  ///< All zeros on a node without one.
   Identity identity;
   Versions versions;
-  bool seals = false;  ///< What it sends on the links that it dials is a sealed stream.
 };
 
 /// What a dialler learns of the node that admitted it.
@@ -80,8 +79,7 @@ class Handshake {
     SocketAddress dialled;
     SocketAddress alias;
     Lanes sought;
-    std::uint16_t sealed = 0;
-    std::array<std::uint8_t, 4> unused{};
+    std::array<std::uint8_t, 6> unused{};
     Mac mac{};
     std::uint64_t checksum = 0;
   };
@@ -130,7 +128,6 @@ class Handshake {
 
   /// For an acceptor, once admitted.
   [[nodiscard]] const SocketAddress& dialler_name() const { return reply_.response.name; }
-  [[nodiscard]] bool dialler_seals() const { return reply_.response.sealed != 0; }
   /// For a dialler, once admitted.
   [[nodiscard]] Answerer answerer() const;
 

@@ -1,17 +1,15 @@
 #include "lanes/link.hpp"
 
-#include <cerrno>
 #include <system_error>
 
 namespace stile::lanes {
 
 Link::Link(Handshake::Role role, Socket socket, const Credentials& credentials,
-           const FaultTable& faults, const Path& path, ChunkBuffers& buffers, const Sought& sought)
-    : role_(role), stream_(std::move(socket), faults, path), buffers_(buffers) {
+           const FaultTable& faults, const Path& path, const Sought& sought)
+    : role_(role), stream_(std::move(socket), faults, path) {
   Handshake::Setting setting{.sought = sought, .lane = path.lane};
   if (role == Handshake::Role::acceptor) setting.local = stream_.socket().local_address();
   handshake_ = std::make_unique<Handshake>(role, credentials, setting);
-  if (role == Handshake::Role::dialler && credentials.seals) sealer_ = std::make_unique<Sealer>();
 }
 
 void Link::service() {
@@ -40,7 +38,6 @@ void Link::shake_hands() {
     } else if (handshake_->admitted()) {
       identify({.lane = stream_.path().lane, .peer = handshake_->dialler_name()});
       stream_.socket().widen_receive_buffer();
-      if (handshake_->dialler_seals()) unsealer_ = std::make_unique<Unsealer>(buffers_);
     }
   }
 }
@@ -52,17 +49,20 @@ void Link::write_handshake() {
 
 std::size_t Link::read(std::span<const MutableBytes> into) {
   if (!may_read()) return 0;
-  return checked(unsealer_ ? unsealer_->read(stream_, into) : stream_.read(into));
+  return checked(unsealer_.read(stream_, into));
 }
 
-std::size_t Link::write(std::span<const Bytes> from, std::size_t lendable) {
+std::size_t Link::write(std::span<const Bytes> from, Handling handling) {
   if (!may_write()) return 0;
-  return checked(sealer_ ? sealer_->write(stream_, from, lendable) : stream_.write(from));
+  return checked(sealer_.write(stream_, from, handling));
 }
 
 std::size_t Link::checked(Transfer transfer) {
-  if (transfer.error == EBADMSG) {
-    failure_.emplace(Errc::invalid_argument, "a seal was broken");
+  if (transfer.error == Unsealer::kDamaged) {
+    failure_.emplace(Errc::invalid_argument, "bytes were damaged on their way");
+  } else if (transfer.error == Unsealer::kLoanSpoilt) {
+    failure_.emplace(Errc::invalid_argument,
+                     "lent pages had changed, or were damaged on their way");
   } else if (transfer.error != 0 && !failure_) {
     failure_.emplace(Errc::system, std::generic_category().message(transfer.error));
   }

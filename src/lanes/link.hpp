@@ -1,5 +1,5 @@
 // One connection of one lane: a stream of bytes to a node that has the cluster
-// key. It knows nothing of what they mean.
+// key, which ends before any byte that has changed on its way. It knows nothing of what they mean.
 #pragma once
 
 #include <memory>
@@ -17,38 +17,39 @@ class Link {
  public:
   /// `sought` is for a dialler.
   Link(Handshake::Role role, Socket socket, const Credentials& credentials,
-       const FaultTable& faults, const Path& path, ChunkBuffers& buffers,
-       const Sought& sought = {});
+       const FaultTable& faults, const Path& path, const Sought& sought = {});
 
   /// Takes the handshake as far as it will go. To be called whenever what
   /// interest() named has happened, or the faults have changed.
   void service();
 
-  /// Both give zero for "not now", and for a link that has failed. The last
-  /// `lendable` slices of a write are the caller's own pages (see seal.hpp).
+  /// As the Unsealer's and the Sealer's. Both give zero for "not now", and for a link that has
+  /// failed.
   [[nodiscard]] std::size_t read(std::span<const MutableBytes> into);
-  [[nodiscard]] std::size_t write(std::span<const Bytes> from, std::size_t lendable = 0);
+  [[nodiscard]] std::size_t write(std::span<const Bytes> from, Handling handling = {});
 
-  /// Whether bytes have arrived since this was last asked that read() could not pass on yet.
-  [[nodiscard]] bool take_activity() { return unsealer_ && unsealer_->take_activity(); }
-  /// The last read was short, though there may be more (see Unsealer).
-  [[nodiscard]] bool stopped_at_chunk() const { return unsealer_ && unsealer_->stopped_at_chunk(); }
+  /// Whether bytes have arrived since this was last asked, even if read() could not pass them on
+  /// yet.
+  [[nodiscard]] bool take_activity() { return unsealer_.take_activity(); }
   /// From any thread, once the link is admitted.
   [[nodiscard]] bool has_unread_bytes() const {
-    return (unsealer_ && unsealer_->has_unread_bytes()) || stream_.has_unread_bytes();
+    return unsealer_.has_unread_bytes() || stream_.has_unread_bytes();
   }
   void trim() {
-    if (sealer_) sealer_->trim();
-    if (unsealer_) unsealer_->trim();
+    sealer_.trim();
+    unsealer_.trim();
   }
 
   [[nodiscard]] bool may_read() const { return !failure_ && admitted(); }
   [[nodiscard]] bool may_write() const { return !failure_ && may_send(); }
   [[nodiscard]] bool admitted() const { return !handshake_ || handshake_->admitted(); }
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
-
-  /// The failure is that the handshake changed on its way.
-  [[nodiscard]] bool handshake_damaged() const { return handshake_ && handshake_->damaged(); }
+  /// The failure is that bytes changed on their way.
+  [[nodiscard]] bool damaged() const {
+    return (handshake_ && handshake_->damaged()) || unsealer_.error() == Unsealer::kDamaged;
+  }
+  /// It is that lent pages did not match their seal, which their owner may be to blame for.
+  [[nodiscard]] bool loan_spoilt() const { return unsealer_.error() == Unsealer::kLoanSpoilt; }
 
   /// What to wait for, given what the link's user is waiting for.
   [[nodiscard]] Interest interest(Interest wanted) const;
@@ -73,11 +74,10 @@ class Link {
   Handshake::Role role_;
   std::uint16_t version_ = 0;
   FaultySocket stream_;
-  ChunkBuffers& buffers_;
   std::unique_ptr<Handshake> handshake_;  // Until both ends have had their say.
   std::unique_ptr<Answerer> answerer_;
-  std::unique_ptr<Sealer> sealer_;
-  std::unique_ptr<Unsealer> unsealer_;
+  Sealer sealer_;
+  Unsealer unsealer_;
   std::optional<Error> failure_;
 };
 

@@ -1,15 +1,13 @@
-// Sending the caller's pages without copying them, safely.
+// Every byte after the handshake travels under a checksum, its *seal*, and the receiving end
+// passes on none that does not match (promise 10). So nothing above a link ever sees damage.
 //
-// Pages that have been lent to the kernel cannot be recalled. If the operation
-// then fails, the caller gets its buffer back and may change it, while a target
-// that was only paused can still wake and read it. So lent bytes travel under a
-// checksum, and the receiving end passes on none that do not match.
+// The same check makes it safe to lend the caller's pages to the kernel. They cannot be
+// recalled, so after an error the caller may change them while a target that was only
+// paused can still wake and read them.
 //
-// A sealed stream is a series of runs: a RunHeader, its Seals, padding, plain
-// bytes, and then the chunks that the seals describe.
+// A sealed stream is a series of runs: one or more Seals, then the chunks that they describe.
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -17,26 +15,35 @@
 
 namespace stile::lanes {
 
-struct RunHeader {
-  std::uint32_t plain_bytes = 0;
-  std::uint16_t chunks = 0;
-  /// Puts the first chunk where it is in its cache line at the sender. Some
-  /// processors copy at half the speed otherwise.
-  std::uint16_t padding_bytes = 0;
-};
-
-struct Seal {
-  std::uint64_t bytes = 0;
-  std::uint64_t checksum = 0;
-};
-
-static_assert(sizeof(RunHeader) == 8 && sizeof(Seal) == 16);
-
-inline constexpr std::size_t kMaxChunkBytes = 64 << 10;
-inline constexpr std::size_t kMaxChunks = 32;
+/// Stays in a core's first cache between the check and the copy.
+inline constexpr std::size_t kMaxChunkBytes = 24 << 10;
+inline constexpr std::size_t kMaxChunksPerRun = 32;
+/// What one system call moves. It stays in a core's second cache, and less would cost more calls.
+inline constexpr std::size_t kBatchBytes = 256 << 10;
 inline constexpr std::size_t kCacheLineBytes = 64;
 
 /// XXH3. It guards against accidents, not against enemies.
 [[nodiscard]] std::uint64_t checksum(Bytes chunk);
+
+struct Seal {
+  static constexpr std::uint8_t kMoreFollow = 1;  ///< Seals, before the chunks begin.
+  static constexpr std::uint8_t kLent = 2;
+
+  std::uint64_t checksum = 0;
+  std::uint16_t chunk_bytes = 0;
+  std::uint8_t flags = 0;
+  /// Zeros behind the seal, to put a lent chunk where it is in its cache line at the
+  /// sender. Some processors copy at half the speed otherwise.
+  std::uint8_t padding_bytes = 0;
+  /// Of the fields above, or a damaged length would leave the receiver waiting for bytes that
+  /// never come; and of the seal's number in the stream, so that no run can go missing unnoticed.
+  std::uint32_t check = 0;
+
+  [[nodiscard]] static Seal of(Bytes chunk, std::uint64_t number, std::uint8_t flags = 0,
+                               std::uint8_t padding_bytes = 0);
+  [[nodiscard]] std::uint32_t own_check(std::uint64_t number) const;
+};
+
+static_assert(sizeof(Seal) == 16 && kMaxChunkBytes <= UINT16_MAX);
 
 }  // namespace stile::lanes

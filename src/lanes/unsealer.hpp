@@ -1,14 +1,14 @@
-// The receiving end of a sealed stream (seal.hpp). Plain bytes go straight from
-// the socket to where they are wanted. Chunks stop in a small buffer to be checked.
+// The receiving end of a sealed stream (seal.hpp). Bytes stop in the thread's scratch
+// buffer to be checked, and only then go where they are wanted.
 #pragma once
 
 #include <atomic>
-#include <memory>
+#include <cerrno>
 #include <utility>
 #include <vector>
 
-#include "lanes/chunk_buffers.hpp"
 #include "lanes/faulty_socket.hpp"
+#include "lanes/scratch.hpp"
 #include "lanes/seal.hpp"
 #include "lanes/slices.hpp"
 
@@ -16,19 +16,18 @@ namespace stile::lanes {
 
 class Unsealer {
  public:
-  /// The buffers must outlive it.
-  explicit Unsealer(ChunkBuffers& buffers) : buffers_(buffers) {}
-  Unsealer(const Unsealer&) = delete;
-  Unsealer& operator=(const Unsealer&) = delete;
-  ~Unsealer();
+  // The errors of its own. Both are for good.
+  static constexpr int kDamaged = EBADMSG;
+  /// Lent pages do not match their seal: they were damaged, or their owner has changed them.
+  static constexpr int kLoanSpoilt = ESTALE;
 
-  /// As FaultySocket::read. A broken seal or a malformed run is EBADMSG.
-  /// After a short read, nothing more can be had until the socket is readable.
+  /// As FaultySocket::read. The last slice is for bytes that the caller will look at; the others
+  /// are written past the caches. After a short read, nothing more can be had until the socket
+  /// is readable.
   [[nodiscard]] Transfer read(FaultySocket& socket, std::span<const MutableBytes> into);
 
-  /// The last read was short by choice: buffers are scarce, and the caller had room for
-  /// only a part of the next chunk. It may be about to leave that for later.
-  [[nodiscard]] bool stopped_at_chunk() const { return stopped_at_chunk_; }
+  /// One of its own, or zero.
+  [[nodiscard]] int error() const { return error_; }
 
   /// Whether the socket has delivered anything since this was last asked, even
   /// if it was too little to pass on.
@@ -40,36 +39,21 @@ class Unsealer {
   void trim();
 
  private:
-  enum class Found : std::uint8_t { bytes, too_little, damage };
+  // `held` is what has been read from the socket and not yet dealt with.
+  [[nodiscard]] bool open_chunk(Bytes& held);
+  [[nodiscard]] bool take_seal(Bytes& held);
+  [[nodiscard]] Transfer receive(FaultySocket& socket, Bytes& held, std::size_t bytes);
 
-  [[nodiscard]] Found open_next();
-  [[nodiscard]] Found open_run();
-  [[nodiscard]] std::size_t pass_on(SliceCursor<MutableBytes>& into);
-  [[nodiscard]] std::size_t chunk_bytes_within(std::size_t room_bytes) const;
-  [[nodiscard]] Transfer receive(FaultySocket& socket, SliceCursor<MutableBytes>& into,
-                                 std::size_t chunk_bytes, bool& drained);
-  [[nodiscard]] MutableBytes make_room(std::size_t goal_bytes, std::size_t position);
-  void move_to(std::byte* buffer, std::size_t position);
-  [[nodiscard]] std::byte* small_buffer();
-  void give_back_large_buffer();
-  [[nodiscard]] Bytes buffered() const {
-    return {(large_ ? large_ : small_).get() + begin_, end_ - begin_};
-  }
+  Scratch scratch_;
+  std::vector<std::byte> kept_;  // What is held between reads: two chunks or so at most.
+  std::size_t position_ = 0;     // In the stream, of what the socket gives next.
+  std::uint64_t seals_taken_ = 0;
 
-  ChunkBuffers& buffers_;
-  std::unique_ptr<std::byte[]> small_;  // For the look-ahead, while there is no large one.
-  ChunkBuffers::Buffer large_;
-  std::size_t begin_ = 0;
-  std::size_t end_ = 0;
-  std::size_t position_ = 0;  // In the stream, of what the socket gives next.
+  std::vector<Seal> run_;
+  std::size_t next_chunk_ = 0;
+  std::size_t open_bytes_ = 0;  // At the front of what is held: checked, and not yet passed on.
 
-  std::vector<Seal> seals_;
-  std::size_t next_seal_ = 0;
-  std::size_t open_bytes_ = 0;  // Plain or checked, and not yet passed on.
-  bool open_is_chunk_ = false;
-
-  bool has_taken_buffer_ = false;  // Since it was last idle.
-  bool stopped_at_chunk_ = false;
+  int error_ = 0;
   bool active_ = false;
   std::atomic<bool> unread_{false};
 };

@@ -106,7 +106,6 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   agent->directory.emplace(context.regions, context.address);
 
   context.credentials = {config.key.value_or(ClusterKey()), {context.address, context.listening}};
-  context.credentials.seals = config.zero_copy != ZeroCopy::never;
   context.zero_copy = config.zero_copy;
   context.queue_depth = config.queue_depth;
   while (context.incarnation == protocol::Incarnation::unknown) {

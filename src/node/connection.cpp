@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace stile::node {
 
@@ -40,6 +41,12 @@ Task::Next Connection::hang_up() {
   detached_ = true;
   detach();
   return linger(0);
+}
+
+void Connection::report_damage(LaneChange where) const {
+  where.event = LaneEvent::damaged;
+  context_.news.tell(std::move(where), "a checksum did not match; the work is sent again");
+  context_.roster.count(&Counters::damaged_connections);
 }
 
 bool Connection::watch(const lanes::Interest& interest) {

@@ -40,6 +40,9 @@ class Connection : public Task {
   virtual void detach() = 0;
   virtual void trim() = 0;
 
+  /// Counts and tells that the link has failed for damage. With no lock held.
+  void report_damage(LaneChange where) const;
+
   [[nodiscard]] bool ran_out_of_memory() const { return ran_out_of_memory_; }
 
   Context& context_;

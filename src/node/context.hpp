@@ -4,7 +4,6 @@
 #include <memory>
 #include <vector>
 
-#include "lanes/chunk_buffers.hpp"
 #include "lanes/fault_table.hpp"
 #include "lanes/handshake.hpp"
 #include "node/connection_cap.hpp"
@@ -34,7 +33,6 @@ struct Context {
   std::shared_ptr<StagingArea> staging;
   Crowding crowding;
   lanes::FaultTable faults;
-  lanes::ChunkBuffers chunk_buffers;
   LaneNews news;
   RedialPace redials;
   Roster roster;

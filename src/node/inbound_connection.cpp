@@ -21,7 +21,7 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
       accepted_at_(clock_now()),
       remote_(socket.remote_address()) {
   link_.emplace(lanes::Handshake::Role::acceptor, std::move(socket), context.credentials,
-                context.faults, lanes::Path{.lane = lane}, context.chunk_buffers);
+                context.faults, lanes::Path{.lane = lane});
 }
 
 bool InboundConnection::challenge() {
@@ -70,8 +70,9 @@ bool InboundConnection::receive_hello() {
   hello_bytes_ += link_->read({&missing, 1});
   if (hello_bytes_ < hello_.size()) {
     const auto& failure = link_->failure();
-    // A dialler that changes its mind, as they often do, has not been refused.
-    if (failure && failure->code() == Errc::system) return false;
+    // A dialler that changes its mind, as they often do, has not been refused. Nor has one
+    // whose bytes were damaged.
+    if (link_->damaged() || (failure && failure->code() == Errc::system)) return false;
     if (!failure && !turned_away_ && clock_now() < accepted_at_ + kHelloTimeout) return true;
     refuse(failure ? failure->message() : "it did not finish its handshake in time");
   } else if (const auto hello = protocol::wire::decode_hello(hello_)) {
@@ -118,7 +119,7 @@ InboundConnection::Step InboundConnection::read() {
   target.health().note_received(lane_, count, now);
   if (channel_->is_waiting()) return Step::unwanted;
   if (count == 0) return Step::nothing;
-  return count == wanted || link_->stopped_at_chunk() ? Step::all : Step::some;
+  return count == wanted ? Step::all : Step::some;
 }
 
 // False if the channel is closed.
@@ -141,17 +142,20 @@ bool InboundConnection::write() {
 
 void InboundConnection::detach() {
   stranger_ = false;
+  if (link_->damaged()) {
+    const bool known = link_->admitted();
+    report_damage({.lane = lane_, .inbound = true, .peer = known ? link_->peer_name() : remote_});
+  }
+  if (link_->loan_spoilt()) context_.roster.count(&Counters::seals_broken);
   if (channel_ == nullptr) {
     if (ran_out_of_memory()) refuse(kOutOfMemory);
     return;
   }
-  // Once a link is admitted, nothing else about it can be wrong but its socket.
-  const bool seal_broke = link_->failure() && link_->failure()->code() != Errc::system;
   {
     const Session::Access target(*session_);
     const Instant now = clock_now();
     if (admitted_) {
-      if (seal_broke) target.health().note_broken(lane_, link_->failure()->message());
+      if (link_->loan_spoilt()) target.health().note_broken(lane_, link_->failure()->message());
       if (ran_out_of_memory()) target.health().note_broken(lane_, kOutOfMemory);
       target.health().note_closed(lane_, channel_->hello, channel_->is_closed(), now);
     }
@@ -159,7 +163,6 @@ void InboundConnection::detach() {
     target.note_hangup(now);
   }
   session_.reset();
-  if (seal_broke) context_.roster.count(&Counters::seals_broken);
   context_.cap->closed();
 }
 

@@ -41,7 +41,7 @@ bool OutboundConnection::dial() {
   // Once we give a lane up, what it has not sent is better not sent.
   socket->abort_on_close(true);
   link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.credentials,
-                context_.faults, path, context_.chunk_buffers, sought);
+                context_.faults, path, sought);
   context_.cap->opened();
   link_->service();
   return true;
@@ -89,7 +89,10 @@ OutboundConnection::Step OutboundConnection::write() {
 
   const std::size_t offered = total_size(slices);
   if (offered >= kLongCopyBytes) context_.scheduler.going_long();
-  const std::size_t count = link_->write(slices, channel_.lending ? channel_.payloads.size() : 0);
+  // A caller that changes a buffer too soon breaks its seal, and would every time.
+  const lanes::Handling handling{.lendable = channel_.lending ? channel_.payloads.size() : 0,
+                                 .snapshot = channel_.reissuing};
+  const std::size_t count = link_->write(slices, handling);
   blocked_ = count < offered;
   const Instant now = clock_now();
   access()->end_write(channel_, count, now);
@@ -102,6 +105,8 @@ OutboundConnection::Step OutboundConnection::read() {
   const std::size_t count = link_->read({&into, 1});
   const Instant now = clock_now();
   const auto origin = access();
+  if (link_->take_activity() && count == 0 && !link_->failure())
+    origin->handle_activity(channel_, now);
   origin->end_read(channel_, count, now);
   origin.note_read(channel_);
   if (count == 0) return Step::nothing;
@@ -110,6 +115,9 @@ OutboundConnection::Step OutboundConnection::read() {
 
 void OutboundConnection::detach() {
   if (link_) context_.cap->closed();
+  if (link_ && link_->damaged()) {
+    report_damage({.lane = link_->stream().path().lane, .peer = link_->peer_name()});
+  }
   const Outbound::Access origin(*endpoint_);
   if (ran_out_of_memory()) {
     origin.note_lane_error(channel_.lane, kOutOfMemory);

@@ -9,7 +9,8 @@ namespace {
 
 LogLevel level_of(LaneEvent event) {
   if (is_routine(event)) return LogLevel::debug;
-  const bool bad = event == LaneEvent::down || event == LaneEvent::refused;
+  const bool bad =
+      event == LaneEvent::down || event == LaneEvent::refused || event == LaneEvent::damaged;
   return bad ? LogLevel::warning : LogLevel::info;
 }
 

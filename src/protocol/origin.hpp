@@ -70,6 +70,9 @@ class Origin {
   [[nodiscard]] MutableBytes begin_read(OriginChannel& channel);
   void end_read(OriginChannel& channel, std::size_t count, Instant now);
 
+  /// Ahead of an end_read() of zero: bytes are arriving, though the driver has none to show yet.
+  void handle_activity(OriginChannel& channel, Instant now);
+
   /// The peer has said which lanes it has: more or fewer than were known, or of other kinds.
   /// A lane that stays keeps its connection and its work.
   void handle_lanes(const std::vector<bool>& fallbacks, Instant now);

@@ -71,6 +71,7 @@ struct OriginChannel {
   ByteQueue output;        ///< Goes before the payloads.
   Ring<Payload> payloads;  ///< Of the last frame in `output`.
   bool lending = false;    ///< The driver need not copy those, the last of the slices.
+  bool reissuing = false;  ///< They have been sent before.
   std::vector<Bytes> slices;
   /// While a write is under way, the oldest operation whose buffer it reads.
   Sequence in_use = Sequence::none;

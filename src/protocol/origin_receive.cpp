@@ -23,6 +23,15 @@ MutableBytes Origin::begin_read(OriginChannel& channel) {
   return channel.input.room(channel.read_bytes);
 }
 
+void Origin::handle_activity(OriginChannel& channel, Instant now) {
+  STILE_RARE_IF(channel.accused, "origin: accused lane acquitted");
+  channel.accused = channel.on_trial = false;
+  channel.heard_at = now;
+  // A welcome is not an answer: a path can pass handshakes and nothing else.
+  if (channel.is_up()) answered_at_ = std::max(answered_at_, now);
+  channel.answered = channel.is_up();
+}
+
 void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
   if (channel.is_closed()) return;
   if (count == 0) {
@@ -32,12 +41,7 @@ void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
     follow_up();
     return;
   }
-  STILE_RARE_IF(channel.accused, "origin: accused lane acquitted");
-  channel.accused = false;
-  channel.heard_at = now;
-  // A welcome is not an answer: a path can pass handshakes and nothing else.
-  if (channel.is_up()) answered_at_ = std::max(answered_at_, now);
-  channel.answered = channel.is_up();
+  handle_activity(channel, now);
   if (count == channel.read_bytes) channel.read_bytes = std::min(4 * count, kLargestRead);
   channel.input.commit(count);
 

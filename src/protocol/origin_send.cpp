@@ -241,10 +241,10 @@ void Origin::compose_bundle(OriginChannel& channel) {
   }
   if (!stripe_.range.contains(run.begin)) stripe_ = plan_stripe(run);
   stripe_.takers.set(raw(channel.lane));
-  // Never a reissue: the seal may have broken because the caller is changing its buffer.
-  channel.lending = stripe_.lend && run.begin >= unsent_;
-  const Sequence limit = stripe_.range.empty() ? run.end : stripe_.range.end;
   const bool reissue = run.begin < unsent_;
+  channel.reissuing = reissue;
+  channel.lending = stripe_.lend && !reissue;
+  const Sequence limit = stripe_.range.empty() ? run.end : stripe_.range.end;
   STILE_RARE_IF(reissue && lanes_[channel.lane].fallback, "origin: reissue on the fallback");
   const std::size_t frame_at = channel.output.size();
   wire::append_frame(channel.output, wire::FrameType::bundle,

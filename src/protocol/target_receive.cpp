@@ -1,5 +1,5 @@
 // From a connection's bytes to operations. Descriptors come ahead of payloads,
-// so one read can scatter a whole bundle straight into the regions.
+// so one read can scatter a whole bundle into the regions.
 #include <algorithm>
 #include <utility>
 

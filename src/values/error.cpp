@@ -33,7 +33,9 @@ Words words(Errc code) {
     case Errc::cancelled:
       return {"cancelled", "an earlier operation failed, or the endpoint was reset or closed"};
     case Errc::peer_failed:
-      return {"peer_failed", "no lane has worked for two seconds; reset() to try again"};
+      return {"peer_failed",
+              "no lane has worked for two seconds, and what was outstanding may or may not have "
+              "been applied; reset(), and read a counter before repeating an add to it"};
     case Errc::peer_restarted:
       return {"peer_restarted", "the peer no longer knows us; get fresh handles, then reset()"};
     case Errc::origin_failed:

@@ -38,6 +38,8 @@ std::string_view name(LaneEvent event) {
       return "replaced";
     case LaneEvent::refused:
       return "refused";
+    case LaneEvent::damaged:
+      return "damaged";
   }
   return "unknown";
 }

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <random>
+#include <utility>
 
 #include "values/check.hpp"
 
@@ -25,23 +26,37 @@ void RawPeer::connect(const SocketAddress& to) {
   STILE_CHECK(::connect(socket_.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0);
 }
 
+void RawPeer::queue(Bytes& bytes) {
+  const Bytes chunk = bytes.first(std::min(bytes.size(), lanes::kMaxChunkBytes));
+  bytes = bytes.subspan(chunk.size());
+  if (sealing_) {
+    unsent_.append(SealedRun({chunk}));
+  } else {
+    unsent_.bytes.insert(unsent_.bytes.end(), chunk.begin(), chunk.end());
+  }
+}
+
 void RawPeer::send(Bytes bytes) {
   recording_.insert(recording_.end(), bytes.begin(), bytes.end());
-  ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  while (!bytes.empty()) queue(bytes);
+  const std::vector<std::byte> wire = std::exchange(unsent_.bytes, {});
+  ::send(socket_.get(), wire.data(), wire.size(), MSG_NOSIGNAL);
 }
 
 std::size_t RawPeer::send_until_stuck(Bytes bytes) {
   // That a peer has stopped reading is not an event. Giving up early only makes an attack milder.
   constexpr int kStuckAfterMilliseconds = 500;
-  std::size_t sent = 0;
+  std::vector<std::byte>& wire = unsent_.bytes;
+  Bytes rest = bytes;
   pollfd writable{.fd = socket_.get(), .events = POLLOUT};
-  while (sent < bytes.size() && ::poll(&writable, 1, kStuckAfterMilliseconds) > 0) {
+  while ((!rest.empty() || !wire.empty()) && ::poll(&writable, 1, kStuckAfterMilliseconds) > 0) {
+    if (wire.empty()) queue(rest);
     const ssize_t count =
-        ::send(socket_.get(), &bytes[sent], bytes.size() - sent, MSG_NOSIGNAL | MSG_DONTWAIT);
+        ::send(socket_.get(), wire.data(), wire.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
     if (count < 0 && errno != EAGAIN) break;
-    sent += std::max<ssize_t>(count, 0);
+    wire.erase(wire.begin(), wire.begin() + std::max<ssize_t>(count, 0));
   }
-  return sent;
+  return bytes.size() - std::min(bytes.size(), rest.size() + wire.size());
 }
 
 void RawPeer::finish_sending() {
@@ -49,6 +64,21 @@ void RawPeer::finish_sending() {
 }
 
 bool RawPeer::receive(MutableBytes into) {
+  if (!sealing_) return receive_bare(into);
+  // A target lends nothing, so each of its runs is one chunk.
+  for (lanes::Seal seal; unsealed_.size() < into.size();) {
+    if (!receive_bare(std::as_writable_bytes(std::span(&seal, 1)))) return false;
+    std::vector<std::byte> chunk(seal.chunk_bytes);
+    if (!receive_bare(chunk)) return false;
+    STILE_CHECK(seal.flags == 0 && seal.checksum == lanes::checksum(chunk));
+    unsealed_.insert(unsealed_.end(), chunk.begin(), chunk.end());
+  }
+  std::copy_n(unsealed_.begin(), into.size(), into.begin());
+  unsealed_.erase(unsealed_.begin(), unsealed_.begin() + std::ssize(into));
+  return true;
+}
+
+bool RawPeer::receive_bare(MutableBytes into) {
   return into.empty() ||
          ::recv(socket_.get(), into.data(), into.size(), MSG_WAITALL) == std::ssize(into);
 }
@@ -68,6 +98,7 @@ bool RawPeer::shake_hands(const ClusterKey& key) {
     send(handshake.output());
     handshake.wrote(handshake.output().size());
   }
+  sealing_ = true;
   return true;
 }
 

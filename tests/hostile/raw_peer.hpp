@@ -1,11 +1,14 @@
-// A connection that says whatever a test tells it to. Its calls block.
+// A connection that says whatever a test tells it to. Its calls block. Once it has shaken
+// hands, it seals what it sends and takes the seals off what it receives.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
 #include "lanes/handshake.hpp"
 #include "protocol/wire.hpp"
+#include "support/sealed_runs.hpp"
 #include "values/file.hpp"
 
 namespace stile::test {
@@ -48,9 +51,15 @@ class RawPeer {
 
  private:
   [[nodiscard]] std::optional<std::vector<std::byte>> receive_frame(protocol::wire::FrameType type);
+  [[nodiscard]] bool receive_bare(MutableBytes into);
+  /// Takes a chunk's worth off `bytes`, to be sent.
+  void queue(Bytes& bytes);
 
   values::File socket_;
   std::vector<std::byte> recording_;
+  bool sealing_ = false;
+  SealedStream unsent_;
+  std::deque<std::byte> unsealed_;
 };
 
 /// The hello of an endpoint that no target has met.

@@ -123,7 +123,7 @@ TEST_F(Stranger, PosingAsATargetIsSentNoOperation) {
   const auto [error, most_bytes] = dial_impostor(greeting.bytes());
   EXPECT_EQ(error.code(), Errc::peer_failed);
   EXPECT_THAT(std::string(error.message()), HasSubstr("cluster key"));
-  EXPECT_LE(most_bytes, sizeof(Handshake::Reply) + wire::kHelloFrameBytes);
+  EXPECT_LE(most_bytes, sizeof(Handshake::Reply) + sizeof(lanes::Seal) + wire::kHelloFrameBytes);
 }
 
 TEST_F(Stranger, OfAnotherVersionIsNamedInTheDiallersError) {

@@ -139,10 +139,10 @@ class OverSockets : public Handshakes {
     of_acceptor.versions = acceptors;
     const Socket listener = must(Socket::listen(must(SocketAddress::parse("127.0.0.1:0"))));
     dialler.emplace(Role::dialler, must(Socket::dial(std::nullopt, listener.local_address())),
-                    of_dialler, faults_, Path{}, buffers_);
+                    of_dialler, faults_, Path{});
     tl::expected<Socket, int> accepted;
     await("the connection", [&] { return (accepted = listener.accept()).has_value(); });
-    acceptor.emplace(Role::acceptor, std::move(*accepted), of_acceptor, faults_, Path{}, buffers_);
+    acceptor.emplace(Role::acceptor, std::move(*accepted), of_acceptor, faults_, Path{});
     await("both ends to finish", [&] {
       bool over = true;
       for (Link* link : {&*acceptor, &*dialler}) {
@@ -164,7 +164,6 @@ class OverSockets : public Handshakes {
 
  private:
   FaultTable faults_;
-  ChunkBuffers buffers_;
 
  protected:
   std::optional<Link> dialler;
@@ -185,7 +184,7 @@ TEST_F(OverSockets, WithNoVersionInCommonBothEndsNameBothRanges) {
               HasSubstr("versions 4 to 5, and this node versions 2 to 3"));
   EXPECT_THAT(std::string(acceptor->failure().value().message()),
               HasSubstr("versions 2 to 3, and this node versions 4 to 5"));
-  EXPECT_FALSE(dialler->handshake_damaged() || acceptor->handshake_damaged());
+  EXPECT_FALSE(dialler->damaged() || acceptor->damaged());
 }
 
 }  // namespace

@@ -56,7 +56,8 @@ std::size_t SealedPair::any_size(std::size_t most) {
 }
 
 std::size_t SealedPair::offer(std::vector<Bytes>& slices, std::size_t lendable) {
-  const Transfer sent = sealer.write(*sending, slices, std::min(lendable, slices.size()));
+  const Transfer sent =
+      sealer.write(*sending, slices, {std::min(lendable, slices.size()), snapshot});
   EXPECT_EQ(sent.error, 0);
   if (++offers_ % 3 == 0) sealer.trim();
   for (std::size_t left = sent.bytes; left > 0;) {
@@ -93,11 +94,6 @@ void SealedPair::deposit(Bytes stream) {
   });
 }
 
-void SealedPair::make_buffers_scarce(bool scarce) {
-  for (; !hoard_.empty(); hoard_.pop_back()) buffers.give_back(std::move(hoard_.back()));
-  while (scarce && hoard_.size() < 2) hoard_.push_back(buffers.take());
-}
-
 void SealedPair::receive_some() {
   if (error != 0 || (!read_was_full_ && !is_readable(receiving->socket()))) return;
   // With tiny buffers, every delayed acknowledgement would stop the sender.
@@ -110,7 +106,6 @@ void SealedPair::receive_some() {
     slice = MutableBytes(scratch_).subspan(at, any_size(kLongestSliceBytes));
     at += slice.size();
   }
-  if (scarcity_varies) make_buffers_scarce(random() % 4 != 0);
   const Transfer got = unsealer.read(*receiving, slices);
   error = got.error;
   read_was_full_ = got.bytes == total_size<MutableBytes>(slices);

@@ -34,9 +34,6 @@ class SealedPair {
   /// Ends the stream, and reads to its end or to an error.
   void finish();
 
-  /// By taking more than there are to spare, or giving those back.
-  void make_buffers_scarce(bool scarce);
-
   /// From 1 to `most`, the small as likely as the large.
   [[nodiscard]] std::size_t any_size(std::size_t most);
 
@@ -45,17 +42,14 @@ class SealedPair {
   std::optional<FaultySocket> sending;
   std::optional<FaultySocket> receiving;
   Sealer sealer;
-  ChunkBuffers buffers{1};
-  Unsealer unsealer{buffers};
-  /// Other connections come and go, between the reads of receive_some().
-  bool scarcity_varies = false;
+  Unsealer unsealer;
+  bool snapshot = false;
 
   Buffer received;
   int error = 0;
 
  private:
   Buffer scratch_;
-  std::vector<ChunkBuffers::Buffer> hoard_;
   std::size_t offers_ = 0;
   bool read_was_full_ = false;
 };

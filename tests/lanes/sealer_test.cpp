@@ -2,9 +2,12 @@
 #include <gtest/gtest.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
+#include <csignal>
 #include <thread>
 
 #include "lanes/sealed_pair.hpp"
@@ -58,35 +61,42 @@ TEST(Sealer, FramesArriveWholeThroughTinySockets) {
   }
 }
 
-TEST(Sealer, FramesArriveWholeAsBuffersGrowScarceAndPlentiful) {
+TEST(Sealer, FramesArriveWholeByWayOfSnapshots) {
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {
     SCOPED_TRACE(seed);
     const bool tiny = seed % 4 == 0;
     SealedPair pair(tiny ? std::optional(9000) : std::nullopt, seed);
-    pair.scarcity_varies = true;
+    pair.snapshot = true;
     expect_random_frames_to_arrive(pair, tiny ? 512 * kKiB : 4 * kMiB);
   }
 }
 
 // A stall takes 2 MiB and then refuses more, so a first frame of the right size
 // makes the second stop at any byte we like.
-TEST(Sealer, AWriteCanStopAtEveryByteOfAPrefaceAndGoOn) {
+TEST(Sealer, AWriteCanStopAtEveryByteOfASealAndGoOn) {
   const Buffer source = pattern(2 * kMiB, 1);
   const Bytes table = Bytes(source).first(20);
   const Bytes payload = Bytes(source).subspan(77, 70 * kKiB);
-  for (std::size_t room = 0; room < 140; ++room) {
-    SCOPED_TRACE(room);
+  const Bytes block = Bytes(source).first(16 * kKiB);
+  constexpr std::size_t kBlocks = 128;
+  for (std::size_t trial = 0; trial < 2 * 200; ++trial) {
+    SCOPED_TRACE(trial);
+    const std::size_t room = trial / 2;
+    const std::size_t lendable = trial % 2;
     SealedPair pair;
     pair.faults.add({.action = FaultAction::stall, .lane = 0}, std::chrono::steady_clock::now());
-    const std::size_t ballast_bytes = source.size() - sizeof(RunHeader) - room;
-    std::vector<Bytes> slices = {Bytes(source).first(ballast_bytes)};
-    ASSERT_EQ(pair.offer(slices, 0), ballast_bytes);
-    slices = {table, payload};
-    ASSERT_LE(pair.offer(slices, 1), room);
-    ASSERT_EQ(pair.offer(slices, 1), 0U);
+    const std::size_t ballast_bytes = source.size() - kBlocks * sizeof(Seal) - room;
+    for (std::size_t left = ballast_bytes; left > 0;) {
+      std::vector<Bytes> slices = {block.first(std::min(left, block.size()))};
+      left -= pair.offer(slices, 0);
+      ASSERT_TRUE(slices.empty());
+    }
+    std::vector<Bytes> slices = {table, payload};
+    ASSERT_LE(pair.offer(slices, lendable), room);
+    ASSERT_EQ(pair.offer(slices, lendable), 0U);
 
     pair.faults.clear();
-    pair.send(slices, 1);
+    pair.send(slices, lendable);
     pair.receive(ballast_bytes + table.size() + payload.size());
     ASSERT_EQ(pair.error, 0);
     const Bytes frame = Bytes(pair.received).subspan(ballast_bytes);
@@ -103,7 +113,7 @@ TEST(Sealer, PagesThatChangeAfterTheyWereLentAreNotPassedOn) {
   test::fill_pattern(source, 2);
   if (!slices.empty()) pair.send(slices, 1);
   pair.finish();
-  EXPECT_EQ(pair.error, EBADMSG);
+  EXPECT_EQ(pair.error, Unsealer::kLoanSpoilt);
   EXPECT_TRUE(same(pair.received, Bytes(pattern(source.size(), 1)).first(100)));
 }
 
@@ -112,12 +122,11 @@ TEST(Sealer, WhatIsNotLendableOrTooSmallIsCopied) {
     SealedPair pair;
     Buffer source = pattern(size, 1);
     std::vector<Bytes> slices = {source};
-    const std::size_t taken = pair.offer(slices, lendable);
-    ASSERT_GT(taken, 0U);
+    ASSERT_EQ(pair.offer(slices, lendable), size);
     test::fill_pattern(source, 2);
     pair.finish();
     EXPECT_EQ(pair.error, ECONNRESET);
-    EXPECT_TRUE(same(pair.received, Bytes(pattern(size, 1)).first(taken)));
+    EXPECT_TRUE(same(pair.received, pattern(size, 1)));
   }
 }
 
@@ -131,8 +140,48 @@ TEST(Sealer, FillerInPlaceOfAHalfSentLoanBreaksTheSeal) {
   const Buffer filler(source.size() - taken);
   pair.send({filler}, 1);
   pair.finish();
-  EXPECT_EQ(pair.error, EBADMSG);
+  EXPECT_EQ(pair.error, Unsealer::kLoanSpoilt);
   EXPECT_TRUE(same(pair.received, Bytes(source).first(taken - taken % kMaxChunkBytes)));
+}
+
+TEST(Sealer, FillerInPlaceOfAHalfSentCopyBreaksNoSeal) {
+  SealedPair pair(4000);
+  Buffer source = pattern(256 * kKiB, 1);
+  std::vector<Bytes> slices = {source};
+  const std::size_t taken = pair.offer(slices, 0);
+  ASSERT_LT(taken, source.size());
+  test::fill_pattern(source, 2);
+  const Buffer filler(source.size() - taken);
+  pair.send({filler}, 0);
+  pair.finish();
+  EXPECT_EQ(pair.error, ECONNRESET);
+  ASSERT_EQ(pair.received.size(), source.size());
+  const std::size_t promised = taken - taken % kMaxChunkBytes + kMaxChunkBytes;
+  EXPECT_TRUE(
+      same(Bytes(pair.received).first(promised), Bytes(pattern(256 * kKiB, 1)).first(promised)));
+  EXPECT_TRUE(test::untouched(Bytes(pair.received).subspan(promised)));
+}
+
+// The writer is another process, where the sanitizers cannot object.
+TEST(Sealer, ASnapshotKeepsItsSealWhileItsSourceChanges) {
+  constexpr std::size_t kBytes = 256 * kKiB;
+  void* shared = ::mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  const pid_t scribbler = ::fork();
+  if (scribbler == 0) {
+    ::alarm(60);
+    for (auto* bytes = static_cast<volatile std::uint8_t*>(shared);;) {
+      for (std::size_t at = 0; at < kBytes; at += 4096) bytes[at] = bytes[at] + 1;
+    }
+  }
+  SealedPair pair;
+  pair.snapshot = true;
+  const Bytes source(static_cast<const std::byte*>(shared), kBytes);
+  for (int round = 0; round < 100; ++round) pair.send({source}, 0);
+  ::kill(scribbler, SIGKILL);
+  ::waitpid(scribbler, nullptr, 0);
+  pair.finish();
+  EXPECT_EQ(pair.error, ECONNRESET);
+  ::munmap(shared, kBytes);
 }
 
 // For the calling thread only.

@@ -6,6 +6,7 @@
 
 #include "lanes/sealed_pair.hpp"
 #include "support/blocks.hpp"
+#include "support/heap.hpp"
 #include "support/sealed_runs.hpp"
 
 namespace stile::lanes {
@@ -21,27 +22,33 @@ class Unsealing : public testing::Test {
     return Bytes(source_).subspan(at, size);
   }
 
-  /// Ten plain bytes, then chunks of 30 and 60.
-  [[nodiscard]] SealedRun small_run() const {
-    return {part(0, 10), {part(10, 30), part(40, 60)}, 5};
+  /// Chunks of 10, 30 and 60.
+  [[nodiscard]] SealedRun small_run(bool lent = false) const {
+    return SealedRun({part(0, 10), part(10, 30), part(40, 60)}, 5, lent);
   }
 
   static Buffer stream_of(std::initializer_list<SealedRun> runs) {
-    Buffer stream;
-    for (const SealedRun& run : runs) run.append_to(stream);
-    return stream;
+    test::SealedStream stream;
+    for (const SealedRun& run : runs) stream.append(run);
+    return stream.bytes;
+  }
+
+  /// What can be passed on of a small run, given so many sound bytes of its contents.
+  [[nodiscard]] Bytes whole_chunks_in(std::size_t bytes) const {
+    return part(0, bytes < 10 ? 0 : bytes < 40 ? 10 : 40);
   }
 
   static Transfer read(SealedPair& pair, MutableBytes into) {
     return pair.unsealer.read(*pair.receiving, {&into, 1});
   }
 
-  const Buffer source_ = test::pattern(kMaxChunks * kMaxChunkBytes + 1, 1);
+  const Buffer source_ = test::pattern(kMaxChunksPerRun * kMaxChunkBytes + 1, 1);
 };
 
 TEST_F(Unsealing, AStreamMayComeAByteAtATime) {
   SealedPair pair;
-  const Buffer stream = stream_of({small_run(), {part(100, 7), {}}, {{}, {part(107, 1)}, 63}});
+  const Buffer stream =
+      stream_of({small_run(), SealedRun({part(100, 7)}), SealedRun({part(107, 1)}, 63)});
   Buffer into(200);
   std::size_t count = 0;
   for (const std::byte& byte : stream) {
@@ -58,72 +65,110 @@ TEST_F(Unsealing, AStreamMayComeAByteAtATime) {
 }
 
 TEST_F(Unsealing, TheLargestRunIsAccepted) {
-  std::vector<Bytes> chunks(kMaxChunks);
-  for (std::size_t at = 0; at < kMaxChunks; ++at) {
+  std::vector<Bytes> chunks(kMaxChunksPerRun);
+  for (std::size_t at = 0; at < chunks.size(); ++at) {
     chunks[at] = part(1 + at * kMaxChunkBytes, kMaxChunkBytes);
   }
   SealedPair pair;
-  pair.send_raw(stream_of({{part(0, 1), chunks, kCacheLineBytes - 1}}));
+  pair.send_raw(stream_of({SealedRun({part(0, 1)}), SealedRun(chunks, kCacheLineBytes - 1)}));
   pair.finish();
   EXPECT_TRUE(same(pair.received, source_));
 }
 
 TEST_F(Unsealing, AStreamCutShortGivesNoPartOfAChunk) {
   const Buffer stream = stream_of({small_run()});
-  const std::size_t preface_bytes = stream.size() - 100;
+  const std::size_t seal_bytes = stream.size() - 100;
   for (std::size_t cut = 1; cut < stream.size(); ++cut) {
     SealedPair pair;
     pair.send_raw(Bytes(stream).first(cut));
     pair.finish();
-    const std::size_t arrived = cut - std::min(cut, preface_bytes);
-    const std::size_t expected = arrived < 40 ? std::min<std::size_t>(arrived, 10) : 40;
     EXPECT_EQ(pair.error, ECONNRESET) << cut;
-    EXPECT_TRUE(same(pair.received, part(0, expected))) << cut;
+    EXPECT_TRUE(same(pair.received, whole_chunks_in(cut - std::min(cut, seal_bytes)))) << cut;
   }
 }
 
-TEST_F(Unsealing, OneWrongBitAnywhereInAChunkStopsItAndAllThatFollows) {
-  for (std::size_t at = 10; at < 100; ++at) {
-    SealedRun damaged = small_run();
-    damaged.contents[at] ^= std::byte{1} << at % 8;
+// Nothing follows, and the stream does not end: a wrong length must not be waited out.
+TEST_F(Unsealing, OneWrongBitAnywhereInARunIsFoundAtOnce) {
+  for (const bool lent : {false, true}) {
+    const Buffer sound = stream_of({small_run(lent)});
+    const std::size_t seal_bytes = sound.size() - 100;
+    for (std::size_t bit = 0; bit < 8 * sound.size(); ++bit) {
+      const std::size_t at = bit / 8;
+      Buffer stream = sound;
+      stream[at] ^= std::byte{1} << bit % 8;
+      SealedPair pair;
+      pair.deposit(stream);
+      Buffer into(200);
+      const Transfer got = read(pair, into);
+      const bool in_loan = lent && at >= seal_bytes;
+      ASSERT_EQ(got.error, in_loan ? Unsealer::kLoanSpoilt : Unsealer::kDamaged) << bit;
+      ASSERT_TRUE(
+          same(Bytes(into).first(got.bytes), whole_chunks_in(at - std::min(at, seal_bytes))));
+      ASSERT_TRUE(test::untouched(Bytes(into).subspan(got.bytes)));
+    }
+  }
+}
+
+TEST_F(Unsealing, ARunThatIsLostOrRepeatedWholeIsDamage) {
+  const Buffer three = stream_of({small_run(), small_run(), small_run()});
+  const Bytes first = Bytes(three).first(three.size() / 3);
+  for (const Bytes next : {first, Bytes(three).last(first.size())}) {
     SealedPair pair;
-    pair.send_raw(stream_of({damaged, small_run()}));
+    pair.send_raw(first);
+    pair.send_raw(next);
     pair.finish();
-    EXPECT_EQ(pair.error, EBADMSG) << at;
-    EXPECT_TRUE(same(pair.received, part(0, at < 40 ? 10 : 40))) << at;
+    EXPECT_EQ(pair.error, Unsealer::kDamaged);
+    EXPECT_TRUE(same(pair.received, part(0, 100)));
   }
 }
 
 TEST_F(Unsealing, ADamagedChunkDoesNotTouchItsDestinationHoweverOftenItIsRead) {
-  SealedRun damaged({}, {part(0, 4 * kKiB)});
+  SealedRun damaged({part(0, 4 * kKiB)});
   damaged.contents.back() ^= std::byte{1};
   SealedPair pair;
   pair.deposit(stream_of({damaged, small_run()}));
   Buffer into(8 * kKiB);
-  for (int attempt = 0; attempt < 3; ++attempt) EXPECT_EQ(read(pair, into).error, EBADMSG);
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    EXPECT_EQ(read(pair, into).error, Unsealer::kDamaged);
+  }
   EXPECT_TRUE(test::untouched(into));
 }
 
 TEST_F(Unsealing, NothingOfAMalformedRunIsPassedOn) {
   const std::map<std::string, std::function<void(SealedRun&)>> faults = {
-      {"an empty run", [](SealedRun& run) { run.header = {}; }},
-      {"too many chunks", [](SealedRun& run) { run.header.chunks = kMaxChunks + 1; }},
-      {"too much padding", [](SealedRun& run) { run.header.padding_bytes = kCacheLineBytes; }},
-      {"an empty chunk",
+      {"too many chunks",
        [](SealedRun& run) {
-         run.seals[1] = {0, checksum({})};
+         run.seals.insert(run.seals.begin(), kMaxChunksPerRun - 2, Seal(run.seals[0]));
        }},
-      {"a long chunk", [](SealedRun& run) { run.seals[1].bytes = kMaxChunkBytes + 1; }},
-      {"a length that wraps", [](SealedRun& run) { run.seals[1].bytes = UINT64_MAX; }}};
+      {"too much padding", [](SealedRun& run) { run.seals[2].padding_bytes = kCacheLineBytes; }},
+      {"an empty chunk", [](SealedRun& run) { run.seals[1] = Seal::of({}, 0, Seal::kMoreFollow); }},
+      {"a long chunk", [](SealedRun& run) { run.seals[1].chunk_bytes = kMaxChunkBytes + 1; }}};
   for (const auto& [name, spoil] : faults) {
     SealedRun malformed = small_run();
     spoil(malformed);
     SealedPair pair;
     pair.send_raw(stream_of({small_run(), malformed}));
     pair.finish();
-    EXPECT_EQ(pair.error, EBADMSG) << name;
+    EXPECT_EQ(pair.error, Unsealer::kDamaged) << name;
     EXPECT_TRUE(same(pair.received, part(0, 100))) << name;
   }
+}
+
+// So a target reads a frame's table, before it leaves the payloads for after a fence.
+TEST_F(Unsealing, ASmallReadLeavesAllButAChunkInTheSocketAndAnIdleOneKeepsNothing) {
+  const SealedRun run({part(0, kMaxChunkBytes)});
+  const Buffer stream = stream_of({small_run(), run, run, run});
+  SealedPair pair(200'000);
+  pair.deposit(stream);
+  Buffer into(100 + 3 * kMaxChunkBytes);
+  Scratch anothers;
+  static_cast<void>(anothers.of_this_thread());
+  const std::int64_t heap_before = test::heap_bytes();
+  ASSERT_EQ(read(pair, MutableBytes(into).first(500)).bytes, 500U);
+  EXPECT_LE(test::heap_bytes() - heap_before, static_cast<std::int64_t>(kMaxChunkBytes + kKiB));
+  ASSERT_EQ(read(pair, MutableBytes(into).subspan(500)).bytes, into.size() - 500);
+  pair.unsealer.trim();
+  EXPECT_LE(test::heap_bytes() - heap_before, static_cast<std::int64_t>(kKiB));
 }
 
 TEST_F(Unsealing, BytesLeftInTheBufferAreOwnedUpToAndSurviveATrim) {
@@ -141,11 +186,12 @@ TEST_F(Unsealing, BytesLeftInTheBufferAreOwnedUpToAndSurviveATrim) {
 
 // Whoever is inside a read holds regions, and revoke() waits for it.
 TEST_F(Unsealing, RunsOfOneByteCannotKeepAReadGoing) {
-  constexpr std::size_t kRuns = 1000;
-  Buffer stream;
-  for (std::size_t at = 0; at < kRuns; ++at) SealedRun({}, {part(at, 1)}, 63).append_to(stream);
-  SealedPair pair(200'000);
-  pair.deposit(stream);
+  constexpr std::size_t kRuns = 4000;
+  test::SealedStream stream;
+  for (std::size_t at = 0; at < kRuns; ++at) stream.append(SealedRun({part(at, 1)}, 63));
+  SealedPair pair;
+  pair.receiving->socket().widen_receive_buffer();
+  pair.deposit(stream.bytes);
   pair.received.resize(kRuns);
   pair.received.resize(read(pair, pair.received).bytes);
   EXPECT_TRUE(pair.receiving->has_unread_bytes());

@@ -74,12 +74,11 @@ TEST_F(Memory, PeersThatLendPagesDoNotEachKeepABufferToCheckThemIn) {
   EXPECT_LT(bytes_for_each_peer(), 96 << 10);
 }
 
-TEST_F(Memory, TrainsArriveWholeWhileThoseBuffersAreScarce) {
+TEST_F(Memory, TrainsArriveWholeThroughBuffersThatManyPeersShare) {
   constexpr std::size_t kBlocks = 3;
   const auto block = [&](std::size_t peer, std::size_t number) {
     return ConstBytes(source).subspan(kPeers * number + peer, kSlotBytes - peer);
   };
-  // Those that went first keep their buffers for a while, so that the rest have to share.
   for (std::size_t peer = 0; peer < kPeers; ++peer) {
     for (std::size_t number = 0; number < kBlocks; ++number) hand_off(peer, block(peer, number));
     complete(kBlocks);

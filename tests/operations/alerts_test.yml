@@ -119,6 +119,19 @@ tests:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "An endpoint on a issues faster than its peer takes"}
 
+  - name: one damaged connection is an alert
+    interval: 1m
+    input_series:
+      - {series: 'stile_lane_changes_total{instance="a",lane="0",kind="fabric",event="damaged"}', values: '0x20'}
+      - {series: 'stile_lane_changes_total{instance="a",lane="1",kind="fabric",event="damaged"}', values: '0x9 1x10'}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: StileDataDamaged}
+      - eval_time: 15m
+        alertname: StileDataDamaged
+        exp_alerts:
+          - exp_labels: {instance: a, lane: "1", severity: warning}
+            exp_annotations: {summary: "Lane 1 of a receives bytes that changed on their way"}
+
   - name: one port scan is not an alert
     interval: 1m
     input_series:

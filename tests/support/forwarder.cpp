@@ -8,46 +8,64 @@
 #include "support/checks.hpp"
 
 namespace stile::test {
-namespace {
 
-using Joint = std::array<lanes::Socket, 2>;
+struct Forwarder::Joint {
+  std::uint64_t number = 0;
+  std::array<lanes::Socket, 2> ends;  // The dialler's first.
+  std::array<std::uint64_t, 2> read_bytes{};
+};
 
-/// False once either has ended.
-bool pass_on(const lanes::Socket& from, const lanes::Socket& to, const std::stop_token& stop) {
-  std::array<std::byte, 16 << 10> buffer{};
-  const MutableBytes into(buffer);
-  lanes::Transfer moved = from.read({&into, 1});
-  for (Bytes rest = into.first(moved.bytes);
-       !rest.empty() && moved.error == 0 && !stop.stop_requested();
-       rest = rest.subspan(moved.bytes)) {
-    moved = to.write({&rest, 1});
-  }
-  return moved.error == 0;
-}
-
-}  // namespace
-
-Forwarder::Forwarder(const SocketAddress& to)
+Forwarder::Forwarder(const SocketAddress& to, Tamper tamper)
     : listener_(must(lanes::Socket::listen({.ip = to.ip}))),
+      tamper_(std::move(tamper)),
       thread_([this, to](const std::stop_token& stop) { run(stop, to); }) {}
 
-void Forwarder::run(const std::stop_token& stop, const SocketAddress& to) const {
+bool Forwarder::has_ended(std::uint64_t connection) const {
+  const std::lock_guard lock(mutex_);
+  return ended_.contains(connection);
+}
+
+void Forwarder::run(const std::stop_token& stop, const SocketAddress& to) {
   constexpr int kLookForStopMilliseconds = 10;
+  std::uint64_t connections = 0;
   for (std::vector<Joint> joints; !stop.stop_requested();) {
     std::vector<pollfd> waits{{.fd = listener_.fd(), .events = POLLIN}};
     for (const Joint& joint : joints) {
-      for (const lanes::Socket& end : joint) waits.push_back({.fd = end.fd(), .events = POLLIN});
+      for (const lanes::Socket& end : joint.ends)
+        waits.push_back({.fd = end.fd(), .events = POLLIN});
     }
     ::poll(waits.data(), waits.size(), kLookForStopMilliseconds);
     if (auto client = listener_.accept()) {
       if (auto server = lanes::Socket::dial(std::nullopt, to)) {
-        joints.push_back({std::move(*client), std::move(*server)});
+        // As an origin does, or thousands of ports would be left in TIME_WAIT.
+        server->abort_on_close(true);
+        joints.push_back({connections++, {std::move(*client), std::move(*server)}});
       }
     }
-    std::erase_if(joints, [&](const Joint& joint) {
-      return !pass_on(joint[0], joint[1], stop) || !pass_on(joint[1], joint[0], stop);
+    std::erase_if(joints, [&](Joint& joint) {
+      if (pass_on(joint, true, stop) && pass_on(joint, false, stop)) return false;
+      const std::lock_guard lock(mutex_);
+      return ended_.insert(joint.number).second;
     });
   }
+}
+
+// False once either end has ended.
+bool Forwarder::pass_on(Joint& joint, bool outward, const std::stop_token& stop) const {
+  const std::size_t from = outward ? 0 : 1;
+  std::array<std::byte, 16 << 10> buffer;
+  const MutableBytes into(buffer);
+  lanes::Transfer moved = joint.ends[from].read({&into, 1});
+  if (tamper_ && moved.bytes > 0) {
+    tamper_({joint.number, outward, joint.read_bytes[from], into.first(moved.bytes)});
+  }
+  joint.read_bytes[from] += moved.bytes;
+  for (Bytes rest = into.first(moved.bytes);
+       !rest.empty() && moved.error == 0 && !stop.stop_requested();
+       rest = rest.subspan(moved.bytes)) {
+    moved = joint.ends[1 - from].write({&rest, 1});
+  }
+  return moved.error == 0;
 }
 
 }  // namespace stile::test

@@ -1,6 +1,9 @@
 // A port that stands for another, as behind NAT. The node behind it is not told.
 #pragma once
 
+#include <functional>
+#include <mutex>
+#include <set>
 #include <thread>
 
 #include "lanes/socket.hpp"
@@ -10,14 +13,30 @@ namespace stile::test {
 /// For small exchanges: while a socket is full, its one thread passes nothing else on.
 class Forwarder {
  public:
-  explicit Forwarder(const SocketAddress& to);
+  /// Bytes on their way through, which may be changed.
+  struct Passage {
+    std::uint64_t connection;  ///< Counted from 0.
+    bool outward;              ///< From the dialler.
+    std::uint64_t offset;      ///< In that direction's stream.
+    stile::MutableBytes bytes;
+  };
+  using Tamper = std::function<void(const Passage&)>;
+
+  explicit Forwarder(const SocketAddress& to, Tamper tamper = {});
 
   [[nodiscard]] SocketAddress front() const { return listener_.local_address(); }
+  [[nodiscard]] bool has_ended(std::uint64_t connection) const;
 
  private:
-  void run(const std::stop_token& stop, const SocketAddress& to) const;
+  struct Joint;
+
+  void run(const std::stop_token& stop, const SocketAddress& to);
+  [[nodiscard]] bool pass_on(Joint& joint, bool outward, const std::stop_token& stop) const;
 
   lanes::Socket listener_;
+  const Tamper tamper_;
+  mutable std::mutex mutex_;
+  std::set<std::uint64_t> ended_;
   std::jthread thread_;
 };
 

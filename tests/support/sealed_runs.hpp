@@ -7,32 +7,37 @@
 
 namespace stile::test {
 
-/// A run whose header and seals are right until somebody changes them.
+/// A run whose seals are right until somebody changes them.
 struct SealedRun {
-  SealedRun(stile::Bytes plain, const std::vector<stile::Bytes>& chunks,
-            std::uint16_t padding_bytes = 0)
-      : header{static_cast<std::uint32_t>(plain.size()), static_cast<std::uint16_t>(chunks.size()),
-               padding_bytes},
-        contents(plain.begin(), plain.end()) {
+  explicit SealedRun(const std::vector<stile::Bytes>& chunks, std::uint8_t padding_bytes = 0,
+                     bool lent = false) {
     for (const stile::Bytes chunk : chunks) {
-      seals.push_back({chunk.size(), lanes::checksum(chunk)});
+      const bool last = seals.size() + 1 == chunks.size();
+      const int flags = (last ? 0 : lanes::Seal::kMoreFollow) | (lent ? lanes::Seal::kLent : 0);
+      seals.push_back(
+          lanes::Seal::of(chunk, 0, static_cast<std::uint8_t>(flags), last ? padding_bytes : 0));
       contents.insert(contents.end(), chunk.begin(), chunk.end());
     }
   }
 
-  void append_to(std::vector<std::byte>& stream) const {
-    const auto append = [&](stile::Bytes bytes) {
-      stream.insert(stream.end(), bytes.begin(), bytes.end());
-    };
-    append(std::as_bytes(std::span(&header, 1)));
-    append(std::as_bytes(std::span(seals)));
-    stream.resize(stream.size() + header.padding_bytes);
-    append(contents);
-  }
-
-  lanes::RunHeader header;
   std::vector<lanes::Seal> seals;
   std::vector<std::byte> contents;
+};
+
+struct SealedStream {
+  /// Each seal gets the check of its own that its fields and its place call for.
+  void append(const SealedRun& run) {
+    for (lanes::Seal seal : run.seals) {
+      seal.check = seal.own_check(seals++);
+      const stile::Bytes sealed = std::as_bytes(std::span(&seal, 1));
+      bytes.insert(bytes.end(), sealed.begin(), sealed.end());
+      bytes.resize(bytes.size() + seal.padding_bytes);
+    }
+    bytes.insert(bytes.end(), run.contents.begin(), run.contents.end());
+  }
+
+  std::vector<std::byte> bytes;
+  std::uint64_t seals = 0;
 };
 
 }  // namespace stile::test

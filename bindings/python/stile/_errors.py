@@ -89,7 +89,11 @@ class Cancelled(OutcomeUnknown):
 
 
 class PeerFailed(OutcomeUnknown):
-    """No lane has worked for two seconds. It sticks until `reset()`."""
+    """No lane has worked for two seconds. It sticks until `reset()`.
+
+    What was outstanding may have been applied all the same, so read a counter before
+    repeating an add to it.
+    """
 
     code = "peer_failed"
 

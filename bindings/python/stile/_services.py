@@ -77,7 +77,9 @@ class LaneLog(Service[_core.LaneLog]):
 class LaneChange:
     """What happened to a lane. `inbound` if the peer dialled it; `at` is as `time.time()`."""
 
-    event: Literal["connected", "closed", "silent", "down", "recovered", "replaced", "refused"]
+    event: Literal[
+        "connected", "closed", "silent", "down", "recovered", "replaced", "refused", "damaged"
+    ]
     lane: int
     inbound: bool
     peer: str

@@ -12,7 +12,11 @@
 // Until then a put's buffer must not change, and a get's must not be used.
 //
 // Errors stick. After the first operation that fails, every later one fails too,
-// until a reset. What was fenced behind the failure is never applied.
+// until a reset. If an operation is not applied, nothing fenced behind it is.
+//
+// An error need not mean "not applied". Only a rejection by the target does. After
+// STILE_PEER_FAILED a put and the add behind it may both have landed, so do not just
+// repeat the add, which would count twice. Reset, and then read the counter.
 //
 // Buffers must be host memory, readable for a put and writable for a get. As with
 // memcpy(), nothing checks that: a GPU pointer, or memory that is unmapped too soon,

@@ -33,6 +33,7 @@ enum {
   STILE_EVENT_RECOVERED,  ///< It works again, having been silent or down.
   STILE_EVENT_REPLACED,   ///< A new connection took over from one not seen to fail.
   STILE_EVENT_REFUSED,    ///< Something connected, and did not get through the handshake.
+  STILE_EVENT_DAMAGED,    ///< Bytes changed on their way here, and are sent again.
 };
 
 /// Such as "recovered". The text is static.
