@@ -1,5 +1,5 @@
-# Imports point one way: node uses protocol and lanes, which do not know each other.
-# All three use the plain value types of the public headers.
+# Imports point one way: node uses protocol, lanes and ports, which do not know each other.
+# All of them use the plain value types of the public headers.
 
 # What gets installed: every layer in one shared library, which exports the public API alone.
 # Until 1.0, each minor version may change the ABI.
@@ -25,7 +25,8 @@ endfunction()
 stile_layer(values fmt::fmt tl::expected tomlplusplus::tomlplusplus PkgConfig::sodium)
 stile_layer(protocol stile_values)
 stile_layer(lanes stile_values PkgConfig::xxhash)
-stile_layer(node stile_protocol stile_lanes Threads::Threads)
+stile_layer(ports stile_values)
+stile_layer(node stile_protocol stile_lanes stile_ports Threads::Threads)
 stile_layer(control stile_node nlohmann_json::nlohmann_json)
 stile_layer(registry stile_node nlohmann_json::nlohmann_json PkgConfig::curl)
 stile_layer(operations stile_node spdlog::spdlog PkgConfig::prometheus civetweb-cpp)

@@ -11,6 +11,7 @@
 #include <cstdio>
 #include <cstring>
 #include <system_error>
+#include <thread>
 
 #include "stile/control.hpp"
 #include "stile/lane_log.hpp"
@@ -85,12 +86,16 @@ Result<std::optional<MetricsServer>> serve_metrics(const Node& node, const std::
   return MetricsServer::start(node, listen);
 }
 
-/// Scripts take this as the sign that the agent is ready.
-Status announce(const AgentSettings& settings, const Node& node, const Region& region,
-                const std::optional<MetricsServer>& metrics) {
+std::string announcement(const Node& node, const Region& region,
+                         const std::optional<MetricsServer>& metrics) {
   std::string text = fmt::format("address={}\nhandle={}\n", node.address().to_string(),
                                  region.handle().to_string());
   if (metrics) text += fmt::format("metrics=http://{}/metrics\n", metrics->address().to_string());
+  return text;
+}
+
+/// Scripts take this as the sign that the agent is ready.
+Status announce(const AgentSettings& settings, const Node& node, const std::string& text) {
   if (!settings.announce_file.empty()) {
     if (auto written = write_atomically(settings.announce_file, text); !written) return written;
   }
@@ -105,6 +110,21 @@ Status announce(const AgentSettings& settings, const Node& node, const Region& r
     spdlog::warn("no cluster key: whoever can reach these ports can use the region");
   }
   return {};
+}
+
+/// Writes the file again whenever a lane gets an address, until the watch is closed.
+template <typename Text>
+void keep_announcing(const std::filesystem::path& file, const LaneWatch& watch, const Text& text,
+                     std::string last) {
+  while (!watch.wait(std::chrono::nanoseconds::max()).changes.empty()) {
+    std::string now = text();
+    if (now == last) continue;
+    if (const Status written = write_atomically(file, now)) {
+      last = std::move(now);
+    } else {
+      spdlog::warn("{}", written.error().message());
+    }
+  }
 }
 
 }  // namespace
@@ -135,10 +155,21 @@ Status run_agent(const AgentSettings& settings) {
   // Last, so that whoever finds the name finds the region too.
   const auto claim = claim_name(settings, *node);
   if (!claim) return tl::unexpected(claim.error());
-  if (auto announced = announce(settings, *node, *region, *metrics); !announced) return announced;
+  const LaneWatch watch = node->watch_lanes();
+  const auto text = [&] { return announcement(*node, *region, *metrics); };
+  const std::string first = text();
+  if (auto announced = announce(settings, *node, first); !announced) return announced;
+  std::thread announcer;
+  if (settings.announce_file.empty()) {
+    watch.close();
+  } else {
+    announcer = std::thread([&] { keep_announcing(settings.announce_file, watch, text, first); });
+  }
 
   int signal = 0;
   ::sigwait(&stop_signals, &signal);
+  watch.close();
+  if (announcer.joinable()) announcer.join();
   const Counters totals = node->snapshot().counters;
   spdlog::info("stopping on SIG{}, having applied {} operations and {} bytes",
                ::sigabbrev_np(signal), totals.applied_operations, totals.applied_bytes);

@@ -50,7 +50,9 @@ const std::map<std::string, FaultDirection> kDirections = {{"both", FaultDirecti
 void add_node_flags(CLI::App& command, AgentFlags& flags) {
   command.add_option("-c,--config", flags.config_file, "TOML file; flags override it")
       ->type_name("FILE");
-  command.add_option("--listen", flags.listen, "Lanes, in order; + marks a fallback")
+  command
+      .add_option("--listen", flags.listen,
+                  "Lanes: HOST:PORT, %INTERFACE:PORT or SUBNET/BITS:PORT; + marks a fallback")
       ->type_name("[+]HOST:PORT,")
       ->delimiter(',');
   command.add_option("--host", flags.host, "Four lanes on this host, the first on this port")

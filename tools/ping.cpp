@@ -2,10 +2,13 @@
 // as if it were a peer with no other, from a node with no other.
 #include "ping.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <future>
+#include <map>
 #include <system_error>
 
 #include "stile/node.hpp"
@@ -48,9 +51,21 @@ Result<Milliseconds> round_trip(Node& node, Endpoint& endpoint) {
   }
 }
 
-Result<std::string> ping_lane(Config config, std::size_t lane, SocketAddress to, unsigned count) {
-  config.lanes = {lane < config.lanes.size() ? config.lanes[lane] : Config().lanes.front()};
-  config.lanes[0].fallback = false;
+/// The lane that a node with this configuration would dial the peer's from, with the address
+/// that it has now. For a fallback that has no partner, the kernel picks the way.
+Result<LaneConfig> way_out(const Snapshot& ours, const LaneSnapshot& theirs) {
+  if (!theirs.own_lane) return fail(Errc::peer_failed, "this node is not on its network");
+  if (*theirs.own_lane >= ours.ports.size()) return Config().lanes.front();
+  const PortSnapshot& port = ours.ports[*theirs.own_lane];
+  if (!port.up || !port.address) return fail(Errc::peer_failed, port.fault);
+  if (port.address->is_wildcard()) return Config().lanes.front();
+  return LaneConfig{SocketAddress{port.address->ip}.to_string()};
+}
+
+Result<std::string> ping_lane(Config config, const Result<LaneConfig>& from, SocketAddress to,
+                              unsigned count) {
+  if (!from) return tl::unexpected(from.error());
+  config.lanes = {*from};
   auto node = Node::start(config);
   if (!node) return tl::unexpected(node.error());
   // Given it once, the endpoint would learn the peer's other lanes, and use those too.
@@ -73,15 +88,48 @@ Result<std::string> ping_lane(Config config, std::size_t lane, SocketAddress to,
 }
 
 /// If the one lane that we know does not name the others, pinging it will say why.
-Result<Address> find_lanes(const Config& config, std::string_view peer) {
+Result<Address> find_lanes(Node& node, std::string_view peer) {
   if (peer.find(',') != std::string_view::npos) return Address::parse(peer);
   const auto socket = SocketAddress::resolve(peer);
   if (!socket) return tl::unexpected(socket.error());
   const Address lone{.lanes = {{*socket}}};
   if (auto valid = lone.validate(); !valid) return tl::unexpected(valid.error());
-  auto node = Node::start(config);
-  if (!node) return tl::unexpected(node.error());
-  return node->resolve(socket->to_string()).value_or(lone);
+  return node.resolve(socket->to_string()).value_or(lone);
+}
+
+/// The address that the kernel sends from, left to itself. Connecting a UDP socket sends nothing.
+std::string routed_source(const SocketAddress& to) {
+  sockaddr_in6 end{.sin6_family = AF_INET6, .sin6_port = htons(to.port)};
+  std::ranges::copy(to.ip, end.sin6_addr.s6_addr);
+  socklen_t size = sizeof end;
+  const int probe = ::socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  const bool found = ::connect(probe, reinterpret_cast<sockaddr*>(&end), size) == 0 &&
+                     ::getsockname(probe, reinterpret_cast<sockaddr*>(&end), &size) == 0;
+  ::close(probe);
+  if (!found) return "";
+  const std::string text = SocketAddress{std::to_array(end.sin6_addr.s6_addr)}.to_string();
+  return text.substr(0, text.rfind(':'));
+}
+
+/// Lanes that all answer may yet be one card's.
+void warn_of_shared_cards(const Snapshot& ours, const Address& peer) {
+  for (std::size_t lane = 0; lane < ours.ports.size(); ++lane) {
+    const std::string& why = ours.ports[lane].sharing;
+    if (!why.empty()) fmt::print("warning: our lane {} may share a card: {}\n", lane, why);
+  }
+  std::map<std::string, std::vector<std::size_t>> routed;  // By the address that they left from.
+  for (std::size_t at = 0; at < peer.lanes.size(); ++at) {
+    const auto from = way_out(ours, ours.endpoints.at(0).lanes[at]);
+    const SocketAddress& to = peer.lanes[at].socket;
+    if (from && SocketAddress::parse(from->listen)->is_loopback() && !to.is_loopback()) {
+      routed[routed_source(to)].push_back(at);
+    }
+  }
+  for (const auto& [source, lanes] : routed) {
+    if (source.empty() || lanes.size() < 2) continue;
+    fmt::print("warning: lanes {} all left from {}, by one card; --config tries this node's own\n",
+               fmt::join(lanes, ", "), source);
+  }
 }
 
 }  // namespace
@@ -90,15 +138,20 @@ Status run_ping(Config config, std::string_view peer, unsigned count) {
   free_ports(config.lanes);
   config.io_threads = 1;
   config.busy_poll = {};
-  const auto address = find_lanes(config, peer);
+  auto node = Node::start(config);
+  if (!node) return tl::unexpected(node.error());
+  const auto address = find_lanes(*node, peer);
   if (!address) return tl::unexpected(address.error());
+  // It is given no work, and only shows how the lanes are paired.
+  const Endpoint whole = node->connect(*address);
+  const Snapshot ours = node->snapshot();
 
   // All at once, so that dead lanes take two seconds between them.
   std::vector<std::future<Result<std::string>>> results;
   std::size_t width = 0;
   for (const LaneAddress& lane : address->lanes) {
-    results.push_back(
-        std::async(std::launch::async, ping_lane, config, results.size(), lane.socket, count));
+    const auto from = way_out(ours, ours.endpoints.at(0).lanes[results.size()]);
+    results.push_back(std::async(std::launch::async, ping_lane, config, from, lane.socket, count));
     width = std::max(width, lane.socket.to_string().size());
   }
   std::size_t working = 0;
@@ -110,6 +163,7 @@ Status run_ping(Config config, std::string_view peer, unsigned count) {
                lane.fallback ? "fallback" : "fabric", result ? "ok" : "failed",
                result ? *result : result.error().message());
   }
+  warn_of_shared_cards(ours, *address);
   if (address->lanes.size() == 1 && working == 0) {
     return fail(Errc::peer_failed,
                 fmt::format("{} does not work, so any other lanes are unknown; give the peer's "

@@ -20,6 +20,19 @@ void print_row(fmt::format_string<Cells...> format, Cells&&... cells) {
   fmt::print("{}\n", row.substr(0, row.find_last_not_of(' ') + 1));
 }
 
+void print_ports(const Json& ports) {
+  constexpr std::string_view kRow = "{:<4}  {:<8}  {:<21}  {:<10}  {:<5}  {:<4}  {}";
+  fmt::print("\n");
+  print_row(kRow, "lane", "kind", "listens on", "interface", "bound", "port", "warning");
+  for (const auto& [index, port] : ports.items()) {
+    const bool up = port.at("up");
+    print_row(kRow, index, port.at("fallback") == true ? "fallback" : "fabric",
+              port.at("address").is_null() ? "" : field(port, "address"), field(port, "interface"),
+              port.at("bound") == true ? "yes" : "no", up ? "up" : "down",
+              field(port, up ? "sharing" : "fault"));
+  }
+}
+
 void print_endpoint(const Json& endpoint) {
   fmt::print("\nendpoint to {}\n", field(endpoint, "peer"));
   fmt::print("  {} queued, {} unacknowledged\n", field(endpoint, "queued_operations"),
@@ -30,11 +43,11 @@ void print_endpoint(const Json& endpoint) {
   constexpr std::string_view kRow = "  {:<4}  {:<8}  {:<10}  {:>10}  {:>14}  {:>14}  {}";
   print_row(kRow, "lane", "kind", "state", "generation", "unacknowledged", "sent bytes",
             "last error");
-  for (const auto& [index, lane] : endpoint.at("lanes").items()) {
-    print_row(kRow, index, lane.at("fallback") == true ? "fallback" : "fabric",
-              field(lane, "state"), field(lane, "generation"),
-              field(lane, "unacknowledged_operations"), field(lane, "sent_bytes"),
-              field(lane, "last_error"));
+  for (const Json& lane : endpoint.at("lanes")) {
+    print_row(kRow, lane.at("own_lane").is_null() ? "-" : field(lane, "own_lane"),
+              lane.at("fallback") == true ? "fallback" : "fabric", field(lane, "state"),
+              field(lane, "generation"), field(lane, "unacknowledged_operations"),
+              field(lane, "sent_bytes"), field(lane, "last_error"));
   }
 }
 
@@ -54,6 +67,7 @@ void print_table(const Json& status) {
   fmt::print("  I/O threads {}, regions {}, endpoints {}, origins {}\n",
              field(status, "io_threads"), field(status, "regions"), status.at("endpoints").size(),
              status.at("origins").size());
+  print_ports(status.at("ports"));
   for (const Json& endpoint : status.at("endpoints")) print_endpoint(endpoint);
   print_origins(status.at("origins"));
   fmt::print("\n");

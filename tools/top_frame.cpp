@@ -78,6 +78,12 @@ std::uint64_t bytes_of(const PeerSample& peer) {
   return bytes;
 }
 
+/// The peer's lane that our lane `own` talks to; the first, if there are several.
+const LaneSample* lane_of(const PeerSample& peer, std::size_t own) {
+  const auto found = std::ranges::find(peer.lanes, own, &LaneSample::own_lane);
+  return found == peer.lanes.end() ? nullptr : &*found;
+}
+
 /// Where there is no room for notes, an endpoint's error takes the place of its figures.
 void add_notes(Lines& table, std::span<const PeerSample* const> peers, std::size_t columns) {
   const std::size_t notes_at = width_of(table) + 2;
@@ -110,17 +116,27 @@ class Frame {
                         quantile(sample_.fence_waits, 0.5), quantile(sample_.fence_waits, 0.99))};
   }
 
+  [[nodiscard]] Lines port_troubles() const {
+    Lines lines;
+    for (std::size_t lane = 0; lane < sample_.ports.size(); ++lane) {
+      const std::string& trouble = sample_.ports[lane].trouble;
+      if (!trouble.empty()) lines.push_back(fmt::format("lane {}  {}", lane, trouble));
+    }
+    return lines;
+  }
+
   [[nodiscard]] Lines lanes() const {
     std::vector<Row> rows = {
         {"LANE", "KIND", "OUT B/s", "IN B/s", "UP", "SILENT", "DOWN", "CONNECTING", "IDLE"}};
     for (std::size_t lane = 0; lane < sample_.lanes.size(); ++lane) {
-      const auto& ours = sample_.address.lanes;
+      const auto& ours = sample_.ports;
       Row row = {std::to_string(lane),
-                 lane < ours.size() && ours[lane].fallback ? "fallback" : "fabric",
+                 lane >= ours.size() || ours[lane].fallback ? "fallback" : "fabric",
                  rate(sample_.lanes[lane].sent_bytes), rate(sample_.lanes[lane].received_bytes)};
       for (const char* state : {"up", "silent", "down", "connecting", "idle"}) {
         row.push_back(std::to_string(std::ranges::count_if(sample_.peers, [&](const auto& peer) {
-          return lane < peer.lanes.size() && peer.lanes[lane].state == state;
+          const LaneSample* found = lane_of(peer, lane);
+          return found != nullptr && found->state == state;
         })));
       }
       rows.push_back(std::move(row));
@@ -175,7 +191,8 @@ class Frame {
                  rate(bytes_of(*peer)), brief(static_cast<double>(peer->waiting_operations)),
                  peer->inbound ? "-" : brief(static_cast<double>(peer->unacknowledged_operations))};
       for (std::size_t lane = 0; lane < sample_.lanes.size(); ++lane) {
-        row.push_back(lane < peer->lanes.size() ? cell(peer->lanes[lane], detail) : "");
+        const LaneSample* found = lane_of(*peer, lane);
+        row.push_back(found != nullptr ? cell(*found, detail) : "");
       }
       rows.push_back(std::move(row));
     }
@@ -197,6 +214,7 @@ Lines draw_frame(const Sample& grown, std::chrono::duration<double> elapsed, Scr
     lines.emplace_back();
     lines.insert(lines.end(), table.begin(), table.end());
   };
+  if (const Lines troubles = frame.port_troubles(); !troubles.empty()) append(troubles);
   if (const Lines lanes = frame.lanes();
       lines.size() + lanes.size() + 3 + kFewestPeerRows <= size.rows) {
     append(lanes);

@@ -24,14 +24,26 @@ PeerSample parse_peer(const Json& json, bool inbound) {
   }
   for (const Json& lane : json.at("lanes")) {
     const std::string state = lane.at("state");
+    if (!inbound && lane.at("own_lane").is_null()) continue;
+    const std::size_t own_lane = lane.value("own_lane", peer.lanes.size());
     if (peer.trouble.empty() && state != "up" && state != "idle") {
       const std::string error = state == "silent" ? "" : lane.value("last_error", "");
-      peer.trouble = fmt::format("lane {}: {}", peer.lanes.size(), error.empty() ? state : error);
+      peer.trouble = fmt::format("lane {}: {}", own_lane, error.empty() ? state : error);
     }
-    peer.lanes.push_back(
-        {state, lane.at("generation"), lane.at(inbound ? "received_bytes" : "sent_bytes")});
+    peer.lanes.push_back({state, lane.at("generation"),
+                          lane.at(inbound ? "received_bytes" : "sent_bytes"), own_lane});
   }
   return peer;
+}
+
+PortSample parse_port(const Json& json) {
+  PortSample port{.fallback = json.at("fallback")};
+  if (json.at("up") == false) {
+    port.trouble = "port down: " + json.at("fault").get<std::string>();
+  } else if (!json.at("sharing").get<std::string>().empty()) {
+    port.trouble = "shares a card: see stile status";
+  }
+  return port;
 }
 
 }  // namespace
@@ -51,6 +63,7 @@ Result<Sample> parse_sample(std::string_view status) {
     for (const Json& lane : json.at("lanes")) {
       sample.lanes.push_back({lane.at("sent_bytes"), lane.at("received_bytes")});
     }
+    for (const Json& port : json.at("ports")) sample.ports.push_back(parse_port(port));
     for (const Json& peer : json.at("endpoints")) sample.peers.push_back(parse_peer(peer, false));
     for (const Json& peer : json.at("origins")) sample.peers.push_back(parse_peer(peer, true));
   } catch (const Json::exception& error) {

@@ -16,6 +16,12 @@ struct LaneSample {
   std::string state;
   std::uint64_t generation = 0;
   std::uint64_t bytes = 0;
+  std::size_t own_lane = 0;
+};
+
+struct PortSample {
+  bool fallback = false;
+  std::string trouble;  ///< Why it is down, or else why it may share a card.
 };
 
 /// An endpoint of the node's, or one of a peer's that writes to it.
@@ -38,6 +44,7 @@ struct Sample {
   WaitHistogram fence_waits;
   std::vector<LaneTotals> lanes;
   std::vector<PeerSample> peers;
+  std::vector<PortSample> ports;
 };
 
 /// From what ControlClient::status() has just returned.

@@ -15,7 +15,16 @@ void stile_node_free(stile_node* node) {
 }
 
 const char* stile_node_address(const stile_node* node) {
-  return node != nullptr ? node->address.c_str() : nullptr;
+  if (node == nullptr) return nullptr;
+  if (const Address& now = node->node.address(); node->latest.load()->first != &now) {
+    try {
+      const std::lock_guard lock(node->mutex);
+      node->latest = &*node->addresses.try_emplace(&now, now.to_string()).first;
+    } catch (const std::bad_alloc&) {
+      // This call cannot fail, and the address from before still leads to the node.
+    }
+  }
+  return node->latest.load()->second.c_str();
 }
 
 stile_status stile_node_register(stile_node* node, void* memory, size_t size_bytes,

@@ -1,6 +1,9 @@
 // What lies behind the C API's opaque types, and the conversions that several files need.
 #pragma once
 
+#include <atomic>
+#include <map>
+#include <mutex>
 #include <string>
 
 #include "stile/stile.h"
@@ -25,8 +28,16 @@ struct stile_endpoint {
 
 struct stile_node {
   stile::Node node;
-  std::string address = node.address().to_string();
   stile_queue queue{node.completions()};
+
+  // The text of each address that has been handed out. The node keeps the keys alive. The lock
+  // is taken only when the address has changed, so that a forked child does not find it held.
+  using Texts = std::map<const stile::Address*, std::string>;
+  mutable std::mutex mutex{};
+  mutable Texts addresses = text_of(node.address());
+  mutable std::atomic<const Texts::value_type*> latest = &*addresses.begin();
+
+  static Texts text_of(const stile::Address& address) { return {{&address, address.to_string()}}; }
 };
 
 namespace stile::c {

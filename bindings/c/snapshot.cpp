@@ -20,7 +20,10 @@ static_assert(same(STILE_EVENT_CONNECTED, LaneEvent::connected) &&
               same(STILE_EVENT_REPLACED, LaneEvent::replaced) &&
               same(STILE_EVENT_REFUSED, LaneEvent::refused) &&
               same(STILE_EVENT_DAMAGED, LaneEvent::damaged) &&
-              kLaneEvents == STILE_EVENT_DAMAGED + 1);
+              same(STILE_EVENT_PORT_DOWN, LaneEvent::port_down) &&
+              same(STILE_EVENT_PORT_UP, LaneEvent::port_up) &&
+              same(STILE_EVENT_PORT_SHARED, LaneEvent::port_shared) &&
+              kLaneEvents == STILE_EVENT_PORT_SHARED + 1);
 
 namespace {
 
@@ -41,7 +44,9 @@ class OwnedSnapshot : public stile_snapshot {
                                            .lanes = view_each(source_.lanes),
                                            .lane_count = source_.lanes.size(),
                                            .fence_waits = view(source_.fence_waits),
-                                           .endpoint_errors = source_.endpoint_errors.data()};
+                                           .endpoint_errors = source_.endpoint_errors.data(),
+                                           .ports = view_each(source_.ports),
+                                           .port_count = source_.ports.size()};
   }
 
  private:
@@ -66,7 +71,18 @@ class OwnedSnapshot : public stile_snapshot {
             .generation = lane.generation,
             .unacknowledged_operations = lane.unacknowledged_operations,
             .sent_bytes = lane.sent_bytes,
-            .last_error = lane.last_error.c_str()};
+            .last_error = lane.last_error.c_str(),
+            .own_lane = lane.own_lane ? static_cast<int>(*lane.own_lane) : -1};
+  }
+
+  stile_port_snapshot view(const PortSnapshot& port) {
+    return {.up = port.up,
+            .fallback = port.fallback,
+            .bound = port.bound,
+            .address = port.address ? keep(port.address->to_string()) : "",
+            .interface_name = port.interface.c_str(),
+            .fault = port.fault.c_str(),
+            .sharing = port.sharing.c_str()};
   }
 
   static stile_inbound_lane_snapshot view(const InboundLaneSnapshot& lane) {
@@ -118,8 +134,8 @@ const char* stile_lane_state_name(stile_lane_state state) {
 }
 
 const char* stile_lane_event_name(stile_lane_event event) {
-  return is_up_to(LaneEvent::damaged, event) ? name(static_cast<LaneEvent>(event)).data()
-                                             : "unknown";
+  return is_up_to(LaneEvent::port_shared, event) ? name(static_cast<LaneEvent>(event)).data()
+                                                 : "unknown";
 }
 
 stile_status stile_node_snapshot(const stile_node* node, stile_snapshot** snapshot) {

@@ -28,8 +28,14 @@ struct ClusterKey {
 };
 
 struct LaneConfig {
-  /// "host:port" to listen on; port 0 picks a free one. Connections that this
-  /// node makes on the lane leave from the same host address.
+  /// Where to listen. Connections that this node makes on the lane leave from there too.
+  ///
+  ///     "10.0.1.5:7000"          an address or a host name; port 0 picks a free one
+  ///     "%eth1:7000"             the interface's first address, IPv4 if it has one
+  ///     "10.0.1.0/24:7000"       the address in that subnet of a card that no other lane has
+  ///     "[fd00::]/64%eth1:7000"  both
+  ///
+  /// A lane whose address is not there yet is down, with a warning, until it appears.
   std::string listen;
   /// "host:port" that peers should dial, if not `listen`; port 0 means the one
   /// listened on. Needed when `listen` is a wildcard.
@@ -46,7 +52,8 @@ enum class ZeroCopy : std::uint8_t {
 };
 
 struct Config {
-  /// Our lane i talks to the peer's lane i.
+  /// Each talks to the peer's lane of the same kind that is in its subnet. Where subnets do
+  /// not decide, the order within each kind does.
   std::vector<LaneConfig> lanes = {
       {.listen = "127.0.0.1:0"},
       {.listen = "127.0.0.2:0"},

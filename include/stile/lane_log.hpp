@@ -22,7 +22,7 @@ class LogWriter;
 enum class LogLevel : std::uint8_t {
   debug,    ///< Lanes that connect and close as work comes and goes.
   info,     ///< Lanes that fall silent, recover or are replaced.
-  warning,  ///< Lanes that go down, and connections that are refused or damaged.
+  warning,  ///< Lanes and ports that go down, shared cards, refused or damaged connections.
 };
 
 struct LaneLogOptions {

@@ -29,8 +29,13 @@ enum class LaneEvent : std::uint8_t {
   refused,    ///< Something connected to our lane, and did not get through the handshake.
   damaged,    ///< Bytes changed on their way here. The connection is replaced, and they are sent
               ///< again.
+
+  // These are about the lane's port on this machine, and so about every peer.
+  port_down,    ///< It has no carrier or no address. Nothing is sent or dialled on it.
+  port_up,      ///< It has both again, or has another address.
+  port_shared,  ///< Its bytes may take the same card as another lane's.
 };
-inline constexpr std::size_t kLaneEvents = static_cast<std::size_t>(LaneEvent::damaged) + 1;
+inline constexpr std::size_t kLaneEvents = static_cast<std::size_t>(LaneEvent::port_shared) + 1;
 
 [[nodiscard]] std::string_view name(LaneEvent event);
 
@@ -38,15 +43,19 @@ inline constexpr std::size_t kLaneEvents = static_cast<std::size_t>(LaneEvent::d
   return event == LaneEvent::connected || event == LaneEvent::closed;
 }
 
+[[nodiscard]] constexpr bool is_about_a_port(LaneEvent event) {
+  return event >= LaneEvent::port_down && event <= LaneEvent::port_shared;
+}
+
 struct LaneChange {
   LaneEvent event{};
-  unsigned lane = 0;
+  unsigned lane = 0;     ///< As this node numbers its own.
   bool inbound = false;  ///< The peer dialled it.
   /// The first lane of the peer's address. For `refused`, where the connection came from,
-  /// or all zeros if it has been reset since.
+  /// or all zeros if it has been reset since. For a port, all zeros.
   SocketAddress peer;
   std::uint32_t generation = 0;
-  std::string reason;  ///< For `down`, `refused` and `damaged`.
+  std::string reason;  ///< For `down`, `refused`, `damaged` and a port.
   std::chrono::system_clock::time_point at;
 };
 

@@ -105,6 +105,10 @@ struct LaneSnapshot {
   std::uint64_t unacknowledged_operations = 0;
   std::uint64_t sent_bytes = 0;  ///< Payload, reissues included, over all generations.
   std::string last_error;        ///< Why its last connection ended.
+  /// Which of this node's own lanes dials it: where it counts in Snapshot::lanes, and what a
+  /// Fault or a LaneChange calls it. One past the last for a fallback, if this node has none.
+  /// Empty for a lane that is not used, because this node is not on its network.
+  std::optional<unsigned> own_lane{};
 };
 
 struct EndpointSnapshot {
@@ -115,7 +119,7 @@ struct EndpointSnapshot {
   std::uint64_t queued_operations = 0;
   std::uint64_t unacknowledged_operations = 0;
   std::optional<Error> error;
-  std::vector<LaneSnapshot> lanes;
+  std::vector<LaneSnapshot> lanes;  ///< One for each of the peer's.
   /// For each fence and release that succeeded: from when an I/O thread took it
   /// until all that was issued before it was known to be applied.
   WaitHistogram fence_waits;
@@ -137,11 +141,22 @@ struct OriginSnapshot {
   std::vector<InboundLaneSnapshot> lanes;
 };
 
-/// One lane, over all the endpoints and origins that there have been.
+/// One of this node's lanes, over all the endpoints and origins that there have been.
 struct LaneTotals {
   std::uint64_t sent_bytes = 0;
   std::uint64_t received_bytes = 0;
   std::array<std::uint64_t, kLaneEvents> changes{};  ///< By LaneEvent.
+};
+
+/// This machine's end of one lane.
+struct PortSnapshot {
+  bool up = true;
+  bool fallback = false;
+  bool bound = false;                    ///< Its sockets are bound to the interface.
+  std::optional<SocketAddress> address;  ///< Where it listens, once that is known.
+  std::string interface;                 ///< Empty on loopback, for a wildcard, or if not known.
+  std::string fault;                     ///< Why it is not up.
+  std::string sharing;  ///< Why its bytes may take another lane's card, if they may.
 };
 
 struct Snapshot {
@@ -153,10 +168,12 @@ struct Snapshot {
   std::chrono::system_clock::time_point started_at;
 
   // Like the counters, these only grow.
-  std::vector<LaneTotals> lanes;  ///< As many as the node has, or any peer that it has used.
+  std::vector<LaneTotals> lanes;  ///< By LaneSnapshot::own_lane.
   WaitHistogram fence_waits;
   /// By Errc: the errors that have stuck to an endpoint, other than by reset() or close().
   std::array<std::uint64_t, kErrorCodes> endpoint_errors{};
+
+  std::vector<PortSnapshot> ports;  ///< One for each lane of the Config, in its order.
 };
 
 }  // namespace stile

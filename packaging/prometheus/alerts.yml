@@ -21,6 +21,21 @@ groups:
         annotations:
           summary: "Peers reject operations from {{ $labels.instance }} with {{ $labels.code }}"
 
+      - alert: StileLinkDown
+        # The kernel says so, and it takes no traffic to find out. Not a flap, though.
+        expr: stile_port_up == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Lane {{ $labels.lane }} of {{ $labels.instance }} has no carrier or no address"
+
+      - alert: StileLanesShareACard
+        expr: max without (lane, kind) (stile_port_shared) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Lanes of {{ $labels.instance }} may share one network card"
+
       - alert: StilePortDown
         # Only while another fabric lane works: peers that have gone are down on every lane.
         expr: |

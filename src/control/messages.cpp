@@ -23,7 +23,18 @@ Json encode_lane(const LaneSnapshot& lane) {
           {"generation", lane.generation},
           {"unacknowledged_operations", lane.unacknowledged_operations},
           {"sent_bytes", lane.sent_bytes},
-          {"last_error", lane.last_error}};
+          {"last_error", lane.last_error},
+          {"own_lane", lane.own_lane ? Json(*lane.own_lane) : Json()}};
+}
+
+Json encode_port(const PortSnapshot& port) {
+  return {{"up", port.up},
+          {"fallback", port.fallback},
+          {"bound", port.bound},
+          {"address", port.address ? Json(port.address->to_string()) : Json()},
+          {"interface", port.interface},
+          {"fault", port.fault},
+          {"sharing", port.sharing}};
 }
 
 Json encode_endpoint(const EndpointSnapshot& endpoint) {
@@ -108,6 +119,7 @@ Json encode_status(const Address& address, const Snapshot& snapshot) {
   }
   for (const auto& origin : snapshot.origins) status["origins"].push_back(encode_origin(origin));
   for (const auto& lane : snapshot.lanes) status["lanes"].push_back(encode_totals(lane));
+  for (const auto& port : snapshot.ports) status["ports"].push_back(encode_port(port));
   status["started_at_ns"] =
       std::chrono::nanoseconds(snapshot.started_at.time_since_epoch()).count();
   status["fence_waits"] = {{"bounds_us", WaitHistogram::kBoundsUs},

@@ -169,7 +169,7 @@ Status Handshake::handle_response() {
   if (has_key) {
     const Sought sought{response.dialled, unpack(response.sought), response.alias};
     verdict_ = {.address = pack(credentials_.identity.address),
-                .lane = static_cast<std::uint8_t>(lane_),
+                .lane = static_cast<std::uint8_t>(credentials_.identity.place_of(lane_)),
                 .recognition = recognise(credentials_.identity, local_, sought)};
     verdict_.mac = verdict_mac();
   }

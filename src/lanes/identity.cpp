@@ -35,7 +35,9 @@ bool names(const Address& address, const Address& node) {
 Recognition recognise(const Identity& self, const SocketAddress& local, const Sought& sought) {
   const bool advertised = has(self.address, sought.dialled);
   if (!advertised && sought.dialled != local) return Recognition::translated;
-  if (sought.alias != self.name() &&
+  // A node that has restarted without its first port has only some of the address that it had.
+  const bool part_of_it = self.incomplete && names(self.address, sought.address);
+  if (sought.alias != self.name() && !part_of_it &&
       !names(sought.address, advertised ? self.address : as_bound(self, sought.address))) {
     return Recognition::someone_else;
   }

@@ -16,10 +16,19 @@ namespace stile::lanes {
 struct Identity {
   Address address;                       ///< As advertised. Its first lane is the node's name.
   std::vector<SocketAddress> listening;  ///< Where each lane is bound.
+  bool incomplete = false;  ///< Some of its lanes have no address yet, and are left out.
+  /// By the node's own number for a lane: where that is in `address`, if not in the same place.
+  std::vector<std::uint8_t> places{};
+
+  [[nodiscard]] unsigned place_of(unsigned lane) const {
+    return lane < places.size() ? places[lane] : lane;
+  }
 
   [[nodiscard]] SocketAddress name() const {
     return address.lanes.empty() ? SocketAddress() : address.lanes.front().socket;
   }
+
+  friend bool operator==(const Identity&, const Identity&) = default;
 };
 
 /// Whom a dialler wants.

@@ -87,6 +87,26 @@ values::File open_socket(const SocketAddress& address) {
   return descriptor;
 }
 
+bool bind_to_device(int fd, const std::string& device) {
+  const auto size = static_cast<socklen_t>(device.size());
+  return ::setsockopt(fd, SOL_SOCKET, SO_BINDTODEVICE, device.data(), size) == 0;
+}
+
+/// `prepare` sets the options that must come before bind(), and says whether it could.
+template <typename Prepare>
+Result<Socket> open_listener(const SocketAddress& address, const Prepare& prepare) {
+  const std::string attempt = "listen on " + address.to_string();
+  values::File descriptor = open_socket(address);
+  if (!descriptor) return system_failure(attempt);
+  set_option(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  const SystemAddress at = to_system(address);
+  if (!prepare(descriptor.get()) || ::bind(descriptor.get(), &at.any, at.size) != 0 ||
+      ::listen(descriptor.get(), SOMAXCONN) != 0) {
+    return system_failure(attempt);
+  }
+  return Socket(std::move(descriptor));
+}
+
 template <typename Slice>
 msghdr gather(std::span<const Slice> slices, std::size_t limit,
               std::array<iovec, kMaxSlices>& vectors) {
@@ -135,24 +155,35 @@ tl::unexpected<Error> system_failure(const std::string& attempt) {
 }
 
 Result<Socket> Socket::listen(const SocketAddress& address) {
-  const std::string attempt = "listen on " + address.to_string();
-  values::File descriptor = open_socket(address);
-  if (!descriptor) return system_failure(attempt);
-  set_option(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
-  const SystemAddress at = to_system(address);
-  if (::bind(descriptor.get(), &at.any, at.size) != 0 ||
-      ::listen(descriptor.get(), SOMAXCONN) != 0) {
-    return system_failure(attempt);
-  }
-  return Socket(std::move(descriptor));
+  return open_listener(address, [](int /*fd*/) { return true; });
 }
 
-Result<Socket> Socket::dial(const std::optional<SocketAddress>& from, const SocketAddress& to) {
+Result<Socket> Socket::listen_ahead(const SocketAddress& address) {
+  return open_listener(address, [](int fd) {
+    set_option(fd, IPPROTO_IP, IP_FREEBIND, 1);
+    return true;
+  });
+}
+
+// The port is made shareable only now that it is ours. So a second node, which does not
+// ask to share it, is still told that it is in use.
+Result<Socket> Socket::listen_also_on(const std::string& device) const {
+  set_option(fd(), SOL_SOCKET, SO_REUSEPORT, 1);
+  return open_listener(local_address(), [&](int second) {
+    set_option(second, SOL_SOCKET, SO_REUSEPORT, 1);
+    set_option(second, IPPROTO_IP, IP_FREEBIND, 1);
+    return bind_to_device(second, device);
+  });
+}
+
+Result<Socket> Socket::dial(const std::optional<SocketAddress>& from, const SocketAddress& to,
+                            const std::string& device) {
   const std::string attempt = "connect to " + to.to_string();
   values::File descriptor = open_socket(to);
   if (!descriptor) return system_failure(attempt);
   // So that a port which we happen to leave from cannot keep a node from restarting on it.
   set_option(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  if (!device.empty() && !bind_to_device(descriptor.get(), device)) return system_failure(attempt);
   if (from) {
     // Choose the port at connect(), when it can be shared between destinations.
     set_option(descriptor.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);

@@ -39,9 +39,15 @@ class Socket {
   explicit Socket(values::File descriptor) : descriptor_(std::move(descriptor)) {}
 
   [[nodiscard]] static Result<Socket> listen(const SocketAddress& address);
-  /// Returns before the connection is made; a read tells how that went.
+  /// The same, whether or not the machine has that address yet.
+  [[nodiscard]] static Result<Socket> listen_ahead(const SocketAddress& address);
+  /// A second listener on this one's address. It takes the connections that come in by
+  /// `device`, and they answer by it. Any others still come to this one.
+  [[nodiscard]] Result<Socket> listen_also_on(const std::string& device) const;
+  /// Returns before the connection is made; a read tells how that went. With a `device`,
+  /// the connection leaves by it, and hears nothing that comes in by another.
   [[nodiscard]] static Result<Socket> dial(const std::optional<SocketAddress>& from,
-                                           const SocketAddress& to);
+                                           const SocketAddress& to, const std::string& device = {});
   /// The next connection, or the errno that says why there is none.
   [[nodiscard]] tl::expected<Socket, int> accept() const;
 

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "node/listener.hpp"
 #include "node/outbound.hpp"
 
 namespace stile::node {
@@ -35,6 +34,9 @@ Status validate(const Config& config) {
   if (config.lanes.empty() || config.lanes.size() > kMaxLanes) {
     return fail(Errc::invalid_argument, fmt::format("a node needs 1 to {} lanes", kMaxLanes));
   }
+  if (std::ranges::all_of(config.lanes, &LaneConfig::fallback)) {
+    return fail(Errc::invalid_argument, "at least one lane must not be a fallback");
+  }
   // It is what a node without a key uses, so it would admit anyone.
   if (config.key && config.key->bytes == ClusterKey().bytes) {
     return fail(Errc::invalid_argument, "the cluster key is all zeros; see `stile keygen`");
@@ -49,35 +51,6 @@ Status validate(const Config& config) {
     return fail(Errc::invalid_argument, "busy_poll may not be negative");
   }
   return {};
-}
-
-/// Listens on one more lane, and adds it to the node's address.
-Result<lanes::Socket> open_lane(const Config& config, const LaneConfig& lane, Context& context) {
-  const auto listen = SocketAddress::resolve(lane.listen);
-  if (!listen) return tl::unexpected(listen.error());
-  if (!listen->is_loopback() && !config.key && !config.insecure) {
-    return fail(Errc::invalid_argument,
-                fmt::format("{} is not a loopback address, so the node needs a cluster key (see "
-                            "`stile keygen`), or to be told that it is insecure",
-                            lane.listen));
-  }
-  auto advertised = lane.advertise.empty() ? listen : SocketAddress::resolve(lane.advertise);
-  if (!advertised) return tl::unexpected(advertised.error());
-  if (advertised->is_wildcard()) {
-    return fail(Errc::invalid_argument,
-                fmt::format("peers cannot dial {}; give the lane an address to advertise",
-                            advertised->to_string()));
-  }
-
-  auto socket = lanes::Socket::listen(*listen);
-  if (!socket) return socket;
-  // Origins hang up a fallback that they do not need, so a quiet one has probably been
-  // abandoned, and the news lost.
-  if (lane.fallback) socket->keep_alive_after(std::chrono::seconds(5));
-  context.listening.push_back(socket->local_address());
-  if (advertised->port == 0) advertised->port = context.listening.back().port;
-  context.address.lanes.push_back({*advertised, lane.fallback});
-  return socket;
 }
 
 /// Enough for all of one peer's fabric lanes to copy at once.
@@ -96,16 +69,7 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
 
   auto agent = std::make_unique<Agent>();
   Context& context = *agent->context;
-  std::vector<lanes::Socket> sockets;
-  for (const LaneConfig& lane : config.lanes) {
-    auto socket = open_lane(config, lane, context);
-    if (!socket) return tl::unexpected(socket.error());
-    sockets.push_back(std::move(*socket));
-  }
-  if (auto valid = context.address.validate(); !valid) return tl::unexpected(valid.error());
-  agent->directory.emplace(context.regions, context.address);
-
-  context.credentials = {config.key.value_or(ClusterKey()), {context.address, context.listening}};
+  context.editions.common.key = config.key.value_or(ClusterKey());
   context.zero_copy = config.zero_copy;
   context.queue_depth = config.queue_depth;
   while (context.incarnation == protocol::Incarnation::unknown) {
@@ -122,15 +86,16 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   scheduler.adopt(context.cap);
   context.staging = std::make_shared<StagingArea>(scheduler);
   scheduler.adopt(context.staging);
-  for (unsigned lane = 0; lane < sockets.size(); ++lane) {
-    scheduler.adopt(std::make_shared<Listener>(context, std::move(sockets[lane]), lane));
-  }
+  auto keeper = PortKeeper::start(context, agent->directory, config);
+  if (!keeper) return tl::unexpected(keeper.error());
+  agent->keeper_ = std::move(*keeper);
   scheduler.adopt(std::make_shared<Sweeper>(context.roster));
   scheduler.notify();
   return agent;
 }
 
 Agent::~Agent() {
+  keeper_.reset();
   // Closing an endpoint may have to wait for a thread to finish a write.
   while (const auto endpoint = context->roster.any_endpoint()) endpoint->close();
   context->scheduler.stop();

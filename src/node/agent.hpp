@@ -2,10 +2,10 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 
 #include "node/context.hpp"
 #include "node/directory.hpp"
+#include "node/port_keeper.hpp"
 #include "stile/completion.hpp"
 #include "stile/config.hpp"
 #include "values/memory_map.hpp"
@@ -22,9 +22,12 @@ class Agent {
   ~Agent();
 
   const std::shared_ptr<Context> context = std::make_shared<Context>();
-  std::optional<Directory> directory;  ///< From when the address is known.
+  Directory directory{context->regions};
   const CompletionQueue completions;
   const values::MemoryMap memory_map;
+
+ private:
+  std::unique_ptr<PortKeeper> keeper_;
 };
 
 }  // namespace stile::node

@@ -10,6 +10,11 @@ namespace stile::node {
 Task::Next Connection::run(std::uint32_t events) {
   if (detached_) return linger(events);
   if (ran_out_of_memory_) return hang_up();
+  if (link_ && is_cut_off()) {
+    // Nothing can leave, so the kernel need not keep trying.
+    link_->stream().socket().abort_on_close(true);
+    return hang_up();
+  }
   if (link_) link_->service();
   const Turn turn = take_turn((events & (EPOLLHUP | EPOLLRDHUP | EPOLLERR)) != 0);
 

@@ -44,9 +44,12 @@ class Connection : public Task {
   void report_damage(LaneChange where) const;
 
   [[nodiscard]] bool ran_out_of_memory() const { return ran_out_of_memory_; }
+  static constexpr std::string_view kCutOff = "our own port is down";
+  [[nodiscard]] bool is_cut_off() const { return spell_ && !context_.ports.lasts(*spell_); }
 
   Context& context_;
   std::optional<lanes::Link> link_;
+  std::optional<Spell> spell_;  ///< Empty if the link crosses no port of ours.
 
  private:
   [[nodiscard]] bool watch(const lanes::Interest& interest);

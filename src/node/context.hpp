@@ -2,13 +2,13 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
 #include "lanes/fault_table.hpp"
-#include "lanes/handshake.hpp"
 #include "node/connection_cap.hpp"
 #include "node/crowding.hpp"
+#include "node/editions.hpp"
 #include "node/lane_news.hpp"
+#include "node/port_table.hpp"
 #include "node/redial_pace.hpp"
 #include "node/region_table.hpp"
 #include "node/roster.hpp"
@@ -19,16 +19,17 @@
 namespace stile::node {
 
 struct Context {
+  [[nodiscard]] const Address& address() const { return editions.current().identity.address; }
+
   // Fixed once the node has started.
-  Address address;
-  std::vector<SocketAddress> listening;  ///< Where each lane is bound.
-  lanes::Credentials credentials;
   protocol::Incarnation incarnation{};
   protocol::Tuning tuning;
   ZeroCopy zero_copy{};
   std::size_t queue_depth = 0;
   std::chrono::system_clock::time_point started_at = std::chrono::system_clock::now();
 
+  Editions editions;
+  PortTable ports;
   std::shared_ptr<RegionTable> regions = std::make_shared<RegionTable>();
   std::shared_ptr<StagingArea> staging;
   Crowding crowding;

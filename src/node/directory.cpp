@@ -4,9 +4,12 @@
 
 namespace stile::node {
 
-Directory::Directory(std::shared_ptr<RegionTable> regions, const Address& address)
-    : regions_(std::move(regions)), address_(address.to_string()) {
-  issue_edition({});
+void Directory::publish_address(const Address& address) {
+  std::string text = address.to_string();
+  const std::lock_guard lock(mutex_);
+  if (text == address_) return;
+  issue_edition(page_ ? *page_ : "", text);
+  address_ = std::move(text);
 }
 
 Status Directory::publish(std::string_view name, std::string_view value) {
@@ -26,13 +29,13 @@ Status Directory::publish(std::string_view name, std::string_view value) {
     return fail(Errc::invalid_argument, "a node can publish 16 KiB in all; withdraw something");
   }
   entries_ = std::move(entries);
-  issue_edition(std::move(page));
+  issue_edition(std::move(page), address_);
   return {};
 }
 
-void Directory::issue_edition(std::string page) {
+void Directory::issue_edition(std::string page, std::string_view address) {
   page.resize(kBytes);
-  page += address_;
+  page += address;
   page.resize(kBytes + kAddressBytes);
   auto edition = std::make_unique<std::string>(std::move(page));
   auto registration = std::make_shared<Registration>(

@@ -24,19 +24,21 @@ class Directory {
 
   using Entries = std::map<std::string, std::string, std::less<>>;
 
-  Directory(std::shared_ptr<RegionTable> regions, const Address& address);
+  explicit Directory(std::shared_ptr<RegionTable> regions) : regions_(std::move(regions)) {}
 
+  /// Peers can read nothing until this has been called.
+  void publish_address(const Address& address);
   [[nodiscard]] Status publish(std::string_view name, std::string_view value);
 
   /// Reads the entries of a peer's directory.
   [[nodiscard]] static Entries parse(std::string_view page);
 
  private:
-  void issue_edition(std::string page);
+  void issue_edition(std::string page, std::string_view address);
 
   const std::shared_ptr<RegionTable> regions_;
-  const std::string address_;
   std::mutex mutex_;
+  std::string address_;
   Entries entries_;
   std::unique_ptr<std::string> page_;  // Names and values, each ended by a zero byte.
   std::optional<Region> region_;

@@ -1,6 +1,8 @@
 // Asking a peer about itself. Every question is a get from its directory.
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "lanes/identity.hpp"
 #include "node/agent.hpp"
 #include "node/directory.hpp"
@@ -36,19 +38,23 @@ Result<Address> read_address(const node::Agent& agent, const Address& way, Answe
 
 /// An address that is good enough for one question. A node serves whoever comes in
 /// by any of its ports, whatever number the other end has for that lane.
-Result<Address> way_in(std::string_view host_ports, std::size_t own_lanes) {
+Result<Address> way_in(std::string_view host_ports, std::span<const ports::Port> ours) {
   Address way;
   for (bool more = true; more && way.lanes.size() <= kMaxLanes;) {
     const std::size_t comma = host_ports.find(',');
     const std::string_view lane = host_ports.substr(0, comma);
     const auto socket = SocketAddress::resolve(lane.substr(lane.starts_with('+') ? 1 : 0));
     if (!socket) return tl::unexpected(socket.error());
-    way.lanes.push_back({*socket});
+    way.lanes.push_back({*socket, lane.starts_with('+')});
     more = comma != std::string_view::npos;
     if (more) host_ports.remove_prefix(comma + 1);
   }
   // Each of our lanes leaves by its own network, and we cannot tell which reaches this port.
-  if (way.lanes.size() == 1) way.lanes = std::vector(own_lanes, way.lanes.front());
+  if (way.lanes.size() == 1) {
+    way.lanes.resize(ours.size(), way.lanes.front());
+    for (std::size_t at = 0; at < ours.size(); ++at) way.lanes[at].fallback = ours[at].fallback;
+  }
+  if (std::ranges::all_of(way.lanes, &LaneAddress::fallback)) way.lanes.front().fallback = false;
   return way;
 }
 
@@ -56,7 +62,7 @@ Result<Address> way_in(std::string_view host_ports, std::size_t own_lanes) {
 
 Result<Address> Node::resolve(std::string_view host_port) {
   if (agent_.inherited()) return Birth::refusal();
-  const auto way = way_in(host_port, address().lanes.size());
+  const auto way = way_in(host_port, agent_->context->ports.states()->ports);
   if (!way) return tl::unexpected(way.error());
   auto first = read_address(*agent_, *way, Answerers::anyone);
   // The ports may be an old address, and whoever was quickest a neighbour that has one now.

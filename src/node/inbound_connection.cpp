@@ -20,8 +20,12 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
       lane_(lane),
       accepted_at_(clock_now()),
       remote_(socket.remote_address()) {
-  link_.emplace(lanes::Handshake::Role::acceptor, std::move(socket), context.credentials,
+  link_.emplace(lanes::Handshake::Role::acceptor, std::move(socket), context.editions.current(),
                 context.faults, lanes::Path{.lane = lane});
+  const auto own = context.ports.states();
+  if (lane < own->ports.size() && ports::crosses(own->ports[lane], own->host, remote_)) {
+    spell_ = own->spell(lane);
+  }
 }
 
 bool InboundConnection::challenge() {
@@ -157,6 +161,7 @@ void InboundConnection::detach() {
     if (admitted_) {
       if (link_->loan_spoilt()) target.health().note_broken(lane_, link_->failure()->message());
       if (ran_out_of_memory()) target.health().note_broken(lane_, kOutOfMemory);
+      if (is_cut_off()) target.health().note_broken(lane_, kCutOff);
       target.health().note_closed(lane_, channel_->hello, channel_->is_closed(), now);
     }
     target->handle_closed(*std::exchange(channel_, nullptr));

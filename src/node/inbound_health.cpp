@@ -11,9 +11,10 @@ constexpr std::chrono::milliseconds kLastWords{250};
 
 }  // namespace
 
-InboundHealth::InboundHealth(LaneNews& news, const Address& ours, const SocketAddress& peer)
-    : news_(news), peer_(peer), lanes_(ours.lanes.size()) {
-  for (std::size_t at = 0; at < lanes_.size(); ++at) lanes_[at].fallback = ours.lanes[at].fallback;
+InboundHealth::InboundHealth(LaneNews& news, std::span<const ports::Port> ours,
+                             const SocketAddress& peer)
+    : news_(news), peer_(peer), lanes_(ours.size()) {
+  for (std::size_t at = 0; at < lanes_.size(); ++at) lanes_[at].fallback = ours[at].fallback;
 }
 
 void InboundHealth::note_opened(unsigned lane, const protocol::wire::Hello& hello) {

@@ -5,9 +5,11 @@
 // origin is seen to go on without it.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "node/lane_news.hpp"
+#include "ports/survey.hpp"
 #include "protocol/wire.hpp"
 #include "values/time.hpp"
 
@@ -16,7 +18,7 @@ namespace stile::node {
 /// Under the session's lock. Lanes are numbered as this node numbers them.
 class InboundHealth {
  public:
-  InboundHealth(LaneNews& news, const Address& ours, const SocketAddress& peer);
+  InboundHealth(LaneNews& news, std::span<const ports::Port> ours, const SocketAddress& peer);
 
   void note_opened(unsigned lane, const protocol::wire::Hello& hello);
   void note_received(unsigned lane, std::size_t bytes, Instant now) {

@@ -54,12 +54,26 @@ std::shared_ptr<LaneSubscription> LaneNews::subscribe(bool routine) {
   const std::lock_guard lock(*mutex_);
   std::erase_if(subscriptions_, [](const auto& old) { return old.expired(); });
   subscriptions_.push_back(subscription);
+  for (const LaneChange& trouble : port_troubles_) subscription->offer(trouble, trouble.reason);
   return subscription;
 }
 
 void LaneNews::tell(LaneChange change, std::string_view reason) noexcept {
   change.at = std::chrono::system_clock::now();
   const std::lock_guard lock(*mutex_);
+  spread(change, reason);
+}
+
+void LaneNews::tell_of_ports(std::vector<LaneChange> changes, std::vector<LaneChange> troubles) {
+  const auto now = std::chrono::system_clock::now();
+  for (LaneChange& change : changes) change.at = now;
+  for (LaneChange& trouble : troubles) trouble.at = now;
+  const std::lock_guard lock(*mutex_);
+  port_troubles_ = std::move(troubles);
+  for (const LaneChange& change : changes) spread(change, change.reason);
+}
+
+void LaneNews::spread(const LaneChange& change, std::string_view reason) noexcept {
   ++changes_[change.lane][static_cast<std::size_t>(change.event)];
   for (const auto& weak : subscriptions_) {
     if (const auto subscription = weak.lock()) subscription->offer(change, reason);

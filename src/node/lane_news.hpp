@@ -45,14 +45,21 @@ class LaneNews {
   void tell(LaneChange change, std::string_view reason) noexcept;
   void count_endpoint_error(Errc code);
 
+  /// `troubles` is all that is wrong with the ports now, which whoever subscribes later is told.
+  void tell_of_ports(std::vector<LaneChange> changes, std::vector<LaneChange> troubles);
+
   void describe(Snapshot& snapshot) const;
 
  private:
+  void spread(const LaneChange& change, std::string_view reason) noexcept;
+
   std::array<std::atomic<std::uint64_t>, kErrorCodes> endpoint_errors_{};
   /// For the rest, and for the subscriptions, which may outlive us. So a change that shows in the
   /// counts or in one watch has reached them all.
   const std::shared_ptr<std::mutex> mutex_ = std::make_shared<std::mutex>();
-  std::array<std::array<std::uint64_t, kLaneEvents>, kMaxLanes> changes_{};
+  /// One more than there can be lanes: see LaneSnapshot::own_lane.
+  std::array<std::array<std::uint64_t, kLaneEvents>, kMaxLanes + 1> changes_{};
+  std::vector<LaneChange> port_troubles_;
   std::vector<std::weak_ptr<LaneSubscription>> subscriptions_;
 };
 

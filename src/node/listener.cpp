@@ -27,13 +27,23 @@ std::size_t stranger_limit(std::size_t lanes) {
 
 }  // namespace
 
-Listener::Listener(Context& context, lanes::Socket socket, unsigned lane)
+Listener::Listener(Context& context, lanes::Socket socket, unsigned lane, std::size_t lane_count)
     : context_(context),
       socket_(std::move(socket)),
       lane_(lane),
-      max_strangers_(stranger_limit(context.listening.size())) {}
+      max_strangers_(stranger_limit(lane_count)) {}
+
+void Listener::retire() {
+  retired_ = true;
+  context_.scheduler.enqueue(*this);
+  context_.scheduler.notify();
+}
 
 Task::Next Listener::run(std::uint32_t /*events*/) {
+  if (retired_) {
+    context_.scheduler.unwatch(*this, socket_.fd());
+    return {.finished = true};
+  }
   Next next{.again = true};
   forget_acquaintances();
   for (int count = 0; count < kAcceptsPerTurn && next.again; ++count) {

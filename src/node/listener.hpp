@@ -2,6 +2,7 @@
 // out peers.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 
@@ -12,7 +13,11 @@ namespace stile::node {
 
 class Listener final : public Task {
  public:
-  Listener(Context& context, lanes::Socket socket, unsigned lane);
+  Listener(Context& context, lanes::Socket socket, unsigned lane, std::size_t lane_count);
+
+  [[nodiscard]] const lanes::Socket& socket() const { return socket_; }
+  /// From any thread, once it has been adopted. The connections that it has accepted go on.
+  void retire();
 
   Next run(std::uint32_t events) override;
 
@@ -24,6 +29,7 @@ class Listener final : public Task {
   lanes::Socket socket_;
   unsigned lane_;
   std::size_t max_strangers_;
+  std::atomic<bool> retired_{false};
   std::deque<std::weak_ptr<InboundConnection>> strangers_;  // Oldest first.
 };
 

@@ -38,7 +38,7 @@ Node& Node::operator=(Node&&) noexcept = default;
 Node::~Node() = default;
 
 const Address& Node::address() const {
-  return agent_->context->address;
+  return agent_->context->address();
 }
 
 Result<Region> Node::register_region(std::span<std::byte> memory, Rights rights, Doorbell* doorbell,
@@ -80,7 +80,7 @@ const CompletionQueue& Node::completions() const {
 
 Status Node::publish(std::string_view name, std::string_view value) {
   if (agent_.inherited()) return Birth::refusal();
-  return agent_->directory->publish(name, value);
+  return agent_->directory.publish(name, value);
 }
 
 Status Node::inject(const Fault& fault) {
@@ -88,7 +88,7 @@ Status Node::inject(const Fault& fault) {
   if (fault.peer) {
     if (auto valid = fault.peer->validate(); !valid) return valid;
   }
-  if (fault.lane && *fault.lane >= address().lanes.size()) {
+  if (fault.lane && *fault.lane >= agent_->context->ports.states()->ports.size()) {
     return fail(Errc::invalid_argument, fmt::format("this node has no lane {}", *fault.lane));
   }
   if (fault.duration && fault.duration->count() < 0) {
@@ -113,10 +113,11 @@ Snapshot Node::snapshot() const {
   const node::Context& context = *agent_->context;
   Snapshot snapshot;
   snapshot.started_at = context.started_at;
-  snapshot.lanes.resize(context.address.lanes.size());
+  snapshot.lanes.resize(context.editions.current().identity.places.size());
   if (agent_.inherited()) return snapshot;
   snapshot.regions = context.regions->size();
   snapshot.io_threads = context.scheduler.threads();
+  context.ports.describe(snapshot);
   context.roster.describe(snapshot);
   snapshot.counters.allocation_failures = context.scheduler.allocation_failures();
   context.news.describe(snapshot);

@@ -59,7 +59,7 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
       peer_(std::move(peer)),
       origin_(random_id(), fallbacks, context_->tuning),
       lane_errors_(fallbacks.size()),
-      health_(context_->news, peer_, fallbacks.size()) {
+      health_(context_->news, peer_, partners_, fallbacks.size()) {
   if (context_->zero_copy == ZeroCopy::always) origin_.set_lending(Lending::all);
 }
 
@@ -171,6 +171,13 @@ void Outbound::refuse(const Command& command) {
   completed_ = true;
 }
 
+// By LaneId. The order that counts is the peer's own.
+std::vector<ports::Partner> Outbound::pairing(const PortStates& own) const {
+  auto partners = ports::pair_lanes(own.ports, peer_.address());
+  if (!partners.empty()) std::swap(partners.front(), partners[peer_.number(protocol::LaneId{0})]);
+  return partners;
+}
+
 void Outbound::Access::top_up() const {
   if (outbound_.attending_) outbound_.ingest(clock_now());
 }
@@ -259,6 +266,7 @@ void Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
   outbound_.origin_.reserve_lanes(lanes);
   outbound_.peer_.adopt(std::move(*layout));
   outbound_.origin_.handle_lanes(fallbacks, clock_now());
+  pair(*outbound_.context_->ports.states());
 }
 
 // In this order, so that whoever sees a completion also finds its error, and the
@@ -324,9 +332,8 @@ Counters Outbound::counters() const {
 
 void Outbound::add_to(Snapshot& totals) const {
   const std::lock_guard lock(mutex_);
-  std::array<unsigned, kMaxLanes> places{};
-  for (unsigned at = 0; at < kMaxLanes; ++at) places[raw(peer_.lane(at))] = at;
-  origin_.add_to(totals, places);
+  partners_.add_sent_bytes(origin_, totals.lanes);
+  origin_.add_to(totals);
 }
 
 EndpointSnapshot Outbound::describe() const {
@@ -335,8 +342,14 @@ EndpointSnapshot Outbound::describe() const {
   snapshot.peer = peer_.address();
   origin_.describe(snapshot);
   snapshot.queued_operations += submissions_.size() + commands_.size() - taken_;
-  for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
-    snapshot.lanes[lane].last_error = lane_errors_[lane];
+  std::vector<ports::Partner> expected;
+  if (!partners_.knows(snapshot.lanes.size() - 1)) expected = pairing(*context_->ports.states());
+  for (std::size_t at = 0; at < snapshot.lanes.size(); ++at) {
+    LaneSnapshot& lane = snapshot.lanes[at];
+    lane.last_error = lane_errors_[at];
+    lane.own_lane = partners_.knows(at) || at >= expected.size() ? partners_[at] : expected[at];
+    // The protocol takes a lane that is never dialled for one that fails.
+    if (!lane.own_lane) lane.state = LaneState::idle;
   }
   std::swap(snapshot.lanes.front(), snapshot.lanes[peer_.number(protocol::LaneId{0})]);
   return snapshot;

@@ -38,6 +38,13 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     [[nodiscard]] const PeerLanes& peer() const { return outbound_.peer_; }
     void note_answerer(const protocol::OriginChannel& channel,
                        const lanes::Answerer& answerer) const;
+    /// Pairs the peer's lanes with our ports as they are now.
+    void pair(const PortStates& own) const {
+      outbound_.partners_.update(outbound_.pairing(own), outbound_.origin_);
+    }
+    [[nodiscard]] ports::Partner partner(protocol::LaneId lane) const {
+      return outbound_.partners_[raw(lane)];
+    }
     /// For a lane that is about to take work.
     void top_up() const;
     void note_lane_error(protocol::LaneId lane, std::string_view message) const noexcept;
@@ -110,6 +117,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   void keep_time(Instant now);
   void publish_outcomes() noexcept;
   [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const noexcept;
+  [[nodiscard]] std::vector<ports::Partner> pairing(const PortStates& own) const;
 
   const std::shared_ptr<Context> context_;
   const std::shared_ptr<Completions> completions_;
@@ -123,6 +131,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   std::vector<Command> commands_;
   std::size_t taken_ = 0;
   std::vector<std::string> lane_errors_;  // By LaneId, for every lane that there has been.
+  Partners partners_;
   OutboundHealth health_;
   std::uint64_t resets_ = 0;
   bool attending_ = false;  // Lanes look at the submissions, and nobody is woken for them.

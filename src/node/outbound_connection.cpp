@@ -3,36 +3,33 @@
 #include <utility>
 
 namespace stile::node {
-namespace {
-
-/// Our own address on the lane, if the peer can be reached from it.
-std::optional<SocketAddress> source_for(const Context& context, unsigned lane,
-                                        const SocketAddress& to) {
-  if (lane >= context.listening.size()) return std::nullopt;
-  const SocketAddress& from = context.listening[lane];
-  if (from.is_wildcard() || from.is_ipv4() != to.is_ipv4()) return std::nullopt;
-  if (from.is_loopback() && !to.is_loopback()) return std::nullopt;
-  return from;
-}
-
-lanes::Path path_to(const PeerLanes& peer, protocol::LaneId lane) {
-  return {.lane = peer.number(lane), .peer = peer.name()};
-}
-
-}  // namespace
 
 bool OutboundConnection::dial() {
+  const auto own = context_.ports.states();
   lanes::Sought sought;
+  ports::Departure departure;
   lanes::Path path;
   {
     const auto origin = access();
     if (channel_.is_closed()) return false;
     sought = origin.peer().sought(channel_.lane);
-    path = path_to(origin.peer(), channel_.lane);
+    origin.pair(*own);
+    const ports::Partner partner = origin.partner(channel_.lane);
+    if (!partner) {
+      origin.note_lane_error(channel_.lane, "this node is not on its network");
+      return false;
+    }
+    path = {.lane = *partner, .peer = origin.peer().name()};
   }
+  dialled_ = sought.dialled;
+  if (path.lane < own->ports.size()) {
+    const ports::Port& port = own->ports[path.lane];
+    departure = ports::depart(port, own->host, dialled_);
+    if (ports::crosses(port, own->host, dialled_)) spell_ = own->spell(path.lane);
+  }
+  if (is_cut_off()) return false;
   if (channel_.spare && !context_.redials.admit(clock_now())) return false;
-  auto socket =
-      lanes::Socket::dial(source_for(context_, path.lane, sought.dialled), sought.dialled);
+  auto socket = lanes::Socket::dial(departure.from, dialled_, departure.device);
   if (!socket) {
     access().note_lane_error(channel_.lane, socket.error().message());
     context_.cap->socket_failed();
@@ -40,7 +37,7 @@ bool OutboundConnection::dial() {
   }
   // Once we give a lane up, what it has not sent is better not sent.
   socket->abort_on_close(true);
-  link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.credentials,
+  link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.editions.current(),
                 context_.faults, path, sought);
   context_.cap->opened();
   link_->service();
@@ -49,13 +46,20 @@ bool OutboundConnection::dial() {
 
 // Only now may it be known which of whose lanes this is.
 void OutboundConnection::meet(const lanes::Answerer& answerer) {
-  lanes::Path path;
+  lanes::Path path = link_->stream().path();
   {
     const auto origin = access();
     origin.note_answerer(channel_, answerer);
-    path = path_to(origin.peer(), channel_.lane);
+    path = {origin.partner(channel_.lane).value_or(path.lane), origin.peer().name()};
   }
   link_->identify(path);
+}
+
+// Left as it is, a connection that was made as a fallback's might be taken for a fabric
+// lane's, or two lanes keep to one card.
+bool OutboundConnection::has_moved(const Outbound::Access& origin) const {
+  return origin.peer().socket(channel_.lane) != dialled_ ||
+         (spell_ && origin.partner(channel_.lane) != spell_->lane);
 }
 
 Connection::Turn OutboundConnection::take_turn(bool /*hung_up*/) {
@@ -82,6 +86,8 @@ OutboundConnection::Step OutboundConnection::write() {
     const auto origin = access();
     origin.top_up();
     if (channel_.is_closed()) return Step::closed;
+    moved_ = has_moved(origin);
+    if (moved_) return Step::closed;
     if (link_->may_write()) slices = origin->begin_write(channel_, clock_now());
   }
   blocked_ = false;
@@ -121,11 +127,13 @@ void OutboundConnection::detach() {
   const Outbound::Access origin(*endpoint_);
   if (ran_out_of_memory()) {
     origin.note_lane_error(channel_.lane, kOutOfMemory);
+  } else if (is_cut_off()) {
+    origin.note_lane_error(channel_.lane, kCutOff);
   } else if (link_ && link_->failure()) {
     origin.note_lane_error(channel_.lane, link_->failure()->message());
   }
   const Instant now = clock_now();
-  origin.note_closing(channel_, now);
+  if (!moved_) origin.note_closing(channel_, now);
   origin->handle_closed(channel_, now);
 }
 

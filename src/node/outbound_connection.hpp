@@ -27,6 +27,7 @@ class OutboundConnection final : public Connection {
 
   [[nodiscard]] bool dial();
   void meet(const lanes::Answerer& answerer);
+  [[nodiscard]] bool has_moved(const Outbound::Access& origin) const;
   [[nodiscard]] Step write();
   [[nodiscard]] Step read();
   [[nodiscard]] Outbound::Access access() {
@@ -35,6 +36,8 @@ class OutboundConnection final : public Connection {
 
   const std::shared_ptr<Outbound> endpoint_;
   protocol::OriginChannel& channel_;
+  SocketAddress dialled_;
+  bool moved_ = false;  // Its lane now runs between other ports, so its end is no failure.
   bool woken_ = false;  // By our own call into the protocol.
   bool blocked_ = false;
 };

@@ -60,8 +60,10 @@ void OutboundHealth::note_down(unsigned lane, std::string_view reason) {
 }
 
 void OutboundHealth::tell(unsigned lane, LaneEvent event, std::string_view reason) {
+  const ports::Partner own_lane = partners_[lane];
+  if (!own_lane) return;
   news_.tell({.event = event,
-              .lane = peer_.number(protocol::LaneId{static_cast<std::uint8_t>(lane)}),
+              .lane = *own_lane,
               .peer = peer_.name(),
               .generation = protocol::raw(lanes_[lane].generation)},
              reason);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/lane_news.hpp"
+#include "node/partners.hpp"
 #include "node/peer_lanes.hpp"
 #include "protocol/origin.hpp"
 
@@ -14,8 +15,8 @@ namespace stile::node {
 /// Under the endpoint's lock.
 class OutboundHealth {
  public:
-  OutboundHealth(LaneNews& news, const PeerLanes& peer, std::size_t lanes)
-      : news_(news), peer_(peer), lanes_(lanes) {}
+  OutboundHealth(LaneNews& news, const PeerLanes& peer, const Partners& partners, std::size_t lanes)
+      : news_(news), peer_(peer), partners_(partners), lanes_(lanes) {}
 
   /// Makes room for lanes that have been learnt.
   void grow(std::size_t lanes) { lanes_.resize(std::max(lanes, lanes_.size())); }
@@ -43,6 +44,7 @@ class OutboundHealth {
 
   LaneNews& news_;
   const PeerLanes& peer_;
+  const Partners& partners_;
   std::vector<Lane> lanes_;
   std::uint64_t replacements_ = 0;
 };

@@ -26,10 +26,13 @@ PeerLanes::PeerLanes(Address given, Answerers answerers)
       follows_(given_.lanes.size() == 1),
       layout_{given_} {}
 
+// What was given is known to work, though the peer may advertise that lane otherwise.
+const SocketAddress& PeerLanes::socket(LaneId lane) const {
+  return (lane == LaneId{0} ? given_.lanes.front() : address().lanes[number(lane)]).socket;
+}
+
 lanes::Sought PeerLanes::sought(LaneId lane) const {
-  // What was given is known to work, though the peer may advertise that lane otherwise.
-  const LaneAddress& to = lane == LaneId{0} ? given_.lanes.front() : address().lanes[number(lane)];
-  return {.dialled = to.socket,
+  return {.dialled = socket(lane),
           .address = answerers_ == Answerers::named ? given_ : Address(),
           .alias = alias_};
 }

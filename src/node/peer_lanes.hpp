@@ -50,6 +50,7 @@ class PeerLanes {
     return protocol::LaneId{static_cast<std::uint8_t>(layout_.trade(number))};
   }
   [[nodiscard]] std::vector<bool> fallbacks() const { return layout_.fallbacks(); }
+  [[nodiscard]] const SocketAddress& socket(protocol::LaneId lane) const;
   [[nodiscard]] lanes::Sought sought(protocol::LaneId lane) const;
 
   /// A node has admitted a connection of this lane. Gives the layout to adopt, if it is new.

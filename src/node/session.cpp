@@ -9,7 +9,7 @@ Session::Session(Context& context, protocol::SessionId id, const SocketAddress& 
       id_(id),
       peer_(peer),
       target_({context.incarnation, *context.regions, *context.staging, *this}, id, context.tuning),
-      health_(context.news, context.address, peer) {}
+      health_(context.news, context.ports.states()->ports, peer) {}
 
 Session::Access::Access(Session& session, const protocol::TargetChannel* running, bool* woken)
     : session_(session), running_(running), woken_(woken) {

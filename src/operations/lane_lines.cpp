@@ -9,12 +9,16 @@ namespace {
 
 LogLevel level_of(LaneEvent event) {
   if (is_routine(event)) return LogLevel::debug;
-  const bool bad =
-      event == LaneEvent::down || event == LaneEvent::refused || event == LaneEvent::damaged;
+  const bool bad = event == LaneEvent::down || event == LaneEvent::refused ||
+                   event == LaneEvent::damaged || event == LaneEvent::port_down ||
+                   event == LaneEvent::port_shared;
   return bad ? LogLevel::warning : LogLevel::info;
 }
 
 std::string describe(const LaneChange& change) {
+  if (is_about_a_port(change.event)) {
+    return fmt::format("lane {}: {} ({})", change.lane, name(change.event), change.reason);
+  }
   const bool known = change.peer != SocketAddress();
   std::string text =
       fmt::format("lane {} {} {}: {}", change.lane, change.inbound ? "from" : "to",

@@ -12,6 +12,7 @@ using prometheus::ClientMetric;
 using prometheus::MetricFamily;
 using prometheus::MetricType;
 using Families = std::vector<MetricFamily>;
+using Ports = std::vector<PortSnapshot>;
 using Labels = std::vector<ClientMetric::Label>;
 
 struct CounterHelp {
@@ -120,23 +121,31 @@ void add_gauges(Families& all, const Snapshot& snapshot) {
         std::chrono::duration<double>(snapshot.started_at.time_since_epoch()).count());
 }
 
-Labels lane_labels(const Address& address, std::size_t lane, const Labels& more = {}) {
-  const bool fallback = lane < address.lanes.size() && address.lanes[lane].fallback;
+Labels lane_labels(const Ports& ports, std::size_t lane, const Labels& more = {}) {
+  const bool fallback = lane >= ports.size() || ports[lane].fallback;
   Labels labels = {{"lane", std::to_string(lane)}, {"kind", fallback ? "fallback" : "fabric"}};
   labels.insert(labels.end(), more.begin(), more.end());
   return labels;
 }
 
-void add_lane_states(Families& all, const Address& address, const Snapshot& snapshot) {
+bool has_lane(const EndpointSnapshot& endpoint, std::size_t lane, LaneState state) {
+  return std::ranges::any_of(endpoint.lanes, [&](const LaneSnapshot& each) {
+    return each.own_lane == lane && each.state == state;
+  });
+}
+
+bool has_lane(const OriginSnapshot& origin, std::size_t lane, LaneState state) {
+  return lane < origin.lanes.size() && origin.lanes[lane].state == state;
+}
+
+void add_lane_states(Families& all, const Snapshot& snapshot) {
   auto& states = family(all, MetricType::Gauge, "lanes", "Peers that have a lane in a state.");
   const auto count = [&](const char* direction, const auto& peers, const auto& possible) {
     for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
       for (const LaneState state : possible) {
-        const auto is_in_state = [&](const auto& peer) {
-          return lane < peer.lanes.size() && peer.lanes[lane].state == state;
-        };
+        const auto is_in_state = [&](const auto& peer) { return has_lane(peer, lane, state); };
         add(states, std::ranges::count_if(peers, is_in_state),
-            lane_labels(address, lane,
+            lane_labels(snapshot.ports, lane,
                         {{"direction", direction}, {"state", std::string(name(state))}}));
       }
     }
@@ -145,11 +154,24 @@ void add_lane_states(Families& all, const Address& address, const Snapshot& snap
   count("in", snapshot.origins, kInboundStates);
 }
 
-void add_lane_totals(Families& all, const Address& address, const std::vector<LaneTotals>& lanes) {
+void add_ports(Families& all, const Ports& ports) {
+  auto& up = family(all, MetricType::Gauge, "port_up",
+                    "Whether the lane's port on this machine has a carrier and an address.");
+  for (std::size_t lane = 0; lane < ports.size(); ++lane) {
+    add(up, ports[lane].up, lane_labels(ports, lane));
+  }
+  auto& shared = family(all, MetricType::Gauge, "port_shared",
+                        "Whether the lane's bytes may take the same card as another's.");
+  for (std::size_t lane = 0; lane < ports.size(); ++lane) {
+    add(shared, !ports[lane].sharing.empty(), lane_labels(ports, lane));
+  }
+}
+
+void add_lane_totals(Families& all, const Ports& ports, const std::vector<LaneTotals>& lanes) {
   const auto bytes = [&](std::string_view name, const char* help, auto member) {
     auto& total = family(all, MetricType::Counter, name, help);
     for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
-      add(total, lanes[lane].*member, lane_labels(address, lane));
+      add(total, lanes[lane].*member, lane_labels(ports, lane));
     }
   };
   bytes("lane_sent_bytes", "Payload of operations issued on a lane, reissues included.",
@@ -162,21 +184,21 @@ void add_lane_totals(Families& all, const Address& address, const std::vector<La
   for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
     for (std::size_t event = 0; event < kLaneEvents; ++event) {
       add(changes, lanes[lane].changes[event],
-          lane_labels(address, lane,
-                      {{"event", std::string(name(static_cast<LaneEvent>(event)))}}));
+          lane_labels(ports, lane, {{"event", std::string(name(static_cast<LaneEvent>(event)))}}));
     }
   }
 }
 
 }  // namespace
 
-Families metric_families(const Address& address, const Snapshot& snapshot) {
+Families metric_families(const Snapshot& snapshot) {
   Families all;
   add_counters(all, snapshot);
   add_fence_waits(all, snapshot.fence_waits);
   add_gauges(all, snapshot);
-  add_lane_states(all, address, snapshot);
-  add_lane_totals(all, address, snapshot.lanes);
+  add_lane_states(all, snapshot);
+  add_ports(all, snapshot.ports);
+  add_lane_totals(all, snapshot.ports, snapshot.lanes);
   return all;
 }
 

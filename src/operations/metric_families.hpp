@@ -10,7 +10,6 @@
 
 namespace stile::operations {
 
-[[nodiscard]] std::vector<prometheus::MetricFamily> metric_families(const Address& address,
-                                                                    const Snapshot& snapshot);
+[[nodiscard]] std::vector<prometheus::MetricFamily> metric_families(const Snapshot& snapshot);
 
 }  // namespace stile::operations

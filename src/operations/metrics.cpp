@@ -26,7 +26,7 @@ class Collector final : public prometheus::Collectable {
 
   std::vector<prometheus::MetricFamily> Collect() const override {
     try {
-      return metric_families(node_.address(), node_.snapshot());
+      return metric_families(node_.snapshot());
     } catch (const std::bad_alloc&) {
       return {};  // The server is written in C, and an exception would end the process.
     }
@@ -95,8 +95,7 @@ Result<MetricsServer> MetricsServer::start(const Node& node, std::string_view li
 }
 
 std::string MetricsServer::text(const Node& node) {
-  return prometheus::TextSerializer().Serialize(
-      operations::metric_families(node.address(), node.snapshot()));
+  return prometheus::TextSerializer().Serialize(operations::metric_families(node.snapshot()));
 }
 
 MetricsServer::MetricsServer(std::unique_ptr<operations::Exporter> exporter)

@@ -202,14 +202,9 @@ void Origin::trim(OriginChannel& channel) {
   channel.read_bytes = 0;
 }
 
-void Origin::add_to(Snapshot& totals, std::span<const unsigned, kMaxLanes> places) const {
-  const auto lanes = lanes_.lanes();
-  if (totals.lanes.size() < lanes.size()) totals.lanes.resize(lanes.size());
+void Origin::add_to(Snapshot& totals) const {
   totals.counters += counters_;
   totals.fence_waits += fence_timer_.waits();
-  for (std::size_t at = 0; at < lanes.size(); ++at) {
-    totals.lanes[places[at]].sent_bytes += lanes[at].sent_bytes;
-  }
 }
 
 void Origin::describe(EndpointSnapshot& snapshot) const {

@@ -125,10 +125,12 @@ class Origin {
   static void trim(OriginChannel& channel);
 
   [[nodiscard]] const Counters& counters() const { return counters_; }
+  [[nodiscard]] std::uint64_t sent_bytes(LaneId lane) const {
+    return lanes_.lanes()[raw(lane)].sent_bytes;
+  }
   void describe(EndpointSnapshot& snapshot) const;
-  /// Adds to the totals. It takes no memory if they have room for every lane.
-  /// `places` says where among them each lane counts.
-  void add_to(Snapshot& totals, std::span<const unsigned, kMaxLanes> places) const;
+  /// Adds to the totals, but for those of the lanes, which its driver numbers.
+  void add_to(Snapshot& totals) const;
 
  private:
   // origin.cpp: the session and its deadlines.

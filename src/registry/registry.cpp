@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "node/agent.hpp"
 #include "registry/keeper.hpp"
 #include "values/text.hpp"
 
@@ -66,7 +67,9 @@ Result<NameClaim> Registry::claim(Node& node, std::string_view name,
                                   NameClaim::OnChange on_change) const {
   const auto key = key_of(name);
   if (!key) return tl::unexpected(key.error());
-  registry::Tenure tenure(etcd_, *key, node.address(), lease_);
+  // The claim may outlive the node, which may also be moved.
+  const auto address = [context = node.agent_->context] { return context->address(); };
+  registry::Tenure tenure(etcd_, *key, address, lease_);
   if (auto begun = tenure.begin(node); !begun) return tl::unexpected(begun.error());
   try {
     return NameClaim(std::make_unique<registry::Keeper>(std::move(tenure), std::move(on_change)));

@@ -27,12 +27,16 @@ bool share_a_port(const Address& ours, const Address& theirs) {
 Status answers(Node& asker, const Address& address) {
   const auto found = asker.resolve(address.to_string());
   if (!found) return tl::unexpected(found.error());
-  if (*found == address) return {};
+  // It may have gained a lane since it last wrote its address.
+  const auto is_there = [&](const LaneAddress& lane) {
+    return std::ranges::count(found->lanes, lane.socket, &LaneAddress::socket) > 0;
+  };
+  if (std::ranges::all_of(address.lanes, is_there)) return {};
   return fail(Errc::peer_restarted, fmt::format("a port of {} now belongs to {}",
                                                 address.to_string(), found->to_string()));
 }
 
-Tenure::Tenure(std::shared_ptr<Etcd> etcd, std::string key, Address address,
+Tenure::Tenure(std::shared_ptr<Etcd> etcd, std::string key, std::function<Address()> address,
                std::chrono::seconds length)
     : etcd_(std::move(etcd)), key_(std::move(key)), address_(std::move(address)), length_(length) {}
 
@@ -47,7 +51,8 @@ Status Tenure::renew() {
     if (!*renewed) lease_ = LeaseId::none;
   }
   // Whoever ousts us revokes our lease. Only a key changed by hand needs looking for.
-  if (lease_ != LeaseId::none && ++renewals_ % kRenewalsPerLease != 0) return {};
+  const bool current = held_ == address_().to_string();
+  if (lease_ != LeaseId::none && current && ++renewals_ % kRenewalsPerLease != 0) return {};
   return establish(nullptr);
 }
 
@@ -57,14 +62,20 @@ void Tenure::end() {
 
 // Without a judge, any other holder is taken to be alive.
 Status Tenure::establish(Node* judge) {
-  const std::string value = address_.to_string();
+  const std::string value = address_().to_string();
+  offered_.insert(value);
   for (int race = 0; race < kMaxRaces; ++race) {
     const auto found = etcd_->get(key_);
     if (!found) return tl::unexpected(found.error());
     const Entry holder = found->value_or(Entry{});
-    if (holder.value == value && judge == nullptr) {
+    if (offered_.contains(holder.value) && judge == nullptr) {
       lease_ = holder.lease;  // Perhaps from a write of ours whose answer was lost.
-      return {};
+      held_ = holder.value;
+      if (held_ == value) return {};
+      // The node's address has changed. The next look tells whether this was written.
+      const auto written = etcd_->put_if_unchanged({key_, value, lease_, holder.revision});
+      if (!written) return tl::unexpected(written.error());
+      continue;
     }
     lease_ = LeaseId::none;
     if (found->has_value()) {
@@ -79,6 +90,7 @@ Status Tenure::establish(Node* judge) {
     if (!written) return tl::unexpected(written.error());
     if (!*written) continue;
     lease_ = *lease;
+    held_ = value;
     etcd_->revoke(holder.lease);
     return {};
   }
@@ -90,7 +102,7 @@ Status Tenure::establish(Node* judge) {
 Status Tenure::confirm_dead(Node& judge, const Entry& holder) {
   const auto address = Address::parse(holder.value);
   if (!address) return held_by(holder, "which is no node; use another prefix");
-  if (share_a_port(address_, *address)) return {};
+  if (share_a_port(address_(), *address)) return {};
   if (answers(judge, *address)) return held_by(holder, "which is alive");
   if (holder.lease == LeaseId::none) return held_by(holder, "with no lease; delete the key");
   return confirm_unrenewed(holder);

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "registry/etcd.hpp"
@@ -10,7 +12,7 @@
 
 namespace stile::registry {
 
-/// Whether some node has exactly this address now. A dead one takes two seconds.
+/// Whether some node has every lane of this address now. A dead one takes two seconds.
 [[nodiscard]] Status answers(Node& asker, const Address& address);
 
 class Tenure {
@@ -18,7 +20,9 @@ class Tenure {
   /// Every node must use the same, since a claimant judges a holder by it.
   static constexpr int kRenewalsPerLease = 10;
 
-  Tenure(std::shared_ptr<Etcd> etcd, std::string key, Address address, std::chrono::seconds length);
+  /// `address` gives the node's, which may change. It is called from any thread.
+  Tenure(std::shared_ptr<Etcd> etcd, std::string key, std::function<Address()> address,
+         std::chrono::seconds length);
 
   /// Takes the name if it is vacant or its holder is dead.
   [[nodiscard]] Status begin(Node& node);
@@ -41,7 +45,9 @@ class Tenure {
 
   std::shared_ptr<Etcd> etcd_;
   std::string key_;
-  Address address_;
+  std::function<Address()> address_;
+  std::string held_;               // The value that etcd is known to have had from us last.
+  std::set<std::string> offered_;  // Every value that it may have.
   std::chrono::seconds length_;
   LeaseId lease_ = LeaseId::none;
   unsigned renewals_ = 0;

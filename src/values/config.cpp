@@ -74,7 +74,8 @@ Status read_lanes(const Setting& setting, std::vector<LaneConfig>& lanes) {
     for (const auto& [key, value] : *table.as_table()) {
       if (auto read = read_lane_setting({key.str(), value}, lane); !read) return read;
     }
-    if (lane.listen.empty()) return bad(table.source(), "a lane needs listen = \"HOST:PORT\"");
+    if (lane.listen.empty())
+      return bad(table.source(), R"(a lane needs listen = "HOST:PORT" or "%INTERFACE:PORT")");
   }
   return {};
 }

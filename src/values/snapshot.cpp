@@ -40,6 +40,12 @@ std::string_view name(LaneEvent event) {
       return "refused";
     case LaneEvent::damaged:
       return "damaged";
+    case LaneEvent::port_down:
+      return "port_down";
+    case LaneEvent::port_up:
+      return "port_up";
+    case LaneEvent::port_shared:
+      return "port_shared";
   }
   return "unknown";
 }

@@ -44,6 +44,40 @@ TEST(a_dead_lane_is_a_warning_in_the_log) {
   stile_lane_log_free(log);
 }
 
+TEST(a_lane_whose_interface_is_missing_is_down_in_the_snapshot_and_the_watch) {
+  const stile_lane_config lanes[] = {{"%no-such-card:0", NULL, false},
+                                     {"127.0.0.1:0", NULL, false}};
+  stile_config* config;
+  stile_node* node;
+  OK(stile_config_new(&config));
+  OK(stile_config_set_lanes(config, lanes, 2));
+  OK(stile_config_set_insecure(config, true));
+  OK(stile_node_start(config, &node));
+  stile_config_free(config);
+
+  stile_endpoint* endpoint;
+  stile_snapshot* snapshot;
+  OK(stile_node_connect(node, stile_node_address(p->target), NULL, &endpoint));
+  OK(stile_node_snapshot(node, &snapshot));
+  assert_int_equal(snapshot->port_count, 2);
+  assert_true(!snapshot->ports[0].up && snapshot->ports[1].up);
+  assert_string_equal(snapshot->ports[0].fault, "there is no interface no-such-card");
+  assert_string_equal(snapshot->ports[1].address, stile_node_address(node));
+  assert_int_equal(snapshot->endpoints[0].lanes[0].own_lane, 1);
+  stile_snapshot_free(snapshot);
+
+  stile_lane_watch* watch;
+  stile_lane_changes* taken;
+  OK(stile_lane_watch_start(node, false, &watch));
+  OK(stile_lane_watch_wait(watch, 0, &taken));
+  assert_int_equal(taken->count, 1);
+  assert_string_equal(stile_lane_event_name(taken->changes[0].event), "port_down");
+  stile_lane_changes_free(taken);
+  stile_lane_watch_free(watch);
+  stile_endpoint_free(endpoint);
+  stile_node_free(node);
+}
+
 TEST(metrics_come_as_text_and_a_server_holds_its_port) {
   stile_metrics_server *server, *rival;
   char* text;

@@ -23,15 +23,14 @@ TEST(Listener, OneTurnChallengesEveryoneInALongQueue) {
   Context context;
   context.scheduler.stop();  // So that no connection gets a turn of its own.
   auto socket = lanes::Socket::listen(*SocketAddress::resolve("127.0.0.1:0"));
-  context.listening.push_back(socket->local_address());
   context.cap = std::make_shared<ConnectionCap>(context.roster, context.scheduler, 0);
 
   std::vector<lanes::Socket> callers;
   while (callers.size() < 100) {
-    callers.push_back(*lanes::Socket::dial(std::nullopt, context.listening.front()));
+    callers.push_back(*lanes::Socket::dial(std::nullopt, socket->local_address()));
   }
   test::await("all are queued", [&] { return queue_length(socket->fd()) == callers.size(); });
-  Listener(context, std::move(*socket), 0).run(0);
+  Listener(context, std::move(*socket), 0, 1).run(0);
 
   for (const lanes::Socket& caller : callers) {
     test::await("it is challenged", [&] { return caller.has_unread_bytes(); });

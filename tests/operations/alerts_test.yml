@@ -27,6 +27,33 @@ tests:
           - exp_labels: {instance: a, severity: warning, code: out_of_bounds}
             exp_annotations: {summary: "Peers reject operations from a with out_of_bounds"}
 
+  - name: a pulled cable fires with no traffic at all, and a flap does not
+    interval: 15s
+    input_series:
+      - {series: 'stile_port_up{instance="a", lane="0", kind="fabric"}', values: '1x40'}
+      - {series: 'stile_port_up{instance="a", lane="3", kind="fallback"}', values: '1x3 0x1 1x13 0x20'}
+    alert_rule_test:
+      - {eval_time: 1m15s, alertname: StileLinkDown}
+      - {eval_time: 4m, alertname: StileLinkDown}
+      - eval_time: 6m15s
+        alertname: StileLinkDown
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, lane: "3", kind: fallback}
+            exp_annotations: {summary: "Lane 3 of a has no carrier or no address"}
+
+  - name: lanes that share a card are one alert for their node
+    interval: 1m
+    input_series:
+      - {series: 'stile_port_shared{instance="a", lane="0", kind="fabric"}', values: '1x10'}
+      - {series: 'stile_port_shared{instance="a", lane="1", kind="fabric"}', values: '1x10'}
+      - {series: 'stile_port_shared{instance="b", lane="0", kind="fabric"}', values: '0x10'}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: StileLanesShareACard
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "Lanes of a may share one network card"}
+
   - name: one peer's lane is not a port, nor is a short outage
     interval: 1m
     input_series:

@@ -5,6 +5,7 @@
 
 #include "registry/etcd.hpp"
 #include "registry/etcd_server.hpp"
+#include "registry/tenure.hpp"
 #include "support/forked_child.hpp"
 #include "support/pair.hpp"
 #include "support/result_matchers.hpp"
@@ -102,6 +103,20 @@ TEST_F(Names, TheLeaseIsRenewedAndNotReplaced) {
     return code_of(registry_.find("unkept")) == Errc::not_found;
   });
   EXPECT_EQ(must(by_hand_.get("/stile/kept")).value().revision, first.revision);
+}
+
+TEST_F(Names, ANameFollowsItsNodesAddressAtTheNextRenewalAndKeepsItsLease) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  Address address = must(Address::parse("10.0.0.1:7000"));
+  registry::Tenure tenure(
+      etcd, "/stile/prefill", [&] { return address; }, 60s);
+  must(tenure.begin(node_));
+  const registry::LeaseId lease = must(etcd->get("/stile/prefill"))->lease;
+
+  address = must(Address::parse("10.0.0.1:7000,10.0.1.1:7000"));
+  must(tenure.renew());
+  EXPECT_EQ(must(registry_.find("prefill")), address);
+  EXPECT_EQ(must(etcd->get("/stile/prefill"))->lease, lease);
 }
 
 TEST_F(Names, ALiveNodeKeepsItsName) {

@@ -14,7 +14,7 @@ py::dict describe(const EndpointSnapshot& endpoint) {
                           "generation"_a = lane.generation,
                           "unacknowledged_operations"_a = lane.unacknowledged_operations,
                           "sent_bytes"_a = lane.sent_bytes,
-                          "last_error"_a = to_text(lane.last_error)));
+                          "last_error"_a = to_text(lane.last_error), "own_lane"_a = lane.own_lane));
   }
   return py::dict("peer"_a = endpoint.peer.to_string(),
                   "queued_operations"_a = endpoint.queued_operations,
@@ -28,6 +28,13 @@ py::dict describe(const OriginSnapshot& origin) {
                   "kept_results"_a = origin.kept_results);
 }
 
+py::dict describe(const PortSnapshot& port) {
+  return py::dict("up"_a = port.up, "fallback"_a = port.fallback, "bound"_a = port.bound,
+                  "address"_a = port.address ? port.address->to_string() : "",
+                  "interface"_a = to_text(port.interface), "fault"_a = to_text(port.fault),
+                  "sharing"_a = to_text(port.sharing));
+}
+
 py::dict describe(const Snapshot& snapshot) {
   py::dict counters;
   for (const auto& [field, member] : kCounterFields) {
@@ -37,8 +44,11 @@ py::dict describe(const Snapshot& snapshot) {
   for (const auto& endpoint : snapshot.endpoints) endpoints.append(describe(endpoint));
   py::list origins;
   for (const auto& origin : snapshot.origins) origins.append(describe(origin));
+  py::list ports;
+  for (const auto& port : snapshot.ports) ports.append(describe(port));
   return py::dict("counters"_a = counters, "endpoints"_a = endpoints, "origins"_a = origins,
-                  "regions"_a = snapshot.regions, "io_threads"_a = snapshot.io_threads);
+                  "regions"_a = snapshot.regions, "io_threads"_a = snapshot.io_threads,
+                  "ports"_a = ports);
 }
 
 void inject(const OwnedNode& self, std::uint8_t action, const std::optional<std::string>& peer,

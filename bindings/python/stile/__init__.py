@@ -40,7 +40,7 @@ from ._node import Direction, Fault, Node
 from ._region import Region, SharedRegion
 from ._registry import NameClaim, Registry
 from ._services import ControlServer, LaneChange, LaneLog, LaneWatch, MetricsServer
-from ._snapshot import EndpointSnapshot, LaneSnapshot, OriginSnapshot, Snapshot
+from ._snapshot import EndpointSnapshot, LaneSnapshot, OriginSnapshot, PortSnapshot, Snapshot
 from ._values import Address, RegionHandle, RemoteAddress, Rights
 
 __version__: str = _core.VERSION
@@ -51,6 +51,7 @@ __all__ = [
     "Address", "RegionHandle", "RemoteAddress", "Rights",
     "Config", "Lane", "ClusterKey", "ZeroCopy",
     "Fault", "Direction", "Snapshot", "EndpointSnapshot", "LaneSnapshot", "OriginSnapshot",
+    "PortSnapshot",
     "Registry", "NameClaim",
     "ControlServer", "MetricsServer", "LaneLog", "LaneWatch", "LaneChange",
     "Error", "TryAgain", "InvalidArgument", "NotHostMemory", "Closed", "NotFound", "SystemFailure",

@@ -40,10 +40,10 @@ class ClusterKey:
 
 @dataclass(frozen=True, slots=True)
 class Lane:
-    """Where one lane listens, as "host:port". Port 0 picks a free one.
+    """Where one lane listens: "host:port", "%interface:port" or "subnet/bits:port".
 
-    `advertise` is what peers should dial, if not that. A `fallback` carries data only while no
-    other lane works.
+    Port 0 picks a free one. `advertise` is what peers should dial, if not that. A `fallback`
+    carries data only while no other lane works.
     """
 
     listen: str

@@ -12,6 +12,7 @@ from . import _config, _core, _snapshot, _work
 from ._closing import Closing
 from ._config import Config
 from ._endpoint import Endpoint
+from ._errors import Closed
 from ._memory import Buffer
 from ._region import Region
 from ._snapshot import Snapshot
@@ -55,7 +56,10 @@ class Node(Closing):
 
     @property
     def address(self) -> Address:
-        """What peers pass to `connect()`."""
+        """What peers pass to `connect()`. It grows when a lane's interface gets an address."""
+        with contextlib.suppress(Closed):
+            if (text := self._core.address()) != self._address.text:
+                self._address = Address(text)
         return self._address
 
     @property

@@ -78,8 +78,9 @@ class LaneChange:
     """What happened to a lane. `inbound` if the peer dialled it; `at` is as `time.time()`."""
 
     event: Literal[
-        "connected", "closed", "silent", "down", "recovered", "replaced", "refused", "damaged"
-    ]
+        "connected", "closed", "silent", "down", "recovered", "replaced", "refused",
+        "damaged", "port_down", "port_up", "port_shared",
+    ]  # fmt: skip
     lane: int
     inbound: bool
     peer: str

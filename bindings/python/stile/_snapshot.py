@@ -20,6 +20,7 @@ class LaneSnapshot:
     unacknowledged_operations: int
     sent_bytes: int
     last_error: str
+    own_lane: int | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,6 +45,19 @@ class OriginSnapshot:
 
 
 @dataclass(frozen=True, slots=True)
+class PortSnapshot:
+    """This machine's end of a lane: why it is not `up`, and why it may be `sharing` a card."""
+
+    up: bool
+    fallback: bool
+    bound: bool
+    address: str
+    interface: str
+    fault: str
+    sharing: str
+
+
+@dataclass(frozen=True, slots=True)
 class Snapshot:
     """A whole node. `counters` holds totals that only grow, such as "reissued_bytes"."""
 
@@ -52,6 +66,7 @@ class Snapshot:
     origins: tuple[OriginSnapshot, ...]
     regions: int
     io_threads: int
+    ports: tuple[PortSnapshot, ...]
 
 
 def from_core(fields: dict[str, Any]) -> Snapshot:
@@ -60,4 +75,5 @@ def from_core(fields: dict[str, Any]) -> Snapshot:
         endpoint["lanes"] = tuple(LaneSnapshot(**lane) for lane in endpoint["lanes"])
     fields["endpoints"] = tuple(EndpointSnapshot(**endpoint) for endpoint in fields["endpoints"])
     fields["origins"] = tuple(OriginSnapshot(**origin) for origin in fields["origins"])
+    fields["ports"] = tuple(PortSnapshot(**port) for port in fields["ports"])
     return Snapshot(**fields)

@@ -16,6 +16,16 @@ from support import PATIENCE_S, private_host
 STILE = Path(stile.__file__).parents[2] / "stile"
 
 
+def test_a_lane_whose_interface_is_missing_is_down_and_not_in_the_address(pair):
+    config = Config(lanes=[Lane("%no-such-card:0"), Lane("127.0.0.1:0")], insecure=True)
+    with stile.Node(config) as node, node.connect(pair.target.address):
+        missing, present = node.snapshot().ports
+        assert (missing.up, missing.fault) == (False, "there is no interface no-such-card")
+        assert present.up and str(node.address) == present.address
+        assert node.snapshot().endpoints[0].lanes[0].own_lane == 1
+    assert str(node.address) == present.address
+
+
 def test_values_survive_text_and_pickling(pair):
     handle, address = pair.region.handle, pair.target.address
     assert stile.RegionHandle.parse(str(handle)) == handle

@@ -31,12 +31,13 @@ stile_status stile_config_load(const char* file, stile_config** config);
 void stile_config_free(stile_config* config);
 
 typedef struct stile_lane_config {
-  const char* listen;     ///< "host:port"; port 0 picks a free one.
+  /// "host:port", "%interface:port" or "subnet/bits:port"; port 0 picks a free one.
+  const char* listen;
   const char* advertise;  ///< What peers should dial, or NULL for `listen`.
   bool fallback;
 } stile_lane_config;
 
-/// Replaces all the lanes. Our lane i talks to the peer's lane i.
+/// Replaces all the lanes. They are paired with a peer's by kind, then subnet, then order.
 stile_status stile_config_set_lanes(stile_config* config, const stile_lane_config* lanes,
                                     size_t count);
 

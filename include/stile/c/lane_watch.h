@@ -14,7 +14,7 @@ typedef struct stile_lane_change {
   /// The first lane of the peer's address. For a refusal, where the connection came from.
   const char* peer;
   uint32_t generation;
-  const char* reason;  ///< Why it is down or was refused; otherwise empty.
+  const char* reason;  ///< Why it is down or was refused, or about a port; otherwise empty.
   int64_t at_unix_ns;
 } stile_lane_change;
 
@@ -30,7 +30,7 @@ void stile_lane_changes_free(stile_lane_changes* changes);
 /// A bounded queue of changes. The node never waits for its reader, which may outlive it.
 typedef struct stile_lane_watch stile_lane_watch;
 
-/// Every change from now on; the routine ones only if asked for.
+/// What is wrong with the ports now, and then every change; the routine ones only if asked for.
 stile_status stile_lane_watch_start(stile_node* node, bool routine, stile_lane_watch** watch);
 
 /// Takes all that is there, and sleeps while there is nothing. A count of 0 means that
@@ -46,7 +46,7 @@ typedef int stile_log_level;
 enum {
   STILE_LOG_DEBUG = -1,   ///< Lanes that connect and close as work comes and goes.
   STILE_LOG_INFO = 0,     ///< Lanes that fall silent, recover or are replaced.
-  STILE_LOG_WARNING = 1,  ///< Lanes that go down, and connections that are refused or damaged.
+  STILE_LOG_WARNING = 1,  ///< Lanes and ports that go down, shared cards, refusals, damage.
 };
 
 /// Zero or NULL leaves a setting at its default.

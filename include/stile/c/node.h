@@ -24,7 +24,8 @@ stile_status stile_node_start(const stile_config* config, stile_node** node);
 /// be freed, before this or after.
 void stile_node_free(stile_node* node);
 
-/// What peers pass to stile_node_connect(). The text lives as long as the node.
+/// What peers pass to stile_node_connect(). The text lives as long as the node. A later
+/// call gives another if a lane that is named by interface or subnet has got an address since.
 const char* stile_node_address(const stile_node* node);
 
 /// Opens `memory` to whoever learns the region's handle. The memory, and `doorbell`

@@ -26,14 +26,17 @@ const char* stile_lane_state_name(stile_lane_state state);
 /// A lane that keeps failing is down once, however often it is redialled.
 typedef int stile_lane_event;
 enum {
-  STILE_EVENT_CONNECTED,  ///< Routine: there was work for it.
-  STILE_EVENT_CLOSED,     ///< Routine: it is no longer needed.
-  STILE_EVENT_SILENT,     ///< Still connected, but its work has moved to other lanes.
-  STILE_EVENT_DOWN,       ///< Its connection was lost, or cannot be made.
-  STILE_EVENT_RECOVERED,  ///< It works again, having been silent or down.
-  STILE_EVENT_REPLACED,   ///< A new connection took over from one not seen to fail.
-  STILE_EVENT_REFUSED,    ///< Something connected, and did not get through the handshake.
-  STILE_EVENT_DAMAGED,    ///< Bytes changed on their way here, and are sent again.
+  STILE_EVENT_CONNECTED,    ///< Routine: there was work for it.
+  STILE_EVENT_CLOSED,       ///< Routine: it is no longer needed.
+  STILE_EVENT_SILENT,       ///< Still connected, but its work has moved to other lanes.
+  STILE_EVENT_DOWN,         ///< Its connection was lost, or cannot be made.
+  STILE_EVENT_RECOVERED,    ///< It works again, having been silent or down.
+  STILE_EVENT_REPLACED,     ///< A new connection took over from one not seen to fail.
+  STILE_EVENT_REFUSED,      ///< Something connected, and did not get through the handshake.
+  STILE_EVENT_DAMAGED,      ///< Bytes changed on their way here, and are sent again.
+  STILE_EVENT_PORT_DOWN,    ///< The lane's port on this machine has no carrier or no address.
+  STILE_EVENT_PORT_UP,      ///< It has both again, or has another address.
+  STILE_EVENT_PORT_SHARED,  ///< Its bytes may take the same card as another lane's.
 };
 
 /// Such as "recovered". The text is static.
@@ -54,6 +57,7 @@ typedef struct stile_lane_snapshot {
   uint64_t unacknowledged_operations;
   uint64_t sent_bytes;
   const char* last_error;  ///< Why its last connection ended; empty if none has.
+  int own_lane;            ///< Which of this node's lanes dials it, or -1.
 } stile_lane_snapshot;
 
 typedef struct stile_endpoint_snapshot {
@@ -92,6 +96,17 @@ typedef struct stile_lane_totals {
   const uint64_t* changes;  ///< By stile_lane_event.
 } stile_lane_totals;
 
+/// This machine's end of one lane. A text that does not apply is empty.
+typedef struct stile_port_snapshot {
+  bool up;
+  bool fallback;
+  bool bound;  ///< Its sockets are bound to the interface.
+  const char* address;
+  const char* interface_name;
+  const char* fault;    ///< Why it is not up.
+  const char* sharing;  ///< Why its bytes may take another lane's card.
+} stile_port_snapshot;
+
 /// From stile_node_snapshot(). It owns all that it points to, and may outlive the node.
 typedef struct stile_snapshot {
   const stile_counter* counters;
@@ -108,6 +123,8 @@ typedef struct stile_snapshot {
   stile_histogram fence_waits;
   /// Errors that have stuck to an endpoint, by stile_status, up to STILE_ORIGIN_FAILED.
   const uint64_t* endpoint_errors;
+  const stile_port_snapshot* ports;
+  size_t port_count;
 } stile_snapshot;
 
 /// Finds a counter, such as "reissued_bytes", or says STILE_NOT_FOUND.

@@ -1,0 +1,224 @@
+#include "node/port_keeper.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <pthread.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <system_error>
+
+#include "values/signals_blocked.hpp"
+
+namespace stile::node {
+namespace {
+
+using ports::Port;
+using ports::PortName;
+
+/// For what no message will announce: a failure to look or to listen, or having no netlink.
+constexpr int kRetryAfterMs = 1000;
+
+bool is_on_a_card(const PortName& name) {
+  return !name.is_loopback() && !name.is_wildcard();
+}
+
+/// Asks the kernel itself, which also knows of addresses that no interface lists.
+bool is_ours(const SocketAddress& address) {
+  return lanes::Socket::listen({.ip = address.ip}).has_value();
+}
+
+/// What a watcher must hear, having heard all about `was`.
+std::vector<LaneChange> news_of(unsigned lane, const Port& was, const Port& is) {
+  std::vector<LaneChange> news;
+  const auto add = [&](LaneEvent event, std::string reason) {
+    news.push_back({.event = event, .lane = lane, .reason = std::move(reason)});
+  };
+  if (was.is_up() && !is.is_up()) add(LaneEvent::port_down, is.fault);
+  if (is.is_up() && is.address && (!was.is_up() || (was.address && was.address != is.address))) {
+    add(LaneEvent::port_up, fmt::format("{}{}{}", is.address->to_string(),
+                                        is.interface.empty() ? "" : " on ", is.interface));
+  }
+  if (!is.sharing.empty() && is.sharing != was.sharing) add(LaneEvent::port_shared, is.sharing);
+  return news;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<PortKeeper>> PortKeeper::start(Context& context, Directory& directory,
+                                                      const Config& config) {
+  auto keeper = std::make_unique<PortKeeper>(context, directory);
+  const Status opened = keeper->read_names(config).and_then([&] { return keeper->open(config); });
+  if (!opened) return tl::unexpected(opened.error());
+  if (std::ranges::none_of(keeper->names_, is_on_a_card)) return keeper;
+
+  keeper->stop_signal_ = values::File(::eventfd(0, EFD_CLOEXEC));
+  if (!keeper->stop_signal_) return lanes::system_failure("follow the ports");
+  try {
+    const values::SignalsBlocked blocked;
+    keeper->thread_ = std::thread(&PortKeeper::follow, keeper.get());
+  } catch (const std::system_error& error) {
+    return fail(Errc::system, fmt::format("cannot follow the ports: {}", error.what()));
+  }
+  return keeper;
+}
+
+PortKeeper::~PortKeeper() {
+  if (!thread_.joinable()) return;
+  ::eventfd_write(stop_signal_.get(), 1);
+  thread_.join();
+}
+
+Status PortKeeper::read_names(const Config& config) {
+  for (const LaneConfig& lane : config.lanes) {
+    auto name = PortName::parse(lane);
+    if (!name) return tl::unexpected(name.error());
+    if (!name->is_loopback() && !config.key && !config.insecure) {
+      return fail(Errc::invalid_argument,
+                  fmt::format("{} is not a loopback address, so the node needs a cluster key (see "
+                              "`stile keygen`), or to be told that it is insecure",
+                              lane.listen));
+    }
+    if (const auto dialled = name->advertise ? name->advertise : name->address;
+        dialled && dialled->is_wildcard()) {
+      return fail(Errc::invalid_argument,
+                  fmt::format("peers cannot dial {}; give the lane an address to advertise",
+                              dialled->to_string()));
+    }
+    names_.push_back(std::move(*name));
+  }
+  lanes_.resize(names_.size());
+  return {};
+}
+
+Status PortKeeper::open(const Config& config) {
+  // The socket comes first, so that no change falls between it and the first look.
+  if (std::ranges::any_of(names_, is_on_a_card)) {
+    if (auto changes = ports::HostChanges::open()) changes_ = std::move(*changes);
+  }
+  ports::Host host;
+  if (!std::ranges::all_of(names_, &PortName::is_loopback)) {
+    host = ports::Host::read().value_or(host);
+  }
+  std::vector<Port> ports = ports::survey(names_, host, {}, is_ours);
+
+  const auto has_address = [](const Port& port) { return port.is_up() || !port.interface.empty(); };
+  if (std::ranges::none_of(ports, has_address)) {
+    return fail(Errc::system,
+                fmt::format("cannot listen on {}: {} ({}){}", config.lanes[0].listen,
+                            std::generic_category().message(EADDRNOTAVAIL), ports[0].fault,
+                            ports.size() > 1 ? ", and no other lane has an address either" : ""));
+  }
+  for (unsigned lane = 0; lane < ports.size(); ++lane) {
+    if (auto listening = listen(lane, ports[lane]); !listening) return listening;
+  }
+  publish(std::move(host), std::move(ports));
+  return {};
+}
+
+Status PortKeeper::listen(unsigned lane, Port& port) {
+  if (!port.address) return {};
+  Lane& own = lanes_[lane];
+  if (!own.listener || own.listener->socket().local_address().ip != port.address->ip) {
+    auto socket = lanes::Socket::listen_ahead({port.address->ip, names_[lane].tcp_port});
+    if (!socket) return tl::unexpected(socket.error());
+    names_[lane].tcp_port = socket->local_address().port;
+    retire(own.bound);
+    add_listener(own.listener, std::move(*socket), lane);
+  }
+  port.address->port = names_[lane].tcp_port;
+
+  if (port.binding != ports::Binding::always || port.index != own.bound_index) retire(own.bound);
+  if (port.binding == ports::Binding::always && !own.bound) {
+    auto socket = own.listener->socket().listen_also_on(port.interface);
+    if (!socket) return tl::unexpected(socket.error());
+    own.bound_index = port.index;
+    add_listener(own.bound, std::move(*socket), lane);
+  }
+  return {};
+}
+
+void PortKeeper::add_listener(std::shared_ptr<Listener>& slot, lanes::Socket socket,
+                              unsigned lane) {
+  // Origins hang up a fallback that they do not need, so a quiet one has probably been
+  // abandoned, and the news lost.
+  if (names_[lane].fallback) socket.keep_alive_after(std::chrono::seconds(5));
+  retire(slot);
+  slot = unadopted_.emplace_back(
+      std::make_shared<Listener>(context_, std::move(socket), lane, names_.size()));
+}
+
+void PortKeeper::retire(std::shared_ptr<Listener>& slot) {
+  if (slot && std::erase(unadopted_, slot) == 0) slot->retire();
+  slot.reset();
+}
+
+// In this order, so that whoever hears of a change finds it in the address and the snapshot.
+void PortKeeper::publish(ports::Host host, std::vector<Port> ports) {
+  const auto last = context_.ports.states();
+  std::vector<LaneChange> news;
+  std::vector<LaneChange> troubles;
+  for (unsigned lane = 0; lane < ports.size(); ++lane) {
+    const Port was = last->ports.empty() ? Port() : last->ports[lane];
+    std::ranges::move(news_of(lane, was, ports[lane]), std::back_inserter(news));
+    std::ranges::move(news_of(lane, Port(), ports[lane]), std::back_inserter(troubles));
+  }
+  issue_address();
+  Scheduler& scheduler = context_.scheduler;
+  // Each connection looks whether it is one that must end.
+  if (context_.ports.update(std::move(host), std::move(ports))) scheduler.enqueue_all();
+  for (; !unadopted_.empty(); unadopted_.pop_back()) scheduler.adopt(unadopted_.back());
+  scheduler.notify();
+  context_.news.tell_of_ports(std::move(news), std::move(troubles));
+}
+
+void PortKeeper::issue_address() {
+  std::vector<std::optional<Editions::Lane>> lanes(lanes_.size());
+  for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
+    if (!lanes_[lane].listener) continue;
+    const SocketAddress listening = lanes_[lane].listener->socket().local_address();
+    SocketAddress advertised = names_[lane].advertise.value_or(listening);
+    if (advertised.port == 0) advertised.port = listening.port;
+    lanes[lane] = {{advertised, names_[lane].fallback}, listening};
+  }
+  context_.editions.issue(lanes);
+  directory_.publish_address(context_.address());
+}
+
+void PortKeeper::follow() {
+  ::pthread_setname_np(::pthread_self(), "stile-ports");
+  std::array<pollfd, 2> watched = {{{.fd = stop_signal_.get(), .events = POLLIN},
+                                    {.fd = changes_ ? changes_->fd() : -1, .events = POLLIN}}};
+  // The first look may have failed, so there is a second.
+  for (bool settled = false;;) {
+    ::poll(watched.data(), watched.size(), settled ? -1 : kRetryAfterMs);
+    if (watched[0].revents != 0) return;
+    if (changes_) changes_->clear();
+    try {
+      settled = refresh();
+    } catch (const std::bad_alloc&) {
+      settled = false;
+    }
+  }
+}
+
+// False if it should be tried again, though nothing changes.
+bool PortKeeper::refresh() {
+  const auto last = context_.ports.states();
+  auto host = ports::Host::read();
+  if (!host && changes_) return false;
+  if (!host) host = last->host;
+  std::vector<Port> ports = ports::survey(names_, *host, last->ports, is_ours);
+
+  bool settled = changes_ || std::ranges::all_of(ports, &Port::is_up);
+  for (unsigned lane = 0; lane < ports.size(); ++lane) {
+    if (const Status listening = listen(lane, ports[lane]); !listening) {
+      ports[lane].fault = listening.error().message();
+      settled = false;
+    }
+  }
+  publish(std::move(*host), std::move(ports));
+  return settled;
+}
+
+}  // namespace stile::node

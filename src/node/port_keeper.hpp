@@ -1,0 +1,60 @@
+// Keeps the node's listeners, its address and its PortTable in step with the machine's ports.
+//
+// It has a thread of its own, which sleeps until netlink says that something has changed:
+// asking the kernel about links can wait for a driver, which an I/O thread must never do.
+// A node that is all on loopback or wildcards has no thread and no netlink socket.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "node/context.hpp"
+#include "node/directory.hpp"
+#include "node/listener.hpp"
+#include "ports/survey.hpp"
+
+namespace stile::node {
+
+class PortKeeper {
+ public:
+  /// Listens on every lane that it can. The scheduler must be running.
+  [[nodiscard]] static Result<std::unique_ptr<PortKeeper>> start(Context& context,
+                                                                 Directory& directory,
+                                                                 const Config& config);
+
+  PortKeeper(Context& context, Directory& directory) : context_(context), directory_(directory) {}
+  PortKeeper(const PortKeeper&) = delete;
+  PortKeeper& operator=(const PortKeeper&) = delete;
+  ~PortKeeper();
+
+ private:
+  struct Lane {
+    std::shared_ptr<Listener> listener;  // Stays while the port is down, and so keeps its number.
+    std::shared_ptr<Listener> bound;     // For what comes in by the lane's own card.
+    unsigned bound_index = 0;            // That card's.
+  };
+
+  // Until the thread starts, and then on it alone.
+  [[nodiscard]] Status read_names(const Config& config);
+  [[nodiscard]] Status open(const Config& config);
+  [[nodiscard]] Status listen(unsigned lane, ports::Port& port);
+  void add_listener(std::shared_ptr<Listener>& slot, lanes::Socket socket, unsigned lane);
+  void retire(std::shared_ptr<Listener>& slot);
+  void publish(ports::Host host, std::vector<ports::Port> ports);
+  void issue_address();
+  void follow();
+  [[nodiscard]] bool refresh();
+
+  Context& context_;
+  Directory& directory_;
+  std::vector<ports::PortName> names_;  // A port of 0 is replaced by the one that it got.
+  std::vector<Lane> lanes_;
+  std::vector<std::shared_ptr<Listener>> unadopted_;  // Until the address has their lanes.
+  std::optional<ports::HostChanges> changes_;         // Empty in a sandbox without netlink.
+  values::File stop_signal_;
+  std::thread thread_;
+};
+
+}  // namespace stile::node

@@ -1,0 +1,53 @@
+// The state of the node's own ports, for any thread to read. The PortKeeper writes it.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "ports/survey.hpp"
+#include "stile/snapshot.hpp"
+
+namespace stile::node {
+
+/// One stretch of time for which a port is up, on one device and with one address. A
+/// connection through the port belongs to one, and ends with it.
+struct Spell {
+  unsigned lane = 0;
+  std::uint32_t number = 0;
+};
+
+struct PortStates {
+  ports::Host host;
+  std::vector<ports::Port> ports;                 ///< By our lane's number.
+  std::array<std::uint32_t, kMaxLanes> spells{};  ///< Odd for a port that is down.
+
+  [[nodiscard]] Spell spell(unsigned lane) const { return {lane, spells[lane]}; }
+};
+
+class PortTable {
+ public:
+  /// May be called with any lock held.
+  [[nodiscard]] std::shared_ptr<const PortStates> states() const;
+
+  /// One load, which is all that following the ports costs a connection's turn.
+  [[nodiscard]] bool lasts(Spell spell) const {
+    return spell.number % 2 == 0 &&
+           spells_[spell.lane].load(std::memory_order_acquire) == spell.number;
+  }
+
+  /// From one thread at a time. True if a spell has ended.
+  bool update(ports::Host host, std::vector<ports::Port> ports);
+
+  void describe(Snapshot& snapshot) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<const PortStates> states_ = std::make_shared<PortStates>();
+  std::array<std::atomic<std::uint32_t>, kMaxLanes> spells_{};  // The same as in `states_`.
+};
+
+}  // namespace stile::node

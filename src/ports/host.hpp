@@ -1,0 +1,62 @@
+// What the kernel says of the machine's network, as plain values.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "ports/subnet.hpp"
+#include "values/file.hpp"
+
+namespace stile::ports {
+
+struct Interface {
+  std::string name;
+  unsigned index = 0;  ///< One that is deleted and made again has another.
+  bool enabled = true;
+  bool carrier = true;
+  /// Packets to its addresses come in by it. Not so for a loopback or a dummy.
+  bool is_card = true;
+  bool answers_for_others = true;    ///< It answers ARP for the other cards' addresses too.
+  bool strict_reverse_path = false;  ///< It drops what it would not be the way back for.
+  std::vector<Subnet> addresses{};   ///< Each as the member of its subnet.
+
+  friend bool operator==(const Interface&, const Interface&) = default;
+};
+
+struct Route {
+  Subnet to;
+  std::string interface;
+
+  friend bool operator==(const Route&, const Route&) = default;
+};
+
+struct Host {
+  std::vector<Interface> interfaces{};  ///< By name.
+  std::vector<Route> routes{};          ///< Of the main table.
+  bool may_bind = true;                 ///< A socket may be bound to a device.
+
+  /// It may wait for a lock that drivers hold while links change, so it is not for I/O threads.
+  [[nodiscard]] static Result<Host> read();
+
+  [[nodiscard]] bool has(const SocketAddress& address) const;
+
+  friend bool operator==(const Host&, const Host&) = default;
+};
+
+/// A netlink socket that becomes readable when a link, an address or a route changes. The
+/// messages are not read for what they say, so it does not matter if some are lost.
+class HostChanges {
+ public:
+  [[nodiscard]] static Result<HostChanges> open();
+
+  /// Call Host::read() after this, not before.
+  void clear() const;
+  [[nodiscard]] int fd() const { return socket_.get(); }
+
+ private:
+  explicit HostChanges(values::File socket) : socket_(std::move(socket)) {}
+  values::File socket_;
+};
+
+}  // namespace stile::ports

@@ -1,0 +1,65 @@
+// Where each of a node's lanes is on its machine, whether it works, and how its packets are
+// kept to its own card. All of it is a pure function of the lanes' names and the Host.
+//
+// Linux picks a card by destination alone, so of three in one subnet it uses one. A socket
+// that is bound to a device leaves by that device, but is also deaf to every other. So a
+// socket is bound only where its packets are sure to come back the way that they went.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "ports/host.hpp"
+#include "ports/port_name.hpp"
+
+namespace stile::ports {
+
+enum class Binding : std::uint8_t {
+  never,
+  if_contested,  ///< For a dial to which another card has as good a route.
+  always,        ///< For every dial that the card has the route for, and for accepting too.
+};
+
+/// The machine's end of one lane.
+struct Port {
+  bool fallback = false;
+  /// These two stay as they were when the address goes, since it usually comes back.
+  std::optional<SocketAddress> address{};
+  std::optional<Subnet> subnet{};
+  std::string interface {};  ///< Empty if that is not known, as for a wildcard.
+  unsigned index = 0;        ///< The interface's.
+  Binding binding = Binding::never;
+  std::string fault{};    ///< Why it is down, if it is.
+  std::string sharing{};  ///< Why its bytes may take another lane's card, if they may.
+
+  [[nodiscard]] bool is_up() const { return fault.empty(); }
+
+  friend bool operator==(const Port&, const Port&) = default;
+};
+
+/// A port for each name. `before` is the last survey's, or has none. `is_ours` is asked of a
+/// literal address that no interface lists, as with a local route or without netlink.
+[[nodiscard]] std::vector<Port> survey(std::span<const PortName> names, const Host& host,
+                                       std::span<const Port> before,
+                                       bool (*is_ours)(const SocketAddress&));
+
+/// How to dial.
+struct Departure {
+  std::optional<SocketAddress> from{};
+  std::string device{};
+
+  friend bool operator==(const Departure&, const Departure&) = default;
+};
+
+/// Whether a connection to `to` can have the port's address as its source.
+[[nodiscard]] bool can_reach(const Port& port, const SocketAddress& to);
+
+/// Whether a connection between the port and `peer` cannot work while the port is down.
+[[nodiscard]] bool crosses(const Port& port, const Host& host, const SocketAddress& peer);
+
+[[nodiscard]] Departure depart(const Port& port, const Host& host, const SocketAddress& to);
+
+}  // namespace stile::ports

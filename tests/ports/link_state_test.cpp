@@ -1,0 +1,270 @@
+// Ports that come late, lose their cable, or are made anew while a node runs.
+#include <fmt/core.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+#include <fstream>
+#include <future>
+
+#include "stile/metrics.hpp"
+#include "stile/shared_region.hpp"
+#include "two_machines.hpp"
+
+namespace stile::test {
+namespace {
+
+using testing::ContainsRegex;
+using testing::HasSubstr;
+
+constexpr auto kLanesOfA = "10.0.0.1:7000,10.0.1.1:7000,10.0.2.1:7000,+192.168.0.1:7000";
+constexpr auto kLanesOfB = "10.0.0.2:7000,10.0.1.2:7000,10.0.2.2:7000,+192.168.0.2:7000";
+constexpr auto kByInterface = "%eth0:7000,%eth1:7000,%eth2:7000,+%mgmt:7000";
+
+class Ports : public TwoMachines {
+ protected:
+  void SetUp() override {
+    TwoMachines::SetUp();
+    if (IsSkipped()) return;
+    wire_rails(*a, 3);
+    wire_rails(*b, 3);
+  }
+
+  void await_announcement(const std::string& address) const {
+    await("the announcement of " + address, [&] {
+      std::string line;
+      std::getline(std::ifstream(directory / "announcement"), line);
+      return line == "address=" + address;
+    });
+  }
+};
+
+TEST_F(Ports, AnAddressThatIsNotThereYetIsWarnedOfAndThenTakenUp) {
+  a->ip("address flush dev eth1");
+  b->ip("address flush dev eth1");
+  start_target(kLanesOfB);
+  start_origin(kLanesOfA);
+  await_target_log("[warning] lane 1: port_down (this machine has no address 10.0.1.2)");
+  await_origin_log("[warning] lane 1: port_down (this machine has no address 10.0.1.1)");
+  await_puts_by({"eth0", "eth2"});
+
+  a->ip("address add 10.0.1.1/24 dev eth1");
+  b->ip("address add 10.0.1.2/24 dev eth1");
+  await_puts_by({"eth1"});
+  await_target_log("lane 1: port_up (10.0.1.2:7000 on eth1)");
+}
+
+TEST_F(Ports, ANodeWithNoAddressAtAllSaysSo) {
+  const auto start = [&](const char* lanes) {
+    return a->inside([&] { return Node::start(config_of(lanes)); });
+  };
+  EXPECT_THAT(start(kLanesOfB), FailsWith(Errc::system, "no other lane has an address either"));
+  EXPECT_THAT(start("%eht0:7000"), FailsWith(Errc::system, "there is no interface eht0"));
+}
+
+TEST_F(Ports, AnInterfaceThatComesLateJoinsTheAddressEverywhere) {
+  b->ip("link delete dev eth1");
+  start_target(kByInterface);
+  start_origin(kByInterface);
+  EXPECT_EQ(target->address.to_string(), "10.0.0.2:7000,10.0.2.2:7000,+192.168.0.2:7000");
+  await_target_log("[warning] lane 1: port_down (there is no interface eth1)");
+  await_puts_by({"eth0", "eth2"});
+
+  network->plug(*b, "eth1", 1, "10.0.1.2/24");
+  await_announcement(kLanesOfB);
+  // An endpoint from before hears of it with its next connection.
+  must(origin->inject({.action = FaultAction::kill, .lane = 0, .duration = 0us}));
+  await_puts_by({"eth0", "eth1", "eth2"});
+  const Address found = must(origin->resolve("10.0.0.2:7000"));
+  EXPECT_EQ(found.to_string(), kLanesOfB);
+  endpoint = origin->connect(found);
+  await_puts_by({"eth0", "eth1", "eth2"});
+}
+
+TEST_F(Ports, OurOwnLanesKeepTheirNumbersAndTheNodeItsNameWhenTheFirstComesLate) {
+  a->ip("address flush dev eth0");
+  start_target(kByInterface);
+  start_origin(kByInterface);
+  const Address& early = origin->address();
+  must(origin->inject({.action = FaultAction::kill, .lane = 3}));
+  await_puts_by({"eth1", "eth2"});
+  EXPECT_EQ(origin->snapshot().lanes.at(0).sent_bytes, 0U);
+
+  a->ip("address add 10.0.0.1/24 dev eth0");
+  await_puts_by({"eth0"});
+  EXPECT_EQ(origin->address().to_string(),
+            "10.0.1.1:7000,10.0.0.1:7000,10.0.2.1:7000,+192.168.0.1:7000");
+  EXPECT_EQ(early.to_string(), "10.0.1.1:7000,10.0.2.1:7000,+192.168.0.1:7000");
+}
+
+TEST_F(Ports, ANodeThatRestartsWithOnlyItsFallbackAnswersToItsWholeAddress) {
+  for (const char* card : {"eth0", "eth1", "eth2"}) b->ip(fmt::format("address flush {}", card));
+  start_target(kByInterface);
+  start_origin(kByInterface);
+  await_puts_by({"mgmt"});
+  endpoint = origin->connect(must(Address::parse(kLanesOfB)));
+  await_puts_by({"mgmt"});
+}
+
+TEST_F(Ports, AnInterfaceThatIsMadeAnewIsBoundToAnew) {
+  keep_arp_to_each_card(*a);
+  keep_arp_to_each_card(*b);
+  start_target(kByInterface);
+  start_origin(kByInterface);
+  EXPECT_THAT(ask_target({"status"}), ContainsRegex("10.0.1.2:7000 +eth1 +yes +up"));
+  await_puts_by({"eth1"});
+  for (const auto& [machine, address] : {std::pair{&*a, "10.0.1.1/24"}, {&*b, "10.0.1.2/24"}}) {
+    machine->ip("link delete dev eth1");
+    EXPECT_EQ(put(), Errc::ok);
+    network->plug(*machine, "eth1", 1, address);
+  }
+  await_puts_by({"eth1"});
+  await_gets_by({"eth1"});
+}
+
+TEST_F(Ports, AnInterfaceThatIsRenumberedListensOnItsNewAddress) {
+  start_target(kByInterface);
+  start_origin(kByInterface);
+  b->ip("address flush dev eth2");
+  b->ip("address add 10.0.2.9/24 dev eth2");
+  await_announcement("10.0.0.2:7000,10.0.1.2:7000,10.0.2.9:7000,+192.168.0.2:7000");
+  endpoint = origin->connect(must(origin->resolve("10.0.2.9:7000")));
+  await_puts_by({"eth2"});
+}
+
+TEST_F(Ports, AnIdleReceiverWhoseCableIsPulledShowsItAndSaysSo) {
+  start_target(kLanesOfB);
+  start_origin(kLanesOfA);
+  await_puts_by({"eth0", "eth1", "eth2"});
+  network->pull_cable(*b, "eth1");
+
+  await_target_log("[warning] lane 1: port_down (eth1 has no carrier)");
+  await_target_log("[warning] lane 1 from 10.0.0.1:7000: down");
+  EXPECT_THAT(ask_target({"status"}), ContainsRegex("eth1 +no +down +eth1 has no carrier"));
+  const std::string top = ask_target({"top", "-n", "1", "-i", "10ms"});
+  EXPECT_THAT(top, HasSubstr("lane 1  port down: eth1 has no carrier"));
+  EXPECT_THAT(top, ContainsRegex("from 10.0.0.1:7000[^\n]+ down/"));
+
+  network->restore_cable(*b, "eth1");
+  await_puts_by({"eth1"});
+}
+
+TEST_F(Ports, ASenderWhoseCableIsPulledDialsNobodyOnItUntilItIsBack) {
+  start_target("10.0.1.2:7000,+192.168.0.2:7000");
+  start_origin(kLanesOfA);
+  await_puts_by({"eth1"});
+  network->pull_cable(*a, "eth1");
+  await("the idle connection to end",
+        [&] { return origin->snapshot().endpoints.at(0).lanes.at(0).state == LaneState::down; });
+  const std::string metrics = MetricsServer::text(*origin);
+  EXPECT_THAT(metrics, HasSubstr(R"(stile_port_up{lane="1",kind="fabric"} 0)"));
+  EXPECT_THAT(metrics, HasSubstr(R"(stile_port_up{lane="0",kind="fabric"} 1)"));
+
+  await_puts_by({"mgmt"});
+  endpoint = origin->connect(target->address);
+  await_puts_by({"mgmt"});
+  // With nothing else to dial, the kernel's count is of this lane alone.
+  endpoint = origin->connect(must(Address::parse("10.0.1.2:7000")));
+  const std::uint64_t dialled = a->connections_dialled();
+  EXPECT_EQ(put(), Errc::peer_failed);
+  EXPECT_THAT(endpoint->error()->message(), HasSubstr("our own port is down"));
+  EXPECT_EQ(a->connections_dialled(), dialled);
+
+  endpoint = origin->connect(target->address);
+  EXPECT_EQ(put(), Errc::ok);
+  network->restore_cable(*a, "eth1");
+  await_puts_by({"eth1"});
+}
+
+TEST_F(Ports, AddsBehindFencesCountOnceWhileCablesArePulledUnderThem) {
+  start_target(kByInterface);
+  start_origin(kByInterface);
+  auto flapping = std::async(std::launch::async, [&] {
+    for (unsigned flap = 0; flap < 24; ++flap) {
+      const Machine& machine = flap % 2 == 0 ? *a : *b;
+      network->pull_cable(machine, fmt::format("eth{}", flap % 3));
+      network->restore_cable(machine, fmt::format("eth{}", flap % 3));
+    }
+  });
+  const auto region = must(SharedRegion::open(directory / "region"));
+  constexpr std::size_t kSlot = 16 * kMiB;
+  for (std::uint64_t sent = 1; flapping.wait_for(0s) != std::future_status::ready; ++sent) {
+    const std::vector<std::byte> block = pattern(2 * kMiB, sent);
+    must(endpoint->put(block, target->handle.at(kSlot)));
+    endpoint->fence();
+    must(endpoint->add(target->handle.at(0), 1, Tag{}));
+    EXPECT_TRUE(must(region.wait_until(0, sent, kPatience)));
+    EXPECT_TRUE(same(region.memory().subspan(kSlot, block.size()), block));
+    ASSERT_EQ(origin->completions().wait(kForever).value().code, Errc::ok);
+    ASSERT_FALSE(must(region.wait_until(0, sent + 1, 0s)));
+  }
+  flapping.get();
+  await_puts_by({"eth0", "eth1", "eth2"});
+}
+
+TEST_F(Ports, AChangeIsNoticedThoughNetlinkHadNoRoomForItsMessage) {
+  start_target(kLanesOfB);
+  std::string script;
+  for (unsigned at = 0; at < 2000; ++at) {
+    script += fmt::format("route add 172.16.{}.{} dev mgmt\n", at / 256, at % 256);
+  }
+  target->program.stop();
+  b->ip("-batch " + directory.write("script", script).string());
+  network->pull_cable(*b, "eth2");
+  target->program.signal(SIGCONT);
+  await_target_log("lane 2: port_down");
+  network->restore_cable(*b, "eth2");
+  await_target_log("lane 2: port_up");
+}
+
+/// For this thread and those that it starts, as systemd's RestrictAddressFamilies does.
+void bar_netlink() {
+  std::array<sock_filter, 6> rules = {{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_socket, 0, 3),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AF_NETLINK, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EAFNOSUPPORT),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  }};
+  const sock_fprog program{rules.size(), rules.data()};
+  ASSERT_EQ(::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+}
+
+TEST_F(Ports, WithoutNetlinkLanesGivenByAddressWorkAndALateOneIsStillTakenUp) {
+  a->ip("address flush dev eth1");
+  start_target(kLanesOfB);
+  std::async(std::launch::async, [&] {
+    bar_netlink();
+    start_origin(kLanesOfA);
+  }).get();
+  await_origin_log("[warning] lane 1: port_down");
+  await_puts_by({"eth0", "eth2"});
+  a->ip("address add 10.0.1.1/24 dev eth1");
+  await_puts_by({"eth1"});
+}
+
+TEST_F(Ports, ANodeOnLoopbackFollowsNothing) {
+  const auto listeners_to_netlink = [&] {
+    std::ifstream table("/proc/thread-self/net/netlink");
+    unsigned count = 0;
+    for (std::string line; std::getline(table, line);) {
+      std::array<std::string, 4> words;  // The last is the groups that it has joined.
+      std::istringstream(line) >> words[0] >> words[1] >> words[2] >> words[3];
+      count += words[1] == "0" && words[3] != "00000000" ? 1 : 0;
+    }
+    return count;
+  };
+  a->inside([&] {
+    const Node on_loopback = must(Node::start({}));
+    EXPECT_EQ(listeners_to_netlink(), 0U);
+    const Node on_cards = must(Node::start(config_of(kLanesOfA)));
+    EXPECT_EQ(listeners_to_netlink(), 1U);
+  });
+}
+
+}  // namespace
+}  // namespace stile::test
