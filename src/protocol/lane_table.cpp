@@ -176,8 +176,10 @@ void LaneTable::choose_carriers(Instant now) {
   if (led_by_fallback_) grace = {};
   fallback_carries_ = std::none_of(lanes_.begin(), lanes_.end(), [&](const Lane& lane) {
     if (lane.fallback || lane.current == nullptr) return false;
-    return lane.current->is_up() ? !lane.current->silent
-                                 : lane.failures == 0 && now - lane.current->dialled_at < grace;
+    if (lane.current->is_up()) return !lane.current->silent;
+    // The fallback's handshake may have had a pause in it, which makes the grace seconds long.
+    // A dial that has been given a rival is not worth waiting for.
+    return lane.failures == 0 && lane.rival == nullptr && now - lane.current->dialled_at < grace;
   });
   fallback_carries_ |= now < fabric_distrusted_until_;
 }
