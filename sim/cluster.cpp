@@ -28,7 +28,7 @@ void Cluster::strike(Fault fault) {
   OriginNode& origin = origins[random_.below(origins.size())];
   TargetNode& target = targets.back();
 
-  if (fault == Fault::outage || fault == Fault::narrowing) {
+  if (fault == Fault::outage || fault == Fault::blackout || fault == Fault::narrowing) {
     impair_lanes(fault, span);
   } else if (fault == Fault::crash) {
     crash(random_.one_in(2) ? 0ns : span);
@@ -65,8 +65,12 @@ void Cluster::impair_lanes(Fault fault, Duration span) {
     fabric |= world_.scenario.fallbacks[lane] ? 0 : 1U << lane;
   }
   const auto some = static_cast<unsigned>(random_.bits());
-  const unsigned lanes = random_.pick({some, some, fabric, Impairment::kAllLanes});
-  const unsigned deaf_sides = fault == Fault::outage ? random_.pick({1, 2, 3, 3}) : 0;
+  unsigned lanes = random_.pick({some, some, fabric, Impairment::kAllLanes});
+  if (fault == Fault::blackout) {
+    span = 3s;
+    lanes &= ~(1U << (world_.scenario.lanes() - 1));
+  }
+  const unsigned deaf_sides = fault == Fault::narrowing ? 0 : random_.pick({1, 2, 3, 3});
   world_.trace("fault: lanes {:06b} {} for {} us", lanes & 0x3fU,
                std::array{"narrow", "lose replies", "lose requests", "are down"}.at(deaf_sides),
                span / 1us);
@@ -77,6 +81,7 @@ void Cluster::impair_lanes(Fault fault, Duration span) {
     if ((lanes >> lane & 1U) == 0) continue;
     LaneCondition& condition = network_.conditions[lane];
     if (deaf_sides == 0) extend(condition.narrow_until);
+    if (deaf_sides == 0) extend(world_.narrow_until);
     if ((deaf_sides & 1U) != 0) extend(condition.deaf_until[0]);
     if ((deaf_sides & 2U) != 0) extend(condition.deaf_until[1]);
   }

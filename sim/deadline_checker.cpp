@@ -12,6 +12,19 @@ constexpr Duration kProgressDeadline = 30s;
 constexpr Duration kUnnoticedPause = 120ms;
 /// A lane that is sound for this long must have been dialled, welcomed and heard from.
 constexpr Duration kTimeToFindALane = 600ms;
+/// An endpoint that is used to long waits takes up to 600 ms to dial its fallback, and
+/// has then to connect and to find the other lanes silent.
+constexpr Duration kTimeToFailOver = 1s;
+/// A lane that passes only small packets answers probes, and is trusted for this long.
+constexpr Duration kTimeToDistrust = 2s;
+
+Duration longest_standstill(const World& world, Instant moved_at) {
+  const Scenario& scenario = world.scenario;
+  // What is staged, or inline in a table that is still arriving, touches no memory.
+  const Duration unseen = scenario.time_to_send_a_table() +
+                          scenario.round_trips(scenario.buffer_bytes / scenario.socket_bytes);
+  return kTimeToFailOver + unseen + (world.narrow_until > moved_at ? kTimeToDistrust : 0s);
+}
 
 }  // namespace
 
@@ -59,16 +72,29 @@ void DeadlineChecker::peer_failed(Instant last_progress) {
   world_.require(now >= not_before_ || now - last_progress >= kProgressDeadline, Checker::deadline,
                  "peer_failed came {} ms early", (not_before_ - now) / 1ms);
   for (std::size_t lane = 0; lane < world_.scenario.lanes(); ++lane) {
-    const Duration spell = longest_sound_spell(lane);
+    const Duration spell = longest_sound_spell(lane, now - kDeadline);
     world_.require(spell < kTimeToFindALane, Checker::deadline,
                    "peer_failed, though lane {} was sound for {} ms of the last 2 s", lane,
                    spell / 1ms);
   }
 }
 
-Duration DeadlineChecker::longest_sound_spell(std::size_t lane) const {
+void DeadlineChecker::standing_still(Instant moved_at) {
+  const Duration limit = longest_standstill(world_, moved_at);
+  // Each new fault may strike the very connection that the work has just moved to.
+  const Instant since =
+      world_.impairments.empty() ? moved_at : std::max(moved_at, world_.impairments.back().from);
+  if (world_.now() - since < limit) return;
+  for (std::size_t lane = 0; lane < world_.scenario.lanes(); ++lane) {
+    const Duration spell = longest_sound_spell(lane, since);
+    world_.require(spell < limit, Checker::failover,
+                   "the work stands still, though lane {} was sound for {} ms", lane, spell / 1ms);
+  }
+}
+
+Duration DeadlineChecker::longest_sound_spell(std::size_t lane, Instant since) const {
   if (known_since_[lane] == kNever) return {};
-  Instant sound_from = std::max(world_.now() - kDeadline, known_since_[lane]);
+  Instant sound_from = std::max(since, known_since_[lane]);
   Duration longest{};
   for (const Impairment& impairment : world_.impairments) {
     if ((impairment.lanes >> lane & 1U) == 0) continue;

@@ -1,5 +1,5 @@
 // Promise 6: peer_failed comes after two seconds with no working lane, not before
-// and not after.
+// and not after. And while a lane does work, nothing waits nearly that long.
 #pragma once
 
 #include <vector>
@@ -26,9 +26,11 @@ class DeadlineChecker {
   /// The origin's timer has run, `late` after it was due, and work still waits.
   void still_waiting(Duration late);
   void peer_failed(Instant last_progress);
+  /// Work waits, and none of it has moved since `moved_at`.
+  void standing_still(Instant moved_at);
 
  private:
-  [[nodiscard]] Duration longest_sound_spell(std::size_t lane) const;
+  [[nodiscard]] Duration longest_sound_spell(std::size_t lane, Instant since) const;
 
   World& world_;
   std::vector<Instant> known_since_;  // For each lane.

@@ -44,6 +44,8 @@ class Ledger {
   [[nodiscard]] bool drained() const { return retired_ == calls_.size(); }
   [[nodiscard]] bool stuck() const { return stretches_.back().failure != Errc::ok; }
   [[nodiscard]] std::size_t calls() const { return calls_.size(); }
+  /// When one of its operations last touched memory or completed.
+  [[nodiscard]] Instant moved_at() const { return moved_at_; }
 
  private:
   /// A request, a flush or a reset. Its tag is its index.
@@ -75,6 +77,7 @@ class Ledger {
     const Memory* memory = nullptr;   // Of the one process that it may reach.
     Errc failure = Errc::ok;
     std::size_t rejected = SIZE_MAX;
+    std::size_t doubtful_put = SIZE_MAX;  // The first that reported peer_failed.
     bool error_reported = false;
   };
 
@@ -85,6 +88,7 @@ class Ledger {
   void check_rejection(const protocol::Request& rejected, Errc code);
   void check_success(std::size_t index, const Completion* completion);
   void check_error(std::size_t index, Errc code);
+  void note_doubt(std::size_t index);
   [[nodiscard]] std::size_t first_piece(std::size_t call) const {
     return call == 0 ? stretches_.front().first : calls_[call - 1].pieces_end;
   }
@@ -103,6 +107,7 @@ class Ledger {
   std::size_t succeeded_below_ = 0;  // The caller has been told that these pieces are applied,
   std::size_t sealed_below_ = 0;     // and that these are from before a reset.
   bool restart_excused_ = false;
+  Instant moved_at_{};
 
   std::size_t buffers_size_;
   std::unique_ptr<std::byte[]> buffers_;

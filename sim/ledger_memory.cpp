@@ -37,7 +37,7 @@ std::uint64_t outcome(const protocol::Request& atomic, std::uint64_t old, std::u
 }  // namespace
 
 void Ledger::touched(Memory& memory, protocol::Sequence sequence, Bytes bytes) {
-  world_.progress_at = world_.now();
+  world_.progress_at = moved_at_ = world_.now();
   const std::size_t number = protocol::raw(sequence);
   world_.trace("origin {} #{} touches {} bytes", origin_, number, bytes.size());
   if (!check_allowed(memory, number)) return;
@@ -82,8 +82,11 @@ bool Ledger::check_allowed(Memory& memory, std::size_t number) {
                  "#{} reached the process that replaced its target", number);
   world_.require(number >= sealed_below_, Checker::doubt_ends,
                  "#{} touched memory after a later reset had taken effect", number);
-  world_.require(!call.in_vain && piece.barrier <= stretch.rejected, Checker::error_sticks,
-                 "#{} touched memory, though it was behind an error", number);
+  world_.require(!call.in_vain, Checker::error_sticks,
+                 "#{} touched memory, though it was issued after an error had stuck", number);
+  world_.require(piece.barrier <= stretch.rejected, Checker::error_sticks,
+                 "#{} touched memory, though it was behind a rejection", number);
+  // This is also promise 8 after any other error, which does not say what was applied.
   world_.require(piece.barrier <= stretch.applied_below, Checker::order,
                  "#{} touched memory before #{}, which it must follow, was applied", number,
                  stretch.applied_below);

@@ -41,7 +41,7 @@ void Ledger::check_rejection(const protocol::Request& rejected, Errc code) {
 }
 
 void Ledger::completed(std::uint64_t retired, std::span<const Completion> completions) {
-  world_.progress_at = world_.now();
+  world_.progress_at = moved_at_ = world_.now();
   if (!world_.require(retired <= calls_.size(), Checker::completion, "too many outcomes")) return;
   for (; retired_ < retired; ++retired_) {
     const Call& call = calls_[retired_];
@@ -106,6 +106,20 @@ void Ledger::check_error(std::size_t index, Errc code) {
   }
   world_.require(code == expected, Checker::spurious, "call {} got {} instead of {}", index,
                  name(code), name(expected));
+  if (code == Errc::peer_failed) note_doubt(index);
+}
+
+// Promise 8 is about what is applied, not about what is reported. When only answers are
+// lost, a put fails and the add behind it is applied, and no checker may object.
+void Ledger::note_doubt(std::size_t index) {
+  const std::size_t number = first_piece(index);
+  if (number == calls_[index].pieces_end) return;
+  const Piece& piece = pieces_[number];
+  std::size_t& put = stretches_[calls_[index].stretch].doubtful_put;
+  if (piece.request.opcode == Opcode::put) put = std::min(put, number);
+  STILE_RARE_IF(piece.request.opcode == Opcode::atomic && piece.request.atomic == AtomicOp::add &&
+                    piece.applied && piece.barrier > put,
+                "outcome: put fails, and the add behind it is applied");
 }
 
 void Ledger::sending(Bytes bytes) {

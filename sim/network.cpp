@@ -55,7 +55,10 @@ void Socket::read(MutableBytes into) {
 void Socket::close() {
   closed_ = true;
   task_ = nullptr;
-  if (world_.random.one_in(3)) peer_.packets_.clear();
+  if (world_.random.one_in(3)) {
+    if (peer_.arrived_ < peer_.sent_) peer_.note_lost_answer();
+    peer_.packets_.clear();
+  }
   if (world_.faults_allowed && world_.random.one_in(4 * world_.scenario.trap_odds)) return;
   peer_.send_here(Packet::Kind::end, 0);
 }
@@ -133,8 +136,16 @@ void Socket::deliver(const Packet& packet) {
 void Socket::hang_up() {
   hung_up_ = true;
   // A reset discards what has not been read.
-  if (world_.scenario.weather == Weather::stormy && world_.random.one_in(2)) arrived_ = consumed_;
+  if (world_.scenario.weather == Weather::stormy && world_.random.one_in(2)) {
+    if (unread_bytes() > 0) note_lost_answer();
+    arrived_ = consumed_;
+  }
   if (task_ != nullptr) task_->notify();
+}
+
+// A lane that loses a target's only answer is not sound. It may be a refusal, time after time.
+void Socket::note_lost_answer() {
+  if (side_ == Side::origin && !closed_ && consumed_ == 0) world_.impair(0ns, 1U << lane_);
 }
 
 void Socket::set_trap() {

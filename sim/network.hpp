@@ -65,6 +65,7 @@ class Socket final : public Actor {
   void set_trap();
   void spring_trap();
   void hang_up();
+  void note_lost_answer();
 
   World& world_;
   const LaneCondition& condition_;

@@ -298,6 +298,7 @@ void OriginNode::handle_timeout() {
   world_.trace("origin {}: timer", index);
   world_.require(world_.scenario.weather != Weather::calm || in_motion(), Checker::thrift,
                  "work waits, and nothing but the timer would move it");
+  deadline_checker_.standing_still(std::max(progress_at_, ledger.moved_at()));
   attempt([&] { origin_.handle_timeout(world_.now()); });
   if (!origin_.failure()) deadline_checker_.still_waiting(world_.now() - due);
   follow_up();

@@ -3,12 +3,15 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "protocol/wire.hpp"
 
 namespace stile::sim {
 namespace {
 
 constexpr std::size_t kInline = protocol::wire::kMaxInlineBytes;
+constexpr std::size_t kTableEntryBytes = 40;  // Roughly.
 
 void draw_workload(Scenario& scenario, Random& random) {
   scenario.requests = random.spread(4, 100);
@@ -106,6 +109,18 @@ void draw_faults(Scenario& scenario, Random& random) {
   }
 }
 
+// A wait of seconds shows only if nothing else happens meanwhile. Sockets are small, so
+// that the lanes which go silent are often full.
+void plan_blackout(Scenario& scenario, Random& random) {
+  scenario.faults = {Fault::blackout};
+  if (random.one_in(2)) scenario.faults.push_back(Fault::pause);
+  scenario.strikes = random.spread(1, 6);
+  scenario.longest_fault = 1500ms;
+  scenario.long_delay_odds = scenario.trap_odds = scenario.ambush_odds = 0;
+  scenario.socket_bytes =
+      std::min(scenario.socket_bytes, scenario.buffer_bytes / 100 + random.spread(24, 8 << 10));
+}
+
 }  // namespace
 
 Scenario Scenario::draw(Random& random) {
@@ -116,6 +131,7 @@ Scenario Scenario::draw(Random& random) {
   draw_topology(scenario, random);
   draw_tuning(scenario, random);
   draw_faults(scenario, random);
+  if (scenario.weather == Weather::stormy && random.one_in(8)) plan_blackout(scenario, random);
   return scenario;
 }
 
@@ -142,6 +158,15 @@ Scenario Scenario::port_failure(std::size_t nodes, Random& random) {
           .tag_odds = 3,
           .short_delay_odds = 8,
           .port_fails_after = random.spread(500us, 1500us)};
+}
+
+Duration Scenario::round_trips(std::size_t count) const {
+  return 3 * std::ranges::max(latencies) * static_cast<int>(count);
+}
+
+Duration Scenario::time_to_send_a_table() const {
+  return round_trips(std::min(requests * kTableEntryBytes, protocol::wire::kMaxBodyBytes) /
+                     socket_bytes);
 }
 
 std::string Scenario::to_string() const {

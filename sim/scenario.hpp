@@ -29,6 +29,7 @@ inline constexpr auto kWeatherNames = std::to_array<std::string_view>({"calm", "
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
+  blackout,    ///< The same for seconds, and the last lane is spared.
   narrowing,   ///< Some lanes pass small packets only.
   pause,       ///< Either process is stopped for a while.
   freeze,      ///< One origin is stopped until all the others have finished.
@@ -99,6 +100,10 @@ struct Scenario {
     return weather != Weather::calm ||
            (short_delay_odds != 0 && tuning.reissue_after < 2 * kLongestShortDelay);
   }
+  /// On the slowest lane, generously.
+  [[nodiscard]] Duration round_trips(std::size_t count) const;
+  /// Nothing in a bundle is applied until its table has arrived, a socket's worth at a time.
+  [[nodiscard]] Duration time_to_send_a_table() const;
   [[nodiscard]] std::string to_string() const;
 };
 

@@ -12,7 +12,6 @@ constexpr Duration kLongestStorm = 5s;
 constexpr Duration kTimeToDrain = 120s;
 /// However much work there is, none of that time may be spent standing still.
 constexpr Duration kLongestStandstill = 2s;
-constexpr std::size_t kTableEntryBytes = 40;  // Roughly.
 /// For the run that loops while its clock stands still.
 constexpr std::uint64_t kMaxSteps = 20'000'000;
 
@@ -96,26 +95,14 @@ class Simulation {
     return end;
   }
 
-  [[nodiscard]] Duration round_trips(std::size_t count) const {
-    return 3 * std::ranges::max(world_.scenario.latencies) * static_cast<int>(count);
-  }
-
   [[nodiscard]] Instant time_limit() const {
-    return faults_end() + kTimeToDrain + round_trips(world_.scenario.requests);
-  }
-
-  // Nothing in a bundle is applied until its table has arrived, a socket's worth at a time.
-  [[nodiscard]] Duration standstill_limit() const {
-    const Scenario& scenario = world_.scenario;
-    const std::size_t table_bytes =
-        std::min(scenario.requests * kTableEntryBytes, protocol::wire::kMaxBodyBytes);
-    return kLongestStandstill + round_trips(table_bytes / scenario.socket_bytes);
+    return faults_end() + kTimeToDrain + world_.scenario.round_trips(world_.scenario.requests);
   }
 
   void drain(Checker checker) {
     const Instant limit = time_limit();
     const Instant sound_from = faults_end();
-    const Duration longest_standstill = standstill_limit();
+    const Duration longest_standstill = kLongestStandstill + world_.scenario.time_to_send_a_table();
     while (!finished() && world_.now() < limit) {
       const Instant moved_at = std::max(sound_from, world_.progress_at);
       if (!step()) break;

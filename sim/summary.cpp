@@ -71,8 +71,8 @@ std::vector<std::string> Summary::shortcomings() const {
 }
 
 void Summary::print(double wall_seconds) const {
-  fmt::print("{:<52}{:>10}\n", "rare branch", "seeds");
-  for (const auto& [name, count] : rare_branches()) fmt::print("{:<52}{:>10}\n", name, count);
+  fmt::print("{:<56}{:>10}\n", "rare branch", "seeds");
+  for (const auto& [name, count] : rare_branches()) fmt::print("{:<56}{:>10}\n", name, count);
 
   constexpr std::string_view kRow = "{:<8}{:>10}{:>13}{:>13}{:>12}{:>11}{:>11}\n";
   fmt::print("\n");

@@ -29,12 +29,13 @@ enum class Checker : std::uint8_t {
   integrity,  ///< Memory changes only as an allowed operation says, and an atomic rings.
   spurious,   ///< Every error has its cause.
   liveness,   ///< All drains once faults stop, and then falls silent.
+  failover,   ///< Work does not wait for silent lanes while another is sound.
   thrift,     ///< Without faults, nothing waits for a timer or is sent twice.
 };
 
 inline constexpr auto kCheckerNames = std::to_array<std::string_view>(
     {"order", "completion", "exactly-once", "late-write", "isolation", "deadline", "death",
-     "error-sticks", "doubt-ends", "integrity", "spurious", "liveness", "thrift"});
+     "error-sticks", "doubt-ends", "integrity", "spurious", "liveness", "failover", "thrift"});
 
 struct Violation {
   Checker checker{};
@@ -84,7 +85,8 @@ struct World {
   Clock clock;
   bool faults_allowed = scenario.weather != Weather::calm;
   std::vector<Impairment> impairments;
-  Instant progress_at{};  ///< When an operation last touched memory or completed.
+  Instant narrow_until{};  ///< When the last lane that passes only small packets is mended.
+  Instant progress_at{};   ///< When an operation last touched memory or completed.
   std::optional<Violation> violation;
   const bool tracing;
 
