@@ -120,7 +120,10 @@ Status PortKeeper::listen(unsigned lane, Port& port) {
   if (!port.address) return {};
   Lane& own = lanes_[lane];
   if (!own.listener || own.listener->socket().local_address().ip != port.address->ip) {
-    auto socket = lanes::Socket::listen_ahead({port.address->ip, names_[lane].tcp_port});
+    // Loopback's address will not come later, as ::1 will not on a machine without IPv6.
+    const SocketAddress at{port.address->ip, names_[lane].tcp_port};
+    auto socket =
+        is_on_a_card(names_[lane]) ? lanes::Socket::listen_ahead(at) : lanes::Socket::listen(at);
     if (!socket) return tl::unexpected(socket.error());
     names_[lane].tcp_port = socket->local_address().port;
     retire(own.bound);

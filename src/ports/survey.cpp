@@ -194,6 +194,7 @@ Departure depart(const Port& port, const Host& host, const SocketAddress& to) {
   // Within this machine the kernel uses `to` for both ends. An answer could not come to
   // one card's address from a socket that is bound to another.
   if (!crosses(port, host, to)) return {};
+  if (port.binding == Binding::never) return {port.address};
 
   unsigned best_bits = 0;
   for (const Route& route : host.routes) {
@@ -205,8 +206,7 @@ Departure depart(const Port& port, const Host& host, const SocketAddress& to) {
     if (route.to.bits != best_bits || !route.to.holds(to)) continue;
     (route.interface == port.interface ? ours : contested) = true;
   }
-  const bool bound = ours && (port.binding == Binding::always ||
-                              (port.binding == Binding::if_contested && contested));
+  const bool bound = ours && (contested || port.binding == Binding::always);
   return {.from = port.address, .device = bound ? port.interface : ""};
 }
 

@@ -65,6 +65,12 @@ TEST_F(Ports, ANodeWithNoAddressAtAllSaysSo) {
   EXPECT_THAT(start("%eht0:7000"), FailsWith(Errc::system, "there is no interface eht0"));
 }
 
+TEST_F(Ports, ALoopbackAddressThatIsMissingIsNotWaitedFor) {
+  a->set("ipv6/conf/lo/disable_ipv6", 1);
+  EXPECT_THAT(a->inside([] { return Node::start(config_of("[::1]:0")); }),
+              FailsWith(Errc::system, "Cannot assign"));
+}
+
 TEST_F(Ports, AnInterfaceThatComesLateJoinsTheAddressEverywhere) {
   b->ip("link delete dev eth1");
   start_target(kByInterface);
