@@ -115,7 +115,7 @@ TEST_F(Ports, ANodeThatRestartsWithOnlyItsFallbackAnswersToItsWholeAddress) {
   await_puts_by({"mgmt"});
 }
 
-TEST_F(Ports, AnInterfaceThatIsMadeAnewIsBoundToAnew) {
+TEST_F(Ports, AnInterfaceThatIsDeletedAndMadeAnewIsTakenUpAgain) {
   keep_arp_to_each_card(*a);
   keep_arp_to_each_card(*b);
   start_target(kByInterface);

@@ -1,6 +1,8 @@
 // Which cards the bytes really take, by the kernel's count, for each way of wiring two machines.
 #include <fmt/core.h>
 
+#include <csignal>
+
 #include "two_machines.hpp"
 
 namespace stile::test {
@@ -200,6 +202,23 @@ TEST_F(OneSubnet, TheOtherCardsCanBeDialledWhileTheFirstHasNoCable) {
   start_target(kLanesOfB);
   start_origin(kLanesOfA);
   await_puts_by({"eth1", "eth2"});
+}
+
+TEST_F(OneSubnet, ACardThatIsMadeAnewIsBoundToAnew) {
+  wire(true);
+  start_target(kLanesOfB);
+  start_origin(kLanesOfA);
+  await_puts_by({"eth1"});
+  for (const auto& [machine, address] : {std::pair{&*a, "10.0.0.11/24"}, {&*b, "10.0.0.21/24"}}) {
+    // The target sees nothing of it but that the card has another index.
+    target->program.stop();
+    machine->ip("link delete dev eth1");
+    network->plug(*machine, "eth1", 0, address);
+    target->program.signal(SIGCONT);
+  }
+  a->ip("neighbour flush all");
+  b->ip("neighbour flush all");
+  expect_every_card_to_be_used_both_ways();
 }
 
 TEST_F(OneSubnet, WithArpAsItComesStillWorksAndEveryoneIsWarned) {
