@@ -45,6 +45,8 @@ full, so the usual path is as it was.
   it only costs time. It has a unit test instead.
 - With the real `malloc`: two nodes in one process, `RLIMIT_DATA` lowered and the heap filled in the middle of a train, 200 times. The
   nodes counted 3,256 failed allocations, every accepted add had an outcome, and every reset afterwards succeeded.
+- Failing `operator new` was not enough. A `thread_local` with a destructor, added for the checksums, makes glibc call `calloc`
+  on its first use, and abort if that fails. The test now fails `calloc` too, and did abort. Threads touch such variables as they start.
 
 ## What is left
 

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <memory>
+#include <tuple>
 #include <vector>
 
 #include "lanes/seal.hpp"
@@ -17,10 +18,14 @@ class Scratch {
  public:
   /// Two batches' worth, from the start of a cache line.
   [[nodiscard]] MutableBytes of_this_thread();
+  /// For a thread to call as it starts. It takes no buffer.
+  static void prepare_thread() { std::ignore = own(); }
   void trim() { used_ = decltype(used_)(); }
 
  private:
   using Buffer = std::array<std::byte, 2 * kBatchBytes + kCacheLineBytes>;
+
+  [[nodiscard]] static std::weak_ptr<Buffer>& own();
 
   std::vector<std::shared_ptr<Buffer>> used_;
 };

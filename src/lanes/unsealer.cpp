@@ -34,12 +34,16 @@ void copy_for_good(Bytes from, std::byte* to) {
   std::memcpy(to, from.data(), from.size());
 }
 
-// Such stores are not ordered by the locks that publish everything else.
-void finish_copies_for_good() {
+// Such stores are not ordered by the locks that publish everything else. They must not land
+// late even if the read ends because memory has run out.
+struct FinishCopiesForGood {
+  ~FinishCopiesForGood() {
 #if defined(__x86_64__)
-  _mm_sfence();
+    if (any) _mm_sfence();
 #endif
-}
+  }
+  bool any;
+};
 
 }  // namespace
 
@@ -47,6 +51,7 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
   SliceCursor<MutableBytes> cursor(into);
   const std::size_t wanted = total_size(into);
   const std::size_t for_good_bytes = wanted - into.back().size();
+  const FinishCopiesForGood finish{for_good_bytes > 0};
   Bytes held(kept_);
   Transfer result;
   int reads = 0;
@@ -73,7 +78,6 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
       result.error = got.error;
     }
   }
-  if (for_good_bytes > 0) finish_copies_for_good();
 
   if (reads > 0) {
     kept_.assign(held.begin(), held.end());

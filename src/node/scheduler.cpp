@@ -16,6 +16,7 @@
 #include <tuple>
 #include <utility>
 
+#include "lanes/scratch.hpp"
 #include "node/work_log.hpp"
 #include "values/check.hpp"
 #include "values/room.hpp"
@@ -49,6 +50,13 @@ Duration thread_cpu_time() {
   timespec clock{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &clock);
   return std::chrono::seconds(clock.tv_sec) + Duration(clock.tv_nsec);
+}
+
+// The C library may allocate when a thread first uses one, and ends the process if it cannot.
+// It does for those with a destructor, and for all in a library that was loaded late, as by Python.
+void touch_thread_locals() {
+  std::ignore = std::current_exception();
+  lanes::Scratch::prepare_thread();
 }
 
 std::size_t slot_of(std::uint64_t token) {
@@ -98,6 +106,8 @@ Status Scheduler::start(unsigned threads, Duration busy_poll) {
   } catch (const std::system_error& error) {
     return fail(Errc::system, std::string("cannot start an I/O thread: ") + error.what());
   }
+  Lock lock(mutex_);
+  rousing_.wait(lock, [&] { return started_ == threads; });
   return {};
 }
 
@@ -197,10 +207,10 @@ void Scheduler::wake_sleepers(Lock& lock) {
 
 void Scheduler::work() {
   pthread_setname_np(pthread_self(), "stile-io");
-  // In a library that was loaded late, as by Python, a thread's record of exceptions is
-  // allocated on first use, and the process ends if that is when memory has run out.
-  std::ignore = std::current_exception();
+  touch_thread_locals();
   Lock lock(mutex_);
+  ++started_;
+  rousing_.notify_all();
   while (!stopping_) {
     if (ready_.empty()) {
       wait_for_work(lock);

@@ -161,6 +161,7 @@ class Scheduler {
   std::vector<Timer> timers_;
   Instant clock_set_for_ = kNever;
   std::uint64_t signals_sent_ = 0;  // A bit for each wake signal that is on its way.
+  unsigned started_ = 0;
   unsigned sleepers_ = 0;
   unsigned short_runs_ = 0;
   unsigned hoverers_ = 0;  // Awake in the hope of a task that is expected back.

@@ -1,4 +1,7 @@
 stile_test(starvation)
+if(NOT STILE_SANITIZE)
+  target_compile_definitions(starvation_tests PRIVATE STILE_REPLACE_CALLOC)
+endif()
 # It replaces operator new. So does the thread sanitizer, whose own gives way only if it is shared.
 if(STILE_SANITIZE STREQUAL "thread")
   execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-runtime-dir

@@ -88,6 +88,15 @@ using stile::test::or_throw;
 using Size = std::size_t;
 using Align = std::align_val_t;
 
+#ifdef STILE_REPLACE_CALLOC
+// The C library calls it when a thread first uses a thread_local that has a destructor, and
+// ends the process if it fails.
+extern "C" void* __libc_calloc(Size count, Size bytes);
+extern "C" void* calloc(Size count, Size bytes) noexcept {
+  return stile::test::must_fail() ? nullptr : __libc_calloc(count, bytes);
+}
+#endif
+
 // clang-format off
 void* operator new(Size bytes) { return or_throw(allocate(bytes, kUsual)); }
 void* operator new[](Size bytes) { return or_throw(allocate(bytes, kUsual)); }
