@@ -60,7 +60,8 @@ void OutboundHealth::note_down(unsigned lane, std::string_view reason) {
 }
 
 void OutboundHealth::tell(unsigned lane, LaneEvent event, std::string_view reason) {
-  const ports::Partner own_lane = partners_[lane];
+  // Memory may run out before the lanes are paired. Then the usual pairing will have to do.
+  const ports::Partner own_lane = partners_.knows(lane) ? partners_[lane] : lane;
   if (!own_lane) return;
   news_.tell({.event = event,
               .lane = *own_lane,
