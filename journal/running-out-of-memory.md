@@ -33,7 +33,7 @@ all in the queue when it returns, and must not hang. That is one compare-and-swa
 **The code is `origin_failed`.** `system` says that nothing was issued. `out_of_memory` would have stood in C beside
 `STILE_NO_MEMORY`, which also says that nothing was issued; whoever confused them would repeat an add.
 
-**The scheduler's timers** stay a heap with stale entries. It has room for two entries a task, and is rebuilt from the tasks when
+**The scheduler's timers** stay a heap with stale entries. It has room for a quarter more entries than there are tasks, and is rebuilt from the tasks when
 full, so the usual path is as it was.
 
 ## Evidence

@@ -19,7 +19,6 @@
 #include "lanes/scratch.hpp"
 #include "node/work_log.hpp"
 #include "values/check.hpp"
-#include "values/room.hpp"
 #include "values/signals_blocked.hpp"
 
 namespace stile::node {
@@ -129,10 +128,10 @@ void Scheduler::adopt(std::shared_ptr<Task> task, Line line) {
   const Lock lock(mutex_);
   if (stopping_) return;
   if (free_tokens_.empty()) {
-    const std::size_t count = tasks_.size() + 1;
-    ready_.reserve(count);
-    make_room(free_tokens_, count);
-    make_room(timers_, 2 * count);
+    const std::size_t room = std::bit_ceil(tasks_.size() + 1);
+    ready_.reserve(room);
+    free_tokens_.reserve(room);
+    timers_.reserve(room + room / 4 + 1);
     tasks_.emplace_back();
     free_tokens_.push_back(tasks_.size() - 1);
   }

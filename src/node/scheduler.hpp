@@ -157,7 +157,7 @@ class Scheduler {
   std::vector<std::uint64_t> free_tokens_;
   ReadyQueue<Task*> ready_;
   // A heap, soonest first. An entry is stale unless it is its task's `timer_`. There is
-  // room for two a task, so dropping the stale ones always frees half.
+  // room for a quarter more than there are tasks, so dropping the stale ones is rare.
   std::vector<Timer> timers_;
   Instant clock_set_for_ = kNever;
   std::uint64_t signals_sent_ = 0;  // A bit for each wake signal that is on its way.

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "protocol/markers.hpp"
-#include "values/room.hpp"
 
 namespace stile::protocol {
 namespace {
@@ -186,7 +185,7 @@ void LaneTable::choose_carriers(Instant now) {
 
 OriginChannel* LaneTable::dial(Lane& lane, Instant now) {
   lane.generation = successor(lane.generation);
-  make_room(wakeups_, channels_.size() + 1);
+  wakeups_.reserve(channels_.size() + 1);
   OriginChannel& channel = *channels_.emplace_back(std::make_unique<OriginChannel>());
   channel.lane = LaneId{static_cast<std::uint8_t>(&lane - lanes_.data())};
   channel.generation = lane.generation;

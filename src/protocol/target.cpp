@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "protocol/markers.hpp"
-#include "values/room.hpp"
 
 namespace stile::protocol {
 
@@ -19,7 +18,7 @@ TargetChannel& Target::handle_hello(const wire::Hello& hello) {
   // All the memory comes first: a channel that the driver never got would never be closed.
   auto owned = std::make_unique<TargetChannel>(hello, host_.regions);
   std::ignore = owned->output.room(sizeof(wire::Header) + sizeof(wire::Welcome));
-  make_room(wakeups_, channels_.size() + 1);
+  wakeups_.reserve(channels_.size() + 1);
   TargetChannel& channel = *channels_.emplace_back(std::move(owned));
 
   // Without the record of what was applied, a reissue could be applied again.
