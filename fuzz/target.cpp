@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <list>
+#include <set>
 
 #include "guarded_memory.hpp"
 #include "input.hpp"
@@ -67,6 +68,7 @@ class Memory final : public Regions, public StagingBudget {
     }
   }
 
+  [[nodiscard]] std::size_t borrowed_bytes() const { return borrowed_bytes_; }
   bool borrow(std::size_t bytes) override {
     if (bytes > kBudgetBytes - borrowed_bytes_) return false;
     borrowed_bytes_ += bytes;
@@ -107,6 +109,7 @@ class Attack final : Sockets {
       check_bounds();
     }
     while (!connections_.empty()) hang_up(connections_.front());
+    check_bounds();
   }
 
  private:
@@ -119,6 +122,7 @@ class Attack final : Sockets {
       case 0:
         return hang_up(connection);
       case 1:
+        garbled_ = true;
         return connection.unread.append(input_.take(input_.below(64)));
       case 2:
         return wire::append_frame(connection.unread, wire::FrameType::probe,
@@ -186,6 +190,7 @@ class Attack final : Sockets {
     for (wire::Descriptor& operation : operations) operation = draw_operation();
     const Sequence first{input_.near(raw(input_.one_in(3) ? floor_ : next_))};
     next_ = first + operations.size();
+    for (Sequence number = first; number != next_; ++number) numbers_sent_.insert(number);
     const Sequence confirmed{input_.one_in(8) ? input_.near(raw(floor_)) : raw(floor_)};
     const bool flush = !input_.one_in(4);
     test::append_bundle(connection.unread, {first, confirmed}, operations, flush, input_.near(0));
@@ -256,6 +261,9 @@ class Attack final : Sockets {
     OriginSnapshot origin;
     target_.describe(origin);
     STILE_CHECK(origin.held_operations <= kTuning.held_bytes / sizeof(wire::Descriptor));
+    // However often a number is sent, it is held once, and only while its origin is here.
+    STILE_CHECK(garbled_ || origin.held_operations <= numbers_sent_.size());
+    STILE_CHECK(!connections_.empty() || memory_.borrowed_bytes() == 0);
     bool reading = false;
     for (const Connection& connection : connections_) {
       reading |= !connection.slices.empty();
@@ -272,6 +280,8 @@ class Attack final : Sockets {
   Target target_{{kIncarnation, memory_, memory_, *this}, kSession, kTuning};
   std::list<Connection> connections_;
   Instant now_{1h};
+  std::set<Sequence> numbers_sent_;
+  bool garbled_ = false;  // Raw bytes may have named others.
 
   // What an honest origin would know, so that lies can stay close to the truth.
   Era era_{1};

@@ -43,7 +43,8 @@ void Cluster::strike(Fault fault) {
   } else if (fault == Fault::trim && random_.one_in(2)) {
     target.trim();
   } else if (fault == Fault::disconnect && !target.process.paused() && random_.one_in(2)) {
-    world_.trace("fault: the target disconnects origin {}, unless it is busy", origin.index);
+    world_.trace("fault: the target disconnects origin {}, if it is idle or holds work",
+                 origin.index);
     world_.impair(0ns);
     target.disconnect(origin.index);
   } else if (!origin.process.paused()) {

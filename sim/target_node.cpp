@@ -1,5 +1,6 @@
 #include "sim/target_node.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "sim/markers.hpp"
@@ -161,6 +162,8 @@ class TargetNode::Inbound final : public Task, Witness {
     node_.shortage_.forbid_allocation([&] { target().handle_closed(*channel_); });
     pass_on_wakeups();
     socket.close();
+    world_.require(node_.borrowed_bytes_ == 0 || node_.has_channels(), Checker::isolation,
+                   "{} bytes are borrowed for origins that have all left", node_.borrowed_bytes_);
   }
 
   template <typename Call>
@@ -194,6 +197,13 @@ class TargetNode::Inbound final : public Task, Witness {
       static_cast<Inbound*>(channel->driver)->wake();
     }
     if (node_.reads_under_way_ == 0) node_.memory.check_unpinned();
+
+    OriginSnapshot origin;
+    target_->describe(origin);
+    const std::size_t most = origin.connections > 0 ? world_.scenario.tuning.window_operations : 0;
+    world_.require(origin.held_operations <= most, Checker::isolation,
+                   "{} operations are held for {} connections", origin.held_operations,
+                   origin.connections);
   }
 
   template <typename... Args>
@@ -244,6 +254,11 @@ protocol::Target& TargetNode::session(std::size_t origin) {
   return *session;
 }
 
+bool TargetNode::has_channels() const {
+  return std::any_of(sessions_.begin(), sessions_.end(),
+                     [](const auto& session) { return session && session->has_channels(); });
+}
+
 void TargetNode::crash(bool silently) {
   process.kill();
   for (const auto& connection : connections_) {
@@ -260,6 +275,8 @@ bool TargetNode::forget(std::size_t origin) {
 void TargetNode::disconnect(std::size_t origin) {
   if (!sessions_[origin]) return;
   sessions_[origin]->disconnect();
+  // Twice, as if a long time had passed.
+  for (int sweep = 0; sweep < 2; ++sweep) sessions_[origin]->evict_if_stuck();
   while (protocol::TargetChannel* channel = sessions_[origin]->poll_wakeup()) {
     static_cast<Inbound*>(channel->driver)->wake();
   }

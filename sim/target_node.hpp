@@ -26,6 +26,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets {
   void crash(bool silently);
   /// False if the session is in use, or there is none.
   bool forget(std::size_t origin);
+  /// If it is idle, or has operations held.
   void disconnect(std::size_t origin);
   void trim();
 
@@ -42,6 +43,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets {
   void repay(std::size_t bytes) override;
   bool has_unread_bytes(const protocol::TargetChannel& channel) override;
   protocol::Target& session(std::size_t origin);
+  [[nodiscard]] bool has_channels() const;
 
   World& world_;
   const protocol::Incarnation incarnation_;

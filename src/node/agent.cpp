@@ -7,28 +7,12 @@
 #include <thread>
 
 #include "node/outbound.hpp"
+#include "node/sweeper.hpp"
 
 namespace stile::node {
 namespace {
 
 constexpr unsigned kMaxThreads = 256;
-
-/// Frees what the node remembers of origins that have long been gone.
-class Sweeper final : public Task {
- public:
-  explicit Sweeper(Roster& roster) : roster_(roster) {}
-
-  Next run(std::uint32_t /*events*/) override {
-    const Instant now = clock_now();
-    roster_.forget_sessions(now - kLinger);
-    return {.at = now + kLinger / 4};
-  }
-
- private:
-  /// Far longer than an origin goes on trying, unless it is stopped itself.
-  static constexpr std::chrono::seconds kLinger{40};
-  Roster& roster_;
-};
 
 Status validate(const Config& config) {
   if (config.lanes.empty() || config.lanes.size() > kMaxLanes) {

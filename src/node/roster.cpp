@@ -64,14 +64,23 @@ std::vector<std::shared_ptr<Session>> Roster::sessions() const {
   return all;
 }
 
-void Roster::forget_sessions(Instant before) {
+std::vector<protocol::EndpointId> Roster::origins() const {
   const std::lock_guard lock(mutex_);
-  std::erase_if(sessions_, [&](const auto& entry) {
-    const std::shared_ptr<Session>& session = entry.second;
-    if (session.use_count() > 1 || session->last_hangup() >= before) return false;
-    add_up(*session, departed_);
-    return true;
-  });
+  std::vector<protocol::EndpointId> all;
+  all.reserve(sessions_.size());
+  for (const auto& [endpoint, session] : sessions_) all.push_back(endpoint);
+  return all;
+}
+
+std::shared_ptr<Session> Roster::forget_if_gone(protocol::EndpointId endpoint, Instant before) {
+  const std::lock_guard lock(mutex_);
+  const auto found = sessions_.find(endpoint);
+  if (found == sessions_.end()) return nullptr;
+  const std::shared_ptr<Session>& session = found->second;
+  // If nobody else refers to it, nobody has its lock.
+  if (session.use_count() > 1 || session->last_hangup() >= before) return session;
+  add_up(*session, departed_);
+  return std::move(sessions_.extract(found).mapped());
 }
 
 void Roster::clear() {
@@ -84,19 +93,26 @@ void Roster::count(std::uint64_t Counters::*counter) {
   ++(departed_.counters.*counter);
 }
 
+// Every new connection needs the roster, so it is not kept while waiting for the lock of
+// each peer in turn. One that departs meanwhile is in these lists and not in the totals.
 void Roster::describe(Snapshot& snapshot) const {
-  const std::lock_guard lock(mutex_);
+  std::vector<Member> endpoints;
+  std::vector<std::shared_ptr<Session>> sessions;
+  std::unique_lock lock(mutex_);
+  for (const auto& [key, member] : endpoints_) endpoints.push_back(member);
+  for (const auto& [key, session] : sessions_) sessions.push_back(session);
   snapshot.counters = departed_.counters;
   snapshot.fence_waits = departed_.fence_waits;
   for (std::size_t lane = 0; lane < departed_.lanes.size(); ++lane) {
     lane_totals(snapshot, lane) = departed_.lanes[lane];
   }
-  for (const auto& [key, member] : endpoints_) {
+  lock.unlock();
+
+  for (const Member& member : endpoints) {
     snapshot.endpoints.emplace_back(member.endpoint->describe()).id = member.id;
     member.endpoint->add_to(snapshot);
   }
-  for (const auto& [key, session] : sessions_)
-    snapshot.origins.push_back(add_up(*session, snapshot));
+  for (const auto& session : sessions) snapshot.origins.push_back(add_up(*session, snapshot));
 }
 
 }  // namespace stile::node

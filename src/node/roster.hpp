@@ -33,8 +33,12 @@ class Roster {
   [[nodiscard]] std::shared_ptr<Session> session(Context& context, protocol::EndpointId endpoint,
                                                  const SocketAddress& peer);
   [[nodiscard]] std::vector<std::shared_ptr<Session>> sessions() const;
-  /// Forgets the sessions that have had no connection since `before`.
-  void forget_sessions(Instant before);
+  /// The endpoints that the sessions are with.
+  [[nodiscard]] std::vector<protocol::EndpointId> origins() const;
+  /// Forgets the session if it has had no connection since `before`. It is returned either
+  /// way, so that freeing it, which can take milliseconds, is not done under the lock.
+  [[nodiscard]] std::shared_ptr<Session> forget_if_gone(protocol::EndpointId endpoint,
+                                                        Instant before);
   void clear();
 
   /// For what happens outside any endpoint or session.

@@ -8,7 +8,8 @@ Session::Session(Context& context, protocol::SessionId id, const SocketAddress& 
     : scheduler_(context.scheduler),
       id_(id),
       peer_(peer),
-      target_({context.incarnation, *context.regions, *context.staging, *this}, id, context.tuning),
+      staging_(*context.staging, peer),
+      target_({context.incarnation, *context.regions, staging_, *this}, id, context.tuning),
       health_(context.news, context.ports.states()->ports, peer) {}
 
 Session::Access::Access(Session& session, const protocol::TargetChannel* running, bool* woken)

@@ -48,6 +48,7 @@ class Session final : private protocol::Sockets {
   const protocol::SessionId id_;
   const SocketAddress peer_;
   mutable Mutex mutex_;
+  StagingArea::Share staging_;
   protocol::Target target_;
   InboundHealth health_;
   Instant last_hangup_{};

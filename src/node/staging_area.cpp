@@ -11,14 +11,30 @@ constexpr std::chrono::seconds kKeepFor{1};
 
 }  // namespace
 
-bool StagingArea::borrow(std::size_t bytes) {
-  if (borrowed_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes <= kBytes) return true;
+StagingArea::Share::Share(StagingArea& area, const SocketAddress& peer) : area_(area), peer_(peer) {
+  const std::lock_guard lock(area_.mutex_);
+  account_ = &area_.accounts_[peer_];
+  ++account_->shares;
+}
+
+StagingArea::Share::~Share() {
+  const std::lock_guard lock(area_.mutex_);
+  if (--account_->shares == 0) area_.accounts_.erase(peer_);
+}
+
+bool StagingArea::Share::borrow(std::size_t bytes) {
+  const std::size_t by_peer =
+      account_->borrowed_bytes.fetch_add(bytes, std::memory_order_relaxed) + bytes;
+  const std::size_t by_all =
+      area_.borrowed_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes;
+  if (by_all + by_peer <= kBytes) return true;
   repay(bytes);
   return false;
 }
 
-void StagingArea::repay(std::size_t bytes) {
-  borrowed_bytes_.fetch_sub(bytes, std::memory_order_relaxed);
+void StagingArea::Share::repay(std::size_t bytes) {
+  account_->borrowed_bytes.fetch_sub(bytes, std::memory_order_relaxed);
+  area_.borrowed_bytes_.fetch_sub(bytes, std::memory_order_relaxed);
 }
 
 std::byte* StagingArea::take_slot() {

@@ -2,29 +2,58 @@
 //
 // That is nothing until a lane stalls, and then a whole window at once, while a train
 // waits. So large pieces go into huge pages, which are kept for as long as they are used.
+//
+// A peer, over all its endpoints, may take no more than it leaves free. So one that takes
+// all it can gets half, and the others still find room. (This is the "dynamic threshold"
+// by which a switch shares its buffer among ports.)
 #pragma once
 
 #include <atomic>
 #include <bitset>
 #include <cstddef>
+#include <map>
 #include <optional>
+#include <tuple>
 
 #include "node/mutex.hpp"
 #include "node/scheduler.hpp"
 #include "protocol/held_operations.hpp"
+#include "stile/address.hpp"
 #include "values/pages.hpp"
 
 namespace stile::node {
 
-class StagingArea final : public protocol::StagingBudget, public Task {
+class StagingArea final : public Task {
+  struct Account {
+    std::atomic<std::size_t> borrowed_bytes{0};
+    std::size_t shares = 0;
+  };
+
  public:
+  /// One session's way to its peer's account.
+  class Share final : public protocol::StagingBudget {
+   public:
+    Share(StagingArea& area, const SocketAddress& peer);
+    Share(const Share&) = delete;
+    Share& operator=(const Share&) = delete;
+    ~Share();
+
+    bool borrow(std::size_t bytes) override;
+    void repay(std::size_t bytes) override;
+    std::byte* take_slot() override { return area_.take_slot(); }
+    void return_slot(std::byte* slot) override { area_.return_slot(slot); }
+
+   private:
+    StagingArea& area_;
+    const SocketAddress peer_;
+    Account* account_;
+  };
+
   /// The scheduler is to adopt it.
   explicit StagingArea(Scheduler& scheduler) : scheduler_(scheduler) {}
 
-  bool borrow(std::size_t bytes) override;
-  void repay(std::size_t bytes) override;
-  std::byte* take_slot() override;
-  void return_slot(std::byte* slot) override;
+  [[nodiscard]] std::byte* take_slot();
+  void return_slot(std::byte* slot);
 
   /// Gives back the pages that have not been used since the last run.
   Next run(std::uint32_t events) override;
@@ -34,10 +63,17 @@ class StagingArea final : public protocol::StagingBudget, public Task {
   static constexpr std::size_t kSlotBytes = protocol::wire::kMaxPieceBytes;
   static constexpr std::size_t kSlots = kBytes / kSlotBytes;
 
+  struct ByAddress {
+    bool operator()(const SocketAddress& a, const SocketAddress& b) const {
+      return std::tie(a.port, a.ip) < std::tie(b.port, b.ip);
+    }
+  };
+
   Scheduler& scheduler_;
-  std::atomic<std::size_t> borrowed_bytes_{0};
+  std::atomic<std::size_t> borrowed_bytes_{0};  // The sum of the accounts.
 
   Mutex mutex_;
+  std::map<SocketAddress, Account, ByAddress> accounts_;  // Of the peers that have a share.
   std::optional<Pages> pages_;
   // The lowest free slot is taken first, so what is not needed is at the end.
   std::bitset<kSlots> taken_;

@@ -1,8 +1,9 @@
 #include "protocol/held_operations.hpp"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
+
+#include "values/check.hpp"
 
 namespace stile::protocol {
 namespace {
@@ -11,18 +12,15 @@ using Held = HeldOperations::Held;
 
 /// The budget is shared between threads, so small operations do not each go to it.
 constexpr std::size_t kSmallestLoanBytes = 4 << 10;
+/// What its line adds to an operation.
+constexpr std::size_t kNodeBytes = 48;
 
 std::size_t payload_bytes(const wire::Arrival& arrival) {
   return arrival.descriptor.opcode == wire::Opcode::put ? arrival.descriptor.length : 0;
 }
 
 std::size_t cost_bytes(const wire::Arrival& arrival) {
-  return sizeof(Held) + payload_bytes(arrival);
-}
-
-bool later(const Held& a, const Held& b) {
-  return std::tie(a.arrival.barrier, a.arrival.sequence) >
-         std::tie(b.arrival.barrier, b.arrival.sequence);
+  return sizeof(Held) + kNodeBytes + payload_bytes(arrival);
 }
 
 }  // namespace
@@ -35,10 +33,16 @@ std::optional<Held> HeldOperations::reserve(const wire::Arrival& arrival) {
     if (!budget_.borrow(loan)) return std::nullopt;
     borrowed_bytes_ += loan;
   }
-  Held held{.arrival = arrival};
-  if (payload_bytes(arrival) > 0) held.payload = allocate(payload_bytes(arrival));
-  held.arrival.data = held.payload.get();
   used_bytes_ = needed;
+
+  Held held{.arrival = arrival};
+  try {
+    if (payload_bytes(arrival) > 0) held.payload = allocate(payload_bytes(arrival));
+  } catch (...) {
+    release(held);
+    throw;
+  }
+  held.arrival.data = held.payload.get();
   return held;
 }
 
@@ -52,8 +56,17 @@ void HeldOperations::FreePayload::operator()(std::byte* payload) const {
 }
 
 void HeldOperations::hold(Held held) {
-  heap_.push_back(std::move(held));
-  std::push_heap(heap_.begin(), heap_.end(), later);
+  const Sequence sequence = held.arrival.sequence;
+  STILE_CHECK(!contains(sequence));
+  Line& line = line_of(held.arrival);
+  try {
+    // Most come in order, and then there is no search.
+    line.emplace_hint(line.end(), sequence, std::move(held));
+  } catch (...) {
+    release(held);  // NOLINT(bugprone-use-after-move): it is moved only once there is room.
+    throw;
+  }
+  end_ = std::max(end_, sequence + 1);
 }
 
 void HeldOperations::release(const Held& held) {
@@ -63,19 +76,36 @@ void HeldOperations::release(const Held& held) {
   }
 }
 
-Held HeldOperations::pop() {
-  std::pop_heap(heap_.begin(), heap_.end(), later);
-  Held held = std::move(heap_.back());
-  heap_.pop_back();
-  return held;
+bool HeldOperations::find(Sequence sequence) const {
+  const auto in = [&](const Line& line) {
+    return !line.empty() && line.begin()->first <= sequence && line.contains(sequence);
+  };
+  return in(leaders_) || in(followers_);
 }
 
-void HeldOperations::discard_from(Sequence first) {
-  const auto discarded = std::partition(
-      heap_.begin(), heap_.end(), [&](const Held& held) { return held.arrival.sequence < first; });
-  std::for_each(discarded, heap_.end(), [&](const Held& held) { release(held); });
-  heap_.erase(discarded, heap_.end());
-  std::make_heap(heap_.begin(), heap_.end(), later);
+const wire::Arrival* HeldOperations::next_ready(Sequence floor) const {
+  const auto first_of = [&](const Line& line) {
+    const wire::Arrival* first = line.empty() ? nullptr : &line.begin()->second.arrival;
+    return first != nullptr && first->barrier <= floor ? first : nullptr;
+  };
+  const wire::Arrival* leader = first_of(leaders_);
+  return leader != nullptr ? leader : first_of(followers_);
+}
+
+Held HeldOperations::pop(const wire::Arrival& ready) {
+  Line& line = line_of(ready);
+  return std::move(line.extract(line.begin()).mapped());
+}
+
+void HeldOperations::discard(Range range) {
+  if (range.begin >= end_) return;
+  for (Line* line : {&leaders_, &followers_}) {
+    auto place = line->lower_bound(range.begin);
+    for (; place != line->end() && place->first < range.end; place = line->erase(place)) {
+      release(place->second);
+    }
+  }
+  if (range.end >= end_) end_ = range.begin;
 }
 
 }  // namespace stile::protocol

@@ -2,15 +2,15 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "protocol/wire.hpp"
 
 namespace stile::protocol {
 
-/// Memory that all of a node's origins draw on.
+/// What an origin may draw from the memory that the node has for all of them.
 class StagingBudget {
  public:
   [[nodiscard]] virtual bool borrow(std::size_t bytes) = 0;
@@ -45,29 +45,42 @@ class HeldOperations {
   /// Makes room for the operation, if this origin and the node have any. The
   /// caller fills in its payload, then passes it to hold() or to release().
   [[nodiscard]] std::optional<Held> reserve(const wire::Arrival& arrival);
+  /// Its number must not be held already.
   void hold(Held held);
   void release(const Held& held);
 
-  /// The one with the lowest barrier, if that is at or below `floor`.
-  [[nodiscard]] const wire::Arrival* next_ready(Sequence floor) const {
-    return !heap_.empty() && heap_.front().arrival.barrier <= floor ? &heap_.front().arrival
-                                                                    : nullptr;
-  }
-  /// Removes that one. The caller passes it to release().
-  [[nodiscard]] Held pop();
-  void discard_from(Sequence first);
+  [[nodiscard]] bool contains(Sequence sequence) const { return sequence < end_ && find(sequence); }
+  /// One whose barrier is at or below `floor`.
+  [[nodiscard]] const wire::Arrival* next_ready(Sequence floor) const;
+  /// Removes what that gave. The caller passes it to release().
+  [[nodiscard]] Held pop(const wire::Arrival& ready);
+  /// Takes time only for those that it discards.
+  void discard(Range range);
 
-  [[nodiscard]] std::size_t size() const { return heap_.size(); }
-  void trim() { heap_.shrink_to_fit(); }
+  [[nodiscard]] std::size_t size() const { return leaders_.size() + followers_.size(); }
+  /// Something is held, or room is reserved for it.
+  [[nodiscard]] bool in_use() const { return borrowed_bytes_ > 0; }
 
  private:
+  using Line = std::map<Sequence, Held>;
+
+  [[nodiscard]] Line& line_of(const wire::Arrival& arrival) {
+    return arrival.barrier == arrival.sequence ? leaders_ : followers_;
+  }
+  [[nodiscard]] bool find(Sequence sequence) const;
   [[nodiscard]] Payload allocate(std::size_t bytes);
 
   StagingBudget& budget_;
   std::size_t limit_bytes_;
   std::size_t used_bytes_ = 0;
   std::size_t borrowed_bytes_ = 0;
-  std::vector<Held> heap_;
+
+  // Within each line barriers rise with the numbers, so only its first need be looked at.
+  // One line would not do: what follows a release may have an earlier barrier. An origin
+  // that makes up other barriers only delays itself. No number is here twice.
+  Line leaders_;    // They wait for all before them: a release, or the first of an epoch.
+  Line followers_;  // They wait for the start of their epoch.
+  Sequence end_{};  // Nothing from here on is held.
 };
 
 }  // namespace stile::protocol

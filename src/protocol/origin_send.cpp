@@ -51,7 +51,7 @@ Range Origin::next_run() {
   SequenceSet& orphans = lanes_.orphans();
   orphans.erase_below(queue_.floor());
   while (!orphans.empty()) {
-    const Range run = queue_.skip_settled(orphans.ranges().front());
+    const Range run = queue_.skip_settled(*orphans.ranges().begin());
     orphans.erase_below(run.begin);
     if (!run.empty()) return {run.begin, std::min(run.end, rejected_)};
   }

@@ -1,35 +1,48 @@
 #include "protocol/sequence_set.hpp"
 
 #include <algorithm>
+#include <iterator>
+#include <utility>
 
 namespace stile::protocol {
 
 void SequenceSet::insert(Range range) {
   if (range.empty()) return;
-  // Those from `first` to `last` overlap or touch the newcomer.
-  const auto first = std::partition_point(ranges_.begin(), ranges_.end(),
-                                          [&](Range other) { return other.end < range.begin; });
-  const auto last = std::partition_point(first, ranges_.end(),
-                                         [&](Range other) { return other.begin <= range.end; });
-  if (first == last) {
-    ranges_.insert(first, range);
-    return;
+  const auto run = runs_.lower_bound({.end = range.begin});
+  if (run != runs_.end() && run->begin <= range.end) {
+    // It overlaps or touches the newcomer, and takes in all the others that do.
+    for (auto next = std::next(run); next != runs_.end() && next->begin <= range.end;) {
+      range.end = std::max(range.end, next->end);
+      spare_ = runs_.extract(next++);
+    }
+    run->begin = std::min(run->begin, range.begin);
+    run->end = std::max(run->end, range.end);
+  } else if (spare_) {
+    spare_.value() = {range.begin, range.end};
+    runs_.insert(run, std::exchange(spare_, {}));
+  } else {
+    runs_.insert(run, {range.begin, range.end});
   }
-  *first = {std::min(first->begin, range.begin), std::max((last - 1)->end, range.end)};
-  ranges_.erase(first + 1, last);
+  end_ = std::max(end_, range.end);
 }
 
 void SequenceSet::erase_below(Sequence bound) {
-  const auto kept = std::partition_point(ranges_.begin(), ranges_.end(),
-                                         [&](Range range) { return range.end <= bound; });
-  ranges_.erase(ranges_.begin(), kept);
-  if (!empty()) ranges_.front().begin = std::max(ranges_.front().begin, bound);
+  while (!empty() && runs_.begin()->end <= bound) spare_ = runs_.extract(runs_.begin());
+  if (empty()) {
+    end_ = {};
+  } else {
+    runs_.begin()->begin = std::max(runs_.begin()->begin, bound);
+  }
+}
+
+void SequenceSet::make_spare() {
+  std::set<Run> one{Run{}};
+  spare_ = one.extract(one.begin());
 }
 
 bool SequenceSet::contains(Range range) const {
-  const auto found = std::partition_point(ranges_.begin(), ranges_.end(),
-                                          [&](Range other) { return other.end < range.end; });
-  return found != ranges_.end() && found->begin <= range.begin;
+  const auto run = runs_.lower_bound({.end = range.end});
+  return run != runs_.end() && run->begin <= range.begin;
 }
 
 }  // namespace stile::protocol

@@ -1,17 +1,25 @@
-// A set of sequence numbers, kept as sorted ranges. Lanes carry runs of
-// consecutive operations, so there are seldom more than a few.
+// A set of sequence numbers, kept as ranges. Lanes carry runs of consecutive operations,
+// so there are seldom more than a few. But a peer can make 32,768, and then fill the
+// gaps in any order, so they are in a tree: no change moves the others.
 #pragma once
 
-#include <span>
-#include <vector>
+#include <set>
 
 #include "protocol/ids.hpp"
-#include "values/room.hpp"
 
 namespace stile::protocol {
 
 class SequenceSet {
  public:
+  /// A range in the set. It can grow and shrink in place, which leaves the order as it is.
+  struct Run {
+    mutable Sequence begin{};
+    mutable Sequence end{};
+
+    operator Range() const { return {begin, end}; }  // NOLINT(google-explicit-constructor)
+    friend bool operator<(const Run& a, const Run& b) { return a.end < b.end; }
+  };
+
   /// Everything below `floor`.
   [[nodiscard]] static SequenceSet below(Sequence floor) {
     SequenceSet set;
@@ -21,30 +29,38 @@ class SequenceSet {
 
   void insert(Range range);
   void insert(Sequence sequence) {
-    if (ranges_.size() == 1 && ranges_.front().end == sequence) {
-      ++ranges_.front().end;
+    if (sequence == end_ && runs_.size() == 1) {
+      runs_.begin()->end = ++end_;
     } else {
       insert({sequence, sequence + 1});
     }
   }
   void erase_below(Sequence bound);
-  void clear() { ranges_.clear(); }
+  /// If there was anything to clear, the next insert() will not allocate.
+  void clear() { erase_below(Sequence::none); }
   /// The next insert() will not allocate.
-  void make_room() { stile::make_room(ranges_, ranges_.size() + 1); }
+  void make_room() {
+    if (!spare_) make_spare();
+  }
 
-  [[nodiscard]] bool empty() const { return ranges_.empty(); }
+  [[nodiscard]] bool empty() const { return runs_.empty(); }
   [[nodiscard]] bool contains(Range range) const;
   [[nodiscard]] bool contains(Sequence sequence) const {
-    return !empty() && sequence < ranges_.back().end && contains({sequence, sequence + 1});
+    return sequence < end_ && contains({sequence, sequence + 1});
   }
 
   /// For a set made by below(): the lowest number that is missing.
-  [[nodiscard]] Sequence floor() const { return ranges_.front().end; }
+  [[nodiscard]] Sequence floor() const { return runs_.begin()->end; }
 
-  [[nodiscard]] std::span<const Range> ranges() const { return ranges_; }
+  [[nodiscard]] const std::set<Run>& ranges() const { return runs_; }
 
  private:
-  std::vector<Range> ranges_;  // Not empty, not touching.
+  void make_spare();
+
+  std::set<Run> runs_;  // None is empty, and no two touch.
+  Sequence end_{};  // Of the last run, or zero.
+  // The last to be removed, so that a gap that opens and closes does not allocate.
+  std::set<Run>::node_type spare_;
 };
 
 }  // namespace stile::protocol

@@ -11,6 +11,8 @@ namespace stile::protocol {
 
 using State = TargetChannel::State;
 
+constexpr Range kEverything{Sequence{0}, Sequence::none};
+
 Target::Target(const Host& host, SessionId session, const Tuning& tuning)
     : host_(host), session_(session), tuning_(tuning), held_(host.budget, tuning.held_bytes) {}
 
@@ -57,7 +59,7 @@ void Target::begin_era(const wire::Hello& hello) noexcept {
   rejection_ = Errc::ok;
   results_.clear();
   flushes_.clear();
-  held_.discard_from(Sequence{0});
+  held_.discard(kEverything);
 }
 
 void Target::close(TargetChannel& channel) {
@@ -78,6 +80,12 @@ void Target::handle_closed(TargetChannel& channel) noexcept {
   if (channel.staging) held_.release(*channel.staging);
   std::erase(wakeups_, &channel);
   std::erase_if(channels_, [&](const auto& owned) { return owned.get() == &channel; });
+  // Nothing that is held has been acknowledged, and each connection that brought a copy
+  // has ended. So an origin that comes back sends it again, and one that does not is
+  // owed none of the node's memory.
+  STILE_RARE_IF(!has_channels() && held_.in_use(),
+                "target: held operations leave with their origin");
+  if (!has_channels()) held_.discard(kEverything);
   // What it carried is reissued at once, perhaps behind a put that is waiting out a lull.
   for (const auto& other : channels_) {
     if (other->wait != Wait::barrier || lull_ <= tuning_.park_for) continue;
@@ -111,6 +119,13 @@ void Target::disconnect() {
   abandon();
 }
 
+void Target::evict_if_stuck() {
+  const Sequence holding_at = held_.in_use() ? applied_.floor() : Sequence::none;
+  if (std::exchange(holding_at_, holding_at) != holding_at || !held_.in_use()) return;
+  STILE_RARE("target: stuck origin evicted");
+  abandon();
+}
+
 Usage Target::usage() const {
   Usage usage;
   for (const auto& channel : channels_) {
@@ -124,7 +139,6 @@ Usage Target::usage() const {
 
 void Target::trim(TargetChannel& channel) {
   results_.trim();
-  held_.trim();
   channel.input.trim();
   channel.output.trim();
   channel.slices = std::vector<MutableBytes>();

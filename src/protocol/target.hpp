@@ -84,6 +84,10 @@ class Target {
   /// Closes every connection, unless one has work in hand. All that keeps operations
   /// from being applied twice stays, so to an origin that was sending it is a lost lane.
   void disconnect();
+  /// Closes every connection, and so gives up what is held, if something was held at the
+  /// last call too and the floor has not moved since. The origin has probably vanished
+  /// without a hang-up. If it has not, it has lost its lanes and nothing else.
+  void evict_if_stuck();
   [[nodiscard]] Usage usage() const;
 
   /// Frees buffers that are empty. The channel must not be between begin and end.
@@ -152,8 +156,11 @@ class Target {
   Errc rejection_ = Errc::ok;
   Ring<wire::Fetched> results_;  // In the order applied, until confirmed.
   SequenceSet flushes_;          // Acknowledge when the floor passes one of these.
+  Duration lull_{};              // From the latest bundle.
+
+  // Nothing here is applied, rejected or beyond the window, and it is empty without a channel.
   HeldOperations held_;
-  Duration lull_{};  // From the latest bundle.
+  Sequence holding_at_ = Sequence::none;  // The floor, if evict_if_stuck() last found it in use.
 
   std::vector<std::unique_ptr<TargetChannel>> channels_;
   std::vector<TargetChannel*> wakeups_;  // It has room for them all.

@@ -14,9 +14,11 @@ bool Target::is_ready(const Arrival& arrival) const {
 }
 
 // Asked before the key is looked at, so that an add that was applied still
-// reports success after a revocation.
+// reports success after a revocation. The first copy to arrive in full is the one
+// that counts, so once it is held, no other is wanted, whatever that contains.
 bool Target::is_wanted(const Arrival& arrival) const {
-  return arrival.sequence < rejected_ && !applied_.contains(arrival.sequence);
+  return arrival.sequence < rejected_ && !applied_.contains(arrival.sequence) &&
+         !held_.contains(arrival.sequence);
 }
 
 // Only one copy of a put is written at a time. Otherwise this one could finish,
@@ -124,7 +126,7 @@ void Target::mark_applied(const Arrival& arrival) {
 void Target::reject(TargetChannel& channel, Sequence sequence, Errc reason) {
   rejected_ = sequence;
   rejection_ = reason;
-  held_.discard_from(sequence);
+  held_.discard({sequence, Sequence::none});
   flushes_.insert(Sequence{raw(sequence) - 1});
   channel.ack_due = true;
 }
@@ -143,7 +145,7 @@ void Target::release_held(TargetChannel& channel) {
       wake(channel);
       break;
     }
-    const HeldOperations::Held held = held_.pop();
+    const HeldOperations::Held held = held_.pop(*ready);
     held_.release(held);
     apply(channel, held.arrival);
     bytes += kOperationBytes + held.arrival.descriptor.length;
@@ -155,7 +157,7 @@ void Target::follow_up(TargetChannel& channel) {
   release_held(channel);
   channel.pins.release();
 
-  if (!flushes_.empty() && flushes_.ranges().front().begin < applied_.floor()) {
+  if (!flushes_.empty() && flushes_.ranges().begin()->begin < applied_.floor()) {
     flushes_.erase_below(applied_.floor());
     channel.ack_due = true;
   }

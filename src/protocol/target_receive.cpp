@@ -233,10 +233,18 @@ void Target::received(TargetChannel& channel, std::size_t count, bool written) {
   channel.received_bytes += count;
   if (channel.received_bytes < put.descriptor.length) return;
 
+  if (channel.staging) counters_.staged_bytes += put.descriptor.length;
+  if (channel.staging && !is_wanted(put)) {
+    STILE_RARE("target: staged put was overtaken");
+    held_.release(*channel.staging);
+    channel.staging.reset();
+  }
   if (channel.staging) {
-    counters_.staged_bytes += put.descriptor.length;
     held_.hold(*std::exchange(channel.staging, std::nullopt));
   } else if (written) {
+    // A twin may have been staged in full during this read.
+    STILE_RARE_IF(held_.contains(put.sequence), "target: held put was overtaken");
+    held_.discard({put.sequence, put.sequence + 1});
     mark_applied(put);
   } else if (put.sequence < rejected_) {
     ++counters_.duplicates_dropped;

@@ -86,17 +86,17 @@ void Target::compose_ack(TargetChannel& channel, Instant now) {
     }
   }
   const Bytes report = std::as_bytes(std::span(quiet_us).first(lanes));
-  auto ranges = applied_.ranges().subspan(1);
-  ranges = ranges.first(std::min(ranges.size(), wire::kMaxAckRanges));
+  const std::size_t ranges = std::min(applied_.ranges().size() - 1, wire::kMaxAckRanges);
 
   const wire::Ack ack{.floor = applied_.floor(),
                       .rejected = rejected_,
                       .reason = rejection_,
                       .lanes = lanes,
                       .credit_bytes = credit_bytes_};
-  wire::append_frame(channel.output, wire::FrameType::ack, ack, ranges.size_bytes() + report.size(),
-                     ranges.size());
-  channel.output.append(std::as_bytes(ranges));
+  wire::append_frame(channel.output, wire::FrameType::ack, ack,
+                     ranges * sizeof(Range) + report.size(), ranges);
+  auto run = applied_.ranges().begin();  // The first is all that is below the floor.
+  for (std::size_t at = 0; at < ranges; ++at) channel.output.append_value<Range>(*++run);
   channel.output.append(report);
   channel.ack_due = channel.report_due = false;
   channel.acknowledged_at = now;

@@ -38,6 +38,23 @@ TEST_F(Staging, NoSlotIsGivenOutTwiceAndTheyRunOut) {
   EXPECT_EQ(area.take_slot(), middle);
 }
 
+TEST_F(Staging, APeerTakesNoMoreThanItLeavesHoweverManyEndpointsItHas) {
+  const auto take_all = [](StagingArea::Share& share) {
+    std::size_t mebibytes = 0;
+    while (share.borrow(1 << 20)) ++mebibytes;
+    return mebibytes;
+  };
+  StagingArea::Share hog(area, {.port = 1});
+  StagingArea::Share same_hog(area, {.port = 1});
+  StagingArea::Share other(area, {.port = 2});
+  EXPECT_EQ(take_all(hog), 128U);
+  EXPECT_EQ(take_all(same_hog), 0U);
+  EXPECT_EQ(take_all(other), 64U);
+
+  hog.repay(128 << 20);
+  EXPECT_EQ(take_all(same_hog), 96U);
+}
+
 TEST_F(Staging, PagesGoBackOnceUnusedButNeverFromUnderASlot) {
   std::vector<std::byte*> slots;
   for (int at = 0; at < 100; ++at) slots.push_back(take_and_fill(at));

@@ -65,6 +65,18 @@ TEST(SequenceSet, AgreesWithABitmap) {
   }
 }
 
+TEST(SequenceSet, FillingAndMakingGapsMovesNoOtherRange) {
+  SequenceSet set;
+  for (std::uint64_t at = 0; at < wire::kWindowOperations; at += 4) set.insert(Sequence{at});
+  const auto* const last = &*set.ranges().rbegin();
+  set.insert(2_s);
+  EXPECT_EQ(&*set.ranges().rbegin(), last);
+  set.insert({1_s, 100_s});
+  EXPECT_EQ(&*set.ranges().rbegin(), last);
+  set.erase_below(200_s);
+  EXPECT_EQ(&*set.ranges().rbegin(), last);
+}
+
 TEST(Ring, ItemsKeepTheirNumbersWhileItWrapsAndGrows) {
   Ring<std::uint64_t> ring(5);
   for (int step = 0; step < 300; ++step) {
