@@ -74,12 +74,12 @@ class FaultySocket {
 
   std::uint64_t seen_version_;
   Instant changes_at_ = kNever;
-  bool killed_ = false;
   Direction sent_;
   Direction received_;
   std::unique_ptr<Pages> store_;  // Holding bytes is the network's work, and must cost us little.
   MutableBytes held_;
   std::size_t lost_bytes_ = 0;
+  bool killed_ = false;
   bool hangup_hidden_ = false;
   std::atomic<bool> deaf_{false};
 };

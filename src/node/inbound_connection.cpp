@@ -70,16 +70,17 @@ Instant InboundConnection::expect_to_go_on(bool moved_bytes) {
 
 // False if there will never be one.
 bool InboundConnection::receive_hello() {
-  const MutableBytes missing = std::span(hello_).subspan(hello_bytes_);
-  hello_bytes_ += link_->read({&missing, 1});
-  if (hello_bytes_ < hello_.size()) {
+  const MutableBytes missing = std::span(hello_->bytes).subspan(hello_->received_bytes);
+  hello_->received_bytes += link_->read({&missing, 1});
+  if (hello_->received_bytes < hello_->bytes.size()) {
     const auto& failure = link_->failure();
     // A dialler that changes its mind, as they often do, has not been refused. Nor has one
     // whose bytes were damaged.
     if (link_->damaged() || (failure && failure->code() == Errc::system)) return false;
     if (!failure && !turned_away_ && clock_now() < accepted_at_ + kHelloTimeout) return true;
     refuse(failure ? failure->message() : "it did not finish its handshake in time");
-  } else if (const auto hello = protocol::wire::decode_hello(hello_)) {
+  } else if (const auto hello = protocol::wire::decode_hello(hello_->bytes)) {
+    hello_.reset();
     attach(*hello);
     context_.cap->opened();
     return true;

@@ -27,6 +27,10 @@ class InboundConnection final : public Connection {
   [[nodiscard]] bool has_unread_bytes() const { return link_->has_unread_bytes(); }
 
  private:
+  struct HelloFrame {
+    std::array<std::byte, protocol::wire::kHelloFrameBytes> bytes{};
+    std::size_t received_bytes = 0;
+  };
   enum class Step : std::uint8_t { nothing, some, all, unwanted };
 
   Turn take_turn(bool hung_up) override;
@@ -45,8 +49,7 @@ class InboundConnection final : public Connection {
   const Instant accepted_at_;
   /// Asked for at once: a dialler that is refused resets, and then its socket has no peer.
   const SocketAddress remote_;
-  std::array<std::byte, protocol::wire::kHelloFrameBytes> hello_{};
-  std::size_t hello_bytes_ = 0;
+  std::unique_ptr<HelloFrame> hello_ = std::make_unique<HelloFrame>();  // Until it has come.
   std::atomic<bool> stranger_{true};
   std::atomic<bool> turned_away_{false};
 

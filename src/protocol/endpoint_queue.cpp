@@ -199,6 +199,7 @@ void EndpointQueue::trim() {
   uncut_.trim();
   markers_.trim();
   open_gets_.trim();
+  applied_.trim();
 }
 
 }  // namespace stile::protocol

@@ -189,6 +189,7 @@ void Origin::trim() {
     credit_bytes_ = SIZE_MAX;  // The crowd that it was for has probably gone.
   }
   queue_.trim();
+  lanes_.orphans().trim();
   fence_timer_.trim();
   if (completions_owed_ == 0) completions_.shrink_to_fit();
 }

@@ -42,6 +42,7 @@ class SequenceSet {
   void make_room() {
     if (!spare_) make_spare();
   }
+  void trim() { spare_ = {}; }
 
   [[nodiscard]] bool empty() const { return runs_.empty(); }
   [[nodiscard]] bool contains(Range range) const;
@@ -58,7 +59,7 @@ class SequenceSet {
   void make_spare();
 
   std::set<Run> runs_;  // None is empty, and no two touch.
-  Sequence end_{};  // Of the last run, or zero.
+  Sequence end_{};      // Of the last run, or zero.
   // The last to be removed, so that a gap that opens and closes does not allocate.
   std::set<Run>::node_type spare_;
 };

@@ -139,6 +139,8 @@ Usage Target::usage() const {
 
 void Target::trim(TargetChannel& channel) {
   results_.trim();
+  applied_.trim();
+  flushes_.trim();
   channel.input.trim();
   channel.output.trim();
   channel.slices = std::vector<MutableBytes>();
