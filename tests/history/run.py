@@ -4,14 +4,17 @@
 import argparse
 import itertools
 import os
+import random
 import shutil
 import sys
 import time
 from pathlib import Path
 
 import checker
+from driver import damage
 from driver.cluster import Cluster
 from driver.episodes import Episodes
+from driver.mishaps import Damage, Mishaps
 from driver.network import NODES, Network, Unavailable
 
 SKIPPED = 77
@@ -31,11 +34,9 @@ def parse_arguments():
     return parser.parse_args()
 
 
-def play(options, network, cluster):
+def deal(episodes, cluster, deck, seconds, before_each=lambda: None):
     """Plays one whole deck, and then more until the time is up."""
-    episodes = Episodes(network, cluster, options.seed)
-    end = time.monotonic() + options.seconds
-    deck = [episodes.flap] * 4 if options.omit_fences else episodes.deck()
+    end = time.monotonic() + seconds
     more = itertools.chain.from_iterable(iter(episodes.deck, None))
     for episode in itertools.chain(
         deck, itertools.takewhile(lambda _: time.monotonic() < end, more)
@@ -43,9 +44,19 @@ def play(options, network, cluster):
         episodes.flap()
         if not cluster.all_alive():
             return
-        cluster.measure()
+        before_each()
         episode()
     episodes.flap()
+
+
+def play(options, network, cluster):
+    """Growth is measured only over the first part, where like is compared with like."""
+    episodes = Episodes(network, cluster, options.seed)
+    deck = [episodes.flap] * 4 if options.omit_fences else episodes.deck()
+    deal(episodes, cluster, deck, options.seconds, cluster.measure)
+    for part in [] if options.omit_fences else [Mishaps, Damage]:
+        episodes = part(network, cluster, options.seed)
+        deal(episodes, cluster, episodes.deck(), options.seconds / 4)
 
 
 def record(options, network, scratch):
@@ -54,6 +65,8 @@ def record(options, network, scratch):
     command = [options.client, "--seed", str(options.seed), "--slowdown", str(slowdown)]
     cluster = Cluster(command + ["--omit-fences"] * options.omit_fences, scratch)
     try:
+        counted, received = damage.rehearse(random.Random(options.seed))
+        cluster.record("rehearsal", counted=counted, received=received)
         for node in NODES:
             cluster.start(node)
         for node in NODES:

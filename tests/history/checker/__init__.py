@@ -2,7 +2,8 @@
 
 import contextlib
 
-from . import coverage, health, linearizability, memory, outcomes  # noqa: F401 (they add rules)
+from . import coverage, health, memory
+from . import damage, failover, identity, linearizability, outcomes  # noqa: F401 (they add rules)
 from .history import load  # noqa: F401
 from .rules import RULES, Promise
 from .timeline import Spans

@@ -2,17 +2,20 @@
 
 from collections import Counter
 
-from . import health, linearizability, outcomes
+from . import damage, failover, health, linearizability, memory, outcomes
 from .history import SECOND
 from .timeline import Spans, Timeline
 
 FAULTS = """blip drop drop_in drop_out loss refusal reset link_down total_blip fabric_outage
     short_outage long_outage short_stop long_stop instant_restart unseen_restart long_death
-    short_refusal rolling_outage stranger""".split()
+    short_refusal rolling_outage stranger lost_answers silent_fabric neighbour
+    unequal_lanes pulled_cable hoard""".split()
+DAMAGE = """damaged_small_requests damaged_small_answers damaged_large_requests
+    damaged_large_answers damage_while_flapping damage_on_the_fallback""".split()
 CAUSES = """peer_failed peer_restarted cancelled bad_key out_of_bounds misaligned
     access_denied""".split()
-STEPS = "handoff layer get flood probe volley own_volley reset glance".split()
-RECORDS = "block layers own_adds after_revoke after_reset closed".split()
+STEPS = "handoff layer get flood probe volley own_volley reset glance churn".split()
+RECORDS = "block layers own_adds after_revoke after_reset closed polls".split()
 COUNTERS = "reissued_operations lanes_replaced duplicates_dropped connections_refused".split()
 OPS = "add swap compare_swap and or xor".split()
 LENDERS = (0, 3)  # The nodes that the client gives ZeroCopy::always.
@@ -123,6 +126,45 @@ def _deadlines(history):
         yield f"silences timed in a {name}", sum(spans.within(at, at + 1) for at in starts)
 
 
+def _mishaps(history):
+    muted = Spans(f.at_most for f in history.records["fault"] if f.name == "lost_answers")
+    yield "handoffs applied, and failed because only answers were lost", sum(
+        step.done.cause == "peer_failed" and muted.within(step.issue.at_ns, step.done_ns) > SECOND
+        for step in memory.applied_failures(history)
+    )
+    waits = Counter(f.name for f, step, _, _ in failover.waits(history) if step.issue.number)
+    for name in ("silent_fabric", "unequal_fabric_outage"):
+        yield f"handoffs timed in a {name}", waits[name]
+    yield "snapshots taken without a cable", len(list(failover.looks_without_a_cable(history)))
+    yield "GiB queued for a peer that was cut off", sum(
+        hoard.queued_bytes >> 30 for hoard in history.records["hoard"]
+    )
+    yield "lookups waiting while only the neighbour could answer", sum(
+        each.target == fault.node and each.since_ns < alone[1] and alone[0] < each.at_ns
+        for fault in history.records["fault"]
+        if (alone := fault.neighbour_alone)
+        for each in history.records["lookup"]
+    )
+
+
+def _damage(history):
+    yield "flips that plain TCP delivered, just as the kernel counted them", sum(
+        each.received for each in history.records["rehearsal"] if each.received == each.counted
+    )
+    counts = list(damage.counts(history))
+    for name in DAMAGE:
+        hit = sum(len(fault.hits) for fault, _ in counts if fault.name == name)
+        counted = sum(counted for fault, counted in counts if fault.name == name)
+        yield f"connections hit in {name} (the nodes counted {counted})", hit
+    churns = history.finished("churn")
+    yield "gets of memory that changed meanwhile", sum(bool(s.done.stirred) for s in churns)
+    spans = Spans(fault.at_most for fault in damage.episodes(history))
+    yield "puts under damage whose surroundings were watched", sum(
+        s.done.changed_outside is not None and spans.within(s.issue.at_ns, s.done_ns) > 0
+        for s in churns
+    )
+
+
 def measure(history):
-    parts = _work, _faults, _errors, _survival, _deadlines
+    parts = _work, _faults, _errors, _survival, _deadlines, _mishaps, _damage
     return dict(item for part in parts for item in part(history))

@@ -12,6 +12,8 @@ CALL_NS = 100 * MS
 BYSTANDER_NS = 500 * MS
 SETTLING_NS = 300 * MS
 HANG_NS = 8 * SECOND
+# 8 KiB for each put of 16 MiB, since all else that waits for the same peer is counted too.
+HOARD_KIB = 128 << 10
 
 # Growth is judged once a quarter of a life holds a few decks of faults.
 LONG_LIFE_NS = 300 * SECOND
@@ -58,6 +60,11 @@ def a_stuck_peer_does_not_delay_the_others(history):
             yield step
 
 
+@rule(Promise.NOTHING_BLOCKS)
+def memory_does_not_grow_with_the_bytes_queued(history):
+    yield from (hoard for hoard in history.records["hoard"] if hoard.grown_kib > HOARD_KIB)
+
+
 @rule(Promise.NOTHING_HANGS)
 def every_step_has_an_outcome(history):
     timeline = Timeline(history)
@@ -77,6 +84,7 @@ def no_node_crashes(history):
         status = -9 if life.end.intent == "killed" else 0
         if life.end.status != status or "Sanitizer" in life.stderr:
             yield f"{life.end}; its last words: {life.stderr[-2000:]}"
+    yield from (end for end in history.records["neighbour_end"] if end.status != 0)
 
 
 def usage_trends(history):

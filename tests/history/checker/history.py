@@ -37,7 +37,11 @@ class Life:
     gaps: list = field(default_factory=list)
     stolen: list = field(default_factory=list)
     traffic: list = field(default_factory=list)
-    counters: Record = None
+    tallies: list = field(default_factory=list)  # The node's counters, every tenth of a second.
+
+    @property
+    def counters(self):
+        return self.tallies[-1] if self.tallies else None
 
 
 @dataclass(eq=False)
@@ -142,7 +146,7 @@ class History:
             case "listening":
                 life.listening = record
             case "counters":
-                life.counters = record
+                life.tallies.append(record)
             case _:
                 record.life = life.number
                 self.records[record.is_a].append(record)

@@ -125,6 +125,22 @@ def a_consumed_slot_stays_blank(history):
     )
 
 
+def applied_failures(history):
+    """Handoffs that reported an error, though their add had been applied."""
+    return [s for s in history.finished("handoff") if not s.ok and s.done.seen >= s.issue.number]
+
+
+@rule(Promise.ERRORS_STICK)
+def a_failed_handoff_is_whole_if_its_add_was_applied(history):
+    """An error does not say that the puts were not applied. The add says that they were."""
+    found = {(block.window, block.number): block.found for block in history.records["block"]}
+    for step in applied_failures(history):
+        block = step.window.id, step.issue.number
+        unread = block not in found and step.window.life.end.intent == "killed"
+        if not unread and found.get(block) != stamp(*block):
+            yield f"found {found.get(block)} for {step}"
+
+
 @rule(Promise.ERRORS_STICK)
 def a_signal_behind_a_poisoned_put_never_lands(history):
     for window in history.windows_of(*HANDOFF_KINDS):

@@ -11,8 +11,11 @@ class Promise(Enum):
     NOTHING_BLOCKS = "5. Nothing blocks"
     NOTHING_HANGS = "6. Nothing hangs"
     DEATH = "7. Death means error"
-    ERRORS_STICK = "8. An error stops what was fenced behind it"
+    ERRORS_STICK = "8. If an operation is not applied, nothing fenced behind it is"
     DOUBT_ENDS = "9. Both sides can end the doubt"
+    DAMAGE = "10. Damage is never announced"
+    IDENTITY = "Only the peer answers for the peer"
+    OPERATIONS = "A node knows when its own port is down"
     BAD_INPUT = "Bad input gets an error and nothing else"
     ENDURANCE = "No crash and no growth"
 

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <random>
 #include <stop_token>
 #include <vector>
@@ -22,7 +23,11 @@ struct Options {
   std::filesystem::path directory;
   double slowdown = 1;       ///< Stretches the pauses between bursts of work.
   bool omit_fences = false;  ///< The negative control.
+  bool neighbour = false;    ///< Another node on this one's host, which only listens.
 };
+
+/// Who the neighbour says that it is.
+inline constexpr unsigned kNeighbour = kMaxNodes;
 
 class Dice {
  public:
@@ -51,6 +56,11 @@ struct Client {
     return Dice({options.seed, std::uint64_t{options.life}, salt});
   }
 
+  /// The peer that an announcement of the driver's now names, if any.
+  [[nodiscard]] std::optional<unsigned> named(std::string_view announcement) const;
+  /// The address that `peer` began with, unless the driver has announced another.
+  [[nodiscard]] stile::Address announced_address(unsigned peer) const;
+
   /// Where `target` keeps the window that it now offers to `origin`.
   [[nodiscard]] std::filesystem::path offer(unsigned target, unsigned origin, Kind kind) const {
     const unsigned guest = kind == Kind::contention ? target : origin;  // One for all.
@@ -66,6 +76,18 @@ void run_target(const std::stop_token& stop, Client& client, unsigned origin);
 
 /// Offers the words that all peers contend for, and contends for them too.
 void run_arena(const std::stop_token& stop, Client& client);
+
+/// Offers windows that it keeps changing, and polls the puts that land in them.
+void run_stirrer(const std::stop_token& stop, Client& client);
+
+/// Publishes who the node is.
+void introduce(stile::Node& node, unsigned as);
+
+/// Asks the peer that the driver names who it is, again and again.
+void run_inquirer(const std::stop_token& stop, Client& client);
+
+/// Queues huge puts for the peer that the driver names, and records the memory that they take.
+void run_hoarder(const std::stop_token& stop, Client& client);
 
 /// Records when this process's threads were kept from running.
 void run_watchdog(const std::stop_token& stop, Client& client);

@@ -26,27 +26,43 @@ stile::Node start_node(const Options& options) {
   if (options.node == 0 || options.node == 3) config.zero_copy = stile::ZeroCopy::always;
   auto node = stile::Node::start(config);
   if (!node) give_up(node.error().message());
+  introduce(*node, options.neighbour ? kNeighbour : options.node);
   return std::move(*node);
 }
 
+/// A bit for each lane on which any of them is said to be up.
+template <typename Peers>
+unsigned lanes_up(const Peers& peers) {
+  unsigned lanes = 0;
+  for (const auto& peer : peers) {
+    for (unsigned lane = 0; lane < peer.lanes.size(); ++lane) {
+      if (peer.lanes[lane].state == stile::LaneState::up) lanes |= 1U << lane;
+    }
+  }
+  return lanes;
+}
+
 Record counters_of(const stile::Node& node) {
-  const stile::Counters counters = node.snapshot().counters;
+  const std::int64_t since_ns = now_ns();
+  const stile::Snapshot snapshot = node.snapshot();
   Record record("counters");
-  // To the checker, a broken seal is one more reason to refuse a connection.
-  record.with("operations", counters.operations)
-      .with("reissued_operations", counters.reissued_operations)
-      .with("lent_bytes", counters.lent_bytes)
-      .with("lanes_replaced", counters.lanes_replaced)
-      .with("duplicates_dropped", counters.duplicates_dropped)
-      .with("connections_refused", counters.connections_refused + counters.seals_broken);
-  return record;
+  for (const auto& [name, member] : stile::kCounterFields) {
+    record.with(name, snapshot.counters.*member);
+  }
+  record.with("since_ns", since_ns);
+  return record.with("lanes_up", lanes_up(snapshot.endpoints) | lanes_up(snapshot.origins));
 }
 
 void await_signal(const sigset_t& signals, Client& client) {
-  const timespec second{.tv_sec = 1};
+  const timespec tick{.tv_nsec = 100'000'000};
   do {
     client.recorder.write(counters_of(client.node));
-  } while (sigtimedwait(&signals, nullptr, &second) < 0);
+  } while (sigtimedwait(&signals, nullptr, &tick) < 0);
+}
+
+void say(const char* word) {
+  std::puts(word);
+  std::fflush(stdout);
 }
 
 void stop_all(std::vector<std::jthread>& threads) {
@@ -60,6 +76,13 @@ void run(const Options& options) {
   sigaddset(&signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
+  if (options.neighbour) {
+    const stile::Node node = start_node(options);
+    say("listening");
+    while (sigwaitinfo(&signals, nullptr) < 0) continue;
+    return;
+  }
+
   Recorder recorder(options.directory / fmt::format("life-{}.jsonl", options.life));
   stile::Node node = start_node(options);
   recorder.write(Record("listening"));
@@ -70,19 +93,21 @@ void run(const Options& options) {
   std::vector<std::jthread> servers;
   std::vector<std::jthread> origins;
   servers.emplace_back(run_arena, std::ref(client));
+  servers.emplace_back(run_stirrer, std::ref(client));
+  origins.emplace_back(run_inquirer, std::ref(client));
+  if (options.node == 0) origins.emplace_back(run_hoarder, std::ref(client));
   for (unsigned peer = 0; peer < options.addresses.size(); ++peer) {
     if (peer == options.node) continue;
     servers.emplace_back(run_target, std::ref(client), peer);
     for (const Kind kind : {Kind::blocks, Kind::odd_blocks, Kind::layers, Kind::tally, Kind::probes,
-                            Kind::contention}) {
+                            Kind::contention, Kind::churn}) {
       origins.emplace_back(run_origin, std::ref(client), peer, kind);
     }
   }
 
   await_signal(signals, client);
   stop_all(origins);
-  std::puts("drained");
-  std::fflush(stdout);
+  say("drained");
   await_signal(signals, client);
   stop_all(servers);
 }
@@ -102,6 +127,7 @@ int main(int argc, char** argv) {
   app.add_option("--directory", options.directory)->required();
   app.add_option("--slowdown", options.slowdown);
   app.add_flag("--omit-fences", options.omit_fences);
+  app.add_flag("--neighbour", options.neighbour);
   app.add_option("addresses", addresses)->required()->expected(2, history::kMaxNodes);
   CLI11_PARSE(app, argc, argv);
 

@@ -19,7 +19,7 @@ std::uint64_t choose_first_offset(const Window& window, std::uint32_t unique) {
 
 Offer::Offer(Client& client, unsigned origin, Kind kind, stile::Doorbell* doorbell)
     : client_(client),
-      window_(Window::create(draft(origin), kind)),
+      window_(Window::create(draft(origin, kind), kind)),
       first_offset_(choose_first_offset(*window_, client.unique())),
       region_(open_up(stile::Rights::all, doorbell)),
       read_only_(open_up(stile::Rights::read, nullptr)) {
@@ -30,11 +30,11 @@ Offer::Offer(Client& client, unsigned origin, Kind kind, stile::Doorbell* doorbe
   notice.first_offset = first_offset_;
   if (kind == Kind::blocks || kind == Kind::odd_blocks) {
     for (std::size_t slot = 0; slot < kSlots; ++slot) paint(window_->slot(slot), kBlank);
-  } else {
+  } else if (kind != Kind::churn) {  // That one starts as zeros.
     paint(window_->data(), kind == Kind::layers ? stamp_of(notice.id, 0) : kBlank);
   }
   client.recorder.write(Record("offer").with("window", notice.id).with("kind", name(kind)));
-  std::filesystem::rename(draft(origin), client.offer(client.options.node, origin, kind));
+  std::filesystem::rename(draft(origin, kind), client.offer(client.options.node, origin, kind));
 }
 
 void Offer::revoke() {
@@ -60,8 +60,9 @@ void Offer::audit() {
                              .with("found", inspect(window_->data(), kScribble)));
 }
 
-std::filesystem::path Offer::draft(unsigned origin) const {
-  return client_.options.directory / fmt::format("{}-{}.draft", client_.options.life, origin);
+std::filesystem::path Offer::draft(unsigned origin, Kind kind) const {
+  return client_.options.directory /
+         fmt::format("{}-{}-{}.draft", client_.options.life, origin, name(kind));
 }
 
 stile::Region Offer::open_up(stile::Rights rights, stile::Doorbell* doorbell) const {

@@ -22,7 +22,7 @@ class Offer {
   void audit();
 
  private:
-  [[nodiscard]] std::filesystem::path draft(unsigned origin) const;
+  [[nodiscard]] std::filesystem::path draft(unsigned origin, Kind kind) const;
   [[nodiscard]] stile::Region open_up(stile::Rights rights, stile::Doorbell* doorbell) const;
 
   Client& client_;

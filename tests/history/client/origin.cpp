@@ -22,6 +22,8 @@ class Origin {
 
   void run() {
     while (const auto window = await_offer()) {
+      const stile::Address address = client_.announced_address(target_);
+      if (address != stream_.peer()) stream_.reconnect(address);
       workload_->resume(*window);
       work(*window);
       stream_.drain();
@@ -39,6 +41,7 @@ class Origin {
     if (kind_ == Kind::tally) return make_tally(stream_, dice_);
     if (kind_ == Kind::probes) return make_probes(stream_, dice_);
     if (kind_ == Kind::contention) return make_contention(stream_, dice_, client_);
+    if (kind_ == Kind::churn) return make_churn(stream_, dice_, client_);
     return make_handoffs(stream_, dice_, kind_);
   }
 
@@ -47,7 +50,8 @@ class Origin {
     for (; !stop_.stop_requested(); stream_.pause(5ms)) {
       auto window = Window::open(client_.offer(target_, options.node, kind_), kind_);
       if (!window || !window->still_open()) continue;
-      if (kind_ == Kind::contention || window->claim(options.node, options.life)) return window;
+      const bool for_any_life = kind_ == Kind::contention || kind_ == Kind::churn;
+      if (for_any_life || window->claim(options.node, options.life)) return window;
       window->notice().renewal_wanted = true;
     }
     return nullptr;

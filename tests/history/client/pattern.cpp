@@ -1,6 +1,7 @@
 #include "pattern.hpp"
 
 #include <algorithm>
+#include <bit>
 
 // These functions race with the transport on purpose, or are ordered with it by
 // way of another process, which ThreadSanitizer cannot see.
@@ -24,6 +25,14 @@ constexpr Stamp decode(std::uint64_t word, std::size_t index) {
 }
 constexpr std::byte byte_at(Stamp stamp, std::size_t offset) {
   return static_cast<std::byte>(encode(stamp, offset / 8) >> (offset % 8 * 8));
+}
+
+/// The parity of each byte, in its lowest bit.
+constexpr std::uint64_t parities(std::uint64_t word) {
+  word ^= word >> 4U;
+  word ^= word >> 2U;
+  word ^= word >> 1U;
+  return word & 0x0101'0101'0101'0101;
 }
 
 }  // namespace
@@ -69,6 +78,22 @@ RACES std::uint64_t digest(std::span<const std::byte> bytes) {
   std::uint64_t sum = 0;
   for (std::size_t i = 0; i < bytes.size() / 8; ++i) sum = (sum ^ words[i]) * kSpread + i;
   return sum;
+}
+
+RACES void paint_evenly(std::span<std::byte> bytes, std::uint64_t seed, std::size_t stride_bytes) {
+  auto* words = reinterpret_cast<Word*>(bytes.data());
+  for (std::size_t i = 0; i < bytes.size() / 8; i += stride_bytes / 8) {
+    words[i] = encode(seed, i) ^ parities(encode(seed, i));
+  }
+}
+
+RACES std::uint64_t odd_bytes(std::span<const std::byte> bytes) {
+  const auto* words = reinterpret_cast<const Word*>(bytes.data());
+  std::uint64_t count = 0;
+  for (std::size_t i = 0; i < bytes.size() / 8; ++i) {
+    if (const std::uint64_t odd = parities(words[i])) count += std::popcount(odd);
+  }
+  return count;
 }
 
 }  // namespace history

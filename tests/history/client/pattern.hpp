@@ -38,4 +38,10 @@ struct Versions {
 
 [[nodiscard]] std::uint64_t digest(std::span<const std::byte> bytes);
 
+/// Writes a word every `stride_bytes`, of bytes that each have an even number of ones.
+void paint_evenly(std::span<std::byte> bytes, std::uint64_t seed, std::size_t stride_bytes);
+
+/// How many bytes have an odd number of ones. It may race with a writer.
+[[nodiscard]] std::uint64_t odd_bytes(std::span<const std::byte> bytes);
+
 }  // namespace history

@@ -30,7 +30,7 @@ class Probes final : public Workload {
       spring_trap(window, stream_.step("after_error", window));
     } else {
       probe(window);
-      if (dice_.one_in(40)) stream_.reconnect();
+      if (dice_.one_in(40)) stream_.reconnect(stream_.peer());
     }
     return std::chrono::microseconds(dice_.between(0, 80'000));
   }

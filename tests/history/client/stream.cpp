@@ -93,8 +93,7 @@ void Stream::reset(const Window& window, Witness witness) {
   end(std::move(witness));
 }
 
-void Stream::reconnect() {
-  const stile::Address peer = endpoint_.peer();
+void Stream::reconnect(stile::Address peer) {
   fresh_since_step_ = next_step_;
   failed_ = false;
   client_.recorder.write(Record("closing").with("stream", id_).with("step", next_step_));

@@ -56,12 +56,13 @@ class Stream {
   /// A step of its own.
   void reset(const Window& window, Witness witness);
   /// Closes the endpoint with whatever is outstanding, and makes a new one.
-  void reconnect();
+  void reconnect(stile::Address peer);
 
   /// Both take completions the moment that they come.
   void pause(std::chrono::nanoseconds time);
   void drain();
 
+  [[nodiscard]] const stile::Address& peer() const { return endpoint_.peer(); }
   [[nodiscard]] std::size_t outstanding() const { return steps_.size(); }
   /// Whether a step since the last reset has failed.
   [[nodiscard]] bool failed() const { return failed_; }

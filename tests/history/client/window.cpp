@@ -19,12 +19,13 @@ struct Shape {
 };
 
 constexpr std::size_t kKiB = 1024;
-constexpr std::array<Shape, 6> kShapes{{{"blocks", kSlots * 2048 * kKiB},
+constexpr std::array<Shape, 7> kShapes{{{"blocks", kSlots * 2048 * kKiB},
                                         {"odd_blocks", kSlots * 320 * kKiB},
                                         {"layers", 384 * kKiB},
                                         {"tally", 0},
                                         {"probes", 2052 * kKiB},
-                                        {"contention", 0}}};
+                                        {"contention", 0},
+                                        {"churn", 424 * kKiB}}};
 
 }  // namespace
 

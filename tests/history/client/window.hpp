@@ -17,7 +17,7 @@
 
 namespace history {
 
-enum class Kind : std::uint8_t { blocks, odd_blocks, layers, tally, probes, contention };
+enum class Kind : std::uint8_t { blocks, odd_blocks, layers, tally, probes, contention, churn };
 
 [[nodiscard]] std::string_view name(Kind kind);
 

@@ -38,5 +38,7 @@ std::unique_ptr<Workload> make_tally(Stream& stream, Dice& dice);
 std::unique_ptr<Workload> make_probes(Stream& stream, Dice& dice);
 /// Every atomic, on words that all nodes use at once.
 std::unique_ptr<Workload> make_contention(Stream& stream, Dice& dice, Client& client);
+/// Puts that overlap and gets of changing memory, with no fence between them.
+std::unique_ptr<Workload> make_churn(Stream& stream, Dice& dice, Client& client);
 
 }  // namespace history

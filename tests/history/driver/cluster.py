@@ -1,5 +1,6 @@
 """The client processes, and the driver's own record of what it did to them."""
 
+import contextlib
 import json
 import os
 import select
@@ -24,17 +25,39 @@ class Cluster:
     def record(self, is_a, **fields):
         print(json.dumps({"is_a": is_a, "at_ns": time.monotonic_ns(), **fields}), file=self._log)
 
-    def start(self, node):
+    def start(self, node, ports=None):
         self._lives += 1
         self.record("start", node=node, life=self._lives)
-        identity = ["--node", str(node), "--life", str(self._lives)]
         with open(self._directory / f"life-{self._lives}.stderr", "w") as stderr:
             process = subprocess.Popen(
-                [*inside(node), *self._command, *identity, *map(address, NODES)],
+                self._command_for(node, address(node, ports)),
                 stdout=subprocess.PIPE,
                 stderr=stderr,
             )
         self._running[node] = (self._lives, process)
+
+    @contextlib.contextmanager
+    def neighbour(self, node, its_address):
+        """Another member of the cluster, on the same host as `node`. It has no history."""
+        command = [*self._command_for(node, its_address), "--neighbour"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+            try:
+                process.stdout.readline()
+                yield
+            finally:
+                process.terminate()
+        self.record("neighbour_end", status=process.returncode)
+
+    def announce(self, name, value):
+        """Leaves a file where the clients look for it."""
+        draft = self._directory / "announcement.draft"
+        draft.write_text(str(value))
+        draft.rename(self._directory / name)
+
+    def _command_for(self, node, own_address):
+        identity = ["--node", str(node), "--life", str(self._lives)]
+        addresses = [own_address if each == node else address(each) for each in NODES]
+        return [*inside(node), *self._command, *identity, *addresses]
 
     def await_work(self, node):
         """Returns once the node has had an answer from a peer, or clearly never will."""

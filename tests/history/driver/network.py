@@ -19,6 +19,13 @@ PORT = 7000
 
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 SETS = range(16)
+LOSSES = {
+    "drop": "drop",
+    "lose": "numgen random mod 8 0 drop",
+    # Answers are lost, but TCP's own acknowledgements pass, so that requests keep arriving.
+    "mute": f"tcp sport {PORT} tcp flags & syn == 0 ip length > 52 drop",
+    "spare_port": f"tcp sport != {PORT} tcp dport != {PORT} drop",
+}
 
 
 class Unavailable(Exception):
@@ -29,8 +36,12 @@ def host(node, lane):
     return f"10.201.{lane}.{node + 1}"
 
 
-def address(node):
-    return ",".join(f"{'+' * (lane == FALLBACK)}{host(node, lane)}:{PORT}" for lane in LANES)
+def address(node, ports=None):
+    """`ports` says which lanes the node has, in which order, and on what port each listens."""
+    return ",".join(
+        f"{'+' * (lane == FALLBACK)}{host(node, lane)}:{port}"
+        for lane, port in (ports or dict.fromkeys(LANES, PORT)).items()
+    )
 
 
 def inside(node):
@@ -41,7 +52,7 @@ def _mac(node, lane):
     return f"02:00:00:00:{lane:02x}:{node + 1:02x}"
 
 
-def _run(*command, script=None):
+def run(*command, script=None):
     return subprocess.run(command, input=script, text=True, capture_output=True, check=True).stdout
 
 
@@ -55,7 +66,7 @@ def _bring_up(node, lane):
 
 
 def _ip(lines, node=None):
-    _run(
+    run(
         "ip",
         *([] if node is None else ["-n", f"host{node}"]),
         "-batch",
@@ -83,10 +94,10 @@ class Network:
         if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS | CLONE_NEWNET) != 0:
             raise Unavailable(f"cannot make namespaces: {os.strerror(ctypes.get_errno())}")
         try:
-            _run("mount", "--make-rprivate", "/")
+            run("mount", "--make-rprivate", "/")
             os.makedirs("/run/netns", exist_ok=True)
             for directory in ("/run/netns", scratch):
-                _run("mount", "-t", "tmpfs", "history", directory)
+                run("mount", "-t", "tmpfs", "history", directory)
             self._build()
         except subprocess.CalledProcessError as error:
             raise Unavailable(f"{' '.join(map(str, error.cmd))}: {error.stderr.strip()}") from error
@@ -101,7 +112,7 @@ class Network:
                 ]
             )
         for node in NODES:
-            _run("ip", "netns", "add", f"host{node}")
+            run("ip", "netns", "add", f"host{node}")
             for lane in LANES:
                 peer = f"peer name lane{lane} address {_mac(node, lane)} netns host{node}"
                 _ip([f"link add port{node}{lane} up master bridge{lane} type veth {peer}"])
@@ -110,30 +121,32 @@ class Network:
                 )
             _ip(["link set lo up"], node)
             refusals = _ruleset("ip", "input", {"refuse": "meta l4proto tcp reject with tcp reset"})
-            _run(*inside(node), "nft", "-f", "-", script=refusals)
-        losses = _ruleset(
-            "bridge", "forward", {"drop": "drop", "lose": "numgen random mod 8 0 drop"}
-        )
-        _run("nft", "-f", "-", script=losses)
+            run(*inside(node), "nft", "-f", "-", script=refusals)
+        run("nft", "-f", "-", script=_ruleset("bridge", "forward", LOSSES))
 
     def filter(self, action, paths, duration_ms):
-        """Applies "drop", "lose" or "refuse" to (sender, receiver, lane) paths, all at once.
+        """Applies one of LOSSES or "refuse" to (sender, receiver, lane) paths, all at once.
 
         Refusals are the work of the receiver, so they must all have the same one.
         """
         where, family = (inside(paths[0][1]), "ip") if action == "refuse" else ([], "bridge")
-        name = f"{family} history {action}{next(self._sets)}"
-        elements = ", ".join(
-            f"{host(sender, lane)} . {host(receiver, lane)} timeout {duration_ms}ms"
-            for sender, receiver, lane in paths
-        )
-        _run(
-            *where,
-            "nft",
-            "-f",
-            "-",
-            script=f"flush set {name}\nadd element {name} {{ {elements} }}",
-        )
+        pairs = [(host(sender, lane), host(receiver, lane)) for sender, receiver, lane in paths]
+        self._apply(where, f"{family} history {action}", pairs, duration_ms)
+
+    def lose_fabric(self, node, duration_ms):
+        """Also drops what goes between lanes that do not belong together, if either is fabric."""
+        pairs = [
+            (host(node, ours), host(peer, theirs))
+            for peer, ours, theirs in itertools.product(NODES, LANES, LANES)
+            if peer != node and (ours, theirs) != (FALLBACK, FALLBACK)
+        ]
+        self._apply([], "bridge history drop", pairs + [(b, a) for a, b in pairs], duration_ms)
+
+    def _apply(self, where, sets, pairs, duration_ms):
+        name = f"{sets}{next(self._sets)}"
+        elements = ", ".join(f"{a} . {b} timeout {duration_ms}ms" for a, b in pairs)
+        script = f"flush set {name}\nadd element {name} {{ {elements} }}"
+        run(*where, "nft", "-f", "-", script=script)
 
     @staticmethod
     def link_down(node, lane):
@@ -144,7 +157,12 @@ class Network:
         _ip(_bring_up(node, lane), node)
 
     @staticmethod
+    def cable(node, lane, plugged):
+        """The node's card stays up and keeps its routes. It only loses its carrier."""
+        _ip([f"link set port{node}{lane} {'up' if plugged else 'down'}"])
+
+    @staticmethod
     def reset_connections(node, lanes):
         """Returns how many there were."""
         subnets = " or ".join(f"dst 10.201.{lane}.0/24" for lane in lanes)
-        return len(_run(*inside(node), "ss", "-HKtn", "state", "established", subnets).splitlines())
+        return len(run(*inside(node), "ss", "-HKtn", "state", "established", subnets).splitlines())

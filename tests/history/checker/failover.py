@@ -1,0 +1,58 @@
+"""Rules about how soon a lane that has failed is noticed, and its work moved."""
+
+from .history import MS, SECOND
+from .outcomes import LATENESS_NS
+from .rules import Promise, rule
+from .timeline import Timeline
+
+FABRIC = [0, 1, 2]
+# Far beyond what a failover takes, and well short of an outage's 1.5 s and of the 2 s deadline.
+STANDSTILL_NS = 1 * SECOND
+# The kernel may keep the news of a lost carrier to itself for a second.
+CARRIER_NS = 1 * SECOND
+
+
+def waits(history):
+    """For each loss of the whole fabric, the steps that it met, and when each was the oldest.
+
+    Floods are left out: a long one shows no progress until its end.
+    """
+    faults = [f for f in history.records["fault"] if f.lanes == FABRIC and f.at_least]
+    for stream in (stream for stream in history.streams.values() if stream.kind != "tally"):
+        for fault in (f for f in faults if f.node in (stream.life.node, stream.target)):
+            start_ns, last_ns = fault.at_least[0], min(fault.at_least[1], stream.life.end.since_ns)
+            for step in (step for step in stream.steps if step.done_ns > fault.at_least[0]):
+                start_ns, end_ns = max(start_ns, step.issue.at_ns), min(step.done_ns, last_ns)
+                if start_ns >= last_ns:
+                    break
+                yield fault, step, start_ns, end_ns
+                start_ns = end_ns
+
+
+@rule(Promise.NOTHING_HANGS)
+def work_moves_to_the_fallback(history):
+    timeline = Timeline(history)
+    for fault, step, start_ns, end_ns in waits(history):
+        if end_ns - start_ns > STANDSTILL_NS:
+            excused = timeline.maybe_unreachable(step.life, step.stream.target)
+            if (waited_ns := (~excused).within(start_ns, end_ns)) > STANDSTILL_NS:
+                yield f"stood still for {waited_ns // MS} ms of a {fault.name}: {step}"
+
+
+def looks_without_a_cable(history):
+    """The snapshots that a node took well after it had lost a lane's cable, and the lane."""
+    timeline = Timeline(history)
+    for fault in (fault for fault in history.records["fault"] if fault.name == "pulled_cable"):
+        start_ns, end_ns = fault.at_least
+        for life in timeline.lives_of(fault.node):
+            running = ~timeline.held_up(life)
+            for look in (look for look in life.tallies if start_ns < look.at_ns < end_ns):
+                if running.within(start_ns + CARRIER_NS, look.since_ns) > LATENESS_NS:
+                    yield look, fault.lanes[0]
+
+
+@rule(Promise.OPERATIONS)
+def a_lane_without_a_cable_is_not_called_up(history):
+    for look, lane in looks_without_a_cable(history):
+        if look.lanes_up >> lane & 1:
+            yield f"lane {lane} was up at {look.at_ns}"

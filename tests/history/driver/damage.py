@@ -1,0 +1,106 @@
+"""Flips bits in TCP's payload on the bridges, and has the kernel count them.
+
+A packet that crosses only veth pairs has no checksum yet, and its receiver takes it on trust. So a
+flip gets past TCP, as one in a card's or a switch's memory does. `rehearse` shows that it does.
+"""
+
+import json
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+from .network import LANES, NODES, PORT, host, inside, run
+
+TCP_HEADER_BYTES = 32  # With timestamps. A packet that has more options is left alone.
+HEADERS_BYTES = 20 + TCP_HEADER_BYTES
+SMALL_BYTES, LARGE_BYTES = 4096, 65535 - HEADERS_BYTES
+PLACES = 128
+
+_REQUEST, _ANSWER = f"tcp dport {PORT}", f"tcp sport {PORT}"
+# What a packet is like, and from how many to how many bytes it carries.
+PACKETS = {
+    "small_requests": (_REQUEST, 1, SMALL_BYTES),
+    "small_answers": (_ANSWER, 1, SMALL_BYTES),
+    "large_requests": (_REQUEST, SMALL_BYTES + 1, LARGE_BYTES),
+    "large_answers": (_ANSWER, SMALL_BYTES + 1, LARGE_BYTES),
+}
+
+
+def _flips(random, most_bytes):
+    """Rules of which about one fires. Half aim near the start, where headers are."""
+    for place in range(PLACES):
+        offset = int(most_bytes ** random.random()) - 1
+        offset = random.randrange(most_bytes) if place % 2 else offset
+        byte = f"@th,{8 * (TCP_HEADER_BYTES + offset)},8"
+        yield (
+            f"ip length > {HEADERS_BYTES + offset} numgen random mod 16 0"
+            f" {byte} set {byte} ^ {1 << random.randrange(8)}"
+            " update @hit { ip saddr . tcp sport . ip daddr . tcp dport counter } accept"
+        )
+
+
+def begin(random, paths, packets, per_second):
+    """Damages at most so many packets a second of each kind, on (sender, receiver, lane) paths."""
+    pairs = ", ".join(f"{host(a, lane)} . {host(b, lane)}" for a, b, lane in paths)
+    chains, choices = [], []
+    for name in packets:
+        way, least, most = PACKETS[name]
+        chains += [f"chain {name} {{", *_flips(random, most), "}"]
+        choices.append(
+            f"{way} tcp doff {TCP_HEADER_BYTES // 4}"
+            f" ip length {HEADERS_BYTES + least}-{HEADERS_BYTES + most}"
+            f" ip saddr . ip daddr {{ {pairs} }} numgen random mod 3 0"
+            f" limit rate {per_second}/second burst 2 packets jump {name}"
+        )
+    connection = "ipv4_addr . inet_service . ipv4_addr . inet_service"
+    hit = f"set hit {{ type {connection}; flags dynamic; size 65535; }}"
+    # After the faults that drop, so that what is counted here is delivered.
+    hook = ["chain choose { type filter hook forward priority 1;", *choices, "}"]
+    run("nft", "-f", "-", script="\n".join(["table bridge damage {", hit, *chains, *hook, "}"]))
+
+
+def end():
+    """For each connection and way that was hit: the node that received the flips, and how many."""
+    run("nft", "flush chain bridge damage choose")
+    listing = json.loads(run("nft", "-j", "list set bridge damage hit"))["nftables"][1]["set"]
+    run("nft", "delete table bridge damage")
+    receivers = {host(node, lane): node for node in NODES for lane in LANES}
+    hits = [each["elem"] for each in listing.get("elem", [])]
+    return [[receivers[hit["val"]["concat"][2]], hit["counter"]["packets"]] for hit in hits]
+
+
+def rehearse(random):
+    """Damages zeros sent over plain TCP. Returns the flips counted, and the ones received.
+
+    It needs the nodes' port, so it comes before they start.
+    """
+    begin(random, [(0, 1, 0), (1, 0, 0)], PACKETS, 1000)
+    program = [sys.executable, "-B", "-m", __name__]
+    here = {"cwd": Path(__file__).parents[1], "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([*inside(1), *program, "listen"], **here) as listener:
+        listener.stdout.readline()
+        ones = subprocess.run([*inside(0), *program, "dial"], check=True, **here).stdout
+        received = int(ones) + int(listener.stdout.read())
+    return sum(flips for _, flips in end()), received
+
+
+def _exchange_zeros(connection):
+    """Takes turns, so that packets come in both sizes. Returns how many ones arrived."""
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    ones = 0
+    with connection, connection.makefile("rb") as reader:
+        for size in (100, 10_000) * 200:
+            connection.sendall(bytes(size))
+            ones += int.from_bytes(reader.read(size), "big").bit_count()
+    return ones
+
+
+if __name__ == "__main__":
+    socket.setdefaulttimeout(20)
+    if sys.argv[1] == "listen":
+        with socket.create_server((host(1, 0), PORT)) as server:
+            print("listening", flush=True)
+            print(_exchange_zeros(server.accept()[0]))
+    else:
+        print(_exchange_zeros(socket.create_connection((host(1, 0), PORT))))
