@@ -1,4 +1,4 @@
-# Imports point one way: node uses protocol, lanes and ports, which do not know each other.
+# Imports point one way: node uses protocol and lanes, which do not know each other.
 # All of them use the plain value types of the public headers.
 
 # What gets installed: every layer in one shared library, which exports the public API alone.
@@ -14,7 +14,7 @@ target_link_libraries(stile_shared INTERFACE tl::expected)
 target_compile_features(stile_shared INTERFACE cxx_std_20)
 
 function(stile_layer name)
-  file(GLOB sources CONFIGURE_DEPENDS ${name}/*.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cpp)
   add_library(stile_${name} STATIC ${sources})
   target_include_directories(stile_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR})
   target_link_libraries(stile_${name} PUBLIC ${ARGN})
@@ -25,8 +25,7 @@ endfunction()
 stile_layer(values fmt::fmt tl::expected tomlplusplus::tomlplusplus PkgConfig::sodium)
 stile_layer(protocol stile_values)
 stile_layer(lanes stile_values PkgConfig::xxhash)
-stile_layer(ports stile_values)
-stile_layer(node stile_protocol stile_lanes stile_ports Threads::Threads)
+stile_layer(node stile_protocol stile_lanes Threads::Threads)
 stile_layer(control stile_node nlohmann_json::nlohmann_json)
 stile_layer(registry stile_node nlohmann_json::nlohmann_json PkgConfig::curl)
 stile_layer(operations stile_node spdlog::spdlog PkgConfig::prometheus civetweb-cpp)

@@ -8,8 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "lanes/ports/survey.hpp"
 #include "node/lane_news.hpp"
-#include "ports/survey.hpp"
 #include "protocol/wire.hpp"
 #include "values/time.hpp"
 

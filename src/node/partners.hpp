@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "ports/pairing.hpp"
+#include "lanes/ports/pairing.hpp"
 #include "protocol/origin.hpp"
 
 namespace stile::node {

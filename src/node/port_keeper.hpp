@@ -10,10 +10,10 @@
 #include <thread>
 #include <vector>
 
+#include "lanes/ports/survey.hpp"
 #include "node/context.hpp"
 #include "node/directory.hpp"
 #include "node/listener.hpp"
-#include "ports/survey.hpp"
 
 namespace stile::node {
 

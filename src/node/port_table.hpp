@@ -8,7 +8,7 @@
 #include <mutex>
 #include <vector>
 
-#include "ports/survey.hpp"
+#include "lanes/ports/survey.hpp"
 #include "stile/snapshot.hpp"
 
 namespace stile::node {

@@ -1,5 +1,5 @@
 // Which of our ports dials each of a peer's lanes.
-#include "ports/pairing.hpp"
+#include "lanes/ports/pairing.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // Where named lanes land on a machine that is only described, and when they are bound to a card.
-#include "ports/survey.hpp"
+#include "lanes/ports/survey.hpp"
 
 #include <gmock/gmock.h>
 

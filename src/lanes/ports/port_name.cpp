@@ -1,4 +1,4 @@
-#include "ports/port_name.hpp"
+#include "lanes/ports/port_name.hpp"
 
 #include <fmt/core.h>
 #include <net/if.h>

@@ -1,4 +1,4 @@
-#include "ports/pairing.hpp"
+#include "lanes/ports/pairing.hpp"
 
 #include <algorithm>
 #include <array>

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "ports/survey.hpp"
+#include "lanes/ports/survey.hpp"
 
 namespace stile::ports {
 

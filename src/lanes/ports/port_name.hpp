@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "ports/subnet.hpp"
+#include "lanes/ports/subnet.hpp"
 #include "stile/config.hpp"
 
 namespace stile::ports {

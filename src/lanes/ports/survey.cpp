@@ -1,4 +1,4 @@
-#include "ports/survey.hpp"
+#include "lanes/ports/survey.hpp"
 
 #include <fmt/format.h>
 

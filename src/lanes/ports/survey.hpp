@@ -12,8 +12,8 @@
 #include <string>
 #include <vector>
 
-#include "ports/host.hpp"
-#include "ports/port_name.hpp"
+#include "lanes/ports/host.hpp"
+#include "lanes/ports/port_name.hpp"
 
 namespace stile::ports {
 

@@ -1,4 +1,4 @@
-#include "ports/host.hpp"
+#include "lanes/ports/host.hpp"
 
 #include <fmt/core.h>
 #include <ifaddrs.h>

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "ports/subnet.hpp"
+#include "lanes/ports/subnet.hpp"
 #include "values/file.hpp"
 
 namespace stile::ports {

@@ -1,4 +1,4 @@
-#include "ports/subnet.hpp"
+#include "lanes/ports/subnet.hpp"
 
 #include <algorithm>
 
