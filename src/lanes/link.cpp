@@ -61,8 +61,7 @@ std::size_t Link::checked(Transfer transfer) {
   if (transfer.error == Unsealer::kDamaged) {
     failure_.emplace(Errc::invalid_argument, "bytes were damaged on their way");
   } else if (transfer.error == Unsealer::kLoanSpoilt) {
-    failure_.emplace(Errc::invalid_argument,
-                     "lent pages had changed, or were damaged on their way");
+    failure_.emplace(Errc::invalid_argument, std::string(kLoanSpoilt));
   } else if (transfer.error != 0 && !failure_) {
     failure_.emplace(Errc::system, std::generic_category().message(transfer.error));
   }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "lanes/faulty_socket.hpp"
 #include "lanes/handshake.hpp"
@@ -15,6 +16,9 @@ namespace stile::lanes {
 
 class Link {
  public:
+  static constexpr std::string_view kLoanSpoilt =
+      "lent pages had changed, or were damaged on their way";
+
   /// `sought` is for a dialler.
   Link(Handshake::Role role, Socket socket, const Credentials& credentials,
        const FaultTable& faults, const Path& path, const Sought& sought = {});
@@ -49,6 +53,7 @@ class Link {
     return (handshake_ && handshake_->damaged()) || unsealer_.error() == Unsealer::kDamaged;
   }
   /// It is that lent pages did not match their seal, which their owner may be to blame for.
+  /// Either may be true with no failure(), if memory ran out while that was being made.
   [[nodiscard]] bool loan_spoilt() const { return unsealer_.error() == Unsealer::kLoanSpoilt; }
 
   /// What to wait for, given what the link's user is waiting for.

@@ -160,7 +160,7 @@ void InboundConnection::detach() {
     const Session::Access target(*session_);
     const Instant now = clock_now();
     if (admitted_) {
-      if (link_->loan_spoilt()) target.health().note_broken(lane_, link_->failure()->message());
+      if (link_->loan_spoilt()) target.health().note_broken(lane_, lanes::Link::kLoanSpoilt);
       if (ran_out_of_memory()) target.health().note_broken(lane_, kOutOfMemory);
       if (is_cut_off()) target.health().note_broken(lane_, kCutOff);
       target.health().note_closed(lane_, channel_->hello, channel_->is_closed(), now);
