@@ -43,6 +43,12 @@ void RawPeer::send(Bytes bytes) {
   ::send(socket_.get(), wire.data(), wire.size(), MSG_NOSIGNAL);
 }
 
+void RawPeer::send_sealed(Bytes bytes) {
+  const bool was_sealing = std::exchange(sealing_, true);
+  send(bytes);
+  sealing_ = was_sealing;
+}
+
 std::size_t RawPeer::send_until_stuck(Bytes bytes) {
   // That a peer has stopped reading is not an event. Giving up early only makes an attack milder.
   constexpr int kStuckAfterMilliseconds = 500;

@@ -28,6 +28,8 @@ class RawPeer {
 
   /// Ignores a hang-up; the next receive finds it.
   void send(Bytes bytes);
+  /// Seals them even without a handshake, as a target that had let it in would expect.
+  void send_sealed(Bytes bytes);
   /// Sends without reading until the other end has taken nothing for a while,
   /// or has had it all. Says how much went.
   std::size_t send_until_stuck(Bytes bytes);

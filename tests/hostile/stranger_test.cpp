@@ -52,7 +52,7 @@ class Stranger : public Victim {
 TEST_F(Stranger, WouldGetInWithTheKey) {
   RawPeer peer(port());
   ASSERT_TRUE(peer.shake_hands(key));
-  peer.send(hello_and_put().bytes());
+  peer.send_sealed(hello_and_put().bytes());
   ASSERT_TRUE(peer.receive_ack());
   EXPECT_EQ(changed_bytes(), 8U);
 }
@@ -63,7 +63,7 @@ TEST_F(Stranger, GetsNowhereWithAnotherKeyOrNone) {
   for (const ClusterKey& guess : {ClusterKey{}, ClusterKey::generate(), almost}) {
     RawPeer peer(port());
     EXPECT_FALSE(peer.shake_hands(guess));
-    peer.send(hello_and_put().bytes());
+    peer.send_sealed(hello_and_put().bytes());
     EXPECT_THAT(peer.receive_to_end(), testing::IsEmpty());
   }
   expect_no_access(3);
@@ -71,7 +71,7 @@ TEST_F(Stranger, GetsNowhereWithAnotherKeyOrNone) {
 
 TEST_F(Stranger, CannotSkipTheHandshake) {
   RawPeer peer(port());
-  peer.send(hello_and_put().bytes());
+  peer.send_sealed(hello_and_put().bytes());
   EXPECT_LE(peer.receive_to_end().size(), sizeof(Handshake::Opening));
   expect_no_access(1);
 }
@@ -81,7 +81,7 @@ TEST_F(Stranger, CannotReplayAMembersHandshake) {
   ASSERT_TRUE(member.shake_hands(key));
   RawPeer eavesdropper(port());
   eavesdropper.send(member.recording());
-  eavesdropper.send(hello_and_put().bytes());
+  eavesdropper.send_sealed(hello_and_put().bytes());
   eavesdropper.finish_sending();
   eavesdropper.receive_to_end();
   expect_no_access(1);
@@ -96,7 +96,7 @@ TEST_F(Stranger, OfAnotherVersionIsToldOursAndTurnedAway) {
   EXPECT_EQ(theirs.versions.highest, lanes::Versions().highest);
   peer.send(bytes_of(checksummed(Handshake::Opening{.versions = {998, 999}})));
   peer.send(bytes_of(Handshake::Response{}));
-  peer.send(hello_and_put().bytes());
+  peer.send_sealed(hello_and_put().bytes());
   EXPECT_THAT(peer.receive_to_end(), testing::IsEmpty());
   EXPECT_THAT(watch.wait(std::chrono::minutes(1)).changes.at(0).reason,
               HasSubstr("versions 998 to 999, and this node version 2"));

@@ -30,6 +30,9 @@ class Victim : public testing::Test {
  protected:
   static constexpr std::size_t kBlockBytes = 1 << 20;
 
+  // An attack that is taken for damage never reaches the code that it is meant to try.
+  void TearDown() override { EXPECT_EQ(victim.snapshot().counters.damaged_connections, 0U); }
+
   [[nodiscard]] SocketAddress port(std::size_t lane = 0) const {
     return victim.address().lanes[lane].socket;
   }
