@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "node/credit.hpp"
+#include "values/check.hpp"
 
 namespace stile::node {
 namespace {
@@ -165,6 +166,7 @@ void InboundConnection::detach() {
       if (is_cut_off()) target.health().note_broken(lane_, kCutOff);
       target.health().note_closed(lane_, channel_->hello, channel_->is_closed(), now);
     }
+    STILE_CHECK(!channel_->reading || ran_out_of_memory());
     target->handle_closed(*std::exchange(channel_, nullptr));
     target.note_hangup(now);
   }

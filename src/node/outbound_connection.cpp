@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "values/check.hpp"
+
 namespace stile::node {
 
 bool OutboundConnection::dial() {
@@ -134,6 +136,7 @@ void OutboundConnection::detach() {
   }
   const Instant now = clock_now();
   if (!moved_) origin.note_closing(channel_, now);
+  STILE_CHECK(channel_.in_use == protocol::Sequence::none || ran_out_of_memory());
   origin->handle_closed(channel_, now);
 }
 
