@@ -42,6 +42,7 @@ Tightening the limit from 1 s to 400 and 500 ms showed four more kinds of wait. 
 - With sockets of a few hundred bytes, a table of inline puts takes that long to arrive. The checker allows for it.
 - A restarted target's refusal is lost two times in three when the simulated socket closes, and now and then a dozen times
   running. The simulator had called such a lane sound, which also failed the deadline checker in one seed of three million.
-  It now records the loss as a fault of that lane.
+  It now records the loss as a fault of that lane. At first it excused any first answer that a hang-up lost, which
+  would have covered for a target that hangs up without cause. Now it excuses only a refusal.
 - An endpoint whose recent waits were 100 ms or more has a patience of 200 ms, and dials its fallback after three times that.
   **We had guessed that 500 ms was ample**, and one seed in three million showed this. The limit is back at 1 s.

@@ -56,7 +56,7 @@ void Socket::close() {
   closed_ = true;
   task_ = nullptr;
   if (world_.random.one_in(3)) {
-    if (peer_.arrived_ < peer_.sent_) peer_.note_lost_answer();
+    if (peer_.arrived_ < peer_.sent_) peer_.note_lost_refusal();
     peer_.packets_.clear();
   }
   if (world_.faults_allowed && world_.random.one_in(4 * world_.scenario.trap_odds)) return;
@@ -137,15 +137,15 @@ void Socket::hang_up() {
   hung_up_ = true;
   // A reset discards what has not been read.
   if (world_.scenario.weather == Weather::stormy && world_.random.one_in(2)) {
-    if (unread_bytes() > 0) note_lost_answer();
+    if (unread_bytes() > 0) note_lost_refusal();
     arrived_ = consumed_;
   }
   if (task_ != nullptr) task_->notify();
 }
 
-// A lane that loses a target's only answer is not sound. It may be a refusal, time after time.
-void Socket::note_lost_answer() {
-  if (side_ == Side::origin && !closed_ && consumed_ == 0) world_.impair(0ns, 1U << lane_);
+// A lane that loses a refusal, perhaps time after time, is not sound. No other hang-up is excused.
+void Socket::note_lost_refusal() {
+  if (peer_.refusing_ && !closed_ && consumed_ == 0) world_.impair(0ns, 1U << lane_);
 }
 
 void Socket::set_trap() {

@@ -39,6 +39,8 @@ class Socket final : public Actor {
   void read(MutableBytes into);
   /// What we have written may still arrive, or not; and the peer may never hear of it.
   void close();
+  /// All that this end has to say is that it does not know the origin.
+  void refuse() { refusing_ = true; }
 
   /// Stalls at the next byte to be read, as if those after it had not arrived yet.
   void stall();
@@ -65,7 +67,7 @@ class Socket final : public Actor {
   void set_trap();
   void spring_trap();
   void hang_up();
-  void note_lost_answer();
+  void note_lost_refusal();
 
   World& world_;
   const LaneCondition& condition_;
@@ -87,6 +89,7 @@ class Socket final : public Actor {
   bool established_ = false;
   bool hung_up_ = false;
   bool closed_ = false;
+  bool refusing_ = false;
 };
 
 struct Connection {

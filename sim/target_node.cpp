@@ -104,6 +104,7 @@ class TargetNode::Inbound final : public Task, Witness {
       return false;
     }
     channel_->driver = this;
+    if (channel_->state == protocol::TargetChannel::State::refused) socket.refuse();
     trace("says hello in era {}", raw(hello.era));
     pass_on_wakeups();
     return true;
