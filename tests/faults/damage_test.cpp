@@ -7,6 +7,7 @@
 
 #include "support/forwarder.hpp"
 #include "support/pair.hpp"
+#include "support/restless_memory.hpp"
 
 namespace stile::test {
 namespace {
@@ -182,6 +183,52 @@ TEST(NoDamage, IsSeenWhenAStalledLaneFinishesAFrameWhoseBufferHasGoneBack) {
     pair.use_lanes();
   }
   EXPECT_EQ(pair.target.counters().damaged_connections, 0U);
+}
+
+// Each put is one piece, which can break its seal only the first time that it is sent.
+TEST(ABufferThatKeepsChanging, IsReissuedFromASnapshotAndCostsOneConnectionAtMost) {
+  const RestlessMemory source(kPieceBytes);
+  std::vector<std::byte> memory(kPieceBytes);
+  Node target = must(Node::start({}));
+  Node origin = must(Node::start({.zero_copy = ZeroCopy::never}));
+  const Region region = must(target.register_region(memory));
+  Endpoint peer = origin.connect(target.address());
+  for (std::uint64_t puts = 1; puts <= 200; ++puts) {
+    must(peer.put(source.all(), region.handle().at(0), Tag{}));
+    ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
+    ASSERT_LE(damaged(target), puts);
+  }
+  if (damaged(target) == 0) GTEST_SKIP() << "the writer never ran beside the sender";
+}
+
+// The reply is one chunk, and takes three seconds. None of it is passed on until all has come.
+TEST(AReplyThatTricklesIn, KeepsItsEndpointAlivePastTheDeadline) {
+  constexpr std::size_t kPassageBytes = kKiB;
+  std::vector<std::byte> memory = pattern(23 * kPassageBytes, 1);
+  std::vector<std::byte> got(memory.size());
+  Node target = must(Node::start({.lanes = {{.listen = "127.0.0.1:0"}}}));
+  Node origin = must(Node::start({}));
+  const Region region = must(target.register_region(memory));
+  std::optional<std::uint64_t> slow;
+  const Forwarder relay(
+      target.address().lanes[0].socket,
+      [&](const Passage& passage) {
+        if (passage.outward) return;
+        if (slow && relay.has_ended(*slow)) slow.reset();
+        if (!slow && passage.bytes.size() == kPassageBytes) slow = passage.connection;
+        if (slow == passage.connection) {
+          std::this_thread::sleep_for(130ms);
+        } else if (slow) {
+          passage.bytes[0] ^= std::byte{1};  // So that no other connection can answer instead.
+        }
+      },
+      kPassageBytes);
+  Endpoint peer = origin.connect({{{relay.front()}}});
+  const auto began = std::chrono::steady_clock::now();
+  must(peer.get(got, region.handle().at(0), Tag{}));
+  ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
+  EXPECT_TRUE(same(got, memory));
+  EXPECT_GT(std::chrono::steady_clock::now() - began, 2s) << "it went round the relay";
 }
 
 TEST(Trains, ArriveWholeWhileEveryLaneFlipsBitsBothWays) {

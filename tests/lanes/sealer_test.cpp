@@ -2,16 +2,14 @@
 #include <gtest/gtest.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
-#include <sys/wait.h>
 
-#include <csignal>
 #include <thread>
 
 #include "lanes/sealed_pair.hpp"
 #include "support/blocks.hpp"
+#include "support/restless_memory.hpp"
 
 namespace stile::lanes {
 namespace {
@@ -162,26 +160,13 @@ TEST(Sealer, FillerInPlaceOfAHalfSentCopyBreaksNoSeal) {
   EXPECT_TRUE(test::untouched(Bytes(pair.received).subspan(promised)));
 }
 
-// The writer is another process, where the sanitizers cannot object.
 TEST(Sealer, ASnapshotKeepsItsSealWhileItsSourceChanges) {
-  constexpr std::size_t kBytes = 256 * kKiB;
-  void* shared = ::mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  const pid_t scribbler = ::fork();
-  if (scribbler == 0) {
-    ::alarm(60);
-    for (auto* bytes = static_cast<volatile std::uint8_t*>(shared);;) {
-      for (std::size_t at = 0; at < kBytes; at += 4096) bytes[at] = bytes[at] + 1;
-    }
-  }
+  const test::RestlessMemory source(256 * kKiB);
   SealedPair pair;
   pair.snapshot = true;
-  const Bytes source(static_cast<const std::byte*>(shared), kBytes);
-  for (int round = 0; round < 100; ++round) pair.send({source}, 0);
-  ::kill(scribbler, SIGKILL);
-  ::waitpid(scribbler, nullptr, 0);
+  for (int round = 0; round < 100; ++round) pair.send({source.all()}, 0);
   pair.finish();
   EXPECT_EQ(pair.error, ECONNRESET);
-  ::munmap(shared, kBytes);
 }
 
 // For the calling thread only.

@@ -184,6 +184,13 @@ TEST_F(Stuck, SoDoesOneWhoseAnswerIsWaitingInOurOwnSocket) {
   EXPECT_EQ(state_of(2), LaneState::up);
 }
 
+TEST_F(Stuck, AndOneThatBringsPartOfAChunk) {
+  suspect.trickled = true;
+  report_last_lane(kLongQuietUs);
+  EXPECT_EQ(state_of(2), LaneState::up);
+  EXPECT_THAT(take_sent(), IsEmpty());
+}
+
 TEST_F(Stuck, AMuteConnectionGetsARivalWhichReplacesItByAnsweringFirst) {
   OriginEnd& rival = await_rival();
   EXPECT_EQ(rival.take().hellos.at(0).keep, Generation{1});
@@ -231,6 +238,26 @@ TEST_F(Stuck, TheBytesOfAHandshakeAreNot) {
   advance(2s - 2ms);
   now = origin.deadline() + 2ms;
   origin.handle_timeout(now, {}, [](const OriginChannel& channel) { return !channel.is_up(); });
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
+}
+
+TEST_F(Stuck, PartOfAChunkIsAnAnswer) {
+  advance(1s);
+  suspect.trickled = true;
+  run(&suspect);
+  advance(2s - 100us);
+  EXPECT_THAT(outcomes(), IsEmpty());
+  advance(100us);
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
+}
+
+TEST_F(Stuck, PartOfAChunkAheadOfTheWelcomeIsNot) {
+  advance(1s);
+  OriginEnd& rival = lane(2);
+  ASSERT_NE(&rival, &suspect);
+  rival.trickled = true;
+  run(&rival);
+  advance(1s);
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
 }
 

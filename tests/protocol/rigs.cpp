@@ -139,7 +139,9 @@ bool OriginRig::write(OriginEnd& end) {
 
 void OriginRig::read(OriginEnd& end) {
   do {
-    origin.end_read(*end.channel, give_out(end, origin.begin_read(*end.channel)), now);
+    const std::size_t count = give_out(end, origin.begin_read(*end.channel));
+    if (std::exchange(end.trickled, false)) origin.handle_activity(*end.channel, now);
+    origin.end_read(*end.channel, count, now);
   } while (!end.unread.empty() && !end.channel->is_closed());
 }
 

@@ -31,6 +31,7 @@ struct End {
   Buffer unread;
   Buffer written;
   std::size_t room_bytes = SIZE_MAX;  ///< How much more its socket will take.
+  bool trickled = false;              ///< An origin's next read finds only part of a chunk.
 
   [[nodiscard]] bool is_closed() const { return channel == nullptr; }
   /// What it has written since this was last asked.

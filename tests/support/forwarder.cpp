@@ -15,9 +15,10 @@ struct Forwarder::Joint {
   std::array<std::uint64_t, 2> read_bytes{};
 };
 
-Forwarder::Forwarder(const SocketAddress& to, Tamper tamper)
+Forwarder::Forwarder(const SocketAddress& to, Tamper tamper, std::size_t passage_bytes)
     : listener_(must(lanes::Socket::listen({.ip = to.ip}))),
       tamper_(std::move(tamper)),
+      passage_bytes_(passage_bytes),
       thread_([this, to](const std::stop_token& stop) { run(stop, to); }) {}
 
 bool Forwarder::has_ended(std::uint64_t connection) const {
@@ -53,8 +54,8 @@ void Forwarder::run(const std::stop_token& stop, const SocketAddress& to) {
 // False once either end has ended.
 bool Forwarder::pass_on(Joint& joint, bool outward, const std::stop_token& stop) const {
   const std::size_t from = outward ? 0 : 1;
-  std::array<std::byte, 16 << 10> buffer;
-  const MutableBytes into(buffer);
+  std::array<std::byte, kLongestPassageBytes> buffer;
+  const MutableBytes into = MutableBytes(buffer).first(passage_bytes_);
   lanes::Transfer moved = joint.ends[from].read({&into, 1});
   if (tamper_ && moved.bytes > 0) {
     tamper_({joint.number, outward, joint.read_bytes[from], into.first(moved.bytes)});

@@ -22,7 +22,10 @@ class Forwarder {
   };
   using Tamper = std::function<void(const Passage&)>;
 
-  explicit Forwarder(const SocketAddress& to, Tamper tamper = {});
+  static constexpr std::size_t kLongestPassageBytes = 16 << 10;
+
+  explicit Forwarder(const SocketAddress& to, Tamper tamper = {},
+                     std::size_t passage_bytes = kLongestPassageBytes);
 
   [[nodiscard]] SocketAddress front() const { return listener_.local_address(); }
   [[nodiscard]] bool has_ended(std::uint64_t connection) const;
@@ -35,6 +38,7 @@ class Forwarder {
 
   lanes::Socket listener_;
   const Tamper tamper_;
+  const std::size_t passage_bytes_;
   mutable std::mutex mutex_;
   std::set<std::uint64_t> ended_;
   std::jthread thread_;

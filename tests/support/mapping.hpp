@@ -13,9 +13,11 @@ namespace stile::test {
 
 class Mapping {
  public:
-  explicit Mapping(std::size_t pages, int protection = PROT_READ | PROT_WRITE) : pages_(pages) {
+  explicit Mapping(std::size_t pages, int protection = PROT_READ | PROT_WRITE,
+                   int sharing = MAP_PRIVATE)
+      : pages_(pages) {
     void* start = ::mmap(nullptr, pages * page_bytes(), protection,
-                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+                         sharing | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (start == MAP_FAILED) give_up("cannot map", __FILE__, __LINE__);
     start_ = static_cast<std::byte*>(start);
   }
