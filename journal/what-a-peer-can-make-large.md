@@ -26,6 +26,8 @@ In each of the two, an honest origin's barriers rise with its numbers, so only t
 **Dropping them** when the last connection ends is safe: none is acknowledged, and each is in a flight of a connection that the origin will lose too, or is an orphan already.
 Dropping them when *any* connection ends is not, and is a planted bug. A machine that vanishes ends no connection until TCP's keep-alive does, after six minutes.
 So the sweeper hangs up on an endpoint that has held something at the same floor for two sweeps in a row.
+At first that also started the 40 s after which a session is forgotten. A process that is stopped in mid-train had something held in one stop of two to eight,
+and after 75 s it failed with `peer_restarted`, though its peer was well. So an endpoint that is hung up on is now remembered for ten minutes more.
 The simulator now requires that nothing is borrowed once every origin has left. That at once found a loan that was kept when the allocation after it failed, in 190 seeds of a million.
 
 **Fairness.** A peer may borrow no more than it leaves free. A fixed share would be too small for one peer alone, or too large for several. The same rule for each *endpoint* fails: each new one

@@ -2,6 +2,8 @@
 // lock around it.
 #pragma once
 
+#include <algorithm>
+
 #include "node/context.hpp"
 #include "node/inbound_health.hpp"
 #include "node/mutex.hpp"
@@ -26,7 +28,10 @@ class Session final : private protocol::Sockets {
 
     protocol::Target* operator->() const { return &session_.target_; }
     [[nodiscard]] InboundHealth& health() const { return session_.health_; }
-    void note_hangup(Instant now) const { session_.last_hangup_ = now; }
+    /// The latest counts, and it may be one that is only presumed, and still to come.
+    void note_hangup(Instant at) const {
+      session_.last_hangup_ = std::max(session_.last_hangup_, at);
+    }
 
    private:
     Session& session_;

@@ -3,6 +3,13 @@
 #include "node/session.hpp"
 
 namespace stile::node {
+namespace {
+
+/// An origin that we hang up on has not left: it may be stopped, and would find itself a
+/// stranger. It gets a little longer than TCP's keep-alive gives one that has vanished.
+constexpr std::chrono::minutes kBenefitOfDoubt{10};
+
+}  // namespace
 
 Task::Next Sweeper::run(std::uint32_t /*events*/) {
   const Instant now = clock_now();
@@ -12,7 +19,8 @@ Task::Next Sweeper::run(std::uint32_t /*events*/) {
 
   while (!unswept_.empty()) {
     if (const auto session = roster_.forget_if_gone(unswept_.back(), now - linger_)) {
-      Session::Access(*session)->evict_if_stuck();
+      const Session::Access target(*session);
+      if (target->evict_if_stuck()) target.note_hangup(now + kBenefitOfDoubt);
     }
     unswept_.pop_back();
     if (!unswept_.empty() && clock_now() >= now + kLongTurn) return {.again = true};

@@ -119,11 +119,12 @@ void Target::disconnect() {
   abandon();
 }
 
-void Target::evict_if_stuck() {
+bool Target::evict_if_stuck() {
   const Sequence holding_at = held_.in_use() ? applied_.floor() : Sequence::none;
-  if (std::exchange(holding_at_, holding_at) != holding_at || !held_.in_use()) return;
+  if (std::exchange(holding_at_, holding_at) != holding_at || !held_.in_use()) return false;
   STILE_RARE("target: stuck origin evicted");
   abandon();
+  return true;
 }
 
 Usage Target::usage() const {

@@ -87,7 +87,8 @@ class Target {
   /// Closes every connection, and so gives up what is held, if something was held at the
   /// last call too and the floor has not moved since. The origin has probably vanished
   /// without a hang-up. If it has not, it has lost its lanes and nothing else.
-  void evict_if_stuck();
+  /// Returns whether it closed them.
+  bool evict_if_stuck();
   [[nodiscard]] Usage usage() const;
 
   /// Frees buffers that are empty. The channel must not be between begin and end.

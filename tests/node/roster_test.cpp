@@ -78,6 +78,23 @@ TEST_F(Sessions, OneThatIsStuckFromOneSweepToTheNextIsHungUpOn) {
   EXPECT_TRUE(channel.is_closed());
 }
 
+// Its origin may only be stopped, and time for which it is does not count against it.
+TEST_F(Sessions, OneThatWasHungUpOnIsRememberedForLongerThanOneThatLeft) {
+  Sweeper sweeper(roster, Duration::zero());
+  const auto lose_connection_after = [&](int sweeps, std::uint64_t endpoint) {
+    const auto stuck = session(endpoint);
+    TargetChannel& channel = get_stuck(*stuck);
+    while (sweeps-- > 0) sweeper.run(0);
+    const Session::Access target(*stuck);
+    target->handle_closed(channel);
+    target.note_hangup(clock_now() - 1ms);
+  };
+  lose_connection_after(2, 1);
+  lose_connection_after(0, 2);
+  while (sweeper.run(0).again) continue;
+  EXPECT_EQ(roster.origins(), std::vector{EndpointId{1}});
+}
+
 TEST_F(Sessions, ARunBeforeItsTimeIsNoSweep) {
   const auto stuck = session(1);
   const TargetChannel& channel = get_stuck(*stuck);
