@@ -45,6 +45,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     [[nodiscard]] ports::Partner partner(protocol::LaneId lane) const {
       return outbound_.partners_[raw(lane)];
     }
+    [[nodiscard]] Partners& partners() const { return outbound_.partners_; }
     /// For a lane that is about to take work.
     void top_up() const;
     void note_lane_error(protocol::LaneId lane, std::string_view message) const noexcept;

@@ -31,6 +31,9 @@ bool OutboundConnection::dial() {
   }
   if (is_cut_off()) return false;
   if (channel_.spare && !context_.redials.admit(clock_now())) return false;
+  on_trial_ = departure.on_trial && has_a_sure_sibling(*own, own->ports[path.lane]) &&
+              access().partners().begin_trial(raw(channel_.lane));
+  if (departure.on_trial && !on_trial_) departure.device.clear();
   auto socket = lanes::Socket::dial(departure.from, dialled_, departure.device);
   if (!socket) {
     access().note_lane_error(channel_.lane, socket.error().message());
@@ -46,11 +49,23 @@ bool OutboundConnection::dial() {
   return true;
 }
 
+// One ARP packet can deafen every connection that is on trial, so they must not be all there are.
+bool OutboundConnection::has_a_sure_sibling(const PortStates& own, const ports::Port& port) {
+  const auto in_use = access().partners().in_use();
+  for (std::size_t lane = 0; lane < own.ports.size(); ++lane) {
+    const ports::Port& other = own.ports[lane];
+    if (!in_use[lane] || other.fallback != port.fallback) continue;
+    if (!ports::depart(other, own.host, dialled_).on_trial) return true;
+  }
+  return false;
+}
+
 // Only now may it be known which of whose lanes this is.
 void OutboundConnection::meet(const lanes::Answerer& answerer) {
   lanes::Path path = link_->stream().path();
   {
     const auto origin = access();
+    if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
     origin.note_answerer(channel_, answerer);
     path = {origin.partner(channel_.lane).value_or(path.lane), origin.peer().name()};
   }
@@ -133,6 +148,8 @@ void OutboundConnection::detach() {
     origin.note_lane_error(channel_.lane, kCutOff);
   } else if (link_ && link_->failure()) {
     origin.note_lane_error(channel_.lane, link_->failure()->message());
+    // Even a refusal has come back by the right card.
+    if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
   }
   const Instant now = clock_now();
   if (!moved_) origin.note_closing(channel_, now);

@@ -26,6 +26,7 @@ class OutboundConnection final : public Connection {
   void trim() override;
 
   [[nodiscard]] bool dial();
+  [[nodiscard]] bool has_a_sure_sibling(const PortStates& own, const ports::Port& port);
   void meet(const lanes::Answerer& answerer);
   [[nodiscard]] bool has_moved(const Outbound::Access& origin) const;
   [[nodiscard]] Step write();
@@ -37,8 +38,9 @@ class OutboundConnection final : public Connection {
   const std::shared_ptr<Outbound> endpoint_;
   protocol::OriginChannel& channel_;
   SocketAddress dialled_;
-  bool moved_ = false;  // Its lane now runs between other ports, so its end is no failure.
-  bool woken_ = false;  // By our own call into the protocol.
+  bool moved_ = false;     // Its lane now runs between other ports, so its end is no failure.
+  bool on_trial_ = false;  // It is bound to a card that its answers may not come in by.
+  bool woken_ = false;     // By our own call into the protocol.
   bool blocked_ = false;
 };
 

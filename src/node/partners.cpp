@@ -28,14 +28,23 @@ void Partners::update(std::span<const ports::Partner> pairing, const protocol::O
   }
 }
 
+std::bitset<kMaxLanes + 1> Partners::in_use() const {
+  std::bitset<kMaxLanes + 1> used;
+  for (const Lane& lane : lanes_) {
+    if (lane.partner) used.set(*lane.partner);
+  }
+  return used;
+}
+
 void Partners::add_sent_bytes(const protocol::Origin& origin,
                               std::vector<LaneTotals>& totals) const {
   for (std::size_t own = 0; own < counted_bytes_.size(); ++own) {
     grown_to(totals, own).sent_bytes += counted_bytes_[own];
   }
   for (std::size_t at = 0; at < lanes_.size(); ++at) {
-    const auto& [partner, counted_bytes] = lanes_[at];
-    if (partner) grown_to(totals, *partner).sent_bytes += sent_bytes(origin, at) - counted_bytes;
+    const Lane& lane = lanes_[at];
+    if (!lane.partner) continue;
+    grown_to(totals, *lane.partner).sent_bytes += sent_bytes(origin, at) - lane.counted_bytes;
   }
 }
 

@@ -2,9 +2,11 @@
 // numbers its lanes as its peer does; faults, logs and totals go by our numbers.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "lanes/ports/pairing.hpp"
@@ -24,12 +26,23 @@ class Partners {
     return knows(lane) ? lanes_[lane].partner : std::nullopt;
   }
 
+  /// A bit for each of our lanes that is a partner.
+  [[nodiscard]] std::bitset<kMaxLanes + 1> in_use() const;
+
+  /// Whether a dial that ports::depart() puts on trial may be bound to its card. It may not
+  /// straight after one that was, and that has heard nothing.
+  [[nodiscard]] bool begin_trial(std::size_t lane) {
+    return !std::exchange(lanes_[lane].unheard, !lanes_[lane].unheard);
+  }
+  void note_heard(std::size_t lane) { lanes_[lane].unheard = false; }
+
   /// Each byte counts for the partner that its lane had then, so that no total ever falls.
   void add_sent_bytes(const protocol::Origin& origin, std::vector<LaneTotals>& totals) const;
 
  private:
   struct Lane {
     ports::Partner partner;
+    bool unheard = false;             // Its last dial was on trial, and has had no answer.
     std::uint64_t counted_bytes = 0;  // What it sent with earlier partners.
   };
 

@@ -100,6 +100,19 @@ TEST_F(Survey, CardsInOneSubnetAreBoundOnlyIfTheirPacketsComeBackTheSameWay) {
   EXPECT_THAT(warning_instead_of_binding(), HasSubstr("ARP lets"));
 }
 
+TEST_F(Survey, WhereAnyCardAnswersArpDialsAreBoundOnTrialButForTheKernelsOwnChoice) {
+  add_card("eth0", "10.0.0.1/24").answers_for_others = true;
+  add_card("eth1", "10.0.0.2/24").answers_for_others = true;
+  const SocketAddress peer = SocketAddress::parse("10.0.0.9:1").value();
+  look({"%eth0:1", "%eth1:1"});
+  EXPECT_EQ(depart(ports[0], host, peer), Departure{ports[0].address});
+  EXPECT_EQ(depart(ports[1], host, peer), (Departure{ports[1].address, "eth1", true}));
+
+  host.interfaces[1].strict_reverse_path = true;
+  look({"%eth0:1", "%eth1:1"});
+  EXPECT_EQ(depart(ports[1], host, peer), Departure{ports[1].address});
+}
+
 TEST_F(Survey, ADialIsNotBoundToACardThatLacksTheBestRoute) {
   add_card("eth0", "10.0.0.1/24");
   add_card("docker0", "172.17.0.1/16");

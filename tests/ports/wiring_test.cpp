@@ -237,6 +237,65 @@ TEST_F(OneSubnet, WithArpAsItComesStillWorksAndEveryoneIsWarned) {
   EXPECT_THAT(ping({"-c", file_for_every_host()}), HasSubstr(why));
 }
 
+class OneSubnetWithArpAsItComes : public OneSubnet {
+ protected:
+  /// What the target's kernel believes, whatever it hears from now on.
+  void send_answers_for(unsigned address, unsigned to_card) {
+    a->ip(fmt::format("link set dev eth{0} address 02:00:00:00:00:0{0}", to_card));
+    b->ip(fmt::format("neighbour replace 10.0.0.1{} lladdr 02:00:00:00:00:0{} dev eth0", address,
+                      to_card));
+  }
+  /// A handshake that is slow enough counts as unheard, so this goes on to new endpoints.
+  void await_an_endpoint_that_uses_every_card() {
+    await("an endpoint that uses every card", [&] {
+      for (const Machine* machine : {&*a, &*b}) machine->ip("neighbour flush all");
+      endpoint = origin->connect(target->address);
+      const std::array before = {a->sent_bytes("eth1"), a->sent_bytes("eth2")};
+      for (int count = 0; count < 8; ++count) EXPECT_EQ(put(), Errc::ok);
+      return a->sent_bytes("eth1") - before[0] > kRealTrafficBytes &&
+             a->sent_bytes("eth2") - before[1] > kRealTrafficBytes;
+    });
+  }
+  void await_every_fabric_lane_to_deliver() {
+    const auto sent = [&](unsigned lane) { return origin->snapshot().lanes.at(lane).sent_bytes; };
+    const std::array before = {sent(0), sent(1), sent(2)};
+    await("every fabric lane to deliver", [&] {
+      EXPECT_EQ(put(), Errc::ok);
+      // More than a deaf connection could take into its socket.
+      return std::ranges::all_of(std::array{0U, 1U, 2U}, [&](unsigned lane) {
+        return sent(lane) - before[lane] > 32 * kMiB;
+      });
+    });
+  }
+};
+
+TEST_F(OneSubnetWithArpAsItComes, PutsLeaveByEveryCard) {
+  wire(false);
+  start_target(kLanesOfB);
+  start_origin(kLanesOfA);
+  await_an_endpoint_that_uses_every_card();
+  EXPECT_GT(a->sent_bytes("eth0"), kRealTrafficBytes);
+}
+
+TEST_F(OneSubnetWithArpAsItComes, LanesWhoseAnswersMoveToAnotherCardGoOnUnbound) {
+  wire(false);
+  start_target(kLanesOfB);
+  start_origin(kLanesOfA);
+  await_an_endpoint_that_uses_every_card();
+  for (unsigned address = 0; address < 3; ++address) send_answers_for(address, 0);
+  await_every_fabric_lane_to_deliver();
+  endpoint = origin->connect(target->address);
+  await_every_fabric_lane_to_deliver();
+}
+
+TEST_F(OneSubnetWithArpAsItComes, AnEndpointNeverHasAllItsLanesOnTrial) {
+  wire(false);
+  start_target(kLanesOfB);
+  start_origin("10.0.0.11:7000,10.0.0.12:7000,+192.168.0.1:7000");
+  await_puts_by({"eth0"});
+  EXPECT_LT(a->sent_bytes("eth1") + a->sent_bytes("eth2"), kRealTrafficBytes);
+}
+
 TEST_F(OneSubnet, PingWithoutAFileSaysThatItTriedOneCard) {
   wire(true);
   start_target(kLanesOfB);

@@ -126,11 +126,13 @@ void bind_or_warn(Port& port, const PortName& name, const Interface& own, const 
     port.sharing = fmt::format("{} is in one subnet with {}, and {}", own.name,
                                fmt::join(neighbours, ", "), why);
   };
-  if (neighbour_answers || (uses_arp && own.strict_reverse_path)) {
-    warn(
-        fmt::format("{} them share one card: set net.ipv4.conf.all.arp_ignore=1, arp_announce=2 "
-                    "and rp_filter=2",
-                    neighbour_answers ? "ARP lets" : "strict reverse path filtering makes"));
+  const bool filtered = uses_arp && own.strict_reverse_path;
+  if (neighbour_answers || filtered) {
+    warn(fmt::format("{}: set net.ipv4.conf.all.arp_ignore=1, arp_announce=2 and rp_filter=2",
+                     neighbour_answers
+                         ? "ARP lets them share one card"
+                         : "strict reverse path filtering leaves all but one of them deaf"));
+    if (host.may_bind && !filtered) port.binding = Binding::on_trial;
   } else if (!host.may_bind) {
     warn("sockets may not be bound to a device here: use Linux 5.7, or route by source address");
   } else {
@@ -202,9 +204,17 @@ Departure depart(const Port& port, const Host& host, const SocketAddress& to) {
   }
   bool ours = port.subnet && port.subnet->holds(to) && port.subnet->bits >= best_bits;
   bool contested = false;
+  const auto is_best = [&](const Route& route) {
+    return route.to.bits == best_bits && route.to.holds(to);
+  };
   for (const Route& route : host.routes) {
-    if (route.to.bits != best_bits || !route.to.holds(to)) continue;
-    (route.interface == port.interface ? ours : contested) = true;
+    if (is_best(route)) (route.interface == port.interface ? ours : contested) = true;
+  }
+  if (port.binding == Binding::on_trial) {
+    // The kernel takes the first of equal routes. That card's lane gains nothing by the risk.
+    const auto usual = std::ranges::find_if(host.routes, is_best);
+    if (!ours || !contested || usual->interface == port.interface) return {port.address};
+    return {.from = port.address, .device = port.interface, .on_trial = true};
   }
   const bool bound = ours && (contested || port.binding == Binding::always);
   return {.from = port.address, .device = bound ? port.interface : ""};

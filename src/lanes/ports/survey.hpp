@@ -3,7 +3,7 @@
 //
 // Linux picks a card by destination alone, so of three in one subnet it uses one. A socket
 // that is bound to a device leaves by that device, but is also deaf to every other. So a
-// socket is bound only where its packets are sure to come back the way that they went.
+// socket is bound for good only where its packets are sure to come back the way that they went.
 #pragma once
 
 #include <cstdint>
@@ -19,6 +19,7 @@ namespace stile::ports {
 
 enum class Binding : std::uint8_t {
   never,
+  on_trial,      ///< For dials, as long as ARP happens to bring their answers to the same card.
   if_contested,  ///< For a dial to which another card has as good a route.
   always,        ///< For every dial that the card has the route for, and for accepting too.
 };
@@ -50,6 +51,7 @@ struct Port {
 struct Departure {
   std::optional<SocketAddress> from{};
   std::string device{};
+  bool on_trial = false;  ///< If no answer is heard on `device`, the next dial must do without it.
 
   friend bool operator==(const Departure&, const Departure&) = default;
 };
