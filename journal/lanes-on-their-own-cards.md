@@ -20,8 +20,20 @@ We built the design below, then took each part of it out again, and ran the 32 t
 | Treat a peer on this machine like any other | 1 | Two nodes on one host, with its cables out |
 | Keep a connection whose lane has been paired anew | 2 | A card stays unused after the peer gains a lane, or after `connect` to its last lane |
 
-So with default ARP and one subnet, **nothing is bound and the node warns**. We thought of binding anyway and falling back after a failure, and did not try it: the peer's
-neighbour entry can change at any time, so it would turn a missing sysctl into resets that come and go.
+So with default ARP and one subnet, at first nothing was bound and the node warned. We feared that binding anyway would turn a missing sysctl into resets that come
+and go, since the peer's neighbour entry can change at any time. But that left the reported deployment as it was, so we tried it: **a dial is bound on trial, and the one after a
+dial that heard nothing is not bound**. The lane on the kernel's own card is left alone. Three hosts on one bridge, default sysctls, MB sent by each of a sender's cards:
+
+| | eth0 | eth1 | eth2 | |
+|---|---|---|---|---|
+| Nothing bound | 193 | 0 | 0 | |
+| On trial, one way, for 12 s | 785 | 784 | 787 | No lane replaced. The receiver still takes it all in by one card |
+| On trial, in a ring of three | 196 | 197 | 197 | No lane replaced |
+| On trial, both ways between two | 452 | 65 | 65 | When the second began, two lanes fell silent once and came back unbound |
+| On trial, eth0's cable pulled | 59 | 360 | 360 | The fallback was not needed |
+
+The fear was right for traffic both ways: an unbound answer asks ARP by eth0 in eth1's name, which moves the peer's entry. But it does not come and go, since
+an unbound connection stays. The warning stays too, for nothing that a sender does spreads what a receiver takes in.
 
 A bound listener has an unbound twin on the same address, which takes whatever comes in by another device. The twin is opened first, and only then marked `SO_REUSEPORT`.
 Marked from the start, it would let a second node share the port without a word.
@@ -35,6 +47,11 @@ placeholder names nobody. Such a lane is left out instead, and the node issues a
 Two things followed, which we found by reading the new handshake. It would have taken a node that had restarted without its first port for a stranger at its own old address, so a node
 that knows itself to be incomplete now answers to any address that has all of its lanes. And a lane that joins in the middle renumbers those behind it under an
 endpoint that follows its peer, so a connection that no longer leads to its lane's socket is replaced.
+
+A late lane was at first learnt only with an endpoint's next connection, which a sound endpoint never makes: in 3 s after the address came, the new card sent
+nothing. Now the target ends one connection of each endpoint. It waits for work to do so, or every idle peer would show a lane down until it next sent. A frame for the
+news would spare the peers a line in their logs, but would put addresses into the protocol for something that happens once in a node's life. An endpoint that is given the
+earlier address afterwards looked like one given a choice of lanes, so the verdict now says that the address was once whole.
 
 ## Following the ports
 

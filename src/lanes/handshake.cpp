@@ -69,6 +69,13 @@ Address unpack(const Handshake::Lanes& packed) {
   return address;
 }
 
+bool once_had(const Credentials& node, const Address& address) {
+  for (const Credentials* old = node.earlier; old != nullptr; old = old->earlier) {
+    if (old->identity.address == address) return true;
+  }
+  return false;
+}
+
 /// One wrong byte may be damage, which the checksum will tell.
 bool is_foreign(const Handshake::Magic& magic) {
   return std::inner_product(magic.begin(), magic.end(), Handshake::Opening().magic.begin(), 0,
@@ -170,7 +177,8 @@ Status Handshake::handle_response() {
     const Sought sought{response.dialled, unpack(response.sought), response.alias};
     verdict_ = {.address = pack(credentials_.identity.address),
                 .lane = static_cast<std::uint8_t>(credentials_.identity.place_of(lane_)),
-                .recognition = recognise(credentials_.identity, local_, sought)};
+                .recognition = recognise(credentials_.identity, local_, sought),
+                .outgrown = once_had(credentials_, sought.address)};
     verdict_.mac = verdict_mac();
   }
   verdict_.checksum = checksum_of(verdict_);
@@ -203,7 +211,7 @@ tl::unexpected<Error> Handshake::fail_as_damaged() {
 }
 
 Answerer Handshake::answerer() const {
-  return {unpack(verdict_.address), verdict_.lane, verdict_.recognition};
+  return {unpack(verdict_.address), verdict_.lane, verdict_.recognition, verdict_.outgrown != 0};
 }
 
 // Both openings are under it, so whoever narrows a range to force a downgrade is found out.

@@ -37,6 +37,7 @@ struct Credentials {
   ClusterKey key;  ///< All zeros on a node without one.
   Identity identity;
   Versions versions;
+  const Credentials* earlier = nullptr;  ///< With an address that the node had before, and so on.
 };
 
 /// What a dialler learns of the node that admitted it.
@@ -44,6 +45,7 @@ struct Answerer {
   Address address;
   unsigned lane = 0;  ///< The one of those that took the connection.
   Recognition recognition{};
+  bool outgrown = false;  ///< The address that was sought was once the whole of its own.
 };
 
 class Handshake {
@@ -88,7 +90,8 @@ class Handshake {
     Lanes address;
     std::uint8_t lane = 0;
     Recognition recognition{};
-    std::array<std::uint8_t, 2> unused{};
+    std::uint8_t outgrown = 0;
+    std::uint8_t unused = 0;
     Mac mac{};
     std::uint64_t checksum = 0;
   };

@@ -29,6 +29,7 @@ void Editions::issue(std::span<const std::optional<Lane>> lanes) {
     listed.front().fallback = false;
   }
 
+  if (!all_.front().identity.address.lanes.empty()) edition.earlier = &all_.front();
   const auto known = std::ranges::find(all_, identity, &lanes::Credentials::identity);
   const auto* issued = known != all_.end() ? &*known : &all_.emplace_front(std::move(edition));
   current_.store(issued, std::memory_order_release);

@@ -20,9 +20,10 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
     : Connection(context),
       lane_(lane),
       accepted_at_(clock_now()),
-      remote_(socket.remote_address()) {
-  link_.emplace(lanes::Handshake::Role::acceptor, std::move(socket), context.editions.current(),
-                context.faults, lanes::Path{.lane = lane});
+      remote_(socket.remote_address()),
+      edition_(&context.editions.current()) {
+  link_.emplace(lanes::Handshake::Role::acceptor, std::move(socket), *edition_, context.faults,
+                lanes::Path{.lane = lane});
   const auto own = context.ports.states();
   if (lane < own->ports.size() && ports::crosses(own->ports[lane], own->host, remote_)) {
     spell_ = own->spell(lane);
@@ -38,6 +39,7 @@ Connection::Turn InboundConnection::take_turn(bool hung_up) {
   if (channel_ == nullptr && !receive_hello()) return {.over = true};
   if (channel_ == nullptr)
     return {.interest = {.readable = true, .until = accepted_at_ + kHelloTimeout}};
+  if (must_bring_news()) return {.over = true};
 
   Turn turn;
   Step got = Step::nothing;
@@ -99,6 +101,17 @@ void InboundConnection::attach(const protocol::wire::Hello& hello) {
   channel_->driver = this;
   admitted_ = !channel_->is_closed() && channel_->state != protocol::TargetChannel::State::refused;
   if (admitted_) target.health().note_opened(lane_, hello);
+  target.note_told(*edition_);
+}
+
+// Only a handshake tells an origin of a lane that has come, and sound connections last for ever.
+// So one of them is ended: one that has just been given work, which its origin dials again at once.
+bool InboundConnection::must_bring_news() {
+  const lanes::Credentials& current = context_.editions.current();
+  if (edition_ == &current || !link_->has_unread_bytes()) return false;
+  edition_ = &current;
+  bringing_news_ = access().note_told(current);
+  return bringing_news_;
 }
 
 void InboundConnection::refuse(std::string_view reason) {
@@ -164,7 +177,8 @@ void InboundConnection::detach() {
       if (link_->loan_spoilt()) target.health().note_broken(lane_, lanes::Link::kLoanSpoilt);
       if (ran_out_of_memory()) target.health().note_broken(lane_, kOutOfMemory);
       if (is_cut_off()) target.health().note_broken(lane_, kCutOff);
-      target.health().note_closed(lane_, channel_->hello, channel_->is_closed(), now);
+      const bool by_us = channel_->is_closed() || bringing_news_;
+      target.health().note_closed(lane_, channel_->hello, by_us, now);
     }
     STILE_CHECK(!channel_->reading || ran_out_of_memory());
     target->handle_closed(*std::exchange(channel_, nullptr));

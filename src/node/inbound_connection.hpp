@@ -39,6 +39,7 @@ class InboundConnection final : public Connection {
 
   [[nodiscard]] bool receive_hello();
   void attach(const protocol::wire::Hello& hello);
+  [[nodiscard]] bool must_bring_news();
   void refuse(std::string_view reason);
   [[nodiscard]] Instant expect_to_go_on(bool moved_bytes);
   [[nodiscard]] Step read();
@@ -49,14 +50,16 @@ class InboundConnection final : public Connection {
   const Instant accepted_at_;
   /// Asked for at once: a dialler that is refused resets, and then its socket has no peer.
   const SocketAddress remote_;
+  const lanes::Credentials* edition_;  // Of our address: the last that its origin is known to have.
   std::unique_ptr<HelloFrame> hello_ = std::make_unique<HelloFrame>();  // Until it has come.
   std::atomic<bool> stranger_{true};
   std::atomic<bool> turned_away_{false};
 
   std::shared_ptr<Session> session_;
   protocol::TargetChannel* channel_ = nullptr;
-  bool admitted_ = false;  // The session took its hello.
-  bool woken_ = false;     // By our own call into the protocol.
+  bool admitted_ = false;       // The session took its hello.
+  bool bringing_news_ = false;  // We hang up only to be dialled again.
+  bool woken_ = false;          // By our own call into the protocol.
   bool blocked_ = false;
   Instant parked_until_ = kNever;  // The channel's, as it was when we last had the lock.
   Instant parked_at_ = kNever;

@@ -47,7 +47,7 @@ std::optional<Layout> PeerLanes::hear(LaneId lane, const lanes::Answerer& answer
     alias_ = is_own ? SocketAddress() : told.lanes.front().socket;
   }
 
-  follows_ |= told == given_;
+  follows_ |= told == given_ || answerer.outgrown;
   if (!follows_ || told == address()) return std::nullopt;
   // Its lanes would go round the relay, or be out of reach, or lead to this machine.
   const LaneAddress& first = given_.lanes.front();

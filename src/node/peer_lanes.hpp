@@ -1,8 +1,8 @@
 // What an endpoint knows of its peer: the address that it was given, and what
 // handshakes have told it since.
 //
-// An endpoint that was given one lane, or all of its peer's, follows what the peer says
-// its lanes are. Any other address is a choice of lanes, or of relays, and is kept to.
+// An endpoint that was given one lane, or all that its peer has or once had, follows what the
+// peer says its lanes are. Any other address is a choice of lanes, or of relays, and is kept to.
 #pragma once
 
 #include <optional>

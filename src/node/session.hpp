@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "node/context.hpp"
 #include "node/inbound_health.hpp"
@@ -32,6 +33,10 @@ class Session final : private protocol::Sockets {
     void note_hangup(Instant at) const {
       session_.last_hangup_ = std::max(session_.last_hangup_, at);
     }
+    /// The origin has been told this edition of our address, or will be. False if that is no news.
+    bool note_told(const lanes::Credentials& edition) const {
+      return std::exchange(session_.told_, &edition) != &edition;
+    }
 
    private:
     Session& session_;
@@ -57,6 +62,7 @@ class Session final : private protocol::Sockets {
   protocol::Target target_;
   InboundHealth health_;
   Instant last_hangup_{};
+  const lanes::Credentials* told_ = nullptr;
 };
 
 }  // namespace stile::node

@@ -90,6 +90,39 @@ TEST_F(Ports, AnInterfaceThatComesLateJoinsTheAddressEverywhere) {
   await_puts_by({"eth0", "eth1", "eth2"});
 }
 
+TEST_F(Ports, ALateLaneIsTakenUpByEndpointsWhoseConnectionsAreAllWell) {
+  b->ip("address flush dev eth1");
+  start_target(kByInterface);
+  start_origin(kByInterface);
+  // Or a slow moment would have them dial their fallback, and hear of it so.
+  must(origin->inject({.action = FaultAction::kill, .lane = 3}));
+  await_puts_by({"eth0", "eth2"});
+  std::optional<Endpoint> given_one_lane = origin->connect(must(Address::parse("10.0.2.2:7000")));
+  std::swap(endpoint, given_one_lane);
+  await_puts_by({"eth0", "eth2"});
+
+  b->ip("address add 10.0.1.2/24 dev eth1");
+  await_announcement(kLanesOfB);
+  await_puts_by({"eth0", "eth1", "eth2"});
+  std::swap(endpoint, given_one_lane);
+  await_puts_by({"eth0", "eth1", "eth2"});
+}
+
+TEST_F(Ports, AnAddressThatWasWholeBeforeALaneCameLeadsToThatLaneToo) {
+  b->ip("address flush dev eth1");
+  start_target(kByInterface);
+  const Address early = target->address;
+  b->ip("address add 10.0.1.2/24 dev eth1");
+  await_announcement(kLanesOfB);
+  start_origin(kByInterface);
+
+  endpoint = origin->connect(must(Address::parse("10.0.0.2:7000,10.0.2.2:7000")));
+  await_puts_by({"eth0", "eth2"});
+  EXPECT_LT(a->sent_bytes("eth1"), kRealTrafficBytes) << "a choice of lanes is kept to";
+  endpoint = origin->connect(early);
+  await_puts_by({"eth0", "eth1", "eth2"});
+}
+
 TEST_F(Ports, OurOwnLanesKeepTheirNumbersAndTheNodeItsNameWhenTheFirstComesLate) {
   a->ip("address flush dev eth0");
   start_target(kByInterface);
