@@ -296,6 +296,14 @@ TEST_F(OneSubnetWithArpAsItComes, AnEndpointNeverHasAllItsLanesOnTrial) {
   EXPECT_LT(a->sent_bytes("eth1") + a->sent_bytes("eth2"), kRealTrafficBytes);
 }
 
+TEST_F(OneSubnet, ACardThatMayAskArpInAnothersNameIsWarnedOfThoughAllAreBound) {
+  wire(true);
+  b->set("ipv4/conf/all/arp_announce", 0);
+  start_target(kLanesOfB);
+  EXPECT_THAT(ask_target({"status"}),
+              testing::ContainsRegex("eth1 +yes +up +[^\n]+net.ipv4.conf.all.arp_announce=2"));
+}
+
 TEST_F(OneSubnet, PingWithoutAFileSaysThatItTriedOneCard) {
   wire(true);
   start_target(kLanesOfB);

@@ -65,6 +65,7 @@ Interface describe(const std::string& name, unsigned flags) {
           .carrier = (flags & IFF_RUNNING) != 0,
           .is_card = (flags & (IFF_LOOPBACK | IFF_NOARP)) == 0,
           .answers_for_others = arp_ignore != 1 && arp_ignore != 2 && arp_ignore != 8,
+          .asks_for_others = ipv4_setting(name, "arp_announce") < 2,
           .strict_reverse_path = ipv4_setting(name, "rp_filter") == 1};
 }
 

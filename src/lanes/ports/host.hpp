@@ -18,6 +18,7 @@ struct Interface {
   /// Packets to its addresses come in by it. Not so for a loopback or a dummy.
   bool is_card = true;
   bool answers_for_others = true;    ///< It answers ARP for the other cards' addresses too.
+  bool asks_for_others = false;      ///< Its ARP requests may give those as the sender's.
   bool strict_reverse_path = false;  ///< It drops what it would not be the way back for.
   std::vector<Subnet> addresses{};   ///< Each as the member of its subnet.
 

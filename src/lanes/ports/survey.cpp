@@ -106,6 +106,7 @@ void choose_places(std::span<const PortName> names, const Host& host, std::vecto
 void bind_or_warn(Port& port, const PortName& name, const Interface& own, const Host& host) {
   std::vector<std::string_view> neighbours;  // The other cards in its subnet.
   bool neighbour_answers = false;
+  bool neighbour_asks = false;
   bool anyone_answers = false;
   const bool uses_arp = port.subnet->member.is_ipv4();
   for (const Interface& other : host.interfaces) {
@@ -114,6 +115,7 @@ void bind_or_warn(Port& port, const PortName& name, const Interface& own, const 
     const bool near = std::ranges::any_of(other.addresses, overlaps);
     if (near) neighbours.push_back(other.name);
     neighbour_answers |= uses_arp && other.answers_for_others && near;
+    neighbour_asks |= uses_arp && other.asks_for_others && near;
     anyone_answers |= uses_arp && other.answers_for_others && other.enabled;
   }
   if (neighbours.empty()) {
@@ -137,6 +139,9 @@ void bind_or_warn(Port& port, const PortName& name, const Interface& own, const 
     warn("sockets may not be bound to a device here: use Linux 5.7, or route by source address");
   } else {
     port.binding = Binding::always;
+    // Our own sockets never make it ask so, but any other program's may.
+    if (neighbour_asks)
+      warn("ARP lets them draw its packets: set net.ipv4.conf.all.arp_announce=2");
   }
 }
 
