@@ -89,18 +89,22 @@ void LaneTable::tend(Instant now, Instant waiting_since) {
     }
   }
   choose_carriers(now);
-  if (now - fallback_needed_at_ >= kFallbackLinger) release_fallbacks();
+  // An acknowledgement of other lanes' work may be on its way by the fallback.
+  if (now - fallback_needed_at_ >= kFallbackLinger && release_fallbacks()) probe_all(now);
 }
 
 // A slow moment is enough to open one, so in time every endpoint would have one open.
-void LaneTable::release_fallbacks() {
-  if (fallback_carries_ || !fabric_works()) return;
+bool LaneTable::release_fallbacks() {
+  if (fallback_carries_ || !fabric_works()) return false;
+  bool was_up = false;
   for (Lane& lane : lanes_) {
     while (lane.fallback && lane.current != nullptr && lane.current->flights.empty()) {
       STILE_RARE("lanes: fallback released");
+      was_up |= lane.current->is_up();
       hang_up(*lane.current);
     }
   }
+  return was_up;
 }
 
 void LaneTable::hang_up_leftovers() {
@@ -180,7 +184,8 @@ void LaneTable::choose_carriers(Instant now) {
     // A dial that has been given a rival is not worth waiting for.
     return lane.failures == 0 && lane.rival == nullptr && now - lane.current->dialled_at < grace;
   });
-  fallback_carries_ |= now < fabric_distrusted_until_;
+  fabric_distrusted_ = now < fabric_distrusted_until_;
+  fallback_carries_ |= fabric_distrusted_;
 }
 
 OriginChannel* LaneTable::dial(Lane& lane, Instant now) {
@@ -337,7 +342,7 @@ void LaneTable::hang_up_all() {
     lane.retry_at = {};
   }
   orphans_.clear();
-  fallback_carries_ = led_by_fallback_ = false;
+  fallback_carries_ = fabric_distrusted_ = led_by_fallback_ = false;
 }
 
 // A dead lane is not a flushed lane: its operations stay unsettled, and so the
@@ -374,6 +379,10 @@ OriginChannel* LaneTable::poll_wakeup() {
 
 bool LaneTable::carries_data(const OriginChannel& channel) const {
   return works(&channel) && (fallback_carries_ || !lanes_[raw(channel.lane)].fallback);
+}
+
+bool LaneTable::is_distrusted(const OriginChannel& channel) const {
+  return fabric_distrusted_ && !lanes_[raw(channel.lane)].fallback;
 }
 
 std::size_t LaneTable::carriers() const {

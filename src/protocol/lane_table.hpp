@@ -86,6 +86,8 @@ class LaneTable {
   [[nodiscard]] bool carries_data(const OriginChannel& channel) const;
   /// How many lanes do.
   [[nodiscard]] std::size_t carriers() const;
+  /// It is of a fabric that has lately answered probes and passed no data.
+  [[nodiscard]] bool is_distrusted(const OriginChannel& channel) const;
   [[nodiscard]] bool any_up() const;
   /// The other connection on this channel's lane, if any.
   [[nodiscard]] const OriginChannel* other(const OriginChannel& channel) const;
@@ -106,7 +108,8 @@ class LaneTable {
   void hang_up(OriginChannel& channel);
   void orphan_flights(OriginChannel& channel);
   void choose_carriers(Instant now);
-  void release_fallbacks();
+  /// True if one of them was up.
+  bool release_fallbacks();
   [[nodiscard]] bool fabric_works() const;
   [[nodiscard]] bool fabric_is_in_doubt(Instant now, Instant waiting_since) const;
   [[nodiscard]] Duration redial_interval(Instant now) const;
@@ -124,6 +127,7 @@ class LaneTable {
   bool disturbed_ = false;  // This wait is not one of those.
   Duration excused_{};
   bool fallback_carries_ = false;
+  bool fabric_distrusted_ = false;
   bool led_by_fallback_ = false;  // A connection made for the work has turned out to be one.
   Instant fallback_needed_at_{};
   Instant fabric_distrusted_until_{};

@@ -222,15 +222,23 @@ Origin::Stripe Origin::plan_stripe(Range run) const {
   return {.range = {run.begin, end}, .share_bytes = (bytes + shares - 1) / shares, .lend = lend};
 }
 
-// Lending is so quick that the first lane to wake would take every share, and
-// leave the target to copy them all on one thread.
 bool Origin::must_leave_to_others(const OriginChannel& channel, Sequence next) const {
-  if (!stripe_.lend || !stripe_.range.contains(next) || !stripe_.takers[raw(channel.lane)])
-    return false;
-  return std::any_of(lanes_.channels().begin(), lanes_.channels().end(), [&](const auto& other) {
-    return lanes_.carries_data(*other) && !other->blocked && !stripe_.takers[raw(other->lane)] &&
-           may_leave(next, *other);
-  });
+  const auto is_free_among = [&](const auto& is_better) {
+    return std::any_of(lanes_.channels().begin(), lanes_.channels().end(), [&](const auto& other) {
+      return lanes_.carries_data(*other) && !other->blocked && is_better(*other) &&
+             may_leave(next, *other);
+    });
+  };
+  // Lanes that pass only small packets keep being acquitted, and would pass the work among them.
+  if (next < unsent_ && lanes_.is_distrusted(channel)) {
+    return is_free_among([&](const OriginChannel& other) { return !lanes_.is_distrusted(other); });
+  }
+  // Lending is so quick that the first lane to wake would take every share, and
+  // leave the target to copy them all on one thread.
+  return stripe_.lend && stripe_.range.contains(next) && stripe_.takers[raw(channel.lane)] &&
+         is_free_among([&](const OriginChannel& other) {
+           return !stripe_.takers[raw(other.lane)] && !lanes_.is_distrusted(other);
+         });
 }
 
 void Origin::compose_bundle(OriginChannel& channel) {
@@ -273,9 +281,10 @@ void Origin::compose_bundle(OriginChannel& channel) {
   // The flush rides on the data. One acknowledgement, on whichever lane finishes
   // last, answers for all the lanes that carried the epoch.
   const Flight flight{.range = {run.begin, end}, .bytes = frame_bytes + payload_bytes};
-  unflushed_bytes_ += flight.bytes;
+  if (!reissue) unflushed_bytes_ += flight.bytes;
   const bool flush = awaited || !more() || owes_flush();
-  if (flush) unflushed_bytes_ = 0;
+  // A reissue's flush asks nothing about the later work that has left already.
+  if (flush && !reissue) unflushed_bytes_ = 0;
   channel.output.overwrite(
       frame_at,
       wire::Header{.type = wire::FrameType::bundle,

@@ -61,6 +61,12 @@ class Target {
   [[nodiscard]] std::span<const MutableBytes> begin_read(TargetChannel& channel, Instant now);
   void end_read(TargetChannel& channel, std::size_t count, Instant now);
 
+  /// The channel's next bytes are of a put that has not been applied. Until it has,
+  /// an origin that is still there has no right to change them.
+  [[nodiscard]] bool awaits_payload(const TargetChannel& channel) const {
+    return channel.is_open() && channel.in_bundle() && is_wanted(channel.arrivals[channel.next]);
+  }
+
   /// Bytes are arriving, though the driver may have none to show yet.
   static void handle_activity(TargetChannel& channel, Instant now);
 

@@ -127,7 +127,10 @@ TEST_F(Damage, ToLentPagesGoesUnnoticedByTheCaller) {
   constexpr std::size_t kBlockBytes = 60 * kKiB;
   constexpr std::uint64_t kStride = 127;
   EXPECT_GT(flip_in_turn(true, 3, kBlockBytes, kStride), kBlockBytes / kStride);
-  EXPECT_GT(target.snapshot().counters.seals_broken, kBlockBytes / kStride * 9 / 10);
+  const Snapshot seen = target.snapshot();
+  EXPECT_GT(seen.counters.seals_broken, kBlockBytes / kStride * 9 / 10);
+  EXPECT_GT(seen.lanes[0].changes[static_cast<std::size_t>(LaneEvent::damaged)],
+            kBlockBytes / kStride * 9 / 10);
 }
 
 TEST_F(Damage, IsLoggedAsAWarningByTheEndThatFindsIt) {

@@ -25,6 +25,8 @@ class Lending : public PairTest {
       ASSERT_FALSE(target.holds(kSlot + at, changed.subspan(at, 64))) << "at " << at;
     }
     EXPECT_TRUE(untouched(target.bytes(kCounter, 8)));
+    await("the connections to end", [&] { return target.origins().connections == 0; });
+    EXPECT_EQ(target.damage_reports(), 0U) << "the origin had the right";
   }
 
   Bytes source_ = block(4 * kPieceBytes, 1);

@@ -42,6 +42,18 @@ TEST_F(Credit, AnEndpointThatHasFallenIdleForgetsIt) {
   EXPECT_THAT(take_sent(), SizeIs(6));
 }
 
+TEST_F(Credit, AReissuesFlushDoesNotStandForLaterWorkThatFillsIt) {
+  tell(0, forge::ack(1_s));
+  for (OriginEnd& end : ends) end.room_bytes = 1;
+  send_pieces(13);  // One more than the lanes take at once.
+  tell(0, ack_with_credit(1_s, 1));
+  lane(0).written.clear();
+  kill(lane(0));
+  for (const unsigned index : {1, 2}) lane(index).room_bytes = SIZE_MAX;
+  for (const unsigned index : {1, 2}) run(&lane(index));
+  EXPECT_THAT(take_sent(), testing::Contains(13));
+}
+
 TEST(CreditAtTheTarget, AnOriginKeepsToWhatItsTargetIsToldToGive) {
   PairRig pair;
   pair.to.target.set_credit(1);

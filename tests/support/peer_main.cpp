@@ -77,6 +77,9 @@ class Peer {
       reply.origins.held_operations += origin.held_operations;
       reply.origins.kept_results += origin.kept_results;
     }
+    for (const LaneTotals& lane : snapshot.lanes) {
+      reply.damage_reports += lane.changes[static_cast<std::size_t>(LaneEvent::damaged)];
+    }
     return reply;
   }
 

@@ -77,6 +77,7 @@ struct Reply {
   RegionHandle handle;
   Counters counters;
   OriginSums origins;
+  std::uint64_t damage_reports = 0;
 };
 
 static_assert(std::is_trivially_copyable_v<Request> && std::is_trivially_copyable_v<Reply>);

@@ -134,6 +134,10 @@ Counters PeerProcess::counters() {
   return ask(peer::Report{}).counters;
 }
 
+std::uint64_t PeerProcess::damage_reports() {
+  return ask(peer::Report{}).damage_reports;
+}
+
 peer::OriginSums PeerProcess::origins() {
   return ask(peer::Report{}).origins;
 }

@@ -60,6 +60,7 @@ class PeerProcess {
   void clear_faults();
   [[nodiscard]] Counters counters();
   [[nodiscard]] peer::OriginSums origins();
+  [[nodiscard]] std::uint64_t damage_reports();
 
   /// The peer as an origin: puts the start of its memory, fences, adds 1 and flushes.
   void hand_off(const Address& to, std::size_t size_bytes, RemoteAddress slot,
