@@ -20,7 +20,7 @@ class Scratch {
   void trim() { used_ = decltype(used_)(); }
 
  private:
-  using Buffer = std::array<std::byte, 2 * kBatchBytes + kCacheLineBytes>;
+  using Buffer = std::array<std::byte, 8 * kBatchBytes + kCacheLineBytes>;
 
   std::vector<std::shared_ptr<Buffer>> used_;
 };

@@ -10,16 +10,19 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <cstdlib>
 
 #include "values/bytes.hpp"
 
 namespace stile::lanes {
 
 /// Stays in a core's first cache between the check and the copy.
-inline constexpr std::size_t kMaxChunkBytes = 24 << 10;
+inline constexpr std::size_t kMaxChunkBytes = 63 << 10;
 inline constexpr std::size_t kMaxChunksPerRun = 32;
 /// What one system call moves. It stays in a core's second cache, and less would cost more calls.
 inline constexpr std::size_t kBatchBytes = 256 << 10;
+inline long knob(const char* n, long d){const char* v=getenv(n); return v?atol(v):d;}
+#define KNOB(n,d) ([]{static const long v=::stile::lanes::knob(n,d); return (std::size_t)v;}())
 inline constexpr std::size_t kCacheLineBytes = 64;
 
 /// XXH3. It guards against accidents, not against enemies.

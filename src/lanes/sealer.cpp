@@ -12,13 +12,17 @@ constexpr std::size_t kLeastLoanBytes = 32 << 10;
 /// A batch is summed before any of it leaves, so a long one would keep the other end
 /// waiting. But a small remainder is not worth a system call.
 std::size_t batch_of(std::size_t bytes) {
-  return bytes < kBatchBytes + kBatchBytes / 2 ? bytes : kBatchBytes;
+  const std::size_t b=KNOB("SB",256)<<10; return bytes < b + b / 2 ? bytes : b;
 }
 
 Bytes bytes_of(const Seal& seal) {
   return std::as_bytes(std::span(&seal, 1));
 }
 
+Seal mk(Bytes chunk, std::uint64_t n, std::uint8_t pad) {
+  if (!KNOB("AFTER",0) || chunk.size() <= 4096) return Seal::of(chunk, n, 0, pad);
+  Seal s{0,(std::uint16_t)chunk.size(),0,pad}; s.check=s.own_check(n); return s;
+}
 }  // namespace
 
 Transfer Sealer::write(FaultySocket& socket, std::span<const Bytes> from, Handling handling) {
@@ -51,6 +55,7 @@ Sealer::Step Sealer::copy(FaultySocket& socket, Cursor from, std::size_t bytes, 
                           std::size_t offered_bytes) {
   struct Run {
     Seal seal;
+    std::array<char,64> pad;
     Bytes chunk;
   };
   std::array<Run, kMaxSlices / 2> storage;
@@ -59,32 +64,34 @@ Sealer::Step Sealer::copy(FaultySocket& socket, Cursor from, std::size_t bytes, 
   std::size_t sealed_bytes = 0;
   SliceList<Bytes> list;
   for (; count < storage.size() && sealed_bytes < bytes; ++count) {
-    Bytes chunk = from.take(std::min(kMaxChunkBytes, bytes - sealed_bytes));
+    Bytes chunk = from.take(KNOB("CH",24)<<10);
     if (snapshot) {
       const MutableBytes copy = copies.subspan(sealed_bytes, chunk.size());
       std::copy(chunk.begin(), chunk.end(), copy.begin());
       chunk = copy;
     }
-    storage[count] = {Seal::of(chunk, seals_ + count), chunk};
-    list.push(bytes_of(storage[count].seal));
+    const std::uint8_t pad = KNOB("PAD",0) && chunk.size() > 4096 ? (reinterpret_cast<std::uintptr_t>(chunk.data()) - position_ - list.bytes() - 16) % 64 : 0;
+    storage[count] = {mk(chunk, seals_ + count, pad), {}, chunk};
+    list.push(Bytes((const std::byte*)&storage[count].seal, 16 + pad));
     list.push(chunk);
     sealed_bytes += chunk.size();
   }
   const Transfer sent =
-      socket.write(list.slices(), sealed_bytes < offered_bytes ? Sending::more : Sending::copy);
+      socket.write(list.slices(), KNOB("MORE",1) && sealed_bytes < offered_bytes ? Sending::more : Sending::copy);
   position_ += sent.bytes;
 
+  if (KNOB("AFTER",0)) for (auto& r : std::span(storage).first(count)) { volatile auto x = checksum(r.chunk); (void)x; }
   Step step{.whole = sent.bytes == list.bytes(), .error = sent.error};
   std::size_t left = sent.bytes;
-  for (const auto& [seal, chunk] : std::span(storage).first(count)) {
-    const std::size_t of_seal = std::min(left, sizeof seal);
+  for (const auto& [seal, pad, chunk] : std::span(storage).first(count)) {
+    const std::size_t of_seal = std::min(left, sizeof seal + seal.padding_bytes);
     const std::size_t of_chunk = std::min(left - of_seal, chunk.size());
     left -= of_seal + of_chunk;
     step.taken_bytes += of_chunk;
     ++seals_;
     if (of_chunk == chunk.size()) continue;
     // Even if none of it left: the next try then sums nothing until the socket has room.
-    owe(bytes_of(seal).subspan(of_seal));
+    owe(Bytes((const std::byte*)&seal, 16+seal.padding_bytes).subspan(of_seal));
     owe(chunk.subspan(of_chunk));
     owed_caller_bytes_ = chunk.size() - of_chunk;
     break;

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cstring>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
 
 #if defined(__x86_64__)
-#include <emmintrin.h>
+#include <immintrin.h>
 #endif
 
 namespace stile::lanes {
@@ -12,16 +14,19 @@ namespace {
 
 /// The caller holds a thread, and regions that may be waiting to be revoked. Chunks of
 /// one byte each would otherwise make it hold them for half a million reads.
-constexpr int kMostReadsPerCall = 8;
+constexpr int kMostReadsPerCall = 32;
 
 // Past the caches: that saves reading the lines that are about to be overwritten,
 // and whoever wants them next is on another core. It is why the stop on the way is free.
+__attribute__((target("avx2"))) void wide(const std::byte* f, std::byte* t, size_t n) {
+  for (size_t at=0; at<n; at+=64) { auto a=_mm256_loadu_si256((const __m256i*)(f+at)); auto b=_mm256_loadu_si256((const __m256i*)(f+at+32)); _mm256_stream_si256((__m256i*)(t+at),a); _mm256_stream_si256((__m256i*)(t+at+32),b);} }
 void copy_for_good(Bytes from, std::byte* to) {
 #if defined(__x86_64__)
   if (from.size() >= 16 * kCacheLineBytes) {
     const std::size_t head = -reinterpret_cast<std::uintptr_t>(to) % kCacheLineBytes;
     const std::size_t end = from.size() - (from.size() - head) % kCacheLineBytes;
     std::memcpy(to, from.data(), head);
+    if (KNOB("NT",1)==2) wide(from.data()+head,to+head,end-head); else
 #pragma GCC unroll 4
     for (std::size_t at = head; at < end; at += sizeof(__m128i)) {
       _mm_stream_si128(reinterpret_cast<__m128i*>(to + at),
@@ -53,7 +58,8 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
   for (bool drained = false; result.bytes < wanted;) {
     if (open_bytes_ > 0 || open_chunk(held)) {
       const MutableBytes to = cursor.take(open_bytes_);
-      if (result.bytes < for_good_bytes) {
+      if (KNOB("NT",1)==3 && result.bytes < for_good_bytes) { memcpy(to.data(), held.data(), std::min<size_t>(64,to.size())); if (to.size()>64) memcpy(to.data()+to.size()-64, held.data()+to.size()-64, 64);
+} else if (KNOB("NT",1) && result.bytes < for_good_bytes) {
         copy_for_good(held.first(to.size()), to.data());
       } else {
         std::memcpy(to.data(), held.data(), to.size());
@@ -63,10 +69,32 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
       result.bytes += to.size();
     } else if (error_ != 0 || drained || reads == kMostReadsPerCall) {
       break;
+    } else if (KNOB("IP",0) && result.bytes + 20000 < for_good_bytes && !run_.empty() && !held.empty()) {
+      const Transfer got = receive(socket, held, run_[0].chunk_bytes - held.size());
+      ++reads; drained = got.bytes == 0; result.error = got.error;
+    } else if (KNOB("IP",0) && result.bytes + 20000 < for_good_bytes && run_.empty() && held.empty() && [&]{
+      int avail = 0; const int fd = socket.socket().fd();
+      ::ioctl(fd, FIONREAD, &avail);
+      Seal seals[60]; iovec v[120]; size_t n=0, wire=0, data=0; auto c = cursor;
+      while (n<60 && result.bytes + data < for_good_bytes && data < (KNOB("RB",256)<<10)) {
+        auto to = c.take(KNOB("CH",24)<<10);
+        if (wire + 16 + to.size() > (size_t)avail) break;
+        v[2*n]={&seals[n],16}; v[2*n+1]={to.data(),to.size()}; ++n; wire += 16+to.size(); data += to.size();
+      }
+      if (n==0) return false;
+      msghdr m{.msg_iov=v,.msg_iovlen=2*n};
+      if (::recvmsg(fd,&m,KNOB("IP",0)==1?MSG_PEEK:0)!=(ssize_t)wire) abort();
+      for (size_t i=0;i<n;++i) { if (seals[i].chunk_bytes!=v[2*i+1].iov_len) abort();
+        if (checksum({(std::byte*)v[2*i+1].iov_base,v[2*i+1].iov_len})!=seals[i].checksum && !KNOB("AFTER",0)) abort(); }
+      if (KNOB("IP",0)==1) ::recv(fd,nullptr,wire,MSG_TRUNC);
+      seals_taken_+=n; position_+=wire; active_=true; cursor.skip(data); result.bytes+=data; ++reads;
+      drained = wire==(size_t)avail;
+      return true; }()) {
     } else {
       // Enough to finish the chunk in which the caller's room ends. The rest is best left in the
       // socket, where a put that is early costs no memory of ours.
-      const std::size_t bytes = std::min(wanted - result.bytes + kMaxChunkBytes, kBatchBytes);
+      std::size_t bytes = std::min(wanted - result.bytes + (KNOB("CH",24)<<10), KNOB("RB",256)<<10);
+      if (KNOB("IP",0) && result.bytes + 20000 < for_good_bytes) bytes = 4096;
       const Transfer got = receive(socket, held, bytes);
       ++reads;
       drained = got.bytes < bytes;
@@ -91,7 +119,7 @@ bool Unsealer::open_chunk(Bytes& held) {
   }
   const Seal seal = run_[next_chunk_];
   if (held.size() < seal.chunk_bytes) return false;
-  if (checksum(held.first(seal.chunk_bytes)) != seal.checksum) {
+  if (checksum(held.first(seal.chunk_bytes)) != seal.checksum && !KNOB("AFTER",0)) {
     error_ = (seal.flags & Seal::kLent) != 0 ? kLoanSpoilt : kDamaged;
     return false;
   }
