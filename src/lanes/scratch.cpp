@@ -1,22 +1,24 @@
 #include "lanes/scratch.hpp"
 
 #include <algorithm>
-#include <cstdint>
+#include <new>
 
 namespace stile::lanes {
 
-std::weak_ptr<Scratch::Buffer>& Scratch::own() {
-  thread_local std::weak_ptr<Buffer> buffer;
+std::weak_ptr<Pages>& Scratch::own() {
+  thread_local std::weak_ptr<Pages> buffer;
   return buffer;
 }
 
 MutableBytes Scratch::of_this_thread() {
-  std::shared_ptr<Buffer> buffer = own().lock();
-  // Not make_shared, whose memory would stay for as long as the weak pointer.
-  if (!buffer) own() = buffer = std::make_unique_for_overwrite<Buffer>();
+  std::shared_ptr<Pages> buffer = own().lock();
+  if (!buffer) {
+    buffer = std::make_shared<Pages>(2 * kBatchBytes, false);
+    if (buffer->bytes().empty()) throw std::bad_alloc();
+    own() = buffer;
+  }
   if (std::ranges::find(used_, buffer) == used_.end()) used_.push_back(buffer);
-  const std::size_t skew = -reinterpret_cast<std::uintptr_t>(buffer->data()) % kCacheLineBytes;
-  return MutableBytes(*buffer).subspan(skew);
+  return buffer->bytes();
 }
 
 }  // namespace stile::lanes

@@ -2,15 +2,16 @@
 //
 // It should be in the caches of whichever thread runs the connection, so each thread has one
 // buffer for all connections, and no other thread touches its bytes. It is owned by those that
-// have used it since they were last idle, so an idle node has none.
+// have used it since they were last idle, so an idle node has none. It is not of the heap,
+// which would keep it resident after that, and for that reason hold on to more besides.
 #pragma once
 
-#include <array>
 #include <memory>
 #include <tuple>
 #include <vector>
 
 #include "lanes/seal.hpp"
+#include "values/pages.hpp"
 
 namespace stile::lanes {
 
@@ -23,11 +24,9 @@ class Scratch {
   void trim() { used_ = decltype(used_)(); }
 
  private:
-  using Buffer = std::array<std::byte, 2 * kBatchBytes + kCacheLineBytes>;
+  [[nodiscard]] static std::weak_ptr<Pages>& own();
 
-  [[nodiscard]] static std::weak_ptr<Buffer>& own();
-
-  std::vector<std::shared_ptr<Buffer>> used_;
+  std::vector<std::shared_ptr<Pages>> used_;
 };
 
 }  // namespace stile::lanes

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -228,11 +227,6 @@ Transfer Socket::discard() const {
 bool Socket::has_unread_bytes() const {
   int count = 0;
   return ::ioctl(fd(), FIONREAD, &count) == 0 && count > 0;
-}
-
-bool Socket::is_hung_up() const {
-  pollfd hangup{.fd = fd(), .events = POLLRDHUP};
-  return ::poll(&hangup, 1, 0) > 0;
 }
 
 // SO_RCVBUF would switch the kernel's own tuning off, and is capped low on most

@@ -59,8 +59,6 @@ class Socket {
   /// Reads what has arrived and throws it away.
   [[nodiscard]] Transfer discard() const;
   [[nodiscard]] bool has_unread_bytes() const;
-  /// The other end has closed or reset the connection, though bytes may be left to read.
-  [[nodiscard]] bool is_hung_up() const;
 
   /// Lets a whole share of a block wait here, not at the sender.
   void widen_receive_buffer() const;

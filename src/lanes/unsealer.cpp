@@ -84,6 +84,8 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
   } else {
     kept_.erase(kept_.begin(), kept_.end() - std::ssize(held));
   }
+  // A burst of new peers would otherwise each keep its room until it has been idle for a while.
+  if (kept_.empty()) kept_.shrink_to_fit();
   unread_.store(result.bytes == wanted && !kept_.empty(), std::memory_order_relaxed);
   return {result.bytes, error_ != 0 ? error_ : result.error};
 }

@@ -159,24 +159,13 @@ bool InboundConnection::write() {
   return true;
 }
 
-// Lent pages may change once a twin has completed their put, or their origin has given up.
-// Otherwise it is damage, unless the news that it has given up was lost.
-void InboundConnection::report_spoilt_loan() {
-  context_.roster.count(&Counters::seals_broken);
-  if (channel_ == nullptr || link_->stream().socket().is_hung_up()) return;
-  if (!Session::Access(*session_)->awaits_payload(*channel_)) return;
-  context_.news.tell(
-      {.event = LaneEvent::damaged, .lane = lane_, .inbound = true, .peer = link_->peer_name()},
-      lanes::Link::kLoanSpoilt);
-}
-
 void InboundConnection::detach() {
   stranger_ = false;
   if (link_->damaged()) {
     const bool known = link_->admitted();
     report_damage({.lane = lane_, .inbound = true, .peer = known ? link_->peer_name() : remote_});
   }
-  if (link_->loan_spoilt()) report_spoilt_loan();
+  if (link_->loan_spoilt()) context_.roster.count(&Counters::seals_broken);
   if (channel_ == nullptr) {
     if (ran_out_of_memory()) refuse(kOutOfMemory);
     return;
@@ -185,7 +174,10 @@ void InboundConnection::detach() {
     const Session::Access target(*session_);
     const Instant now = clock_now();
     if (admitted_) {
-      if (link_->loan_spoilt()) target.health().note_broken(lane_, lanes::Link::kLoanSpoilt);
+      if (link_->loan_spoilt()) {
+        target.health().note_broken(lane_, lanes::Link::kLoanSpoilt);
+        if (target->awaits_payload(*channel_)) target.health().suspect_damage(lane_);
+      }
       if (ran_out_of_memory()) target.health().note_broken(lane_, kOutOfMemory);
       if (is_cut_off()) target.health().note_broken(lane_, kCutOff);
       const bool by_us = channel_->is_closed() || bringing_news_;

@@ -41,7 +41,6 @@ class InboundConnection final : public Connection {
   void attach(const protocol::wire::Hello& hello);
   [[nodiscard]] bool must_bring_news();
   void refuse(std::string_view reason);
-  void report_spoilt_loan();
   [[nodiscard]] Instant expect_to_go_on(bool moved_bytes);
   [[nodiscard]] Step read();
   [[nodiscard]] bool write();

@@ -20,9 +20,15 @@ InboundHealth::InboundHealth(LaneNews& news, std::span<const ports::Port> ours,
 void InboundHealth::note_opened(unsigned lane, const protocol::wire::Hello& hello) {
   // An origin begins an era by hanging up on everything, so those were no losses.
   if (std::exchange(era_, hello.era) != hello.era) {
-    for (Lane& each : lanes_) each.lost_at = kNever;
+    for (Lane& each : lanes_) {
+      each.lost_at = kNever;
+      each.suspect = false;
+    }
   }
   Lane& opened = lanes_[lane];
+  if (std::exchange(opened.suspect, false)) {
+    tell(lane, LaneEvent::damaged, "lent pages did not match their checksum, and are sent again");
+  }
   opened.newest = hello.generation;
   if (++opened.connections > 1) return;
 

@@ -29,6 +29,9 @@ class InboundHealth {
   void note_closed(unsigned lane, const protocol::wire::Hello& hello, bool by_us, Instant now);
   /// For a connection that is certainly not ending by the origin's wish.
   void note_broken(unsigned lane, std::string_view reason);
+  /// Lent pages that were still wanted have broken their seal. An origin that has given up may
+  /// change them, so it is damage only if the origin comes back in the same era.
+  void suspect_damage(unsigned lane) { lanes_[lane].suspect = true; }
 
   void describe(OriginSnapshot& snapshot) const;
 
@@ -41,6 +44,7 @@ class InboundHealth {
     unsigned connections = 0;
     bool fallback = false;
     bool down = false;
+    bool suspect = false;
   };
 
   void judge(Instant now);
