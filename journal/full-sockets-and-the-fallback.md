@@ -46,3 +46,20 @@ Tightening the limit from 1 s to 400 and 500 ms showed four more kinds of wait. 
   would have covered for a target that hangs up without cause. Now it excuses only a refusal.
 - An endpoint whose recent waits were 100 ms or more has a patience of 200 ms, and dials its fallback after three times that.
   **We had guessed that 500 ms was ample**, and one seed in three million showed this. The limit is back at 1 s.
+
+## Afterwards, on a quiet machine
+
+The replay's affected trains, p99, five runs in turn: 2,036-2,060 ms before, and 8.1-9.7 ms after.
+
+Under congestion nothing changed. 24 nodes behind 300 Mbit/s links, no faults; medians of three runs in turn, before / after:
+
+| Load, buffer | Train p99, s | Reissued | Lanes replaced |
+|---|---|---|---|
+| 0.6, 5 ms | 2.86 / 2.87 | 11.2% / 10.7% | 1,421 / 1,335 |
+| 0.85, 5 ms | 7.19 / 7.06 | 16.7% / 18.0% | 3,528 / 3,702 |
+| 0.85, 50 ms | 6.79 / 6.75 | 6.7% / 6.7% | 915 / 943 |
+
+Ten million seeds then found three more waits, each now with a test. Fabric lanes that passed only small packets handed a reissue round among
+themselves while the fallback stood by. A fallback was released with an acknowledgement on its way. And a reissue's flush was
+taken to cover later work. One is left, in 3 seeds of the ten million (6902151), and costs a millisecond: an endpoint that was given only its peer's fallback waits for its timer
+just after it learns the other lanes.
