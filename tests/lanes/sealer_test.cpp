@@ -182,7 +182,8 @@ bool bar_system_call(unsigned number) {
          ::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0;
 }
 
-TEST(Sealer, CopiesWhereLendingIsBarred) {
+// The suite's name tells the build that UBSan can get no pipe here either.
+TEST(SealerWithoutDescriptors, CopiesWhereLendingIsBarred) {
   const Buffer source = pattern(kMiB, 1);
   for (const unsigned call : {SYS_pipe2, SYS_vmsplice, SYS_splice}) {
     SCOPED_TRACE(call);
