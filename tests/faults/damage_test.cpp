@@ -1,6 +1,7 @@
 // Promise 10: bits that flip on the way, past TCP's checksum, cost a connection and nothing else.
 #include <gmock/gmock.h>
 
+#include <cstdlib>
 #include <deque>
 #include <mutex>
 #include <random>
@@ -160,7 +161,12 @@ TEST_F(Damage, IsLoggedAsAWarningByTheEndThatFindsIt) {
 
 // The overlap makes a check of what has landed, as opposed to what arrived, fail at random.
 TEST(NoDamage, IsSeenInPutsThatOverlapOrMemoryThatChangesUnderGets) {
+  // It asks the target for races, so TSan is not to report them there.
+  const char* const set = std::getenv("TSAN_OPTIONS");
+  const std::string options = set != nullptr ? set : "";
+  ::setenv("TSAN_OPTIONS", (options + " report_bugs=0").c_str(), 1);
   Pair pair({.zero_copy = ZeroCopy::never});
+  ::setenv("TSAN_OPTIONS", options.c_str(), 1);
   const std::array blocks{pair.block(kMiB, 1), pair.block(kMiB, 2)};
   for (std::size_t round = 0; round < 100; ++round) {
     must(pair.endpoint.put(blocks[round % 2], pair.target.at(kSlot + round)));
