@@ -1,7 +1,6 @@
 // Promise 10: bits that flip on the way, past TCP's checksum, cost a connection and nothing else.
 #include <gmock/gmock.h>
 
-#include <cstdlib>
 #include <deque>
 #include <mutex>
 #include <random>
@@ -9,6 +8,11 @@
 #include "support/forwarder.hpp"
 #include "support/pair.hpp"
 #include "support/restless_memory.hpp"
+
+// Null unless ThreadSanitizer is linked in.
+extern "C" [[gnu::weak]] void AnnotateBenignRaceSized(const char* file, int line,
+                                                      const volatile void* start, std::size_t bytes,
+                                                      const char* why);
 
 namespace stile::test {
 namespace {
@@ -161,20 +165,26 @@ TEST_F(Damage, IsLoggedAsAWarningByTheEndThatFindsIt) {
 
 // The overlap makes a check of what has landed, as opposed to what arrived, fail at random.
 TEST(NoDamage, IsSeenInPutsThatOverlapOrMemoryThatChangesUnderGets) {
-  // It asks the target for races, so TSan is not to report them there.
-  const char* const set = std::getenv("TSAN_OPTIONS");
-  const std::string options = set != nullptr ? set : "";
-  ::setenv("TSAN_OPTIONS", (options + " report_bugs=0").c_str(), 1);
-  Pair pair({.zero_copy = ZeroCopy::never});
-  ::setenv("TSAN_OPTIONS", options.c_str(), 1);
-  const std::array blocks{pair.block(kMiB, 1), pair.block(kMiB, 2)};
-  for (std::size_t round = 0; round < 100; ++round) {
-    must(pair.endpoint.put(blocks[round % 2], pair.target.at(kSlot + round)));
-    must(pair.endpoint.get(pair.buffer(64 * kKiB), pair.target.at(kSlot)));
+  constexpr std::size_t kRounds = 100;
+  const std::array blocks{pattern(kMiB, 1), pattern(kMiB, 2)};
+  std::vector<std::byte> memory(kMiB + kRounds);
+  std::vector<std::byte> copies(kRounds * kPieceBytes);
+  if (AnnotateBenignRaceSized != nullptr) {
+    AnnotateBenignRaceSized(__FILE__, __LINE__, memory.data(), memory.size(), "unfenced");
   }
-  ASSERT_EQ(pair.flush(), Errc::ok);
-  EXPECT_EQ(pair.target.counters().damaged_connections, 0U);
-  EXPECT_EQ(pair.counters().damaged_connections, 0U);
+  Node target = must(Node::start({}));
+  Node origin = must(Node::start({.zero_copy = ZeroCopy::never}));
+  const Region region = must(target.register_region(memory));
+  Endpoint peer = origin.connect(target.address());
+  for (std::size_t round = 0; round < kRounds; ++round) {
+    must(peer.put(blocks[round % 2], region.handle().at(round)));
+    must(peer.get(std::span(copies).subspan(round * kPieceBytes, kPieceBytes),
+                  region.handle().at(0)));
+  }
+  must(peer.flush(Tag{}));
+  ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
+  EXPECT_EQ(damaged(target), 0U);
+  EXPECT_EQ(damaged(origin), 0U);
 }
 
 // The stalled lane's socket is full in mid-chunk when a twin gives the buffer back.
