@@ -14,6 +14,11 @@ std::string field(const Json& object, const char* key) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
+/// An estimate is zero until there is one.
+std::string in_millions(const Json& estimate, int decimals) {
+  return estimate == 0 ? "-" : fmt::format("{:.{}f}", estimate.get<double>() / 1e6, decimals);
+}
+
 template <typename... Cells>
 void print_row(fmt::format_string<Cells...> format, Cells&&... cells) {
   const std::string row = fmt::format(format, std::forward<Cells>(cells)...);
@@ -40,25 +45,32 @@ void print_endpoint(const Json& endpoint) {
   if (const Json& error = endpoint.at("error"); !error.is_null()) {
     fmt::print("  {}: {}\n", field(error, "code"), field(error, "message"));
   }
-  constexpr std::string_view kRow = "  {:<4}  {:<8}  {:<10}  {:>10}  {:>14}  {:>14}  {}";
-  print_row(kRow, "lane", "kind", "state", "generation", "unacknowledged", "sent bytes",
-            "last error");
+  if (endpoint.at("held") != "no") {
+    fmt::print("  held {} for {:.3f} s\n", field(endpoint, "held"),
+               endpoint.at("held_for_ns").get<double>() / 1e9);
+  }
+  constexpr std::string_view kRow =
+      "  {:<4}  {:<8}  {:<10}  {:>10}  {:>14}  {:>14}  {:>8}  {:>8}  {}";
+  print_row(kRow, "lane", "kind", "state", "generation", "unacknowledged", "sent bytes", "MB/s",
+            "RTT, ms", "last error");
   for (const Json& lane : endpoint.at("lanes")) {
     print_row(kRow, lane.at("own_lane").is_null() ? "-" : field(lane, "own_lane"),
               lane.at("fallback") == true ? "fallback" : "fabric", field(lane, "state"),
               field(lane, "generation"), field(lane, "unacknowledged_operations"),
-              field(lane, "sent_bytes"), field(lane, "last_error"));
+              field(lane, "sent_bytes"), in_millions(lane.at("bytes_per_second"), 1),
+              in_millions(lane.at("round_trip_ns"), 3), field(lane, "last_error"));
   }
 }
 
 void print_origins(const Json& origins) {
   if (origins.empty()) return;
-  constexpr std::string_view kRow = "{:<28}  {:>11}  {:>15}  {:>12}";
+  constexpr std::string_view kRow = "{:<28}  {:>11}  {:>15}  {:>12}  {}";
   fmt::print("\n");
-  print_row(kRow, "origin", "connections", "held operations", "kept results");
+  print_row(kRow, "origin", "connections", "held operations", "kept results", "told to wait");
   for (const Json& origin : origins) {
     print_row(kRow, field(origin, "peer"), field(origin, "connections"),
-              field(origin, "held_operations"), field(origin, "kept_results"));
+              field(origin, "held_operations"), field(origin, "kept_results"),
+              origin.at("held") == true ? "yes" : "no");
   }
 }
 

@@ -90,9 +90,11 @@ void add_notes(Lines& table, std::span<const PeerSample* const> peers, std::size
   const bool room = notes_at + kShortestNote <= columns;
   const std::size_t figures_at = table.front().find("  B/s");
   for (std::size_t row = 0; row < peers.size(); ++row) {
-    if (peers[row]->trouble.empty() || !(room || peers[row]->failed)) continue;
+    const PeerSample& peer = *peers[row];
+    const std::string& note = peer.trouble.empty() ? peer.hold : peer.trouble;
+    if (note.empty() || !(room || peer.failed)) continue;
     table[row + 1].resize(room ? notes_at : figures_at, ' ');
-    table[row + 1] += peers[row]->trouble;
+    table[row + 1] += note;
   }
 }
 
@@ -102,18 +104,19 @@ class Frame {
 
   [[nodiscard]] Lines summary() const {
     const Counters& counters = sample_.counters;
-    const auto origins = std::ranges::count(sample_.peers, true, &PeerSample::inbound);
-    return {fmt::format("node {}  endpoints {}  origins {}",
-                        sample_.address.lanes.front().socket.to_string(),
-                        std::ssize(sample_.peers) - origins, origins),
-            fmt::format("out/s  bytes {:<5}  operations {:<5}  errors {:<5}  reissued {}",
-                        rate(counters.payload_bytes), rate(counters.operations),
-                        rate(counters.errors), rate(counters.reissued_operations)),
-            fmt::format("in/s   bytes {:<5}  operations {:<5}  refused {:<4}  duplicates {}",
-                        rate(counters.applied_bytes), rate(counters.applied_operations),
-                        rate(counters.connections_refused), rate(counters.duplicates_dropped)),
-            fmt::format("fences/s {:<5}  wait p50 {}  p99 {}", rate(counters.fences),
-                        quantile(sample_.fence_waits, 0.5), quantile(sample_.fence_waits, 0.99))};
+    return {
+        fmt::format("node {}  endpoints {}  origins {}",
+                    sample_.address.lanes.front().socket.to_string(), census(false), census(true)),
+        fmt::format("out/s  bytes {:<5}  operations {:<5}  errors {:<5}  reissued {}",
+                    rate(counters.payload_bytes), rate(counters.operations), rate(counters.errors),
+                    rate(counters.reissued_operations)),
+        fmt::format("in/s   bytes {:<5}  operations {:<5}  refused {:<4}  duplicates {}",
+                    rate(counters.applied_bytes), rate(counters.applied_operations),
+                    rate(counters.connections_refused), rate(counters.duplicates_dropped)),
+        fmt::format("fences/s {:<5}  wait p50 {}  p99 {}  hedges/s {} ({} refused)",
+                    rate(counters.fences), quantile(sample_.fence_waits, 0.5),
+                    quantile(sample_.fence_waits, 0.99), rate(counters.hedges),
+                    rate(counters.hedges_refused))};
   }
 
   [[nodiscard]] Lines port_troubles() const {
@@ -126,14 +129,14 @@ class Frame {
   }
 
   [[nodiscard]] Lines lanes() const {
-    std::vector<Row> rows = {
-        {"LANE", "KIND", "OUT B/s", "IN B/s", "UP", "SILENT", "DOWN", "CONNECTING", "IDLE"}};
+    std::vector<Row> rows = {{"LANE", "KIND", "OUT B/s", "IN B/s", "UP", "SLOW", "SILENT", "DOWN",
+                              "CONNECTING", "IDLE"}};
     for (std::size_t lane = 0; lane < sample_.lanes.size(); ++lane) {
       const auto& ours = sample_.ports;
       Row row = {std::to_string(lane),
                  lane >= ours.size() || ours[lane].fallback ? "fallback" : "fabric",
                  rate(sample_.lanes[lane].sent_bytes), rate(sample_.lanes[lane].received_bytes)};
-      for (const char* state : {"up", "silent", "down", "connecting", "idle"}) {
+      for (const char* state : {"up", "slow", "silent", "down", "connecting", "idle"}) {
         row.push_back(std::to_string(std::ranges::count_if(sample_.peers, [&](const auto& peer) {
           const LaneSample* found = lane_of(peer, lane);
           return found != nullptr && found->state == state;
@@ -149,8 +152,8 @@ class Frame {
     shown.reserve(sample_.peers.size());
     for (const PeerSample& peer : sample_.peers) shown.push_back(&peer);
     std::ranges::sort(shown, std::greater(), [](const PeerSample* peer) {
-      return std::tuple(peer->failed, !peer->trouble.empty(), bytes_of(*peer), peer->inbound,
-                        ~peer->id);
+      return std::tuple(peer->failed, !peer->trouble.empty(), bytes_of(*peer), !peer->hold.empty(),
+                        peer->inbound, ~peer->id);
     });
     // One row is the heading, and one may have to say how many are left out.
     if (shown.size() >= size.rows) shown.resize(std::max<std::size_t>(size.rows, 2) - 2);
@@ -172,8 +175,19 @@ class Frame {
     return brief(static_cast<double>(count) / elapsed_s_);
   }
 
+  [[nodiscard]] std::string census(bool inbound) const {
+    std::size_t all = 0;
+    std::size_t held = 0;
+    for (const PeerSample& peer : sample_.peers) {
+      if (peer.inbound != inbound) continue;
+      ++all;
+      held += peer.hold.empty() ? 0 : 1;
+    }
+    return held == 0 ? std::to_string(all) : fmt::format("{} ({} held)", all, held);
+  }
+
   [[nodiscard]] std::string cell(const LaneSample& lane, Detail detail) const {
-    if (detail == Detail::initial) return lane.state.substr(0, 1);
+    if (detail == Detail::initial) return lane.state == "slow" ? "~" : lane.state.substr(0, 1);
     std::string state = lane.state == "connecting" ? "conn" : lane.state;
     if (detail == Detail::state || lane.generation == 0) return state;
     if (detail == Detail::generation) return fmt::format("{}/{}", state, lane.generation);

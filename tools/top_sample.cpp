@@ -10,6 +10,26 @@ namespace {
 
 using Json = nlohmann::json;
 
+std::string describe_hold(const Json& peer, bool inbound) {
+  const Json& held = peer.at("held");
+  if (inbound) return held == true ? "held here" : "";
+  if (held == name(Held::no)) return "";
+  return fmt::format("held {} {:.1f}s", held == name(Held::by_target) ? "there" : "here",
+                     peer.at("held_for_ns").get<double>() / 1e9);
+}
+
+/// `last_error` is about an earlier connection if this one lives.
+std::string describe_trouble(const Json& lane) {
+  const std::string state = lane.at("state");
+  if (state == "slow") {
+    return fmt::format("slow, {:.1f} MB/s, round trip {:.1f} ms",
+                       lane.at("bytes_per_second").get<double>() / 1e6,
+                       lane.at("round_trip_ns").get<double>() / 1e6);
+  }
+  const std::string error = state == "silent" ? "" : lane.value("last_error", "");
+  return error.empty() ? state : error;
+}
+
 PeerSample parse_peer(const Json& json, bool inbound) {
   const std::string address = json.at("peer");
   PeerSample peer{
@@ -17,7 +37,8 @@ PeerSample parse_peer(const Json& json, bool inbound) {
       .id = json.at("id"),
       .peer = address.substr(0, address.find(',')),
       .waiting_operations = json.at(inbound ? "held_operations" : "queued_operations"),
-      .unacknowledged_operations = json.value("unacknowledged_operations", std::uint64_t{0})};
+      .unacknowledged_operations = json.value("unacknowledged_operations", std::uint64_t{0}),
+      .hold = describe_hold(json, inbound)};
   if (!inbound && !json.at("error").is_null()) {
     peer.failed = true;
     peer.trouble = json.at("error").at("code");
@@ -27,8 +48,7 @@ PeerSample parse_peer(const Json& json, bool inbound) {
     if (!inbound && lane.at("own_lane").is_null()) continue;
     const std::size_t own_lane = lane.value("own_lane", peer.lanes.size());
     if (peer.trouble.empty() && state != "up" && state != "idle") {
-      const std::string error = state == "silent" ? "" : lane.value("last_error", "");
-      peer.trouble = fmt::format("lane {}: {}", own_lane, error.empty() ? state : error);
+      peer.trouble = fmt::format("lane {}: {}", own_lane, describe_trouble(lane));
     }
     peer.lanes.push_back({state, lane.at("generation"),
                           lane.at(inbound ? "received_bytes" : "sent_bytes"), own_lane});

@@ -58,7 +58,7 @@ class Process {
     entry_.counters = snapshot.counters;
     for (const EndpointSnapshot& endpoint : snapshot.endpoints) {
       for (const LaneSnapshot& lane : endpoint.lanes) {
-        entry_.lanes_up += lane.state == LaneState::up ? 1 : 0;
+        entry_.lanes_up += works(lane.state) ? 1 : 0;
         entry_.dials += lane.generation;
       }
     }

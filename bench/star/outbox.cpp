@@ -15,9 +15,8 @@ constexpr unsigned kPurposeBits = 2;
 constexpr Duration kPatience = 10s;
 
 bool fabric_is_up(const EndpointSnapshot& endpoint) {
-  return std::ranges::all_of(endpoint.lanes, [](const LaneSnapshot& lane) {
-    return lane.fallback || lane.state == LaneState::up;
-  });
+  return std::ranges::all_of(
+      endpoint.lanes, [](const LaneSnapshot& lane) { return lane.fallback || works(lane.state); });
 }
 
 }  // namespace

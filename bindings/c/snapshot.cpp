@@ -11,7 +11,9 @@ using namespace stile::c;
 static_assert(same(STILE_LANE_IDLE, LaneState::idle) &&
               same(STILE_LANE_CONNECTING, LaneState::connecting) &&
               same(STILE_LANE_UP, LaneState::up) && same(STILE_LANE_SILENT, LaneState::silent) &&
-              same(STILE_LANE_DOWN, LaneState::down));
+              same(STILE_LANE_DOWN, LaneState::down) && same(STILE_LANE_SLOW, LaneState::slow));
+static_assert(same(STILE_HELD_NO, Held::no) && same(STILE_HELD_BY_TARGET, Held::by_target) &&
+              same(STILE_HELD_BY_OWN_NODE, Held::by_own_node));
 static_assert(same(STILE_EVENT_CONNECTED, LaneEvent::connected) &&
               same(STILE_EVENT_CLOSED, LaneEvent::closed) &&
               same(STILE_EVENT_SILENT, LaneEvent::silent) &&
@@ -23,7 +25,7 @@ static_assert(same(STILE_EVENT_CONNECTED, LaneEvent::connected) &&
               same(STILE_EVENT_PORT_DOWN, LaneEvent::port_down) &&
               same(STILE_EVENT_PORT_UP, LaneEvent::port_up) &&
               same(STILE_EVENT_PORT_SHARED, LaneEvent::port_shared) &&
-              kLaneEvents == STILE_EVENT_PORT_SHARED + 1);
+              same(STILE_EVENT_SLOW, LaneEvent::slow) && kLaneEvents == STILE_EVENT_SLOW + 1);
 
 namespace {
 
@@ -72,7 +74,9 @@ class OwnedSnapshot : public stile_snapshot {
             .unacknowledged_operations = lane.unacknowledged_operations,
             .sent_bytes = lane.sent_bytes,
             .last_error = lane.last_error.c_str(),
-            .own_lane = lane.own_lane ? static_cast<int>(*lane.own_lane) : -1};
+            .own_lane = lane.own_lane ? static_cast<int>(*lane.own_lane) : -1,
+            .bytes_per_second = lane.bytes_per_second,
+            .round_trip_ns = lane.round_trip.count()};
   }
 
   stile_port_snapshot view(const PortSnapshot& port) {
@@ -99,7 +103,9 @@ class OwnedSnapshot : public stile_snapshot {
             .error_message = error ? keep(error->message()) : "",
             .lanes = view_each(endpoint.lanes),
             .lane_count = endpoint.lanes.size(),
-            .fence_waits = view(endpoint.fence_waits)};
+            .fence_waits = view(endpoint.fence_waits),
+            .held = static_cast<stile_held>(endpoint.held),
+            .held_for_ns = endpoint.held_for.count()};
   }
 
   stile_origin_snapshot view(const OriginSnapshot& origin) {
@@ -109,7 +115,8 @@ class OwnedSnapshot : public stile_snapshot {
             .held_operations = origin.held_operations,
             .kept_results = origin.kept_results,
             .lanes = view_each(origin.lanes),
-            .lane_count = origin.lanes.size()};
+            .lane_count = origin.lanes.size(),
+            .held = origin.held};
   }
 
   template <typename Items>
@@ -130,12 +137,15 @@ class OwnedSnapshot : public stile_snapshot {
 }  // namespace
 
 const char* stile_lane_state_name(stile_lane_state state) {
-  return is_up_to(LaneState::down, state) ? name(static_cast<LaneState>(state)).data() : "unknown";
+  return is_up_to(LaneState::slow, state) ? name(static_cast<LaneState>(state)).data() : "unknown";
 }
 
 const char* stile_lane_event_name(stile_lane_event event) {
-  return is_up_to(LaneEvent::port_shared, event) ? name(static_cast<LaneEvent>(event)).data()
-                                                 : "unknown";
+  return is_up_to(LaneEvent::slow, event) ? name(static_cast<LaneEvent>(event)).data() : "unknown";
+}
+
+const char* stile_held_name(stile_held held) {
+  return is_up_to(Held::by_own_node, held) ? name(static_cast<Held>(held)).data() : "unknown";
 }
 
 stile_status stile_node_snapshot(const stile_node* node, stile_snapshot** snapshot) {

@@ -43,6 +43,12 @@ struct Counters {
   /// Connections given up, in either role, because bytes changed on their way. None were acted on.
   std::uint64_t damaged_connections = 0;
 
+  // As an origin, where the network pushes back.
+  std::uint64_t holds = 0;  ///< Times that an endpoint's work was held back. See Held.
+  std::uint64_t hedges =
+      0;  ///< Times that a lane's work was sent again while its connection lived.
+  std::uint64_t hedges_refused = 0;  ///< Times that it would have been, but for want of budget.
+
   Counters& operator+=(const Counters& other);
 };
 
@@ -71,6 +77,9 @@ inline constexpr auto kCounterFields = std::to_array<CounterField>({
     {"control_frames", &Counters::control_frames},
     {"allocation_failures", &Counters::allocation_failures},
     {"damaged_connections", &Counters::damaged_connections},
+    {"holds", &Counters::holds},
+    {"hedges", &Counters::hedges},
+    {"hedges_refused", &Counters::hedges_refused},
 });
 static_assert(sizeof(Counters) == kCounterFields.size() * sizeof(std::uint64_t),
               "every counter needs its row in kCounterFields");
@@ -94,9 +103,15 @@ enum class LaneState : std::uint8_t {
   up,
   silent,  ///< Connected but not delivering. Its work has moved to other lanes.
   down,    ///< Its last connection, or attempt at one, failed.
+  slow,    ///< It works, but so much worse than its siblings that it gets little or no work.
 };
 
 [[nodiscard]] std::string_view name(LaneState state);
+
+/// Whether the lane is connected and delivers, however slowly.
+[[nodiscard]] constexpr bool works(LaneState state) {
+  return state == LaneState::up || state == LaneState::slow;
+}
 
 struct LaneSnapshot {
   LaneState state = LaneState::idle;
@@ -109,7 +124,20 @@ struct LaneSnapshot {
   /// Fault or a LaneChange calls it. One past the last for a fallback, if this node has none.
   /// Empty for a lane that is not used, because this node is not on its network.
   std::optional<unsigned> own_lane{};
+  // Estimates from the last work that it did. Each is zero if there is none.
+  std::uint64_t bytes_per_second = 0;  ///< What it can deliver, not what it is given.
+  std::chrono::nanoseconds round_trip{};
 };
+
+/// Who holds an endpoint's bulk work back, on purpose, so that older trains finish first.
+/// The time counts toward no deadline, and reset() or close() ends it.
+enum class Held : std::uint8_t {
+  no,
+  by_target,    ///< Other origins' work fills the link into the peer.
+  by_own_node,  ///< Other endpoints' work fills the link out of this node.
+};
+
+[[nodiscard]] std::string_view name(Held held);
 
 struct EndpointSnapshot {
   std::uint64_t id = 0;  ///< No other endpoint of this node has had it.
@@ -123,6 +151,8 @@ struct EndpointSnapshot {
   /// For each fence and release that succeeded: from when an I/O thread took it
   /// until all that was issued before it was known to be applied.
   WaitHistogram fence_waits;
+  Held held = Held::no;
+  std::chrono::nanoseconds held_for{};  ///< How long the present hold has lasted.
 };
 
 struct InboundLaneSnapshot {
@@ -139,6 +169,7 @@ struct OriginSnapshot {
   std::uint64_t held_operations = 0;  ///< Waiting for their fence.
   std::uint64_t kept_results = 0;     ///< Fetched values that the origin has not confirmed.
   std::vector<InboundLaneSnapshot> lanes;
+  bool held = false;  ///< This node has told it to wait for older trains. See Held.
 };
 
 /// One of this node's lanes, over all the endpoints and origins that there have been.

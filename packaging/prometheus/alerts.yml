@@ -40,14 +40,24 @@ groups:
         # Only while another fabric lane works: peers that have gone are down on every lane.
         expr: |
           sum without (state, direction) (stile_lanes{kind="fabric", state=~"down|silent|connecting"})
-            > sum without (state, direction) (stile_lanes{kind="fabric", state="up"})
+            > sum without (state, direction) (stile_lanes{kind="fabric", state=~"up|slow"})
           and ignoring (lane)
-            max without (lane) (sum without (state, direction) (stile_lanes{kind="fabric", state="up"}))
-            > 2 * min without (lane) (sum without (state, direction) (stile_lanes{kind="fabric", state="up"}))
+            max without (lane) (sum without (state, direction) (stile_lanes{kind="fabric", state=~"up|slow"}))
+            > 2 * min without (lane) (sum without (state, direction) (stile_lanes{kind="fabric", state=~"up|slow"}))
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Lane {{ $labels.lane }} of {{ $labels.instance }} fails toward most peers"
+
+      - alert: StileLaneSlow
+        # Toward most peers, or one bad port would be an alert on every node that sends to it.
+        expr: |
+          sum without (state, direction) (stile_lanes{kind="fabric", direction="out", state="slow"})
+            > sum without (state, direction) (stile_lanes{kind="fabric", direction="out", state="up"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Lane {{ $labels.lane }} of {{ $labels.instance }} is too slow to be of use toward most peers"
 
       - alert: StileOnFallback
         expr: |

@@ -24,7 +24,9 @@ Json encode_lane(const LaneSnapshot& lane) {
           {"unacknowledged_operations", lane.unacknowledged_operations},
           {"sent_bytes", lane.sent_bytes},
           {"last_error", lane.last_error},
-          {"own_lane", lane.own_lane ? Json(*lane.own_lane) : Json()}};
+          {"own_lane", lane.own_lane ? Json(*lane.own_lane) : Json()},
+          {"bytes_per_second", lane.bytes_per_second},
+          {"round_trip_ns", lane.round_trip.count()}};
 }
 
 Json encode_port(const PortSnapshot& port) {
@@ -45,7 +47,9 @@ Json encode_endpoint(const EndpointSnapshot& endpoint) {
           {"queued_operations", endpoint.queued_operations},
           {"unacknowledged_operations", endpoint.unacknowledged_operations},
           {"error", endpoint.error ? encode_error(*endpoint.error) : Json()},
-          {"lanes", std::move(lanes)}};
+          {"lanes", std::move(lanes)},
+          {"held", name(endpoint.held)},
+          {"held_for_ns", endpoint.held_for.count()}};
 }
 
 Json encode_origin(const OriginSnapshot& origin) {
@@ -60,7 +64,8 @@ Json encode_origin(const OriginSnapshot& origin) {
           {"connections", origin.connections},
           {"held_operations", origin.held_operations},
           {"kept_results", origin.kept_results},
-          {"lanes", std::move(lanes)}};
+          {"lanes", std::move(lanes)},
+          {"held", origin.held}};
 }
 
 Json encode_totals(const LaneTotals& lane) {

@@ -13,14 +13,17 @@ constexpr Duration kUnanswered = protocol::kPeerDeadline / 2;
 void OutboundHealth::note_change(const protocol::OriginChannel& channel, const Counters& counters) {
   const unsigned index = protocol::raw(channel.lane);
   const LaneState before = lanes_[index].state;
-  lanes_[index] = {channel.silent ? LaneState::silent : LaneState::up, channel.generation};
+  const LaneState state = channel.health();
+  lanes_[index] = {state, channel.generation};
   // After a reset, the new connection may be up before the old one's task has ended.
   const bool replaced = counters.lanes_replaced != replacements_;
   replacements_ = counters.lanes_replaced;
 
-  if (channel.silent) {
+  if (state == LaneState::silent) {
     tell(index, LaneEvent::silent);
-  } else if (before == LaneState::silent || before == LaneState::down) {
+  } else if (state == LaneState::slow) {
+    tell(index, LaneEvent::slow);
+  } else if (before != LaneState::idle && before != LaneState::up) {
     tell(index, LaneEvent::recovered);
   } else {
     tell(index, replaced ? LaneEvent::replaced : LaneEvent::connected);
@@ -37,7 +40,7 @@ void OutboundHealth::note_closing(const protocol::OriginChannel& channel, std::s
   if (!channel.is_closed()) {
     lane.generation = channel.generation;
     note_down(index, error);
-  } else if (lane.state == LaneState::up) {
+  } else if (works(lane.state)) {
     lane.state = LaneState::idle;
     tell(index, LaneEvent::closed);
   } else if (channel.handshake == Duration::zero() && now - channel.dialled_at >= kUnanswered) {

@@ -20,11 +20,12 @@ class OutboundHealth {
 
   /// Makes room for lanes that have been learnt.
   void grow(std::size_t lanes) { lanes_.resize(std::max(lanes, lanes_.size())); }
-  /// After every read, which is where a channel is welcomed, silenced or acquitted.
+  /// After every read, which is where a channel is welcomed, silenced or acquitted. That it
+  /// has become slow, or is so no longer, is told at the next.
   void observe(const protocol::OriginChannel& channel, const Counters& counters) {
     const Lane& lane = lanes_[protocol::raw(channel.lane)];
-    const LaneState state = channel.silent ? LaneState::silent : LaneState::up;
-    if (channel.is_up() && (lane.state != state || lane.generation != channel.generation)) {
+    if (channel.is_up() &&
+        (lane.state != channel.health() || lane.generation != channel.generation)) {
       note_change(channel, counters);
     }
   }

@@ -39,6 +39,9 @@ constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {&Counters::control_frames, "Frames sent that were neither operations nor results."},
     {&Counters::allocation_failures, "Times that the node gave something up for want of memory."},
     {&Counters::damaged_connections, "Connections ended because bytes changed on their way."},
+    {&Counters::holds, "Times that an endpoint's work was held back behind older trains."},
+    {&Counters::hedges, "Times that a lane's work was sent again while its connection lived."},
+    {&Counters::hedges_refused, "Hedges that were not sent, for want of budget."},
 });
 static_assert(std::ranges::equal(kCounterHelp, kCounterFields, {}, &CounterHelp::member,
                                  &CounterField::member),
@@ -47,8 +50,8 @@ static_assert(std::ranges::equal(kCounterHelp, kCounterFields, {}, &CounterHelp:
 constexpr std::array kStickyErrors = {
     Errc::bad_key,     Errc::out_of_bounds,  Errc::misaligned,   Errc::access_denied,
     Errc::peer_failed, Errc::peer_restarted, Errc::origin_failed};
-constexpr std::array kOutboundStates = {LaneState::idle, LaneState::connecting, LaneState::up,
-                                        LaneState::silent, LaneState::down};
+constexpr std::array kOutboundStates = {LaneState::idle,   LaneState::connecting, LaneState::up,
+                                        LaneState::silent, LaneState::down,       LaneState::slow};
 constexpr std::array kInboundStates = {LaneState::idle, LaneState::up, LaneState::down};
 
 MetricFamily& family(Families& all, MetricType type, std::string_view name, const char* help) {
@@ -121,6 +124,24 @@ void add_gauges(Families& all, const Snapshot& snapshot) {
         std::chrono::duration<double>(snapshot.started_at.time_since_epoch()).count());
 }
 
+void add_holds(Families& all, const Snapshot& snapshot) {
+  auto& endpoints = family(all, MetricType::Gauge, "held_endpoints",
+                           "Endpoints whose bulk work waits behind older trains.");
+  for (const Held held : {Held::by_target, Held::by_own_node}) {
+    add(endpoints, std::ranges::count(snapshot.endpoints, held, &EndpointSnapshot::held),
+        {{"held", std::string(name(held))}});
+  }
+  std::chrono::duration<double> longest{};
+  for (const EndpointSnapshot& endpoint : snapshot.endpoints) {
+    if (endpoint.held_for > longest) longest = endpoint.held_for;
+  }
+  add(family(all, MetricType::Gauge, "longest_hold_seconds",
+             "The longest that one of them has waited."),
+      longest.count());
+  add(family(all, MetricType::Gauge, "held_origins", "Peers' endpoints that were told to wait."),
+      std::ranges::count(snapshot.origins, true, &OriginSnapshot::held));
+}
+
 Labels lane_labels(const Ports& ports, std::size_t lane, const Labels& more = {}) {
   const bool fallback = lane >= ports.size() || ports[lane].fallback;
   Labels labels = {{"lane", std::to_string(lane)}, {"kind", fallback ? "fallback" : "fabric"}};
@@ -152,6 +173,35 @@ void add_lane_states(Families& all, const Snapshot& snapshot) {
   };
   count("out", snapshot.endpoints, kOutboundStates);
   count("in", snapshot.origins, kInboundStates);
+}
+
+/// Over the endpoints that have an estimate for our lane, so that one odd peer does not move it.
+double median(const Snapshot& snapshot, std::size_t lane, double (*estimate)(const LaneSnapshot&)) {
+  std::vector<double> known;
+  for (const EndpointSnapshot& endpoint : snapshot.endpoints) {
+    for (const LaneSnapshot& each : endpoint.lanes) {
+      if (each.own_lane == lane && estimate(each) > 0) known.push_back(estimate(each));
+    }
+  }
+  if (known.empty()) return 0;
+  const auto middle = known.begin() + std::ssize(known) / 2;
+  std::ranges::nth_element(known, middle);
+  return *middle;
+}
+
+void add_lane_estimates(Families& all, const Snapshot& snapshot) {
+  const auto gauge = [&](std::string_view name, const char* help, auto estimate) {
+    auto& medians = family(all, MetricType::Gauge, name, help);
+    for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
+      add(medians, median(snapshot, lane, estimate), lane_labels(snapshot.ports, lane));
+    }
+  };
+  gauge("lane_bytes_per_second", "What a lane can deliver to the median peer; 0 if not known.",
+        [](const LaneSnapshot& lane) { return static_cast<double>(lane.bytes_per_second); });
+  gauge("lane_round_trip_seconds", "A lane's round trip to the median peer; 0 if not known.",
+        [](const LaneSnapshot& lane) {
+          return std::chrono::duration<double>(lane.round_trip).count();
+        });
 }
 
 void add_ports(Families& all, const Ports& ports) {
@@ -196,7 +246,9 @@ Families metric_families(const Snapshot& snapshot) {
   add_counters(all, snapshot);
   add_fence_waits(all, snapshot.fence_waits);
   add_gauges(all, snapshot);
+  add_holds(all, snapshot);
   add_lane_states(all, snapshot);
+  add_lane_estimates(all, snapshot);
   add_ports(all, snapshot.ports);
   add_lane_totals(all, snapshot.ports, snapshot.lanes);
   return all;

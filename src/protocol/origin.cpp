@@ -232,7 +232,7 @@ void Origin::describe(EndpointSnapshot& snapshot) const {
     } else if (!channel->is_up()) {
       out.state = LaneState::connecting;
     } else {
-      out.state = channel->silent ? LaneState::silent : LaneState::up;
+      out.state = channel->health();
       for (auto at = channel->flights.head(); at != channel->flights.tail(); ++at) {
         out.unacknowledged_operations += unsettled(channel->flights[at].range);
       }

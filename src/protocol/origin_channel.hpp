@@ -8,6 +8,7 @@
 #include "protocol/byte_queue.hpp"
 #include "protocol/ids.hpp"
 #include "protocol/ring.hpp"
+#include "stile/snapshot.hpp"
 #include "values/time.hpp"
 
 namespace stile::protocol {
@@ -60,6 +61,7 @@ struct OriginChannel {
   bool pleaded = false;   ///< The last write began after the accusation.
   bool on_trial = false;  ///< The read under way began after the accusation.
   bool silent = false;    ///< It has lost its work, and gets none until it answers a probe.
+  bool slow = false;      ///< It gets far less than its share. Only for operators to see.
 
   // Work.
   bool invited = false;  ///< It may take from the queue until it finds nothing there.
@@ -83,6 +85,11 @@ struct OriginChannel {
   [[nodiscard]] bool is_up() const { return state == State::up; }
   [[nodiscard]] bool is_closed() const { return state == State::closed; }
   [[nodiscard]] bool in_mid_frame() const { return !output.empty() || !payloads.empty(); }
+  /// What operators are told of it while it is up.
+  [[nodiscard]] LaneState health() const {
+    if (silent) return LaneState::silent;
+    return slow ? LaneState::slow : LaneState::up;
+  }
 };
 
 }  // namespace stile::protocol

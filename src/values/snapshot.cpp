@@ -46,6 +46,8 @@ std::string_view name(LaneEvent event) {
       return "port_up";
     case LaneEvent::port_shared:
       return "port_shared";
+    case LaneEvent::slow:
+      return "slow";
   }
   return "unknown";
 }
@@ -62,6 +64,20 @@ std::string_view name(LaneState state) {
       return "silent";
     case LaneState::down:
       return "down";
+    case LaneState::slow:
+      return "slow";
+  }
+  return "unknown";
+}
+
+std::string_view name(Held held) {
+  switch (held) {
+    case Held::no:
+      return "no";
+    case Held::by_target:
+      return "by_target";
+    case Held::by_own_node:
+      return "by_own_node";
   }
   return "unknown";
 }

@@ -196,6 +196,10 @@ TEST(every_status_has_a_name_and_a_sentence) {
   assert_string_equal(stile_status_describe(STILE_TIMED_OUT), "the time ran out");
   assert_string_equal(stile_lane_state_name(STILE_LANE_SILENT), "silent");
   assert_string_equal(stile_lane_state_name(-1), "unknown");
+  assert_string_equal(stile_lane_state_name(STILE_LANE_SLOW), "slow");
+  assert_string_equal(stile_lane_event_name(STILE_EVENT_SLOW), "slow");
+  assert_string_equal(stile_held_name(STILE_HELD_BY_OWN_NODE), "by_own_node");
+  assert_string_equal(stile_held_name(STILE_HELD_BY_OWN_NODE + 1), "unknown");
 }
 
 static void* fail_at_length(void* snapshot) {

@@ -40,8 +40,7 @@ TEST_F(Fence, HoldsAndFinishesWhenALaneAndThenItsReplacementAreReplacedDuringThe
     must(origin.inject({.action = FaultAction::kill, .lane = victim, .duration = 0us}));
     await("the lane is replaced", [&] {
       const LaneSnapshot now = lane(victim);
-      return now.generation > generation &&
-             (now.state == LaneState::up || now.state == LaneState::silent);
+      return now.generation > generation && (works(now.state) || now.state == LaneState::silent);
     });
     ASSERT_EQ(target.counter(kCounter), 0U);
     ASSERT_TRUE(later_block_is_held());

@@ -80,6 +80,34 @@ tests:
     alert_rule_test:
       - {eval_time: 15m, alertname: StilePortDown}
 
+  - name: a slow lane works, so its port is not down
+    interval: 1m
+    input_series:
+      - {series: 'stile_lanes{instance="a", lane="0", kind="fabric", direction="out", state="up"}', values: '511x20'}
+      - {series: 'stile_lanes{instance="a", lane="0", kind="fabric", direction="out", state="down"}', values: '0x20'}
+      - {series: 'stile_lanes{instance="a", lane="1", kind="fabric", direction="out", state="up"}', values: '1x20'}
+      - {series: 'stile_lanes{instance="a", lane="1", kind="fabric", direction="out", state="slow"}', values: '500x20'}
+      - {series: 'stile_lanes{instance="a", lane="1", kind="fabric", direction="out", state="down"}', values: '10x20'}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: StilePortDown}
+
+  - name: a lane that stays slow toward most peers is an alert, and a fallback is meant to be slow
+    interval: 1m
+    input_series:
+      - {series: 'stile_lanes{instance="a", lane="1", kind="fabric", direction="out", state="up"}', values: '510x9 0x2 511x9 11x20'}
+      - {series: 'stile_lanes{instance="a", lane="1", kind="fabric", direction="out", state="slow"}', values: '1x9 511x2 0x9 500x20'}
+      - {series: 'stile_lanes{instance="a", lane="1", kind="fabric", direction="in", state="up"}', values: '511x43'}
+      - {series: 'stile_lanes{instance="a", lane="3", kind="fallback", direction="out", state="up"}', values: '0x43'}
+      - {series: 'stile_lanes{instance="a", lane="3", kind="fallback", direction="out", state="slow"}', values: '5x43'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: StileLaneSlow}
+      - {eval_time: 12m, alertname: StileLaneSlow}
+      - eval_time: 30m
+        alertname: StileLaneSlow
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, lane: "1", kind: fabric}
+            exp_annotations: {summary: "Lane 1 of a is too slow to be of use toward most peers"}
+
   - name: a trickle on the fallback is usual
     interval: 1m
     input_series:

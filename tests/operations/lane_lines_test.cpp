@@ -58,5 +58,13 @@ TEST_F(RateLimit, NeitherPrintsNorCountsWhatIsBelowTheLevel) {
   EXPECT_THAT(take(0), IsEmpty());
 }
 
+TEST(LaneLines, WarnOfASlowLaneAndNameItsPeer) {
+  const LaneChange change{
+      .event = LaneEvent::slow, .lane = 2, .peer = SocketAddress::parse("10.0.0.2:7000").value()};
+  const auto lines = LaneLines(LogLevel::warning, 5, 10s).take({{change}}, Instant());
+  ASSERT_THAT(lines, SizeIs(1));
+  EXPECT_EQ(lines[0].text, "lane 2 to 10.0.0.2:7000: slow");
+}
+
 }  // namespace
 }  // namespace stile::operations

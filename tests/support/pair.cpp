@@ -59,8 +59,7 @@ void Pair::use_lanes(std::optional<unsigned> only) {
     const auto lanes = state().lanes;
     for (unsigned i = 0; i < lanes.size(); ++i) {
       const bool wanted = only ? i == *only : !lanes[i].fallback;
-      const bool used =
-          lanes[i].state == LaneState::up && lanes[i].sent_bytes > before[i].sent_bytes;
+      const bool used = works(lanes[i].state) && lanes[i].sent_bytes > before[i].sent_bytes;
       if (wanted && !used) return false;
     }
     return true;

@@ -7,6 +7,10 @@ namespace {
 
 using namespace py::literals;
 
+double to_seconds(std::chrono::duration<double> time) {
+  return time.count();
+}
+
 py::dict describe(const EndpointSnapshot& endpoint) {
   py::list lanes;
   for (const LaneSnapshot& lane : endpoint.lanes) {
@@ -14,18 +18,21 @@ py::dict describe(const EndpointSnapshot& endpoint) {
                           "generation"_a = lane.generation,
                           "unacknowledged_operations"_a = lane.unacknowledged_operations,
                           "sent_bytes"_a = lane.sent_bytes,
-                          "last_error"_a = to_text(lane.last_error), "own_lane"_a = lane.own_lane));
+                          "last_error"_a = to_text(lane.last_error), "own_lane"_a = lane.own_lane,
+                          "bytes_per_second"_a = lane.bytes_per_second,
+                          "round_trip"_a = to_seconds(lane.round_trip)));
   }
   return py::dict("peer"_a = endpoint.peer.to_string(),
                   "queued_operations"_a = endpoint.queued_operations,
                   "unacknowledged_operations"_a = endpoint.unacknowledged_operations,
-                  "error"_a = to_exception(endpoint.error), "lanes"_a = lanes);
+                  "error"_a = to_exception(endpoint.error), "lanes"_a = lanes,
+                  "held"_a = name(endpoint.held), "held_for"_a = to_seconds(endpoint.held_for));
 }
 
 py::dict describe(const OriginSnapshot& origin) {
   return py::dict("peer"_a = origin.peer.to_string(), "connections"_a = origin.connections,
                   "held_operations"_a = origin.held_operations,
-                  "kept_results"_a = origin.kept_results);
+                  "kept_results"_a = origin.kept_results, "held"_a = origin.held);
 }
 
 py::dict describe(const PortSnapshot& port) {

@@ -12,26 +12,36 @@ from ._values import Address
 
 @dataclass(frozen=True, slots=True)
 class LaneSnapshot:
-    """One lane of an endpoint. Each attempt to connect takes a new `generation`."""
+    """One lane of an endpoint. Each attempt to connect takes a new `generation`.
 
-    state: Literal["idle", "connecting", "up", "silent", "down"]
+    `bytes_per_second` and `round_trip`, in seconds, are estimates, and 0 if there is none.
+    """
+
+    state: Literal["idle", "connecting", "up", "silent", "down", "slow"]
     fallback: bool
     generation: int
     unacknowledged_operations: int
     sent_bytes: int
     last_error: str
     own_lane: int | None
+    bytes_per_second: int
+    round_trip: float
 
 
 @dataclass(frozen=True, slots=True)
 class EndpointSnapshot:
-    """One of this node's endpoints. Large operations count once for each 64 KiB piece."""
+    """One of this node's endpoints. Large operations count once for each 64 KiB piece.
+
+    `held` says who has held its bulk work back behind older trains, for `held_for` seconds so far.
+    """
 
     peer: Address
     queued_operations: int
     unacknowledged_operations: int
     error: Error | None
     lanes: tuple[LaneSnapshot, ...]
+    held: Literal["no", "by_target", "by_own_node"]
+    held_for: float
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,6 +52,7 @@ class OriginSnapshot:
     connections: int
     held_operations: int
     kept_results: int
+    held: bool
 
 
 @dataclass(frozen=True, slots=True)

@@ -108,6 +108,9 @@ def test_a_snapshot_shows_endpoints_lanes_and_errors(pair):
     assert snapshot.counters["payload_bytes"] == 1000
     assert (endpoint.peer, type(endpoint.error)) == (pair.target.address, stile.Misaligned)
     assert [lane.fallback for lane in endpoint.lanes] == [False, False, False, True]
+    assert (endpoint.held, endpoint.held_for) == ("no", 0)
+    assert pair.target.snapshot().origins[0].held is False
+    assert (snapshot.counters["holds"], endpoint.lanes[3].bytes_per_second) == (0, 0)
 
 
 def test_a_second_mapping_of_a_shared_region_waits_for_a_peer(pair, tmp_path):

@@ -46,7 +46,7 @@ typedef int stile_log_level;
 enum {
   STILE_LOG_DEBUG = -1,   ///< Lanes that connect and close as work comes and goes.
   STILE_LOG_INFO = 0,     ///< Lanes that fall silent, recover or are replaced.
-  STILE_LOG_WARNING = 1,  ///< Lanes and ports that go down, shared cards, refusals, damage.
+  STILE_LOG_WARNING = 1,  ///< Slow or dead lanes, dead or shared ports, refusals, damage.
 };
 
 /// Zero or NULL leaves a setting at its default.

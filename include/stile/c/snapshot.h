@@ -18,6 +18,7 @@ enum {
   STILE_LANE_UP,
   STILE_LANE_SILENT,  ///< Connected but not delivering. Its work has moved to other lanes.
   STILE_LANE_DOWN,    ///< Its last connection, or attempt at one, failed.
+  STILE_LANE_SLOW,    ///< It works, but so much worse than its siblings that it gets little work.
 };
 
 /// Such as "silent". The text is static.
@@ -30,13 +31,14 @@ enum {
   STILE_EVENT_CLOSED,       ///< Routine: it is no longer needed.
   STILE_EVENT_SILENT,       ///< Still connected, but its work has moved to other lanes.
   STILE_EVENT_DOWN,         ///< Its connection was lost, or cannot be made.
-  STILE_EVENT_RECOVERED,    ///< It works again, having been silent or down.
+  STILE_EVENT_RECOVERED,    ///< It works again, having been silent, slow or down.
   STILE_EVENT_REPLACED,     ///< A new connection took over from one not seen to fail.
   STILE_EVENT_REFUSED,      ///< Something connected, and did not get through the handshake.
   STILE_EVENT_DAMAGED,      ///< Bytes changed on their way here, and are sent again.
   STILE_EVENT_PORT_DOWN,    ///< The lane's port on this machine has no carrier or no address.
   STILE_EVENT_PORT_UP,      ///< It has both again, or has another address.
   STILE_EVENT_PORT_SHARED,  ///< Its bytes may take the same card as another lane's.
+  STILE_EVENT_SLOW,         ///< It works so much worse than its siblings that it gets little work.
 };
 
 /// Such as "recovered". The text is static.
@@ -56,9 +58,22 @@ typedef struct stile_lane_snapshot {
   uint32_t generation;
   uint64_t unacknowledged_operations;
   uint64_t sent_bytes;
-  const char* last_error;  ///< Why its last connection ended; empty if none has.
-  int own_lane;            ///< Which of this node's lanes dials it, or -1.
+  const char* last_error;     ///< Why its last connection ended; empty if none has.
+  int own_lane;               ///< Which of this node's lanes dials it, or -1.
+  uint64_t bytes_per_second;  ///< An estimate of what it can deliver, or 0.
+  int64_t round_trip_ns;      ///< An estimate, or 0.
 } stile_lane_snapshot;
+
+/// Who holds an endpoint's bulk work back, on purpose. The time counts toward no deadline.
+typedef int stile_held;
+enum {
+  STILE_HELD_NO,
+  STILE_HELD_BY_TARGET,    ///< Other origins' older work fills the link into the peer.
+  STILE_HELD_BY_OWN_NODE,  ///< Other endpoints' older work fills the link out of this node.
+};
+
+/// Such as "by_target". The text is static.
+const char* stile_held_name(stile_held held);
 
 typedef struct stile_endpoint_snapshot {
   uint64_t id;
@@ -70,6 +85,8 @@ typedef struct stile_endpoint_snapshot {
   const stile_lane_snapshot* lanes;
   size_t lane_count;
   stile_histogram fence_waits;
+  stile_held held;
+  int64_t held_for_ns;  ///< How long the present hold has lasted.
 } stile_endpoint_snapshot;
 
 typedef struct stile_inbound_lane_snapshot {
@@ -87,6 +104,7 @@ typedef struct stile_origin_snapshot {
   uint64_t kept_results;
   const stile_inbound_lane_snapshot* lanes;
   size_t lane_count;
+  bool held;  ///< This node has told it to wait for older trains.
 } stile_origin_snapshot;
 
 /// One lane, over all the endpoints and origins that there have been.

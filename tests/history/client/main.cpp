@@ -30,13 +30,13 @@ stile::Node start_node(const Options& options) {
   return std::move(*node);
 }
 
-/// A bit for each lane on which any of them is said to be up.
+/// A bit for each lane on which any of them is said to work.
 template <typename Peers>
 unsigned lanes_up(const Peers& peers) {
   unsigned lanes = 0;
   for (const auto& peer : peers) {
     for (unsigned lane = 0; lane < peer.lanes.size(); ++lane) {
-      if (peer.lanes[lane].state == stile::LaneState::up) lanes |= 1U << lane;
+      if (works(peer.lanes[lane].state)) lanes |= 1U << lane;
     }
   }
   return lanes;

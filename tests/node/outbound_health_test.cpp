@@ -1,0 +1,61 @@
+// What a watch hears of a lane that the protocol calls slow.
+#include "node/outbound_health.hpp"
+
+#include <gmock/gmock.h>
+
+namespace stile::node {
+namespace {
+
+using testing::ElementsAre;
+
+class ASlowLane : public testing::Test {
+ protected:
+  using State = protocol::OriginChannel::State;
+
+  void SetUp() override {
+    channel_.state = State::up;
+    read();
+    channel_.slow = true;
+    ASSERT_THAT(read(), ElementsAre(LaneEvent::slow));
+  }
+
+  std::vector<LaneEvent> read() {
+    health_.observe(channel_, {});
+    return heard();
+  }
+
+  std::vector<LaneEvent> heard() {
+    std::vector<LaneEvent> events;
+    for (const LaneChange& change : watch_->take({}).changes) events.push_back(change.event);
+    return events;
+  }
+
+  LaneNews news_;
+  std::shared_ptr<LaneSubscription> watch_ = news_.subscribe(true);
+  PeerLanes peer_{*Address::parse("127.0.0.1:1")};
+  Partners partners_;
+  OutboundHealth health_{news_, peer_, partners_, 1};
+  protocol::OriginChannel channel_;
+};
+
+TEST_F(ASlowLane, IsToldOnceAndThenThatItRecovered) {
+  EXPECT_THAT(read(), ElementsAre());
+  channel_.slow = false;
+  EXPECT_THAT(read(), ElementsAre(LaneEvent::recovered));
+}
+
+TEST_F(ASlowLane, HasNotRecoveredWhenItOnlyBreaksASilence) {
+  channel_.silent = true;
+  EXPECT_THAT(read(), ElementsAre(LaneEvent::silent));
+  channel_.silent = false;
+  EXPECT_THAT(read(), ElementsAre(LaneEvent::slow));
+}
+
+TEST_F(ASlowLane, IsClosedLikeAnyOtherThatWorks) {
+  channel_.state = State::closed;
+  health_.note_closing(channel_, "", Instant());
+  EXPECT_THAT(heard(), ElementsAre(LaneEvent::closed));
+}
+
+}  // namespace
+}  // namespace stile::node
