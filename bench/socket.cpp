@@ -111,6 +111,11 @@ SocketAddress Socket::local_address() const {
   return address;
 }
 
+void Socket::prefer_cubic() const {
+  constexpr std::string_view kCubic = "cubic";
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_CONGESTION, kCubic.data(), kCubic.size());
+}
+
 void Socket::spin() {
   checked(fcntl(descriptor_, F_SETFL, O_NONBLOCK), "fcntl");
 }

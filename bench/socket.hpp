@@ -33,6 +33,8 @@ class Socket {
   [[nodiscard]] SocketAddress local_address() const;
   [[nodiscard]] int descriptor() const { return descriptor_; }
 
+  /// The congestion control that Stile's lanes choose, if the kernel allows it.
+  void prefer_cubic() const;
   /// From now on, wait by asking again rather than by sleeping.
   void spin();
 

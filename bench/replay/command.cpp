@@ -11,7 +11,6 @@
 #include "bench/or_throw.hpp"
 #include "bench/replay/files.hpp"
 #include "bench/replay/output.hpp"
-#include "bench/replay/plain_sockets.hpp"
 #include "bench/replay/share.hpp"
 #include "bench/replay/station.hpp"
 #include "bench/replay/supervisor.hpp"
@@ -24,6 +23,7 @@ using namespace replay;
 using Json = nlohmann::ordered_json;
 
 constexpr const char* kMachinesGroup = "Across machines";
+constexpr const char* kLinksGroup = "On shaped links (needs root)";
 
 struct Files {
   std::string trace{};
@@ -79,6 +79,33 @@ CLI::Option* add_rendezvous_flags(CLI::App& command, Rendezvous& rendezvous) {
   return etcd;
 }
 
+// Returns the --link-mbit option.
+CLI::Option* add_link_flags(CLI::App& command, Machines& machines) {
+  CLI::Option* rates =
+      command
+          .add_option("--link-mbit", machines.link_mbit,
+                      "Put each node in a network namespace, behind links of this rate each way")
+          ->type_name("RATE[,...]")
+          ->delimiter(',')
+          ->allow_extra_args(false)
+          ->check(CLI::Range(0.1, 1e6))
+          ->group(kLinksGroup);
+  command
+      .add_option_function<std::string>(
+          "--link-per",
+          [&machines](const std::string& per) { machines.link_per_lane = per == "lane"; },
+          "One link for a node (the default), or one for each of its lanes")
+      ->check(CLI::IsMember({"node", "lane"}))
+      ->needs(rates)
+      ->group(kLinksGroup);
+  command.add_option("--queue-ms", machines.queue_ms, "The buffer at each end of a link")
+      ->check(CLI::Range(0.1, 10'000.0))
+      ->capture_default_str()
+      ->needs(rates)
+      ->group(kLinksGroup);
+  return rates;
+}
+
 // Opens its files at once, so that a wrong path does not cost a whole run.
 class Outputs {
  public:
@@ -87,8 +114,8 @@ class Outputs {
     if (!files.trains.empty()) trains_ = open_output(files.trains);
   }
 
-  void conclude(const Report& report, const Json& json) {
-    fmt::print("{}", as_table(report));
+  void conclude(const Report& report, const Json& json, const std::string& postscript = "") {
+    fmt::print("{}{}", as_table(report), postscript);
     if (json_.is_open()) json_ << json.dump(2) << std::endl;
     if (trains_.is_open()) write_trains(trains_, report);
     if (!report.passed()) throw CLI::RuntimeError(1);
@@ -113,22 +140,69 @@ NodeId node_from_launcher() {
   throw std::runtime_error("which node is this? Give --node, SLURM_PROCID or OMPI_COMM_WORLD_RANK");
 }
 
-void run_replay(const Plan& plan, const Machines& machines, const Config& settings,
-                const Files& files) {
+Placement find_places(const Machines& machines, const Config& settings, NodeId nodes) {
+  Placement placement{.settings = settings};
+  if (!machines.key_file.empty()) {
+    placement.settings.key = or_throw(ClusterKey::load(machines.key_file));
+  }
+  if (!machines.link_mbit.empty())
+    return on_shaped_links(nodes, placement.settings, machines.links());
+  if (!machines.are_many()) {
+    return on_one_machine(nodes, placement.settings, std::chrono::microseconds(machines.rtt_us));
+  }
+
+  const NodeId self = machines.node ? *machines.node : node_from_launcher();
+  if (self >= nodes) {
+    throw std::runtime_error(
+        fmt::format("this is node {}, but the trace has nodes 0 to {}", self, nodes - 1));
+  }
+  placement.only_node = self;
+  if (machines.peers_file.empty()) {
+    placement.settings.insecure |= machines.plain_sockets;  // The run itself has no key either.
+    placement.addresses = meet(machines.rendezvous, placement.settings, self, nodes);
+    return placement;
+  }
+  std::ifstream peers = open_input(machines.peers_file);
+  placement.addresses = read_peers(peers, machines.peers_file);
+  if (placement.addresses.size() < nodes) {
+    throw std::runtime_error(fmt::format("the trace has {} nodes, but {} has only {} addresses",
+                                         nodes, machines.peers_file, placement.addresses.size()));
+  }
+  return placement;
+}
+
+Placement place(const Machines& machines, const Config& settings, NodeId nodes) {
+  Placement placement = find_places(machines, settings, nodes);
+  placement.plain_sockets = machines.plain_sockets;
+  return placement;
+}
+
+void run_one_node(const Plan& plan, const Machines& machines, const Config& settings,
+                  const Files& files) {
   const Placement placement = place(machines, settings, static_cast<NodeId>(plan.nodes.size()));
   Outputs outputs(files);
   Ledger ledger(plan);
-  if (machines.plain_sockets) {
-    replay_over_plain_sockets(plan, placement, ledger);
-  } else {
-    supervise(plan, placement, ledger);
-  }
-
-  const Report report = summarise(
-      plan, ledger, {.one_clock = !placement.spans_machines(), .only_sender = placement.only_node});
+  supervise(plan, placement, ledger);
+  const Report report =
+      summarise(plan, ledger, {.one_clock = false, .only_sender = placement.only_node});
   Json json = as_json(report);
-  if (placement.spans_machines()) json["share"] = export_share(plan, ledger, *placement.only_node);
+  json["share"] = export_share(plan, ledger, *placement.only_node);
   outputs.conclude(report, json);
+}
+
+void run_replay(const ReplayArguments& arguments) {
+  const auto& [files, options, settings, machines] = arguments;
+  const Workload workload = Workload::load(files.trace, files.faults);
+  if (machines.are_many()) return run_one_node(Plan(workload, options), machines, settings, files);
+
+  Outputs outputs(files);
+  const Report report = replay_here(workload, options, machines, settings);
+  Json json = as_json(report);
+  if (!machines.beside_sockets) return outputs.conclude(report, json);
+  const Report sockets = replay_over_sockets(workload, options, machines);
+  json["sockets"] = as_json(sockets);
+  outputs.conclude(report, json, "\n" + side_by_side({{"stile", report}, {"sockets", sockets}}));
+  if (!sockets.passed()) throw std::runtime_error("plain sockets gave a wrong answer");
 }
 
 void run_merge(const MergeArguments& arguments) {
@@ -201,46 +275,54 @@ void add_machine_flags(CLI::App& command, Machines& machines, Config& settings) 
       ->group(kMachinesGroup);
   command.add_flag("--insecure", settings.insecure, "Go beyond loopback without a key")
       ->group(kMachinesGroup);
-  only_across_machines(
-      command, command.add_flag("--plain-sockets", machines.plain_sockets,
-                                "The comparison: no Stile, one TCP connection a pair, and no key"));
-  command.add_option("--rtt-us", machines.rtt_us, "Add this round trip, by way of a relay")
-      ->check(CLI::Range(0, 1'000'000))
-      ->excludes(peers, etcd);
+  CLI::Option* plain =
+      command.add_flag("--plain-sockets", machines.plain_sockets,
+                       "The comparison: no Stile, one TCP connection a pair and link, and no key");
+  CLI::Option* beside = command
+                            .add_flag("--beside-sockets", machines.beside_sockets,
+                                      "Then run the same trains over plain sockets, and compare")
+                            ->excludes(peers, etcd, plain);
+  CLI::Option* rtt =
+      command.add_option("--rtt-us", machines.rtt_us, "Add this round trip, by way of a relay")
+          ->check(CLI::Range(0, 1'000'000))
+          ->excludes(peers, etcd, plain, beside);
+  add_link_flags(command, machines)->excludes(peers, etcd, rtt);
 }
 
-Placement place(const Machines& machines, const Config& settings, NodeId nodes) {
-  Placement placement{.settings = settings};
-  if (!machines.key_file.empty()) {
-    placement.settings.key = or_throw(ClusterKey::load(machines.key_file));
+std::vector<Link> Machines::links() const {
+  if (link_mbit.size() > 1 &&
+      (!link_per_lane || link_mbit.size() < kLanes - 1 || link_mbit.size() > kLanes)) {
+    throw std::runtime_error("--link-mbit takes one rate; or, with --link-per lane, three or four");
   }
-  if (!machines.are_many()) {
-    return on_one_machine(nodes, placement.settings, std::chrono::microseconds(machines.rtt_us));
-  }
+  std::vector<Link> links;
+  for (const double mbit : link_mbit) links.push_back({mbit, queue_ms});
+  if (link_per_lane) links.resize(kLanes, Link(links.back()));
+  return links;
+}
 
-  const NodeId self = machines.node ? *machines.node : node_from_launcher();
-  if (self >= nodes) {
-    throw std::runtime_error(
-        fmt::format("this is node {}, but the trace has nodes 0 to {}", self, nodes - 1));
-  }
-  placement.only_node = self;
-  if (machines.peers_file.empty()) {
-    placement.settings.insecure |= machines.plain_sockets;  // The run itself has no key either.
-    placement.addresses = meet(machines.rendezvous, placement.settings, self, nodes);
-    return placement;
-  }
-  std::ifstream peers = open_input(machines.peers_file);
-  placement.addresses = read_peers(peers, machines.peers_file);
-  if (placement.addresses.size() < nodes) {
-    throw std::runtime_error(fmt::format("the trace has {} nodes, but {} has only {} addresses",
-                                         nodes, machines.peers_file, placement.addresses.size()));
-  }
-  return placement;
+double Machines::node_mbit() const {
+  double mbit = 0;
+  for (const Link& link : links()) mbit += link.mbit;
+  return link_per_lane ? mbit - links().back().mbit : mbit;
+}
+
+Report replay_here(const Workload& workload, Options options, const Machines& machines,
+                   const Config& settings) {
+  options.node_mbit = machines.node_mbit();
+  const Plan plan(workload, options);
+  Ledger ledger(plan);
+  supervise(plan, place(machines, settings, count_nodes(workload.trains)), ledger);
+  return summarise(plan, ledger);
+}
+
+Report replay_over_sockets(const Workload& workload, const Options& options, Machines machines) {
+  machines.plain_sockets = true;
+  return replay_here({.trains = workload.trains}, options, machines, {});
 }
 
 void replay_one_node(const Plan& plan, const Machines& machines, const Config& settings,
                      const std::string& json_file) {
-  run_replay(plan, machines, settings, {.json = json_file});
+  run_one_node(plan, machines, settings, {.json = json_file});
 }
 
 void add_replay_command(CLI::App& app) {
@@ -255,11 +337,7 @@ void add_replay_command(CLI::App& app) {
           "The negative control: leave the fences out, to see torn blocks reported")
       ->excludes("--release");
   add_machine_flags(command, arguments->machines, arguments->settings);
-  command.callback([arguments] {
-    const Files& files = arguments->files;
-    run_replay(Plan(Workload::load(files.trace, files.faults), arguments->options),
-               arguments->machines, arguments->settings, files);
-  });
+  command.callback([arguments] { run_replay(*arguments); });
 }
 
 void add_merge_command(CLI::App& app) {

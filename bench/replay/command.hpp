@@ -3,10 +3,12 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "bench/replay/placement.hpp"
 #include "bench/replay/plan.hpp"
 #include "bench/replay/rendezvous.hpp"
+#include "bench/replay/report.hpp"
 #include "stile/config.hpp"
 
 namespace CLI {
@@ -29,7 +31,16 @@ struct Machines {
   std::optional<replay::NodeId> node;
   std::string key_file;
   bool plain_sockets = false;
+  bool beside_sockets = false;
   unsigned rtt_us = 0;
+  std::vector<double> link_mbit;  ///< Empty unless the links are shaped.
+  bool link_per_lane = false;
+  double queue_ms = Link().queue_ms;
+
+  /// Those of each node. Throws if the flags make no sense together.
+  [[nodiscard]] std::vector<Link> links() const;
+  /// What its fabric lanes carry together. 0 unless the links are shaped.
+  [[nodiscard]] double node_mbit() const;
 
   /// Otherwise every node runs here.
   [[nodiscard]] bool are_many() const {
@@ -41,8 +52,12 @@ void add_machine_flags(CLI::App& command, Machines& machines, Config& settings);
 /// Refuses the option unless --peers or --etcd is given too.
 void only_across_machines(const CLI::App& command, CLI::Option* option);
 
-[[nodiscard]] replay::Placement place(const Machines& machines, const Config& settings,
-                                      replay::NodeId nodes);
+/// Runs every node, on this machine.
+[[nodiscard]] replay::Report replay_here(const replay::Workload& workload, replay::Options options,
+                                         const Machines& machines, const Config& settings);
+/// The same trains on the same links, without faults and without Stile.
+[[nodiscard]] replay::Report replay_over_sockets(const replay::Workload& workload,
+                                                 const replay::Options& options, Machines machines);
 
 /// Runs this machine's node, prints its figures, and writes what `merge` needs.
 void replay_one_node(const replay::Plan& plan, const Machines& machines, const Config& settings,

@@ -3,11 +3,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <mutex>
 #include <thread>
 #include <vector>
 
 #include "bench/or_throw.hpp"
+#include "bench/replay/plain_sockets.hpp"
 #include "bench/replay/receiver.hpp"
 #include "bench/replay/sender.hpp"
 #include "bench/replay/start_line.hpp"
@@ -18,23 +18,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Time kSetUpPatience = 5min;
 constexpr Time kRestartPatience = 10s;
-constexpr Time kSpanningLeadIn = 100ms;
 constexpr Time kAccountInterval = 500ms;
-
-// Any of a process's threads may meet something that voids the run.
-template <typename Work>
-void or_give_up(ProcessEntry& entry, Work work) {
-  try {
-    work();
-  } catch (const std::exception& error) {
-    static std::mutex first_error;
-    first_error.lock();
-    std::string_view(error.what()).copy(entry.error.data(), entry.error.size() - 1);
-    _exit(1);
-  }
-}
 
 // A killed process keeps its ports until the kernel has taken it apart.
 Node start_node(const Config& config, bool restarted) {
@@ -56,24 +41,24 @@ class NodeProcess {
 
   [[noreturn]] void run() {
     prepare();
-    std::thread sending = spawn([this] {
+    std::thread sending = station_.spawn([this] {
       sender_.run();
-      reach(Stage::sent);
+      station_.reach(Stage::sent);
     });
-    std::thread receiving = spawn([this] { receiver_.run(); });
+    std::thread receiving = station_.spawn([this] { receiver_.run(); });
     if (station_.life().restarted) greet_senders();
 
-    or_give_up(station_.entry(), [this] { keep_schedule(); });
+    station_.or_give_up([this] { keep_schedule(); });
     if (signals_.phase == Phase::settling) station_.node.clear_faults();  // Frees held bytes.
-    await(Phase::auditing);
+    station_.await(Phase::auditing);
     receiver_.stop();
     sending.join();
     receiving.join();
     account();
-    reach(Stage::audited);
+    station_.reach(Stage::audited);
 
     // Peers that are still auditing should not see this one hang up.
-    await(Phase::over);
+    station_.await(Phase::over);
     _exit(0);
   }
 
@@ -84,7 +69,7 @@ class NodeProcess {
     const bool restarted = station_.life().restarted;
     if (station_.placement.spans_machines() && !restarted) start_line_.emplace(station_);
     publish_card(station_, {station_.process, receiver_.inbox(), sender_.outbox()});
-    if (restarted) return reach(Stage::ready);
+    if (restarted) return station_.reach(Stage::ready);
 
     std::vector<Card> cards(station_.plan.nodes.size());
     const auto meet = [&](NodeId peer) {
@@ -99,11 +84,10 @@ class NodeProcess {
 
     if (start_line_) {
       start_line_->await_everyone(kSetUpPatience);
-      signals_.start = std::chrono::steady_clock::now() + kSpanningLeadIn;
-      signals_.enter(Phase::running);
+      station_.start_clock();
     }
-    reach(Stage::ready);
-    await(Phase::running);
+    station_.reach(Stage::ready);
+    station_.await(Phase::running);
     set_up_cpu_ = process_cpu();
     set_up_counters_ = station_.node.snapshot().counters;
   }
@@ -114,7 +98,7 @@ class NodeProcess {
     for (const std::size_t index : station_.node_plan().inbound) {
       const Pair& pair = station_.plan.pairs[index];
       if (pair.rows.back().train.due < station_.life().from) continue;
-      spawn([this, sender = pair.src] { greet(sender); }).detach();
+      station_.spawn([this, sender = pair.src] { greet(sender); }).detach();
     }
   }
 
@@ -196,24 +180,6 @@ class NodeProcess {
     station_.entry().cpu = process_cpu() - set_up_cpu_;
   }
 
-  void reach(Stage stage) {
-    station_.entry().stage = stage;
-    signals_.to_parent.ring();
-  }
-
-  void await(Phase phase) {
-    for (;;) {
-      const std::uint32_t rings = signals_.to_nodes.rings();
-      if (signals_.phase >= phase) return;
-      signals_.to_nodes.wait(rings, 1h);
-    }
-  }
-
-  template <typename Work>
-  [[nodiscard]] std::thread spawn(Work work) {
-    return std::thread([this, work] { or_give_up(station_.entry(), work); });
-  }
-
   const Station& station_;
   Signals& signals_;
   Sender sender_;
@@ -229,13 +195,15 @@ class NodeProcess {
 // to destroy, and unfinished handoffs may still be using its own buffers.
 void run_node_process(const Plan& plan, const Placement& placement, Ledger& ledger,
                       ProcessId process) {
-  ProcessEntry& entry = ledger.processes[process];
-  or_give_up(entry, [&] {
-    const Life& life = plan.lives[process];
+  const Role role{plan, placement, ledger, process};
+  role.or_give_up([&] {
+    const Life& life = role.life();
+    placement.enter(life.node);
+    if (placement.plain_sockets) run_over_plain_sockets(role);
     Node node = start_node(placement.config_of(life.node), life.restarted);
     const Station station{plan, placement, ledger, process, node};
     NodeProcess self(station);
-    or_give_up(entry, [&] { self.run(); });
+    role.or_give_up([&] { self.run(); });
   });
   _exit(1);
 }

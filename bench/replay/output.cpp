@@ -50,6 +50,33 @@ std::string as_table(const Report& report) {
   return table;
 }
 
+std::string side_by_side(const std::vector<std::pair<std::string, Report>>& runs) {
+  std::string table = fmt::format("{:<28}", "");
+  for (const auto& [name, report] : runs) table += fmt::format("{:>10}", name);
+  const auto add_line = [&](std::string_view label, auto figure) {
+    table += fmt::format("\n{:<28}", label);
+    for (const auto& [name, report] : runs) table += fmt::format("{:>10}", figure(report));
+  };
+  const auto in_ms = [](const Quantiles& us, double sample) {
+    return us.n == 0 ? "-" : format_sample(sample / 1000);
+  };
+  const auto ratio = [](double part, std::uint64_t whole) {
+    return whole == 0 ? "-" : fmt::format("{:.2f}", part / static_cast<double>(whole));
+  };
+  using R = const Report&;
+  add_line("train p50, ms", [&](R r) { return in_ms(r.all_us, r.all_us.p50); });
+  add_line("train p99, ms", [&](R r) { return in_ms(r.all_us, r.all_us.p99); });
+  add_line("  of those affected", [&](R r) { return in_ms(r.affected_us, r.affected_us.p99); });
+  add_line("handoffs done", [](R r) { return r.handoffs.done; });
+  add_line("reissued, % of bytes", [&](R r) {
+    return ratio(100 * static_cast<double>(r.counters.reissued_bytes), r.counters.payload_bytes);
+  });
+  add_line("lanes replaced", [](R r) { return r.counters.lanes_replaced; });
+  add_line("peer failures", [](R r) { return r.counters.peer_failures; });
+  add_line("CPU a handoff, ms", [&](R r) { return ratio(1000 * r.cpu_s, r.handoffs.done); });
+  return table + "\n";
+}
+
 nlohmann::ordered_json as_json(const Report& report) {
   const Handoffs& handoffs = report.handoffs;
   const Counters& counters = report.counters;

@@ -39,6 +39,17 @@ Config Placement::config_of(NodeId node) const {
   return config;
 }
 
+void Placement::enter(NodeId node) const {
+  if (network) network->enter(node);
+}
+
+std::vector<double> Placement::fabric_link_rates() const {
+  if (!network || network->links().size() == 1) return {1};
+  std::vector<double> rates;
+  for (unsigned lane = 0; lane < kLanes - 1; ++lane) rates.push_back(network->links()[lane].mbit);
+  return rates;
+}
+
 // A crashed node must get its address back. So the port lies below those that
 // the kernel hands out, and the run has a block of 127/8 to itself: two runs
 // collide only if they draw both the same block and the same port.
@@ -68,6 +79,22 @@ Placement on_one_machine(NodeId nodes, const Config& settings,
   if (!placement.relayed()) return placement;
   for (Address& address : placement.addresses) {
     for (LaneAddress& lane : address.lanes) lane.socket = relay::front_of(lane.socket);
+  }
+  return placement;
+}
+
+Placement on_shaped_links(NodeId nodes, const Config& settings, const std::vector<Link>& links) {
+  constexpr std::uint16_t kFirstPort = 7000;
+  Placement placement{.addresses = std::vector<Address>(nodes),
+                      .settings = settings,
+                      .network = std::make_shared<Network>(nodes, links)};
+  placement.settings.insecure = true;  // Nothing else can reach that network.
+  for (NodeId node = 0; node < nodes; ++node) {
+    for (unsigned lane = 0; lane < kLanes; ++lane) {
+      const auto port = static_cast<std::uint16_t>(kFirstPort + lane);
+      placement.addresses[node].lanes.push_back(
+          {Network::address(node, links.size() == 1 ? 0 : lane, port), lane == kLanes - 1});
+    }
   }
   return placement;
 }

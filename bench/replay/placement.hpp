@@ -3,10 +3,12 @@
 
 #include <chrono>
 #include <iosfwd>
+#include <memory>
 #include <optional>
 #include <string_view>
 #include <vector>
 
+#include "bench/network.hpp"
 #include "bench/replay/workload.hpp"
 #include "stile/address.hpp"
 #include "stile/config.hpp"
@@ -21,11 +23,18 @@ struct Placement {
   Config settings{};
   /// If above zero, `addresses` are those of a relay that adds it, and the nodes listen behind.
   std::chrono::microseconds round_trip{0};
+  /// If set, each node is on a machine of this network, and not on loopback.
+  std::shared_ptr<const Network> network{};
+  bool plain_sockets = false;  ///< For comparison: the nodes do without Stile.
 
   [[nodiscard]] bool relayed() const { return round_trip.count() > 0; }
   [[nodiscard]] bool spans_machines() const { return only_node.has_value(); }
   [[nodiscard]] bool is_here(NodeId node) const { return only_node.value_or(node) == node; }
   [[nodiscard]] Config config_of(NodeId node) const;
+  /// For a node's process to call before it opens a socket or starts a thread.
+  void enter(NodeId node) const;
+  /// In proportion, for each link that fabric lanes have. Unless known to have more, they have one.
+  [[nodiscard]] std::vector<double> fabric_link_rates() const;
 };
 
 /// A loopback address of its own for every lane of every node, different in every call.
@@ -34,6 +43,10 @@ struct Placement {
 /// Every node on loopback, `round_trip` away from the others.
 [[nodiscard]] Placement on_one_machine(NodeId nodes, const Config& settings,
                                        std::chrono::microseconds round_trip);
+
+/// Every node in a network namespace of its own, with one link for all its lanes or one for each.
+[[nodiscard]] Placement on_shaped_links(NodeId nodes, const Config& settings,
+                                        const std::vector<Link>& links);
 
 /// One node's address a line, as Address::parse() takes it but with host names
 /// allowed. Throws std::runtime_error, whose message begins with "name:line: ".

@@ -1,26 +1,23 @@
 #include "bench/replay/plain_sockets.hpp"
 
-#include <sys/resource.h>
+#include <sys/prctl.h>
+#include <unistd.h>
 
-#include <algorithm>
-#include <future>
+#include <deque>
 #include <map>
 #include <stdexcept>
 #include <system_error>
 #include <thread>
 #include <vector>
 
-#include "bench/buffer.hpp"
+#include "bench/replay/plain_pair.hpp"
 #include "bench/resources.hpp"
-#include "bench/socket.hpp"
 
 namespace stile::bench::replay {
 namespace {
 
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
-
-constexpr std::chrono::minutes kSetUpPatience{5};
 
 struct Hello {
   std::uint64_t digest;
@@ -29,16 +26,11 @@ struct Hello {
   std::uint64_t subject;
 };
 
-struct PairEnd {
-  Socket socket;
-  std::uint64_t seed = 0;
-  Buffer memory;
-};
-
-Socket dial(const Address& peer, const Hello& hello) {
+Socket dial(const LaneAddress& peer, const Hello& hello) {
   for (const auto give_up = Clock::now() + kSetUpPatience;; std::this_thread::sleep_for(20ms)) {
     try {
-      Socket socket = Socket::connect(peer.lanes.front().socket);
+      Socket socket = Socket::connect(peer.socket);
+      socket.prefer_cubic();
       socket.send_value(hello);
       return socket;
     } catch (const std::system_error&) {
@@ -47,107 +39,120 @@ Socket dial(const Address& peer, const Hello& hello) {
   }
 }
 
-void send_pair(const Pair& pair, const PairEnd& end, Check check, Clock::time_point start) {
-  for (const PairRow& row : pair.rows) {
-    std::this_thread::sleep_until(start + row.train.due);
-    const auto block = end.memory.bytes().first(row.train.block_bytes);
-    for (std::uint64_t at = row.first_block; at < row.end_block(); ++at) {
-      Pattern{check, row.train.piece_bytes}.fill(block, derive_seed(end.seed, at));
-      end.socket.send(block);
+class PlainProcess {
+ public:
+  explicit PlainProcess(const Role& role)
+      : role_(role),
+        own_(role.node_plan()),
+        stripes_(role.placement.fabric_link_rates().size()),
+        sources_{SourcePool(source_bytes_to_prefault(role))},
+        rings_(own_.first_rings_bytes) {}
+
+  [[noreturn]] void run() {
+    connect();
+    role_.reach(Stage::ready);
+    role_.await(Phase::running);
+    const Time set_up_cpu = process_cpu();
+    carry_trace();
+    role_.entry().saw_every_block = true;
+    role_.reach(Stage::sent);
+
+    role_.await(Phase::auditing);
+    for (PlainReceiver& receiver : receivers_) role_.entry().wrong += receiver.audit();
+    role_.entry().cpu = process_cpu() - set_up_cpu;
+    role_.reach(Stage::audited);
+    role_.await(Phase::over);
+    _exit(0);
+  }
+
+ private:
+  // Across machines it returns on every node at once, with the clock running.
+  void connect() {
+    const Plan& plan = role_.plan;
+    const std::vector<Address>& addresses = role_.placement.addresses;
+    const NodeId self = role_.life().node;
+    std::vector<Socket> listeners;
+    while (listeners.size() < stripes_) {
+      listeners.push_back(Socket::listen(addresses[self].lanes[listeners.size()].socket));
     }
-  }
-}
-
-void await_receipts(const Pair& pair, const PairEnd& end, Ledger& ledger, Clock::time_point start) {
-  for (const PairRow& row : pair.rows) {
-    std::ignore = end.socket.receive_value<char>();
-    const std::uint64_t blocks = row.train.blocks;
-    ledger.sent[row.row] = {.issued = blocks, .done = blocks, .ended = Clock::now() - start};
-  }
-}
-
-/// Returns the number of wrong blocks.
-std::uint64_t receive_pair(const Pair& pair, const PairEnd& end, Check check, Ledger& ledger) {
-  std::uint64_t wrong = 0;
-  for (const PairRow& row : pair.rows) {
-    for (std::uint64_t at = row.first_block; at < row.end_block(); ++at) {
-      const auto block =
-          end.memory.bytes().subspan(pair.slot_offset(at % pair.slots), row.train.block_bytes);
-      end.socket.receive(block);
-      if (at + 1 == row.end_block()) end.socket.send_value('.');
-      if (!Pattern{check, row.train.piece_bytes}.matches(block, derive_seed(end.seed, at))) ++wrong;
+    for (const std::size_t index : own_.outbound) {
+      Stripes stripes{.seed = random_seed()};
+      for (std::size_t lane = 0; lane < stripes_; ++lane) {
+        stripes.sockets.push_back(
+            dial(addresses[plan.pairs[index].dst].lanes[lane], {plan.digest, stripes.seed, index}));
+      }
+      senders_.emplace_back(role_, plan.pairs[index], std::move(stripes), sources_);
     }
-    ledger.received[row.row].announced = row.train.blocks;
-  }
-  return wrong;
-}
 
-/// Returns, on every node at once, when all their pairs are connected.
-std::map<std::size_t, PairEnd> connect_pairs(const Plan& plan, const Placement& placement) {
-  const NodeId self = *placement.only_node;
-  const NodePlan& own = plan.nodes[self];
-  const Socket listener = Socket::listen(placement.addresses[self].lanes.front().socket);
-  std::map<std::size_t, PairEnd> ends;
-  for (const std::size_t index : own.outbound) {
-    const Pair& pair = plan.pairs[index];
-    const Hello hello{plan.digest, random_seed(), index};
-    ends[index] = {dial(placement.addresses[pair.dst], hello), hello.seed, Buffer(pair.slot_bytes)};
-  }
-
-  std::vector<Socket> waiting;
-  const std::size_t callers = own.inbound.size() + (self == 0 ? plan.nodes.size() - 1 : 0);
-  for (std::size_t count = 0; count < callers; ++count) {
-    if (!listener.await_readable(kSetUpPatience)) throw std::runtime_error("a node is missing");
-    Socket socket = listener.accept();
-    const auto hello = socket.receive_value<Hello>();
-    if (hello.digest != plan.digest) throw std::runtime_error("a node has another trace or flags");
-    if (hello.subject >= plan.pairs.size()) {
-      waiting.push_back(std::move(socket));
-    } else {
-      ends[hello.subject] = {std::move(socket), hello.seed,
-                             Buffer(plan.pairs[hello.subject].ring_bytes())};
+    const std::vector<Socket> waiting = accept_callers(listeners);
+    if (!role_.placement.spans_machines()) return;
+    if (self != 0) {
+      const Socket roll = dial(addresses[0].lanes[0], {plan.digest, 0, plan.pairs.size()});
+      std::ignore = roll.receive_value<char>();
     }
+    for (const Socket& node : waiting) node.send_value('.');
+    role_.start_clock();
   }
-  if (self != 0) {
-    const Socket roll = dial(placement.addresses[0], {plan.digest, 0, plan.pairs.size()});
-    std::ignore = roll.receive_value<char>();
+
+  /// Returns the connections of the nodes that wait for this one's signal to start.
+  std::vector<Socket> accept_callers(const std::vector<Socket>& listeners) {
+    const Plan& plan = role_.plan;
+    const bool calls_roll = role_.placement.only_node == 0;
+    std::map<std::size_t, Stripes> inbound;
+    std::vector<Socket> waiting;
+    for (const Socket& listener : listeners) {
+      const std::size_t callers = own_.inbound.size() + (calls_roll ? plan.nodes.size() - 1 : 0);
+      for (std::size_t count = 0; count < callers; ++count) {
+        if (!listener.await_readable(kSetUpPatience)) throw std::runtime_error("a node is missing");
+        Socket socket = listener.accept();
+        const auto hello = socket.receive_value<Hello>();
+        if (hello.digest != plan.digest) {
+          throw std::runtime_error("a node has another trace or flags");
+        }
+        if (hello.subject >= plan.pairs.size()) {
+          waiting.push_back(std::move(socket));
+        } else {
+          inbound[hello.subject].seed = hello.seed;
+          inbound[hello.subject].sockets.push_back(std::move(socket));
+        }
+      }
+    }
+    for (auto& [index, stripes] : inbound) {
+      const Pair& pair = plan.pairs[index];
+      receivers_.emplace_back(role_, pair, std::move(stripes),
+                              rings_.data() + pair.first_ring_offset);
+    }
+    return waiting;
   }
-  for (const Socket& node : waiting) node.send_value('.');
-  return ends;
-}
+
+  void carry_trace() {
+    prctl(PR_SET_TIMERSLACK, 1UL);  // As for a Sender. The threads inherit it.
+    std::vector<std::thread> threads;
+    const auto start = [&](auto work) { threads.push_back(role_.spawn(work)); };
+    for (PlainSender& sender : senders_) {
+      start([&sender] { sender.fill(); });
+      start([&sender] { sender.await_receipts(); });
+      for (std::size_t i = 0; i < stripes_; ++i) start([&sender, i] { sender.send(i); });
+    }
+    for (PlainReceiver& receiver : receivers_) {
+      for (std::size_t i = 0; i < stripes_; ++i) start([&receiver, i] { receiver.receive(i); });
+    }
+    for (std::thread& thread : threads) thread.join();
+  }
+
+  const Role& role_;
+  const NodePlan& own_;
+  const std::size_t stripes_;
+  SharedSources sources_;
+  Buffer rings_;
+  std::deque<PlainSender> senders_;
+  std::deque<PlainReceiver> receivers_;
+};
 
 }  // namespace
 
-void replay_over_plain_sockets(const Plan& plan, const Placement& placement, Ledger& ledger) {
-  if (!plan.workload.faults.empty()) throw std::runtime_error("plain sockets take no faults");
-  const NodePlan& own = plan.nodes[*placement.only_node];
-  const std::map<std::size_t, PairEnd> ends = connect_pairs(plan, placement);
-  const Clock::time_point start = Clock::now() + 100ms;
-  const Time set_up_cpu = process_cpu();
-  const Check check = plan.options.check;
-
-  std::vector<std::future<void>> senders;
-  std::vector<std::future<std::uint64_t>> receivers;
-  for (const std::size_t i : own.outbound) {
-    senders.push_back(std::async(std::launch::async,
-                                 [&, i] { send_pair(plan.pairs[i], ends.at(i), check, start); }));
-    senders.push_back(std::async(
-        std::launch::async, [&, i] { await_receipts(plan.pairs[i], ends.at(i), ledger, start); }));
-  }
-  for (const std::size_t i : own.inbound) {
-    receivers.push_back(std::async(std::launch::async, [&, i] {
-      return receive_pair(plan.pairs[i], ends.at(i), check, ledger);
-    }));
-  }
-
-  ProcessEntry& entry = ledger.processes[own.processes.front()];
-  for (auto& sender : senders) sender.get();
-  for (auto& receiver : receivers) entry.wrong.blocks += receiver.get();
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  entry.peak_rss_kib = usage.ru_maxrss;
-  entry.cpu = process_cpu() - set_up_cpu;
-  entry.stage = Stage::audited;
+void run_over_plain_sockets(const Role& role) {
+  PlainProcess(role).run();
 }
 
 }  // namespace stile::bench::replay

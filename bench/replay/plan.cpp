@@ -1,6 +1,7 @@
 #include "bench/replay/plan.hpp"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <utility>
 
@@ -64,8 +65,26 @@ void add_lives(Plan& plan, NodeId node) {
   if (life.from != kNever) add(life);
 }
 
-Time deadline_of(const Workload& workload) {
-  Time last = workload.trains.back().due;
+// When the busiest link would have carried its last byte, had it never idled with work due.
+Time earliest_end(const std::vector<Train>& trains, double node_mbit) {
+  std::vector<std::array<Time, 2>> free_at(count_nodes(trains));  // To send, and to receive.
+  Time end{};
+  for (const Train& train : trains) {
+    const double bits =
+        8 * static_cast<double>(train.blocks) * static_cast<double>(train.block_bytes);
+    const auto takes =
+        std::chrono::ceil<Time>(std::chrono::duration<double, std::micro>(bits / node_mbit));
+    for (Time* link : {&free_at[train.src][0], &free_at[train.dst][1]}) {
+      *link = std::max(*link, train.due) + takes;
+      end = std::max(end, *link);
+    }
+  }
+  return end;
+}
+
+Time deadline_of(const Workload& workload, const Options& options) {
+  Time last = options.node_mbit > 0 ? earliest_end(workload.trains, options.node_mbit)
+                                    : workload.trains.back().due;
   for (const ScheduledFault& fault : workload.faults) {
     last = std::max(last, fault.until == kNever ? fault.from : fault.until);
   }
@@ -113,7 +132,7 @@ Plan::Plan(Workload given_workload, Options given_options)
     : workload(std::move(given_workload)),
       options(given_options),
       nodes(count_nodes(workload.trains)),
-      deadline(deadline_of(workload)),
+      deadline(deadline_of(workload, options)),
       digest(digest_of(workload, options)) {
   add_pairs(*this);
   lay_out_rings(*this);

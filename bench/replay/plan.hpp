@@ -19,6 +19,8 @@ struct Options {
   /// For comparison: at each fence a sender waits until all its endpoints have flushed.
   bool blocking_flush = false;
   bool release = false;  ///< The adds are releases, in place of the fence before them.
+  /// What a node's links carry each way, if they are shaped. The deadline allows for it.
+  double node_mbit = 0;
 };
 
 using ProcessId = std::uint32_t;

@@ -32,6 +32,11 @@ void Ring::lay_guards(const Pair& pair, std::byte* memory) {
   }
 }
 
+bool Ring::guards_hold(const Pair& pair, const std::byte* slot) {
+  return is_guard(slot - pair.guard_bytes, pair.guard_bytes) &&
+         is_guard(slot + pair.slot_bytes, pair.guard_bytes);
+}
+
 void Ring::notice() {
   const std::uint64_t count = read_counter(*reinterpret_cast<const std::uint64_t*>(memory_));
   const std::uint64_t known = announced_end_ - blocks_.first;
@@ -94,9 +99,7 @@ void Ring::start(Pass& pass, std::uint64_t end) {
 
 bool Ring::is_intact(const Batch& batch, std::uint64_t block, std::size_t part) const {
   const std::byte* const slot = memory_ + pair_.slot_offset((block - blocks_.first) % pair_.slots);
-  return batch.matches(block, part, slot) &&
-         is_guard(slot - pair_.guard_bytes, pair_.guard_bytes) &&
-         is_guard(slot + pair_.slot_bytes, pair_.guard_bytes);
+  return batch.matches(block, part, slot) && guards_hold(pair_, slot);
 }
 
 }  // namespace stile::bench::replay

@@ -25,6 +25,8 @@ class Ring {
   /// `memory` is zeroed, and lay_guards() has been over it.
   Ring(const Station& station, Crew& crew, const Pair& pair, std::byte* memory, Blocks blocks);
   static void lay_guards(const Pair& pair, std::byte* memory);
+  /// Those on both sides of the slot.
+  [[nodiscard]] static bool guards_hold(const Pair& pair, const std::byte* slot);
 
   /// Reads the counter, and writes down the time for each train that it completes.
   void notice();

@@ -1,7 +1,6 @@
 #include "bench/replay/sender.hpp"
 
 #include <sys/prctl.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -10,18 +9,6 @@
 #include "bench/or_throw.hpp"
 
 namespace stile::bench::replay {
-namespace {
-
-// The guess may be far too high, so all the nodes here share a quarter of the memory at most.
-std::size_t source_bytes_to_prefault(const Station& station) {
-  if (station.life().restarted) return 0;  // It is late already.
-  const std::size_t machine_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  const std::size_t nodes_here = station.placement.spans_machines() ? 1 : station.plan.nodes.size();
-  return std::min(expected_source_bytes(station.plan, station.life().node),
-                  machine_bytes / 4 / nodes_here);
-}
-
-}  // namespace
 
 Sender::Sender(const Station& station)
     : completions_(&doorbell_),

@@ -1,5 +1,7 @@
 #include "bench/replay/source_pool.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <bit>
 #include <cstdint>
@@ -36,6 +38,15 @@ std::span<std::byte> SourcePool::take(std::size_t bytes) {
 
 void SourcePool::give_back(std::span<std::byte> buffer) {
   free_[std::countr_zero(buffer.size())].push_back(buffer.data());
+}
+
+// The guess may be far too high, so all the nodes here share a quarter of the memory at most.
+std::size_t source_bytes_to_prefault(const Role& role) {
+  if (role.life().restarted) return 0;  // It is late already.
+  const std::size_t machine_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  const std::size_t nodes_here = role.placement.spans_machines() ? 1 : role.plan.nodes.size();
+  return std::min(expected_source_bytes(role.plan, role.life().node),
+                  machine_bytes / 4 / nodes_here);
 }
 
 // Supposes that a train holds its buffers for as long as a slow network would

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "bench/buffer.hpp"
-#include "bench/replay/plan.hpp"
+#include "bench/replay/station.hpp"
 
 namespace stile::bench::replay {
 
@@ -32,5 +32,7 @@ inline constexpr std::size_t kBatchesAhead = 4;
 
 /// A generous guess at the most that a node will have taken from its pool at once.
 [[nodiscard]] std::size_t expected_source_bytes(const Plan& plan, NodeId node);
+/// As much of that as the machine can spare.
+[[nodiscard]] std::size_t source_bytes_to_prefault(const Role& role);
 
 }  // namespace stile::bench::replay

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
+#include <thread>
 
 #include "bench/replay/ledger.hpp"
 #include "bench/replay/placement.hpp"
@@ -10,12 +12,14 @@
 
 namespace stile::bench::replay {
 
-struct Station {
+inline constexpr std::chrono::minutes kSetUpPatience{5};
+
+/// A process's part in the run, whatever carries its blocks.
+struct Role {
   const Plan& plan;
   const Placement& placement;
   Ledger& ledger;
   ProcessId process;
-  Node& node;
 
   [[nodiscard]] const Life& life() const { return plan.lives[process]; }
   [[nodiscard]] const NodePlan& node_plan() const { return plan.nodes[life().node]; }
@@ -31,6 +35,24 @@ struct Station {
     const Time from = now();
     if (alarm > from) doorbell.wait(rings, std::min(alarm, from + std::chrono::hours(1)) - from);
   }
+
+  void reach(Stage stage) const;
+  void await(Phase phase) const;
+  /// Across machines, where no parent can: once the nodes have met.
+  void start_clock() const;
+
+  /// Any thread may meet something that voids the run. If `work` throws, the
+  /// process leaves the reason in its entry and exits with 1.
+  void or_give_up(const std::function<void()>& work) const;
+  [[nodiscard]] std::thread spawn(const std::function<void()>& work) const;
+};
+
+struct Station : Role {
+  Station(const Plan& its_plan, const Placement& its_placement, Ledger& its_ledger,
+          ProcessId its_process, Node& its_node)
+      : Role{its_plan, its_placement, its_ledger, its_process}, node(its_node) {}
+
+  Node& node;
 };
 
 /// When one end of a pair wants its thread's attention. A node has hundreds of

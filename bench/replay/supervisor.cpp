@@ -104,7 +104,8 @@ class Supervisor {
         on_progress(now());
         next_progress += 1s;
       }
-      return now() >= plan_.deadline || traffic_is_over();
+      // A yardstick that was cut short would flatter what it is held against.
+      return traffic_is_over() || (now() >= plan_.deadline && !placement_.plain_sockets);
     });
     let_faults_play_out();
 
@@ -279,6 +280,9 @@ class Supervisor {
 
 void supervise(const Plan& plan, const Placement& placement, Ledger& ledger,
                const OnProgress& on_progress) {
+  if (placement.plain_sockets && !plan.workload.faults.empty()) {
+    throw std::runtime_error("plain sockets take no faults");
+  }
   check_memory(plan, placement);
   allow_all_descriptors();
   std::optional<relay::Relay> relay;

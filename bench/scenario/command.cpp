@@ -9,7 +9,6 @@
 #include "bench/replay/command.hpp"
 #include "bench/replay/files.hpp"
 #include "bench/replay/output.hpp"
-#include "bench/replay/supervisor.hpp"
 #include "bench/scenario/demo.hpp"
 #include "bench/scenario/pooled.hpp"
 #include "bench/scenario/scenario.hpp"
@@ -24,6 +23,7 @@ using namespace scenario;
 struct Arguments {
   std::uint64_t seed = 1;
   Size size;
+  double load = 0;
   Options options;
   Config settings;
   std::string json_file;
@@ -52,29 +52,49 @@ void run_one_node(const std::vector<Variant>& variants, const Arguments& argumen
                   arguments.settings, arguments.json_file);
 }
 
+// The scale at which the scenario offers that share of what the links carry.
+double scale_for_load(const Scenario& chosen, const Arguments& arguments) {
+  const double node_bits =
+      chosen.handoffs_per_node_second * 8 * static_cast<double>(arguments.size.block_bytes);
+  return arguments.load * arguments.machines.node_mbit() * 1e6 / node_bits;
+}
+
 void run_scenario(const Scenario& chosen, const Arguments& arguments) {
-  std::vector<Variant> variants = chosen.generate(arguments.seed, arguments.size);
+  const Machines& machines = arguments.machines;
+  Size size = arguments.size;
+  if (arguments.load > 0) size.scale = scale_for_load(chosen, arguments);
+  std::vector<Variant> variants = chosen.generate(arguments.seed, size);
   std::erase_if(variants, [&only = arguments.only](const Variant& variant) {
     return !only.empty() && std::ranges::find(only, variant.name) == only.end();
   });
   if (variants.empty()) throw std::runtime_error("--only names none of the scenario's runs");
   if (!arguments.directory.empty()) return write_workloads(variants, arguments.directory);
-  if (arguments.machines.are_many()) return run_one_node(variants, arguments);
+  if (machines.are_many()) return run_one_node(variants, arguments);
 
   std::ofstream json_out;
   if (!arguments.json_file.empty()) json_out = open_output(arguments.json_file);
+  std::vector<std::pair<std::string, Report>> reports;
+  const auto run = [&](std::string_view name, std::string_view description, auto replay) {
+    fmt::print("== {}: {}\n", name, description);
+    std::fflush(stdout);
+    fmt::print("{}\n", as_table(reports.emplace_back(name, replay()).second));
+  };
+  for (const Variant& variant : variants) {
+    run(variant.name, variant.description, [&] {
+      return replay_here(variant.workload, arguments.options, machines, arguments.settings);
+    });
+  }
+  if (machines.beside_sockets) {
+    run("sockets", "the same trains over plain sockets, without faults", [&] {
+      return replay_over_sockets(variants.front().workload, arguments.options, machines);
+    });
+  }
+  if (reports.size() > 1) fmt::print("{}", side_by_side(reports));
+
   nlohmann::ordered_json json;
   bool passed = true;
-  for (const Variant& variant : variants) {
-    fmt::print("== {}: {}\n", variant.name, variant.description);
-    std::fflush(stdout);
-    const Plan plan(variant.workload, arguments.options);
-    Ledger ledger(plan);
-    const NodeId nodes = count_nodes(plan.workload.trains);
-    supervise(plan, place(arguments.machines, arguments.settings, nodes), ledger);
-    const Report report = summarise(plan, ledger);
-    fmt::print("{}\n", as_table(report));
-    json[std::string(variant.name)] = as_json(report);
+  for (const auto& [name, report] : reports) {
+    json[name] = as_json(report);
     passed = passed && report.passed();
   }
   if (json_out.is_open()) json_out << json.dump(2) << std::endl;
@@ -107,6 +127,16 @@ void add_scenario(CLI::App& parent, const Scenario& chosen) {
                   "Run nothing, and write the traces and faults here for `replay`")
       ->type_name("DIR");
   add_machine_flags(command, arguments->machines, arguments->settings);
+  if (chosen.handoffs_per_node_second > 0) {
+    command
+        .add_option("--load", arguments->load,
+                    "In place of --scale: a share of what the links carry")
+        ->check(CLI::Range(0.001, 100.0))
+        ->needs("--link-mbit")
+        ->excludes("--scale");
+    command.add_flag("--long-tailed", size.long_tailed,
+                     "The same load, in trains of 1 to 100 blocks with a median of 2");
+  }
   only_across_machines(
       command,
       command.add_option("--variant", arguments->variant, "Which of the scenario's replays")

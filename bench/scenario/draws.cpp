@@ -32,6 +32,11 @@ std::uint64_t Draws::train_blocks() {
   return std::clamp<std::uint64_t>(std::llround(blocks), 1, 4000);
 }
 
+std::uint64_t Draws::short_train_blocks() {
+  const double blocks = std::lognormal_distribution(std::log(2.0), 1.2)(random_);
+  return std::clamp<std::uint64_t>(std::llround(blocks), 1, 100);
+}
+
 ScheduledFault Draws::fault_during(const Train& victim) {
   struct Kind {
     Action action;

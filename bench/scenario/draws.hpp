@@ -27,6 +27,8 @@ class Draws {
   /// Log-normal: the median is 200, and one train in a hundred has over 1,250.
   [[nodiscard]] std::uint64_t train_blocks();
   static constexpr double kMeanTrainBlocks = 275;
+  /// Log-normal too: the median is 2, the mean 4, and one in a hundred has over 30.
+  [[nodiscard]] std::uint64_t short_train_blocks();
 
   /// Most pairs are idle most of the time, so a fault drawn blindly would seldom
   /// meet a train. This one begins while `victim` is under way, however fast it goes.

@@ -12,18 +12,19 @@ namespace {
 using namespace replay;
 using namespace std::chrono_literals;
 
-constexpr double kHandoffsPerNodeSecond = 40'000.0 / 512;
 constexpr std::uint64_t kTrainBlocks = 4;
 constexpr std::uint64_t kPieceBytes = 64 << 10;
 
-std::vector<Train> even_trains(Draws& draws, const Size& size) {
-  const long each =
-      std::max(1L, std::lround(size.scale * size.seconds * kHandoffsPerNodeSecond / kTrainBlocks));
+// Every node sends the same number of blocks, however they are cut into trains.
+std::vector<Train> fleet_trains(Draws& draws, const Size& size) {
+  const long even_trains =
+      std::max(1L, std::lround(size.scale * size.seconds * kFleetHandoffs / kTrainBlocks));
   std::vector<Train> trains;
   for (NodeId src = 0; src < size.nodes; ++src) {
-    for (long count = 0; count < each; ++count) {
+    for (std::uint64_t left = even_trains * kTrainBlocks; left > 0; left -= trains.back().blocks) {
       const auto dst = static_cast<NodeId>((src + 1 + draws.below(size.nodes - 1)) % size.nodes);
-      trains.push_back({draws.time_below(size.seconds * 1s), src, dst, kTrainBlocks,
+      const std::uint64_t blocks = size.long_tailed ? draws.short_train_blocks() : kTrainBlocks;
+      trains.push_back({draws.time_below(size.seconds * 1s), src, dst, std::min(blocks, left),
                         size.block_bytes, kPieceBytes});
     }
   }
@@ -55,14 +56,16 @@ std::vector<ScheduledFault> port_faults(Draws& draws, const std::vector<Train>& 
 
 std::vector<Variant> generate_fleet(std::uint64_t seed, const Size& size) {
   Draws draws(seed, size.nodes);
-  const std::vector<Train> trains = even_trains(draws, size);
+  const std::vector<Train> trains = fleet_trains(draws, size);
   const Time third = size.seconds * 333ms;
   const std::vector<ScheduledFault> outages = {
       {.from = third, .until = third + 1s, .action = Action::pause, .node = 0},
       {.from = 2 * third, .until = 2 * third + 3s, .action = Action::crash, .node = 1}};
-  return {{"run", "with the faults", {trains, port_faults(draws, trains, 3UL * size.seconds)}},
+  const Workload run{trains, port_faults(draws, trains, 3UL * size.seconds)};
+  return {{"run", "with the faults", run},
           {"control", "the same trains without faults", {.trains = trains}},
-          {"outages", "node 0 is paused for 1 s, and node 1 dead for 3 s", {trains, outages}}};
+          {"outages", "node 0 is paused for 1 s, and node 1 dead for 3 s", {trains, outages}},
+          with_lanes_absent(run)};
 }
 
 }  // namespace stile::bench::scenario

@@ -17,6 +17,7 @@ struct Size {
   unsigned seconds = 1;
   double scale = 1;  ///< Multiplies the load, which at 1 suits a machine with 32 cores.
   std::uint64_t block_bytes = 2 << 20;
+  bool long_tailed = false;  ///< For the scenarios whose trains are otherwise all alike.
 };
 
 /// One replay of a scenario. `name` is its key in the JSON.
@@ -26,13 +27,24 @@ struct Variant {
   replay::Workload workload;
 };
 
+/// No transport can do better than to make a silent lane cost what a dead one does.
+[[nodiscard]] inline Variant with_lanes_absent(replay::Workload run) {
+  for (replay::ScheduledFault& fault : run.faults) fault.action = replay::Action::kill;
+  return {"absent", "each faulted lane cleanly absent for the same time", run};
+}
+
 struct Scenario {
   std::string_view name;
   std::string_view description;
   Size default_size;
   /// First "run", then "control", then any others to compare with.
   std::vector<Variant> (*generate)(std::uint64_t seed, const Size& size);
+  /// At scale 1, if every node sends as much as any other.
+  double handoffs_per_node_second = 0;
 };
+
+/// A node's share of 40,000 handoffs a second among 512.
+inline constexpr double kFleetHandoffs = 40'000.0 / 512;
 
 [[nodiscard]] std::vector<Variant> generate_trains(std::uint64_t seed, const Size& size);
 [[nodiscard]] std::vector<Variant> generate_fleet(std::uint64_t seed, const Size& size);
@@ -46,7 +58,8 @@ struct Scenario {
       {"fleet",
        "For separate machines: 78 handoffs/s from every node, while ports and nodes fail",
        {.nodes = 16, .seconds = 20},
-       generate_fleet},
+       generate_fleet,
+       kFleetHandoffs},
   };
   return kScenarios;
 }

@@ -55,11 +55,9 @@ std::vector<Variant> generate_trains(std::uint64_t seed, const Size& size) {
   }
   std::ranges::stable_sort(run.faults, {}, &ScheduledFault::from);
 
-  Workload absent = run;
-  for (ScheduledFault& fault : absent.faults) fault.action = Action::kill;
   return {{"run", "with the faults", run},
           {"control", "the same trains without faults", {.trains = run.trains}},
-          {"absent", "each faulted lane cleanly absent for the same time", absent}};
+          with_lanes_absent(run)};
 }
 
 }  // namespace stile::bench::scenario

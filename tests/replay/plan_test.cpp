@@ -15,6 +15,13 @@ TEST(Plan, ARingHoldsAsManyOfThePairsLargestBlockAsFit) {
   EXPECT_EQ(pair_of({{0s, 0, 1, 100, 1, 1}, {1s, 0, 1, 1, (1 << 20) + 1, 1}}).slots, 7);
 }
 
+TEST(Plan, OnShapedLinksTheDeadlineAllowsForTheBusiestLinksBacklog) {
+  // Each train takes a link 8 s, and both end at node 0.
+  const Workload workload{{{0s, 1, 0, 1, 1'000'000, 1}, {1s, 2, 0, 1, 1'000'000, 1}}};
+  EXPECT_EQ(Plan(workload, {}).deadline, 11s);
+  EXPECT_EQ(Plan(workload, {.node_mbit = 1}).deadline, 26s);
+}
+
 TEST(Plan, ARingHasTwoSlotsHoweverLargeTheBlocks) {
   EXPECT_EQ(pair_of({{0s, 0, 1, 100, 9 << 20, 1}}).slots, 2);
 }

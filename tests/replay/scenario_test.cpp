@@ -52,5 +52,21 @@ TEST(TrainsScenario, EachSecondsFaultTakesAFabricLaneThatIsAbsentInTheThirdRun) 
   EXPECT_EQ(variants[2].workload.trains, variants[0].workload.trains);
 }
 
+TEST(FleetScenario, LongTailedTrainsCarryTheSameBlocksFromEachNode) {
+  Size size{.nodes = 24, .seconds = 20, .scale = 0.14};
+  std::vector<std::uint64_t> blocks(size.nodes);
+  const std::vector<Train> even = generate_fleet(1, size)[0].workload.trains;
+  for (const Train& train : even) blocks[train.src] += train.blocks;
+  size.long_tailed = true;
+  std::vector<Train> trains = generate_fleet(1, size)[0].workload.trains;
+  for (const Train& train : trains) blocks[train.src] -= train.blocks;
+  EXPECT_EQ(blocks, std::vector<std::uint64_t>(size.nodes));
+
+  std::ranges::sort(trains, {}, &Train::blocks);
+  EXPECT_GT(trains.size(), 1000);
+  EXPECT_EQ(trains[trains.size() / 2].blocks, 2);
+  EXPECT_GT(trains[trains.size() * 99 / 100].blocks, 20);
+}
+
 }  // namespace
 }  // namespace stile::bench::scenario

@@ -1,0 +1,195 @@
+#include "bench/network.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sched.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <stdexcept>
+#include <system_error>
+#include <utility>
+
+#include "bench/resources.hpp"
+
+namespace stile::bench {
+namespace {
+
+constexpr unsigned kMtu = 9000;
+
+[[noreturn]] void throw_errno(const std::string& what, int error = errno) {
+  throw std::system_error(error, std::generic_category(), what);
+}
+
+// 10.1.0.1 is node 0's first card, and 10.2.0.1 its second.
+std::array<std::uint8_t, 3> last_octets(unsigned node, unsigned card) {
+  return {static_cast<std::uint8_t>(card + 1), static_cast<std::uint8_t>((node + 1) >> 8),
+          static_cast<std::uint8_t>(node + 1)};
+}
+
+std::string ip_of(unsigned node, unsigned card) {
+  const auto [a, b, c] = last_octets(node, card);
+  return fmt::format("10.{}.{}.{}", a, b, c);
+}
+
+std::string mac_of(unsigned node, unsigned card) {
+  const auto [a, b, c] = last_octets(node, card);
+  return fmt::format("02:00:00:{:02x}:{:02x}:{:02x}", a, b, c);
+}
+
+std::string port_of(unsigned node, unsigned card) {
+  return fmt::format("port{}-{}", card, node);
+}
+
+// `line` is for one device. It is carried out at both ends of the card's link to every node.
+template <typename Namespace, typename Line>
+void at_both_ends(const Namespace& switches, const std::vector<Namespace>& hosts, unsigned card,
+                  const std::string& program, Line line) {
+  std::string for_ports;
+  for (unsigned node = 0; node < hosts.size(); ++node) {
+    hosts[node].run(program, line(fmt::format("eth{}", card)));
+    for_ports += line(port_of(node, card));
+  }
+  switches.run(program, for_ports);
+}
+
+// Reads the script from memory, so that there is no file to leave behind.
+int start_program(const std::string& program, const std::string& script, pid_t& pid) {
+  const int input = memfd_create("script", MFD_CLOEXEC);
+  if (input < 0) return errno;
+  int error = ENOSPC;
+  if (std::cmp_equal(pwrite(input, script.data(), script.size(), 0), script.size())) {
+    posix_spawn_file_actions_t actions;
+    posix_spawn_file_actions_init(&actions);
+    posix_spawn_file_actions_adddup2(&actions, input, STDIN_FILENO);
+    std::array<std::string, 3> words = {program, program == "nft" ? "-f" : "-batch", "-"};
+    const std::array<char*, 4> arguments = {words[0].data(), words[1].data(), words[2].data()};
+    error = posix_spawnp(&pid, program.c_str(), &actions, nullptr, arguments.data(), environ);
+    posix_spawn_file_actions_destroy(&actions);
+  }
+  close(input);
+  return error;
+}
+
+}  // namespace
+
+Network::Namespace Network::Namespace::current() {
+  const int descriptor = open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) throw_errno("cannot open a network namespace");
+  return Namespace(descriptor);
+}
+
+Network::Namespace Network::Namespace::make() {
+  const Namespace home = current();
+  if (unshare(CLONE_NEWNET) != 0) throw_errno("shaped links need root, to make network namespaces");
+  Namespace made = current();
+  home.enter();
+  return made;
+}
+
+Network::Namespace::Namespace(Namespace&& other) noexcept
+    : descriptor_(std::exchange(other.descriptor_, -1)) {}
+
+Network::Namespace::~Namespace() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+void Network::Namespace::enter() const {
+  if (setns(descriptor_, CLONE_NEWNET) != 0) throw_errno("cannot enter a network namespace");
+}
+
+std::string Network::Namespace::path() const {
+  return fmt::format("/proc/{}/fd/{}", getpid(), descriptor_);
+}
+
+void Network::Namespace::run(const std::string& program, const std::string& script) const {
+  const Namespace home = current();
+  enter();
+  pid_t pid = 0;
+  const int error = start_program(program, script, pid);
+  home.enter();
+  if (error != 0) {
+    throw_errno(fmt::format("shaped links need `{}`, from the package {}", program,
+                            program == "nft" ? "nftables" : "iproute2"),
+                error);
+  }
+  int status = -1;
+  while (waitpid(pid, &status, 0) < 0 && errno == EINTR) {
+  }
+  if (status != 0) throw std::runtime_error(fmt::format("`{}` could not set up a link", program));
+}
+
+Network::Network(unsigned nodes, std::vector<Link> links)
+    : links_(std::move(links)), switches_(Namespace::make()) {
+  allow_all_descriptors();
+  while (hosts_.size() < nodes) hosts_.push_back(Namespace::make());
+  wire();
+  for (unsigned card = 0; card < links_.size(); ++card) shape(card);
+}
+
+SocketAddress Network::address(unsigned node, unsigned card, std::uint16_t port) {
+  const auto [a, b, c] = last_octets(node, card);
+  return {{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 10, a, b, c}, port};
+}
+
+// Neighbours are given, not asked for: all namespaces share one ARP table, which by default
+// overflows at 32 nodes.
+void Network::wire() const {
+  std::string at_switches;
+  std::vector<std::string> at_hosts(hosts_.size(), "link set lo up\n");
+  for (unsigned card = 0; card < links_.size(); ++card) {
+    at_switches += fmt::format("link add switch{} up type bridge\n", card);
+    for (unsigned node = 0; node < hosts_.size(); ++node) {
+      at_switches += fmt::format(
+          "link add {0} mtu {1} master switch{2} up type veth "
+          "peer name eth{2} mtu {1} address {3} netns {4}\n",
+          port_of(node, card), kMtu, card, mac_of(node, card), hosts_[node].path());
+      at_hosts[node] += fmt::format("address add {0}/16 dev eth{1}\nlink set eth{1} up\n",
+                                    ip_of(node, card), card);
+      for (unsigned peer = 0; peer < hosts_.size(); ++peer) {
+        if (peer == node) continue;
+        at_hosts[node] += fmt::format("neighbour add {} lladdr {} dev eth{}\n", ip_of(peer, card),
+                                      mac_of(peer, card), card);
+      }
+    }
+  }
+  switches_.run("ip", at_switches);
+  for (unsigned node = 0; node < hosts_.size(); ++node) hosts_[node].run("ip", at_hosts[node]);
+}
+
+void Network::shape(unsigned card) const {
+  const Link& link = links_[card];
+  if (link.mbit > 0) {
+    at_both_ends(switches_, hosts_, card, "tc", [&](const std::string& device) {
+      return fmt::format("qdisc add dev {} root tbf rate {:f}mbit burst {} latency {:f}ms\n",
+                         device, link.mbit, Link::kBurstBytes, link.queue_ms);
+    });
+  }
+  if (link.loss_percent == 0) return;
+  for (const Namespace& host : hosts_) {
+    // Otherwise seven packets would cross as one, and be lost together.
+    host.run("ip", fmt::format("link set eth{} gso_max_segs 1\n", card));
+    host.run("nft", fmt::format("table ip loss{0} {{\n chain arrivals {{\n"
+                                "type filter hook input priority 0\n"
+                                "iifname eth{0} numgen random mod 1000000 < {1:.0f} drop\n}}\n}}\n",
+                                card, link.loss_percent * 10'000));
+  }
+}
+
+void Network::mend(unsigned card) const {
+  if (links_[card].mbit > 0) {
+    at_both_ends(switches_, hosts_, card, "tc", [](const std::string& device) {
+      return fmt::format("qdisc delete dev {} root\n", device);
+    });
+  }
+  if (links_[card].loss_percent == 0) return;
+  for (const Namespace& host : hosts_) {
+    host.run("ip", fmt::format("link set eth{} gso_max_segs 65535\n", card));
+    host.run("nft", fmt::format("delete table ip loss{}\n", card));
+  }
+}
+
+}  // namespace stile::bench

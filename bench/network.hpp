@@ -1,0 +1,67 @@
+// Machines and switches on one machine: a network namespace for each node, with shaped links.
+//
+//     node 0  eth0 ──┐                   Each card has a token bucket for what it sends, and
+//     node 1  eth0 ──┼── switch0         its port on the switch has one for what it receives.
+//     node 2  eth0 ──┘                   With a link for each lane there are four such switches.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "stile/address.hpp"
+
+namespace stile::bench {
+
+/// The same in both directions.
+struct Link {
+  double mbit = 0;          ///< 0: as fast as the machine can.
+  double queue_ms = 50;     ///< What may wait for it, beyond a burst of kBurstBytes.
+  double loss_percent = 0;  ///< Of its packets, at random.
+
+  static constexpr std::uint64_t kBurstBytes = 128 << 10;
+};
+
+/// The namespaces have no names. They vanish with this object and the processes that entered them.
+class Network {
+ public:
+  /// Every node has a card for each of `links`. Throws unless this is root, with `ip` and `tc`.
+  Network(unsigned nodes, std::vector<Link> links);
+
+  [[nodiscard]] const std::vector<Link>& links() const { return links_; }
+  [[nodiscard]] static SocketAddress address(unsigned node, unsigned card, std::uint16_t port);
+
+  /// Moves the calling thread, and those that it starts from now on, to the node's machine.
+  void enter(unsigned node) const { hosts_[node].enter(); }
+
+  /// Takes the limit and the loss off that card of every node, while traffic runs.
+  void mend(unsigned card) const;
+
+ private:
+  class Namespace {
+   public:
+    [[nodiscard]] static Namespace current();
+    [[nodiscard]] static Namespace make();
+    Namespace(Namespace&& other) noexcept;
+    ~Namespace();
+
+    void enter() const;
+    /// By which another program can open it.
+    [[nodiscard]] std::string path() const;
+    /// Gives `script` to `ip`, `tc` or `nft` in there, and throws if a line of it fails.
+    void run(const std::string& program, const std::string& script) const;
+
+   private:
+    explicit Namespace(int descriptor) : descriptor_(descriptor) {}
+    int descriptor_;
+  };
+
+  void wire() const;
+  void shape(unsigned card) const;
+
+  std::vector<Link> links_;
+  Namespace switches_;
+  std::vector<Namespace> hosts_;
+};
+
+}  // namespace stile::bench

@@ -1,0 +1,161 @@
+#include "bench/replay/plain_pair.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <thread>
+
+#include "bench/replay/ring.hpp"
+
+namespace stile::bench::replay {
+namespace {
+
+// Both ends cut a pair's blocks alike.
+Batch batch_from(const Role& role, const Pair& pair, const Stripes& stripes, std::uint64_t first) {
+  return {pair, first, pair.blocks(), role.plan.options.check, stripes.seed};
+}
+
+// Each link carries a part of every block, in proportion to its rate.
+std::span<std::byte> stripe_of(std::span<std::byte> block, const std::vector<double>& rates,
+                               std::size_t stripe) {
+  const auto start_of = [&](std::size_t index) {
+    const double share =
+        std::accumulate(rates.begin(), rates.begin() + std::ptrdiff_t(index), 0.0) /
+        std::accumulate(rates.begin(), rates.end(), 0.0);
+    return static_cast<std::size_t>(share * static_cast<double>(block.size()));
+  };
+  return block.subspan(start_of(stripe), start_of(stripe + 1) - start_of(stripe));
+}
+
+}  // namespace
+
+PlainSender::PlainSender(const Role& role, const Pair& pair, Stripes stripes,
+                         SharedSources& sources)
+    : role_(role), pair_(pair), stripes_(std::move(stripes)), sources_(sources) {}
+
+void PlainSender::fill() {
+  const std::uint64_t most_ahead = pair_.slots + std::min(kBatchesAhead, pair_.slots);
+  for (std::uint64_t first = 0; first < pair_.blocks();) {
+    Parcel parcel{batch_from(role_, pair_, stripes_, first), {}};
+    const Batch& batch = parcel.batch;
+    std::this_thread::sleep_until(role_.ledger.signals->start + batch.row().train.due);
+    {
+      std::unique_lock lock(mutex_);
+      received_.wait(lock, [&] { return first - received_end_ < most_ahead; });
+      const std::scoped_lock pool_lock(sources_.mutex);
+      parcel.buffer = sources_.pool.take(batch.bytes());
+    }
+    for (std::byte* block = parcel.buffer.data(); first < batch.end(); ++first) {
+      for (std::size_t part = 0; part < batch.parts(); ++part) batch.fill(first, part, block);
+      block += batch.block_bytes();
+    }
+    const std::scoped_lock lock(mutex_);
+    parcels_.push_back(parcel);
+    filled_end_ = first;
+    filled_.notify_all();
+  }
+}
+
+void PlainSender::send(std::size_t stripe) {
+  const std::vector<double> rates = role_.placement.fabric_link_rates();
+  for (std::uint64_t block = 0;;) {
+    const std::optional<Parcel> parcel = await_parcel(block);
+    if (!parcel) return;
+    const std::size_t bytes = parcel->batch.block_bytes();
+    for (block = parcel->batch.first(); block < parcel->batch.end(); ++block) {
+      const auto whole = parcel->buffer.subspan((block - parcel->batch.first()) * bytes, bytes);
+      stripes_.sockets[stripe].send(stripe_of(whole, rates, stripe));
+    }
+  }
+}
+
+// It may be a later block's. A stripe of a tiny block can be empty, and no receipt waits for that.
+std::optional<PlainSender::Parcel> PlainSender::await_parcel(std::uint64_t block) {
+  std::unique_lock lock(mutex_);
+  const auto wanted = [&] { return std::max(block, received_end_); };
+  filled_.wait(lock, [&] { return wanted() < filled_end_ || filled_end_ == pair_.blocks(); });
+  if (wanted() == pair_.blocks()) return std::nullopt;
+  return *std::ranges::find_if(parcels_, [&](const Parcel& p) { return block < p.batch.end(); });
+}
+
+void PlainSender::await_receipts() {
+  while (received_end_ < pair_.blocks()) {
+    std::ignore = stripes_.sockets.front().receive_value<char>();
+    const Time now = role_.now();
+    const std::scoped_lock lock(mutex_, sources_.mutex);
+    const auto [batch, buffer] = parcels_.front();
+    parcels_.pop_front();
+    sources_.pool.give_back(buffer);
+    received_end_ = batch.end();
+    received_.notify_one();
+
+    Sent& sent = role_.ledger.sent[batch.row().row];
+    sent.issued = sent.done = batch.end() - batch.row().first_block;
+    sent.ended = now;
+  }
+}
+
+PlainReceiver::PlainReceiver(const Role& role, const Pair& pair, Stripes stripes, std::byte* ring)
+    : role_(role),
+      pair_(pair),
+      stripes_(std::move(stripes)),
+      ring_(ring),
+      arrived_end_(stripes_.sockets.size()) {
+  Ring::lay_guards(pair, ring);
+}
+
+void PlainReceiver::receive(std::size_t stripe) {
+  const std::vector<double> rates = role_.placement.fabric_link_rates();
+  const Socket& socket = stripes_.sockets[stripe];
+  for (std::uint64_t block = 0; block < pair_.blocks();) {
+    const Batch batch = batch_from(role_, pair_, stripes_, block);
+    if (batch.end() > pair_.slots) {
+      std::unique_lock lock(mutex_);
+      checked_.wait(lock, [&] { return batch.end() <= checked_end_ + pair_.slots; });
+      recheck_up_to(batch.end() - pair_.slots);
+    }
+    for (; block < batch.end(); ++block) {
+      socket.receive(stripe_of({slot_of(block), batch.block_bytes()}, rates, stripe));
+    }
+    const std::scoped_lock lock(mutex_);
+    arrived_end_[stripe] = block;
+    if (std::ranges::min(arrived_end_) == block) take_in(batch);
+  }
+}
+
+// Like a counter, the time and the receipt come before the check.
+void PlainReceiver::take_in(const Batch& batch) {
+  Received& received = role_.ledger.received[batch.row().row];
+  received.announced = batch.end() - batch.row().first_block;
+  if (batch.end() == batch.row().end_block()) received.seen = role_.now();
+  stripes_.sockets.front().send_value('.');
+  for (; checked_end_ < batch.end(); ++checked_end_) {
+    if (!is_intact(checked_end_)) ++wrong_.blocks;
+  }
+  checked_.notify_all();
+}
+
+void PlainReceiver::recheck_up_to(std::uint64_t end) {
+  for (; rechecked_end_ < end; ++rechecked_end_) {
+    if (!is_intact(rechecked_end_)) ++wrong_.late_writes;
+  }
+}
+
+Wrong PlainReceiver::audit() {
+  recheck_up_to(checked_end_);
+  return wrong_;
+}
+
+bool PlainReceiver::is_intact(std::uint64_t block) const {
+  const Batch batch = batch_from(role_, pair_, stripes_, block);
+  bool intact = Ring::guards_hold(pair_, slot_of(block));
+  for (std::size_t part = 0; part < batch.parts(); ++part) {
+    intact = intact && batch.matches(block, part, slot_of(block));
+  }
+  return intact;
+}
+
+std::byte* PlainReceiver::slot_of(std::uint64_t block) const {
+  return ring_ + pair_.slot_offset(block % pair_.slots);
+}
+
+}  // namespace stile::bench::replay

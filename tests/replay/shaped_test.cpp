@@ -1,0 +1,81 @@
+// Replays in network namespaces. A machine may be as slow as it likes, but no run can beat its
+// links.
+#include <unistd.h>
+
+#include "bench/network.hpp"
+#include "replay/replay_fixture.hpp"
+
+namespace stile::bench::replay {
+namespace {
+
+using testing::HasSubstr;
+
+class ShapedLinks : public Replay {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "network namespaces need root";
+  }
+
+  static constexpr std::uint64_t kBlockBytes = 250'001;
+
+  /// For so many blocks to cross one link, whose bucket is full at first.
+  static double least_us(double blocks, double mbit) {
+    return (blocks * kBlockBytes - Link::kBurstBytes) * 8 / mbit;
+  }
+};
+
+TEST_F(ShapedLinks, SendersShareTheLinkOfTheirReceiverOverStileAndOverPlainSockets) {
+  trains = {{0s, 1, 0, 10, kBlockBytes, 16'384}, {0s, 2, 0, 10, kBlockBytes, 16'384}};
+  const json result = replay("", "--link-mbit 50 --beside-sockets");
+  for (const json& run : {result, result["sockets"]}) {
+    expect_all_done(run);
+    EXPECT_GE(run["train_us"]["all"]["max"], least_us(20, 50));
+  }
+  EXPECT_GT(result["wire"]["fences"], 0);
+  EXPECT_EQ(result["sockets"]["wire"]["fences"], 0);
+}
+
+TEST_F(ShapedLinks, ReceiversShareTheLinkOfTheirSender) {
+  trains = {{0s, 0, 1, 10, kBlockBytes, 16'384}, {0s, 0, 2, 10, kBlockBytes, 16'384}};
+  const json result = replay("", "--link-mbit 50");
+  expect_all_done(result);
+  EXPECT_GE(result["train_us"]["all"]["max"], least_us(20, 50));
+}
+
+TEST_F(ShapedLinks, AFaultLeavesOnlyTheLinksOfTheOtherLanes) {
+  trains = {{0s, 0, 1, 20, kBlockBytes, 16'384}};
+  const json result = replay("0,kill,0,*,2,\n", "--link-mbit 30,30,10000,1 --link-per lane");
+  expect_all_done(result);
+  EXPECT_GE(result["train_us"]["affected"]["max"], least_us(9, 30));
+}
+
+TEST_F(ShapedLinks, PlainSocketsStripeBlocksOfAnySizeOverUnequalLinks) {
+  trains = {{0s, 0, 1, 300, 1, 1},
+            {0s, 0, 1, 20, kBlockBytes, 16'384},
+            {0s, 0, 1, 3, (2 << 20) + 13, 65'536},
+            {0s, 0, 1, 5, 2, 1},
+            {0s, 1, 0, 1000, 1000, 100}};
+  const json result = replay("", "--link-mbit 20,50,100 --link-per lane --plain-sockets");
+  expect_all_done(result);
+  EXPECT_GE(result["train_us"]["all"]["max"], least_us(40, 170));
+}
+
+TEST_F(ShapedLinks, ACrashedNodeComesBackOnItsOwnMachine) {
+  add_trains(0, 1, 0s, 3s);
+  add_trains(1, 0, 0s, 3s);
+  replay("300200,crash,1,*,*,500000\n", "--link-mbit 2000 --link-per lane");
+  EXPECT_THAT(statuses(0, 1, 2500ms), are_all("ok"));
+  EXPECT_THAT(statuses(1, 0, 2500ms), are_all("ok"));
+}
+
+TEST_F(ShapedLinks, WhatIsMissingIsNamed) {
+  add_trains(0, 1, 0s, 50ms);
+  write_workload("");
+  const std::string command = "replay trace.csv --link-mbit 100";
+  EXPECT_THAT(bench(command, "PATH=/nowhere").output, HasSubstr("`ip`, from the package iproute2"));
+  EXPECT_THAT(bench(command, "setpriv --bounding-set -sys_admin").output, HasSubstr("need root"));
+  EXPECT_THAT(bench(command + ",200").output, HasSubstr("takes one rate"));
+}
+
+}  // namespace
+}  // namespace stile::bench::replay
