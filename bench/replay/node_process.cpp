@@ -201,7 +201,7 @@ void run_node_process(const Plan& plan, const Placement& placement, Ledger& ledg
     placement.enter(life.node);
     if (placement.plain_sockets) run_over_plain_sockets(role);
     Node node = start_node(placement.config_of(life.node), life.restarted);
-    const Station station{plan, placement, ledger, process, node};
+    const Station station{role, node};
     NodeProcess self(station);
     role.or_give_up([&] { self.run(); });
   });

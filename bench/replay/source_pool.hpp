@@ -31,8 +31,6 @@ class SourcePool {
 inline constexpr std::size_t kBatchesAhead = 4;
 
 /// A generous guess at the most that a node will have taken from its pool at once.
-[[nodiscard]] std::size_t expected_source_bytes(const Plan& plan, NodeId node);
-/// As much of that as the machine can spare.
 [[nodiscard]] std::size_t source_bytes_to_prefault(const Role& role);
 
 }  // namespace stile::bench::replay

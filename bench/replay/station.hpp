@@ -48,10 +48,6 @@ struct Role {
 };
 
 struct Station : Role {
-  Station(const Plan& its_plan, const Placement& its_placement, Ledger& its_ledger,
-          ProcessId its_process, Node& its_node)
-      : Role{its_plan, its_placement, its_ledger, its_process}, node(its_node) {}
-
   Node& node;
 };
 

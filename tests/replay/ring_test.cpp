@@ -48,7 +48,7 @@ class RingTest : public testing::Test {
   const Placement placement;
   Ledger ledger{plan};
   Node node = Node::start({}).value();
-  const Station station{plan, placement, ledger, 1, node};
+  const Station station{{plan, placement, ledger, 1}, node};
   const Wrong& wrong = station.entry().wrong;
   Buffer memory{pair.ring_bytes()};
   Doorbell doorbell;
