@@ -27,15 +27,36 @@ bool is_missing(const void* buffer, size_t size_bytes) {
   return buffer == nullptr && size_bytes != 0;
 }
 
-Status missing_buffer() {
+tl::unexpected<Error> missing_buffer() {
   return fail(Errc::invalid_argument, "a buffer is NULL, but its size is not 0");
+}
+
+Put transfer(const stile_piece& piece) {
+  return {{static_cast<const std::byte*>(piece.from), piece.size_bytes}, remote(piece.to)};
+}
+
+Get transfer(const stile_get_piece& piece) {
+  return {{static_cast<std::byte*>(piece.into), piece.size_bytes}, remote(piece.from)};
+}
+
+template <typename Transfer, typename Piece>
+Result<std::vector<Transfer>> batch(const Piece* pieces, size_t count) {
+  if (is_missing(pieces, count)) return missing_buffer();
+  std::vector<Transfer> transfers;
+  transfers.reserve(count);
+  for (const Piece& piece : std::span(pieces, count)) {
+    const auto& [buffer, size_bytes, at] = piece;
+    if (is_missing(buffer, size_bytes)) return missing_buffer();
+    transfers.push_back(transfer(piece));
+  }
+  return transfers;
 }
 
 }  // namespace
 
 stile_status stile_put(stile_endpoint* endpoint, const void* from, size_t size_bytes,
                        stile_remote to, uint64_t tag) {
-  return guard({endpoint}, [&] {
+  return guard({endpoint}, [&]() -> Status {
     if (is_missing(from, size_bytes)) return missing_buffer();
     return endpoint->endpoint.put({static_cast<const std::byte*>(from), size_bytes}, remote(to),
                                   optional_tag(tag));
@@ -45,23 +66,27 @@ stile_status stile_put(stile_endpoint* endpoint, const void* from, size_t size_b
 stile_status stile_put_batch(stile_endpoint* endpoint, const stile_piece* pieces, size_t count,
                              uint64_t tag) {
   return guard({endpoint}, [&] {
-    if (is_missing(pieces, count)) return missing_buffer();
-    std::vector<Put> puts;
-    puts.reserve(count);
-    for (const auto& [from, size_bytes, to] : std::span(pieces, count)) {
-      if (is_missing(from, size_bytes)) return missing_buffer();
-      puts.push_back({{static_cast<const std::byte*>(from), size_bytes}, remote(to)});
-    }
-    return endpoint->endpoint.put(puts, optional_tag(tag));
+    return batch<Put>(pieces, count).and_then([&](const std::vector<Put>& puts) {
+      return endpoint->endpoint.put(puts, optional_tag(tag));
+    });
   });
 }
 
 stile_status stile_get(stile_endpoint* endpoint, void* into, size_t size_bytes, stile_remote from,
                        uint64_t tag) {
-  return guard({endpoint}, [&] {
+  return guard({endpoint}, [&]() -> Status {
     if (is_missing(into, size_bytes)) return missing_buffer();
     return endpoint->endpoint.get({static_cast<std::byte*>(into), size_bytes}, remote(from),
                                   optional_tag(tag));
+  });
+}
+
+stile_status stile_get_batch(stile_endpoint* endpoint, const stile_get_piece* pieces, size_t count,
+                             uint64_t tag) {
+  return guard({endpoint}, [&] {
+    return batch<Get>(pieces, count).and_then([&](const std::vector<Get>& gets) {
+      return endpoint->endpoint.get(gets, optional_tag(tag));
+    });
   });
 }
 

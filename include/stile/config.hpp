@@ -74,7 +74,8 @@ struct Config {
 
   ZeroCopy zero_copy = ZeroCopy::automatic;
 
-  /// Operations that one endpoint may have outstanding before it says try_again.
+  /// Operations that one endpoint may have outstanding before it says try_again. One
+  /// batch that is longer than this may be outstanding as well.
   std::size_t queue_depth = 1U << 17U;
   /// With more connections than this, in and out together, the node closes those of
   /// the peers that have been idle longest. They come back with the next operation.

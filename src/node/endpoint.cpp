@@ -1,7 +1,5 @@
 #include "stile/endpoint.hpp"
 
-#include <fmt/format.h>
-
 #include "node/directory.hpp"
 #include "node/outbound.hpp"
 
@@ -18,7 +16,7 @@ Request tagged(Request request, OptionalTag tag) {
   return request;
 }
 
-Request put_request(const Put& put) {
+Request request_for(const Put& put) {
   // Requests are shared with gets. Nothing writes through a put's pointer.
   return {.opcode = Opcode::put,
           .at = put.to,
@@ -26,11 +24,28 @@ Request put_request(const Put& put) {
           .local = const_cast<std::byte*>(put.from.data())};
 }
 
+Request request_for(const Get& get) {
+  return {
+      .opcode = Opcode::get, .at = get.from, .length = get.into.size(), .local = get.into.data()};
+}
+
 Status submit(const detail::ProcessLocal<node::Outbound>& outbound, Kind kind,
               const Request& request, OptionalTag tag) {
   if (outbound.inherited()) return Birth::refusal();
   return outbound->submit(kind, tag.has_value(), 1,
                           [&](std::size_t) { return tagged(request, tag); });
+}
+
+template <typename Transfer>
+Status submit_batch(const detail::ProcessLocal<node::Outbound>& outbound,
+                    std::span<const Transfer> batch, OptionalTag tag) {
+  if (outbound.inherited()) return Birth::refusal();
+  if (batch.empty()) return tag ? submit(outbound, Kind::flush, {}, tag) : Status();
+  return outbound->submit(Kind::request, tag.has_value(), batch.size(), [&](std::size_t at) {
+    Request request = request_for(batch[at]);
+    request.batch_continues = at + 1 < batch.size();
+    return request.batch_continues ? request : tagged(request, tag);
+  });
 }
 
 }  // namespace
@@ -51,28 +66,19 @@ Endpoint::~Endpoint() {
 }
 
 Status Endpoint::put(std::span<const std::byte> from, RemoteAddress to, OptionalTag tag) {
-  return submit(outbound_, Kind::request, put_request({from, to}), tag);
+  return submit(outbound_, Kind::request, request_for(Put{from, to}), tag);
 }
 
 Status Endpoint::put(std::span<const Put> puts, OptionalTag tag) {
-  if (outbound_.inherited()) return Birth::refusal();
-  if (puts.empty()) return tag ? flush(*tag) : Status();
-  if (const std::size_t depth = outbound_->submissions().depth(); puts.size() > depth) {
-    return fail(Errc::invalid_argument,
-                fmt::format("a batch of {} puts can never fit a queue_depth of {}; split it",
-                            puts.size(), depth));
-  }
-  return outbound_->submit(Kind::request, tag.has_value(), puts.size(), [&](std::size_t at) {
-    Request request = put_request(puts[at]);
-    request.batch_continues = at + 1 < puts.size();
-    return request.batch_continues ? request : tagged(request, tag);
-  });
+  return submit_batch(outbound_, puts, tag);
 }
 
 Status Endpoint::get(std::span<std::byte> into, RemoteAddress from, OptionalTag tag) {
-  return submit(outbound_, Kind::request,
-                {.opcode = Opcode::get, .at = from, .length = into.size(), .local = into.data()},
-                tag);
+  return submit(outbound_, Kind::request, request_for(Get{into, from}), tag);
+}
+
+Status Endpoint::get(std::span<const Get> gets, OptionalTag tag) {
+  return submit_batch(outbound_, gets, tag);
 }
 
 Status Endpoint::atomic(const Atomic& atomic, OptionalTag tag) {

@@ -163,7 +163,8 @@ bool Outbound::take(Command& command) {
 
 // What was accepted before the error stuck is not queued, so its outcome takes no memory.
 void Outbound::refuse(const Command& command) {
-  const Errc outcome = origin_.pass_over(command.kind == Command::Kind::request);
+  const Errc outcome =
+      origin_.pass_over(command.kind == Command::Kind::request ? &command.request : nullptr);
   if (!command.request.tagged) return;
   publish_outcomes();
   const Completion completion{.tag = command.request.tag, .code = outcome};

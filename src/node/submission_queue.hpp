@@ -2,8 +2,13 @@
 //
 // An issuing call waits for this queue's lock and not the endpoint's, and nobody holds it
 // across a system call. So the call takes as long during a stall as at any time.
+//
+// Commands are numbered as they are accepted, and retire in that order. Of those that have
+// not retired, at most `depth` are requests outside `oversized_`, the one batch that may be
+// larger than the queue. So memory is bounded by the depth and by one array of the caller's.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <list>
@@ -33,27 +38,15 @@ class SubmissionQueue {
   /// reader has to be told.
   template <typename Make>
   [[nodiscard]] Result<bool> push(Command::Kind kind, std::size_t count, const Make& make) {
+    if (count > kPageCommands) return push_pages(count, make);
     const std::lock_guard lock(mutex_);
-    if (error_ && (closed_ || kind == Command::Kind::request)) return tl::unexpected(*error_);
-    if (!has_room(kind, count)) return fail(Errc::try_again);
+    if (const Status room = admit(kind, count); !room) return tl::unexpected(room.error());
     // If memory is to run out, it must do so before anything has changed.
     if (commands_.size() >= kPageCommands) turn_page();
     const std::size_t first = commands_.size();
     if (first + count > commands_.capacity()) commands_.reserve(2 * first + count);
-    if (kind == Command::Kind::reset) {
-      error_.reset();
-      ++resets_;
-    }
     for (std::size_t at = 0; at < count; ++at) commands_.push_back({make(at), kind});
-    accepted_ += count;
-    // If a fence comes between this look and this store, everything issued before
-    // it is ahead of us in the queue already, so the one fence serves for both.
-    if (fenced_.load(std::memory_order_relaxed)) {
-      fenced_.store(false, std::memory_order_relaxed);
-      commands_[first].fence_first = true;
-    }
-    if (attended_ && kind == Command::Kind::request) return false;
-    return !std::exchange(announced_, true);
+    return accept(commands_[first], count);
   }
 
   void fence() { fenced_.store(true, std::memory_order_relaxed); }
@@ -99,7 +92,6 @@ class SubmissionQueue {
     if (commands_.empty()) commands_.shrink_to_fit();
   }
 
-  [[nodiscard]] std::size_t depth() const { return depth_; }
   [[nodiscard]] std::size_t size() const {
     const std::lock_guard lock(mutex_);
     std::size_t count = commands_.size();
@@ -113,7 +105,7 @@ class SubmissionQueue {
   static constexpr std::size_t kRoomForMarkers = 64;
 
   /// A flood is kept in pages, so that no call has to move it to a larger place, and
-  /// the reader can take it in a little at a time. A batch is never divided.
+  /// the reader can take it in a little at a time.
   static constexpr std::size_t kPageCommands = 1024;
 
   void turn_page() {
@@ -121,13 +113,63 @@ class SubmissionQueue {
     commands_.reserve(kPageCommands);
   }
 
-  bool has_room(Command::Kind kind, std::size_t count) {
-    const std::size_t limit = depth_ + (kind == Command::Kind::request ? 0 : kRoomForMarkers);
-    // The I/O threads' figure is looked at only when the stale one says no.
-    if (accepted_ + count - retired_seen_ > limit) {
-      retired_seen_ = retired_.load(std::memory_order_relaxed);
+  // A long batch takes milliseconds to write out, for which an I/O thread must not be kept
+  // waiting. So that is done without the lock, and the pages are then linked in at one go.
+  template <typename Make>
+  [[nodiscard]] Result<bool> push_pages(std::size_t count, const Make& make) {
+    constexpr auto kKind = Command::Kind::request;
+    std::unique_lock lock(mutex_);
+    // Asked twice, so that a caller who is told to try again has not paid for the pages.
+    if (const Status room = admit(kKind, count); !room) return tl::unexpected(room.error());
+    lock.unlock();
+    std::list<std::vector<Command>> pages;
+    for (std::size_t at = 0; at < count; ++at) {
+      if (at % kPageCommands == 0) pages.emplace_back().reserve(kPageCommands);
+      pages.back().push_back({make(at), kKind});
     }
-    return accepted_ + count - retired_seen_ <= limit;
+
+    const std::lock_guard again(mutex_);
+    if (const Status room = admit(kKind, count); !room) return tl::unexpected(room.error());
+    if (!commands_.empty()) turn_page();
+    Command& first = pages.front().front();
+    full_pages_.splice(full_pages_.end(), pages);
+    return accept(first, count);
+  }
+
+  [[nodiscard]] Status admit(Command::Kind kind, std::size_t count) {
+    if (error_ && (closed_ || kind == Command::Kind::request)) return tl::unexpected(*error_);
+    if (has_room(kind, count)) return {};
+    // The I/O threads' figure is looked at only when the stale one says no.
+    retired_seen_ = retired_.load(std::memory_order_relaxed);
+    return has_room(kind, count) ? Status() : fail(Errc::try_again);
+  }
+
+  // An oversized batch takes no places, so it cannot be starved by small work, and leaves
+  // room for the add that announces it.
+  [[nodiscard]] bool has_room(Command::Kind kind, std::size_t count) const {
+    const std::uint64_t beside =
+        oversized_.end - std::clamp(retired_seen_, oversized_.begin, oversized_.end);
+    if (count > depth_) return beside == 0;
+    const std::size_t limit = depth_ + (kind == Command::Kind::request ? 0 : kRoomForMarkers);
+    return accepted_ - retired_seen_ - beside + count <= limit;
+  }
+
+  /// Once the commands are in their pages. True if the reader has to be told.
+  [[nodiscard]] bool accept(Command& first, std::size_t count) {
+    if (first.kind == Command::Kind::reset) {
+      error_.reset();
+      ++resets_;
+    }
+    if (count > depth_) oversized_ = {accepted_, accepted_ + count};
+    accepted_ += count;
+    // If a fence comes between this look and this store, everything issued before
+    // it is ahead of us in the queue already, so the one fence serves for both.
+    if (fenced_.load(std::memory_order_relaxed)) {
+      fenced_.store(false, std::memory_order_relaxed);
+      first.fence_first = true;
+    }
+    if (attended_ && first.kind == Command::Kind::request) return false;
+    return !std::exchange(announced_, true);
   }
 
   const std::size_t depth_;
@@ -136,6 +178,10 @@ class SubmissionQueue {
   std::list<std::vector<Command>> full_pages_;  // Older than those.
   std::uint64_t accepted_ = 0;
   std::uint64_t retired_seen_ = 0;
+  struct {
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;
+  } oversized_;  // The latest.
   std::uint64_t resets_ = 0;
   std::optional<Error> error_;
   bool closed_ = false;

@@ -136,13 +136,16 @@ void EndpointQueue::fail(Errc first, Errc rest) {
   settle_all();
 }
 
-Errc EndpointQueue::pass_over(bool request) {
+Errc EndpointQueue::pass_over(const Request* request) {
   STILE_CHECK(stuck_ != Errc::ok && empty());
-  request_error_ = Errc::ok;  // It may be the end of a batch whose start was queued.
   ++retired_;
-  counters_.operations += request ? 1 : 0;
-  counters_.errors += request ? 1 : 0;
-  return stuck_;
+  if (request == nullptr) return stuck_;
+  ++counters_.operations;
+  ++counters_.errors;
+  // It may be the rest of a batch whose start was queued, and has the first error.
+  const Errc outcome = request_error_ == Errc::ok ? stuck_ : request_error_;
+  if (!request->batch_continues) request_error_ = Errc::ok;
+  return outcome;
 }
 
 void EndpointQueue::settle_all() {

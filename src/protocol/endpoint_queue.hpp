@@ -81,9 +81,9 @@ class EndpointQueue {
   /// It allocates nothing.
   void fail(Errc first, Errc rest);
 
-  /// Once it has failed and is empty: retires a request, or a flush, that was never
+  /// Once it has failed and is empty: retires a request, or if null a flush, that was never
   /// queued. That takes no memory. Returns its outcome.
-  Errc pass_over(bool request);
+  Errc pass_over(const Request* request);
 
   /// Completes, in order, what is settled and below `in_use`.
   void retire(Sequence in_use, std::vector<Completion>& completions);

@@ -56,7 +56,7 @@ class Origin {
   /// The same with origin_failed, because memory has run out.
   void abandon() noexcept;
   /// In place of issue() or flush(), once it has failed and is idle. Returns the outcome.
-  [[nodiscard]] Errc pass_over(bool request) { return queue_.pass_over(request); }
+  [[nodiscard]] Errc pass_over(const Request* request) { return queue_.pass_over(request); }
   void handle_issued(Instant now);
 
   /// What to write next, or nothing. If something, end_write() must follow, with

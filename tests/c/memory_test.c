@@ -36,6 +36,18 @@ TEST(a_batch_that_runs_out_of_memory_issues_none_of_its_puts) {
   assert_int_equal(counter_of(p->origin, "operations"), COUNT);
 }
 
+TEST(a_long_batch_that_runs_out_of_memory_issues_none_of_its_gets) {
+  enum { COUNT = 5000 };
+  static stile_get_piece pieces[COUNT];
+  static char into[COUNT];
+  for (size_t at = 0; at < COUNT; ++at) {
+    pieces[at] = (stile_get_piece){&into[at], 1, stile_handle_at(p->handle, at)};
+  }
+  STARVE_AND(stile_get_batch(p->endpoint, pieces, COUNT, STILE_NO_TAG), nothing_is_issued(p));
+  OK(flushed(p));
+  assert_int_equal(counter_of(p->origin, "operations"), COUNT);
+}
+
 TEST(an_add_that_runs_out_of_memory_is_not_applied) {
   STARVE(stile_add(p->endpoint, stile_handle_at(p->handle, COUNTER), 1, STILE_NO_TAG));
   OK(flushed(p));

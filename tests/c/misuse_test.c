@@ -56,6 +56,7 @@ TEST(null_in_place_of_an_object_or_a_text_is_refused) {
   NEEDS(stile_snapshot_counter, NULL, "errors", &word);
   NEEDS(stile_put, NULL, &word, 8, at, 1);
   NEEDS(stile_put_batch, NULL, NULL, 0, 1);
+  NEEDS(stile_get_batch, NULL, NULL, 0, 1);
   NEEDS(stile_atomic, NULL, &(stile_update){0}, 1);
   NEEDS(stile_get, NULL, &word, 8, at, 1);
   NEEDS(stile_atomic, p->endpoint, NULL, 1);
@@ -142,6 +143,12 @@ TEST(operations_that_make_no_sense_are_not_issued) {
   REFUSED(stile_put_batch(p->endpoint, NULL, 1, 1), "NULL");
   REFUSED(stile_put_batch(p->endpoint, pieces, 2, 1), "NULL");
   REFUSED(stile_put_batch(p->endpoint, pieces, SIZE_MAX, 1), "too large");
+  char into[4];
+  const stile_get_piece gets[] = {{into, 4, at}, {NULL, 4, at}};
+  REFUSED(stile_get_batch(p->endpoint, NULL, 1, 1), "NULL");
+  REFUSED(stile_get_batch(p->endpoint, gets, 2, 1), "NULL");
+  REFUSED(stile_get_batch(p->endpoint, gets, SIZE_MAX, 1), "too large");
+  OK(stile_get_batch(p->endpoint, NULL, 0, STILE_NO_TAG));
   REFUSED(stile_atomic(p->endpoint, &(stile_update){256, 0, at}, 1), "no such atomic");
   REFUSED(stile_fetch_add(p->endpoint, at, 1, STILE_NO_TAG), "needs a tag");
   REFUSED(stile_atomic(p->endpoint, &(stile_update){STILE_ATOMIC_ADD, 8, at}, 1), "flag");

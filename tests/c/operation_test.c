@@ -18,6 +18,24 @@ TEST(a_get_behind_a_fence_reads_what_a_batch_wrote) {
   assert_memory_equal(read_back, block, BLOCK_BYTES);
 }
 
+TEST(a_batch_of_gets_that_is_longer_than_the_queue_reads_every_piece) {
+  enum { COUNT = 200000, BYTES = BLOCK_BYTES / COUNT };
+  static stile_get_piece pieces[COUNT];
+  static uint8_t read_back[COUNT][BYTES];
+  fill(block, 1);
+  OK(stile_put(p->endpoint, block, BLOCK_BYTES, stile_handle_at(p->handle, 0), STILE_NO_TAG));
+  stile_fence(p->endpoint);
+  for (size_t at = 0; at < COUNT; ++at) {
+    const size_t page = at * 7 % COUNT;
+    pieces[at] =
+        (stile_get_piece){read_back[page], BYTES, stile_handle_at(p->handle, page * BYTES)};
+  }
+  OK(stile_get_batch(p->endpoint, pieces, COUNT, 3));
+  memset(pieces, 0, sizeof pieces);
+  OK(completion_of(p->origin, 3).status);
+  assert_int_equal(memcmp(read_back, block, sizeof read_back), 0);
+}
+
 TEST(a_region_registered_at_its_address_takes_pointers_as_offsets) {
   stile_region* region;
   OK(stile_node_register_at(p->target, p->inbox, sizeof(inbox), STILE_RIGHTS_ALL, NULL,

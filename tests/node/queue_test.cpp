@@ -15,6 +15,13 @@ class ShortQueue : public PairTest {
       puts.push_back({block(8, i), target.at(offset + 8 * i)});
     return puts;
   }
+
+  std::vector<Get> gets_into(Bytes words) const {
+    std::vector<Get> gets;
+    for (std::size_t at = 0; at < words.size(); at += 8)
+      gets.push_back({words.subspan(at, 8), target.at(kSlot + at)});
+    return gets;
+  }
 };
 
 TEST_F(ShortQueue, SaysTryAgainWhenFullWhichIsNotAnError) {
@@ -45,10 +52,61 @@ TEST_F(ShortQueue, TakesABatchWholeOrNotAtAll) {
   EXPECT_TRUE(target.holds(3 * kSlot + 3 * 8, pattern(8, 3)));
 }
 
-TEST_F(ShortQueue, ABatchThatCouldNeverFitIsAMistakeRatherThanTryAgain) {
-  EXPECT_EQ(code_of(endpoint.put(batch_of(kDepth + 1, kSlot))), Errc::invalid_argument);
-  must(endpoint.put(batch_of(kDepth, kSlot)));
+TEST_F(ShortQueue, TakesABatchOfGetsWholeOrNotAtAll) {
+  fill_pattern(target.bytes(kSlot, kKiB), 1);
+  const Bytes refused = buffer(5 * 8);
+  const Bytes last = buffer(4 * 8);
+  must(origin.inject(kStallEverything));
+  must(endpoint.get(gets_into(buffer((kDepth - 4) * 8))));
+  EXPECT_EQ(code_of(endpoint.get(gets_into(refused), Tag{})), Errc::try_again);
+  must(endpoint.get(gets_into(last)));
+
+  origin.clear_faults();
   EXPECT_EQ(flush(), Errc::ok);
+  EXPECT_TRUE(untouched(refused));
+  EXPECT_TRUE(target.holds(kSlot, last));
+}
+
+TEST_F(ShortQueue, ABatchAsLongAsTheQueueFillsIt) {
+  must(origin.inject(kStallEverything));
+  must(endpoint.put(batch_of(kDepth, kSlot)));
+  EXPECT_EQ(code_of(endpoint.add(target.at(kCounter), 1)), Errc::try_again);
+  origin.clear_faults();
+  EXPECT_EQ(flush(), Errc::ok);
+}
+
+TEST_F(ShortQueue, ALongerBatchNeedsNoRoomAndTakesNone) {
+  must(origin.inject(kStallEverything));
+  must(endpoint.put(batch_of(kDepth - 1, kSlot)));
+  must(endpoint.put(batch_of(kDepth + 1, 2 * kSlot)));
+  must(endpoint.add(target.at(kCounter), 1));
+  EXPECT_EQ(code_of(endpoint.add(target.at(kCounter), 1)), Errc::try_again);
+
+  origin.clear_faults();
+  EXPECT_EQ(flush(), Errc::ok);
+  EXPECT_TRUE(target.holds(2 * kSlot + kDepth * 8, pattern(8, kDepth)));
+  EXPECT_EQ(target.counter(kCounter), 1U);
+
+  // Nor does it leave any behind.
+  must(origin.inject(kStallEverything));
+  must(endpoint.put(batch_of(kDepth, kSlot)));
+  EXPECT_EQ(code_of(endpoint.add(target.at(kCounter), 1)), Errc::try_again);
+}
+
+TEST_F(ShortQueue, ASecondLongerBatchIsRefusedWholeUntilTheFirstHasCompleted) {
+  const auto second = batch_of(kDepth + 1, 2 * kSlot);
+  must(origin.inject(kStallEverything));
+  must(endpoint.put(batch_of(3000, kSlot), Tag{}));
+  EXPECT_EQ(code_of(endpoint.put(second, Tag{})), Errc::try_again);
+  EXPECT_EQ(code_of(endpoint.get(gets_into(buffer(3000 * 8)), Tag{})), Errc::try_again);
+
+  origin.clear_faults();
+  EXPECT_EQ(next().code, Errc::ok);
+  EXPECT_EQ(counters().operations, 3000U);
+  EXPECT_TRUE(untouched(target.bytes(2 * kSlot, second.size() * 8)));
+  must(endpoint.put(second));
+  EXPECT_EQ(flush(), Errc::ok);
+  EXPECT_TRUE(target.holds(2 * kSlot + kDepth * 8, pattern(8, kDepth)));
 }
 
 TEST_F(ShortQueue, APutOfMorePiecesThanTheDepthIsStillOneOperation) {

@@ -153,5 +153,41 @@ TEST_F(Batch, FailsWithTheErrorOfTheOnePutThatWasRejected) {
   EXPECT_EQ(next().code, Errc::out_of_bounds);
 }
 
+TEST_F(Batch, OfGetsGathersFromSeveralRegionsWithOneCompletion) {
+  fill_pattern(target.memory(), 1);
+  const RegionHandle second = target.register_region(32 * kMiB, 16 * kMiB);
+  std::vector<Get> gets;
+  std::vector<std::pair<std::size_t, ConstBytes>> expected;
+  for (std::size_t i = 0; i < 100; ++i) {
+    const Bytes into = buffer(i * 1301);
+    const std::size_t offset = i * 2 * kPieceBytes;
+    gets.push_back({into, i % 2 == 0 ? target.at(offset) : second.at(offset)});
+    expected.emplace_back(i % 2 == 0 ? offset : 32 * kMiB + offset, into);
+  }
+  must(endpoint.get(gets, Tag{5}));
+  std::fill(gets.begin(), gets.end(), Get{});
+
+  const Completion completion = next();
+  EXPECT_EQ(completion.code, Errc::ok);
+  EXPECT_EQ(completion.tag, 5U);
+  for (const auto& [offset, into] : expected) EXPECT_TRUE(target.holds(offset, into)) << offset;
+  EXPECT_EQ(flush(), Errc::ok);
+}
+
+TEST_F(Batch, OfNoGetsCompletes) {
+  must(endpoint.get(std::span<const Get>{}, Tag{5}));
+  const Completion completion = next();
+  EXPECT_EQ(completion.code, Errc::ok);
+  EXPECT_EQ(completion.tag, 5U);
+}
+
+TEST_F(Batch, FailsWithTheErrorOfTheOneGetThatWasRejected) {
+  const std::array gets{Get{buffer(64), target.at(kSlot)},
+                        Get{buffer(64), target.at(target.memory().size())},
+                        Get{buffer(64), target.at(kSlot)}};
+  must(endpoint.get(gets, Tag{}));
+  EXPECT_EQ(next().code, Errc::out_of_bounds);
+}
+
 }  // namespace
 }  // namespace stile::test

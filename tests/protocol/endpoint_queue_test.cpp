@@ -182,6 +182,17 @@ TEST_F(Queue, ABatchCompletesWithTheFirstErrorAmongItsRequests) {
   EXPECT_THAT(retire(), ElementsAre(Outcome{1, Errc::out_of_bounds}));
 }
 
+TEST_F(Queue, ABatchKeepsItsFirstErrorThoughTheRestOfItIsNeverQueued) {
+  const Request more{.opcode = Opcode::put, .batch_continues = true};
+  const Request last{.opcode = Opcode::put};
+  queue.push(more);
+  queue.fail(Errc::out_of_bounds, Errc::cancelled);
+  EXPECT_TRUE(retire().empty());
+  queue.pass_over(&more);
+  EXPECT_EQ(queue.pass_over(&last), Errc::out_of_bounds);
+  EXPECT_EQ(queue.pass_over(&last), Errc::cancelled);
+}
+
 TEST_F(Queue, AResetWaitsForItsAcknowledgementAndNumberingGoesOn) {
   put(1);
   queue.fail(Errc::peer_failed, Errc::peer_failed);

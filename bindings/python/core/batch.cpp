@@ -24,6 +24,15 @@ void Batch::add_parts(const Memory& local, RemoteAddress remote, const Numbers& 
   }
 }
 
+std::vector<Get> Batch::gets() const {
+  std::vector<Get> gets;
+  gets.reserve(pieces.size());
+  for (const auto& [local, remote] : pieces) {
+    gets.push_back({{const_cast<std::byte*>(local.data()), local.size()}, remote});
+  }
+  return gets;
+}
+
 void require_equal_lengths(const Numbers& local, const Numbers& remote,
                            const Numbers& sizes_bytes) {
   if (local.size() == remote.size() && local.size() == sizes_bytes.size()) return;

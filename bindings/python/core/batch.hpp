@@ -18,6 +18,8 @@ struct Batch {
   void add(const Memory& local, RemoteAddress remote);
   void add_parts(const Memory& local, RemoteAddress remote, const Numbers& local_offsets,
                  const Numbers& remote_offsets, const Numbers& sizes_bytes);
+  /// Only if the memory was borrowed as writable.
+  [[nodiscard]] std::vector<Get> gets() const;
 };
 
 /// Throws unless the three lists that describe some pieces are equally long.

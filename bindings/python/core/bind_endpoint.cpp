@@ -8,7 +8,7 @@ namespace {
 using Self = Owned<Stream>;
 
 Self connect(const OwnedNode& node, std::string_view peer) {
-  return Self("endpoint", *node.node(), must(Address::parse(peer)), node.queue_depth());
+  return Self("endpoint", *node.node(), must(Address::parse(peer)));
 }
 
 std::shared_ptr<Outcome> atomic(const Self& self, std::uint8_t op, std::uint64_t key,

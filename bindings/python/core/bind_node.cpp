@@ -90,9 +90,7 @@ py::dict published(OwnedNode& self, std::string_view peer) {
 }  // namespace
 
 OwnedNode::OwnedNode(const Config& config)
-    : queue_depth_(config.queue_depth),
-      bell_("node", std::make_shared<Doorbell>()),
-      node_("node", must(Node::start(config))) {}
+    : bell_("node", std::make_shared<Doorbell>()), node_("node", must(Node::start(config))) {}
 
 void OwnedNode::close() {
   std::shared_ptr<Node> node = node_.close();

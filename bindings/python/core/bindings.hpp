@@ -40,7 +40,6 @@ class OwnedNode {
   explicit OwnedNode(const Config& config);
 
   [[nodiscard]] const Owned<Node>& node() const { return node_; }
-  [[nodiscard]] std::size_t queue_depth() const { return queue_depth_; }
   /// All of the node's regions ring this, so that one thread serves every asyncio wait.
   [[nodiscard]] const Owned<Bell>& bell() const { return bell_; }
 
@@ -59,7 +58,6 @@ class OwnedNode {
   void close();
 
  private:
-  std::size_t queue_depth_;
   std::atomic<unsigned> calls_{0};
   Owned<Bell> bell_;
   Owned<Node> node_;

@@ -1,7 +1,5 @@
 #include "stream.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <array>
 
@@ -18,8 +16,7 @@ bool speaks_of_accepted_work(const Error& error) {
 
 }  // namespace
 
-Stream::Stream(Node& node, const Address& peer, std::size_t queue_depth)
-    : queue_depth_(queue_depth), endpoint_(node.connect(peer, completions_)) {}
+Stream::Stream(Node& node, const Address& peer) : endpoint_(node.connect(peer, completions_)) {}
 
 // The memory is held before the endpoint hears of it, and no Python code runs in between.
 template <typename Call>
@@ -33,39 +30,17 @@ std::shared_ptr<Outcome> Stream::issue(Pending pending, const Call& call) {
     throw Failure(accepted.error());
   }
   queued.outcome->resets = resets_;
-  places_taken_ += queued.places;
   return queued.outcome;
 }
 
 std::shared_ptr<Outcome> Stream::put(const Batch& batch) {
   if (batch.pieces.empty()) return flush();
-  return issue({.held = batch.held, .places = batch.pieces.size()},
-               [&](Pending&) { return endpoint_.put(batch.pieces, Tag{}); });
+  return issue({.held = batch.held}, [&](Pending&) { return endpoint_.put(batch.pieces, Tag{}); });
 }
 
-// The endpoint takes gets one by one, so it is for us to see that there is room for them all.
 std::shared_ptr<Outcome> Stream::get(const Batch& batch) {
-  const std::size_t count = batch.pieces.size();
-  if (count == 0) return flush();
-  if (count > queue_depth_) {
-    throw Failure(Errc::invalid_argument,
-                  fmt::format("a batch of {} gets can never fit a queue_depth of {}; split it",
-                              count, queue_depth_));
-  }
-  const auto get_all = [&](Pending& pending) -> Status {
-    if (places_taken_ + count > queue_depth_ && !error()) return fail(Errc::try_again);
-    for (const auto& [local, remote] : batch.pieces) {
-      const std::span into(const_cast<std::byte*>(local.data()), local.size());
-      if (Status accepted = endpoint_.get(into, remote, Tag{}); !accepted) {
-        if (pending.completions == 0) return accepted;
-        pending.outcome->error = accepted.error();  // The endpoint has failed just now.
-        break;
-      }
-      ++pending.completions;
-    }
-    return {};
-  };
-  return issue({.held = batch.held, .places = count, .completions = 0}, get_all);
+  if (batch.pieces.empty()) return flush();
+  return issue({.held = batch.held}, [&](Pending&) { return endpoint_.get(batch.gets(), Tag{}); });
 }
 
 std::shared_ptr<Outcome> Stream::atomic(const Atomic& atomic) {
@@ -155,12 +130,10 @@ void Stream::collect() {
     for (const Completion& completion : std::span(arrived).first(count)) {
       Pending& oldest = pending_.front();
       Outcome& outcome = *oldest.outcome;
-      if (!completion.ok() && !outcome.error) outcome.error = explain(oldest, completion.code);
-      if (--oldest.completions > 0) continue;
+      if (!completion.ok()) outcome.error = explain(oldest, completion.code);
       outcome.value = completion.value;
       outcome.done = true;
       if (outcome.error) note_failed(oldest.outcome);
-      places_taken_ -= oldest.places;
       finished.push_back(std::move(oldest));
       pending_.pop_front();
     }

@@ -31,7 +31,7 @@ struct Loss {
 
 class Stream {
  public:
-  Stream(Node& node, const Address& peer, std::size_t queue_depth);
+  Stream(Node& node, const Address& peer);
 
   // Each is accepted whole, or throws and has issued nothing.
   std::shared_ptr<Outcome> put(const Batch& batch);
@@ -69,9 +69,7 @@ class Stream {
   struct Pending {
     std::shared_ptr<Outcome> outcome = std::make_shared<Outcome>();
     std::vector<Memory> held;
-    std::size_t places = 1;       ///< In the endpoint's queue.
-    std::size_t completions = 1;  ///< Still to come.
-    std::optional<Error> cause;   ///< Set if the endpoint has forgotten why this might fail.
+    std::optional<Error> cause;  ///< Set if the endpoint has forgotten why this might fail.
   };
 
   template <typename Call>
@@ -80,8 +78,6 @@ class Stream {
   void note_failed(const std::shared_ptr<Outcome>& outcome);
   void remember_cause(const std::optional<Error>& error);
 
-  const std::size_t queue_depth_;
-  std::size_t places_taken_ = 0;
   std::uint64_t resets_ = 0;
   bool heard_ = false;
   std::optional<Loss> loss_;  // Never once `heard_`.

@@ -68,7 +68,8 @@ class Config:
     """Read once, when a node starts. By default there are four lanes on loopback.
 
     Listening anywhere else needs a `key`, or `insecure`. Zero `io_threads` or `max_connections`
-    leaves the choice to Stile. `queue_depth` is how much one endpoint may have outstanding.
+    leaves the choice to Stile. `queue_depth` is how much one endpoint may have outstanding,
+    besides one batch that is longer than that.
     """
 
     lanes: Sequence[Lane] = _lanes_of(_DEFAULTS)

@@ -230,6 +230,18 @@ def test_a_batch_may_be_longer_than_a_default_queue(near, far):
     assert far.read(0, MIB + 8) == near.read(0, MIB + 8)
 
 
+def test_a_read_may_gather_200_000_pages(near, far):
+    far.register()
+    size = 200_000 * 8
+    assert near.write(far, 0, size) == 0
+    near.pool[:] = noise(SIZE, seed=2)
+    offsets = np.random.default_rng(1).permutation(size // 8) * 8
+    ranges = (near.base + offsets).tolist(), (far.base + offsets).tolist(), [8] * len(offsets)
+    assert near.read(0, size) != far.read(0, size)
+    assert near.engine.batch_transfer_sync_read(far.name, *ranges) == 0
+    assert near.read(0, size) == far.read(0, size)
+
+
 def test_memory_may_be_registered_late_unregistered_and_registered_again(near, far):
     assert near.engine.send_probe(far.name) == 0
     assert near.write(far) == -1

@@ -186,16 +186,38 @@ def test_a_full_queue_refuses_a_whole_batch_and_is_no_failure(pair):
         pieces = [(bytearray(b"x"), pair.at(at)) for at in range(5)]
         node.inject(Fault.STALL)
         accepted = peer.put_batch(pieces[:2])
+        longer = peer.get_batch([(bytearray(1), pair.at(at)) for at in range(8, 13)])
         for issue in (peer.put_batch, peer.get_batch):
             with pytest.raises(stile.TryAgain):
                 issue(pieces[2:])
-            with pytest.raises(stile.InvalidArgument, match="never fit"):
+            with pytest.raises(stile.TryAgain):  # One at a time may be longer than the queue.
                 issue(pieces)
         node.clear_faults()
         accepted.wait()
+        longer.wait()
         assert pair.memory[:5].tobytes() == b"xx\0\0\0"
         assert all(buffer == b"x" for buffer, _ in pieces)
         peer.get_batch(pieces[1:]).wait()
+
+
+def test_200_000_pages_are_an_ordinary_call_though_lanes_break(pair):
+    count, page = 200_000, 16
+    source, read_back = noise(count * page), np.zeros(count * page, np.uint8)
+    here = np.arange(count) * page
+    there = np.random.default_rng(1).permutation(here)
+    pair.origin.inject(Fault.STALL, after_bytes=100_000)
+    pair.peer.put_pages(source, pair.at(0), here, there, page)
+    pair.peer.fence()
+    announced = pair.peer.add(pair.at(count * page), 1)
+    eventually(lambda: pair.memory.any())
+    pair.origin.clear_faults()
+    pair.origin.inject(Fault.KILL, lane=0)
+    announced.wait()
+    assert np.array_equal(pair.memory.reshape(-1, page)[there // page].ravel(), source)
+
+    pair.origin.inject(Fault.DROP, lane=1, after_bytes=100_000)
+    pair.peer.get_pages(read_back, pair.at(0), here, there, page).wait()
+    assert np.array_equal(read_back, source)
 
 
 def test_a_dead_peer_is_an_exception(spawn):

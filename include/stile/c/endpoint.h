@@ -43,13 +43,26 @@ typedef struct stile_piece {
 } stile_piece;
 
 /// Accepts a put for each of the pieces or for none, with one completion for the lot.
-/// Each counts against the queue's depth.
+/// Each counts against the queue's depth, unless there are more than that: such a batch
+/// takes none of the queue's room, but a second gets STILE_TRY_AGAIN until it has completed.
 STILE_NODISCARD stile_status stile_put_batch(stile_endpoint* endpoint, const stile_piece* pieces,
                                              size_t count, uint64_t tag);
 
 /// Reads any number of bytes from the peer. With none, `into` may be NULL.
 STILE_NODISCARD stile_status stile_get(stile_endpoint* endpoint, void* into, size_t size_bytes,
                                        stile_remote from, uint64_t tag);
+
+typedef struct stile_get_piece {
+  void* into;
+  size_t size_bytes;
+  stile_remote from;
+} stile_get_piece;
+
+/// A batch of gets, on the same terms as one of puts. If it fails, any part of any of its
+/// buffers may have been filled.
+STILE_NODISCARD stile_status stile_get_batch(stile_endpoint* endpoint,
+                                             const stile_get_piece* pieces, size_t count,
+                                             uint64_t tag);
 
 typedef int stile_atomic_op;
 enum {
