@@ -172,10 +172,11 @@ void Network::shape(unsigned card) const {
   for (const Namespace& host : hosts_) {
     // Otherwise seven packets would cross as one, and be lost together.
     host.run("ip", fmt::format("link set eth{} gso_max_segs 1\n", card));
-    host.run("nft", fmt::format("table ip loss{0} {{\n chain arrivals {{\n"
-                                "type filter hook input priority 0\n"
-                                "iifname eth{0} numgen random mod 1000000 < {1:.0f} drop\n}}\n}}\n",
-                                card, link.loss_percent * 10'000));
+    host.run("nft",
+             fmt::format("table ip loss{0} {{\n chain arrivals {{\n"
+                         "type filter hook input priority 0\n"
+                         "iifname eth{0} numgen random mod 1000000 <= {1:.0f} drop\n}}\n}}\n",
+                         card, link.loss_percent * 10'000 - 1));
   }
 }
 

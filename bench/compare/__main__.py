@@ -9,10 +9,16 @@ import measure
 import plots
 import records
 import tables
-from suites import pair, scale, trade_offs, trains
+from suites import congested, pair, scale, trade_offs, trains
 
 ROOT = Path(__file__).resolve().parents[2]
-SUITES = {"pair": pair, "trains": trains, "trade-offs": trade_offs, "scale": scale}
+SUITES = {
+    "pair": pair,
+    "trains": trains,
+    "trade-offs": trade_offs,
+    "scale": scale,
+    "congested": congested,
+}
 VIAS = ("stile", "sockets", "ucx", "libfabric")
 
 

@@ -33,16 +33,15 @@ void join(const Socket& client, const SocketAddress& target, std::chrono::nanose
   const DelayLine back(server, client, round_trip / 2, workers);
 }
 
-void accept_for_ever(const Socket& listener, std::chrono::nanoseconds round_trip,
-                     Workers& workers) {
-  const SocketAddress target = behind(listener.local_address());
+void accept_for_ever(const Socket& listener, SocketAddress target,
+                     std::chrono::nanoseconds round_trip, Workers& workers) {
   for (;;) {
     workers.start(
         [=, &workers, client = listener.accept()] { join(client, target, round_trip, workers); });
   }
 }
 
-// Answers each address that the parent sends with an error, or an empty string.
+// Answers each two addresses that the parent sends with an error, or an empty string.
 void run(const Socket& parent, std::chrono::nanoseconds round_trip) {
   prctl(PR_SET_TIMERSLACK, 1);  // By default every sleep may be 50 µs too long.
   allow_all_descriptors();
@@ -50,10 +49,12 @@ void run(const Socket& parent, std::chrono::nanoseconds round_trip) {
 
   for (;;) {
     const auto front = parent.receive_value<SocketAddress>();
+    const auto target = parent.receive_value<SocketAddress>();
     std::string failure;
     try {
       workers.add(kWorkersPerPort);
-      std::thread(accept_for_ever, Socket::listen(front), round_trip, std::ref(workers)).detach();
+      std::thread(accept_for_ever, Socket::listen(front), target, round_trip, std::ref(workers))
+          .detach();
     } catch (const std::exception& error) {
       failure = error.what();
     }
@@ -83,11 +84,15 @@ void advertise_relay(Config& config) {
   }
 }
 
-Relay::Relay(std::chrono::microseconds round_trip)
-    : process_("relay", [=](const Socket& parent) { run(parent, round_trip); }) {}
+Relay::Relay(std::chrono::microseconds round_trip, const std::function<void()>& prepare)
+    : process_("relay", [&](const Socket& parent) {
+        if (prepare) prepare();
+        run(parent, round_trip);
+      }) {}
 
-void Relay::serve(const SocketAddress& front) {
+void Relay::serve(const SocketAddress& front, const SocketAddress& target) {
   process_.socket().send_value(front);
+  process_.socket().send_value(target);
   if (const std::string failure = process_.socket().receive_string(); !failure.empty()) {
     throw std::runtime_error(fmt::format("the relay cannot use port {}: {}", front.port, failure));
   }

@@ -26,11 +26,12 @@ void advertise_relay(Config& config);
 
 class Relay {
  public:
-  /// Forks, so call it before starting any thread.
-  explicit Relay(std::chrono::microseconds round_trip);
+  /// Forks, so call it before starting any thread. The new process calls `prepare` first.
+  explicit Relay(std::chrono::microseconds round_trip, const std::function<void()>& prepare = {});
 
   /// Accepts connections at `front` from now on, and joins each to the address behind it.
-  void serve(const SocketAddress& front);
+  void serve(const SocketAddress& front, const SocketAddress& target);
+  void serve(const SocketAddress& front) { serve(front, behind(front)); }
   void serve(const Address& advertised);
 
  private:

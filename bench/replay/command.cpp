@@ -30,6 +30,7 @@ struct Files {
   std::string faults{};
   std::string json{};
   std::string trains{};
+  bool timeline = false;
 };
 
 struct ReplayArguments {
@@ -53,6 +54,7 @@ void add_files(CLI::App& command, Files& files) {
   command.add_option("--json", files.json, "Write the figures here")->type_name("FILE");
   command.add_option("--trains", files.trains, "Write each train's times and status here")
       ->type_name("OUT.csv");
+  add_timeline_flag(command, files.timeline);
 }
 
 // Returns the --etcd option.
@@ -109,19 +111,20 @@ CLI::Option* add_link_flags(CLI::App& command, Machines& machines) {
 // Opens its files at once, so that a wrong path does not cost a whole run.
 class Outputs {
  public:
-  explicit Outputs(const Files& files) {
+  explicit Outputs(const Files& files) : timeline_(files.timeline) {
     if (!files.json.empty()) json_ = open_output(files.json);
     if (!files.trains.empty()) trains_ = open_output(files.trains);
   }
 
   void conclude(const Report& report, const Json& json, const std::string& postscript = "") {
-    fmt::print("{}{}", as_table(report), postscript);
+    fmt::print("{}{}{}", as_table(report), timeline_ ? timeline_table(report) : "", postscript);
     if (json_.is_open()) json_ << json.dump(2) << std::endl;
     if (trains_.is_open()) write_trains(trains_, report);
     if (!report.passed()) throw CLI::RuntimeError(1);
   }
 
  private:
+  bool timeline_;
   std::ofstream json_;
   std::ofstream trains_;
 };
@@ -253,6 +256,10 @@ void add_replay_flags(CLI::App& command, Options& options, Config& settings) {
       ->excludes(blocking_flush);
   add_zero_copy_flag(command, settings.zero_copy);
   command.add_option("--threads", settings.io_threads, "I/O threads a node; 0 lets Stile choose");
+}
+
+void add_timeline_flag(CLI::App& command, bool& wanted) {
+  command.add_flag("--timeline", wanted, "Print bytes and train times for each second too");
 }
 
 void only_across_machines(const CLI::App& command, CLI::Option* option) {

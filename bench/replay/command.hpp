@@ -23,6 +23,7 @@ void add_merge_command(CLI::App& app);
 
 /// The flags that every command that replays a trace takes.
 void add_replay_flags(CLI::App& command, replay::Options& options, Config& settings);
+void add_timeline_flag(CLI::App& command, bool& wanted);
 
 /// What makes a replay one node of many, or sets the nodes of one machine apart.
 struct Machines {

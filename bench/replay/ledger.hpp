@@ -50,6 +50,12 @@ enum class Stage : std::uint8_t {
   audited,  ///< It has checked its rings a last time, and its entry is final.
 };
 
+/// A timeline covers no more of a run than this.
+inline constexpr std::size_t kTimelineSeconds = 600;
+[[nodiscard]] inline std::size_t second_of(Time time) {
+  return time / std::chrono::seconds(1);
+}
+
 /// Each field has one writer. While the process runs, the parent relies on the
 /// atomic ones alone, and reads others only to show progress.
 struct ProcessEntry {
@@ -63,6 +69,11 @@ struct ProcessEntry {
   std::uint64_t peak_rss_kib;
   std::array<char, 512> error;  ///< Why it gave up.
   Histogram call_ns;
+  std::array<std::uint64_t, kTimelineSeconds> delivered_bytes;  ///< By second_of().
+
+  void count_delivered(Time now, std::uint64_t bytes) {
+    if (second_of(now) < kTimelineSeconds) delivered_bytes[second_of(now)] += bytes;
+  }
 };
 
 enum class Phase : std::uint8_t { preparing, running, settling, auditing, over };

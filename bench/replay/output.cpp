@@ -21,6 +21,20 @@ double to_mib(std::uint64_t bytes) {
   return static_cast<double>(bytes) / (1 << 20);
 }
 
+std::string in_ms(const Quantiles& us, double sample) {
+  return us.n == 0 ? "-" : format_sample(sample / 1000);
+}
+
+nlohmann::ordered_json as_json(const Second& second) {
+  nlohmann::ordered_json json = {{"due_bytes", second.due_bytes},
+                                 {"delivered_bytes", second.delivered_bytes},
+                                 {"backlog_bytes", second.backlog_bytes},
+                                 {"least_served_bytes", nullptr},
+                                 {"train_us", second.train_us}};
+  if (second.least_served_bytes) json["least_served_bytes"] = *second.least_served_bytes;
+  return json;
+}
+
 }  // namespace
 
 std::string as_table(const Report& report) {
@@ -50,15 +64,28 @@ std::string as_table(const Report& report) {
   return table;
 }
 
+std::string timeline_table(const Report& report) {
+  constexpr std::string_view kLine = "{:>6}{:>9}{:>11}{:>11}{:>9}{:>14}{:>10}{:>10}\n";
+  const auto mib = [](std::uint64_t bytes) { return fmt::format("{:.0f}", to_mib(bytes)); };
+  std::uint64_t peak = 1;
+  for (const Second& second : report.timeline) peak = std::max(peak, second.delivered_bytes);
+  std::string table = "\n" + fmt::format(kLine, "second", "MiB due", "delivered", "% of peak",
+                                         "backlog", "least served", "p50, ms", "p99, ms");
+  for (std::size_t at = 0; at < report.timeline.size(); ++at) {
+    const auto& [due, delivered, backlog, least_served, us] = report.timeline[at];
+    table +=
+        fmt::format(kLine, at, mib(due), mib(delivered), 100 * delivered / peak, mib(backlog),
+                    least_served ? mib(*least_served) : "-", in_ms(us, us.p50), in_ms(us, us.p99));
+  }
+  return table;
+}
+
 std::string side_by_side(const std::vector<std::pair<std::string, Report>>& runs) {
   std::string table = fmt::format("{:<28}", "");
   for (const auto& [name, report] : runs) table += fmt::format("{:>10}", name);
   const auto add_line = [&](std::string_view label, auto figure) {
     table += fmt::format("\n{:<28}", label);
     for (const auto& [name, report] : runs) table += fmt::format("{:>10}", figure(report));
-  };
-  const auto in_ms = [](const Quantiles& us, double sample) {
-    return us.n == 0 ? "-" : format_sample(sample / 1000);
   };
   const auto ratio = [](double part, std::uint64_t whole) {
     return whole == 0 ? "-" : fmt::format("{:.2f}", part / static_cast<double>(whole));
@@ -80,7 +107,7 @@ std::string side_by_side(const std::vector<std::pair<std::string, Report>>& runs
 nlohmann::ordered_json as_json(const Report& report) {
   const Handoffs& handoffs = report.handoffs;
   const Counters& counters = report.counters;
-  return {
+  nlohmann::ordered_json json = {
       {"handoffs",
        {{"due", handoffs.due},
         {"done", handoffs.done},
@@ -113,6 +140,8 @@ nlohmann::ordered_json as_json(const Report& report) {
         {"staged_bytes", counters.staged_bytes},
         {"lent_bytes", counters.lent_bytes}}},
   };
+  for (const Second& second : report.timeline) json["timeline"].push_back(as_json(second));
+  return json;
 }
 
 void write_trains(std::ostream& out, const Report& report) {

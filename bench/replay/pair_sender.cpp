@@ -230,6 +230,7 @@ void PairSender::succeed(Time now) {
   sent.ended = now;
   ++sent.done;
   ++side_.station.entry().handoffs_done;
+  side_.station.entry().count_delivered(now, parcel.batch.block_bytes());
   if (++next_outcome_ < parcel.batch.end()) return;
   side_.sources.give_back(parcel.buffer);
   parcels_.pop_front();

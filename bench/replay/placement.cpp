@@ -34,6 +34,9 @@ Config Placement::config_of(NodeId node) const {
     LaneConfig own{.listen = lane.socket.to_string(), .fallback = lane.fallback};
     if (relayed())
       own.advertise = std::exchange(own.listen, relay::behind(lane.socket).to_string());
+    if (moved_lane && moved_lane->first == lane.socket) {
+      own.advertise = std::exchange(own.listen, moved_lane->second.to_string());
+    }
     config.lanes.push_back(own);
   }
   return config;

@@ -25,6 +25,8 @@ struct Placement {
   std::chrono::microseconds round_trip{0};
   /// If set, each node is on a machine of this network, and not on loopback.
   std::shared_ptr<const Network> network{};
+  /// A lane that is dialled at the first, where a relay of its own is, and listens at the second.
+  std::optional<std::pair<SocketAddress, SocketAddress>> moved_lane{};
   bool plain_sockets = false;  ///< For comparison: the nodes do without Stile.
 
   [[nodiscard]] bool relayed() const { return round_trip.count() > 0; }

@@ -91,6 +91,7 @@ void PlainSender::await_receipts() {
     Sent& sent = role_.ledger.sent[batch.row().row];
     sent.issued = sent.done = batch.end() - batch.row().first_block;
     sent.ended = now;
+    role_.entry().count_delivered(now, batch.bytes());  // The pool's lock is the whole node's.
   }
 }
 

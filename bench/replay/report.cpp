@@ -93,8 +93,7 @@ void add_percentiles(Report& report) {
   std::vector<double> bystanders;
   for (const TrainReport& train : report.trains) {
     if (train.outcome == Outcome::skipped) continue;
-    const std::optional<std::int64_t> us = train.seen_us ? train.seen_us : train.confirmed_us;
-    all.push_back(us ? static_cast<double>(*us) : kInfinitelyLate);
+    all.push_back(train.sample_us());
     (train.affected ? affected : bystanders).push_back(all.back());
   }
   report.all_us = Quantiles::of(std::move(all));
@@ -165,6 +164,7 @@ Report summarise(const Plan& plan, const Ledger& ledger, const View& view) {
     last_outcome = std::max(last_outcome, account.sent.ended);
   }
   add_percentiles(report);
+  report.timeline = timeline_of(plan, ledger, report.trains);
   if (plan.options.shared_counter) check_shared_counters(plan, ledger, doubtful_adds, report.wrong);
   add_processes(plan, ledger, report);
 

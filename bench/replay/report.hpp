@@ -8,6 +8,7 @@
 #include "bench/quantiles.hpp"
 #include "bench/replay/ledger.hpp"
 #include "bench/replay/plan.hpp"
+#include "bench/replay/timeline.hpp"
 
 namespace stile::bench::replay {
 
@@ -20,6 +21,12 @@ struct TrainReport {
   // From when it was due, and only if it is ok.
   std::optional<std::int64_t> seen_us{};
   std::optional<std::int64_t> confirmed_us{};
+
+  /// What percentiles take.
+  [[nodiscard]] double sample_us() const {
+    const std::optional<std::int64_t> us = seen_us ? seen_us : confirmed_us;
+    return us ? static_cast<double>(*us) : kInfinitelyLate;
+  }
 };
 
 struct Handoffs {
@@ -44,6 +51,7 @@ struct Report {
   double peak_rss_mib = 0;  ///< Each node's peak, added up.
   double peak_node_rss_mib = 0;
   Counters counters;
+  std::vector<Second> timeline;
 
   [[nodiscard]] bool passed() const { return wrong.total() == 0 && handoffs.unfinished == 0; }
 };

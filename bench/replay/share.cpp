@@ -21,6 +21,9 @@ Json export_process(const ProcessEntry& entry) {
   for (const CounterField& field : kCounterFields) {
     json["counters"][std::string(field.name)] = entry.counters.*field.member;
   }
+  std::vector<std::uint64_t> delivered(entry.delivered_bytes.begin(), entry.delivered_bytes.end());
+  while (!delivered.empty() && delivered.back() == 0) delivered.pop_back();
+  json["delivered_bytes"] = delivered;
   return json;
 }
 
@@ -31,6 +34,8 @@ void import_process(const Json& json, ProcessEntry& entry) {
   entry.shared_counter = json.at("shared_counter");
   entry.cpu = Time(json.at("cpu_ns").get<Time::rep>());
   entry.peak_rss_kib = json.at("peak_rss_kib");
+  std::size_t second = 0;
+  for (const Json& bytes : json.at("delivered_bytes")) entry.delivered_bytes.at(second++) = bytes;
   for (const Json& bucket : json.at("call_ns")) entry.call_ns.add(bucket.at(0), bucket.at(1));
   for (const CounterField& field : kCounterFields) {
     entry.counters.*field.member = json.at("counters").at(std::string(field.name));

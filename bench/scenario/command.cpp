@@ -24,6 +24,7 @@ struct Arguments {
   std::uint64_t seed = 1;
   Size size;
   double load = 0;
+  bool timeline = false;
   Options options;
   Config settings;
   std::string json_file;
@@ -77,7 +78,8 @@ void run_scenario(const Scenario& chosen, const Arguments& arguments) {
   const auto run = [&](std::string_view name, std::string_view description, auto replay) {
     fmt::print("== {}: {}\n", name, description);
     std::fflush(stdout);
-    fmt::print("{}\n", as_table(reports.emplace_back(name, replay()).second));
+    const Report& report = reports.emplace_back(name, replay()).second;
+    fmt::print("{}{}\n", as_table(report), arguments.timeline ? timeline_table(report) : "");
   };
   for (const Variant& variant : variants) {
     run(variant.name, variant.description, [&] {
@@ -121,6 +123,7 @@ void add_scenario(CLI::App& parent, const Scenario& chosen) {
   command.add_option("--only", arguments->only, "Leave out the runs with other names")
       ->delimiter(',');
   add_replay_flags(command, arguments->options, arguments->settings);
+  add_timeline_flag(command, arguments->timeline);
   command.add_option("--json", arguments->json_file, "Write the figures here")->type_name("FILE");
   command
       .add_option("--write", arguments->directory,

@@ -68,4 +68,22 @@ std::vector<Variant> generate_fleet(std::uint64_t seed, const Size& size) {
           with_lanes_absent(run)};
 }
 
+std::vector<Variant> generate_surge(std::uint64_t seed, const Size& size) {
+  constexpr int kParts = 8;
+  constexpr double kExtraLoad = 3;
+  Draws draws(seed, size.nodes);
+  const std::vector<Train> usual = fleet_trains(draws, size);
+  Size extra = size;
+  extra.scale *= kExtraLoad / kParts;
+  std::vector<Train> trains = fleet_trains(draws, extra);
+  for (Train& train : trains) {
+    train.due =
+        std::chrono::floor<std::chrono::microseconds>((size.seconds * 1s + train.due) / kParts);
+  }
+  trains.insert(trains.end(), usual.begin(), usual.end());
+  std::ranges::stable_sort(trains, {}, &Train::due);
+  return {{"run", "with the surge", {.trains = trains}},
+          {"control", "the usual trains alone", {.trains = usual}}};
+}
+
 }  // namespace stile::bench::scenario

@@ -48,6 +48,7 @@ inline constexpr double kFleetHandoffs = 40'000.0 / 512;
 
 [[nodiscard]] std::vector<Variant> generate_trains(std::uint64_t seed, const Size& size);
 [[nodiscard]] std::vector<Variant> generate_fleet(std::uint64_t seed, const Size& size);
+[[nodiscard]] std::vector<Variant> generate_surge(std::uint64_t seed, const Size& size);
 
 [[nodiscard]] inline std::span<const Scenario> scenarios() {
   static constexpr Scenario kScenarios[] = {
@@ -59,6 +60,11 @@ inline constexpr double kFleetHandoffs = 40'000.0 / 512;
        "For separate machines: 78 handoffs/s from every node, while ports and nodes fail",
        {.nodes = 16, .seconds = 20},
        generate_fleet,
+       kFleetHandoffs},
+      {"surge",
+       "The trains of `fleet`, and four times as many in the second eighth of the run",
+       {.nodes = 16, .seconds = 40},
+       generate_surge,
        kFleetHandoffs},
   };
   return kScenarios;

@@ -68,19 +68,38 @@ struct Scenario {
   Findings (*run)(const Size&);
   Size size;
   // What the options mean here.
-  const char* peers;
-  const char* operations;
+  const char* peers = "";
+  const char* operations = "";
 };
+
+void add_impairment_flags(CLI::App& command, Impairments& asked) {
+  const auto add = [&](const char* flag, auto& values, double least, double most,
+                       const char* help) {
+    return command.add_option(flag, values, help)
+        ->delimiter(',')
+        ->check(CLI::Range(least, most))
+        ->default_str("")
+        ->group("What to try (default: some of each)");
+  };
+  add("--lane-mbit", asked.mbit, 0.1, 1e6, "Lane 1 at each of these rates");
+  add("--loss-percent", asked.loss_percent, 0.001, 100, "Lane 1 losing packets, each way");
+  add("--delay-ms", asked.delay_ms, 1, 1000, "Lane 1 with a round trip so much longer");
+  add("--unequal-mbit", asked.unequal_mbit, 0.1, 1e6, "The three fabric lanes' rates")->expected(3);
+}
 
 void add_scenario(CLI::App& parent, const Scenario& scenario) {
   const auto arguments = std::make_shared<Arguments>(Arguments{.size = scenario.size});
   Size& size = arguments->size;
   CLI::App& command = *parent.add_subcommand(scenario.name, scenario.description);
   command.option_defaults()->always_capture_default();
-  command.add_option("--seed", size.seed);
-  command.add_option("--nodes", size.peers, scenario.peers)->check(CLI::Range(1, 2000));
-  command.add_option("--operations", size.operations, scenario.operations)
-      ->check(CLI::Range(2, scenario.run == run_kill ? 5000 : 100'000));
+  if (scenario.run == run_lanes) {
+    add_impairment_flags(command, size.impairments);
+  } else {
+    command.add_option("--seed", size.seed);
+    command.add_option("--nodes", size.peers, scenario.peers)->check(CLI::Range(1, 2000));
+    command.add_option("--operations", size.operations, scenario.operations)
+        ->check(CLI::Range(2, scenario.run == run_kill ? 5000 : 100'000));
+  }
   command.add_option("--rounds", size.rounds, "Of each variant, taken in turn")
       ->check(CLI::Range(1, 100'000));
   if (size.seconds > 0) {
@@ -133,6 +152,11 @@ void add_star_scenarios(CLI::App& scenario_command) {
        {.peers = 500, .rounds = 2, .seconds = 2, .operations = 512, .block_bytes = 2 << 20},
        "Peers that fence",
        "That each of them has outstanding, at most"});
+  add_scenario(scenario_command,
+               {"lanes",
+                "One lane of a pair is slow, lossy or long, and is then mended (needs root)",
+                run_lanes,
+                {.seconds = 4, .block_bytes = 2 << 20}});
 }
 
 }  // namespace stile::bench

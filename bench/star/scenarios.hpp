@@ -1,4 +1,5 @@
-// The three failures that appear only at scale. docs/scale.md has the results.
+// The three failures that appear only at scale, and lanes that are slow. docs/scale.md has the
+// results.
 #pragma once
 
 #include <cstdint>
@@ -8,6 +9,16 @@
 #include "bench/star/star.hpp"
 
 namespace stile::bench::star {
+
+/// What `lanes` tries on one lane, each in a run of its own.
+struct Impairments {
+  std::vector<double> mbit{};
+  std::vector<double> loss_percent{};
+  std::vector<unsigned> delay_ms{};    ///< Added to its round trip.
+  std::vector<double> unequal_mbit{};  ///< One run, with a rate for each fabric lane.
+
+  friend bool operator==(const Impairments&, const Impairments&) = default;
+};
 
 /// Each scenario has its own defaults, and says what a peer and a round are.
 struct Size {
@@ -20,6 +31,7 @@ struct Size {
   bool own_cores = false;
   unsigned pause_ms = 0;
   Config settings{};
+  Impairments impairments{};
 };
 
 /// A figure, and what it should be. A miss is reported, and is no failure.
@@ -47,5 +59,6 @@ inline constexpr std::size_t kPieces = 32;
 [[nodiscard]] Findings run_stall(const Size& size);
 [[nodiscard]] Findings run_kill(const Size& size);
 [[nodiscard]] Findings run_storm(const Size& size);
+[[nodiscard]] Findings run_lanes(const Size& size);
 
 }  // namespace stile::bench::star

@@ -63,12 +63,18 @@ void Member::leave() {
 
 Tallies run_star(NodeId nodes, const Config& settings, const std::function<void(Member&)>& part,
                  const std::function<void(NodeId)>& before_node_starts) {
+  return run_star({.addresses = replay::loopback_addresses(nodes), .settings = settings}, part,
+                  before_node_starts);
+}
+
+Tallies run_star(const replay::Placement& placement, const std::function<void(Member&)>& part,
+                 const std::function<void(NodeId)>& before_node_starts) {
   allow_all_descriptors();
-  const replay::Placement placement{.addresses = replay::loopback_addresses(nodes),
-                                    .settings = settings};
+  const auto nodes = static_cast<NodeId>(placement.addresses.size());
   std::deque<Child> children;
   for (NodeId id = 0; id < nodes; ++id) {
     children.emplace_back(fmt::format("node {}", id), [&](const Socket& parent) {
+      placement.enter(id);
       if (before_node_starts) before_node_starts(id);
       Member member(placement, id, parent);
       part(member);

@@ -44,8 +44,12 @@ class Member {
   Tallies tallies_;
 };
 
-/// Runs `part` in each of `nodes` processes, and adds up their tallies. Throws if
+/// Runs `part` in a process for each node, and adds up their tallies. Throws if
 /// any of them does. The caller must have no other threads.
+[[nodiscard]] Tallies run_star(const replay::Placement& placement,
+                               const std::function<void(Member&)>& part,
+                               const std::function<void(NodeId)>& before_node_starts = {});
+/// On loopback.
 [[nodiscard]] Tallies run_star(NodeId nodes, const Config& settings,
                                const std::function<void(Member&)>& part,
                                const std::function<void(NodeId)>& before_node_starts = {});

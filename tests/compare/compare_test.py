@@ -12,9 +12,9 @@ COMPARE = Path(__file__).resolve().parents[2] / "bench/compare"
 sys.path.insert(0, str(COMPARE))
 
 import records
-from suites import pair, scale, trade_offs, trains
+from suites import congested, pair, scale, trade_offs, trains
 
-SUITES = (pair, scale, trade_offs, trains)
+SUITES = (congested, pair, scale, trade_offs, trains)
 CASES = [case for suite in SUITES for case in suite.CASES]
 
 
@@ -58,6 +58,17 @@ class Verdicts(unittest.TestCase):
         text = "rate stile stile.cpu ucx ucx.cpu fabric-spin fabric-spin.cpu\nrate 12 1 2 2 3 4\n"
         self.assertEqual(row(pair, text, "Handoffs/s, over the peer's"), ("4", "4", "≥ 3", "met"))
         self.assertEqual(row(pair, text, "CPU a handoff, over the peer's")[0], "0.5")
+
+    def test_a_surge_is_judged_while_it_lasts_and_two_seconds_after_its_backlog(self):
+        seconds = [(5, 5, 1), (20, 7, 14), (20, 9, 25), (20, 10, 35), (0, 9, 26), (0, 9, 1)]
+        timeline = [
+            {"due_bytes": due, "delivered_bytes": delivered, "backlog_bytes": backlog}
+            | {"train_us": {"p50": 1000 * n}}
+            for n, (due, delivered, backlog) in enumerate(seconds + [(5, 5, 1)] * 4)
+        ]
+        self.assertEqual(congested.least_to_peak({"timeline": timeline}), 0.9)
+        self.assertEqual(congested.p50_afterwards({"timeline": timeline}), 8)
+        self.assertEqual(congested.p50_afterwards({"timeline": timeline[:5]}), math.inf)
 
 
 class Runs(unittest.TestCase):

@@ -125,5 +125,25 @@ TEST(Report, ASharedCounterMayHaveOneGapForEachFailedAdd) {
   EXPECT_EQ(books.report().wrong.fetches, 1);
 }
 
+TEST(Timeline, ASenderThatWaitsThroughASecondIsTheLeastServedInIt) {
+  Books books;
+  // The first train is held up until 4.5 s, and the last one fails.
+  books.ledger.sent[0].ended = books.ledger.received[0].seen = 4500ms;
+  books.ledger.sent[1].ended = books.ledger.received[1].seen = 4600ms;
+  books.ledger.processes[0].count_delivered(4500ms, 4);
+  books.ledger.sent[2] = {.issued = 2, .failed = 2, .ended = 7s};
+
+  const std::vector<Second> timeline = books.report().timeline;
+  std::vector<std::uint64_t> backlog;
+  for (const Second& second : timeline) backlog.push_back(second.backlog_bytes);
+  ASSERT_EQ(backlog, (std::vector<std::uint64_t>{0, 0, 2, 2, 0, 0, 2, 0}));
+  EXPECT_EQ(timeline[2].least_served_bytes, std::nullopt);
+  EXPECT_EQ(timeline[3].least_served_bytes, 0);
+  EXPECT_EQ(timeline[4].due_bytes, 2);
+  EXPECT_EQ(timeline[4].delivered_bytes, 4);
+  EXPECT_EQ(timeline[2].train_us.p50, 2'500'000);
+  EXPECT_EQ(timeline[6].train_us.p50, kInfinitelyLate);
+}
+
 }  // namespace
 }  // namespace stile::bench::replay

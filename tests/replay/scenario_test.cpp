@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <numeric>
+#include <utility>
 
 namespace stile::bench::scenario {
 namespace {
@@ -66,6 +68,16 @@ TEST(FleetScenario, LongTailedTrainsCarryTheSameBlocksFromEachNode) {
   EXPECT_GT(trains.size(), 1000);
   EXPECT_EQ(trains[trains.size() / 2].blocks, 2);
   EXPECT_GT(trains[trains.size() * 99 / 100].blocks, 20);
+}
+
+TEST(SurgeScenario, ItsSecondEighthHasFourTimesTheUsualLoad) {
+  const std::vector<Variant> variants = generate_surge(1, {.nodes = 16, .seconds = 40});
+  std::array<double, 8> extra{};
+  for (const Train& train : variants[0].workload.trains) ++extra.at(train.due / 5s);
+  for (const Train& train : variants[1].workload.trains) --extra.at(train.due / 5s);
+  EXPECT_NEAR(std::exchange(extra[1], 0) / (double(variants[1].workload.trains.size()) / 8), 3,
+              0.02);
+  EXPECT_EQ(extra, decltype(extra)());
 }
 
 }  // namespace

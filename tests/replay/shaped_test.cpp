@@ -29,6 +29,10 @@ TEST_F(ShapedLinks, SendersShareTheLinkOfTheirReceiverOverStileAndOverPlainSocke
   const json result = replay("", "--link-mbit 50 --beside-sockets");
   for (const json& run : {result, result["sockets"]}) {
     expect_all_done(run);
+    std::uint64_t delivered_bytes = 0;
+    for (const json& second : run["timeline"])
+      delivered_bytes += second["delivered_bytes"].get<std::uint64_t>();
+    EXPECT_EQ(delivered_bytes, 20 * kBlockBytes);
     EXPECT_GE(run["train_us"]["all"]["max"], least_us(20, 50));
   }
   EXPECT_GT(result["wire"]["fences"], 0);
@@ -66,6 +70,20 @@ TEST_F(ShapedLinks, ACrashedNodeComesBackOnItsOwnMachine) {
   replay("300200,crash,1,*,*,500000\n", "--link-mbit 2000 --link-per lane");
   EXPECT_THAT(statuses(0, 1, 2500ms), are_all("ok"));
   EXPECT_THAT(statuses(1, 0, 2500ms), are_all("ok"));
+}
+
+TEST_F(ShapedLinks, TheLanesScenarioImpairsWhatItSays) {
+  const Finished finished = bench(
+      "scenario lanes --seconds 0.5 --block-bytes 262144 --json out.json "
+      "--loss-percent 100 --unequal-mbit 20,20,40");
+  ASSERT_EQ(finished.exit_status, 0) << finished.output;
+  const json result = read_json("out.json");
+  const auto figure = [&](const char* name) { return result["targets"][name]["value"]; };
+  EXPECT_GT(figure("sound_lane_share"), 0);
+  EXPECT_EQ(figure("dead_lane_share"), 0);
+  EXPECT_EQ(figure("100_percent_loss_lane_share"), 0);
+  // Eight blocks may have been all but complete when the count began.
+  EXPECT_LE(figure("unequal_per_s"), 80e6 / 8 / 262'144 + 8 / 0.5);
 }
 
 TEST_F(ShapedLinks, WhatIsMissingIsNamed) {

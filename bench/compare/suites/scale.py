@@ -215,6 +215,7 @@ def hot_table(hot):
         less("...the largest sender's share over the least", hot("spread"), 2),
         less("...the receiver's memory besides its pool, MiB", hot("memory")),
         less("...TCP's buffers at both ends, MiB", hot("tcp")),
+        less("...the two together, MiB", hot("memory") + hot("tcp"), 512),
     )
 
 
