@@ -169,15 +169,23 @@ void Network::shape(unsigned card) const {
     });
   }
   if (link.loss_percent == 0) return;
+  limit_segments(card, 1);  // Otherwise seven packets would cross as one, and be lost together.
   for (const Namespace& host : hosts_) {
-    // Otherwise seven packets would cross as one, and be lost together.
-    host.run("ip", fmt::format("link set eth{} gso_max_segs 1\n", card));
     host.run("nft",
              fmt::format("table ip loss{0} {{\n chain arrivals {{\n"
                          "type filter hook input priority 0\n"
                          "iifname eth{0} numgen random mod 1000000 <= {1:.0f} drop\n}}\n}}\n",
                          card, link.loss_percent * 10'000 - 1));
   }
+}
+
+// At the switch, since a connection would remember the limit of its own card after mend().
+void Network::limit_segments(unsigned card, unsigned segments) const {
+  std::string script;
+  for (unsigned node = 0; node < hosts_.size(); ++node) {
+    script += fmt::format("link set {} gso_max_segs {}\n", port_of(node, card), segments);
+  }
+  switches_.run("ip", script);
 }
 
 void Network::mend(unsigned card) const {
@@ -187,8 +195,8 @@ void Network::mend(unsigned card) const {
     });
   }
   if (links_[card].loss_percent == 0) return;
+  limit_segments(card, UINT16_MAX);
   for (const Namespace& host : hosts_) {
-    host.run("ip", fmt::format("link set eth{} gso_max_segs 65535\n", card));
     host.run("nft", fmt::format("delete table ip loss{}\n", card));
   }
 }

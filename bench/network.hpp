@@ -58,6 +58,7 @@ class Network {
 
   void wire() const;
   void shape(unsigned card) const;
+  void limit_segments(unsigned card, unsigned segments) const;
 
   std::vector<Link> links_;
   Namespace switches_;

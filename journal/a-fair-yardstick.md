@@ -37,4 +37,8 @@ one link would soon idle the other two, and a weak yardstick proves nothing.
 
 The parent makes them and holds only their descriptors, and a node enters its own after `fork`. So the one supervisor, ledger and clock serve here too, a crashed node comes back
 at its address, and nothing has a name that could be left behind. `scenario lanes` uses the same network and not a shaped loopback, so that loss can be of single packets:
-it turns segmentation offload off on that one card.
+it turns segmentation offload off for that one link.
+
+Two first attempts there were wrong. With offload turned off at the card, a lane that had lost 1% of its packets took 2 s, and another time over 5 s, to be in full use again;
+a connection remembers its card's limit, so it is now turned off at the switch. And the test that a run cannot beat its links failed by a factor of a hundred, with only
+the fallback's link left unshaped. The run with three unequal lanes now has no fallback, and the others say what it carried.

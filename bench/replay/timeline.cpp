@@ -51,6 +51,7 @@ std::vector<Second> timeline_of(const Plan& plan, const Ledger& ledger,
   }
 
   std::vector<Second> timeline;
+  timeline.reserve(times.size());
   for (std::vector<double>& samples : times) {
     timeline.push_back({.train_us = Quantiles::of(std::move(samples))});
   }

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "bench/or_throw.hpp"
 #include "bench/quantiles.hpp"
@@ -17,6 +18,7 @@ using namespace std::chrono_literals;
 
 constexpr NodeId kReceiver = 1;
 constexpr unsigned kLane = 1;
+constexpr unsigned kFallback = replay::kLanes - 1;
 constexpr std::uint64_t kDepth = 8;
 // A mended lane is in full use once, for a window, it carries this much of what another does.
 constexpr Duration kWindow = 100ms;
@@ -26,14 +28,14 @@ struct Condition {
   std::string name;
   std::vector<Link> links = std::vector<Link>(replay::kLanes);
   std::chrono::microseconds delay{0};
-  bool dead = false;
+  std::optional<unsigned> dead_lane{};
   bool mendable = false;
 };
 
 std::vector<Condition> conditions_of(Impairments asked) {
   if (asked == Impairments()) asked = {{1, 10, 100, 1000, 2500}, {1, 10}, {20}, {1000, 2500, 5000}};
   std::vector<Condition> all = {{.name = "sound"},
-                                {.name = "dead", .dead = true, .mendable = true}};
+                                {.name = "dead", .dead_lane = kLane, .mendable = true}};
   for (const double mbit : asked.mbit) {
     all.push_back({.name = fmt::format("{:g}_mbit", mbit), .mendable = true});
     all.back().links[kLane].mbit = mbit;
@@ -46,7 +48,8 @@ std::vector<Condition> conditions_of(Impairments asked) {
     all.push_back({.name = fmt::format("{}_ms_longer", ms), .delay = ms * 1ms});
   }
   if (!asked.unequal_mbit.empty()) {
-    all.push_back({.name = "unequal"});
+    // The fallback's link would add to what the three are to be held against.
+    all.push_back({.name = "unequal", .dead_lane = kFallback});
     for (std::size_t lane = 0; lane < asked.unequal_mbit.size(); ++lane) {
       all.back().links[lane].mbit = asked.unequal_mbit[lane];
     }
@@ -78,10 +81,12 @@ class Hub {
   }
 
   void measure(Duration time, Tally& tally) {
-    const LaneBytes before = sent_bytes();
+    const std::vector<LaneTotals> before = lanes();
     times_ns_ = {};
     tally.note("steady_per_s", hand_off_for(time));
-    tally.note("lane_share", share_since(before));
+    const std::vector<double> shares = shares_since(before);
+    tally.note("lane_share", shares.at(kLane));
+    tally.note("fallback_share", shares.at(kFallback));
     tally.affected_ns += times_ns_;
     outbox_.audit(tally);
   }
@@ -96,28 +101,26 @@ class Hub {
   /// To the end of the first window in which the lane is in full use, or of `patience`.
   double recovery_us(Duration patience) {
     for (const Clock::time_point start = Clock::now();;) {
-      const LaneBytes before = sent_bytes();
+      const std::vector<LaneTotals> before = lanes();
       hand_off_for(kWindow);
-      const double share = share_since(before);
+      const double share = shares_since(before).at(kLane);
       const Duration waited = Clock::now() - start;
       if (share >= kFullUse * (1 - share) / 2 || waited >= patience) return in_us(waited);
     }
   }
 
  private:
-  using LaneBytes = std::pair<std::uint64_t, std::uint64_t>;  // On kLane, and on all.
+  [[nodiscard]] std::vector<LaneTotals> lanes() const { return member_.node().snapshot().lanes; }
 
-  [[nodiscard]] LaneBytes sent_bytes() const {
-    const std::vector<LaneTotals> lanes = member_.node().snapshot().lanes;
-    LaneBytes bytes{lanes.at(kLane).sent_bytes, 0};
-    for (const LaneTotals& lane : lanes) bytes.second += lane.sent_bytes;
-    return bytes;
-  }
-
-  [[nodiscard]] double share_since(const LaneBytes& before) const {
-    const auto [lane, all] = sent_bytes();
-    return static_cast<double>(lane - before.first) /
-           static_cast<double>(std::max<std::uint64_t>(all - before.second, 1));
+  /// Of the bytes sent since `before`, each lane's share.
+  [[nodiscard]] std::vector<double> shares_since(const std::vector<LaneTotals>& before) const {
+    std::vector<double> shares;
+    for (const LaneTotals& lane : lanes()) {
+      shares.push_back(static_cast<double>(lane.sent_bytes - before.at(shares.size()).sent_bytes));
+    }
+    const double all = std::max(std::reduce(shares.begin(), shares.end()), 1.0);
+    for (double& share : shares) share /= all;
+    return shares;
   }
 
   Member& member_;
@@ -128,7 +131,9 @@ class Hub {
 void run_hub(Member& member, const Network& network, const Condition& condition, const Shape& shape,
              Duration time) {
   member.meet();
-  if (condition.dead) or_throw(member.node().inject({.action = FaultAction::kill, .lane = kLane}));
+  if (condition.dead_lane) {
+    or_throw(member.node().inject({.action = FaultAction::kill, .lane = condition.dead_lane}));
+  }
   Hub hub(member, shape);
   Tally warm_up;
   hub.hand_off_for(time / 4);
@@ -195,12 +200,13 @@ Findings run_lanes(const Size& size) {
     const double per_s = median(name, "steady_per_s");
     add({name + "_per_s", per_s});
     add({name + "_lane_share", median(name, "lane_share")});
+    add({name + "_fallback_share", median(name, "fallback_share")});
     if (name == "unequal") {
       double sum = 0;
       for (const Link& link : condition.links) sum += link.mbit;
       const double mbit = per_s * static_cast<double>(size.block_bytes) * 8e-6;
       add({"unequal_to_sum", mbit / sum, at_least, 0.85});
-    } else if (name != "sound" && !condition.dead) {
+    } else if (name != "sound" && name != "dead") {
       add({name + "_to_dead", per_s / median("dead", "steady_per_s"), at_least, 0.9});
     }
     if (condition.mendable) add({name + "_recovery_us", median(name, "recovery_us"), at_most, 1e6});
