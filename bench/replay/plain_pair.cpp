@@ -30,7 +30,11 @@ std::span<std::byte> stripe_of(std::span<std::byte> block, const std::vector<dou
 
 PlainSender::PlainSender(const Role& role, const Pair& pair, Stripes stripes,
                          SharedSources& sources)
-    : role_(role), pair_(pair), stripes_(std::move(stripes)), sources_(sources) {}
+    : role_(role),
+      pair_(pair),
+      stripes_(std::move(stripes)),
+      sources_(sources),
+      sent_end_(stripes_.sockets.size()) {}
 
 void PlainSender::fill() {
   const std::uint64_t most_ahead = pair_.slots + std::min(kBatchesAhead, pair_.slots);
@@ -57,23 +61,21 @@ void PlainSender::fill() {
 
 void PlainSender::send(std::size_t stripe) {
   const std::vector<double> rates = role_.placement.fabric_link_rates();
-  for (std::uint64_t block = 0;;) {
-    const std::optional<Parcel> parcel = await_parcel(block);
-    if (!parcel) return;
-    const std::size_t bytes = parcel->batch.block_bytes();
-    for (block = parcel->batch.first(); block < parcel->batch.end(); ++block) {
-      const auto whole = parcel->buffer.subspan((block - parcel->batch.first()) * bytes, bytes);
+  for (std::uint64_t block = 0; block < pair_.blocks();) {
+    const auto [batch, buffer] = await_parcel(block);
+    for (const std::size_t bytes = batch.block_bytes(); block < batch.end(); ++block) {
+      const auto whole = buffer.subspan((block - batch.first()) * bytes, bytes);
       stripes_.sockets[stripe].send(stripe_of(whole, rates, stripe));
     }
+    const std::scoped_lock lock(mutex_);
+    sent_end_[stripe] = block;
+    sent_.notify_one();
   }
 }
 
-// It may be a later block's. A stripe of a tiny block can be empty, and no receipt waits for that.
-std::optional<PlainSender::Parcel> PlainSender::await_parcel(std::uint64_t block) {
+PlainSender::Parcel PlainSender::await_parcel(std::uint64_t block) {
   std::unique_lock lock(mutex_);
-  const auto wanted = [&] { return std::max(block, received_end_); };
-  filled_.wait(lock, [&] { return wanted() < filled_end_ || filled_end_ == pair_.blocks(); });
-  if (wanted() == pair_.blocks()) return std::nullopt;
+  filled_.wait(lock, [&] { return block < filled_end_; });
   return *std::ranges::find_if(parcels_, [&](const Parcel& p) { return block < p.batch.end(); });
 }
 
@@ -81,7 +83,10 @@ void PlainSender::await_receipts() {
   while (received_end_ < pair_.blocks()) {
     std::ignore = stripes_.sockets.front().receive_value<char>();
     const Time now = role_.now();
-    const std::scoped_lock lock(mutex_, sources_.mutex);
+    std::unique_lock lock(mutex_);
+    // A receipt does not wait for a stripe that is empty, as those of a tiny block may be.
+    sent_.wait(lock, [&] { return std::ranges::min(sent_end_) > received_end_; });
+    const std::scoped_lock pool_lock(sources_.mutex);
     const auto [batch, buffer] = parcels_.front();
     parcels_.pop_front();
     sources_.pool.give_back(buffer);

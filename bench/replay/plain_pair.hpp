@@ -7,7 +7,6 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -46,18 +45,21 @@ class PlainSender {
     std::span<std::byte> buffer;
   };
 
-  [[nodiscard]] std::optional<Parcel> await_parcel(std::uint64_t block);
+  [[nodiscard]] Parcel await_parcel(std::uint64_t block);
 
   const Role& role_;
   const Pair& pair_;
   const Stripes stripes_;
   SharedSources& sources_;
 
+  // Counts of blocks: received_end_ <= every stripe's sent_end_ <= filled_end_.
   std::mutex mutex_;
   std::condition_variable filled_;
+  std::condition_variable sent_;
   std::condition_variable received_;
   std::deque<Parcel> parcels_;  ///< Cover [received_end_, filled_end_).
   std::uint64_t received_end_ = 0;
+  std::vector<std::uint64_t> sent_end_;
   std::uint64_t filled_end_ = 0;
 };
 
