@@ -18,6 +18,7 @@ using namespace protocol;
 constexpr std::size_t kPieceBytes = 2200;
 constexpr Tuning kTuning{.piece_bytes = kPieceBytes,
                          .bundle_bytes = 4 << 10,
+                         .opening_bytes = 6 << 10,
                          .window_bytes = 16 << 10,
                          .window_operations = 24};
 
@@ -41,6 +42,9 @@ class Attack {
       }
       serve_wakeups();
       take_completions();
+      if (const auto train = origin_.poll_train()) in_line_ = train->unsent_bytes > 0;
+      // A place in its node's line is for work that waits, and that is being timed.
+      STILE_CHECK(!in_line_ || (!origin_.idle() && origin_.deadline() != kNever));
     }
     origin_.cancel();
     while (!connections_.empty()) hang_up(connections_.front());
@@ -56,7 +60,7 @@ class Attack {
   }
 
   void act_as_application() {
-    switch (input_.below(12)) {
+    switch (input_.below(13)) {
       case 0:
         origin_.reset(next_tag());
         break;
@@ -68,7 +72,7 @@ class Attack {
         break;
       case 3: {
         EndpointSnapshot snapshot;
-        origin_.describe(snapshot);
+        origin_.describe(snapshot, Instant());
         origin_.trim();
         origin_.set_lending(static_cast<protocol::Origin::Lending>(input_.below(3)));
         break;
@@ -79,6 +83,10 @@ class Attack {
           now_ = std::max(now_, origin_.deadline()) + input_.below(2) * 90ms;
           origin_.handle_timeout(now_);
         }
+        break;
+      case 6:
+        hedges_.note_congestion(now_);
+        origin_.set_held(input_.one_in(2), now_);
         break;
       default:
         issue(static_cast<wire::Opcode>(input_.below(4)));
@@ -134,18 +142,37 @@ class Attack {
 
   void send_ack(ByteQueue& out) {
     const bool rejects = input_.one_in(8);
+    const auto lanes = static_cast<std::uint8_t>(input_.one_in(3) ? input_.near(3) : 0);
     const wire::Ack ack{.floor = draw_sequence(),
                         .rejected = rejects ? draw_sequence() : Sequence::none,
                         .reason = static_cast<Errc>(rejects ? input_.below(16) : 0),
-                        .lanes = static_cast<std::uint8_t>(input_.one_in(3) ? input_.near(3) : 0)};
+                        .lanes = lanes,
+                        .answers_probe = lanes > 0 && input_.one_in(2),
+                        .orders = static_cast<std::uint32_t>(input_.near(orders_))};
+    if (input_.one_in(4)) ++orders_;
     const std::size_t ranges = input_.below(3);
-    wire::append_frame(out, wire::FrameType::ack, ack,
-                       ranges * sizeof(Range) + ack.lanes * sizeof(std::uint32_t), ranges);
+    const std::size_t report_bytes =
+        lanes == 0 ? 0 : sizeof(Duration) + lanes * sizeof(wire::LaneReport);
+    wire::append_frame(out, wire::FrameType::ack, ack, ranges * sizeof(Range) + report_bytes,
+                       ranges);
     for (std::size_t at = 0; at < ranges; ++at)
       out.append_value(Range{draw_sequence(), draw_sequence()});
-    for (unsigned lane = 0; lane < ack.lanes; ++lane) {
-      out.append_value(lane < 3 && input_.one_in(2) ? 0U : UINT32_MAX);
+    if (lanes == 0) return;
+    now_ += input_.below(4) * 1ms;
+    out.append_value(input_.one_in(8) ? input_.any<Duration>() : now_.time_since_epoch());
+    auto connection = connections_.begin();
+    for (unsigned lane = 0; lane < lanes; ++lane) {
+      out.append_value(draw_report(*connection->channel));
+      if (++connection == connections_.end()) connection = connections_.begin();
     }
+  }
+
+  wire::LaneReport draw_report(const OriginChannel& channel) {
+    return {.arrived_bytes = input_.near(channel.written_bytes * input_.below(5) / 4),
+            .quiet_us = input_.one_in(2) ? 0U : UINT32_MAX,
+            .generation = static_cast<Generation>(input_.near(raw(channel.generation))),
+            .lane = static_cast<LaneId>(input_.near(raw(channel.lane))),
+            .busy = input_.one_in(4)};
   }
 
   void send_reply(ByteQueue& out) {
@@ -216,9 +243,12 @@ class Attack {
   Input input_;
   std::deque<GuardedMemory> buffers_;
   std::size_t completed_ = 0;
-  Origin origin_{EndpointId{1}, {false, false, true}, kTuning};
+  bool in_line_ = false;
+  HedgeBudget hedges_;
+  Origin origin_{EndpointId{1}, {false, false, true}, kTuning, hedges_};
   std::list<Connection> connections_;
   Instant now_{1h};
+  std::uint32_t orders_ = 0;
 };
 
 }  // namespace

@@ -176,9 +176,9 @@ void run(Input input) {
     arrived += sending.write({&unsent, 1}, any_step(input)).bytes;
     // As a node reads: again after a full read, or while the socket has more.
     lanes::Transfer got;
-    for (bool full = true; got.error == 0 && (full || receiving.has_unread_bytes());) {
+    for (bool full = true; got.error == 0 && (full || receiving.unread_bytes() > 0);) {
       const Bytes expected = Bytes(reading.contents).subspan(passed);
-      const bool owned_up = unsealer.has_unread_bytes() || receiving.has_unread_bytes();
+      const bool owned_up = unsealer.has_unread_bytes() || receiving.unread_bytes() > 0;
       full = read_and_compare(input, unsealer, receiving, expected, got);
       STILE_CHECK(got.bytes == 0 || owned_up);
       passed += got.bytes;

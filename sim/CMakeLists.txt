@@ -35,5 +35,17 @@ add_test(NAME sim.ASeedReplaysExactly COMMAND bash -c
     test -n "$alone" && test "$alone" = "$(trace --seeds 20)"]] $<TARGET_FILE:stile-sim>)
 set_tests_properties(sim.ThePromisesHoldUnderSimulatedFaults PROPERTIES PROCESSORS 4 TIMEOUT 600)
 
+# Few seeds have links unless they are asked for. A sanitizer makes do with those.
+if(NOT STILE_SANITIZE)
+  function(add_weather_test name weather seeds)
+    add_test(NAME sim.${name} COMMAND stile-sim --weather ${weather} --seeds ${seeds} --threads 4)
+    set_tests_properties(sim.${name} PROPERTIES PROCESSORS 4 TIMEOUT 600)
+  endfunction()
+  add_weather_test(CongestionIsNotTakenForAFault congested 2000)
+  add_weather_test(APoorLaneIsNoWorseThanADeadOne uneven 300)
+  add_weather_test(NobodyStarvesBehindGreedyOrStalledSenders unruly 300)
+  add_weather_test(ThePromisesHoldUnderFaultsAndCongestion gridlock 600)
+endif()
+
 add_test(NAME sim.EveryPlantedBugStillApplies
          COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/planted --edits-only)

@@ -16,7 +16,12 @@ Application::Application(World& world, const Keys& keys, OriginNode& node)
 }
 
 Routine Application::run() {
-  while (issued_ < scenario_.requests) {
+  for (const Train& train : scenario_.trains) {
+    if (train.origin != node_.index) continue;
+    while (world_.now() < Clock::kStart + train.due) co_await sleep(Clock::kStart + train.due);
+    issue_train(train);
+  }
+  while (scenario_.trains.empty() && issued_ < scenario_.requests) {
     issue_burst();
     draining_ = random_.one_in(4);
     // Not inside the co_await, where g++ 12 evaluates both arms, and so draws once more.
@@ -47,6 +52,21 @@ Routine Application::run() {
   } while (node_.ledger.stuck());
 }
 
+void Application::issue_train(const Train& train) {
+  if (node_.ledger.stuck()) node_.reset(true);
+  for (std::size_t block = 0; block < train.blocks; ++block) {
+    for (std::size_t put = 0; put < kPutsPerBlock; ++put) {
+      issue({.opcode = Opcode::put,
+             .at = {draw_key(), random_.between(0, scenario_.region_bytes - kPutBytes)},
+             .length = kPutBytes});
+    }
+    announce();
+  }
+  node_.flush(true);
+  node_.ledger.end_train(Clock::kStart + train.due);
+  node_.submit();
+}
+
 void Application::issue_burst() {
   if (node_.ledger.stuck() && !random_.one_in(4)) node_.reset(random_.one_in(2));
   const std::size_t end =
@@ -68,6 +88,10 @@ void Application::issue_handoff() {
     put.batch_continues = batch && left > 1;
     issue(put);
   }
+  announce();
+}
+
+void Application::announce() {
   Request add = draw_atomic();
   add.atomic = AtomicOp::add;
   add.release = random_.one_in(scenario_.release_odds);

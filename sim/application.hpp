@@ -1,5 +1,5 @@
-// The caller of one endpoint. It issues bursts of whatever the scenario's mix says
-// and, once faults have stopped, handoffs until one succeeds.
+// The caller of one endpoint. It issues bursts of whatever the scenario's mix says, or its
+// trains, and, once faults have stopped, handoffs until one succeeds.
 #pragma once
 
 #include "sim/origin_node.hpp"
@@ -17,8 +17,10 @@ class Application final : public Task {
   Routine run() override;
   [[nodiscard]] bool ready() const override { return draining_ && node_.ledger.drained(); }
 
+  void issue_train(const Train& train);
   void issue_burst();
   void issue_handoff();
+  void announce();
   void issue_anything();
   [[nodiscard]] protocol::Request draw_transfer(protocol::wire::Opcode opcode);
   [[nodiscard]] protocol::Request draw_atomic();

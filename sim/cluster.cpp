@@ -7,16 +7,18 @@ namespace stile::sim {
 Cluster::Cluster(World& world)
     : world_(world), random_(world.random), keys_(world.scenario), network_(world) {
   targets.emplace_back(world, keys_, 1);
+  while (machines.size() < world.scenario.hosts) machines.emplace_back(world, machines.size());
   for (std::size_t index = 0; index < world.scenario.origins; ++index) {
-    origins.emplace_back(world, network_, keys_, index,
+    origins.emplace_back(world, machines[index % machines.size()], network_, keys_, index,
                          [this](Socket& end, OriginNode& origin) { return accept(end, origin); });
+    origins.back().hold_checker.let_go = [this, index] { desert(origins[index]); };
     applications.emplace_back(world, keys_, origins.back());
   }
 }
 
 Task* Cluster::accept(Socket& socket, OriginNode& origin) {
   if (world_.now() >= down_until_) {
-    return &targets.back().accept(socket, origin.index, origin.ledger);
+    return &targets.back().accept(socket, origin.index, origin.ledger, origin.hold_checker);
   }
   socket.close();
   return nullptr;
@@ -52,10 +54,10 @@ void Cluster::strike(Fault fault) {
   }
 }
 
-void Cluster::fail_port(Duration span) {
-  world_.trace("fault: the target's first port is down for {} us", span / 1us);
-  world_.impair(span, 1U);
-  network_.conditions.front().deaf_until.fill(world_.now() + span);
+void Cluster::fail_port(std::size_t lane, Duration span) {
+  world_.trace("fault: the target's port {} is down for {} us", lane, span / 1us);
+  world_.impair(span, 1U << lane);
+  network_.conditions[lane].deaf_until.fill(world_.now() + span);
 }
 
 void Cluster::impair_lanes(Fault fault, Duration span) {
@@ -97,7 +99,10 @@ void Cluster::crash(Duration down) {
   targets.back().crash(random_.one_in(3));
   if (random_.one_in(4)) keys_.replace(0);
   targets.emplace_back(world_, keys_, targets.size() + 1);
-  for (OriginNode& origin : origins) origin.ledger.excuse_restart();
+  for (OriginNode& origin : origins) {
+    origin.ledger.excuse_restart();
+    origin.hold_checker.decided(Side::target, Hold::none);
+  }
 }
 
 void Cluster::follow_up() {
@@ -113,6 +118,21 @@ void Cluster::revoke() {
   world_.trace("fault: key {:x} is revoked", protocol::raw(keys_[region]));
   keys_.replace(region);
   targets.back().memory.rekey(keys_[region]);
+}
+
+// A sender that has just been given the link, and does not use it. To the others a frozen one is
+// as good as dead. It is no impairment, since it excuses nothing that happens to them.
+void Cluster::desert(OriginNode& origin) {
+  if (!world_.faults_allowed || origin.process.paused() ||
+      !random_.one_in(world_.scenario.desertion_odds)) {
+    return;
+  }
+  STILE_RARE("cluster: a sender stalls as soon as it is let go");
+  const bool freezes = origin.index == 0 && random_.one_in(2);
+  frozen_ |= freezes;
+  const Duration span = random_.spread(10ms, 1500ms);
+  world_.trace("fault: origin {} {}", origin.index, freezes ? "is frozen" : "stalls");
+  origin.stall(freezes ? kNever : world_.now() + span);
 }
 
 void Cluster::meddle(OriginNode& origin, Fault fault, Duration span) {
@@ -148,7 +168,7 @@ void Cluster::thaw() {
   world_.trace("origin 0 thaws");
   world_.impairments.insert(world_.impairments.begin(),
                             {.from = Clock::kStart, .until = world_.now()});
-  origins.front().process.resume();
+  origins.front().thaw();
 }
 
 }  // namespace stile::sim

@@ -13,14 +13,15 @@ class Cluster {
   explicit Cluster(World& world);
 
   void strike(Fault fault);
-  /// The first lane loses everything, both ways, for every origin.
-  void fail_port(Duration span);
+  /// The lane loses everything, both ways, for every origin.
+  void fail_port(std::size_t lane, Duration span);
   /// Carries out a fault that has been waiting for its chance.
   void follow_up();
   /// Lets a frozen origin go on.
   void thaw();
   [[nodiscard]] bool is_frozen(std::size_t origin) const { return frozen_ && origin == 0; }
 
+  std::deque<Machine> machines;    ///< Those of the origins.
   std::deque<TargetNode> targets;  ///< Every process that the target has had. The last is alive.
   std::deque<OriginNode> origins;
   std::deque<Application> applications;
@@ -30,6 +31,7 @@ class Cluster {
   void impair_lanes(Fault fault, Duration span);
   void crash(Duration down);
   void revoke();
+  void desert(OriginNode& origin);
   void meddle(OriginNode& origin, Fault fault, Duration span);
 
   World& world_;

@@ -28,8 +28,9 @@ Duration longest_standstill(const World& world, Instant moved_at) {
 
 }  // namespace
 
-DeadlineChecker::DeadlineChecker(World& world)
+DeadlineChecker::DeadlineChecker(World& world, const LocalClock& clock)
     : world_(world),
+      clock_(clock),
       known_since_(world.scenario.lanes(), world.scenario.given_lane ? kNever : Instant()) {
   known_since_[world.scenario.given_lane.value_or(0)] = Instant();
 }
@@ -41,8 +42,9 @@ void DeadlineChecker::told_of(std::size_t lanes) {
 }
 
 void DeadlineChecker::work_began_to_wait() {
-  answered_at_ = world_.now();
-  not_before_ = not_after_ = world_.now() + kDeadline;
+  answered_at_ = clock_.now();
+  not_before_ = clock_.now() + kDeadline;
+  perhaps_answered();
 }
 
 void DeadlineChecker::answered(Instant at) {
@@ -52,27 +54,30 @@ void DeadlineChecker::answered(Instant at) {
 }
 
 void DeadlineChecker::perhaps_answered() {
-  not_after_ = world_.now() + kDeadline;
+  not_after_ = clock_.now() + kDeadline;
+  rest_ = {};
 }
 
 void DeadlineChecker::paused(Duration span) {
-  if (world_.now() + kUnnoticedPause < not_before_ && span > kUnnoticedPause) {
+  span = clock_.measure(span);
+  if (clock_.now() + kUnnoticedPause < not_before_ && span > kUnnoticedPause) {
     not_before_ += span - kUnnoticedPause;
   }
 }
 
 void DeadlineChecker::still_waiting(Duration late) {
   not_after_ += late;
-  world_.require(world_.now() <= not_after_, Checker::deadline, "peer_failed is {} ms overdue",
-                 (world_.now() - not_after_) / 1ms);
+  world_.require(clock_.now() <= not_after_ + rest_, Checker::deadline,
+                 "peer_failed is {} ms overdue", (clock_.now() - not_after_) / 1ms);
 }
 
 void DeadlineChecker::peer_failed(Instant last_progress) {
-  const Instant now = world_.now();
-  world_.require(now >= not_before_ || now - last_progress >= kProgressDeadline, Checker::deadline,
-                 "peer_failed came {} ms early", (not_before_ - now) / 1ms);
+  const Instant now = clock_.now();
+  world_.require(world_.scenario.has_faults(), Checker::deadline, "peer_failed without a fault");
+  world_.require(now >= not_before_ || now - clock_.at(last_progress) >= kProgressDeadline,
+                 Checker::deadline, "peer_failed came {} ms early", (not_before_ - now) / 1ms);
   for (std::size_t lane = 0; lane < world_.scenario.lanes(); ++lane) {
-    const Duration spell = longest_sound_spell(lane, now - kDeadline);
+    const Duration spell = longest_sound_spell(lane, world_.now() - kDeadline);
     world_.require(spell < kTimeToFindALane, Checker::deadline,
                    "peer_failed, though lane {} was sound for {} ms of the last 2 s", lane,
                    spell / 1ms);

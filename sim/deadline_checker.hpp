@@ -4,22 +4,27 @@
 
 #include <vector>
 
-#include "sim/world.hpp"
+#include "sim/local_clock.hpp"
 
 namespace stile::sim {
 
 class DeadlineChecker {
  public:
-  explicit DeadlineChecker(World& world);
+  /// The two seconds are by the origin's `clock`.
+  DeadlineChecker(World& world, const LocalClock& clock);
 
   /// The origin now knows the target's first so many lanes, and no others.
   void told_of(std::size_t lanes);
 
   void work_began_to_wait();
-  /// Bytes came on a connection that had been welcomed.
+  /// Bytes came on a connection that had been welcomed, `at` a time by that clock.
   void answered(Instant at);
   /// The target said that it is busy, which may count as an answer and need not.
   void perhaps_answered();
+  /// The origin is held back, and so may rest before it next asks for an answer.
+  void held() { rest_ = kLongestRest; }
+  /// Its timer was due so long ago, and something else has woken it from its rest.
+  void overslept(Duration late) { not_after_ += late; }
   /// The origin's process is being stopped for this long.
   void paused(Duration span);
 
@@ -30,13 +35,18 @@ class DeadlineChecker {
   void standing_still(Instant moved_at);
 
  private:
+  static constexpr Duration kLongestRest = 200ms;
+
   [[nodiscard]] Duration longest_sound_spell(std::size_t lane, Instant since) const;
 
   World& world_;
+  const LocalClock& clock_;
   std::vector<Instant> known_since_;  // For each lane.
+  // By the origin's clock.
   Instant answered_at_{};
   Instant not_before_{};
   Instant not_after_{};
+  Duration rest_{};  // What a hold since the last answer adds to that.
 };
 
 }  // namespace stile::sim

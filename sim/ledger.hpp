@@ -26,6 +26,8 @@ class Ledger {
   [[nodiscard]] OptionalTag reset(bool tagged);
   void cancel() { give_up(Errc::cancelled); }
   void give_up(Errc cause);
+  /// The last call was the last of a train that was due then.
+  void end_train(Instant due) { calls_.back().train_due = due; }
 
   // ledger_memory.cpp: what the target does.
   /// `bytes` of `memory` were just read or written, reputedly for this piece.
@@ -37,6 +39,9 @@ class Ledger {
   /// The origin's socket is reading these.
   void sending(Bytes bytes);
   void check_returned_buffers();
+  /// A bulk put has never left, and the caller has been told all that it can be of what came
+  /// before.
+  [[nodiscard]] bool awaits_only_unsent_bulk();
 
   /// The target has crashed, or has forgotten this endpoint.
   void excuse_restart() { restart_excused_ = true; }
@@ -46,6 +51,8 @@ class Ledger {
   [[nodiscard]] std::size_t calls() const { return calls_.size(); }
   /// When one of its operations last touched memory or completed.
   [[nodiscard]] Instant moved_at() const { return moved_at_; }
+  /// For each train that is over, how long after it was due.
+  [[nodiscard]] const std::vector<Duration>& train_times() const { return train_times_; }
 
  private:
   /// A request, a flush or a reset. Its tag is its index.
@@ -55,6 +62,7 @@ class Ledger {
     std::size_t stretch = 0;
     std::size_t pieces_end = 0;
     std::size_t buffers_end = 0;
+    Instant train_due = kNever;
   };
 
   /// Indexed by sequence number.
@@ -106,12 +114,15 @@ class Ledger {
   std::size_t retired_ = 0;
   std::size_t succeeded_below_ = 0;  // The caller has been told that these pieces are applied,
   std::size_t sealed_below_ = 0;     // and that these are from before a reset.
+  std::size_t left_below_ = 0;       // None of these is a bulk put that has yet to leave.
   bool restart_excused_ = false;
   Instant moved_at_{};
+  std::vector<Duration> train_times_;
 
   std::size_t buffers_size_;
   std::unique_ptr<std::byte[]> buffers_;
   std::size_t lent_bytes_ = 0;
+  std::size_t sent_bytes_ = 0;  // Nothing beyond has been read by a socket.
   std::size_t returned_bytes_ = 0;
 };
 

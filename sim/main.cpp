@@ -18,21 +18,23 @@ using namespace stile::sim;
 struct Options {
   std::uint64_t seeds = 1000;
   std::uint64_t first = 1;
-  std::size_t nodes = 0;
+  Choices choices;
   unsigned threads = std::max(1U, std::thread::hardware_concurrency());
-  bool trace = false;
   bool stop_early = false;
   std::string json;
 };
 
 thread_local constinit std::uint64_t running_seed = 0;
+/// What a replay needs besides the seed. It is set before any thread starts.
+std::string replay_flags;
 
 // A broken invariant aborts, and must still say which seed it was.
 void report_crash(int signal) {
   std::array<char, 128> line{};
-  const auto end = fmt::format_to_n(
-      line.data(), line.size(), "FAILED crash\n  replay: stile-sim --seeds 1 --first {} --trace\n",
-      running_seed);
+  const auto end =
+      fmt::format_to_n(line.data(), line.size(),
+                       "FAILED crash\n  replay: stile-sim --seeds 1 --first {}{} --trace\n",
+                       running_seed, replay_flags);
   [[maybe_unused]] const auto written = ::write(STDOUT_FILENO, line.data(), end.size);
   std::signal(signal, SIG_DFL);
   std::raise(signal);
@@ -45,7 +47,7 @@ Summary run_seeds(const Options& options) {
   const auto work = [&] {
     for (std::uint64_t at = taken++; at < options.seeds; at = taken++) {
       running_seed = options.first + at;
-      const Outcome outcome = simulate(running_seed, options.nodes, options.trace);
+      const Outcome outcome = simulate(running_seed, options.choices);
       if (outcome.violation && options.stop_early) taken = options.seeds;
       const std::lock_guard lock(mutex);
       summary.add(running_seed, outcome);
@@ -53,7 +55,7 @@ Summary run_seeds(const Options& options) {
   };
   std::vector<std::thread> threads;
   const std::uint64_t wanted =
-      options.trace ? 1 : std::min<std::uint64_t>(options.threads, options.seeds);
+      options.choices.trace ? 1 : std::min<std::uint64_t>(options.threads, options.seeds);
   while (threads.size() < wanted) threads.emplace_back(work);
   for (std::thread& thread : threads) thread.join();
   return summary;
@@ -69,7 +71,7 @@ int run(const Options& options) {
   const auto start = std::chrono::steady_clock::now();
   const Summary summary = run_seeds(options);
   const std::chrono::duration<double> took = std::chrono::steady_clock::now() - start;
-  summary.print(took.count());
+  summary.print(took.count(), replay_flags);
   if (!options.json.empty() &&
       !(std::ofstream(options.json) << summary.to_json(took.count()) << std::endl)) {
     fmt::print(stderr, "stile-sim: cannot write {}\n", options.json);
@@ -87,14 +89,22 @@ int main(int argc, char** argv) try {
   app.option_defaults()->always_capture_default();
   app.add_option("--seeds", options.seeds, "How many runs")->check(CLI::PositiveNumber);
   app.add_option("--first", options.first, "The seed of the first");
-  app.add_option("--port-failure", options.nodes,
+  std::string weather;
+  app.add_option("--weather", weather, "The weather of every run, whatever its seed says")
+      ->check(CLI::IsMember(std::vector<std::string>(kWeatherNames.begin(), kWeatherNames.end())));
+  app.add_option("--port-failure", options.choices.nodes,
                  "Instead: this many nodes, all sending to one whose port fails")
       ->check(CLI::Range(2, 8192));
   app.add_option("--threads", options.threads, "How many at once")->check(CLI::PositiveNumber);
   app.add_option("--json", options.json, "Also write the results to this file");
-  app.add_flag("--trace", options.trace, "Print everything that happens");
+  app.add_flag("--trace", options.choices.trace, "Print everything that happens");
   app.add_flag("--stop-early", options.stop_early, "Start no more seeds once one has failed");
   CLI11_PARSE(app, argc, argv);
+  if (!weather.empty()) {
+    options.choices.weather =
+        static_cast<Weather>(std::ranges::find(kWeatherNames, weather) - kWeatherNames.begin());
+    replay_flags = " --weather " + weather;
+  }
   return run(options);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "stile-sim: %s\n", error.what());

@@ -16,8 +16,19 @@ const char* name(Side side) {
 
 }  // namespace
 
-Socket& Network::dial(std::size_t lane, std::function<void(Socket&)> accept) {
+Network::Network(World& world) : conditions(world.scenario.lanes()), world_(world) {
+  if (world.scenario.links) fabric_.emplace(world);
+}
+
+Socket& Network::dial(std::size_t host, std::size_t lane, std::function<void(Socket&)> accept) {
   Connection& connection = connections_.emplace_back(world_, conditions[lane], lane);
+  if (fabric_) {
+    const auto& [origin_is_deaf_until, target_is_deaf_until] = conditions[lane].deaf_until;
+    const Route there = fabric_->to_target(host, lane, target_is_deaf_until);
+    const Route back = fabric_->from_target(host, lane, origin_is_deaf_until);
+    connection.at_target.lay(there, back);
+    connection.at_origin.lay(back, there);
+  }
   connection.at_target.greeted = [&connection, accept = std::move(accept)] {
     accept(connection.at_target);
   };
@@ -31,17 +42,29 @@ Socket::Socket(World& world, const LaneCondition& condition, std::size_t lane, S
   set_trap();
 }
 
+void Socket::lay(const Route& here, const Route& back) {
+  flow_ = std::make_unique<Flow>(world_, here, back, static_cast<Flow::Ends&>(*this));
+  flow_->allow(world_.scenario.socket_bytes);
+}
+
 void Socket::greet() {
+  if (flow_) return peer_.flow_->open();
   peer_.send_here(Packet::Kind::greeting, 0);
 }
 
 std::size_t Socket::room_bytes() const {
+  if (flow_) return peer_.flow_->room_bytes();
   return world_.scenario.socket_bytes - (peer_.sent_ - peer_.consumed_);
+}
+
+bool Socket::writable() const {
+  return flow_ ? peer_.flow_->writable() : room_bytes() > 0;
 }
 
 void Socket::write(Bytes bytes) {
   peer_.bytes_.insert(peer_.bytes_.end(), bytes.begin(), bytes.end());
   peer_.sent_ += bytes.size();
+  if (flow_) return peer_.flow_->write(bytes.size());
   peer_.send_here(Packet::Kind::data, peer_.sent_);
 }
 
@@ -49,12 +72,17 @@ void Socket::read(MutableBytes into) {
   std::memcpy(into.data(), bytes_.data() + bytes_.size() - (sent_ - consumed_), into.size());
   consumed_ += into.size();
   if (consumed_ == sent_) bytes_.clear();
+  if (flow_) return flow_->allow(consumed_ + world_.scenario.socket_bytes);
   if (peer_.task_ != nullptr) peer_.task_->notify();
 }
 
 void Socket::close() {
   closed_ = true;
   task_ = nullptr;
+  if (flow_) {
+    flow_->refuse();
+    return peer_.flow_->abort();
+  }
   if (world_.random.one_in(3)) {
     if (peer_.arrived_ < peer_.sent_) peer_.note_lost_refusal();
     peer_.packets_.clear();
@@ -88,7 +116,23 @@ void Socket::send_here(Packet::Kind kind, std::uint64_t end) {
     packets_.back().end = end;
     return;
   }
-  packets_.push({kind, at, end});
+  arrive({kind, at, end});
+}
+
+void Socket::handle_delivered(std::uint64_t end) {
+  arrive({end == 0 ? Packet::Kind::greeting : Packet::Kind::data, world_.now(), end});
+}
+
+void Socket::handle_room() {
+  if (peer_.task_ != nullptr) peer_.task_->notify();
+}
+
+void Socket::handle_reset() {
+  arrive({Packet::Kind::end, world_.now()});
+}
+
+void Socket::arrive(const Packet& packet) {
+  packets_.push(packet);
   world_.clock.schedule(*this, std::max(packets_.front().at, stalled_until_));
 }
 
@@ -136,7 +180,7 @@ void Socket::deliver(const Packet& packet) {
 void Socket::hang_up() {
   hung_up_ = true;
   // A reset discards what has not been read.
-  if (world_.scenario.weather == Weather::stormy && world_.random.one_in(2)) {
+  if (world_.scenario.is_stormy() && world_.random.one_in(2)) {
     if (unread_bytes() > 0) note_lost_refusal();
     arrived_ = consumed_;
   }

@@ -1,20 +1,23 @@
 // Connections as TCP gives them: bytes in order, through a buffer of bounded size,
 // until they stall or stop. Either can happen at any byte, and to one direction alone.
+//
+// Where the scenario has links, a Flow decides when bytes get across. Otherwise only latency does.
 #pragma once
 
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "protocol/ring.hpp"
+#include "sim/fabric.hpp"
 #include "sim/task.hpp"
 #include "values/bytes.hpp"
 
 namespace stile::sim {
-
-enum class Side : std::uint8_t { origin, target };
 
 /// What is wrong with a lane at present.
 struct LaneCondition {
@@ -23,10 +26,12 @@ struct LaneCondition {
 };
 
 /// One end of a connection. As an actor, it takes in what is on its way there.
-class Socket final : public Actor {
+class Socket final : public Actor, Flow::Ends {
  public:
   Socket(World& world, const LaneCondition& condition, std::size_t lane, Side side, Socket& peer);
 
+  /// What comes to this end comes over links.
+  void lay(const Route& here, const Route& back);
   /// Is notified of every change.
   void watch(Task& task) { task_ = &task; }
   /// Sends our half of the handshake. `greeted` is called at this end when the peer's arrives.
@@ -34,6 +39,7 @@ class Socket final : public Actor {
   std::function<void()> greeted;
 
   [[nodiscard]] std::size_t room_bytes() const;
+  [[nodiscard]] bool writable() const;
   void write(Bytes bytes);
   [[nodiscard]] std::size_t unread_bytes() const { return arrived_ - consumed_; }
   void read(MutableBytes into);
@@ -52,6 +58,10 @@ class Socket final : public Actor {
   /// A read would give an error or the end of the stream.
   [[nodiscard]] bool exhausted() const { return hung_up_ && unread_bytes() == 0; }
   [[nodiscard]] bool in_motion() const { return due() != kNever || peer_.due() != kNever; }
+  /// As in Flow, for either direction.
+  [[nodiscard]] Instant timed_out_at() const {
+    return flow_ ? std::max(flow_->timed_out_at(), peer_.flow_->timed_out_at()) : Instant();
+  }
 
  private:
   struct Packet {
@@ -61,7 +71,11 @@ class Socket final : public Actor {
   };
 
   void act() override;
+  void handle_delivered(std::uint64_t end) override;
+  void handle_room() override;
+  void handle_reset() override;
   void send_here(Packet::Kind kind, std::uint64_t end);
+  void arrive(const Packet& packet);
   [[nodiscard]] bool is_lost(const Packet& packet);
   void deliver(const Packet& packet);
   void set_trap();
@@ -82,6 +96,7 @@ class Socket final : public Actor {
   std::uint64_t arrived_ = 0;
   std::uint64_t withheld_ = 0;  // What will have arrived once the stall is over.
   std::uint64_t consumed_ = 0;
+  std::unique_ptr<Flow> flow_;
   protocol::Ring<Packet> packets_;
   Instant stalled_until_{};
   std::uint64_t trap_at_ = UINT64_MAX;
@@ -103,15 +118,17 @@ struct Connection {
 
 class Network {
  public:
-  explicit Network(World& world) : conditions(world.scenario.lanes()), world_(world) {}
+  explicit Network(World& world);
 
   /// The origin's end. `accept` gets the other when the handshake reaches it.
-  [[nodiscard]] Socket& dial(std::size_t lane, std::function<void(Socket&)> accept);
+  [[nodiscard]] Socket& dial(std::size_t host, std::size_t lane,
+                             std::function<void(Socket&)> accept);
 
   std::vector<LaneCondition> conditions;
 
  private:
   World& world_;
+  std::optional<Fabric> fabric_;
   std::deque<Connection> connections_;
 };
 

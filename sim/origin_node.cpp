@@ -30,7 +30,7 @@ class OriginNode::Timer final : public Task {
     for (;;) {
       co_await preemption();
       node_.handle_timeout();
-      co_await sleep(node_.origin_.deadline());
+      co_await sleep(node_.clock_.when(node_.origin_.deadline()));
     }
   }
 
@@ -48,6 +48,10 @@ class OriginNode::Outbound final : public Task {
            (far_end_ != nullptr && far_end_->due() != kNever);
   }
 
+  [[nodiscard]] Instant timed_out_at() const {
+    return socket_ != nullptr ? socket_->timed_out_at() : Instant();
+  }
+
   bool trim_wanted = false;
 
  private:
@@ -58,7 +62,7 @@ class OriginNode::Outbound final : public Task {
       if (socket_->established()) {
         std::span<const Bytes> slices;
         const bool composed =
-            node_.attempt([&] { slices = origin_.begin_write(channel_, world_.now()); });
+            node_.attempt([&] { slices = origin_.begin_write(channel_, node_.clock_.now()); });
         node_.follow_up();
         if (!composed) break;
         Transfer write(slices);
@@ -67,7 +71,7 @@ class OriginNode::Outbound final : public Task {
             co_await preemption();
           } while (copy_out(write));
           if (link_runs_out()) break;
-          const Instant returned_at = world_.now();
+          const Instant returned_at = node_.clock_.now();
           co_await preemption();
           end_write(write.moved_bytes(), returned_at);
           again = write.complete();
@@ -84,7 +88,7 @@ class OriginNode::Outbound final : public Task {
         do {
           co_await preemption();
         } while (copy_in(read));
-        const Instant returned_at = world_.now();
+        const Instant returned_at = node_.clock_.now();
         co_await preemption();
         end_read(read.moved_bytes(), returned_at);
         again |= read.complete();
@@ -104,12 +108,13 @@ class OriginNode::Outbound final : public Task {
   [[nodiscard]] bool ready() const override {
     return socket_ != nullptr &&
            (socket_->hung_up() || socket_->unread_bytes() > 0 ||
-            (socket_->established() && !greeted_) || (blocked_ && socket_->room_bytes() > 0));
+            (socket_->established() && !greeted_) || (blocked_ && socket_->writable()));
   }
 
   void dial() {
     trace("dials");
-    socket_ = &node_.network_.dial(node_.network_lane(raw(channel_.lane)),
+    channel_.route = world_.scenario.routes.at(node_.network_lane(raw(channel_.lane)));
+    socket_ = &node_.network_.dial(node_.machine_.index, node_.network_lane(raw(channel_.lane)),
                                    [this](Socket& end) { far_end_ = node_.accept_(end, node_); });
     socket_->watch(*this);
   }
@@ -153,9 +158,9 @@ class OriginNode::Outbound final : public Task {
     if (count > 0 && channel_.is_up()) node_.deadline_checker_.answered(returned_at);
     const bool was_closed = channel_.is_closed();
     const bool was_up = channel_.is_up();
-    const bool was_silent = channel_.silent;
+    const bool was_silent = channel_.is_silent();
     node_.attempt([&] { origin_.end_read(channel_, count, returned_at); });
-    if (channel_.silent && !was_silent) trace("is silenced");
+    if (channel_.is_silent() && !was_silent) trace("is silenced");
     if (channel_.is_closed() && !was_closed && !origin_.failure()) {
       world_.require(!was_up, Checker::spurious,
                      "the origin took one of the target's frames for malformed");
@@ -166,7 +171,7 @@ class OriginNode::Outbound final : public Task {
 
   void detach() {
     trace("is {}", channel_.is_closed() ? "closed" : "lost");
-    const auto close = [&] { origin_.handle_closed(channel_, world_.now()); };
+    const auto close = [&] { origin_.handle_closed(channel_, node_.clock_.now()); };
     if (origin_.failure()) {
       node_.shortage_.forbid_allocation(close);
     } else {
@@ -194,19 +199,26 @@ class OriginNode::Outbound final : public Task {
   bool blocked_ = false;
 };
 
-OriginNode::OriginNode(World& world, Network& network, const Keys& keys, std::size_t its_index,
-                       Accept accept)
+OriginNode::OriginNode(World& world, Machine& machine, Network& network, const Keys& keys,
+                       std::size_t its_index, Accept accept)
     : index(its_index),
       process(world),
       ledger(world, keys, index),
+      hold_checker(world, ledger, index),
       world_(world),
+      machine_(machine),
+      clock_(machine.clock),
       network_(network),
       accept_(std::move(accept)),
       origin_(protocol::EndpointId{world.random.bits()},
               world.scenario.given_lane ? std::vector{false} : world.scenario.fallbacks,
-              world.scenario.tuning),
+              world.scenario.tuning, machine.hedges),
       shortage_(world, world.scenario.origin_shortage_odds),
-      deadline_checker_(world),
+      deadline_checker_(world, clock_),
+      seat_(world, machine.departures,
+            {process, shortage_, hold_checker, Side::origin,
+             [this](bool held) { attempt([&] { origin_.set_held(held, clock_.now()); }); },
+             [this] { follow_up(); }}),
       timer_(std::make_unique<Timer>(*this)) {
   // It changes how lanes share a block. Seals themselves are below the protocol.
   using Lending = protocol::Origin::Lending;
@@ -246,7 +258,10 @@ void OriginNode::submit() {
     deadline_checker_.work_began_to_wait();
     progress_at_ = world_.now();
   }
-  attempt([&] { origin_.handle_issued(world_.now()); });
+  // Only a congested node has trains. In a small run, its other endpoints would have to find that.
+  if (world_.scenario.holds > 0 && !world_.random.one_in(8))
+    machine_.hedges.note_congestion(clock_.now());
+  attempt([&] { origin_.handle_issued(clock_.now()); });
   follow_up();
 }
 
@@ -269,6 +284,16 @@ void OriginNode::pause(Instant until) {
   process.pause(until);
 }
 
+void OriginNode::stall(Instant until) {
+  stalled_until_ = until;
+  pause(until);
+}
+
+void OriginNode::thaw() {
+  stalled_until_ = world_.now();
+  process.resume();
+}
+
 // As in the node, the lane that was given trades places with the target's first.
 std::size_t OriginNode::network_lane(std::size_t lane) const {
   const std::size_t given = world_.scenario.given_lane.value_or(0);
@@ -289,19 +314,31 @@ void OriginNode::learn_lanes() {
   for (std::size_t at = 0; at < count; ++at) fallbacks[at] = scenario.fallbacks[network_lane(at)];
   deadline_checker_.told_of(count);
   origin_.reserve_lanes(count);
-  attempt([&] { origin_.handle_lanes(fallbacks, world_.now()); });
+  attempt([&] { origin_.handle_lanes(fallbacks, clock_.now()); });
 }
 
 void OriginNode::handle_timeout() {
   const Instant due = origin_.deadline();
-  if (world_.now() < due) return;
+  if (clock_.now() < due) return;
   world_.trace("origin {}: timer", index);
-  world_.require(world_.scenario.weather != Weather::calm || in_motion(), Checker::thrift,
-                 "work waits, and nothing but the timer would move it");
-  deadline_checker_.standing_still(std::max(progress_at_, ledger.moved_at()));
-  attempt([&] { origin_.handle_timeout(world_.now()); });
-  if (!origin_.failure()) deadline_checker_.still_waiting(world_.now() - due);
+  due_while_held_ = kNever;
+  world_.require(world_.scenario.weather != Weather::calm || in_motion() ||
+                     hold_checker.excused_at() == world_.now(),
+                 Checker::thrift, "work waits, and nothing but the timer would move it");
+  const Instant moved_at = std::max({progress_at_, ledger.moved_at(), stalled_until_});
+  hold_checker.standing_still(moved_at);
+  deadline_checker_.standing_still(std::max({moved_at, hold_checker.excused_at(), timed_out_at()}));
+  attempt([&] { origin_.handle_timeout(clock_.now()); });
+  if (!origin_.failure()) deadline_checker_.still_waiting(clock_.now() - due);
   follow_up();
+}
+
+// Like a fault, a timeout may strike the very connection that the work has just moved to.
+Instant OriginNode::timed_out_at() const {
+  Instant last{};
+  if (!world_.scenario.links) return last;
+  for (const auto& connection : connections_) last = std::max(last, connection->timed_out_at());
+  return last;
 }
 
 bool OriginNode::in_motion() const {
@@ -309,7 +346,21 @@ bool OriginNode::in_motion() const {
                      [](const auto& connection) { return connection->in_motion(); });
 }
 
+void OriginNode::take_turns() {
+  const bool had_failed = origin_.failure().has_value();
+  seat_.take_turns(origin_.poll_train());
+  if (origin_.failure() && !had_failed) seat_.take_turns(origin_.poll_train());
+
+  if (origin_.deadline() != due_while_held_ && due_while_held_ < clock_.now()) {
+    deadline_checker_.overslept(clock_.now() - due_while_held_);
+  }
+  const bool held = origin_.held() != Held::no;
+  if (held) deadline_checker_.held();
+  due_while_held_ = held ? origin_.deadline() : kNever;
+}
+
 void OriginNode::follow_up() {
+  take_turns();
   while (protocol::OriginChannel* channel = origin_.poll_wakeup()) {
     if (channel->driver == nullptr) {
       channel->driver =
@@ -318,7 +369,7 @@ void OriginNode::follow_up() {
     }
     static_cast<Outbound*>(channel->driver)->wake();
   }
-  timer_->wake_by(origin_.deadline());
+  timer_->wake_by(clock_.when(origin_.deadline()));
   const std::uint64_t calls = ledger.calls() - origin_.retired();
   world_.require(origin_.failure() ||
                      origin_.unsent_pieces() <= calls + world_.scenario.tuning.cut_ahead_pieces,

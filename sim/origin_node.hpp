@@ -9,6 +9,7 @@
 #include "protocol/origin.hpp"
 #include "sim/deadline_checker.hpp"
 #include "sim/ledger.hpp"
+#include "sim/machine.hpp"
 #include "sim/network.hpp"
 #include "sim/shortage.hpp"
 
@@ -19,8 +20,8 @@ class OriginNode {
   /// Hands a connection's far end to the target, and gives the task that serves it, if any.
   using Accept = std::function<Task*(Socket&, OriginNode&)>;
 
-  OriginNode(World& world, Network& network, const Keys& keys, std::size_t its_index,
-             Accept accept);
+  OriginNode(World& world, Machine& machine, Network& network, const Keys& keys,
+             std::size_t its_index, Accept accept);
   OriginNode(const OriginNode&) = delete;
   OriginNode& operator=(const OriginNode&) = delete;
   ~OriginNode();
@@ -37,6 +38,9 @@ class OriginNode {
   void trim();
   /// kNever means until the process is resumed.
   void pause(Instant until);
+  /// The same, where it is no excuse for any other endpoint.
+  void stall(Instant until);
+  void thaw();
 
   /// It has work outstanding, or a connection.
   [[nodiscard]] bool engaged() const { return !ledger.drained() || open_connections_ > 0; }
@@ -45,6 +49,7 @@ class OriginNode {
   const std::size_t index;
   Process process;
   Ledger ledger;
+  HoldChecker hold_checker;
   /// Is woken when nothing is outstanding any more.
   Task* application = nullptr;
 
@@ -58,17 +63,24 @@ class OriginNode {
   template <typename Call>
   bool attempt(Call call);
   void handle_timeout();
+  void take_turns();
   /// What the driver owes the origin after every call.
   void follow_up();
+  [[nodiscard]] Instant timed_out_at() const;
   [[nodiscard]] bool in_motion() const;
 
   World& world_;
+  Machine& machine_;
+  const LocalClock& clock_;
   Network& network_;
   const Accept accept_;
   protocol::Origin origin_;
   Shortage shortage_;
   DeadlineChecker deadline_checker_;
+  Usher::Seat seat_;
   Instant progress_at_{};
+  Instant stalled_until_{};
+  Instant due_while_held_ = kNever;  // By its own clock.
   std::uint64_t retired_ = 0;
   std::unique_ptr<Timer> timer_;
   std::vector<std::unique_ptr<Outbound>> connections_;

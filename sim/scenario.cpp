@@ -39,6 +39,7 @@ void draw_workload(Scenario& scenario, Random& random) {
 
 void draw_topology(Scenario& scenario, Random& random) {
   scenario.origins = random.pick({1, 1, 1, 1, 2, 3});
+  scenario.hosts = random.between(1, scenario.origins);
   const std::size_t lanes = random.pick({1, 2, 2, 2, 3, 3, 4, 4, 5, 6});
   const Duration slowest = random.pick<Duration>({20us, 200us, 200us, 1ms, 15ms});
   for (std::size_t lane = 0; lane < lanes; ++lane) {
@@ -66,6 +67,8 @@ void draw_tuning(Scenario& scenario, Random& random) {
   shrink(tuning.piece_bytes, 8, std::min(kInline, scenario.longest_transfer_bytes / 8), kInline);
   if (!random.one_in(5)) tuning.bundle_bytes = random.spread(1, 16 << 10);
   shrink(tuning.window_bytes, 3, 1, 64 << 10);
+  shrink(tuning.opening_bytes, 2, 1, 32 << 10);
+  shrink(tuning.turn_bytes, 2, 1, 64 << 10);
   shrink(tuning.window_operations, 4, 1, 64);
   shrink(tuning.cut_ahead_pieces, 3, 1, 32);
   if (scenario.requests > 1000) tuning = {};
@@ -78,13 +81,30 @@ void draw_tuning(Scenario& scenario, Random& random) {
     shrink(scenario.budget_bytes, 2, 1 << 10, 64 << 10);
     shrink(tuning.unsent_reply_bytes, 2, 1, 8 << 10);
   }
-  scenario.credits = scenario.requests <= 1000 && random.one_in(4);
   tuning.send_ahead = !random.one_in(3);
   if (random.one_in(2)) tuning.park_for = random.spread(10us, 10ms);
   if (random.one_in(2)) {
     tuning.probe_after = random.spread(200us, 10ms);
     tuning.reissue_after = random.spread(100us, 100ms);
   }
+}
+
+// Only a backlog of bulk puts is a train, so the tuning has to make one of little work.
+void draw_holds(Scenario& scenario, Random& random) {
+  if (scenario.longest_transfer_bytes <= kInline || !random.one_in(3)) return;
+  protocol::Tuning& tuning = scenario.tuning;
+  tuning.piece_bytes =
+      random.spread(kInline + 1, std::max(scenario.longest_transfer_bytes / 2, 2 * kInline));
+  tuning.piece_bytes = std::min(tuning.piece_bytes, protocol::wire::kMaxPieceBytes);
+  tuning.bundle_bytes = random.spread(1, 2 * tuning.piece_bytes);
+  tuning.opening_bytes = random.spread(1, 2 * tuning.piece_bytes);
+  if (random.one_in(2)) {
+    for (std::uint32_t& route : scenario.routes) route = random.pick({0, 1, 1, 1, 2});
+  }
+  scenario.holds = random.spread(1, 15);
+  scenario.hold_odds = random.pick({1, 4, 16, 64});
+  scenario.longest_hold =
+      random.one_in(60) ? 60s : random.pick<Duration>({200us, 3ms, 30ms, 500ms, 3s});
 }
 
 void draw_faults(Scenario& scenario, Random& random) {
@@ -121,15 +141,58 @@ void plan_blackout(Scenario& scenario, Random& random) {
       std::min(scenario.socket_bytes, scenario.buffer_bytes / 100 + random.spread(24, 8 << 10));
 }
 
+// A run over links has a hundred times the steps, and faults are counted in those.
+void plan_gridlock(Scenario& scenario, Random& random) {
+  plan_congestion(scenario, random);
+  draw_faults(scenario, random);
+  for (unsigned* odds : {&scenario.strike_odds, &scenario.long_delay_odds, &scenario.ambush_odds,
+                         &scenario.origin_shortage_odds, &scenario.target_shortage_odds}) {
+    *odds *= 100;
+  }
+}
+
+std::string describe(const Links& links, const std::vector<Train>& trains) {
+  const auto mbit = [](std::uint64_t bytes) { return bytes * kScale * 8 / 1'000'000; };
+  std::string text = fmt::format(
+      "\na link for each {}: as if of {} Mbit/s at the target and {} at origins; queues of {} ms\n"
+      "loss of one in {}, timeouts from {} ms, send buffers of {}, {} neighbours, {} trains",
+      links.per_lane ? "lane" : "machine", mbit(links.target_bytes_per_second),
+      mbit(links.origin_bytes_per_second), links.queue / 1ms, links.loss_odds,
+      links.shortest_timeout / 1ms, links.send_buffer_bytes, links.neighbours, trains.size());
+  if (const auto& handicap = links.handicap) {
+    text += fmt::format("\nafter {} ms, lane {} is ", handicap->after / 1ms, handicap->lane);
+    text += handicap->dead ? "dead"
+                           : fmt::format("{} times as slow, loses one in {}, and is {} ms longer",
+                                         handicap->slowdown, handicap->loss_odds,
+                                         handicap->extra_round_trip / 1ms);
+  }
+  return text;
+}
+
 }  // namespace
 
-Scenario Scenario::draw(Random& random) {
+// Runs over links are few, because each takes as long as a hundred of the others.
+Weather Scenario::draw_weather(Random& random) {
+  if (random.one_in(200)) {
+    return random.pick({Weather::congested, Weather::congested, Weather::unruly, Weather::uneven,
+                        Weather::gridlock, Weather::gridlock});
+  }
+  return random.one_in(4) ? random.pick({Weather::calm, Weather::slow}) : Weather::stormy;
+}
+
+Scenario Scenario::draw(Weather weather, Random& random) {
   Scenario scenario;
-  scenario.weather = Weather::stormy;
-  if (random.one_in(4)) scenario.weather = random.pick({Weather::calm, Weather::slow});
+  scenario.weather = weather;
+  if (weather == Weather::congested) plan_congestion(scenario, random);
+  if (weather == Weather::uneven) plan_uneven_lanes(scenario, random);
+  if (weather == Weather::unruly) plan_unruly_senders(scenario, random);
+  if (weather == Weather::gridlock) plan_gridlock(scenario, random);
+  if (scenario.links) return scenario;
+
   draw_workload(scenario, random);
   draw_topology(scenario, random);
   draw_tuning(scenario, random);
+  draw_holds(scenario, random);
   draw_faults(scenario, random);
   if (scenario.weather == Weather::stormy && random.one_in(8)) plan_blackout(scenario, random);
   return scenario;
@@ -140,6 +203,7 @@ Scenario Scenario::port_failure(std::size_t nodes, Random& random) {
           .budget_bytes = 256 << 20,
           .roomy = true,
           .origins = nodes - 1,
+          .hosts = nodes - 1,
           .fallbacks = {false, false, false, true},
           .latencies = {50us, 50us, 50us, 200us},
           .socket_bytes = 1 << 20,
@@ -171,17 +235,21 @@ Duration Scenario::time_to_send_a_table() const {
 
 std::string Scenario::to_string() const {
   return fmt::format(
-      "{}; {} origins, {} requests each; fallbacks [{}], latencies [{}], sockets of {}\n"
+      "{}; {} origins on {} machines, {} requests each; fallbacks [{}], latencies [{}], routes "
+      "[{}], sockets of "
+      "{}\n"
       "pieces of {}, cut {} ahead, bundles of {}, window of {} bytes and {} operations\n"
       "held {}, budget {}, unsent replies {}; probe after {}, reissue after {}\n"
-      "send ahead: {}, parking for {}, credits: {}, given {}",
-      kWeatherNames.at(protocol::raw(weather)), origins, requests,
+      "send ahead: {}, parking for {}, opening {}, turns of {}, {} holds of up to {}, given {}{}",
+      kWeatherNames.at(protocol::raw(weather)), origins, hosts, requests,
       fmt::join(std::vector<int>(fallbacks.begin(), fallbacks.end()), " "),
-      fmt::join(latencies, " "), socket_bytes, tuning.piece_bytes, tuning.cut_ahead_pieces,
-      tuning.bundle_bytes, tuning.window_bytes, tuning.window_operations, tuning.held_bytes,
-      budget_bytes, tuning.unsent_reply_bytes, tuning.probe_after, tuning.reissue_after,
-      tuning.send_ahead, tuning.park_for, credits,
-      given_lane ? fmt::format("lane {}", *given_lane) : "every lane");
+      fmt::join(latencies, " "), fmt::join(std::span(routes).first(lanes()), " "), socket_bytes,
+      tuning.piece_bytes, tuning.cut_ahead_pieces, tuning.bundle_bytes, tuning.window_bytes,
+      tuning.window_operations, tuning.held_bytes, budget_bytes, tuning.unsent_reply_bytes,
+      tuning.probe_after, tuning.reissue_after, tuning.send_ahead, tuning.park_for,
+      tuning.opening_bytes, tuning.turn_bytes, holds, longest_hold,
+      given_lane ? fmt::format("lane {}", *given_lane) : "every lane",
+      links ? describe(*links, trains) : "");
 }
 
 }  // namespace stile::sim

@@ -11,6 +11,8 @@
 
 #include "protocol/tuning.hpp"
 #include "sim/random.hpp"
+#include "sim/traffic.hpp"
+#include "stile/endpoint.hpp"
 #include "stile/region.hpp"
 
 namespace stile::sim {
@@ -23,9 +25,15 @@ enum class Weather : std::uint8_t {
   calm,    ///< Threads are delayed by microseconds, and nothing else goes wrong.
   slow,    ///< Threads and processes also stop for long. The network is sound.
   stormy,  ///< Anything.
+  // In the rest, links have rates and queues, and connections are TCP's.
+  congested,  ///< Trains compete for a link, and nothing goes wrong.
+  uneven,     ///< One lane is slow, lossy or long.
+  unruly,     ///< Some senders never stop, and some stall as soon as they are let go.
+  gridlock,   ///< Congested and stormy at once.
 };
 
-inline constexpr auto kWeatherNames = std::to_array<std::string_view>({"calm", "slow", "stormy"});
+inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
+    {"calm", "slow", "stormy", "congested", "uneven", "unruly", "gridlock"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
@@ -46,22 +54,25 @@ enum class Fault : std::uint8_t {
 struct Scenario {
   Weather weather{};
   protocol::Tuning tuning;
-  bool credits = false;  ///< The target keeps changing its mind about how much may be in flight.
   std::size_t budget_bytes = 0;  ///< The target's, for staging.
   /// No limit at the target is small enough to make a sound lane look stuck.
   bool roomy = false;
 
   // Topology.
   std::size_t origins = 0;
+  std::size_t hosts = 0;  ///< The machines that they are on, in turn.
   std::vector<bool> fallbacks;
-  std::vector<Duration> latencies;  ///< One way, for each lane.
+  std::vector<Duration> latencies;                ///< One way, for each lane.
+  std::array<std::uint32_t, kMaxLanes> routes{};  ///< As in OriginChannel, for each lane.
   /// The one lane that origins know of at first. Handshakes tell them the rest.
   std::optional<std::size_t> given_lane;
-  std::size_t socket_bytes = 0;
+  std::size_t socket_bytes = 0;  ///< With links, the receiver's buffer alone.
+  std::optional<Links> links;
   std::vector<Rights> regions;  ///< The first allows everything.
   std::size_t region_bytes = 0;
 
   // What each application issues.
+  std::vector<Train> trains;  ///< By when they are due. If there are any, they are all the work.
   std::size_t requests = 0;
   std::size_t longest_burst = 0;
   std::size_t longest_transfer_bytes = 0;
@@ -80,7 +91,13 @@ struct Scenario {
   unsigned long_delay_odds = 0;
   Duration longest_delay{};
 
+  // Holds that are imposed on each end of each endpoint, whatever its node's Turns say.
+  std::size_t holds = 0;
+  unsigned hold_odds = 0;  ///< For each call into the protocol while a train runs.
+  Duration longest_hold{};
+
   // Faults.
+  unsigned desertion_odds = 0;        ///< For each train that is let go: its sender stalls.
   unsigned trap_odds = 0;             ///< For each direction of each connection.
   unsigned ambush_odds = 0;           ///< For each read: a stall begins or ends just then.
   unsigned origin_shortage_odds = 0;  ///< For each allocation: it fails.
@@ -92,13 +109,19 @@ struct Scenario {
   /// When one lane of the target's goes dark towards every origin, or zero.
   Duration port_fails_after{};
 
-  [[nodiscard]] static Scenario draw(Random& random);
+  [[nodiscard]] static Weather draw_weather(Random& random);
+  [[nodiscard]] static Scenario draw(Weather weather, Random& random);
   /// One node and all its peers, with the real tuning, and no fault but that of a port.
   [[nodiscard]] static Scenario port_failure(std::size_t nodes, Random& random);
   [[nodiscard]] std::size_t lanes() const { return fallbacks.size(); }
+  [[nodiscard]] bool is_stormy() const {
+    return weather == Weather::stormy || weather == Weather::gridlock;
+  }
+  [[nodiscard]] bool has_faults() const {
+    return is_stormy() || weather == Weather::slow || weather == Weather::unruly;
+  }
   [[nodiscard]] bool has_slow_threads() const {
-    return weather != Weather::calm ||
-           (short_delay_odds != 0 && tuning.reissue_after < 2 * kLongestShortDelay);
+    return has_faults() || (short_delay_odds != 0 && tuning.reissue_after < 2 * kLongestShortDelay);
   }
   /// On the slowest lane, generously.
   [[nodiscard]] Duration round_trips(std::size_t count) const;

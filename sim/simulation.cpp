@@ -20,10 +20,15 @@ class Simulation {
   explicit Simulation(World& world) : world_(world), cluster_(world) {}
 
   void run() {
-    if (world_.scenario.port_fails_after != 0ns) fail_a_port();
+    const Scenario& scenario = world_.scenario;
+    if (scenario.port_fails_after != 0ns) fail_port(0, scenario.port_fails_after);
+    if (const auto handicap = scenario.links ? scenario.links->handicap : std::nullopt;
+        handicap && handicap->dead) {
+      fail_port(handicap->lane, handicap->after);
+    }
     storm();
     world_.trace("faults stop");
-    world_.faults_allowed = false;
+    world_.faults_allowed = world_.holds_allowed = false;
     for (Application& application : cluster_.applications) {
       if (application.resting()) application.wake();
     }
@@ -43,12 +48,20 @@ class Simulation {
     return sum;
   }
 
+  [[nodiscard]] std::vector<Duration> train_times() const {
+    std::vector<Duration> times;
+    for (const OriginNode& origin : cluster_.origins) {
+      std::ranges::copy(origin.ledger.train_times(), std::back_inserter(times));
+    }
+    return times;
+  }
+
   // A lane that is much slower than its siblings is meant to lose its work. So is one
   // whose thread is away for as long as it takes to dial another.
   [[nodiscard]] bool should_not_reissue() const {
     const Scenario& scenario = world_.scenario;
     const auto [fastest, slowest] = std::ranges::minmax(scenario.latencies);
-    return scenario.weather != Weather::stormy && scenario.roomy &&
+    return !scenario.is_stormy() && !scenario.links && scenario.roomy &&
            3 * slowest - 2 * fastest < scenario.tuning.reissue_after &&
            (scenario.weather == Weather::calm || counters().lanes_replaced == 0);
   }
@@ -60,10 +73,10 @@ class Simulation {
     return !world_.violation && world_.clock.step();
   }
 
-  void fail_a_port() {
-    while (world_.now() < Clock::kStart + world_.scenario.port_fails_after && step()) {
+  void fail_port(std::size_t lane, Duration after) {
+    while (world_.now() < Clock::kStart + after && step()) {
     }
-    cluster_.fail_port(kLongestStorm);
+    cluster_.fail_port(lane, kLongestStorm);
   }
 
   // Faults are counted in steps and not in time, so they fall where the action is:
@@ -71,7 +84,7 @@ class Simulation {
   void storm() {
     const Scenario& scenario = world_.scenario;
     std::size_t strikes = scenario.faults.empty() ? 0 : scenario.strikes;
-    while (world_.now() < Clock::kStart + kLongestStorm && step()) {
+    while (world_.now() < last_train_due() + kLongestStorm && step()) {
       cluster_.follow_up();
       if (strikes == 0 || !world_.random.one_in(scenario.strike_odds)) continue;
       --strikes;
@@ -89,8 +102,13 @@ class Simulation {
     return true;
   }
 
+  [[nodiscard]] Instant last_train_due() const {
+    const std::vector<Train>& trains = world_.scenario.trains;
+    return Clock::kStart + (trains.empty() ? 0s : trains.back().due);
+  }
+
   [[nodiscard]] Instant faults_end() const {
-    Instant end = world_.now();
+    Instant end = std::max({world_.now(), world_.held_until, last_train_due()});
     for (const Impairment& each : world_.impairments) end = std::max(end, each.until);
     return end;
   }
@@ -132,21 +150,58 @@ class Simulation {
   std::uint64_t steps_ = 0;
 };
 
-}  // namespace
-
-Outcome simulate(std::uint64_t seed, std::size_t nodes, bool trace) {
-  rare_branches_reached = {};
-  World world(seed, nodes, trace);
-  if (trace) fmt::print("seed {}: {}\n", seed, world.scenario.to_string());
+Outcome run(const Scenario& scenario, const Random& random, bool trace) {
+  World world(scenario, random, trace);
+  if (trace) fmt::print("{}\n", scenario.to_string());
   Simulation simulation(world);
   simulation.run();
-  return {.weather = world.scenario.weather,
+  return {.weather = scenario.weather,
           .violation = world.violation,
           .steps = simulation.steps(),
           .simulated = world.now() - Clock::kStart,
           .counters = simulation.counters(),
-          .slow_but_sound = world.scenario.has_slow_threads() && simulation.should_not_reissue(),
-          .reached = rare_branches_reached};
+          .slow_but_sound = scenario.has_slow_threads() && simulation.should_not_reissue(),
+          .train_times = simulation.train_times()};
+}
+
+// One run may be unlucky by a timeout of TCP's. The Summary holds them all to a closer bound.
+void compare_with_dead_lane(Scenario scenario, const Random& random, bool trace, Outcome& outcome) {
+  constexpr Duration kBadLuck = 200ms;
+  scenario.links->handicap->dead = true;
+  const Outcome other = run(scenario, random, trace);
+  outcome.steps += other.steps;
+  outcome.violation = other.violation;
+  if (other.violation) return;
+  const Duration poor = outcome.train_times.front();
+  const Duration dead = outcome.time_with_lane_dead = other.train_times.front();
+  // The comparison is worth nothing unless the sound lanes are kept busy.
+  if (dead > kUnevenTrainTime * 100 / 85 + kBadLuck) {
+    outcome.violation = {Checker::slow_lane,
+                         fmt::format("the sound lanes took {} ms for what they can carry in {}",
+                                     dead / 1ms, kUnevenTrainTime / 1ms)};
+  } else if (poor > dead * 10 / 9 + kBadLuck) {
+    outcome.violation = {Checker::slow_lane,
+                         fmt::format("a train took {} ms, and {} ms with its poor lane dead",
+                                     poor / 1ms, dead / 1ms)};
+  }
+}
+
+}  // namespace
+
+Outcome simulate(std::uint64_t seed, const Choices& choices) {
+  rare_branches_reached = {};
+  Random random(seed);
+  // Drawn in any case, so that a seed which has the chosen weather anyway gives the same run.
+  const Weather weather = choices.weather.value_or(Scenario::draw_weather(random));
+  const Scenario scenario = choices.nodes == 0 ? Scenario::draw(weather, random)
+                                               : Scenario::port_failure(choices.nodes, random);
+  if (choices.trace) fmt::print("seed {}: ", seed);
+  Outcome outcome = run(scenario, random, choices.trace);
+  if (scenario.weather == Weather::uneven && !outcome.violation) {
+    compare_with_dead_lane(scenario, random, choices.trace, outcome);
+  }
+  outcome.reached = rare_branches_reached;
+  return outcome;
 }
 
 }  // namespace stile::sim

@@ -3,12 +3,20 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "sim/markers.hpp"
 #include "sim/world.hpp"
 #include "stile/snapshot.hpp"
 
 namespace stile::sim {
+
+/// What the command line may decide in place of the seed.
+struct Choices {
+  std::optional<Weather> weather;
+  std::size_t nodes = 0;  ///< If there are any, the run is that of Scenario::port_failure().
+  bool trace = false;
+};
 
 struct Outcome {
   Weather weather{};
@@ -18,11 +26,12 @@ struct Outcome {
   Counters counters;  ///< Of the origins.
   /// Nothing but its threads could have caused a reissue.
   bool slow_but_sound = false;
+  std::vector<Duration> train_times;
+  Duration time_with_lane_dead{};  ///< Of the one train, if lanes are uneven.
   RareBranches reached{};
 };
 
-/// The same seed always gives the same run. `trace` prints it. With a number of `nodes`,
-/// it is that of Scenario::port_failure().
-[[nodiscard]] Outcome simulate(std::uint64_t seed, std::size_t nodes, bool trace);
+/// The same seed always gives the same run.
+[[nodiscard]] Outcome simulate(std::uint64_t seed, const Choices& choices);
 
 }  // namespace stile::sim

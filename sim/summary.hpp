@@ -20,7 +20,7 @@ class Summary {
   /// What is wrong with the seeds as a whole, if there are enough of them to tell.
   [[nodiscard]] std::vector<std::string> shortcomings() const;
 
-  void print(double wall_seconds) const;
+  void print(double wall_seconds, std::string_view replay_flags) const;
   [[nodiscard]] std::string to_json(double wall_seconds) const;
 
  private:
@@ -29,6 +29,7 @@ class Summary {
     std::uint64_t steps = 0;
     double simulated_seconds = 0;
     Counters counters;
+    std::vector<Duration> train_times;
   };
 
   struct Failures {
@@ -40,11 +41,19 @@ class Summary {
   };
 
   [[nodiscard]] std::map<std::string_view, std::uint64_t> rare_branches() const;
+  [[nodiscard]] const Totals& totals(Weather weather) const {
+    return weathers_.at(protocol::raw(weather));
+  }
+  void judge_links(std::vector<std::string>& found) const;
+  void print_links() const;
 
   std::array<Totals, kWeatherNames.size()> weathers_;
   std::array<Failures, kCheckerNames.size()> checkers_;
   std::uint64_t slow_but_sound_ = 0;
   Failures reissued_needlessly_;
+  // Summed over the runs with uneven lanes.
+  Duration time_with_lane_poor_{};
+  Duration time_with_lane_dead_{};
   std::array<std::uint64_t, kMaxRareBranches> reached_{};
 };
 

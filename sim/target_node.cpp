@@ -49,7 +49,7 @@ class TargetNode::Inbound final : public Task, Witness {
         } while (copy_in(read));
         if (link_runs_out()) break;
         over = read.moved_bytes() == 0 && socket.exhausted();
-        const Instant returned_at = world_.now();
+        const Instant returned_at = node_.clock_.now();
         co_await preemption();
         end_read(read.moved_bytes(), returned_at);
         if (ran_out_) break;
@@ -58,12 +58,8 @@ class TargetNode::Inbound final : public Task, Witness {
       }
 
       co_await preemption();
-      if (world_.scenario.credits && world_.random.one_in(4)) {
-        const auto bytes = static_cast<std::uint32_t>(world_.random.spread(1, 64 << 10));
-        target().set_credit(world_.random.one_in(3) ? 0 : bytes);
-      }
       Bytes output;
-      attempt([&] { output = target().begin_write(*channel_, world_.now()); });
+      attempt([&] { output = target().begin_write(*channel_, node_.clock_.now()); });
       pass_on_wakeups();
       if (channel_->is_closed()) break;
       Transfer<Bytes> write({&output, 1});
@@ -79,15 +75,20 @@ class TargetNode::Inbound final : public Task, Witness {
       over |= socket.hung_up() && (blocked_ || !reading_);
       if (again || over) continue;
       if (std::exchange(trim_wanted, false)) target().trim(*channel_);
-      co_await sleep(channel_->parked_until);
+      // As SO_RCVLOWAT has it, a socket that is filling up is readable whatever is awaited.
+      wakes_for_bytes_ =
+          std::clamp<std::size_t>(channel_->awaited_bytes, 1, world_.scenario.socket_bytes / 2);
+      co_await sleep(node_.clock_.when(channel_->awaited_bytes > 0
+                                           ? node_.clock_.now() + protocol::kHeartbeat
+                                           : channel_->parked_until));
     }
     co_await preemption();
     detach();
   }
 
   [[nodiscard]] bool ready() const override {
-    return socket.hung_up() || (reading_ && socket.unread_bytes() > 0) ||
-           (blocked_ && socket.room_bytes() > 0);
+    return socket.hung_up() || (reading_ && socket.unread_bytes() >= wakes_for_bytes_) ||
+           (blocked_ && socket.writable());
   }
 
   bool receive_hello() {
@@ -112,7 +113,7 @@ class TargetNode::Inbound final : public Task, Witness {
 
   std::span<const MutableBytes> begin_read() {
     std::span<const MutableBytes> slices;
-    attempt([&] { slices = target().begin_read(*channel_, world_.now()); });
+    attempt([&] { slices = target().begin_read(*channel_, node_.clock_.now()); });
     if (!slices.empty()) ++node_.reads_under_way_;
     if (channel_->is_waiting()) trace("waits, for reason {}", raw(channel_->wait));
     pass_on_wakeups();
@@ -194,9 +195,7 @@ class TargetNode::Inbound final : public Task, Witness {
   }
 
   void pass_on_wakeups() {
-    while (protocol::TargetChannel* channel = target_->poll_wakeup()) {
-      static_cast<Inbound*>(channel->driver)->wake();
-    }
+    node_.follow_up(origin_);
     if (node_.reads_under_way_ == 0) node_.memory.check_unpinned();
 
     OriginSnapshot origin;
@@ -221,6 +220,7 @@ class TargetNode::Inbound final : public Task, Witness {
   std::size_t hello_bytes_ = 0;
   protocol::Target* target_ = nullptr;
   protocol::TargetChannel* channel_ = nullptr;
+  std::size_t wakes_for_bytes_ = 1;
   bool reading_ = true;
   bool blocked_ = false;
   bool ran_out_ = false;
@@ -230,15 +230,29 @@ TargetNode::TargetNode(World& world, const Keys& keys, std::uint64_t incarnation
     : process(world),
       memory(world, keys),
       world_(world),
+      clock_(world),
       incarnation_(protocol::Incarnation{incarnation}),
       shortage_(world, world.scenario.target_shortage_odds),
-      sessions_(world.scenario.origins) {}
+      arrivals_(world, process, clock_),
+      sessions_(world.scenario.origins),
+      seats_(world.scenario.origins) {}
 
 TargetNode::~TargetNode() {
   sessions_.clear();
 }
 
-Task& TargetNode::accept(Socket& socket, std::size_t origin, Ledger& ledger) {
+Task& TargetNode::accept(Socket& socket, std::size_t origin, Ledger& ledger,
+                         HoldChecker& hold_checker) {
+  if (!seats_[origin]) {
+    const auto set_held = [this, origin](bool held) {
+      if (!sessions_[origin]) return;
+      shortage_.forbid_allocation([&] { sessions_[origin]->set_held(held); });
+    };
+    seats_[origin] = std::make_unique<Usher::Seat>(
+        world_, arrivals_,
+        Usher::Seat::Owner{process, shortage_, hold_checker, Side::target, set_held,
+                           [this, origin] { follow_up(origin); }});
+  }
   Task& task = *connections_.emplace_back(std::make_unique<Inbound>(*this, socket, origin, ledger));
   task.wake();
   return task;
@@ -278,6 +292,12 @@ void TargetNode::disconnect(std::size_t origin) {
   sessions_[origin]->disconnect();
   // Twice, as if a long time had passed.
   for (int sweep = 0; sweep < 2; ++sweep) sessions_[origin]->evict_if_stuck();
+  follow_up(origin);
+}
+
+void TargetNode::follow_up(std::size_t origin) {
+  if (!sessions_[origin]) return;
+  seats_[origin]->take_turns(sessions_[origin]->poll_train());
   while (protocol::TargetChannel* channel = sessions_[origin]->poll_wakeup()) {
     static_cast<Inbound*>(channel->driver)->wake();
   }
@@ -307,8 +327,8 @@ void TargetNode::repay(std::size_t bytes) {
   borrowed_bytes_ -= bytes;
 }
 
-bool TargetNode::has_unread_bytes(const protocol::TargetChannel& channel) {
-  return static_cast<const Inbound*>(channel.driver)->socket.unread_bytes() > 0;
+std::size_t TargetNode::unread_bytes(const protocol::TargetChannel& channel) {
+  return static_cast<const Inbound*>(channel.driver)->socket.unread_bytes();
 }
 
 }  // namespace stile::sim

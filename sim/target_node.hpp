@@ -8,7 +8,7 @@
 #include "protocol/target.hpp"
 #include "sim/ledger.hpp"
 #include "sim/network.hpp"
-#include "sim/shortage.hpp"
+#include "sim/usher.hpp"
 
 namespace stile::sim {
 
@@ -20,7 +20,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets {
   virtual ~TargetNode();
 
   /// The task that serves the connection.
-  Task& accept(Socket& socket, std::size_t origin, Ledger& ledger);
+  Task& accept(Socket& socket, std::size_t origin, Ledger& ledger, HoldChecker& hold_checker);
 
   /// Its host may say that the connections are gone, or go down with it.
   void crash(bool silently);
@@ -41,17 +41,22 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets {
 
   bool borrow(std::size_t bytes) override;
   void repay(std::size_t bytes) override;
-  bool has_unread_bytes(const protocol::TargetChannel& channel) override;
+  std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
   protocol::Target& session(std::size_t origin);
+  /// What the driver owes a session after every call.
+  void follow_up(std::size_t origin);
   [[nodiscard]] bool has_channels() const;
 
   World& world_;
+  const LocalClock clock_;
   const protocol::Incarnation incarnation_;
   Shortage shortage_;
+  Usher arrivals_;
   std::size_t borrowed_bytes_ = 0;
   unsigned reads_under_way_ = 0;
   protocol::SessionId last_session_{};
   std::vector<std::unique_ptr<protocol::Target>> sessions_;
+  std::vector<std::unique_ptr<Usher::Seat>> seats_;  // They outlive sessions.
   std::vector<std::unique_ptr<Inbound>> connections_;
 };
 

@@ -15,6 +15,8 @@
 
 namespace stile::sim {
 
+enum class Side : std::uint8_t { origin, target };
+
 /// The first nine are the promises of docs/promises.md, in order.
 enum class Checker : std::uint8_t {
   order,
@@ -26,16 +28,19 @@ enum class Checker : std::uint8_t {
   death,
   error_sticks,
   doubt_ends,
-  integrity,  ///< Memory changes only as an allowed operation says, and an atomic rings.
-  spurious,   ///< Every error has its cause.
-  liveness,   ///< All drains once faults stop, and then falls silent.
-  failover,   ///< Work does not wait for silent lanes while another is sound.
-  thrift,     ///< Without faults, nothing waits for a timer or is sent twice.
+  integrity,   ///< Memory changes only as an allowed operation says, and an atomic rings.
+  spurious,    ///< Every error has its cause.
+  liveness,    ///< All drains once faults stop, and then falls silent.
+  failover,    ///< Work does not wait for silent lanes while another is sound.
+  thrift,      ///< Without faults, nothing waits for a timer or is sent twice.
+  slow_lane,   ///< A poor lane is not much worse than a dead one.
+  starvation,  ///< Every train gets its turn, and none is held while the link is idle.
 };
 
 inline constexpr auto kCheckerNames = std::to_array<std::string_view>(
     {"order", "completion", "exactly-once", "late-write", "isolation", "deadline", "death",
-     "error-sticks", "doubt-ends", "integrity", "spurious", "liveness", "failover", "thrift"});
+     "error-sticks", "doubt-ends", "integrity", "spurious", "liveness", "failover", "thrift",
+     "slow-lane", "starvation"});
 
 struct Violation {
   Checker checker{};
@@ -52,10 +57,8 @@ struct Impairment {
 };
 
 struct World {
-  World(std::uint64_t seed, std::size_t nodes, bool trace_wanted)
-      : random(seed),
-        scenario(nodes == 0 ? Scenario::draw(random) : Scenario::port_failure(nodes, random)),
-        tracing(trace_wanted) {}
+  World(Scenario its_scenario, const Random& chance, bool trace_wanted)
+      : random(chance), scenario(std::move(its_scenario)), tracing(trace_wanted) {}
 
   [[nodiscard]] Instant now() const { return clock.now(); }
 
@@ -83,7 +86,9 @@ struct World {
   Random random;
   const Scenario scenario;
   Clock clock;
-  bool faults_allowed = scenario.weather != Weather::calm;
+  bool faults_allowed = scenario.has_faults();
+  bool holds_allowed = true;
+  Instant held_until{};  ///< When the last imposed hold ends.
   std::vector<Impairment> impairments;
   Instant narrow_until{};  ///< When the last lane that passes only small packets is mended.
   Instant progress_at{};   ///< When an operation last touched memory or completed.

@@ -14,6 +14,8 @@ HERE = Path(__file__).resolve().parent
 PROTOCOL = HERE.parents[1] / "src" / "protocol"
 FIRST_BATCH_SEEDS = 100
 MOST_SEEDS = 400_000
+WEATHERS_WITH_LINKS = {"congested", "uneven", "unruly", "gridlock"}
+MOST_SEEDS_WITH_LINKS = 3000
 
 
 class StaleEdit(Exception):
@@ -50,15 +52,24 @@ def build(bug, build_dir, commands):
     return program
 
 
-def hunt(bug, program):
+def hunt(bug, program, sound_program):
     """The first seed that the bug's checker fails and what it says, or None."""
     first, count = 1, FIRST_BATCH_SEEDS
-    while first <= MOST_SEEDS:
+    weather = bug.get("weather")
+    while first <= (MOST_SEEDS_WITH_LINKS if weather in WEATHERS_WITH_LINKS else MOST_SEEDS):
         command = [program, "--threads=2", f"--first={first}", f"--seeds={count}"]
+        command += [f"--weather={weather}"] if weather else []
         output = subprocess.run(command, capture_output=True, text=True, check=False).stdout
         failure = rf"^FAILED {bug['checker']} in .*? seeds: (.*)(?:\n.*--first|, as in seed) (\d+)"
+        of_all = rf"^FAILED {bug['checker']} in \d+ {weather} seeds: (.*)"
         if found := re.search(failure, output, re.MULTILINE):
-            return found[2], found[1]
+            caught = found[2], found[1]
+        elif found := re.search(of_all, output, re.MULTILINE):
+            caught = "many", found[1]
+        if found:
+            # A failure that the protocol has without the bug proves nothing.
+            sound = subprocess.run([sound_program, *command[1:]], capture_output=True, check=False)
+            return caught if sound.returncode == 0 else None
         first, count = first + count, 2 * count
     return None
 
@@ -91,7 +102,8 @@ def main():
     print(row.format("bug", "checker", "seed", "what it says"))
     missed = 0
     with ThreadPoolExecutor(options.jobs) as pool:
-        catches = pool.map(lambda bug: hunt(bug, build(bug, build_dir, commands)), bugs)
+        sound = build_dir / "stile-sim"
+        catches = pool.map(lambda bug: hunt(bug, build(bug, build_dir, commands), sound), bugs)
         for bug, caught in zip(bugs, catches):
             missed += caught is None
             print(row.format(bug["name"], bug["checker"], *(caught or ("-", "MISSED"))), flush=True)

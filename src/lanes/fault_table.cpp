@@ -40,8 +40,8 @@ FaultTable::Effects FaultTable::effects(const Path& path, std::uint64_t seen, In
     if (fault.action == FaultAction::kill) {
       effects.killed |= now < entry.until || entry.number > seen;
     } else if (now < entry.until) {
-      const Effect effect{entry.number, fault.action, fault.direction == FaultDirection::both,
-                          fault.after_bytes};
+      const Effect effect{entry.number, fault.after_bytes, fault.action,
+                          fault.direction == FaultDirection::both};
       const auto apply_to = [&](Effect& way) {
         const bool harsher = fault.action == FaultAction::drop && way.action != FaultAction::drop;
         const bool sooner = fault.action == way.action && fault.after_bytes < way.after_bytes;

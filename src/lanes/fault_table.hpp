@@ -22,9 +22,9 @@ class FaultTable {
  public:
   struct Effect {
     std::uint64_t fault = 0;  ///< Which one; 0 for none.
+    std::uint64_t after_bytes = 0;
     FaultAction action{};
     bool both_ways = false;
-    std::uint64_t after_bytes = 0;
   };
   struct Effects {
     bool killed = false;

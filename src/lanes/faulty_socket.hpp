@@ -40,7 +40,7 @@ class FaultySocket {
   [[nodiscard]] Interest filter(Interest wanted) const;
 
   /// May be called from any thread.
-  [[nodiscard]] bool has_unread_bytes() const { return !deaf_ && socket_.has_unread_bytes(); }
+  [[nodiscard]] std::size_t unread_bytes() const { return deaf_ ? 0 : socket_.unread_bytes(); }
 
   /// The network would still be holding bytes, or hiding the hang-up. Whoever has
   /// finished with the connection goes on calling service() until this is false.
@@ -51,8 +51,8 @@ class FaultySocket {
 
  private:
   struct Direction {
-    FaultTable::Effect effect;  // `after_bytes` counts down.
-    bool severed = false;       // It has lost bytes, and never resumes.
+    [[no_unique_address]] FaultTable::Effect effect;  // `after_bytes` counts down.
+    bool severed = false;                             // It has lost bytes, and never resumes.
 
     [[nodiscard]] bool faulty() const { return effect.fault != 0; }
     [[nodiscard]] bool shut() const { return faulty() && effect.after_bytes == 0; }

@@ -1,6 +1,8 @@
 #include "lanes/link.hpp"
 
+#include <algorithm>
 #include <system_error>
+#include <utility>
 
 namespace stile::lanes {
 
@@ -50,6 +52,12 @@ void Link::write_handshake() {
 std::size_t Link::read(std::span<const MutableBytes> into) {
   if (!may_read()) return 0;
   return checked(unsealer_.read(stream_, into));
+}
+
+void Link::await(std::size_t bytes) {
+  const std::size_t missing = bytes - std::min(bytes, unsealer_.kept_bytes());
+  const auto wanted = static_cast<std::uint32_t>(std::max<std::size_t>(missing, 1));
+  if (std::exchange(wakes_for_bytes_, wanted) != wanted) stream_.socket().wake_for(wanted);
 }
 
 std::size_t Link::write(std::span<const Bytes> from, Handling handling) {

@@ -35,10 +35,13 @@ class Link {
   /// Whether bytes have arrived since this was last asked, even if read() could not pass them on
   /// yet.
   [[nodiscard]] bool take_activity() { return unsealer_.take_activity(); }
-  /// From any thread, once the link is admitted.
-  [[nodiscard]] bool has_unread_bytes() const {
-    return unsealer_.has_unread_bytes() || stream_.has_unread_bytes();
+  /// From any thread, once the link is admitted. It counts seals too, and is zero only if a read
+  /// would find nothing.
+  [[nodiscard]] std::size_t unread_bytes() const {
+    return stream_.unread_bytes() + (unsealer_.has_unread_bytes() ? 1 : 0);
   }
+  /// Reads are sure to get so many more bytes, and the link need not be readable for fewer.
+  void await(std::size_t bytes);
   void trim() {
     sealer_.trim();
     unsealer_.trim();
@@ -78,6 +81,7 @@ class Link {
 
   Handshake::Role role_;
   std::uint16_t version_ = 0;
+  std::uint32_t wakes_for_bytes_ = 1;
   FaultySocket stream_;
   std::unique_ptr<Handshake> handshake_;  // Until both ends have had their say.
   std::unique_ptr<Answerer> answerer_;

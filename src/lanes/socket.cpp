@@ -224,16 +224,20 @@ Transfer Socket::discard() const {
   return outcome(::recv(fd(), sink.data(), sink.size(), 0));
 }
 
-bool Socket::has_unread_bytes() const {
+std::size_t Socket::unread_bytes() const {
   int count = 0;
-  return ::ioctl(fd(), FIONREAD, &count) == 0 && count > 0;
+  return ::ioctl(fd(), FIONREAD, &count) == 0 ? count : 0;
+}
+
+void Socket::wake_for(std::size_t bytes) const {
+  set_option(fd(), SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(bytes));
 }
 
 // SO_RCVBUF would switch the kernel's own tuning off, and is capped low on most
 // systems. Raising the low-water mark grows the buffer to fit, and it stays grown.
 void Socket::widen_receive_buffer() const {
-  set_option(fd(), SOL_SOCKET, SO_RCVLOWAT, 4 << 20);
-  set_option(fd(), SOL_SOCKET, SO_RCVLOWAT, 1);
+  wake_for(4 << 20);
+  wake_for(1);
 }
 
 void Socket::abort_on_close(bool abort) const {

@@ -58,8 +58,11 @@ class Socket {
                                Sending how = Sending::copy) const;
   /// Reads what has arrived and throws it away.
   [[nodiscard]] Transfer discard() const;
-  [[nodiscard]] bool has_unread_bytes() const;
+  [[nodiscard]] std::size_t unread_bytes() const;
 
+  /// It is not readable before it has so many bytes, or has ended. A read still takes what there
+  /// is.
+  void wake_for(std::size_t bytes) const;
   /// Lets a whole share of a block wait here, not at the sender.
   void widen_receive_buffer() const;
 

@@ -35,6 +35,9 @@ class Unsealer {
   /// From any thread: the next read may find bytes even if the socket has none.
   [[nodiscard]] bool has_unread_bytes() const { return unread_.load(std::memory_order_relaxed); }
 
+  /// Taken from the socket, and not yet passed on.
+  [[nodiscard]] std::size_t kept_bytes() const { return kept_.size(); }
+
   /// Gives back the memory that has nothing in it.
   void trim();
 

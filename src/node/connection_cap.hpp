@@ -26,6 +26,8 @@ class ConnectionCap final : public Task {
   /// some are freed, whatever the cap.
   void socket_failed();
 
+  [[nodiscard]] std::size_t count() const { return open_.load(std::memory_order_relaxed); }
+
   Next run(std::uint32_t events) override;
 
  private:

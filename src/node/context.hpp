@@ -14,6 +14,8 @@
 #include "node/roster.hpp"
 #include "node/scheduler.hpp"
 #include "node/staging_area.hpp"
+#include "node/usher.hpp"
+#include "protocol/hedge_budget.hpp"
 #include "protocol/tuning.hpp"
 
 namespace stile::node {
@@ -32,6 +34,9 @@ struct Context {
   PortTable ports;
   std::shared_ptr<RegionTable> regions = std::make_shared<RegionTable>();
   std::shared_ptr<StagingArea> staging;
+  std::shared_ptr<Usher> departures;
+  std::shared_ptr<Usher> arrivals;
+  protocol::HedgeBudget hedges;
   Crowding crowding;
   lanes::FaultTable faults;
   LaneNews news;

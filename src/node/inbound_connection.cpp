@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "node/credit.hpp"
 #include "values/check.hpp"
 
 namespace stile::node {
@@ -13,6 +12,16 @@ namespace {
 constexpr std::chrono::seconds kHelloTimeout{3};
 /// About what a lane takes to copy its share of a block.
 constexpr Duration kShortPark = std::chrono::microseconds(200);
+
+// Bytes that the node is too busy to read wait in the kernel, a whole window for every sender,
+// until TCP runs short of memory. So they share a budget, at three connections a sender.
+protocol::wire::Room room_for_each(std::size_t waiting, std::size_t connected) {
+  constexpr std::size_t kBudgetBytes = 256 << 20;
+  const auto share_among = [](std::size_t connections) {
+    return static_cast<std::uint32_t>(3 * kBudgetBytes / std::max<std::size_t>(connections, 1));
+  };
+  return {.window_bytes = share_among(waiting), .opening_bytes = share_among(connected)};
+}
 
 }  // namespace
 
@@ -57,7 +66,10 @@ Connection::Turn InboundConnection::take_turn(bool hung_up) {
   turn.over = hung_up && !reading && !turn.again;
   turn.interest = {
       .readable = reading, .writable = blocked_, .hangup = !reading, .until = parked_until_};
-  if (!turn.again) turn.expected_by = expect_to_go_on(turn.moved_bytes);
+  if (turn.again) return turn;
+  link_->await(awaited_bytes_);
+  if (awaited_bytes_ > 0) turn.interest.until = clock_now() + protocol::kHeartbeat;
+  turn.expected_by = expect_to_go_on(turn.moved_bytes);
   return turn;
 }
 
@@ -108,7 +120,7 @@ void InboundConnection::attach(const protocol::wire::Hello& hello) {
 // So one of them is ended: one that has just been given work, which its origin dials again at once.
 bool InboundConnection::must_bring_news() {
   const lanes::Credentials& current = context_.editions.current();
-  if (edition_ == &current || !link_->has_unread_bytes()) return false;
+  if (edition_ == &current || link_->unread_bytes() == 0) return false;
   edition_ = &current;
   bringing_news_ = access().note_told(current);
   return bringing_news_;
@@ -146,10 +158,11 @@ bool InboundConnection::write() {
   Bytes from;
   {
     const auto target = access();
-    target->set_credit(credit_bytes(context_.scheduler.backlog()));
+    target->set_room(room_for_each(context_.scheduler.backlog(), context_.cap->count()));
     from = target->begin_write(*channel_, clock_now());
     if (channel_->is_closed()) return false;
     parked_until_ = channel_->parked_until;
+    awaited_bytes_ = channel_->awaited_bytes;
   }
   blocked_ = false;
   if (from.empty()) return true;

@@ -24,7 +24,7 @@ class InboundConnection final : public Connection {
   /// From any thread. Makes a stranger hang up when it next runs.
   void turn_away() { turned_away_ = true; }
   /// From any thread that holds the session's lock.
-  [[nodiscard]] bool has_unread_bytes() const { return link_->has_unread_bytes(); }
+  [[nodiscard]] std::size_t unread_bytes() const { return link_->unread_bytes(); }
 
  private:
   struct HelloFrame {
@@ -61,7 +61,9 @@ class InboundConnection final : public Connection {
   bool bringing_news_ = false;  // We hang up only to be dialled again.
   bool woken_ = false;          // By our own call into the protocol.
   bool blocked_ = false;
-  Instant parked_until_ = kNever;  // The channel's, as it was when we last had the lock.
+  // These two are the channel's, as they were when we last had the lock.
+  std::uint32_t awaited_bytes_ = 0;
+  Instant parked_until_ = kNever;
   Instant parked_at_ = kNever;
   Duration usual_park_{};
 };

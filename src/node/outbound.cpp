@@ -57,8 +57,7 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
       completions_(std::move(completions)),
       submissions_(context_->queue_depth),
       peer_(std::move(peer)),
-      origin_(random_id(), fallbacks, context_->tuning),
-      lane_errors_(fallbacks.size()),
+      origin_(random_id(), fallbacks, context_->tuning, context_->hedges),
       health_(context_->news, peer_, partners_, fallbacks.size()) {
   if (context_->zero_copy == ZeroCopy::always) origin_.set_lending(Lending::all);
 }
@@ -93,6 +92,24 @@ void Outbound::keep_time(Instant now) {
     commands_.shrink_to_fit();
   }
   timer_ = std::min(origin_.deadline(), trim_at_);
+}
+
+void Outbound::take_turns() noexcept {
+  if (const auto train = origin_.poll_train()) {
+    set_held(context_->departures->update({shared_from_this(), this}, *train));
+  }
+}
+
+void Outbound::released() noexcept {
+  const Access origin(*this);
+  set_held(context_->departures->is_held(*this));
+}
+
+void Outbound::set_held(bool held) noexcept try {
+  origin_.set_held(held, clock_now());
+} catch (const std::bad_alloc&) {
+  context_->scheduler.count_allocation_failure();
+  origin_.abandon();
 }
 
 // On the caller's thread, if the endpoint has nothing in hand. The lanes' threads are
@@ -192,6 +209,7 @@ Outbound::Access::~Access() {
   Scheduler& scheduler = outbound_.context_->scheduler;
   protocol::Origin& origin = outbound_.origin_;
   if (unwinding_) origin.abandon();
+  outbound_.take_turns();
   bool queued = false;
   while (protocol::OriginChannel* channel = origin.poll_wakeup()) {
     queued |= channel != running_;
@@ -203,6 +221,7 @@ Outbound::Access::~Access() {
       origin.abandon();
     }
   }
+  if (origin.failure()) outbound_.take_turns();
   if (origin.deadline() < outbound_.timer_) {
     outbound_.timer_ = origin.deadline();
     scheduler.set_timer(outbound_, outbound_.timer_);
@@ -245,12 +264,21 @@ void Outbound::Access::wake(protocol::OriginChannel& channel) const {
 
 void Outbound::Access::note_lane_error(protocol::LaneId lane,
                                        std::string_view message) const noexcept {
-  std::string& error = outbound_.lane_errors_[protocol::raw(lane)];
+  std::vector<std::string>& errors = outbound_.lane_errors_;
+  const std::size_t at = protocol::raw(lane);
   try {
-    error = message;
+    errors.resize(std::max(errors.size(), at + 1));
+    errors[at] = message;
   } catch (const std::bad_alloc&) {
-    error.clear();
+    if (at < errors.size()) errors[at].clear();
+    static_assert(kMaxLanes <= 16);
+    outbound_.starved_lanes_ |= 1U << at;
   }
+}
+
+std::string_view Outbound::lane_error(std::size_t lane) const {
+  if (lane < lane_errors_.size() && !lane_errors_[lane].empty()) return lane_errors_[lane];
+  return (starved_lanes_ >> lane & 1U) != 0 ? kOutOfMemory : std::string_view();
 }
 
 void Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
@@ -259,12 +287,10 @@ void Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
   if (channel.is_closed()) return;
   auto layout = outbound_.peer_.hear(channel.lane, answerer);
   if (!layout) return;
-  // All the room first, so that the four agree on the lanes even if memory runs out.
+  // All the room first, so that the three agree on the lanes even if memory runs out.
   const std::vector<bool> fallbacks = layout->fallbacks();
-  const std::size_t lanes = std::max(fallbacks.size(), outbound_.lane_errors_.size());
-  outbound_.health_.grow(lanes);
-  outbound_.lane_errors_.resize(lanes);
-  outbound_.origin_.reserve_lanes(lanes);
+  outbound_.health_.grow(fallbacks.size());
+  outbound_.origin_.reserve_lanes(fallbacks.size());
   outbound_.peer_.adopt(std::move(*layout));
   outbound_.origin_.handle_lanes(fallbacks, clock_now());
   pair(*outbound_.context_->ports.states());
@@ -294,7 +320,7 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
   message += fmt::format(": {}", stile::describe(failure.code));
   if (failure.code == Errc::peer_failed) {
     for (unsigned lane = 0; lane < peer_.address().lanes.size(); ++lane) {
-      const std::string& error = lane_errors_[raw(peer_.lane(lane))];
+      const std::string_view error = lane_error(raw(peer_.lane(lane)));
       message += fmt::format("; lane {}: {}", lane, error.empty() ? "no answer" : error);
     }
   }
@@ -341,13 +367,13 @@ EndpointSnapshot Outbound::describe() const {
   EndpointSnapshot snapshot{.error = submissions_.error()};
   const std::lock_guard lock(mutex_);
   snapshot.peer = peer_.address();
-  origin_.describe(snapshot);
+  origin_.describe(snapshot, clock_now());
   snapshot.queued_operations += submissions_.size() + commands_.size() - taken_;
   std::vector<ports::Partner> expected;
   if (!partners_.knows(snapshot.lanes.size() - 1)) expected = pairing(*context_->ports.states());
   for (std::size_t at = 0; at < snapshot.lanes.size(); ++at) {
     LaneSnapshot& lane = snapshot.lanes[at];
-    lane.last_error = lane_errors_[at];
+    lane.last_error = lane_error(at);
     lane.own_lane = partners_.knows(at) || at >= expected.size() ? partners_[at] : expected[at];
     // The protocol takes a lane that is never dialled for one that fails.
     if (!lane.own_lane) lane.state = LaneState::idle;

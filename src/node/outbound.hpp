@@ -19,7 +19,9 @@
 
 namespace stile::node {
 
-class Outbound final : public Task, public std::enable_shared_from_this<Outbound> {
+class Outbound final : public Task,
+                       public Usher::Guest,
+                       public std::enable_shared_from_this<Outbound> {
  public:
   /// The Origin, locked. Letting go of it acts on whatever it has asked for.
   /// Letting go by an exception fails it, before any other thread can see it half changed.
@@ -53,7 +55,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
       outbound_.health_.observe(channel, outbound_.origin_.counters());
     }
     void note_closing(const protocol::OriginChannel& channel, Instant now) const {
-      outbound_.health_.note_closing(channel, outbound_.lane_errors_[raw(channel.lane)], now);
+      outbound_.health_.note_closing(channel, outbound_.lane_error(raw(channel.lane)), now);
     }
 
    private:
@@ -110,18 +112,25 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   }
   [[nodiscard]] bool start_lanes() noexcept;
   [[nodiscard]] bool wind_up();
+  void released() noexcept override;
 
   // With the lock held.
   bool ingest(Instant now);
   [[nodiscard]] bool take(Command& command);
   void refuse(const Command& command);
   void keep_time(Instant now);
+  void take_turns() noexcept;
+  void set_held(bool held) noexcept;
   void publish_outcomes() noexcept;
+  [[nodiscard]] std::string_view lane_error(std::size_t lane) const;
   [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const noexcept;
   [[nodiscard]] std::vector<ports::Partner> pairing(const PortStates& own) const;
 
   const std::shared_ptr<Context> context_;
   const std::shared_ptr<Completions> completions_;
+  // These two are under the lock. They fill what the queue's alignment would waste.
+  std::vector<std::string> lane_errors_;  // By LaneId, up to the last that has had one.
+  std::uint64_t resets_ = 0;
   SubmissionQueue submissions_;
 
   alignas(64) mutable Mutex mutex_;
@@ -131,15 +140,14 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   // then those from `taken_` on have yet to be given to it.
   std::vector<Command> commands_;
   std::size_t taken_ = 0;
-  std::vector<std::string> lane_errors_;  // By LaneId, for every lane that there has been.
   Partners partners_;
   OutboundHealth health_;
-  std::uint64_t resets_ = 0;
   bool attending_ = false;  // Lanes look at the submissions, and nobody is woken for them.
   bool failure_published_ = false;
   bool completed_ = false;  // Since the lock was taken.
   bool closed_ = false;
-  std::atomic<unsigned> announcing_{0};  // Threads that are about to ring the doorbell.
+  std::uint16_t starved_lanes_ = 0;  // A bit for each whose error there was no memory to note.
+  std::atomic<std::uint16_t> announcing_{0};  // Threads that are about to ring the doorbell.
   Instant timer_ = kNever;
   Instant trim_at_ = kNever;
 };

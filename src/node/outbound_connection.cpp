@@ -5,6 +5,20 @@
 #include "values/check.hpp"
 
 namespace stile::node {
+namespace {
+
+// On loopback there are no links, and the address may be a relay's.
+std::uint32_t route_of(const ports::Departure& departure, const SocketAddress& to) {
+  if (to.is_loopback()) return 0;
+  const auto from = departure.from.value_or(SocketAddress()).ip;
+  const auto name = std::as_bytes(std::span(departure.device));
+  const std::uint64_t sum = lanes::checksum(std::as_bytes(std::span(from))) * 3 +
+                            lanes::checksum(std::as_bytes(std::span(to.ip))) +
+                            lanes::checksum(name);
+  return static_cast<std::uint32_t>(sum) | 1U;
+}
+
+}  // namespace
 
 bool OutboundConnection::dial() {
   const auto own = context_.ports.states();
@@ -34,6 +48,8 @@ bool OutboundConnection::dial() {
   on_trial_ = departure.on_trial && has_a_sure_sibling(*own, own->ports[path.lane]) &&
               access().partners().begin_trial(raw(channel_.lane));
   if (departure.on_trial && !on_trial_) departure.device.clear();
+  // Nobody looks at it before the welcome, which this task reads.
+  channel_.route = route_of(departure, dialled_);
   auto socket = lanes::Socket::dial(departure.from, dialled_, departure.device);
   if (!socket) {
     access().note_lane_error(channel_.lane, socket.error().message());

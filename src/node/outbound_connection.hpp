@@ -15,7 +15,7 @@ class OutboundConnection final : public Connection {
 
   /// From any thread that holds the endpoint's lock, for a channel that is up.
   [[nodiscard]] static bool has_unread_bytes(const protocol::OriginChannel& channel) {
-    return static_cast<const OutboundConnection*>(channel.driver)->link_->has_unread_bytes();
+    return static_cast<const OutboundConnection*>(channel.driver)->link_->unread_bytes() > 0;
   }
 
  private:

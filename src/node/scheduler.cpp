@@ -224,7 +224,7 @@ void Scheduler::work() {
 void Scheduler::run_next(Lock& lock) {
   Task& task = *ready_.pop();
   has_ready_.store(!ready_.empty(), std::memory_order_relaxed);
-  backlog_.store(ready_.size(Line::bulk), std::memory_order_relaxed);
+  backlog_.store(ready_.size(), std::memory_order_relaxed);
   task.state_ = Task::State::running;
   const std::uint32_t events = std::exchange(task.events_, 0);
   ++short_runs_;

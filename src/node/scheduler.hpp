@@ -120,7 +120,7 @@ class Scheduler {
   void count_allocation_failure() { allocation_failures_.fetch_add(1, std::memory_order_relaxed); }
   [[nodiscard]] std::uint64_t allocation_failures() const { return allocation_failures_; }
 
-  /// How long the bulk line was when a task last began its run.
+  /// How many tasks were waiting when one last began its run.
   [[nodiscard]] std::size_t backlog() const { return backlog_.load(std::memory_order_relaxed); }
   [[nodiscard]] unsigned threads() const { return thread_count_; }
 

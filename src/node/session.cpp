@@ -5,7 +5,7 @@
 namespace stile::node {
 
 Session::Session(Context& context, protocol::SessionId id, const SocketAddress& peer)
-    : scheduler_(context.scheduler),
+    : context_(context),
       id_(id),
       peer_(peer),
       staging_(*context.staging, peer),
@@ -19,21 +19,33 @@ Session::Access::Access(Session& session, const protocol::TargetChannel* running
 
 Session::Access::~Access() {
   if (unwinding_) session_.target_.abandon();
+  session_.take_turns();
   bool queued = false;
   while (protocol::TargetChannel* channel = session_.target_.poll_wakeup()) {
     if (channel == running_) {
       *woken_ = true;
     } else {
-      session_.scheduler_.enqueue(*static_cast<InboundConnection*>(channel->driver));
+      session_.context_.scheduler.enqueue(*static_cast<InboundConnection*>(channel->driver));
       queued = true;
     }
   }
   session_.mutex_.unlock();
-  if (queued) session_.scheduler_.notify();
+  if (queued) session_.context_.scheduler.notify();
 }
 
-bool Session::has_unread_bytes(const protocol::TargetChannel& channel) {
-  return static_cast<const InboundConnection*>(channel.driver)->has_unread_bytes();
+void Session::take_turns() noexcept {
+  if (const auto train = target_.poll_train()) {
+    target_.set_held(context_.arrivals->update({shared_from_this(), this}, *train));
+  }
+}
+
+void Session::released() noexcept {
+  const Access target(*this);
+  target->set_held(context_.arrivals->is_held(*this));
+}
+
+std::size_t Session::unread_bytes(const protocol::TargetChannel& channel) {
+  return static_cast<const InboundConnection*>(channel.driver)->unread_bytes();
 }
 
 Instant Session::last_hangup() const {

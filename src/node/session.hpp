@@ -13,7 +13,9 @@
 
 namespace stile::node {
 
-class Session final : private protocol::Sockets {
+class Session final : public std::enable_shared_from_this<Session>,
+                      public Usher::Guest,
+                      private protocol::Sockets {
  public:
   /// The Target, locked. Letting go of it wakes the channels that it has asked for.
   /// Letting go by an exception closes them all.
@@ -52,9 +54,11 @@ class Session final : private protocol::Sockets {
   [[nodiscard]] OriginSnapshot describe() const;
 
  private:
-  bool has_unread_bytes(const protocol::TargetChannel& channel) override;
+  std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
+  void released() noexcept override;
+  void take_turns() noexcept;
 
-  Scheduler& scheduler_;
+  Context& context_;
   const protocol::SessionId id_;
   const SocketAddress peer_;
   mutable Mutex mutex_;

@@ -10,33 +10,21 @@ namespace {
 
 using State = OriginChannel::State;
 
-bool works(const OriginChannel* channel) {
-  return channel != nullptr && channel->is_up() && !channel->silent;
-}
-
 /// Since when the channel has left a hello or a probe unanswered, or never.
 Instant in_doubt_since(const OriginChannel& channel) {
   if (!channel.is_up()) return channel.dialled_at;
-  return std::max(channel.probe_wanted_at, channel.heard_at);
+  return std::max({channel.probe_wanted_at, channel.heard_at, channel.advanced_at});
+}
+
+/// Since when a probe has been wanted and the target has had nothing from the channel, or never.
+Instant unmoved_since(const OriginChannel& channel) {
+  return std::max(channel.probe_wanted_at, channel.advanced_at);
 }
 
 /// A redial's welcome does not count, since a path can pass handshakes and nothing else.
 Instant quiet_since(const OriginChannel& channel, Instant waiting_since) {
   if (!channel.answered && channel.dialled_at > waiting_since) return waiting_since;
   return std::max(waiting_since, channel.heard_at);
-}
-
-/// When the channel was given the oldest bytes that should have had an answer, or never.
-Instant owes_since(const OriginChannel& channel, const EndpointQueue& queue) {
-  for (auto at = channel.flights.head(); at != channel.flights.tail(); ++at) {
-    const Flight& flight = channel.flights[at];
-    const Range open = queue.skip_settled(flight.range);
-    // What was sent ahead of its barrier may well have arrived, and be held.
-    if (!open.empty() && queue[open.begin].barrier <= queue.floor()) {
-      return std::min(channel.probe_sent_at, flight.sent_at);
-    }
-  }
-  return channel.probe_sent_at;
 }
 
 /// Whether a rival that has run out of time is the better one to keep. Otherwise a
@@ -52,8 +40,11 @@ bool has_overtaken(const OriginChannel& rival, const OriginChannel& current, Ins
 }  // namespace
 
 LaneTable::LaneTable(const std::vector<bool>& fallbacks, const Tuning& tuning, std::uint64_t seed,
-                     Counters& counters)
-    : tuning_(tuning), counters_(counters), jitter_(static_cast<std::uint32_t>(seed)) {
+                     Counters& counters, HedgeBudget& budget)
+    : tuning_(tuning),
+      counters_(counters),
+      budget_(budget),
+      jitter_(static_cast<std::uint32_t>(seed)) {
   for (const bool fallback : fallbacks) lanes_.push_back({.fallback = fallback});
 }
 
@@ -136,6 +127,10 @@ void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
   redial_after = works(lane.current) ? kRedialBlind
                                      : std::clamp((now - doubt) / 32, redial_after, kRedialBlind);
   redial_after = std::max(redial_after, excused_);
+  // If no lane answers, a rival is dialled all the same. Its welcome shows that the peer is there.
+  const bool unheard = redial_interval(now) == kRedialBlind &&
+                       now - unmoved_since(*lane.current) >= kStoppedAfter / 2;
+  if (may_be_backing_off(*lane.current, now) && !unheard) return;
   if (now - std::max(doubt, lane.rival ? lane.rival->dialled_at : doubt) < redial_after) return;
   if (lane.rival != nullptr && has_overtaken(*lane.rival, *lane.current, now)) {
     lane.lost_connection |= lane.current->is_up();
@@ -144,6 +139,18 @@ void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
     hang_up(*lane.rival);
   }
   lane.rival = dial(lane, now);
+}
+
+// Where packets are being lost, TCP is most likely about to send them again.
+bool LaneTable::may_be_backing_off(const OriginChannel& channel, Instant now) const {
+  // Slighter signs will do as well: a lane that is behind and has kept its work, since none is
+  // doing better, or a late probe, if no work waits for the redial.
+  const auto is_behind = [&](const Lane& lane) {
+    return works(lane.current) && lane.current->overdue_bytes > 0;
+  };
+  const bool queues = is_congested(now) || std::ranges::any_of(lanes_, is_behind) ||
+                      (channel.is_silent() && now < queue_assumed_until_ && carriers() > 0);
+  return channel.is_up() && queues && now - unmoved_since(channel) < kStoppedAfter;
 }
 
 Duration LaneTable::redial_interval(Instant now) const {
@@ -164,7 +171,7 @@ bool LaneTable::fabric_works() const {
 bool LaneTable::fabric_is_in_doubt(Instant now, Instant waiting_since) const {
   const Duration limit = std::max(3 * patience(), excused_);
   return std::none_of(lanes_.begin(), lanes_.end(), [&](const Lane& lane) {
-    return !lane.fallback && lane.current != nullptr && !lane.current->silent &&
+    return !lane.fallback && lane.current != nullptr && !lane.current->is_silent() &&
            (lane.current->is_up() || lane.failures == 0) &&
            now - quiet_since(*lane.current, waiting_since) < limit;
   });
@@ -179,13 +186,14 @@ void LaneTable::choose_carriers(Instant now) {
   if (led_by_fallback_) grace = {};
   fallback_carries_ = std::none_of(lanes_.begin(), lanes_.end(), [&](const Lane& lane) {
     if (lane.fallback || lane.current == nullptr) return false;
-    if (lane.current->is_up()) return !lane.current->silent;
+    if (lane.current->is_up()) return !lane.current->is_silent();
     // The fallback's handshake may have had a pause in it, which makes the grace seconds long.
     // A dial that has been given a rival is not worth waiting for.
     return lane.failures == 0 && lane.rival == nullptr && now - lane.current->dialled_at < grace;
   });
   fabric_distrusted_ = now < fabric_distrusted_until_;
   fallback_carries_ |= fabric_distrusted_;
+  choose_standbys();
 }
 
 OriginChannel* LaneTable::dial(Lane& lane, Instant now) {
@@ -199,23 +207,6 @@ OriginChannel* LaneTable::dial(Lane& lane, Instant now) {
   channel.urgent = redial_interval(now) == kRedialBlind;
   wake(channel);
   return &channel;
-}
-
-// A wait that a fault prolonged says nothing of the path. If it counted, a lane
-// that keeps stalling would teach us to wait for it.
-void LaneTable::observe_wait(Duration wait) {
-  wait = std::min(wait, kLongestRoundTrip);
-  usual_wait_ += (wait - usual_wait_) / 8;
-  if (!disturbed_) calm_wait_ += (wait - calm_wait_) / 8;
-  disturbed_ = std::any_of(channels_.begin(), channels_.end(),
-                           [](const auto& channel) { return channel->silent; });
-}
-
-std::chrono::milliseconds LaneTable::lull() const {
-  const Duration queued = std::max(calm_wait_ - round_trip(), Duration::zero());
-  const Duration lull =
-      std::min({kQueuesPerLull * queued, kRoundTripsPerLull * round_trip(), kLongestRoundTrip});
-  return lull < kShortestLull ? 0ms : std::chrono::floor<std::chrono::milliseconds>(lull);
 }
 
 void LaneTable::probe_all(Instant now) {
@@ -232,12 +223,19 @@ void LaneTable::probe(OriginChannel& channel, Instant now) {
 
 void LaneTable::handle_welcome(OriginChannel& channel, bool kept_is_busy, Instant now) {
   Lane& lane = (*this)[channel.lane];
-  observe_round_trip(now - std::min(now, channel.greeted_at));
+  observe_round_trip(channel, now - std::min(now, channel.greeted_at));
   if (&channel == lane.rival && kept_is_busy && lane.current->is_up()) {
     // Busy is not dead, and replacing the connection would only add to the load.
     STILE_RARE("lanes: busy connection kept");
     lane.current->heard_at = now;
     lane.current->answered = true;
+    hang_up(channel);
+    return;
+  }
+  if (&channel == lane.rival && may_be_backing_off(*lane.current, now)) {
+    STILE_RARE("lanes: a rival is too early");
+    lane.retry_at =
+        std::min(now + kRedialBlind, std::min(now, unmoved_since(*lane.current)) + kStoppedAfter);
     hang_up(channel);
     return;
   }
@@ -249,59 +247,9 @@ void LaneTable::handle_welcome(OriginChannel& channel, bool kept_is_busy, Instan
     hang_up(*lane.rival);
   }
   channel.state = State::up;
+  channel.slow = lane.poor_spells == 2;
   channel.handshake = now - channel.dialled_at;
   if (std::exchange(lane.lost_connection, false)) ++counters_.lanes_replaced;
-  choose_carriers(now);
-}
-
-void LaneTable::handle_report(OriginChannel& witness,
-                              std::span<const std::uint32_t, kMaxLanes> quiet_us,
-                              const EndpointQueue& queue, Instant now) {
-  const Instant asked_at = std::min(now, std::exchange(witness.probe_sent_at, kNever));
-  witness.probe_wanted_at = kNever;
-  witness.probe_queued = false;
-  STILE_RARE_IF(witness.silent, "lanes: silent lane recovers");
-  witness.silent = false;
-  if (OriginChannel* rival = (*this)[witness.lane].rival) hang_up(*rival);
-  choose_carriers(now);
-
-  // Only the target can tell bytes that are stuck on the way from bytes that it
-  // has not had the time to read. A lane is accused if it was given bytes well
-  // before the question was asked, and the target has seen nothing for as long.
-  // TCP can leave a sound lane quiet for a round trip, which queues stretch as they
-  // did this probe's. The bound keeps a busy peer from hiding a stall on a short path.
-  const Duration probe = std::clamp(now - asked_at, round_trip(), kLongestStretch * round_trip());
-  const Duration patience = std::max<Duration>(tuning_.reissue_after + probe, lull());
-  const auto is_overdue = [&](const OriginChannel& channel, Instant since) {
-    return std::chrono::microseconds(quiet_us[raw(channel.lane)]) >= patience &&
-           std::max({since, channel.heard_at, channel.drained_at}) <= asked_at - patience;
-  };
-  // A full socket cannot take a probe, so it owes nothing while none of its work is due.
-  // On a congested path that is usual, and no harm as long as one carrier moves or owes.
-  // If none does, they are all that keeps the work from the witness, which is a fallback.
-  const bool jammed = std::all_of(channels_.begin(), channels_.end(), [&](const auto& channel) {
-    return !carries_data(*channel) ||
-           (channel->blocked && is_overdue(*channel, channel->probe_wanted_at) &&
-            owes_since(*channel, queue) == kNever);
-  });
-  for (const Lane& lane : lanes_) {
-    OriginChannel* channel = lane.current;
-    if (!works(channel) || channel == &witness) continue;
-    const bool in_the_way = jammed && carries_data(*channel);
-    STILE_RARE_IF(in_the_way, "lanes: every carrier is jammed");
-    if (in_the_way || is_overdue(*channel, owes_since(*channel, queue))) {
-      channel->accused = true;
-      wake(*channel);
-    }
-  }
-}
-
-void LaneTable::silence(OriginChannel& channel, Instant now) {
-  STILE_RARE("lanes: lane silenced");
-  channel.silent = true;
-  channel.invited = false;
-  orphan_flights(channel);
-  probe(channel, now);
   choose_carriers(now);
 }
 
@@ -327,12 +275,12 @@ void LaneTable::hang_up(OriginChannel& channel) {
   lane.rival = nullptr;
   channel.state = State::closed;
   wake(channel);
+  choose_standbys();
   orphan_flights(channel);
 }
 
 void LaneTable::hang_up_all() {
   for (const auto& channel : channels_) {
-    disturbed_ |= !channel->flights.empty();
     channel->flights.clear();
     channel->flight_bytes = 0;
   }
@@ -342,13 +290,13 @@ void LaneTable::hang_up_all() {
     lane.retry_at = {};
   }
   orphans_.clear();
+  target_clock_ = Duration::min();  // The next to answer may be another machine.
   fallback_carries_ = fabric_distrusted_ = led_by_fallback_ = false;
 }
 
 // A dead lane is not a flushed lane: its operations stay unsettled, and so the
 // flush follows them to whichever lane takes them next.
 void LaneTable::orphan_flights(OriginChannel& channel) {
-  disturbed_ |= !channel.flights.empty();
   for (; !channel.flights.empty(); channel.flights.pop()) {
     orphans_.insert(channel.flights.front().range);
   }
@@ -378,7 +326,8 @@ OriginChannel* LaneTable::poll_wakeup() {
 }
 
 bool LaneTable::carries_data(const OriginChannel& channel) const {
-  return works(&channel) && (fallback_carries_ || !lanes_[raw(channel.lane)].fallback);
+  const Lane& lane = lanes_[raw(channel.lane)];
+  return works(&channel) && (lane.fallback ? fallback_carries_ : !lane.stands_by);
 }
 
 bool LaneTable::is_distrusted(const OriginChannel& channel) const {

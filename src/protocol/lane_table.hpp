@@ -5,6 +5,7 @@
 // slow, and a dead path is still tried afresh several times a second.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <memory>
 #include <random>
@@ -12,6 +13,8 @@
 #include <vector>
 
 #include "protocol/endpoint_queue.hpp"
+#include "protocol/hedge_budget.hpp"
+#include "protocol/lane_estimate.hpp"
 #include "protocol/origin_channel.hpp"
 #include "protocol/sequence_set.hpp"
 #include "protocol/tuning.hpp"
@@ -24,34 +27,41 @@ class LaneTable {
   struct Lane {
     bool fallback = false;
     bool gone = false;  // The peer no longer has it. It keeps its generation, in case it returns.
+    bool lost_connection = false;
+    bool stands_by = false;        // It works, but a lane with the same route carries for both.
+    std::uint8_t poor_spells = 0;  // In a row, in which it was worth little of most blocks.
+    std::int32_t poor_lead = 0;    // In this spell: such blocks, less the others.
+    std::uint32_t kib_before_spell = 0;  // Of `sent_bytes`. It wraps.
     OriginChannel* current = nullptr;
     OriginChannel* rival = nullptr;
     Generation generation = Generation::none;  // The last one dialled.
     unsigned failures = 0;                     // In a row, without a stable spell.
-    bool lost_connection = false;
     Instant retry_at{};
     std::uint64_t sent_bytes = 0;
+    LaneEstimate estimate{};  // It outlives connections: a slow path stays slow.
+
+    [[nodiscard]] std::uint32_t spell_kib() const {
+      return static_cast<std::uint32_t>(sent_bytes >> 10U) - kib_before_spell;
+    }
   };
+  using Lanes = std::bitset<kMaxLanes>;
 
   LaneTable(const std::vector<bool>& fallbacks, const Tuning& tuning, std::uint64_t seed,
-            Counters& counters);
+            Counters& counters, HedgeBudget& budget);
 
+  // lane_table.cpp: connections.
   /// As in Origin::handle_lanes().
   void reshape(const std::vector<bool>& fallbacks, Instant now);
   void reserve(std::size_t count) { lanes_.reserve(count); }
 
   /// Dials and redials. Only called while work waits: idle lanes are silent.
   void tend(Instant now, Instant waiting_since);
+  void probe(OriginChannel& channel, Instant now);
   void probe_all(Instant now);
   /// How late our own timer was. Until the next call, silence is put down to that.
   void observe_lag(Duration lag) { excused_ = kLagsPerDial * lag; }
 
   void handle_welcome(OriginChannel& channel, bool kept_is_busy, Instant now);
-  /// `witness` answered a probe, and says how long each lane has been quiet.
-  void handle_report(OriginChannel& witness, std::span<const std::uint32_t, kMaxLanes> quiet_us,
-                     const EndpointQueue& queue, Instant now);
-  /// Takes the channel's work away until it answers a probe.
-  void silence(OriginChannel& channel, Instant now);
   /// Gives the connection up as failed.
   void lose(OriginChannel& channel, Instant now);
   /// Gives up all connections, and forgets their work and their failures. It takes no memory.
@@ -66,16 +76,23 @@ class LaneTable {
   void wake(OriginChannel& channel);
   [[nodiscard]] OriginChannel* poll_wakeup();
 
-  void observe_round_trip(Duration sample) {
-    round_trip_ = std::min({round_trip_, sample, kLongestRoundTrip});
-  }
-  /// The shortest seen, or zero.
+  // lane_health.cpp: estimates and hedges.
+  void handle_report(const wire::Report& report, OriginChannel& witness, Instant now);
+  /// Takes the channel's work away until it answers a probe, if the budget allows.
+  void hedge(OriginChannel& channel, Instant now);
+  void observe_round_trip(const OriginChannel& channel, Duration sample);
+  /// The shortest seen on any lane, or zero.
   [[nodiscard]] Duration round_trip() const {
     return round_trip_ == Duration::max() ? Duration::zero() : round_trip_;
   }
-  /// Work waited so long for its next progress.
-  void observe_wait(Duration wait);
-  /// For how long the path's queues may keep a sound lane quiet. Zero if it has none.
+  /// Work waited so long for its next progress, which was so many bytes.
+  void observe_progress(Duration wait, std::size_t bytes);
+  /// At which work has been settling, over all lanes, since it began to wait. Until some has, what
+  /// is usual for the node when it is congested.
+  [[nodiscard]] Rate pace() const { return has_pace() ? pace_ : budget_.usual_pace(); }
+  [[nodiscard]] bool has_pace() const { return pace_ > Rate(0); }
+  void forget_pace() { pace_ = Rate(0); }
+  /// For how long a sound lane may be quiet: what a block takes, if the network is the limit.
   [[nodiscard]] std::chrono::milliseconds lull() const;
   /// For how long no progress is no news. If either end is overloaded that is long,
   /// and probes would only add to the load.
@@ -83,7 +100,35 @@ class LaneTable {
     return std::max<Duration>({tuning_.probe_after + round_trip(), 2 * usual_wait_, lull()});
   }
 
+  [[nodiscard]] bool is_congested(Instant now) const {
+    return budget_.is_congested(now) || now < held_at_ + kStableAfter;
+  }
+  /// An endpoint that is held sends nothing that could show that its path is still full.
+  void note_held(Instant now) { held_at_ = now; }
+  [[nodiscard]] Duration return_delay() const { return return_delay_; }
+  /// So much of the channel's stream has reached the target.
+  void note_arrival(OriginChannel& channel, std::uint64_t up_to_bytes);
+  /// How much work has, over all lanes, since the last call.
+  [[nodiscard]] std::uint64_t take_arrived_bytes() { return std::exchange(arrived_bytes_, 0); }
+
+  // lane_shares.cpp: striping.
+  /// Whether one connection is enough for each route.
+  void spare_routes(bool sparing);
+  /// The carriers are all alike, and any will do as well as another.
+  [[nodiscard]] bool are_even() const;
+  /// A carrier's part of a block, if none had anything else to send.
+  [[nodiscard]] std::size_t share(const Lane& taker, std::size_t block_bytes) const;
+  /// How much of `bytes` a carrier would finish no later than those that are `able` to take
+  /// them, which include itself, would finish the rest.
+  [[nodiscard]] std::size_t allotment(const Lane& taker, std::size_t bytes,
+                                      const Lanes& able) const;
+  /// A block is about to be shared out. This is where lanes come to be called slow.
+  void note_block(std::size_t bytes, Instant now);
+
   [[nodiscard]] bool carries_data(const OriginChannel& channel) const;
+  [[nodiscard]] bool carries_data(const Lane& lane) const {
+    return lane.current != nullptr && carries_data(*lane.current);
+  }
   /// How many lanes do.
   [[nodiscard]] std::size_t carriers() const;
   /// It is of a fabric that has lately answered probes and passed no data.
@@ -93,6 +138,7 @@ class LaneTable {
   [[nodiscard]] const OriginChannel* other(const OriginChannel& channel) const;
 
   Lane& operator[](LaneId lane) { return lanes_[raw(lane)]; }
+  const Lane& operator[](LaneId lane) const { return lanes_[raw(lane)]; }
   [[nodiscard]] std::span<const Lane> lanes() const { return lanes_; }
   /// Closed ones too, until they are forgotten.
   [[nodiscard]] std::span<const std::unique_ptr<OriginChannel>> channels() const {
@@ -102,9 +148,14 @@ class LaneTable {
   [[nodiscard]] SequenceSet& orphans() { return orphans_; }
 
  private:
+  class Pouring;
+
+  [[nodiscard]] static bool works(const OriginChannel* channel) {
+    return channel != nullptr && channel->is_up() && !channel->is_silent();
+  }
+
   OriginChannel* dial(Lane& lane, Instant now);
   void tend_lane(Lane& lane, Duration redial_after, Instant now);
-  void probe(OriginChannel& channel, Instant now);
   void hang_up(OriginChannel& channel);
   void orphan_flights(OriginChannel& channel);
   void choose_carriers(Instant now);
@@ -112,10 +163,27 @@ class LaneTable {
   bool release_fallbacks();
   [[nodiscard]] bool fabric_works() const;
   [[nodiscard]] bool fabric_is_in_doubt(Instant now, Instant waiting_since) const;
+  [[nodiscard]] bool may_be_backing_off(const OriginChannel& channel, Instant now) const;
   [[nodiscard]] Duration redial_interval(Instant now) const;
+
+  [[nodiscard]] bool are_all_behind() const;
+  void look_for_queue(const OriginChannel& channel, Duration took, Instant now);
+  void handle_answer(OriginChannel& channel, Instant now);
+  void measure(OriginChannel& channel, const wire::LaneReport& entry, Duration elapsed,
+               Instant now);
+  void judge(OriginChannel& channel, const wire::LaneReport& entry, Instant now);
+  [[nodiscard]] bool may_hedge(const OriginChannel& channel, Instant now);
+  void begin_trials(Instant now);
+
+  void choose_standbys(bool afresh = false);
+  /// How much longer its round trip is than the best lane's.
+  [[nodiscard]] Duration detour(const Lane& lane) const;
+  [[nodiscard]] bool are_alike(const Lane& a, const Lane& b) const;
+  [[nodiscard]] std::uint64_t ahead_bytes(const Lane& lane) const;
 
   const Tuning& tuning_;
   Counters& counters_;
+  HedgeBudget& budget_;
   std::minstd_rand jitter_;
   std::vector<Lane> lanes_;
   std::vector<std::unique_ptr<OriginChannel>> channels_;
@@ -123,9 +191,20 @@ class LaneTable {
   SequenceSet orphans_;
   Duration round_trip_ = Duration::max();
   Duration usual_wait_{};
-  Duration calm_wait_{};    // The same, over the waits in which no lane lost its work.
-  bool disturbed_ = false;  // This wait is not one of those.
+  Rate pace_{0};
+  // The latest report: what the target's clock said, and ours.
+  Duration target_clock_ = Duration::min();
+  Instant reported_at_{};
+  Duration return_delay_{};
+  std::uint64_t arrived_bytes_ = 0;
+  // When a probe last left that could tell whether others' bytes queue on the path, and for how
+  // long one that found them is believed.
+  Instant queue_sought_at_{};
+  Instant queue_assumed_until_{};
+  Instant held_at_ = Instant::min();
+  Instant spell_began_{};
   Duration excused_{};
+  bool sparing_ = false;
   bool fallback_carries_ = false;
   bool fabric_distrusted_ = false;
   bool led_by_fallback_ = false;  // A connection made for the work has turned out to be one.

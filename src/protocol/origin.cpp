@@ -9,10 +9,11 @@
 
 namespace stile::protocol {
 
-Origin::Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning)
+Origin::Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning,
+               HedgeBudget& budget)
     : tuning_(tuning),
       queue_(tuning.piece_bytes, counters_),
-      lanes_(fallbacks, tuning_, raw(id), counters_),
+      lanes_(fallbacks, tuning_, raw(id), counters_, budget),
       id_(id) {
   STILE_CHECK(tuning.piece_bytes <= wire::kMaxPieceBytes);
   STILE_CHECK(tuning.window_operations <= wire::kWindowOperations);
@@ -27,6 +28,7 @@ void Origin::issue(const Request& request) {
   make_room_for_completion(request.tagged);
   queue_.push(request);
   completions_owed_ += request.tagged ? 1 : 0;
+  issued_bytes_ += request.length;
   unsent_bytes_ += request.length;
 }
 
@@ -68,6 +70,9 @@ void Origin::begin_era() {
   session_ = SessionId::unknown;
   era_start_ = unsent_ = queue_.tail();
   unsent_bytes_ = 0;
+  target_orders_ = 0;
+  train_.set_held_elsewhere(false);
+  train_announced_ = announcement_due_ = false;
   rejected_ = Sequence::none;
 }
 
@@ -79,7 +84,10 @@ void Origin::fail(const Failure& failure, Errc rest) {
   if (rest == Errc::peer_failed || rest == Errc::peer_restarted) ++counters_.peer_failures;
   queue_.fail(failure.code, rest);
   lanes_.hang_up_all();
-  deadline_ = kNever;
+  bursts_.clear();
+  train_.end();
+  rest_ = Rest::asking;
+  held_since_ = deadline_ = kNever;
 }
 
 void Origin::handle_issued(Instant now) {
@@ -87,14 +95,19 @@ void Origin::handle_issued(Instant now) {
   fence_timer_.stop_below(queue_.floor(), now);
   if (queue_.waiting() && deadline_ == kNever) {
     progress_at_ = answered_at_ = now;
+    lanes_.forget_pace();
+    rest_ = Rest::asking;
+    spare_routes(now);
     lanes_.tend(now, progress_at_);
     set_deadline(now);
   }
+  if (!failure_) note_issue(now);
   follow_up();
 }
 
 void Origin::handle_lanes(const std::vector<bool>& fallbacks, Instant now) {
   STILE_CHECK(!fallbacks.empty() && fallbacks.size() <= kMaxLanes);
+  stop_resting(now);
   lanes_.reshape(fallbacks, now);
   if (queue_.waiting()) lanes_.tend(now, progress_at_);
   follow_up();
@@ -103,6 +116,7 @@ void Origin::handle_lanes(const std::vector<bool>& fallbacks, Instant now) {
 void Origin::handle_closed(OriginChannel& channel, Instant now) {
   const bool was_up = channel.is_up();
   const std::unique_ptr<OriginChannel> forgotten = lanes_.forget(channel);
+  stop_resting(now);
   lanes_.lose(channel, now);
   if (queue_.waiting()) {
     // An acknowledgement may have gone down with it.
@@ -115,6 +129,14 @@ void Origin::handle_closed(OriginChannel& channel, Instant now) {
 void Origin::handle_timeout(Instant now, Duration worked,
                             bool (*has_unread_bytes)(const OriginChannel&)) {
   if (now < deadline_) return;
+  if (rest_ == Rest::resting) {
+    // One lane will do. If it does not answer, they are all asked, as at any other time.
+    stop_resting(now);
+    if (OriginChannel* channel = lanes_[last_lane_].current; channel && channel->is_up()) {
+      lanes_.probe(*channel, now);
+    }
+    return;
+  }
   const Duration late = now - deadline_;
   const Duration away = late - std::min(late, worked);
   usually_away_ += (std::min(away, kOwnPause) - usually_away_) / 8;
@@ -184,10 +206,8 @@ Usage Origin::usage() const {
 }
 
 void Origin::trim() {
-  if (idle()) {
-    lanes_.hang_up_leftovers();
-    credit_bytes_ = SIZE_MAX;  // The crowd that it was for has probably gone.
-  }
+  if (idle()) lanes_.hang_up_leftovers();
+  bursts_.trim();
   queue_.trim();
   lanes_.orphans().trim();
   fence_timer_.trim();
@@ -208,7 +228,7 @@ void Origin::add_to(Snapshot& totals) const {
   totals.fence_waits += fence_timer_.waits();
 }
 
-void Origin::describe(EndpointSnapshot& snapshot) const {
+void Origin::describe(EndpointSnapshot& snapshot, Instant now) const {
   const auto unsettled = [&](Range range) {
     std::uint64_t count = 0;
     for (Sequence at = std::max(range.begin, queue_.floor()); at < range.end; ++at) {
@@ -217,6 +237,8 @@ void Origin::describe(EndpointSnapshot& snapshot) const {
     return count;
   };
   snapshot.fence_waits = fence_timer_.waits();
+  snapshot.held = held();
+  if (snapshot.held != Held::no) snapshot.held_for = now - std::min(now, held_since_);
   snapshot.queued_operations = queue_.tail() - std::max(unsent_, queue_.floor());
   snapshot.unacknowledged_operations = unsettled({queue_.floor(), unsent_});
 
@@ -225,6 +247,8 @@ void Origin::describe(EndpointSnapshot& snapshot) const {
     LaneSnapshot& out = snapshot.lanes.emplace_back();
     out.fallback = lane.fallback;
     out.sent_bytes = lane.sent_bytes;
+    if (lane.estimate.is_measured()) out.bytes_per_second = lane.estimate.rate().bytes_per_second();
+    out.round_trip = lane.estimate.round_trip();
     const OriginChannel* channel = lane.current;
     out.generation = raw(channel != nullptr ? channel->generation : lane.generation);
     if (channel == nullptr) {

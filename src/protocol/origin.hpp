@@ -5,8 +5,9 @@
 // end_ call, and meanwhile any call may be made that is not for the same channel.
 // That is how several threads copy for one endpoint at once.
 //
-// After every call, the driver takes the completions, sees to the channels that
-// poll_wakeup() names, and arranges for handle_timeout() at deadline().
+// After every call, the driver takes the completions, passes poll_train() to its node's
+// Turns, sees to the channels that poll_wakeup() names, and arranges for handle_timeout() at
+// deadline().
 //
 // A call may throw std::bad_alloc and leave anything half done. The driver's next call is
 // then abandon(). Failing takes no memory, and nor does anything asked of an origin that
@@ -24,6 +25,7 @@
 #include "protocol/fence_timer.hpp"
 #include "protocol/lane_table.hpp"
 #include "protocol/origin_channel.hpp"
+#include "protocol/train_news.hpp"
 #include "protocol/tuning.hpp"
 #include "protocol/usage.hpp"
 #include "protocol/wire.hpp"
@@ -38,8 +40,9 @@ class Origin {
     std::optional<Request> rejected;  ///< The piece that the target refused, if that is the cause.
   };
 
-  /// `fallbacks` has an entry for each lane.
-  Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning);
+  /// `fallbacks` has an entry for each lane. The tuning and the budget must outlive it.
+  Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning,
+         HedgeBudget& budget);
   Origin(const Origin&) = delete;
   Origin& operator=(const Origin&) = delete;
 
@@ -92,6 +95,10 @@ class Origin {
 
   /// A channel that is new, closed, or has something to write or to check.
   [[nodiscard]] OriginChannel* poll_wakeup() { return lanes_.poll_wakeup(); }
+  [[nodiscard]] std::optional<Train> poll_train() { return train_.poll(); }
+  /// What the node's Turns have decided.
+  void set_held(bool held, Instant now);
+  [[nodiscard]] Held held() const;
   /// In the order of issue. The driver clears them.
   [[nodiscard]] std::vector<Completion>& completions() { return completions_; }
   /// Requests, flushes and resets that have completed, ever.
@@ -108,7 +115,8 @@ class Origin {
   /// Work waits, and there is no lane or no answer. The timer then decides when to dial
   /// again, and its lateness has to show how long the handshakes are being kept waiting.
   [[nodiscard]] bool is_in_doubt(Instant now) const {
-    return queue_.waiting() && (now - answered_at_ >= kInDoubtAfter || !lanes_.any_up());
+    return queue_.waiting() && rest_ != Rest::resting &&
+           (now - answered_at_ >= kInDoubtAfter || !lanes_.any_up());
   }
   /// Small requests, and pieces that have been cut from large ones, that have yet to leave.
   [[nodiscard]] std::uint64_t unsent_pieces() const {
@@ -128,7 +136,7 @@ class Origin {
   [[nodiscard]] std::uint64_t sent_bytes(LaneId lane) const {
     return lanes_.lanes()[raw(lane)].sent_bytes;
   }
-  void describe(EndpointSnapshot& snapshot) const;
+  void describe(EndpointSnapshot& snapshot, Instant now) const;
   /// Adds to the totals, but for those of the lanes, which its driver numbers.
   void add_to(Snapshot& totals) const;
 
@@ -144,24 +152,45 @@ class Origin {
   // origin_send.cpp: what may leave, on which lane.
   struct Stripe {
     Range range;
-    std::size_t share_bytes = 0;
+    std::size_t bytes = 0;
+    std::size_t left_bytes = 0;
     bool lend = false;
     std::bitset<kMaxLanes> takers{};
   };
   void invite_lanes(OriginChannel* running);
   [[nodiscard]] Stripe plan_stripe(Range run) const;
   [[nodiscard]] Range next_run();
+  [[nodiscard]] std::size_t allotment(const OriginChannel& channel, Sequence next) const;
+  [[nodiscard]] std::size_t bundle_limit(const OriginChannel& channel, Sequence next) const;
   [[nodiscard]] bool must_leave_to_others(const OriginChannel& channel, Sequence next) const;
   [[nodiscard]] bool may_leave(Sequence sequence, const OriginChannel& channel) const;
   [[nodiscard]] bool carries_all_earlier_work(const OriginChannel& channel) const;
   [[nodiscard]] std::size_t window_bytes() const;
+  void spare_routes(Instant now);
   [[nodiscard]] bool owes_flush() const;
   [[nodiscard]] std::size_t flight_bytes() const;
-  void compose(OriginChannel& channel);
+  void compose(OriginChannel& channel, Instant now);
   void compose_hello(OriginChannel& channel);
-  void compose_bundle(OriginChannel& channel);
+  void compose_bundle(OriginChannel& channel, Instant now);
   void append_operation(OriginChannel& channel, Sequence sequence);
   void launch(OriginChannel& channel, const Flight& flight, std::size_t payload_bytes);
+
+  // origin_hold.cpp: trains, and waiting for their turn.
+  struct Burst {
+    std::uint64_t end_bytes = 0;  ///< Of all that has been issued.
+    Instant issued_at{};
+  };
+  enum class Rest : std::uint8_t {
+    awake,
+    resting,
+    asking,  ///< It may not rest before it has heard from the target.
+  };
+  void note_issue(Instant now);
+  void describe_train();
+  void announce_train(OriginChannel& channel, Instant now);
+  [[nodiscard]] bool must_wait_its_turn() const;
+  void follow_hold(Instant now);
+  void stop_resting(Instant now);
 
   // origin_receive.cpp: what the target says. False means a malformed frame.
   [[nodiscard]] bool handle_frame(OriginChannel& channel, const wire::Frame& frame, Instant now);
@@ -172,7 +201,7 @@ class Origin {
   [[nodiscard]] bool handle_rejection(Sequence sequence, Errc reason);
   void settle(Instant now);
 
-  const Tuning tuning_;
+  const Tuning& tuning_;
   Counters counters_;
   EndpointQueue queue_;
   LaneTable lanes_;
@@ -182,23 +211,36 @@ class Origin {
 
   // The session.
   const EndpointId id_;
-  Era era_ = Era::none;
-  Sequence era_start_ = Sequence::first;
   Incarnation incarnation_ = Incarnation::unknown;
   SessionId session_ = SessionId::unknown;
-  Sequence rejected_ = Sequence::none;  // It fails once all before it are settled.
+  Sequence era_start_ = Sequence::first;
+  Era era_ = Era::none;
   Errc rejection_ = Errc::ok;
+  Sequence rejected_ = Sequence::none;  // It fails once all before it are settled.
   std::optional<Failure> failure_;
 
   // Sending.
   Sequence unsent_ = Sequence::first;  // Nothing from here on has ever left.
+  std::uint64_t issued_bytes_ = 0;
   std::uint64_t unsent_bytes_ = 0;
-  std::size_t unflushed_bytes_ = 0;      // Sent since we last asked for an acknowledgement.
-  std::size_t credit_bytes_ = SIZE_MAX;  // As the last acknowledgement had it.
-  Sequence cautious_until_{};            // Nothing is sent ahead while the floor is below this.
-  Stripe stripe_;                        // The block that the lanes are sharing out.
+  std::size_t unflushed_bytes_ = 0;  // Sent since we last asked for an acknowledgement.
+  wire::Room room_;                  // As the target last had it.
+  Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.
+  Stripe stripe_;                    // The block that the lanes are sharing out.
   LaneId last_lane_{};
   Lending lending_ = Lending::none;
+
+  // The train.
+  bool train_announced_ = false;
+  bool announcement_due_ = false;
+  bool held_by_node_ = false;
+  Rest rest_ = Rest::awake;
+  std::uint32_t target_orders_ = 0;  // As in wire::Ack.
+  std::uint64_t announcements_ = 0;
+  Instant held_since_ = kNever;
+  Instant resting_since_{};
+  Ring<Burst> bursts_;  // When the unsent work was issued, for as long as there is much of it.
+  TrainNews train_;
 
   // Both start when work begins to wait.
   Instant progress_at_{};

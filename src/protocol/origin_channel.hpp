@@ -16,20 +16,32 @@ namespace stile::protocol {
 /// A bundle that a channel has taken and the target has not acknowledged.
 struct Flight {
   Range range;
-
+  bool reissue = false;
   std::size_t bytes = 0;
+  std::uint64_t end_bytes = 0;  ///< Where it ends in the channel's stream.
   Instant composed_at = kNever;
-  Instant sent_at = kNever;  ///< When the socket was first offered it.
+  Instant sent_at = kNever;     ///< When the socket was first offered it.
+  Instant written_at = kNever;  ///< When the socket had taken it all.
 };
 
-/// Drivers read `lane`, `generation`, `state`, `spare` and `urgent`, and own `driver`. The
-/// rest is the protocol's.
+/// Drivers read `lane`, `generation`, `state`, `spare` and `urgent`, and own
+/// `route` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
     greeting,  ///< Waiting for the welcome.
     up,
     closed,  ///< The driver is to hang up, and call Origin::handle_closed().
+  };
+
+  /// The target may say that our bytes are not arriving while the fault is our own, or while
+  /// word to the contrary waits in our socket. So the channel gets to write, and then to read.
+  enum class Standing : std::uint8_t {
+    sound,
+    accused,
+    pleaded,   ///< A write has begun since the accusation.
+    on_trial,  ///< A read has begun since then. If it finds nothing, the work is hedged.
+    silent,    ///< It has lost its work, and gets none until it answers a probe.
   };
 
   /// A bulk put of the frame being written.
@@ -43,6 +55,8 @@ struct OriginChannel {
   State state = State::dialling;
   bool spare = false;   ///< Its lane has failed and another works, so dialling it can wait.
   bool urgent = false;  ///< No lane has been heard from lately, so the deadline may hang on it.
+  /// The same for connections that are known to cross the same links. Zero if nothing is known.
+  std::uint32_t route = 0;
   void* driver = nullptr;
 
   // Health.
@@ -50,18 +64,15 @@ struct OriginChannel {
   Instant greeted_at = kNever;
   Duration handshake{};  ///< From dialling to the welcome.
   Instant heard_at{};
-  bool answered = false;             ///< It has brought more than its welcome.
+  Instant advanced_at{};             ///< When the target last had bytes from it, as far as we know.
   Instant drained_at{};              ///< When its socket, having been full, last took more.
-  Instant probe_wanted_at = kNever;  ///< Set until the answer comes.
+  Instant probe_wanted_at = kNever;  ///< Set until the answer comes, and so are the next two.
+  Instant probe_composed_at = kNever;
   Instant probe_sent_at = kNever;
-  bool probe_queued = false;
-  /// The target says that our bytes are not arriving. It remains to see whether
-  /// word to the contrary is waiting in our own socket.
-  bool accused = false;
-  bool pleaded = false;   ///< The last write began after the accusation.
-  bool on_trial = false;  ///< The read under way began after the accusation.
-  bool silent = false;    ///< It has lost its work, and gets none until it answers a probe.
-  bool slow = false;      ///< It gets far less than its share. Only for operators to see.
+  Standing standing = Standing::sound;
+  bool probe_led = false;  ///< No work of ours was on its way ahead of the probe.
+  bool answered = false;   ///< It has brought more than its welcome.
+  bool slow = false;       ///< It gets far less than its share. Only for operators to see.
 
   // Work.
   bool invited = false;  ///< It may take from the queue until it finds nothing there.
@@ -69,16 +80,24 @@ struct OriginChannel {
   Ring<Flight> flights;
   std::size_t flight_bytes = 0;
 
+  // Places in its stream, which begins after the hello.
+  std::uint64_t composed_bytes = 0;
+  std::uint64_t written_bytes = 0;
+  std::uint64_t arrived_bytes = 0;   ///< By reports and acknowledgements.
+  std::uint64_t reported_bytes = 0;  ///< By the last report.
+  std::uint64_t overdue_bytes = 0;   ///< How far that should have been, if it fell short.
+  Instant written_at{};
+
   // Bytes.
   ByteQueue output;        ///< Goes before the payloads.
   Ring<Payload> payloads;  ///< Of the last frame in `output`.
-  bool lending = false;    ///< The driver need not copy those, the last of the slices.
-  bool reissuing = false;  ///< They have been sent before.
   std::vector<Bytes> slices;
   /// While a write is under way, the oldest operation whose buffer it reads.
   Sequence in_use = Sequence::none;
   ByteQueue input;
   std::size_t read_bytes = 0;  ///< How much the last read asked for.
+  bool lending = false;        ///< The driver need not copy the payloads, the last of the slices.
+  bool reissuing = false;      ///< They have been sent before.
 
   bool wakeup_queued = false;
 
@@ -87,8 +106,21 @@ struct OriginChannel {
   [[nodiscard]] bool in_mid_frame() const { return !output.empty() || !payloads.empty(); }
   /// What operators are told of it while it is up.
   [[nodiscard]] LaneState health() const {
-    if (silent) return LaneState::silent;
-    return slow ? LaneState::slow : LaneState::up;
+    if (slow) return LaneState::slow;
+    return is_silent() ? LaneState::silent : LaneState::up;
+  }
+
+  [[nodiscard]] std::size_t bytes_to_write() const {
+    std::size_t bytes = output.size();
+    for (auto at = payloads.head(); at != payloads.tail(); ++at)
+      bytes += payloads[at].unsent.size();
+    return bytes;
+  }
+  [[nodiscard]] std::size_t unarrived_bytes() const { return composed_bytes - arrived_bytes; }
+  [[nodiscard]] bool is_silent() const { return standing == Standing::silent; }
+  [[nodiscard]] bool is_accused() const { return standing != Standing::sound && !is_silent(); }
+  void acquit() {
+    if (is_accused()) standing = Standing::sound;
   }
 };
 

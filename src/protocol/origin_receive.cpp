@@ -10,6 +10,8 @@
 namespace stile::protocol {
 namespace {
 
+using Standing = OriginChannel::Standing;
+
 // Acknowledgements are small. The buffer grows only while reads fill it.
 constexpr std::size_t kSmallestRead = 256;
 constexpr std::size_t kLargestRead = 256 << 10;
@@ -18,26 +20,28 @@ constexpr std::size_t kLargestRead = 256 << 10;
 
 MutableBytes Origin::begin_read(OriginChannel& channel) {
   // A socket that was full may have had room for some time. Only a write can tell.
-  channel.on_trial = channel.accused && (channel.pleaded || !channel.blocked);
+  if (channel.standing == Standing::pleaded || (channel.is_accused() && !channel.blocked)) {
+    channel.standing = Standing::on_trial;
+  }
   channel.read_bytes = std::max(channel.read_bytes, kSmallestRead);
   return channel.input.room(channel.read_bytes);
 }
 
 void Origin::handle_activity(OriginChannel& channel, Instant now) {
-  STILE_RARE_IF(channel.accused, "origin: accused lane acquitted");
-  channel.accused = channel.on_trial = false;
+  STILE_RARE_IF(channel.is_accused(), "origin: accused lane acquitted");
+  channel.acquit();
   channel.heard_at = now;
   // A welcome is not an answer: a path can pass handshakes and nothing else.
   if (channel.is_up()) answered_at_ = std::max(answered_at_, now);
+  if (channel.is_up() && rest_ == Rest::asking) rest_ = Rest::awake;
   channel.answered = channel.is_up();
 }
 
 void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
   if (channel.is_closed()) return;
   if (count == 0) {
-    if (!channel.on_trial) return;
-    channel.accused = false;
-    lanes_.silence(channel, now);
+    if (channel.standing != Standing::on_trial) return;
+    lanes_.hedge(channel, now);
     follow_up();
     return;
   }
@@ -55,6 +59,10 @@ void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
     channel.input.consume(frame.size());
   }
   settle(now);
+  // Not just what is settled. On a crowded link that comes too seldom, and if all of a node's
+  // trains seemed to have stopped, none would be held and the link would stay crowded.
+  train_.note_moved(lanes_.take_arrived_bytes(), now);
+  if (!failure_) follow_hold(now);
   follow_up(&channel);
 }
 
@@ -89,6 +97,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   }
   incarnation_ = welcome->incarnation;
   session_ = welcome->session;
+  room_.opening_bytes = welcome->opening_bytes;
   queue_.acknowledge_reset();
   const bool busy = welcome->verdict == wire::Verdict::welcome_but_busy;
   // The connection that this one replaces may have been stuck behind a frame that
@@ -107,12 +116,18 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
 bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instant now) {
   Bytes body = frame.body;
   wire::Ack ack;
-  if (!wire::take(body, ack) || ack.floor > unsent_ || ack.lanes > kMaxLanes ||
-      (ack.lanes > 0 && !channel.probe_queued) ||
-      body.size() != frame.header.count * sizeof(Range) + ack.lanes * sizeof(std::uint32_t)) {
+  if (!wire::take(body, ack) || ack.floor > unsent_ || ack.lanes > wire::kMaxLaneReports) {
     return false;
   }
-  credit_bytes_ = ack.credit_bytes != 0 ? ack.credit_bytes : SIZE_MAX;
+  const std::size_t report_bytes =
+      ack.lanes == 0 ? 0 : sizeof(Duration) + ack.lanes * sizeof(wire::LaneReport);
+  if ((ack.answers_probe != 0 && (ack.lanes == 0 || channel.probe_composed_at == kNever)) ||
+      body.size() != frame.header.count * sizeof(Range) + report_bytes) {
+    return false;
+  }
+  room_ = ack.room;
+  target_orders_ = std::max(target_orders_, ack.orders);
+  train_.set_held_elsewhere(wire::is_hold(target_orders_));
   queue_.acknowledge({Sequence{0}, ack.floor});
   for (unsigned at = 0; at < frame.header.count; ++at) {
     Range range;
@@ -125,10 +140,12 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
   // Lanes are judged only on what is still unacknowledged after this.
   settle(now);
   if (channel.is_closed()) return true;
-  std::array<std::uint32_t, kMaxLanes> quiet_us{};
-  quiet_us.fill(UINT32_MAX);
-  std::memcpy(quiet_us.data(), body.data(), body.size());
-  lanes_.handle_report(channel, quiet_us, queue_, now);
+  std::array<wire::LaneReport, wire::kMaxLaneReports> entries;
+  wire::Report report{.lanes = std::span(entries).first(ack.lanes),
+                      .answers_probe = ack.answers_probe != 0};
+  if (!wire::take(body, report.clock) || report.clock < Duration::zero()) return false;
+  std::memcpy(entries.data(), body.data(), body.size());
+  lanes_.handle_report(report, channel, now);
   return true;
 }
 
@@ -177,17 +194,25 @@ bool Origin::handle_rejection(Sequence sequence, Errc reason) {
 // Draws the consequences of whatever has been acknowledged.
 void Origin::settle(Instant now) {
   if (failure_) return;
-  if (queue_.raise_floor() && now > progress_at_) {
-    lanes_.observe_wait(now - std::exchange(progress_at_, now));
-  }
+  const bool progress = queue_.raise_floor();
   fence_timer_.stop_below(queue_.floor(), now);
+  std::size_t settled_bytes = 0;
   for (const auto& channel : lanes_.channels()) {
     Ring<Flight>& flights = channel->flights;
     for (; !flights.empty() && queue_.is_settled(flights.front().range); flights.pop()) {
-      channel->flight_bytes -= flights.front().bytes;
-      const Instant composed_at = flights.front().composed_at;
-      if (composed_at < now) lanes_.observe_round_trip(now - composed_at);
+      const Flight& flight = flights.front();
+      settled_bytes += flight.bytes;
+      channel->flight_bytes -= flight.bytes;
+      // The rest may have been settled by an original that was given up too soon.
+      if (flight.reissue) continue;
+      lanes_.note_arrival(*channel, flight.end_bytes);
+      if (flight.composed_at < now) lanes_.observe_round_trip(*channel, now - flight.composed_at);
     }
+  }
+  if (progress && now > progress_at_) {
+    const Duration wait = now - std::exchange(progress_at_, now);
+    lanes_.observe_progress(wait, settled_bytes);
+    spare_routes(now);
   }
   // What was issued before a rejected operation still gets its true outcome.
   if (queue_.floor() == rejected_) {

@@ -1,7 +1,7 @@
 // What may leave the endpoint's queue, and on which lane.
 //
 // Lanes are not given work; they take it, a bundle at a time, whenever their
-// socket has room. So striping follows the load with nothing to estimate.
+// socket has room. Where they are not alike, each takes only what it would finish first.
 #include <algorithm>
 #include <array>
 
@@ -14,6 +14,8 @@ namespace {
 
 using wire::Opcode;
 
+/// Half of them are asked to be acknowledged while the other half keep the path busy.
+constexpr std::size_t kLeastWindowPieces = 4;
 /// Few enough for one system call on either side.
 constexpr std::size_t kMaxBulkPerBundle = 120;
 /// More than this, and it is not a block but a stream, which needs no planning.
@@ -55,27 +57,48 @@ Range Origin::next_run() {
     orphans.erase_below(run.begin);
     if (!run.empty()) return {run.begin, std::min(run.end, rejected_)};
   }
-  if (flight_bytes() >= window_bytes()) {
+  queue_.cut(unsent_ + tuning_.cut_ahead_pieces);
+  if (flight_bytes() >= window_bytes() || must_wait_its_turn()) {
     STILE_RARE("origin: window full");
     if (!owes_flush()) return {};
-    STILE_RARE("origin: credit shrank before a flush");
+    STILE_RARE("origin: stopped before a flush");
   }
-  queue_.cut(unsent_ + tuning_.cut_ahead_pieces);
   return {unsent_,
           std::min({queue_.cut_end(), rejected_, queue_.floor() + tuning_.window_operations})};
 }
 
-// What is in flight sits in kernel buffers, and the less of it there is, the
-// likelier it is to be still in a cache when the target reads it.
+// A little more than the path holds. Anything beyond that only queues, where it can neither change
+// lanes nor give way to an older train, and falls out of the caches.
 std::size_t Origin::window_bytes() const {
-  const auto stretch = std::min<std::size_t>(1 + lanes_.round_trip() / 500us, 4);
-  return std::min(tuning_.window_bytes * stretch, credit_bytes_);
+  const auto within = [](std::size_t bytes, std::uint32_t room_bytes) {
+    return room_bytes == 0 ? bytes : std::min<std::size_t>(bytes, room_bytes);
+  };
+  const Duration round_trip = lanes_.round_trip();
+  std::size_t bytes = lanes_.pace().bytes_in(kQueueTime + 2 * round_trip + lanes_.return_delay());
+  // A busy target serves most whoever has most waiting, so there a low pace must not feed itself.
+  const bool congested = lanes_.is_congested(progress_at_);
+  if (!congested) bytes = std::max(bytes, tuning_.opening_bytes);
+  if (congested || lanes_.has_pace()) {
+    bytes = within(bytes, room_.window_bytes);
+  } else {
+    // Until the pace is known, the round trip must not be what limits it.
+    bytes = std::max(tuning_.opening_bytes,
+                     within(kFastestLane.bytes_in(round_trip), room_.opening_bytes));
+  }
+  const std::size_t most = tuning_.window_bytes * std::min<std::size_t>(1 + round_trip / 500us, 4);
+  return std::min(std::max(bytes, kLeastWindowPieces * tuning_.piece_bytes), most);
 }
 
-// The window may shrink to its smallest, and must not be full of bytes that the
+// With a full window it may be a core that is the limit, and then more connections do help.
+void Origin::spare_routes(Instant now) {
+  lanes_.spare_routes(lanes_.is_congested(now) && window_bytes() < tuning_.window_bytes);
+}
+
+// The window may shrink, or a hold begin, while all that is in flight is bytes that the
 // target has not been asked to acknowledge.
 bool Origin::owes_flush() const {
-  return 2 * unflushed_bytes_ >= std::min(tuning_.window_bytes, credit_bytes_);
+  if (must_wait_its_turn()) return unflushed_bytes_ > 0;
+  return 2 * unflushed_bytes_ >= std::min(tuning_.window_bytes, window_bytes());
 }
 
 std::size_t Origin::flight_bytes() const {
@@ -117,9 +140,9 @@ void Origin::invite_lanes(OriginChannel* running) {
 
 std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) {
   channel.slices.clear();
-  channel.pleaded = channel.accused;
+  if (channel.is_accused()) channel.standing = OriginChannel::Standing::pleaded;
   if (channel.is_closed()) return {};
-  if (!channel.in_mid_frame()) compose(channel);
+  if (!channel.in_mid_frame()) compose(channel, now);
   // Round trips are timed from here. After the write the thread may have been kept
   // from its clock until the answer was back, and the shortest is never forgotten.
   channel.greeted_at = std::min(channel.greeted_at, now);
@@ -147,7 +170,11 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
   if (channel.blocked && count > 0) {
     // If the target has heard nothing, that is because we were slow to write more.
     channel.drained_at = now;
-    channel.accused = false;
+    channel.acquit();
+  }
+  if (channel.is_up() && count > 0) {
+    channel.written_bytes += count;
+    channel.written_at = now;
   }
   const std::size_t of_output = std::min(count, channel.output.size());
   channel.output.consume(of_output);
@@ -162,23 +189,34 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
 
   // Stamped now and not when composed: until the socket has been offered the
   // bytes, any delay is ours and not the lane's.
-  if (channel.probe_queued) channel.probe_sent_at = std::min(channel.probe_sent_at, now);
+  if (channel.probe_composed_at != kNever)
+    channel.probe_sent_at = std::min(channel.probe_sent_at, now);
   if (!channel.flights.empty()) {
-    channel.flights.back().sent_at = std::min(channel.flights.back().sent_at, now);
+    Flight& flight = channel.flights.back();
+    flight.sent_at = std::min(flight.sent_at, now);
+    if (!channel.blocked) flight.written_at = std::min(flight.written_at, now);
   }
   follow_up(&channel);
 }
 
-void Origin::compose(OriginChannel& channel) {
+void Origin::compose(OriginChannel& channel, Instant now) {
   if (channel.state == OriginChannel::State::dialling) compose_hello(channel);
-  if (channel.probe_wanted_at != kNever && !channel.probe_queued) {
-    channel.probe_queued = true;
+  if (!channel.is_up()) return;
+  if (channel.probe_wanted_at != kNever && channel.probe_composed_at == kNever) {
+    channel.probe_composed_at = now;
+    channel.probe_led = channel.flights.empty();
     wire::append_frame(channel.output, wire::FrameType::probe, wire::Probe{queue_.floor()});
     ++counters_.control_frames;
   }
-  if (!channel.invited) return;
-  compose_bundle(channel);
-  if (stripe_.lend) invite_lanes(nullptr);
+  const bool invited = channel.invited;
+  if (invited) compose_bundle(channel, now);
+  if (announcement_due_ && channel.payloads.empty()) {
+    announce_train(channel, now);
+    ++counters_.control_frames;
+  }
+  channel.composed_bytes = channel.written_bytes + channel.bytes_to_write();
+  // What is left may be for another lane to take.
+  if (invited && (stripe_.lend || !lanes_.are_even())) invite_lanes(nullptr);
 }
 
 void Origin::compose_hello(OriginChannel& channel) {
@@ -197,7 +235,7 @@ void Origin::compose_hello(OriginChannel& channel) {
 }
 
 // A block is done when its slowest lane is, and the target cannot start on the
-// next before then. So each lane should get an equal share of each, in one write.
+// next before then. So each lane should get its share of each, in one write.
 Origin::Stripe Origin::plan_stripe(Range run) const {
   const std::size_t carriers = lanes_.carriers();
   const std::size_t most_bytes = carriers * 4 * tuning_.bundle_bytes;
@@ -214,12 +252,41 @@ Origin::Stripe Origin::plan_stripe(Range run) const {
     bytes += operation.payload_bytes();
   }
   // A lone block arrives sooner if it is copied.
-  const bool in_train = unsent_bytes_ > bytes + tuning_.bundle_bytes;
+  // And until something has, the path may be congested, where a hedge would spoil the loan.
+  const bool in_train = unsent_bytes_ > bytes + tuning_.bundle_bytes && lanes_.has_pace();
   const bool lend = lending_ == Lending::all || (lending_ == Lending::trains && in_train);
-  const std::size_t shares = std::min(carriers, bytes / tuning_.bundle_bytes);
   // Blocks that are too small to be worth sharing go several to a bundle.
-  if (shares < 2) return {.share_bytes = 2 * tuning_.bundle_bytes, .lend = lend};
-  return {.range = {run.begin, end}, .share_bytes = (bytes + shares - 1) / shares, .lend = lend};
+  if (carriers < 2 || bytes < 2 * tuning_.bundle_bytes) return {.lend = lend};
+  return {.range = {run.begin, end}, .bytes = bytes, .left_bytes = bytes, .lend = lend};
+}
+
+std::size_t Origin::allotment(const OriginChannel& channel, Sequence next) const {
+  if (lanes_.are_even()) return SIZE_MAX;
+  const bool reissue = next < unsent_;
+  const bool distrusted = reissue && lanes_.is_distrusted(channel);
+  LaneTable::Lanes able;
+  for (const auto& other : lanes_.channels()) {
+    // A fabric that is distrusted may look fast, and must not keep reissues from the fallback.
+    if (reissue && !distrusted && lanes_.is_distrusted(*other)) continue;
+    if (lanes_.carries_data(*other) && may_leave(next, *other)) able.set(raw(other->lane));
+  }
+  const std::size_t unplanned = reissue ? 0 : std::min(unsent_bytes_, tuning_.opening_bytes);
+  const std::size_t bytes = stripe_.range.contains(next) ? stripe_.left_bytes : unplanned;
+  // A slow lane's share of a whole block may be all of the window, with none left for the others.
+  const std::size_t room = window_bytes() - std::min(window_bytes(), flight_bytes());
+  return lanes_.allotment(lanes_[channel.lane], reissue ? bytes : std::min(bytes, room), able);
+}
+
+// A bundle cannot be taken back, so it is no more than the lane will soon have sent.
+std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) const {
+  const LaneTable::Lane& lane = lanes_[channel.lane];
+  std::size_t share = 2 * tuning_.bundle_bytes;
+  if (!stripe_.range.empty()) {
+    const std::size_t shares = stripe_.bytes / tuning_.bundle_bytes;
+    share = std::max(lanes_.share(lane, stripe_.bytes), (stripe_.bytes + shares - 1) / shares);
+  }
+  if (lanes_.is_congested(progress_at_)) share = std::min(share, window_bytes() / 3);
+  return std::min(share, allotment(channel, next));
 }
 
 bool Origin::must_leave_to_others(const OriginChannel& channel, Sequence next) const {
@@ -231,29 +298,43 @@ bool Origin::must_leave_to_others(const OriginChannel& channel, Sequence next) c
   };
   // Lanes that pass only small packets keep being acquitted, and would pass the work among them.
   if (next < unsent_ && lanes_.is_distrusted(channel)) {
-    return is_free_among([&](const OriginChannel& other) { return !lanes_.is_distrusted(other); });
+    if (is_free_among([&](const OriginChannel& other) { return !lanes_.is_distrusted(other); }))
+      return true;
   }
+  if (allotment(channel, next) == 0) return true;
   // Lending is so quick that the first lane to wake would take every share, and
   // leave the target to copy them all on one thread.
   return stripe_.lend && stripe_.range.contains(next) && stripe_.takers[raw(channel.lane)] &&
          is_free_among([&](const OriginChannel& other) {
-           return !stripe_.takers[raw(other.lane)] && !lanes_.is_distrusted(other);
+           return !stripe_.takers[raw(other.lane)] && !lanes_.is_distrusted(other) &&
+                  allotment(other, next) > 0;
          });
 }
 
-void Origin::compose_bundle(OriginChannel& channel) {
+void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   const Range run = lanes_.carries_data(channel) ? next_run() : Range{};
   if (run.empty() || !may_leave(run.begin, channel) || must_leave_to_others(channel, run.begin)) {
     channel.invited = false;
     return;
   }
-  if (!stripe_.range.contains(run.begin)) stripe_ = plan_stripe(run);
+  if (!stripe_.range.contains(run.begin)) {
+    stripe_ = plan_stripe(run);
+    if (std::max(stripe_.bytes, queue_[run.begin].payload_bytes()) > wire::kMaxInlineBytes) {
+      lanes_.note_block(std::max(stripe_.bytes, tuning_.opening_bytes), now);
+    }
+  }
+  const std::size_t most_bytes =
+      must_wait_its_turn() && run.begin == unsent_ ? 0 : bundle_limit(channel, run.begin);
   stripe_.takers.set(raw(channel.lane));
   const bool reissue = run.begin < unsent_;
   channel.reissuing = reissue;
-  channel.lending = stripe_.lend && !reissue;
+  // Pages that wait in a queue may be hedged, and changed by the caller, which costs the
+  // connection.
+  channel.lending =
+      stripe_.lend && !reissue && (lending_ == Lending::all || !lanes_.is_congested(now));
   const Sequence limit = stripe_.range.empty() ? run.end : stripe_.range.end;
   STILE_RARE_IF(reissue && lanes_[channel.lane].fallback, "origin: reissue on the fallback");
+  if (!reissue) announce_train(channel, now);
   const std::size_t frame_at = channel.output.size();
   wire::append_frame(channel.output, wire::FrameType::bundle,
                      wire::Bundle{.first = run.begin, .confirmed = queue_.floor()});
@@ -276,13 +357,19 @@ void Origin::compose_bundle(OriginChannel& channel) {
     // The add behind a block's last put should not need a bundle of its own.
   } while (frame_bytes < kFullTableBytes && end < limit && more() &&
            (queue_[end].payload_bytes() == 0 ||
-            (payload_bytes < stripe_.share_bytes && channel.payloads.size() < kMaxBulkPerBundle)));
+            (payload_bytes < most_bytes && channel.payloads.size() < kMaxBulkPerBundle)));
 
   // The flush rides on the data. One acknowledgement, on whichever lane finishes
   // last, answers for all the lanes that carried the epoch.
-  const Flight flight{.range = {run.begin, end}, .bytes = frame_bytes + payload_bytes};
+  stripe_.left_bytes -= std::min(stripe_.left_bytes, payload_bytes);
+  const Flight flight{.range = {run.begin, end},
+                      .reissue = reissue,
+                      .bytes = frame_bytes + payload_bytes,
+                      .end_bytes = channel.written_bytes + channel.bytes_to_write()};
   if (!reissue) unflushed_bytes_ += flight.bytes;
-  const bool flush = awaited || !more() || owes_flush();
+  // What only the weak fence lets follow cannot leave by another lane, should this one stand by.
+  awaited |= more() && !queue_[end].is_bulk() && queue_[end].barrier > queue_.floor();
+  const bool flush = awaited || !more() || owes_flush() || held() != Held::no;
   // A reissue's flush asks nothing about the later work that has left already.
   if (flush && !reissue) unflushed_bytes_ = 0;
   channel.output.overwrite(
@@ -293,6 +380,9 @@ void Origin::compose_bundle(OriginChannel& channel) {
                    .count = static_cast<std::uint16_t>(flight.range.size()),
                    .body_bytes = static_cast<std::uint32_t>(frame_bytes - sizeof(wire::Header))});
   launch(channel, flight, payload_bytes);
+  // The next train should have its turn as soon as the last of this one has left.
+  describe_train();
+  announcement_due_ |= train_announced_ && !train_.runs();
 }
 
 void Origin::append_operation(OriginChannel& channel, Sequence sequence) {

@@ -60,6 +60,9 @@ void Target::begin_era(const wire::Hello& hello) noexcept {
   results_.clear();
   flushes_.clear();
   held_.discard(kEverything);
+  train_.end();
+  train_serial_ = 0;
+  orders_ = 0;
 }
 
 void Target::close(TargetChannel& channel) {
@@ -77,7 +80,18 @@ void Target::abandon() noexcept {
 void Target::handle_closed(TargetChannel& channel) noexcept {
   const bool was_writing = !channel.writing.empty();
   STILE_RARE_IF(channel.staging, "target: closed while staging");
-  if (channel.staging) held_.release(*channel.staging);
+  if (channel.staging) held_.release(channel.unstage());
+  // It may have applied what the others had held, and taken the acknowledgement with it.
+  const bool spoke_last =
+      channel.is_open() && channel.read_bytes > 0 &&
+      std::ranges::all_of(channels_, [&](const auto& other) {
+        return channel.ack_due || other->acknowledged_at <= channel.acknowledged_at;
+      });
+  for (const auto& other : channels_) {
+    if (!spoke_last || !other->is_open() || confirmed_ == applied_.floor()) continue;
+    other->news_due = true;
+    wake(*other);
+  }
   std::erase(wakeups_, &channel);
   std::erase_if(channels_, [&](const auto& owned) { return owned.get() == &channel; });
   // Nothing that is held has been acknowledged, and each connection that brought a copy
@@ -85,7 +99,10 @@ void Target::handle_closed(TargetChannel& channel) noexcept {
   // owed none of the node's memory.
   STILE_RARE_IF(!has_channels() && held_.in_use(),
                 "target: held operations leave with their origin");
-  if (!has_channels()) held_.discard(kEverything);
+  if (!has_channels()) {
+    held_.discard(kEverything);
+    train_.end();
+  }
   // What it carried is reissued at once, perhaps behind a put that is waiting out a lull.
   for (const auto& other : channels_) {
     if (other->wait != Wait::barrier || lull_ <= tuning_.park_for) continue;
@@ -96,6 +113,20 @@ void Target::handle_closed(TargetChannel& channel) noexcept {
   // or a welcome was waiting for.
   if (held_.next_ready(applied_.floor()) == nullptr && !was_writing) return;
   for (const auto& other : channels_) wake(*other);
+}
+
+// A "hold" that is slow to arrive costs little, so it takes one lane. A "go" that took a stalled
+// lane would leave the links idle, so it takes them all.
+void Target::set_held(bool held) noexcept {
+  if (held == wire::is_hold(orders_)) return;
+  ++orders_;
+  const auto by_delivery = [](const auto& channel) { return channel->delivered_at; };
+  const auto latest = std::ranges::max_element(channels_, {}, by_delivery);
+  for (const auto& channel : channels_) {
+    if (!channel->is_open() || (held && channel != *latest)) continue;
+    channel->news_due = true;
+    wake(*channel);
+  }
 }
 
 void Target::wake(TargetChannel& channel) {
@@ -154,6 +185,7 @@ void Target::trim(TargetChannel& channel) {
 
 void Target::describe(OriginSnapshot& snapshot) const {
   snapshot.connections = channels_.size();
+  snapshot.held = wire::is_hold(orders_);
   snapshot.held_operations = held_.size();
   snapshot.kept_results = results_.size();
 }

@@ -21,6 +21,7 @@
 #include "protocol/sequence_set.hpp"
 #include "protocol/target_channel.hpp"
 #include "protocol/target_memory.hpp"
+#include "protocol/train_news.hpp"
 #include "protocol/tuning.hpp"
 #include "protocol/usage.hpp"
 #include "stile/snapshot.hpp"
@@ -30,7 +31,8 @@ namespace stile::protocol {
 /// Lets one channel ask about another's socket.
 class Sockets {
  public:
-  [[nodiscard]] virtual bool has_unread_bytes(const TargetChannel& channel) = 0;
+  /// A count may be a little too high, but is zero only if a read would find nothing.
+  [[nodiscard]] virtual std::size_t unread_bytes(const TargetChannel& channel) = 0;
 
  protected:
   ~Sockets() = default;
@@ -47,6 +49,7 @@ class Target {
 
   /// `session` must differ from that of every other Target of this incarnation.
   /// A Target may be destroyed whenever it has no channels; its origin then fails.
+  /// The tuning must outlive it.
   Target(const Host& host, SessionId session, const Tuning& tuning);
   Target(const Target&) = delete;
   Target& operator=(const Target&) = delete;
@@ -75,8 +78,12 @@ class Target {
   [[nodiscard]] Bytes begin_write(TargetChannel& channel, Instant now);
   void end_write(TargetChannel& channel, std::size_t count);
 
-  /// For acknowledgements to pass on (see wire::Ack).
-  void set_credit(std::uint32_t bytes) { credit_bytes_ = bytes; }
+  /// For welcomes and acknowledgements to pass on.
+  void set_room(wire::Room room) { room_ = room; }
+  /// For the node's Turns, to be asked after every call.
+  [[nodiscard]] std::optional<Train> poll_train() { return train_.poll(); }
+  /// What they have decided.
+  void set_held(bool held) noexcept;
 
   /// The connection is gone, by our wish or not, and perhaps between a begin_ call and
   /// its end_ call. The channel is freed.
@@ -116,12 +123,14 @@ class Target {
   // target_receive.cpp: from bytes to operations. False means "cannot go on for now".
   void advance(TargetChannel& channel, Instant now);
   void reconsider_parking(TargetChannel& channel, Instant now);
-  [[nodiscard]] bool take_frame(TargetChannel& channel);
-  [[nodiscard]] bool open_bundle(TargetChannel& channel, const wire::Frame& frame);
+  [[nodiscard]] bool take_frame(TargetChannel& channel, Instant now);
+  [[nodiscard]] bool take_backlog(Bytes body, Instant now);
+  [[nodiscard]] bool open_bundle(TargetChannel& channel, const wire::Frame& frame, Instant now);
   [[nodiscard]] bool confirm(Sequence confirmed);
   [[nodiscard]] bool take_small(TargetChannel& channel, const Arrival& arrival);
   [[nodiscard]] bool take_payload(TargetChannel& channel, const Arrival& put);
   void received(TargetChannel& channel, std::size_t count, bool written);
+  void await_payload(TargetChannel& channel);
   void plan_read(TargetChannel& channel);
   void refuse(TargetChannel& channel);
 
@@ -145,13 +154,14 @@ class Target {
   void compose_welcome(TargetChannel& channel);
   void compose_results(TargetChannel& channel);
   void compose_ack(TargetChannel& channel, Instant now);
+  [[nodiscard]] wire::LaneReport report_on(TargetChannel& channel, Instant now);
   [[nodiscard]] bool is_busy(const TargetChannel& channel) const;
   [[nodiscard]] bool earlier_era_is_writing() const;
 
   const Host host_;
   const SessionId session_;
-  const Tuning tuning_;
-  std::uint32_t credit_bytes_ = 0;
+  const Tuning& tuning_;
+  wire::Room room_;
   Counters counters_;
 
   // All of this outlives any connection.
@@ -164,6 +174,13 @@ class Target {
   Ring<wire::Fetched> results_;  // In the order applied, until confirmed.
   SequenceSet flushes_;          // Acknowledge when the floor passes one of these.
   Duration lull_{};              // From the latest bundle.
+
+  std::size_t unreported_bytes_ = 0;  // Read since the last ack that reported on the lanes.
+
+  // The origin's train, for as long as it has a connection.
+  TrainNews train_;
+  std::uint64_t train_serial_ = 0;  // As in wire::Backlog.
+  std::uint32_t orders_ = 0;        // As in wire::Ack.
 
   // Nothing here is applied, rejected or beyond the window, and it is empty without a channel.
   HeldOperations held_;

@@ -43,14 +43,14 @@ Target::Destination Target::destination(TargetChannel& channel, const Arrival& p
       channel.wait = Wait::barrier;
       return {Kind::wait};
     }
-    channel.staging = held_.reserve(put);
+    if (auto held = held_.reserve(put)) channel.staging = std::move(held->payload);
     if (!channel.staging) {
       STILE_RARE("target: no room to stage a put");
       channel.wait = Wait::memory;
       return {Kind::wait};
     }
   }
-  if (channel.staging) return {Kind::staging, missing(channel.staging->payload.get())};
+  if (channel.staging) return {Kind::staging, missing(channel.staging.get())};
 
   if (twin_is_writing(put)) {
     STILE_RARE("target: put waits for its twin");

@@ -3,7 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
+#include <utility>
 #include <vector>
 
 #include "protocol/byte_queue.hpp"
@@ -14,7 +14,8 @@
 
 namespace stile::protocol {
 
-/// Drivers read `state`, `wait` and `parked_until`, and own `driver`. The rest is the protocol's.
+/// Drivers read `state`, `wait`, `parked_until` and `awaited_bytes`, and own `driver`. The rest is
+/// the protocol's.
 struct TargetChannel {
   enum class State : std::uint8_t {
     greeted,  ///< The welcome has yet to be sent.
@@ -35,18 +36,18 @@ struct TargetChannel {
   TargetChannel(const wire::Hello& greeting, Regions& regions) : hello(greeting), pins(regions) {}
 
   const wire::Hello hello;
-  State state = State::greeted;
   void* driver = nullptr;
+  State state = State::greeted;
+  Wait wait = Wait::none;
 
   // The bundle being received.
   ByteQueue table;  ///< Its body, which inline puts point into.
   std::vector<wire::Arrival> arrivals;
-  std::size_t next = 0;                         ///< The arrivals before this are dealt with.
-  std::size_t received_bytes = 0;               ///< Of that one's payload.
-  std::optional<HeldOperations::Held> staging;  ///< Where that payload is going, if it is early.
-  Sequence composed_at{};                       ///< The origin's floor when it composed the bundle.
-  Wait wait = Wait::none;
-  Instant parked_until = kNever;  ///< When a wait for a barrier is thought over.
+  std::size_t next = 0;             ///< The arrivals before this are dealt with.
+  std::size_t received_bytes = 0;   ///< Of that one's payload.
+  HeldOperations::Payload staging;  ///< Where that payload is going, if it is early.
+  Sequence composed_at{};           ///< The origin's floor when it composed the bundle.
+  Instant parked_until = kNever;    ///< When a wait for a barrier is thought over.
   /// The barrier that it gave up waiting for. It stages, rather than waits with,
   /// all that the origin composed before learning that this was met.
   Sequence gave_up_on{};
@@ -58,22 +59,38 @@ struct TargetChannel {
   std::size_t payload_slices = 0;  ///< Those before the one that fills `input`.
   Range writing;                   ///< The puts whose places in memory it has been given.
   PinnedRegions pins;
-  bool reading = false;
   Instant delivered_at{};
+  Instant bundle_opened_at{};
+  std::uint64_t read_bytes = 0;  ///< Since the hello.
+  std::uint64_t seen_bytes = 0;  ///< The same, with those that a report has found waiting.
+  /// If not zero, so many more are sure to come, and the driver need not wake for fewer. It
+  /// still reads once in a kHeartbeat.
+  std::uint32_t awaited_bytes = 0;
+  bool reading = false;
+
+  bool wakeup_queued = false;
 
   // What it owes the origin.
-  ByteQueue output;
   bool blocked = false;  ///< Its socket is full.
   bool ack_due = false;
+  /// The same for news that its own bytes did not cause, and which says nothing of its health.
+  bool news_due = false;
   bool report_due = false;
+  ByteQueue output;
   Instant acknowledged_at{};
   std::uint64_t results_sent = 0;  ///< Its place in the target's log of results.
 
-  bool wakeup_queued = false;
+  /// The put that is being staged, with the room that was reserved for it.
+  [[nodiscard]] HeldOperations::Held unstage() {
+    wire::Arrival put = arrivals[next];
+    put.data = staging.get();
+    return {put, std::move(staging)};
+  }
 
   [[nodiscard]] bool is_open() const { return state == State::open; }
   [[nodiscard]] bool is_closed() const { return state == State::closed; }
   [[nodiscard]] bool is_waiting() const { return wait != Wait::none; }
+  [[nodiscard]] bool owes_ack() const { return ack_due || news_due || report_due; }
   [[nodiscard]] bool is_about_to_answer() const {
     return !blocked && (ack_due || report_due || !output.empty());
   }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <utility>
 
 namespace stile::protocol {
 namespace {
@@ -47,17 +48,18 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
     RegionView* region = regions_.pin(operation.key);
     if (region == nullptr) return {.error = Errc::bad_key};
     index = count_++;
-    pins_[index] = {.region = region};
+    pins_[index] = region;
+    signalled_[index] = false;
   }
-  Pin& pin = pins_[index];
-  const MutableBytes memory = pin.region->memory;
+  const RegionView& region = *pins_[index];
+  const MutableBytes memory = region.memory;
   const Rights needed = needed_for(operation.opcode);
-  if (!allows(pin.region->rights, needed)) return {.error = Errc::access_denied};
+  if (!allows(region.rights, needed)) return {.error = Errc::access_denied};
   const bool put = operation.opcode == Opcode::put;
   const std::uint64_t later_bytes = put ? arrival.operand : 0;
   const std::uint64_t earlier_bytes = put ? arrival.expected : 0;
   // What lies before the region wraps around, to beyond its end.
-  const std::uint64_t offset = operation.offset - pin.region->first_offset;
+  const std::uint64_t offset = operation.offset - region.first_offset;
   if (offset > memory.size() || operation.length > memory.size() - offset ||
       later_bytes > memory.size() - offset - operation.length || earlier_bytes > offset) {
     return {.error = Errc::out_of_bounds};
@@ -67,14 +69,14 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
     if ((reinterpret_cast<std::uintptr_t>(at) & (operation.length - 1)) != 0) {
       return {.error = Errc::misaligned};
     }
-    pin.signalled = true;
+    signalled_[index] = true;
   }
   return {.at = at};
 }
 
 std::size_t PinnedRegions::index_of(RegionKey key) const {
   std::size_t index = 0;
-  while (index < count_ && pins_[index].region->key != key) ++index;
+  while (index < count_ && pins_[index]->key != key) ++index;
   return index;
 }
 
@@ -83,10 +85,8 @@ bool PinnedRegions::has_room_for(RegionKey key) const {
 }
 
 void PinnedRegions::release() {
-  for (; count_ > 0; --count_) {
-    const Pin& pin = pins_[count_ - 1];
-    regions_.unpin(*pin.region, pin.signalled);
-  }
+  const std::size_t count = std::exchange(count_, 0);
+  for (std::size_t at = 0; at < count; ++at) regions_.unpin(*pins_[at], signalled_[at]);
 }
 
 std::uint64_t apply_atomic(const wire::Arrival& atomic, std::byte* word) {

@@ -50,16 +50,14 @@ class PinnedRegions {
   void release();
 
  private:
-  struct Pin {
-    RegionView* region = nullptr;
-    bool signalled = false;
-  };
+  static constexpr std::size_t kMostPins = 4;
 
   [[nodiscard]] std::size_t index_of(RegionKey key) const;
 
   Regions& regions_;
-  std::array<Pin, 4> pins_{};
-  std::size_t count_ = 0;
+  std::array<RegionView*, kMostPins> pins_{};
+  std::array<bool, kMostPins> signalled_{};
+  std::uint32_t count_ = 0;
 };
 
 /// Applies an atomic to its resolved word, and returns what was there.

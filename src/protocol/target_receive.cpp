@@ -19,6 +19,7 @@ constexpr std::size_t kMaxPayloadSlices = 120;
 
 std::span<const MutableBytes> Target::begin_read(TargetChannel& channel, Instant now) {
   channel.slices.clear();
+  channel.awaited_bytes = 0;
   if (!channel.is_open()) return {};
   if (now >= channel.parked_until) reconsider_parking(channel, now);
   advance(channel, now);
@@ -39,11 +40,12 @@ void Target::reconsider_parking(TargetChannel& channel, Instant now) {
   });
   if (progress || held_.next_ready(applied_.floor()) != nullptr) return;
   for (const auto& other : channels_) {
-    // Between bundles it may be delivering nothing but probes, for ever.
+    // Between bundles it may be delivering nothing but probes, for ever. And one that crawls
+    // through its bundle is about to be hedged, with the copy behind the parked put.
     const bool receiving = other->is_open() && other->in_bundle() && !other->is_waiting();
-    if (receiving && now < other->delivered_at + lull_) {
+    if (receiving && now < other->bundle_opened_at + lull_) {
       STILE_RARE("target: parked through a lull");
-      channel.parked_until = other->delivered_at + lull_;
+      channel.parked_until = other->bundle_opened_at + lull_;
       return;
     }
   }
@@ -97,6 +99,11 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
     return;
   }
   if (count > 0) handle_activity(channel, now);
+  const bool came_short = count < total_size(std::span<const MutableBytes>(channel.slices));
+  const std::uint64_t read_before = std::exchange(channel.read_bytes, channel.read_bytes + count);
+  unreported_bytes_ += count;
+  const std::size_t read_bytes = count;
+  const bool was_in_bundle = channel.in_bundle();
   for (const MutableBytes slice : std::span(channel.slices).first(channel.payload_slices)) {
     if (count == 0) break;
     const std::size_t filled = std::min(count, slice.size());
@@ -108,6 +115,24 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
     channel.lookahead_bytes = std::min(8 * count, kLongLookahead);
   }
   advance(channel, now);
+  // Probes can pass where data cannot, and must not keep a turn.
+  if (was_in_bundle || channel.bundle_opened_at == now) train_.note_moved(read_bytes, now);
+  const bool trickles = came_short && channel.in_bundle() && !channel.is_waiting() &&
+                        now - channel.bundle_opened_at >= tuning_.reissue_after;
+  if (trickles && channel.read_bytes > read_before) await_payload(channel);
+}
+
+// The network is slow to bring this bundle. Waking for each packet would cost far more than
+// copying it. And the origin is to learn just how slow.
+void Target::await_payload(TargetChannel& channel) {
+  const std::size_t enough = channel.received_bytes + tuning_.bundle_bytes;
+  std::size_t bytes = 0;
+  for (std::size_t at = channel.next; at < channel.arrivals.size() && bytes < enough; ++at) {
+    if (channel.arrivals[at].is_bulk()) bytes += channel.arrivals[at].descriptor.length;
+  }
+  channel.awaited_bytes =
+      static_cast<std::uint32_t>(std::min(bytes, enough) - channel.received_bytes);
+  if (unreported_bytes_ >= 2 * tuning_.bundle_bytes) channel.ack_due = true;
 }
 
 void Target::handle_activity(TargetChannel& channel, Instant now) {
@@ -120,7 +145,7 @@ void Target::advance(TargetChannel& channel, Instant now) {
   channel.wait = Wait::none;
   for (bool going = true; going && channel.is_open();) {
     if (!channel.in_bundle()) {
-      going = take_frame(channel);
+      going = take_frame(channel, now);
     } else if (const Arrival& arrival = channel.arrivals[channel.next]; arrival.is_bulk()) {
       going = take_payload(channel, arrival);
     } else {
@@ -133,7 +158,7 @@ void Target::advance(TargetChannel& channel, Instant now) {
   follow_up(channel);
 }
 
-bool Target::take_frame(TargetChannel& channel) {
+bool Target::take_frame(TargetChannel& channel, Instant now) {
   const wire::Frame frame = wire::peek_frame(channel.input.bytes());
   if (frame.state == wire::Frame::State::incomplete) return false;
 
@@ -141,7 +166,9 @@ bool Target::take_frame(TargetChannel& channel) {
   if (frame.state == wire::Frame::State::malformed) {
     valid = false;
   } else if (frame.header.type == wire::FrameType::bundle) {
-    valid = open_bundle(channel, frame);
+    valid = open_bundle(channel, frame, now);
+  } else if (frame.header.type == wire::FrameType::train) {
+    valid = take_backlog(frame.body, now);
   } else if (frame.header.type == wire::FrameType::probe) {
     const auto probe = wire::exactly<wire::Probe>(frame.body);
     valid = probe && confirm(probe->confirmed);
@@ -155,7 +182,19 @@ bool Target::take_frame(TargetChannel& channel) {
   return valid;
 }
 
-bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame) {
+bool Target::take_backlog(Bytes body, Instant now) {
+  const auto backlog = wire::exactly<wire::Backlog>(body);
+  if (!backlog) return false;
+  STILE_RARE_IF(backlog->serial < train_serial_, "target: news of a train was overtaken");
+  if (backlog->serial < train_serial_) return true;
+  train_serial_ = backlog->serial;
+  train_.describe(backlog->unsent_bytes, now - std::chrono::milliseconds(backlog->age_ms));
+  train_.set_held_elsewhere(backlog->held != 0);
+  return true;
+}
+
+bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame, Instant now) {
+  channel.bundle_opened_at = now;
   channel.table.clear();
   channel.table.append(frame.body);
   channel.next = 0;
@@ -236,11 +275,10 @@ void Target::received(TargetChannel& channel, std::size_t count, bool written) {
   if (channel.staging) counters_.staged_bytes += put.descriptor.length;
   if (channel.staging && !is_wanted(put)) {
     STILE_RARE("target: staged put was overtaken");
-    held_.release(*channel.staging);
-    channel.staging.reset();
+    held_.release(channel.unstage());
   }
   if (channel.staging) {
-    held_.hold(*std::exchange(channel.staging, std::nullopt));
+    held_.hold(channel.unstage());
   } else if (written) {
     // A twin may have been staged in full during this read.
     STILE_RARE_IF(held_.contains(put.sequence), "target: held put was overtaken");

@@ -24,8 +24,7 @@ Bytes Target::begin_write(TargetChannel& channel, Instant now) {
   }
   STILE_RARE_IF(channel.state == State::greeted, "target: welcome waits for an old write");
   // News for an origin that does not read stays one flag, however much there is.
-  if ((channel.ack_due || channel.report_due) &&
-      channel.output.size() < tuning_.unsent_reply_bytes) {
+  if (channel.owes_ack() && channel.output.size() < tuning_.unsent_reply_bytes) {
     compose_results(channel);
     compose_ack(channel, now);
   }
@@ -37,7 +36,7 @@ void Target::end_write(TargetChannel& channel, std::size_t count) {
   channel.blocked = !channel.output.empty();
   if (channel.blocked) return;
   if (channel.state == State::refused) close(channel);
-  if (channel.wait == Wait::output || channel.ack_due || channel.report_due) wake(channel);
+  if (channel.wait == Wait::output || channel.owes_ack()) wake(channel);
 }
 
 bool Target::earlier_era_is_writing() const {
@@ -47,7 +46,8 @@ bool Target::earlier_era_is_writing() const {
 }
 
 void Target::compose_welcome(TargetChannel& channel) {
-  wire::Welcome welcome{.incarnation = host_.incarnation, .session = session_};
+  wire::Welcome welcome{
+      .incarnation = host_.incarnation, .session = session_, .opening_bytes = room_.opening_bytes};
   if (channel.state == State::refused) {
     welcome.verdict = wire::Verdict::stranger;
   } else if (std::any_of(channels_.begin(), channels_.end(), [&](const auto& other) {
@@ -72,47 +72,66 @@ void Target::compose_results(TargetChannel& channel) {
 }
 
 void Target::compose_ack(TargetChannel& channel, Instant now) {
-  std::array<std::uint32_t, kMaxLanes> quiet_us{};
+  // A report costs a system call for each lane, which small operations are spared.
+  std::array<wire::LaneReport, wire::kMaxLaneReports> entries;
   std::uint8_t lanes = 0;
-  if (channel.report_due) {
-    quiet_us.fill(UINT32_MAX);
+  if (channel.report_due || unreported_bytes_ >= tuning_.piece_bytes) {
+    unreported_bytes_ = 0;
     for (const auto& other : channels_) {
-      if (!other->is_open()) continue;
-      const std::uint8_t lane = raw(other->hello.lane);
-      const std::int64_t quiet = is_busy(*other) ? 0 : (now - other->delivered_at) / 1us;
-      quiet_us[lane] =
-          static_cast<std::uint32_t>(std::clamp<std::int64_t>(quiet, 0, quiet_us[lane]));
-      lanes = std::max<std::uint8_t>(lanes, lane + 1);
+      if (other->is_open() && lanes < entries.size()) entries[lanes++] = report_on(*other, now);
     }
   }
-  const Bytes report = std::as_bytes(std::span(quiet_us).first(lanes));
+  const Bytes report = std::as_bytes(std::span(entries).first(lanes));
+  const std::size_t report_bytes = lanes == 0 ? 0 : sizeof(Duration) + report.size();
   const std::size_t ranges = std::min(applied_.ranges().size() - 1, wire::kMaxAckRanges);
 
   const wire::Ack ack{.floor = applied_.floor(),
                       .rejected = rejected_,
                       .reason = rejection_,
                       .lanes = lanes,
-                      .credit_bytes = credit_bytes_};
+                      .answers_probe = channel.report_due && lanes > 0,
+                      .orders = orders_,
+                      .room = room_};
   wire::append_frame(channel.output, wire::FrameType::ack, ack,
-                     ranges * sizeof(Range) + report.size(), ranges);
+                     ranges * sizeof(Range) + report_bytes, ranges);
   auto run = applied_.ranges().begin();  // The first is all that is below the floor.
   for (std::size_t at = 0; at < ranges; ++at) channel.output.append_value<Range>(*++run);
+  if (lanes > 0) channel.output.append_value(now.time_since_epoch());
   channel.output.append(report);
-  channel.ack_due = channel.report_due = false;
+  channel.ack_due = channel.news_due = channel.report_due = false;
   channel.acknowledged_at = now;
   ++counters_.control_frames;
+}
+
+// The socket of a channel that is being read is left alone: asking would wait for the copy.
+wire::LaneReport Target::report_on(TargetChannel& channel, Instant now) {
+  const bool stuck = channel.wait == Wait::memory || channel.wait == Wait::output;
+  const std::size_t unread = channel.reading || stuck ? 0 : host_.sockets.unread_bytes(channel);
+  const std::uint64_t arrived = channel.read_bytes + unread;
+  if (arrived > std::max(std::exchange(channel.seen_bytes, arrived), channel.read_bytes))
+    channel.delivered_at = now;
+  // An answer that is about to leave excuses a lane only for its probe.
+  const bool busy = unread > channel.awaited_bytes || channel.reading ||
+                    (channel.is_waiting() && !stuck) ||
+                    (!stuck && held_.next_ready(applied_.floor()) != nullptr);
+  const std::int64_t quiet =
+      busy || (!stuck && channel.is_about_to_answer()) ? 0 : (now - channel.delivered_at) / 1us;
+  return {.arrived_bytes = arrived,
+          .quiet_us = static_cast<std::uint32_t>(std::clamp<std::int64_t>(quiet, 0, UINT32_MAX)),
+          .generation = channel.hello.generation,
+          .lane = channel.hello.lane,
+          .busy = busy};
 }
 
 // The lane has delivered bytes that we have yet to deal with, and we will. A
 // channel that waits for memory or for its origin may wait for ever, and is better
 // taken for silent: that is the way out.
 bool Target::is_busy(const TargetChannel& channel) const {
-  if (channel.is_open() && channel.is_about_to_answer()) return true;
-  if (!channel.is_open() || channel.wait == Wait::memory || channel.wait == Wait::output) {
-    return false;
-  }
+  if (!channel.is_open() || channel.wait == Wait::memory) return false;
+  if (channel.is_about_to_answer()) return true;
+  if (channel.wait == Wait::output) return false;
   return channel.reading || channel.is_waiting() || held_.next_ready(applied_.floor()) != nullptr ||
-         host_.sockets.has_unread_bytes(channel);
+         host_.sockets.unread_bytes(channel) > channel.awaited_bytes;
 }
 
 }  // namespace stile::protocol

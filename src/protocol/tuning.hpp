@@ -3,7 +3,9 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
+#include "protocol/rate.hpp"
 #include "values/time.hpp"
 
 namespace stile::protocol {
@@ -24,14 +26,32 @@ inline constexpr Duration kSlowestTick = 20ms;
 /// A longer measurement may have a pause in it. Were it believed, the deadline
 /// could pass before the first probe.
 inline constexpr Duration kLongestRoundTrip = 100ms;
-/// How many times the shortest round trip the queues on a path are believed to make it.
-inline constexpr int kLongestStretch = 8;
-/// On a congested path a sound lane has lulls of several times what its queues
-/// usually add to a wait. They are believed up to the second figure, in round trips,
-/// and from the third. So a short path has none: there a long wait means a busy peer.
-inline constexpr int kQueuesPerLull = 3;
-inline constexpr int kRoundTripsPerLull = 32;
-inline constexpr Duration kShortestLull = 5ms;
+
+/// About what one core can feed a socket. Lanes that are faster still are all alike.
+inline constexpr Rate kFastestLane{4'000'000'000};
+/// A lane that has kept work waiting is not tried again for so many times as long, which
+/// bounds what trials cost, or for the second figure, which bounds how late a repair is seen.
+inline constexpr int kRestPerDelay = 64;
+inline constexpr Duration kLongestRest = 400ms;
+/// Two nodes' clocks keep time to one part in so many.
+inline constexpr int kClockTolerance = 1024;
+/// On a congested network, hedges may add one byte in so many. Up to the second figure is saved.
+inline constexpr std::size_t kBytesPerHedgedByte = 200;
+inline constexpr std::int64_t kMostSavedBytes = 32 << 20;
+/// There, too, a connection has not stopped until TCP has had time for two retransmission timeouts.
+inline constexpr Duration kStoppedAfter = 750ms;
+
+/// An endpoint keeps so much time's work in flight, beyond its round trips.
+inline constexpr Duration kQueueTime = 40ms;
+/// A train that has moved nothing for this long is not using its turn. It is also the length of
+/// the rounds over which a node measures its links.
+inline constexpr Duration kLapse = 100ms;
+/// Once in so many rounds a node tries letting more trains move at once.
+inline constexpr unsigned kRoundsPerTrial = 16;
+/// A train is ranked as if it had come later, by so many times what it will take.
+inline constexpr int kDeferralPerTime = 8;
+/// A train that is held asks this often whether its target is still there.
+inline constexpr Duration kAskWhileHeld = 200ms;
 
 /// With no answer for this long, an endpoint's timer goes ahead of other work. Sooner,
 /// and the endpoints of a node that is merely flat out would all do so.
@@ -66,8 +86,7 @@ inline constexpr Duration kHeartbeat = 50ms;
 struct Tuning {
   /// With no progress for this long, an endpoint probes its lanes.
   Duration probe_after = 1ms;
-  /// A lane that has delivered nothing for this long, though it was given bytes
-  /// and its siblings answer, loses its work to them.
+  /// A hedge must be expected to save this much, beyond halving the wait.
   Duration reissue_after = 700us;
 
   /// Operations leave before their flush is over, and the target holds them to
@@ -84,10 +103,16 @@ struct Tuning {
   /// The least that is worth waking another lane for. A lane takes up to four
   /// times this from the queue at once.
   std::size_t bundle_bytes = 256 << 10;
-  /// An endpoint's unacknowledged bytes and operations. A long round trip stretches
-  /// the first, up to fourfold.
+  /// What an endpoint may have unacknowledged before it has seen how fast its bytes go, and at
+  /// most. A long round trip stretches both, up to four times the second.
+  std::size_t opening_bytes = 2 << 20;
   std::size_t window_bytes = 8 << 20;
   std::size_t window_operations = 1 << 16;
+
+  /// So many trains may always use a node's links at once. With enough, they all share fairly.
+  std::size_t fewest_trains = 3;
+  /// A train that has moved this much goes to the back of its node's line. Under 4 GiB.
+  std::size_t turn_bytes = 32 << 20;
 
   /// What a target holds for one origin, ahead of its barriers.
   std::size_t held_bytes = 48 << 20;

@@ -6,11 +6,13 @@
 #include <cstdint>
 #include <cstring>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "protocol/byte_queue.hpp"
 #include "protocol/ids.hpp"
 #include "stile/endpoint.hpp"
+#include "values/time.hpp"
 
 namespace stile::protocol::wire {
 
@@ -31,6 +33,7 @@ enum class FrameType : std::uint8_t {
   hello = 1,
   bundle,
   probe,
+  train,
   // From the target.
   welcome,
   ack,
@@ -75,7 +78,8 @@ struct Welcome {
   Incarnation incarnation{};
   SessionId session{};
   Verdict verdict{};
-  std::uint8_t unused[7]{};
+  std::uint8_t unused[3]{};
+  std::uint32_t opening_bytes = 0;  ///< As in Room.
 };
 
 /// Consecutive operations: this, their descriptors, then their bulk payloads.
@@ -110,15 +114,59 @@ struct Probe {
   Sequence confirmed{};
 };
 
-/// Followed by `count` ranges applied above the floor and then, if it answers a
-/// probe, by `lanes` 32-bit figures: the microseconds since each delivered a byte.
+/// Tells the target of the bulk work that has yet to leave, so that it can order its senders.
+struct Backlog {
+  std::uint64_t serial = 0;        ///< Lanes overtake each other. The highest is the latest.
+  std::uint64_t unsent_bytes = 0;  ///< Zero once the train has ended.
+  std::uint32_t age_ms = 0;        ///< How long the oldest of them have waited.
+  std::uint8_t held = 0;           ///< By the origin's own node.
+  std::uint8_t unused[3]{};
+};
+
+/// An origin's share of the memory in which bytes wait for the target to read them. Zero is no
+/// limit.
+struct Room {
+  std::uint32_t window_bytes = 0;   ///< Among those whose bytes are waiting.
+  std::uint32_t opening_bytes = 0;  ///< Among all that are connected, should they start at once.
+};
+
+/// Followed by `count` ranges applied above the floor. If `lanes` is not zero, then by the
+/// target's clock, as 64 bits of nanoseconds, and so many LaneReports.
 struct Ack {
   Sequence floor{};     ///< Everything below is applied.
   Sequence rejected{};  ///< The lowest operation that failed, or none.
   Errc reason{};
   std::uint8_t lanes = 0;
-  std::uint8_t unused[2]{};
-  std::uint32_t credit_bytes = 0;  ///< The most to have unacknowledged from now on, unless zero.
+  std::uint8_t answers_probe = 0;
+  std::uint8_t unused = 0;
+  /// How often in this era the target has said "hold" or "go", which take turns. It is a count
+  /// so that an acknowledgement which was overtaken cannot undo a later one.
+  std::uint32_t orders = 0;
+  Room room{};
+};
+
+constexpr bool is_hold(std::uint32_t orders) {
+  return orders % 2 == 1;
+}
+
+/// One connection, as the target sees it.
+struct LaneReport {
+  std::uint64_t arrived_bytes = 0;  ///< Since its hello: read, or waiting to be.
+  std::uint32_t quiet_us = 0;       ///< Since it last delivered any.
+  Generation generation{};
+  LaneId lane{};
+  std::uint8_t busy = 0;  ///< The target has yet to deal with what it has delivered.
+  std::uint8_t unused[6]{};
+};
+
+/// A lane has a connection, and perhaps a rival.
+inline constexpr std::size_t kMaxLaneReports = 2 * kMaxLanes;
+
+/// The end of an ack, decoded.
+struct Report {
+  Duration clock{};
+  std::span<const LaneReport> lanes;
+  bool answers_probe = false;
 };
 
 /// A results frame is an array of these.
@@ -136,8 +184,8 @@ struct Reply {
 
 static_assert(sizeof(Header) == 8 && sizeof(Hello) == 48 && sizeof(Welcome) == 24 &&
               sizeof(Bundle) == 16 && sizeof(Descriptor) == 24 && sizeof(Probe) == 8 &&
-              sizeof(Ack) == 24 && sizeof(Range) == 16 && sizeof(Fetched) == 16 &&
-              sizeof(Reply) == 16);
+              sizeof(Ack) == 32 && sizeof(Range) == 16 && sizeof(Fetched) == 16 &&
+              sizeof(Reply) == 16 && sizeof(Backlog) == 24 && sizeof(LaneReport) == 24);
 static_assert(kWindowOperations - 1 <= UINT16_MAX, "barrier_distance must span the window");
 
 inline constexpr std::size_t kHelloFrameBytes = sizeof(Header) + sizeof(Hello);

@@ -26,7 +26,8 @@ class Hoarding : public Victim {
     wire::append_frame(probe, wire::FrameType::probe, wire::Probe{Sequence::first});
     peer.send(probe.bytes());
     for (;;) {
-      if (const wire::Ack ack = peer.receive_ack().value(); ack.lanes > 0) return ack.rejected;
+      const wire::Ack ack = peer.receive_ack().value();
+      if (ack.answers_probe != 0) return ack.rejected;
     }
   }
 

@@ -176,7 +176,7 @@ TEST_F(Unsealing, BytesLeftInTheBufferAreOwnedUpToAndSurviveATrim) {
   pair.deposit(stream_of({small_run()}));
   Buffer into(100);
   ASSERT_EQ(read(pair, MutableBytes(into).first(50)).bytes, 50U);
-  ASSERT_FALSE(pair.receiving->has_unread_bytes());
+  ASSERT_EQ(pair.receiving->unread_bytes(), 0U);
   EXPECT_TRUE(pair.unsealer.has_unread_bytes());
   pair.unsealer.trim();
   ASSERT_EQ(read(pair, MutableBytes(into).last(50)).bytes, 50U);
@@ -194,7 +194,7 @@ TEST_F(Unsealing, RunsOfOneByteCannotKeepAReadGoing) {
   pair.deposit(stream.bytes);
   pair.received.resize(kRuns);
   pair.received.resize(read(pair, pair.received).bytes);
-  EXPECT_TRUE(pair.receiving->has_unread_bytes());
+  EXPECT_GT(pair.receiving->unread_bytes(), 0U);
   pair.receive(kRuns);
   EXPECT_TRUE(same(pair.received, part(0, kRuns)));
 }

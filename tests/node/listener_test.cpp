@@ -33,7 +33,7 @@ TEST(Listener, OneTurnChallengesEveryoneInALongQueue) {
   Listener(context, std::move(*socket), 0, 1).run(0);
 
   for (const lanes::Socket& caller : callers) {
-    test::await("it is challenged", [&] { return caller.has_unread_bytes(); });
+    test::await("it is challenged", [&] { return caller.unread_bytes() > 0; });
   }
 }
 

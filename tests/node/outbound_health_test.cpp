@@ -10,6 +10,7 @@ using testing::ElementsAre;
 
 class ASlowLane : public testing::Test {
  protected:
+  using Standing = protocol::OriginChannel::Standing;
   using State = protocol::OriginChannel::State;
 
   void SetUp() override {
@@ -44,11 +45,18 @@ TEST_F(ASlowLane, IsToldOnceAndThenThatItRecovered) {
   EXPECT_THAT(read(), ElementsAre(LaneEvent::recovered));
 }
 
-TEST_F(ASlowLane, HasNotRecoveredWhenItOnlyBreaksASilence) {
-  channel_.silent = true;
+// It loses its work at most of its trials.
+TEST_F(ASlowLane, IsNoNewsWhenItFallsSilentOrBreaksItsSilence) {
+  channel_.standing = Standing::silent;
+  EXPECT_THAT(read(), ElementsAre());
+  channel_.standing = Standing::sound;
+  EXPECT_THAT(read(), ElementsAre());
+}
+
+TEST_F(ASlowLane, HasNotRecoveredWhenItHasStoppedAltogether) {
+  channel_.standing = Standing::silent;
+  channel_.slow = false;
   EXPECT_THAT(read(), ElementsAre(LaneEvent::silent));
-  channel_.silent = false;
-  EXPECT_THAT(read(), ElementsAre(LaneEvent::slow));
 }
 
 TEST_F(ASlowLane, IsClosedLikeAnyOtherThatWorks) {

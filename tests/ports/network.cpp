@@ -72,10 +72,10 @@ Namespace::Visit::~Visit() {
   ::setns(home_.get(), CLONE_NEWNET);
 }
 
-std::string Namespace::ip(const std::string& words) const {
-  const Arguments arguments = {"-c", "PATH=$PATH:/usr/sbin:/sbin; exec ip " + words};
+std::string Namespace::run(const std::string& command) const {
+  const Arguments arguments = {"-c", "PATH=$PATH:/usr/sbin:/sbin; exec " + command};
   const Outcome outcome = inside([&] { return Program("/bin/sh", arguments).finish(); });
-  if (outcome.exit_code != 0) throw std::runtime_error("ip " + words + ": " + outcome.err);
+  if (outcome.exit_code != 0) throw std::runtime_error(command + ": " + outcome.err);
   return outcome.out;
 }
 

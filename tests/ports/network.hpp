@@ -23,8 +23,9 @@ class Namespace {
     return work();
   }
 
-  /// Runs `ip` with these words, and gives what it printed.
-  std::string ip(const std::string& words) const;
+  /// Runs one command there, and gives what it printed.
+  std::string run(const std::string& command) const;
+  std::string ip(const std::string& words) const { return run("ip " + words); }
   /// A setting under /proc/sys/net.
   void set(const std::string& setting, int value) const;
 

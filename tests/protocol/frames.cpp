@@ -123,11 +123,33 @@ Buffer rejection(Sequence floor, Sequence rejected, Errc reason) {
   return frame(FrameType::ack, bytes_of(wire::Ack{floor, rejected, reason}));
 }
 
-Buffer report(Sequence floor, const std::vector<std::uint32_t>& quiet_us) {
+Buffer ack_with(Sequence floor, const wire::Report& report) {
   const wire::Ack fixed{.floor = floor,
                         .rejected = Sequence::none,
-                        .lanes = static_cast<std::uint8_t>(quiet_us.size())};
-  return frame(FrameType::ack, bytes_of(fixed) + array_of(quiet_us));
+                        .lanes = static_cast<std::uint8_t>(report.lanes.size()),
+                        .answers_probe = report.answers_probe};
+  return frame(FrameType::ack, bytes_of(fixed) + bytes_of(report.clock) +
+                                   array_of(std::vector(report.lanes.begin(), report.lanes.end())));
+}
+
+Buffer report(Sequence floor, const std::vector<std::uint32_t>& quiet_us) {
+  std::vector<wire::LaneReport> lanes;
+  for (const std::uint32_t quiet : quiet_us) {
+    lanes.push_back({.quiet_us = quiet,
+                     .generation = Generation{1},
+                     .lane = LaneId{static_cast<std::uint8_t>(lanes.size())},
+                     .busy = quiet == 0});
+  }
+  return ack_with(floor, {.lanes = lanes, .answers_probe = true});
+}
+
+Buffer orders(Sequence floor, std::uint32_t count) {
+  return frame(FrameType::ack,
+               bytes_of(wire::Ack{.floor = floor, .rejected = Sequence::none, .orders = count}));
+}
+
+Buffer train(const wire::Backlog& backlog) {
+  return frame(FrameType::train, bytes_of(backlog));
 }
 
 Buffer result(Sequence sequence, std::uint64_t value) {
@@ -172,7 +194,10 @@ Transcript::Ack read_ack(const wire::Frame& frame) {
   Bytes body = frame.body;
   Transcript::Ack ack{next<wire::Ack>(body)};
   while (ack.ranges.size() < frame.header.count) ack.ranges.push_back(next<Range>(body));
-  while (ack.quiet_us.size() < ack.lanes) ack.quiet_us.push_back(next<std::uint32_t>(body));
+  if (ack.lanes > 0) ack.clock = next<Duration>(body);
+  while (ack.reports.size() < ack.lanes) {
+    ack.quiet_us.push_back(ack.reports.emplace_back(next<wire::LaneReport>(body)).quiet_us);
+  }
   return ack;
 }
 
@@ -192,6 +217,9 @@ Transcript::Transcript(Bytes bytes) {
         bundles.push_back(read_bundle(frame, bytes));
         break;
       case FrameType::probe:
+        break;
+      case FrameType::train:
+        trains.push_back(next<wire::Backlog>(body));
         break;
       case FrameType::welcome:
         welcomes.push_back(next<wire::Welcome>(body));

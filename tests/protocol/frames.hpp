@@ -76,7 +76,12 @@ struct BundleOptions {
 [[nodiscard]] Buffer welcome(wire::Verdict verdict = wire::Verdict::welcome);
 [[nodiscard]] Buffer ack(Sequence floor, const std::vector<Range>& ranges = {});
 [[nodiscard]] Buffer rejection(Sequence floor, Sequence rejected, Errc reason);
+[[nodiscard]] Buffer ack_with(Sequence floor, const wire::Report& report);
+/// The answer to a probe, of each lane's first connection, by a clock that stands still.
+/// Those that have not been quiet at all are being read.
 [[nodiscard]] Buffer report(Sequence floor, const std::vector<std::uint32_t>& quiet_us);
+[[nodiscard]] Buffer orders(Sequence floor, std::uint32_t count);
+[[nodiscard]] Buffer train(const wire::Backlog& backlog);
 [[nodiscard]] Buffer result(Sequence sequence, std::uint64_t value);
 [[nodiscard]] Buffer reply(Sequence sequence, const Buffer& bytes, Errc code = Errc::ok);
 
@@ -93,7 +98,9 @@ struct Transcript {
   };
   struct Ack : wire::Ack {
     std::vector<Range> ranges;
-    std::vector<std::uint32_t> quiet_us;
+    Duration clock{};
+    std::vector<wire::LaneReport> reports;
+    std::vector<std::uint32_t> quiet_us;  ///< Of each of those.
   };
   struct Reply : wire::Reply {
     Buffer bytes;
@@ -108,6 +115,7 @@ struct Transcript {
   std::vector<wire::FrameType> types;
   std::vector<wire::Hello> hellos;
   std::vector<Bundle> bundles;
+  std::vector<wire::Backlog> trains;
   std::vector<wire::Welcome> welcomes;
   std::vector<Ack> acks;
   std::vector<wire::Fetched> results;

@@ -1,5 +1,5 @@
-// A socket that is full in mid-frame cannot take a probe. If nothing that it carries is
-// due either, its lane owes no answer, and yet it can keep the fallback from the work.
+// A socket that is full in mid-frame cannot take a probe, and perhaps nothing that it carries
+// is due. Its lane must not keep the fallback from the work for that.
 #include "rigs.hpp"
 
 namespace stile::protocol {
@@ -69,35 +69,35 @@ TEST_F(Jam, AndWhenTheOtherLanesHaveNoConnectionAtAll) {
 
 // The rest is what congestion looks like, where a reissue would only add to it.
 
-TEST_F(Jam, NoFullSocketIsAccusedWhileAnotherLaneOwesAnAnswer) {
-  report_fabric_quiet();
-  EXPECT_THAT(fabric(), ElementsAre(kSilent, kUp, kUp));
-}
-
-TEST_F(Jam, NorWhileAnotherFabricLaneAnswers) {
-  for (int round = 0; round < 3; ++round) report(0, {0, kLongQuietUs, kLongQuietUs, 0});
+TEST_F(Jam, NoFullSocketLosesItsWorkWhileTheNetworkIsCongestedAndTheBudgetSpent) {
+  hedges.note_congestion(now);
+  ASSERT_TRUE(hedges.spend(1, now));
+  for (int round = 0; round < 3; ++round) report_fabric_quiet();
   EXPECT_THAT(fabric(), ElementsAre(kUp, kUp, kUp));
+  EXPECT_THAT(sent_on(kFallback), IsEmpty());
 }
 
-TEST_F(Jam, NorWhileTheTargetIsReceivingFromOneOfThem) {
+TEST_F(Jam, NorOneThatTheTargetIsReceivingFromWhichKeepsTheFallbackOut) {
   for (int round = 0; round < 3; ++round) report(kFallback, {kLongQuietUs, kLongQuietUs, 0, 0});
-  EXPECT_THAT(fabric(), ElementsAre(kSilent, kUp, kUp));
+  EXPECT_THAT(fabric(), ElementsAre(kSilent, kSilent, kUp));
+  EXPECT_THAT(sent_on(kFallback), IsEmpty());
 }
 
-TEST_F(Jam, NorWhileOneOfThemIsDraining) {
+TEST_F(Jam, NorOneThatIsDraining) {
   for (int round = 0; round < 3; ++round) {
     advance(3ms);
     lane(2).room_bytes = 1;
     run(&lane(2));
     tell(kFallback, forge::report(1_s, {kLongQuietUs, kLongQuietUs, kLongQuietUs, 0}));
   }
-  EXPECT_THAT(fabric(), ElementsAre(kSilent, kUp, kUp));
+  EXPECT_THAT(fabric(), ElementsAre(kSilent, kSilent, kUp));
+  EXPECT_THAT(sent_on(kFallback), IsEmpty());
 }
 
 TEST_F(Jam, OneThatHasRoomWhichNobodyHadNoticedIsAcquitted) {
-  report_fabric_quiet();
+  advance(3ms);
   for (const unsigned index : {1, 2}) lane(index).room_bytes = 1;
-  report_fabric_quiet();
+  tell(kFallback, forge::report(1_s, {kLongQuietUs, kLongQuietUs, kLongQuietUs, 0}));
   EXPECT_THAT(fabric(), ElementsAre(kSilent, kUp, kUp));
 }
 

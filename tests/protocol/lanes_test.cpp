@@ -167,8 +167,22 @@ TEST_F(Stuck, ALaneThatTheTargetCallsQuietLosesItsWorkUntilItAnswersAProbe) {
   EXPECT_THAT(take_sent(), ElementsAre(3, 4, 5, 6));
 
   tell(suspect, forge::report(7_s, {0, 0, 0}));
-  put_block(0, 'c');
-  send();
+  EXPECT_EQ(state_of(2), LaneState::up);
+}
+
+TEST_F(Stuck, HavingAnsweredItHasItsWholeShareAgainAfterARest) {
+  report_last_lane(kLongQuietUs);
+  tell(suspect, forge::report(4_s, {0, 0, 0}));
+  advance(kLongestRest);
+  Sequence floor = 4_s;
+  for (int block = 0; block < 8; ++block) {
+    take_sent();
+    put_block(0, 'b');
+    send();
+    floor = floor + 3;
+    tell(0, forge::ack(floor));
+    advance(kQueueTime);
+  }
   EXPECT_THAT(suspect.take().sequences(), SizeIs(1));
 }
 

@@ -144,6 +144,20 @@ TEST_F(OriginAck, AReportThatNobodyAskedForIsMalformed) {
   EXPECT_TRUE(refuses(forge::report(1_s, {0, 0, 0})));
 }
 
+TEST_F(OriginAck, OneThatDoesNotClaimToAnswerAProbeIsWelcome) {
+  const std::array<wire::LaneReport, 1> lanes{};
+  EXPECT_FALSE(refuses(forge::ack_with(2_s, {.lanes = lanes})));
+  EXPECT_THAT(succeeded(), ElementsAre(1));
+}
+
+TEST_F(OriginAck, AReportOfNoLanesOrTooManyOrFromBeforeTimeBeganIsMalformed) {
+  const std::array<wire::LaneReport, wire::kMaxLaneReports + 1> lanes{};
+  EXPECT_TRUE(refuses(forge::ack_with(1_s, {}), 0));
+  EXPECT_TRUE(refuses(forge::ack_with(1_s, {.lanes = lanes}), 1));
+  EXPECT_TRUE(
+      refuses(forge::ack_with(1_s, {.clock = -1ns, .lanes = std::span(lanes).first(1)}), 2));
+}
+
 TEST_F(OriginAck, ARejectionLetsEarlierWorkFinishThenFailsTheRestAndHangsUp) {
   tell(0, forge::rejection(1_s, 2_s, Errc::bad_key));
   EXPECT_THAT(outcomes(), IsEmpty());

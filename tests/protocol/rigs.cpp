@@ -5,7 +5,6 @@
 namespace stile::protocol {
 namespace {
 
-constexpr Duration kStep = 100us;
 constexpr unsigned kFabricLanes = 3;
 
 template <typename Channel>
@@ -27,7 +26,7 @@ std::size_t give_out(End<Channel>& end, MutableBytes into) {
 }  // namespace
 
 OriginRig::OriginRig(const Tuning& tuning)
-    : origin(EndpointId{1}, {false, false, false, true}, tuning) {}
+    : settings(tuning), origin(EndpointId{1}, {false, false, false, true}, settings, hedges) {}
 
 void OriginRig::connect() {
   origin.reset({});
@@ -182,12 +181,13 @@ std::vector<Errc> OriginRig::outcomes() {
 
 EndpointSnapshot OriginRig::state() const {
   EndpointSnapshot snapshot;
-  origin.describe(snapshot);
+  origin.describe(snapshot, now);
   return snapshot;
 }
 
 TargetRig::TargetRig(const Tuning& tuning)
-    : target({kIncarnation, *this, *this, *this}, kSession, tuning),
+    : settings(tuning),
+      target({kIncarnation, *this, *this, *this}, kSession, settings),
       words_(slot(kSlots) / sizeof(std::uint64_t)) {
   region = {.key = kKey, .memory = memory(), .rights = Rights::all};
 }
@@ -286,8 +286,8 @@ bool TargetRig::borrow(std::size_t bytes) {
   return true;
 }
 
-bool TargetRig::has_unread_bytes(const TargetChannel& channel) {
-  return !static_cast<const TargetEnd*>(channel.driver)->unread.empty();
+std::size_t TargetRig::unread_bytes(const TargetChannel& channel) {
+  return static_cast<const TargetEnd*>(channel.driver)->unread.size();
 }
 
 PairRig::PairRig(const Tuning& tuning) : from(tuning), to(tuning) {

@@ -18,6 +18,9 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
+/// By how much the clocks move at a time.
+inline constexpr Duration kStep = 100us;
+
 /// One piece is worth a lane, so three pieces make a block that spans three lanes.
 [[nodiscard]] inline Tuning small_pieces(bool send_ahead = true) {
   return {.send_ahead = send_ahead, .piece_bytes = kPieceBytes, .bundle_bytes = kPieceBytes};
@@ -74,6 +77,8 @@ class OriginRig {
   [[nodiscard]] std::vector<Errc> outcomes();
   [[nodiscard]] EndpointSnapshot state() const;
 
+  const Tuning settings;
+  HedgeBudget hedges;
   Origin origin;
   Instant now = Instant{} + 1h;
   std::deque<OriginEnd> ends;  ///< In the order dialled.
@@ -121,6 +126,7 @@ class TargetRig : Regions, StagingBudget, Sockets {
   bool asleep = false;  ///< Its threads get no time.
   Instant now = Instant{} + 1h;
   std::deque<TargetEnd> ends;
+  const Tuning settings;
   Target target;
 
  private:
@@ -128,7 +134,7 @@ class TargetRig : Regions, StagingBudget, Sockets {
   void unpin(RegionView& /*region*/, bool /*signalled*/) override { --pins; }
   bool borrow(std::size_t bytes) override;
   void repay(std::size_t bytes) override { borrowed_bytes -= bytes; }
-  bool has_unread_bytes(const TargetChannel& channel) override;
+  std::size_t unread_bytes(const TargetChannel& channel) override;
   void serve(TargetEnd& end);
 
   std::vector<std::uint64_t> words_;

@@ -46,12 +46,14 @@ TEST_F(SendAhead, NothingFencedBehindAGetLeavesBeforeItsReply) {
   EXPECT_THAT(take_sent(), ElementsAre(3));
 }
 
-TEST_F(SendAhead, StopsAtTheWindowOfOperations) {
-  for (std::uint64_t tag = 0; tag <= wire::kWindowOperations; ++tag) add(tag);
-  send();
-  EXPECT_THAT(take_sent(), SizeIs(wire::kWindowOperations));
-  tell(0, forge::ack(2_s));
-  EXPECT_THAT(take_sent(), ElementsAre(wire::kWindowOperations + 1));
+TEST(SendAheadWithBytesToSpare, StopsAtTheWindowOfOperations) {
+  OriginRig rig({.opening_bytes = Tuning{}.window_bytes});
+  rig.connect();
+  for (std::uint64_t tag = 0; tag <= wire::kWindowOperations; ++tag) rig.add(tag);
+  rig.send();
+  EXPECT_THAT(rig.take_sent(), SizeIs(wire::kWindowOperations));
+  rig.tell(0, forge::ack(2_s));
+  EXPECT_THAT(rig.take_sent(), ElementsAre(wire::kWindowOperations + 1));
 }
 
 class Early : public testing::Test, public TargetRig {

@@ -1,0 +1,124 @@
+#include "sim/traffic.hpp"
+
+#include <algorithm>
+
+#include "sim/scenario.hpp"
+
+namespace stile::sim {
+namespace {
+
+constexpr std::uint64_t from_mbit(std::uint64_t mbit_per_second) {
+  return mbit_per_second * 1'000'000 / 8 / kScale;
+}
+
+// The defaults, to scale: what is judged here is what users get.
+protocol::Tuning scaled_tuning() {
+  protocol::Tuning tuning;
+  for (std::size_t* bytes : {&tuning.piece_bytes, &tuning.bundle_bytes, &tuning.opening_bytes,
+                             &tuning.window_bytes, &tuning.turn_bytes, &tuning.held_bytes,
+                             &tuning.release_bytes, &tuning.unsent_reply_bytes}) {
+    *bytes /= kScale;
+  }
+  return tuning;
+}
+
+Links& draw_links(Scenario& scenario, Random& random) {
+  scenario.tuning = scaled_tuning();
+  scenario.budget_bytes = (256 << 20) / kScale;
+  scenario.roomy = true;
+  scenario.fallbacks.assign(random.pick({2, 3, 3, 3, 4}), false);
+  if (!random.one_in(4)) scenario.fallbacks.push_back(true);
+  scenario.latencies.assign(scenario.lanes(), random.pick<Duration>({20us, 50us, 200us, 1ms}));
+  scenario.socket_bytes = random.spread(1 << 20, 6 << 20) / kScale;
+  scenario.regions = {Rights::all};
+  scenario.region_bytes = 2 * kPutBytes;
+  scenario.longest_transfer_bytes = kPutBytes;
+  scenario.release_odds = random.pick({0, 0, 1});
+  scenario.short_delay_odds = random.pick({0, 50, 200});
+
+  Links& links = scenario.links.emplace();
+  links.queue = random.pick<Duration>({5ms, 50ms});
+  links.shortest_timeout = random.pick<Duration>({20ms, 200ms});
+  links.send_buffer_bytes = random.spread(512 << 10, 4 << 20) / kScale;
+  return links;
+}
+
+void size_buffers(Scenario& scenario) {
+  std::vector<std::size_t> blocks(scenario.origins);
+  for (const Train& train : scenario.trains) blocks[train.origin] += train.blocks;
+  scenario.requests = std::ranges::max(blocks) * (kPutsPerBlock + 1);
+  scenario.buffer_bytes = std::ranges::max(blocks) * kBlockBytes;
+}
+
+}  // namespace
+
+void plan_congestion(Scenario& scenario, Random& random) {
+  Links& links = draw_links(scenario, random);
+  scenario.hosts = scenario.origins = random.spread(2, 16);
+  links.per_lane = random.one_in(3);
+  // One card may have several addresses, and then a node cannot tell that its lanes share it.
+  if (!links.per_lane && !random.one_in(4)) scenario.routes.fill(1);
+  const std::size_t ports = links.per_lane ? std::ranges::count(scenario.fallbacks, false) : 1;
+  const std::uint64_t capacity = from_mbit(random.pick({300, 300, 1000}));
+  links.target_bytes_per_second = links.origin_bytes_per_second = capacity / ports;
+  // Then it is the origins' own node that has to order them.
+  if (random.one_in(4)) {
+    scenario.hosts = random.pick({1, 1, 2});
+    links.target_bytes_per_second *= random.pick({1, 4});
+  }
+  links.loss_odds = random.pick({0, 0, 0, 2000});
+  links.neighbours = random.pick({0, 0, 1, 3});
+
+  const std::uint64_t load_percent = random.pick({60, 85, 105, 200});
+  const Duration per_block(kBlockBytes * (1s / 1ns) / capacity * 100 / load_percent);
+  const bool long_tailed = random.one_in(2);
+  const std::size_t total = random.spread(16, 128);
+  for (std::size_t blocks = 0; blocks < total; blocks += scenario.trains.back().blocks) {
+    scenario.trains.push_back(
+        {.origin = random.below(scenario.origins),
+         .due = Duration(random.below(total * per_block.count())),
+         .blocks = long_tailed ? random.spread(1, 63) : random.between(4, 12)});
+  }
+  std::ranges::stable_sort(scenario.trains, {}, &Train::due);
+  size_buffers(scenario);
+}
+
+// A sender that never stops would make a run that never ends. So turns are short instead.
+void plan_unruly_senders(Scenario& scenario, Random& random) {
+  plan_congestion(scenario, random);
+  scenario.tuning.turn_bytes = random.between(1, 2) * kBlockBytes;
+  scenario.desertion_odds = random.pick({0, 1, 3, 10});
+  scenario.origins = std::min<std::size_t>(scenario.origins, 6);
+  for (Train& train : scenario.trains) train.origin %= scenario.origins;
+  for (std::size_t greedy = random.between(3, 8); greedy > 0; --greedy) {
+    scenario.trains.insert(scenario.trains.begin(), {.origin = scenario.origins++, .blocks = 32});
+  }
+  if (scenario.hosts > 2) scenario.hosts = scenario.origins;
+  size_buffers(scenario);
+}
+
+void plan_uneven_lanes(Scenario& scenario, Random& random) {
+  Links& links = draw_links(scenario, random);
+  scenario.hosts = scenario.origins = 1;
+  links.per_lane = true;
+  const std::uint64_t mbit = random.pick({300, 1000});
+  links.target_bytes_per_second = links.origin_bytes_per_second = from_mbit(mbit);
+
+  const std::size_t fabric_lanes = std::ranges::count(scenario.fallbacks, false);
+  Handicap& handicap = links.handicap.emplace();
+  handicap.lane = random.below(fabric_lanes);
+  if (random.one_in(2)) handicap.after = random.spread(10ms, 300ms);
+  if (random.one_in(2)) {
+    handicap.slowdown = static_cast<unsigned>(random.spread(2, mbit));
+  } else if (random.one_in(2)) {
+    handicap.loss_odds = static_cast<unsigned>(random.spread(10, 100));
+  } else {
+    handicap.extra_round_trip = 20ms;
+  }
+  const std::size_t blocks =
+      kUnevenTrainTime.count() * (fabric_lanes - 1) * from_mbit(mbit) / 1000 / kBlockBytes;
+  scenario.trains = {{.blocks = blocks}};
+  size_buffers(scenario);
+}
+
+}  // namespace stile::sim

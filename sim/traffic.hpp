@@ -1,0 +1,60 @@
+// The part of a scenario that is about a network which pushes back: links, and trains of blocks.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "values/time.hpp"
+
+namespace stile::sim {
+
+struct Scenario;
+class Random;
+
+/// Where there are links, bytes and rates are this many times smaller than in life. So times,
+/// and numbers of packets, are the same. Any smaller, and a piece would travel inline.
+inline constexpr std::size_t kScale = 16;
+inline constexpr std::size_t kPutsPerBlock = 32;
+inline constexpr std::size_t kPutBytes = (64 << 10) / kScale;
+inline constexpr std::size_t kBlockBytes = kPutsPerBlock * kPutBytes;
+/// Where lanes are uneven, the one train would keep the sound ones busy for this long.
+inline constexpr std::chrono::milliseconds kUnevenTrainTime{2000};
+
+/// What makes one of the target's ports worse than its siblings.
+struct Handicap {
+  std::size_t lane = 0;
+  Duration after{};  ///< From the start of the run.
+  unsigned slowdown = 1;
+  unsigned loss_odds = 0;
+  Duration extra_round_trip{};
+  bool dead = false;  ///< In the run that the others are compared with.
+};
+
+struct Links {
+  bool per_lane = false;  ///< Otherwise a machine's lanes share one.
+  std::uint64_t target_bytes_per_second = 0;
+  std::uint64_t origin_bytes_per_second = 0;
+  Duration queue{};  ///< How long a full one takes to drain.
+  unsigned loss_odds = 0;
+  Duration shortest_timeout{};  ///< TCP's. The node lowers it where the kernel allows.
+  std::size_t send_buffer_bytes = 0;
+  std::size_t neighbours = 0;  ///< Plain connections that compete with the target's answers.
+  std::optional<Handicap> handicap;
+};
+
+/// Handoffs that one application issues all at once, however far behind it is.
+struct Train {
+  std::size_t origin = 0;
+  Duration due{};  ///< From the start of the run.
+  std::size_t blocks = 0;
+};
+
+/// Several origins offer the narrowest link from half to twice what it carries.
+void plan_congestion(Scenario& scenario, Random& random);
+/// The same, behind several origins that have far more to send than a turn allows.
+void plan_unruly_senders(Scenario& scenario, Random& random);
+/// One origin sends flat out over a link for each lane, of which one has a handicap.
+void plan_uneven_lanes(Scenario& scenario, Random& random);
+
+}  // namespace stile::sim

@@ -1,0 +1,227 @@
+// What an origin comes to believe of its lanes, and how it shares work among them.
+#include "network_rig.hpp"
+
+namespace stile::protocol {
+namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::Le;
+
+class Network : public testing::Test, public NetworkRig {
+ protected:
+  /// How a rate compares with what so many lanes of the usual kind can carry.
+  static double part_of(double lanes, Rate rate) {
+    return static_cast<double>(rate.bytes_per_second()) / lanes /
+           static_cast<double>(kUsualRate.bytes_per_second());
+  }
+  /// The lane's part of what is sent while `work` runs.
+  double share_of(unsigned index, const auto& work) {
+    const auto all = [&] { return sent_bytes(0) + sent_bytes(1) + sent_bytes(2); };
+    const std::uint64_t own_before = sent_bytes(index);
+    const std::uint64_t all_before = all();
+    work();
+    return static_cast<double>(sent_bytes(index) - own_before) /
+           static_cast<double>(all() - all_before);
+  }
+  void repeat_for(Duration time, const auto& issue) {
+    for (const Instant until = from.now + time; from.now < until; drain()) issue();
+  }
+  void make_slow(unsigned index) {
+    links.at(index).rate = kUsualRate / 50;
+    stream(2s);
+    ASSERT_EQ(lane(index).state, LaneState::slow);
+  }
+  void TearDown() override { EXPECT_FALSE(from.origin.failure()); }
+};
+
+using Estimate = Network;
+
+TEST_F(Estimate, ALaneForWhichBytesQueueShowsItsRate) {
+  links[1].rate = kUsualRate / 4;
+  stream(300ms);
+  EXPECT_THAT(part_of(0.25, Rate(lane(1).bytes_per_second)), AllOf(Ge(0.6), Le(2.1)));
+}
+
+TEST_F(Estimate, ATargetThatIsSlowToReadMakesNoLaneSlow) {
+  set_rates(kFastestLane);
+  for (int round = 0; round < 100; ++round) {
+    to.asleep = true;
+    stream(10ms);
+    to.asleep = false;
+    for (TargetEnd& end : to.ends) to.run(&end);
+  }
+  for (const unsigned index : {0, 1, 2}) EXPECT_EQ(lane(index).bytes_per_second, 0U);
+  EXPECT_EQ(counters().reissued_operations, 0U);
+}
+
+TEST_F(Estimate, NorDoesAnOriginThatIsSlowToReadTheReports) {
+  set_rates(kFastestLane);
+  for (int round = 0; round < 20; ++round) {
+    origin_reads = round == 0;
+    for (int block = 0; block < 3; ++block) {
+      hand_off(1, kBlockBytes / 4);
+      advance(2 * kStep);
+    }
+    origin_reads = true;
+    advance(kStep);
+    for (const unsigned index : {0, 1, 2}) ASSERT_EQ(lane(index).bytes_per_second, 0U);
+  }
+  EXPECT_EQ(counters().reissued_operations, 0U);
+}
+
+TEST_F(Estimate, NorAPauseBetweenTwoTrains) {
+  for (int train = 0; train < 20; ++train) {
+    hand_off(4 + train % 3, kBlockBytes - train * 1000);
+    EXPECT_LT(drain(), kUsualRate.time_for(6 * kBlockBytes) / 2) << train;
+    advance(1s);
+  }
+}
+
+TEST_F(Estimate, AClockThatIsHoursOutAndDriftsChangesNothing) {
+  for (const Duration gain : {50ns, -50ns}) {
+    NetworkRig skewed;
+    skewed.to.now += 1000h;
+    skewed.drift = gain;
+    skewed.links[1].rate = kUsualRate / 50;
+    skewed.stream(1s);
+    EXPECT_GE(part_of(2, skewed.stream(1s)), 0.9);
+  }
+}
+
+TEST_F(Estimate, AClockThatLeapsAheadLeavesStallsNoticed) {
+  stream(100ms);
+  to.now += 1000h;
+  stream(1s);
+  drain();
+  links[1].stalled = true;
+  hand_off();
+  EXPECT_LT(drain(), 2 * kQueueTime);
+}
+
+TEST_F(Estimate, OneThatLeapsBackFailsNothing) {
+  stream(100ms);
+  drain();
+  to.now -= 10min;
+  stream(100ms);
+  links[1].stalled = true;
+  drain();
+  EXPECT_THAT(from.succeeded(), SizeIs(handoffs));
+}
+
+TEST(HostileReport, NoFiguresInItKeepWorkFromLeaving) {
+  OriginRig rig(miniature());
+  rig.connect();
+  for (OriginEnd& end : rig.ends) end.room_bytes = kPieceBytes;
+  rig.put(0, 'a', NetworkRig::kBlockBytes);
+  rig.send();
+  for (const Duration clock : {0ns, 1ns, Duration::max(), Duration::max(), 0ns}) {
+    std::vector<wire::LaneReport> lanes;
+    for (const std::uint8_t lane : {0, 1, 2, 255}) {
+      lanes.push_back({.arrived_bytes = lane == 2 ? UINT64_MAX : 1,
+                       .quiet_us = lane == 1 ? UINT32_MAX : 0,
+                       .generation = Generation{1},
+                       .lane = LaneId{lane}});
+    }
+    rig.now += 10ms;
+    rig.tell(0, forge::ack_with(1_s, {.clock = clock, .lanes = lanes}));
+  }
+  for (OriginEnd& end : rig.ends) end.room_bytes = SIZE_MAX;
+  for (OriginEnd& end : rig.ends) rig.run(&end);
+  EXPECT_THAT(rig.take_sent(), testing::Contains(32));
+}
+
+using Striping = Network;
+
+TEST_F(Striping, LanesThatAreAlikeAreAllFilledAndNothingIsSentTwice) {
+  EXPECT_GE(part_of(3, stream(1s)), 0.95);
+  EXPECT_EQ(counters().reissued_operations, 0U);
+  EXPECT_EQ(counters().lanes_replaced, 0U);
+}
+
+TEST_F(Striping, UnequalLanesCarryNearlyTheirSum) {
+  links[0].rate = kUsualRate / 5;
+  links[1].rate = kUsualRate / 2;
+  stream(200ms);
+  EXPECT_GE(part_of(1.7, stream(1s)), 0.85);
+}
+
+TEST_F(Striping, ALaneOfAnyRateIsHardlyWorseThanNone) {
+  for (const unsigned slower : {2, 10, 100, 1000}) {
+    NetworkRig network;
+    network.links[1].rate = kUsualRate / slower;
+    network.stream(200ms);
+    EXPECT_GE(part_of(2, network.stream(1s)), 0.9) << slower;
+  }
+}
+
+TEST_F(Striping, NorIsOneThatHasBecomeTwentyMillisecondsLonger) {
+  links[1].delay = 10ms;
+  stream(500ms);
+  EXPECT_GE(part_of(2, stream(1s)), 0.9);
+}
+
+using SlowLane = Network;
+
+TEST_F(SlowLane, ItAloneIsCalledSlowAndItIsNotRedialled) {
+  make_slow(1);
+  for (const unsigned index : {0, 2}) EXPECT_EQ(lane(index).state, LaneState::up);
+  EXPECT_EQ(counters().lanes_replaced, 0U);
+}
+
+TEST_F(SlowLane, OneStallDoesNotEarnTheName) {
+  links[1].stalled = true;
+  stream(50ms);
+  links[1].stalled = false;
+  for (int look = 0; look < 200; ++look) {
+    stream(10ms);
+    ASSERT_NE(lane(1).state, LaneState::slow);
+  }
+}
+
+TEST_F(SlowLane, OneThatStopsAltogetherIsCalledSilent) {
+  make_slow(1);
+  links[1].stalled = true;
+  from.challenged = false;
+  stream(2s);
+  EXPECT_EQ(lane(1).state, LaneState::silent);
+}
+
+/// A lane that was slow, and is no longer.
+class MendedLane : public Network {
+ protected:
+  void SetUp() override {
+    make_slow(1);
+    drain();
+    links[1].rate = kUsualRate;
+  }
+
+  void expect_full_use_within_a_second(const auto& work_for) {
+    work_for(1s);
+    EXPECT_GE(share_of(1, [&] { work_for(500ms); }), 0.25);
+    EXPECT_EQ(lane(1).state, LaneState::up);
+  }
+};
+
+TEST_F(MendedLane, ItIsInFullUseWithinASecond) {
+  expect_full_use_within_a_second([&](Duration time) { stream(time); });
+}
+
+TEST_F(MendedLane, SoItIsIfBlocksAreSmallAndComeOneAtATime) {
+  expect_full_use_within_a_second(
+      [&](Duration time) { repeat_for(time, [&] { hand_off(1, 12 * kPieceBytes); }); });
+}
+
+TEST_F(MendedLane, AndIfAllTheWorkIsGets) {
+  expect_full_use_within_a_second([&](Duration time) {
+    repeat_for(time, [&] {
+      from.buffers.clear();
+      from.get(0, kBlockBytes, 0);
+      from.send();
+      advance(1ms);
+    });
+  });
+}
+
+}  // namespace
+}  // namespace stile::protocol

@@ -1,0 +1,110 @@
+#include "network_rig.hpp"
+
+#include <algorithm>
+
+namespace stile::protocol {
+
+NetworkRig::NetworkRig(Duration delay, const Tuning& tuning) : from(tuning), to(tuning) {
+  for (Link& link : links) link.delay = delay;
+  from.origin.reset({});
+  from.send();
+  drain();
+}
+
+void NetworkRig::advance(Duration time) {
+  for (Duration passed{}; passed < time; passed += kStep) {
+    from.advance(kStep);
+    to.advance(kStep);
+    to.now += drift;
+    for (std::size_t at = 0; at < from.ends.size(); ++at) {
+      if (at == connections_.size()) connections_.emplace_back();
+      carry_out(from.ends[at], connections_[at]);
+    }
+    for (std::size_t at = 0; at < connections_.size(); ++at) {
+      carry_back(from.ends[at], connections_[at]);
+    }
+    for (std::size_t at = 0; origin_reads && at < connections_.size(); ++at) {
+      if (!from.ends[at].unread.empty()) from.run(&from.ends[at]);
+    }
+  }
+}
+
+Duration NetworkRig::drain() {
+  const Instant began = from.now;
+  while (!from.origin.idle() && from.now - began < 10s) advance(kStep);
+  return from.now - began;
+}
+
+void NetworkRig::hand_off(unsigned blocks, std::size_t block_bytes) {
+  for (unsigned block = 0; block < blocks; ++block) {
+    from.put(0, 'a', block_bytes);
+    from.origin.fence();
+    from.add(++handoffs);
+  }
+  from.send();
+}
+
+Rate NetworkRig::stream(Duration time) {
+  const std::uint64_t before = to.counter();
+  for (Duration passed{}; passed < time; passed += kStep) {
+    if (handoffs - to.counter() < 8) hand_off();
+    advance(kStep);
+  }
+  return Rate::of((to.counter() - before) * kBlockBytes, time);
+}
+
+void NetworkRig::set_rates(Rate rate) {
+  for (Link& link : links) link.rate = rate;
+}
+
+std::uint64_t NetworkRig::sent_bytes(unsigned lane) const {
+  return from.origin.sent_bytes(LaneId{static_cast<std::uint8_t>(lane)});
+}
+
+Buffer NetworkRig::land(Flying& flying) const {
+  Buffer bytes;
+  for (; !flying.empty() && flying.front().first <= from.now; flying.pop_front()) {
+    bytes = std::move(bytes) + flying.front().second;
+  }
+  return bytes;
+}
+
+// What `near` has written is what its socket holds, and has yet to put on the link.
+void NetworkRig::carry_out(OriginEnd& near, Connection& connection) {
+  const Link& link = links.at(near.lane);
+  if (link.stalled) return;
+  if (connection.far != nullptr && near.is_closed() != connection.far->is_closed()) {
+    near.is_closed() ? to.kill(*connection.far) : from.kill(near);
+  }
+  if (near.is_closed()) return;
+
+  const std::size_t count = connection.far == nullptr
+                                ? near.written.size()
+                                : std::min(near.written.size(), link.rate.bytes_in(kStep));
+  if (count > 0) {
+    Buffer rest = cut_off(near.written, near.written.size() - count);
+    connection.out.emplace_back(from.now + link.delay, std::exchange(near.written, rest));
+  }
+  const std::size_t limit = kBlockBytes / 2;
+  near.room_bytes = limit - std::min(limit, near.written.size());
+  if (near.channel->blocked && near.room_bytes >= limit / 2) from.run(&near);
+
+  const Buffer bytes = land(connection.out);
+  if (bytes.empty()) return;
+  if (connection.far == nullptr) {
+    connection.far = &to.greet(Transcript(bytes).hellos.at(0));
+  } else {
+    to.tell(*connection.far, bytes);
+  }
+}
+
+void NetworkRig::carry_back(OriginEnd& near, Connection& connection) {
+  const Link& link = links.at(near.lane);
+  if (connection.far == nullptr || near.is_closed()) return;
+  if (!connection.far->written.empty()) {
+    connection.back.emplace_back(from.now + link.delay, std::exchange(connection.far->written, {}));
+  }
+  if (!link.mute && origin_reads) near.unread = std::move(near.unread) + land(connection.back);
+}
+
+}  // namespace stile::protocol

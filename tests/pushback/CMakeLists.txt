@@ -1,0 +1,2 @@
+stile_test(pushback)
+target_sources(pushback_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests/ports/network.cpp)

@@ -1,0 +1,84 @@
+// More is offered than a link carries, and nothing is wrong.
+#include <numeric>
+
+#include "crowded_link.hpp"
+
+namespace stile::test {
+namespace {
+
+using SideAndBuffer = std::tuple<Held, std::chrono::milliseconds>;
+
+class Congestion : public CrowdedLink, public testing::WithParamInterface<SideAndBuffer> {
+ protected:
+  static constexpr std::uint64_t kBlocks = 16;
+
+  std::vector<Route> lay_routes(std::size_t count) {
+    const auto [side, buffer] = GetParam();
+    return CrowdedLink::lay_routes(count, side, {.mbit_per_s = 300, .buffer = buffer});
+  }
+
+  /// When each train ended, by the odometer, in the order in which they began.
+  std::vector<std::uint64_t> run_trains(std::size_t count, std::uint64_t lead_blocks) {
+    std::vector<const Train*> trains;
+    for (const Route& route : lay_routes(count)) {
+      trains.push_back(&start_next(route, kBlocks, lead_blocks));
+    }
+    std::vector<std::uint64_t> ends;
+    for (const Train* train : trains) ends.push_back(train->finish());
+    return ends;
+  }
+};
+
+TEST_P(Congestion, IsNotTakenForAFault) {
+  constexpr std::size_t kTrains = 8;
+  run_trains(kTrains, 1);
+  const Counters all = counters();
+  EXPECT_EQ(all.payload_bytes, kTrains * kBlocks * kBlockBytes);
+  EXPECT_LT(share(all.reissued_bytes, all.payload_bytes), 0.01);
+  EXPECT_LE(all.lanes_replaced, 1U);
+  EXPECT_EQ(all.peer_failures, 0U);
+}
+
+TEST_P(Congestion, LetsTheOldestTrainsEndFirst) {
+  constexpr std::size_t kTrains = 16;
+  const std::vector<std::uint64_t> ends = run_trains(kTrains, 3);
+  SCOPED_TRACE(testing::PrintToString(ends));
+
+  // Any one train may be passed: a few go at a time, and one with less left goes before one that is
+  // only a little older. In an order that ignored age, half of all pairs would be reversed.
+  std::size_t reversed = 0;
+  for (auto older = ends.begin(); older != ends.end(); ++older) {
+    reversed += std::count_if(older, ends.end(), [&](std::uint64_t end) { return end < *older; });
+  }
+  EXPECT_LT(share(reversed, kTrains * (kTrains - 1) / 2), 0.3);
+
+  // Sharing the link evenly keeps the order too, but then they all end late: on average at 0.7 to
+  // 0.9 of the whole. One at a time would make it 0.53.
+  const std::uint64_t sum = std::accumulate(ends.begin(), ends.end(), std::uint64_t{0});
+  EXPECT_LT(share(sum / kTrains, kTrains * kBlocks), 0.69);
+}
+
+TEST_P(Congestion, ByTrainsThatNeverEndStarvesNobody) {
+  const std::vector<Route> routes = lay_routes(5);
+  std::vector<const Train*> endless;
+  for (const Route& route : std::span(routes).first(4)) {
+    endless.push_back(&start_next(route, Train::kEndless));
+  }
+  const Train& latecomer = start_next(routes.back(), kBlocks);
+  const std::uint64_t began_at = odometer;
+  // An even share would take it 80 blocks.
+  EXPECT_LT(latecomer.finish() - began_at, 320U);
+  for (const Train* train : endless) train->await_more(2);
+  EXPECT_EQ(counters().peer_failures, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Congestion,
+                         testing::Combine(testing::Values(Held::by_target, Held::by_own_node),
+                                          testing::Values(5ms, 50ms)),
+                         [](const auto& each) {
+                           return name_of_side(std::get<0>(each.param)) + "With" +
+                                  std::to_string(std::get<1>(each.param).count()) + "msOfBuffer";
+                         });
+
+}  // namespace
+}  // namespace stile::test

@@ -1,0 +1,203 @@
+// One lane of three works, but badly.
+#include <fmt/core.h>
+
+#include "detour.hpp"
+#include "shaped_network.hpp"
+#include "stile/control.hpp"
+#include "stile/metrics.hpp"
+#include "support/program.hpp"
+#include "support/scratch_directory.hpp"
+
+namespace stile::test {
+namespace {
+
+using testing::ContainsRegex;
+using testing::HasSubstr;
+
+struct Ailment {
+  const char* name;
+  unsigned mbit_per_s = 0;
+  unsigned loss_percent = 0;
+  std::chrono::milliseconds longer{};
+  unsigned sound_mbit_per_s = 0;  ///< What any lane is held to, if not just by the processors.
+
+  /// An even share is a third. Where rates are known, a lane that gets more than its part of their
+  /// sum makes the others wait for it.
+  [[nodiscard]] double most_share() const {
+    return sound_mbit_per_s == 0 ? 0.1
+                                 : 1.25 * share(mbit_per_s, mbit_per_s + 2 * sound_mbit_per_s);
+  }
+};
+
+constexpr unsigned kBadLane = 1;
+constexpr unsigned kFarSwitch = 5;
+constexpr double kRealShare = 0.2;
+
+class SlowLane : public ShapedNetwork, public testing::WithParamInterface<Ailment> {
+ protected:
+  /// What became of the bytes that were sent in a stretch of time.
+  struct Stretch {
+    double on_bad_lane;
+    double reissued;
+    double called_slow;  ///< A share of the blocks.
+  };
+
+  void SetUp() override {
+    ShapedNetwork::SetUp();
+    if (IsSkipped()) return;
+    origin = &start_node(host_on_rails());
+    far_.emplace(host_on_rails());
+    target_ = &start_process(*far_);
+    for (unsigned lane = 0; lane < 3; ++lane) make_sound(lane);
+  }
+
+  void begin() { train = &start_train(*origin, *target_, Train::kEndless); }
+
+  // Each acts beyond the origin's machine, whose kernel must find out as it would in life.
+  void spoil() {
+    const Ailment& ailment = GetParam();
+    if (ailment.mbit_per_s > 0) shape(*network, switch_port(kBadLane), {ailment.mbit_per_s});
+    if (ailment.loss_percent > 0) {
+      far_->machine.run(
+          fmt::format("nft 'add table ip lossy; add chain ip lossy in {{ type filter hook input "
+                      "priority 0; }}; "
+                      "add rule ip lossy in iifname eth{} numgen random mod 100 < {} drop'",
+                      kBadLane, ailment.loss_percent));
+    }
+    if (ailment.longer > 0ms) {
+      detour_.emplace(*network, kBadLane, kFarSwitch, ailment.longer);
+      replug(kFarSwitch);
+    }
+  }
+
+  void mend() {
+    if (GetParam().mbit_per_s > 0)
+      network->run("tc qdisc delete root dev " + switch_port(kBadLane));
+    make_sound(kBadLane);
+    if (GetParam().loss_percent > 0) far_->machine.run("nft delete table ip lossy");
+    if (detour_) replug(kBadLane);
+    detour_.reset();
+  }
+
+  [[nodiscard]] LaneSnapshot lane(unsigned index) const { return train->state().lanes.at(index); }
+
+  /// Long enough for a bad lane to be tried again many times, and on a slow machine for many
+  /// blocks.
+  [[nodiscard]] Stretch watch_a_stretch() const {
+    const auto until = Clock::now() + 2s;
+    const std::uint64_t until_block = train->arrived() + 128;
+    const Snapshot before = origin->snapshot();
+    std::uint64_t looks = 0;
+    std::uint64_t slow = 0;
+    for (; train->arrived() < until_block || Clock::now() < until; ++looks) {
+      train->await_more(1);
+      slow += lane(kBadLane).state == LaneState::slow ? 1 : 0;
+    }
+    const Snapshot after = origin->snapshot();
+    const std::uint64_t bytes = after.counters.payload_bytes - before.counters.payload_bytes;
+    return {share(after.lanes[kBadLane].sent_bytes - before.lanes[kBadLane].sent_bytes, bytes),
+            share(after.counters.reissued_bytes - before.counters.reissued_bytes, bytes),
+            share(slow, looks)};
+  }
+
+  void await_real_share() const {
+    await("the lane to carry its share",
+          [&] { return watch_a_stretch().on_bad_lane > kRealShare; });
+  }
+
+  static void await_event(const LaneWatch& watch, LaneEvent event) {
+    await(name(event), [&] {
+      return std::ranges::any_of(watch.wait(10ms).changes, [&](const LaneChange& change) {
+        return change.lane == kBadLane && change.event == event;
+      });
+    });
+  }
+
+  Node* origin = nullptr;
+  Train* train = nullptr;
+
+ private:
+  [[nodiscard]] std::string switch_port(unsigned lane) const {
+    return fmt::format("{}-eth{}", far_->machine.name, lane);
+  }
+  void make_sound(unsigned lane) const {
+    const Link link{GetParam().sound_mbit_per_s};
+    if (link.mbit_per_s > 0) shape(*network, switch_port(lane), link);
+  }
+  void replug(unsigned to_switch) const {
+    network->ip(fmt::format("link set dev {} master net{}", switch_port(kBadLane), to_switch));
+  }
+
+  std::optional<Host> far_;
+  PeerProcess* target_ = nullptr;
+  std::optional<Detour> detour_;
+};
+
+TEST_P(SlowLane, GetsLittleWorkAndLittleIsSentTwice) {
+  spoil();
+  begin();
+  const Stretch stretch = watch_a_stretch();
+  EXPECT_LT(stretch.on_bad_lane, GetParam().most_share());
+  EXPECT_LT(stretch.reissued, 0.02);
+  EXPECT_EQ(counters().peer_failures, 0U);
+}
+
+TEST_P(SlowLane, IsNamedWhereverAnOperatorLooks) {
+  const ScratchDirectory directory;
+  const auto control = must(ControlServer::start(*origin, directory / "control"));
+  const LaneWatch watch = origin->watch_lanes();
+  spoil();
+  begin();
+  await_event(watch, LaneEvent::slow);
+  // An alert needs it to stay so, and not to come and go.
+  EXPECT_GT(watch_a_stretch().called_slow, 0.75);
+  EXPECT_GT(lane(0).round_trip, 0ns);
+  // Not at every moment: a lane that is being tried again is presumed better than it was.
+  await("its estimates to show what is wrong", [&] {
+    const LaneSnapshot bad = lane(kBadLane);
+    const unsigned limit = GetParam().mbit_per_s;
+    if (limit == 0) return bad.round_trip >= GetParam().longer;
+    return bad.bytes_per_second > 0 && bad.bytes_per_second < 2 * 125'000 * limit;
+  });
+
+  await("the metrics to say so", [&] {
+    return testing::Value(
+        MetricsServer::text(*origin),
+        HasSubstr(R"(stile_lanes{lane="1",kind="fabric",direction="out",state="slow"} 1)"));
+  });
+  await("top to say so", [&] {
+    return testing::Value(
+        run_stile({"top", "-n", "1", "-i", "50ms", "-s", directory / "control"}).out,
+        ContainsRegex("up/[0-9]+ .* slow/[0-9]+ .* up/[0-9]+ .*lane 1: slow, "));
+  });
+}
+
+TEST_P(SlowLane, LosesItsShareWhenItTurnsBadAndRegainsItWhenMended) {
+  begin();
+  await_real_share();
+  const LaneWatch while_bad = origin->watch_lanes();
+  spoil();
+  await_event(while_bad, LaneEvent::slow);
+  const Stretch stretch = watch_a_stretch();
+  EXPECT_LT(stretch.on_bad_lane, GetParam().most_share());
+  EXPECT_LT(stretch.reissued, 0.02);
+
+  const LaneWatch once_mended = origin->watch_lanes();
+  mend();
+  await_event(once_mended, LaneEvent::recovered);
+  await_real_share();
+  await("the lane to be up", [&] { return lane(kBadLane).state == LaneState::up; });
+  EXPECT_EQ(counters().peer_failures, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , SlowLane,
+    testing::Values(Ailment{.name = "At1Mbit", .mbit_per_s = 1},
+                    Ailment{.name = "At100Mbit", .mbit_per_s = 100},
+                    Ailment{.name = "At40MbitBeside500", .mbit_per_s = 40, .sound_mbit_per_s = 500},
+                    Ailment{.name = "Losing5Percent", .loss_percent = 5},
+                    Ailment{.name = "Longer20ms", .longer = 20ms}),
+    [](const auto& each) { return each.param.name; });
+
+}  // namespace
+}  // namespace stile::test
