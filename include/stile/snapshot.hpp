@@ -44,9 +44,8 @@ struct Counters {
   std::uint64_t damaged_connections = 0;
 
   // As an origin, where the network pushes back.
-  std::uint64_t holds = 0;  ///< Times that an endpoint's work was held back. See Held.
-  std::uint64_t hedges =
-      0;  ///< Times that a lane's work was sent again while its connection lived.
+  std::uint64_t holds = 0;           ///< Times that an endpoint's work was held back. See Held.
+  std::uint64_t hedges = 0;          ///< Times that a living connection's work was sent again.
   std::uint64_t hedges_refused = 0;  ///< Times that it would have been, but for want of budget.
 
   Counters& operator+=(const Counters& other);

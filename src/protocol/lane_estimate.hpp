@@ -23,14 +23,14 @@ class LaneEstimate {
   }
 
   void observe_round_trip(Duration sample) {
-    round_trip_ = std::min({round_trip_, sample, kLongestRoundTrip});
+    round_trip_ = std::min({round_trip_, sample, kLapse});
   }
   void forget_round_trip() { round_trip_ = Duration::max(); }
 
   /// Bytes were queued for the lane for all of `time`, and it delivered so many. The older
   /// estimate counts for `memory_bytes`.
   void observe_behind(std::size_t bytes, Duration time, std::size_t memory_bytes) {
-    const Duration memory = std::min(rate_.time_for(memory_bytes), kLongestRoundTrip);
+    const Duration memory = std::min(rate_.time_for(memory_bytes), kLapse);
     rate_ = std::min(rate_.followed_by(bytes, time, guessed_ ? 0ns : memory), kFastestLane);
     on_trial_ = guessed_ = false;
   }

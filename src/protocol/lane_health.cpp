@@ -95,7 +95,7 @@ void LaneTable::handle_report(const wire::Report& report, OriginChannel& witness
                      ? now
                      : std::min(now, reported_at_ + elapsed + elapsed / kClockTolerance);
   if (report.answers_probe) handle_answer(witness, now);
-  return_delay_ += (std::min(now - reported_at_, kLongestRoundTrip) - return_delay_) / 4;
+  return_delay_ += (std::min(now - reported_at_, kLapse) - return_delay_) / 4;
 
   for (Lane& lane : lanes_) {
     if (lane.current == nullptr || !lane.current->is_up()) continue;
@@ -168,7 +168,7 @@ void LaneTable::judge(OriginChannel& channel, const wire::LaneReport& entry, Ins
   // A rate that was learnt from a stall can be next to nothing, and an idle lane keeps it. So
   // unless bytes are seen to queue, rates are no reason to wait for a lane that has stopped.
   const bool congested = budget_.is_congested(now);
-  const Duration longest_copy = congested ? kLongestRoundTrip : kSlowestTick;
+  const Duration longest_copy = congested ? kLapse : kSlowestTick;
   const Duration saving = std::max<Duration>(tuning_.reissue_after, congested ? lull() : 0ms);
 
   Duration by_carrier = Duration::max();
@@ -278,12 +278,12 @@ void LaneTable::begin_trials(Instant now) {
 
 void LaneTable::observe_round_trip(const OriginChannel& channel, Duration sample) {
   (*this)[channel.lane].estimate.observe_round_trip(sample);
-  round_trip_ = std::min({round_trip_, sample, kLongestRoundTrip});
+  round_trip_ = std::min({round_trip_, sample, kLapse});
 }
 
 // Acknowledgements come in bursts, so the pace is taken over several windows.
 void LaneTable::observe_progress(Duration wait, std::size_t bytes) {
-  usual_wait_ += (std::min(wait, kLongestRoundTrip) - usual_wait_) / 8;
+  usual_wait_ += (std::min(wait, kLapse) - usual_wait_) / 8;
   pace_ = pace_.followed_by(bytes, wait, has_pace() ? 4 * kQueueTime : 0ns);
   budget_.earn(bytes);
   if (bytes >= tuning_.piece_bytes && is_congested(reported_at_)) budget_.note_pace(pace_);
@@ -297,7 +297,7 @@ std::chrono::milliseconds LaneTable::lull() const {
       together = together + lane.estimate.rate();
   }
   return std::chrono::floor<std::chrono::milliseconds>(
-      std::min(std::max(together, pace_).time_for(tuning_.opening_bytes), kLongestRoundTrip));
+      std::min(std::max(together, pace_).time_for(tuning_.opening_bytes), kLapse));
 }
 
 }  // namespace stile::protocol

@@ -81,7 +81,7 @@ void LaneTable::tend(Instant now, Instant waiting_since) {
   }
   choose_carriers(now);
   // An acknowledgement of other lanes' work may be on its way by the fallback.
-  if (now - fallback_needed_at_ >= kFallbackLinger && release_fallbacks()) probe_all(now);
+  if (now - fallback_needed_at_ >= kStableAfter && release_fallbacks()) probe_all(now);
 }
 
 // A slow moment is enough to open one, so in time every endpoint would have one open.
@@ -124,12 +124,12 @@ void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
   if (doubt == kNever) return;
   // A lane that nobody has accused may only have a busy peer behind it.
   // Otherwise the longer it has been gone, the less the hurry.
-  redial_after = works(lane.current) ? kRedialBlind
-                                     : std::clamp((now - doubt) / 32, redial_after, kRedialBlind);
+  redial_after =
+      works(lane.current) ? kAskAgain : std::clamp((now - doubt) / 32, redial_after, kAskAgain);
   redial_after = std::max(redial_after, excused_);
   // If no lane answers, a rival is dialled all the same. Its welcome shows that the peer is there.
-  const bool unheard = redial_interval(now) == kRedialBlind &&
-                       now - unmoved_since(*lane.current) >= kStoppedAfter / 2;
+  const bool unheard =
+      redial_interval(now) == kAskAgain && now - unmoved_since(*lane.current) >= kStoppedAfter / 2;
   if (may_be_backing_off(*lane.current, now) && !unheard) return;
   if (now - std::max(doubt, lane.rival ? lane.rival->dialled_at : doubt) < redial_after) return;
   if (lane.rival != nullptr && has_overtaken(*lane.rival, *lane.current, now)) {
@@ -154,10 +154,10 @@ bool LaneTable::may_be_backing_off(const OriginChannel& channel, Instant now) co
 }
 
 Duration LaneTable::redial_interval(Instant now) const {
-  Duration interval = kRedialBlind;
+  Duration interval = kAskAgain;
   for (const Lane& lane : lanes_) {
-    if (works(lane.current) && now - lane.current->heard_at < kRedialBlind) {
-      interval = std::min(interval, kRedialInformed + 2 * lane.current->handshake);
+    if (works(lane.current) && now - lane.current->heard_at < kAskAgain) {
+      interval = std::min(interval, kSlowestTick + 2 * lane.current->handshake);
     }
   }
   return interval;
@@ -204,7 +204,7 @@ OriginChannel* LaneTable::dial(Lane& lane, Instant now) {
   channel.generation = lane.generation;
   channel.dialled_at = now;
   channel.spare = !lane.fallback && lane.failures > 0 && lane.current == nullptr && fabric_works();
-  channel.urgent = redial_interval(now) == kRedialBlind;
+  channel.urgent = redial_interval(now) == kAskAgain;
   wake(channel);
   return &channel;
 }
@@ -235,7 +235,7 @@ void LaneTable::handle_welcome(OriginChannel& channel, bool kept_is_busy, Instan
   if (&channel == lane.rival && may_be_backing_off(*lane.current, now)) {
     STILE_RARE("lanes: a rival is too early");
     lane.retry_at =
-        std::min(now + kRedialBlind, std::min(now, unmoved_since(*lane.current)) + kStoppedAfter);
+        std::min(now + kAskAgain, std::min(now, unmoved_since(*lane.current)) + kStoppedAfter);
     hang_up(channel);
     return;
   }

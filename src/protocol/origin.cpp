@@ -139,9 +139,10 @@ void Origin::handle_timeout(Instant now, Duration worked,
   }
   const Duration late = now - deadline_;
   const Duration away = late - std::min(late, worked);
-  usually_away_ += (std::min(away, kOwnPause) - usually_away_) / 8;
-  const bool starved = std::min(away, usually_away_) > kOwnDelay;
-  if (away > kOwnPause || starved) {
+  usually_away_ += (std::min(away, kLapse) - usually_away_) / 8;
+  // A node that is starved only now and then does not put the deadline off.
+  const bool starved = std::min(away, usually_away_) > kSlowestTick;
+  if (away > kLapse || starved) {
     // We were not listening, which is not the peer's fault.
     STILE_RARE("origin: was itself paused");
     answered_at_ = std::min(now, answered_at_ + away);
@@ -157,7 +158,8 @@ void Origin::handle_timeout(Instant now, Duration worked,
     STILE_RARE_IF(now - answered_at_ < kPeerDeadline, "origin: answers but no progress");
     fail({.code = Errc::peer_failed}, Errc::peer_failed);
   } else {
-    const bool last_chance = now - answered_at_ >= kPeerDeadline - kLastChance;
+    // The last few dials before the deadline go out however late our timers are.
+    const bool last_chance = now - answered_at_ >= kPeerDeadline - 4 * kAskAgain;
     lanes_.observe_lag(last_chance || late < kUsualLag ? Duration::zero() : late);
     if (now - progress_at_ >= lanes_.patience()) lanes_.probe_all(now);
     lanes_.tend(now, progress_at_);

@@ -116,7 +116,7 @@ class Origin {
   /// again, and its lateness has to show how long the handshakes are being kept waiting.
   [[nodiscard]] bool is_in_doubt(Instant now) const {
     return queue_.waiting() && rest_ != Rest::resting &&
-           (now - answered_at_ >= kInDoubtAfter || !lanes_.any_up());
+           (now - answered_at_ >= kLapse || !lanes_.any_up());
   }
   /// Small requests, and pieces that have been cut from large ones, that have yet to leave.
   [[nodiscard]] std::uint64_t unsent_pieces() const {

@@ -83,7 +83,7 @@ void Origin::follow_hold(Instant now) {
     STILE_RARE("origin: rests while it is held");
     rest_ = Rest::resting;
     resting_since_ = std::min(now, deadline_);  // If the timer is late, we have been away.
-    deadline_ = now + kAskWhileHeld;
+    deadline_ = now + kAskAgain;
   }
 }
 

@@ -107,7 +107,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   }
   lanes_.handle_welcome(channel, busy, now);
   // The deadline may be near, and a probe ahead of the work is answered sooner than the work.
-  if (now - answered_at_ >= kInDoubtAfter && queue_.waiting()) lanes_.probe_all(now);
+  if (now - answered_at_ >= kLapse && queue_.waiting()) lanes_.probe_all(now);
   // A target that is still working through our bytes is alive.
   if (channel.is_closed()) answered_at_ = std::max(answered_at_, now);
   return true;

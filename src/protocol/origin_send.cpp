@@ -14,8 +14,6 @@ namespace {
 
 using wire::Opcode;
 
-/// Half of them are asked to be acknowledged while the other half keep the path busy.
-constexpr std::size_t kLeastWindowPieces = 4;
 /// Few enough for one system call on either side.
 constexpr std::size_t kMaxBulkPerBundle = 120;
 /// More than this, and it is not a block but a stream, which needs no planning.
@@ -23,7 +21,7 @@ constexpr std::size_t kMostSmallPerStripe = 64;
 /// Leaves room for one more descriptor of the largest kind.
 constexpr std::size_t kFullTableBytes = wire::kMaxBodyBytes - 2 * wire::kMaxInlineBytes;
 
-static_assert(kLongestRoundTrip <= wire::kMaxLullMs * 1ms, "a lull must fit in a header");
+static_assert(kLapse <= wire::kMaxLullMs * 1ms, "a lull must fit in a header");
 
 /// What a frame is finished with when its buffer has gone back to the caller.
 const std::array<std::byte, wire::kMaxPieceBytes> kFiller{};
@@ -86,7 +84,7 @@ std::size_t Origin::window_bytes() const {
                      within(kFastestLane.bytes_in(round_trip), room_.opening_bytes));
   }
   const std::size_t most = tuning_.window_bytes * std::min<std::size_t>(1 + round_trip / 500us, 4);
-  return std::min(std::max(bytes, kLeastWindowPieces * tuning_.piece_bytes), most);
+  return std::min(std::max(bytes, tuning_.bundle_bytes), most);
 }
 
 // With a full window it may be a core that is the limit, and then more connections do help.
@@ -282,7 +280,7 @@ std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) co
   const LaneTable::Lane& lane = lanes_[channel.lane];
   std::size_t share = 2 * tuning_.bundle_bytes;
   if (!stripe_.range.empty()) {
-    const std::size_t shares = stripe_.bytes / tuning_.bundle_bytes;
+    const std::size_t shares = std::max<std::size_t>(stripe_.bytes / tuning_.bundle_bytes, 1);
     share = std::max(lanes_.share(lane, stripe_.bytes), (stripe_.bytes + shares - 1) / shares);
   }
   if (lanes_.is_congested(progress_at_)) share = std::min(share, window_bytes() / 3);

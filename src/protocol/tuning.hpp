@@ -12,75 +12,65 @@ namespace stile::protocol {
 
 using namespace std::chrono_literals;
 
+// Deadlines.
+
 /// Promise 6.
 inline constexpr Duration kPeerDeadline = 2s;
 /// Probes can pass where data cannot, as on a path with a broken MTU.
 inline constexpr Duration kProgressDeadline = 30s;
-/// A timer that is later than this means that our own process was stopped.
-inline constexpr Duration kOwnPause = 100ms;
-/// Timers that are usually later than this mean that it is starved. One that is so
-/// only now and then does not put the deadline off.
-inline constexpr Duration kOwnDelay = 20ms;
+/// Whatever is running stirs within this time. A longer round trip has a pause in it, a timer that
+/// is later means that we were stopped, and a train that is still for longer is not using its turn.
+inline constexpr Duration kLapse = 100ms;
+/// A target that is receiving says so this often, even if nothing is complete yet.
+inline constexpr Duration kHeartbeat = kLapse / 2;
 /// The longest that an endpoint with work waiting goes without looking at its lanes.
 inline constexpr Duration kSlowestTick = 20ms;
-/// A longer measurement may have a pause in it. Were it believed, the deadline
-/// could pass before the first probe.
-inline constexpr Duration kLongestRoundTrip = 100ms;
+/// A trouble is over once it has not been seen for this long: a lane's failures, the need for a
+/// fallback, congestion.
+inline constexpr Duration kStableAfter = 1s;
+
+// Estimates and hedges.
 
 /// About what one core can feed a socket. Lanes that are faster still are all alike.
 inline constexpr Rate kFastestLane{4'000'000'000};
 /// A lane that has kept work waiting is not tried again for so many times as long, which
-/// bounds what trials cost, or for the second figure, which bounds how late a repair is seen.
+/// bounds what trials cost.
 inline constexpr int kRestPerDelay = 64;
+/// This bounds how late its repair is seen.
 inline constexpr Duration kLongestRest = 400ms;
 /// Two nodes' clocks keep time to one part in so many.
 inline constexpr int kClockTolerance = 1024;
-/// On a congested network, hedges may add one byte in so many. Up to the second figure is saved.
+/// On a congested network, hedges may add one byte in so many.
 inline constexpr std::size_t kBytesPerHedgedByte = 200;
 inline constexpr std::int64_t kMostSavedBytes = 32 << 20;
 /// There, too, a connection has not stopped until TCP has had time for two retransmission timeouts.
 inline constexpr Duration kStoppedAfter = 750ms;
 
+// Windows and turns.
+
 /// An endpoint keeps so much time's work in flight, beyond its round trips.
 inline constexpr Duration kQueueTime = 40ms;
-/// A train that has moved nothing for this long is not using its turn. It is also the length of
-/// the rounds over which a node measures its links.
-inline constexpr Duration kLapse = 100ms;
-/// Once in so many rounds a node tries letting more trains move at once.
+/// Once in so many lapses a node tries letting more trains move at once.
 inline constexpr unsigned kRoundsPerTrial = 16;
 /// A train is ranked as if it had come later, by so many times what it will take.
 inline constexpr int kDeferralPerTime = 8;
-/// A train that is held asks this often whether its target is still there.
-inline constexpr Duration kAskWhileHeld = 200ms;
 
-/// With no answer for this long, an endpoint's timer goes ahead of other work. Sooner,
-/// and the endpoints of a node that is merely flat out would all do so.
-inline constexpr Duration kInDoubtAfter = 100ms;
-/// A connection that says nothing gets a rival this often. TCP's own back-off
-/// would turn an outage of 1.5 s into a failure.
-inline constexpr Duration kRedialBlind = 150ms;
-/// The same when other lanes show that the peer is well, and how fast it answers.
-inline constexpr Duration kRedialInformed = 20ms;
+// Dialling.
+
+/// A peer that says nothing is asked again this often: by a rival connection, or by a probe if
+/// the endpoint is held. TCP's own back-off would turn an outage of 1.5 s into a failure.
+inline constexpr Duration kAskAgain = 150ms;
 /// A new connection needs eight turns on a thread, four at each end. So a node
 /// whose timers run late gives it this many times that delay before it dials
 /// another, or its dialling would feed the overload that made them late.
 inline constexpr int kLagsPerDial = 32;
 /// Timers are this late on an idle machine too.
 inline constexpr Duration kUsualLag = 1ms;
-/// This close to the deadline it dials regardless.
-inline constexpr Duration kLastChance = 600ms;
-/// A lane that keeps failing waits between attempts, from the first figure
-/// doubling up to the second, until a connection has lasted for the third.
+/// A lane that keeps failing waits between attempts, doubling from the one to the other.
 inline constexpr Duration kShortestBackoff = 2ms;
 inline constexpr Duration kLongestBackoff = 32ms;
-inline constexpr Duration kStableAfter = 1s;
 /// How long fabric lanes that are still connecting keep data off the fallback.
 inline constexpr Duration kFabricGrace = 10ms;
-/// A fallback is hung up once the fabric has been beyond doubt for this long.
-inline constexpr Duration kFallbackLinger = 1s;
-
-/// A target that is receiving says so this often, even if nothing is complete yet.
-inline constexpr Duration kHeartbeat = 50ms;
 
 /// What the simulator shrinks to reach rare paths, and benchmarks vary.
 struct Tuning {

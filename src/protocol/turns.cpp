@@ -51,7 +51,7 @@ Turns::Place* Turns::poll_release(Instant now) {
     if (place->held_ && (first == nullptr || rank(*place) < rank(*first))) first = place;
   }
   deadline_ = first == nullptr ? kNever : held_until(*first, now);
-  if (deadline_ > now) return nullptr;
+  if (first == nullptr || deadline_ > now) return nullptr;
   first->held_ = false;
   first->moved_at_ = now;
   return first;

@@ -47,6 +47,7 @@ class Turns {
 
   /// The tuning must outlive it.
   explicit Turns(const Tuning& tuning) : tuning_(tuning) {}
+  explicit Turns(Tuning&&) = delete;
 
   /// Joins the line, stays in it or leaves it, and decides whether the train is held. Only
   /// joining takes memory. If that runs out, nothing has changed.
@@ -76,11 +77,10 @@ class Turns {
   Rate peak_{0};
   Instant round_began_{};
   std::uint64_t round_bytes_ = 0;
-  std::size_t width_ =
-      tuning_.fewest_trains;  // In this round. It is a trial unless it is the usual one.
   std::size_t usual_width_ = tuning_.fewest_trains;
-  Rate usual_rate_{0};   // With that width.
-  unsigned rounds_ = 0;  // With that width, in which it mattered.
+  std::size_t width_ = usual_width_;  // In this round. Any but the usual one is a trial.
+  Rate usual_rate_{0};                // With that width.
+  unsigned rounds_ = 0;               // With that width, in which it mattered.
 };
 
 }  // namespace stile::protocol

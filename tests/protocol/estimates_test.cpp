@@ -117,7 +117,7 @@ TEST(HostileReport, NoFiguresInItKeepWorkFromLeaving) {
   rig.send();
   for (const Duration clock : {0ns, 1ns, Duration::max(), Duration::max(), 0ns}) {
     std::vector<wire::LaneReport> lanes;
-    for (const std::uint8_t lane : {0, 1, 2, 255}) {
+    for (const std::uint8_t lane : std::array<std::uint8_t, 4>{0, 1, 2, 255}) {
       lanes.push_back({.arrived_bytes = lane == 2 ? UINT64_MAX : 1,
                        .quiet_us = lane == 1 ? UINT32_MAX : 0,
                        .generation = Generation{1},

@@ -251,7 +251,7 @@ TEST_F(Hold, OneOfAMinuteFailsNothingDialsNothingAndCostsAFewProbesASecond) {
   advance(60s);
   EXPECT_EQ(from.state().held, Held::by_target);
   EXPECT_GE(from.state().held_for, 60s);
-  EXPECT_LE(counters().control_frames - before.control_frames, 60s / kAskWhileHeld + 1);
+  EXPECT_LE(counters().control_frames - before.control_frames, 60s / kAskAgain + 1);
   EXPECT_EQ(from.ends.size(), dials);
   hold_at_target(false);
   expect_it_finishes_within(kWholeTrain);
@@ -265,7 +265,7 @@ TEST_F(Hold, NorDoesOneByItsOwnNodeOfWhichTheTargetIsTold) {
   advance(60s);
   EXPECT_EQ(from.state().held, Held::by_own_node);
   for (Link& link : links) link.delay = {};
-  advance(kAskWhileHeld);
+  advance(kAskAgain);
   hold_at_origin(false);
   EXPECT_FALSE(at_target().held_elsewhere);
   expect_it_finishes_within(kWholeTrain);
@@ -274,7 +274,7 @@ TEST_F(Hold, NorDoesOneByItsOwnNodeOfWhichTheTargetIsTold) {
 TEST_F(Hold, ItGoesOnlyWhenBothEndsLetIt) {
   hold_at_origin();
   hold_at_target();
-  advance(kAskWhileHeld);
+  advance(kAskAgain);
   const std::uint64_t sent = counters().payload_bytes;
   hold_at_origin(false);
   EXPECT_EQ(counters().payload_bytes, sent);
@@ -287,7 +287,7 @@ TEST_F(Hold, AGoThatIsLostOnEveryLaneIsMadeGoodByTheNextQuestion) {
   to.target.set_held(false);
   to.run();
   for (TargetEnd& end : to.ends) end.written.clear();
-  expect_it_finishes_within(kAskWhileHeld + kWholeTrain);
+  expect_it_finishes_within(kAskAgain + kWholeTrain);
 }
 
 TEST_F(Hold, ItOutlastsTheStallOfAllLanesButOne) {
@@ -312,7 +312,7 @@ TEST_F(Hold, ATargetThatDiesMeanwhileFailsItOneQuestionLaterAtMost) {
   for (Link& link : links) link.stalled = link.mute = true;
   const Duration took = drain();
   EXPECT_GE(took, kPeerDeadline);
-  EXPECT_LE(took, kPeerDeadline + kAskWhileHeld);
+  EXPECT_LE(took, kPeerDeadline + kAskAgain);
   EXPECT_EQ(from.outcomes().back(), Errc::peer_failed);
   EXPECT_EQ(at_origin().unsent_bytes, 0U);
 }

@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 TEST(Rate, TurnsBytesIntoTimeAndBack) {
   EXPECT_EQ(Rate(2'000'000).time_for(1000), 500us);
   EXPECT_EQ(Rate(2'000'000).bytes_in(500us), 1000U);
-  EXPECT_NEAR(Rate::of(1000, 500us).bytes_per_second(), 2'000'000, 10);
+  EXPECT_NEAR(static_cast<double>(Rate::of(1000, 500us).bytes_per_second()), 2'000'000, 10);
 }
 
 TEST(Rate, IsNeverZeroSoThatEverythingTakesAFiniteTime) {
@@ -25,7 +25,8 @@ TEST(Rate, TakesATimeThatRunsBackwardsForNone) {
 }
 
 TEST(Rate, WeighsWhatItRemembersAgainstASampleByTheirTimes) {
-  EXPECT_NEAR(Rate(1000).followed_by(5000, 1s, 3s).bytes_per_second(), 2000, 1);
+  EXPECT_NEAR(static_cast<double>(Rate(1000).followed_by(5000, 1s, 3s).bytes_per_second()), 2000,
+              1);
 }
 
 TEST(Rate, SaturatesWithRoomToSpareForSums) {

@@ -220,7 +220,7 @@ TEST_F(SendAhead, AConnectionThatReplacesAMuteOneCarriesNothingAheadOfItsFlush) 
   origin.fence();
   put_block(3, 'b');
   send();
-  advance(kRedialBlind + kSlowestTick + 2ms);
+  advance(kAskAgain + kSlowestTick + 2ms);
   ASSERT_EQ(dials(0), 2U);
   take_sent();
   tell(0, forge::welcome());

@@ -75,7 +75,8 @@ class Line : public testing::Test {
     return static_cast<double>(total_bytes - before) / static_cast<double>(link.bytes_in(2s));
   }
 
-  Turns turns{Tuning{}};
+  const Tuning tuning;
+  Turns turns{tuning};
   Instant now = Instant{} + 1h;
   Rate link{100'000'000};
   std::deque<Sender> senders;
@@ -83,8 +84,7 @@ class Line : public testing::Test {
 };
 
 TEST_F(Line, AtFirstAFewGoWithoutWaiting) {
-  for (std::size_t count = 0; count < Tuning().fewest_trains; ++count)
-    EXPECT_FALSE(join().is_held());
+  for (std::size_t count = 0; count < tuning.fewest_trains; ++count) EXPECT_FALSE(join().is_held());
   EXPECT_TRUE(join().is_held());
 }
 
@@ -100,7 +100,7 @@ TEST_F(Line, ItStaysAtAFewWhileTheyKeepTheLinkFull) {
   for (int count = 0; count < 30; ++count) join({}, kEndless);
   advance(kSettling);
   EXPECT_GT(use_of_link(), 0.99);
-  EXPECT_LE(turns.width(), 2 * Tuning().fewest_trains);
+  EXPECT_LE(turns.width(), 2 * tuning.fewest_trains);
 }
 
 TEST_F(Line, ItWidensWhenAFewCannotAndNarrowsWhenTheyCanAgain) {
@@ -112,7 +112,7 @@ TEST_F(Line, ItWidensWhenAFewCannotAndNarrowsWhenTheyCanAgain) {
 
   for (Sender& sender : senders) sender.most = link;
   advance(kSettling);
-  EXPECT_LE(turns.width(), 2 * Tuning().fewest_trains);
+  EXPECT_LE(turns.width(), 2 * tuning.fewest_trains);
 }
 
 TEST_F(Line, ItFindsOutThatTheLinkHasBecomeFaster) {
