@@ -51,6 +51,9 @@ Summary run_seeds(const Options& options) {
       if (outcome.violation && options.stop_early) taken = options.seeds;
       const std::lock_guard lock(mutex);
       summary.add(running_seed, outcome);
+      if (outcome.violation) {
+        fmt::print(stderr, "seed {}: {}\n", running_seed, outcome.violation->what);
+      }
     }
   };
   std::vector<std::thread> threads;
