@@ -34,7 +34,7 @@ void Link::shake_hands() {
     version_ = handshake_->version();
     if (!status) {
       write_handshake();
-      failure_ = status.error();
+      failure_ = std::make_unique<Error>(status.error());
     } else if (handshake_->admitted() && role_ == Handshake::Role::dialler) {
       answerer_ = std::make_unique<Answerer>(handshake_->answerer());
     } else if (handshake_->admitted()) {
@@ -67,11 +67,12 @@ std::size_t Link::write(std::span<const Bytes> from, Handling handling) {
 
 std::size_t Link::checked(Transfer transfer) {
   if (transfer.error == Unsealer::kDamaged) {
-    failure_.emplace(Errc::invalid_argument, "bytes were damaged on their way");
+    failure_ = std::make_unique<Error>(Errc::invalid_argument, "bytes were damaged on their way");
   } else if (transfer.error == Unsealer::kLoanSpoilt) {
-    failure_.emplace(Errc::invalid_argument, std::string(kLoanSpoilt));
+    failure_ = std::make_unique<Error>(Errc::invalid_argument, std::string(kLoanSpoilt));
   } else if (transfer.error != 0 && !failure_) {
-    failure_.emplace(Errc::system, std::generic_category().message(transfer.error));
+    failure_ =
+        std::make_unique<Error>(Errc::system, std::generic_category().message(transfer.error));
   }
   return transfer.bytes;
 }

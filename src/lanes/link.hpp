@@ -3,7 +3,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -50,7 +49,7 @@ class Link {
   [[nodiscard]] bool may_read() const { return !failure_ && admitted(); }
   [[nodiscard]] bool may_write() const { return !failure_ && may_send(); }
   [[nodiscard]] bool admitted() const { return !handshake_ || handshake_->admitted(); }
-  [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
+  [[nodiscard]] const Error* failure() const { return failure_.get(); }
   /// The failure is that bytes changed on their way.
   [[nodiscard]] bool damaged() const {
     return (handshake_ && handshake_->damaged()) || unsealer_.error() == Unsealer::kDamaged;
@@ -87,7 +86,7 @@ class Link {
   std::unique_ptr<Answerer> answerer_;
   Sealer sealer_;
   Unsealer unsealer_;
-  std::optional<Error> failure_;
+  std::unique_ptr<Error> failure_;  // Apart, since a node keeps thousands of sound links.
 };
 
 }  // namespace stile::lanes

@@ -88,7 +88,7 @@ bool InboundConnection::receive_hello() {
   const MutableBytes missing = std::span(hello_->bytes).subspan(hello_->received_bytes);
   hello_->received_bytes += link_->read({&missing, 1});
   if (hello_->received_bytes < hello_->bytes.size()) {
-    const auto& failure = link_->failure();
+    const Error* failure = link_->failure();
     // A dialler that changes its mind, as they often do, has not been refused. Nor has one
     // whose bytes were damaged.
     if (link_->damaged() || (failure && failure->code() == Errc::system)) return false;

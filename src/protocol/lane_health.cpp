@@ -102,7 +102,9 @@ void LaneTable::handle_report(const wire::Report& report, OriginChannel& witness
     measure(*lane.current, entry_for(*lane.current, report.lanes), elapsed, now);
   }
   // A cold train that overflows a queue may stop on every lane before any has shown its rate.
-  if (now < queue_assumed_until_ && are_all_behind()) budget_.note_congestion(now);
+  // One lane alone that stops is more likely to have failed.
+  if (now < queue_assumed_until_ && carriers() > 1 && are_all_behind())
+    budget_.note_congestion(now);
   for (const Lane& lane : lanes_) {
     if (works(lane.current)) judge(*lane.current, entry_for(*lane.current, report.lanes), now);
   }
@@ -169,7 +171,7 @@ void LaneTable::judge(OriginChannel& channel, const wire::LaneReport& entry, Ins
   // unless bytes are seen to queue, rates are no reason to wait for a lane that has stopped.
   const bool congested = budget_.is_congested(now);
   const Duration longest_copy = congested ? kLapse : kSlowestTick;
-  const Duration saving = std::max<Duration>(tuning_.reissue_after, congested ? lull() : 0ms);
+  const Duration saving = std::max<Duration>(tuning_.reissue_after, congested ? lull(now) : 0ms);
 
   Duration by_carrier = Duration::max();
   Duration by_any = Duration::max();
@@ -185,7 +187,7 @@ void LaneTable::judge(OriginChannel& channel, const wire::LaneReport& entry, Ins
         rate.time_for(std::min(channel.flight_bytes, channel.unarrived_bytes()));
     // By a lane that stands by, the copy would meet the very queues that hold up the original.
     const Duration at_worst = lane.estimate.round_trip() + std::max(late, longest_copy);
-    by_any = std::min(by_any, std::min(arrives, at_worst) + (lane.stands_by ? lull() : 0ms));
+    by_any = std::min(by_any, std::min(arrives, at_worst) + (lane.stands_by ? lull(now) : 0ms));
     if (carries_data(other)) by_carrier = std::min(by_carrier, arrives);
   }
   const auto is_slower_than = [&](Duration time, Duration other) {
@@ -289,8 +291,8 @@ void LaneTable::observe_progress(Duration wait, std::size_t bytes) {
   if (bytes >= tuning_.piece_bytes && is_congested(reported_at_)) budget_.note_pace(pace_);
 }
 
-std::chrono::milliseconds LaneTable::lull() const {
-  if (!is_congested(reported_at_)) return 0ms;
+std::chrono::milliseconds LaneTable::lull(Instant now) const {
+  if (!is_congested(now)) return 0ms;
   Rate together(0);
   for (const Lane& lane : lanes_) {
     if (carries_data(lane) && lane.estimate.is_measured())

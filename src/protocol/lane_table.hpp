@@ -93,11 +93,11 @@ class LaneTable {
   [[nodiscard]] bool has_pace() const { return pace_ > Rate(0); }
   void forget_pace() { pace_ = Rate(0); }
   /// For how long a sound lane may be quiet: what a block takes, if the network is the limit.
-  [[nodiscard]] std::chrono::milliseconds lull() const;
+  [[nodiscard]] std::chrono::milliseconds lull(Instant now) const;
   /// For how long no progress is no news. If either end is overloaded that is long,
   /// and probes would only add to the load.
-  [[nodiscard]] Duration patience() const {
-    return std::max<Duration>({tuning_.probe_after + round_trip(), 2 * usual_wait_, lull()});
+  [[nodiscard]] Duration patience(Instant now) const {
+    return std::max<Duration>({tuning_.probe_after + round_trip(), 2 * usual_wait_, lull(now)});
   }
 
   [[nodiscard]] bool is_congested(Instant now) const {

@@ -161,7 +161,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
     // The last few dials before the deadline go out however late our timers are.
     const bool last_chance = now - answered_at_ >= kPeerDeadline - 4 * kAskAgain;
     lanes_.observe_lag(last_chance || late < kUsualLag ? Duration::zero() : late);
-    if (now - progress_at_ >= lanes_.patience()) lanes_.probe_all(now);
+    if (now - progress_at_ >= lanes_.patience(now)) lanes_.probe_all(now);
     lanes_.tend(now, progress_at_);
     set_deadline(now);
   }
@@ -169,7 +169,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
 }
 
 void Origin::set_deadline(Instant now) {
-  const Duration patience = lanes_.patience();
+  const Duration patience = lanes_.patience(now);
   const Duration stuck_for = now - progress_at_;
   // The longer nothing has moved, the less a millisecond matters.
   const Duration wait =

@@ -372,11 +372,12 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   if (flush && !reissue) unflushed_bytes_ = 0;
   channel.output.overwrite(
       frame_at,
-      wire::Header{.type = wire::FrameType::bundle,
-                   .flush = flush,
-                   .lull_ms = static_cast<std::uint8_t>(lanes_.lull().count() & wire::kMaxLullMs),
-                   .count = static_cast<std::uint16_t>(flight.range.size()),
-                   .body_bytes = static_cast<std::uint32_t>(frame_bytes - sizeof(wire::Header))});
+      wire::Header{
+          .type = wire::FrameType::bundle,
+          .flush = flush,
+          .lull_ms = static_cast<std::uint8_t>(lanes_.lull(now).count() & wire::kMaxLullMs),
+          .count = static_cast<std::uint16_t>(flight.range.size()),
+          .body_bytes = static_cast<std::uint32_t>(frame_bytes - sizeof(wire::Header))});
   launch(channel, flight, payload_bytes);
   // The next train should have its turn as soon as the last of this one has left.
   describe_train();

@@ -130,7 +130,7 @@ class Target {
   [[nodiscard]] bool take_small(TargetChannel& channel, const Arrival& arrival);
   [[nodiscard]] bool take_payload(TargetChannel& channel, const Arrival& put);
   void received(TargetChannel& channel, std::size_t count, bool written);
-  void await_payload(TargetChannel& channel);
+  void await_payload(TargetChannel& channel, Instant now);
   void plan_read(TargetChannel& channel);
   void refuse(TargetChannel& channel);
 

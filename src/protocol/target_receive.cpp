@@ -100,7 +100,7 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
   }
   if (count > 0) handle_activity(channel, now);
   const bool came_short = count < total_size(std::span<const MutableBytes>(channel.slices));
-  const std::uint64_t read_before = std::exchange(channel.read_bytes, channel.read_bytes + count);
+  channel.read_bytes += count;
   unreported_bytes_ += count;
   const std::size_t read_bytes = count;
   const bool was_in_bundle = channel.in_bundle();
@@ -119,12 +119,12 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
   if (was_in_bundle || channel.bundle_opened_at == now) train_.note_moved(read_bytes, now);
   const bool trickles = came_short && channel.in_bundle() && !channel.is_waiting() &&
                         now - channel.bundle_opened_at >= tuning_.reissue_after;
-  if (trickles && channel.read_bytes > read_before) await_payload(channel);
+  if (trickles && read_bytes > 0) await_payload(channel, now);
 }
 
 // The network is slow to bring this bundle. Waking for each packet would cost far more than
 // copying it. And the origin is to learn just how slow.
-void Target::await_payload(TargetChannel& channel) {
+void Target::await_payload(TargetChannel& channel, Instant now) {
   const std::size_t enough = channel.received_bytes + tuning_.bundle_bytes;
   std::size_t bytes = 0;
   for (std::size_t at = channel.next; at < channel.arrivals.size() && bytes < enough; ++at) {
@@ -132,7 +132,9 @@ void Target::await_payload(TargetChannel& channel) {
   }
   channel.awaited_bytes =
       static_cast<std::uint32_t>(std::min(bytes, enough) - channel.received_bytes);
-  if (unreported_bytes_ >= 2 * tuning_.bundle_bytes) channel.ack_due = true;
+  // Later, heartbeats will do. It must not take every report from its siblings: it may lose them.
+  const bool fresh = now < channel.bundle_opened_at + kHeartbeat;
+  if (fresh && unreported_bytes_ >= 2 * tuning_.bundle_bytes) channel.ack_due = true;
 }
 
 void Target::handle_activity(TargetChannel& channel, Instant now) {

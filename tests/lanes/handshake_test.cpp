@@ -180,9 +180,10 @@ TEST_F(OverSockets, OldAndNewNodesUseTheHighestVersionThatTheyShareWhicheverDial
 
 TEST_F(OverSockets, WithNoVersionInCommonBothEndsNameBothRanges) {
   shake({2, 3}, {4, 5});
-  EXPECT_THAT(std::string(dialler->failure().value().message()),
+  ASSERT_TRUE(dialler->failure() && acceptor->failure());
+  EXPECT_THAT(std::string(dialler->failure()->message()),
               HasSubstr("versions 4 to 5, and this node versions 2 to 3"));
-  EXPECT_THAT(std::string(acceptor->failure().value().message()),
+  EXPECT_THAT(std::string(acceptor->failure()->message()),
               HasSubstr("versions 2 to 3, and this node versions 4 to 5"));
   EXPECT_FALSE(dialler->damaged() || acceptor->damaged());
 }

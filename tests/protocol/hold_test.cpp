@@ -137,8 +137,17 @@ TEST_F(TargetTrain, ItsBundlesCountAsMovingButItsProbesDoNot) {
   EXPECT_GT(target.poll_train().value().moved_bytes, 0U);
 }
 
+TEST_F(TargetTrain, AHoldTakesOnlyTheLaneThatDeliveredLast) {
+  advance(1ms);
+  tell(b, forge::train({.serial = 3, .unsent_bytes = 900}));
+  set_held(true);
+  EXPECT_THAT(a.take().acks, IsEmpty());
+  EXPECT_EQ(b.take().acks.at(0).orders, 1U);
+}
+
 TEST_F(TargetTrain, AGoTakesEveryLane) {
   set_held(true);
+  for (TargetEnd* end : {&a, &b}) end->take();
   set_held(false);
   for (TargetEnd* end : {&a, &b}) EXPECT_EQ(end->take().acks.at(0).orders, 2U);
 }
@@ -146,6 +155,7 @@ TEST_F(TargetTrain, AGoTakesEveryLane) {
 TEST_F(TargetTrain, AndIsSentThoughTheTrainHasEnded) {
   set_held(true);
   tell(a, forge::train({.serial = 3}));
+  a.take();
   set_held(false);
   EXPECT_EQ(a.take().acks.at(0).orders, 2U);
 }
