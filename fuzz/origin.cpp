@@ -137,7 +137,7 @@ class Attack {
                        wire::Welcome{.incarnation = Incarnation{name()},
                                      .session = SessionId{name()},
                                      .verdict = static_cast<wire::Verdict>(
-                                         input_.one_in(4) ? input_.below(4) : 0)});
+                                         input_.one_in(4) ? input_.below(5) : 0)});
   }
 
   void send_ack(ByteQueue& out) {

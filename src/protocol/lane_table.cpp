@@ -146,10 +146,10 @@ bool LaneTable::may_be_backing_off(const OriginChannel& channel, Instant now) co
   // Slighter signs will do as well: a lane that is behind and has kept its work, since none is
   // doing better, or a late probe, if no work waits for the redial.
   const auto is_behind = [&](const Lane& lane) {
-    return works(lane.current) && lane.current->overdue_bytes > 0;
+    return works(lane.current) && lane.current->is_behind();
   };
   const bool queues = is_congested(now) || std::ranges::any_of(lanes_, is_behind) ||
-                      (channel.is_silent() && now < queue_assumed_until_ && carriers() > 0);
+                      (channel.is_silent() && cross_traffic_.is_likely(now) && carriers() > 0);
   return channel.is_up() && queues && now - unmoved_since(channel) < kStoppedAfter;
 }
 
@@ -221,10 +221,11 @@ void LaneTable::probe(OriginChannel& channel, Instant now) {
   wake(channel);
 }
 
-void LaneTable::handle_welcome(OriginChannel& channel, bool kept_is_busy, Instant now) {
+void LaneTable::handle_welcome(OriginChannel& channel, wire::Verdict verdict, Instant now) {
   Lane& lane = (*this)[channel.lane];
   observe_round_trip(channel, now - std::min(now, channel.greeted_at));
-  if (&channel == lane.rival && kept_is_busy && lane.current->is_up()) {
+  if (&channel == lane.rival && verdict == wire::Verdict::welcome_but_busy &&
+      lane.current->is_up()) {
     // Busy is not dead, and replacing the connection would only add to the load.
     STILE_RARE("lanes: busy connection kept");
     lane.current->heard_at = now;
@@ -232,7 +233,8 @@ void LaneTable::handle_welcome(OriginChannel& channel, bool kept_is_busy, Instan
     hang_up(channel);
     return;
   }
-  if (&channel == lane.rival && may_be_backing_off(*lane.current, now)) {
+  if (&channel == lane.rival && verdict != wire::Verdict::welcome_alone &&
+      may_be_backing_off(*lane.current, now)) {
     STILE_RARE("lanes: a rival is too early");
     lane.retry_at =
         std::min(now + kAskAgain, std::min(now, unmoved_since(*lane.current)) + kStoppedAfter);

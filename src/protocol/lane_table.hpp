@@ -12,6 +12,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/cross_traffic.hpp"
 #include "protocol/endpoint_queue.hpp"
 #include "protocol/hedge_budget.hpp"
 #include "protocol/lane_estimate.hpp"
@@ -61,7 +62,7 @@ class LaneTable {
   /// How late our own timer was. Until the next call, silence is put down to that.
   void observe_lag(Duration lag) { excused_ = kLagsPerDial * lag; }
 
-  void handle_welcome(OriginChannel& channel, bool kept_is_busy, Instant now);
+  void handle_welcome(OriginChannel& channel, wire::Verdict verdict, Instant now);
   /// Gives the connection up as failed.
   void lose(OriginChannel& channel, Instant now);
   /// Gives up all connections, and forgets their work and their failures. It takes no memory.
@@ -76,10 +77,8 @@ class LaneTable {
   void wake(OriginChannel& channel);
   [[nodiscard]] OriginChannel* poll_wakeup();
 
-  // lane_health.cpp: estimates and hedges.
+  // lane_health.cpp: estimates.
   void handle_report(const wire::Report& report, OriginChannel& witness, Instant now);
-  /// Takes the channel's work away until it answers a probe, if the budget allows.
-  void hedge(OriginChannel& channel, Instant now);
   void observe_round_trip(const OriginChannel& channel, Duration sample);
   /// The shortest seen on any lane, or zero.
   [[nodiscard]] Duration round_trip() const {
@@ -110,6 +109,10 @@ class LaneTable {
   void note_arrival(OriginChannel& channel, std::uint64_t up_to_bytes);
   /// How much work has, over all lanes, since the last call.
   [[nodiscard]] std::uint64_t take_arrived_bytes() { return std::exchange(arrived_bytes_, 0); }
+
+  // lane_hedges.cpp.
+  /// Takes the channel's work away until it answers a probe, if the budget allows.
+  void hedge(OriginChannel& channel, Instant now);
 
   // lane_shares.cpp: striping.
   /// Whether one connection is enough for each route.
@@ -149,6 +152,17 @@ class LaneTable {
 
  private:
   class Pouring;
+  /// How soon a copy of a lane's work would arrive.
+  struct CopyTimes {
+    Duration by_carrier = Duration::max();
+    Duration by_any_lane = Duration::max();
+  };
+  /// What a copy would find on the other carriers.
+  enum class Siblings : std::uint8_t {
+    idle,
+    busy,
+    queueing,  ///< All have bulk work on its way, and one is behind although it moves.
+  };
 
   [[nodiscard]] static bool works(const OriginChannel* channel) {
     return channel != nullptr && channel->is_up() && !channel->is_silent();
@@ -167,13 +181,24 @@ class LaneTable {
   [[nodiscard]] Duration redial_interval(Instant now) const;
 
   [[nodiscard]] bool are_all_behind() const;
-  void look_for_queue(const OriginChannel& channel, Duration took, Instant now);
+  /// Now, or so lately that its rate is still believed.
+  [[nodiscard]] bool have_all_fallen_behind() const;
+  void look_for_cross_traffic(const OriginChannel& channel, Duration took, Instant now);
   void handle_answer(OriginChannel& channel, Instant now);
   void measure(OriginChannel& channel, const wire::LaneReport& entry, Duration elapsed,
                Instant now);
-  void judge(OriginChannel& channel, const wire::LaneReport& entry, Instant now);
-  [[nodiscard]] bool may_hedge(const OriginChannel& channel, Instant now);
   void begin_trials(Instant now);
+
+  void judge(OriginChannel& channel, const wire::LaneReport& entry, Instant now);
+  /// For how long the target has had nothing from the channel, through no fault of ours.
+  [[nodiscard]] Duration stopped_for(const OriginChannel& channel,
+                                     const wire::LaneReport& entry) const;
+  /// How long it will take over what it holds, if it is clearly behind. Otherwise zero.
+  [[nodiscard]] Duration crawls_for(const OriginChannel& channel) const;
+  [[nodiscard]] CopyTimes copy_times(const OriginChannel& channel, Instant now) const;
+  /// False if the budget does not allow it.
+  [[nodiscard]] bool pay_for_hedge(const OriginChannel& channel, Instant now);
+  [[nodiscard]] Siblings siblings_of(const OriginChannel& channel, Instant since) const;
 
   void choose_standbys(bool afresh = false);
   /// How much longer its round trip is than the best lane's.
@@ -197,10 +222,7 @@ class LaneTable {
   Instant reported_at_{};
   Duration return_delay_{};
   std::uint64_t arrived_bytes_ = 0;
-  // When a probe last left that could tell whether others' bytes queue on the path, and for how
-  // long one that found them is believed.
-  Instant queue_sought_at_{};
-  Instant queue_assumed_until_{};
+  CrossTraffic cross_traffic_;
   Instant held_at_ = Instant::min();
   Instant spell_began_{};
   Duration excused_{};

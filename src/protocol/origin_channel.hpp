@@ -1,6 +1,7 @@
 // One connection of one lane, as the origin sees it.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -64,15 +65,16 @@ struct OriginChannel {
   Instant greeted_at = kNever;
   Duration handshake{};  ///< From dialling to the welcome.
   Instant heard_at{};
-  Instant advanced_at{};             ///< When the target last had bytes from it, as far as we know.
-  Instant drained_at{};              ///< When its socket, having been full, last took more.
+  Instant advanced_at{};  ///< When the target last had bytes from it, or sent it a reply.
+  Instant drained_at{};   ///< When its socket, having been full, last took more.
   Instant probe_wanted_at = kNever;  ///< Set until the answer comes, and so are the next two.
   Instant probe_composed_at = kNever;
   Instant probe_sent_at = kNever;
   Standing standing = Standing::sound;
-  bool probe_led = false;  ///< No work of ours was on its way ahead of the probe.
-  bool answered = false;   ///< It has brought more than its welcome.
-  bool slow = false;       ///< It gets far less than its share. Only for operators to see.
+  bool probe_led = false;    ///< No work of ours was on its way ahead of the probe.
+  bool probe_stale = false;  ///< Work that has since been hedged left after the probe.
+  bool answered = false;     ///< It has brought more than its welcome.
+  bool slow = false;         ///< It gets far less than its share. Only for operators to see.
 
   // Work.
   bool invited = false;  ///< It may take from the queue until it finds nothing there.
@@ -117,6 +119,27 @@ struct OriginChannel {
     return bytes;
   }
   [[nodiscard]] std::size_t unarrived_bytes() const { return composed_bytes - arrived_bytes; }
+  /// How much of its stream the socket had taken by then, at least.
+  [[nodiscard]] std::uint64_t written_by(Instant then) const {
+    if (written_at <= then) return written_bytes;
+    std::uint64_t bytes = 0;
+    for (auto at = flights.head(); at != flights.tail() && flights[at].written_at <= then; ++at) {
+      bytes = flights[at].end_bytes;
+    }
+    return bytes;
+  }
+  /// When the socket was offered the oldest bytes that have not arrived, or never.
+  [[nodiscard]] Instant unarrived_since() const {
+    if (arrived_bytes >= composed_bytes && !blocked) return kNever;
+    for (auto at = flights.head(); at != flights.tail(); ++at) {
+      if (flights[at].end_bytes > arrived_bytes) return flights[at].sent_at;
+    }
+    return blocked || written_bytes > arrived_bytes ? written_at : kNever;
+  }
+  /// The same, or when a probe left that is not answered: it may be only answers that are lost.
+  [[nodiscard]] Instant owed_since() const { return std::min(unarrived_since(), probe_sent_at); }
+  [[nodiscard]] bool is_behind() const { return overdue_bytes > 0; }
+
   [[nodiscard]] bool is_silent() const { return standing == Standing::silent; }
   [[nodiscard]] bool is_accused() const { return standing != Standing::sound && !is_silent(); }
   void acquit() {

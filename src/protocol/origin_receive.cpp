@@ -51,6 +51,8 @@ void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
 
   while (!channel.is_closed()) {
     const wire::Frame frame = wire::peek_frame(channel.input.bytes());
+    // While its replies back up, the target reads nothing, and reports the connection as quiet.
+    if (frame.header.type == wire::FrameType::reply) channel.advanced_at = now;
     if (frame.state == wire::Frame::State::incomplete) break;
     if (frame.state == wire::Frame::State::malformed || !handle_frame(channel, frame, now)) {
       lanes_.lose(channel, now);
@@ -86,7 +88,7 @@ bool Origin::handle_frame(OriginChannel& channel, const wire::Frame& frame, Inst
 
 bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   const auto welcome = wire::exactly<wire::Welcome>(body);
-  if (!welcome || welcome->verdict > wire::Verdict::stranger) return false;
+  if (!welcome || welcome->verdict > wire::Verdict::welcome_alone) return false;
   // Lanes that were dialled together may have been welcomed by different processes.
   if (welcome->verdict == wire::Verdict::stranger ||
       (incarnation_ != Incarnation::unknown && incarnation_ != welcome->incarnation) ||
@@ -105,7 +107,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   if (const OriginChannel* old = lanes_.other(channel); old != nullptr && old->is_up() && !busy) {
     cautious_until_ = unsent_;
   }
-  lanes_.handle_welcome(channel, busy, now);
+  lanes_.handle_welcome(channel, welcome->verdict, now);
   // The deadline may be near, and a probe ahead of the work is answered sooner than the work.
   if (now - answered_at_ >= kLapse && queue_.waiting()) lanes_.probe_all(now);
   // A target that is still working through our bytes is alive.

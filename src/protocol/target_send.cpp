@@ -48,12 +48,17 @@ bool Target::earlier_era_is_writing() const {
 void Target::compose_welcome(TargetChannel& channel) {
   wire::Welcome welcome{
       .incarnation = host_.incarnation, .session = session_, .opening_bytes = room_.opening_bytes};
+  const auto is_kept = [&](const auto& other) {
+    return other->hello.lane == channel.hello.lane &&
+           other->hello.generation == channel.hello.keep && !other->is_closed();
+  };
+  const auto kept = std::ranges::find_if(channels_, is_kept);
   if (channel.state == State::refused) {
     welcome.verdict = wire::Verdict::stranger;
-  } else if (std::any_of(channels_.begin(), channels_.end(), [&](const auto& other) {
-               return other->hello.lane == channel.hello.lane && is_busy(*other);
-             })) {
-    welcome.verdict = wire::Verdict::welcome_but_busy;
+  } else if (kept != channels_.end()) {
+    if (is_busy(**kept)) welcome.verdict = wire::Verdict::welcome_but_busy;
+  } else if (channel.hello.keep != Generation::none) {
+    welcome.verdict = wire::Verdict::welcome_alone;
   }
   wire::append_frame(channel.output, wire::FrameType::welcome, welcome);
   ++counters_.control_frames;

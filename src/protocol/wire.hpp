@@ -72,6 +72,8 @@ enum class Verdict : std::uint8_t {
   welcome_but_busy,
   /// The target is not the process, or has lost the session, that the hello names.
   stranger,
+  /// The connection to `keep` has ended here, so there is no sense in waiting for it.
+  welcome_alone,
 };
 
 struct Welcome {

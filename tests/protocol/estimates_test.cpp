@@ -109,6 +109,26 @@ TEST_F(Estimate, OneThatLeapsBackFailsNothing) {
   EXPECT_THAT(from.succeeded(), SizeIs(handoffs));
 }
 
+TEST(SmallSocket, ALaneShowsItsRateInTheMiddleOfOneLongBundle) {
+  constexpr std::size_t kBytesPerMs = 1000;
+  OriginRig rig(miniature());
+  rig.connect();
+  for (OriginEnd& end : rig.ends) end.room_bytes = 4 * kBytesPerMs;
+  rig.put(0, 'a', NetworkRig::kBlockBytes);
+  rig.send();
+  for (std::uint64_t ms = 1; ms <= 10; ++ms) {
+    rig.now += 1ms;
+    const std::vector<wire::LaneReport> lanes{
+        {.arrived_bytes = ms * kBytesPerMs, .generation = Generation{1}, .lane = LaneId{0}}};
+    const Buffer report = forge::ack_with(1_s, {.clock = ms * 1ms, .lanes = lanes});
+    // The socket has always been topped up since the report was made.
+    rig.now += ms == 1 ? 0us : 10us;
+    rig.lane(0).room_bytes = kBytesPerMs;
+    rig.tell(0, report);
+  }
+  EXPECT_GT(rig.state().lanes[0].bytes_per_second, 0U);
+}
+
 TEST(HostileReport, NoFiguresInItKeepWorkFromLeaving) {
   OriginRig rig(miniature());
   rig.connect();

@@ -94,6 +94,17 @@ TEST_F(Jam, NorOneThatIsDraining) {
   EXPECT_THAT(sent_on(kFallback), IsEmpty());
 }
 
+TEST_F(Jam, ButNotForEverIfNothingThatItTakesArrives) {
+  const Instant began = now;
+  while (fabric()[2] == kUp && now - began < 2 * kStoppedAfter) {
+    advance(kSlowestTick);
+    lane(2).room_bytes = 1;
+    run(&lane(2));
+    tell(kFallback, forge::report(1_s, {kLongQuietUs, kLongQuietUs, kLongQuietUs, 0}));
+  }
+  EXPECT_LE(now - began, kStoppedAfter + 2 * kSlowestTick);
+}
+
 TEST_F(Jam, OneThatHasRoomWhichNobodyHadNoticedIsAcquitted) {
   advance(3ms);
   for (const unsigned index : {1, 2}) lane(index).room_bytes = 1;

@@ -170,6 +170,19 @@ TEST_F(Stuck, ALaneThatTheTargetCallsQuietLosesItsWorkUntilItAnswersAProbe) {
   EXPECT_EQ(state_of(2), LaneState::up);
 }
 
+TEST_F(Stuck, AProbeThatLeftAheadOfTheLostWorkWillNotDo) {
+  put_block(0, 'b');
+  send();
+  report_last_lane(kLongQuietUs);
+  suspect.take();
+  tell(suspect, forge::report(3_s, {0, 0, 0}));
+  EXPECT_EQ(state_of(2), LaneState::silent);
+  EXPECT_THAT(suspect.take().types, ElementsAre(FrameType::probe));
+
+  tell(suspect, forge::report(3_s, {0, 0, 0}));
+  EXPECT_EQ(state_of(2), LaneState::up);
+}
+
 TEST_F(Stuck, HavingAnsweredItHasItsWholeShareAgainAfterARest) {
   report_last_lane(kLongQuietUs);
   tell(suspect, forge::report(4_s, {0, 0, 0}));
@@ -226,6 +239,16 @@ TEST_F(Stuck, TheRivalGoesIfTheOldConnectionIsMerelyBusy) {
   tell(rival, forge::welcome(wire::Verdict::welcome_but_busy));
   EXPECT_TRUE(rival.is_closed());
   EXPECT_FALSE(suspect.is_closed());
+}
+
+TEST_F(Stuck, UnderCongestionARivalWinsEarlyOnlyIfTheOldConnectionHasEndedAtTheTarget) {
+  hedges.note_congestion(now);
+  advance(kStoppedAfter / 2 + 2 * kSlowestTick);
+  ASSERT_EQ(dials(0) + dials(2), 4U);
+  tell(lane(0), forge::welcome());
+  EXPECT_FALSE(witness.is_closed());
+  tell(lane(2), forge::welcome(wire::Verdict::welcome_alone));
+  EXPECT_TRUE(suspect.is_closed());
 }
 
 TEST_F(Stuck, TheEndpointFailsWhenNothingHasAnsweredForTwoSeconds) {

@@ -57,6 +57,13 @@ TEST_F(TargetHello, TheConnectionToKeepStaysAndIsCalledBusyOnlyIfItHasUnreadByte
   EXPECT_FALSE(a.is_closed());
 }
 
+TEST_F(TargetHello, ARivalIsToldIfTheConnectionToKeepHasEnded) {
+  kill(a);
+  wire::Hello made = hello(0);
+  made.keep = Generation{1};
+  EXPECT_EQ(greet(made).take().welcomes.at(0).verdict, Verdict::welcome_alone);
+}
+
 TEST_F(TargetHello, AnotherIncarnationOrSessionIsToldThatItIsAStranger) {
   std::array hellos{hello(0), hello(0)};
   hellos[0].incarnation = successor(kIncarnation);

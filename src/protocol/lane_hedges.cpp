@@ -1,0 +1,131 @@
+// Whether a lane's work would arrive sooner by another, and whether the copy can be afforded.
+// docs/protocol.md has it all on one page.
+#include <algorithm>
+
+#include "protocol/lane_table.hpp"
+#include "protocol/markers.hpp"
+
+namespace stile::protocol {
+
+using Standing = OriginChannel::Standing;
+
+// A lane that has been quiet, or late, for some time is expected to be so for as long again. A
+// hedge is worth it if the copy would arrive in half that time. So when all are late, none is.
+void LaneTable::judge(OriginChannel& channel, const wire::LaneReport& entry, Instant now) {
+  if (entry.busy || channel.owed_since() >= reported_at_) return;
+  const Duration least_saving = std::max<Duration>(tuning_.reissue_after, lull(now));
+  const auto is_worth_it = [&](Duration original, Duration copy) {
+    return (original - least_saving) / 2 >= copy;
+  };
+  const CopyTimes copy = copy_times(channel, now);
+  if (is_worth_it(stopped_for(channel, entry), copy.by_any_lane)) {
+    channel.standing = std::max(channel.standing, Standing::accused);
+    wake(channel);
+  } else if (is_worth_it(crawls_for(channel), copy.by_carrier)) {
+    STILE_RARE("lanes: a crawling lane is hedged");
+    hedge(channel, now);
+  }
+}
+
+// The quiet may be of our making, if we were slow to fill the socket or to read from it. But a
+// connection that loses all that it sends can still take bytes and bring some, so that excuse
+// wears out.
+Duration LaneTable::stopped_for(const OriginChannel& channel, const wire::LaneReport& entry) const {
+  const Instant owed_since = channel.owed_since();
+  const bool excusable = !channel.is_behind() || owed_since > reported_at_ - kStoppedAfter;
+  const Instant stirred_at =
+      excusable ? std::max(channel.heard_at, channel.drained_at) : channel.advanced_at;
+  const Duration quiet = std::min<Duration>(std::chrono::microseconds(entry.quiet_us),
+                                            reported_at_ - std::max(owed_since, stirred_at));
+  // A lane with no work keeps nothing waiting, and may take its whole round trip over a probe.
+  return channel.flights.empty() ? quiet - (*this)[channel.lane].estimate.round_trip() : quiet;
+}
+
+// A rate that rests on a moment's lateness may be nothing but jitter.
+Duration LaneTable::crawls_for(const OriginChannel& channel) const {
+  const LaneEstimate& estimate = (*this)[channel.lane].estimate;
+  const Instant long_ago = reported_at_ - estimate.round_trip() - tuning_.reissue_after;
+  const bool crawls = channel.is_behind() && !channel.flights.empty() &&
+                      channel.written_by(long_ago) > channel.arrived_bytes;
+  return crawls ? estimate.rate().time_for(channel.unarrived_bytes()) : 0ns;
+}
+
+LaneTable::CopyTimes LaneTable::copy_times(const OriginChannel& channel, Instant now) const {
+  const std::size_t copy_bytes = std::min(channel.flight_bytes, channel.unarrived_bytes());
+  // A rate that was learnt from a stall can be next to nothing, and an idle lane keeps it. So
+  // rates are no reason to wait long for a lane that has stopped.
+  const Duration longest_copy = is_congested(now) ? kLapse : kSlowestTick;
+  CopyTimes best;
+  for (const Lane& lane : lanes_) {
+    if (!works(lane.current) || lane.current == &channel) continue;
+    const OriginChannel& other = *lane.current;
+    const Rate rate = lane.estimate.rate();
+    const Duration late =
+        other.is_behind() ? reported_at_ - std::min(reported_at_, other.unarrived_since()) : 0ns;
+    const Duration sending =
+        std::max(late, rate.time_for(other.unarrived_bytes())) + rate.time_for(copy_bytes);
+    // By a lane that stands by, the copy would meet the very queues that hold up the original.
+    const Duration path = lane.estimate.round_trip() + (lane.stands_by ? lull(now) : 0ms);
+    best.by_any_lane =
+        std::min(best.by_any_lane, path + std::min(sending, std::max(late, longest_copy)));
+    if (carries_data(other)) best.by_carrier = std::min(best.by_carrier, path + sending);
+  }
+  return best;
+}
+
+void LaneTable::hedge(OriginChannel& channel, Instant now) {
+  if (!pay_for_hedge(channel, now)) {
+    STILE_RARE("lanes: no budget for a hedge");
+    ++counters_.hedges_refused;
+    channel.standing = Standing::sound;
+    return;
+  }
+  STILE_RARE("lanes: lane silenced");
+  if (!channel.flights.empty()) {
+    ++counters_.hedges;
+    LaneEstimate& estimate = (*this)[channel.lane].estimate;
+    estimate.blame(now - std::min(now, channel.unarrived_since()), now);
+    estimate.forget_round_trip();  // A path that has become longer looks just like this.
+    channel.probe_stale = channel.probe_composed_at <= channel.flights.back().composed_at;
+  }
+  channel.standing = Standing::silent;
+  channel.invited = false;
+  orphan_flights(channel);
+  probe(channel, now);
+  choose_carriers(now);
+}
+
+bool LaneTable::pay_for_hedge(const OriginChannel& channel, Instant now) {
+  const Duration waited = now - std::min(now, channel.owed_since());
+  if (channel.flights.empty() || waited >= kStoppedAfter) return true;
+
+  const bool stopped = channel.is_accused();
+  const Siblings siblings = siblings_of(channel, now - waited);
+  // A copy that has a path to itself takes nothing from anybody. If every carrier is behind, that
+  // is the path of a lane that is not in use.
+  const bool has_a_path = siblings == Siblings::idle || (stopped && are_all_behind());
+  if (has_a_path && cross_traffic_.is_ruled_out(now - waited / 2, now)) return true;
+
+  // The original may never come, which is worth a debt. Not so if the copy would only queue: a
+  // cold node can see that before it knows of congestion.
+  return stopped && siblings != Siblings::queueing
+             ? budget_.spend(channel.flight_bytes, now, is_congested(now))
+             : budget_.spend_savings(channel.flight_bytes);
+}
+
+LaneTable::Siblings LaneTable::siblings_of(const OriginChannel& channel, Instant since) const {
+  bool any_loaded = false;
+  bool all_loaded = true;
+  bool any_queues = false;
+  for (const Lane& lane : lanes_) {
+    if (!carries_data(lane) || lane.current == &channel) continue;
+    const bool loaded = lane.current->unarrived_bytes() > wire::kMaxInlineBytes;
+    any_loaded |= loaded;
+    all_loaded &= loaded;
+    any_queues |= lane.current->is_behind() && lane.current->advanced_at > since;
+  }
+  if (!any_loaded) return Siblings::idle;
+  return all_loaded && any_queues ? Siblings::queueing : Siblings::busy;
+}
+
+}  // namespace stile::protocol
