@@ -149,7 +149,7 @@ class Attack final : Sockets {
       case 12:
         return send_backlog(connection);
       case 13:
-        return target_.set_held(input_.one_in(2));
+        return target_.set_held(input_.one_in(2), now_);
       default:
         return send_bundle(connection);
     }

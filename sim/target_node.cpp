@@ -246,7 +246,7 @@ Task& TargetNode::accept(Socket& socket, std::size_t origin, Ledger& ledger,
   if (!seats_[origin]) {
     const auto set_held = [this, origin](bool held) {
       if (!sessions_[origin]) return;
-      shortage_.forbid_allocation([&] { sessions_[origin]->set_held(held); });
+      shortage_.forbid_allocation([&] { sessions_[origin]->set_held(held, clock_.now()); });
     };
     seats_[origin] = std::make_unique<Usher::Seat>(
         world_, arrivals_,

@@ -35,13 +35,13 @@ Session::Access::~Access() {
 
 void Session::take_turns() noexcept {
   if (const auto train = target_.poll_train()) {
-    target_.set_held(context_.arrivals->update({shared_from_this(), this}, *train));
+    target_.set_held(context_.arrivals->update({shared_from_this(), this}, *train), clock_now());
   }
 }
 
 void Session::released() noexcept {
   const Access target(*this);
-  target->set_held(context_.arrivals->is_held(*this));
+  target->set_held(context_.arrivals->is_held(*this), clock_now());
 }
 
 std::size_t Session::unread_bytes(const protocol::TargetChannel& channel) {

@@ -158,6 +158,37 @@ void LaneTable::begin_trials(Instant now) {
   }
 }
 
+// The time includes the target's, so it shows a lane's rate only beside a sibling that does better.
+void LaneTable::observe_pull(OriginChannel& channel, std::size_t bytes, Instant since,
+                             Instant now) {
+  Lane& lane = (*this)[channel.lane];
+  const Duration took = now - std::min(now, since);
+  channel.pulled_at = now;
+  lane.pull_rate = Rate::of(bytes, took);
+  if ((took - tuning_.reissue_after) / 2 < pull_time(channel, bytes, now, kFastestLane)) {
+    lane.estimate.observe_kept_up(bytes, took);
+    return;
+  }
+  STILE_RARE("lanes: replies show a lane's rate");
+  lane.estimate.observe_behind(bytes, took, 0);
+  lane.estimate.blame(took, now);
+}
+
+// How long the best of the other lanes would take to fetch so much, as of `when`. Reports say
+// nothing of replies, so this goes by how theirs have come.
+Duration LaneTable::pull_time(const OriginChannel& channel, std::size_t bytes, Instant when,
+                              Rate if_unknown) const {
+  Duration best = Duration::max();
+  for (const Lane& lane : lanes_) {
+    if (!carries_data(lane) || lane.current == &channel) continue;
+    const Duration late = when - std::min(when, lane.current->pulling_since());
+    const Duration fetching = (lane.pull_rate > Rate(0) ? lane.pull_rate : if_unknown)
+                                  .time_for(lane.current->flight_bytes + bytes);
+    best = std::min(best, lane.estimate.round_trip() + std::max(late, fetching));
+  }
+  return best;
+}
+
 void LaneTable::observe_round_trip(const OriginChannel& channel, Duration sample) {
   (*this)[channel.lane].estimate.observe_round_trip(sample);
   round_trip_ = std::min({round_trip_, sample, kLapse});

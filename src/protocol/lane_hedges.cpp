@@ -18,7 +18,11 @@ void LaneTable::judge(OriginChannel& channel, const wire::LaneReport& entry, Ins
     return (original - least_saving) / 2 >= copy;
   };
   const CopyTimes copy = copy_times(channel, now);
-  if (is_worth_it(stopped_for(channel, entry), copy.by_any_lane)) {
+  // Replies may only be waiting in our own socket, which no report shows. So they get a tick more.
+  const Duration pulling_for =
+      reported_at_ - std::min(reported_at_, channel.pulling_since()) - kSlowestTick;
+  if (is_worth_it(stopped_for(channel, entry), copy.by_any_lane) ||
+      is_worth_it(pulling_for, pull_time(channel, channel.flight_bytes, reported_at_, Rate(0)))) {
     channel.standing = std::max(channel.standing, Standing::accused);
     wake(channel);
   } else if (is_worth_it(crawls_for(channel), copy.by_carrier)) {
@@ -84,7 +88,13 @@ void LaneTable::hedge(OriginChannel& channel, Instant now) {
   if (!channel.flights.empty()) {
     ++counters_.hedges;
     LaneEstimate& estimate = (*this)[channel.lane].estimate;
-    estimate.blame(now - std::min(now, channel.unarrived_since()), now);
+    const Duration waited =
+        now - std::min({now, channel.unarrived_since(), channel.pulling_since()});
+    // No report will show how slowly its replies come, and they will not be waited for.
+    if (const Flight& oldest = channel.flights.front(); oldest.pulls) {
+      estimate.observe_behind(oldest.bytes, waited, 0);
+    }
+    estimate.blame(waited, now);
     estimate.forget_round_trip();  // A path that has become longer looks just like this.
     channel.probe_stale = channel.probe_composed_at <= channel.flights.back().composed_at;
   }

@@ -40,6 +40,7 @@ class LaneTable {
     Instant retry_at{};
     std::uint64_t sent_bytes = 0;
     LaneEstimate estimate{};  // It outlives connections: a slow path stays slow.
+    Rate pull_rate{0};        // Of its last bundle of gets, from asking to having.
 
     [[nodiscard]] std::uint32_t spell_kib() const {
       return static_cast<std::uint32_t>(sent_bytes >> 10U) - kib_before_spell;
@@ -79,6 +80,8 @@ class LaneTable {
 
   // lane_health.cpp: estimates.
   void handle_report(const wire::Report& report, OriginChannel& witness, Instant now);
+  /// The channel has had the replies to bundles of gets, of so many bytes.
+  void observe_pull(OriginChannel& channel, std::size_t bytes, Instant since, Instant now);
   void observe_round_trip(const OriginChannel& channel, Duration sample);
   /// The shortest seen on any lane, or zero.
   [[nodiscard]] Duration round_trip() const {
@@ -195,6 +198,8 @@ class LaneTable {
                                      const wire::LaneReport& entry) const;
   /// How long it will take over what it holds, if it is clearly behind. Otherwise zero.
   [[nodiscard]] Duration crawls_for(const OriginChannel& channel) const;
+  [[nodiscard]] Duration pull_time(const OriginChannel& channel, std::size_t bytes, Instant when,
+                                   Rate if_unknown) const;
   [[nodiscard]] CopyTimes copy_times(const OriginChannel& channel, Instant now) const;
   /// False if the budget does not allow it.
   [[nodiscard]] bool pay_for_hedge(const OriginChannel& channel, Instant now);

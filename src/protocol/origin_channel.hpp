@@ -18,6 +18,7 @@ namespace stile::protocol {
 struct Flight {
   Range range;
   bool reissue = false;
+  bool pulls = false;  ///< Most of its bytes are replies to gets.
   std::size_t bytes = 0;
   std::uint64_t end_bytes = 0;  ///< Where it ends in the channel's stream.
   Instant composed_at = kNever;
@@ -67,6 +68,7 @@ struct OriginChannel {
   Instant heard_at{};
   Instant advanced_at{};  ///< When the target last had bytes from it, or sent it a reply.
   Instant drained_at{};   ///< When its socket, having been full, last took more.
+  Instant pulled_at{};    ///< When it last had all the replies to a bundle.
   Instant probe_wanted_at = kNever;  ///< Set until the answer comes, and so are the next two.
   Instant probe_composed_at = kNever;
   Instant probe_sent_at = kNever;
@@ -138,6 +140,11 @@ struct OriginChannel {
   }
   /// The same, or when a probe left that is not answered: it may be only answers that are lost.
   [[nodiscard]] Instant owed_since() const { return std::min(unarrived_since(), probe_sent_at); }
+  /// Since when the replies to its oldest bundle have been the next to come, or never.
+  [[nodiscard]] Instant pulling_since() const {
+    if (flights.empty() || !flights.front().pulls) return kNever;
+    return std::max(flights.front().sent_at, pulled_at);
+  }
   [[nodiscard]] bool is_behind() const { return overdue_bytes > 0; }
 
   [[nodiscard]] bool is_silent() const { return standing == Standing::silent; }

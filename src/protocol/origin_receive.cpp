@@ -201,15 +201,20 @@ void Origin::settle(Instant now) {
   std::size_t settled_bytes = 0;
   for (const auto& channel : lanes_.channels()) {
     Ring<Flight>& flights = channel->flights;
+    std::size_t pulled_bytes = 0;
+    Instant pulling_since = kNever;
     for (; !flights.empty() && queue_.is_settled(flights.front().range); flights.pop()) {
       const Flight& flight = flights.front();
       settled_bytes += flight.bytes;
       channel->flight_bytes -= flight.bytes;
+      if (flight.pulls) pulled_bytes += flight.bytes;
+      pulling_since = std::min(pulling_since, channel->pulling_since());
       // The rest may have been settled by an original that was given up too soon.
       if (flight.reissue) continue;
       lanes_.note_arrival(*channel, flight.end_bytes);
       if (flight.composed_at < now) lanes_.observe_round_trip(*channel, now - flight.composed_at);
     }
+    if (pulled_bytes > 0) lanes_.observe_pull(*channel, pulled_bytes, pulling_since, now);
   }
   if (progress && now > progress_at_) {
     const Duration wait = now - std::exchange(progress_at_, now);

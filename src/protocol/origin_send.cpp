@@ -362,6 +362,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   stripe_.left_bytes -= std::min(stripe_.left_bytes, payload_bytes);
   const Flight flight{.range = {run.begin, end},
                       .reissue = reissue,
+                      .pulls = payload_bytes > 2 * channel.bytes_to_write() + wire::kMaxInlineBytes,
                       .bytes = frame_bytes + payload_bytes,
                       .end_bytes = channel.written_bytes + channel.bytes_to_write()};
   if (!reissue) unflushed_bytes_ += flight.bytes;

@@ -116,12 +116,14 @@ void Target::handle_closed(TargetChannel& channel) noexcept {
 }
 
 // A "hold" that is slow to arrive costs little, so it takes one lane. A "go" that took a stalled
-// lane would leave the links idle, so it takes them all.
-void Target::set_held(bool held) noexcept {
+// lane would leave the links idle, so it takes them all. An origin that has not been heard from
+// lately is told when it next asks: it may be cut off, and would take the news for an answer.
+void Target::set_held(bool held, Instant now) noexcept {
   if (held == wire::is_hold(orders_)) return;
   ++orders_;
   const auto by_delivery = [](const auto& channel) { return channel->delivered_at; };
   const auto latest = std::ranges::max_element(channels_, {}, by_delivery);
+  if (!has_channels() || now > (*latest)->delivered_at + kAskAgain + kHeartbeat) return;
   for (const auto& channel : channels_) {
     if (!channel->is_open() || (held && channel != *latest)) continue;
     channel->news_due = true;

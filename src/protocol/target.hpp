@@ -83,7 +83,7 @@ class Target {
   /// For the node's Turns, to be asked after every call.
   [[nodiscard]] std::optional<Train> poll_train() { return train_.poll(); }
   /// What they have decided.
-  void set_held(bool held) noexcept;
+  void set_held(bool held, Instant now) noexcept;
 
   /// The connection is gone, by our wish or not, and perhaps between a begin_ call and
   /// its end_ call. The channel is freed.

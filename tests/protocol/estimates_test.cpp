@@ -109,6 +109,48 @@ TEST_F(Estimate, OneThatLeapsBackFailsNothing) {
   EXPECT_THAT(from.succeeded(), SizeIs(handoffs));
 }
 
+class Gets : public Network {
+ protected:
+  Gets() {
+    for (Link& link : links) link.back_rate = kUsualRate;
+  }
+  /// Reads one block after another for two seconds.
+  Rate pull() {
+    std::uint64_t blocks = 0;
+    const Instant began = from.now;
+    repeat_for(2s, [&] {
+      from.get(0, kBlockBytes, ++blocks);
+      from.send();
+    });
+    return Rate::of(blocks * kBlockBytes, from.now - began);
+  }
+};
+
+TEST_F(Gets, AreNotSentTwiceWhereAllLanesAreAlike) {
+  pull();
+  const std::uint64_t while_cold = counters().reissued_bytes;
+  EXPECT_GE(part_of(3, pull()), 0.8);
+  EXPECT_LE(while_cold, kBlockBytes);
+  EXPECT_EQ(counters().reissued_bytes, while_cold);
+}
+
+TEST_F(Gets, GoRoundALaneWhoseRepliesCrawl) {
+  for (const unsigned times_slower : {5, 20, 500}) {
+    links[1].back_rate = kUsualRate / times_slower;
+    pull();
+    EXPECT_GE(part_of(2, pull()), 0.85) << times_slower;
+  }
+  EXPECT_EQ(lane(1).state, LaneState::slow);
+}
+
+TEST_F(Gets, ComeBackToItOnceItIsMended) {
+  links[1].back_rate = kUsualRate / 20;
+  pull();
+  links[1].back_rate = kUsualRate;
+  pull();
+  EXPECT_GE(share_of(1, [&] { pull(); }), 0.25);
+}
+
 TEST(SmallSocket, ALaneShowsItsRateInTheMiddleOfOneLongBundle) {
   constexpr std::size_t kBytesPerMs = 1000;
   OriginRig rig(miniature());

@@ -107,7 +107,7 @@ class TargetTrain : public testing::Test, public TargetRig {
   TargetTrain() { tell(a, forge::train({.serial = 2, .unsent_bytes = 1000, .age_ms = 70})); }
 
   void set_held(bool held) {
-    target.set_held(held);
+    target.set_held(held, now);
     run();
   }
 
@@ -186,7 +186,7 @@ class Hold : public testing::Test, public NetworkRig {
     hand_off(kTrainBlocks);
   }
   void hold_at_target(bool held = true) {
-    to.target.set_held(held);
+    to.target.set_held(held, to.now);
     to.run();
     advance(kQueueTime);
   }
@@ -237,7 +237,7 @@ TEST_F(Hold, NorDoSmallOperationsWaitHoweverManyThereAre) {
 
 TEST_F(Hold, OneThatEndsWithItsTrainDoesNotDelayTheNext) {
   while (at_origin().unsent_bytes > 0 && !from.origin.idle()) advance(kStep);
-  to.target.set_held(true);
+  to.target.set_held(true, to.now);
   drain();
   hold_at_target(false);
   begin_train();
@@ -294,7 +294,7 @@ TEST_F(Hold, ItGoesOnlyWhenBothEndsLetIt) {
 
 TEST_F(Hold, AGoThatIsLostOnEveryLaneIsMadeGoodByTheNextQuestion) {
   hold_at_target();
-  to.target.set_held(false);
+  to.target.set_held(false, to.now);
   to.run();
   for (TargetEnd& end : to.ends) end.written.clear();
   expect_it_finishes_within(kAskAgain + kWholeTrain);
@@ -325,6 +325,18 @@ TEST_F(Hold, ATargetThatDiesMeanwhileFailsItOneQuestionLaterAtMost) {
   EXPECT_LE(took, kPeerDeadline + kAskAgain);
   EXPECT_EQ(from.outcomes().back(), Errc::peer_failed);
   EXPECT_EQ(at_origin().unsent_bytes, 0U);
+}
+
+TEST_F(Hold, AGoDoesNotPutOffTheFailureOfAnOriginThatCannotBeHeard) {
+  hold_at_target();
+  advance(1s);
+  for (Link& link : links) link.stalled = true;
+  const Instant cut_at = from.now;
+  advance(1s);
+  hold_at_target(false);
+  drain();
+  EXPECT_LE(from.now - cut_at, kPeerDeadline + 200ms);
+  EXPECT_EQ(from.outcomes().back(), Errc::peer_failed);
 }
 
 TEST_F(Hold, AResetCancelsWhatIsHeldAndTheNewEraBeginsUnheld) {

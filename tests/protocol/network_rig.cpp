@@ -61,6 +61,13 @@ std::uint64_t NetworkRig::sent_bytes(unsigned lane) const {
   return from.origin.sent_bytes(LaneId{static_cast<std::uint8_t>(lane)});
 }
 
+void NetworkRig::put_on_link(Buffer& written, Rate rate, Duration delay, Flying& flying) const {
+  const std::size_t count = std::min(written.size(), rate.bytes_in(kStep));
+  if (count == 0) return;
+  Buffer rest = cut_off(written, written.size() - count);
+  flying.emplace_back(from.now + delay, std::exchange(written, rest));
+}
+
 Buffer NetworkRig::land(Flying& flying) const {
   Buffer bytes;
   for (; !flying.empty() && flying.front().first <= from.now; flying.pop_front()) {
@@ -78,13 +85,8 @@ void NetworkRig::carry_out(OriginEnd& near, Connection& connection) {
   }
   if (near.is_closed()) return;
 
-  const std::size_t count = connection.far == nullptr
-                                ? near.written.size()
-                                : std::min(near.written.size(), link.rate.bytes_in(kStep));
-  if (count > 0) {
-    Buffer rest = cut_off(near.written, near.written.size() - count);
-    connection.out.emplace_back(from.now + link.delay, std::exchange(near.written, rest));
-  }
+  put_on_link(near.written, connection.far == nullptr ? kFastestLane : link.rate, link.delay,
+              connection.out);
   const std::size_t limit = kBlockBytes / 2;
   near.room_bytes = limit - std::min(limit, near.written.size());
   if (near.channel->blocked && near.room_bytes >= limit / 2) from.run(&near);
@@ -101,9 +103,7 @@ void NetworkRig::carry_out(OriginEnd& near, Connection& connection) {
 void NetworkRig::carry_back(OriginEnd& near, Connection& connection) {
   const Link& link = links.at(near.lane);
   if (connection.far == nullptr || near.is_closed()) return;
-  if (!connection.far->written.empty()) {
-    connection.back.emplace_back(from.now + link.delay, std::exchange(connection.far->written, {}));
-  }
+  put_on_link(connection.far->written, link.back_rate, link.delay, connection.back);
   if (!link.mute && origin_reads) near.unread = std::move(near.unread) + land(connection.back);
 }
 

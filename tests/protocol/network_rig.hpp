@@ -21,9 +21,10 @@ class NetworkRig {
   static constexpr std::size_t kBlockBytes = 32 * kPieceBytes;
   static constexpr Rate kUsualRate{40'000'000};
 
-  /// One lane's path. Only what the origin sends is limited in rate.
+  /// One lane's path.
   struct Link {
     Rate rate = kUsualRate;
+    Rate back_rate = kFastestLane;
     Duration delay{};  ///< Each way.
     bool stalled = false;
     bool mute = false;  ///< Nothing comes back.
@@ -62,6 +63,7 @@ class NetworkRig {
 
   void carry_out(OriginEnd& near, Connection& connection);
   void carry_back(OriginEnd& near, Connection& connection);
+  void put_on_link(Buffer& written, Rate rate, Duration delay, Flying& flying) const;
   [[nodiscard]] Buffer land(Flying& flying) const;
 
   std::deque<Connection> connections_;  // One for each of from.ends.

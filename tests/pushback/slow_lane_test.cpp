@@ -5,6 +5,7 @@
 #include "shaped_network.hpp"
 #include "stile/control.hpp"
 #include "stile/metrics.hpp"
+#include "support/pair.hpp"
 #include "support/program.hpp"
 #include "support/scratch_directory.hpp"
 
@@ -198,6 +199,39 @@ INSTANTIATE_TEST_SUITE_P(
                     Ailment{.name = "Losing5Percent", .loss_percent = 5},
                     Ailment{.name = "Longer20ms", .longer = 20ms}),
     [](const auto& each) { return each.param.name; });
+
+class SlowReplies : public ShapedNetwork, public testing::WithParamInterface<unsigned> {};
+
+TEST_P(SlowReplies, TurnGetsAwayFromTheirLane) {
+  Node& origin = start_node(host_on_rails());
+  const Host far = host_on_rails();
+  const PeerProcess& target = start_process(far);
+  shape(far.machine, fmt::format("eth{}", kBadLane), {GetParam()});
+  std::ranges::copy(pattern(kBlockBytes, 1), target.memory().begin());
+  Endpoint endpoint = origin.connect(target.address());
+
+  const auto read_blocks = [&] {
+    const auto until = Clock::now() + 2s;
+    int blocks = 0;
+    for (; blocks < 128 || Clock::now() < until; ++blocks) {
+      std::vector<std::byte> block(kBlockBytes);
+      must(endpoint.get(block, target.at(0), Tag{}));
+      ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
+      ASSERT_TRUE(target.holds(0, block));
+    }
+  };
+  read_blocks();
+  const Snapshot before = origin.snapshot();
+  read_blocks();
+  const Snapshot after = origin.snapshot();
+  const std::uint64_t bytes = after.counters.payload_bytes - before.counters.payload_bytes;
+  EXPECT_LT(share(after.lanes[kBadLane].sent_bytes - before.lanes[kBadLane].sent_bytes, bytes),
+            0.1);
+  EXPECT_LT(share(after.counters.reissued_bytes - before.counters.reissued_bytes, bytes), 0.02);
+}
+
+INSTANTIATE_TEST_SUITE_P(AtMbit, SlowReplies, testing::Values(1, 100),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace stile::test
