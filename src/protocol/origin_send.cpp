@@ -74,8 +74,9 @@ std::size_t Origin::window_bytes() const {
   const Duration round_trip = lanes_.round_trip();
   std::size_t bytes = lanes_.pace().bytes_in(kQueueTime + 2 * round_trip + lanes_.return_delay());
   // A busy target serves most whoever has most waiting, so there a low pace must not feed itself.
+  // And lanes that share blocks need one in hand, or a lost packet on one would stop them all.
   const bool congested = lanes_.is_congested(progress_at_);
-  if (!congested) bytes = std::max(bytes, tuning_.opening_bytes);
+  if (!congested || lanes_.carriers() > 1) bytes = std::max(bytes, tuning_.opening_bytes);
   if (congested || lanes_.has_pace()) {
     bytes = within(bytes, room_.window_bytes);
   } else {
@@ -283,7 +284,10 @@ std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) co
     const std::size_t shares = std::max<std::size_t>(stripe_.bytes / tuning_.bundle_bytes, 1);
     share = std::max(lanes_.share(lane, stripe_.bytes), (stripe_.bytes + shares - 1) / shares);
   }
-  if (lanes_.is_congested(progress_at_)) share = std::min(share, window_bytes() / 3);
+  if (lanes_.is_congested(progress_at_)) {
+    // Of a lane's part of the window, some is on its way while some is being acknowledged.
+    share = std::min(share, window_bytes() / (3 * std::max<std::size_t>(lanes_.carriers(), 1)));
+  }
   return std::min(share, allotment(channel, next));
 }
 
