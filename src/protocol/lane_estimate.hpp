@@ -46,6 +46,7 @@ class LaneEstimate {
     const Duration bench = kRestPerDelay * std::min(time, kLongestRest);
     trial_at_ = std::min(std::max(trial_at_, now) + bench, now + kLongestRest);
   }
+  void end_rest() { trial_at_ = {}; }
   [[nodiscard]] bool is_due_for_trial(Instant now) const { return now >= trial_at_; }
   /// Believes it fast enough to be given a piece, and twice as fast whenever it keeps up. The
   /// same if the last trial showed nothing: blocks may be too small to spare it one, or be gets.

@@ -16,9 +16,10 @@ Instant in_doubt_since(const OriginChannel& channel) {
   return std::max({channel.probe_wanted_at, channel.heard_at, channel.advanced_at});
 }
 
-/// Since when a probe has been wanted and the target has had nothing from the channel, or never.
+/// Since when the target has had nothing from the channel, though work or a probe waits, or never.
 Instant unmoved_since(const OriginChannel& channel) {
-  return std::max(channel.probe_wanted_at, channel.advanced_at);
+  return std::max(std::min(channel.probe_wanted_at, channel.unarrived_since()),
+                  channel.advanced_at);
 }
 
 /// A redial's welcome does not count, since a path can pass handshakes and nothing else.
@@ -243,6 +244,8 @@ void LaneTable::handle_welcome(OriginChannel& channel, wire::Verdict verdict, In
   }
   if (&channel == lane.rival) {
     STILE_RARE("lanes: rival wins");
+    // The lane's rate is that of a connection that had stopped, and it has been unused long enough.
+    if (unmoved_since(*lane.current) <= now - kLongestRest) lane.estimate.end_rest();
     lane.lost_connection |= lane.current->is_up();
     hang_up(*lane.current);
   } else if (lane.rival != nullptr) {

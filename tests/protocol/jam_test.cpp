@@ -95,13 +95,16 @@ TEST_F(Jam, NorOneThatIsDraining) {
 }
 
 TEST_F(Jam, ButNotForEverIfNothingThatItTakesArrives) {
+  const std::array fallback_alone{
+      wire::LaneReport{.generation = Generation{1}, .lane = LaneId{kFallback}, .busy = true}};
   const Instant began = now;
   while (fabric()[2] == kUp && now - began < 2 * kStoppedAfter) {
     advance(kSlowestTick);
     lane(2).room_bytes = 1;
     run(&lane(2));
-    tell(kFallback, forge::report(1_s, {kLongQuietUs, kLongQuietUs, kLongQuietUs, 0}));
+    tell(kFallback, forge::ack_with(1_s, {.clock = now - began, .lanes = fallback_alone}));
   }
+  EXPECT_GE(now - began, kStoppedAfter - kSlowestTick);
   EXPECT_LE(now - began, kStoppedAfter + 2 * kSlowestTick);
 }
 
