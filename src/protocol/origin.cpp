@@ -134,6 +134,8 @@ void Origin::handle_timeout(Instant now, Duration worked,
     stop_resting(now);
     if (OriginChannel* channel = lanes_[last_lane_].current; channel && channel->is_up()) {
       lanes_.probe(*channel, now);
+    } else {
+      lanes_.probe_all(now);
     }
     return;
   }

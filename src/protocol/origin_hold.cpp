@@ -83,7 +83,11 @@ void Origin::follow_hold(Instant now) {
     STILE_RARE("origin: rests while it is held");
     rest_ = Rest::resting;
     resting_since_ = std::min(now, deadline_);  // If the timer is late, we have been away.
-    deadline_ = now + kAskAgain;
+    // News must not put the question off: the target tells only those whom it has heard lately.
+    Instant spoke_at{};
+    for (const auto& channel : lanes_.channels())
+      spoke_at = std::max(spoke_at, channel->written_at);
+    deadline_ = std::max(now, spoke_at + kAskAgain);
   }
 }
 
