@@ -65,5 +65,39 @@ meet faults in one seed in 600. Imposed on the small seeds, they meet them in on
 bad, so the run with the dead lane must also fill the others. And with no fault, an endpoint can stand still for a second because
 TCP times out on one connection, and then on the one that took its work. So the start of a timeout counts as a new fault.
 
+## The last few failures
+
+Four seeds in two million were left, and 18 in 16,000 over links.
+
+| Seen as | Cause |
+|---|---|
+| Sound lanes part idle for seconds (13 of 4,000 uneven seeds) | A lane whose socket was smaller than its bundle never counted as behind, so it passed for 4 GB/s and took whole blocks. |
+| A dead lane kept its work for over a second | Each byte that its socket took, and each "go" that it brought, was put down to our own slowness. That excuse now ends at 750 ms. |
+| Work waited behind 65 KiB that had been sent again already | A silent lane recovered by answering a probe that had left before the lost work. |
+| Two waits of 750 ms for one dead connection | The target knew that it had ended. Now the rival's welcome says so. The wait also counts from when work stopped, and not from the first probe. |
+| Fresh connections idle beside one that crawled | They inherited a rate of 181 bytes a second from the stall. Now they are tried at once. |
+
+**Wrong guesses.** Ending that excuse at once, and not at 750 ms, raised reissues under congestion from 0.72% to 0.87%. Counting a full
+socket as late when *judging* a lane, as well as when measuring it, seemed to make slow threads cause a fifth more reissues.
+
+**What each rule is worth.** 28 conditions were switched off in turn, over 3,000 congested and 400 uneven seeds. With all of them, 0.69% of
+bytes were reissued under congestion.
+
+| Without | |
+|---|---|
+| A copy must save a lull | 1.35% |
+| A late probe forbids free hedges | 0.96% |
+| A free hedge needs a recent probe | 0.77% |
+| No debt for a copy that would only queue | 0.77% |
+| A copy is free on idle lanes | 0.58%, but 33 of the 400 uneven seeds fail |
+
+Five changed nothing and went: probing after a refused hedge, lowering a lane's rate when its puts are hedged, a full socket's exception from "kept up",
+a second threshold for a loaded lane, and a second meaning of "congested". Several others change nothing here and stay, since they decide how soon one stall is
+got round, which these figures do not show.
+
 **Not caught.** An origin that obeys an overtaken "hold" or "go" passes 400,000 calm seeds, presumably because a "go" follows on
-every lane. One of 2,000 seeds with a dead lane (1009, when this was written) leaves sound lanes part idle for a second.
+every lane.
+
+**Not cured.** Each of two things was seen twice in some 50,000 unruly and gridlock seeds. Neither is in the last runs, but only because the runs changed.
+Behind a full queue of 5 ms, one connection after another can lose all that it sends, for 1.6 s (*starvation*). And when the other lanes die, the last may hold
+a second's worth of later blocks, which the target sets aside while the reissues wait behind them (*failover*).
