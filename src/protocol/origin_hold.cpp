@@ -76,19 +76,18 @@ void Origin::follow_hold(Instant now) {
   if (held_since_ != kNever) lanes_.note_held(now);
   held_since_ = is_held ? std::min(held_since_, now) : kNever;
 
-  const bool may_rest = must_wait_its_turn() && queue_.floor() == unsent_;
-  if (!may_rest) {
-    stop_resting(now);
-  } else if (rest_ == Rest::awake) {
-    STILE_RARE("origin: rests while it is held");
-    rest_ = Rest::resting;
-    resting_since_ = std::min(now, deadline_);  // If the timer is late, we have been away.
-    // News must not put the question off: the target tells only those whom it has heard lately.
-    Instant spoke_at{};
-    for (const auto& channel : lanes_.channels())
-      spoke_at = std::max(spoke_at, channel->written_at);
-    deadline_ = std::max(now, spoke_at + kAskAgain);
+  if (!must_wait_its_turn() || queue_.floor() != unsent_) return stop_resting(now);
+  if (rest_ != Rest::awake) return;
+  // News must not put the question off: the target tells only those whom it has heard lately.
+  Instant ask_at{};
+  for (const auto& channel : lanes_.channels()) {
+    ask_at = std::max(ask_at, channel->written_at + kAskAgain);
   }
+  if (ask_at <= now) return lanes_.probe_all(now);
+  STILE_RARE("origin: rests while it is held");
+  rest_ = Rest::resting;
+  resting_since_ = std::min(now, deadline_);  // If the timer is late, we have been away.
+  deadline_ = ask_at;
 }
 
 void Origin::stop_resting(Instant now) {
