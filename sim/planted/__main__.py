@@ -15,7 +15,7 @@ PROTOCOL = HERE.parents[1] / "src" / "protocol"
 FIRST_BATCH_SEEDS = 100
 MOST_SEEDS = 400_000
 WEATHERS_WITH_LINKS = {"congested", "uneven", "unruly", "gridlock"}
-MOST_SEEDS_WITH_LINKS = 3000
+MOST_SEEDS_WITH_LINKS = 6000
 
 
 class StaleEdit(Exception):
