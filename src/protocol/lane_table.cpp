@@ -149,9 +149,12 @@ bool LaneTable::may_be_backing_off(const OriginChannel& channel, Instant now) co
   const auto is_behind = [&](const Lane& lane) {
     return works(lane.current) && lane.current->is_behind();
   };
+  const bool spare = channel.is_silent() && carriers() > 0;
   const bool queues = is_congested(now) || std::ranges::any_of(lanes_, is_behind) ||
-                      (channel.is_silent() && cross_traffic_.is_likely(now) && carriers() > 0);
-  return channel.is_up() && queues && now - unmoved_since(channel) < kStoppedAfter;
+                      (spare && cross_traffic_.is_likely(now));
+  // With nothing waiting for it, TCP may have a third try, which takes as long as the first two.
+  return channel.is_up() && queues &&
+         now - unmoved_since(channel) < kStoppedAfter * (spare ? 2 : 1);
 }
 
 Duration LaneTable::redial_interval(Instant now) const {

@@ -212,6 +212,8 @@ void Origin::settle(Instant now) {
       // The rest may have been settled by an original that was given up too soon.
       if (flight.reissue) continue;
       lanes_.note_arrival(*channel, flight.end_bytes);
+      // It has run dry, so the time until the next report is no measure of its rate.
+      if (flights.size() == 1 && !channel->blocked) channel->overdue_bytes = 0;
       if (flight.composed_at < now) lanes_.observe_round_trip(*channel, now - flight.composed_at);
     }
     if (pulled_bytes > 0) lanes_.observe_pull(*channel, pulled_bytes, pulling_since, now);
