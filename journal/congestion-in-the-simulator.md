@@ -98,6 +98,6 @@ got round, which these figures do not show.
 **Not caught.** An origin that obeys an overtaken "hold" or "go" passes 400,000 calm seeds, presumably because a "go" follows on
 every lane.
 
-**Not cured.** Each of two things was seen twice in some 50,000 unruly and gridlock seeds. Neither is in the last runs, but only because the runs changed.
+**Not cured.** Each of two things was seen a few times in some 50,000 unruly and gridlock seeds. Gridlock seed 393 (when this was written) fails *failover*, and has not been read.
 Behind a full queue of 5 ms, one connection after another can lose all that it sends, for 1.6 s (*starvation*). And when the other lanes die, the last may hold
 a second's worth of later blocks, which the target sets aside while the reissues wait behind them (*failover*).
