@@ -1,5 +1,7 @@
 # Full sockets and the fallback
 
+*Overtaken: [reports](estimates-and-hedges.md) show what a full socket does, and the rule has gone.*
+
 **Problem.** A replay dropped all three fabric lanes of six nodes for 2.6 s at a time, and left the fallback alone. Of 840
 trains, 618 met a fault, and 111 waited for more than a second. No promise was broken, so no test had noticed.
 

@@ -1,5 +1,7 @@
 # Real round trips
 
+*Partly overtaken: lulls now follow from [estimates](estimates-and-hedges.md).*
+
 **Problem.** The timers were tuned on loopback, where a round trip is always about as short as the shortest. Between 16 virtual
 machines, with plain sockets at 78 blocks a second each, it was 1 to 3 ms when idle and 18 to 93 ms at p99. The first section
 is from four network namespaces behind a delay line with a round trip of 2 ms, one run each. The others are from such machines, whose

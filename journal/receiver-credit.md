@@ -1,5 +1,7 @@
 # Receiver credit
 
+*Overtaken: credit is now [room](taking-turns.md#room-at-a-hot-receiver).*
+
 **Problem.** In `hot`, overloaded, the luckiest of 200 equal senders got 1.5 to 2.1 times what the unluckiest did, against a limit of 2. Each kept a whole
 window in the kernel, 1.5 GiB in all, and nothing at the receiver bounded that.
 
