@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import checker
-from driver import damage
+from driver import congestion, damage
 from driver.cluster import Cluster
 from driver.episodes import Episodes
 from driver.mishaps import Damage, Mishaps
@@ -19,6 +19,8 @@ from driver.network import NODES, Network, Unavailable
 
 SKIPPED = 77
 FULL_LOAD_CORES = 8
+# Trains never pause. At this, all the other work takes about a third of a shaped link.
+CONGESTED_SLOWDOWN = 12
 
 
 def parse_arguments():
@@ -30,6 +32,9 @@ def parse_arguments():
     parser.add_argument("--slowdown", type=float, default=1, help="lighten the load by this factor")
     parser.add_argument(
         "--omit-fences", action="store_true", help="the control: passes if order is seen to break"
+    )
+    parser.add_argument(
+        "--congested", action="store_true", help="shape the links, and overload them with trains"
     )
     return parser.parse_args()
 
@@ -59,19 +64,33 @@ def play(options, network, cluster):
         deal(episodes, cluster, episodes.deck(), options.seconds / 4)
 
 
+def play_congested(options, network, cluster):
+    """The siege is too long for the shortest run."""
+    episodes = congestion.Congestion(network, cluster, options.seed)
+    deal(episodes, cluster, episodes.deck(), options.seconds)
+    if options.seconds and cluster.all_alive():
+        episodes.siege()
+
+
 def record(options, network, scratch):
     # A machine that cannot keep up excuses so much time that the deadlines mean nothing.
     slowdown = options.slowdown * max(1, FULL_LOAD_CORES / len(os.sched_getaffinity(0)))
+    if options.congested:
+        slowdown = max(slowdown, CONGESTED_SLOWDOWN)
     command = [options.client, "--seed", str(options.seed), "--slowdown", str(slowdown)]
-    cluster = Cluster(command + ["--omit-fences"] * options.omit_fences, scratch)
+    command += ["--omit-fences"] * options.omit_fences + ["--congested"] * options.congested
+    cluster = Cluster(command, scratch)
     try:
-        counted, received = damage.rehearse(random.Random(options.seed))
-        cluster.record("rehearsal", counted=counted, received=received)
+        if options.congested:
+            cluster.record("shaping")
+        else:
+            counted, received = damage.rehearse(random.Random(options.seed))
+            cluster.record("rehearsal", counted=counted, received=received)
         for node in NODES:
             cluster.start(node)
         for node in NODES:
             cluster.await_work(node)
-        play(options, network, cluster)
+        (play_congested if options.congested else play)(options, network, cluster)
     finally:
         cluster.finish()
         for file in itertools.chain(scratch.glob("*.jsonl"), scratch.glob("*.stderr")):
@@ -87,7 +106,7 @@ def main():
         for file in options.directory.glob(pattern):
             file.unlink()
     try:
-        network = Network(scratch)
+        network = Network(scratch, congestion.shape) if options.congested else Network(scratch)
     except Unavailable as why:
         print(f"Skipped: {why}. This test needs root, iproute2 and nftables.")
         return SKIPPED

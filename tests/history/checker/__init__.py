@@ -2,10 +2,11 @@
 
 import contextlib
 
-from . import coverage, health, memory
-from . import damage, failover, identity, linearizability, outcomes  # noqa: F401 (they add rules)
+from . import congested_coverage, coverage, health, memory
+from . import batches, damage, failover, holds  # noqa: F401 (they add rules)
+from . import identity, linearizability, outcomes  # noqa: F401
 from .history import load  # noqa: F401
-from .rules import RULES, Promise
+from .rules import RULES, Promise, promises_tested
 from .timeline import Spans
 
 EXAMPLES = 3
@@ -23,7 +24,7 @@ def stolen_time_excused(history):
         life.gaps = own
 
 
-def judge(history, promises=Promise):
+def judge(history, promises=None):
     """Each promise's verdict, and the violations by rule.
 
     Stolen time is too coarse an excuse to keep a promise by. It can only leave one unjudged.
@@ -33,7 +34,7 @@ def judge(history, promises=Promise):
         return {rule: list(rule(history)) for rule in RULES if rule.promise is promise}
 
     verdicts = {}
-    for promise in promises:
+    for promise in promises or promises_tested(history):
         found = violations(promise)
         verdicts[promise] = KEPT, found
         if any(found.values()):
@@ -50,7 +51,7 @@ def exit_status(verdicts):
 
 def report(history):
     """Prints the verdict and returns an exit status."""
-    exercised = coverage.measure(history)
+    exercised = (congested_coverage if history.congested else coverage).measure(history)
     for what, count in exercised.items():
         print(f"{count:>10}  {what}" + ("" if count else "   NOT EXERCISED"))
     for life, resource, early, late in health.usage_trends(history):

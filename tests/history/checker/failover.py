@@ -1,11 +1,13 @@
 """Rules about how soon a lane that has failed is noticed, and its work moved."""
 
+from .health import congestion_ns
 from .history import MS, SECOND
 from .outcomes import LATENESS_NS
 from .rules import Promise, rule
 from .timeline import Timeline
 
 FABRIC = [0, 1, 2]
+SMALL = ("probe", "volley", "reset", "glance")
 # Far beyond what a failover takes, and well short of an outage's 1.5 s and of the 2 s deadline.
 STANDSTILL_NS = 1 * SECOND
 # The kernel may keep the news of a lost carrier to itself for a second.
@@ -31,11 +33,13 @@ def waits(history):
 
 @rule(Promise.NOTHING_HANGS)
 def work_moves_to_the_fallback(history):
+    """A shaped fallback cannot carry everyone's blocks in that time, so small steps are timed."""
     timeline = Timeline(history)
+    limit_ns = STANDSTILL_NS + congestion_ns(history)
     for fault, step, start_ns, end_ns in waits(history):
-        if end_ns - start_ns > STANDSTILL_NS:
+        if end_ns - start_ns > limit_ns and (step.issue.what in SMALL or not history.congested):
             excused = timeline.maybe_unreachable(step.life, step.stream.target)
-            if (waited_ns := (~excused).within(start_ns, end_ns)) > STANDSTILL_NS:
+            if (waited_ns := (~excused).within(start_ns, end_ns)) > limit_ns:
                 yield f"stood still for {waited_ns // MS} ms of a {fault.name}: {step}"
 
 

@@ -3,7 +3,7 @@
 import statistics
 from collections import defaultdict
 
-from .history import MS, SECOND
+from .history import MS, SECOND, TRAIN_KINDS
 from .rules import Promise, rule
 from .timeline import Timeline
 
@@ -12,6 +12,8 @@ CALL_NS = 100 * MS
 BYSTANDER_NS = 500 * MS
 SETTLING_NS = 300 * MS
 HANG_NS = 8 * SECOND
+# Where queues overflow, a late packet is left to TCP for this long (protocol.md, "The budget").
+CONGESTION_NS = 750 * MS
 # 8 KiB for each put of 16 MiB, since all else that waits for the same peer is counted too.
 HOARD_KIB = 128 << 10
 
@@ -20,8 +22,16 @@ LONG_LIFE_NS = 300 * SECOND
 GROWTH = {"memory_kib": (1.05, 2048), "descriptors": (1.0, 8), "threads": (1.0, 0)}
 
 
-def _running_ns(held_up, start, end):
+def running_ns(held_up, start, end):
     return end - start - held_up.within(start, end)
+
+
+def congestion_ns(history):
+    return CONGESTION_NS if history.congested else 0
+
+
+def bystander_ns(history):
+    return BYSTANDER_NS + congestion_ns(history)
 
 
 @rule(Promise.NOTHING_BLOCKS)
@@ -35,7 +45,7 @@ def no_call_waits(history):
     for record in history.records["revoked"] + history.records["closed"]:
         calls.append((history.lives[record.life], record.since_ns, record.at_ns, record))
     for life, start, end, evidence in calls:
-        if _running_ns(timeline.held_up(life), start, end) > CALL_NS:
+        if running_ns(timeline.held_up(life), start, end) > CALL_NS:
             yield evidence
 
 
@@ -56,7 +66,7 @@ def a_stuck_peer_does_not_delay_the_others(history):
             continue
         excused = timeline.either_held_up(step.life, step.stream.target)
         excused |= timeline.disturbed(step.life.node, step.stream.target)
-        if _running_ns(excused, step.issue.at_ns, step.done_ns) > BYSTANDER_NS:
+        if running_ns(excused, step.issue.at_ns, step.done_ns) > bystander_ns(history):
             yield step
 
 
@@ -67,14 +77,18 @@ def memory_does_not_grow_with_the_bytes_queued(history):
 
 @rule(Promise.NOTHING_HANGS)
 def every_step_has_an_outcome(history):
+    """A hold does not count. Nor, in a train on a congested link, does the train's own length."""
     timeline = Timeline(history)
     for stream in history.streams.values():
         held_up, end = timeline.either_held_up(stream.life, stream.target), stream.life.end
+        held_up |= timeline.maybe_held(stream)
+        end_ns = 0
         for step in stream.steps:
-            start_ns, end_ns = step.issue.at_ns, min(step.done_ns, end.since_ns)
+            start_ns = max(step.issue.at_ns, end_ns if stream.kind in TRAIN_KINDS else 0)
+            end_ns = min(step.done_ns, end.since_ns)
             if not step.done and end.intent != "killed":
                 yield step
-            elif end_ns - start_ns > HANG_NS and _running_ns(held_up, start_ns, end_ns) > HANG_NS:
+            elif end_ns - start_ns > HANG_NS and running_ns(held_up, start_ns, end_ns) > HANG_NS:
                 yield step
 
 

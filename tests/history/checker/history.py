@@ -10,6 +10,10 @@ from dataclasses import dataclass, field
 MS = 1_000_000
 SECOND = 1000 * MS
 
+BY_TARGET, BY_OWN_NODE = 1, 2  # As stile::Held numbers them.
+# The work that overloads congested links. No other run has any.
+TRAIN_KINDS = ("first_train", "second_train", "batches", "convoy")
+
 
 class Record:
     """One line of a history. A field that the line lacks reads as None."""
@@ -38,6 +42,8 @@ class Life:
     stolen: list = field(default_factory=list)
     traffic: list = field(default_factory=list)
     tallies: list = field(default_factory=list)  # The node's counters, every tenth of a second.
+    looks: list = field(default_factory=list)  # At its holds, if the links are congested.
+    endpoints: dict = field(default_factory=dict)  # The stream of each id in its snapshots.
 
     @property
     def counters(self):
@@ -53,6 +59,22 @@ class Stream:
     kind: str
     steps: list = field(default_factory=list)
     closings: dict = field(default_factory=dict)  # By the number of the step that came next.
+    holds: list = field(default_factory=list)
+
+    def __repr__(self):
+        number = self.steps[0].issue.stream if self.steps else None
+        return f"stream {number} ({self.kind}) of life {self.life.number} to node {self.target}"
+
+
+@dataclass(eq=False)
+class Hold:
+    """One look that found an endpoint held, and the looks on either side of it."""
+
+    by: int
+    for_ns: int
+    look: Record
+    before: Record = field(repr=False)
+    after: Record = field(repr=False)
 
 
 @dataclass(eq=False)
@@ -97,6 +119,10 @@ class History:
         self.windows = {}
         self.steps = defaultdict(list)  # By what they are.
         self.records = defaultdict(list)  # All other records, by what they are.
+
+    @property
+    def congested(self):
+        return bool(self.records.get("shaping"))
 
     def window(self, window_id):
         if window_id not in self.windows:
@@ -143,6 +169,10 @@ class History:
                 life.stolen.append((record.since_ns, record.at_ns))
             case "traffic":
                 life.traffic.append(record)
+            case "holds":
+                life.looks.append(record)
+            case "endpoint":
+                life.endpoints[record.id] = record.stream
             case "listening":
                 life.listening = record
             case "counters":
@@ -152,6 +182,14 @@ class History:
                 self.records[record.is_a].append(record)
                 if record.is_a == "revoked":
                     self.window(record.window).revoked_ns = record.at_ns
+
+    def join_holds(self, life):
+        first = Record({"since_ns": life.start.at_ns})
+        last = Record({"at_ns": life.end.at_ns})
+        for before, look, after in zip([first, *life.looks], life.looks, [*life.looks[1:], last]):
+            for endpoint, by, for_ns in look.held:
+                stream = self.streams[life.endpoints[endpoint]]
+                stream.holds.append(Hold(by, for_ns, look, before, after))
 
     def _add_step(self, what, life, stream, issue):
         step = Step(life, stream, self.window(issue.window), issue)
@@ -176,4 +214,5 @@ def load(directory):
         life.stderr = (directory / f"life-{life.number}.stderr").read_text(errors="replace")
         for record in _records(directory / f"life-{life.number}.jsonl"):
             history.add_from_client(life, record)
+        history.join_holds(life)
     return history

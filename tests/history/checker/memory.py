@@ -3,7 +3,7 @@
 from .rules import Promise, rule
 
 BLANK, SCRIBBLE = 0, 1
-HANDOFF_KINDS = ("blocks", "odd_blocks")
+HANDOFF_KINDS = ("blocks", "odd_blocks", "first_train", "second_train", "lone_blocks")
 
 
 def stamp(window_id, number):
@@ -174,7 +174,7 @@ def nothing_lands_after_a_reset(history):
 
 @rule(Promise.BAD_INPUT)
 def poison_fails_and_changes_nothing(history):
-    yield from (step for step in _ok(history, "poison", "handoff") if step.issue.poison)
+    yield from (step for step in _ok(history, "poison", "handoff", "get") if step.issue.poison)
     for step in history.finished("poison", "after_error", "probe"):
         if step.done.in_window not in (None, BLANK):
             yield step

@@ -14,13 +14,23 @@ class Promise(Enum):
     ERRORS_STICK = "8. If an operation is not applied, nothing fenced behind it is"
     DOUBT_ENDS = "9. Both sides can end the doubt"
     DAMAGE = "10. Damage is never announced"
+    HOLDS = "6. A hold is visible, has a reason, and ends"
+    BATCHES = "A batch may be of any length"
     IDENTITY = "Only the peer answers for the peer"
     OPERATIONS = "A node knows when its own port is down"
     BAD_INPUT = "Bad input gets an error and nothing else"
     ENDURANCE = "No crash and no growth"
 
 
+# Each kind of run leaves out the promises that it puts to no test.
+ONLY_CONGESTED = (Promise.HOLDS, Promise.BATCHES)
+NEVER_CONGESTED = (Promise.IDENTITY, Promise.OPERATIONS)
 RULES = []
+
+
+def promises_tested(history):
+    untested = NEVER_CONGESTED if history.congested else ONLY_CONGESTED
+    return [promise for promise in Promise if promise not in untested]
 
 
 def rule(promise):

@@ -10,11 +10,6 @@
 #include "pattern.hpp"
 #include "workload.hpp"
 
-// Null unless ThreadSanitizer is linked in.
-extern "C" [[gnu::weak]] void AnnotateBenignRaceSized(const char* file, int line,
-                                                      const volatile void* start, std::size_t bytes,
-                                                      const char* why);
-
 namespace history {
 namespace {
 
@@ -90,12 +85,6 @@ class Churn final : public Workload {
   std::vector<std::byte> source_;
   std::vector<std::byte> copy_;
 };
-
-/// Here the node's own threads race with each other, because the origin asked them to.
-void allow_races(std::span<const std::byte> bytes) {
-  if (AnnotateBenignRaceSized == nullptr) return;
-  AnnotateBenignRaceSized(__FILE__, __LINE__, bytes.data(), bytes.size(), "unfenced");
-}
 
 }  // namespace
 

@@ -4,6 +4,13 @@
 
 namespace history {
 
+std::vector<Kind> Options::kinds() const {
+  using enum Kind;
+  if (!congested) return {blocks, odd_blocks, layers, tally, probes, contention, churn};
+  return {first_train, second_train, lone_blocks, batches,    odd_blocks,
+          layers,      tally,        probes,      contention, churn};
+}
+
 std::optional<unsigned> Client::named(std::string_view announcement) const {
   unsigned peer = 0;
   std::ifstream file(options.directory / announcement);

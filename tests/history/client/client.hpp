@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <mutex>
 #include <optional>
 #include <random>
 #include <stop_token>
@@ -24,6 +25,14 @@ struct Options {
   double slowdown = 1;       ///< Stretches the pauses between bursts of work.
   bool omit_fences = false;  ///< The negative control.
   bool neighbour = false;    ///< Another node on this one's host, which only listens.
+  bool congested = false;    ///< The links are shaped, and trains are to overload them.
+
+  /// On every other node it is small enough to fill.
+  [[nodiscard]] std::size_t queue_depth() const {
+    return node % 2 == 1 ? 2048 : stile::Config().queue_depth;
+  }
+  /// The work that each node does on each other, an endpoint for each.
+  [[nodiscard]] std::vector<Kind> kinds() const;
 };
 
 /// Who the neighbour says that it is.
@@ -48,6 +57,7 @@ struct Client {
   Recorder& recorder;
   stile::Node& node;
   std::atomic<std::uint32_t> serial{0};
+  std::mutex connecting{};
 
   /// Never zero, and different from every other in the run.
   [[nodiscard]] std::uint32_t unique() { return ++serial << 10U | options.life; }
@@ -63,7 +73,8 @@ struct Client {
 
   /// Where `target` keeps the window that it now offers to `origin`.
   [[nodiscard]] std::filesystem::path offer(unsigned target, unsigned origin, Kind kind) const {
-    const unsigned guest = kind == Kind::contention ? target : origin;  // One for all.
+    const bool one_for_all = kind == Kind::contention || kind == Kind::convoy;
+    const unsigned guest = one_for_all ? target : origin;
     return options.directory / fmt::format("{}-{}-{}.window", target, guest, name(kind));
   }
 };
@@ -88,6 +99,17 @@ void run_inquirer(const std::stop_token& stop, Client& client);
 
 /// Queues huge puts for the peer that the driver names, and records the memory that they take.
 void run_hoarder(const std::stop_token& stop, Client& client);
+
+/// Offers a window for convoys, and sends those that the driver orders.
+void run_convoys(const std::stop_token& stop, Client& client);
+
+/// Records which endpoints the node's snapshots show to be held.
+void run_hold_watch(const std::stop_token& stop, Client& client);
+
+/// Connects, and records which of the endpoints in the node's snapshots is `stream`'s.
+[[nodiscard]] stile::Endpoint connect_and_identify(Client& client, std::uint32_t stream,
+                                                   const stile::Address& peer,
+                                                   const stile::CompletionQueue& completions);
 
 /// Records when this process's threads were kept from running.
 void run_watchdog(const std::stop_token& stop, Client& client);

@@ -22,12 +22,26 @@ class Handoffs final : public Workload {
   }
 
   std::chrono::microseconds burst(const Window& window) override {
+    if (is_train(kind_)) {  // One after the other, with no rest.
+      stream_.drain();
+      hand_off_next(window, dice_.between(kSlots / 2, kSlots));
+      return {};
+    }
+    if (kind_ == Kind::lone_blocks) {  // The most that is no train.
+      hand_off_next(window, 1);
+      stream_.drain();
+      return std::chrono::microseconds(dice_.between(0, 200'000));
+    }
     const std::uint64_t length = dice_.between(1, kSlots);
-    for (std::uint64_t i = 0; i < length && await_slot(window); ++i) hand_off(window, next_++);
+    hand_off_next(window, length);
     return length * std::chrono::microseconds(dice_.between(0, 40'000));
   }
 
  private:
+  void hand_off_next(const Window& window, std::uint64_t count) {
+    for (std::uint64_t i = 0; i < count && await_slot(window); ++i) hand_off(window, next_++);
+  }
+
   bool await_slot(const Window& window) {
     for (unsigned turn = 1; !stream_.failed(); ++turn) {
       if (next_ <= window.notice().consumed + kSlots && stream_.outstanding() < kSlots) return true;
@@ -79,7 +93,8 @@ class Handoffs final : public Workload {
     std::vector<stile::Put> pieces;
     const std::size_t most_bytes = 1 + source.size() * 2 / dice_.between(1, 20);
     for (std::size_t at = 0; at < source.size(); at += pieces.back().from.size()) {
-      const std::size_t bytes = kind_ == Kind::blocks ? kPieceBytes : dice_.between(1, most_bytes);
+      const std::size_t bytes =
+          has_whole_blocks(kind_) ? kPieceBytes : dice_.between(1, most_bytes);
       pieces.push_back({source.subspan(at, std::min(bytes, source.size() - at)), to + at});
     }
     return pieces;

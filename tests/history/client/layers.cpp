@@ -1,7 +1,10 @@
 // Version after version of the same bytes, and gets between them, without
 // waiting. Only the fences keep each get to one version, and the last on top.
+//
+// As batches, each version and each copy of it is one call, and often longer than the queue.
 #include <algorithm>
-#include <array>
+#include <random>
+#include <vector>
 
 #include "pattern.hpp"
 #include "workload.hpp"
@@ -11,9 +14,14 @@ namespace {
 
 class Layers final : public Workload {
  public:
-  Layers(Stream& stream, Dice& dice) : stream_(stream), dice_(dice) {
+  Layers(Stream& stream, Dice& dice, Kind kind, std::size_t queue_depth)
+      : stream_(stream),
+        dice_(dice),
+        in_batches_(kind == Kind::batches),
+        queue_depth_(queue_depth),
+        buffers_(in_batches_ ? 3 : 6) {
     for (auto& [source, copy] : buffers_) {
-      source.resize(data_bytes(Kind::layers));
+      source.resize(data_bytes(kind));
       copy.resize(source.size());
       paint(copy, kScribble);
     }
@@ -32,7 +40,7 @@ class Layers final : public Workload {
       if (dice_.one_in(2)) read(window, next_, copy);
       ++next_;
     }
-    return depth * std::chrono::microseconds(dice_.between(0, 50'000));
+    return depth * std::chrono::microseconds(dice_.between(0, in_batches_ ? 150'000 : 50'000));
   }
 
   [[nodiscard]] std::uint64_t footprint(const Window& window) const override {
@@ -42,12 +50,18 @@ class Layers final : public Workload {
  private:
   void write(const Window& window, std::uint32_t version, std::span<std::byte> source) {
     paint(source, stamp_of(window.id(), version));
-    stream_.begin(stream_.step("layer", window).with("version", version));
-    const bool flush = dice_.one_in(2);
-    in_pieces(source, [&](std::span<std::byte> piece, std::size_t at, bool last) {
-      stream_.put(piece, window.at(kDataOffset + at), Tagged{last && !flush});
-    });
-    stream_.end([&window, source](const Outcome&, Record& done) {
+    Record issue = stream_.step("layer", window).with("version", version);
+    if (in_batches_) {
+      stream_.put(begin_batch<stile::Put>(issue, window, source), Tagged::yes);
+    } else {
+      stream_.begin(issue);
+      const bool flush = dice_.one_in(2);
+      in_pieces(source, [&](std::span<std::byte> piece, std::size_t at, bool last) {
+        stream_.put(piece, window.at(kDataOffset + at), Tagged{last && !flush});
+      });
+    }
+    stream_.end([&window, source, issued_ns = now_ns()](const Outcome&, Record& done) {
+      done.with("issued_ns", issued_ns);
       const Versions seen = sample(window.data(), window.id(), 1024);
       paint(source, kScribble);
       if (window.still_open()) done.with("seen", seen.lowest);
@@ -56,15 +70,45 @@ class Layers final : public Workload {
 
   void read(const Window& window, std::uint32_t version, std::span<std::byte> copy) {
     const Stamp in_buffer = inspect(copy, kScribble);
-    stream_.begin(
-        stream_.step("get", window).with("version", version).with("in_buffer", in_buffer));
-    in_pieces(copy, [&](std::span<std::byte> piece, std::size_t at, bool last) {
-      stream_.get(piece, window.at(kDataOffset + at), Tagged{last});
-    });
-    stream_.end([copy, stamp = stamp_of(window.id(), version)](const Outcome&, Record& done) {
-      done.with("found", inspect(copy, stamp));
+    Record issue =
+        stream_.step("get", window).with("version", version).with("in_buffer", in_buffer);
+    if (in_batches_) {
+      const bool poisoned = dice_.one_in(6);
+      if (poisoned) issue.with("poison", stile::Errc::out_of_bounds);
+      auto gets = begin_batch<stile::Get>(issue, window, copy);
+      if (poisoned)
+        gets[dice_.between(0, gets.size() - 1)].from = window.at(window.region().size());
+      stream_.get(gets, Tagged::yes);
+    } else {
+      stream_.begin(issue);
+      in_pieces(copy, [&](std::span<std::byte> piece, std::size_t at, bool last) {
+        stream_.get(piece, window.at(kDataOffset + at), Tagged{last});
+      });
+    }
+    const Stamp stamp = stamp_of(window.id(), version);
+    stream_.end([copy, stamp, issued_ns = now_ns()](const Outcome&, Record& done) {
+      done.with("issued_ns", issued_ns).with("found", inspect(copy, stamp));
       paint(copy, kScribble);
     });
+  }
+
+  // One epoch, shuffled. Lengths cluster round the depth of the small queues.
+  template <typename Operation>
+  std::vector<Operation> begin_batch(Record& issue, const Window& window,
+                                     std::span<std::byte> bytes) {
+    const std::size_t length = dice_.one_in(3)   ? dice_.between(1, 100)
+                               : dice_.one_in(3) ? dice_.between(2047, 2050)
+                                                 : dice_.between(1000, 8000);
+    std::vector<Operation> batch;
+    for (std::size_t i = 0; i < length; ++i) {
+      const std::size_t at = bytes.size() * i / length;
+      const std::size_t end = bytes.size() * (i + 1) / length;
+      batch.push_back({bytes.subspan(at, end - at), window.at(kDataOffset + at)});
+    }
+    std::ranges::shuffle(batch, std::mt19937_64(dice_.bits()));
+    stream_.begin(issue.with("batch", length).with("queue_depth", queue_depth_));
+    stream_.fence();
+    return batch;
   }
 
   // One epoch, cut differently each time so that its pieces straddle the last one's.
@@ -86,14 +130,17 @@ class Layers final : public Workload {
 
   Stream& stream_;
   Dice& dice_;
-  std::array<Buffers, 6> buffers_;
+  bool in_batches_;
+  std::size_t queue_depth_;
+  std::vector<Buffers> buffers_;
   std::uint32_t next_ = 1;
 };
 
 }  // namespace
 
-std::unique_ptr<Workload> make_layers(Stream& stream, Dice& dice) {
-  return std::make_unique<Layers>(stream, dice);
+std::unique_ptr<Workload> make_layers(Stream& stream, Dice& dice, Kind kind,
+                                      const Options& options) {
+  return std::make_unique<Layers>(stream, dice, kind, options.queue_depth());
 }
 
 }  // namespace history

@@ -21,7 +21,7 @@ stile::Node start_node(const Options& options) {
   }
   config.key.emplace().bytes.fill(static_cast<std::uint8_t>(options.seed));
   config.io_threads = 1 + options.node / 2 + options.node % 2;
-  if (options.node % 2 == 1) config.queue_depth = 2048;  // Small enough to fill.
+  config.queue_depth = options.queue_depth();
   // One node that lives through the run and one that is killed, with one queue of each depth.
   if (options.node == 0 || options.node == 3) config.zero_copy = stile::ZeroCopy::always;
   auto node = stile::Node::start(config);
@@ -30,13 +30,13 @@ stile::Node start_node(const Options& options) {
   return std::move(*node);
 }
 
-/// A bit for each lane on which any of them is said to work.
+/// A bit for each lane on which any of them is said to be so.
 template <typename Peers>
-unsigned lanes_up(const Peers& peers) {
+unsigned lanes_that(bool (*are_so)(stile::LaneState), const Peers& peers) {
   unsigned lanes = 0;
   for (const auto& peer : peers) {
     for (unsigned lane = 0; lane < peer.lanes.size(); ++lane) {
-      if (works(peer.lanes[lane].state)) lanes |= 1U << lane;
+      if (are_so(peer.lanes[lane].state)) lanes |= 1U << lane;
     }
   }
   return lanes;
@@ -50,7 +50,9 @@ Record counters_of(const stile::Node& node) {
     record.with(name, snapshot.counters.*member);
   }
   record.with("since_ns", since_ns);
-  return record.with("lanes_up", lanes_up(snapshot.endpoints) | lanes_up(snapshot.origins));
+  const auto slow = [](stile::LaneState state) { return state == stile::LaneState::slow; };
+  record.with("lanes_slow", lanes_that(slow, snapshot.endpoints));
+  return record.with("lanes_up", lanes_that(stile::works, snapshot.endpoints) | lanes_that(stile::works, snapshot.origins));
 }
 
 void await_signal(const sigset_t& signals, Client& client) {
@@ -94,13 +96,17 @@ void run(const Options& options) {
   std::vector<std::jthread> origins;
   servers.emplace_back(run_arena, std::ref(client));
   servers.emplace_back(run_stirrer, std::ref(client));
-  origins.emplace_back(run_inquirer, std::ref(client));
-  if (options.node == 0) origins.emplace_back(run_hoarder, std::ref(client));
+  if (options.congested) {
+    servers.emplace_back(run_hold_watch, std::ref(client));
+    servers.emplace_back(run_convoys, std::ref(client));
+  } else {
+    origins.emplace_back(run_inquirer, std::ref(client));
+    if (options.node == 0) origins.emplace_back(run_hoarder, std::ref(client));
+  }
   for (unsigned peer = 0; peer < options.addresses.size(); ++peer) {
     if (peer == options.node) continue;
     servers.emplace_back(run_target, std::ref(client), peer);
-    for (const Kind kind : {Kind::blocks, Kind::odd_blocks, Kind::layers, Kind::tally, Kind::probes,
-                            Kind::contention, Kind::churn}) {
+    for (const Kind kind : options.kinds()) {
       origins.emplace_back(run_origin, std::ref(client), peer, kind);
     }
   }
@@ -127,6 +133,7 @@ int main(int argc, char** argv) {
   app.add_option("--directory", options.directory)->required();
   app.add_option("--slowdown", options.slowdown);
   app.add_flag("--omit-fences", options.omit_fences);
+  app.add_flag("--congested", options.congested);
   app.add_flag("--neighbour", options.neighbour);
   app.add_option("addresses", addresses)->required()->expected(2, history::kMaxNodes);
   CLI11_PARSE(app, argc, argv);

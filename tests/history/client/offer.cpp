@@ -28,10 +28,10 @@ Offer::Offer(Client& client, unsigned origin, Kind kind, stile::Doorbell* doorbe
   notice.key = region_.handle().key;
   notice.read_only_key = read_only_.handle().key;
   notice.first_offset = first_offset_;
-  if (kind == Kind::blocks || kind == Kind::odd_blocks) {
+  if (has_slots(kind)) {
     for (std::size_t slot = 0; slot < kSlots; ++slot) paint(window_->slot(slot), kBlank);
   } else if (kind != Kind::churn) {  // That one starts as zeros.
-    paint(window_->data(), kind == Kind::layers ? stamp_of(notice.id, 0) : kBlank);
+    paint(window_->data(), has_versions(kind) ? stamp_of(notice.id, 0) : kBlank);
   }
   client.recorder.write(Record("offer").with("window", notice.id).with("kind", name(kind)));
   std::filesystem::rename(draft(origin, kind), client.offer(client.options.node, origin, kind));

@@ -37,7 +37,7 @@ class Origin {
 
  private:
   std::unique_ptr<Workload> make_workload() {
-    if (kind_ == Kind::layers) return make_layers(stream_, dice_);
+    if (has_versions(kind_)) return make_layers(stream_, dice_, kind_, client_.options);
     if (kind_ == Kind::tally) return make_tally(stream_, dice_);
     if (kind_ == Kind::probes) return make_probes(stream_, dice_);
     if (kind_ == Kind::contention) return make_contention(stream_, dice_, client_);
@@ -60,7 +60,7 @@ class Origin {
   void work(const Window& window) {
     while (!stream_.failed() && !stop_.stop_requested()) {
       const auto pause = workload_->burst(window);
-      if (dice_.one_in(150)) return interrupt(window);
+      if (dice_.one_in(is_train(kind_) ? 8 : 150)) return interrupt(window);
       // Probes cost nothing, and contention keeps to a tick of its own.
       const bool heavy = kind_ != Kind::probes && kind_ != Kind::contention;
       stream_.pause(std::chrono::duration_cast<std::chrono::nanoseconds>(
@@ -70,6 +70,7 @@ class Origin {
 
   // Resets with work in flight, and reads the counter without waiting for the reset.
   void interrupt(const Window& window) {
+    if (is_train(kind_)) stream_.pause(std::chrono::milliseconds(dice_.between(0, 600)));
     stream_.pause(std::chrono::microseconds(dice_.between(0, 1) * dice_.between(0, 2000)));
     reset(window);
     stream_.begin(stream_.step("glance", window));

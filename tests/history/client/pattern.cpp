@@ -7,6 +7,11 @@
 // way of another process, which ThreadSanitizer cannot see.
 #define RACES __attribute__((no_sanitize("thread")))
 
+// Null unless ThreadSanitizer is linked in.
+extern "C" [[gnu::weak]] void AnnotateBenignRaceSized(const char* file, int line,
+                                                      const volatile void* start, std::size_t bytes,
+                                                      const char* why);
+
 namespace history {
 namespace {
 
@@ -94,6 +99,11 @@ RACES std::uint64_t odd_bytes(std::span<const std::byte> bytes) {
     if (const std::uint64_t odd = parities(words[i])) count += std::popcount(odd);
   }
   return count;
+}
+
+void allow_races(std::span<const std::byte> bytes) {
+  if (AnnotateBenignRaceSized == nullptr) return;
+  AnnotateBenignRaceSized(__FILE__, __LINE__, bytes.data(), bytes.size(), "unfenced");
 }
 
 }  // namespace history

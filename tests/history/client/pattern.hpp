@@ -44,4 +44,7 @@ void paint_evenly(std::span<std::byte> bytes, std::uint64_t seed, std::size_t st
 /// How many bytes have an odd number of ones. It may race with a writer.
 [[nodiscard]] std::uint64_t odd_bytes(std::span<const std::byte> bytes);
 
+/// Here the node's own threads race with each other, because the origin asked them to.
+void allow_races(std::span<const std::byte> bytes);
+
 }  // namespace history

@@ -13,7 +13,7 @@ Stream::Stream(Client& client, unsigned target, Kind kind)
     : client_(client),
       id_(client.unique()),
       dice_(client.dice(200 + target * 10 + static_cast<unsigned>(kind))),
-      endpoint_(client.node.connect(client.options.addresses[target], completions_)) {
+      endpoint_(connect(client.options.addresses[target])) {
   client_.recorder.write(
       Record("stream").with("stream", id_).with("target", target).with("kind", name(kind)));
 }
@@ -49,6 +49,10 @@ void Stream::put(std::span<const stile::Put> puts, Tagged tagged) {
 
 void Stream::get(std::span<std::byte> into, stile::RemoteAddress from, Tagged tagged) {
   submit(tagged, [&](OptionalTag tag) { return endpoint_.get(into, from, tag); });
+}
+
+void Stream::get(std::span<const stile::Get> gets, Tagged tagged) {
+  submit(tagged, [&](OptionalTag tag) { return endpoint_.get(gets, tag); });
 }
 
 void Stream::atomic(const stile::Atomic& atomic, Tagged tagged) {
@@ -103,7 +107,12 @@ void Stream::reconnect(stile::Address peer) {
   while (take(0ns) > 0) continue;
   client_.recorder.write(closed.with("since_ns", start_ns).with("unanswered", steps_.size()));
   drain();
-  endpoint_ = client_.node.connect(peer, completions_);
+  endpoint_ = connect(peer);
+}
+
+stile::Endpoint Stream::connect(const stile::Address& peer) {
+  if (client_.options.congested) return connect_and_identify(client_, id_, peer, completions_);
+  return client_.node.connect(peer, completions_);
 }
 
 void Stream::pause(std::chrono::nanoseconds time) {
@@ -200,6 +209,8 @@ void Stream::finish_steps() {
       failed_ = true;
       const auto error = endpoint_.error();
       done.with("cause", error ? error->code() : Errc::ok);
+      // For whoever has to find out why.
+      if (error) fmt::print(stderr, "stream {}, step {}: {}\n", id_, step.number, error->message());
     }
     client_.recorder.write(done);
     steps_.pop_front();

@@ -45,6 +45,7 @@ class Stream {
   void put(std::span<const std::byte> from, stile::RemoteAddress to, Tagged tagged = Tagged::no);
   void put(std::span<const stile::Put> puts, Tagged tagged = Tagged::no);
   void get(std::span<std::byte> into, stile::RemoteAddress from, Tagged tagged = Tagged::no);
+  void get(std::span<const stile::Get> gets, Tagged tagged = Tagged::no);
   void atomic(const stile::Atomic& atomic, Tagged tagged = Tagged::no);
   void fence();
   /// Applies `atomic` after everything before it: half the time by a fence, half by its own flag.
@@ -83,6 +84,7 @@ class Stream {
     std::int64_t longest_call_ns = 0;
   };
 
+  stile::Endpoint connect(const stile::Address& peer);
   void timed(const std::function<void()>& call);
   bool offer(Tagged tagged, const std::function<stile::Status(stile::OptionalTag)>& call);
   void submit(Tagged tagged, const std::function<stile::Status(stile::OptionalTag)>& call);

@@ -1,6 +1,6 @@
 // What a target reads in its own memory while one origin writes to it.
 #include <algorithm>
-#include <array>
+#include <map>
 #include <thread>
 
 #include "client.hpp"
@@ -28,7 +28,10 @@ class Target {
  public:
   Target(Client& client, unsigned origin)
       : client_(client), origin_(origin), dice_(client.dice(100 + origin)) {
-    for (Watch& watch : watches_) renew(watch);
+    for (const Kind kind : client.options.kinds()) {
+      if (kind != Kind::contention && kind != Kind::churn)
+        renew(watches_.emplace_back(Watch{kind}));
+    }
   }
 
   void run(const std::stop_token& stop) {
@@ -44,19 +47,17 @@ class Target {
       doorbell_.wait(rings, 2ms);
     }
     for (Watch& watch : watches_) retire(watch);
-    for (const auto& offer : retired_) {
-      if (offer) offer->audit();
-    }
+    for (const auto& [kind, offer] : retired_) offer->audit();
   }
 
  private:
   void renew(Watch& watch) {
-    const bool handoffs = watch.kind == Kind::blocks || watch.kind == Kind::odd_blocks;
     watch = {.kind = watch.kind,
              .offer = std::make_unique<Offer>(client_, origin_, watch.kind,
-                                              handoffs ? &doorbell_ : nullptr)};
-    watch.revoke_at_ns =
-        now_ns() + static_cast<std::int64_t>(dice_.between(1000, 12'000)) * kMillisecond;
+                                              has_slots(watch.kind) ? &doorbell_ : nullptr)};
+    // On congested links it takes longer to come round to a slot again.
+    const std::uint64_t life_ms = dice_.between(1000, client_.options.congested ? 48'000 : 12'000);
+    watch.revoke_at_ns = now_ns() + static_cast<std::int64_t>(life_ms) * kMillisecond;
   }
 
   // A revoked window stays mapped, and watched, until the next of its kind is revoked.
@@ -65,7 +66,7 @@ class Target {
     watch.offer->revoke();
     if (watch.kind != Kind::tally) read(watch);
     watch.offer->seal();
-    auto& retired = retired_.at(static_cast<std::size_t>(watch.kind));
+    auto& retired = retired_[watch.kind];
     if (retired) retired->audit();
     retired = std::move(watch.offer);
   }
@@ -74,7 +75,7 @@ class Target {
   static void await_fire(const Window& window) {
     const auto state = [&] {
       const auto data =
-          window.kind() == Kind::layers ? window.data() : window.slot(window.notice().consumed + 1);
+          has_versions(window.kind()) ? window.data() : window.slot(window.notice().consumed + 1);
       return window.counter() + sample(data, window.id(), 4096).highest;
     };
     const std::uint64_t before = state();
@@ -85,7 +86,7 @@ class Target {
   }
 
   void read(Watch& watch) {
-    if (watch.kind == Kind::layers) return read_layers(watch);
+    if (has_versions(watch.kind)) return read_layers(watch);
     if (watch.kind == Kind::tally) return add_to_tally(watch);
     if (watch.kind != Kind::probes) read_blocks(watch.offer->window());
   }
@@ -148,9 +149,8 @@ class Target {
   unsigned origin_;
   Dice dice_;
   stile::Doorbell doorbell_;
-  std::array<Watch, 5> watches_{
-      {{Kind::blocks}, {Kind::odd_blocks}, {Kind::layers}, {Kind::tally}, {Kind::probes}}};
-  std::array<std::unique_ptr<Offer>, 5> retired_;
+  std::vector<Watch> watches_;
+  std::map<Kind, std::unique_ptr<Offer>> retired_;
 };
 
 }  // namespace

@@ -19,13 +19,18 @@ struct Shape {
 };
 
 constexpr std::size_t kKiB = 1024;
-constexpr std::array<Shape, 7> kShapes{{{"blocks", kSlots * 2048 * kKiB},
-                                        {"odd_blocks", kSlots * 320 * kKiB},
-                                        {"layers", 384 * kKiB},
-                                        {"tally", 0},
-                                        {"probes", 2052 * kKiB},
-                                        {"contention", 0},
-                                        {"churn", 424 * kKiB}}};
+constexpr std::array<Shape, 12> kShapes{{{"blocks", kSlots * 2048 * kKiB},
+                                         {"odd_blocks", kSlots * 320 * kKiB},
+                                         {"layers", 384 * kKiB},
+                                         {"tally", 0},
+                                         {"probes", 2052 * kKiB},
+                                         {"contention", 0},
+                                         {"churn", 424 * kKiB},
+                                         {"first_train", kSlots * 2048 * kKiB},
+                                         {"second_train", kSlots * 2048 * kKiB},
+                                         {"lone_blocks", kSlots * 2048 * kKiB},
+                                         {"batches", 3072 * kKiB},
+                                         {"convoy", 2048 * kKiB}}};
 
 }  // namespace
 
@@ -69,7 +74,7 @@ std::span<std::byte> Window::slot(std::uint64_t number) const {
 
 std::span<std::byte> Window::block(std::uint64_t number) const {
   const auto whole = slot(number);
-  if (kind_ == Kind::blocks) return whole;
+  if (has_whole_blocks(kind_)) return whole;
   std::mt19937_64 random(stamp_of(id(), number));
   const std::size_t most_bytes = whole.size() >> (random() % 4 * 5);
   return whole.first(1 + random() % most_bytes);

@@ -17,9 +17,36 @@
 
 namespace history {
 
-enum class Kind : std::uint8_t { blocks, odd_blocks, layers, tally, probes, contention, churn };
+enum class Kind : std::uint8_t {
+  blocks,
+  odd_blocks,
+  layers,
+  tally,
+  probes,
+  contention,
+  churn,
+  // Only on congested links.
+  first_train,
+  second_train,
+  lone_blocks,
+  batches,
+  convoy,
+};
 
 [[nodiscard]] std::string_view name(Kind kind);
+
+[[nodiscard]] constexpr bool is_train(Kind kind) {
+  return kind == Kind::first_train || kind == Kind::second_train;
+}
+[[nodiscard]] constexpr bool has_whole_blocks(Kind kind) {
+  return kind == Kind::blocks || kind == Kind::lone_blocks || is_train(kind);
+}
+[[nodiscard]] constexpr bool has_slots(Kind kind) {
+  return has_whole_blocks(kind) || kind == Kind::odd_blocks;
+}
+[[nodiscard]] constexpr bool has_versions(Kind kind) {
+  return kind == Kind::layers || kind == Kind::batches;
+}
 
 inline constexpr unsigned kMaxNodes = 4;
 inline constexpr std::size_t kSlots = 8;

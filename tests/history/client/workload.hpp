@@ -30,8 +30,9 @@ class Workload {
 
 /// Blocks in pieces, each with a signal behind it.
 std::unique_ptr<Workload> make_handoffs(Stream& stream, Dice& dice, Kind kind);
-/// Puts and gets of the same bytes, with only fences between them.
-std::unique_ptr<Workload> make_layers(Stream& stream, Dice& dice);
+/// Puts and gets of the same bytes, with only fences between them; singly or in batches.
+std::unique_ptr<Workload> make_layers(Stream& stream, Dice& dice, Kind kind,
+                                      const Options& options);
 /// Floods of adds to one word.
 std::unique_ptr<Workload> make_tally(Stream& stream, Dice& dice);
 /// Lone operations on an idle endpoint, some of them poisoned.

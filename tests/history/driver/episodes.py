@@ -134,9 +134,9 @@ class Episodes:
         self._network.link_up(victim, lane)
         self._note("link_down", victim, [lane], [before, monotonic_ns() + CARRIER_DELAY_NS])
 
-    def _stop(self, name, duration_ms):
+    def _stop(self, name, duration_ms, victim=None):
         """The victim is a stopped origin and a stopped target at once."""
-        victim = self._victim()
+        victim = self._victim() if victim is None else victim
         before = monotonic_ns()
         self._cluster.stop(victim)
         stopped = monotonic_ns()

@@ -16,6 +16,7 @@ LANES = range(4)
 FABRIC = range(3)
 FALLBACK = 3
 PORT = 7000
+QUEUE_MS, SHORTEST_QUEUE_BYTES, BURST_BYTES = 20, 128 << 10, 32 << 10  # Of a shaped link.
 
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 SETS = range(16)
@@ -85,10 +86,10 @@ def _ruleset(family, hook, verdicts):
 
 
 class Network:
-    def __init__(self, scratch):
+    def __init__(self, scratch, prepare=lambda network: None):
         """Also mounts a private memory file system on `scratch`."""
         self._sets = itertools.cycle(SETS)
-        for tool in ("ip", "ss", "nft", "mount"):
+        for tool in ("ip", "ss", "tc", "nft", "mount"):
             if not shutil.which(tool):
                 raise Unavailable(f"{tool} is not installed")
         if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS | CLONE_NEWNET) != 0:
@@ -99,6 +100,7 @@ class Network:
             for directory in ("/run/netns", scratch):
                 run("mount", "-t", "tmpfs", "history", directory)
             self._build()
+            prepare(self)
         except subprocess.CalledProcessError as error:
             raise Unavailable(f"{' '.join(map(str, error.cmd))}: {error.stderr.strip()}") from error
 
@@ -147,6 +149,14 @@ class Network:
         elements = ", ".join(f"{a} . {b} timeout {duration_ms}ms" for a, b in pairs)
         script = f"flush set {name}\nadd element {name} {{ {elements} }}"
         run(*where, "nft", "-f", "-", script=script)
+
+    @staticmethod
+    def shape(node, lane, mbit_s):
+        """Limits both the node's card and the switch's port towards it. A full queue drops."""
+        queue_bytes = max(SHORTEST_QUEUE_BYTES, mbit_s * 125 * QUEUE_MS)
+        bucket = f"root tbf rate {mbit_s}mbit burst {BURST_BYTES} limit {queue_bytes}".split()
+        run("tc", "qdisc", "replace", "dev", f"port{node}{lane}", *bucket)
+        run("tc", "-n", f"host{node}", "qdisc", "replace", "dev", f"lane{lane}", *bucket)
 
     @staticmethod
     def link_down(node, lane):
