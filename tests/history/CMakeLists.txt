@@ -19,3 +19,12 @@ set_tests_properties(${real} PROPERTIES FIXTURES_SETUP history PROCESSORS 4)
 set_tests_properties(${forged} PROPERTIES FIXTURES_REQUIRED history)
 # Without fences, writes to one slot race by design.
 set_tests_properties(${control} PROPERTIES ENVIRONMENT TSAN_OPTIONS=report_bugs=0)
+
+set(congested history.EveryPromiseHoldsOnCongestedLinks)
+set(forged_holds history.EveryRuleRejectsAForgedHold)
+set(kept ${CMAKE_CURRENT_BINARY_DIR}/congested)
+add_test(NAME ${congested} COMMAND ${run} ${kept} --congested)
+add_test(NAME ${forged_holds} COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/forge.py ${kept})
+set_tests_properties(${congested} ${forged_holds} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
+set_tests_properties(${congested} PROPERTIES FIXTURES_SETUP congested_history PROCESSORS 4)
+set_tests_properties(${forged_holds} PROPERTIES FIXTURES_REQUIRED congested_history)

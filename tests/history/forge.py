@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Tests the checker: forges one detail of a real history at a time, and expects a rule to object.
 
-Every rule must have a forgery. The argument is the directory of a run that passed.
+Every rule must have a forgery. The argument is the directory of a run that passed. A congested
+run has forgeries of its own.
 """
 
 import math
@@ -9,7 +10,7 @@ import sys
 from pathlib import Path
 
 import checker
-from forgeries import FORGERIES, Forger
+from forgeries import CONGESTED_FORGERIES, FORGERIES, Forger
 from forgeries.contents import a_put_lands_after_revoke
 from forgeries.errors import an_endpoint_waits_on_though_its_peer_has_restarted
 
@@ -42,19 +43,21 @@ def main():
     problems = [
         f"{rule.__name__} has no forgery"
         for rule in checker.RULES
-        if all(rule is not its_rule for _, its_rule in FORGERIES)
+        if all(rule is not its_rule for _, its_rule in FORGERIES + CONGESTED_FORGERIES)
     ]
     verdicts = checker.judge(forger.history)
     for _, found in verdicts.values():
         for rule in (rule for rule in found if found[rule]):
             print(f"{rule.__name__} objects to the true history, so its forgeries prove nothing")
-    problems += stolen_time_keeps_no_promise(forger)
-    for forgery, rule in FORGERIES:
+    forgeries = CONGESTED_FORGERIES if forger.history.congested else FORGERIES
+    problems += [] if forger.history.congested else stolen_time_keeps_no_promise(forger)
+    for forgery, rule in forgeries:
         forgery(forger)
         if not any(rule(forger.history)):
             problems.append(f"{rule.__name__} missed it when {forgery.__name__}")
         forger.restore()
-    print(f"{len(FORGERIES)} forgeries for {len(checker.RULES)} rules", *problems, sep="\n")
+    rules = {rule for _, rule in forgeries}
+    print(f"{len(forgeries)} forgeries for {len(rules)} rules", *problems, sep="\n")
     return 1 if problems else checker.exit_status(verdicts)
 
 

@@ -95,13 +95,28 @@ def _losses(history):
         for fault in fatal
         if f.cause == "peer_failed" and fault.at_most[0] < f.step.done_ns < fault.at_most[1]
     )
-    yield "trains that were held when a convoy in their line lost its sender", sum(
-        stream.target == convoy.target and stream.life.node != fault.node and held_when(stream, fault)
+    yield "senders that were lost while they had the turns, and others were held", sum(
+        _has_the_turns(history, fault, convoy.target)
+        and any(
+            held_when(stream, fault)
+            for stream in holds.trains(history)
+            if stream.target == convoy.target and stream.life.node != fault.node
+        )
         for convoy in history.records["convoy"]
         for fault in fatal
         if fault.node in convoy.senders and convoy.since_ns < fault.at_most[0] < convoy.at_ns
-        for stream in holds.trains(history)
     )
+
+
+def _has_the_turns(history, fault, target):
+    """Whether most of the trains' steps that reached the target in its last second were its own."""
+    senders = [
+        step.life.node
+        for stream in holds.trains(history)
+        for step in (stream.steps if stream.target == target else [])
+        if step.ok and 0 < fault.at_most[0] - step.done_ns < SECOND
+    ]
+    return 2 * senders.count(fault.node) > len(senders)
 
 
 def measure(history):

@@ -33,7 +33,7 @@ void haul(const std::stop_token& stop, Client& client, unsigned target, const Wi
   for (std::uint64_t i = 0; i < kBlocks; ++i) {
     stream.begin(stream.step("haul", window).with("bytes", block.size()));
     stream.put(block, window.at(kDataOffset), Tagged::yes);
-    stream.end();
+    stream.end([](const Outcome& outcome, Record& done) { done.with("hauled", outcome.ok()); });
   }
   while (!stop.stop_requested()) stream.pause(10ms);
   if (reset) {

@@ -52,7 +52,8 @@ Record counters_of(const stile::Node& node) {
   record.with("since_ns", since_ns);
   const auto slow = [](stile::LaneState state) { return state == stile::LaneState::slow; };
   record.with("lanes_slow", lanes_that(slow, snapshot.endpoints));
-  return record.with("lanes_up", lanes_that(stile::works, snapshot.endpoints) | lanes_that(stile::works, snapshot.origins));
+  return record.with("lanes_up", lanes_that(stile::works, snapshot.endpoints) |
+                                     lanes_that(stile::works, snapshot.origins));
 }
 
 void await_signal(const sigset_t& signals, Client& client) {

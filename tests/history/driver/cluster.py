@@ -65,6 +65,20 @@ class Cluster:
         history = self._directory / f"life-{life}.jsonl"
         self._await(process, lambda: history.exists() and b'"code":"ok"' in history.read_bytes())
 
+    def await_hauls(self, node, per_second):
+        """Returns once the node's convoy completes blocks at that rate, or clearly never will."""
+        life, process = self._running[node]
+        moments = []
+        with open(self._directory / f"life-{life}.jsonl", "rb") as history:
+            history.seek(0, os.SEEK_END)
+
+            def is_moving():
+                now = time.monotonic()
+                moments.extend([now] * history.read().count(b'"hauled":true'))
+                return len(moments) >= per_second and now - moments[-per_second] < 1
+
+            self._await(process, is_moving)
+
     def stop(self, node):
         _, process = self._running[node]
         process.send_signal(signal.SIGSTOP)

@@ -13,9 +13,10 @@ SQUEEZED_MBIT_S = 2
 
 # Four times as many as may move at once. At 32 MiB a turn, the last waits for several seconds.
 CONVOY_ENDPOINTS = 12
-# The trains that are older than a convoy have left by then.
-TAKEOVER_MS = 2500
-ROUND_MS = 8000
+# Most of what even the slow node's link has left for trains.
+HAULS_PER_SECOND = 10
+# A train that kept its turn for this long would send far more than is its due.
+ROUND_MS = 6000
 # From each of three nodes. Together their turns take longer than the 30 s that bound other waits.
 SIEGE_ENDPOINTS, SIEGE_MS = 32, 45_000
 
@@ -45,10 +46,8 @@ class Congestion(Episodes):
             self._kill_behind_drop,
             self._reset_storm,
             self._squeeze,
-            self._round_of_turns,
-            lambda: self._lose_the_sender(self._cut_off),
-            lambda: self._lose_the_sender(self._stop_for_long),
-            lambda: self._lose_the_sender(self._kill_for_long),
+            self._stop_the_sender_and_kill_it,
+            self._cut_off_the_sender,
             self._lose_the_target,
         ]
         self._random.shuffle(deck)
@@ -68,21 +67,27 @@ class Congestion(Episodes):
         self._network.shape(victim, lane, usual_mbit_s(victim, lane))
         self._note("squeeze", victim, [], [before, monotonic_ns()])
 
-    def _round_of_turns(self):
-        sender, target = self._random.sample(NODES, 2)
-        with self._convoy([sender], target):
-            sleep_ms(ROUND_MS)
-
-    def _lose_the_sender(self, lose):
+    def _stop_the_sender_and_kill_it(self):
+        """Each time, its convoy has the turns."""
         sender = self._random.choice(MORTAL)
         with self._convoy([sender], self._other_than(sender)):
-            sleep_ms(TAKEOVER_MS)
-            lose(sender)
+            self._cluster.await_hauls(sender, HAULS_PER_SECOND)
+            sleep_ms(ROUND_MS)
+            self._stop_for_long(sender)
+            self._cluster.await_hauls(sender, HAULS_PER_SECOND)
+            self._kill_for_long(sender)
+
+    def _cut_off_the_sender(self):
+        sender = self._victim()
+        with self._convoy([sender], self._other_than(sender)):
+            self._cluster.await_hauls(sender, HAULS_PER_SECOND)
+            self._cut_off(sender)
 
     def _lose_the_target(self):
+        """The convoy is young, and so is held."""
         target = self._random.choice(MORTAL)
         with self._convoy([self._other_than(target)], target):
-            sleep_ms(TAKEOVER_MS)
+            sleep_ms(1000)
             self._random.choice([self._cut_off, self._stop_for_long, self._kill_for_long])(target)
 
     def _cut_off(self, victim):

@@ -1,4 +1,4 @@
 """Each forgery falsifies one detail of a real history, and names the rule that must object."""
 
-from . import contents, damage, deadlines, errors, mishaps  # noqa: F401 (they add forgeries)
-from .forger import FORGERIES, Forger  # noqa: F401
+from . import contents, damage, deadlines, errors, holds, mishaps  # noqa: F401 (they add forgeries)
+from .forger import CONGESTED_FORGERIES, FORGERIES, Forger  # noqa: F401

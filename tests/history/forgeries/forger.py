@@ -3,7 +3,7 @@
 from checker import linearizability, outcomes
 from checker.history import SECOND, Record
 
-FORGERIES = []
+FORGERIES, CONGESTED_FORGERIES = [], []
 
 
 class Forger:
@@ -69,9 +69,13 @@ class Forger:
         )
 
 
-def caught_by(rule):
+def caught_by(rule, forgeries=FORGERIES):
     def register(forgery):
-        FORGERIES.append((forgery, rule))
+        forgeries.append((forgery, rule))
         return forgery
 
     return register
+
+
+def caught_when_congested(rule):
+    return caught_by(rule, CONGESTED_FORGERIES)
