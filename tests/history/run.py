@@ -67,7 +67,7 @@ def play(options, network, cluster):
 def play_congested(options, network, cluster):
     """The siege is too long for the shortest run."""
     episodes = congestion.Congestion(network, cluster, options.seed)
-    deal(episodes, cluster, episodes.deck(), options.seconds)
+    deal(episodes, cluster, episodes.deck(short=not options.seconds), options.seconds)
     if options.seconds and cluster.all_alive():
         episodes.siege()
 

@@ -95,8 +95,8 @@ def _losses(history):
         for fault in fatal
         if f.cause == "peer_failed" and fault.at_most[0] < f.step.done_ns < fault.at_most[1]
     )
-    yield "senders that were lost while they had the turns, and others were held", sum(
-        _has_the_turns(history, fault, convoy.target)
+    yield "senders that were lost in their turn, while others were held", sum(
+        _had_its_turn(history, fault)
         and any(
             held_when(stream, fault)
             for stream in holds.trains(history)
@@ -108,15 +108,11 @@ def _losses(history):
     )
 
 
-def _has_the_turns(history, fault, target):
-    """Whether most of the trains' steps that reached the target in its last second were its own."""
-    senders = [
-        step.life.node
-        for stream in holds.trains(history)
-        for step in (stream.steps if stream.target == target else [])
-        if step.ok and 0 < fault.at_most[0] - step.done_ns < SECOND
-    ]
-    return 2 * senders.count(fault.node) > len(senders)
+def _had_its_turn(history, fault):
+    return any(
+        step.ok and step.life.node == fault.node and 0 < fault.at_most[0] - step.done_ns < SECOND // 2
+        for step in history.steps["haul"]
+    )
 
 
 def measure(history):

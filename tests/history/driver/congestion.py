@@ -35,8 +35,11 @@ class Congestion(Episodes):
         super().__init__(network, cluster, seed)
         self._orders = itertools.count(1)
 
-    def deck(self):
-        """Every kind of episode once, shuffled. It takes about fifty seconds."""
+    def deck(self, short=False):
+        """Every kind of episode once, shuffled. It takes about a minute.
+
+        A long run ends with the siege, and calls that off. A short one has a convoy to call off.
+        """
         deck = [
             lambda: self._filter("drop", "drop", self._some_lanes(), 1000, self._way()),
             lambda: self._filter("loss", "lose", self._some_lanes(), 1000),
@@ -48,7 +51,7 @@ class Congestion(Episodes):
             self._squeeze,
             self._stop_the_sender_and_kill_it,
             self._cut_off_the_sender,
-            self._lose_the_target,
+            self._call_off_a_convoy if short else self._lose_the_target,
         ]
         self._random.shuffle(deck)
         return deck
@@ -82,6 +85,11 @@ class Congestion(Episodes):
         with self._convoy([sender], self._other_than(sender)):
             self._cluster.await_hauls(sender, HAULS_PER_SECOND)
             self._cut_off(sender)
+
+    def _call_off_a_convoy(self):
+        sender, target = self._random.sample(NODES, 2)
+        with self._convoy([sender], target):
+            sleep_ms(1000)
 
     def _lose_the_target(self):
         """The convoy is young, and so is held."""
