@@ -65,11 +65,12 @@ def play(options, network, cluster):
 
 
 def play_congested(options, network, cluster):
-    """The siege is too long for the shortest run."""
+    """The shortest run has no time for what follows the deck."""
     episodes = congestion.Congestion(network, cluster, options.seed)
     deal(episodes, cluster, episodes.deck(short=not options.seconds), options.seconds)
     if options.seconds and cluster.all_alive():
         episodes.siege()
+        deal(episodes, cluster, [episodes.mute_a_held_sender] * 4, 0)
 
 
 def record(options, network, scratch):

@@ -61,6 +61,14 @@ class Congestion(Episodes):
         with self._convoy([node for node in NODES if node != target], target, SIEGE_ENDPOINTS):
             sleep_ms(SIEGE_MS)
 
+    def mute_a_held_sender(self):
+        """Its targets can still tell it to hold or to go, but that answers nothing that it asks."""
+        sender = self._victim()
+        with self._convoy([sender], self._other_than(sender)):
+            sleep_ms(1000)
+            self._start_filter("long_outage", "drop", sender, LANES, FATAL_MS, "out")
+            sleep_ms(FATAL_MS)
+
     def _squeeze(self):
         """A lane all but stops in mid-train, so what it holds arrives after its copies."""
         victim, lane = self._victim(), self._random.choice(FABRIC)
