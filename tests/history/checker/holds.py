@@ -82,7 +82,7 @@ def a_target_shows_whom_it_holds(history):
         for by, first_ns, last_ns in unbroken_holds(stream):
             for start_ns, end_ns in _between(shown, first_ns, last_ns) if by == BY_TARGET else []:
                 if running_ns(troubled, start_ns, end_ns) > IDLE_LINE_NS:
-                    yield f"{stream} was held by its target from {start_ns} to {end_ns}, unknown to it"
+                    yield f"{stream} was held from {start_ns} to {end_ns}, unknown to its target"
 
 
 @rule(Promise.HOLDS)
@@ -145,7 +145,7 @@ def a_train_waits_only_for_trains_that_move(history):
             line = into.get(stream.target) if by == BY_TARGET else out_of.get(stream.life.node)
             for start_ns, end_ns in _between(line or [], first_ns, last_ns):
                 if (waited_ns := running_ns(troubled, start_ns, end_ns)) > IDLE_LINE_NS:
-                    yield f"{stream} was held for {waited_ns // MS} ms from {start_ns} in an idle line"
+                    yield f"{stream} was held {waited_ns // MS} ms from {start_ns} in an idle line"
 
 
 def overtakings(history):
