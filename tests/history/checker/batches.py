@@ -38,5 +38,6 @@ def a_second_long_batch_waits_for_the_first(history):
     for step, outstanding in batches(history):
         if is_long(step) and not step.done.refusal:
             for first in filter(is_long, outstanding):
-                if running_ns(timeline.held_up(step.life), step.done.issued_ns, first.done_ns) > LATENESS_NS:
+                held_up = timeline.held_up(step.life)
+                if running_ns(held_up, step.done.issued_ns, first.done_ns) > LATENESS_NS:
                     yield f"{step} was accepted beside {first}"

@@ -22,7 +22,9 @@ def _work(history):
         yield f"observations: {is_a}", len(history.records[is_a])
     whole = [step for step in history.steps["handoff"] if step.issue.bytes == 2 << 20]
     yield "reused slots of 2 MiB inspected", sum(s.issue.in_slot is not None for s in whole)
-    yield "lone blocks, which are no train", sum(s.ok for s in whole if s.stream.kind == "lone_blocks")
+    yield "lone blocks, which are no train", sum(
+        step.ok for step in whole if step.stream.kind == "lone_blocks"
+    )
     yield "probes timed", sum(1 for _ in health.bystanders(history, Timeline(history)))
     yield "small steps timed in a fabric_outage", sum(
         step.issue.what in failover.SMALL for _, step, _, _ in failover.waits(history)
@@ -110,8 +112,9 @@ def _losses(history):
 
 def _had_its_turn(history, fault):
     return any(
-        step.ok and step.life.node == fault.node and 0 < fault.at_most[0] - step.done_ns < SECOND // 2
+        0 < fault.at_most[0] - step.done_ns < SECOND // 2
         for step in history.steps["haul"]
+        if step.ok and step.life.node == fault.node
     )
 
 

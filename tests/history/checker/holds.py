@@ -94,8 +94,8 @@ def holds_are_counted_and_timed(history):
             if earlier and hold.before is earlier.look:
                 continue
             begun[stream.life] += hold.look.at_ns < stream.life.counters.since_ns
-            claimed_ns = hold.look.at_ns - hold.for_ns
-            if running_ns(timeline.held_up(stream.life), claimed_ns, hold.before.since_ns) > LATENESS_NS:
+            held_up, claimed_ns = timeline.held_up(stream.life), hold.look.at_ns - hold.for_ns
+            if running_ns(held_up, claimed_ns, hold.before.since_ns) > LATENESS_NS:
                 yield f"{stream} was not held at {hold.before.since_ns}, but later said so: {hold}"
     for life, count in begun.items():
         if life.counters.holds < count:
@@ -109,12 +109,13 @@ def only_a_train_is_held(history):
     for stream in (stream for stream in history.streams.values() if stream.holds):
         steps = [] if stream.kind in SMALL_KINDS else stream.steps
         bulky = [step for step in steps if stream.kind != "probes" or step.issue.astride]
+        held_up = timeline.held_up(stream.life)
         for hold in stream.holds:
             issued = bisect.bisect(bulky, hold.look.at_ns, key=lambda step: step.issue.at_ns)
             if not issued:
                 yield f"{stream} had no train: {hold}"
             elif (done_ns := bulky[issued - 1].done_ns) < hold.look.since_ns:
-                if running_ns(timeline.held_up(stream.life), done_ns, hold.look.since_ns) > LATENESS_NS:
+                if running_ns(held_up, done_ns, hold.look.since_ns) > LATENESS_NS:
                     yield f"{stream} had had no train since {done_ns}: {hold}"
 
 
@@ -204,6 +205,6 @@ def a_reset_or_a_close_ends_a_hold(history):
                     yield f"{hold} outlasted {cut}"
         if cut.what == "reset":
             reset = stream.steps[cut.step]
-            waited_ns = running_ns(_troubled(timeline, stream), cut.at_ns, min(reset.done_ns, last_ns))
-            if waited_ns > bystander_ns(history):
+            end_ns = min(reset.done_ns, last_ns)
+            if running_ns(_troubled(timeline, stream), cut.at_ns, end_ns) > bystander_ns(history):
                 yield reset

@@ -95,9 +95,11 @@ class Congestion(Episodes):
             self._cut_off(sender)
 
     def _call_off_a_convoy(self):
+        """Three times, since there are moments at which none of it is held."""
         sender, target = self._random.sample(NODES, 2)
-        with self._convoy([sender], target):
-            sleep_ms(1000)
+        for _ in range(3):
+            with self._convoy([sender], target):
+                sleep_ms(600)
 
     def _lose_the_target(self):
         """The convoy is young, and so is held."""

@@ -12,10 +12,14 @@ def _untroubled(f):
     f.set(f.history, records={**f.history.records, "fault": []})
 
 
+def _never_killed(stream):
+    return {stream.life.node, stream.target} == {0, 1}
+
+
 def _alone(f, kind, what):
     """Leaves one endpoint in the history, with one step, no faults and no holds."""
     _untroubled(f)
-    step = f.step(what, lambda s: s.stream.kind == kind and {s.life.node, s.stream.target} == {0, 1})
+    step = f.step(what, lambda s: s.stream.kind == kind and _never_killed(s.stream))
     f.set(f.history, streams={0: step.stream}, steps={what: [step]})
     f.set(step.stream, steps=[step], holds=[], closings={})
     return step
@@ -180,11 +184,11 @@ def _reset_during_a_hold(f):
     stream, cut = next(
         (stream, cut)
         for stream, cut in holds.cuts_during_a_hold(f.history)
-        if cut.what == "reset" and {stream.life.node, stream.target} == {0, 1}
+        if cut.what == "reset" and stream.life.node in (0, 1) and stream.steps[cut.step].ok
     )
     held, reset = stream.steps[cut.step - 1], stream.steps[cut.step]
     f.set(f.history, streams={0: stream})
-    f.set(stream, steps=[held, reset], closings={})
+    f.set(stream, steps=[held, reset], closings={}, target=1 - stream.life.node)
     f.set(cut, step=1)
     f.set(held.done, at_ns=cut.at_ns)
     _finish(f, reset, 1240)
