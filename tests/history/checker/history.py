@@ -60,7 +60,6 @@ class Stream:
     steps: list = field(default_factory=list)
     closings: dict = field(default_factory=dict)  # By the number of the step that came next.
     holds: list = field(default_factory=list)
-    moves: list = field(default_factory=list)  # When a snapshot showed that its backlog had shrunk.
 
     def __repr__(self):
         number = self.steps[0].issue.stream if self.steps else None
@@ -188,8 +187,6 @@ class History:
         first = Record({"since_ns": life.start.at_ns})
         last = Record({"at_ns": life.end.at_ns})
         for before, look, after in zip([first, *life.looks], life.looks, [*life.looks[1:], last]):
-            for endpoint in look.moved or []:
-                self.streams[life.endpoints[endpoint]].moves.append(look.at_ns)
             for endpoint, by, for_ns in look.held:
                 stream = self.streams[life.endpoints[endpoint]]
                 stream.holds.append(Hold(by, for_ns, look, before, after))

@@ -64,14 +64,12 @@ def _troubled(timeline, stream):
 
 @rule(Promise.HOLDS)
 def a_train_that_stands_still_is_shown_as_held(history):
-    """A block must complete. A batch may be of any length, so it need only move."""
     timeline = Timeline(history)
     for stream in trains(history):
         excused = _troubled(timeline, stream) | timeline.maybe_held(stream)
-        for step, first_ns, last_ns in standstills(stream):
-            for span in _between(stream.moves if step.issue.batch else [], first_ns, last_ns):
-                if (waited_ns := running_ns(excused, *span)) > UNEXPLAINED_NS:
-                    yield f"stood still for {waited_ns // MS} ms, and was not held: {step}"
+        for step, start_ns, end_ns in standstills(stream):
+            if (waited_ns := running_ns(excused, start_ns, end_ns)) > UNEXPLAINED_NS:
+                yield f"stood still for {waited_ns // MS} ms, and was not held: {step}"
 
 
 @rule(Promise.HOLDS)

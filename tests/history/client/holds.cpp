@@ -2,9 +2,7 @@
 #include <algorithm>
 #include <array>
 #include <bitset>
-#include <map>
 #include <thread>
-#include <utility>
 
 #include "client.hpp"
 
@@ -38,28 +36,9 @@ std::bitset<kMaxNodes> peers_held_back(const stile::Snapshot& snapshot, const Op
   return peers;
 }
 
-/// A batch has one completion, at its end. Until then, only its backlog shows that it moves.
-class Backlogs {
- public:
-  /// The endpoints that have fewer operations outstanding than at the last look.
-  std::vector<std::uint64_t> shrunk(const stile::Snapshot& snapshot) {
-    auto before = std::exchange(operations_, {});
-    std::vector<std::uint64_t> ids;
-    for (const auto& endpoint : snapshot.endpoints) {
-      operations_[endpoint.id] = endpoint.queued_operations + endpoint.unacknowledged_operations;
-      if (operations_[endpoint.id] < before[endpoint.id]) ids.push_back(endpoint.id);
-    }
-    return ids;
-  }
-
- private:
-  std::map<std::uint64_t, std::uint64_t> operations_;
-};
-
 }  // namespace
 
 void run_hold_watch(const std::stop_token& stop, Client& client) {
-  Backlogs backlogs;
   for (; !stop.stop_requested(); std::this_thread::sleep_for(kTick)) {
     const std::int64_t since_ns = now_ns();
     const stile::Snapshot snapshot = client.node.snapshot();
@@ -67,7 +46,6 @@ void run_hold_watch(const std::stop_token& stop, Client& client) {
         Record("holds")
             .with("since_ns", since_ns)
             .with("held", held_endpoints(snapshot))
-            .with("moved", backlogs.shrunk(snapshot))
             .with("holding", peers_held_back(snapshot, client.options).to_ulong()));
   }
 }

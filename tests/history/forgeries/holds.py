@@ -54,15 +54,6 @@ def a_hold_is_kept_out_of_the_snapshots(f):
     f.set(step.stream, holds=[])
 
 
-@caught_by(holds.a_train_that_stands_still_is_shown_as_held)
-def a_batch_stops_half_way(f):
-    step = _alone(f, "batches", "get")
-    f.set(step.stream, moves=[step.issue.at_ns + SECOND])
-    _finish(f, step, 3990)
-    _allowed(holds.a_train_that_stands_still_is_shown_as_held, f)
-    _finish(f, step, 4010)
-
-
 @caught_by(health.every_step_has_an_outcome)
 def a_train_hangs_after_its_hold(f):
     step = _alone(f, "first_train", "handoff")
