@@ -56,7 +56,8 @@ TEST(Hedge, OnAPathWithRoomAStallCostsAFewRoundTrips) {
   while (network.lane(2).state == LaneState::up && network.from.now - began < 1s) {
     network.advance(kStep);
   }
-  EXPECT_LT(network.from.now - began, 10ms);
+  // Five to ask about it, and a round trip for the answer.
+  EXPECT_LT(network.from.now - began, 5ms + 2ms);
   network.drain();
   EXPECT_EQ(network.counters().hedges, 1U);
   EXPECT_EQ(network.counters().reissued_bytes, network.sent_bytes(2) - before);

@@ -35,7 +35,18 @@ class Path : public testing::Test, public NetworkRig {
 TEST_F(Path, BundlesTellTheTargetHowLongABlockTakesWhereTheNetworkIsTheLimit) {
   fill_queues();
   EXPECT_THAT(named_lull(),
-              testing::AllOf(testing::Ge(kBlockTime / 2), testing::Le(2 * kBlockTime)));
+              testing::AllOf(testing::Ge(kBlockTime - 1ms), testing::Le(kBlockTime + 1ms)));
+}
+
+TEST_F(Path, ThereALaneKeepsItsWorkForALullAndTwiceWhatACopyWouldTake) {
+  fill_queues();
+  drain();
+  links[2].stalled = true;
+  const Instant began = from.now;
+  hand_off();
+  while (lane(2).state == LaneState::up && from.now - began < 1s) advance(kStep);
+  EXPECT_GE(from.now - began, 3 * kBlockTime);
+  EXPECT_LT(from.now - began, 3 * kBlockTime * 10 / 7);  // Probes come ever more seldom.
 }
 
 TEST_F(Path, ItIsForgottenWhenTheQueuesHaveGone) {
