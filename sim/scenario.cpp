@@ -81,6 +81,7 @@ void draw_tuning(Scenario& scenario, Random& random) {
     shrink(scenario.budget_bytes, 2, 1 << 10, 64 << 10);
     shrink(tuning.unsent_reply_bytes, 2, 1, 8 << 10);
   }
+  scenario.rooms = scenario.requests <= 1000 && random.one_in(4);
   tuning.send_ahead = !random.one_in(3);
   if (random.one_in(2)) tuning.park_for = random.spread(10us, 10ms);
   if (random.one_in(2)) {
@@ -240,13 +241,14 @@ std::string Scenario::to_string() const {
       "{}\n"
       "pieces of {}, cut {} ahead, bundles of {}, window of {} bytes and {} operations\n"
       "held {}, budget {}, unsent replies {}; probe after {}, reissue after {}\n"
-      "send ahead: {}, parking for {}, opening {}, turns of {}, {} holds of up to {}, given {}{}",
+      "send ahead: {}, parking for {}, rooms: {}, opening {}\n"
+      "turns of {}, {} holds of up to {}, given {}{}",
       kWeatherNames.at(protocol::raw(weather)), origins, hosts, requests,
       fmt::join(std::vector<int>(fallbacks.begin(), fallbacks.end()), " "),
       fmt::join(latencies, " "), fmt::join(std::span(routes).first(lanes()), " "), socket_bytes,
       tuning.piece_bytes, tuning.cut_ahead_pieces, tuning.bundle_bytes, tuning.window_bytes,
       tuning.window_operations, tuning.held_bytes, budget_bytes, tuning.unsent_reply_bytes,
-      tuning.probe_after, tuning.reissue_after, tuning.send_ahead, tuning.park_for,
+      tuning.probe_after, tuning.reissue_after, tuning.send_ahead, tuning.park_for, rooms,
       tuning.opening_bytes, tuning.turn_bytes, holds, longest_hold,
       given_lane ? fmt::format("lane {}", *given_lane) : "every lane",
       links ? describe(*links, trains) : "");

@@ -54,6 +54,7 @@ enum class Fault : std::uint8_t {
 struct Scenario {
   Weather weather{};
   protocol::Tuning tuning;
+  bool rooms = false;  ///< The target keeps changing its mind about how much may be in flight.
   std::size_t budget_bytes = 0;  ///< The target's, for staging.
   /// No limit at the target is small enough to make a sound lane look stuck.
   bool roomy = false;

@@ -58,6 +58,9 @@ class TargetNode::Inbound final : public Task, Witness {
       }
 
       co_await preemption();
+      if (world_.scenario.rooms && world_.random.one_in(4)) {
+        target().set_room({.window_bytes = draw_room(), .opening_bytes = draw_room()});
+      }
       Bytes output;
       attempt([&] { output = target().begin_write(*channel_, node_.clock_.now()); });
       pass_on_wakeups();
@@ -89,6 +92,11 @@ class TargetNode::Inbound final : public Task, Witness {
   [[nodiscard]] bool ready() const override {
     return socket.hung_up() || (reading_ && socket.unread_bytes() >= wakes_for_bytes_) ||
            (blocked_ && socket.writable());
+  }
+
+  std::uint32_t draw_room() {
+    if (world_.random.one_in(3)) return 0;
+    return static_cast<std::uint32_t>(world_.random.spread(1, 64 << 10));
   }
 
   bool receive_hello() {

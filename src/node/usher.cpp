@@ -5,7 +5,7 @@
 
 namespace stile::node {
 
-bool Usher::update(std::shared_ptr<Guest> guest, const protocol::Train& train) noexcept try {
+bool Usher::update(const std::shared_ptr<Guest>& guest, const protocol::Train& train) noexcept try {
   const std::lock_guard lock(mutex_);
   const Instant now = clock_now();
   const Instant before = turns_.deadline();

@@ -33,7 +33,8 @@ class Usher final : public Task {
       : scheduler_(scheduler), turns_(tuning) {}
 
   /// Returns whether the train is held. Without the memory to join the line, it is not.
-  [[nodiscard]] bool update(std::shared_ptr<Guest> guest, const protocol::Train& train) noexcept;
+  [[nodiscard]] bool update(const std::shared_ptr<Guest>& guest,
+                            const protocol::Train& train) noexcept;
   [[nodiscard]] bool is_held(const Guest& guest) const;
   /// Lets go of the guests that are left, once the threads have stopped.
   void clear() noexcept;

@@ -195,7 +195,8 @@ void LaneTable::observe_round_trip(const OriginChannel& channel, Duration sample
 }
 
 // Acknowledgements come in bursts, so the pace is taken over several windows.
-void LaneTable::observe_progress(Duration wait, std::size_t bytes) {
+void LaneTable::observe_progress(Duration wait, std::size_t bytes, Instant now) {
+  progress_at_ = now;
   usual_wait_ += (std::min(wait, kLapse) - usual_wait_) / 8;
   pace_ = pace_.followed_by(bytes, wait, has_pace() ? 4 * kQueueTime : 0ns);
   budget_.earn(bytes);

@@ -11,21 +11,18 @@ using Standing = OriginChannel::Standing;
 
 // A lane that has been quiet, or late, for some time is expected to be so for as long again. A
 // hedge is worth it if the copy would arrive in half that time. So when all are late, none is.
+bool LaneTable::is_worth_a_hedge(Duration original, Duration copy, Instant now) const {
+  return (original - std::max<Duration>(tuning_.reissue_after, lull(now))) / 2 >= copy;
+}
+
 void LaneTable::judge(OriginChannel& channel, const wire::LaneReport& entry, Instant now) {
   if (entry.busy || channel.owed_since() >= reported_at_) return;
-  const Duration least_saving = std::max<Duration>(tuning_.reissue_after, lull(now));
-  const auto is_worth_it = [&](Duration original, Duration copy) {
-    return (original - least_saving) / 2 >= copy;
-  };
   const CopyTimes copy = copy_times(channel, now);
-  // Replies may only be waiting in our own socket, which no report shows. So they get a tick more.
-  const Duration pulling_for =
-      reported_at_ - std::min(reported_at_, channel.pulling_since()) - kSlowestTick;
-  if (is_worth_it(stopped_for(channel, entry), copy.by_any_lane) ||
-      is_worth_it(pulling_for, pull_time(channel, channel.flight_bytes, reported_at_, Rate(0)))) {
+  if (is_worth_a_hedge(stopped_for(channel, entry), copy.by_any_lane, now)) {
     channel.standing = std::max(channel.standing, Standing::accused);
     wake(channel);
-  } else if (is_worth_it(crawls_for(channel), copy.by_carrier)) {
+  } else if (is_worth_a_hedge(crawls_for(channel), copy.by_carrier, now) ||
+             replies_crawl(channel, reported_at_)) {
     STILE_RARE("lanes: a crawling lane is hedged");
     hedge(channel, now);
   }
@@ -39,8 +36,11 @@ Duration LaneTable::stopped_for(const OriginChannel& channel, const wire::LaneRe
   const bool excusable = !channel.is_behind() || owed_since > reported_at_ - kStoppedAfter;
   const Instant stirred_at =
       excusable ? std::max(channel.heard_at, channel.drained_at) : channel.advanced_at;
-  const Duration quiet = std::min<Duration>(std::chrono::microseconds(entry.quiet_us),
-                                            reported_at_ - std::max(owed_since, stirred_at));
+  Duration quiet = reported_at_ - std::max(owed_since, stirred_at);
+  // And one that loses all its answers can still deliver.
+  if (channel.is_behind() || owed_since > reported_at_ - kStoppedAfter) {
+    quiet = std::min<Duration>(quiet, std::chrono::microseconds(entry.quiet_us));
+  }
   // A lane with no work keeps nothing waiting, and may take its whole round trip over a probe.
   return channel.flights.empty() ? quiet - (*this)[channel.lane].estimate.round_trip() : quiet;
 }
@@ -52,6 +52,22 @@ Duration LaneTable::crawls_for(const OriginChannel& channel) const {
   const bool crawls = channel.is_behind() && !channel.flights.empty() &&
                       channel.written_by(long_ago) > channel.arrived_bytes;
   return crawls ? estimate.rate().time_for(channel.unarrived_bytes()) : 0ns;
+}
+
+// No report shows whether replies are only waiting in our own socket, or for TCP's slow start. So
+// they get a tick more, and a few round trips.
+bool LaneTable::replies_crawl(const OriginChannel& channel, Instant when) const {
+  const Lane& lane = (*this)[channel.lane];
+  const Instant since = channel.pulling_since();
+  const Instant long_ago =
+      when - 8 * lane.estimate.round_trip() - tuning_.reissue_after - kSlowestTick;
+  if (since == kNever || channel.flights.front().sent_at > long_ago) return false;
+  // A sibling that has fetched nothing yet is trusted to do better only than a rate that is known.
+  const bool known = channel.is_pulling_a_backlog();
+  const Duration needs = known ? lane.pull_rate.time_for(channel.flight_bytes) : 0ns;
+  const Duration copy =
+      pull_time(channel, channel.flight_bytes, when, known ? kFastestLane : Rate(0));
+  return is_worth_a_hedge(std::max(when - since, needs), copy, when);
 }
 
 LaneTable::CopyTimes LaneTable::copy_times(const OriginChannel& channel, Instant now) const {

@@ -70,6 +70,8 @@ void LaneTable::tend(Instant now, Instant waiting_since) {
   const Duration redial_after = redial_interval(now);
   for (Lane& lane : lanes_) {
     if (!lane.fallback) tend_lane(lane, redial_after, now);
+    // Gets that trickle in are progress, so nothing else would ask for a report.
+    if (carries_data(lane) && replies_crawl(*lane.current, now)) probe_all(now);
   }
   // Fabric lanes can answer every probe and pass no data, as with a broken MTU.
   if (now - waiting_since >= kPeerDeadline) fabric_distrusted_until_ = now + kPeerDeadline;
@@ -131,7 +133,7 @@ void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
   // If no lane answers, a rival is dialled all the same. Its welcome shows that the peer is there.
   const bool unheard =
       redial_interval(now) == kAskAgain && now - unmoved_since(*lane.current) >= kStoppedAfter / 2;
-  if (may_be_backing_off(*lane.current, now) && !unheard) return;
+  if (now < may_back_off_until(*lane.current, now) && !unheard) return;
   if (now - std::max(doubt, lane.rival ? lane.rival->dialled_at : doubt) < redial_after) return;
   if (lane.rival != nullptr && has_overtaken(*lane.rival, *lane.current, now)) {
     lane.lost_connection |= lane.current->is_up();
@@ -143,18 +145,20 @@ void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
 }
 
 // Where packets are being lost, TCP is most likely about to send them again.
-bool LaneTable::may_be_backing_off(const OriginChannel& channel, Instant now) const {
+Instant LaneTable::may_back_off_until(const OriginChannel& channel, Instant now) const {
   // Slighter signs will do as well: a lane that is behind and has kept its work, since none is
   // doing better, or a late probe, if no work waits for the redial.
   const auto is_behind = [&](const Lane& lane) {
     return works(lane.current) && lane.current->is_behind();
   };
-  const bool spare = channel.is_silent() && carriers() > 0;
   const bool queues = is_congested(now) || std::ranges::any_of(lanes_, is_behind) ||
-                      (spare && cross_traffic_.is_likely(now));
-  // With nothing waiting for it, TCP may have a third try, which takes as long as the first two.
-  return channel.is_up() && queues &&
-         now - unmoved_since(channel) < kStoppedAfter * (spare ? 2 : 1);
+                      (channel.is_silent() && cross_traffic_.is_likely(now) && carriers() > 0);
+  if (!channel.is_up() || !queues) return {};
+  // While the work goes on without it, TCP may have a third try. That takes as long as the first
+  // two.
+  const Instant second_try = std::min(now, unmoved_since(channel)) + kStoppedAfter;
+  const bool missed = !channel.is_silent() || progress_at_ < now - kAskAgain;
+  return missed ? second_try : second_try + kStoppedAfter;
 }
 
 Duration LaneTable::redial_interval(Instant now) const {
@@ -238,10 +242,9 @@ void LaneTable::handle_welcome(OriginChannel& channel, wire::Verdict verdict, In
     return;
   }
   if (&channel == lane.rival && verdict != wire::Verdict::welcome_alone &&
-      may_be_backing_off(*lane.current, now)) {
+      now < may_back_off_until(*lane.current, now)) {
     STILE_RARE("lanes: a rival is too early");
-    lane.retry_at =
-        std::min(now + kAskAgain, std::min(now, unmoved_since(*lane.current)) + kStoppedAfter);
+    lane.retry_at = std::min(now + kAskAgain, may_back_off_until(*lane.current, now));
     hang_up(channel);
     return;
   }

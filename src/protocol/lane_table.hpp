@@ -88,7 +88,7 @@ class LaneTable {
     return round_trip_ == Duration::max() ? Duration::zero() : round_trip_;
   }
   /// Work waited so long for its next progress, which was so many bytes.
-  void observe_progress(Duration wait, std::size_t bytes);
+  void observe_progress(Duration wait, std::size_t bytes, Instant now);
   /// At which work has been settling, over all lanes, since it began to wait. Until some has, what
   /// is usual for the node when it is congested.
   [[nodiscard]] Rate pace() const { return has_pace() ? pace_ : budget_.usual_pace(); }
@@ -180,7 +180,7 @@ class LaneTable {
   bool release_fallbacks();
   [[nodiscard]] bool fabric_works() const;
   [[nodiscard]] bool fabric_is_in_doubt(Instant now, Instant waiting_since) const;
-  [[nodiscard]] bool may_be_backing_off(const OriginChannel& channel, Instant now) const;
+  [[nodiscard]] Instant may_back_off_until(const OriginChannel& channel, Instant now) const;
   [[nodiscard]] Duration redial_interval(Instant now) const;
 
   [[nodiscard]] bool are_all_behind() const;
@@ -198,6 +198,8 @@ class LaneTable {
                                      const wire::LaneReport& entry) const;
   /// How long it will take over what it holds, if it is clearly behind. Otherwise zero.
   [[nodiscard]] Duration crawls_for(const OriginChannel& channel) const;
+  [[nodiscard]] bool is_worth_a_hedge(Duration original, Duration copy, Instant now) const;
+  [[nodiscard]] bool replies_crawl(const OriginChannel& channel, Instant when) const;
   [[nodiscard]] Duration pull_time(const OriginChannel& channel, std::size_t bytes, Instant when,
                                    Rate if_unknown) const;
   [[nodiscard]] CopyTimes copy_times(const OriginChannel& channel, Instant now) const;
@@ -221,6 +223,7 @@ class LaneTable {
   SequenceSet orphans_;
   Duration round_trip_ = Duration::max();
   Duration usual_wait_{};
+  Instant progress_at_{};
   Rate pace_{0};
   // The latest report: what the target's clock said, and ours.
   Duration target_clock_ = Duration::min();

@@ -210,7 +210,10 @@ Usage Origin::usage() const {
 }
 
 void Origin::trim() {
-  if (idle()) lanes_.hang_up_leftovers();
+  if (idle()) {
+    lanes_.hang_up_leftovers();
+    room_.window_bytes = 0;  // Whoever was waiting at the target has been served by now.
+  }
   bursts_.trim();
   queue_.trim();
   lanes_.orphans().trim();

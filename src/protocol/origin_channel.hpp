@@ -145,6 +145,8 @@ struct OriginChannel {
     if (flights.empty() || !flights.front().pulls) return kNever;
     return std::max(flights.front().sent_at, pulled_at);
   }
+  /// They have been waiting behind others, whose rate is therefore the lane's.
+  [[nodiscard]] bool is_pulling_a_backlog() const { return pulling_since() == pulled_at; }
   [[nodiscard]] bool is_behind() const { return overdue_bytes > 0; }
 
   [[nodiscard]] bool is_silent() const { return standing == Standing::silent; }

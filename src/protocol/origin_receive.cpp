@@ -220,7 +220,7 @@ void Origin::settle(Instant now) {
   }
   if (progress && now > progress_at_) {
     const Duration wait = now - std::exchange(progress_at_, now);
-    lanes_.observe_progress(wait, settled_bytes);
+    lanes_.observe_progress(wait, settled_bytes, now);
     spare_routes(now);
   }
   // What was issued before a rejected operation still gets its true outcome.

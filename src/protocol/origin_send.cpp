@@ -77,13 +77,12 @@ std::size_t Origin::window_bytes() const {
   // And lanes that share blocks need one in hand, or a lost packet on one would stop them all.
   const bool congested = lanes_.is_congested(progress_at_);
   if (!congested || lanes_.carriers() > 1) bytes = std::max(bytes, tuning_.opening_bytes);
-  if (congested || lanes_.has_pace()) {
-    bytes = within(bytes, room_.window_bytes);
-  } else {
-    // Until the pace is known, the round trip must not be what limits it.
+  // Until the pace is known, the round trip must not be what limits it.
+  if (!congested && !lanes_.has_pace()) {
     bytes = std::max(tuning_.opening_bytes,
                      within(kFastestLane.bytes_in(round_trip), room_.opening_bytes));
   }
+  bytes = within(bytes, room_.window_bytes);
   const std::size_t most = tuning_.window_bytes * std::min<std::size_t>(1 + round_trip / 500us, 4);
   return std::min(std::max(bytes, tuning_.bundle_bytes), most);
 }

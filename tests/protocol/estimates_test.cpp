@@ -143,6 +143,19 @@ TEST_F(Gets, GoRoundALaneWhoseRepliesCrawl) {
   EXPECT_EQ(lane(1).state, LaneState::slow);
 }
 
+TEST_F(Gets, LeaveASlowLaneThatTookThemAllWhileItWasTheOnlyOne) {
+  constexpr std::size_t kSmallBytes = 1500;
+  constexpr std::size_t kGets = 4 * kBlockBytes / kSmallBytes;
+  links[1].back_rate = kUsualRate / 100;
+  for (const unsigned index : {0, 2}) from.kill(from.lane(index));
+  for (std::size_t get = 0; get < kGets; ++get) from.get(0, kSmallBytes, get);
+  from.send();
+  ASSERT_GE(sent_bytes(1), kBlockBytes / 2);
+  from.hedges.note_congestion(from.now);
+  // Left there, its part alone would take longer than this.
+  EXPECT_LT(drain(), links[1].back_rate.time_for(kBlockBytes / 2));
+}
+
 TEST_F(Gets, ComeBackToItOnceItIsMended) {
   links[1].back_rate = kUsualRate / 20;
   pull();

@@ -132,5 +132,19 @@ TEST(RoomAtTheTarget, AnOriginKeepsToWhatItsTargetIsToldToGive) {
   EXPECT_THAT(pair.from.succeeded(), ElementsAre(1, 2));
 }
 
+TEST(RoomBetweenTrains, AnOriginKeepsToWhatItsTargetIsToldToGive) {
+  PairRig pair;
+  pair.to.target.set_room({.window_bytes = 1, .opening_bytes = 1});
+  pair.from.add(1);
+  pair.send();
+  pair.from.take_sent();
+  pair.from.put_block(0, 'a');
+  pair.from.add(2);
+  pair.from.send();
+  EXPECT_EQ(pair.from.state().unacknowledged_operations, 1U);
+  pair.carry();
+  EXPECT_THAT(pair.from.succeeded(), ElementsAre(1, 2));
+}
+
 }  // namespace
 }  // namespace stile::protocol

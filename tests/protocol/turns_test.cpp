@@ -75,7 +75,7 @@ class Line : public testing::Test {
     return static_cast<double>(total_bytes - before) / static_cast<double>(link.bytes_in(2s));
   }
 
-  const Tuning tuning;
+  const Tuning tuning{};
   Turns turns{tuning};
   Instant now = Instant{} + 1h;
   Rate link{100'000'000};
