@@ -20,11 +20,6 @@ set_tests_properties(${forged} PROPERTIES FIXTURES_REQUIRED history)
 # Without fences, writes to one slot race by design.
 set_tests_properties(${control} PROPERTIES ENVIRONMENT TSAN_OPTIONS=report_bugs=0)
 
-# The links' rates set this load, and cannot be slowed without breaking the limits. Under TSan on a
-# busy machine, a node with one I/O thread does not keep up with it.
-if(STILE_SANITIZE MATCHES thread)
-  return()
-endif()
 set(congested history.EveryPromiseHoldsOnCongestedLinks)
 set(forged_holds history.EveryRuleRejectsAForgedHold)
 set(kept ${CMAKE_CURRENT_BINARY_DIR}/congested)
