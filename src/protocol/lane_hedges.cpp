@@ -124,11 +124,24 @@ void LaneTable::hedge(OriginChannel& channel, Instant now) {
 bool LaneTable::pay_for_hedge(const OriginChannel& channel, Instant now) {
   const Duration waited = now - std::min(now, channel.owed_since());
   if (channel.flights.empty() || waited >= kStoppedAfter) return true;
+  // Queues stop one connection at a time, and let probes pass. They do not stop a whole fabric.
+  const bool fabric_stirs = std::ranges::any_of(lanes_, [&](const Lane& lane) {
+    return !lane.fallback && lane.current != nullptr &&
+           lane.current->advanced_at > now - kStoppedAfter / 2;
+  });
+  if (!fabric_stirs && waited >= kStoppedAfter / 2) return true;
 
   const bool stopped = channel.is_accused();
   const Siblings siblings = siblings_of(channel, now - waited);
   // A copy that has a path to itself takes nothing from anybody. If every carrier is behind, that
-  // is the path of a lane that is not in use.
+  // is the path of a lane that is not in use. But one that still moves on the same route shows that
+  // the path is sound and full, whatever a probe has slipped through.
+  const bool route_is_full = std::ranges::any_of(lanes_, [&](const Lane& lane) {
+    return carries_data(lane) && lane.current != &channel && channel.route != 0 &&
+           lane.current->route == channel.route && lane.current->is_behind() &&
+           lane.current->advanced_at > now - waited;
+  });
+  if (route_is_full) return budget_.spend_savings(channel.flight_bytes);
   const bool has_a_path = siblings == Siblings::idle || (stopped && are_all_behind());
   if (has_a_path && cross_traffic_.is_ruled_out(now - waited / 2, now)) return true;
 

@@ -1,6 +1,6 @@
 // A socket that is full in mid-frame cannot take a probe, and perhaps nothing that it carries
 // is due. Its lane must not keep the fallback from the work for that.
-#include "rigs.hpp"
+#include "network_rig.hpp"
 
 namespace stile::protocol {
 namespace {
@@ -75,6 +75,20 @@ TEST_F(Jam, NoFullSocketLosesItsWorkWhileTheNetworkIsCongestedAndTheBudgetSpent)
   for (int round = 0; round < 3; ++round) report_fabric_quiet();
   EXPECT_THAT(fabric(), ElementsAre(kUp, kUp, kUp));
   EXPECT_THAT(sent_on(kFallback), IsEmpty());
+}
+
+TEST(SilentFabric, ItIsLeftForTheFallbackInHalfASecondThoughProbesQueueAndTheBudgetIsSpent) {
+  NetworkRig network;
+  network.stream(100ms);
+  ASSERT_TRUE(network.from.hedges.spend(2 * kMostSavedBytes, network.from.now, true));
+  for (const unsigned index : {0, 1, 2}) network.links.at(index).stalled = true;
+  const Instant began = network.from.now;
+  while (network.sent_bytes(kFallback) == 0 && network.from.now < began + kPeerDeadline) {
+    if (network.lane(kFallback).state == kUp) network.links[kFallback].delay = 2ms;
+    network.from.hedges.note_congestion(network.from.now);
+    network.stream(kStep);
+  }
+  EXPECT_LT(network.from.now - began, 500ms);
 }
 
 TEST_F(Jam, NorOneThatTheTargetIsReceivingFromWhichKeepsTheFallbackOut) {
