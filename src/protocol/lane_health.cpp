@@ -97,8 +97,10 @@ void LaneTable::handle_report(const wire::Report& report, OriginChannel& witness
     measure(*lane.current, entry_for(*lane.current, report.lanes), elapsed, now);
   }
   // A cold train that overflows a queue may stop on every lane before any has shown its rate.
-  // One lane alone that stops is more likely to have failed.
-  if (cross_traffic_.is_likely(now) && carriers() > 1 && are_all_behind()) {
+  // One lane alone that stops is more likely to have failed, and so is a fabric that brings no
+  // word.
+  if (cross_traffic_.is_likely(now) && carriers() > 1 && carries_data(witness) &&
+      are_all_behind()) {
     budget_.note_congestion(now);
   }
   for (const Lane& lane : lanes_) {

@@ -131,17 +131,12 @@ bool LaneTable::pay_for_hedge(const OriginChannel& channel, Instant now) {
   });
   if (!fabric_stirs && waited >= kStoppedAfter / 2) return true;
 
+  if (route_is_full(channel, now - waited, now)) return budget_.spend_savings(channel.flight_bytes);
+
   const bool stopped = channel.is_accused();
   const Siblings siblings = siblings_of(channel, now - waited);
   // A copy that has a path to itself takes nothing from anybody. If every carrier is behind, that
-  // is the path of a lane that is not in use. But one that still moves on the same route shows that
-  // the path is sound and full, whatever a probe has slipped through.
-  const bool route_is_full = std::ranges::any_of(lanes_, [&](const Lane& lane) {
-    return carries_data(lane) && lane.current != &channel && channel.route != 0 &&
-           lane.current->route == channel.route && lane.current->is_behind() &&
-           lane.current->advanced_at > now - waited;
-  });
-  if (route_is_full) return budget_.spend_savings(channel.flight_bytes);
+  // is the path of a lane that is not in use.
   const bool has_a_path = siblings == Siblings::idle || (stopped && are_all_behind());
   if (has_a_path && cross_traffic_.is_ruled_out(now - waited / 2, now)) return true;
 
@@ -150,6 +145,17 @@ bool LaneTable::pay_for_hedge(const OriginChannel& channel, Instant now) {
   return stopped && siblings != Siblings::queueing
              ? budget_.spend(channel.flight_bytes, now, is_congested(now))
              : budget_.spend_savings(channel.flight_bytes);
+}
+
+// Another connection gets through the same links, but queues there. So this one has only lost a
+// packet, whatever a probe that slips through may say, and a copy would meet the same queue.
+bool LaneTable::route_is_full(const OriginChannel& channel, Instant since, Instant now) const {
+  return channel.route != 0 && std::ranges::any_of(lanes_, [&](const Lane& lane) {
+           const OriginChannel* other = lane.current;
+           return works(other) && other != &channel && other->route == channel.route &&
+                  other->advanced_at > since &&
+                  (is_congested(now) || other->unarrived_bytes() > tuning_.piece_bytes);
+         });
 }
 
 LaneTable::Siblings LaneTable::siblings_of(const OriginChannel& channel, Instant since) const {

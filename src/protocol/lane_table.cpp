@@ -177,7 +177,7 @@ bool LaneTable::fabric_works() const {
 }
 
 bool LaneTable::fabric_is_in_doubt(Instant now, Instant waiting_since) const {
-  const Duration limit = std::max(3 * patience(now), excused_);
+  const Duration limit = std::max<Duration>({3 * calm_patience(), lull(now), excused_});
   return std::none_of(lanes_.begin(), lanes_.end(), [&](const Lane& lane) {
     return !lane.fallback && lane.current != nullptr && !lane.current->is_silent() &&
            (lane.current->is_up() || lane.failures == 0) &&

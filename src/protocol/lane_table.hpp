@@ -99,7 +99,7 @@ class LaneTable {
   /// For how long no progress is no news. If either end is overloaded that is long,
   /// and probes would only add to the load.
   [[nodiscard]] Duration patience(Instant now) const {
-    return std::max<Duration>({tuning_.probe_after + round_trip(), 2 * usual_wait_, lull(now)});
+    return std::max<Duration>(calm_patience(), lull(now));
   }
 
   [[nodiscard]] bool is_congested(Instant now) const {
@@ -171,6 +171,10 @@ class LaneTable {
     return channel != nullptr && channel->is_up() && !channel->is_silent();
   }
 
+  [[nodiscard]] Duration calm_patience() const {
+    return std::max(tuning_.probe_after + round_trip(), 2 * usual_wait_);
+  }
+
   OriginChannel* dial(Lane& lane, Instant now);
   void tend_lane(Lane& lane, Duration redial_after, Instant now);
   void hang_up(OriginChannel& channel);
@@ -205,6 +209,7 @@ class LaneTable {
   [[nodiscard]] CopyTimes copy_times(const OriginChannel& channel, Instant now) const;
   /// False if the budget does not allow it.
   [[nodiscard]] bool pay_for_hedge(const OriginChannel& channel, Instant now);
+  [[nodiscard]] bool route_is_full(const OriginChannel& channel, Instant since, Instant now) const;
   [[nodiscard]] Siblings siblings_of(const OriginChannel& channel, Instant since) const;
 
   void choose_standbys(bool afresh = false);
