@@ -245,3 +245,17 @@ rule broke, with probes of five seconds and calls of 300 ms, of which 9% was exc
 
 Our first version excused that time, 96% of a run, and said "kept". A reviewer showed that a forged failure then went unnoticed. So a promise is now kept only
 as before, without that excuse. If its violations all lie in stolen time it is *not judged*, and the test is skipped.
+
+## A "go" put off the failure of an origin that was cut off
+
+Found by the history check on congested links. An origin that could hear its target but not reach it took the unasked "go" for an answer, and failed up to two seconds late, against promise 6.
+A target now volunteers news only to an origin that it has heard in the last 200 ms.
+
+## A pause was taken for a lane's rate
+
+A lane that was behind in the last report of one train was still so at the first report of the next, a second later, and was believed to deliver almost nothing. A unit test had been passing by luck, until another change moved its timing.
+
+## Not explained: a cold endpoint failed under TSan
+
+Once, with TSan on a machine that was several times oversubscribed, a new endpoint on congested links got no answer for two seconds from a node with one I/O thread, whose other endpoints were being served.
+Gaps in scheduling excused 1,569 of the 1,650 ms that the check asks for. It has not been seen on a machine that ran only the tests.

@@ -21,7 +21,7 @@ With one lane at 1 Mbit/s to 2.5 Gbit/s, losing 1% or 10%, or 20 ms longer, the 
 **Gets** have no reports, and at first no estimates. The independent history check saw a batch crawl for 3.4 s on a lane that was called slow, while two sound ones idled.
 Putting the time of every bundle of gets into the lane's estimate made sound lanes look 25 times slower than they were, because it includes the wait behind earlier bundles, and the target's own time. So a bundle is timed
 from when it became the next to come, and counts only if a sibling would have taken half as long. In the protocol's test rig, gets with one lane 5, 20 or 500 times slower run at 0.90 of two lanes' rate. With a lane
-5 times slower and hedges alone, it was 0.30.
+5 times slower and hedges alone, it was 0.30. The check then found a second crawl: small gets that trickle in are progress, so no probe left, and no report came to judge them by.
 
 ## When a copy is sent
 
@@ -32,6 +32,10 @@ no use, since the usual endpoint is cold.
 Without any hedges, with a link for each lane, p50 and p99 were 1.17 s and 3.6 s; with them, 1.08 s and 3.2 s, for 1.1% of the bytes.
 
 A budget that applied everywhere would make a quiet pair wait out its second stall. So it applies only where queues have been seen.
+
+Two of the rules came from tests that failed at the very end. Eight cold nodes each ran into debt for one hedge, which made 1.3% of a short run; so there is no debt where the copy would take the same full route. And a fabric that
+had gone silent looked congested, since every lane was behind and the fallback's probe a little late. That put the fallback off by three lulls and then by the budget: 310 to 430 ms on an idle machine, and over a second under TSan, where the history
+check caught it. Now the fallback's word is no sign of congestion, and a fabric that has wholly stopped needs no budget. It takes 15 to 110 ms.
 
 ## What else was tried
 

@@ -17,7 +17,13 @@ It also bounds what a stalled, dead or lying sender costs, with no rule of its o
 
 Both are in the code: with a large `Tuning::fewest_trains`, nothing is ever held. Seconds; 24 nodes on 300 Mbit/s, at a load of 0.85 with buffers of 5 ms.
 
-FAIRTABLE
+| Medians of three runs in turn | Even trains, p50 | p99 | Long-tailed, p50 | p99 |
+|---|---|---|---|---|
+| Plain sockets | 1.42 | 6.02 | 0.64 | 11.2 |
+| Fair sharing | 1.50 | 5.88 | 0.67 | 12.0 |
+| **Oldest first** | 1.50 | 4.76 | 0.58 | 11.0 |
+
+On 64 overloaded virtual machines, fair sharing also failed 2 and 4 living peers in two runs, and oldest first none.
 
 Strict oldest first keeps a short train behind every long one, and so loses at p50 with long-tailed trains. Ranking a train as if it had come later, by eight times what it will take, trades some p99 for that.
 
@@ -51,7 +57,15 @@ A floor that followed the node's best recent pace did nothing for the virtual ma
 
 ## Room at a hot receiver
 
-HOTTEXT
+200 senders burst at one receiver, whose cores are the limit, so nothing is congested and nothing is held. The target was 512 MiB in TCP's buffers, from 1,530.
+
+| Window | Peak, MiB | Senders' shares when overloaded |
+|---|---|---|
+| By the pace alone | 305 to 648 | 24 to 163: a busy target serves most whoever has most waiting, so a low pace feeds itself |
+| A room that falls with the square of the backlog | 541 to 699 | unfair too |
+| **A block at least, within an equal share of 256 MiB** | 645 to 684 | within 1.6 times |
+
+The opening blocks alone are 400 MiB, and those who hear first are given a large share of a room that is still empty. A smaller opening would cost every cold handoff a round trip, so the target is missed.
 
 ## What holds cost
 
