@@ -98,6 +98,10 @@ got round, which these figures do not show.
 **Not caught.** An origin that obeys an overtaken "hold" or "go" passes 400,000 calm seeds, presumably because a "go" follows on
 every lane.
 
+The planted bug `crawler-keeps-puts-parked` was caught at first, but after later changes it passes 6,000 uneven seeds, so `./dev planted` fails on it.
+
+**Little slack.** Over 6,000 congested seeds, whose loads go up to twice the capacity, 0.87 lanes are replaced in 1,000 handoffs. Seeds 1,501 to 3,100 alone give 1.10, which is over the limit.
+
 **Not cured.** Each of two things was seen a few times in some 50,000 unruly and gridlock seeds. Gridlock seed 393 (when this was written) fails *failover*, and has not been read.
 Behind a full queue of 5 ms, one connection after another can lose all that it sends, for 1.6 s (*starvation*). And when the other lanes die, the last may hold
 a second's worth of later blocks, which the target sets aside while the reissues wait behind them (*failover*).

@@ -69,7 +69,8 @@ def hunt(bug, program, sound_program):
         if found:
             # A failure that the protocol has without the bug proves nothing.
             sound = subprocess.run([sound_program, *command[1:]], capture_output=True, check=False)
-            return caught if sound.returncode == 0 else None
+            if sound.returncode == 0:
+                return caught
         first, count = first + count, 2 * count
     return None
 
