@@ -59,10 +59,13 @@ class OriginNode::Outbound final : public Task {
     if (!channel_.is_closed()) dial();
     while (!channel_.is_closed() && !socket_->exhausted()) {
       bool again = false;
+      bool must_read = false;
       if (socket_->established()) {
         std::span<const Bytes> slices;
+        origin_.set_spare_threads(world_.spare_threads());
         const bool composed =
             node_.attempt([&] { slices = origin_.begin_write(channel_, node_.clock_.now()); });
+        must_read = !channel_.is_up() || channel_.is_accused();
         node_.follow_up();
         if (!composed) break;
         Transfer write(slices);
@@ -74,10 +77,12 @@ class OriginNode::Outbound final : public Task {
           const Instant returned_at = node_.clock_.now();
           co_await preemption();
           end_write(write.moved_bytes(), returned_at);
-          again = write.complete();
+          again = write.complete() && origin_.has_more_to_write(channel_);
         }
         blocked_ = !write.complete();
-
+        must_read |= socket_->unread_bytes() > 0;
+      }
+      if (must_read) {
         co_await preemption();
         MutableBytes into;
         if (!node_.attempt([&] { into = origin_.begin_read(channel_); })) {
@@ -185,8 +190,9 @@ class OriginNode::Outbound final : public Task {
   template <typename... Args>
   void trace(fmt::format_string<const Args&...> format, const Args&... args) const {
     if (!world_.tracing) return;
-    world_.trace("origin {}: lane {}.{} {}", node_.index, node_.network_lane(raw(channel_.lane)),
-                 raw(channel_.generation), fmt::format(format, args...));
+    world_.trace("origin {}: lane {}.{}{} {}", node_.index, node_.network_lane(raw(channel_.lane)),
+                 raw(channel_.generation), channel_.is_extra() ? "+" : "",
+                 fmt::format(format, args...));
   }
 
   OriginNode& node_;

@@ -108,6 +108,22 @@ void draw_holds(Scenario& scenario, Random& random) {
       random.one_in(60) ? 60s : random.pick<Duration>({200us, 3ms, 30ms, 500ms, 3s});
 }
 
+// Likewise, only a long backlog gets extra streams.
+void draw_streams(Scenario& scenario, Random& random) {
+  if (scenario.longest_transfer_bytes <= kInline || !random.one_in(3)) return;
+  protocol::Tuning& tuning = scenario.tuning;
+  if (scenario.holds == 0) {
+    tuning.piece_bytes = std::min(tuning.piece_bytes, random.spread(kInline + 1, 2 * kInline));
+    tuning.bundle_bytes = random.spread(1, 2 * tuning.piece_bytes);
+    tuning.opening_bytes = random.spread(1, 2 * tuning.piece_bytes);
+    tuning.window_bytes = std::min(tuning.window_bytes, random.spread(1, 32 << 10));
+    scenario.longest_burst = std::max<std::size_t>(scenario.longest_burst, 32);
+  }
+  tuning.round_bytes = random.spread(1, 4 << 10);
+  scenario.spare_threads = static_cast<std::int8_t>(random.spread(1, 20));
+  scenario.crowding_odds = random.pick({0, 10, 100});
+}
+
 void draw_faults(Scenario& scenario, Random& random) {
   scenario.short_delay_odds = random.pick({0, 2, 8, 8, 50});
   if (scenario.weather == Weather::calm) return;
@@ -188,12 +204,16 @@ Scenario Scenario::draw(Weather weather, Random& random) {
   if (weather == Weather::uneven) plan_uneven_lanes(scenario, random);
   if (weather == Weather::unruly) plan_unruly_senders(scenario, random);
   if (weather == Weather::gridlock) plan_gridlock(scenario, random);
-  if (scenario.links) return scenario;
+  if (scenario.links) {
+    scenario.spare_threads = 16;
+    return scenario;
+  }
 
   draw_workload(scenario, random);
   draw_topology(scenario, random);
   draw_tuning(scenario, random);
   draw_holds(scenario, random);
+  draw_streams(scenario, random);
   draw_faults(scenario, random);
   if (scenario.weather == Weather::stormy && random.one_in(8)) plan_blackout(scenario, random);
   return scenario;
@@ -242,7 +262,7 @@ std::string Scenario::to_string() const {
       "pieces of {}, cut {} ahead, bundles of {}, window of {} bytes and {} operations\n"
       "held {}, budget {}, unsent replies {}; probe after {}, reissue after {}\n"
       "send ahead: {}, parking for {}, rooms: {}, opening {}\n"
-      "turns of {}, {} holds of up to {}, given {}{}",
+      "turns of {}, {} holds of up to {}, given {}; {} spare threads, rounds of {}{}",
       kWeatherNames.at(protocol::raw(weather)), origins, hosts, requests,
       fmt::join(std::vector<int>(fallbacks.begin(), fallbacks.end()), " "),
       fmt::join(latencies, " "), fmt::join(std::span(routes).first(lanes()), " "), socket_bytes,
@@ -250,8 +270,8 @@ std::string Scenario::to_string() const {
       tuning.window_operations, tuning.held_bytes, budget_bytes, tuning.unsent_reply_bytes,
       tuning.probe_after, tuning.reissue_after, tuning.send_ahead, tuning.park_for, rooms,
       tuning.opening_bytes, tuning.turn_bytes, holds, longest_hold,
-      given_lane ? fmt::format("lane {}", *given_lane) : "every lane",
-      links ? describe(*links, trains) : "");
+      given_lane ? fmt::format("lane {}", *given_lane) : "every lane", spare_threads,
+      tuning.round_bytes, links ? describe(*links, trains) : "");
 }
 
 }  // namespace stile::sim

@@ -91,6 +91,8 @@ struct Scenario {
   unsigned short_delay_odds = 0;
   unsigned long_delay_odds = 0;
   Duration longest_delay{};
+  std::int8_t spare_threads = 0;  ///< For extra streams.
+  unsigned crowding_odds = 0;
 
   // Holds that are imposed on each end of each endpoint, whatever its node's Turns say.
   std::size_t holds = 0;

@@ -61,8 +61,10 @@ class TargetNode::Inbound final : public Task, Witness {
       if (world_.scenario.rooms && world_.random.one_in(4)) {
         target().set_room({.window_bytes = draw_room(), .opening_bytes = draw_room()});
       }
+      target().set_spare_threads(world_.spare_threads());
       Bytes output;
-      attempt([&] { output = target().begin_write(*channel_, node_.clock_.now()); });
+      if (channel_->has_something_to_say())
+        attempt([&] { output = target().begin_write(*channel_, node_.clock_.now()); });
       pass_on_wakeups();
       if (channel_->is_closed()) break;
       Transfer<Bytes> write({&output, 1});

@@ -14,9 +14,10 @@ constexpr std::uint64_t from_mbit(std::uint64_t mbit_per_second) {
 // The defaults, to scale: what is judged here is what users get.
 protocol::Tuning scaled_tuning() {
   protocol::Tuning tuning;
-  for (std::size_t* bytes : {&tuning.piece_bytes, &tuning.bundle_bytes, &tuning.opening_bytes,
-                             &tuning.window_bytes, &tuning.turn_bytes, &tuning.held_bytes,
-                             &tuning.release_bytes, &tuning.unsent_reply_bytes}) {
+  for (std::size_t* bytes :
+       {&tuning.piece_bytes, &tuning.bundle_bytes, &tuning.opening_bytes, &tuning.window_bytes,
+        &tuning.turn_bytes, &tuning.round_bytes, &tuning.held_bytes, &tuning.release_bytes,
+        &tuning.unsent_reply_bytes}) {
     *bytes /= kScale;
   }
   return tuning;

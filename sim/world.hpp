@@ -66,6 +66,12 @@ struct World {
     impairments.push_back({lanes, now(), now() + span});
   }
 
+  /// What a node says when it is asked. Now and then, others want its cores.
+  [[nodiscard]] std::int8_t spare_threads() {
+    if (!random.one_in(scenario.crowding_odds)) return scenario.spare_threads;
+    return static_cast<std::int8_t>(random.pick({-1, 0, 1}));
+  }
+
   template <typename... Args>
   void trace(fmt::format_string<const Args&...> format, const Args&... args) const {
     if (tracing) [[unlikely]]

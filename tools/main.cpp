@@ -63,7 +63,8 @@ void add_node_flags(CLI::App& command, AgentFlags& flags) {
       ->delimiter(',');
   command.add_option("--key-file", flags.key_file, "The cluster key")->type_name("FILE");
   command.add_flag("--insecure", flags.insecure, "Allow listening beyond loopback without a key");
-  command.add_option("--io-threads", flags.io_threads, "Threads that move bytes; 0 chooses");
+  command.add_option("--io-threads", flags.io_threads,
+                     "The most threads that move bytes; 0 is one for each core");
   command.add_option("--busy-poll-us", flags.busy_poll_us, "How long they spin before sleeping");
 }
 

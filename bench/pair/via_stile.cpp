@@ -84,12 +84,13 @@ class StileSender final : public Sender {
   }
 
   std::size_t batch() const override { return workload_.op == Op::handoff ? 1 : kSmallBatch; }
-  unsigned threads() const override { return node_.snapshot().io_threads; }
+  unsigned threads() const override { return node_.snapshot().io_threads_started; }
 
   std::map<std::string, std::uint64_t> totals() const override {
     const Counters counters = node_.snapshot().counters;
     return {{"payload_bytes", counters.payload_bytes},
             {"reissued_bytes", counters.reissued_bytes},
+            {"streams_opened", counters.streams_opened},
             {"fences", counters.fences},
             {"control_frames", counters.control_frames}};
   }

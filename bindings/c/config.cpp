@@ -79,6 +79,15 @@ stile_status stile_config_set_lanes(stile_config* config, const stile_lane_confi
   });
 }
 
+stile_status stile_config_set_lane_cores(stile_config* config, size_t lane, const char* cores) {
+  return guard({config}, [&]() -> Status {
+    if (lane >= config->config.lanes.size())
+      return fail(Errc::invalid_argument, "there is no such lane");
+    config->config.lanes[lane].cores = cores != nullptr ? cores : "";
+    return {};
+  });
+}
+
 stile_status stile_config_set_key(stile_config* config, const stile_cluster_key* key) {
   std::optional<ClusterKey> converted;
   if (key != nullptr) converted = ClusterKey{std::to_array(key->bytes)};

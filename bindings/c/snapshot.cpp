@@ -42,6 +42,7 @@ class OwnedSnapshot : public stile_snapshot {
                                            .origin_count = source_.origins.size(),
                                            .regions = source_.regions,
                                            .io_threads = source_.io_threads,
+                                           .io_threads_started = source_.io_threads_started,
                                            .started_at_unix_ns = unix_ns(source_.started_at),
                                            .lanes = view_each(source_.lanes),
                                            .lane_count = source_.lanes.size(),
@@ -76,7 +77,8 @@ class OwnedSnapshot : public stile_snapshot {
             .last_error = lane.last_error.c_str(),
             .own_lane = lane.own_lane ? static_cast<int>(*lane.own_lane) : -1,
             .bytes_per_second = lane.bytes_per_second,
-            .round_trip_ns = lane.round_trip.count()};
+            .round_trip_ns = lane.round_trip.count(),
+            .streams = lane.streams};
   }
 
   stile_port_snapshot view(const PortSnapshot& port) {

@@ -26,7 +26,8 @@ Json encode_lane(const LaneSnapshot& lane) {
           {"last_error", lane.last_error},
           {"own_lane", lane.own_lane ? Json(*lane.own_lane) : Json()},
           {"bytes_per_second", lane.bytes_per_second},
-          {"round_trip_ns", lane.round_trip.count()}};
+          {"round_trip_ns", lane.round_trip.count()},
+          {"streams", lane.streams}};
 }
 
 Json encode_port(const PortSnapshot& port) {
@@ -113,9 +114,13 @@ bool read_field(std::string_view key, const Json& value, Fault& fault) {
 }  // namespace
 
 Json encode_status(const Address& address, const Snapshot& snapshot) {
-  Json status = {{"address", address.to_string()}, {"io_threads", snapshot.io_threads},
-                 {"regions", snapshot.regions},    {"counters", Json::object()},
-                 {"endpoints", Json::array()},     {"origins", Json::array()}};
+  Json status = {{"address", address.to_string()},
+                 {"io_threads", snapshot.io_threads},
+                 {"io_threads_started", snapshot.io_threads_started},
+                 {"regions", snapshot.regions},
+                 {"counters", Json::object()},
+                 {"endpoints", Json::array()},
+                 {"origins", Json::array()}};
   for (const CounterField& field : kCounterFields) {
     status["counters"][std::string(field.name)] = snapshot.counters.*field.member;
   }

@@ -54,6 +54,14 @@ std::size_t Link::read(std::span<const MutableBytes> into) {
   return checked(unsealer_.read(stream_, into));
 }
 
+bool Link::read_ahead(std::size_t bytes) {
+  if (!may_read()) return false;
+  Transfer result;
+  const bool wants_more = unsealer_.read_ahead(stream_, bytes, result);
+  checked(result);
+  return wants_more;
+}
+
 void Link::await(std::size_t bytes) {
   const std::size_t missing = bytes - std::min(bytes, unsealer_.kept_bytes());
   const auto wanted = static_cast<std::uint32_t>(std::max<std::size_t>(missing, 1));

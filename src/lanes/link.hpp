@@ -31,6 +31,9 @@ class Link {
   [[nodiscard]] std::size_t read(std::span<const MutableBytes> into);
   [[nodiscard]] std::size_t write(std::span<const Bytes> from, Handling handling = {});
 
+  /// As the Unsealer's.
+  [[nodiscard]] bool read_ahead(std::size_t bytes);
+
   /// Whether bytes have arrived since this was last asked, even if read() could not pass them on
   /// yet.
   [[nodiscard]] bool take_activity() { return unsealer_.take_activity(); }

@@ -6,8 +6,8 @@
 // which would keep it resident after that, and for that reason hold on to more besides.
 #pragma once
 
+#include <atomic>
 #include <memory>
-#include <tuple>
 #include <vector>
 
 #include "lanes/seal.hpp"
@@ -15,17 +15,56 @@
 
 namespace stile::lanes {
 
+/// A second buffer of each thread's, which one connection at a time may leave bytes in between its
+/// calls. So that takes memory for each thread, and not for each peer.
+class Shelf {
+ public:
+  Shelf() = default;
+  Shelf(const Shelf&) = delete;
+  Shelf& operator=(const Shelf&) = delete;
+  ~Shelf() { leave(); }
+
+  /// All of it, from the start of a cache line. Empty if another connection has it.
+  [[nodiscard]] MutableBytes take();
+  void leave();
+
+  Bytes held;  ///< Its holder's.
+
+ private:
+  friend class Scratch;
+  struct Store {
+    Pages pages{3 * kBatchBytes, false};
+    std::atomic<bool> taken{false};  // Its holder may have moved to another thread.
+  };
+
+  std::shared_ptr<Store> store_;
+  bool taken_ = false;
+};
+
 class Scratch {
  public:
+  /// On a thread's stack, for as long as it runs connections. Without one, each has its own buffer.
+  /// A thread_local that had a destructor would end the process if a thread began without memory.
+  class Shared {
+   public:
+    Shared();
+    Shared(const Shared&) = delete;
+    Shared& operator=(const Shared&) = delete;
+    ~Shared();
+
+   private:
+    friend class Scratch;
+    friend class Shelf;
+
+    std::weak_ptr<Pages> buffer_;
+    std::weak_ptr<Shelf::Store> shelf_;
+  };
+
   /// Two batches' worth, from the start of a cache line.
   [[nodiscard]] MutableBytes of_this_thread();
-  /// For a thread to call as it starts. It takes no buffer.
-  static void prepare_thread() { std::ignore = own(); }
   void trim() { used_ = decltype(used_)(); }
 
  private:
-  [[nodiscard]] static std::weak_ptr<Pages>& own();
-
   std::vector<std::shared_ptr<Pages>> used_;
 };
 

@@ -52,7 +52,7 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
   const std::size_t wanted = total_size(into);
   const std::size_t for_good_bytes = wanted - into.back().size();
   const FinishCopiesForGood finish{for_good_bytes > 0};
-  Bytes held(kept_);
+  Bytes held = left_over();
   Transfer result;
   int reads = 0;
   for (bool drained = false; result.bytes < wanted;) {
@@ -79,15 +79,46 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
     }
   }
 
-  if (reads > 0) {
+  keep(held, reads > 0);
+  unread_.store(result.bytes == wanted && !held.empty(), std::memory_order_relaxed);
+  return {result.bytes, error_ != 0 ? error_ : result.error};
+}
+
+void Unsealer::keep(Bytes held, bool has_moved) {
+  if (uses_shelf() && !has_moved && held.size() > 2 * kMaxChunkBytes) {
+    shelf_->held = held;
+  } else if (uses_shelf() || has_moved) {
     kept_.assign(held.begin(), held.end());
+    if (shelf_) shelf_->leave();
   } else {
     kept_.erase(kept_.begin(), kept_.end() - std::ssize(held));
   }
   // A burst of new peers would otherwise each keep its room until it has been idle for a while.
   if (kept_.empty()) kept_.shrink_to_fit();
-  unread_.store(result.bytes == wanted && !kept_.empty(), std::memory_order_relaxed);
-  return {result.bytes, error_ != 0 ? error_ : result.error};
+}
+
+bool Unsealer::read_ahead(FaultySocket& socket, std::size_t bytes, Transfer& result) {
+  // The seals too, and the head of what follows.
+  const std::size_t wanted =
+      std::min(bytes + bytes / 256 + kMaxChunkBytes / 8, 3 * kBatchBytes - kCacheLineBytes);
+  const Bytes held = left_over();
+  if (error_ != 0 || held.size() >= std::min(bytes, wanted)) return false;
+  if (!shelf_) shelf_ = std::make_unique<Shelf>();
+  const MutableBytes whole = shelf_->take();
+  if (whole.empty()) return false;
+
+  const MutableBytes buffer = whole.subspan((position_ - held.size()) % kCacheLineBytes, wanted);
+  if (!held.empty() && held.data() != buffer.data())
+    std::memmove(buffer.data(), held.data(), held.size());
+  const MutableBytes room = buffer.subspan(held.size());
+  result = socket.read({&room, 1});
+  position_ += result.bytes;
+  active_ |= result.bytes > 0;
+  shelf_->held = buffer.first(held.size() + result.bytes);
+  kept_.clear();
+  if (shelf_->held.empty()) shelf_->leave();
+  unread_.store(uses_shelf(), std::memory_order_relaxed);
+  return shelf_->held.size() < std::min(bytes, wanted);
 }
 
 // False if too little is held, or after setting the error.
@@ -150,6 +181,7 @@ Transfer Unsealer::receive(FaultySocket& socket, Bytes& held, std::size_t bytes)
 
 void Unsealer::trim() {
   scratch_.trim();
+  if (!uses_shelf()) shelf_.reset();
   kept_.shrink_to_fit();
   run_.shrink_to_fit();
 }

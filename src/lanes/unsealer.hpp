@@ -26,6 +26,10 @@ class Unsealer {
   /// is readable.
   [[nodiscard]] Transfer read(FaultySocket& socket, std::span<const MutableBytes> into);
 
+  /// For a reader that has to wait before it may have the next `bytes`. They are taken from the
+  /// socket meanwhile, which is most of the work. True if it would take more, once they are there.
+  [[nodiscard]] bool read_ahead(FaultySocket& socket, std::size_t bytes, Transfer& result);
+
   /// One of its own, or zero.
   [[nodiscard]] int error() const { return error_; }
 
@@ -36,20 +40,24 @@ class Unsealer {
   [[nodiscard]] bool has_unread_bytes() const { return unread_.load(std::memory_order_relaxed); }
 
   /// Taken from the socket, and not yet passed on.
-  [[nodiscard]] std::size_t kept_bytes() const { return kept_.size(); }
+  [[nodiscard]] std::size_t kept_bytes() const { return left_over().size(); }
 
   /// Gives back the memory that has nothing in it.
   void trim();
 
  private:
+  [[nodiscard]] bool uses_shelf() const { return shelf_ && !shelf_->held.empty(); }
+  [[nodiscard]] Bytes left_over() const { return uses_shelf() ? shelf_->held : Bytes(kept_); }
+  void keep(Bytes held, bool has_moved);
   // `held` is what has been read from the socket and not yet dealt with.
   [[nodiscard]] bool open_chunk(Bytes& held);
   [[nodiscard]] bool take_seal(Bytes& held);
   [[nodiscard]] Transfer receive(FaultySocket& socket, Bytes& held, std::size_t bytes);
 
   Scratch scratch_;
-  std::vector<std::byte> kept_;  // What is held between reads: two chunks or so at most.
-  std::size_t position_ = 0;     // In the stream, of what the socket gives next.
+  std::vector<std::byte> kept_;   // What is held between reads: two chunks or so at most.
+  std::unique_ptr<Shelf> shelf_;  // In its place, if it has read ahead.
+  std::size_t position_ = 0;      // In the stream, of what the socket gives next.
   std::uint64_t seals_taken_ = 0;
 
   std::vector<Seal> run_;

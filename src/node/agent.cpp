@@ -4,15 +4,17 @@
 #include <sodium.h>
 
 #include <algorithm>
-#include <thread>
+#include <vector>
 
 #include "node/outbound.hpp"
 #include "node/sweeper.hpp"
+#include "values/cores.hpp"
+#include "values/text.hpp"
 
 namespace stile::node {
 namespace {
 
-constexpr unsigned kMaxThreads = 256;
+constexpr unsigned kMaxThreads = Scheduler::kMaxThreads;
 
 Status validate(const Config& config) {
   if (config.lanes.empty() || config.lanes.size() > kMaxLanes) {
@@ -37,12 +39,59 @@ Status validate(const Config& config) {
   return {};
 }
 
-/// Enough for all of one peer's fabric lanes to copy at once.
-unsigned choose_threads(const Config& config) {
-  if (config.io_threads != 0) return config.io_threads;
-  const auto fabric = std::count_if(config.lanes.begin(), config.lanes.end(),
-                                    [](const LaneConfig& lane) { return !lane.fallback; });
-  return std::clamp(std::thread::hardware_concurrency(), 1U, static_cast<unsigned>(fabric));
+/// Each lane's cores, as they were given, or else those near its card.
+Result<std::vector<Scheduler::Lane>> cores_of_lanes(const Config& config,
+                                                    std::span<const ports::Port> ports) {
+  const values::Cores allowed = values::Cores::allowed();
+  std::vector<Scheduler::Lane> lanes;
+  for (const LaneConfig& lane : config.lanes) {
+    values::Cores cores;
+    if (!lane.cores.empty()) {
+      cores = allowed & values::Cores::parse(lane.cores).value_or(cores);
+      if (cores.empty()) {
+        return fail(Errc::invalid_argument,
+                    fmt::format("the cores of lane {} must be a list such as \"0-7,16-23\", with "
+                                "some that this process may use, and not {}",
+                                lanes.size(), values::quote(lane.cores)));
+      }
+    } else if (!ports.empty() && !ports[lanes.size()].interface.empty()) {
+      cores = allowed & values::Cores::near(ports[lanes.size()].interface);
+    }
+    lanes.push_back({.cores = cores.empty() ? allowed : cores, .fallback = lane.fallback});
+  }
+  // Threads that are never confined go on following whoever confines the process.
+  if (std::ranges::all_of(lanes, [&](const auto& lane) { return lane.cores == allowed; })) {
+    for (Scheduler::Lane& lane : lanes) lane.cores = {};
+  }
+  return lanes;
+}
+
+std::size_t count_sets(std::span<const Scheduler::Lane> lanes) {
+  return std::ranges::count_if(lanes, [&](const Scheduler::Lane& lane) {
+    return &*std::ranges::find(lanes, lane.cores, &Scheduler::Lane::cores) == &lane;
+  });
+}
+
+Status start_threads(Context& context, const Config& config) {
+  auto lanes = cores_of_lanes(config, context.ports.states()->ports);
+  // Nearness is only a preference, and gives way to a limit on threads.
+  if (lanes && config.io_threads != 0 && count_sets(*lanes) > config.io_threads) {
+    lanes = cores_of_lanes(config, {});
+  }
+  if (!lanes) return tl::unexpected(lanes.error());
+  const std::size_t least = count_sets(*lanes);
+  if (config.io_threads != 0 && config.io_threads < least) {
+    return fail(Errc::invalid_argument,
+                fmt::format("the lanes have {} different sets of cores, so io_threads must be at "
+                            "least that",
+                            least));
+  }
+  const std::size_t usable =
+      std::min(values::Cores::allowed().size(), values::core_quota().value_or(kMaxThreads));
+  const auto chosen = static_cast<unsigned>(std::clamp<std::size_t>(usable, least, kMaxThreads));
+  return context.scheduler.start(
+      *lanes, config.io_threads != 0 ? config.io_threads : chosen,
+      std::min<std::chrono::microseconds>(config.busy_poll, std::chrono::days(365)));
 }
 
 }  // namespace
@@ -61,14 +110,9 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   }
 
   Scheduler& scheduler = context.scheduler;
-  const auto busy_poll =
-      std::min<std::chrono::microseconds>(config.busy_poll, std::chrono::days(365));
-  if (auto started = scheduler.start(choose_threads(config), busy_poll); !started) {
-    return tl::unexpected(started.error());
-  }
-  context.cap = std::make_shared<ConnectionCap>(context.roster, scheduler, config.max_connections);
+  context.cap = std::make_shared<ConnectionCap>(context.roster, config.max_connections);
   scheduler.adopt(context.cap);
-  context.staging = std::make_shared<StagingArea>(scheduler);
+  context.staging = std::make_shared<StagingArea>();
   scheduler.adopt(context.staging);
   for (std::shared_ptr<Usher>* usher : {&context.departures, &context.arrivals}) {
     *usher = std::make_shared<Usher>(scheduler, context.tuning);
@@ -78,7 +122,8 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   if (!keeper) return tl::unexpected(keeper.error());
   agent->keeper_ = std::move(*keeper);
   scheduler.adopt(std::make_shared<Sweeper>(context.roster));
-  scheduler.notify();
+  if (auto started = start_threads(context, config); !started)
+    return tl::unexpected(started.error());
   return agent;
 }
 

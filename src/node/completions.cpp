@@ -6,7 +6,8 @@
 #include <bit>
 #include <mutex>
 
-#include "node/scheduler.hpp"
+#include "lanes/socket.hpp"
+#include "node/threads/task.hpp"
 
 namespace stile {
 namespace node {

@@ -16,12 +16,16 @@ Task::Next Connection::run(std::uint32_t events) {
     return hang_up();
   }
   if (link_) link_->service();
-  const Turn turn = take_turn((events & (EPOLLHUP | EPOLLRDHUP | EPOLLERR)) != 0);
+  const Turn turn = take_turn(events);
 
   if (!turn.over && !link_->failure()) {
-    if (turn.again) return {.again = true};
+    Next next{.again = turn.again,
+              .move = turn.move,
+              .in_step = turn.in_step,
+              .bulk_bytes = turn.bulk_bytes};
+    if (turn.again) return next;
     const lanes::Interest interest = link_->interest(turn.interest);
-    if (watch(interest)) {
+    if (await(interest)) {
       const Instant now = clock_now();
       // A turn that found nothing has still made buffers to look with.
       if (turn.moved_bytes || trim_at_ == kNever) trim_at_ = trim_time(now);
@@ -29,8 +33,10 @@ Task::Next Connection::run(std::uint32_t events) {
         trim();
         link_->trim();
         trim_at_ = kNever;
+        next.move = Move::home;
       }
-      return {.expected_by = turn.expected_by, .at = std::min(interest.until, trim_at_)};
+      next.at = std::min(interest.until, trim_at_);
+      return next;
     }
   }
   return hang_up();
@@ -54,11 +60,11 @@ void Connection::report_damage(LaneChange where) const {
   context_.roster.count(&Counters::damaged_connections);
 }
 
-bool Connection::watch(const lanes::Interest& interest) {
+bool Connection::await(const lanes::Interest& interest) {
   const std::uint32_t events = (interest.readable ? EPOLLIN : 0U) |
                                (interest.writable ? EPOLLOUT : 0U) |
                                (interest.hangup ? EPOLLRDHUP : 0U);
-  return context_.scheduler.watch(*this, link_->stream().socket().fd(), events);
+  return watch(link_->stream().socket().fd(), events);
 }
 
 // An injected stall delivers its bytes even after we have given the lane up.
@@ -70,9 +76,9 @@ Task::Next Connection::linger(std::uint32_t events) {
     stream.socket().abort_on_close(false);
     link_->service();
     const lanes::Interest interest = stream.filter({});
-    if (stream.must_linger() && watch(interest)) return {.at = interest.until};
+    if (stream.must_linger() && await(interest)) return {.at = interest.until};
   }
-  context_.scheduler.unwatch(*this, stream.socket().fd());
+  unwatch();
   link_.reset();
   return {.finished = true};
 }

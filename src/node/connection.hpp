@@ -6,7 +6,7 @@
 
 #include "lanes/link.hpp"
 #include "node/context.hpp"
-#include "node/scheduler.hpp"
+#include "node/threads/scheduler.hpp"
 
 namespace stile::node {
 
@@ -17,10 +17,10 @@ class Connection : public Task {
   Next handle_no_memory() noexcept final;
 
  protected:
-  /// The system calls that a connection makes in a row before others get a turn.
+  /// The short system calls that a connection makes in a row before others get a turn.
   static constexpr int kRoundsPerTurn = 4;
 
-  /// A copy that takes about as long as waking a thread.
+  /// A copy that takes about as long as waking a thread. It is bulk work, and ends the run.
   static constexpr std::size_t kLongCopyBytes = 96 << 10;
 
   struct Turn {
@@ -28,13 +28,16 @@ class Connection : public Task {
     bool again = false;  ///< It stopped only to be fair.
     bool moved_bytes = false;
     lanes::Interest interest{};
-    Instant expected_by{};  ///< As in Task::Next.
+    // As in Task::Next.
+    Move move = Move::stay;
+    bool in_step = false;
+    std::size_t bulk_bytes = 0;
   };
 
   explicit Connection(Context& context) : context_(context) {}
 
   /// Moves what bytes it can. If there is no link yet, it makes one or ends.
-  virtual Turn take_turn(bool hung_up) = 0;
+  virtual Turn take_turn(std::uint32_t events) = 0;
   /// Called once, when the link has failed, memory has run out or a turn has said that it
   /// is over. Even if it throws, it has let go of everything.
   virtual void detach() = 0;
@@ -52,7 +55,7 @@ class Connection : public Task {
   std::optional<Spell> spell_;  ///< Empty if the link crosses no port of ours.
 
  private:
-  [[nodiscard]] bool watch(const lanes::Interest& interest);
+  [[nodiscard]] bool await(const lanes::Interest& interest);
   Next hang_up();
   Next linger(std::uint32_t events);
 

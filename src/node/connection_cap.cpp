@@ -43,9 +43,8 @@ std::size_t disconnect(const Access& end, Instant unused_since) {
 
 }  // namespace
 
-ConnectionCap::ConnectionCap(Roster& roster, Scheduler& scheduler, std::size_t max_connections)
+ConnectionCap::ConnectionCap(Roster& roster, std::size_t max_connections)
     : roster_(roster),
-      scheduler_(scheduler),
       max_connections_(max_connections != 0 ? max_connections
                                             : three_quarters_of_the_descriptors()) {}
 
@@ -57,11 +56,6 @@ void ConnectionCap::socket_failed() {
   if (starved_ || values::File(eventfd(0, EFD_CLOEXEC))) return;
   starved_ = true;
   wake();
-}
-
-void ConnectionCap::wake() {
-  scheduler_.enqueue(*this);
-  scheduler_.notify();
 }
 
 Task::Next ConnectionCap::run(std::uint32_t /*events*/) {

@@ -10,14 +10,14 @@
 #include <cstddef>
 
 #include "node/roster.hpp"
-#include "node/scheduler.hpp"
+#include "node/threads/task.hpp"
 
 namespace stile::node {
 
 class ConnectionCap final : public Task {
  public:
   /// Zero takes the cap from the process's limit on descriptors.
-  ConnectionCap(Roster& roster, Scheduler& scheduler, std::size_t max_connections);
+  ConnectionCap(Roster& roster, std::size_t max_connections);
 
   // From any task, with no lock held.
   void opened();
@@ -31,11 +31,9 @@ class ConnectionCap final : public Task {
   Next run(std::uint32_t events) override;
 
  private:
-  void wake();
   void close_idle(std::size_t keep, Instant unused_since);
 
   Roster& roster_;
-  Scheduler& scheduler_;
   const std::size_t max_connections_;
   std::atomic<std::size_t> open_{0};
   std::atomic<bool> starved_{false};

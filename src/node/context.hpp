@@ -5,15 +5,14 @@
 
 #include "lanes/fault_table.hpp"
 #include "node/connection_cap.hpp"
-#include "node/crowding.hpp"
 #include "node/editions.hpp"
 #include "node/lane_news.hpp"
 #include "node/port_table.hpp"
 #include "node/redial_pace.hpp"
 #include "node/region_table.hpp"
 #include "node/roster.hpp"
-#include "node/scheduler.hpp"
 #include "node/staging_area.hpp"
+#include "node/threads/scheduler.hpp"
 #include "node/usher.hpp"
 #include "protocol/hedge_budget.hpp"
 #include "protocol/tuning.hpp"
@@ -37,7 +36,6 @@ struct Context {
   std::shared_ptr<Usher> departures;
   std::shared_ptr<Usher> arrivals;
   protocol::HedgeBudget hedges;
-  Crowding crowding;
   lanes::FaultTable faults;
   LaneNews news;
   RedialPace redials;

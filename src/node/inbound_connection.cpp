@@ -1,5 +1,7 @@
 #include "node/inbound_connection.hpp"
 
+#include <sys/epoll.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -10,8 +12,6 @@ namespace {
 
 /// Longer than a dialler keeps trying.
 constexpr std::chrono::seconds kHelloTimeout{3};
-/// About what a lane takes to copy its share of a block.
-constexpr Duration kShortPark = std::chrono::microseconds(200);
 
 // Bytes that the node is too busy to read wait in the kernel, a whole window for every sender,
 // until TCP runs short of memory. So they share a budget, at three connections a sender.
@@ -33,6 +33,7 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
       edition_(&context.editions.current()) {
   link_.emplace(lanes::Handshake::Role::acceptor, std::move(socket), *edition_, context.faults,
                 lanes::Path{.lane = lane});
+  set_lane(lane);
   const auto own = context.ports.states();
   if (lane < own->ports.size() && ports::crosses(own->ports[lane], own->host, remote_)) {
     spell_ = own->spell(lane);
@@ -44,10 +45,14 @@ bool InboundConnection::challenge() {
   return !link_->failure() || link_->failure()->code() != Errc::system;
 }
 
-Connection::Turn InboundConnection::take_turn(bool hung_up) {
-  if (channel_ == nullptr && !receive_hello()) return {.over = true};
-  if (channel_ == nullptr)
-    return {.interest = {.readable = true, .until = accepted_at_ + kHelloTimeout}};
+Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
+  if (channel_ == nullptr) {
+    if (!receive_hello()) return {.over = true};
+    if (channel_ == nullptr) {
+      return {.interest = {.readable = true, .until = accepted_at_ + kHelloTimeout}};
+    }
+    if (channel_->hello.stream != 0) return {.again = true, .move = Move::out};
+  }
   if (must_bring_news()) return {.over = true};
 
   Turn turn;
@@ -55,32 +60,25 @@ Connection::Turn InboundConnection::take_turn(bool hung_up) {
   const Instant until = clock_now() + kLongTurn;
   for (int round = 0; round < kRoundsPerTurn; ++round) {
     woken_ = false;
-    got = read();
-    if (!write() || link_->failure()) return {.over = true};
+    got = read(turn);
+    if ((owes_ && !write()) || link_->failure()) return {.over = true};
     turn.moved_bytes |= got == Step::some || got == Step::all;
     turn.again = got == Step::all || woken_;
-    if (!turn.again || clock_now() >= until) break;
+    if (!turn.again || turn.bulk_bytes > 0 || clock_now() >= until) break;
   }
   // A channel that is not reading would never find the end of its stream.
   const bool reading = got != Step::unwanted;
+  const bool hung_up = (events & (EPOLLHUP | EPOLLRDHUP | EPOLLERR)) != 0;
   turn.over = hung_up && !reading && !turn.again;
-  turn.interest = {
-      .readable = reading, .writable = blocked_, .hangup = !reading, .until = parked_until_};
+  const bool ahead = !turn.again && parked_bytes_ > 0 && link_->read_ahead(parked_bytes_);
+  turn.interest = {.readable = reading || ahead,
+                   .writable = blocked_,
+                   .hangup = !reading,
+                   .until = parked_until_};
   if (turn.again) return turn;
   link_->await(awaited_bytes_);
   if (awaited_bytes_ > 0) turn.interest.until = clock_now() + protocol::kHeartbeat;
-  turn.expected_by = expect_to_go_on(turn.moved_bytes);
   return turn;
-}
-
-// In a train, the lanes wait for the slowest at every fence, and the time that they then
-// take to wake is lost to all. So where such waits are short, one is spent awake.
-Instant InboundConnection::expect_to_go_on(bool moved_bytes) {
-  if (parked_until_ == kNever) return {};
-  if (!moved_bytes && parked_at_ != kNever) return {};
-  parked_at_ = clock_now();
-  const bool worth_it = usual_park_ < kShortPark && context_.crowding.has_idle_cores(parked_at_);
-  return worth_it ? parked_at_ + kShortPark : Instant();
 }
 
 // False if there will never be one.
@@ -107,6 +105,8 @@ bool InboundConnection::receive_hello() {
 
 void InboundConnection::attach(const protocol::wire::Hello& hello) {
   stranger_ = false;
+  // No successor may come to turn it out, if its origin gives it up and the news is lost.
+  if (hello.stream != 0) link_->stream().socket().keep_alive_after(std::chrono::seconds(5));
   session_ = context_.roster.session(context_, hello.endpoint, link_->peer_name());
   const Session::Access target(*session_);
   channel_ = &target->handle_hello(hello);
@@ -120,7 +120,8 @@ void InboundConnection::attach(const protocol::wire::Hello& hello) {
 // So one of them is ended: one that has just been given work, which its origin dials again at once.
 bool InboundConnection::must_bring_news() {
   const lanes::Credentials& current = context_.editions.current();
-  if (edition_ == &current || link_->unread_bytes() == 0) return false;
+  if (edition_ == &current || channel_->hello.stream != 0 || link_->unread_bytes() == 0)
+    return false;
   edition_ = &current;
   bringing_news_ = access().note_told(current);
   return bringing_news_;
@@ -132,25 +133,36 @@ void InboundConnection::refuse(std::string_view reason) {
   context_.roster.count(&Counters::connections_refused);
 }
 
-InboundConnection::Step InboundConnection::read() {
-  const std::span<const MutableBytes> slices = access()->begin_read(*channel_, clock_now());
-  if (slices.empty()) return Step::unwanted;
-  if (parked_at_ != kNever) {
-    const Duration park = clock_now() - std::exchange(parked_at_, kNever);
-    usual_park_ += (std::min(park, 5 * kShortPark) - usual_park_) / 8;
+InboundConnection::Step InboundConnection::read(Turn& turn) {
+  std::span<const MutableBytes> slices;
+  {
+    const auto target = access();
+    slices = target->begin_read(*channel_, clock_now());
+    note_channel(target);
   }
+  if (slices.empty()) return Step::unwanted;
   const std::size_t wanted = total_size(slices);
-  if (wanted >= kLongCopyBytes) context_.scheduler.going_long();
   const std::size_t count = link_->read(slices);
+  if (wanted >= kLongCopyBytes) turn.bulk_bytes += count;
   const Instant now = clock_now();
 
   const auto target = access();
   if (link_->take_activity()) protocol::Target::handle_activity(*channel_, now);
   target->end_read(*channel_, count, now);
   target.health().note_received(lane_, count, now);
+  note_channel(target);
+  turn.in_step |= turn.bulk_bytes > 0 && target->is_wide();
   if (channel_->is_waiting()) return Step::unwanted;
   if (count == 0) return Step::nothing;
   return count == wanted ? Step::all : Step::some;
+}
+
+void InboundConnection::note_channel(const Session::Access& target) {
+  owes_ = channel_->has_something_to_say();
+  parked_until_ = channel_->parked_until;
+  awaited_bytes_ = channel_->awaited_bytes;
+  // With few streams that gains nothing, and a share no longer fits in the caches.
+  parked_bytes_ = target->is_wide() ? channel_->parked_bytes() : 0;
 }
 
 // False if the channel is closed.
@@ -158,11 +170,10 @@ bool InboundConnection::write() {
   Bytes from;
   {
     const auto target = access();
-    target->set_room(room_for_each(context_.scheduler.backlog(), context_.cap->count()));
+    target->set_room(room_for_each(thread()->survey().waiting_tasks, context_.cap->count()));
+    target->set_spare_threads(thread()->survey().spare_threads());
     from = target->begin_write(*channel_, clock_now());
     if (channel_->is_closed()) return false;
-    parked_until_ = channel_->parked_until;
-    awaited_bytes_ = channel_->awaited_bytes;
   }
   blocked_ = false;
   if (from.empty()) return true;

@@ -33,7 +33,7 @@ class InboundConnection final : public Connection {
   };
   enum class Step : std::uint8_t { nothing, some, all, unwanted };
 
-  Turn take_turn(bool hung_up) override;
+  Turn take_turn(std::uint32_t events) override;
   void detach() override;
   void trim() override;
 
@@ -41,8 +41,8 @@ class InboundConnection final : public Connection {
   void attach(const protocol::wire::Hello& hello);
   [[nodiscard]] bool must_bring_news();
   void refuse(std::string_view reason);
-  [[nodiscard]] Instant expect_to_go_on(bool moved_bytes);
-  [[nodiscard]] Step read();
+  [[nodiscard]] Step read(Turn& turn);
+  void note_channel(const Session::Access& target);
   [[nodiscard]] bool write();
   [[nodiscard]] Session::Access access() { return Session::Access(*session_, channel_, &woken_); }
 
@@ -61,11 +61,11 @@ class InboundConnection final : public Connection {
   bool bringing_news_ = false;  // We hang up only to be dialled again.
   bool woken_ = false;          // By our own call into the protocol.
   bool blocked_ = false;
-  // These two are the channel's, as they were when we last had the lock.
+  // These are the channel's, as they were when we last had the lock.
+  bool owes_ = false;
+  std::uint32_t parked_bytes_ = 0;
   std::uint32_t awaited_bytes_ = 0;
   Instant parked_until_ = kNever;
-  Instant parked_at_ = kNever;
-  Duration usual_park_{};
 };
 
 }  // namespace stile::node

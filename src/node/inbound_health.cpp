@@ -18,6 +18,7 @@ InboundHealth::InboundHealth(LaneNews& news, std::span<const ports::Port> ours,
 }
 
 void InboundHealth::note_opened(unsigned lane, const protocol::wire::Hello& hello) {
+  if (hello.stream != 0) return;
   // An origin begins an era by hanging up on everything, so those were no losses.
   if (std::exchange(era_, hello.era) != hello.era) {
     for (Lane& each : lanes_) {
@@ -43,6 +44,7 @@ void InboundHealth::note_opened(unsigned lane, const protocol::wire::Hello& hell
 
 void InboundHealth::note_closed(unsigned lane, const protocol::wire::Hello& hello, bool by_us,
                                 Instant now) {
+  if (hello.stream != 0) return;
   Lane& closed = lanes_[lane];
   const bool same_era = hello.era == era_;
   if (--closed.connections > 0) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <utility>
 
 namespace stile::node {
 namespace {
@@ -35,13 +36,12 @@ Listener::Listener(Context& context, lanes::Socket socket, unsigned lane, std::s
 
 void Listener::retire() {
   retired_ = true;
-  context_.scheduler.enqueue(*this);
-  context_.scheduler.notify();
+  wake();
 }
 
-Task::Next Listener::run(std::uint32_t /*events*/) {
+Task::Next Listener::run(std::uint32_t events) {
   if (retired_) {
-    context_.scheduler.unwatch(*this, socket_.fd());
+    unwatch();
     return {.finished = true};
   }
   Next next{.again = true};
@@ -56,7 +56,7 @@ Task::Next Listener::run(std::uint32_t /*events*/) {
       if (!connection->challenge()) continue;
       strangers_.push_back(connection);
       context_.scheduler.adopt(std::move(connection), Line::urgent);
-    } else if (socket.error() == EAGAIN && context_.scheduler.watch(*this, socket_.fd(), EPOLLIN)) {
+    } else if (socket.error() == EAGAIN && watch(socket_.fd(), EPOLLIN)) {
       next = {.at = strangers_.empty() ? kNever : clock_now() + kTidyAfter};
     } else if (socket.error() != ECONNABORTED) {
       // Out of descriptors or memory. The socket stays readable, so wait by the clock.
@@ -65,8 +65,12 @@ Task::Next Listener::run(std::uint32_t /*events*/) {
       next = {.at = clock_now() + kRetryAfter};
     }
   }
-  context_.scheduler.notify();
   next.line = Line::urgent;
+  // Only now, so that a lane which nobody dials has no thread.
+  if (events != 0 && !std::exchange(dialled_, true)) {
+    set_lane(lane_);
+    next.move = Move::home;
+  }
   return next;
 }
 
@@ -85,7 +89,7 @@ void Listener::turn_away_oldest(std::size_t count) {
     if (connection && connection->is_stranger()) {
       if (now - connection->accepted_at() < kFairChance) return;
       connection->turn_away();
-      context_.scheduler.enqueue(*connection);
+      connection->wake();
     }
   }
 }

@@ -29,6 +29,7 @@ class Listener final : public Task {
   lanes::Socket socket_;
   unsigned lane_;
   std::size_t max_strangers_;
+  bool dialled_ = false;
   std::atomic<bool> retired_{false};
   std::deque<std::weak_ptr<InboundConnection>> strangers_;  // Oldest first.
 };

@@ -1,24 +1,47 @@
-// A mutex for critical sections of a microsecond or less. It spins briefly before
-// it sleeps, since a sleep costs more than the section that it waits for.
+// A mutex for critical sections of a few microseconds at most.
+//
+// A waiter spins for about as long as sleeping and waking would take. The C library's adaptive
+// mutex gives up far sooner, and then the threads that meet at a fence wake each other one by one.
 #pragma once
 
-#include <pthread.h>
+#include <atomic>
+#include <chrono>
+#include <mutex>
+
+#include "values/spin.hpp"
 
 namespace stile::node {
 
 class Mutex {
  public:
-  Mutex() = default;
-  Mutex(const Mutex&) = delete;
-  Mutex& operator=(const Mutex&) = delete;
-  ~Mutex() { pthread_mutex_destroy(&mutex_); }
-
-  void lock() { pthread_mutex_lock(&mutex_); }
-  [[nodiscard]] bool try_lock() { return pthread_mutex_trylock(&mutex_) == 0; }
-  void unlock() { pthread_mutex_unlock(&mutex_); }
+  void lock() {
+    if (!try_lock()) wait();
+  }
+  [[nodiscard]] bool try_lock() {
+    if (looks_held_.load(std::memory_order_relaxed) || !mutex_.try_lock()) return false;
+    looks_held_.store(true, std::memory_order_relaxed);
+    return true;
+  }
+  void unlock() {
+    looks_held_.store(false, std::memory_order_relaxed);
+    mutex_.unlock();
+  }
 
  private:
-  pthread_mutex_t mutex_ = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP;
+  static constexpr std::chrono::microseconds kSpinFor{50};
+
+  void wait() {
+    const auto until = std::chrono::steady_clock::now() + kSpinFor;
+    while (std::chrono::steady_clock::now() < until) {
+      values::spin_politely();
+      if (try_lock()) return;
+    }
+    mutex_.lock();
+    looks_held_.store(true, std::memory_order_relaxed);
+  }
+
+  std::mutex mutex_;
+  std::atomic<bool> looks_held_{false};  // So that waiters only read, and leave the holder be.
 };
 
 }  // namespace stile::node

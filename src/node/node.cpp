@@ -96,8 +96,7 @@ Status Node::inject(const Fault& fault) {
   }
   node::Context& context = *agent_->context;
   context.faults.add(fault, node::clock_now());
-  context.scheduler.enqueue_all();
-  context.scheduler.notify();
+  context.scheduler.wake_all();
   return {};
 }
 
@@ -105,8 +104,7 @@ void Node::clear_faults() {
   if (agent_.inherited()) return;
   node::Context& context = *agent_->context;
   context.faults.clear();
-  context.scheduler.enqueue_all();
-  context.scheduler.notify();
+  context.scheduler.wake_all();
 }
 
 Snapshot Node::snapshot() const {
@@ -116,7 +114,8 @@ Snapshot Node::snapshot() const {
   snapshot.lanes.resize(context.editions.current().identity.places.size());
   if (agent_.inherited()) return snapshot;
   snapshot.regions = context.regions->size();
-  snapshot.io_threads = context.scheduler.threads();
+  snapshot.io_threads = context.scheduler.most_threads();
+  snapshot.io_threads_started = context.scheduler.started_threads();
   context.ports.describe(snapshot);
   context.roster.describe(snapshot);
   snapshot.counters.allocation_failures = context.scheduler.allocation_failures();

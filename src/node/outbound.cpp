@@ -41,7 +41,6 @@ std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, PeerL
                                              std::move(completions));
   if (valid) {
     outbound->context_->scheduler.adopt(outbound);
-    outbound->context_->scheduler.notify();
     // Last: if memory runs out, the node must not be left to close a task that it never adopted.
     outbound->context_->roster.add(outbound);
   } else {
@@ -76,13 +75,15 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
 
     keep_time(now);
     if (overdue || origin->is_in_doubt(now)) return {.line = Line::urgent, .at = timer_};
-    return {.line = attending_ ? std::optional(Line::bulk) : std::nullopt, .at = timer_};
+    if (attending_) return {.line = Line::bulk, .at = timer_};
+    // Small work keeps to one lane, and on that lane's thread it needs one wakeup and not two.
+    return {.join = last_woken_, .at = timer_};
   }
 }
 
 void Outbound::keep_time(Instant now) {
   if (now >= origin_.deadline()) {
-    origin_.handle_timeout(now, Scheduler::worked_since(origin_.deadline()),
+    origin_.handle_timeout(now, thread()->worked_since(origin_.deadline()),
                            OutboundConnection::has_unread_bytes);
   }
   if (now >= trim_at_) {
@@ -131,14 +132,14 @@ bool Outbound::start_lanes() noexcept {
 bool Outbound::ingest(Instant now) {
   const bool resumed = !commands_.empty();
   bool more = !resumed && submissions_.take(commands_);
-  if (more) context_->scheduler.enqueue(*this);
+  if (more) wake();
   while (taken_ < commands_.size() && take(commands_[taken_])) ++taken_;
   const bool issued = taken_ > 0;
   if (taken_ == commands_.size()) {
     commands_.clear();
     taken_ = 0;
     // Word of other pages may have come and gone meanwhile.
-    if (resumed) context_->scheduler.enqueue(*this);
+    if (resumed) wake();
     more |= resumed;
   }
   if (issued) {
@@ -149,9 +150,6 @@ bool Outbound::ingest(Instant now) {
   // they work it off, and if they are stuck, the origin's timer does.
   attending_ = origin_.has_backlog();
   if (attending_) submissions_.attend();
-  if (attending_ && context_->zero_copy == ZeroCopy::automatic) {
-    origin_.set_lending(context_->crowding.is_crowded(now) ? Lending::trains : Lending::none);
-  }
   return more;
 }
 
@@ -210,11 +208,10 @@ Outbound::Access::~Access() {
   protocol::Origin& origin = outbound_.origin_;
   if (unwinding_) origin.abandon();
   outbound_.take_turns();
-  bool queued = false;
+  Signals signals;
   while (protocol::OriginChannel* channel = origin.poll_wakeup()) {
-    queued |= channel != running_;
     try {
-      wake(*channel);
+      wake(*channel, signals);
     } catch (const std::bad_alloc&) {
       // That closes the channel, which comes round again and then needs nothing.
       scheduler.count_allocation_failure();
@@ -224,40 +221,39 @@ Outbound::Access::~Access() {
   if (origin.failure()) outbound_.take_turns();
   if (origin.deadline() < outbound_.timer_) {
     outbound_.timer_ = origin.deadline();
-    scheduler.set_timer(outbound_, outbound_.timer_);
+    outbound_.set_timer(outbound_.timer_, &signals);
   }
   // No lane or timer is left to collect what is accepted before the error sticks.
   const bool resumable = !outbound_.commands_.empty() && origin.idle();
-  if (resumable || (outbound_.attending_ && origin.failure())) {
-    scheduler.enqueue(outbound_);
-    queued = true;
-  }
+  if (resumable || (outbound_.attending_ && origin.failure())) outbound_.wake(&signals);
   outbound_.publish_outcomes();
   // The caller's doorbell is only sure to exist until close() has returned.
   const bool completed = std::exchange(outbound_.completed_, false);
   if (completed) outbound_.announcing_.fetch_add(1, std::memory_order_relaxed);
   outbound_.mutex_.unlock();
 
-  if (queued) scheduler.notify();
+  signals.send();
   if (completed) {
     outbound_.completions_->announce();
     outbound_.announcing_.fetch_sub(1, std::memory_order_release);
   }
 }
 
-void Outbound::Access::wake(protocol::OriginChannel& channel) const {
-  Scheduler& scheduler = outbound_.context_->scheduler;
+void Outbound::Access::wake(protocol::OriginChannel& channel, Signals& signals) const {
   if (&channel == running_) {
     *woken_ = true;
   } else if (channel.driver != nullptr) {
-    scheduler.enqueue(*static_cast<OutboundConnection*>(channel.driver));
+    auto& connection = *static_cast<OutboundConnection*>(channel.driver);
+    if (channel.invited) outbound_.last_woken_ = connection.thread();
+    connection.wake(&signals);
   } else if (channel.is_closed()) {
     outbound_.origin_.handle_closed(channel, clock_now());
   } else {
     const auto connection =
         std::make_shared<OutboundConnection>(outbound_.shared_from_this(), channel);
     const Line usual = outbound_.origin_.has_backlog() ? Line::bulk : Line::small;
-    scheduler.adopt(connection, channel.urgent ? Line::urgent : usual);
+    outbound_.context_->scheduler.adopt(connection, channel.urgent ? Line::urgent : usual,
+                                        &signals);
     channel.driver = connection.get();
   }
 }
@@ -332,7 +328,7 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
 // False while a thread is inside a write from one of the caller's buffers.
 bool Outbound::wind_up() {
   const Access origin(*this);
-  if (!std::exchange(closed_, true)) context_->scheduler.enqueue(*this);
+  if (!std::exchange(closed_, true)) wake();
   while (ingest(clock_now())) continue;
   origin->cancel();
   return origin->idle() && commands_.empty() && announcing_.load(std::memory_order_acquire) == 0;
@@ -348,7 +344,6 @@ void Outbound::close() noexcept {
       context_->scheduler.count_allocation_failure();
     }
   }
-  context_->scheduler.notify();
   context_->roster.remove(*this);
 }
 

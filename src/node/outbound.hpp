@@ -59,7 +59,7 @@ class Outbound final : public Task,
     }
 
    private:
-    void wake(protocol::OriginChannel& channel) const;
+    void wake(protocol::OriginChannel& channel, Signals& signals) const;
 
     Outbound& outbound_;
     const protocol::OriginChannel* running_ = nullptr;
@@ -82,10 +82,7 @@ class Outbound final : public Task,
     const Result<bool> first = submissions_.push(kind, count, make);
     if (!first) return tl::unexpected(first.error());
     if (place) place->keep();
-    if (*first && !(is_a_block(count, make) && start_lanes())) {
-      context_->scheduler.enqueue(*this);
-      context_->scheduler.notify();
-    }
+    if (*first && !(is_a_block(count, make) && start_lanes())) wake();
     return {};
   }
 
@@ -148,6 +145,7 @@ class Outbound final : public Task,
   bool closed_ = false;
   std::uint16_t starved_lanes_ = 0;  // A bit for each whose error there was no memory to note.
   std::atomic<std::uint16_t> announcing_{0};  // Threads that are about to ring the doorbell.
+  IoThread* last_woken_ = nullptr;  // The thread of a lane that has been given something to do.
   Instant timer_ = kNever;
   Instant trim_at_ = kNever;
 };

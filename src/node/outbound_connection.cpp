@@ -36,6 +36,11 @@ bool OutboundConnection::dial() {
       return false;
     }
     path = {.lane = *partner, .peer = origin.peer().name()};
+    // Within one machine a loan saves a whole copy. Between machines it has been seen to cost more.
+    if (context_.zero_copy == ZeroCopy::automatic) {
+      using Lending = protocol::Origin::Lending;
+      origin->set_lending(sought.dialled.is_loopback() ? Lending::trains : Lending::none);
+    }
   }
   dialled_ = sought.dialled;
   if (path.lane < own->ports.size()) {
@@ -45,9 +50,12 @@ bool OutboundConnection::dial() {
   }
   if (is_cut_off()) return false;
   if (channel_.spare && !context_.redials.admit(clock_now())) return false;
-  on_trial_ = departure.on_trial && has_a_sure_sibling(*own, own->ports[path.lane]) &&
-              access().partners().begin_trial(raw(channel_.lane));
-  if (departure.on_trial && !on_trial_) departure.device.clear();
+  // Nothing is lost if an extra stream is deaf.
+  if (departure.on_trial && !channel_.is_extra()) {
+    on_trial_ = has_a_sure_sibling(*own, own->ports[path.lane]) &&
+                access().partners().begin_trial(raw(channel_.lane));
+    if (!on_trial_) departure.device.clear();
+  }
   // Nobody looks at it before the welcome, which this task reads.
   channel_.route = route_of(departure, dialled_);
   auto socket = lanes::Socket::dial(departure.from, dialled_, departure.device);
@@ -95,47 +103,57 @@ bool OutboundConnection::has_moved(const Outbound::Access& origin) const {
          (spell_ && origin.partner(channel_.lane) != spell_->lane);
 }
 
-Connection::Turn OutboundConnection::take_turn(bool /*hung_up*/) {
-  if (!link_ && !dial()) return {.over = true};
-  if (const auto answerer = link_->take_answerer()) meet(*answerer);
+Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
   Turn turn;
+  if (!link_) {
+    if (!dial()) return {.over = true};
+    set_lane(link_->stream().path().lane);
+    turn.move = channel_.is_extra() ? Move::out : Move::home;
+  }
+  if (const auto answerer = link_->take_answerer()) meet(*answerer);
   const Instant until = clock_now() + kLongTurn;
   for (int round = 0; round < kRoundsPerTurn; ++round) {
     woken_ = false;
-    const Step wrote = write();
-    const Step got = wrote == Step::closed ? wrote : read();
+    const Step wrote = write(turn);
+    // Most of a train's streams bring no acknowledgement, and looking takes the lock twice.
+    const bool quiet = events == 0 && sound_ && link_->unread_bytes() == 0;
+    const Step got = wrote == Step::closed ? wrote : quiet ? Step::nothing : read();
     if (got == Step::closed || link_->failure()) return {.over = true};
     turn.moved_bytes |= wrote != Step::nothing || got != Step::nothing;
     turn.again = wrote == Step::all || got == Step::all || woken_;
-    if (!turn.again || clock_now() >= until) break;
+    if (!turn.again || turn.bulk_bytes > 0 || clock_now() >= until) break;
   }
   turn.interest = {.readable = true, .writable = blocked_};
   return turn;
 }
 
-OutboundConnection::Step OutboundConnection::write() {
+OutboundConnection::Step OutboundConnection::write(Turn& turn) {
   std::span<const Bytes> slices;
   {
     const auto origin = access();
     origin.top_up();
+    origin->set_spare_threads(thread()->survey().spare_threads());
+    turn.in_step = origin->is_wide();
     if (channel_.is_closed()) return Step::closed;
     moved_ = has_moved(origin);
     if (moved_) return Step::closed;
     if (link_->may_write()) slices = origin->begin_write(channel_, clock_now());
+    sound_ = channel_.is_up() && !channel_.is_accused();
   }
   blocked_ = false;
   if (slices.empty()) return Step::nothing;
 
   const std::size_t offered = total_size(slices);
-  if (offered >= kLongCopyBytes) context_.scheduler.going_long();
   // A caller that changes a buffer too soon breaks its seal, and would every time.
   const lanes::Handling handling{.lendable = channel_.lending ? channel_.payloads.size() : 0,
                                  .snapshot = channel_.reissuing};
   const std::size_t count = link_->write(slices, handling);
+  if (offered >= kLongCopyBytes) turn.bulk_bytes += count;
   blocked_ = count < offered;
   const Instant now = clock_now();
-  access()->end_write(channel_, count, now);
-  return blocked_ ? Step::some : Step::all;
+  const auto origin = access();
+  origin->end_write(channel_, count, now);
+  return !blocked_ && origin->has_more_to_write(channel_) ? Step::all : Step::some;
 }
 
 OutboundConnection::Step OutboundConnection::read() {

@@ -11,7 +11,9 @@ namespace stile::node {
 class OutboundConnection final : public Connection {
  public:
   OutboundConnection(std::shared_ptr<Outbound> endpoint, protocol::OriginChannel& channel)
-      : Connection(endpoint->context()), endpoint_(std::move(endpoint)), channel_(channel) {}
+      : Connection(endpoint->context()), endpoint_(std::move(endpoint)), channel_(channel) {
+    set_lane(raw(channel.lane));  // The usual pairing, until it has dialled.
+  }
 
   /// From any thread that holds the endpoint's lock, for a channel that is up.
   [[nodiscard]] static bool has_unread_bytes(const protocol::OriginChannel& channel) {
@@ -21,7 +23,7 @@ class OutboundConnection final : public Connection {
  private:
   enum class Step : std::uint8_t { nothing, some, all, closed };
 
-  Turn take_turn(bool hung_up) override;
+  Turn take_turn(std::uint32_t events) override;
   void detach() override;
   void trim() override;
 
@@ -29,7 +31,7 @@ class OutboundConnection final : public Connection {
   [[nodiscard]] bool has_a_sure_sibling(const PortStates& own, const ports::Port& port);
   void meet(const lanes::Answerer& answerer);
   [[nodiscard]] bool has_moved(const Outbound::Access& origin) const;
-  [[nodiscard]] Step write();
+  [[nodiscard]] Step write(Turn& turn);
   [[nodiscard]] Step read();
   [[nodiscard]] Outbound::Access access() {
     return Outbound::Access(*endpoint_, &channel_, &woken_);
@@ -42,6 +44,7 @@ class OutboundConnection final : public Connection {
   bool on_trial_ = false;  // It is bound to a card that its answers may not come in by.
   bool woken_ = false;     // By our own call into the protocol.
   bool blocked_ = false;
+  bool sound_ = false;  // The protocol needs no read of it that finds nothing.
 };
 
 }  // namespace stile::node

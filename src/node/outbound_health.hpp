@@ -24,7 +24,7 @@ class OutboundHealth {
   /// has become slow, or is so no longer, is told at the next.
   void observe(const protocol::OriginChannel& channel, const Counters& counters) {
     const Lane& lane = lanes_[protocol::raw(channel.lane)];
-    if (channel.is_up() &&
+    if (channel.is_up() && !channel.is_extra() &&
         (lane.state != channel.health() || lane.generation != channel.generation)) {
       note_change(channel, counters);
     }

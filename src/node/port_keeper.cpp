@@ -169,9 +169,8 @@ void PortKeeper::publish(ports::Host host, std::vector<Port> ports) {
   issue_address();
   Scheduler& scheduler = context_.scheduler;
   // Each connection looks whether it is one that must end.
-  if (context_.ports.update(std::move(host), std::move(ports))) scheduler.enqueue_all();
+  if (context_.ports.update(std::move(host), std::move(ports))) scheduler.wake_all();
   for (; !unadopted_.empty(); unadopted_.pop_back()) scheduler.adopt(unadopted_.back());
-  scheduler.notify();
   context_.news.tell_of_ports(std::move(news), std::move(troubles));
 }
 

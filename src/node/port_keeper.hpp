@@ -19,7 +19,7 @@ namespace stile::node {
 
 class PortKeeper {
  public:
-  /// Listens on every lane that it can. The scheduler must be running.
+  /// Listens on every lane that it can.
   [[nodiscard]] static Result<std::unique_ptr<PortKeeper>> start(Context& context,
                                                                  Directory& directory,
                                                                  const Config& config);

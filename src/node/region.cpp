@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "node/region_table.hpp"
-#include "node/scheduler.hpp"
+#include "node/threads/task.hpp"
 
 namespace stile {
 namespace {
@@ -62,10 +62,10 @@ Result<bool> Region::wait_until(std::uint64_t offset, std::uint64_t value,
 
   // The pin lasts through the sleep, since whoever revokes may then free the doorbell too.
   const auto revoked = [] { return fail(Errc::closed, "the region has been revoked"); };
-  if (region.table().pin(region.key) == nullptr) return revoked();
+  if (!region.pin()) return revoked();
   const std::optional<bool> reached =
       sleep_until(region, *reinterpret_cast<const std::uint64_t*>(word), value, timeout);
-  region.table().unpin(region, false);
+  region.unpin(false);
   if (!reached) return revoked();
   return *reached;
 }

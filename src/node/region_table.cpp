@@ -9,14 +9,25 @@
 namespace stile::node {
 
 void Registration::announce_revocation() {
-  revoked_ = true;
-  doorbell_.ring();
+  if (!revoked_.exchange(true)) doorbell_.ring();
+}
+
+bool Registration::pin() {
+  ++pins_;
+  if (!revoked_) return true;
+  unpin(false);
+  return false;
+}
+
+void Registration::unpin(bool signalled) {
+  if (signalled) doorbell_.ring();
+  --pins_;
 }
 
 // A pin lasts for one non-blocking system call or until a sleeper has woken, never across a
 // wait for bytes.
 void Registration::await_unpinned() const {
-  while (pins_.load(std::memory_order_acquire) != 0) {
+  while (pins_ != 0) {
     std::this_thread::sleep_for(std::chrono::microseconds(10));
   }
 }
@@ -38,10 +49,8 @@ void RegionTable::replace(Registration& region) {
 void RegionTable::revoke(Registration& region) {
   std::unique_lock lock(mutex_);
   const auto found = regions_.find(region.key);
-  if (found != regions_.end() && found->second == &region) {
-    regions_.erase(found);
-    region.announce_revocation();
-  }
+  if (found != regions_.end() && found->second == &region) regions_.erase(found);
+  region.announce_revocation();
   lock.unlock();
   region.await_unpinned();
 }
@@ -54,18 +63,10 @@ void RegionTable::clear() {
   regions_.clear();
 }
 
-protocol::RegionView* RegionTable::pin(RegionKey key) {
+std::shared_ptr<Registration> RegionTable::find(RegionKey key) const {
   const std::shared_lock lock(mutex_);
   const auto found = regions_.find(key);
-  if (found == regions_.end()) return nullptr;
-  found->second->pins_.fetch_add(1, std::memory_order_relaxed);
-  return found->second;
-}
-
-void RegionTable::unpin(protocol::RegionView& region, bool signalled) {
-  auto& registration = static_cast<Registration&>(region);
-  if (signalled) registration.doorbell().ring();
-  registration.pins_.fetch_sub(1, std::memory_order_release);
+  return found == regions_.end() ? nullptr : found->second->shared_from_this();
 }
 
 std::size_t RegionTable::size() const {
@@ -73,6 +74,30 @@ std::size_t RegionTable::size() const {
   return std::count_if(regions_.begin(), regions_.end(), [](const auto& entry) {
     return protocol::raw(entry.first) >= kReservedKeys;
   });
+}
+
+protocol::RegionView* SessionRegions::pin(RegionKey key) {
+  for (std::shared_ptr<Registration>& region : recent_) {
+    if (!region || region->key != key) continue;
+    if (region->pin()) return region.get();
+    region.reset();
+  }
+  // What is found may be revoked before it is pinned, and have a successor by then.
+  while (std::shared_ptr<Registration> region = table_.find(key)) {
+    if (!region->pin()) continue;
+    recent_.back() = std::exchange(recent_.front(), std::move(region));
+    return recent_.front().get();
+  }
+  return nullptr;
+}
+
+void SessionRegions::unpin(protocol::RegionView& region, bool signalled) {
+  auto& registration = static_cast<Registration&>(region);
+  if (signalled && signalled_ == nullptr) {
+    signalled_ = &registration;
+  } else {
+    registration.unpin(signalled && signalled_ != &registration);
+  }
 }
 
 }  // namespace stile::node

@@ -1,10 +1,12 @@
 // The node's registered memory, and how a revocation waits for copies under way.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 #include <shared_mutex>
 #include <unordered_map>
+#include <utility>
 
 #include "protocol/target_memory.hpp"
 #include "stile/doorbell.hpp"
@@ -13,7 +15,8 @@ namespace stile::node {
 
 class RegionTable;
 
-class Registration : public protocol::RegionView {
+class Registration : public protocol::RegionView,
+                     public std::enable_shared_from_this<Registration> {
  public:
   Registration(std::shared_ptr<RegionTable> table, const RegionView& view, Doorbell* doorbell)
       : RegionView(view),
@@ -23,6 +26,11 @@ class Registration : public protocol::RegionView {
   [[nodiscard]] RegionTable& table() const { return *table_; }
   [[nodiscard]] Doorbell& doorbell() const { return doorbell_; }
   [[nodiscard]] bool is_revoked() const { return revoked_; }
+
+  /// False if it has been revoked.
+  [[nodiscard]] bool pin();
+  /// `signalled` says that an atomic was applied under this pin.
+  void unpin(bool signalled);
 
  private:
   friend class RegionTable;
@@ -35,12 +43,13 @@ class Registration : public protocol::RegionView {
   Doorbell own_doorbell_;
   Doorbell& doorbell_;
   // The memory and the doorbell are used only under a pin, or under the table's lock while the
-  // region is in the table. Once it is out, no pin is added.
+  // region is not revoked. A pin is counted before the flag is read, and a revocation sets the flag
+  // before it reads the count. So either the pin is refused, or it is waited for.
   std::atomic<std::uint32_t> pins_{0};
   std::atomic<bool> revoked_{false};
 };
 
-class RegionTable final : public protocol::Regions {
+class RegionTable {
  public:
   /// Keys below this are never drawn, and are left for the node's own use.
   static constexpr std::uint64_t kReservedKeys = 16;
@@ -53,8 +62,7 @@ class RegionTable final : public protocol::Regions {
   /// Revokes them all.
   void clear();
 
-  protocol::RegionView* pin(RegionKey key) override;
-  void unpin(protocol::RegionView& region, bool signalled) override;
+  [[nodiscard]] std::shared_ptr<Registration> find(RegionKey key) const;
 
   /// Of the application's.
   [[nodiscard]] std::size_t size() const;
@@ -62,6 +70,25 @@ class RegionTable final : public protocol::Regions {
  private:
   mutable std::shared_mutex mutex_;
   std::unordered_map<RegionKey, Registration*> regions_;
+};
+
+/// One session's way to the regions, under that session's lock.
+class SessionRegions final : public protocol::Regions {
+ public:
+  explicit SessionRegions(const RegionTable& table) : table_(table) {}
+
+  protocol::RegionView* pin(RegionKey key) override;
+  void unpin(protocol::RegionView& region, bool signalled) override;
+
+  /// A region whose doorbell is to be rung, still pinned, or null. Waking the application takes
+  /// so long that the caller does it once the other lanes are on their way.
+  [[nodiscard]] Registration* take_signalled() { return std::exchange(signalled_, nullptr); }
+
+ private:
+  const RegionTable& table_;
+  // A block's and a counter's, so that a stream of handoffs never takes the table's lock.
+  std::array<std::shared_ptr<Registration>, 2> recent_;
+  Registration* signalled_ = nullptr;
 };
 
 }  // namespace stile::node

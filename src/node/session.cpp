@@ -8,8 +8,9 @@ Session::Session(Context& context, protocol::SessionId id, const SocketAddress& 
     : context_(context),
       id_(id),
       peer_(peer),
+      regions_(*context.regions),
       staging_(*context.staging, peer),
-      target_({context.incarnation, *context.regions, staging_, *this}, id, context.tuning),
+      target_({context.incarnation, regions_, staging_, *this}, id, context.tuning),
       health_(context.news, context.ports.states()->ports, peer) {}
 
 Session::Access::Access(Session& session, const protocol::TargetChannel* running, bool* woken)
@@ -20,17 +21,18 @@ Session::Access::Access(Session& session, const protocol::TargetChannel* running
 Session::Access::~Access() {
   if (unwinding_) session_.target_.abandon();
   session_.take_turns();
-  bool queued = false;
+  Signals signals;
   while (protocol::TargetChannel* channel = session_.target_.poll_wakeup()) {
     if (channel == running_) {
       *woken_ = true;
     } else {
-      session_.context_.scheduler.enqueue(*static_cast<InboundConnection*>(channel->driver));
-      queued = true;
+      static_cast<InboundConnection*>(channel->driver)->wake(&signals);
     }
   }
+  Registration* const signalled = session_.regions_.take_signalled();
   session_.mutex_.unlock();
-  if (queued) session_.context_.scheduler.notify();
+  signals.send();
+  if (signalled != nullptr) signalled->unpin(true);
 }
 
 void Session::take_turns() noexcept {

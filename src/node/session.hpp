@@ -62,6 +62,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   const protocol::SessionId id_;
   const SocketAddress peer_;
   mutable Mutex mutex_;
+  SessionRegions regions_;
   StagingArea::Share staging_;
   protocol::Target target_;
   InboundHealth health_;

@@ -43,7 +43,7 @@ std::byte* StagingArea::take_slot() {
   while (first_free_ < kSlots && taken_[first_free_]) ++first_free_;
   if (first_free_ == kSlots || pages_->bytes().empty() || releasing_) return nullptr;
 
-  if (resident_slots_ == 0) scheduler_.set_timer(*this, clock_now() + kKeepFor);
+  if (resident_slots_ == 0) set_timer(clock_now() + kKeepFor);
   const std::size_t slot = first_free_++;
   taken_.set(slot);
   used_slots_ = std::max(used_slots_, slot + 1);

@@ -16,7 +16,7 @@
 #include <tuple>
 
 #include "node/mutex.hpp"
-#include "node/scheduler.hpp"
+#include "node/threads/task.hpp"
 #include "protocol/held_operations.hpp"
 #include "stile/address.hpp"
 #include "values/pages.hpp"
@@ -49,9 +49,6 @@ class StagingArea final : public Task {
     Account* account_;
   };
 
-  /// The scheduler is to adopt it.
-  explicit StagingArea(Scheduler& scheduler) : scheduler_(scheduler) {}
-
   [[nodiscard]] std::byte* take_slot();
   void return_slot(std::byte* slot);
 
@@ -69,7 +66,6 @@ class StagingArea final : public Task {
     }
   };
 
-  Scheduler& scheduler_;
   std::atomic<std::size_t> borrowed_bytes_{0};  // The sum of the accounts.
 
   Mutex mutex_;

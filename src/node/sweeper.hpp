@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "node/roster.hpp"
-#include "node/scheduler.hpp"
+#include "node/threads/task.hpp"
 
 namespace stile::node {
 

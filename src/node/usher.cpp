@@ -11,7 +11,7 @@ bool Usher::update(const std::shared_ptr<Guest>& guest, const protocol::Train& t
   const Instant before = turns_.deadline();
   turns_.update(*guest, train, now);
   guest->self_ = train.unsent_bytes > 0 ? guest : nullptr;
-  if (turns_.deadline() < before) scheduler_.set_timer(*this, turns_.deadline());
+  if (turns_.deadline() < before) set_timer(turns_.deadline());
   return guest->is_held();
 } catch (const std::bad_alloc&) {
   scheduler_.count_allocation_failure();

@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "node/mutex.hpp"
-#include "node/scheduler.hpp"
+#include "node/threads/scheduler.hpp"
 #include "protocol/turns.hpp"
 
 namespace stile::node {

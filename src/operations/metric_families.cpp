@@ -42,6 +42,7 @@ constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {&Counters::holds, "Times that an endpoint's work was held back behind older trains."},
     {&Counters::hedges, "Times that a lane's work was sent again while its connection lived."},
     {&Counters::hedges_refused, "Hedges that were not sent, for want of budget."},
+    {&Counters::streams_opened, "Extra connections that were opened to put more cores on a train."},
 });
 static_assert(std::ranges::equal(kCounterHelp, kCounterFields, {}, &CounterHelp::member,
                                  &CounterField::member),

@@ -6,6 +6,9 @@
 
 namespace stile::protocol {
 
+/// An endpoint opens extra streams until it has so many connections that carry, at most.
+inline constexpr std::size_t kMaxStreams = 16;
+
 /// An operation's place on its endpoint. It is the same on every lane and in
 /// every reissue, and goes on counting across resets.
 enum class Sequence : std::uint64_t { first = 1, none = ~std::uint64_t{0} };

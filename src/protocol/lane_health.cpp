@@ -14,7 +14,8 @@ constexpr wire::LaneReport kUnknownConnection{.quiet_us = UINT32_MAX};
 const wire::LaneReport& entry_for(const OriginChannel& channel,
                                   std::span<const wire::LaneReport> entries) {
   const auto found = std::ranges::find_if(entries, [&](const wire::LaneReport& entry) {
-    return entry.lane == channel.lane && entry.generation == channel.generation;
+    return entry.lane == channel.lane && entry.stream == channel.stream &&
+           entry.generation == channel.generation;
   });
   return found == entries.end() ? kUnknownConnection : *found;
 }
@@ -32,19 +33,19 @@ std::uint64_t queued_by(const OriginChannel& channel, Instant then) {
 }  // namespace
 
 bool LaneTable::are_all_behind() const {
-  return carriers() > 0 && std::ranges::all_of(lanes_, [&](const Lane& lane) {
+  return carriers() > 0 && std::ranges::all_of(streams_, [&](const Lane& lane) {
            return !carries_data(lane) || lane.current->is_behind();
          });
 }
 
 bool LaneTable::have_all_fallen_behind() const {
-  return std::ranges::all_of(lanes_, [&](const Lane& lane) {
+  return std::ranges::all_of(streams_, [&](const Lane& lane) {
     return !carries_data(lane) || lane.current->is_behind() || lane.estimate.is_measured();
   });
 }
 
 void LaneTable::look_for_cross_traffic(const OriginChannel& channel, Duration took, Instant now) {
-  if (took >= (*this)[channel.lane].estimate.round_trip() + tuning_.reissue_after) {
+  if (took >= (*this)[channel].estimate.round_trip() + tuning_.reissue_after) {
     if (channel.probe_led) cross_traffic_.observe_late_probe(now);
   } else if (carries_data(channel) || are_all_behind()) {
     // A lane that is not in use says something only if it is where the work would go.
@@ -66,7 +67,7 @@ void LaneTable::handle_answer(OriginChannel& channel, Instant now) {
     STILE_RARE_IF(channel.is_silent(), "lanes: silent lane recovers");
     channel.standing = OriginChannel::Standing::sound;
   }
-  if (OriginChannel* rival = (*this)[channel.lane].rival) hang_up(*rival);
+  if (OriginChannel* rival = (*this)[channel].rival) hang_up(*rival);
   choose_carriers(now);
   // Whatever the target's clock says, it had the question before it answered.
   reported_at_ = std::max(reported_at_, std::min(now, asked_at));
@@ -92,7 +93,7 @@ void LaneTable::handle_report(const wire::Report& report, OriginChannel& witness
   if (report.answers_probe) handle_answer(witness, now);
   return_delay_ += (std::min(now - reported_at_, kLapse) - return_delay_) / 4;
 
-  for (Lane& lane : lanes_) {
+  for (Lane& lane : streams_) {
     if (lane.current == nullptr || !lane.current->is_up()) continue;
     measure(*lane.current, entry_for(*lane.current, report.lanes), elapsed, now);
   }
@@ -103,7 +104,7 @@ void LaneTable::handle_report(const wire::Report& report, OriginChannel& witness
       are_all_behind()) {
     budget_.note_congestion(now);
   }
-  for (const Lane& lane : lanes_) {
+  for (const Lane& lane : streams_) {
     if (works(lane.current)) judge(*lane.current, entry_for(*lane.current, report.lanes), now);
   }
   begin_trials(now);
@@ -119,7 +120,7 @@ void LaneTable::note_arrival(OriginChannel& channel, std::uint64_t up_to_bytes) 
 // Bytes that wait unread at the target have arrived, so a busy target makes no lane look slow.
 void LaneTable::measure(OriginChannel& channel, const wire::LaneReport& entry, Duration elapsed,
                         Instant now) {
-  LaneEstimate& estimate = (*this)[channel.lane].estimate;
+  LaneEstimate& estimate = (*this)[channel].estimate;
   const std::uint64_t arrived =
       std::clamp(entry.arrived_bytes, channel.reported_bytes, channel.composed_bytes);
   const std::size_t delivered = arrived - std::exchange(channel.reported_bytes, arrived);
@@ -150,10 +151,10 @@ void LaneTable::measure(OriginChannel& channel, const wire::LaneReport& entry, D
 // A lane that is believed slow gets no work, and so could never show that it has been mended.
 void LaneTable::begin_trials(Instant now) {
   Rate best(0);
-  for (const Lane& lane : lanes_) {
+  for (const Lane& lane : streams_) {
     if (carries_data(lane)) best = std::max(best, lane.estimate.rate());
   }
-  for (Lane& lane : lanes_) {
+  for (Lane& lane : streams_) {
     if (!carries_data(lane) || !lane.estimate.is_due_for_trial(now)) continue;
     if (detour(lane) > 0ns) probe(*lane.current, now);
     lane.estimate.begin_trial(best, now);
@@ -163,7 +164,7 @@ void LaneTable::begin_trials(Instant now) {
 // The time includes the target's, so it shows a lane's rate only beside a sibling that does better.
 void LaneTable::observe_pull(OriginChannel& channel, std::size_t bytes, Instant since,
                              Instant now) {
-  Lane& lane = (*this)[channel.lane];
+  Lane& lane = (*this)[channel];
   const Duration took = now - std::min(now, since);
   channel.pulled_at = now;
   lane.pull_rate = Rate::of(bytes, took);
@@ -181,7 +182,7 @@ void LaneTable::observe_pull(OriginChannel& channel, std::size_t bytes, Instant 
 Duration LaneTable::pull_time(const OriginChannel& channel, std::size_t bytes, Instant when,
                               Rate if_unknown) const {
   Duration best = Duration::max();
-  for (const Lane& lane : lanes_) {
+  for (const Lane& lane : streams_) {
     if (!carries_data(lane) || lane.current == &channel) continue;
     const Duration late = when - std::min(when, lane.current->pulling_since());
     const Duration fetching = (lane.pull_rate > Rate(0) ? lane.pull_rate : if_unknown)
@@ -192,7 +193,7 @@ Duration LaneTable::pull_time(const OriginChannel& channel, std::size_t bytes, I
 }
 
 void LaneTable::observe_round_trip(const OriginChannel& channel, Duration sample) {
-  (*this)[channel.lane].estimate.observe_round_trip(sample);
+  (*this)[channel].estimate.observe_round_trip(sample);
   round_trip_ = std::min({round_trip_, sample, kLapse});
 }
 
@@ -202,13 +203,14 @@ void LaneTable::observe_progress(Duration wait, std::size_t bytes, Instant now) 
   usual_wait_ += (std::min(wait, kLapse) - usual_wait_) / 8;
   pace_ = pace_.followed_by(bytes, wait, has_pace() ? 4 * kQueueTime : 0ns);
   budget_.earn(bytes);
+  count_round(bytes, now);
   if (bytes >= tuning_.piece_bytes && is_congested(reported_at_)) budget_.note_pace(pace_);
 }
 
 std::chrono::milliseconds LaneTable::lull(Instant now) const {
   if (!is_congested(now)) return 0ms;
   Rate together(0);
-  for (const Lane& lane : lanes_) {
+  for (const Lane& lane : streams_) {
     if (carries_data(lane) && lane.estimate.is_measured())
       together = together + lane.estimate.rate();
   }

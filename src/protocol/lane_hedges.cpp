@@ -42,12 +42,12 @@ Duration LaneTable::stopped_for(const OriginChannel& channel, const wire::LaneRe
     quiet = std::min<Duration>(quiet, std::chrono::microseconds(entry.quiet_us));
   }
   // A lane with no work keeps nothing waiting, and may take its whole round trip over a probe.
-  return channel.flights.empty() ? quiet - (*this)[channel.lane].estimate.round_trip() : quiet;
+  return channel.flights.empty() ? quiet - (*this)[channel].estimate.round_trip() : quiet;
 }
 
 // A rate that rests on a moment's lateness may be nothing but jitter.
 Duration LaneTable::crawls_for(const OriginChannel& channel) const {
-  const LaneEstimate& estimate = (*this)[channel.lane].estimate;
+  const LaneEstimate& estimate = (*this)[channel].estimate;
   const Instant long_ago = reported_at_ - estimate.round_trip() - tuning_.reissue_after;
   const bool crawls = channel.is_behind() && !channel.flights.empty() &&
                       channel.written_by(long_ago) > channel.arrived_bytes;
@@ -57,7 +57,7 @@ Duration LaneTable::crawls_for(const OriginChannel& channel) const {
 // No report shows whether replies are only waiting in our own socket, or for TCP's slow start. So
 // they get a tick more, and a few round trips.
 bool LaneTable::replies_crawl(const OriginChannel& channel, Instant when) const {
-  const Lane& lane = (*this)[channel.lane];
+  const Lane& lane = (*this)[channel];
   const Instant since = channel.pulling_since();
   const Instant long_ago =
       when - 8 * lane.estimate.round_trip() - tuning_.reissue_after - kSlowestTick;
@@ -76,8 +76,9 @@ LaneTable::CopyTimes LaneTable::copy_times(const OriginChannel& channel, Instant
   // rates are no reason to wait long for a lane that has stopped.
   const Duration longest_copy = is_congested(now) ? kLapse : kSlowestTick;
   CopyTimes best;
-  for (const Lane& lane : lanes_) {
+  for (const Lane& lane : streams_) {
     if (!works(lane.current) || lane.current == &channel) continue;
+    if (lane.current->is_extra() && lane.stands_by) continue;
     const OriginChannel& other = *lane.current;
     const Rate rate = lane.estimate.rate();
     const Duration late =
@@ -103,7 +104,7 @@ void LaneTable::hedge(OriginChannel& channel, Instant now) {
   STILE_RARE("lanes: lane silenced");
   if (!channel.flights.empty()) {
     ++counters_.hedges;
-    LaneEstimate& estimate = (*this)[channel.lane].estimate;
+    LaneEstimate& estimate = (*this)[channel].estimate;
     const Duration waited =
         now - std::min({now, channel.unarrived_since(), channel.pulling_since()});
     // No report will show how slowly its replies come, and they will not be waited for.
@@ -119,13 +120,14 @@ void LaneTable::hedge(OriginChannel& channel, Instant now) {
   orphan_flights(channel);
   probe(channel, now);
   choose_carriers(now);
+  close_spent_streams();
 }
 
 bool LaneTable::pay_for_hedge(const OriginChannel& channel, Instant now) {
   const Duration waited = now - std::min(now, channel.owed_since());
   if (channel.flights.empty() || waited >= kStoppedAfter) return true;
   // Queues stop one connection at a time, and let probes pass. They do not stop a whole fabric.
-  const bool fabric_stirs = std::ranges::any_of(lanes_, [&](const Lane& lane) {
+  const bool fabric_stirs = std::ranges::any_of(streams_, [&](const Lane& lane) {
     return !lane.fallback && lane.current != nullptr &&
            lane.current->advanced_at > now - kStoppedAfter / 2;
   });
@@ -150,9 +152,9 @@ bool LaneTable::pay_for_hedge(const OriginChannel& channel, Instant now) {
 // Another connection gets through the same links, but queues there. So this one has only lost a
 // packet, whatever a probe that slips through may say, and a copy would meet the same queue.
 bool LaneTable::route_is_full(const OriginChannel& channel, Instant since, Instant now) const {
-  return channel.route != 0 && std::ranges::any_of(lanes_, [&](const Lane& lane) {
+  return channel.route != 0 && std::ranges::any_of(streams_, [&](const Lane& lane) {
            const OriginChannel* other = lane.current;
-           return works(other) && other != &channel && other->route == channel.route &&
+           return works(other) && other->lane != channel.lane && other->route == channel.route &&
                   other->advanced_at > since &&
                   (is_congested(now) || other->unarrived_bytes() > tuning_.piece_bytes);
          });
@@ -162,8 +164,8 @@ LaneTable::Siblings LaneTable::siblings_of(const OriginChannel& channel, Instant
   bool any_loaded = false;
   bool all_loaded = true;
   bool any_queues = false;
-  for (const Lane& lane : lanes_) {
-    if (!carries_data(lane) || lane.current == &channel) continue;
+  for (const Lane& lane : streams_) {
+    if (!carries_data(lane) || lane.current->lane == channel.lane) continue;
     const bool loaded = lane.current->unarrived_bytes() > wire::kMaxInlineBytes;
     any_loaded |= loaded;
     all_loaded &= loaded;

@@ -36,7 +36,7 @@ class LaneTable::Pouring {
     std::uint64_t ahead_bytes = 0;
   };
 
-  std::array<Vessel, kMaxLanes> vessels_;
+  std::array<Vessel, kMaxLanes + kMaxStreams> vessels_;
   std::size_t count_ = 0;
 };
 
@@ -62,7 +62,7 @@ bool LaneTable::are_alike(const Lane& a, const Lane& b) const {
 
 bool LaneTable::are_even() const {
   const Lane* first = nullptr;
-  return std::ranges::all_of(lanes_, [&](const Lane& lane) {
+  return std::ranges::all_of(streams_, [&](const Lane& lane) {
     if (!carries_data(lane)) return true;
     if (first == nullptr) first = &lane;
     return are_alike(*first, lane);
@@ -77,7 +77,7 @@ std::uint64_t LaneTable::ahead_bytes(const Lane& lane) const {
 std::size_t LaneTable::share(const Lane& taker, std::size_t block_bytes) const {
   if (are_even()) return (block_bytes + carriers() - 1) / carriers();
   Pouring pouring;
-  for (const Lane& lane : lanes_) {
+  for (const Lane& lane : streams_) {
     const Rate rate = lane.estimate.rate();
     if (carries_data(lane)) pouring.add(rate, rate.bytes_in(detour(lane)));
   }
@@ -92,8 +92,8 @@ std::size_t LaneTable::allotment(const Lane& taker, std::size_t bytes, const Lan
   std::uint64_t pooled_bytes = 0;
   Duration own_finish = Duration::max();  // Of one more piece.
   Duration others_finish = Duration::max();
-  for (std::size_t at = 0; at < lanes_.size(); ++at) {
-    const Lane& lane = lanes_[at];
+  for (std::size_t at = 0; at < streams_.size(); ++at) {
+    const Lane& lane = streams_[at];
     if (!able[at]) continue;
     const Rate rate = lane.estimate.rate();
     const Duration finish = rate.time_for(ahead_bytes(lane) + piece_bytes);
@@ -129,15 +129,19 @@ void LaneTable::choose_standbys(bool afresh) {
     return sparing_ && !lane.fallback && works(lane.current) && lane.current->route != 0;
   };
   Lanes beaten;
-  for (std::size_t at = 0; at < lanes_.size(); ++at) {
-    const Lane& lane = lanes_[at];
-    beaten[at] = shares_route(lane) && std::ranges::any_of(lanes_, [&](const Lane& other) {
+  for (std::size_t at = 0; at < lane_count_; ++at) {
+    const Lane& lane = streams_[at];
+    beaten[at] = shares_route(lane) && std::ranges::any_of(lanes(), [&](const Lane& other) {
                    return shares_route(other) && other.current->route == lane.current->route &&
                           std::pair(merit(other), &lane) > std::pair(merit(lane), &other);
                  });
   }
   STILE_RARE_IF(beaten.any(), "lanes: a lane stands by");
-  for (std::size_t at = 0; at < lanes_.size(); ++at) lanes_[at].stands_by = beaten[at];
+  for (std::size_t at = 0; at < lane_count_; ++at) streams_[at].stands_by = beaten[at];
+  for (Lane& stream : extra_streams()) {
+    stream.stands_by = !has_backlog_ || stream.gone || stream.current == nullptr ||
+                       !carries_data((*this)[stream.current->lane]);
+  }
 }
 
 // Trials make a slow lane look sound for moments, and one stall makes a sound lane look slow. So
@@ -147,8 +151,8 @@ void LaneTable::note_block(std::size_t bytes, Instant now) {
   const bool even = are_even();
   const bool spell_ends = now >= spell_began_ + kStableAfter / 2;
   std::uint64_t all_kib = 0;
-  for (const Lane& lane : lanes_) all_kib += lane.spell_kib();
-  for (Lane& lane : lanes_) {
+  for (const Lane& lane : lanes()) all_kib += lane.spell_kib();
+  for (Lane& lane : own_lanes()) {
     if (lane.current == nullptr || !lane.current->is_up() || lane.fallback) continue;
     const bool poor =
         carries_data(lane) ? !even && 4 * carriers() * share(lane, bytes) < bytes : !lane.stands_by;
@@ -156,10 +160,10 @@ void LaneTable::note_block(std::size_t bytes, Instant now) {
     if (!spell_ends) continue;
     const bool alive = std::max(lane.current->advanced_at, lane.current->heard_at) >= spell_began_;
     // Estimates will not do alone: siblings that are on trial make a sound lane look poor.
-    const bool starved = 4 * carriers() * lane.spell_kib() <= all_kib;
+    const bool starved = 4 * carrying_lanes() * lane.spell_kib() <= all_kib;
     if (std::exchange(lane.poor_lead, 0) <= 0 || !starved) {
       // One that loses packets looks sound between losses. Only work clears its name.
-      const bool worked = 2 * carriers() * lane.spell_kib() >= all_kib;
+      const bool worked = 2 * carrying_lanes() * lane.spell_kib() >= all_kib;
       if (worked || lane.stands_by || lane.poor_spells < 2) lane.poor_spells = 0;
     } else if (alive || carries_data(lane)) {
       lane.poor_spells = std::min<std::uint8_t>(lane.poor_spells + 1, 2);
@@ -170,7 +174,7 @@ void LaneTable::note_block(std::size_t bytes, Instant now) {
   }
   if (!spell_ends) return;
   spell_began_ = now;
-  for (Lane& lane : lanes_) lane.kib_before_spell += lane.spell_kib();
+  for (Lane& lane : streams_) lane.kib_before_spell += lane.spell_kib();
   choose_standbys(true);
 }
 

@@ -46,19 +46,21 @@ LaneTable::LaneTable(const std::vector<bool>& fallbacks, const Tuning& tuning, s
       counters_(counters),
       budget_(budget),
       jitter_(static_cast<std::uint32_t>(seed)) {
-  for (const bool fallback : fallbacks) lanes_.push_back({.fallback = fallback});
+  for (const bool fallback : fallbacks) streams_.push_back({.fallback = fallback});
+  lane_count_ = static_cast<std::uint8_t>(streams_.size());
 }
 
 void LaneTable::reshape(const std::vector<bool>& fallbacks, Instant now) {
-  lanes_.resize(std::max(lanes_.size(), fallbacks.size()));
-  for (std::size_t at = 0; at < lanes_.size(); ++at) {
-    Lane& lane = lanes_[at];
+  for (; lane_count_ < fallbacks.size(); ++lane_count_)
+    streams_.emplace(streams_.begin() + lane_count_);
+  for (std::size_t at = 0; at < lane_count_; ++at) {
+    Lane& lane = streams_[at];
     lane.gone = at >= fallbacks.size();
     if (lane.gone) continue;
     led_by_fallback_ |= fallbacks[at] && !lane.fallback && lane.current != nullptr;
     lane.fallback = fallbacks[at];
   }
-  for (Lane& lane : lanes_) {
+  for (Lane& lane : own_lanes()) {
     STILE_RARE_IF(lane.gone && lane.current != nullptr, "lanes: a lane in use is gone");
     while (lane.gone && lane.current != nullptr) hang_up(*lane.current);
   }
@@ -67,9 +69,11 @@ void LaneTable::reshape(const std::vector<bool>& fallbacks, Instant now) {
 }
 
 void LaneTable::tend(Instant now, Instant waiting_since) {
+  STILE_RARE_IF(is_wide() && now - waiting_since >= kAskAgain, "streams: the work stands still");
+  if (now - waiting_since >= kAskAgain) close_streams();
   const Duration redial_after = redial_interval(now);
-  for (Lane& lane : lanes_) {
-    if (!lane.fallback) tend_lane(lane, redial_after, now);
+  for (Lane& lane : streams_) {
+    if (!lane.fallback && &lane < streams_.data() + lane_count_) tend_lane(lane, redial_after, now);
     // Gets that trickle in are progress, so nothing else would ask for a report.
     if (carries_data(lane) && replies_crawl(*lane.current, now)) probe_all(now);
   }
@@ -78,7 +82,7 @@ void LaneTable::tend(Instant now, Instant waiting_since) {
   // Most endpoints never need their fallback, and never open it.
   if (now < fabric_distrusted_until_ || fabric_is_in_doubt(now, waiting_since)) {
     fallback_needed_at_ = now;
-    for (Lane& lane : lanes_) {
+    for (Lane& lane : own_lanes()) {
       if (lane.fallback) tend_lane(lane, redial_after, now);
     }
   }
@@ -91,7 +95,7 @@ void LaneTable::tend(Instant now, Instant waiting_since) {
 bool LaneTable::release_fallbacks() {
   if (fallback_carries_ || !fabric_works()) return false;
   bool was_up = false;
-  for (Lane& lane : lanes_) {
+  for (Lane& lane : own_lanes()) {
     while (lane.fallback && lane.current != nullptr && lane.current->flights.empty()) {
       STILE_RARE("lanes: fallback released");
       was_up |= lane.current->is_up();
@@ -102,11 +106,16 @@ bool LaneTable::release_fallbacks() {
 }
 
 void LaneTable::hang_up_leftovers() {
-  for (Lane& lane : lanes_) {
+  for (Lane& lane : own_lanes()) {
     if (lane.rival != nullptr) hang_up(*lane.rival);
     if (lane.current != nullptr && !lane.current->is_up()) hang_up(*lane.current);
   }
   release_fallbacks();
+  close_streams();
+  if (std::ranges::none_of(channels_, &OriginChannel::is_extra)) {
+    streams_.resize(lane_count_);
+    streams_.shrink_to_fit();
+  }
 }
 
 void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
@@ -151,7 +160,7 @@ Instant LaneTable::may_back_off_until(const OriginChannel& channel, Instant now)
   const auto is_behind = [&](const Lane& lane) {
     return works(lane.current) && lane.current->is_behind();
   };
-  const bool queues = is_congested(now) || std::ranges::any_of(lanes_, is_behind) ||
+  const bool queues = is_congested(now) || std::ranges::any_of(lanes(), is_behind) ||
                       (channel.is_silent() && cross_traffic_.is_likely(now) && carriers() > 0);
   if (!channel.is_up() || !queues) return {};
   // While the work goes on without it, TCP may have a third try. That takes as long as the first
@@ -163,7 +172,7 @@ Instant LaneTable::may_back_off_until(const OriginChannel& channel, Instant now)
 
 Duration LaneTable::redial_interval(Instant now) const {
   Duration interval = kAskAgain;
-  for (const Lane& lane : lanes_) {
+  for (const Lane& lane : lanes()) {
     if (works(lane.current) && now - lane.current->heard_at < kAskAgain) {
       interval = std::min(interval, kSlowestTick + 2 * lane.current->handshake);
     }
@@ -172,13 +181,13 @@ Duration LaneTable::redial_interval(Instant now) const {
 }
 
 bool LaneTable::fabric_works() const {
-  return std::any_of(lanes_.begin(), lanes_.end(),
+  return std::any_of(lanes().begin(), lanes().end(),
                      [](const Lane& lane) { return !lane.fallback && works(lane.current); });
 }
 
 bool LaneTable::fabric_is_in_doubt(Instant now, Instant waiting_since) const {
   const Duration limit = std::max<Duration>({3 * calm_patience(), lull(now), excused_});
-  return std::none_of(lanes_.begin(), lanes_.end(), [&](const Lane& lane) {
+  return std::none_of(lanes().begin(), lanes().end(), [&](const Lane& lane) {
     return !lane.fallback && lane.current != nullptr && !lane.current->is_silent() &&
            (lane.current->is_up() || lane.failures == 0) &&
            now - quiet_since(*lane.current, waiting_since) < limit;
@@ -187,12 +196,12 @@ bool LaneTable::fabric_is_in_doubt(Instant now, Instant waiting_since) const {
 
 void LaneTable::choose_carriers(Instant now) {
   Duration grace = kFabricGrace;
-  for (const Lane& lane : lanes_) {
+  for (const Lane& lane : lanes()) {
     if (lane.fallback && works(lane.current)) grace += 2 * lane.current->handshake;
   }
   // The fabric was dialled a whole handshake later, and the work does not wait for it.
   if (led_by_fallback_) grace = {};
-  fallback_carries_ = std::none_of(lanes_.begin(), lanes_.end(), [&](const Lane& lane) {
+  fallback_carries_ = std::none_of(lanes().begin(), lanes().end(), [&](const Lane& lane) {
     if (lane.fallback || lane.current == nullptr) return false;
     if (lane.current->is_up()) return !lane.current->is_silent();
     // The fallback's handshake may have had a pause in it, which makes the grace seconds long.
@@ -204,21 +213,27 @@ void LaneTable::choose_carriers(Instant now) {
   choose_standbys();
 }
 
-OriginChannel* LaneTable::dial(Lane& lane, Instant now) {
-  lane.generation = successor(lane.generation);
+OriginChannel& LaneTable::add_channel(LaneId lane, Generation generation, Instant now) {
   wakeups_.reserve(channels_.size() + 1);
   OriginChannel& channel = *channels_.emplace_back(std::make_unique<OriginChannel>());
-  channel.lane = LaneId{static_cast<std::uint8_t>(&lane - lanes_.data())};
-  channel.generation = lane.generation;
+  channel.lane = lane;
+  channel.generation = generation;
   channel.dialled_at = now;
+  wake(channel);
+  return channel;
+}
+
+OriginChannel* LaneTable::dial(Lane& lane, Instant now) {
+  lane.generation = successor(lane.generation);
+  const LaneId id{static_cast<std::uint8_t>(&lane - streams_.data())};
+  OriginChannel& channel = add_channel(id, lane.generation, now);
   channel.spare = !lane.fallback && lane.failures > 0 && lane.current == nullptr && fabric_works();
   channel.urgent = redial_interval(now) == kAskAgain;
-  wake(channel);
   return &channel;
 }
 
 void LaneTable::probe_all(Instant now) {
-  for (Lane& lane : lanes_) {
+  for (Lane& lane : streams_) {
     if (lane.current != nullptr && lane.current->is_up()) probe(*lane.current, now);
   }
 }
@@ -230,7 +245,7 @@ void LaneTable::probe(OriginChannel& channel, Instant now) {
 }
 
 void LaneTable::handle_welcome(OriginChannel& channel, wire::Verdict verdict, Instant now) {
-  Lane& lane = (*this)[channel.lane];
+  Lane& lane = (*this)[channel];
   observe_round_trip(channel, now - std::min(now, channel.greeted_at));
   if (&channel == lane.rival && verdict == wire::Verdict::welcome_but_busy &&
       lane.current->is_up()) {
@@ -266,7 +281,8 @@ void LaneTable::handle_welcome(OriginChannel& channel, wire::Verdict verdict, In
 
 void LaneTable::lose(OriginChannel& channel, Instant now) {
   if (channel.is_closed()) return;
-  Lane& lane = (*this)[channel.lane];
+  if (channel.is_extra()) return hang_up(channel);
+  Lane& lane = (*this)[channel];
   if (channel.is_up()) {
     lane.lost_connection = true;
     if (now - channel.dialled_at >= kStableAfter) lane.failures = 0;
@@ -281,7 +297,7 @@ void LaneTable::lose(OriginChannel& channel, Instant now) {
 }
 
 void LaneTable::hang_up(OriginChannel& channel) {
-  Lane& lane = (*this)[channel.lane];
+  Lane& lane = (*this)[channel];
   if (&channel == lane.current) lane.current = lane.rival;
   lane.rival = nullptr;
   channel.state = State::closed;
@@ -295,7 +311,9 @@ void LaneTable::hang_up_all() {
     channel->flights.clear();
     channel->flight_bytes = 0;
   }
-  for (Lane& lane : lanes_) {
+  close_streams();
+  has_backlog_ = false;
+  for (Lane& lane : own_lanes()) {
     while (lane.current != nullptr) hang_up(*lane.current);
     lane.failures = 0;
     lane.retry_at = {};
@@ -336,27 +354,13 @@ OriginChannel* LaneTable::poll_wakeup() {
   return channel;
 }
 
-bool LaneTable::carries_data(const OriginChannel& channel) const {
-  const Lane& lane = lanes_[raw(channel.lane)];
-  return works(&channel) && (lane.fallback ? fallback_carries_ : !lane.stands_by);
-}
-
-bool LaneTable::is_distrusted(const OriginChannel& channel) const {
-  return fabric_distrusted_ && !lanes_[raw(channel.lane)].fallback;
-}
-
-std::size_t LaneTable::carriers() const {
-  return std::count_if(channels_.begin(), channels_.end(),
-                       [&](const auto& channel) { return carries_data(*channel); });
-}
-
 bool LaneTable::any_up() const {
   return std::any_of(channels_.begin(), channels_.end(),
-                     [](const auto& channel) { return channel->is_up(); });
+                     [](const auto& channel) { return channel->is_up() && !channel->is_extra(); });
 }
 
 const OriginChannel* LaneTable::other(const OriginChannel& channel) const {
-  const Lane& lane = lanes_[raw(channel.lane)];
+  const Lane& lane = (*this)[channel];
   return &channel == lane.current ? lane.rival : lane.current;
 }
 

@@ -3,6 +3,9 @@
 // A lane has a current connection and, while that one is in doubt, a rival.
 // Whichever answers first stays. So a slow peer is never hung up on for being
 // slow, and a dead path is still tried afresh several times a second.
+//
+// A lane with a backlog may have extra streams too (lane_streams.cpp). Where this file and its
+// siblings measure, share out and hedge, they take each for a lane.
 #pragma once
 
 #include <bitset>
@@ -19,6 +22,7 @@
 #include "protocol/origin_channel.hpp"
 #include "protocol/sequence_set.hpp"
 #include "protocol/tuning.hpp"
+#include "protocol/width.hpp"
 #include "stile/snapshot.hpp"
 
 namespace stile::protocol {
@@ -27,7 +31,9 @@ class LaneTable {
  public:
   struct Lane {
     bool fallback = false;
-    bool gone = false;  // The peer no longer has it. It keeps its generation, in case it returns.
+    /// The peer no longer has it. It keeps its generation, in case it returns. Of an extra stream:
+    /// it is no longer wanted.
+    bool gone = false;
     bool lost_connection = false;
     bool stands_by = false;        // It works, but a lane with the same route carries for both.
     std::uint8_t poor_spells = 0;  // In a row, in which it was worth little of most blocks.
@@ -46,7 +52,8 @@ class LaneTable {
       return static_cast<std::uint32_t>(sent_bytes >> 10U) - kib_before_spell;
     }
   };
-  using Lanes = std::bitset<kMaxLanes>;
+  /// By place().
+  using Lanes = std::bitset<kMaxLanes + kMaxStreams>;
 
   LaneTable(const std::vector<bool>& fallbacks, const Tuning& tuning, std::uint64_t seed,
             Counters& counters, HedgeBudget& budget);
@@ -54,7 +61,7 @@ class LaneTable {
   // lane_table.cpp: connections.
   /// As in Origin::handle_lanes().
   void reshape(const std::vector<bool>& fallbacks, Instant now);
-  void reserve(std::size_t count) { lanes_.reserve(count); }
+  void reserve(std::size_t count) { streams_.reserve(count + extra_streams().size()); }
 
   /// Dials and redials. Only called while work waits: idle lanes are silent.
   void tend(Instant now, Instant waiting_since);
@@ -117,6 +124,26 @@ class LaneTable {
   /// Takes the channel's work away until it answers a probe, if the budget allows.
   void hedge(OriginChannel& channel, Instant now);
 
+  // lane_streams.cpp.
+  /// Whether there is more work than the lanes can have in hand at once.
+  void set_backlog(bool backlog, Instant now);
+  /// How many more threads each end could give this endpoint. Below zero, it should use fewer.
+  void set_own_spare_threads(std::int8_t count) { own_spare_threads_ = count; }
+  void set_target_spare_threads(std::int8_t count) { target_spare_threads_ = count; }
+  /// After work has been settled.
+  void close_spent_streams();
+  /// Extra streams are carrying.
+  [[nodiscard]] bool is_wide() const {
+    return std::ranges::any_of(extra_streams(),
+                               [&](const Lane& each) { return carries_data(each); });
+  }
+  /// How many streams carry for each lane that does, rounded down, and at least 1.
+  [[nodiscard]] std::size_t width_factor() const {
+    return is_wide() ? carriers() / carrying_lanes() : 1;
+  }
+  /// Its own, and the extra ones.
+  [[nodiscard]] std::size_t streams_of(const Lane& lane) const;
+
   // lane_shares.cpp: striping.
   /// Whether one connection is enough for each route.
   void spare_routes(bool sparing);
@@ -131,21 +158,48 @@ class LaneTable {
   /// A block is about to be shared out. This is where lanes come to be called slow.
   void note_block(std::size_t bytes, Instant now);
 
-  [[nodiscard]] bool carries_data(const OriginChannel& channel) const;
+  [[nodiscard]] bool carries_data(const OriginChannel& channel) const {
+    const Lane& lane = (*this)[channel];
+    return works(&channel) && (lane.fallback ? fallback_carries_ : !lane.stands_by);
+  }
   [[nodiscard]] bool carries_data(const Lane& lane) const {
     return lane.current != nullptr && carries_data(*lane.current);
   }
-  /// How many lanes do.
-  [[nodiscard]] std::size_t carriers() const;
+  /// The lanes that do, and whose connection passes the test.
+  template <typename Test>
+  [[nodiscard]] Lanes carriers_that(const Test& test) const {
+    Lanes found;
+    for (const Lane& lane : streams_) {
+      if (carries_data(lane) && test(*lane.current)) found[place(*lane.current)] = true;
+    }
+    return found;
+  }
+  [[nodiscard]] std::size_t carriers() const {
+    return carriers_that([](const OriginChannel&) { return true; }).count();
+  }
   /// It is of a fabric that has lately answered probes and passed no data.
-  [[nodiscard]] bool is_distrusted(const OriginChannel& channel) const;
+  [[nodiscard]] bool is_distrusted(const OriginChannel& channel) const {
+    return fabric_distrusted_ && !(*this)[channel].fallback;
+  }
+  [[nodiscard]] Lanes trusted() const {
+    return carriers_that([&](const OriginChannel& each) { return !is_distrusted(each); });
+  }
   [[nodiscard]] bool any_up() const;
   /// The other connection on this channel's lane, if any.
   [[nodiscard]] const OriginChannel* other(const OriginChannel& channel) const;
 
-  Lane& operator[](LaneId lane) { return lanes_[raw(lane)]; }
-  const Lane& operator[](LaneId lane) const { return lanes_[raw(lane)]; }
-  [[nodiscard]] std::span<const Lane> lanes() const { return lanes_; }
+  Lane& operator[](LaneId lane) { return streams_[raw(lane)]; }
+  const Lane& operator[](LaneId lane) const { return streams_[raw(lane)]; }
+  Lane& operator[](const OriginChannel& channel) { return streams_[place(channel)]; }
+  const Lane& operator[](const OriginChannel& channel) const { return streams_[place(channel)]; }
+  [[nodiscard]] std::span<const Lane> lanes() const {
+    return std::span(streams_).first(lane_count_);
+  }
+  /// The lanes, and then their extra streams.
+  [[nodiscard]] std::span<const Lane> streams() const { return streams_; }
+  [[nodiscard]] std::size_t place(const OriginChannel& channel) const {
+    return channel.is_extra() ? lane_count_ + channel.stream - 1 : raw(channel.lane);
+  }
   /// Closed ones too, until they are forgotten.
   [[nodiscard]] std::span<const std::unique_ptr<OriginChannel>> channels() const {
     return channels_;
@@ -167,6 +221,21 @@ class LaneTable {
     queueing,  ///< All have bulk work on its way, and one is behind although it moves.
   };
 
+  /// Apart, since most endpoints never have a train that could use it.
+  struct Widening {
+    Width width;
+    Instant round_began_at = kNever;
+    std::size_t round_bytes = 0;
+  };
+
+  [[nodiscard]] std::span<Lane> own_lanes() { return std::span(streams_).first(lane_count_); }
+  [[nodiscard]] std::span<Lane> extra_streams() { return std::span(streams_).subspan(lane_count_); }
+  [[nodiscard]] std::span<const Lane> extra_streams() const {
+    return streams().subspan(lane_count_);
+  }
+  [[nodiscard]] std::size_t carrying_lanes() const {
+    return carriers_that([](const OriginChannel& each) { return !each.is_extra(); }).count();
+  }
   [[nodiscard]] static bool works(const OriginChannel* channel) {
     return channel != nullptr && channel->is_up() && !channel->is_silent();
   }
@@ -176,6 +245,7 @@ class LaneTable {
   }
 
   OriginChannel* dial(Lane& lane, Instant now);
+  OriginChannel& add_channel(LaneId lane, Generation generation, Instant now);
   void tend_lane(Lane& lane, Duration redial_after, Instant now);
   void hang_up(OriginChannel& channel);
   void orphan_flights(OriginChannel& channel);
@@ -212,6 +282,11 @@ class LaneTable {
   [[nodiscard]] bool route_is_full(const OriginChannel& channel, Instant since, Instant now) const;
   [[nodiscard]] Siblings siblings_of(const OriginChannel& channel, Instant since) const;
 
+  void count_round(std::size_t bytes, Instant now);
+  void fit_streams(Instant now);
+  [[nodiscard]] bool open_stream(Instant now);
+  void close_streams();
+
   void choose_standbys(bool afresh = false);
   /// How much longer its round trip is than the best lane's.
   [[nodiscard]] Duration detour(const Lane& lane) const;
@@ -222,7 +297,8 @@ class LaneTable {
   Counters& counters_;
   HedgeBudget& budget_;
   std::minstd_rand jitter_;
-  std::vector<Lane> lanes_;
+  std::vector<Lane> streams_;  // It has a place for every channel, closed ones too.
+  std::unique_ptr<Widening> widening_;
   std::vector<std::unique_ptr<OriginChannel>> channels_;
   std::vector<OriginChannel*> wakeups_;  // It has room for them all.
   SequenceSet orphans_;
@@ -239,6 +315,11 @@ class LaneTable {
   Instant held_at_ = Instant::min();
   Instant spell_began_{};
   Duration excused_{};
+  Generation stream_generation_ = Generation::none;  // Of the last extra stream, on any lane.
+  std::uint8_t lane_count_ = 0;
+  std::int8_t own_spare_threads_ = 0;
+  std::int8_t target_spare_threads_ = 0;
+  bool has_backlog_ = false;
   bool sparing_ = false;
   bool fallback_carries_ = false;
   bool fabric_distrusted_ = false;

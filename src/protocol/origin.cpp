@@ -102,6 +102,10 @@ void Origin::handle_issued(Instant now) {
     set_deadline(now);
   }
   if (!failure_) note_issue(now);
+  if (has_backlog() &&
+      unsent_bytes_ + flight_bytes() > tuning_.opening_bytes + tuning_.piece_bytes) {
+    lanes_.set_backlog(true, now);
+  }
   follow_up();
 }
 
@@ -264,9 +268,14 @@ void Origin::describe(EndpointSnapshot& snapshot, Instant now) const {
       out.state = LaneState::connecting;
     } else {
       out.state = channel->health();
-      for (auto at = channel->flights.head(); at != channel->flights.tail(); ++at) {
-        out.unacknowledged_operations += unsettled(channel->flights[at].range);
-      }
+    }
+  }
+  for (const auto& channel : lanes_.channels()) {
+    if (!channel->is_up() || raw(channel->lane) >= snapshot.lanes.size()) continue;
+    LaneSnapshot& out = snapshot.lanes[raw(channel->lane)];
+    ++out.streams;
+    for (auto at = channel->flights.head(); at != channel->flights.tail(); ++at) {
+      out.unacknowledged_operations += unsettled(channel->flights[at].range);
     }
   }
 }

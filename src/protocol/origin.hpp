@@ -15,7 +15,6 @@
 #pragma once
 
 #include <algorithm>
-#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -64,12 +63,13 @@ class Origin {
 
   /// What to write next, or nothing. If something, end_write() must follow, with
   /// how much the socket took. Having been given less than all, the driver asks
-  /// again when there is room; having been given all, at once.
+  /// again when there is room; having been given all, at once if has_more_to_write().
   [[nodiscard]] std::span<const Bytes> begin_write(OriginChannel& channel, Instant now);
   void end_write(OriginChannel& channel, std::size_t count, Instant now);
+  [[nodiscard]] bool has_more_to_write(const OriginChannel& channel) const;
 
-  /// Where to read to. end_read() must follow, with zero if nothing was there.
-  /// The driver reads when there are bytes, and after every wakeup.
+  /// Where to read to. end_read() must follow, with zero if nothing was there. The driver reads
+  /// when there are bytes, and after every begin_write() that leaves the channel accused.
   [[nodiscard]] MutableBytes begin_read(OriginChannel& channel);
   void end_read(OriginChannel& channel, std::size_t count, Instant now);
 
@@ -112,6 +112,10 @@ class Origin {
   /// Which bulk puts the driver would rather lend than copy.
   enum class Lending : std::uint8_t { none, trains, all };
   void set_lending(Lending lending) { lending_ = lending; }
+  /// How many more threads the node could give it. Below zero, the node is short of cores.
+  void set_spare_threads(std::int8_t count) { lanes_.set_own_spare_threads(count); }
+  /// It is spreading a train over extra streams.
+  [[nodiscard]] bool is_wide() const { return lanes_.is_wide(); }
   /// Work waits, and there is no lane or no answer. The timer then decides when to dial
   /// again, and its lateness has to show how long the handshakes are being kept waiting.
   [[nodiscard]] bool is_in_doubt(Instant now) const {
@@ -155,14 +159,17 @@ class Origin {
     std::size_t bytes = 0;
     std::size_t left_bytes = 0;
     bool lend = false;
-    std::bitset<kMaxLanes> takers{};
+    LaneTable::Lanes takers{};
   };
   void invite_lanes(OriginChannel* running);
   [[nodiscard]] Stripe plan_stripe(Range run) const;
   [[nodiscard]] Range next_run();
-  [[nodiscard]] std::size_t allotment(const OriginChannel& channel, Sequence next) const;
+  [[nodiscard]] LaneTable::Lanes able_to_take(Sequence next) const;
+  [[nodiscard]] LaneTable::Lanes takers_of(Sequence next) const;
+  /// Only if the lanes are not even.
+  [[nodiscard]] std::size_t allotment(const OriginChannel& channel, Sequence next,
+                                      LaneTable::Lanes able) const;
   [[nodiscard]] std::size_t bundle_limit(const OriginChannel& channel, Sequence next) const;
-  [[nodiscard]] bool must_leave_to_others(const OriginChannel& channel, Sequence next) const;
   [[nodiscard]] bool may_leave(Sequence sequence, const OriginChannel& channel) const;
   [[nodiscard]] bool carries_all_earlier_work(const OriginChannel& channel) const;
   [[nodiscard]] std::size_t window_bytes() const;

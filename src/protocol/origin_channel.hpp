@@ -26,7 +26,7 @@ struct Flight {
   Instant written_at = kNever;  ///< When the socket had taken it all.
 };
 
-/// Drivers read `lane`, `generation`, `state`, `spare` and `urgent`, and own
+/// Drivers read `lane`, `stream`, `generation`, `state`, `spare` and `urgent`, and own
 /// `route` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
@@ -53,6 +53,7 @@ struct OriginChannel {
   };
 
   LaneId lane{};
+  std::uint8_t stream = 0;  ///< Zero for the lane's own. Extra ones are numbered across all lanes.
   Generation generation{};
   State state = State::dialling;
   bool spare = false;   ///< Its lane has failed and another works, so dialling it can wait.
@@ -105,6 +106,7 @@ struct OriginChannel {
 
   bool wakeup_queued = false;
 
+  [[nodiscard]] bool is_extra() const { return stream != 0; }
   [[nodiscard]] bool is_up() const { return state == State::up; }
   [[nodiscard]] bool is_closed() const { return state == State::closed; }
   [[nodiscard]] bool in_mid_frame() const { return !output.empty() || !payloads.empty(); }
@@ -147,6 +149,9 @@ struct OriginChannel {
   }
   /// They have been waiting behind others, whose rate is therefore the lane's.
   [[nodiscard]] bool is_pulling_a_backlog() const { return pulling_since() == pulled_at; }
+  [[nodiscard]] bool owes_probe() const {
+    return probe_wanted_at != kNever && probe_composed_at == kNever;
+  }
   [[nodiscard]] bool is_behind() const { return overdue_bytes > 0; }
 
   [[nodiscard]] bool is_silent() const { return standing == Standing::silent; }

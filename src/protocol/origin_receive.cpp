@@ -128,6 +128,7 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
     return false;
   }
   room_ = ack.room;
+  lanes_.set_target_spare_threads(ack.spare_threads);
   target_orders_ = std::max(target_orders_, ack.orders);
   train_.set_held_elsewhere(wire::is_hold(target_orders_));
   queue_.acknowledge({Sequence{0}, ack.floor});
@@ -223,6 +224,8 @@ void Origin::settle(Instant now) {
     lanes_.observe_progress(wait, settled_bytes, now);
     spare_routes(now);
   }
+  if (!queue_.waiting()) lanes_.set_backlog(false, now);
+  lanes_.close_spent_streams();
   // What was issued before a rejected operation still gets its true outcome.
   if (queue_.floor() == rejected_) {
     fail({.code = rejection_, .rejected = queue_[rejected_]}, Errc::cancelled);

@@ -83,7 +83,8 @@ std::size_t Origin::window_bytes() const {
                      within(kFastestLane.bytes_in(round_trip), room_.opening_bytes));
   }
   bytes = within(bytes, room_.window_bytes);
-  const std::size_t most = tuning_.window_bytes * std::min<std::size_t>(1 + round_trip / 500us, 4);
+  const std::size_t most =
+      tuning_.window_bytes * std::min<std::size_t>(lanes_.width_factor() + round_trip / 500us, 4);
   return std::min(std::max(bytes, tuning_.bundle_bytes), most);
 }
 
@@ -109,8 +110,11 @@ std::size_t Origin::flight_bytes() const {
 // therefore stays on one lane, where it costs one system call a batch.
 void Origin::invite_lanes(OriginChannel* running) {
   const Range run = next_run();
-  if (run.empty()) return;
-  const auto lanes = lanes_.lanes();
+  const LaneTable::Lanes takers = run.empty() ? LaneTable::Lanes() : takers_of(run.begin);
+  if (running != nullptr && !running->blocked && !takers[lanes_.place(*running)])
+    running->invited = false;
+  if (takers.none()) return;
+  const auto lanes = lanes_.streams();
   std::size_t wanted = lanes.size();
   if (run.begin == unsent_) {
     const std::size_t room = window_bytes() - std::min(window_bytes(), flight_bytes());
@@ -119,14 +123,13 @@ void Origin::invite_lanes(OriginChannel* running) {
   }
 
   const auto is_free = [&](const OriginChannel* channel) {
-    return channel != nullptr && lanes_.carries_data(*channel) && !channel->blocked &&
-           may_leave(run.begin, *channel) && !must_leave_to_others(*channel, run.begin);
+    return channel != nullptr && takers[lanes_.place(*channel)] && !channel->blocked;
   };
   std::size_t invited = std::count_if(lanes.begin(), lanes.end(), [&](const auto& lane) {
     return is_free(lane.current) && lane.current->invited;
   });
   // Start with a lane that is awake anyway, or else with the one used last.
-  const std::size_t first = raw(running != nullptr ? running->lane : last_lane_);
+  const std::size_t first = running != nullptr ? lanes_.place(*running) : raw(last_lane_);
   for (std::size_t step = 0; step < lanes.size() && invited < wanted; ++step) {
     OriginChannel* channel = lanes[(first + step) % lanes.size()].current;
     if (!is_free(channel) || channel->invited) continue;
@@ -134,6 +137,10 @@ void Origin::invite_lanes(OriginChannel* running) {
     lanes_.wake(*channel);
     ++invited;
   }
+}
+
+bool Origin::has_more_to_write(const OriginChannel& channel) const {
+  return channel.invited || channel.owes_probe() || announcement_due_;
 }
 
 std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) {
@@ -200,7 +207,7 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
 void Origin::compose(OriginChannel& channel, Instant now) {
   if (channel.state == OriginChannel::State::dialling) compose_hello(channel);
   if (!channel.is_up()) return;
-  if (channel.probe_wanted_at != kNever && channel.probe_composed_at == kNever) {
+  if (channel.owes_probe()) {
     channel.probe_composed_at = now;
     channel.probe_led = channel.flights.empty();
     wire::append_frame(channel.output, wire::FrameType::probe, wire::Probe{queue_.floor()});
@@ -214,7 +221,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   }
   channel.composed_bytes = channel.written_bytes + channel.bytes_to_write();
   // What is left may be for another lane to take.
-  if (invited && (stripe_.lend || !lanes_.are_even())) invite_lanes(nullptr);
+  if (invited && (stripe_.lend || lanes_.is_wide() || !lanes_.are_even())) invite_lanes(nullptr);
 }
 
 void Origin::compose_hello(OriginChannel& channel) {
@@ -227,7 +234,8 @@ void Origin::compose_hello(OriginChannel& channel) {
                                  .era = era_,
                                  .generation = channel.generation,
                                  .keep = other != nullptr ? other->generation : Generation::none,
-                                 .lane = channel.lane});
+                                 .lane = channel.lane,
+                                 .stream = channel.stream});
   channel.state = OriginChannel::State::greeting;
   ++counters_.control_frames;
 }
@@ -258,26 +266,25 @@ Origin::Stripe Origin::plan_stripe(Range run) const {
   return {.range = {run.begin, end}, .bytes = bytes, .left_bytes = bytes, .lend = lend};
 }
 
-std::size_t Origin::allotment(const OriginChannel& channel, Sequence next) const {
-  if (lanes_.are_even()) return SIZE_MAX;
+LaneTable::Lanes Origin::able_to_take(Sequence next) const {
+  return lanes_.carriers_that([&](const OriginChannel& each) { return may_leave(next, each); });
+}
+
+std::size_t Origin::allotment(const OriginChannel& channel, Sequence next,
+                              LaneTable::Lanes able) const {
   const bool reissue = next < unsent_;
-  const bool distrusted = reissue && lanes_.is_distrusted(channel);
-  LaneTable::Lanes able;
-  for (const auto& other : lanes_.channels()) {
-    // A fabric that is distrusted may look fast, and must not keep reissues from the fallback.
-    if (reissue && !distrusted && lanes_.is_distrusted(*other)) continue;
-    if (lanes_.carries_data(*other) && may_leave(next, *other)) able.set(raw(other->lane));
-  }
+  // A fabric that is distrusted may look fast, and must not keep reissues from the fallback.
+  if (reissue && !lanes_.is_distrusted(channel)) able &= lanes_.trusted();
   const std::size_t unplanned = reissue ? 0 : std::min(unsent_bytes_, tuning_.opening_bytes);
   const std::size_t bytes = stripe_.range.contains(next) ? stripe_.left_bytes : unplanned;
   // A slow lane's share of a whole block may be all of the window, with none left for the others.
   const std::size_t room = window_bytes() - std::min(window_bytes(), flight_bytes());
-  return lanes_.allotment(lanes_[channel.lane], reissue ? bytes : std::min(bytes, room), able);
+  return lanes_.allotment(lanes_[channel], reissue ? bytes : std::min(bytes, room), able);
 }
 
 // A bundle cannot be taken back, so it is no more than the lane will soon have sent.
 std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) const {
-  const LaneTable::Lane& lane = lanes_[channel.lane];
+  const LaneTable::Lane& lane = lanes_[channel];
   std::size_t share = 2 * tuning_.bundle_bytes;
   if (!stripe_.range.empty()) {
     const std::size_t shares = std::max<std::size_t>(stripe_.bytes / tuning_.bundle_bytes, 1);
@@ -287,34 +294,35 @@ std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) co
     // Of a lane's part of the window, some is on its way while some is being acknowledged.
     share = std::min(share, window_bytes() / (3 * std::max<std::size_t>(lanes_.carriers(), 1)));
   }
-  return std::min(share, allotment(channel, next));
+  return lanes_.are_even() ? share : std::min(share, allotment(channel, next, able_to_take(next)));
 }
 
-bool Origin::must_leave_to_others(const OriginChannel& channel, Sequence next) const {
-  const auto is_free_among = [&](const auto& is_better) {
-    return std::any_of(lanes_.channels().begin(), lanes_.channels().end(), [&](const auto& other) {
-      return lanes_.carries_data(*other) && !other->blocked && is_better(*other) &&
-             may_leave(next, *other);
-    });
-  };
+// The lanes that may begin a bundle with this operation.
+LaneTable::Lanes Origin::takers_of(Sequence next) const {
+  const LaneTable::Lanes able = able_to_take(next);
+  const LaneTable::Lanes free =
+      able & lanes_.trusted() &
+      lanes_.carriers_that([](const OriginChannel& each) { return !each.blocked; });
+  LaneTable::Lanes takers = able;
   // Lanes that pass only small packets keep being acquitted, and would pass the work among them.
-  if (next < unsent_ && lanes_.is_distrusted(channel)) {
-    if (is_free_among([&](const OriginChannel& other) { return !lanes_.is_distrusted(other); }))
-      return true;
+  if (next < unsent_ && free.any()) takers &= lanes_.trusted();
+  if (!lanes_.are_even()) {
+    takers = lanes_.carriers_that([&](const OriginChannel& each) {
+      return takers[lanes_.place(each)] && allotment(each, next, able) > 0;
+    });
   }
-  if (allotment(channel, next) == 0) return true;
-  // Lending is so quick that the first lane to wake would take every share, and
-  // leave the target to copy them all on one thread.
-  return stripe_.lend && stripe_.range.contains(next) && stripe_.takers[raw(channel.lane)] &&
-         is_free_among([&](const OriginChannel& other) {
-           return !stripe_.takers[raw(other.lane)] && !lanes_.is_distrusted(other) &&
-                  allotment(other, next) > 0;
-         });
+  // A share may be so quickly written that the first lane to wake would take them all, and
+  // leave the target to copy them on one thread. A longer stripe is no block, and nothing waits
+  // for its slowest lane.
+  const bool spread = (stripe_.lend || lanes_.is_wide()) &&
+                      stripe_.bytes <= 2 * tuning_.opening_bytes && stripe_.range.contains(next);
+  if (spread && (takers & free & ~stripe_.takers).any()) takers &= ~stripe_.takers;
+  return takers;
 }
 
 void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   const Range run = lanes_.carries_data(channel) ? next_run() : Range{};
-  if (run.empty() || !may_leave(run.begin, channel) || must_leave_to_others(channel, run.begin)) {
+  if (run.empty() || !takers_of(run.begin)[lanes_.place(channel)]) {
     channel.invited = false;
     return;
   }
@@ -326,7 +334,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   }
   const std::size_t most_bytes =
       must_wait_its_turn() && run.begin == unsent_ ? 0 : bundle_limit(channel, run.begin);
-  stripe_.takers.set(raw(channel.lane));
+  stripe_.takers.set(lanes_.place(channel));
   const bool reissue = run.begin < unsent_;
   channel.reissuing = reissue;
   // Pages that wait in a queue may be hedged, and changed by the caller, which costs the

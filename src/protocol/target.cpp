@@ -31,23 +31,31 @@ TargetChannel& Target::handle_hello(const wire::Hello& hello) {
     compose_welcome(channel);
     return channel;
   }
-  // A handshake that was held up must not evict the connection that replaced it.
-  Generation& highest = generations_[raw(hello.lane)];
-  if (hello.era < era_ || hello.generation <= highest) {
+  if (hello.era < era_ || is_outdated(hello)) {
     STILE_RARE_IF(hello.era < era_, "target: hello from an old era");
     STILE_RARE_IF(hello.era == era_, "target: hello from an old generation");
     channel.state = State::closed;
     return channel;
   }
-  highest = hello.generation;
+  if (hello.stream == 0) generations_[raw(hello.lane)] = hello.generation;
 
   if (hello.era > era_) begin_era(hello);
   for (const auto& other : channels_) {
     const wire::Hello& old = other->hello;
-    const bool replaced = old.lane == hello.lane && old.generation != hello.keep;
+    const bool replaced =
+        old.stream == hello.stream &&
+        (hello.stream != 0 || (old.lane == hello.lane && old.generation != hello.keep));
     if (other.get() != &channel && (old.era < era_ || replaced)) close(*other);
   }
   return channel;
+}
+
+// A handshake that was held up must not evict the connection that replaced it.
+bool Target::is_outdated(const wire::Hello& hello) const {
+  if (hello.stream == 0) return hello.generation <= generations_[raw(hello.lane)];
+  return std::ranges::any_of(channels_, [&](const auto& other) {
+    return other->hello.stream == hello.stream && other->hello.generation > hello.generation;
+  });
 }
 
 void Target::begin_era(const wire::Hello& hello) noexcept {
@@ -63,6 +71,10 @@ void Target::begin_era(const wire::Hello& hello) noexcept {
   train_.end();
   train_serial_ = 0;
   orders_ = 0;
+}
+
+std::size_t Target::extra_streams() const {
+  return std::ranges::count_if(channels_, [](const auto& each) { return each->hello.stream != 0; });
 }
 
 void Target::close(TargetChannel& channel) {

@@ -73,13 +73,16 @@ class Target {
   /// Bytes are arriving, though the driver may have none to show yet.
   static void handle_activity(TargetChannel& channel, Instant now);
 
-  /// What to write, to be asked after every wakeup and every read. If anything,
-  /// end_write() must follow.
+  /// What to write, to be asked after every wakeup and every read, if the channel has something to
+  /// say. If anything, end_write() must follow.
   [[nodiscard]] Bytes begin_write(TargetChannel& channel, Instant now);
   void end_write(TargetChannel& channel, std::size_t count);
 
   /// For welcomes and acknowledgements to pass on.
   void set_room(wire::Room room) { room_ = room; }
+  void set_spare_threads(std::int8_t count) { spare_threads_ = count; }
+  /// Its origin spreads a train over extra streams.
+  [[nodiscard]] bool is_wide() const { return extra_streams() > 0; }
   /// For the node's Turns, to be asked after every call.
   [[nodiscard]] std::optional<Train> poll_train() { return train_.poll(); }
   /// What they have decided.
@@ -116,7 +119,9 @@ class Target {
   using Wait = TargetChannel::Wait;
 
   // target.cpp: which connections are let in.
+  [[nodiscard]] bool is_outdated(const wire::Hello& hello) const;
   void begin_era(const wire::Hello& hello) noexcept;
+  [[nodiscard]] std::size_t extra_streams() const;
   void close(TargetChannel& channel);
   void wake(TargetChannel& channel);
 
@@ -180,7 +185,8 @@ class Target {
   // The origin's train, for as long as it has a connection.
   TrainNews train_;
   std::uint64_t train_serial_ = 0;  // As in wire::Backlog.
-  std::uint32_t orders_ = 0;        // As in wire::Ack.
+  std::uint32_t orders_ = 0;        // As in wire::Ack, and so is the next.
+  std::int8_t spare_threads_ = 0;
 
   // Nothing here is applied, rejected or beyond the window, and it is empty without a channel.
   HeldOperations held_;

@@ -87,10 +87,23 @@ struct TargetChannel {
     return {put, std::move(staging)};
   }
 
+  /// While it waits for a barrier: the payload that it will then want to read.
+  [[nodiscard]] std::uint32_t parked_bytes() const {
+    if (wait != Wait::barrier) return 0;
+    std::size_t bytes = 0;
+    for (const wire::Arrival& arrival : std::span(arrivals).subspan(next)) {
+      if (arrival.is_bulk()) bytes += arrival.descriptor.length;
+    }
+    return static_cast<std::uint32_t>(bytes - std::min(bytes, received_bytes + input.size()));
+  }
+
   [[nodiscard]] bool is_open() const { return state == State::open; }
   [[nodiscard]] bool is_closed() const { return state == State::closed; }
   [[nodiscard]] bool is_waiting() const { return wait != Wait::none; }
   [[nodiscard]] bool owes_ack() const { return ack_due || news_due || report_due; }
+  [[nodiscard]] bool has_something_to_say() const {
+    return !is_open() || owes_ack() || !output.empty();
+  }
   [[nodiscard]] bool is_about_to_answer() const {
     return !blocked && (ack_due || report_due || !output.empty());
   }

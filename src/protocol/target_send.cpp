@@ -49,7 +49,7 @@ void Target::compose_welcome(TargetChannel& channel) {
   wire::Welcome welcome{
       .incarnation = host_.incarnation, .session = session_, .opening_bytes = room_.opening_bytes};
   const auto is_kept = [&](const auto& other) {
-    return other->hello.lane == channel.hello.lane &&
+    return other->hello.lane == channel.hello.lane && other->hello.stream == 0 &&
            other->hello.generation == channel.hello.keep && !other->is_closed();
   };
   const auto kept = std::ranges::find_if(channels_, is_kept);
@@ -77,10 +77,12 @@ void Target::compose_results(TargetChannel& channel) {
 }
 
 void Target::compose_ack(TargetChannel& channel, Instant now) {
-  // A report costs a system call for each lane, which small operations are spared.
+  // A report costs a system call for each lane, which small operations are spared. Extra streams
+  // make it dearer, and blocks more frequent.
   std::array<wire::LaneReport, wire::kMaxLaneReports> entries;
   std::uint8_t lanes = 0;
-  if (channel.report_due || unreported_bytes_ >= tuning_.piece_bytes) {
+  if (channel.report_due ||
+      unreported_bytes_ >= tuning_.piece_bytes + extra_streams() * tuning_.opening_bytes) {
     unreported_bytes_ = 0;
     for (const auto& other : channels_) {
       if (other->is_open() && lanes < entries.size()) entries[lanes++] = report_on(*other, now);
@@ -95,6 +97,7 @@ void Target::compose_ack(TargetChannel& channel, Instant now) {
                       .reason = rejection_,
                       .lanes = lanes,
                       .answers_probe = channel.report_due && lanes > 0,
+                      .spare_threads = spare_threads_,
                       .orders = orders_,
                       .room = room_};
   wire::append_frame(channel.output, wire::FrameType::ack, ack,
@@ -125,7 +128,8 @@ wire::LaneReport Target::report_on(TargetChannel& channel, Instant now) {
           .quiet_us = static_cast<std::uint32_t>(std::clamp<std::int64_t>(quiet, 0, UINT32_MAX)),
           .generation = channel.hello.generation,
           .lane = channel.hello.lane,
-          .busy = busy};
+          .busy = busy,
+          .stream = channel.hello.stream};
 }
 
 // The lane has delivered bytes that we have yet to deal with, and we will. A

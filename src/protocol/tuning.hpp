@@ -99,6 +99,9 @@ struct Tuning {
   std::size_t window_bytes = 8 << 20;
   std::size_t window_operations = 1 << 16;
 
+  /// A train is timed over so much before its lanes get another stream, and then over more.
+  std::size_t round_bytes = 16 << 20;
+
   /// So many trains may always use a node's links at once. With enough, they all share fairly.
   std::size_t fewest_trains = 3;
   /// A train that has moved this much goes to the back of its node's line. Under 4 GiB.

@@ -58,8 +58,9 @@ std::optional<Hello> decode_hello(Bytes frame) {
     return std::nullopt;
   }
   const auto hello = exactly<Hello>(found.body);
-  if (!hello || raw(hello->lane) >= kMaxLanes || hello->era == Era::none ||
-      hello->start < Sequence::first || hello->start > kHighestSequence) {
+  if (!hello || raw(hello->lane) >= kMaxLanes || hello->stream >= kMaxStreams ||
+      hello->era == Era::none || hello->start < Sequence::first ||
+      hello->start > kHighestSequence) {
     return std::nullopt;
   }
   return hello;

@@ -63,7 +63,10 @@ struct Hello {
   Generation generation{};
   Generation keep{};  ///< The one older connection of this lane that is still wanted.
   LaneId lane{};
-  std::uint8_t unused[3]{};
+  /// Zero for the lane's own connection. An extra one has a number below kMaxStreams, and replaces
+  /// only an older one with that number, on whichever lane.
+  std::uint8_t stream = 0;
+  std::uint8_t unused[2]{};
 };
 
 enum class Verdict : std::uint8_t {
@@ -140,7 +143,8 @@ struct Ack {
   Errc reason{};
   std::uint8_t lanes = 0;
   std::uint8_t answers_probe = 0;
-  std::uint8_t unused = 0;
+  /// How many more threads it could give this origin. Below zero, it is short of cores.
+  std::int8_t spare_threads = 0;
   /// How often in this era the target has said "hold" or "go", which take turns. It is a count
   /// so that an acknowledgement which was overtaken cannot undo a later one.
   std::uint32_t orders = 0;
@@ -158,11 +162,12 @@ struct LaneReport {
   Generation generation{};
   LaneId lane{};
   std::uint8_t busy = 0;  ///< The target has yet to deal with what it has delivered.
-  std::uint8_t unused[6]{};
+  std::uint8_t stream = 0;
+  std::uint8_t unused[5]{};
 };
 
 /// A lane has a connection, and perhaps a rival.
-inline constexpr std::size_t kMaxLaneReports = 2 * kMaxLanes;
+inline constexpr std::size_t kMaxLaneReports = 2 * kMaxLanes + kMaxStreams;
 
 /// The end of an ack, decoded.
 struct Report {

@@ -63,7 +63,8 @@ Status read_lane_setting(const Setting& setting, LaneConfig& lane) {
   if (setting.key == "listen") return setting.read(lane.listen);
   if (setting.key == "advertise") return setting.read(lane.advertise);
   if (setting.key == "fallback") return setting.read(lane.fallback);
-  return setting.unknown("listen, advertise and fallback");
+  if (setting.key == "cores") return setting.read(lane.cores);
+  return setting.unknown("listen, advertise, fallback and cores");
 }
 
 Status read_lanes(const Setting& setting, std::vector<LaneConfig>& lanes) {

@@ -34,6 +34,7 @@ TEST(null_in_place_of_an_object_or_a_text_is_refused) {
   NEEDS(stile_config_set_lanes, NULL, &(stile_lane_config){"127.0.0.1:0"}, 1);
   NEEDS(stile_config_set_key, NULL, &key);
   NEEDS(stile_config_set_insecure, NULL, true);
+  NEEDS(stile_config_set_lane_cores, NULL, 0, "0");
   NEEDS(stile_config_set_io_threads, NULL, 1);
   NEEDS(stile_config_set_busy_poll, NULL, 1);
   NEEDS(stile_config_set_zero_copy, NULL, STILE_ZERO_COPY_NEVER);
@@ -181,6 +182,7 @@ TEST(values_that_make_no_sense_are_refused_and_leave_null_behind) {
   OK(stile_config_new(&config));
   REFUSED(stile_config_set_zero_copy(config, 256), "zero copy");
   REFUSED(stile_config_set_lanes(config, &(stile_lane_config){NULL}, 1), "listen");
+  REFUSED(stile_config_set_lane_cores(config, 16, "0"), "no such lane");
   stile_config_free(config);
   REFUSED(stile_node_inject(p->origin, &(stile_fault){.action = 256}), "no such action");
   REFUSED(stile_node_inject(p->origin, &(stile_fault){.lane = 4}), "no lane 4");

@@ -23,7 +23,7 @@ TEST(Listener, OneTurnChallengesEveryoneInALongQueue) {
   Context context;
   context.scheduler.stop();  // So that no connection gets a turn of its own.
   auto socket = lanes::Socket::listen(*SocketAddress::resolve("127.0.0.1:0"));
-  context.cap = std::make_shared<ConnectionCap>(context.roster, context.scheduler, 0);
+  context.cap = std::make_shared<ConnectionCap>(context.roster, 0);
 
   std::vector<lanes::Socket> callers;
   while (callers.size() < 100) {

@@ -17,7 +17,7 @@ class Sessions : public testing::Test {
  protected:
   Sessions() {
     context.scheduler.stop();  // So that it queues nothing.
-    context.staging = std::make_shared<StagingArea>(context.scheduler);
+    context.staging = std::make_shared<StagingArea>();
   }
 
   std::shared_ptr<Session> session(std::uint64_t endpoint) {

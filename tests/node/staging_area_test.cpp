@@ -11,11 +11,9 @@ namespace {
 
 constexpr std::size_t kSlotBytes = protocol::wire::kMaxPieceBytes;
 
-// Its scheduler has no threads, so the tests say when it runs.
+// No scheduler adopts it, so the tests say when it runs.
 class Staging : public testing::Test {
  protected:
-  void SetUp() override { ASSERT_TRUE(scheduler.start(0, {})); }
-
   std::byte* take_and_fill(int value) {
     return static_cast<std::byte*>(std::memset(area.take_slot(), value, kSlotBytes));
   }
@@ -25,8 +23,7 @@ class Staging : public testing::Test {
     return ::mincore(slot, 1, &resident) == 0 && (resident & 1U) != 0;
   }
 
-  Scheduler scheduler;
-  StagingArea area{scheduler};
+  StagingArea area;
 };
 
 TEST_F(Staging, NoSlotIsGivenOutTwiceAndTheyRunOut) {

@@ -1,4 +1,4 @@
-#include "node/work_log.hpp"
+#include "node/threads/work_log.hpp"
 
 #include <gtest/gtest.h>
 

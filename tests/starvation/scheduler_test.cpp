@@ -1,4 +1,4 @@
-#include "node/scheduler.hpp"
+#include "node/threads/scheduler.hpp"
 
 #include <gtest/gtest.h>
 
@@ -21,9 +21,8 @@ struct Counted final : node::Task {
 class AScheduler : public testing::Test {
  protected:
   void start() {
-    must(scheduler.start(1, {}));
+    must(scheduler.start({}, 1, {}));
     for (const auto& task : {first, second}) scheduler.adopt(task);
-    scheduler.notify();
     await("both have run", [&] { return first->runs > 0 && second->runs > 0; });
   }
 
@@ -45,8 +44,8 @@ TEST_F(AScheduler, BringsTimersForwardWithNoMemoryAndLosesNone) {
   const Shortage shortage({}, 0, Shortage::kEndless);
   Shortage::exposed([&] {
     const Instant soon = node::clock_now() + 50ms;
-    scheduler.set_timer(*first, soon);
-    for (int hours = 1000; hours >= 0; --hours) scheduler.set_timer(*second, soon + hours * 1h);
+    first->set_timer(soon);
+    for (int hours = 1000; hours >= 0; --hours) second->set_timer(soon + hours * 1h);
   });
   await("both timers fire", [&] { return first->runs == 2 && second->runs == 2; });
 }

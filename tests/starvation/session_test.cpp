@@ -10,7 +10,7 @@ namespace {
 class ASessionsLock : public testing::Test {
  protected:
   ASessionsLock() {
-    context.staging = std::make_shared<StagingArea>(context.scheduler);
+    context.staging = std::make_shared<StagingArea>();
     session.emplace(context, protocol::SessionId{1}, SocketAddress());
     const protocol::wire::Hello hello{.start = protocol::Sequence::first,
                                       .era = protocol::Era{1},

@@ -1,13 +1,12 @@
 // Operator new is replaced and not wrapped, so that the shared libraries' strings fail too.
 #include "starvation/shortage.hpp"
 
-#include <unistd.h>
+#include <sys/prctl.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdlib>
-#include <filesystem>
 #include <new>
 
 namespace stile::test {
@@ -15,7 +14,7 @@ namespace {
 
 // All relaxed: they must not order the threads, which would hide races from the sanitizer.
 constexpr auto kRelaxed = std::memory_order_relaxed;
-std::array<std::atomic<pid_t>, 16> victims{};
+std::array<std::atomic<int>, 16> victims{};
 std::atomic<std::int64_t> successes_left{0};
 std::atomic<std::int64_t> failures_left{0};
 std::atomic<std::int64_t> failed{0};
@@ -23,7 +22,7 @@ thread_local bool is_exposed = false;
 
 bool must_fail() {
   if (failures_left.load(kRelaxed) <= 0) return false;
-  thread_local const pid_t self = gettid();
+  const int self = prctl(PR_GET_TIMERSLACK);
   const auto is_self = [](const auto& victim) { return victim.load(kRelaxed) == self; };
   if (!is_exposed && std::ranges::none_of(victims, is_self)) return false;
   if (successes_left.fetch_sub(1, kRelaxed) > 0) return false;
@@ -47,18 +46,21 @@ constexpr std::align_val_t kUsual{__STDCPP_DEFAULT_NEW_ALIGNMENT__};
 
 }  // namespace
 
-Threads all_threads() {
-  Threads threads;
-  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
-    threads.insert(std::stoi(task.path().filename()));
-  }
-  return threads;
+Family::Family(Threads& threads) : own_slack_ns_(prctl(PR_GET_TIMERSLACK)) {
+  static int families = 0;
+  const int slack_ns = own_slack_ns_ + ++families;
+  if (prctl(PR_SET_TIMERSLACK, slack_ns) != 0 || prctl(PR_GET_TIMERSLACK) != slack_ns) std::abort();
+  threads.insert(slack_ns);
+}
+
+Family::~Family() {
+  prctl(PR_SET_TIMERSLACK, own_slack_ns_);
 }
 
 Shortage::Shortage(const Threads& threads, std::int64_t successes, std::int64_t failures) {
   for (auto& victim : victims) victim.store(0, kRelaxed);
   std::size_t count = 0;
-  for (const pid_t thread : threads) victims.at(count++).store(thread, kRelaxed);
+  for (const int family : threads) victims.at(count++).store(family, kRelaxed);
   failed.store(0, kRelaxed);
   successes_left.store(successes, kRelaxed);
   failures_left.store(failures, kRelaxed);

@@ -1,26 +1,32 @@
 // Makes operator new fail, on chosen threads, from a chosen allocation on.
 #pragma once
 
-#include <sys/types.h>
-
 #include <cstdint>
 #include <set>
 
 namespace stile::test {
 
-using Threads = std::set<pid_t>;
+/// Families of threads. A node starts most of its own late, so each family is known by something
+/// that threads inherit, and that makes no difference here: its timer slack, in nanoseconds.
+using Threads = std::set<int>;
 
-[[nodiscard]] Threads all_threads();
+/// While it lives, the threads that this one starts are a new family.
+class Family {
+ public:
+  explicit Family(Threads& threads);
+  Family(const Family&) = delete;
+  Family& operator=(const Family&) = delete;
+  ~Family();
 
-/// Returns what `start` does, and adds the threads that it has started to `started`.
+ private:
+  int own_slack_ns_;
+};
+
+/// Returns what `start` does. The threads that it starts, and any that those do, join `started`.
 template <typename Start>
 auto noting_threads(Threads& started, Start start) {
-  const Threads before = all_threads();
-  auto result = start();
-  for (const pid_t thread : all_threads()) {
-    if (!before.contains(thread)) started.insert(thread);
-  }
-  return result;
+  const Family family(started);
+  return start();
 }
 
 /// One at a time. It strikes `threads`, and any thread while it is inside exposed().

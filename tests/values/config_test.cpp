@@ -27,6 +27,7 @@ TEST(Config, ReadsEverySetting) {
     [[lane]]
     listen = "0.0.0.0:7000"
     advertise = "10.0.0.1:7000"
+    cores = "0-3"
     [[lane]]
     listen = "10.0.1.1:7000"
     fallback = true
@@ -40,8 +41,9 @@ TEST(Config, ReadsEverySetting) {
   EXPECT_EQ(config->queue_depth, 1024U);
   EXPECT_EQ(config->max_connections, 900U);
   using testing::FieldsAre;
-  EXPECT_THAT(config->lanes, testing::ElementsAre(FieldsAre("0.0.0.0:7000", "10.0.0.1:7000", false),
-                                                  FieldsAre("10.0.1.1:7000", "", true)));
+  EXPECT_THAT(config->lanes,
+              testing::ElementsAre(FieldsAre("0.0.0.0:7000", "10.0.0.1:7000", false, "0-3"),
+                                   FieldsAre("10.0.1.1:7000", "", true, "")));
 }
 
 TEST(Config, ZeroCopyIsOneOfThreeWords) {

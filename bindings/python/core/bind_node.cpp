@@ -14,13 +14,13 @@ double to_seconds(std::chrono::duration<double> time) {
 py::dict describe(const EndpointSnapshot& endpoint) {
   py::list lanes;
   for (const LaneSnapshot& lane : endpoint.lanes) {
-    lanes.append(py::dict("state"_a = name(lane.state), "fallback"_a = lane.fallback,
-                          "generation"_a = lane.generation,
-                          "unacknowledged_operations"_a = lane.unacknowledged_operations,
-                          "sent_bytes"_a = lane.sent_bytes,
-                          "last_error"_a = to_text(lane.last_error), "own_lane"_a = lane.own_lane,
-                          "bytes_per_second"_a = lane.bytes_per_second,
-                          "round_trip"_a = to_seconds(lane.round_trip)));
+    lanes.append(
+        py::dict("state"_a = name(lane.state), "fallback"_a = lane.fallback,
+                 "generation"_a = lane.generation,
+                 "unacknowledged_operations"_a = lane.unacknowledged_operations,
+                 "sent_bytes"_a = lane.sent_bytes, "last_error"_a = to_text(lane.last_error),
+                 "own_lane"_a = lane.own_lane, "bytes_per_second"_a = lane.bytes_per_second,
+                 "round_trip"_a = to_seconds(lane.round_trip), "streams"_a = lane.streams));
   }
   return py::dict("peer"_a = endpoint.peer.to_string(),
                   "queued_operations"_a = endpoint.queued_operations,
@@ -55,7 +55,7 @@ py::dict describe(const Snapshot& snapshot) {
   for (const auto& port : snapshot.ports) ports.append(describe(port));
   return py::dict("counters"_a = counters, "endpoints"_a = endpoints, "origins"_a = origins,
                   "regions"_a = snapshot.regions, "io_threads"_a = snapshot.io_threads,
-                  "ports"_a = ports);
+                  "io_threads_started"_a = snapshot.io_threads_started, "ports"_a = ports);
 }
 
 void inject(const OwnedNode& self, std::uint8_t action, const std::optional<std::string>& peer,

@@ -31,10 +31,11 @@ void bind_config(py::module_& module) {
              [](std::string_view secret, const Path& file) { must(to_key(secret).save(file)); });
 
   py::class_<LaneConfig>(module, "Lane")
-      .def(py::init<std::string, std::string, bool>())
+      .def(py::init<std::string, std::string, bool, std::string>())
       .def_readonly("listen", &LaneConfig::listen)
       .def_readonly("advertise", &LaneConfig::advertise)
-      .def_readonly("fallback", &LaneConfig::fallback);
+      .def_readonly("fallback", &LaneConfig::fallback)
+      .def_readonly("cores", &LaneConfig::cores);
 
   py::class_<Config>(module, "Config")
       .def(py::init<>())

@@ -43,12 +43,14 @@ class Lane:
     """Where one lane listens: "host:port", "%interface:port" or "subnet/bits:port".
 
     Port 0 picks a free one. `advertise` is what peers should dial, if not that. A `fallback`
-    carries data only while no other lane works.
+    carries data only while no other lane works. `cores`, such as "0-7,16-23", are those that may
+    move its bytes; by default, those of its card's NUMA node.
     """
 
     listen: str
     advertise: str = ""
     fallback: bool = False
+    cores: str = ""
 
 
 class ZeroCopy(enum.Enum):
@@ -60,7 +62,7 @@ class ZeroCopy(enum.Enum):
 
 
 def _lanes_of(config: _core.Config) -> tuple[Lane, ...]:
-    return tuple(Lane(lane.listen, lane.advertise, lane.fallback) for lane in config.lanes)
+    return tuple(Lane(at.listen, at.advertise, at.fallback, at.cores) for at in config.lanes)
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -113,7 +115,7 @@ def to_core(config: Config) -> _core.Config:
     expect(Config, config)
     result = _core.Config()
     lanes = [expect(Lane, lane) for lane in config.lanes]
-    result.lanes = [_core.Lane(lane.listen, lane.advertise, lane.fallback) for lane in lanes]
+    result.lanes = [_core.Lane(at.listen, at.advertise, at.fallback, at.cores) for at in lanes]
     result.zero_copy = expect(ZeroCopy, config.zero_copy).value
     if config.key is not None:
         result.key = expect(bytes, expect(ClusterKey, config.key).secret)

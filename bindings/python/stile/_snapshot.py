@@ -26,6 +26,7 @@ class LaneSnapshot:
     own_lane: int | None
     bytes_per_second: int
     round_trip: float
+    streams: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,6 +78,7 @@ class Snapshot:
     origins: tuple[OriginSnapshot, ...]
     regions: int
     io_threads: int
+    io_threads_started: int
     ports: tuple[PortSnapshot, ...]
 
 

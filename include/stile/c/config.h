@@ -41,13 +41,17 @@ typedef struct stile_lane_config {
 stile_status stile_config_set_lanes(stile_config* config, const stile_lane_config* lanes,
                                     size_t count);
 
+/// Which cores may move the bytes of one of those lanes, as a list such as "0-7,16-23". NULL is
+/// the default: those of its card's NUMA node.
+stile_status stile_config_set_lane_cores(stile_config* config, size_t lane, const char* cores);
+
 /// NULL removes the key.
 stile_status stile_config_set_key(stile_config* config, const stile_cluster_key* key);
 
 /// Allows listening beyond loopback without a key.
 stile_status stile_config_set_insecure(stile_config* config, bool insecure);
 
-/// Threads that move bytes; 0 chooses.
+/// The most threads that may move bytes; 0 is as many as the process has cores.
 stile_status stile_config_set_io_threads(stile_config* config, unsigned threads);
 
 /// How long an I/O thread keeps looking for work before it sleeps.

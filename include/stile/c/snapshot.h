@@ -62,6 +62,7 @@ typedef struct stile_lane_snapshot {
   int own_lane;               ///< Which of this node's lanes dials it, or -1.
   uint64_t bytes_per_second;  ///< An estimate of what it can deliver, or 0.
   int64_t round_trip_ns;      ///< An estimate, or 0.
+  unsigned streams;           ///< Its connections that are up.
 } stile_lane_snapshot;
 
 /// Who holds an endpoint's bulk work back, on purpose. The time counts toward no deadline.
@@ -134,7 +135,8 @@ typedef struct stile_snapshot {
   const stile_origin_snapshot* origins;
   size_t origin_count;
   uint64_t regions;
-  unsigned io_threads;
+  unsigned io_threads;  ///< The most that it may have.
+  unsigned io_threads_started;
   int64_t started_at_unix_ns;
   const stile_lane_totals* lanes;
   size_t lane_count;

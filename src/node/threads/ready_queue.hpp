@@ -1,5 +1,5 @@
-// The order in which ready tasks run: in turn within three lines, which share the
-// threads by time.
+// The order in which a thread runs its ready tasks: in turn within three lines, which share the
+// thread by time. In the last, a turn is so many bytes.
 //
 // In one line, a block would wait behind every peer that has a few bytes to say,
 // those behind every block of a backlog, and a handshake behind both, eight times
@@ -11,11 +11,11 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/intrusive/slist.hpp>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
 
-#include "protocol/ring.hpp"
 #include "values/time.hpp"
 
 namespace stile::node {
@@ -30,34 +30,50 @@ enum class Line : std::uint8_t {
   bulk,
 };
 
-template <typename Item>
+/// A place in a line.
+class Queued : public boost::intrusive::slist_base_hook<> {
+ public:
+  [[nodiscard]] bool is_queued() const { return is_linked(); }
+  /// It has copied so much. True if that has ended its turn. What it took beyond that comes off
+  /// its next.
+  bool spend(std::size_t bytes) {
+    const std::size_t spent = spent_bytes_ + bytes;
+    spent_bytes_ = static_cast<std::uint32_t>(spent % kTurnBytes);
+    return spent >= kTurnBytes;
+  }
+
+ private:
+  static constexpr std::size_t kTurnBytes = 1 << 20;
+
+  std::uint32_t spent_bytes_ = 0;
+};
+
 class ReadyQueue {
  public:
-  [[nodiscard]] bool empty() const { return size_ == 0; }
-  [[nodiscard]] std::size_t size() const { return size_; }
-  [[nodiscard]] std::size_t size(Line line) const {
-    return lines_[static_cast<std::size_t>(line)].size();
+  [[nodiscard]] bool empty() const { return size() == 0; }
+  [[nodiscard]] std::size_t size() const {
+    return lines_[0].size() + lines_[1].size() + lines_[2].size();
   }
-  void clear() { *this = ReadyQueue(); }
-
-  /// Up to this many items, push() cannot fail. A task that is to be woken has work already.
-  void reserve(std::size_t count) {
-    for (auto& line : lines_) line.reserve(count);
+  void clear() {
+    for (auto& line : lines_) line.clear();
   }
 
-  void push(Item item, Line line) {
-    items(line).push(item);
-    ++size_;
+  void push(Queued& item, Line line) { items(line).push_back(item); }
+  /// For one that has just run, and has more to do. If it is copying, it keeps its place to the
+  /// end of its turn. So peers get equal bytes whatever their sizes of write, and between any
+  /// two writes the other lines may come first.
+  void push_again(Queued& item, Line line, std::size_t bulk_bytes) {
+    const bool turn_is_over = item.spend(bulk_bytes) || bulk_bytes == 0;
+    turn_is_over ? push(item, line) : items(line).push_front(item);
   }
 
-  Item pop() {
+  Queued& pop() {
     const Line line = is_next(Line::urgent, urgent_) ? Line::urgent
                       : is_next(Line::small, small_) ? Line::small
                       : !items(Line::bulk).empty()   ? Line::bulk
                                                      : Line::small;
-    const Item item = items(line).front();
-    items(line).pop();
-    --size_;
+    Queued& item = items(line).front();
+    items(line).pop_front();
     return item;
   }
 
@@ -69,6 +85,8 @@ class ReadyQueue {
   }
 
  private:
+  using Items = boost::intrusive::slist<Queued, boost::intrusive::cache_last<true>>;
+
   /// How many times its own time a line leaves to those after it.
   struct Odds {
     std::size_t least;
@@ -90,17 +108,17 @@ class ReadyQueue {
     Duration owed{};
   };
 
-  protocol::Ring<Item>& items(Line line) { return lines_[static_cast<std::size_t>(line)]; }
+  Items& items(Line line) { return lines_[static_cast<std::size_t>(line)]; }
   int odds(Line line, const Odds& range) {
     return static_cast<int>(
         std::clamp(items(line).size() / range.tasks_per_step, range.least, range.most));
   }
   bool is_next(Line line, const Credit& credit) {
-    return !items(line).empty() && (credit.owed >= Duration::zero() || items(line).size() == size_);
+    return !items(line).empty() &&
+           (credit.owed >= Duration::zero() || items(line).size() == size());
   }
 
-  std::array<protocol::Ring<Item>, 3> lines_;
-  std::size_t size_ = 0;
+  std::array<Items, 3> lines_;
   Credit urgent_;
   Credit small_;
 };

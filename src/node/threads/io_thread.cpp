@@ -1,0 +1,300 @@
+#include "node/threads/io_thread.hpp"
+
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+#include <exception>
+#include <limits>
+#include <new>
+#include <span>
+#include <system_error>
+#include <tuple>
+#include <utility>
+
+#include "lanes/scratch.hpp"
+#include "lanes/socket.hpp"
+#include "node/threads/scheduler.hpp"
+#include "values/check.hpp"
+#include "values/signals_blocked.hpp"
+#include "values/spin.hpp"
+
+namespace stile::node {
+namespace {
+
+constexpr std::chrono::microseconds kTimerGrain{500};
+/// A thread that is awake asks epoll this often.
+constexpr std::chrono::microseconds kPollEvery{5};
+/// What it takes to sleep and be woken, at both ends, on a virtual machine.
+constexpr Duration kSleepCost = std::chrono::microseconds(75);
+/// A few blocks' time.
+constexpr Duration kAwaitStep = std::chrono::microseconds(400);
+constexpr std::chrono::milliseconds kSurveyEvery{1};
+constexpr float kAnyLoad = std::numeric_limits<float>::max();
+
+Duration thread_cpu_time() {
+  timespec clock{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &clock);
+  return std::chrono::seconds(clock.tv_sec) + Duration(clock.tv_nsec);
+}
+
+}  // namespace
+
+Status IoThread::start() {
+  // An edge needs no read.
+  const auto add = [&](values::File& into, int fd) {
+    into = values::File(fd);
+    epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = &into}};
+    return into && epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event) == 0;
+  };
+  epoll_ = values::File(epoll_create1(EPOLL_CLOEXEC));
+  if (!epoll_ || !add(clock_, timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) ||
+      !add(bell_, eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))) {
+    const Status failure = lanes::system_failure("set up an I/O thread");
+    for (values::File* file : {&epoll_, &clock_, &bell_}) *file = {};
+    return failure;
+  }
+  try {
+    const values::SignalsBlocked blocked;
+    thread_ = std::thread(&IoThread::work, this);
+  } catch (const std::system_error& error) {
+    return fail(Errc::system, std::string("cannot start an I/O thread: ") + error.what());
+  }
+  started_.store(true, std::memory_order_release);
+  return {};
+}
+
+void IoThread::join() {
+  if (!thread_.joinable()) return;
+  signal();
+  thread_.join();
+  ready_.clear();
+  timers_.clear();
+}
+
+void IoThread::deliver(Task& task, Signals* signals) {
+  Task* first = inbox_.load(std::memory_order_relaxed);
+  do {
+    task.next_in_inbox_ = first;
+  } while (!inbox_.compare_exchange_weak(first, &task));
+  if (!asleep_.load() || !asleep_.exchange(false)) return;
+  signals != nullptr ? signals->add(*this) : signal();
+}
+
+void IoThread::signal() const {
+  eventfd_write(bell_.get(), 1);
+}
+
+void IoThread::work() {
+  pthread_setname_np(pthread_self(), "stile-io");
+  if (!cores_.empty()) cores_.confine_this_thread();
+  // In a library that was loaded late, as by Python, a thread's first exception takes memory.
+  std::ignore = std::current_exception();
+  const lanes::Scratch::Shared scratch;
+  scheduler_.note_running();
+  while (!scheduler_.is_stopping()) {
+    take_mail();
+    if (ready_.empty()) {
+      wait_for_work();
+      continue;
+    }
+    run(pop());
+    if (!ready_.empty() && worked_at_ - polled_at_ >= kPollEvery) poll(false);
+  }
+}
+
+void IoThread::take_mail() {
+  if (!has_mail()) return;
+  Task* oldest = nullptr;
+  for (Task* task = inbox_.exchange(nullptr); task != nullptr;) {
+    Task* const older = std::exchange(task->next_in_inbox_, oldest);
+    oldest = std::exchange(task, older);
+  }
+  while (oldest != nullptr) {
+    Task& task = *std::exchange(oldest, oldest->next_in_inbox_);
+    if (IoThread* owner = task.thread(); owner != this) {
+      owner->deliver(task, nullptr);  // It has moved since it was posted.
+    } else if (task.finished_) {
+      scheduler_.forget(task);
+    } else {
+      if ((task.mail_.exchange(0) & Task::kRun) != 0) make_ready(task);
+      if (task.wanted_at_.load() != kNever) add_timer(task, task.wanted_at_.exchange(kNever));
+    }
+  }
+}
+
+void IoThread::make_ready(Task& task) {
+  if (task.is_queued()) return;
+  ready_.push(task, task.line_);
+  ready_with_lanes_ += task.has_lane() ? 1 : 0;
+}
+
+Task& IoThread::pop() {
+  auto& task = static_cast<Task&>(ready_.pop());
+  ready_with_lanes_ -= task.has_lane() ? 1 : 0;
+  return task;
+}
+
+void IoThread::run(Task& task) {
+  const Instant began = clock_now();
+  if (task.has_lane() && hand_over(task, better_place(task, began))) return;
+
+  load_.set(ready_with_lanes_ + (task.has_lane() ? 1 : 0), began);
+  waiting_tasks_.store(ready_.size(), std::memory_order_relaxed);
+  if (work_log_.wants_reading(began)) work_log_.note(began, thread_cpu_time());
+  if (began - surveyed_at_ >= kSurveyEvery) {
+    surveyed_at_ = began;
+    core_wait_.look(began);
+    survey_ = scheduler_.survey(began);
+  }
+  const Task::Next next = call(task);
+  worked_at_ = clock_now();
+
+  if (next.bulk_bytes > 0) task.join(Line::bulk);
+  ready_.charge(task.line_, worked_at_ - began);
+  if (--task.runs_in_line_ == 0) task.join(Line::small);
+  if (next.line) task.join(*next.line);
+  if (next.finished) return finish(task);
+  if (next.in_step) in_step_until_ = worked_at_ + kAwaitStep;
+  if (hand_over(task, next.join)) return;
+
+  task.move_ = next.move;
+  add_timer(task, next.at);
+  if (next.again || next.move != Task::Move::stay) {
+    ready_.push_again(task, task.line_, next.bulk_bytes);
+    ready_with_lanes_ += task.has_lane() ? 1 : 0;
+  } else {
+    task.spend(next.bulk_bytes);
+  }
+}
+
+// A connection that has a thread to itself never moves, so a stream's bytes stay in one core's
+// caches. Where several keep each other waiting, whichever is next goes.
+IoThread* IoThread::better_place(Task& task, Instant now) {
+  const Task::Move move = std::exchange(task.move_, Task::Move::stay);
+  if (move == Task::Move::home) return scheduler_.home(task.lane_);
+  if (move == Task::Move::out) return scheduler_.find_room(task.lane_, kAnyLoad, now);
+  if (ready_with_lanes_ == 0 || now - crowded_out_at_ < kSurveyEvery) return nullptr;
+  const float load = load_.at(now);
+  if (load <= 1) return nullptr;
+  IoThread* const roomier = scheduler_.find_room(task.lane_, load, now);
+  if (roomier == nullptr) {
+    crowded_out_at_ = now;
+  } else {
+    load_.shift(-1, now);
+  }
+  return roomier;
+}
+
+Task::Next IoThread::call(Task& task) {
+  const std::uint32_t events = std::exchange(task.events_, 0);
+  if (events != 0) task.watched_ = 0;
+  try {
+    return task.run(events);
+  } catch (const std::bad_alloc&) {
+    scheduler_.count_allocation_failure();
+    return task.handle_no_memory();
+  }
+}
+
+void IoThread::finish(Task& task) {
+  STILE_CHECK(task.descriptor_ < 0);
+  drop_timer(task);
+  task.finished_ = true;
+  // If it is on its way to the inbox, it is let go when it gets there.
+  if ((task.mail_.fetch_or(Task::kPosted) & Task::kPosted) == 0) scheduler_.forget(task);
+}
+
+// It runs as soon as it is there, and so sets its watch and its timer again.
+bool IoThread::hand_over(Task& task, IoThread* to) {
+  if (to == nullptr || to == this) return false;
+  task.unwatch();
+  drop_timer(task);
+  const std::shared_ptr<Task> kept = task.self_;  // From the next line on, it may finish there.
+  task.thread_.store(to, std::memory_order_release);
+  task.wake();
+  return true;
+}
+
+// Where work has been coming back sooner than a thread can sleep and wake, staying awake for it is
+// no dearer, and quicker. Threads that work in step cannot tell that from their waits, which are
+// long because the others sleep too. None of this if another thread could use the core.
+Instant IoThread::stay_awake_until() const {
+  const Instant polling = worked_at_ + scheduler_.busy_poll();
+  if (survey_.starved) return polling;
+  const Duration expected = usual_wait_ < kSleepCost ? 2 * kSleepCost : Duration();
+  return std::max({polling, in_step_until_, worked_at_ + expected});
+}
+
+void IoThread::wait_for_work() {
+  load_.set(0, worked_at_);
+  waiting_tasks_.store(0, std::memory_order_relaxed);
+  const Instant awake_until = stay_awake_until();
+  Instant now = clock_now();
+  for (; ready_.empty() && !has_mail() && !scheduler_.is_stopping(); now = clock_now()) {
+    if (now >= awake_until) {
+      asleep_.store(true);
+      if (!has_mail()) poll(true);
+      asleep_.store(false, std::memory_order_relaxed);
+    } else if (now - polled_at_ >= kPollEvery || scheduler_.busy_poll() > Duration()) {
+      poll(false);
+    } else {
+      values::spin_politely();
+    }
+  }
+  usual_wait_ += (std::min(now - worked_at_, 4 * kSleepCost) - usual_wait_) / 8;
+}
+
+void IoThread::poll(bool block) {
+  std::array<epoll_event, 64> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), block ? -1 : 0);
+  polled_at_ = clock_now();
+  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+    if (event.data.ptr == &clock_) {
+      expire_timers();
+    } else if (event.data.ptr != &bell_) {
+      Task& task = *static_cast<Task*>(event.data.ptr);
+      task.events_ |= static_cast<std::uint16_t>(event.events);
+      make_ready(task);
+    }
+  }
+}
+
+// Timers are never put off: the task runs early, and asks again.
+void IoThread::add_timer(Task& task, Instant at) {
+  if (at == kNever) return;
+  // Timers that fall together cost one wakeup.
+  at += (kTimerGrain - at.time_since_epoch() % kTimerGrain) % kTimerGrain;
+  if (at >= task.timer_) return;
+  drop_timer(task);
+  task.timer_ = at;
+  timers_.insert(task);
+  if (at < clock_set_for_) arm_clock();
+}
+
+void IoThread::drop_timer(Task& task) {
+  if (task.timer_ != kNever) timers_.erase(timers_.iterator_to(task));
+  task.timer_ = kNever;
+}
+
+void IoThread::expire_timers() {
+  while (!timers_.empty() && timers_.begin()->timer_ <= polled_at_) {
+    Task& task = *timers_.begin();
+    drop_timer(task);
+    make_ready(task);
+  }
+  clock_set_for_ = kNever;
+  if (!timers_.empty()) arm_clock();
+}
+
+void IoThread::arm_clock() {
+  clock_set_for_ = timers_.begin()->timer_;
+  const auto ns = std::max<std::int64_t>(1, clock_set_for_.time_since_epoch().count());
+  const itimerspec when{
+      .it_value = {.tv_sec = ns / std::nano::den, .tv_nsec = ns % std::nano::den}};
+  STILE_CHECK(timerfd_settime(clock_.get(), TFD_TIMER_ABSTIME, &when, nullptr) == 0);
+}
+
+}  // namespace stile::node

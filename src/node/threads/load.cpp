@@ -1,0 +1,36 @@
+#include "node/threads/load.hpp"
+
+#include <fcntl.h>
+
+#include <array>
+#include <charconv>
+
+#include "values/file.hpp"
+
+namespace stile::node {
+namespace {
+
+/// A few of the kernel's time slices.
+constexpr Duration kLookEvery = std::chrono::milliseconds(10);
+
+}  // namespace
+
+void CoreWait::look(Instant now) {
+  if (now - looked_at_ < kLookEvery) return;
+  looked_at_ = now;
+  // Nanoseconds on a core, and waiting for one: "156417 70037 2".
+  const values::File file(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
+  std::array<char, 64> text{};
+  if (!file || ::read(file.get(), text.data(), text.size() - 1) <= 0) return;
+  std::array<Duration::rep, 2> times{};
+  const char* const end = &text.back();
+  const char* const space = std::from_chars(text.data(), end, times[0]).ptr;
+  if (space == end || std::from_chars(space + 1, end, times[1]).ec != std::errc()) return;
+
+  const Duration ran = Duration(times[0]) - std::exchange(ran_, Duration(times[0]));
+  const Duration waited = Duration(times[1]) - std::exchange(waited_, Duration(times[1]));
+  const auto weigh = [](Duration time) { return std::chrono::duration<float>(time) / kLookEvery; };
+  share_.store((share() + weigh(waited)) / (1 + weigh(ran + waited)), std::memory_order_relaxed);
+}
+
+}  // namespace stile::node

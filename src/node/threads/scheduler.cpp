@@ -1,0 +1,207 @@
+#include "node/threads/scheduler.hpp"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <mutex>
+#include <new>
+#include <utility>
+
+namespace stile::node {
+namespace {
+
+constexpr std::uint8_t kRunsInAHandshake = 4;
+/// With a load below this, a thread counts as free.
+constexpr float kLightLoad = 0.25F;
+/// Threads that wait for a core for this much of their time would only be joined there by more.
+constexpr float kStarvedShare = 0.25F;
+constexpr std::chrono::seconds kRetryStartAfter{1};
+
+// Once a process has threads, each doubling of its table stops all that want a
+// descriptor for 15 to 30 ms. Better now than when a thousand peers connect.
+void grow_descriptor_table() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const auto highest = static_cast<int>(std::min<rlim_t>(limit.rlim_cur, 8192) - 1);
+  const values::File any(::open("/", O_PATH | O_CLOEXEC));
+  const values::File copy(::fcntl(any.get(), F_DUPFD_CLOEXEC, highest));
+}
+
+}  // namespace
+
+Scheduler::Scheduler() {
+  homes_.fill(&add_thread({}));
+}
+
+Status Scheduler::start(std::span<const Lane> lanes, unsigned most_threads, Duration busy_poll) {
+  grow_descriptor_table();
+  {
+    const std::lock_guard lock(mutex_);
+    most_threads_ = most_threads;
+    busy_poll_ = busy_poll;
+    assign_homes(lanes);
+    if (Status started = threads_.front()->start(); !started) return started;
+  }
+  running_.wait(false);
+  return {};
+}
+
+// Each set of cores gets one thread before any gets a second. A lane that is left without one of
+// its own shares, and so does a fallback, which seldom works at the same time as the others.
+void Scheduler::assign_homes(std::span<const Lane> lanes) {
+  if (lanes.empty()) return;
+  threads_.front()->cores_ = lanes.front().cores;
+  const auto lanes_at = [&](const IoThread* thread, std::size_t before) {
+    return std::count(homes_.begin(), homes_.begin() + before, thread);
+  };
+  const auto emptiest_for = [&](std::size_t lane) {
+    IoThread* best = nullptr;
+    for (const auto& thread : threads()) {
+      if (thread->cores_ != lanes[lane].cores) continue;
+      if (best == nullptr || lanes_at(thread.get(), lane) < lanes_at(best, lane)) best = &*thread;
+    }
+    return best;
+  };
+  for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
+    if (emptiest_for(lane) == nullptr) add_thread(lanes[lane].cores);
+  }
+  for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
+    IoThread* const emptiest = emptiest_for(lane);
+    const bool shares =
+        lanes[lane].fallback || lanes_at(emptiest, lane) == 0 || count_ >= most_threads_;
+    homes_[lane] = shares ? emptiest : &add_thread(lanes[lane].cores);
+  }
+}
+
+IoThread& Scheduler::add_thread(const values::Cores& cores) {
+  IoThread& thread = *(threads_[count_] = std::make_unique<IoThread>(*this));
+  thread.cores_ = cores;
+  ++count_;
+  return thread;
+}
+
+void Scheduler::note_running() {
+  if (!running_.exchange(true)) running_.notify_all();
+}
+
+void Scheduler::stop() {
+  std::unique_lock lock(mutex_);
+  stopping_ = true;
+  lock.unlock();
+  for (const auto& thread : threads()) thread->join();
+  for (lock.lock(); !tasks_.empty(); lock.lock()) {
+    Task& task = tasks_.front();
+    task.mail_ = Task::kPosted;
+    lock.unlock();
+    forget(task);
+  }
+}
+
+void Scheduler::adopt(std::shared_ptr<Task> task, Line line, Signals* signals) {
+  Task& adopted = *task;
+  IoThread* thread = threads_.front().get();
+  {
+    const std::lock_guard lock(mutex_);
+    if (stopping_) return;
+    if (adopted.has_lane() && homes_[adopted.lane_]->has_started()) thread = homes_[adopted.lane_];
+    adopted.join(line, kRunsInAHandshake);
+    adopted.thread_ = thread;
+    adopted.mail_ |= Task::kRun;
+    adopted.self_ = task;
+    tasks_.push_back(adopted);
+  }
+  thread->deliver(adopted, signals);
+}
+
+void Scheduler::forget(Task& task) {
+  std::shared_ptr<Task> last;  // Its destructor may take other locks.
+  const std::lock_guard lock(mutex_);
+  tasks_.erase(tasks_.iterator_to(task));
+  last.swap(task.self_);
+}
+
+void Scheduler::wake_all() {
+  Signals signals;
+  const std::lock_guard lock(mutex_);
+  for (Task& task : tasks_) task.wake(&signals);
+}
+
+IoThread* Scheduler::home(unsigned lane) {
+  IoThread* const thread = homes_[lane];
+  if (thread->has_started()) return thread;
+  const std::lock_guard lock(mutex_);
+  return is_running(*thread) ? thread : nullptr;
+}
+
+IoThread* Scheduler::find_room(unsigned lane, float load, Instant now) {
+  const values::Cores& cores = homes_[lane]->cores_;
+  const std::lock_guard lock(mutex_);
+  IoThread* best = nullptr;
+  float least = load;
+  for (const auto& thread : threads()) {
+    if (!thread->has_started() || thread->cores_ != cores) continue;
+    if (const float its = thread->load_.at(now); its < least) {
+      least = its;
+      best = thread.get();
+    }
+    // The first will do, so that as few are kept warm as can be.
+    if (least < kLightLoad) break;
+  }
+  if (least + 1 >= load) best = nullptr;
+  if (least >= kLightLoad && !survey(now).starved) {
+    if (IoThread* const fresh = recruit(cores)) best = fresh;
+  }
+  if (best != nullptr) best->load_.shift(1, now);
+  return best;
+}
+
+IoThread* Scheduler::recruit(const values::Cores& cores) noexcept try {
+  std::size_t there = 0;
+  for (const auto& thread : threads()) {
+    if (thread->cores_ != cores) continue;
+    if (!thread->has_started()) return is_running(*thread) ? thread.get() : nullptr;
+    ++there;
+  }
+  if (count_ >= most_threads_ || (!cores.empty() && there >= cores.size())) return nullptr;
+  IoThread& thread = add_thread(cores);
+  return is_running(thread) ? &thread : nullptr;
+} catch (const std::bad_alloc&) {
+  count_allocation_failure();
+  return nullptr;
+}
+
+// A node that cannot have another thread, for want of memory or descriptors, makes do.
+bool Scheduler::is_running(IoThread& thread) noexcept {
+  if (thread.has_started()) return true;
+  const Instant now = clock_now();
+  if (stopping_ || now < start_failed_at_ + kRetryStartAfter) return false;
+  try {
+    if (thread.start()) return true;
+  } catch (const std::bad_alloc&) {
+    count_allocation_failure();
+  }
+  start_failed_at_ = now;
+  return false;
+}
+
+Survey Scheduler::survey(Instant now) const {
+  Survey survey{.free_threads = most_threads_};
+  float working = 0;
+  float starving = 0;
+  for (const auto& thread : threads()) {
+    const float load = std::min(thread->load_.at(now), 1.0F);
+    working += load;
+    starving += load * thread->core_wait_.share();
+    survey.waiting_tasks += thread->waiting_tasks_.load(std::memory_order_relaxed);
+    if (load >= kLightLoad) --survey.free_threads;
+  }
+  survey.starved = starving > kStarvedShare * working;
+  return survey;
+}
+
+unsigned Scheduler::started_threads() const {
+  return static_cast<unsigned>(std::ranges::count_if(threads(), &IoThread::has_started));
+}
+
+}  // namespace stile::node

@@ -1,0 +1,102 @@
+// A node's I/O threads: how many there are, on which cores, and which has room (docs/threads.md).
+//
+// Each lane has a first thread, its *home*, so that one block is copied on as many cores as there
+// are lanes, and light traffic stays on few. A thread that has more than it can do passes
+// connections to others, which start when they are first needed.
+//
+// The lock is taken when a task begins, ends or moves, and never to run or to wake one.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <boost/intrusive/list.hpp>
+#include <memory>
+#include <span>
+
+#include "node/mutex.hpp"
+#include "node/threads/io_thread.hpp"
+#include "node/threads/task.hpp"
+#include "stile/address.hpp"
+#include "stile/error.hpp"
+#include "values/cores.hpp"
+
+namespace stile::node {
+
+class Scheduler {
+ public:
+  static constexpr unsigned kMaxThreads = 256;
+
+  struct Lane {
+    values::Cores cores{};  ///< Empty for any.
+    bool fallback = false;
+  };
+
+  Scheduler();
+  Scheduler(const Scheduler&) = delete;
+  Scheduler& operator=(const Scheduler&) = delete;
+  ~Scheduler() { stop(); }
+
+  /// There must be a thread for each different set of cores. Tasks may have been adopted already.
+  [[nodiscard]] Status start(std::span<const Lane> lanes, unsigned most_threads,
+                             Duration busy_poll);
+  /// Waits for the threads, then destroys the tasks.
+  void stop();
+
+  // From any thread, with any locks held. Neither takes memory.
+  /// Owns the task until it has finished. Its first runs are in `line`.
+  void adopt(std::shared_ptr<Task> task, Line line = Line::small, Signals* signals = nullptr);
+  void wake_all();
+
+  /// For a caller's thread that has done a task's work, and caught what its run would have thrown.
+  void count_allocation_failure() { allocation_failures_.fetch_add(1, std::memory_order_relaxed); }
+  [[nodiscard]] std::uint64_t allocation_failures() const { return allocation_failures_; }
+  [[nodiscard]] unsigned most_threads() const { return most_threads_; }
+  [[nodiscard]] unsigned started_threads() const;
+
+ private:
+  friend class IoThread;
+
+  // For the I/O threads. Only they start others, which so inherit the node's namespaces, priority
+  // and cores, and not those of whoever happened to call.
+  /// Null if it cannot be started.
+  [[nodiscard]] IoThread* home(unsigned lane);
+  /// A thread for the lane that would have less than `load` with one more task, or null.
+  [[nodiscard]] IoThread* find_room(unsigned lane, float load, Instant now);
+  [[nodiscard]] Survey survey(Instant now) const;
+  void forget(Task& task);
+  void note_running();
+  [[nodiscard]] bool is_stopping() const { return stopping_.load(std::memory_order_relaxed); }
+  [[nodiscard]] Duration busy_poll() const { return busy_poll_; }
+
+  // With the lock held.
+  void assign_homes(std::span<const Lane> lanes);
+  IoThread& add_thread(const values::Cores& cores);
+  [[nodiscard]] IoThread* recruit(const values::Cores& cores) noexcept;
+  [[nodiscard]] bool is_running(IoThread& thread) noexcept;
+
+  [[nodiscard]] std::span<const std::unique_ptr<IoThread>> threads() const {
+    return std::span(threads_).first(count_.load(std::memory_order_acquire));
+  }
+
+  // Fixed once it has started.
+  unsigned most_threads_ = 1;
+  Duration busy_poll_{};
+  /// By our lane's number. The last is for connections that cross none.
+  std::array<IoThread*, kMaxLanes + 1> homes_{};
+
+  // Those below `count_` never change, so any thread may look at them. A task only ever belongs
+  // to one that has started, or to the first.
+  std::array<std::unique_ptr<IoThread>, kMaxThreads> threads_;
+  std::atomic<unsigned> count_{0};
+  std::atomic<bool> running_{false};
+  std::atomic<bool> stopping_{false};  // Set under the lock. No task or thread comes after.
+  std::atomic<std::uint64_t> allocation_failures_{0};
+
+  Mutex mutex_;
+  Instant start_failed_at_ = Instant::min();
+  boost::intrusive::list<
+      Task, boost::intrusive::member_hook<Task, decltype(Task::among_all_), &Task::among_all_>>
+      tasks_;
+};
+
+}  // namespace stile::node

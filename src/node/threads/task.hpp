@@ -1,0 +1,118 @@
+// A connection, an endpoint, a listener or a chore, as the I/O threads see it.
+#pragma once
+
+#include <atomic>
+#include <boost/intrusive/list_hook.hpp>
+#include <boost/intrusive/set_hook.hpp>
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "node/threads/ready_queue.hpp"
+#include "values/time.hpp"
+
+namespace stile::node {
+
+class IoThread;
+class Signals;
+
+inline Instant clock_now() {
+  return std::chrono::steady_clock::now();
+}
+
+/// When buffers that were last used `now` are to be given back. It is rounded, so that one
+/// wakeup serves many.
+inline Instant trim_time(Instant now) {
+  using Quarters = std::chrono::duration<std::int64_t, std::ratio<1, 4>>;
+  return std::chrono::floor<Quarters>(now) + std::chrono::seconds(1);
+}
+
+/// It belongs to one thread at a time, never blocks, and must put up with being run for no reason.
+/// It carries all the links that the threads keep it by, so none of this can run out of memory.
+class Task : public Queued {
+ public:
+  enum class Move : std::uint8_t {
+    stay,
+    home,  ///< To its lane's first thread.
+    out,   ///< To a thread that has little else to do, if there is one.
+  };
+
+  struct Next {
+    bool finished = false;
+    bool again = false;  ///< There is more to do, after others have had a turn.
+    Move move = Move::stay;
+    /// It works in step with tasks on other threads, and they would all wait for it to wake.
+    bool in_step = false;
+    std::optional<Line> line{};  ///< Where its next run belongs, if it knows better.
+    std::size_t bulk_bytes = 0;  ///< What it has copied, if that was much.
+    IoThread* join = nullptr;    ///< The thread that its work goes on in.
+    Instant at = kNever;
+  };
+
+  virtual ~Task() = default;
+
+  /// `events` are the epoll events that have come since the last run.
+  virtual Next run(std::uint32_t events) = 0;
+  /// Takes over from a run that has thrown std::bad_alloc. Most tasks can just try later.
+  virtual Next handle_no_memory() noexcept { return {.at = clock_now() + kAwaitMemory}; }
+
+  // From any thread, with any locks held. They do nothing before the task is adopted, or after it
+  // has finished. Given `signals`, they leave it to those to wake a thread that sleeps.
+  void wake(Signals* signals = nullptr) { post(kRun, signals); }
+  /// Runs the task at `at`, or up to half a millisecond later.
+  void set_timer(Instant at, Signals* signals = nullptr);
+  [[nodiscard]] IoThread* thread() const { return thread_.load(std::memory_order_acquire); }
+
+ protected:
+  static constexpr Duration kAwaitMemory = std::chrono::milliseconds(10);
+  /// A run that has lasted so long leaves the rest for its next turn.
+  static constexpr Duration kLongTurn = std::chrono::milliseconds(1);
+
+  // From its own run, or its constructor.
+  /// Its bytes cross this lane of ours. It moves to that lane's cores, and from then on to
+  /// wherever among them there is room.
+  void set_lane(unsigned lane) { lane_ = static_cast<std::uint8_t>(lane); }
+  /// Runs the task when one of `events` next holds for `fd`. A task has one descriptor at most.
+  [[nodiscard]] bool watch(int fd, std::uint32_t events);
+  /// Before the descriptor is closed.
+  void unwatch();
+
+ private:
+  friend class IoThread;
+  friend class Scheduler;
+
+  static constexpr std::uint8_t kNoLane = UINT8_MAX;
+  // The bits of `mail_`.
+  static constexpr std::uint8_t kPosted = 1;
+  static constexpr std::uint8_t kRun = 2;
+
+  void post(std::uint8_t mail, Signals* signals);
+  void join(Line line, std::uint8_t runs = 1);
+  [[nodiscard]] bool has_lane() const { return lane_ != kNoLane; }
+
+  // Any thread's. Whoever sets kPosted puts the task in an inbox, so it is in one at most, and
+  // until its own thread has taken it out and cleared the bit, it is not destroyed. The bit is
+  // also set before the task is adopted and after it has finished, which keeps it out of all.
+  std::atomic<IoThread*> thread_{nullptr};
+  Task* next_in_inbox_ = nullptr;
+  std::atomic<Instant> wanted_at_{kNever};
+  std::atomic<std::uint8_t> mail_{kPosted};
+
+  // Its own thread's.
+  bool finished_ = false;
+  Move move_ = Move::home;  // Before its next run.
+  std::uint8_t lane_ = kNoLane;
+  Line line_ = Line::small;
+  std::uint8_t runs_in_line_ = 0;  // After so many more, it is small work again.
+  std::uint16_t events_ = 0;
+  std::uint16_t watched_ = 0;  // What epoll has yet to report.
+  int descriptor_ = -1;        // While it is in the thread's epoll set.
+  Instant timer_ = kNever;     // Exactly while it is among the thread's timers.
+  boost::intrusive::set_member_hook<boost::intrusive::optimize_size<true>> among_timers_;
+
+  // Under the scheduler's lock, and both from its adoption to its end.
+  std::shared_ptr<Task> self_;
+  boost::intrusive::list_member_hook<> among_all_;
+};
+
+}  // namespace stile::node
