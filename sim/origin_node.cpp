@@ -167,7 +167,8 @@ class OriginNode::Outbound final : public Task {
     node_.attempt([&] { origin_.end_read(channel_, count, returned_at); });
     if (channel_.is_silent() && !was_silent) trace("is silenced");
     if (channel_.is_closed() && !was_closed && !origin_.failure()) {
-      world_.require(!was_up, Checker::spurious,
+      // An extra stream is closed as soon as it is spent or silent.
+      world_.require(!was_up || channel_.is_extra(), Checker::spurious,
                      "the origin took one of the target's frames for malformed");
       node_.deadline_checker_.perhaps_answered();
     }

@@ -69,8 +69,10 @@ void LaneTable::reshape(const std::vector<bool>& fallbacks, Instant now) {
 }
 
 void LaneTable::tend(Instant now, Instant waiting_since) {
-  STILE_RARE_IF(is_wide() && now - waiting_since >= kAskAgain, "streams: the work stands still");
-  if (now - waiting_since >= kAskAgain) close_streams();
+  if (now - waiting_since >= kStoppedAfter) {
+    STILE_RARE_IF(is_wide(), "streams: the work stands still");
+    close_streams();
+  }
   const Duration redial_after = redial_interval(now);
   for (Lane& lane : streams_) {
     if (!lane.fallback && &lane < streams_.data() + lane_count_) tend_lane(lane, redial_after, now);

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "hostile/victim.hpp"
+#include "support/descriptors.hpp"
 
 namespace stile::test {
 namespace {
@@ -15,10 +16,6 @@ using namespace protocol;
 using wire::Opcode;
 
 constexpr std::int64_t kMiB = 1 << 20;
-
-std::ptrdiff_t open_descriptors() {
-  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
-}
 
 /// A node reads the limit when it starts, so this is set up before the Victim is.
 template <rlim_t kLimit>
@@ -72,14 +69,15 @@ TEST_F(FewDescriptors, StrangersNeverGetMoreThanHalf) {
   constexpr std::ptrdiff_t kConnections = 600;
   // The attacker's own descriptors are not to count against the victim.
   if (!limit_descriptors(1024)) GTEST_SKIP() << "the hard limit on descriptors is below 1,024";
-  const std::ptrdiff_t before = open_descriptors();
+  const std::ptrdiff_t before = open_descriptors_beside_the_threads_of(victim);
   std::deque<RawPeer> strangers;
   for (std::ptrdiff_t count = 1; count <= kConnections; ++count) {
     std::byte accepted{};
     ASSERT_TRUE(strangers.emplace_back(port(count % 4)).receive({&accepted, 1}));
     if (count % 50 != 0) continue;
     // Each I/O thread may be in the middle of closing one.
-    EXPECT_LE(open_descriptors() - before - count, 128 + victim.snapshot().io_threads);
+    EXPECT_LE(open_descriptors_beside_the_threads_of(victim) - before - count,
+              128 + victim.snapshot().io_threads_started);
   }
   expect_a_newcomer_is_served();
 }

@@ -4,14 +4,11 @@
 #include <atomic>
 #include <filesystem>
 
+#include "support/descriptors.hpp"
 #include "support/pair.hpp"
 
 namespace stile::test {
 namespace {
-
-std::ptrdiff_t open_descriptors() {
-  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
-}
 
 class Lifetime : public PairTest {
  protected:
@@ -128,7 +125,7 @@ TEST_F(Lifetime, NodesAndEndpointsThatComeAndGoLeaveNoDescriptorBehind) {
   // A slot for each put, since nothing orders those of different endpoints.
   PeerProcess peer({.size_bytes = 2 * kRounds * kBlockBytes});
   const ConstBytes data = block(kBlockBytes, 1);
-  const std::ptrdiff_t before = open_descriptors();
+  const std::ptrdiff_t before = open_descriptors_beside_the_threads_of(origin);
   for (std::size_t round = 0; round < kRounds; ++round) {
     Node node = must(Node::start({}));
     must(node.completions().descriptor());
@@ -139,7 +136,8 @@ TEST_F(Lifetime, NodesAndEndpointsThatComeAndGoLeaveNoDescriptorBehind) {
     must(from_old_node.put(data, slot + data.size()));
     if (round % 2 == 0) next_completion(node.completions());
   }
-  await("the descriptors are closed", [&] { return open_descriptors() == before; });
+  await("the descriptors are closed",
+        [&] { return open_descriptors_beside_the_threads_of(origin) == before; });
   await("the target has closed its ends", [&] { return peer.origins().connections == 0; });
 }
 

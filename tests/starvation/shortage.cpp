@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cerrno>
 #include <cstdlib>
 #include <new>
 
@@ -23,7 +24,7 @@ thread_local bool is_exposed = false;
 bool must_fail() {
   if (failures_left.load(kRelaxed) <= 0) return false;
   const int self = prctl(PR_GET_TIMERSLACK);
-  const auto is_self = [](const auto& victim) { return victim.load(kRelaxed) == self; };
+  const auto is_self = [self](const auto& victim) { return victim.load(kRelaxed) == self; };
   if (!is_exposed && std::ranges::none_of(victims, is_self)) return false;
   if (successes_left.fetch_sub(1, kRelaxed) > 0) return false;
   if (failures_left.fetch_sub(1, kRelaxed) <= 0) return false;
@@ -95,7 +96,9 @@ using Align = std::align_val_t;
 // ends the process if it fails.
 extern "C" void* __libc_calloc(Size count, Size bytes);
 extern "C" void* calloc(Size count, Size bytes) noexcept {
-  return stile::test::must_fail() ? nullptr : __libc_calloc(count, bytes);
+  if (!stile::test::must_fail()) return __libc_calloc(count, bytes);
+  errno = ENOMEM;
+  return nullptr;
 }
 #endif
 

@@ -139,7 +139,7 @@ Task& IoThread::pop() {
 
 void IoThread::run(Task& task) {
   const Instant began = clock_now();
-  if (task.has_lane() && hand_over(task, better_place(task, began))) return;
+  if (task.has_lane() && hand_over(task, roomier_place(task, began))) return;
 
   load_.set(ready_with_lanes_ + (task.has_lane() ? 1 : 0), began);
   waiting_tasks_.store(ready_.size(), std::memory_order_relaxed);
@@ -158,11 +158,10 @@ void IoThread::run(Task& task) {
   if (next.line) task.join(*next.line);
   if (next.finished) return finish(task);
   if (next.in_step) in_step_until_ = worked_at_ + kAwaitStep;
-  if (hand_over(task, next.join)) return;
+  if (hand_over(task, wanted_place(task, next))) return;
 
-  task.move_ = next.move;
   add_timer(task, next.at);
-  if (next.again || next.move != Task::Move::stay) {
+  if (next.again) {
     ready_.push_again(task, task.line_, next.bulk_bytes);
     ready_with_lanes_ += task.has_lane() ? 1 : 0;
   } else {
@@ -170,12 +169,17 @@ void IoThread::run(Task& task) {
   }
 }
 
+IoThread* IoThread::wanted_place(const Task& task, const Task::Next& next) {
+  if (next.move == Task::Move::home) return scheduler_.home(task.lane_);
+  if (next.move == Task::Move::out) return scheduler_.find_room(task.lane_, kAnyLoad, worked_at_);
+  return next.join;
+}
+
 // A connection that has a thread to itself never moves, so a stream's bytes stay in one core's
 // caches. Where several keep each other waiting, whichever is next goes.
-IoThread* IoThread::better_place(Task& task, Instant now) {
-  const Task::Move move = std::exchange(task.move_, Task::Move::stay);
-  if (move == Task::Move::home) return scheduler_.home(task.lane_);
-  if (move == Task::Move::out) return scheduler_.find_room(task.lane_, kAnyLoad, now);
+IoThread* IoThread::roomier_place(Task& task, Instant now) {
+  // Its home may not have been started when it was adopted.
+  if (!std::exchange(task.has_run_, true)) return scheduler_.home(task.lane_);
   if (ready_with_lanes_ == 0 || now - crowded_out_at_ < kSurveyEvery) return nullptr;
   const float load = load_.at(now);
   if (load <= 1) return nullptr;

@@ -73,7 +73,8 @@ class IoThread {
   void run(Task& task);
   [[nodiscard]] Task::Next call(Task& task);
   void finish(Task& task);
-  [[nodiscard]] IoThread* better_place(Task& task, Instant now);
+  [[nodiscard]] IoThread* wanted_place(const Task& task, const Task::Next& next);
+  [[nodiscard]] IoThread* roomier_place(Task& task, Instant now);
   /// False if `to` is nobody else.
   bool hand_over(Task& task, IoThread* to);
 

@@ -31,6 +31,7 @@ inline Instant trim_time(Instant now) {
 /// It carries all the links that the threads keep it by, so none of this can run out of memory.
 class Task : public Queued {
  public:
+  /// Only for one that has a lane.
   enum class Move : std::uint8_t {
     stay,
     home,  ///< To its lane's first thread.
@@ -100,7 +101,7 @@ class Task : public Queued {
 
   // Its own thread's.
   bool finished_ = false;
-  Move move_ = Move::home;  // Before its next run.
+  bool has_run_ = false;
   std::uint8_t lane_ = kNoLane;
   Line line_ = Line::small;
   std::uint8_t runs_in_line_ = 0;  // After so many more, it is small work again.
