@@ -29,7 +29,8 @@ std::optional<Link::Passage> Link::admit(std::size_t bytes, bool droppable) {
   const Instant starts = std::max(now, free_at_);
   const Instant ends = starts + time_for(weight, rate);
   if (droppable) {
-    const bool full = ends - now > links.queue + time_for(kBurstBytes, rate);
+    const Duration queue = links.queue * (handicap.bloated ? handicap.slowdown : 1);
+    const bool full = ends - now > queue + time_for(kBurstBytes, rate);
     STILE_RARE_IF(full, "network: a queue overflows");
     if (full || world_.random.one_in(handicap.loss_odds) || world_.random.one_in(links.loss_odds)) {
       return std::nullopt;

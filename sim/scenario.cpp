@@ -166,6 +166,7 @@ std::string describe(const Links& links, const std::vector<Train>& trains) {
                            : fmt::format("{} times as slow, loses one in {}, and is {} ms longer",
                                          handicap->slowdown, handicap->loss_odds,
                                          handicap->extra_round_trip / 1ms);
+    if (handicap->bloated) text += "; its queue holds as many bytes as before";
   }
   return text;
 }

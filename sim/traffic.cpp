@@ -108,7 +108,11 @@ void plan_uneven_lanes(Scenario& scenario, Random& random) {
   Handicap& handicap = links.handicap.emplace();
   handicap.lane = random.below(fabric_lanes);
   if (random.one_in(2)) handicap.after = random.spread(10ms, 300ms);
-  if (random.one_in(2)) {
+  if (random.one_in(4)) {
+    // Much slower than this, and it would be quiet for a lull between one packet and the next.
+    handicap.slowdown = static_cast<unsigned>(random.spread(32, 128));
+    handicap.bloated = true;
+  } else if (random.one_in(2)) {
     handicap.slowdown = static_cast<unsigned>(random.spread(2, mbit));
   } else if (random.one_in(2)) {
     handicap.loss_odds = static_cast<unsigned>(random.spread(10, 100));

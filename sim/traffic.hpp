@@ -26,6 +26,8 @@ struct Handicap {
   std::size_t lane = 0;
   Duration after{};  ///< From the start of the run.
   unsigned slowdown = 1;
+  /// Its queue holds as many bytes as before, so it loses nothing, and trickles without a gap.
+  bool bloated = false;
   unsigned loss_odds = 0;
   Duration extra_round_trip{};
   bool dead = false;  ///< In the run that the others are compared with.
