@@ -1,6 +1,7 @@
 // How much of a block each lane should take, so that they all finish it at once.
 #include <algorithm>
 #include <array>
+#include <tuple>
 #include <utility>
 
 #include "protocol/lane_table.hpp"
@@ -121,9 +122,11 @@ void LaneTable::spare_routes(bool sparing) {
 // Connections between the same two addresses meet the same queues. Where those are the limit,
 // several carry no more than one does, and lose more packets, each of which holds up the fence.
 // The one in use stays so until they choose afresh, in case something does tell them apart.
+// But reissues do not wait for room in its socket, since all that is in there waits for them.
 void LaneTable::choose_standbys(bool afresh) {
   const auto merit = [&](const Lane& lane) {
-    return std::pair(!afresh && !lane.stands_by, lane.estimate.rate());
+    const bool can_reissue = !orphans_.empty() && !lane.current->blocked;
+    return std::tuple(can_reissue, !afresh && !lane.stands_by, lane.estimate.rate());
   };
   const auto shares_route = [&](const Lane& lane) {
     return sparing_ && !lane.fallback && works(lane.current) && lane.current->route != 0;

@@ -125,10 +125,12 @@ void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
   }
   const Instant doubt = in_doubt_since(*lane.current);
   if (doubt == kNever) return;
-  // A lane that nobody has accused may only have a busy peer behind it.
-  // Otherwise the longer it has been gone, the less the hurry.
-  redial_after =
-      works(lane.current) ? kAskAgain : std::clamp((now - doubt) / 32, redial_after, kAskAgain);
+  // A lane that nobody has accused may only have a busy peer behind it, and behind queues a rival
+  // takes longer than earlier handshakes did. Otherwise the longer it has been gone, the less the
+  // hurry.
+  redial_after = works(lane.current) || is_congested(now)
+                     ? kAskAgain
+                     : std::clamp((now - doubt) / 32, redial_after, kAskAgain);
   redial_after = std::max(redial_after, excused_);
   // If no lane answers, a rival is dialled all the same. Its welcome shows that the peer is there.
   const bool unheard =
@@ -147,11 +149,17 @@ void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
 // Where packets are being lost, TCP is most likely about to send them again.
 Instant LaneTable::may_back_off_until(const OriginChannel& channel, Instant now) const {
   // Slighter signs will do as well: a lane that is behind and has kept its work, since none is
-  // doing better, or a late probe, if no work waits for the redial.
+  // doing better, or a late probe, if no work waits for the redial. No report will say that a lane
+  // is behind if it took this one's work and has stopped too.
+  const Instant long_ago = now - round_trip() - kSlowestTick;
   const auto is_behind = [&](const Lane& lane) {
-    return works(lane.current) && lane.current->is_behind();
+    const OriginChannel* other = lane.current;
+    if (!works(other)) return false;
+    return other->is_behind() ||
+           (channel.is_silent() && !other->flights.empty() && other->unarrived_since() < long_ago);
   };
-  const bool queues = is_congested(now) || std::ranges::any_of(lanes_, is_behind) ||
+  // Only progress shows that congestion is over: connections that lose everything bring no word.
+  const bool queues = is_congested(progress_at_) || std::ranges::any_of(lanes_, is_behind) ||
                       (channel.is_silent() && cross_traffic_.is_likely(now) && carriers() > 0);
   if (!channel.is_up() || !queues) return {};
   // While the work goes on without it, TCP may have a third try. That takes as long as the first

@@ -75,8 +75,13 @@ std::size_t Origin::window_bytes() const {
   std::size_t bytes = lanes_.pace().bytes_in(kQueueTime + 2 * round_trip + lanes_.return_delay());
   // A busy target serves most whoever has most waiting, so there a low pace must not feed itself.
   // And lanes that share blocks need one in hand, or a lost packet on one would stop them all.
+  // But if one does stop, its work must wait behind all that the others hold.
   const bool congested = lanes_.is_congested(progress_at_);
-  if (!congested || lanes_.carriers() > 1) bytes = std::max(bytes, tuning_.opening_bytes);
+  const std::size_t soon_bytes =
+      congested && lanes_.has_pace() ? lanes_.pace().bytes_in(kStoppedAfter / 2) : SIZE_MAX;
+  if (!congested || lanes_.carriers() > 1) {
+    bytes = std::max(bytes, std::min(tuning_.opening_bytes, soon_bytes));
+  }
   // Until the pace is known, the round trip must not be what limits it.
   if (!congested && !lanes_.has_pace()) {
     bytes = std::max(tuning_.opening_bytes,
