@@ -101,24 +101,25 @@ void plan_uneven_lanes(Scenario& scenario, Random& random) {
   Links& links = draw_links(scenario, random);
   scenario.hosts = scenario.origins = 1;
   links.per_lane = true;
-  const std::uint64_t mbit = random.pick({300, 1000});
-  links.target_bytes_per_second = links.origin_bytes_per_second = from_mbit(mbit);
+  std::uint64_t mbit = random.pick({300, 1000});
 
   const std::size_t fabric_lanes = std::ranges::count(scenario.fallbacks, false);
   Handicap& handicap = links.handicap.emplace();
   handicap.lane = random.below(fabric_lanes);
   if (random.one_in(2)) handicap.after = random.spread(10ms, 300ms);
-  if (random.one_in(4)) {
-    // Much slower than this, and it would be quiet for a lull between one packet and the next.
-    handicap.slowdown = static_cast<unsigned>(random.spread(32, 128));
-    handicap.bloated = true;
-  } else if (random.one_in(2)) {
+  if (random.one_in(2)) {
     handicap.slowdown = static_cast<unsigned>(random.spread(2, mbit));
   } else if (random.one_in(2)) {
     handicap.loss_odds = static_cast<unsigned>(random.spread(10, 100));
-  } else {
+  } else if (random.one_in(2)) {
     handicap.extra_round_trip = 20ms;
+  } else {
+    // It trickles for longest on slow links, and if a packet takes nearly as long as a lull.
+    mbit = 200;
+    handicap.slowdown = static_cast<unsigned>(random.between(48, 128) / (fabric_lanes - 1));
+    handicap.bloated = true;
   }
+  links.target_bytes_per_second = links.origin_bytes_per_second = from_mbit(mbit);
   const std::size_t blocks =
       kUnevenTrainTime.count() * (fabric_lanes - 1) * from_mbit(mbit) / 1000 / kBlockBytes;
   scenario.trains = {{.blocks = blocks}};
