@@ -98,10 +98,34 @@ got round, which these figures do not show.
 **Not caught.** An origin that obeys an overtaken "hold" or "go" passes 400,000 calm seeds, presumably because a "go" follows on
 every lane.
 
-The planted bug `crawler-keeps-puts-parked` was caught at first, but after later changes it passes 6,000 uneven seeds, so `./dev planted` fails on it.
+## A planted bug that got away
 
-**Little slack.** Over 6,000 congested seeds, whose loads go up to twice the capacity, 0.87 lanes are replaced in 1,000 handoffs. Seeds 1,501 to 3,100 alone give 1.10, which is over the limit.
+`crawler-keeps-puts-parked` passed 6,000 uneven seeds, and trains went at 114% of their rate with the lane dead, with or without it. That looked like a rule to delete.
+But the harm needs a lane that delivers a packet in every lull, for hundreds of milliseconds, and the model had none: when a link slowed down its queue shrank with it, so it
+lost packets and fell quiet. A real port keeps its buffer. With that, the bug made one train take 3,578 ms against 1,989, so the rule stays, and one uneven seed in eight now has such a lane.
+Parking through a sibling's lull earns its place too: without it a quarter more is staged under congestion.
 
-**Not cured.** Each of two things was seen a few times in some 50,000 unruly and gridlock seeds. Gridlock seed 393 (when this was written) fails *failover*, and has not been read.
-Behind a full queue of 5 ms, one connection after another can lose all that it sends, for 1.6 s (*starvation*). And when the other lanes die, the last may hold
-a second's worth of later blocks, which the target sets aside while the reissues wait behind them (*failover*).
+Giving the new lane a quarter of all uneven seeds lost `share-ignores-the-window`, which only seed 2,467 of the first 3,000 catches. So it took half of the seeds that had a longer lane, and the others run as before.
+Both catches are thin: the crawler fails one of the first 1,500 seeds (105), so a change to the protocol may lose either.
+
+## Failovers of just over a second
+
+Three of the first 12,000 unruly seeds failed, and none of 15,000 gridlock seeds. All had two sending machines and timeouts from 200 ms, so I ran only the one seed in twelve that is like that.
+
+| Unruly seed | Cause | Now |
+|---|---|---|
+| 11175 | Every connection lost all that it sent, so no report came, and after a second the network no longer counted as congested. From then on each connection was replaced after 180 ms, just before TCP would have retransmitted. | Only progress ends the belief. |
+| 10977 | Each rival had 40 ms, reckoned from a handshake made before the queues filled, and needed 100. | Under congestion it has 150 ms. |
+| 26471 | The least window, one block, was a second's work at the endpoint's pace, and the reissue queued behind it. | It is at most 375 ms of the pace. That also ended the starvation of 4829 and 41384. |
+| 13452 | A reissue waited 550 ms for the carrier's socket, while fresh connections stood by. | One of those takes over. |
+
+Among the first 60,000 seeds, those like that had 4 failures, and have none. Among the next 55,000, which I had not looked at, they have one.
+
+**Lanes replaced.** Two thirds of the sound lanes that were replaced belonged to cold endpoints that knew of no congestion. Mostly the fabric lanes had lost their first packets, the fallback had taken the
+work and lost its own, and so no report could say that it was behind. A copy that has stopped is now a sign of queues. Over 6,000 congested seeds, 0.87 lanes were replaced in 1,000 handoffs, and now 0.59. In seeds 1,501 to 3,100
+it was 1.10, and is 0.70. Waiting for TCP whenever *any* other lane has stopped took off a sixth more, but would make every short outage of a whole fabric last 750 ms.
+
+**Wrong guesses.** The first two cures, with the one for cold endpoints, left as many failures as before, in other seeds: the window was the common cause. Redialling a fallback that holds work while the fabric looks sound did not cure 4829, and was dropped.
+
+**Not cured.** A cold endpoint takes a standing queue for a long path, and opens with two or three blocks. If it then gets a few Mbit/s, a reissue waits behind them, and fresh connections
+that have inherited a stall's rate stay idle (unruly 112953, *failover*). And behind a full queue of 5 ms, one connection after another can lose all that it sends, for 750 ms each (unruly 12894 comes within 75 ms of *starvation*).

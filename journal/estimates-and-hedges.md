@@ -51,6 +51,14 @@ check caught it. Now the fallback's word is no sign of congestion, and a fabric 
 
 **A wrong guess that cost an hour.** Runs on a machine that was also compiling gave p99s of up to 11.7 s, where the same code gave 4.5 s on a quiet one. Shaped links use few cores, but a late thread looks like a queue.
 
+## Two losses on loopback, looked at again
+
+**`stall`'s backlog** had been seen to take 206 to 217 ms, which was put down to a false detour after `forget_round_trip()`. That did not come back: six runs took 149 to 181 ms (median 169), with 150 to 167 when the
+lane was absent. Keeping the round trip gave 162 and 163 ms, and taking all lanes for even 153 and 157. That is within the swing, so nothing was changed.
+
+**`kill` still hedges living lanes**, now and then. The stall ends for each connection when its thread next runs, so the first one back truly reports that the others have been quiet for long. Ignoring the report of a carrier
+whose own probe had waited as long was not enough: on a busy machine, the worst of 300 rounds sent 1.15 and 1.22 times the dead lane's work again, against 1.29 and 1.44. Probably the next report comes before the other threads have run. It was dropped.
+
 ## What was removed
 
 - Lulls learnt from calm waits, with `kQueuesPerLull`, `kRoundTripsPerLull` and `kShortestLull`. A lull is now the time that a block takes.
