@@ -15,11 +15,20 @@ Task::Next Connection::run(std::uint32_t events) {
     link_->stream().socket().abort_on_close(true);
     return hang_up();
   }
+  if (yielded_at_ != kNever) {
+    const Duration wait = clock_now() - std::exchange(yielded_at_, kNever);
+    context_.arrivals->note_thread_wait(wait);
+    context_.departures->note_thread_wait(wait);
+  }
   if (link_) link_->service();
+  streamed_bytes_ = 0;
   const Turn turn = take_turn((events & (EPOLLHUP | EPOLLRDHUP | EPOLLERR)) != 0);
 
   if (!turn.over && !link_->failure()) {
-    if (turn.again) return {.again = true};
+    if (turn.again) {
+      yielded_at_ = clock_now();
+      return {.again = true};
+    }
     const lanes::Interest interest = link_->interest(turn.interest);
     if (watch(interest)) {
       const Instant now = clock_now();

@@ -23,6 +23,12 @@ class Connection : public Task {
   /// A copy that takes about as long as waking a thread.
   static constexpr std::size_t kLongCopyBytes = 96 << 10;
 
+  /// When a turn has been long enough. A large copy cannot be cut short, and small operations come
+  /// a frame at a time. Where one frame outlasts kLongTurn, they would get a quarter of the bytes.
+  [[nodiscard]] bool has_had_enough(Instant until) const {
+    return (streamed_bytes_ == 0 || streamed_bytes_ >= 2 * kLongCopyBytes) && clock_now() >= until;
+  }
+
   struct Turn {
     bool over = false;   ///< Nothing more is wanted of the link.
     bool again = false;  ///< It stopped only to be fair.
@@ -48,6 +54,7 @@ class Connection : public Task {
   [[nodiscard]] bool is_cut_off() const { return spell_ && !context_.ports.lasts(*spell_); }
 
   Context& context_;
+  std::size_t streamed_bytes_ = 0;  ///< Towards the target, in this turn.
   std::optional<lanes::Link> link_;
   std::optional<Spell> spell_;  ///< Empty if the link crosses no port of ours.
 
@@ -56,6 +63,7 @@ class Connection : public Task {
   Next hang_up();
   Next linger(std::uint32_t events);
 
+  Instant yielded_at_ = kNever;  // When it last gave up its thread with more to do.
   Instant trim_at_ = kNever;
   bool detached_ = false;
   bool ran_out_of_memory_ = false;

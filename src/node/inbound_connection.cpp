@@ -59,7 +59,7 @@ Connection::Turn InboundConnection::take_turn(bool hung_up) {
     if (!write() || link_->failure()) return {.over = true};
     turn.moved_bytes |= got == Step::some || got == Step::all;
     turn.again = got == Step::all || woken_;
-    if (!turn.again || clock_now() >= until) break;
+    if (!turn.again || has_had_enough(until)) break;
   }
   // A channel that is not reading would never find the end of its stream.
   const bool reading = got != Step::unwanted;
@@ -142,6 +142,7 @@ InboundConnection::Step InboundConnection::read() {
   const std::size_t wanted = total_size(slices);
   if (wanted >= kLongCopyBytes) context_.scheduler.going_long();
   const std::size_t count = link_->read(slices);
+  streamed_bytes_ += count;
   const Instant now = clock_now();
 
   const auto target = access();

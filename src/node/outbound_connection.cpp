@@ -107,7 +107,7 @@ Connection::Turn OutboundConnection::take_turn(bool /*hung_up*/) {
     if (got == Step::closed || link_->failure()) return {.over = true};
     turn.moved_bytes |= wrote != Step::nothing || got != Step::nothing;
     turn.again = wrote == Step::all || got == Step::all || woken_;
-    if (!turn.again || clock_now() >= until) break;
+    if (!turn.again || has_had_enough(until)) break;
   }
   turn.interest = {.readable = true, .writable = blocked_};
   return turn;
@@ -132,6 +132,7 @@ OutboundConnection::Step OutboundConnection::write() {
   const lanes::Handling handling{.lendable = channel_.lending ? channel_.payloads.size() : 0,
                                  .snapshot = channel_.reissuing};
   const std::size_t count = link_->write(slices, handling);
+  streamed_bytes_ += count;
   blocked_ = count < offered;
   const Instant now = clock_now();
   access()->end_write(channel_, count, now);

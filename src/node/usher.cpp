@@ -18,6 +18,12 @@ bool Usher::update(const std::shared_ptr<Guest>& guest, const protocol::Train& t
   return false;
 }
 
+void Usher::note_thread_wait(Duration wait) {
+  if (wait < protocol::kLongThreadWait) return;
+  const std::lock_guard lock(mutex_);
+  turns_.note_thread_wait(wait);
+}
+
 bool Usher::is_held(const Guest& guest) const {
   const std::lock_guard lock(mutex_);
   return guest.is_held();

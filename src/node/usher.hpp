@@ -36,6 +36,8 @@ class Usher final : public Task {
   [[nodiscard]] bool update(const std::shared_ptr<Guest>& guest,
                             const protocol::Train& train) noexcept;
   [[nodiscard]] bool is_held(const Guest& guest) const;
+  /// As in Turns.
+  void note_thread_wait(Duration wait);
   /// Lets go of the guests that are left, once the threads have stopped.
   void clear() noexcept;
 

@@ -50,7 +50,7 @@ Duration LaneTable::crawls_for(const OriginChannel& channel) const {
   const LaneEstimate& estimate = (*this)[channel.lane].estimate;
   const Instant long_ago = reported_at_ - estimate.round_trip() - tuning_.reissue_after;
   const bool crawls = channel.is_behind() && !channel.flights.empty() &&
-                      channel.written_by(long_ago) > channel.arrived_bytes;
+                      channel.queued_by(long_ago) > channel.arrived_bytes;
   return crawls ? estimate.rate().time_for(channel.unarrived_bytes()) : 0ns;
 }
 

@@ -80,7 +80,9 @@ void Target::compose_ack(TargetChannel& channel, Instant now) {
   // A report costs a system call for each lane, which small operations are spared.
   std::array<wire::LaneReport, wire::kMaxLaneReports> entries;
   std::uint8_t lanes = 0;
-  if (channel.report_due || unreported_bytes_ >= tuning_.piece_bytes) {
+  // But puts that trickle in are progress, so the origin would not ask for one.
+  const bool trickles = channel.in_bundle() && now - channel.acknowledged_at >= kHeartbeat;
+  if (channel.report_due || trickles || unreported_bytes_ >= tuning_.piece_bytes) {
     unreported_bytes_ = 0;
     for (const auto& other : channels_) {
       if (other->is_open() && lanes < entries.size()) entries[lanes++] = report_on(*other, now);

@@ -50,6 +50,8 @@ inline constexpr Duration kStoppedAfter = 750ms;
 
 /// An endpoint keeps so much time's work in flight, beyond its round trips.
 inline constexpr Duration kQueueTime = 40ms;
+/// A node whose connections wait so long for a thread is limited by those, and not by its links.
+inline constexpr Duration kLongThreadWait = kLapse / 4;
 /// Once in so many lapses a node tries letting more trains move at once.
 inline constexpr unsigned kRoundsPerTrial = 16;
 /// A train is ranked as if it had come later, by so many times what it will take.

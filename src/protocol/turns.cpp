@@ -64,8 +64,14 @@ Instant Turns::rank(const Place& place) const {
   return place.since_ + takes * kDeferralPerTime;
 }
 
-bool Turns::is_moving(const Place& place, Instant now) {
-  return !place.held_ && !place.held_elsewhere_ && now < place.moved_at_ + kLapse;
+// If a round of our own tasks took longer than a lapse, every train would seem to have stopped.
+// None would be held, and the round would stay long. Longer waits are pauses of the whole process.
+void Turns::note_thread_wait(Duration wait) {
+  thread_wait_ = std::clamp(wait, thread_wait_, 2 * kLapse);
+}
+
+bool Turns::is_moving(const Place& place, Instant now) const {
+  return !place.held_ && !place.held_elsewhere_ && now < place.moved_at_ + lapse();
 }
 
 Instant Turns::held_until(const Place& place, Instant now) const {
@@ -78,7 +84,7 @@ Instant Turns::held_until(const Place& place, Instant now) const {
     if (other == &place || !is_moving(*other, now) || rank(*other) > own_rank) continue;
     ++ahead;
     ahead_bytes += other->unsent_bytes_;
-    until = std::min(until, other->moved_at_ + kLapse);
+    until = std::min(until, other->moved_at_ + lapse());
   }
   // Handing a turn on takes round trips, so the next train starts before those ahead run out.
   return ahead < width_ || ahead_bytes < peak_.bytes_in(2 * kLapse) ? now : until;
@@ -90,11 +96,26 @@ void Turns::measure(Instant now) {
   const Rate rate = Rate::of(std::exchange(round_bytes_, 0), time);
   const bool holding = std::ranges::any_of(line_, &Place::held_);
   peak_ = std::max(rate, holding ? peak_ * 63 / 64 : peak_);
-  if (time < 2 * kLapse && line_.size() > tuning_.fewest_trains) {
+  if (thread_wait_ >= kLongThreadWait) {
+    share_threads(rate, holding);
+  } else if (time < 2 * kLapse && line_.size() > tuning_.fewest_trains) {
     adapt_width(rate, holding, now);
   } else {
     width_ = usual_width_;
   }
+  thread_wait_ = thread_wait_ * 3 / 4 / (time / kLapse);
+}
+
+// The threads serve the line in bursts, so one round's rate would make any trial seem to succeed.
+// A few trains are enough to keep them busy, unless those deliver less than a block in a lapse.
+void Turns::share_threads(Rate rate, bool holding) {
+  usual_rate_ = (usual_rate_ * 3 + rate) / 4;
+  if (usual_rate_.bytes_in(lapse()) >= tuning_.opening_bytes) {
+    usual_width_ = std::max(usual_width_ / 2, tuning_.fewest_trains);
+  } else if (holding) {
+    usual_width_ *= 2;
+  }
+  width_ = usual_width_;
 }
 
 // Nothing says what the links could carry but trying. So now and then a round is given twice as

@@ -53,6 +53,9 @@ class Turns {
   /// joining takes memory. If that runs out, nothing has changed.
   void update(Place& place, const Train& train, Instant now);
 
+  /// A connection with more to do has waited so long for one of the node's own threads.
+  void note_thread_wait(Duration wait);
+
   /// A train that was held and may now go. To be asked, until there is none, at deadline().
   [[nodiscard]] Place* poll_release(Instant now);
   [[nodiscard]] Instant deadline() const { return deadline_; }
@@ -64,16 +67,20 @@ class Turns {
 
  private:
   [[nodiscard]] Instant rank(const Place& place) const;
-  [[nodiscard]] static bool is_moving(const Place& place, Instant now);
+  /// For how long a train that is using its turn may be still.
+  [[nodiscard]] Duration lapse() const { return kLapse + 2 * thread_wait_; }
+  [[nodiscard]] bool is_moving(const Place& place, Instant now) const;
   /// When the train may go at the earliest, unless one ahead of it leaves.
   [[nodiscard]] Instant held_until(const Place& place, Instant now) const;
   void measure(Instant now);
+  void share_threads(Rate rate, bool holding);
   void adapt_width(Rate rate, bool holding, Instant now);
 
   const Tuning& tuning_;
   std::vector<Place*> line_;  // In no order.
   Instant deadline_ = kNever;
 
+  Duration thread_wait_{};  // The longest of late.
   Rate peak_{0};
   Instant round_began_{};
   std::uint64_t round_bytes_ = 0;

@@ -184,6 +184,46 @@ TEST(SmallSocket, ALaneShowsItsRateInTheMiddleOfOneLongBundle) {
   EXPECT_GT(rig.state().lanes[0].bytes_per_second, 0U);
 }
 
+TEST(SmallSocket, ALaneThatCrawlsThroughOneLongBundleIsHedged) {
+  constexpr std::size_t kBytesPerMs = 100;
+  OriginRig rig(miniature());
+  rig.connect();
+  rig.hedges.earn(kBytesPerHedgedByte * NetworkRig::kBlockBytes);
+  rig.lane(0).room_bytes = 4 * kBytesPerMs;
+  rig.put(0, 'a', 3 * kPieceBytes);
+  rig.send();
+  for (std::uint64_t ms = 1; ms <= 10; ++ms) {
+    // The socket takes a little just before each report.
+    rig.now += 1ms;
+    rig.lane(0).room_bytes = kBytesPerMs;
+    rig.run(&rig.lane(0));
+    std::vector<wire::LaneReport> lanes;
+    for (const std::uint8_t lane : std::array<std::uint8_t, 3>{0, 1, 2}) {
+      lanes.push_back({.arrived_bytes = lane == 0 ? ms * kBytesPerMs : 0,
+                       .generation = Generation{1},
+                       .lane = LaneId{lane}});
+    }
+    rig.tell(0, forge::ack_with(1_s, {.clock = ms * 1ms, .lanes = lanes}));
+  }
+  EXPECT_EQ(rig.state().lanes[0].state, LaneState::silent);
+}
+
+// Each put that lands is progress, so the origin sends no probe that would ask for one.
+TEST(Trickle, TheHeartbeatsOfABundleThatCrawlsBringReports) {
+  TargetRig rig(Tuning{});
+  TargetEnd& end = rig.connect(0);
+  Buffer bundle = forge::bundle(
+      1_s, {forge::put(slot(0), 'a'), forge::put(slot(1), 'b'), forge::put(slot(2), 'c')});
+  Buffer rest = cut_off(bundle, 2 * kPieceBytes + 1);
+  std::ignore = cut_off(rest, kPieceBytes);
+  rig.tell(end, bundle);
+  rig.advance(kHeartbeat);
+  rig.tell(end, rest);
+  const Transcript said = end.take();
+  ASSERT_THAT(said.acks, SizeIs(1));
+  EXPECT_THAT(said.acks[0].reports, SizeIs(1));
+}
+
 TEST(HostileReport, NoFiguresInItKeepWorkFromLeaving) {
   OriginRig rig(miniature());
   rig.connect();
@@ -234,6 +274,25 @@ TEST_F(Striping, NorIsOneThatHasBecomeTwentyMillisecondsLonger) {
   links[1].delay = 10ms;
   stream(500ms);
   EXPECT_GE(part_of(2, stream(1s)), 0.9);
+}
+
+TEST(BusyTarget, ALaneThatIsALittleLongerIsUsedWhereTheWaitIsForAThread) {
+  NetworkRig network(1ms);
+  network.set_rates(kFastestLane);
+  for (const unsigned index : {0, 2}) network.links[index].delay = {};
+  const auto sent_in_rounds = [&] {
+    const std::uint64_t before = network.sent_bytes(1);
+    for (int round = 0; round < 30; ++round) {
+      network.to.asleep = true;
+      network.stream(50ms);
+      network.to.asleep = false;
+      for (TargetEnd& end : network.to.ends) network.to.run(&end);
+      network.stream(kStep);
+    }
+    return network.sent_bytes(1) - before;
+  };
+  sent_in_rounds();
+  EXPECT_GE(sent_in_rounds(), 5 * NetworkRig::kBlockBytes);
 }
 
 using SlowLane = Network;

@@ -146,6 +146,52 @@ TEST_F(Line, SendersThatOnlyTrickleDoNotKeepTheLinkFromOneThatWouldFillIt) {
   EXPECT_GT(use_of_link(), 0.8);
 }
 
+/// The node's one thread takes longer than a lapse to come round to each connection.
+class BusyNode : public Line {
+ protected:
+  static constexpr std::size_t kTrains = 10;
+  static constexpr Duration kRound = 150ms;
+
+  BusyNode() {
+    for (std::size_t count = 0; count < kTrains; ++count) join(10s - count * 1ms, kEndless);
+  }
+
+  /// Each train that may go gets so many bytes in a round. Returns the most that did in one.
+  std::size_t serve(Duration time, std::uint64_t bytes) {
+    std::size_t most = 0;
+    for (const Instant until = now + time; now < until;) {
+      std::size_t served = 0;
+      for (Sender& sender : senders) {
+        now += kRound / kTrains;
+        turns.note_thread_wait(kRound);
+        release();
+        if (!sender.goes()) continue;
+        move(sender, bytes);
+        ++served;
+      }
+      most = std::max(most, served);
+    }
+    return most;
+  }
+};
+
+TEST_F(BusyNode, TrainsThatWaitForItsThreadKeepTheirTurns) {
+  serve(1s, 1 << 20);
+  EXPECT_EQ(serve(kSettling, 1 << 20), tuning.fewest_trains);
+}
+
+TEST_F(BusyNode, ThoseThatOnlyTrickleDoNotKeepTheOthersFromIt) {
+  serve(1s, 1 << 20);
+  EXPECT_EQ(serve(2s, 1 << 10), kTrains);
+}
+
+TEST_F(BusyNode, OnceItHasTimeAgainTheLineWidensAsBefore) {
+  serve(1s, 1 << 20);
+  for (Sender& sender : senders) sender.most = link / 8;
+  advance(2 * kSettling);
+  EXPECT_GT(use_of_link(), 0.8);
+}
+
 /// As many as may move are moving, and are ten seconds old. A round has just begun.
 class FullLine : public Line {
  protected:
