@@ -280,6 +280,8 @@ TEST(BusyTarget, ALaneThatIsALittleLongerIsUsedWhereTheWaitIsForAThread) {
   NetworkRig network(1ms);
   network.set_rates(kFastestLane);
   for (const unsigned index : {0, 2}) network.links[index].delay = {};
+  network.hand_off();
+  network.drain();
   const auto sent_in_rounds = [&] {
     const std::uint64_t before = network.sent_bytes(1);
     for (int round = 0; round < 30; ++round) {
