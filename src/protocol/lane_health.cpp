@@ -19,6 +19,16 @@ const wire::LaneReport& entry_for(const OriginChannel& channel,
   return found == entries.end() ? kUnknownConnection : *found;
 }
 
+/// How much of its stream was waiting for the network by then. If the socket has yet to take a
+/// bundle that it was offered by then, it has been full all along, and its last bytes only
+/// replace those that have arrived.
+std::uint64_t queued_by(const OriginChannel& channel, Instant then) {
+  const Ring<Flight>& flights = channel.flights;
+  const bool kept_full =
+      channel.blocked && !flights.empty() && flights[flights.tail() - 1].sent_at <= then;
+  return kept_full ? channel.written_bytes : channel.written_by(then);
+}
+
 }  // namespace
 
 bool LaneTable::are_all_behind() const {
@@ -119,7 +129,7 @@ void LaneTable::measure(OriginChannel& channel, const wire::LaneReport& entry, D
     channel.advanced_at = std::max(channel.advanced_at, reported_at_ - quiet);
   }
 
-  const std::uint64_t due = channel.queued_by(reported_at_ - estimate.round_trip());
+  const std::uint64_t due = queued_by(channel, reported_at_ - estimate.round_trip());
   const bool behind = due > arrived && !entry.busy;
   const std::uint64_t was_due = std::exchange(channel.overdue_bytes, behind ? due : 0);
   if (due <= arrived && delivered >= tuning_.piece_bytes) {

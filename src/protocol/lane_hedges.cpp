@@ -49,8 +49,10 @@ Duration LaneTable::stopped_for(const OriginChannel& channel, const wire::LaneRe
 Duration LaneTable::crawls_for(const OriginChannel& channel) const {
   const LaneEstimate& estimate = (*this)[channel.lane].estimate;
   const Instant long_ago = reported_at_ - estimate.round_trip() - tuning_.reissue_after;
-  const bool crawls = channel.is_behind() && !channel.flights.empty() &&
-                      channel.queued_by(long_ago) > channel.arrived_bytes;
+  // A socket that keeps taking a little of one long bundle has never had all of it long ago.
+  const bool late = channel.written_by(long_ago) > channel.arrived_bytes ||
+                    channel.unarrived_since() <= reported_at_ - kStoppedAfter;
+  const bool crawls = channel.is_behind() && !channel.flights.empty() && late;
   return crawls ? estimate.rate().time_for(channel.unarrived_bytes()) : 0ns;
 }
 

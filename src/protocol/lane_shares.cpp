@@ -56,13 +56,14 @@ bool LaneTable::are_alike(const Lane& a, const Lane& b) const {
   };
   const Rate slower = std::min(a.estimate.rate(), b.estimate.rate());
   const Rate faster = std::max(a.estimate.rate(), b.estimate.rate());
-  if (slower * 4 >= faster * 3 && detour(a) == detour(b) &&
-      std::chrono::abs(queue(a) - queue(b)) < tuning_.reissue_after) {
-    return true;
-  }
-  // Estimates leave out the wait for a thread. Where that is most of the time, a lane that is a
-  // little nearer would win every piece, and the endpoint have one connection's share of the
-  // thread.
+  const bool same = slower * 4 >= faster * 3 && detour(a) == detour(b) &&
+                    std::chrono::abs(queue(a) - queue(b)) < tuning_.reissue_after;
+  return same || differ_little_beside_the_wait(a, b);
+}
+
+// Estimates leave out the wait for a thread. Where that is most of the time, a lane that is a
+// little nearer would win every piece, and the endpoint have one connection's share of the thread.
+bool LaneTable::differ_little_beside_the_wait(const Lane& a, const Lane& b) const {
   const auto block_time = [&](const Lane& lane) {
     return lane.estimate.rate().time_for(ahead_bytes(lane) + tuning_.opening_bytes);
   };

@@ -216,6 +216,7 @@ class LaneTable {
   /// How much longer its round trip is than the best lane's.
   [[nodiscard]] Duration detour(const Lane& lane) const;
   [[nodiscard]] bool are_alike(const Lane& a, const Lane& b) const;
+  [[nodiscard]] bool differ_little_beside_the_wait(const Lane& a, const Lane& b) const;
   [[nodiscard]] std::uint64_t ahead_bytes(const Lane& lane) const;
 
   const Tuning& tuning_;

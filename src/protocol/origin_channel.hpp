@@ -130,14 +130,6 @@ struct OriginChannel {
     }
     return bytes;
   }
-  /// How much of its stream was waiting for the network by then. If the socket has yet to take a
-  /// bundle that it was offered by then, it has been full all along, and its last bytes only
-  /// replace those that have arrived.
-  [[nodiscard]] std::uint64_t queued_by(Instant then) const {
-    const bool kept_full =
-        blocked && !flights.empty() && flights[flights.tail() - 1].sent_at <= then;
-    return kept_full ? written_bytes : written_by(then);
-  }
   /// When the socket was offered the oldest bytes that have not arrived, or never.
   [[nodiscard]] Instant unarrived_since() const {
     if (arrived_bytes >= composed_bytes && !blocked) return kNever;

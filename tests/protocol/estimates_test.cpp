@@ -185,25 +185,24 @@ TEST(SmallSocket, ALaneShowsItsRateInTheMiddleOfOneLongBundle) {
 }
 
 TEST(SmallSocket, ALaneThatCrawlsThroughOneLongBundleIsHedged) {
-  constexpr std::size_t kBytesPerMs = 100;
+  constexpr std::size_t kBytesPerStep = 1000;
   OriginRig rig(miniature());
   rig.connect();
-  rig.hedges.earn(kBytesPerHedgedByte * NetworkRig::kBlockBytes);
-  rig.lane(0).room_bytes = 4 * kBytesPerMs;
+  rig.lane(0).room_bytes = 2 * kBytesPerStep;
   rig.put(0, 'a', 3 * kPieceBytes);
   rig.send();
-  for (std::uint64_t ms = 1; ms <= 10; ++ms) {
+  for (std::uint64_t step = 1; step <= 9; ++step) {
     // The socket takes a little just before each report.
-    rig.now += 1ms;
-    rig.lane(0).room_bytes = kBytesPerMs;
+    rig.now += kLapse;
+    rig.lane(0).room_bytes = kBytesPerStep;
     rig.run(&rig.lane(0));
     std::vector<wire::LaneReport> lanes;
     for (const std::uint8_t lane : std::array<std::uint8_t, 3>{0, 1, 2}) {
-      lanes.push_back({.arrived_bytes = lane == 0 ? ms * kBytesPerMs : 0,
+      lanes.push_back({.arrived_bytes = lane == 0 ? step * kBytesPerStep : 0,
                        .generation = Generation{1},
                        .lane = LaneId{lane}});
     }
-    rig.tell(0, forge::ack_with(1_s, {.clock = ms * 1ms, .lanes = lanes}));
+    rig.tell(0, forge::ack_with(1_s, {.clock = step * kLapse, .lanes = lanes}));
   }
   EXPECT_EQ(rig.state().lanes[0].state, LaneState::silent);
 }
@@ -277,11 +276,12 @@ TEST_F(Striping, NorIsOneThatHasBecomeTwentyMillisecondsLonger) {
 }
 
 TEST(BusyTarget, ALaneThatIsALittleLongerIsUsedWhereTheWaitIsForAThread) {
-  NetworkRig network(1ms);
+  NetworkRig network;
   network.set_rates(kFastestLane);
-  for (const unsigned index : {0, 2}) network.links[index].delay = {};
-  network.hand_off();
+  network.links[1].delay = 1ms;
+  network.stream(20ms);
   network.drain();
+  ASSERT_GE(network.lane(1).round_trip, 2ms);
   const auto sent_in_rounds = [&] {
     const std::uint64_t before = network.sent_bytes(1);
     for (int round = 0; round < 30; ++round) {
