@@ -38,7 +38,10 @@ The longest wait of a train's step that neither a hold nor a fault explains, in 
 | 1 and 2, without 3 | 6 | 1.6 to 2.3 | 3 to 12 | 1.4 |
 | 1, 2 and 3 | 6 | 1.7 to 2.3 | 4 to 7 | 1.2 |
 | The same, with a width of five (not traced) | 3 | 2.3 to 3.0 | 16 to 25 | 0.9 |
-| **The same, and wider if the first three deliver under a block in a lapse** (not traced) | 6 | 1.8 to 2.7, and one of 3.7 | 3 to 13 | 0.9 |
+| **The same, and wider if the first three deliver under a block in a lapse** (not traced) | 9 | 1.7 to 2.7, but 3.7 and 4.5 in two | 3 to 14 | 0.9, but 1.6 in one |
+
+In the first row, gaps in scheduling excused 5 to 9% of the nodes' time. In the last they excused about 20%, so it was a harder test. It failed in 5 of those 9 runs, and in 4 of 6 more at 35 to 72%.
+**So this is a gain in the usual wait, and not yet a margin.** Two of the five, and all of the four, only left a hold ended by a close unexercised. Three broke promises, as below.
 
 Part of the gain is only that a wait is now shown as a hold. But the runs also completed more steps: typically 8,400 to 9,000 against 7,100 to 8,300.
 
@@ -47,7 +50,8 @@ For 5, the first version counted a socket as late whenever it had been full for 
 ## What is left
 
 - The wait of 3.7 s was a cold train's first block, from the node with the slow lane. It took 12 s, of which 8 were excused. It was not traced, and is not explained.
-- A few trains that move slowly make the others' holds longer, so the margin of *idle* has shrunk.
+- A few trains that move slowly make the others' holds longer, so the margin of *idle* has shrunk, and one run exceeded it.
+- Twice the node with one thread reported a lost peer 2 and 37 ms too late. A guess: a held endpoint's timer waits in the line of bulk work, for a whole round.
 - A convoy that is called off after 600 ms is not always held by then, on a machine that is short of cores. The check then says that no hold was ended by a close.
-- Gets still take up to 2.5 s. A target whose replies back up reads nothing, its lane looks behind, and the rates that follow are no guide.
+- Gets still take up to 2.5 s, and once took 4.5. A target whose replies back up reads nothing, its lane looks behind, and the rates that follow are no guide.
 - Inline puts count twice in a flight's bytes, so they have half the window.

@@ -278,8 +278,11 @@ TEST_F(Striping, NorIsOneThatHasBecomeTwentyMillisecondsLonger) {
 TEST(BusyTarget, ALaneThatIsALittleLongerIsUsedWhereTheWaitIsForAThread) {
   NetworkRig network;
   network.set_rates(kFastestLane);
-  network.links[1].delay = 1ms;
+  // A hedge makes it forget the round trip that it had.
+  network.links[1].stalled = true;
   network.stream(20ms);
+  network.links[1] = {.rate = kFastestLane, .delay = 1ms};
+  network.stream(100ms);
   network.drain();
   ASSERT_GE(network.lane(1).round_trip, 2ms);
   const auto sent_in_rounds = [&] {
