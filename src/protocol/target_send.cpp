@@ -81,7 +81,9 @@ void Target::compose_ack(TargetChannel& channel, Instant now) {
   // make it dearer, and blocks more frequent.
   std::array<wire::LaneReport, wire::kMaxLaneReports> entries;
   std::uint8_t lanes = 0;
-  if (channel.report_due ||
+  // Puts that trickle in are progress, so the origin would not ask for one.
+  const bool trickles = channel.in_bundle() && now - channel.acknowledged_at >= kHeartbeat;
+  if (channel.report_due || trickles ||
       unreported_bytes_ >= tuning_.piece_bytes + extra_streams() * tuning_.opening_bytes) {
     unreported_bytes_ = 0;
     for (const auto& other : channels_) {
