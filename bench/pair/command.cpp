@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 
@@ -16,6 +17,8 @@ namespace {
 
 constexpr std::size_t kMaxDepth = 16384;
 constexpr std::size_t kMaxHandoffDepth = 1024;  // Its rings take 4 GiB each.
+constexpr std::size_t kMaxPages = 1 << 24;
+constexpr std::size_t kMaxOutstandingBytes = std::size_t{4} << 30;
 
 struct Arguments {
   std::string op = "handoff";
@@ -33,6 +36,20 @@ struct Arguments {
 
 void require(bool condition, const char* rule) {
   if (!condition) throw CLI::ValidationError(rule);
+}
+
+void settle_pages(Workload& workload, const std::string& via) {
+  if (workload.page_bytes == 0 && workload.pages == 0 && !workload.pull) return;
+  if (workload.page_bytes == 0) workload.page_bytes = kPieceBytes;
+  if (workload.pages == 0) {
+    workload.pages = std::max<std::size_t>(kBlockBytes / workload.page_bytes, 1);
+  }
+  require(workload.op == Op::handoff && via == "stile",
+          "--page-bytes, --pages and --pull need --op handoff and --via stile");
+  require(workload.block_bytes() <= kMaxOutstandingBytes / workload.depth,
+          "--depth blocks of these pages would be more than 4 GiB");
+  require(!workload.pull || (workload.fence && !workload.blocking_flush && !workload.release),
+          "--pull has no fence to leave out or replace");
 }
 
 Workload workload_from(const Arguments& arguments) {
@@ -66,6 +83,7 @@ Workload workload_from(const Arguments& arguments) {
   require(!peer || arguments.via == "provider" || workload.threads <= 1,
           "UCX and libfabric move bytes on the caller's one thread");
   require(!workload.cold || workload.depth == 1, "--cold compares single operations, at --depth 1");
+  settle_pages(workload, arguments.via);
   return workload;
 }
 
@@ -115,6 +133,13 @@ void add_options(CLI::App& command, Arguments& arguments) {
       ->check(CLI::IsMember({"stile", "sockets", "ucx", "libfabric", "provider"}));
   command.add_option("--depth", workload.depth, "Operations outstanding")
       ->check(CLI::Range(std::size_t{1}, kMaxDepth));
+  command
+      .add_option("--page-bytes", workload.page_bytes,
+                  "Move each block as one batch of scattered pages of this size")
+      ->check(CLI::Range(1, 1 << 30));
+  command.add_option("--pages", workload.pages, "Pages in a block; 0 is as many as fit in 2 MiB")
+      ->check(CLI::Range(std::size_t{0}, kMaxPages));
+  command.add_flag("--pull", workload.pull, "Get the pages, in place of putting them");
   command.add_option("--seconds", arguments.seconds, "How long to measure")->check(time_s);
   command.add_option("--warm-up-seconds", arguments.warm_up_s, "How long to run before that")
       ->check(time_s);

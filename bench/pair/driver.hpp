@@ -42,6 +42,9 @@ class Sender {
   /// for all that are outstanding. With `wait`, it sleeps or spins for the first.
   [[nodiscard]] virtual std::size_t collect(std::span<std::uint64_t> fetched, bool wait) = 0;
 
+  /// Once all is collected: waits for whatever it has issued besides.
+  virtual void finish() {}
+
   /// The most to ask of one issue(). They share one reading of the clock.
   [[nodiscard]] virtual std::size_t batch() const { return 1; }
   [[nodiscard]] virtual unsigned threads() const { return 1; }

@@ -33,6 +33,10 @@ std::string heading(std::string_view via, const Workload& workload, unsigned thr
     text += fmt::format(", {} µs round trip (the relay's CPU is not counted)",
                         workload.round_trip.count());
   }
+  if (workload.page_bytes > 0) {
+    text += fmt::format(", {} scattered pages of {} bytes, {}", workload.pages, workload.page_bytes,
+                        workload.pull ? "pulled" : "pushed");
+  }
   if (workload.blocking_flush) text += ", blocking at each fence";
   if (workload.release) {
     text += "\nRELEASE IN PLACE OF THE FENCE: each add waits for its block; later blocks do not.";
@@ -79,7 +83,7 @@ std::string as_json(std::string_view via, const Workload& workload, const Outcom
       {"busy_poll", workload.busy_poll},
       {"check", check_name(workload)},
       {"blocking_flush", workload.blocking_flush},
-      {"fence", workload.fence && !workload.release},
+      {"fence", workload.fence && !workload.release && !workload.pull},
       {"release", workload.release},
       {"rtt_us", workload.round_trip.count()},
       {"operations", phase.operations},
@@ -93,6 +97,11 @@ std::string as_json(std::string_view via, const Workload& workload, const Outcom
       {"receiver_cpu_ms_per_op", ms_per_op(phase.receiver_cpu, phase)},
       {"wrong", outcome.wrong()},
   };
+  if (workload.page_bytes > 0) {
+    json["page_bytes"] = workload.page_bytes;
+    json["pages"] = workload.pages;
+    json["pull"] = workload.pull;
+  }
   if (workload.cold) {
     json["first_us"] = outcome.first.latency_us.max;
     json["after_idle_us"] = outcome.after_idle.latency_us.max;

@@ -1,6 +1,7 @@
 // Beside the transport, the two processes share a Unix socket. On it the
 // receiver says how many blocks it has checked, four times a turn of the ring,
-// and in the end the sender asks for the verdict.
+// and in the end the sender asks for the verdict. When blocks are pulled, it is the
+// sender that checks them, and the receiver says how many it has replaced.
 #include "bench/pair/run.hpp"
 
 #include <fmt/core.h>
@@ -27,8 +28,17 @@ struct Progress {
   std::uint64_t final = 0;
 };
 
+// Stamps leave most of a block alone, and that part should not be zeros.
+void prepare_source(const Workload& workload, const Ring& ring) {
+  Pattern{Check::full}.fill(ring.memory().first(ring.counter_offset()), ~workload.seed);
+}
+
 void receive_and_check(const Workload& workload, const Driver& driver, const Socket& sender) {
-  const Ring ring(workload);
+  const Ring ring(workload, End::receiver);
+  if (workload.pull) {
+    prepare_source(workload, ring);
+    ring.fill(0, ring.slots());
+  }
   const auto receiver = driver.make_receiver({workload, ring, sender});
   Progress progress;
   std::uint64_t reported = 0;
@@ -39,7 +49,11 @@ void receive_and_check(const Workload& workload, const Driver& driver, const Soc
       throw std::runtime_error(
           fmt::format("the counter went from {} to {}", progress.checked, counter));
     }
-    if (workload.checked) progress.wrong_blocks += ring.count_wrong(progress.checked, counter);
+    if (workload.pull) {
+      ring.fill(progress.checked + ring.slots(), counter + ring.slots());
+    } else if (workload.checked) {
+      progress.wrong_blocks += ring.count_wrong(progress.checked, counter);
+    }
     progress.checked = counter;
     return true;
   };
@@ -111,6 +125,7 @@ class ClosedLoop {
   std::vector<std::uint64_t> fetched_;
   std::vector<bool> was_fetched_;
   std::uint64_t wrong_fetches_ = 0;
+  std::uint64_t wrong_pulls_ = 0;
 };
 
 Phase ClosedLoop::run_for(Seconds duration) {
@@ -139,7 +154,7 @@ Phase ClosedLoop::run_for(Seconds duration) {
 void ClosedLoop::issue(std::uint64_t count) {
   const std::uint64_t end = issued_ + count;
   while (end > progress_.checked + ring_.slots()) hear_from_receiver();
-  ring_.fill(issued_, end);
+  if (!workload_.pull) ring_.fill(issued_, end);
   last_event_ = Clock::now();
   outstanding_.push_back({end, last_event_});
   sender_.issue(issued_, end);
@@ -157,6 +172,7 @@ void ClosedLoop::collect(bool wait, Histogram& latency_ns) {
   const std::uint64_t end = completed_ + count;
   if (end > issued_) throw std::runtime_error("more operations completed than were issued");
   if (workload_.op == Op::fetch_add) check_fetched(std::span(fetched_).first(count));
+  if (workload_.pull) wrong_pulls_ += ring_.count_wrong(completed_, end);
 
   while (completed_ < end) {
     const Batch oldest = outstanding_.front();
@@ -190,9 +206,10 @@ void ClosedLoop::hear_from_receiver() {
 }
 
 void ClosedLoop::conclude(Outcome& outcome) {
+  sender_.finish();
   receiver_.socket().send_value(true);
   while (progress_.final == 0) hear_from_receiver();
-  outcome.wrong_blocks = progress_.wrong_blocks;
+  outcome.wrong_blocks = progress_.wrong_blocks + wrong_pulls_;
   outcome.wrong_fetches = wrong_fetches_;
   outcome.wrong_counts =
       std::max(progress_.checked, issued_) - std::min(progress_.checked, issued_);
@@ -200,8 +217,7 @@ void ClosedLoop::conclude(Outcome& outcome) {
 
 Outcome send_and_time(const Side& side, const Driver& driver, const Child& receiver) {
   const Workload& workload = side.workload;
-  // Stamps leave most of a block alone, and that part should not be zeros.
-  Pattern{Check::full}.fill(side.ring.memory(), ~workload.seed);
+  if (!workload.pull) prepare_source(workload, side.ring);
   const auto sender = driver.make_sender(side);
   ClosedLoop loop(workload, side.ring, *sender, receiver);
 
@@ -227,7 +243,7 @@ Outcome run(const Workload& workload, const Driver& driver) {
   Child receiver("receiver",
                  [&](const Socket& sender) { receive_and_check(workload, driver, sender); });
 
-  const Ring ring(workload);
+  const Ring ring(workload, End::sender);
   const Side side{workload, ring, receiver.socket(), relay ? &*relay : nullptr};
   Outcome outcome = send_and_time(side, driver, receiver);
   receiver.socket().send_value(true);

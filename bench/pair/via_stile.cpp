@@ -1,6 +1,5 @@
 // The workloads over Stile's public API, with its default settings.
 #include <algorithm>
-#include <array>
 #include <stdexcept>
 #include <thread>
 #include <vector>
@@ -50,21 +49,26 @@ class StileSender final : public Sender {
         node_(or_throw(Node::start(config_for(workload_)))),
         peer_(node_.connect(or_throw(Address::parse(side.other.receive_string())))),
         region_(side.other.receive_value<RegionHandle>()),
+        far_pages_(workload_, End::receiver),
         completions_(workload_.depth) {
     if (side.relay != nullptr) side.relay->serve(peer_.peer());
   }
 
   void issue(std::uint64_t first, std::uint64_t end) override {
-    const RemoteAddress counter = region_.at(ring_.counter_offset());
     for (std::uint64_t n = first; n < end; ++n) {
       if (workload_.op == Op::fetch_add) {
-        until_accepted([&] { return peer_.fetch_add(counter, 1, Tag{n}); });
+        until_accepted([&] { return peer_.fetch_add(counter(), 1, Tag{n}); });
         continue;
       }
-      put(ring_.slot_of(n), region_.at(ring_.offset_of(n)));
+      if (workload_.pull) {
+        list_pages(n, gets_);
+        until_accepted([&] { return peer_.get(gets_, Tag{n}); });
+        continue;
+      }
+      put(n);
       if (workload_.fence && !workload_.release) peer_.fence();
       if (workload_.blocking_flush) block_until_flushed();
-      const Atomic add{.at = counter, .operand = 1, .release = workload_.release};
+      const Atomic add{.at = counter(), .operand = 1, .release = workload_.release};
       until_accepted([&] { return peer_.atomic(add, Tag{n}); });
     }
   }
@@ -80,7 +84,12 @@ class StileSender final : public Sender {
       if (completion.tag != next_tag_++) throw std::runtime_error("completions came out of order");
       fetched[i] = completion.value;
     }
+    if (workload_.pull && count > 0) until_accepted([&] { return peer_.add(counter(), count); });
     return count;
+  }
+
+  void finish() override {
+    if (workload_.pull) block_until_flushed();
   }
 
   std::size_t batch() const override { return workload_.op == Op::handoff ? 1 : kSmallBatch; }
@@ -95,12 +104,31 @@ class StileSender final : public Sender {
   }
 
  private:
-  void put(std::span<const std::byte> block, RemoteAddress to) {
+  [[nodiscard]] RemoteAddress counter() const { return region_.at(ring_.counter_offset()); }
+
+  void put(std::uint64_t n) {
+    const std::span<const std::byte> block = ring_.slot_of(n);
+    const RemoteAddress to = region_.at(ring_.offset_of(n));
     if (workload_.op == Op::small) return until_accepted([&] { return peer_.put(block, to); });
-    for (std::size_t i = 0; i < kPieces; ++i) {
-      pieces_[i] = {block.subspan(i * kPieceBytes, kPieceBytes), to + i * kPieceBytes};
+    if (workload_.page_bytes > 0) {
+      list_pages(n, puts_);
+    } else {
+      puts_.resize(kPieces);
+      for (std::size_t i = 0; i < kPieces; ++i) {
+        puts_[i] = {block.subspan(i * kPieceBytes, kPieceBytes), to + i * kPieceBytes};
+      }
     }
-    until_accepted([&] { return peer_.put(pieces_); });
+    until_accepted([&] { return peer_.put(puts_); });
+  }
+
+  template <typename Transfer>
+  void list_pages(std::uint64_t n, std::vector<Transfer>& batch) const {
+    const auto near = ring_.pages()[n];
+    const auto far = far_pages_[n];
+    batch.resize(near.size());
+    for (std::size_t i = 0; i < near.size(); ++i) {
+      batch[i] = {ring_.memory().subspan(near[i], workload_.page_bytes), region_.at(far[i])};
+    }
   }
 
   // The adds that complete meanwhile are kept for collect().
@@ -136,7 +164,9 @@ class StileSender final : public Sender {
   Node node_;
   Endpoint peer_;
   RegionHandle region_;
-  std::array<Put, kPieces> pieces_;
+  PageTable far_pages_;
+  std::vector<Put> puts_;
+  std::vector<Get> gets_;
   std::vector<Completion> completions_;
   std::vector<Completion> kept_;
   std::uint64_t next_tag_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <random>
 
 namespace stile::bench::pair {
 namespace {
@@ -16,18 +17,29 @@ std::uint64_t slots_for(const Workload& workload) {
 
 }  // namespace
 
-Ring::Ring(const Workload& workload)
+PageTable::PageTable(const Workload& workload, End end)
+    : slots_(slots_for(workload)), pages_(workload.pages), offsets_(slots_ * pages_) {
+  for (std::size_t at = 0; at < offsets_.size(); ++at) offsets_[at] = at * workload.page_bytes;
+  std::ranges::shuffle(offsets_,
+                       std::mt19937_64(derive_seed(workload.seed, static_cast<unsigned>(end))));
+}
+
+Ring::Ring(const Workload& workload, End end)
     : pattern_{workload.check, kPieceBytes},
       seed_(workload.seed),
       block_bytes_(workload.block_bytes()),
       slots_(slots_for(workload)),
+      page_bytes_(workload.page_bytes),
+      pages_(workload, end),
       buffer_(counter_offset() + kWordBytes) {}
 
 void Ring::fill(std::uint64_t first, std::uint64_t end) const {
   if (block_bytes_ == 0) return;
   for (std::uint64_t block = first; block < end; ++block) {
     const std::uint64_t word = word_of(block);
-    if (block_bytes_ == kWordBytes) {
+    if (page_bytes_ > 0) {
+      fill_pages(block);
+    } else if (block_bytes_ == kWordBytes) {
       std::memcpy(slot_of(block).data(), &word, kWordBytes);
     } else {
       pattern_.fill(slot_of(block), word);
@@ -41,13 +53,32 @@ std::uint64_t Ring::count_wrong(std::uint64_t first, std::uint64_t end) const {
   std::uint64_t wrong = 0;
   for (std::uint64_t block = end; block-- > first;) {
     const std::uint64_t word = word_of(block);
-    if (block_bytes_ == kWordBytes) {
+    if (page_bytes_ > 0) {
+      wrong += !pages_match(block);
+    } else if (block_bytes_ == kWordBytes) {
       wrong += std::memcmp(slot_of(block).data(), &word, kWordBytes) != 0;
     } else {
       wrong += !pattern_.matches(slot_of(block), word);
     }
   }
   return wrong;
+}
+
+// Each page has a seed of its own, so one that lands in another's place shows.
+void Ring::fill_pages(std::uint64_t block) const {
+  std::uint64_t seed = word_of(block);
+  for (const std::size_t offset : pages_[block]) {
+    pattern_.fill(memory().subspan(offset, page_bytes_), seed++);
+  }
+}
+
+bool Ring::pages_match(std::uint64_t block) const {
+  std::uint64_t seed = word_of(block);
+  bool same = true;
+  for (const std::size_t offset : pages_[block]) {
+    same &= pattern_.matches(memory().subspan(offset, page_bytes_), seed++);
+  }
+  return same;
 }
 
 }  // namespace stile::bench::pair

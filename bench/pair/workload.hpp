@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "bench/buffer.hpp"
 #include "bench/pattern.hpp"
@@ -33,6 +34,13 @@ struct Workload {
   bool cold = false;  ///< Also time the very first operation, and one after `idle`.
   Seconds idle{10};
 
+  /// If not zero, a handoff's block is `pages` of these, scattered over the ring at both ends.
+  std::size_t page_bytes = 0;
+  std::size_t pages = 0;
+  /// The pages go the other way. The sender gets them, checks them, and then adds, which tells the
+  /// receiver that it may write new ones.
+  bool pull = false;
+
   unsigned threads = 0;  ///< That move bytes, on each side. 0 leaves it to the driver.
   bool busy_poll = false;
   bool fence = true;
@@ -47,15 +55,35 @@ struct Workload {
   std::uint64_t seed = random_seed();
 
   [[nodiscard]] std::size_t block_bytes() const {
+    if (page_bytes > 0) return pages * page_bytes;
     return op == Op::handoff ? kBlockBytes : op == Op::small ? kWordBytes : 0;
   }
+};
+
+enum class End : std::uint8_t { sender, receiver };
+
+/// Where one end keeps the pages of each block. They are shuffled over its whole ring, and
+/// differently at the two ends, as in two engines' caches. Empty unless the workload has pages.
+class PageTable {
+ public:
+  PageTable(const Workload& workload, End end);
+
+  /// The offsets of the block's pages in the ring.
+  [[nodiscard]] std::span<const std::size_t> operator[](std::uint64_t block) const {
+    return std::span(offsets_).subspan(block % slots_ * pages_, pages_);
+  }
+
+ private:
+  std::uint64_t slots_;
+  std::size_t pages_;
+  std::vector<std::size_t> offsets_;
 };
 
 /// Slots for blocks, then the counter. Each side has one, and block n goes from
 /// a slot of the sender's to the same slot of the receiver's.
 class Ring {
  public:
-  explicit Ring(const Workload& workload);
+  Ring(const Workload& workload, End end);
 
   [[nodiscard]] std::span<std::byte> memory() const { return buffer_.bytes(); }
   [[nodiscard]] std::uint64_t slots() const { return slots_; }
@@ -66,7 +94,10 @@ class Ring {
   [[nodiscard]] std::span<std::byte> slot_of(std::uint64_t block) const {
     return memory().subspan(offset_of(block), block_bytes_);
   }
-  [[nodiscard]] std::size_t counter_offset() const { return slots_ * block_bytes_; }
+  [[nodiscard]] const PageTable& pages() const { return pages_; }
+  [[nodiscard]] std::size_t counter_offset() const {
+    return (slots_ * block_bytes_ + kWordBytes - 1) / kWordBytes * kWordBytes;
+  }
   [[nodiscard]] std::uint64_t& counter() const {
     return *reinterpret_cast<std::uint64_t*>(buffer_.data() + counter_offset());
   }
@@ -80,11 +111,15 @@ class Ring {
   [[nodiscard]] std::uint64_t word_of(std::uint64_t block) const {
     return (seed_ + block) * 0x9e3779b97f4a7c15;
   }
+  void fill_pages(std::uint64_t block) const;
+  [[nodiscard]] bool pages_match(std::uint64_t block) const;
 
   Pattern pattern_;
   std::uint64_t seed_;
   std::size_t block_bytes_;
   std::uint64_t slots_;  // A power of two, and at least twice the depth.
+  std::size_t page_bytes_;
+  PageTable pages_;
   Buffer buffer_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cstring>
 #include <vector>
 
@@ -83,6 +84,35 @@ TEST(Run, OneStaleWordIsOneWrongBlock) {
 TEST(Run, OnlyAFullCheckSeesTheMiddleOfAPiece) {
   EXPECT_EQ(run_with<Flaw::stale_middle>(Op::handoff, Check::full).wrong_blocks, 1U);
   EXPECT_EQ(run_with<Flaw::stale_middle>(Op::handoff, Check::stamps).wrong_blocks, 0U);
+}
+
+TEST(Run, ScatteredPagesArriveWhetherPushedOrPulled) {
+  for (const bool pull : {false, true}) {
+    const Outcome outcome = run({.depth = 2,
+                                 .warm_up = {},
+                                 .duration = Seconds(0.1),
+                                 .page_bytes = 1153,
+                                 .pages = 301,
+                                 .pull = pull,
+                                 .check = Check::full,
+                                 .ring_mib = 1},
+                                stile_driver());
+    EXPECT_EQ(outcome.wrong(), 0U);
+  }
+}
+
+TEST(Run, PagesAreScatteredAndOneInTheWrongPlaceIsOneWrongBlock) {
+  const Workload workload{.page_bytes = 64, .pages = 100, .ring_mib = 1, .seed = 1};
+  const Ring ring(workload, End::sender);
+  const auto pages = ring.pages()[1];
+  const auto are_neighbours = [](std::size_t a, std::size_t b) { return a + 64 == b; };
+  EXPECT_EQ(std::ranges::adjacent_find(pages, are_neighbours), pages.end());
+  EXPECT_NE(pages[0], PageTable(workload, End::receiver)[1][0]);
+
+  ring.fill(0, 3);
+  EXPECT_EQ(ring.count_wrong(0, 3), 0U);
+  std::memcpy(&ring.memory()[pages[99]], &ring.memory()[pages[98]], 64);
+  EXPECT_EQ(ring.count_wrong(0, 3), 1U);
 }
 
 TEST(Run, AnAddAppliedTwiceShowsInTheCounter) {
