@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
+
+#include "lanes/prefetch.hpp"
 
 namespace stile::lanes {
 namespace {
@@ -17,6 +20,25 @@ std::size_t batch_of(std::size_t bytes) {
 
 Bytes bytes_of(const Seal& seal) {
   return std::as_bytes(std::span(&seal, 1));
+}
+
+/// Such slices cost less to copy together than to seal and send one by one.
+bool is_short(Bytes slice) {
+  return !slice.empty() && slice.size() <= kMaxChunkBytes / 3;
+}
+
+/// Copies a chunk's worth to `room`, or about `wanted_bytes` if that is less. It cuts no short
+/// slice, so none of one is passed on before all of it has been checked.
+Bytes pack(SliceCursor<Bytes>& from, std::size_t wanted_bytes, MutableBytes room) {
+  std::size_t size = 0;
+  do {
+    prefetch(from.peek(kPagesAhead));
+    const Bytes slice = from.take(kMaxChunkBytes);
+    std::copy(slice.begin(), slice.end(), &room[size]);
+    size += slice.size();
+  } while (size < wanted_bytes && is_short(from.peek()) &&
+           size + from.peek().size() <= kMaxChunkBytes);
+  return room.first(size);
 }
 
 }  // namespace
@@ -54,21 +76,27 @@ Sealer::Step Sealer::copy(FaultySocket& socket, Cursor from, std::size_t bytes, 
     Bytes chunk;
   };
   std::array<Run, kMaxSlices / 2> storage;
-  const MutableBytes copies = snapshot ? scratch_.of_this_thread() : MutableBytes();
+  MutableBytes room;  // What is left of the scratch buffer, once it is needed.
   std::size_t count = 0;
   std::size_t sealed_bytes = 0;
   SliceList<Bytes> list;
   for (; count < storage.size() && sealed_bytes < bytes; ++count) {
-    Bytes chunk = from.take(std::min(kMaxChunkBytes, bytes - sealed_bytes));
-    if (snapshot) {
-      const MutableBytes copy = copies.subspan(sealed_bytes, chunk.size());
-      std::copy(chunk.begin(), chunk.end(), copy.begin());
-      chunk = copy;
+    Run& run = storage[count];
+    if (snapshot || (is_short(from.peek()) && is_short(from.peek(1)))) {
+      if (room.empty()) room = scratch_.of_this_thread();
+      // Behind its seal, so that a series of such runs is one slice to the kernel.
+      run.chunk = pack(from, bytes - sealed_bytes, room.subspan(sizeof(Seal)));
+      run.seal = Seal::of(run.chunk, seals_ + count);
+      std::memcpy(room.data(), &run.seal, sizeof(Seal));
+      list.push(room.first(sizeof(Seal) + run.chunk.size()));
+      room = room.subspan(sizeof(Seal) + run.chunk.size());
+    } else {
+      run.chunk = from.take(kMaxChunkBytes);
+      run.seal = Seal::of(run.chunk, seals_ + count);
+      list.push(bytes_of(run.seal));
+      list.push(run.chunk);
     }
-    storage[count] = {Seal::of(chunk, seals_ + count), chunk};
-    list.push(bytes_of(storage[count].seal));
-    list.push(chunk);
-    sealed_bytes += chunk.size();
+    sealed_bytes += run.chunk.size();
   }
   const Transfer sent =
       socket.write(list.slices(), sealed_bytes < offered_bytes ? Sending::more : Sending::copy);

@@ -13,18 +13,21 @@ namespace stile::lanes {
 template <typename Slice>
 class SliceCursor {
  public:
-  explicit SliceCursor(std::span<const Slice> slices) : slices_(slices) {}
+  explicit SliceCursor(std::span<const Slice> slices) : slices_(slices) { pass_spent_slices(); }
 
   /// Up to `most` bytes of the current slice. Empty only at the end.
   Slice take(std::size_t most) {
-    while (!slices_.empty() && offset_ == slices_.front().size()) {
-      slices_ = slices_.subspan(1);
-      offset_ = 0;
-    }
-    if (slices_.empty()) return {};
-    const Slice taken = slices_.front().subspan(offset_);
-    offset_ += std::min(most, taken.size());
-    return taken.first(std::min(most, taken.size()));
+    const Slice rest = peek();
+    const Slice taken = rest.first(std::min(most, rest.size()));
+    offset_ += taken.size();
+    pass_spent_slices();
+    return taken;
+  }
+
+  /// What is left of the current slice or, further `ahead`, a later one. Empty beyond the end.
+  [[nodiscard]] Slice peek(std::size_t ahead = 0) const {
+    if (ahead >= slices_.size()) return {};
+    return ahead == 0 ? slices_.front().subspan(offset_) : slices_[ahead];
   }
 
   /// There must be that many.
@@ -33,6 +36,13 @@ class SliceCursor {
   }
 
  private:
+  void pass_spent_slices() {
+    while (!slices_.empty() && offset_ == slices_.front().size()) {
+      slices_ = slices_.subspan(1);
+      offset_ = 0;
+    }
+  }
+
   std::span<const Slice> slices_;
   std::size_t offset_ = 0;
 };

@@ -69,6 +69,28 @@ TEST(Sealer, FramesArriveWholeByWayOfSnapshots) {
   }
 }
 
+TEST(Sealer, ShortSlicesShareChunksAndNoneIsCutInTwo) {
+  constexpr std::size_t kSliceBytes = 1152;
+  const Buffer source = pattern(kMiB, 1);
+  for (std::size_t limit = 30'000; limit < 600'000; limit += 37'003) {
+    SealedPair pair;
+    pair.faults.add({.action = FaultAction::drop,
+                     .lane = 0,
+                     .direction = FaultDirection::sent,
+                     .after_bytes = limit},
+                    std::chrono::steady_clock::now());
+    std::vector<Bytes> slices;
+    for (std::size_t at = 0; at + kSliceBytes <= source.size(); at += kSliceBytes) {
+      slices.push_back(Bytes(source).subspan(at, kSliceBytes));
+    }
+    pair.send(slices, 0);
+    pair.finish();
+    EXPECT_EQ(pair.received.size() % kSliceBytes, 0U);
+    EXPECT_GT(pair.received.size(), limit - kMaxChunkBytes - limit / 1000);
+    EXPECT_TRUE(same(pair.received, Bytes(source).first(pair.received.size())));
+  }
+}
+
 // A stall takes 2 MiB and then refuses more, so a first frame of the right size
 // makes the second stop at any byte we like.
 TEST(Sealer, AWriteCanStopAtEveryByteOfASealAndGoOn) {
