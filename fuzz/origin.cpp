@@ -101,6 +101,7 @@ class Attack {
     if (opcode != wire::Opcode::get) buffers_.back().freeze();
     origin_.issue({.opcode = opcode,
                    .tagged = true,
+                   .page = opcode == wire::Opcode::put && length > 0 && tag.value % 2 == 0,
                    .tag = tag.value,
                    .length = length,
                    .local = moves_bytes ? buffers_.back().bytes().data() : nullptr});
@@ -186,6 +187,7 @@ class Attack {
   void read(Connection& connection, std::size_t limit) {
     if (!connection.slices.empty()) return;
     do {
+      land_replies(connection);
       const MutableBytes room = origin_.begin_read(*connection.channel);
       const std::size_t count = std::min({room.size(), connection.unread.size(), limit});
       std::copy_n(connection.unread.bytes().data(), count, room.data());
@@ -193,11 +195,22 @@ class Attack {
       limit -= count;
       origin_.end_read(*connection.channel, count, now_);
     } while (limit > 0 && !connection.unread.empty() && !connection.channel->is_closed());
-    STILE_CHECK(connection.channel->is_closed() ||
+    STILE_CHECK(connection.channel->is_closed() || !connection.channel->copies.empty() ||
                 connection.channel->input.size() < sizeof(wire::Header) + wire::kMaxBodyBytes);
   }
 
+  /// The buffers are written only when the connection next acts, whatever has happened meanwhile.
+  void land_replies(Connection& connection) {
+    while (!connection.channel->copies.empty()) {
+      for (const Copy& copy : connection.channel->copies) {
+        std::copy(copy.from.begin(), copy.from.end(), copy.to);
+      }
+      origin_.end_copy(*connection.channel, now_);
+    }
+  }
+
   void begin_write(Connection& connection) {
+    land_replies(connection);
     if (connection.slices.empty())
       connection.slices = origin_.begin_write(*connection.channel, now_);
   }
@@ -212,6 +225,7 @@ class Attack {
 
   void hang_up(Connection& connection) {
     end_write(connection, 0);
+    land_replies(connection);
     origin_.handle_closed(*connection.channel, now_);
     connections_.remove_if([&](const Connection& other) { return &other == &connection; });
   }

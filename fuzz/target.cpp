@@ -94,7 +94,10 @@ struct Connection {
   TargetChannel* channel = nullptr;
   ByteQueue unread;                      ///< Sent by the origin.
   std::span<const MutableBytes> slices;  ///< Of the read under way, if any.
+  std::span<const Copy> copies;          ///< Under way, likewise.
   ByteQueue answers;                     ///< Sent by the target.
+
+  [[nodiscard]] bool in_call() const { return !slices.empty() || !copies.empty(); }
 };
 
 class Attack final : Sockets {
@@ -133,7 +136,7 @@ class Attack final : Sockets {
         return memory_.revoke(input_.below(kRights.size()));
       case 4:
         now_ += input_.below(100) * 1ms;
-        if (connection.slices.empty()) target_.trim(*connection.channel);
+        if (!connection.in_call()) target_.trim(*connection.channel);
         return;
       case 5:
       case 6:
@@ -150,6 +153,8 @@ class Attack final : Sockets {
         return send_backlog(connection);
       case 13:
         return target_.set_held(input_.one_in(2), now_);
+      case 14:
+        return begin_copy(connection);
       default:
         return send_bundle(connection);
     }
@@ -178,7 +183,7 @@ class Attack final : Sockets {
 
   wire::Descriptor draw_operation() {
     const auto opcode =
-        static_cast<wire::Opcode>(input_.one_in(64) ? input_.below(256) : input_.below(5));
+        static_cast<wire::Opcode>(input_.one_in(64) ? input_.below(256) : input_.below(6));
     const bool moves_bytes = opcode != wire::Opcode::atomic && opcode != wire::Opcode::fetch;
     const std::size_t length = moves_bytes ? input_.below(4) * 1100 : 4 + 4 * input_.below(2);
     const std::size_t offset = input_.one_in(4) ? kRegionBytes - length : 8 * input_.below(8);
@@ -217,8 +222,8 @@ class Attack final : Sockets {
   }
 
   void begin_read(Connection& connection) {
-    if (connection.slices.empty())
-      connection.slices = target_.begin_read(*connection.channel, now_);
+    fill_replies(connection);
+    if (!connection.in_call()) connection.slices = target_.begin_read(*connection.channel, now_);
   }
 
   /// The bytes land only now, after whatever the other connections did meanwhile.
@@ -235,8 +240,23 @@ class Attack final : Sockets {
     target_.end_read(*connection.channel, count, now_);
   }
 
+  void begin_copy(Connection& connection) {
+    if (!connection.in_call()) connection.copies = target_.begin_copy(*connection.channel);
+  }
+
+  /// The regions are read only now, likewise. One that may not be is sealed.
+  void fill_replies(Connection& connection) {
+    for (begin_copy(connection); !connection.copies.empty(); begin_copy(connection)) {
+      for (const Copy& copy : std::exchange(connection.copies, {})) {
+        std::copy(copy.from.begin(), copy.from.end(), copy.to);
+      }
+      target_.end_copy(*connection.channel);
+    }
+  }
+
   void write(Connection& connection, std::size_t limit) {
-    if (!connection.slices.empty()) return;
+    fill_replies(connection);
+    if (connection.in_call()) return;
     const Bytes offered = target_.begin_write(*connection.channel, now_);
     if (offered.empty()) return;
     const Bytes taken = offered.first(std::min(limit, offered.size()));
@@ -265,7 +285,7 @@ class Attack final : Sockets {
     for (int served = 0; TargetChannel* channel = target_.poll_wakeup(); ++served) {
       STILE_CHECK(served < 1000);
       Connection& connection = *static_cast<Connection*>(channel->driver);
-      if (!connection.slices.empty()) continue;
+      if (connection.in_call()) continue;
       if (channel->is_closed()) {
         hang_up(connection);
         continue;
@@ -284,15 +304,15 @@ class Attack final : Sockets {
     // However often a number is sent, it is held once, and only while its origin is here.
     STILE_CHECK(garbled_ || origin.held_operations <= numbers_sent_.size());
     STILE_CHECK(!connections_.empty() || memory_.borrowed_bytes() == 0);
-    bool reading = false;
+    bool in_call = false;
     for (const Connection& connection : connections_) {
-      reading |= !connection.slices.empty();
+      in_call |= connection.in_call();
       STILE_CHECK(connection.channel->input.size() <= 3 * kFrameBytes);
       STILE_CHECK(connection.channel->output.size() <=
                   kTuning.unsent_reply_bytes + kRegionBytes + kFrameBytes / 4);
     }
-    // A pin that outlasted its read would let this origin hold up a revocation.
-    STILE_CHECK(reading || !memory_.any_pinned());
+    // A pin that outlasted its read or its copy would let this origin hold up a revocation.
+    STILE_CHECK(in_call || !memory_.any_pinned());
   }
 
   Input input_;

@@ -86,6 +86,7 @@ void Application::issue_handoff() {
   for (std::size_t left = random_.between(1, 4); left > 0; --left) {
     Request put = draw_transfer(Opcode::put);
     put.batch_continues = batch && left > 1;
+    put.page = batch && put.length <= protocol::wire::kMaxInlineBytes;
     issue(put);
   }
   announce();

@@ -33,6 +33,7 @@ protocol::Request Ledger::issue(protocol::Request request) {
   Bytes contents;
   if (transfer) {
     request.length = std::min(request.length, buffers_size_ - lent_bytes_);
+    request.page = request.page && request.length > 0;
     request.local = buffers_.get() + lent_bytes_;
     lent_bytes_ += request.length;
     contents = draw_contents(world_.random, request.length);

@@ -139,7 +139,8 @@ bool Ledger::awaits_only_unsent_bulk() {
   for (left_below_ = std::max(left_below_, stretch.first); left_below_ < pieces_.size();
        ++left_below_) {
     const protocol::Request& piece = pieces_[left_below_].request;
-    if (piece.opcode == Opcode::put && piece.length > protocol::wire::kMaxInlineBytes &&
+    if (piece.opcode == Opcode::put &&
+        (piece.length > protocol::wire::kMaxInlineBytes || piece.page) &&
         piece.local >= buffers_.get() + sent_bytes_) {
       break;
     }

@@ -50,7 +50,7 @@ class Memory final : public protocol::Regions {
   [[nodiscard]] std::optional<Place> admit(Bytes touched, const protocol::Request& piece,
                                            bool atomic);
   void check_against_shadow();
-  /// For when no thread is inside a read.
+  /// For when no thread is inside a read or a copy.
   void check_unpinned();
 
  private:

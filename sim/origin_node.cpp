@@ -91,6 +91,17 @@ class OriginNode::Outbound final : public Task {
         const Instant returned_at = node_.clock_.now();
         co_await preemption();
         end_read(read.moved_bytes(), returned_at);
+        while (!channel_.copies.empty() && !ran_out_) {
+          for (const protocol::Copy& copy : channel_.copies) {
+            Transfer<Bytes> landing({&copy.from, 1});
+            while (!landing.complete()) {
+              co_await preemption();
+              land(landing, copy);
+            }
+          }
+          co_await preemption();
+          take_frames([&] { origin_.end_copy(channel_, node_.clock_.now()); });
+        }
         again |= read.complete();
         greeted_ = true;
       }
@@ -156,10 +167,21 @@ class OriginNode::Outbound final : public Task {
     // The handshake's last message comes just before the welcome.
     if (count > 0 && !std::exchange(met_, true) && !channel_.is_closed()) node_.learn_lanes();
     if (count > 0 && channel_.is_up()) node_.deadline_checker_.answered(returned_at);
+    take_frames([&] { origin_.end_read(channel_, count, returned_at); });
+  }
+
+  void land(Transfer<Bytes>& landing, const protocol::Copy& copy) {
+    landing.advance(world_.random, SIZE_MAX, [&](Bytes part, std::size_t /*slice*/) {
+      std::copy(part.begin(), part.end(), copy.to + (part.data() - copy.from.data()));
+    });
+  }
+
+  template <typename Call>
+  void take_frames(Call call) {
     const bool was_closed = channel_.is_closed();
     const bool was_up = channel_.is_up();
     const bool was_silent = channel_.is_silent();
-    node_.attempt([&] { origin_.end_read(channel_, count, returned_at); });
+    ran_out_ = !node_.attempt(call);
     if (channel_.is_silent() && !was_silent) trace("is silenced");
     if (channel_.is_closed() && !was_closed && !origin_.failure()) {
       world_.require(!was_up, Checker::spurious,
@@ -197,6 +219,7 @@ class OriginNode::Outbound final : public Task {
   bool greeted_ = false;
   bool met_ = false;
   bool blocked_ = false;
+  bool ran_out_ = false;
 };
 
 OriginNode::OriginNode(World& world, Machine& machine, Network& network, const Keys& keys,

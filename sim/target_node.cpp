@@ -57,6 +57,17 @@ class TargetNode::Inbound final : public Task, Witness {
         again = reading_ && read.complete();
       }
 
+      while (begin_copy()) {
+        for (const protocol::Copy& copy : channel_->gets->copies) {
+          co_await preemption();
+          std::copy(copy.from.begin(), copy.from.end(), copy.to);
+          touched(copy.get, copy.from);
+        }
+        co_await preemption();
+        end_copy();
+      }
+      if (ran_out_) break;
+
       co_await preemption();
       if (world_.scenario.rooms && world_.random.one_in(4)) {
         target().set_room({.window_bytes = draw_room(), .opening_bytes = draw_room()});
@@ -122,7 +133,7 @@ class TargetNode::Inbound final : public Task, Witness {
   std::span<const MutableBytes> begin_read() {
     std::span<const MutableBytes> slices;
     attempt([&] { slices = target().begin_read(*channel_, node_.clock_.now()); });
-    if (!slices.empty()) ++node_.reads_under_way_;
+    if (!slices.empty()) ++node_.calls_under_way_;
     if (channel_->is_waiting()) trace("waits, for reason {}", raw(channel_->wait));
     pass_on_wakeups();
     return slices;
@@ -154,10 +165,26 @@ class TargetNode::Inbound final : public Task, Witness {
 
   void end_read(std::size_t count, Instant returned_at) {
     if (count > 0) trace("has read {}", count);
-    --node_.reads_under_way_;
+    --node_.calls_under_way_;
     attempt([&] { target().end_read(*channel_, count, returned_at); });
     world_.require(target_->counters().connections_refused == 0, Checker::spurious,
                    "the target took one of the origin's frames for malformed");
+    pass_on_wakeups();
+  }
+
+  bool begin_copy() {
+    if (ran_out_ || !channel_->has_gets()) return false;
+    bool any = false;
+    attempt([&] { any = !target().begin_copy(*channel_).empty(); });
+    if (any) ++node_.calls_under_way_;
+    pass_on_wakeups();
+    return any;
+  }
+
+  void end_copy() {
+    trace("has filled {} replies", channel_->gets->copies.size());
+    --node_.calls_under_way_;
+    attempt([&] { target().end_copy(*channel_); });
     pass_on_wakeups();
   }
 
@@ -168,7 +195,7 @@ class TargetNode::Inbound final : public Task, Witness {
 
   void detach() {
     trace("is {}", channel_->is_closed() ? "closed" : "lost");
-    if (channel_->reading) --node_.reads_under_way_;
+    if (channel_->reading) --node_.calls_under_way_;
     node_.shortage_.forbid_allocation([&] { target().handle_closed(*channel_); });
     pass_on_wakeups();
     socket.close();
@@ -204,7 +231,7 @@ class TargetNode::Inbound final : public Task, Witness {
 
   void pass_on_wakeups() {
     node_.follow_up(origin_);
-    if (node_.reads_under_way_ == 0) node_.memory.check_unpinned();
+    if (node_.calls_under_way_ == 0) node_.memory.check_unpinned();
 
     OriginSnapshot origin;
     target_->describe(origin);

@@ -53,7 +53,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets {
   Shortage shortage_;
   Usher arrivals_;
   std::size_t borrowed_bytes_ = 0;
-  unsigned reads_under_way_ = 0;
+  unsigned calls_under_way_ = 0;
   protocol::SessionId last_session_{};
   std::vector<std::unique_ptr<protocol::Target>> sessions_;
   std::vector<std::unique_ptr<Usher::Seat>> seats_;  // They outlive sessions.

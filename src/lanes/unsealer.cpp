@@ -3,9 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#if defined(__x86_64__)
-#include <emmintrin.h>
-#endif
+#include "lanes/streaming_copier.hpp"
 
 namespace stile::lanes {
 namespace {
@@ -14,44 +12,13 @@ namespace {
 /// one byte each would otherwise make it hold them for half a million reads.
 constexpr int kMostReadsPerCall = 8;
 
-// Past the caches: that saves reading the lines that are about to be overwritten,
-// and whoever wants them next is on another core. It is why the stop on the way is free.
-void copy_for_good(Bytes from, std::byte* to) {
-#if defined(__x86_64__)
-  if (from.size() >= 16 * kCacheLineBytes) {
-    const std::size_t head = -reinterpret_cast<std::uintptr_t>(to) % kCacheLineBytes;
-    const std::size_t end = from.size() - (from.size() - head) % kCacheLineBytes;
-    std::memcpy(to, from.data(), head);
-#pragma GCC unroll 4
-    for (std::size_t at = head; at < end; at += sizeof(__m128i)) {
-      _mm_stream_si128(reinterpret_cast<__m128i*>(to + at),
-                       _mm_loadu_si128(reinterpret_cast<const __m128i*>(from.data() + at)));
-    }
-    from = from.subspan(end);
-    to += end;
-  }
-#endif
-  std::memcpy(to, from.data(), from.size());
-}
-
-// Such stores are not ordered by the locks that publish everything else. They must not land
-// late even if the read ends because memory has run out.
-struct FinishCopiesForGood {
-  ~FinishCopiesForGood() {
-#if defined(__x86_64__)
-    if (any) _mm_sfence();
-#endif
-  }
-  bool any;
-};
-
 }  // namespace
 
 Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into) {
   SliceCursor<MutableBytes> cursor(into);
   const std::size_t wanted = total_size(into);
   const std::size_t for_good_bytes = wanted - into.back().size();
-  const FinishCopiesForGood finish{for_good_bytes > 0};
+  StreamingCopier for_good;  // It is why the stop on the way is free.
   Bytes held(kept_);
   Transfer result;
   int reads = 0;
@@ -59,7 +26,7 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
     if (open_bytes_ > 0 || open_chunk(held)) {
       const MutableBytes to = cursor.take(open_bytes_);
       if (result.bytes < for_good_bytes) {
-        copy_for_good(held.first(to.size()), to.data());
+        for_good.copy(held.first(to.size()), to.data());
       } else {
         std::memcpy(to.data(), held.data(), to.size());
       }

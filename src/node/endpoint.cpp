@@ -10,6 +10,15 @@ using Kind = node::Command::Kind;
 using protocol::Request;
 using protocol::wire::Opcode;
 
+// Inline puts are copied under a lock at each end, which is quickest for a few and keeps the lanes
+// waiting for each other if there are many. So those of a long batch go as bulk.
+bool is_page(const Request& request, std::size_t batch_size) {
+  constexpr std::size_t kLeastPages = 16;
+  constexpr std::size_t kLeastPageBytes = 256;
+  return request.opcode == Opcode::put && batch_size >= kLeastPages &&
+         request.length >= kLeastPageBytes && request.length <= protocol::wire::kMaxInlineBytes;
+}
+
 Request tagged(Request request, OptionalTag tag) {
   request.tagged = tag.has_value();
   request.tag = tag.value_or(Tag{}).value;
@@ -44,6 +53,7 @@ Status submit_batch(const detail::ProcessLocal<node::Outbound>& outbound,
   return outbound->submit(Kind::request, tag.has_value(), batch.size(), [&](std::size_t at) {
     Request request = request_for(batch[at]);
     request.batch_continues = at + 1 < batch.size();
+    request.page = is_page(request, batch.size());
     return request.batch_continues ? request : tagged(request, tag);
   });
 }

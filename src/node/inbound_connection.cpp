@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "lanes/prefetch.hpp"
 #include "values/check.hpp"
 
 namespace stile::node {
@@ -153,8 +154,23 @@ InboundConnection::Step InboundConnection::read() {
   return count == wanted ? Step::all : Step::some;
 }
 
+// False if there were none to fill.
+bool InboundConnection::fill_replies() {
+  if (channel_->asked_bytes() >= kLongCopyBytes) context_.scheduler.going_long();
+  const std::span<const protocol::Copy> copies = access()->begin_copy(*channel_);
+  if (copies.empty()) return false;
+  for (std::size_t at = 0; at < copies.size(); ++at) {
+    const std::size_t ahead = at + lanes::kPagesAhead;
+    if (ahead < copies.size()) lanes::prefetch(copies[ahead].from);
+    std::copy(copies[at].from.begin(), copies[at].from.end(), copies[at].to);
+  }
+  access()->end_copy(*channel_);
+  return true;
+}
+
 // False if the channel is closed.
 bool InboundConnection::write() {
+  while (channel_->has_gets() && fill_replies()) continue;
   Bytes from;
   {
     const auto target = access();

@@ -43,6 +43,7 @@ class InboundConnection final : public Connection {
   void refuse(std::string_view reason);
   [[nodiscard]] Instant expect_to_go_on(bool moved_bytes);
   [[nodiscard]] Step read();
+  [[nodiscard]] bool fill_replies();
   [[nodiscard]] bool write();
   [[nodiscard]] Session::Access access() { return Session::Access(*session_, channel_, &woken_); }
 

@@ -329,7 +329,7 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
   return Error(failure.code);
 }
 
-// False while a thread is inside a write from one of the caller's buffers.
+// False while a thread is using one of the caller's buffers.
 bool Outbound::wind_up() {
   const Access origin(*this);
   if (!std::exchange(closed_, true)) context_->scheduler.enqueue(*this);

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "lanes/streaming_copier.hpp"
 #include "values/check.hpp"
 
 namespace stile::node {
@@ -140,16 +141,36 @@ OutboundConnection::Step OutboundConnection::write() {
 
 OutboundConnection::Step OutboundConnection::read() {
   if (!link_->may_read()) return Step::nothing;
-  const MutableBytes into = access()->begin_read(channel_);
+  MutableBytes into;
+  bool pulling = false;
+  {
+    const auto origin = access();
+    into = origin->begin_read(channel_);
+    pulling = channel_.pulling_since() != kNever && channel_.flight_bytes >= kLongCopyBytes;
+  }
+  if (pulling) context_.scheduler.going_long();
   const std::size_t count = link_->read({&into, 1});
   const Instant now = clock_now();
-  const auto origin = access();
-  if (link_->take_activity() && count == 0 && !link_->failure())
-    origin->handle_activity(channel_, now);
-  origin->end_read(channel_, count, now);
-  origin.note_read(channel_);
+  {
+    const auto origin = access();
+    if (link_->take_activity() && count == 0 && !link_->failure())
+      origin->handle_activity(channel_, now);
+    origin->end_read(channel_, count, now);
+    origin.note_read(channel_);
+  }
+  while (!channel_.copies.empty()) land_replies();
   if (count == 0) return Step::nothing;
   return count == into.size() ? Step::all : Step::some;
+}
+
+void OutboundConnection::land_replies() {
+  {
+    lanes::StreamingCopier copier;
+    for (const protocol::Copy& copy : channel_.copies) copier.copy(copy.from, copy.to);
+  }
+  const auto origin = access();
+  origin->end_copy(channel_, clock_now());
+  origin.note_read(channel_);
 }
 
 void OutboundConnection::detach() {

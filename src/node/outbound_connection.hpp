@@ -31,6 +31,7 @@ class OutboundConnection final : public Connection {
   [[nodiscard]] bool has_moved(const Outbound::Access& origin) const;
   [[nodiscard]] Step write();
   [[nodiscard]] Step read();
+  void land_replies();
   [[nodiscard]] Outbound::Access access() {
     return Outbound::Access(*endpoint_, &channel_, &woken_);
   }

@@ -54,6 +54,7 @@ void EndpointQueue::cut(Sequence end) {
     piece.operand = rest.length - piece_bytes_;
     piece.last_piece = false;
     piece.tagged = false;
+    piece.page = rest.page = false;
     rest.length -= piece_bytes_;
     rest.local += piece_bytes_;
     rest.expected += piece_bytes_;

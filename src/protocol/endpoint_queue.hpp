@@ -30,6 +30,7 @@ struct Request {
   bool release = false;  ///< Its barrier is its own sequence number.
   bool tagged = false;
   bool batch_continues = false;  ///< It shares one outcome with the next request.
+  bool page = false;             ///< A put that is to be bulk even if it is short. Not empty.
   std::uint64_t tag = 0;
   RemoteAddress at;
   std::uint64_t length = 0;    ///< For an atomic, the width of its word.
@@ -44,8 +45,9 @@ struct Operation : Request {
   bool last_piece = true;
   bool awaits_result = false;  ///< No acknowledgement settles a get or a fetch without it.
   Errc outcome = Errc::ok;
+  bool landing = false;  ///< A get has its reply, which is being copied to its buffer.
 
-  [[nodiscard]] bool is_bulk() const { return wire::is_bulk(opcode, length); }
+  [[nodiscard]] bool is_bulk() const { return page || wire::is_bulk(opcode, length); }
   [[nodiscard]] std::size_t payload_bytes() const {
     return opcode == wire::Opcode::put || opcode == wire::Opcode::get ? length : 0;
   }

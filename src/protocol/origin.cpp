@@ -190,7 +190,7 @@ void Origin::follow_up(OriginChannel* running) {
 
 void Origin::retire() {
   // A twin may have settled an operation while a thread is still inside a write
-  // from its buffer. The caller gets it back when that call has returned.
+  // from its buffer, or a failure while one is copying into it. The caller gets it back after that.
   Sequence in_use = Sequence::none;
   for (const auto& channel : lanes_.channels()) in_use = std::min(in_use, channel->in_use);
   STILE_RARE_IF(in_use < queue_.floor(), "origin: completion waits for a write");
@@ -227,6 +227,7 @@ void Origin::trim(OriginChannel& channel) {
   channel.output.trim();
   channel.input.trim();
   channel.slices = std::vector<Bytes>();
+  channel.copies.shrink_to_fit();
   channel.read_bytes = 0;
 }
 

@@ -72,6 +72,9 @@ class Origin {
   /// The driver reads when there are bytes, and after every wakeup.
   [[nodiscard]] MutableBytes begin_read(OriginChannel& channel);
   void end_read(OriginChannel& channel, std::size_t count, Instant now);
+  /// After end_read(), and for as long as the channel has `copies`, the driver makes them and calls
+  /// this, even if the channel has been closed.
+  void end_copy(OriginChannel& channel, Instant now);
 
   /// Ahead of an end_read() of zero: bytes are arriving, though the driver has none to show yet.
   void handle_activity(OriginChannel& channel, Instant now);
@@ -193,11 +196,12 @@ class Origin {
   void stop_resting(Instant now);
 
   // origin_receive.cpp: what the target says. False means a malformed frame.
+  void take_frames(OriginChannel& channel, Instant now);
   [[nodiscard]] bool handle_frame(OriginChannel& channel, const wire::Frame& frame, Instant now);
   [[nodiscard]] bool handle_welcome(OriginChannel& channel, Bytes body, Instant now);
   [[nodiscard]] bool handle_ack(OriginChannel& channel, const wire::Frame& frame, Instant now);
   [[nodiscard]] bool handle_results(Bytes body);
-  [[nodiscard]] bool handle_reply(Bytes body);
+  [[nodiscard]] bool handle_reply(OriginChannel& channel, Bytes body);
   [[nodiscard]] bool handle_rejection(Sequence sequence, Errc reason);
   void settle(Instant now);
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/byte_queue.hpp"
+#include "protocol/copy.hpp"
 #include "protocol/ids.hpp"
 #include "protocol/ring.hpp"
 #include "stile/snapshot.hpp"
@@ -26,7 +27,7 @@ struct Flight {
   Instant written_at = kNever;  ///< When the socket had taken it all.
 };
 
-/// Drivers read `lane`, `generation`, `state`, `spare` and `urgent`, and own
+/// Drivers read `lane`, `generation`, `state`, `spare`, `urgent` and `copies`, and own
 /// `route` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
@@ -96,12 +97,13 @@ struct OriginChannel {
   ByteQueue output;        ///< Goes before the payloads.
   Ring<Payload> payloads;  ///< Of the last frame in `output`.
   std::vector<Bytes> slices;
-  /// While a write is under way, the oldest operation whose buffer it reads.
+  /// While a write or a copy is under way, the oldest operation whose buffer it uses.
   Sequence in_use = Sequence::none;
   ByteQueue input;
-  std::size_t read_bytes = 0;  ///< How much the last read asked for.
-  bool lending = false;        ///< The driver need not copy the payloads, the last of the slices.
-  bool reissuing = false;      ///< They have been sent before.
+  std::vector<Copy> copies;      ///< Under way, from replies in `input`.
+  std::uint32_t read_bytes = 0;  ///< How much the last read asked for.
+  bool lending = false;          ///< The driver need not copy the payloads, the last of the slices.
+  bool reissuing = false;        ///< They have been sent before.
 
   bool wakeup_queued = false;
 

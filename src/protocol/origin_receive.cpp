@@ -13,8 +13,8 @@ namespace {
 using Standing = OriginChannel::Standing;
 
 // Acknowledgements are small. The buffer grows only while reads fill it.
-constexpr std::size_t kSmallestRead = 256;
-constexpr std::size_t kLargestRead = 256 << 10;
+constexpr std::uint32_t kSmallestRead = 256;
+constexpr std::uint32_t kLargestRead = 256 << 10;
 
 }  // namespace
 
@@ -46,20 +46,42 @@ void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
     return;
   }
   handle_activity(channel, now);
-  if (count == channel.read_bytes) channel.read_bytes = std::min(4 * count, kLargestRead);
+  if (count == channel.read_bytes)
+    channel.read_bytes = std::min(4 * channel.read_bytes, kLargestRead);
   channel.input.commit(count);
+  take_frames(channel, now);
+}
 
+// A get that is landing takes no other reply, so this one settles it whatever has become of the
+// channel. But the endpoint may have failed meanwhile, and then there is nothing to settle.
+void Origin::end_copy(OriginChannel& channel, Instant now) {
+  STILE_RARE_IF(channel.is_closed() && !failure_, "origin: closed in mid-copy");
+  channel.in_use = Sequence::none;
+  for (const Copy& copy : channel.copies) {
+    Operation* get = queue_.awaiting(copy.get);
+    if (get == nullptr) continue;
+    get->awaits_result = false;
+    queue_.acknowledge({copy.get, copy.get + 1});
+  }
+  channel.copies.clear();
+  take_frames(channel, now);
+}
+
+void Origin::take_frames(OriginChannel& channel, Instant now) {
   while (!channel.is_closed()) {
     const wire::Frame frame = wire::peek_frame(channel.input.bytes());
     // While its replies back up, the target reads nothing, and reports the connection as quiet.
     if (frame.header.type == wire::FrameType::reply) channel.advanced_at = now;
     if (frame.state == wire::Frame::State::incomplete) break;
+    // A report must not find the lane still owing the replies that came ahead of it.
+    if (frame.header.type != wire::FrameType::reply && !channel.copies.empty()) break;
     if (frame.state == wire::Frame::State::malformed || !handle_frame(channel, frame, now)) {
       lanes_.lose(channel, now);
       break;
     }
     channel.input.consume(frame.size());
   }
+  if (!channel.copies.empty()) return;
   settle(now);
   // Not just what is settled. On a crowded link that comes too seldom, and if all of a node's
   // trains seemed to have stopped, none would be held and the link would stay crowded.
@@ -80,7 +102,7 @@ bool Origin::handle_frame(OriginChannel& channel, const wire::Frame& frame, Inst
     case wire::FrameType::results:
       return handle_results(frame.body);
     case wire::FrameType::reply:
-      return handle_reply(frame.body);
+      return handle_reply(channel, frame.body);
     default:
       return false;
   }
@@ -165,20 +187,21 @@ bool Origin::handle_results(Bytes body) {
   return body.empty();
 }
 
-bool Origin::handle_reply(Bytes body) {
+bool Origin::handle_reply(OriginChannel& channel, Bytes body) {
   wire::Reply reply;
   if (!wire::take(body, reply) || reply.sequence >= unsent_) return false;
-  // The whole reply is here before the first byte is copied, so a twin's cannot
-  // be half way into a buffer that the caller has got back.
+  // The first copy to be here in full is the one that counts. It cannot stall on its way to the
+  // buffer, so a twin need not wait to see whether it gets there.
   Operation* get = queue_.awaiting(reply.sequence);
   STILE_RARE_IF(get == nullptr, "origin: duplicate reply");
-  if (get == nullptr || reply.sequence >= rejected_) return true;
+  STILE_RARE_IF(get != nullptr && get->landing, "origin: reply finds its twin landing");
+  if (get == nullptr || get->landing || reply.sequence >= rejected_) return true;
   if (get->opcode != wire::Opcode::get) return false;
   if (reply.code != Errc::ok) return handle_rejection(reply.sequence, reply.code);
   if (body.size() != get->length) return false;
-  std::copy(body.begin(), body.end(), get->local);
-  get->awaits_result = false;
-  queue_.acknowledge({reply.sequence, reply.sequence + 1});
+  channel.copies.push_back({reply.sequence, body, get->local});
+  channel.in_use = std::min(channel.in_use, reply.sequence);
+  get->landing = true;
   return true;
 }
 

@@ -14,8 +14,6 @@ namespace {
 
 using wire::Opcode;
 
-/// Few enough for one system call on either side.
-constexpr std::size_t kMaxBulkPerBundle = 120;
 /// More than this, and it is not a block but a stream, which needs no planning.
 constexpr std::size_t kMostSmallPerStripe = 64;
 /// Leaves room for one more descriptor of the largest kind.
@@ -303,6 +301,13 @@ bool Origin::must_leave_to_others(const OriginChannel& channel, Sequence next) c
       return true;
   }
   if (allotment(channel, next) == 0) return true;
+  // Gets never fill a socket, so the first lane to wake would ask for the whole window.
+  if (queue_[next].opcode == Opcode::get) {
+    return is_free_among([&](const OriginChannel& other) {
+      return other.flight_bytes + tuning_.bundle_bytes <= channel.flight_bytes &&
+             !lanes_.is_distrusted(other) && allotment(other, next) > 0;
+    });
+  }
   // Lending is so quick that the first lane to wake would take every share, and
   // leave the target to copy them all on one thread.
   return stripe_.lend && stripe_.range.contains(next) && stripe_.takers[raw(channel.lane)] &&
@@ -357,8 +362,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
     ++end;
     // The add behind a block's last put should not need a bundle of its own.
   } while (frame_bytes < kFullTableBytes && end < limit && more() &&
-           (queue_[end].payload_bytes() == 0 ||
-            (payload_bytes < most_bytes && channel.payloads.size() < kMaxBulkPerBundle)));
+           (queue_[end].payload_bytes() == 0 || payload_bytes < most_bytes));
 
   // The flush rides on the data. One acknowledgement, on whichever lane finishes
   // last, answers for all the lanes that carried the epoch.
@@ -394,8 +398,9 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence) {
   const Sequence barrier = std::max(operation.barrier, queue_.floor());
   const bool part =
       operation.opcode == Opcode::put && (!operation.last_piece || operation.expected > 0);
+  const Opcode whole = operation.page ? Opcode::put_page : operation.opcode;
   channel.output.append_value(
-      wire::Descriptor{.opcode = part ? Opcode::put_part : operation.opcode,
+      wire::Descriptor{.opcode = part ? Opcode::put_part : whole,
                        .atomic = operation.atomic,
                        .barrier_distance = static_cast<std::uint16_t>(sequence - barrier),
                        .length = static_cast<std::uint32_t>(operation.length),
@@ -404,6 +409,8 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence) {
   if (part) channel.output.append_value(std::array{operation.operand, operation.expected});
   if (operation.is_bulk()) {
     channel.payloads.push({sequence, {operation.local, operation.length}});
+    // A short page costs more to pin than to copy.
+    if (operation.page) channel.lending = false;
   } else if (operation.opcode == Opcode::put) {
     channel.output.append({operation.local, operation.length});
   } else if (operation.opcode != Opcode::get) {

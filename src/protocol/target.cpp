@@ -73,12 +73,12 @@ void Target::close(TargetChannel& channel) {
 void Target::abandon() noexcept {
   for (const auto& channel : channels_) {
     close(*channel);
-    if (!channel->reading) channel->pins.release();
+    if (!channel->reading && !channel->copying) channel->pins.release();
   }
 }
 
 void Target::handle_closed(TargetChannel& channel) noexcept {
-  const bool was_writing = !channel.writing.empty();
+  const bool used_regions = channel.uses_regions();
   STILE_RARE_IF(channel.staging, "target: closed while staging");
   if (channel.staging) held_.release(channel.unstage());
   // It may have applied what the others had held, and taken the acknowledgement with it.
@@ -111,7 +111,7 @@ void Target::handle_closed(TargetChannel& channel) noexcept {
   }
   // It may have been the one to come back for held operations, or the write that a twin
   // or a welcome was waiting for.
-  if (held_.next_ready(applied_.floor()) == nullptr && !was_writing) return;
+  if (held_.next_ready(applied_.floor()) == nullptr && !used_regions) return;
   for (const auto& other : channels_) wake(*other);
 }
 
@@ -178,6 +178,7 @@ void Target::trim(TargetChannel& channel) {
   channel.input.trim();
   channel.output.trim();
   channel.slices = std::vector<MutableBytes>();
+  if (!channel.has_gets()) channel.gets.reset();
   channel.lookahead_bytes = 0;
   if (channel.in_bundle()) return;
   channel.table = ByteQueue();

@@ -73,8 +73,12 @@ class Target {
   /// Bytes are arriving, though the driver may have none to show yet.
   static void handle_activity(TargetChannel& channel, Instant now);
 
-  /// What to write, to be asked after every wakeup and every read. If anything,
-  /// end_write() must follow.
+  /// What to copy from regions into replies. If anything, end_copy() must follow. The driver
+  /// asks after every wakeup and every read, until there is nothing.
+  [[nodiscard]] std::span<const Copy> begin_copy(TargetChannel& channel);
+  void end_copy(TargetChannel& channel);
+
+  /// What to write, to be asked after that. If anything, end_write() must follow.
   [[nodiscard]] Bytes begin_write(TargetChannel& channel, Instant now);
   void end_write(TargetChannel& channel, std::size_t count);
 
@@ -144,11 +148,14 @@ class Target {
   [[nodiscard]] bool is_ready(const Arrival& arrival) const;
   [[nodiscard]] bool twin_is_writing(const Arrival& arrival) const;
   void apply(TargetChannel& channel, const Arrival& arrival);
-  void answer_get(TargetChannel& channel, const Arrival& get);
   void mark_applied(const Arrival& arrival);
   void reject(TargetChannel& channel, Sequence sequence, Errc reason);
   void release_held(TargetChannel& channel);
   void follow_up(TargetChannel& channel);
+
+  // target_gets.cpp: replies.
+  [[nodiscard]] bool take_get(TargetChannel& channel, const Arrival& get);
+  void begin_reply(TargetChannel& channel, const Arrival& get);
 
   // target_send.cpp: welcomes, results and acknowledgements.
   void compose_welcome(TargetChannel& channel);
@@ -156,7 +163,7 @@ class Target {
   void compose_ack(TargetChannel& channel, Instant now);
   [[nodiscard]] wire::LaneReport report_on(TargetChannel& channel, Instant now);
   [[nodiscard]] bool is_busy(const TargetChannel& channel) const;
-  [[nodiscard]] bool earlier_era_is_writing() const;
+  [[nodiscard]] bool earlier_era_uses_regions() const;
 
   const Host host_;
   const SessionId session_;

@@ -89,31 +89,6 @@ void Target::apply(TargetChannel& channel, const Arrival& arrival) {
   mark_applied(arrival);
 }
 
-// A get is simply read again if it comes again: the origin lets nothing that is
-// fenced behind it leave before it has a reply. For the same reason its failure
-// needs no record here.
-void Target::answer_get(TargetChannel& channel, const Arrival& get) {
-  if (get.sequence >= rejected_) return;
-  if (get.sequence < confirmed_) {
-    STILE_RARE("target: confirmed get dropped");
-    ++counters_.duplicates_dropped;
-    return;
-  }
-  const auto [at, error] = channel.pins.resolve(get);
-  const Bytes bytes(at, error == Errc::ok ? get.descriptor.length : 0);
-  wire::append_frame(channel.output, wire::FrameType::reply,
-                     wire::Reply{.sequence = get.sequence, .code = error}, bytes.size());
-  channel.output.append(bytes);
-  if (error == Errc::ok) STILE_TOUCHED(get.sequence, at, bytes.size());
-  if (error != Errc::ok) {
-    // The flush that covers earlier operations may be behind this one, and never end.
-    flushes_.insert(Sequence{raw(get.sequence) - 1});
-    channel.ack_due = true;
-  } else if (is_wanted(get)) {
-    mark_applied(get);
-  }
-}
-
 void Target::mark_applied(const Arrival& arrival) {
   applied_.insert(arrival.sequence);
   ++counters_.applied_operations;

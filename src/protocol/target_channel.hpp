@@ -3,19 +3,23 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <utility>
 #include <vector>
 
 #include "protocol/byte_queue.hpp"
+#include "protocol/copy.hpp"
 #include "protocol/held_operations.hpp"
+#include "protocol/ring.hpp"
 #include "protocol/target_memory.hpp"
 #include "protocol/wire.hpp"
 #include "values/time.hpp"
 
 namespace stile::protocol {
 
-/// Drivers read `state`, `wait`, `parked_until` and `awaited_bytes`, and own `driver`. The rest is
-/// the protocol's.
+/// Drivers read `state`, `wait`, `parked_until` and `awaited_bytes`, and own `driver`. They may ask
+/// about its gets with no lock held: only calls for this channel change those. The rest is the
+/// protocol's.
 struct TargetChannel {
   enum class State : std::uint8_t {
     greeted,  ///< The welcome has yet to be sent.
@@ -31,6 +35,13 @@ struct TargetChannel {
     twin,     ///< Another lane is in the middle of a write of the same put.
     memory,   ///< The next operation is early, and there is no room to hold it.
     output,   ///< The origin is not taking its replies.
+  };
+
+  /// From their turn until their replies are in `output`.
+  struct Gets {
+    Ring<wire::Arrival> unanswered;
+    std::size_t reply_bytes = 0;  ///< The most that those will take.
+    std::vector<Copy> copies;
   };
 
   TargetChannel(const wire::Hello& greeting, Regions& regions) : hello(greeting), pins(regions) {}
@@ -67,6 +78,7 @@ struct TargetChannel {
   /// still reads once in a kHeartbeat.
   std::uint32_t awaited_bytes = 0;
   bool reading = false;
+  bool copying = false;  ///< Between begin_copy() and end_copy().
 
   bool wakeup_queued = false;
 
@@ -76,6 +88,7 @@ struct TargetChannel {
   /// The same for news that its own bytes did not cause, and which says nothing of its health.
   bool news_due = false;
   bool report_due = false;
+  std::unique_ptr<Gets> gets;  ///< Apart, since most of a node's channels are idle.
   ByteQueue output;
   Instant acknowledged_at{};
   std::uint64_t results_sent = 0;  ///< Its place in the target's log of results.
@@ -92,8 +105,12 @@ struct TargetChannel {
   [[nodiscard]] bool is_waiting() const { return wait != Wait::none; }
   [[nodiscard]] bool owes_ack() const { return ack_due || news_due || report_due; }
   [[nodiscard]] bool is_about_to_answer() const {
-    return !blocked && (ack_due || report_due || !output.empty());
+    return !blocked && (ack_due || report_due || !output.empty() || has_gets());
   }
+  [[nodiscard]] std::size_t asked_bytes() const { return gets ? gets->reply_bytes : 0; }
+  [[nodiscard]] bool has_gets() const { return asked_bytes() > 0; }
+  /// Its driver is at work in the regions that it has pinned.
+  [[nodiscard]] bool uses_regions() const { return !writing.empty() || copying; }
   [[nodiscard]] bool in_bundle() const { return next < arrivals.size(); }
 };
 

@@ -13,7 +13,7 @@ namespace {
 // look only a little ahead among bulk puts, and far among small operations.
 constexpr std::size_t kShortLookahead = 512;
 constexpr std::size_t kLongLookahead = 64 << 10;
-constexpr std::size_t kMaxPayloadSlices = 120;
+constexpr std::size_t kMaxPayloadSlices = 256;
 
 }  // namespace
 
@@ -226,17 +226,7 @@ bool Target::confirm(Sequence confirmed) {
 
 bool Target::take_small(TargetChannel& channel, const Arrival& arrival) {
   if (arrival.descriptor.opcode == wire::Opcode::get) {
-    // No origin sends a get before its flush is over.
-    if (!is_ready(arrival)) {
-      refuse(channel);
-      return false;
-    }
-    if (channel.output.size() >= tuning_.unsent_reply_bytes) {
-      STILE_RARE("target: replies back up");
-      channel.wait = Wait::output;
-      return false;
-    }
-    answer_get(channel, arrival);
+    if (!take_get(channel, arrival)) return false;
   } else if (is_ready(arrival) || !is_wanted(arrival)) {
     apply(channel, arrival);
   } else if (auto held = held_.reserve(arrival)) {

@@ -16,7 +16,7 @@ using State = TargetChannel::State;
 Bytes Target::begin_write(TargetChannel& channel, Instant now) {
   if (channel.is_closed()) return {};
   // The welcome acknowledges a reset, so nothing older may still be landing.
-  if (channel.state == State::greeted && !earlier_era_is_writing()) {
+  if (channel.state == State::greeted && !earlier_era_uses_regions()) {
     compose_welcome(channel);
     channel.state = State::open;
     channel.acknowledged_at = now;
@@ -39,9 +39,9 @@ void Target::end_write(TargetChannel& channel, std::size_t count) {
   if (channel.wait == Wait::output || channel.owes_ack()) wake(channel);
 }
 
-bool Target::earlier_era_is_writing() const {
+bool Target::earlier_era_uses_regions() const {
   return std::any_of(channels_.begin(), channels_.end(), [&](const auto& channel) {
-    return channel->hello.era < era_ && !channel->writing.empty();
+    return channel->hello.era < era_ && channel->uses_regions();
   });
 }
 

@@ -14,16 +14,22 @@ bool decode_arrival(Bytes& body, Arrival& arrival) {
   }
   arrival.barrier = Sequence{raw(arrival.sequence) - descriptor.barrier_distance};
   arrival.operand = arrival.expected = 0;
+  arrival.bulk = false;
 
   switch (descriptor.opcode) {
     case Opcode::get:
       return true;
+    case Opcode::put_page:
+      descriptor.opcode = Opcode::put;
+      arrival.bulk = true;
+      return descriptor.length > 0;
     case Opcode::put_part:
       if (!take(body, arrival.operand) || !take(body, arrival.expected)) return false;
       descriptor.opcode = Opcode::put;
       [[fallthrough]];
     case Opcode::put:
-      if (arrival.is_bulk()) return true;
+      arrival.bulk = is_bulk(descriptor.opcode, descriptor.length);
+      if (arrival.bulk) return true;
       if (body.size() < descriptor.length) return false;
       arrival.data = body.data();
       body = body.subspan(descriptor.length);

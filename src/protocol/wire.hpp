@@ -21,8 +21,8 @@ static_assert(std::endian::native == std::endian::little);
 /// No operation is sent this far beyond what its origin has confirmed.
 inline constexpr std::uint64_t kWindowOperations = 1 << 16;
 inline constexpr std::size_t kMaxPieceBytes = 64 << 10;
-/// A put up to this size travels inside its descriptor. A longer one is *bulk*,
-/// and goes from the caller's buffer to the socket to the region.
+/// A put up to this size travels inside its descriptor, unless it is a put_page. Any other is
+/// *bulk*, and goes from the caller's buffer to the socket to the region.
 inline constexpr std::size_t kMaxInlineBytes = 2 << 10;
 inline constexpr std::size_t kMaxBodyBytes = kMaxPieceBytes + 64;
 inline constexpr std::size_t kMaxAckRanges = 256;
@@ -99,6 +99,8 @@ enum class Opcode : std::uint8_t {
   /// and the earlier pieces have, so that none of a put that does not fit its region
   /// is written. It is decoded as a put.
   put_part,
+  /// A put that is bulk however short it is, though never empty. It is decoded as a put.
+  put_page,
 };
 
 /// Followed by the operands of an atomic or a put_part, and then by an inline put's bytes.
@@ -192,6 +194,7 @@ static_assert(kWindowOperations - 1 <= UINT16_MAX, "barrier_distance must span t
 
 inline constexpr std::size_t kHelloFrameBytes = sizeof(Header) + sizeof(Hello);
 
+/// For a put that is not a put_page.
 constexpr bool is_bulk(Opcode opcode, std::uint64_t length) {
   return opcode == Opcode::put && length > kMaxInlineBytes;
 }
@@ -251,8 +254,9 @@ struct Arrival {
   std::uint64_t operand = 0;
   std::uint64_t expected = 0;
   const std::byte* data = nullptr;  ///< An inline put's bytes, inside the decoded frame.
+  bool bulk = false;
 
-  [[nodiscard]] bool is_bulk() const { return wire::is_bulk(descriptor.opcode, descriptor.length); }
+  [[nodiscard]] bool is_bulk() const { return bulk; }
 };
 
 /// Decodes all of a bundle before any of it is applied, so that a malformed one

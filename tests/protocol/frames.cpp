@@ -67,6 +67,14 @@ Operation put_part(std::uint64_t offset, char fill, std::uint64_t later_bytes,
   return made;
 }
 
+Operation put_page(std::uint64_t offset, char fill, std::size_t length) {
+  Operation made = put(offset, fill, length);
+  made.descriptor.opcode = Opcode::put_page;
+  made.operands.clear();
+  made.payload = filled(length, fill);
+  return made;
+}
+
 Operation get(std::uint64_t offset, std::size_t length) {
   return operation(Opcode::get, offset, length);
 }

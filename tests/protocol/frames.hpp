@@ -59,6 +59,7 @@ struct Operation {
 [[nodiscard]] Operation put(std::uint64_t offset, char fill, std::size_t length = kPieceBytes);
 [[nodiscard]] Operation put_part(std::uint64_t offset, char fill, std::uint64_t later_bytes,
                                  std::uint64_t earlier_bytes = 0);
+[[nodiscard]] Operation put_page(std::uint64_t offset, char fill, std::size_t length);
 [[nodiscard]] Operation get(std::uint64_t offset, std::size_t length);
 [[nodiscard]] Operation add(std::uint64_t amount = 1, std::uint64_t offset = kCounter);
 [[nodiscard]] Operation fetch_add(std::uint64_t amount = 1);

@@ -23,6 +23,10 @@ std::size_t give_out(End<Channel>& end, MutableBytes into) {
   return count;
 }
 
+void make(std::span<const Copy> copies) {
+  for (const Copy& copy : copies) std::copy(copy.from.begin(), copy.from.end(), copy.to);
+}
+
 }  // namespace
 
 OriginRig::OriginRig(const Tuning& tuning)
@@ -114,7 +118,8 @@ void OriginRig::run(OriginEnd* first) {
     if (ready.empty()) return;
     OriginEnd& end = *ready.front();
     ready.pop_front();
-    if (end.is_closed()) continue;
+    // One that a test has left in mid-copy belongs to that test.
+    if (end.is_closed() || !end.channel->copies.empty()) continue;
     if (end.channel->is_closed()) {
       origin.handle_closed(*std::exchange(end.channel, nullptr), now);
       continue;
@@ -141,7 +146,14 @@ void OriginRig::read(OriginEnd& end) {
     const std::size_t count = give_out(end, origin.begin_read(*end.channel));
     if (std::exchange(end.trickled, false)) origin.handle_activity(*end.channel, now);
     origin.end_read(*end.channel, count, now);
+    if (end.slow_to_copy && !end.channel->copies.empty()) return;
+    while (!end.channel->copies.empty()) end_copy(end);
   } while (!end.unread.empty() && !end.channel->is_closed());
+}
+
+void OriginRig::end_copy(OriginEnd& end) {
+  make(end.channel->copies);
+  origin.end_copy(*end.channel, now);
 }
 
 OriginEnd& OriginRig::lane(unsigned index) {
@@ -240,11 +252,15 @@ void TargetRig::run(TargetEnd* first) {
 }
 
 void TargetRig::serve(TargetEnd& end) {
-  // One that a test has left in mid-read belongs to that test.
-  if (end.is_closed() || end.channel->reading) return;
+  // One that a test has left in mid-read or mid-copy belongs to that test.
+  if (end.is_closed() || end.channel->reading || end.channel->copying) return;
   for (bool more = true; more;) {
     const auto slices = begin_read(end);
     more = !slices.empty() && end_read(end, slices) > 0;
+    while (!target.begin_copy(*end.channel).empty()) {
+      if (end.slow_to_copy) return;
+      end_copy(end);
+    }
     if (const Bytes output = target.begin_write(*end.channel, now); !output.empty()) {
       target.end_write(*end.channel, take_in(end, output));
     }
@@ -261,6 +277,11 @@ std::size_t TargetRig::end_read(TargetEnd& end, std::span<const MutableBytes> sl
   for (const MutableBytes slice : slices) count += give_out(end, slice);
   target.end_read(*end.channel, count, now);
   return count;
+}
+
+void TargetRig::end_copy(TargetEnd& end) {
+  make(end.channel->gets->copies);
+  target.end_copy(*end.channel);
 }
 
 Buffer TargetRig::contents(unsigned of_slot) {

@@ -35,6 +35,7 @@ struct End {
   Buffer written;
   std::size_t room_bytes = SIZE_MAX;  ///< How much more its socket will take.
   bool trickled = false;              ///< An origin's next read finds only part of a chunk.
+  bool slow_to_copy = false;          ///< The test ends its copies.
 
   [[nodiscard]] bool is_closed() const { return channel == nullptr; }
   /// What it has written since this was last asked.
@@ -66,6 +67,7 @@ class OriginRig {
   void advance(Duration time);
   /// Serves this end, and then whichever are woken, a write each in turn.
   void run(OriginEnd* first = nullptr);
+  void end_copy(OriginEnd& end);
 
   /// The lane's newest connection.
   [[nodiscard]] OriginEnd& lane(unsigned index);
@@ -109,6 +111,7 @@ class TargetRig : Regions, StagingBudget, Sockets {
   // The two halves of a read, for what must happen in between.
   [[nodiscard]] std::span<const MutableBytes> begin_read(TargetEnd& end);
   std::size_t end_read(TargetEnd& end, std::span<const MutableBytes> slices);
+  void end_copy(TargetEnd& end);
 
   [[nodiscard]] std::uint64_t counter() const { return words_[0]; }
   [[nodiscard]] MutableBytes memory() { return std::as_writable_bytes(std::span(words_)); }

@@ -270,7 +270,8 @@ TEST_F(TargetAnswer, AResultIsForgottenOnceConfirmed) {
 
 TEST_F(TargetAnswer, AGetIsAnsweredEachTimeThatItComesUntilItIsConfirmed) {
   const Buffer get = bundle(2_s, {forge::get(slot(0), 8)});
-  tell(a, bundle(1_s, {put(slot(0), 'a')}) + get + get + forge::probe(3_s) + get);
+  tell(a, bundle(1_s, {put(slot(0), 'a')}) + get + get);
+  tell(a, forge::probe(3_s) + get);
   const Transcript heard = a.take();
   ASSERT_THAT(heard.replies, SizeIs(2));
   EXPECT_EQ(heard.replies[1].bytes, filled(8, 'a'));

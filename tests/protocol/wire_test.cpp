@@ -75,6 +75,13 @@ TEST_F(BundleDecoder, APutOfUpToTwoKibIsInlineAndALongerOneIsBulk) {
   EXPECT_TRUE(arrivals[1].is_bulk());
 }
 
+TEST_F(BundleDecoder, APageIsABulkPutHoweverShortButNeverEmpty) {
+  ASSERT_TRUE(accepts(forge::put_page(0, 'a', 1)));
+  EXPECT_EQ(arrivals[0].descriptor.opcode, wire::Opcode::put);
+  EXPECT_TRUE(arrivals[0].is_bulk());
+  EXPECT_FALSE(accepts(forge::put_page(0, 'a', 0)));
+}
+
 TEST_F(BundleDecoder, APartIsAPutThatKnowsHowManyBytesFollow) {
   ASSERT_TRUE(accepts(forge::put_part(0, 'a', 123)));
   EXPECT_EQ(arrivals[0].descriptor.opcode, wire::Opcode::put);
@@ -109,7 +116,7 @@ TEST_F(BundleDecoder, RefusesUnknownOperationsOddWidthsAndOversizedPieces) {
   EXPECT_TRUE(accepts(add_with(&wire::Descriptor::length, 4U)));
   EXPECT_FALSE(accepts(add_with(&wire::Descriptor::length, 2U)));
   EXPECT_FALSE(
-      accepts(add_with(&wire::Descriptor::opcode, wire::Opcode{raw(wire::Opcode::put_part) + 1})));
+      accepts(add_with(&wire::Descriptor::opcode, wire::Opcode{raw(wire::Opcode::put_page) + 1})));
   EXPECT_FALSE(accepts(add_with(&wire::Descriptor::atomic, AtomicOp{raw(AtomicOp::bit_xor) + 1})));
   EXPECT_TRUE(accepts(forge::get(0, wire::kMaxPieceBytes)));
   EXPECT_FALSE(accepts(forge::get(0, wire::kMaxPieceBytes + 1)));

@@ -28,8 +28,10 @@ inline void append_bundle(protocol::ByteQueue& out, const protocol::wire::Bundle
   for (const wire::Descriptor& operation : operations) {
     table.append_value(operation);
     if (operation.opcode == wire::Opcode::put_part) table.append_value(later_bytes);
-    if (operation.opcode == wire::Opcode::put || operation.opcode == wire::Opcode::put_part) {
-      if (!wire::is_bulk(wire::Opcode::put, operation.length)) {
+    if (operation.opcode == wire::Opcode::put || operation.opcode == wire::Opcode::put_part ||
+        operation.opcode == wire::Opcode::put_page) {
+      if (operation.opcode != wire::Opcode::put_page &&
+          !wire::is_bulk(wire::Opcode::put, operation.length)) {
         append_forged_bytes(table, operation.length);
       } else if (operation.length <= wire::kMaxPieceBytes) {
         bulk_bytes += operation.length;
