@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "lanes/prefetch.hpp"
 #include "values/check.hpp"
 
 namespace stile::node {
@@ -61,7 +62,7 @@ Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
   for (int round = 0; round < kRoundsPerTurn; ++round) {
     woken_ = false;
     got = read(turn);
-    if ((owes_ && !write()) || link_->failure()) return {.over = true};
+    if ((owes_ && !write(turn)) || link_->failure()) return {.over = true};
     turn.moved_bytes |= got == Step::some || got == Step::all;
     turn.again = got == Step::all || woken_;
     if (!turn.again || turn.bulk_bytes > 0 || clock_now() >= until) break;
@@ -165,8 +166,23 @@ void InboundConnection::note_channel(const Session::Access& target) {
   parked_bytes_ = target->is_wide() ? channel_->parked_bytes() : 0;
 }
 
+// False if there were none to fill.
+bool InboundConnection::fill_replies() {
+  const std::span<const protocol::Copy> copies = access()->begin_copy(*channel_);
+  if (copies.empty()) return false;
+  for (std::size_t at = 0; at < copies.size(); ++at) {
+    const std::size_t ahead = at + lanes::kPagesAhead;
+    if (ahead < copies.size()) lanes::prefetch(copies[ahead].from);
+    std::copy(copies[at].from.begin(), copies[at].from.end(), copies[at].to);
+  }
+  access()->end_copy(*channel_);
+  return true;
+}
+
 // False if the channel is closed.
-bool InboundConnection::write() {
+bool InboundConnection::write(Turn& turn) {
+  if (channel_->asked_bytes() >= kLongCopyBytes) turn.bulk_bytes += channel_->asked_bytes();
+  while (channel_->has_gets() && fill_replies()) continue;
   Bytes from;
   {
     const auto target = access();

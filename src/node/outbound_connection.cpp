@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "lanes/streaming_copier.hpp"
 #include "values/check.hpp"
 
 namespace stile::node {
@@ -117,7 +118,7 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
     const Step wrote = write(turn);
     // Most of a train's streams bring no acknowledgement, and looking takes the lock twice.
     const bool quiet = events == 0 && sound_ && link_->unread_bytes() == 0;
-    const Step got = wrote == Step::closed ? wrote : quiet ? Step::nothing : read();
+    const Step got = wrote == Step::closed ? wrote : quiet ? Step::nothing : read(turn);
     if (got == Step::closed || link_->failure()) return {.over = true};
     turn.moved_bytes |= wrote != Step::nothing || got != Step::nothing;
     turn.again = wrote == Step::all || got == Step::all || woken_;
@@ -156,18 +157,38 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
   return !blocked_ && origin->has_more_to_write(channel_) ? Step::all : Step::some;
 }
 
-OutboundConnection::Step OutboundConnection::read() {
+OutboundConnection::Step OutboundConnection::read(Turn& turn) {
   if (!link_->may_read()) return Step::nothing;
-  const MutableBytes into = access()->begin_read(channel_);
+  MutableBytes into;
+  bool pulling = false;
+  {
+    const auto origin = access();
+    into = origin->begin_read(channel_);
+    pulling = channel_.pulling_since() != kNever && channel_.flight_bytes >= kLongCopyBytes;
+  }
   const std::size_t count = link_->read({&into, 1});
+  if (pulling) turn.bulk_bytes += count;
   const Instant now = clock_now();
-  const auto origin = access();
-  if (link_->take_activity() && count == 0 && !link_->failure())
-    origin->handle_activity(channel_, now);
-  origin->end_read(channel_, count, now);
-  origin.note_read(channel_);
+  {
+    const auto origin = access();
+    if (link_->take_activity() && count == 0 && !link_->failure())
+      origin->handle_activity(channel_, now);
+    origin->end_read(channel_, count, now);
+    origin.note_read(channel_);
+  }
+  while (!channel_.copies.empty()) land_replies();
   if (count == 0) return Step::nothing;
   return count == into.size() ? Step::all : Step::some;
+}
+
+void OutboundConnection::land_replies() {
+  {
+    lanes::StreamingCopier copier;
+    for (const protocol::Copy& copy : channel_.copies) copier.copy(copy.from, copy.to);
+  }
+  const auto origin = access();
+  origin->end_copy(channel_, clock_now());
+  origin.note_read(channel_);
 }
 
 void OutboundConnection::detach() {

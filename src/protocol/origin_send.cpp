@@ -14,8 +14,6 @@ namespace {
 
 using wire::Opcode;
 
-/// Few enough for one system call on either side.
-constexpr std::size_t kMaxBulkPerBundle = 120;
 /// More than this, and it is not a block but a stream, which needs no planning.
 constexpr std::size_t kMostSmallPerStripe = 64;
 /// Leaves room for one more descriptor of the largest kind.
@@ -316,6 +314,17 @@ LaneTable::Lanes Origin::takers_of(Sequence next) const {
       return takers[lanes_.place(each)] && allotment(each, next, able) > 0;
     });
   }
+  // Gets never fill a socket, so the first lane to wake would ask for the whole window.
+  if (queue_[next].opcode == Opcode::get) {
+    std::size_t least_bytes = SIZE_MAX - tuning_.bundle_bytes;
+    for (const LaneTable::Lane& each : lanes_.streams()) {
+      if (each.current == nullptr || !(takers & free)[lanes_.place(*each.current)]) continue;
+      least_bytes = std::min(least_bytes, each.current->flight_bytes);
+    }
+    return takers & lanes_.carriers_that([&](const OriginChannel& each) {
+      return each.flight_bytes < least_bytes + tuning_.bundle_bytes;
+    });
+  }
   // A share may be so quickly written that the first lane to wake would take them all, and
   // leave the target to copy them on one thread. A longer stripe is no block, and nothing waits
   // for its slowest lane.
@@ -370,8 +379,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
     ++end;
     // The add behind a block's last put should not need a bundle of its own.
   } while (frame_bytes < kFullTableBytes && end < limit && more() &&
-           (queue_[end].payload_bytes() == 0 ||
-            (payload_bytes < most_bytes && channel.payloads.size() < kMaxBulkPerBundle)));
+           (queue_[end].payload_bytes() == 0 || payload_bytes < most_bytes));
 
   // The flush rides on the data. One acknowledgement, on whichever lane finishes
   // last, answers for all the lanes that carried the epoch.
@@ -407,8 +415,9 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence) {
   const Sequence barrier = std::max(operation.barrier, queue_.floor());
   const bool part =
       operation.opcode == Opcode::put && (!operation.last_piece || operation.expected > 0);
+  const Opcode whole = operation.page ? Opcode::put_page : operation.opcode;
   channel.output.append_value(
-      wire::Descriptor{.opcode = part ? Opcode::put_part : operation.opcode,
+      wire::Descriptor{.opcode = part ? Opcode::put_part : whole,
                        .atomic = operation.atomic,
                        .barrier_distance = static_cast<std::uint16_t>(sequence - barrier),
                        .length = static_cast<std::uint32_t>(operation.length),
@@ -417,6 +426,8 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence) {
   if (part) channel.output.append_value(std::array{operation.operand, operation.expected});
   if (operation.is_bulk()) {
     channel.payloads.push({sequence, {operation.local, operation.length}});
+    // A short page costs more to pin than to copy.
+    if (operation.page) channel.lending = false;
   } else if (operation.opcode == Opcode::put) {
     channel.output.append({operation.local, operation.length});
   } else if (operation.opcode != Opcode::get) {
