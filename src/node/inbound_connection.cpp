@@ -152,7 +152,7 @@ InboundConnection::Step InboundConnection::read(Turn& turn) {
   target->end_read(*channel_, count, now);
   target.health().note_received(lane_, count, now);
   note_channel(target);
-  turn.in_step |= turn.bulk_bytes > 0 && target->is_wide();
+  turn.in_step |= turn.bulk_bytes > 0 && target->is_in_step();
   if (channel_->is_waiting()) return Step::unwanted;
   if (count == 0) return Step::nothing;
   return count == wanted ? Step::all : Step::some;
@@ -163,7 +163,7 @@ void InboundConnection::note_channel(const Session::Access& target) {
   parked_until_ = channel_->parked_until;
   awaited_bytes_ = channel_->awaited_bytes;
   // With few streams that gains nothing, and a share no longer fits in the caches.
-  parked_bytes_ = target->is_wide() ? channel_->parked_bytes() : 0;
+  parked_bytes_ = target->is_in_step() ? channel_->parked_bytes() : 0;
 }
 
 // False if there were none to fill.

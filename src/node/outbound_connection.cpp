@@ -134,7 +134,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
     const auto origin = access();
     origin.top_up();
     origin->set_spare_threads(thread()->survey().spare_threads());
-    turn.in_step = origin->is_wide();
+    turn.in_step = origin->is_in_step();
     if (channel_.is_closed()) return Step::closed;
     moved_ = has_moved(origin);
     if (moved_) return Step::closed;

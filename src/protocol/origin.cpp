@@ -102,10 +102,7 @@ void Origin::handle_issued(Instant now) {
     set_deadline(now);
   }
   if (!failure_) note_issue(now);
-  if (has_backlog() &&
-      unsent_bytes_ + flight_bytes() > tuning_.opening_bytes + tuning_.piece_bytes) {
-    lanes_.set_backlog(true, now);
-  }
+  follow_backlog(now);
   follow_up();
 }
 

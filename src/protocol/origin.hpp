@@ -117,8 +117,8 @@ class Origin {
   void set_lending(Lending lending) { lending_ = lending; }
   /// How many more threads the node could give it. Below zero, the node is short of cores.
   void set_spare_threads(std::int8_t count) { lanes_.set_own_spare_threads(count); }
-  /// It is spreading a train over extra streams.
-  [[nodiscard]] bool is_wide() const { return lanes_.is_wide(); }
+  /// Extra streams carry its blocks, and the fences keep them all in step.
+  [[nodiscard]] bool is_in_step() const { return stripe_.behind_a_fence && lanes_.is_wide(); }
   /// Work waits, and there is no lane or no answer. The timer then decides when to dial
   /// again, and its lateness has to show how long the handshakes are being kept waiting.
   [[nodiscard]] bool is_in_doubt(Instant now) const {
@@ -162,6 +162,7 @@ class Origin {
     std::size_t bytes = 0;
     std::size_t left_bytes = 0;
     bool lend = false;
+    bool behind_a_fence = false;  ///< That had yet to be passed when it began to leave.
     LaneTable::Lanes takers{};
   };
   void invite_lanes(OriginChannel* running);
@@ -179,6 +180,7 @@ class Origin {
   void spare_routes(Instant now);
   [[nodiscard]] bool owes_flush() const;
   [[nodiscard]] std::size_t flight_bytes() const;
+  void follow_backlog(Instant now);
   void compose(OriginChannel& channel, Instant now);
   void compose_hello(OriginChannel& channel);
   void compose_bundle(OriginChannel& channel, Instant now);

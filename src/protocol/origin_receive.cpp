@@ -247,7 +247,7 @@ void Origin::settle(Instant now) {
     lanes_.observe_progress(wait, settled_bytes, now);
     spare_routes(now);
   }
-  if (!queue_.waiting()) lanes_.set_backlog(false, now);
+  if (progress) follow_backlog(now);
   lanes_.close_spent_streams();
   // What was issued before a rejected operation still gets its true outcome.
   if (queue_.floor() == rejected_) {

@@ -109,6 +109,15 @@ std::size_t Origin::flight_bytes() const {
   return bytes;
 }
 
+// Extra streams are for as long as blocks queue up. Once the caller is the limit, they would only
+// keep more threads awake.
+void Origin::follow_backlog(Instant now) {
+  const std::uint64_t bytes = unsent_bytes_ + flight_bytes();
+  const std::size_t block_bytes = tuning_.opening_bytes + tuning_.piece_bytes;
+  if (has_backlog() && bytes > 2 * block_bytes) lanes_.set_backlog(true, now);
+  if (bytes <= block_bytes || !queue_.waiting()) lanes_.set_backlog(false, now);
+}
+
 // Wakes as many lanes as there are bundles for. A stream of small operations
 // therefore stays on one lane, where it costs one system call a batch.
 void Origin::invite_lanes(OriginChannel* running) {
@@ -266,7 +275,11 @@ Origin::Stripe Origin::plan_stripe(Range run) const {
   const bool lend = lending_ == Lending::all || (lending_ == Lending::trains && in_train);
   // Blocks that are too small to be worth sharing go several to a bundle.
   if (carriers < 2 || bytes < 2 * tuning_.bundle_bytes) return {.lend = lend};
-  return {.range = {run.begin, end}, .bytes = bytes, .left_bytes = bytes, .lend = lend};
+  return {.range = {run.begin, end},
+          .bytes = bytes,
+          .left_bytes = bytes,
+          .lend = lend,
+          .behind_a_fence = barrier > queue_.floor()};
 }
 
 LaneTable::Lanes Origin::able_to_take(Sequence next) const {
@@ -326,10 +339,9 @@ LaneTable::Lanes Origin::takers_of(Sequence next) const {
     });
   }
   // A share may be so quickly written that the first lane to wake would take them all, and
-  // leave the target to copy them on one thread. A longer stripe is no block, and nothing waits
-  // for its slowest lane.
-  const bool spread = (stripe_.lend || lanes_.is_wide()) &&
-                      stripe_.bytes <= 2 * tuning_.opening_bytes && stripe_.range.contains(next);
+  // leave the target to copy them on one thread.
+  const bool spread =
+      stripe_.range.contains(next) && (lanes_.is_wide() ? stripe_.behind_a_fence : stripe_.lend);
   if (spread && (takers & free & ~stripe_.takers).any()) takers &= ~stripe_.takers;
   return takers;
 }

@@ -86,8 +86,8 @@ class Target {
   /// For welcomes and acknowledgements to pass on.
   void set_room(wire::Room room) { room_ = room; }
   void set_spare_threads(std::int8_t count) { spare_threads_ = count; }
-  /// Its origin spreads a train over extra streams.
-  [[nodiscard]] bool is_wide() const { return extra_streams() > 0; }
+  /// Extra streams bring its blocks, and the fences keep them all in step.
+  [[nodiscard]] bool is_in_step() const { return fenced_ && extra_streams() > 0; }
   /// For the node's Turns, to be asked after every call.
   [[nodiscard]] std::optional<Train> poll_train() { return train_.poll(); }
   /// What they have decided.
@@ -195,6 +195,7 @@ class Target {
   std::uint64_t train_serial_ = 0;  // As in wire::Backlog.
   std::uint32_t orders_ = 0;        // As in wire::Ack, and so is the next.
   std::int8_t spare_threads_ = 0;
+  bool fenced_ = false;  // The latest bulk put left before the fence ahead of it was passed.
 
   // Nothing here is applied, rejected or beyond the window, and it is empty without a channel.
   HeldOperations held_;

@@ -210,8 +210,9 @@ bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame, Insta
   channel.composed_at = bundle->confirmed;
   lull_ = std::chrono::milliseconds(frame.header.lull_ms);
   if (frame.header.flush) flushes_.insert(last);
-  if (std::any_of(channel.arrivals.begin(), channel.arrivals.end(),
-                  [](const Arrival& arrival) { return arrival.is_bulk(); })) {
+  const auto put = std::ranges::find_if(channel.arrivals, &Arrival::is_bulk);
+  if (put != channel.arrivals.end()) {
+    fenced_ = put->barrier > bundle->confirmed;
     channel.lookahead_bytes = std::max(kShortLookahead, frame.size() + frame.size() / 2);
   }
   return true;

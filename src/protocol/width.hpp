@@ -30,7 +30,10 @@ class Width {
     }
     // New streams take a moment to connect and warm up, so one good round is enough.
     if (trials_left_ > 0 && rate * 8 < to_beat_ * 9) {
-      if (--trials_left_ == 0) step_back(before_, lanes, now + kStableAfter);
+      if (--trials_left_ > 0) return;
+      // A trial can fail by chance, so the first rests are short.
+      step_back(before_, lanes, now + kLapse * (1U << failures_));
+      failures_ = std::min<std::uint8_t>(failures_ + 1, 5);
       return;
     }
     if (std::exchange(trials_left_, 0) > 0) changed_at_ = now;
@@ -42,13 +45,14 @@ class Width {
   }
 
  private:
-  static constexpr std::uint8_t kRoundsToProveIt = 2;
+  static constexpr std::uint8_t kRoundsToProveIt = 3;
 
   [[nodiscard]] bool is_time_to_doubt(Instant now) const {
     return now >= changed_at_ + kStableAfter;
   }
   void step_back(std::size_t width, std::size_t lanes, Instant rest_until) {
-    *this = {};
+    to_beat_ = Rate(0);
+    trials_left_ = 0;
     streams_ = static_cast<std::uint8_t>(width > lanes ? width : 0);
     changed_at_ = rests_until_ = rest_until;
   }
@@ -59,6 +63,7 @@ class Width {
   std::uint8_t streams_ = 0;
   std::uint8_t before_ = 0;
   std::uint8_t trials_left_ = 0;
+  std::uint8_t failures_ = 0;
 };
 
 }  // namespace stile::protocol

@@ -156,6 +156,7 @@ void IoThread::run(Task& task) {
   ready_.charge(task.line_, worked_at_ - began);
   if (--task.runs_in_line_ == 0) task.join(Line::small);
   if (next.line) task.join(*next.line);
+  if (task.has_lane()) in_bulk_ = task.line_ == Line::bulk;
   if (next.finished) return finish(task);
   if (next.in_step) in_step_until_ = worked_at_ + kAwaitStep;
   if (hand_over(task, wanted_place(task, next))) return;
@@ -222,13 +223,13 @@ bool IoThread::hand_over(Task& task, IoThread* to) {
   return true;
 }
 
-// Where work has been coming back sooner than a thread can sleep and wake, staying awake for it is
-// no dearer, and quicker. Threads that work in step cannot tell that from their waits, which are
-// long because the others sleep too. None of this if another thread could use the core.
+// Where small work has been coming back sooner than a thread can sleep and wake, staying awake for
+// it is no dearer, and quicker. Bulk work would only be read in smaller pieces, unless others wait
+// for it. None of this if another thread could use the core.
 Instant IoThread::stay_awake_until() const {
   const Instant polling = worked_at_ + scheduler_.busy_poll();
   if (survey_.starved) return polling;
-  const Duration expected = usual_wait_ < kSleepCost ? 2 * kSleepCost : Duration();
+  const Duration expected = usual_wait_ < kSleepCost && !in_bulk_ ? 2 * kSleepCost : Duration();
   return std::max({polling, in_step_until_, worked_at_ + expected});
 }
 

@@ -114,6 +114,7 @@ class IoThread {
   Instant in_step_until_{};
   Instant surveyed_at_{};
   Instant crowded_out_at_{};  // When it last looked for a thread with room, and found none.
+  bool in_bulk_ = false;      // The last connection that it ran.
   Survey survey_;
   WorkLog work_log_;
 };
