@@ -13,6 +13,8 @@ constexpr std::size_t kPages = 200'000;
 constexpr std::size_t kPageBytes = 72;
 constexpr std::size_t kBytes = kPages * kPageBytes;
 
+constexpr std::size_t kPassedBytes = 300 * kKiB + 1;
+
 enum class Way : std::uint8_t { put, get };
 
 /// Whichever way they go, the pages start as a pattern at one end and as zeros at the other.
@@ -42,9 +44,13 @@ class Pages : public Pair {
 
   /// Every lane stops in mid-frame, with some pages delivered and most not.
   void issue_and_stop_half_way(OptionalTag tag) {
-    must(origin.inject({.action = FaultAction::stall, .after_bytes = 300 * kKiB + 1}));
+    must(origin.inject({.action = FaultAction::stall, .after_bytes = kPassedBytes}));
     must(issue(tag));
     await("some pages are done", [&] { return counters().operations > 0; });
+    // Until then, all that has been sent may have been acknowledged.
+    await("a lane has been given more than it can pass", [&] {
+      return std::ranges::any_of(state().lanes, [](const LaneSnapshot& lane) { return lane.sent_bytes > kPassedBytes; });
+    });
   }
 
   const Way way_;
