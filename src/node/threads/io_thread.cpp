@@ -100,8 +100,9 @@ void IoThread::work() {
       wait_for_work();
       continue;
     }
+    // Here, so that a steady supply of mail does not keep it from its sockets and timers.
+    if (worked_at_ - polled_at_ >= kPollEvery) poll(false);
     run(pop());
-    if (!ready_.empty() && worked_at_ - polled_at_ >= kPollEvery) poll(false);
   }
 }
 
