@@ -197,7 +197,8 @@ void InboundConnection::detach() {
   {
     const Session::Access target(*session_);
     const Instant now = clock_now();
-    if (admitted_) {
+    // What befalls an extra stream is no news of its lane, and nothing would take it back.
+    if (admitted_ && channel_->hello.stream == 0) {
       if (link_->loan_spoilt()) {
         target.health().note_broken(lane_, lanes::Link::kLoanSpoilt);
         if (target->awaits_payload(*channel_)) target.health().suspect_damage(lane_);
