@@ -191,7 +191,7 @@ class OriginNode::Outbound final : public Task {
     if (channel_.is_closed() && !was_closed && !origin_.failure()) {
       // An extra stream is closed as soon as it is spent or silent.
       world_.require(!was_up || channel_.is_extra(), Checker::spurious,
-                     "the origin took one of the target's frames for malformed");
+                     "the origin hung up on a connection for what it read there");
       node_.deadline_checker_.perhaps_answered();
     }
     node_.follow_up();
@@ -390,6 +390,8 @@ void OriginNode::take_turns() {
 }
 
 void OriginNode::follow_up() {
+  world_.require(origin_.counters().connections_refused == 0, Checker::spurious,
+                 "the origin took one of the target's frames for malformed");
   take_turns();
   while (protocol::OriginChannel* channel = origin_.poll_wakeup()) {
     if (channel->driver == nullptr) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sodium.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <vector>
@@ -72,6 +73,14 @@ std::size_t count_sets(std::span<const Scheduler::Lane> lanes) {
   });
 }
 
+/// One for each core, as long as their descriptors, three each, are under a tenth of all.
+std::size_t affordable_threads() {
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  return std::min({values::Cores::allowed().size(), values::core_quota().value_or(kMaxThreads),
+                   std::size_t{descriptors.rlim_cur / 32}});
+}
+
 Status start_threads(Context& context, const Config& config) {
   auto lanes = cores_of_lanes(config, context.ports.states()->ports);
   // Nearness is only a preference, and gives way to a limit on threads.
@@ -86,9 +95,8 @@ Status start_threads(Context& context, const Config& config) {
                             "least that",
                             least));
   }
-  const std::size_t usable =
-      std::min(values::Cores::allowed().size(), values::core_quota().value_or(kMaxThreads));
-  const auto chosen = static_cast<unsigned>(std::clamp<std::size_t>(usable, least, kMaxThreads));
+  const auto chosen =
+      static_cast<unsigned>(std::clamp<std::size_t>(affordable_threads(), least, kMaxThreads));
   return context.scheduler.start(
       *lanes, config.io_threads != 0 ? config.io_threads : chosen,
       std::min<std::chrono::microseconds>(config.busy_poll, std::chrono::days(365)));

@@ -68,6 +68,13 @@ void Connection::report_damage(LaneChange where) const {
   context_.roster.count(&Counters::damaged_connections);
 }
 
+std::int8_t Connection::spare_threads() const {
+  const Survey& survey = thread()->survey();
+  if (survey.starved) return -1;
+  return static_cast<std::int8_t>(
+      std::min<std::size_t>({survey.free_threads, context_.cap->room(), INT8_MAX}));
+}
+
 bool Connection::await(const lanes::Interest& interest) {
   const std::uint32_t events = (interest.readable ? EPOLLIN : 0U) |
                                (interest.writable ? EPOLLOUT : 0U) |

@@ -46,6 +46,9 @@ class Connection : public Task {
   /// Counts and tells that the link has failed for damage. With no lock held.
   void report_damage(LaneChange where) const;
 
+  /// For the protocol. An extra stream is not worth closing another peer's connection for.
+  [[nodiscard]] std::int8_t spare_threads() const;
+
   [[nodiscard]] bool ran_out_of_memory() const { return ran_out_of_memory_; }
   static constexpr std::string_view kCutOff = "our own port is down";
   [[nodiscard]] bool is_cut_off() const { return spell_ && !context_.ports.lasts(*spell_); }

@@ -6,6 +6,7 @@
 // neither closed nor refused: the cap may be exceeded for as long as all are.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstddef>
 
@@ -27,6 +28,10 @@ class ConnectionCap final : public Task {
   void socket_failed();
 
   [[nodiscard]] std::size_t count() const { return open_.load(std::memory_order_relaxed); }
+  /// How many more could be opened before some are closed.
+  [[nodiscard]] std::size_t room() const {
+    return max_connections_ - std::min(max_connections_, count());
+  }
 
   Next run(std::uint32_t events) override;
 

@@ -187,7 +187,7 @@ bool InboundConnection::write(Turn& turn) {
   {
     const auto target = access();
     target->set_room(room_for_each(thread()->survey().waiting_tasks, context_.cap->count()));
-    target->set_spare_threads(thread()->survey().spare_threads());
+    target->set_spare_threads(spare_threads());
     from = target->begin_write(*channel_, clock_now());
     if (channel_->is_closed()) return false;
   }

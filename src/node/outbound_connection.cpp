@@ -61,6 +61,7 @@ bool OutboundConnection::dial() {
   channel_.route = route_of(departure, dialled_);
   auto socket = lanes::Socket::dial(departure.from, dialled_, departure.device);
   if (!socket) {
+    if (channel_.is_extra()) return false;
     access().note_lane_error(channel_.lane, socket.error().message());
     context_.cap->socket_failed();
     return false;
@@ -133,7 +134,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
   {
     const auto origin = access();
     origin.top_up();
-    origin->set_spare_threads(thread()->survey().spare_threads());
+    origin->set_spare_threads(spare_threads());
     turn.in_step = origin->is_in_step();
     if (channel_.is_closed()) return Step::closed;
     moved_ = has_moved(origin);
@@ -197,7 +198,9 @@ void OutboundConnection::detach() {
     report_damage({.lane = link_->stream().path().lane, .peer = link_->peer_name()});
   }
   const Outbound::Access origin(*endpoint_);
-  if (ran_out_of_memory()) {
+  if (channel_.is_extra()) {
+    // Its end is no news of its lane.
+  } else if (ran_out_of_memory()) {
     origin.note_lane_error(channel_.lane, kOutOfMemory);
   } else if (is_cut_off()) {
     origin.note_lane_error(channel_.lane, kCutOff);

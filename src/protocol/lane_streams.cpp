@@ -15,16 +15,22 @@ void LaneTable::set_backlog(bool backlog, Instant now) {
   if (backlog == has_backlog_) return;
   has_backlog_ = backlog;
   // The first round begins with the first progress, so that dialling and waking are not in it.
-  if (widening_) widening_->round_began_at = kNever;
+  if (widening_) {
+    widening_->round_began_at = kNever;
+    widening_->needed_at = now;
+  }
   fit_streams(now);
 }
 
 void LaneTable::count_round(std::size_t bytes, Instant now) {
-  if (!has_backlog_) return;
+  if (!has_backlog_) {
+    if (widening_ && now >= widening_->needed_at + kStableAfter) close_streams();
+    return;
+  }
   const int spare = is_congested(now) ? -1 : std::min(own_spare_threads_, target_spare_threads_);
   if (!widening_ && spare <= 0) return;
   if (!widening_) widening_ = std::make_unique<Widening>();
-  auto& [width, began_at, round_bytes] = *widening_;
+  auto& [width, began_at, round_bytes, needed_at] = *widening_;
   if (began_at == kNever) {
     began_at = now;
     round_bytes = 0;

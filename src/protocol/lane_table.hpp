@@ -226,6 +226,7 @@ class LaneTable {
     Width width;
     Instant round_began_at = kNever;
     std::size_t round_bytes = 0;
+    Instant needed_at{};  ///< When the last backlog ended, if there is none now.
   };
 
   [[nodiscard]] std::span<Lane> own_lanes() { return std::span(streams_).first(lane_count_); }

@@ -76,6 +76,7 @@ void Origin::take_frames(OriginChannel& channel, Instant now) {
     // A report must not find the lane still owing the replies that came ahead of it.
     if (frame.header.type != wire::FrameType::reply && !channel.copies.empty()) break;
     if (frame.state == wire::Frame::State::malformed || !handle_frame(channel, frame, now)) {
+      ++counters_.connections_refused;
       lanes_.lose(channel, now);
       break;
     }

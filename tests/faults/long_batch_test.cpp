@@ -49,7 +49,8 @@ class Pages : public Pair {
     await("some pages are done", [&] { return counters().operations > 0; });
     // Until then, all that has been sent may have been acknowledged.
     await("a lane has been given more than it can pass", [&] {
-      return std::ranges::any_of(state().lanes, [](const LaneSnapshot& lane) { return lane.sent_bytes > kPassedBytes; });
+      return std::ranges::any_of(
+          state().lanes, [](const LaneSnapshot& lane) { return lane.sent_bytes > kPassedBytes; });
     });
   }
 

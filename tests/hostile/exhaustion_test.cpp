@@ -59,7 +59,9 @@ TEST_F(HalfOpen, FiveThousandConnectionsHoldLittleStopNobodyAndAreLetGo) {
   for (RawPeer& stranger : strangers) stranger.receive_to_end();
   strangers.clear();
   EXPECT_GE(refused(), kConnections);
-  EXPECT_LT(open_descriptors(), 200);
+  const std::ptrdiff_t threads =
+      victim.snapshot().io_threads_started + honest.snapshot().io_threads_started;
+  EXPECT_LT(open_descriptors() - 3 * threads, 180);
   EXPECT_EQ(changed_bytes(), 0U);
 }
 
@@ -69,15 +71,17 @@ TEST_F(FewDescriptors, StrangersNeverGetMoreThanHalf) {
   constexpr std::ptrdiff_t kConnections = 600;
   // The attacker's own descriptors are not to count against the victim.
   if (!limit_descriptors(1024)) GTEST_SKIP() << "the hard limit on descriptors is below 1,024";
-  const std::ptrdiff_t before = open_descriptors_beside_the_threads_of(victim);
+  const std::ptrdiff_t before = open_descriptors();
   std::deque<RawPeer> strangers;
   for (std::ptrdiff_t count = 1; count <= kConnections; ++count) {
     std::byte accepted{};
     ASSERT_TRUE(strangers.emplace_back(port(count % 4)).receive({&accepted, 1}));
     if (count % 50 != 0) continue;
-    // Each I/O thread may be in the middle of closing one.
-    EXPECT_LE(open_descriptors_beside_the_threads_of(victim) - before - count,
-              128 + victim.snapshot().io_threads_started);
+    const std::ptrdiff_t taken = open_descriptors() - before - count;
+    // Each further I/O thread has three. And each, one that it may be in the middle of closing.
+    const Snapshot snapshot = victim.snapshot();
+    EXPECT_LE(taken, 128 + 4 * std::ptrdiff_t{snapshot.io_threads_started} - 3);
+    EXPECT_LE(snapshot.io_threads, 8U);
   }
   expect_a_newcomer_is_served();
 }

@@ -125,19 +125,19 @@ TEST_F(Lifetime, NodesAndEndpointsThatComeAndGoLeaveNoDescriptorBehind) {
   // A slot for each put, since nothing orders those of different endpoints.
   PeerProcess peer({.size_bytes = 2 * kRounds * kBlockBytes});
   const ConstBytes data = block(kBlockBytes, 1);
-  const std::ptrdiff_t before = open_descriptors_beside_the_threads_of(origin);
+  Node old = must(Node::start({.io_threads = 1}));  // Further threads would have descriptors too.
+  const std::ptrdiff_t before = open_descriptors();
   for (std::size_t round = 0; round < kRounds; ++round) {
     Node node = must(Node::start({}));
     must(node.completions().descriptor());
     Endpoint from_new_node = node.connect(peer.address());
-    Endpoint from_old_node = origin.connect(peer.address());
+    Endpoint from_old_node = old.connect(peer.address());
     const RemoteAddress slot = peer.at(2 * round * data.size());
     must(from_new_node.put(data, slot, Tag{}));
     must(from_old_node.put(data, slot + data.size()));
     if (round % 2 == 0) next_completion(node.completions());
   }
-  await("the descriptors are closed",
-        [&] { return open_descriptors_beside_the_threads_of(origin) == before; });
+  await("the descriptors are closed", [&] { return open_descriptors() == before; });
   await("the target has closed its ends", [&] { return peer.origins().connections == 0; });
 }
 

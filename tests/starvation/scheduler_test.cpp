@@ -21,13 +21,14 @@ struct Counted final : node::Task {
 class AScheduler : public testing::Test {
  protected:
   void start() {
-    must(scheduler.start({}, 1, {}));
+    must(noting_threads(threads, [&] { return scheduler.start({}, 1, {}); }));
     for (const auto& task : {first, second}) scheduler.adopt(task);
     await("both have run", [&] { return first->runs > 0 && second->runs > 0; });
   }
 
   const std::shared_ptr<Counted> first = std::make_shared<Counted>();
   const std::shared_ptr<Counted> second = std::make_shared<Counted>();
+  Threads threads;
   node::Scheduler scheduler;
 };
 
@@ -41,7 +42,7 @@ TEST_F(AScheduler, RunsATaskThatRanOutOfMemoryAgainUntilItHasSome) {
 
 TEST_F(AScheduler, BringsTimersForwardWithNoMemoryAndLosesNone) {
   start();
-  const Shortage shortage({}, 0, Shortage::kEndless);
+  const Shortage shortage(threads, 0, Shortage::kEndless);
   Shortage::exposed([&] {
     const Instant soon = node::clock_now() + 50ms;
     first->set_timer(soon);

@@ -2,10 +2,8 @@
 
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <filesystem>
-#include <iterator>
-
-#include "stile/node.hpp"
 
 namespace stile::test {
 
@@ -17,18 +15,14 @@ inline void allow_all_descriptors() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+/// Not counting those under /proc, which threads have open for a moment now and then.
 inline std::ptrdiff_t open_descriptors() {
-  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
-}
-
-/// The same without those of the node's I/O threads, which start when they are needed and then
-/// stay.
-inline std::ptrdiff_t open_descriptors_beside_the_threads_of(const Node& node) {
-  for (;;) {
-    const unsigned threads = node.snapshot().io_threads_started;
-    const std::ptrdiff_t open = open_descriptors();
-    if (threads == node.snapshot().io_threads_started) return open - 3 * std::ptrdiff_t{threads};
-  }
+  return std::ranges::count_if(
+      std::filesystem::directory_iterator("/proc/self/fd"), [](const auto& entry) {
+        std::error_code closed;
+        return !std::filesystem::read_symlink(entry, closed).native().starts_with("/proc/") &&
+               !closed;
+      });
 }
 
 }  // namespace stile::test

@@ -10,7 +10,6 @@
 #include <limits>
 #include <new>
 #include <span>
-#include <system_error>
 #include <tuple>
 #include <utility>
 
@@ -43,23 +42,28 @@ Duration thread_cpu_time() {
 }  // namespace
 
 Status IoThread::start() {
+  values::File epoll(epoll_create1(EPOLL_CLOEXEC));
+  values::File clock(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
+  values::File bell(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   // An edge needs no read.
-  const auto add = [&](values::File& into, int fd) {
-    into = values::File(fd);
-    epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = &into}};
-    return into && epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event) == 0;
+  const auto add = [&](const values::File& file, values::File* known_as) {
+    epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = known_as}};
+    return epoll_ctl(epoll.get(), EPOLL_CTL_ADD, file.get(), &event) == 0;
   };
-  epoll_ = values::File(epoll_create1(EPOLL_CLOEXEC));
-  if (!epoll_ || !add(clock_, timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) ||
-      !add(bell_, eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))) {
-    const Status failure = lanes::system_failure("set up an I/O thread");
-    for (values::File* file : {&epoll_, &clock_, &bell_}) *file = {};
-    return failure;
+  if (!epoll || !clock || !bell || !add(clock, &clock_) || !add(bell, &bell_)) {
+    return lanes::system_failure("set up an I/O thread");
   }
+  const auto trade = [&] {
+    std::swap(epoll, epoll_);
+    std::swap(clock, clock_);
+    std::swap(bell, bell_);
+  };
+  trade();
   try {
     const values::SignalsBlocked blocked;
     thread_ = std::thread(&IoThread::work, this);
-  } catch (const std::system_error& error) {
+  } catch (const std::exception& error) {
+    trade();
     return fail(Errc::system, std::string("cannot start an I/O thread: ") + error.what());
   }
   started_.store(true, std::memory_order_release);

@@ -25,11 +25,6 @@ struct Survey {
   std::size_t waiting_tasks = 0;
   unsigned free_threads = 0;  ///< That have little to do, or have yet to be started.
   bool starved = false;       ///< Those that work are kept waiting for cores.
-
-  /// As the protocol wants it.
-  [[nodiscard]] std::int8_t spare_threads() const {
-    return static_cast<std::int8_t>(starved ? -1 : std::min<int>(free_threads, INT8_MAX));
-  }
 };
 
 class IoThread {

@@ -34,18 +34,13 @@ enum class Line : std::uint8_t {
 class Queued : public boost::intrusive::slist_base_hook<> {
  public:
   [[nodiscard]] bool is_queued() const { return is_linked(); }
-  /// It has copied so much. True if that has ended its turn. What it took beyond that comes off
-  /// its next.
-  bool spend(std::size_t bytes) {
-    const std::size_t spent = spent_bytes_ + bytes;
-    spent_bytes_ = static_cast<std::uint32_t>(spent % kTurnBytes);
-    return spent >= kTurnBytes;
-  }
+  /// It has copied so much.
+  void spend(std::size_t bytes) { spent_bytes_ += static_cast<std::uint32_t>(bytes); }
 
  private:
-  static constexpr std::size_t kTurnBytes = 1 << 20;
+  friend class ReadyQueue;
 
-  std::uint32_t spent_bytes_ = 0;
+  std::uint32_t spent_bytes_ = 0;  // Beyond the turns that it has had.
 };
 
 class ReadyQueue {
@@ -59,12 +54,11 @@ class ReadyQueue {
   }
 
   void push(Queued& item, Line line) { items(line).push_back(item); }
-  /// For one that has just run, and has more to do. If it is copying, it keeps its place to the
-  /// end of its turn. So peers get equal bytes whatever their sizes of write, and between any
-  /// two writes the other lines may come first.
+  /// For one that has just run, and has more to do. If it is copying, it keeps its place to the end
+  /// of its turn. The other lines may still come first.
   void push_again(Queued& item, Line line, std::size_t bulk_bytes) {
-    const bool turn_is_over = item.spend(bulk_bytes) || bulk_bytes == 0;
-    turn_is_over ? push(item, line) : items(line).push_front(item);
+    item.spend(bulk_bytes);
+    bulk_bytes > 0 ? items(line).push_front(item) : push(item, line);
   }
 
   Queued& pop() {
@@ -72,9 +66,14 @@ class ReadyQueue {
                       : is_next(Line::small, small_) ? Line::small
                       : !items(Line::bulk).empty()   ? Line::bulk
                                                      : Line::small;
-    Queued& item = items(line).front();
-    items(line).pop_front();
-    return item;
+    for (Items& waiting = items(line);;) {
+      Queued& item = waiting.front();
+      waiting.pop_front();
+      if (line != Line::bulk || item.spent_bytes_ < kTurnBytes) return item;
+      // Deficit round robin: a long write is paid for by missing turns.
+      item.spent_bytes_ -= kTurnBytes;
+      waiting.push_back(item);
+    }
   }
 
   /// A run from that line took so long.
@@ -85,6 +84,9 @@ class ReadyQueue {
   }
 
  private:
+  /// Short, since whatever has little to copy waits for one turn of every other.
+  static constexpr std::uint32_t kTurnBytes = 64 << 10;
+
   using Items = boost::intrusive::slist<Queued, boost::intrusive::cache_last<true>>;
 
   /// How many times its own time a line leaves to those after it.
