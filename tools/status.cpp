@@ -50,15 +50,16 @@ void print_endpoint(const Json& endpoint) {
                endpoint.at("held_for_ns").get<double>() / 1e9);
   }
   constexpr std::string_view kRow =
-      "  {:<4}  {:<8}  {:<10}  {:>10}  {:>14}  {:>14}  {:>8}  {:>8}  {}";
-  print_row(kRow, "lane", "kind", "state", "generation", "unacknowledged", "sent bytes", "MB/s",
-            "RTT, ms", "last error");
+      "  {:<4}  {:<8}  {:<10}  {:>10}  {:>7}  {:>14}  {:>14}  {:>8}  {:>8}  {}";
+  print_row(kRow, "lane", "kind", "state", "generation", "streams", "unacknowledged", "sent bytes",
+            "MB/s", "RTT, ms", "last error");
   for (const Json& lane : endpoint.at("lanes")) {
     print_row(kRow, lane.at("own_lane").is_null() ? "-" : field(lane, "own_lane"),
               lane.at("fallback") == true ? "fallback" : "fabric", field(lane, "state"),
-              field(lane, "generation"), field(lane, "unacknowledged_operations"),
-              field(lane, "sent_bytes"), in_millions(lane.at("bytes_per_second"), 1),
-              in_millions(lane.at("round_trip_ns"), 3), field(lane, "last_error"));
+              field(lane, "generation"), field(lane, "streams"),
+              field(lane, "unacknowledged_operations"), field(lane, "sent_bytes"),
+              in_millions(lane.at("bytes_per_second"), 1), in_millions(lane.at("round_trip_ns"), 3),
+              field(lane, "last_error"));
   }
 }
 
@@ -76,9 +77,9 @@ void print_origins(const Json& origins) {
 
 void print_table(const Json& status) {
   fmt::print("node {}\n", field(status, "address"));
-  fmt::print("  I/O threads {}, regions {}, endpoints {}, origins {}\n",
-             field(status, "io_threads"), field(status, "regions"), status.at("endpoints").size(),
-             status.at("origins").size());
+  fmt::print("  I/O threads {} of {}, regions {}, endpoints {}, origins {}\n",
+             field(status, "io_threads_started"), field(status, "io_threads"),
+             field(status, "regions"), status.at("endpoints").size(), status.at("origins").size());
   print_ports(status.at("ports"));
   for (const Json& endpoint : status.at("endpoints")) print_endpoint(endpoint);
   print_origins(status.at("origins"));

@@ -44,6 +44,15 @@ TEST_F(Operator, SeesWhoWritesToAnAgent) {
   EXPECT_THAT(on("control", {"status"}).out, HasSubstr(origin));
 }
 
+TEST_F(Operator, SeesTheThreadsThatHaveStartedAndEachLanesStreams) {
+  const std::string most = std::to_string(node.snapshot().io_threads);
+  EXPECT_THAT(on("application", {"status"}).out, HasSubstr("I/O threads 1 of " + most + ","));
+  ASSERT_EQ(add(), Errc::ok);
+  // After the headings, a lane that is up: its generation, and then one stream.
+  EXPECT_THAT(on("application", {"status"}).out,
+              testing::ContainsRegex("generation  streams .* up +[0-9]+        1 "));
+}
+
 TEST_F(Operator, SeesAnApplicationsLanesQueuesAndErrors) {
   ASSERT_THAT(on("control", {"fault", "drop"}), ExitedCleanly());
   for (int issued = 0; issued < 5; ++issued) {
