@@ -78,6 +78,33 @@ TEST(a_lane_whose_interface_is_missing_is_down_in_the_snapshot_and_the_watch) {
   stile_node_free(node);
 }
 
+TEST(a_lane_takes_cores_and_a_snapshot_counts_threads_and_streams) {
+  stile_config* config;
+  stile_node* node;
+  OK(stile_config_new(&config));
+  OK(stile_config_set_io_threads(config, 3));
+  OK(stile_config_set_lane_cores(config, 1, "some"));
+  REFUSED(stile_node_start(config, &node), "the cores of lane 1");
+  OK(stile_config_set_lane_cores(config, 1, NULL));
+  OK(stile_config_set_lane_cores(config, 2, "0-1023"));
+  OK(stile_node_start(config, &node));
+  stile_config_free(config);
+
+  stile_snapshot* snapshot;
+  OK(stile_node_snapshot(node, &snapshot));
+  assert_int_equal(snapshot->io_threads, 3);
+  assert_int_equal(snapshot->io_threads_started, 1);
+  stile_snapshot_free(snapshot);
+  stile_node_free(node);
+
+  ping_around_a_dead_lane(p);
+  OK(stile_node_snapshot(p->origin, &snapshot));
+  const stile_lane_snapshot* lanes = snapshot->endpoints[0].lanes;
+  assert_int_equal(lanes[0].streams, 0);
+  assert_in_range(lanes[1].streams + lanes[2].streams + lanes[3].streams, 1, 3);
+  stile_snapshot_free(snapshot);
+}
+
 TEST(metrics_come_as_text_and_a_server_holds_its_port) {
   stile_metrics_server *server, *rival;
   char* text;

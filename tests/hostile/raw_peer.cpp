@@ -108,9 +108,9 @@ bool RawPeer::shake_hands(const ClusterKey& key) {
   return true;
 }
 
-bool RawPeer::say_hello() {
+bool RawPeer::say_hello(const wire::Hello& hello) {
   ByteQueue frame;
-  wire::append_frame(frame, wire::FrameType::hello, new_hello());
+  wire::append_frame(frame, wire::FrameType::hello, hello);
   send(frame.bytes());
   return receive_frame(wire::FrameType::welcome).has_value();
 }

@@ -18,6 +18,9 @@ Bytes bytes_of(const T& value) {
   return std::as_bytes(std::span(&value, 1));
 }
 
+/// The hello of an endpoint that no target has met.
+[[nodiscard]] protocol::wire::Hello new_hello();
+
 class RawPeer {
  public:
   /// Has a descriptor, but no connection yet.
@@ -43,8 +46,8 @@ class RawPeer {
 
   /// Plays the dialler's part honestly. True if admitted.
   [[nodiscard]] bool shake_hands(const ClusterKey& key);
-  /// Begins a new endpoint's session. True if welcomed.
-  [[nodiscard]] bool say_hello();
+  /// By default, begins a new endpoint's session. True if welcomed.
+  [[nodiscard]] bool say_hello(const protocol::wire::Hello& hello = new_hello());
   /// Skips to the next acknowledgement, unless the other end hangs up.
   [[nodiscard]] std::optional<protocol::wire::Ack> receive_ack();
 
@@ -63,8 +66,5 @@ class RawPeer {
   SealedStream unsent_;
   std::deque<std::byte> unsealed_;
 };
-
-/// The hello of an endpoint that no target has met.
-[[nodiscard]] protocol::wire::Hello new_hello();
 
 }  // namespace stile::test

@@ -127,6 +127,27 @@ TEST_F(Regions, RevokingOneKeyLeavesAnotherOnTheSameMemory) {
   EXPECT_EQ(outcome(endpoint_.add(revoked.at(0), 1, Tag{})), Errc::bad_key);
 }
 
+// A session remembers its last two keys.
+TEST_F(Regions, ARevokedKeyIsRefusedThoughItsSessionHasJustUsedIt) {
+  for (const int keys_since : {0, 1, 2}) {
+    std::vector<std::byte> memory(kPieceBytes);
+    Region region = must(target_.register_region(memory));
+    const Region other = must(target_.register_region(memory_));
+    const RemoteAddress at = region.handle().at(0);
+    const ConstBytes piece = ConstBytes(data_).first(kPieceBytes);
+    ASSERT_EQ(outcome(endpoint_.put(piece, at, Tag{})), Errc::ok);
+    for (int count = 0; count < keys_since; ++count) {
+      const RegionHandle handle = count == 0 ? other.handle() : region_.handle();
+      ASSERT_EQ(outcome(endpoint_.add(handle.at(0), 1, Tag{})), Errc::ok);
+    }
+    region.revoke();
+    std::ranges::fill(memory, std::byte{});
+    EXPECT_EQ(outcome(endpoint_.put(piece, at, Tag{})), Errc::bad_key);
+    EXPECT_TRUE(untouched(memory));
+    must(endpoint_.reset());
+  }
+}
+
 TEST_F(Regions, AssigningOverOneRevokesIt) {
   const RegionHandle replaced = region_.handle();
   EXPECT_EQ(outcome(endpoint_.add(replaced.at(0), 1, Tag{})), Errc::ok);

@@ -79,7 +79,7 @@ Buffer NetworkRig::land(Flying& flying) const {
 // What `near` has written is what its socket holds, and has yet to put on the link.
 void NetworkRig::carry_out(OriginEnd& near, Connection& connection) {
   const Link& link = links.at(near.lane);
-  if (link.stalled) return;
+  if (link.stalled || near.stalled) return;
   if (connection.far != nullptr && near.is_closed() != connection.far->is_closed()) {
     near.is_closed() ? to.kill(*connection.far) : from.kill(near);
   }
@@ -87,9 +87,8 @@ void NetworkRig::carry_out(OriginEnd& near, Connection& connection) {
 
   put_on_link(near.written, connection.far == nullptr ? kFastestLane : link.rate, link.delay,
               connection.out);
-  const std::size_t limit = kBlockBytes / 2;
-  near.room_bytes = limit - std::min(limit, near.written.size());
-  if (near.channel->blocked && near.room_bytes >= limit / 2) from.run(&near);
+  near.room_bytes = socket_bytes - std::min(socket_bytes, near.written.size());
+  if (near.channel->blocked && near.room_bytes >= socket_bytes / 2) from.run(&near);
 
   const Buffer bytes = land(connection.out);
   if (bytes.empty()) return;

@@ -50,6 +50,7 @@ class NetworkRig {
   TargetRig to;
   std::array<Link, 4> links;
   std::uint64_t handoffs = 0;
+  std::size_t socket_bytes = kBlockBytes / 2;  ///< What each of the origin's holds.
   bool origin_reads = true;
   Duration drift{};  ///< What the target's clock gains in each step.
 

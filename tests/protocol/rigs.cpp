@@ -17,7 +17,9 @@ std::size_t take_in(End<Channel>& end, Bytes bytes) {
 
 template <typename Channel>
 std::size_t give_out(End<Channel>& end, MutableBytes into) {
-  const auto count = static_cast<std::ptrdiff_t>(std::min(into.size(), end.unread.size()));
+  const auto count =
+      static_cast<std::ptrdiff_t>(std::min({into.size(), end.unread.size(), end.readable_bytes}));
+  end.readable_bytes -= count;
   std::copy_n(end.unread.begin(), count, into.begin());
   end.unread.erase(end.unread.begin(), end.unread.begin() + count);
   return count;

@@ -33,8 +33,10 @@ struct End {
   unsigned lane = 0;
   Buffer unread;
   Buffer written;
-  std::size_t room_bytes = SIZE_MAX;  ///< How much more its socket will take.
-  bool trickled = false;              ///< An origin's next read finds only part of a chunk.
+  std::size_t room_bytes = SIZE_MAX;      ///< How much more its socket will take.
+  bool trickled = false;                  ///< An origin's next read finds only part of a chunk.
+  bool stalled = false;                   ///< On a NetworkRig, what an origin writes stays here.
+  std::size_t readable_bytes = SIZE_MAX;  ///< How much more a target has time to read.
 
   [[nodiscard]] bool is_closed() const { return channel == nullptr; }
   /// What it has written since this was last asked.

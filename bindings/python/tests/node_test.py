@@ -61,6 +61,22 @@ def test_every_setting_is_read_from_toml_and_the_key_is_never_shown(tmp_path):
         assert (len(node.address.lanes), node.snapshot().io_threads) == (1, 2)
 
 
+def test_a_lane_takes_cores_and_a_snapshot_counts_threads_and_streams(pair, tmp_path):
+    with pytest.raises(ValueError, match="the cores of lane 0"):
+        stile.Node(Config(lanes=[Lane("127.0.0.1:0", cores="some")]))
+    (tmp_path / "node.toml").write_text(
+        'io_threads = 3\n[[lane]]\nlisten = "127.0.0.1:0"\ncores = "0-1023"\n'
+    )
+    config = Config.load(tmp_path / "node.toml")
+    assert config.lanes == (Lane("127.0.0.1:0", cores="0-1023"),)
+    with stile.Node(config) as node:
+        assert (node.snapshot().io_threads_started, node.snapshot().io_threads) == (1, 3)
+        with node.connect(pair.target.address) as peer:
+            peer.add(pair.at(0), 1).wait()
+            lanes = node.snapshot().endpoints[0].lanes
+            assert max(lane.streams for lane in lanes) == 1
+
+
 def test_only_peers_with_the_key_get_in():
     keyed = Config(key=stile.ClusterKey.generate())
     with stile.Node(keyed) as node, stile.Node(keyed) as friend, stile.Node() as stranger:

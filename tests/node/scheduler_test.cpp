@@ -1,0 +1,238 @@
+// The I/O threads, with tasks that do as they are told.
+#include "node/threads/scheduler.hpp"
+
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <deque>
+#include <random>
+#include <set>
+
+#include "support/checks.hpp"
+
+namespace stile::test {
+namespace {
+
+using node::clock_now;
+using node::IoThread;
+using node::Scheduler;
+using values::Cores;
+
+struct Worker final : node::Task {
+  Worker(unsigned lane, bool is_busy) : busy(is_busy) { set_lane(lane); }
+
+  Next run(std::uint32_t /*events*/) override {
+    for (const Instant until = clock_now() + 100us; busy && clock_now() < until;) {
+    }
+    if (only_on && Cores::allowed() != *only_on) strayed = true;
+    ran_on = thread();
+    ++runs;
+    return {.again = busy, .move = move};
+  }
+
+  std::atomic<bool> busy;
+  std::atomic<Move> move = Move::stay;
+  std::optional<Cores> only_on;
+
+  std::atomic<const IoThread*> ran_on = nullptr;
+  std::atomic<bool> strayed = false;
+  std::atomic<int> runs = 0;
+};
+
+class Scheduling : public testing::Test {
+ protected:
+  void start(std::size_t lanes, unsigned most_threads) {
+    must(scheduler_.start(std::vector<Scheduler::Lane>(lanes), most_threads, {}));
+  }
+
+  /// Returns once it has run.
+  Worker& adopt(unsigned lane, bool busy = false, const std::optional<Cores>& only_on = {}) {
+    Worker& worker = *workers_.emplace_back(std::make_shared<Worker>(lane, busy));
+    worker.only_on = only_on;
+    scheduler_.adopt(workers_.back());
+    await("the task runs", [&] { return worker.runs > 0; });
+    return worker;
+  }
+
+  /// For so many more turns each.
+  void let_the_busy_run(int turns) {
+    for (const auto& worker : workers_) {
+      const int goal = worker->runs + turns;
+      await("a busy task has its turns", [&] { return !worker->busy || worker->runs >= goal; });
+    }
+  }
+
+  [[nodiscard]] std::size_t threads_in_use() const {
+    std::set<const IoThread*> threads;
+    for (const auto& worker : workers_) threads.insert(worker->ran_on);
+    return threads.size();
+  }
+
+  std::vector<std::shared_ptr<Worker>> workers_;
+  Scheduler scheduler_;
+};
+
+TEST_F(Scheduling, ALanesThreadStartsWithItsFirstTaskAndIsSharedByTheLaterOnes) {
+  start(3, 8);
+  EXPECT_EQ(scheduler_.started_threads(), 1U);
+  for (unsigned lane = 0; lane < 3; ++lane) {
+    const Worker& first = adopt(lane);
+    EXPECT_EQ(adopt(lane).ran_on, first.ran_on);
+    EXPECT_EQ(scheduler_.started_threads(), lane + 1);
+    EXPECT_EQ(threads_in_use(), lane + 1);
+  }
+}
+
+TEST_F(Scheduling, WithFewerThreadsThanLanesTheLanesShareThemEvenly) {
+  start(4, 2);
+  for (unsigned lane = 0; lane < 4; ++lane) adopt(lane);
+  EXPECT_EQ(scheduler_.started_threads(), 2U);
+  const auto beside_the_first = [&](const auto& each) {
+    return each->ran_on == workers_[0]->ran_on;
+  };
+  EXPECT_EQ(std::ranges::count_if(workers_, beside_the_first), 2);
+}
+
+TEST_F(Scheduling, ABusyTaskThatIsAloneNeverMovesAndStartsNoThread) {
+  start(1, 8);
+  const Worker& worker = adopt(0, true);
+  let_the_busy_run(500);
+  EXPECT_EQ(scheduler_.started_threads(), 1U);
+  EXPECT_EQ(worker.ran_on, adopt(0).ran_on);
+}
+
+TEST_F(Scheduling, AThreadWithSeveralBusyTasksPassesSomeOnAndTheyCanComeHomeAgain) {
+  start(2, 2);
+  const IoThread* const home = adopt(0).ran_on;
+  adopt(1);  // So the other thread is there, however busy the machine is.
+  workers_.clear();
+  for (int count = 0; count < 4; ++count) adopt(0, true);
+  await("both threads work", [&] { return threads_in_use() == 2; });
+
+  for (const auto& worker : workers_) worker->busy = false;
+  for (const auto& worker : workers_) {
+    worker->move = node::Task::Move::home;
+    await("it is home", [&] {
+      worker->wake();
+      return worker->ran_on == home;
+    });
+  }
+}
+
+TEST_F(Scheduling, ALanesTasksKeepToItsCoresThoughAnotherLanesThreadIsIdle) {
+  std::vector<Scheduler::Lane> lanes;
+  for (unsigned core = 0; core < CPU_SETSIZE && lanes.size() < 2; ++core) {
+    const Cores one = Cores::parse(std::to_string(core)).value() & Cores::allowed();
+    if (!one.empty()) lanes.push_back({.cores = one});
+  }
+  if (lanes.size() < 2) GTEST_SKIP() << "it takes two cores";
+  must(scheduler_.start(lanes, 8, {}));
+  adopt(0, false, lanes[0].cores);
+  for (int count = 0; count < 4; ++count) adopt(1, true, lanes[1].cores);
+  let_the_busy_run(200);
+  for (const auto& worker : workers_) EXPECT_FALSE(worker->strayed);
+  EXPECT_EQ(scheduler_.started_threads(), 2U) << "a core has no use for a second thread";
+}
+
+/// No thread is started for load while other tests take the cores.
+class SchedulingTimed : public Scheduling {};
+
+TEST_F(SchedulingTimed, LoadStartsThreadsUpToTheLimitAndNoFurther) {
+  start(1, 2);
+  for (int count = 0; count < 8; ++count) adopt(0, true);
+  await("a second thread works", [&] { return threads_in_use() >= 2; });
+  let_the_busy_run(500);
+  EXPECT_EQ(scheduler_.started_threads(), 2U);
+}
+
+class SchedulingWithoutDescriptors : public Scheduling {};
+
+TEST_F(SchedulingWithoutDescriptors, OneThreadServesEveryLaneUntilThereAreSomeAgain) {
+  start(3, 3);
+  {
+    struct NoDescriptors {
+      NoDescriptors() {
+        ::getrlimit(RLIMIT_NOFILE, &before);
+        const rlimit none{0, before.rlim_max};
+        ::setrlimit(RLIMIT_NOFILE, &none);
+      }
+      ~NoDescriptors() { ::setrlimit(RLIMIT_NOFILE, &before); }
+      rlimit before{};
+    } const shortage;
+    for (unsigned lane = 0; lane < 3; ++lane) adopt(lane);
+  }
+  EXPECT_EQ(scheduler_.started_threads(), 1U);
+
+  for (const auto& worker : workers_) worker->move = node::Task::Move::home;
+  await("each lane has its thread", [&] {
+    scheduler_.wake_all();
+    return threads_in_use() == 3;
+  });
+}
+
+/// Answers each question that it is asked, and wanders from thread to thread.
+struct Wanderer final : node::Task {
+  static constexpr unsigned kLanes = 4;
+  static constexpr int kLastQuestion = 100;
+
+  explicit Wanderer(unsigned seed) : random(seed) { set_lane(seed % kLanes); }
+
+  Next run(std::uint32_t /*events*/) override {
+    EXPECT_FALSE(has_finished);
+    const int question = asked;
+    answered = question;
+    has_finished = question == kLastQuestion;
+    set_lane(random() % kLanes);
+    constexpr std::array kMoves{Move::stay, Move::stay, Move::home, Move::out};
+    return {.finished = has_finished, .move = kMoves.at(random() % kMoves.size())};
+  }
+
+  std::atomic<int> asked = 0;
+  std::atomic<int> answered = 0;
+  // Not atomic, so that TSan sees two runs which nothing orders.
+  std::minstd_rand random;
+  bool has_finished = false;
+};
+
+TEST_F(Scheduling, NoWakeOrTimerIsLostWhileTasksMoveAndFinish) {
+  constexpr unsigned kAskers = 6;
+  constexpr unsigned kTasksEach = 12;
+  start(Wanderer::kLanes, 6);
+  std::vector<std::shared_ptr<Wanderer>> tasks;
+  while (tasks.size() < kAskers * kTasksEach)
+    tasks.push_back(std::make_shared<Wanderer>(tasks.size()));
+
+  // Distant timers put tasks in inboxes and run nothing, so they cannot hide a wake that was lost.
+  const auto disturb_all = [&] {
+    for (const auto& task : tasks) task->set_timer(clock_now() + 1h);
+  };
+  const auto question = [&](Wanderer& task) {
+    while (task.asked < Wanderer::kLastQuestion) {
+      const int number = ++task.asked;
+      number % 4 == 1 ? task.set_timer(clock_now()) : task.wake();
+      const auto deadline = Clock::now() + kPatience;
+      for (; task.answered < number; std::this_thread::sleep_for(1us)) {
+        ASSERT_LT(Clock::now(), deadline) << "question " << number << " was lost";
+        disturb_all();
+      }
+    }
+    task.wake();
+  };
+  {
+    std::deque<std::jthread> askers;
+    for (unsigned asker = 0; asker < kAskers; ++asker) {
+      askers.emplace_back([&, asker] {
+        for (unsigned at = asker; at < tasks.size() && !HasFailure(); at += kAskers) {
+          scheduler_.adopt(tasks[at]);
+          question(*tasks[at]);
+        }
+      });
+    }
+  }
+  ASSERT_FALSE(HasFailure());
+  for (const auto& task : tasks) await("it is let go", [&] { return task.use_count() == 1; });
+  EXPECT_GE(scheduler_.started_threads(), Wanderer::kLanes);
+}
+
+}  // namespace
+}  // namespace stile::test

@@ -1,0 +1,247 @@
+// When a train gets extra streams, and what becomes of them.
+#include "network_rig.hpp"
+
+namespace stile::protocol {
+namespace {
+
+using testing::Each;
+
+/// A fast network, and a target whose cores can each read one connection at a modest rate.
+struct CoreBoundRig : NetworkRig {
+  static Tuning short_rounds() {
+    Tuning tuning = miniature();
+    tuning.round_bytes = 8 * kBlockBytes;
+    return tuning;
+  }
+
+  explicit CoreBoundRig(std::int8_t spare_threads = 16) : NetworkRig({}, short_rounds()) {
+    set_rates(kFastestLane);
+    socket_bytes = 64 * kBlockBytes;
+    from.origin.set_spare_threads(spare_threads);
+    to.target.set_spare_threads(spare_threads);
+  }
+
+  void step() {
+    const auto is_busy = [](const TargetEnd& end) { return !end.is_closed(); };
+    const std::size_t busy = std::ranges::count_if(to.ends, is_busy);
+    if (counts_its_threads) {
+      to.target.set_spare_threads(static_cast<std::int8_t>(cores - std::min(busy, cores)));
+    }
+    for (TargetEnd& end : to.ends) {
+      end.readable_bytes = core_rate.bytes_in(kStep) * cores / std::max(busy, cores);
+      to.run(&end);
+    }
+    advance(kStep);
+    widest = std::max(widest, extra_streams().size());
+  }
+
+  /// Keeps `depth` blocks under way until `done`, or for `limit`. False if it never was.
+  template <typename Condition>
+  bool train_until(Condition done, Duration limit = 900ms) {
+    for (const Instant until = from.now + limit; from.now < until; step()) {
+      if (done()) return true;
+      if (handoffs - to.counter() < depth) hand_off();
+    }
+    return false;
+  }
+  /// Returns how many blocks arrived.
+  std::uint64_t train(Duration time) {
+    const std::uint64_t before = to.counter();
+    train_until([] { return false; }, time);
+    return to.counter() - before;
+  }
+  /// The longest time between two blocks, once those lanes have stalled. The target then has all
+  /// the speed it wants, so that none of that time is spent reading what had queued up for it.
+  Duration gap_after_stalling(std::initializer_list<unsigned> lanes) {
+    for (const unsigned index : lanes) links[index].stalled = true;
+    core_rate = kFastestLane;
+    Duration longest{};
+    Instant since = from.now;
+    std::uint64_t count = to.counter();
+    const auto watch = [&] {
+      longest = std::max(longest, from.now - since);
+      if (std::exchange(count, to.counter()) != to.counter()) since = from.now;
+      return false;
+    };
+    train_until(watch, 30ms);
+    return longest;
+  }
+
+  void finish() {
+    for (const Instant until = from.now + 1s; !from.origin.idle() && from.now < until;) step();
+    EXPECT_EQ(to.counter(), handoffs);
+    EXPECT_EQ(from.succeeded().size(), handoffs);
+  }
+
+  [[nodiscard]] std::vector<OriginEnd*> extra_streams() {
+    std::vector<OriginEnd*> found;
+    for (OriginEnd& end : from.ends) {
+      if (!end.is_closed() && end.channel->is_extra()) found.push_back(&end);
+    }
+    return found;
+  }
+  [[nodiscard]] std::vector<unsigned> streams() const {
+    return {lane(0).streams, lane(1).streams, lane(2).streams};
+  }
+  /// Gets the train to the six streams that six cores can use.
+  void widen() {
+    cores = 6;
+    counts_its_threads = true;
+    train(200ms);
+    ASSERT_THAT(streams(), Each(2));
+  }
+  /// An extra stream with work that has yet to leave its socket.
+  OriginEnd& loaded_stream() {
+    OriginEnd& stream = *extra_streams().at(0);
+    stream.stalled = true;
+    EXPECT_TRUE(train_until([&] { return stream.written.size() > kPieceBytes; }));
+    return stream;
+  }
+
+  Rate core_rate{20'000'000};
+  std::size_t cores = 16;
+  bool counts_its_threads = false;  ///< Otherwise the target claims what it was told to.
+  std::uint64_t depth = 16;
+  std::size_t widest = 0;
+};
+
+class Streams : public testing::Test, public CoreBoundRig {};
+
+TEST_F(Streams, SpreadEvenlyOverTheFabricAndStayWhileTheyMakeTheTrainFaster) {
+  CoreBoundRig narrow(0);
+  widen();
+  EXPECT_GT(train(300ms), narrow.train(300ms) * 3 / 2);
+  EXPECT_THAT(streams(), Each(2));
+  EXPECT_EQ(from.dials(3), 0U);
+  finish();
+}
+
+TEST_F(Streams, NeverMakeMoreThanSixteenConnections) {
+  cores = 64;
+  train(900ms);
+  EXPECT_GE(widest, 9U);
+  EXPECT_LE(widest, 13U);
+  finish();
+}
+
+TEST_F(Streams, ThatDoNotHelpAreClosedAndTriedAgainAfterASecond) {
+  cores = 3;
+  ASSERT_TRUE(train_until([&] { return widest == 3 && extra_streams().empty(); }));
+  train(900ms);
+  EXPECT_EQ(counters().streams_opened, 3U);
+  EXPECT_TRUE(train_until([&] { return counters().streams_opened == 6; }, 200ms));
+  finish();
+}
+
+TEST_F(Streams, DoNotOpenForOneBlockAtATime) {
+  depth = 1;
+  EXPECT_GT(train(500ms), 64U);
+  EXPECT_EQ(counters().streams_opened, 0U);
+}
+
+TEST_F(Streams, OpenOnlyIfBothEndsHaveThreadsToSpareAndNoMoreThanThat) {
+  from.origin.set_spare_threads(0);
+  train(200ms);
+  to.target.set_spare_threads(0);
+  train(10ms);
+  from.origin.set_spare_threads(16);
+  train(200ms);
+  EXPECT_EQ(counters().streams_opened, 0U);
+
+  to.target.set_spare_threads(1);
+  ASSERT_TRUE(train_until([&] { return widest > 0; }));
+  EXPECT_EQ(counters().streams_opened, 1U);
+}
+
+TEST_F(Streams, AreGivenUpWhenEitherEndIsStarved) {
+  for (const bool origin : {true, false}) {
+    CoreBoundRig rig;
+    rig.widen();
+    rig.counts_its_threads = false;
+    origin ? rig.from.origin.set_spare_threads(-1) : rig.to.target.set_spare_threads(-1);
+    EXPECT_TRUE(rig.train_until([&] { return rig.extra_streams().empty(); }, 200ms));
+    rig.finish();
+  }
+}
+
+// Each connection gets the rate, so they would even help.
+TEST_F(Streams, DoNotOpenOnACongestedNetwork) {
+  set_rates(Rate(10'000'000));
+  EXPECT_GT(train(900ms), 64U);
+  EXPECT_EQ(counters().streams_opened, 0U);
+}
+
+TEST_F(Streams, AreGivenUpWhenTheNetworkBecomesCongested) {
+  widen();
+  set_rates(Rate(10'000'000));
+  EXPECT_TRUE(train_until([&] { return extra_streams().empty(); }, 200ms));
+  finish();
+}
+
+TEST_F(Streams, CarryNothingOnceTheBacklogIsGoneAndCloseWhenTheEndpointTrims) {
+  widen();
+  finish();
+  const OriginChannel& stream = *extra_streams().at(0)->channel;
+  const std::uint64_t before_bytes = stream.written_bytes;
+  depth = 1;
+  train(50ms);
+  finish();
+  ASSERT_THAT(extra_streams(), SizeIs(3));
+  EXPECT_LT(stream.written_bytes - before_bytes, kPieceBytes);
+
+  from.origin.trim();
+  from.run();
+  step();
+  EXPECT_THAT(streams(), Each(1));
+  EXPECT_EQ(to.state().connections, 3U);
+}
+
+TEST_F(Streams, MoveToTheOtherLanesWhenOneDies) {
+  widen();
+  links[1].stalled = true;
+  EXPECT_TRUE(train_until([&] { return lane(0).streams == 3 && lane(2).streams == 3; }, 300ms));
+  for (const OriginEnd* stream : extra_streams()) EXPECT_NE(stream->lane, 1U);
+  finish();
+}
+
+TEST_F(Streams, OneThatStallsIsHedgedAndClosedAndItsLaneIsNotBlamed) {
+  widen();
+  const std::uint64_t hedges = counters().hedges;
+  const OriginEnd& stream = loaded_stream();
+  EXPECT_TRUE(train_until([&] { return stream.is_closed(); }, 20ms));
+  EXPECT_EQ(counters().hedges, hedges + 1);
+  EXPECT_EQ(lane(stream.lane).state, LaneState::up);
+  EXPECT_EQ(lane(stream.lane).generation, 1U);
+  finish();
+}
+
+TEST_F(Streams, TheWorkOfOneThatEndsIsSentAgain) {
+  widen();
+  from.kill(loaded_stream());
+  finish();
+  EXPECT_GT(counters().reissued_operations, 0U);
+}
+
+TEST_F(Streams, ALaneThatStallsWithThemFailsOverAsQuicklyAsOneWithout) {
+  CoreBoundRig narrow(0);
+  narrow.train(200ms);
+  widen();
+  const Duration usual = narrow.gap_after_stalling({1});
+  EXPECT_LT(usual, 10ms);
+  EXPECT_LE(gap_after_stalling({1}), usual);
+  finish();
+}
+
+TEST_F(Streams, DoNotKeepTheFallbackFromTheWorkWhenTheWholeFabricStalls) {
+  CoreBoundRig narrow(0);
+  narrow.train(200ms);
+  widen();
+  const Duration usual = narrow.gap_after_stalling({0, 1, 2});
+  EXPECT_LT(usual, 20ms);
+  EXPECT_LE(gap_after_stalling({0, 1, 2}), usual);
+  EXPECT_THAT(extra_streams(), IsEmpty());
+  finish();
+}
+
+}  // namespace
+}  // namespace stile::protocol
