@@ -170,6 +170,26 @@ TEST_F(SchedulingWithoutDescriptors, OneThreadServesEveryLaneUntilThereAreSomeAg
   });
 }
 
+// A thread whose waits are long sleeps as soon as a run is over, and the next wake is aimed at
+// that.
+TEST_F(Scheduling, AWakeThatComesJustAsTheThreadFallsAsleepIsNotLost) {
+  start(1, 1);
+  Worker& worker = adopt(0);
+  const auto run_once = [&] {
+    const int before = worker.runs;
+    worker.wake();
+    const auto began = Clock::now();
+    while (worker.runs == before && Clock::now() < began + 200us) continue;
+    await("the task runs", [&] { return worker.runs > before; });
+  };
+  for (int delay_ns = 0; delay_ns < 3000; ++delay_ns) {
+    std::this_thread::sleep_for(200us);
+    run_once();
+    for (const auto at = Clock::now() + delay_ns % 600 * 1ns; Clock::now() < at;) continue;
+    run_once();
+  }
+}
+
 /// Answers each question that it is asked, and wanders from thread to thread.
 struct Wanderer final : node::Task {
   static constexpr unsigned kLanes = 4;

@@ -118,9 +118,14 @@ TEST_F(Streams, SpreadEvenlyOverTheFabricAndStayWhileTheyMakeTheTrainFaster) {
 
 TEST_F(Streams, NeverMakeMoreThanSixteenConnections) {
   cores = 64;
-  train(900ms);
-  EXPECT_GE(widest, 9U);
-  EXPECT_LE(widest, 13U);
+  const auto make_every_step_pay = [&] {
+    core_rate = Rate(10'000'000 * (3 + extra_streams().size()));
+    return widest > 12;
+  };
+  ASSERT_TRUE(train_until(make_every_step_pay));
+  core_rate = core_rate * 2;
+  train(60ms);
+  EXPECT_EQ(3 + widest, 16U);
   finish();
 }
 
