@@ -43,7 +43,8 @@ class InboundConnection final : public Connection {
   void refuse(std::string_view reason);
   [[nodiscard]] Step read(Turn& turn);
   void note_channel(const Session::Access& target);
-  [[nodiscard]] bool write();
+  [[nodiscard]] bool fill_replies();
+  [[nodiscard]] bool write(Turn& turn);
   [[nodiscard]] Session::Access access() { return Session::Access(*session_, channel_, &woken_); }
 
   const unsigned lane_;

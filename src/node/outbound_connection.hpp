@@ -32,7 +32,8 @@ class OutboundConnection final : public Connection {
   void meet(const lanes::Answerer& answerer);
   [[nodiscard]] bool has_moved(const Outbound::Access& origin) const;
   [[nodiscard]] Step write(Turn& turn);
-  [[nodiscard]] Step read();
+  [[nodiscard]] Step read(Turn& turn);
+  void land_replies();
   [[nodiscard]] Outbound::Access access() {
     return Outbound::Access(*endpoint_, &channel_, &woken_);
   }

@@ -1,6 +1,7 @@
 // How much of a block each lane should take, so that they all finish it at once.
 #include <algorithm>
 #include <array>
+#include <tuple>
 #include <utility>
 
 #include "protocol/lane_table.hpp"
@@ -56,8 +57,18 @@ bool LaneTable::are_alike(const Lane& a, const Lane& b) const {
   };
   const Rate slower = std::min(a.estimate.rate(), b.estimate.rate());
   const Rate faster = std::max(a.estimate.rate(), b.estimate.rate());
-  return slower * 4 >= faster * 3 && detour(a) == detour(b) &&
-         std::chrono::abs(queue(a) - queue(b)) < tuning_.reissue_after;
+  const bool same = slower * 4 >= faster * 3 && detour(a) == detour(b) &&
+                    std::chrono::abs(queue(a) - queue(b)) < tuning_.reissue_after;
+  return same || differ_little_beside_the_wait(a, b);
+}
+
+// Estimates leave out the wait for a thread. Where that is most of the time, a lane that is a
+// little nearer would win every piece, and the endpoint have one connection's share of the thread.
+bool LaneTable::differ_little_beside_the_wait(const Lane& a, const Lane& b) const {
+  const auto block_time = [&](const Lane& lane) {
+    return lane.estimate.rate().time_for(ahead_bytes(lane) + tuning_.opening_bytes);
+  };
+  return std::chrono::abs(block_time(a) - block_time(b)) < (usual_wait_ - round_trip()) / 2;
 }
 
 bool LaneTable::are_even() const {
@@ -121,9 +132,11 @@ void LaneTable::spare_routes(bool sparing) {
 // Connections between the same two addresses meet the same queues. Where those are the limit,
 // several carry no more than one does, and lose more packets, each of which holds up the fence.
 // The one in use stays so until they choose afresh, in case something does tell them apart.
+// But reissues do not wait for room in its socket, since all that is in there waits for them.
 void LaneTable::choose_standbys(bool afresh) {
   const auto merit = [&](const Lane& lane) {
-    return std::pair(!afresh && !lane.stands_by, lane.estimate.rate());
+    const bool can_reissue = !orphans_.empty() && !lane.current->blocked;
+    return std::tuple(can_reissue, !afresh && !lane.stands_by, lane.estimate.rate());
   };
   const auto shares_route = [&](const Lane& lane) {
     return sparing_ && !lane.fallback && works(lane.current) && lane.current->route != 0;

@@ -72,6 +72,9 @@ class Origin {
   /// when there are bytes, and after every begin_write() that leaves the channel accused.
   [[nodiscard]] MutableBytes begin_read(OriginChannel& channel);
   void end_read(OriginChannel& channel, std::size_t count, Instant now);
+  /// After end_read(), and for as long as the channel has `copies`, the driver makes them and calls
+  /// this, even if the channel has been closed.
+  void end_copy(OriginChannel& channel, Instant now);
 
   /// Ahead of an end_read() of zero: bytes are arriving, though the driver has none to show yet.
   void handle_activity(OriginChannel& channel, Instant now);
@@ -114,8 +117,8 @@ class Origin {
   void set_lending(Lending lending) { lending_ = lending; }
   /// How many more threads the node could give it. Below zero, the node is short of cores.
   void set_spare_threads(std::int8_t count) { lanes_.set_own_spare_threads(count); }
-  /// It is spreading a train over extra streams.
-  [[nodiscard]] bool is_wide() const { return lanes_.is_wide(); }
+  /// Extra streams carry its blocks, and the fences keep them all in step.
+  [[nodiscard]] bool is_in_step() const { return stripe_.behind_a_fence && lanes_.is_wide(); }
   /// Work waits, and there is no lane or no answer. The timer then decides when to dial
   /// again, and its lateness has to show how long the handshakes are being kept waiting.
   [[nodiscard]] bool is_in_doubt(Instant now) const {
@@ -159,6 +162,7 @@ class Origin {
     std::size_t bytes = 0;
     std::size_t left_bytes = 0;
     bool lend = false;
+    bool behind_a_fence = false;  ///< That had yet to be passed when it began to leave.
     LaneTable::Lanes takers{};
   };
   void invite_lanes(OriginChannel* running);
@@ -176,6 +180,7 @@ class Origin {
   void spare_routes(Instant now);
   [[nodiscard]] bool owes_flush() const;
   [[nodiscard]] std::size_t flight_bytes() const;
+  void follow_backlog(Instant now);
   void compose(OriginChannel& channel, Instant now);
   void compose_hello(OriginChannel& channel);
   void compose_bundle(OriginChannel& channel, Instant now);
@@ -200,11 +205,12 @@ class Origin {
   void stop_resting(Instant now);
 
   // origin_receive.cpp: what the target says. False means a malformed frame.
+  void take_frames(OriginChannel& channel, Instant now);
   [[nodiscard]] bool handle_frame(OriginChannel& channel, const wire::Frame& frame, Instant now);
   [[nodiscard]] bool handle_welcome(OriginChannel& channel, Bytes body, Instant now);
   [[nodiscard]] bool handle_ack(OriginChannel& channel, const wire::Frame& frame, Instant now);
   [[nodiscard]] bool handle_results(Bytes body);
-  [[nodiscard]] bool handle_reply(Bytes body);
+  [[nodiscard]] bool handle_reply(OriginChannel& channel, Bytes body);
   [[nodiscard]] bool handle_rejection(Sequence sequence, Errc reason);
   void settle(Instant now);
 

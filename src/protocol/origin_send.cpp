@@ -14,8 +14,6 @@ namespace {
 
 using wire::Opcode;
 
-/// Few enough for one system call on either side.
-constexpr std::size_t kMaxBulkPerBundle = 120;
 /// More than this, and it is not a block but a stream, which needs no planning.
 constexpr std::size_t kMostSmallPerStripe = 64;
 /// Leaves room for one more descriptor of the largest kind.
@@ -75,8 +73,13 @@ std::size_t Origin::window_bytes() const {
   std::size_t bytes = lanes_.pace().bytes_in(kQueueTime + 2 * round_trip + lanes_.return_delay());
   // A busy target serves most whoever has most waiting, so there a low pace must not feed itself.
   // And lanes that share blocks need one in hand, or a lost packet on one would stop them all.
+  // But if one does stop, its work must wait behind all that the others hold.
   const bool congested = lanes_.is_congested(progress_at_);
-  if (!congested || lanes_.carriers() > 1) bytes = std::max(bytes, tuning_.opening_bytes);
+  const std::size_t soon_bytes =
+      congested && lanes_.has_pace() ? lanes_.pace().bytes_in(kStoppedAfter / 2) : SIZE_MAX;
+  if (!congested || lanes_.carriers() > 1) {
+    bytes = std::max(bytes, std::min(tuning_.opening_bytes, soon_bytes));
+  }
   // Until the pace is known, the round trip must not be what limits it.
   if (!congested && !lanes_.has_pace()) {
     bytes = std::max(tuning_.opening_bytes,
@@ -104,6 +107,15 @@ std::size_t Origin::flight_bytes() const {
   std::size_t bytes = 0;
   for (const auto& channel : lanes_.channels()) bytes += channel->flight_bytes;
   return bytes;
+}
+
+// Extra streams are for as long as blocks queue up. Once the caller is the limit, they would only
+// keep more threads awake.
+void Origin::follow_backlog(Instant now) {
+  const std::uint64_t bytes = unsent_bytes_ + flight_bytes();
+  const std::size_t block_bytes = tuning_.opening_bytes + tuning_.piece_bytes;
+  if (has_backlog() && bytes > 2 * block_bytes) lanes_.set_backlog(true, now);
+  if (bytes <= block_bytes || !queue_.waiting()) lanes_.set_backlog(false, now);
 }
 
 // Wakes as many lanes as there are bundles for. A stream of small operations
@@ -263,7 +275,11 @@ Origin::Stripe Origin::plan_stripe(Range run) const {
   const bool lend = lending_ == Lending::all || (lending_ == Lending::trains && in_train);
   // Blocks that are too small to be worth sharing go several to a bundle.
   if (carriers < 2 || bytes < 2 * tuning_.bundle_bytes) return {.lend = lend};
-  return {.range = {run.begin, end}, .bytes = bytes, .left_bytes = bytes, .lend = lend};
+  return {.range = {run.begin, end},
+          .bytes = bytes,
+          .left_bytes = bytes,
+          .lend = lend,
+          .behind_a_fence = barrier > queue_.floor()};
 }
 
 LaneTable::Lanes Origin::able_to_take(Sequence next) const {
@@ -311,11 +327,21 @@ LaneTable::Lanes Origin::takers_of(Sequence next) const {
       return takers[lanes_.place(each)] && allotment(each, next, able) > 0;
     });
   }
+  // Gets never fill a socket, so the first lane to wake would ask for the whole window.
+  if (queue_[next].opcode == Opcode::get) {
+    std::size_t least_bytes = SIZE_MAX - tuning_.bundle_bytes;
+    for (const LaneTable::Lane& each : lanes_.streams()) {
+      if (each.current == nullptr || !(takers & free)[lanes_.place(*each.current)]) continue;
+      least_bytes = std::min(least_bytes, each.current->flight_bytes);
+    }
+    return takers & lanes_.carriers_that([&](const OriginChannel& each) {
+      return each.flight_bytes < least_bytes + tuning_.bundle_bytes;
+    });
+  }
   // A share may be so quickly written that the first lane to wake would take them all, and
-  // leave the target to copy them on one thread. A longer stripe is no block, and nothing waits
-  // for its slowest lane.
-  const bool spread = (stripe_.lend || lanes_.is_wide()) &&
-                      stripe_.bytes <= 2 * tuning_.opening_bytes && stripe_.range.contains(next);
+  // leave the target to copy them on one thread.
+  const bool spread =
+      stripe_.range.contains(next) && (lanes_.is_wide() ? stripe_.behind_a_fence : stripe_.lend);
   if (spread && (takers & free & ~stripe_.takers).any()) takers &= ~stripe_.takers;
   return takers;
 }
@@ -365,8 +391,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
     ++end;
     // The add behind a block's last put should not need a bundle of its own.
   } while (frame_bytes < kFullTableBytes && end < limit && more() &&
-           (queue_[end].payload_bytes() == 0 ||
-            (payload_bytes < most_bytes && channel.payloads.size() < kMaxBulkPerBundle)));
+           (queue_[end].payload_bytes() == 0 || payload_bytes < most_bytes));
 
   // The flush rides on the data. One acknowledgement, on whichever lane finishes
   // last, answers for all the lanes that carried the epoch.
@@ -402,8 +427,9 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence) {
   const Sequence barrier = std::max(operation.barrier, queue_.floor());
   const bool part =
       operation.opcode == Opcode::put && (!operation.last_piece || operation.expected > 0);
+  const Opcode whole = operation.page ? Opcode::put_page : operation.opcode;
   channel.output.append_value(
-      wire::Descriptor{.opcode = part ? Opcode::put_part : operation.opcode,
+      wire::Descriptor{.opcode = part ? Opcode::put_part : whole,
                        .atomic = operation.atomic,
                        .barrier_distance = static_cast<std::uint16_t>(sequence - barrier),
                        .length = static_cast<std::uint32_t>(operation.length),
@@ -412,6 +438,8 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence) {
   if (part) channel.output.append_value(std::array{operation.operand, operation.expected});
   if (operation.is_bulk()) {
     channel.payloads.push({sequence, {operation.local, operation.length}});
+    // A short page costs more to pin than to copy.
+    if (operation.page) channel.lending = false;
   } else if (operation.opcode == Opcode::put) {
     channel.output.append({operation.local, operation.length});
   } else if (operation.opcode != Opcode::get) {

@@ -73,16 +73,21 @@ class Target {
   /// Bytes are arriving, though the driver may have none to show yet.
   static void handle_activity(TargetChannel& channel, Instant now);
 
-  /// What to write, to be asked after every wakeup and every read, if the channel has something to
-  /// say. If anything, end_write() must follow.
+  /// What to copy from regions into replies. If anything, end_copy() must follow. The driver
+  /// asks after every wakeup and every read, until there is nothing.
+  [[nodiscard]] std::span<const Copy> begin_copy(TargetChannel& channel);
+  void end_copy(TargetChannel& channel);
+
+  /// What to write, to be asked after that if the channel has something to say. If anything,
+  /// end_write() must follow.
   [[nodiscard]] Bytes begin_write(TargetChannel& channel, Instant now);
   void end_write(TargetChannel& channel, std::size_t count);
 
   /// For welcomes and acknowledgements to pass on.
   void set_room(wire::Room room) { room_ = room; }
   void set_spare_threads(std::int8_t count) { spare_threads_ = count; }
-  /// Its origin spreads a train over extra streams.
-  [[nodiscard]] bool is_wide() const { return extra_streams() > 0; }
+  /// Extra streams bring its blocks, and the fences keep them all in step.
+  [[nodiscard]] bool is_in_step() const { return fenced_ && extra_streams() > 0; }
   /// For the node's Turns, to be asked after every call.
   [[nodiscard]] std::optional<Train> poll_train() { return train_.poll(); }
   /// What they have decided.
@@ -149,11 +154,14 @@ class Target {
   [[nodiscard]] bool is_ready(const Arrival& arrival) const;
   [[nodiscard]] bool twin_is_writing(const Arrival& arrival) const;
   void apply(TargetChannel& channel, const Arrival& arrival);
-  void answer_get(TargetChannel& channel, const Arrival& get);
   void mark_applied(const Arrival& arrival);
   void reject(TargetChannel& channel, Sequence sequence, Errc reason);
   void release_held(TargetChannel& channel);
   void follow_up(TargetChannel& channel);
+
+  // target_gets.cpp: replies.
+  [[nodiscard]] bool take_get(TargetChannel& channel, const Arrival& get);
+  void begin_reply(TargetChannel& channel, const Arrival& get);
 
   // target_send.cpp: welcomes, results and acknowledgements.
   void compose_welcome(TargetChannel& channel);
@@ -161,7 +169,7 @@ class Target {
   void compose_ack(TargetChannel& channel, Instant now);
   [[nodiscard]] wire::LaneReport report_on(TargetChannel& channel, Instant now);
   [[nodiscard]] bool is_busy(const TargetChannel& channel) const;
-  [[nodiscard]] bool earlier_era_is_writing() const;
+  [[nodiscard]] bool earlier_era_uses_regions() const;
 
   const Host host_;
   const SessionId session_;
@@ -187,6 +195,7 @@ class Target {
   std::uint64_t train_serial_ = 0;  // As in wire::Backlog.
   std::uint32_t orders_ = 0;        // As in wire::Ack, and so is the next.
   std::int8_t spare_threads_ = 0;
+  bool fenced_ = false;  // The latest bulk put left before the fence ahead of it was passed.
 
   // Nothing here is applied, rejected or beyond the window, and it is empty without a channel.
   HeldOperations held_;

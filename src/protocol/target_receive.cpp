@@ -13,7 +13,7 @@ namespace {
 // look only a little ahead among bulk puts, and far among small operations.
 constexpr std::size_t kShortLookahead = 512;
 constexpr std::size_t kLongLookahead = 64 << 10;
-constexpr std::size_t kMaxPayloadSlices = 120;
+constexpr std::size_t kMaxPayloadSlices = 256;
 
 }  // namespace
 
@@ -210,8 +210,9 @@ bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame, Insta
   channel.composed_at = bundle->confirmed;
   lull_ = std::chrono::milliseconds(frame.header.lull_ms);
   if (frame.header.flush) flushes_.insert(last);
-  if (std::any_of(channel.arrivals.begin(), channel.arrivals.end(),
-                  [](const Arrival& arrival) { return arrival.is_bulk(); })) {
+  const auto put = std::ranges::find_if(channel.arrivals, &Arrival::is_bulk);
+  if (put != channel.arrivals.end()) {
+    fenced_ = put->barrier > bundle->confirmed;
     channel.lookahead_bytes = std::max(kShortLookahead, frame.size() + frame.size() / 2);
   }
   return true;
@@ -226,17 +227,7 @@ bool Target::confirm(Sequence confirmed) {
 
 bool Target::take_small(TargetChannel& channel, const Arrival& arrival) {
   if (arrival.descriptor.opcode == wire::Opcode::get) {
-    // No origin sends a get before its flush is over.
-    if (!is_ready(arrival)) {
-      refuse(channel);
-      return false;
-    }
-    if (channel.output.size() >= tuning_.unsent_reply_bytes) {
-      STILE_RARE("target: replies back up");
-      channel.wait = Wait::output;
-      return false;
-    }
-    answer_get(channel, arrival);
+    if (!take_get(channel, arrival)) return false;
   } else if (is_ready(arrival) || !is_wanted(arrival)) {
     apply(channel, arrival);
   } else if (auto held = held_.reserve(arrival)) {
