@@ -129,12 +129,12 @@ TEST_F(Streams, NeverMakeMoreThanSixteenConnections) {
   finish();
 }
 
-TEST_F(Streams, ThatDoNotHelpAreClosedAndTriedAgainAfterASecond) {
+TEST_F(Streams, ThatDoNotHelpAreClosedAndTriedAgainAfterARest) {
   cores = 3;
   ASSERT_TRUE(train_until([&] { return widest == 3 && extra_streams().empty(); }));
-  train(900ms);
+  train(kLapse / 2);
   EXPECT_EQ(counters().streams_opened, 3U);
-  EXPECT_TRUE(train_until([&] { return counters().streams_opened == 6; }, 200ms));
+  EXPECT_TRUE(train_until([&] { return counters().streams_opened == 6; }, kLapse));
   finish();
 }
 

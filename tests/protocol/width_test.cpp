@@ -27,32 +27,36 @@ TEST_F(AWidth, GrowsByOneForEachLaneWhileThatPaysAndNoFurtherThanItMay) {
   EXPECT_EQ(after(400, 10), 10U);
 }
 
-TEST_F(AWidth, KeepsAStepThatGainsAnEighthEvenIfOnlyInItsSecondRound) {
+TEST_F(AWidth, KeepsAStepThatGainsAnEighthEvenIfOnlyInItsThirdRound) {
   after(800, 6);
+  EXPECT_EQ(after(500, 6), 6U);
   EXPECT_EQ(after(500, 6), 6U);
   EXPECT_EQ(after(900, 6), 6U);
   for (int round = 0; round < 5; ++round) EXPECT_EQ(after(500, 6), 6U);
 }
 
-TEST_F(AWidth, TakesBackAStepThatGainsLessAndRestsBeforeItTriesAgain) {
+TEST_F(AWidth, TakesBackAStepThatGainsLessAndRestsLongerEachTime) {
   after(800);
-  EXPECT_EQ(after(899), 6U);
-  EXPECT_EQ(after(899), 0U);
-  now_ += kStableAfter - 2ms;
-  EXPECT_EQ(after(800), 0U);
-  EXPECT_EQ(after(800), 6U);
+  for (const auto rest : {100ms, 200ms, 400ms, 800ms, 1600ms, 3200ms, 3200ms}) {
+    EXPECT_EQ(after(899), 6U);
+    EXPECT_EQ(after(899), 6U);
+    EXPECT_EQ(after(899), 0U);
+    now_ += rest - 2ms;
+    EXPECT_EQ(after(800), 0U);
+    EXPECT_EQ(after(800), 6U);
+  }
 }
 
 TEST_F(AWidth, TakesBackOnlyTheStepThatFailed) {
   after(100);
-  after(200);
-  after(200);
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(after(200), 9U);
   EXPECT_EQ(after(200), 6U);
 }
 
 TEST_F(AWidth, MeasuresAStepAgainstTheBestRoundBeforeIt) {
   after(800, 3);
   after(100);
+  after(800);
   after(800);
   EXPECT_EQ(after(800), 0U);
 }
