@@ -36,7 +36,10 @@ class Width {
       failures_ = std::min<std::uint8_t>(failures_ + 1, 5);
       return;
     }
-    if (std::exchange(trials_left_, 0) > 0) changed_at_ = now;
+    if (std::exchange(trials_left_, 0) > 0) {
+      changed_at_ = now;
+      failures_ /= 2;
+    }
     to_beat_ = std::max(rate, to_beat_);
     if (now < rests_until_ || most <= width) return;
     before_ = static_cast<std::uint8_t>(width);
