@@ -143,6 +143,12 @@ bool LaneTable::pay_for_hedge(const OriginChannel& channel, Instant now) {
   // is the path of a lane that is not in use.
   const bool has_a_path = siblings == Siblings::idle || (stopped && are_all_behind());
   if (has_a_path && cross_traffic_.is_ruled_out(now - waited / 2, now)) return true;
+  // Only a probe can rule it out. A lane that crawls makes progress, so the timer sends none.
+  if (siblings == Siblings::idle && !stopped && !cross_traffic_.is_likely(now)) {
+    for (const Lane& lane : streams_) {
+      if (carries_data(lane) && lane.current->lane != channel.lane) probe(*lane.current, now);
+    }
+  }
 
   // The original may never come, which is worth a debt. Not so if the copy would only queue: a
   // cold node can see that before it knows of congestion.

@@ -71,6 +71,17 @@ TEST(Hedge, ALaneThatCrawlsLosesItsWorkThoughItIsNeverQuiet) {
   EXPECT_EQ(network.counters().hedges, 1U);
 }
 
+// Its pieces keep arriving, so the timer sends no probe that could show the other lanes to be
+// clear.
+TEST(Hedge, SoItDoesOnANodeThatBelievesInCongestionAndHasSavedNothing) {
+  NetworkRig network;
+  network.from.hedges.note_congestion(network.from.now);
+  network.links[2].rate = NetworkRig::kUsualRate / 20;
+  network.hand_off();
+  EXPECT_LT(network.drain(), 10ms);
+  EXPECT_EQ(network.counters().hedges, 1U);
+}
+
 /// Every lane is full, and a block takes several milliseconds.
 class Congestion : public testing::Test, public NetworkRig {
  protected:
