@@ -125,19 +125,22 @@ TEST_F(Lifetime, NodesAndEndpointsThatComeAndGoLeaveNoDescriptorBehind) {
   // A slot for each put, since nothing orders those of different endpoints.
   PeerProcess peer({.size_bytes = 2 * kRounds * kBlockBytes});
   const ConstBytes data = block(kBlockBytes, 1);
-  Node old = must(Node::start({.io_threads = 1}));  // Further threads would have descriptors too.
-  const std::ptrdiff_t before = open_descriptors();
+  // The old node may start further I/O threads, and each keeps three.
+  const auto others = [&] {
+    return open_descriptors() - 3 * std::ptrdiff_t{origin.snapshot().io_threads_started};
+  };
+  const std::ptrdiff_t before = others();
   for (std::size_t round = 0; round < kRounds; ++round) {
     Node node = must(Node::start({}));
     must(node.completions().descriptor());
     Endpoint from_new_node = node.connect(peer.address());
-    Endpoint from_old_node = old.connect(peer.address());
+    Endpoint from_old_node = origin.connect(peer.address());
     const RemoteAddress slot = peer.at(2 * round * data.size());
     must(from_new_node.put(data, slot, Tag{}));
     must(from_old_node.put(data, slot + data.size()));
     if (round % 2 == 0) next_completion(node.completions());
   }
-  await("the descriptors are closed", [&] { return open_descriptors() == before; });
+  await("the descriptors are closed", [&] { return others() == before; });
   await("the target has closed its ends", [&] { return peer.origins().connections == 0; });
 }
 
