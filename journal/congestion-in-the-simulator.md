@@ -108,6 +108,10 @@ Parking through a sibling's lull earns its place too: without it a quarter more 
 Giving the new lane a quarter of all uneven seeds lost `share-ignores-the-window`, which only seed 2,467 of the first 3,000 catches. So it took half of the seeds that had a longer lane, and the others run as before.
 Both catches are thin: the crawler fails one of the first 1,500 seeds (105), so a change to the protocol may lose either.
 
+`share-ignores-the-window` was then lost. Over 2,000 uneven seeds a train took 1,793 ms with the rule and 1,792 without, since the window is seldom under a block. But a target with many senders
+allows each less than that. With a window of a quarter of a block a train took 2,046 ms with the rule and 2,707 without. So one uneven seed in four has a third run, with the poor lane dead and a window of half a block.
+With the poor lane *alive* and that window, 4 of 115 seeds whose lane is 20 ms longer would fail *slow-lane*, by up to 7%. That is not run, and not cured.
+
 ## Failovers of just over a second
 
 Three of the first 12,000 unruly seeds failed, and none of 15,000 gridlock seeds. All had two sending machines and timeouts from 200 ms, so I ran only the one seed in twelve that is like that.
@@ -129,3 +133,12 @@ it was 1.10, and is 0.70. Waiting for TCP whenever *any* other lane has stopped 
 
 **Not cured.** A cold endpoint takes a standing queue for a long path, and opens with two or three blocks. If it then gets a few Mbit/s, a reissue waits behind them, and fresh connections
 that have inherited a stall's rate stay idle (unruly 112953, *failover*). And behind a full queue of 5 ms, one connection after another can lose all that it sends, for 750 ms each (unruly 12894 comes within 75 ms of *starvation*).
+
+Unruly 1441 is the first of those again: three fresh connections are believed to pass 9 kB/s or less, so a reissue stays behind a block on the fourth. It is the one failure among the first 15,000 seeds.
+Hedging onto idle lanes whatever their rates, after 750 ms, cured it, but reissued 7% more and failed seed 526, and was dropped.
+
+## A crawling lane that kept its work
+
+In uneven 5400 a cold node gave a block to a lane 15 times slower than its sibling, and believed in congestion. It had saved nothing, so the hedge needed a recent probe to show that the idle sibling had no queue.
+But probes are sent when the work stands still, and this lane delivered a piece every 26 ms. The hedge was refused for 700 ms. Now a hedge that lacks only that probe sends it. The train takes 1,927 ms and not 2,595,
+none of the first 15,000 uneven seeds fails, and congested seeds reissue 0.67% of their bytes, against 0.66%.

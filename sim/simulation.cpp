@@ -165,24 +165,37 @@ Outcome run(const Scenario& scenario, const Random& random, bool trace) {
 }
 
 // One run may be unlucky by a timeout of TCP's. The Summary holds them all to a closer bound.
-void compare_with_dead_lane(Scenario scenario, const Random& random, bool trace, Outcome& outcome) {
-  constexpr Duration kBadLuck = 200ms;
+constexpr Duration kBadLuck = 200ms;
+
+/// How long the train takes without its poor lane. The others must be kept busy.
+Duration time_sound_lanes(Scenario scenario, const Random& random, bool trace, Outcome& outcome) {
   scenario.links->handicap->dead = true;
   const Outcome other = run(scenario, random, trace);
   outcome.steps += other.steps;
   outcome.violation = other.violation;
-  if (other.violation) return;
-  const Duration poor = outcome.train_times.front();
-  const Duration dead = outcome.time_with_lane_dead = other.train_times.front();
-  // The comparison is worth nothing unless the sound lanes are kept busy.
-  if (dead > kUnevenTrainTime * 100 / 85 + kBadLuck) {
+  if (other.violation) return {};
+  const Duration took = other.train_times.front();
+  if (took > kUnevenTrainTime * 100 / 85 + kBadLuck) {
     outcome.violation = {Checker::slow_lane,
                          fmt::format("the sound lanes took {} ms for what they can carry in {}",
-                                     dead / 1ms, kUnevenTrainTime / 1ms)};
-  } else if (poor > dead * 10 / 9 + kBadLuck) {
+                                     took / 1ms, kUnevenTrainTime / 1ms)};
+  }
+  return took;
+}
+
+void compare_with_dead_lane(Scenario scenario, const Random& random, bool trace, Outcome& outcome) {
+  const Duration poor = outcome.train_times.front();
+  const Duration dead = time_sound_lanes(scenario, random, trace, outcome);
+  outcome.time_with_lane_dead = dead;
+  if (outcome.violation) return;
+  if (poor > dead * 10 / 9 + kBadLuck) {
     outcome.violation = {Checker::slow_lane,
                          fmt::format("a train took {} ms, and {} ms with its poor lane dead",
                                      poor / 1ms, dead / 1ms)};
+  } else if (Random(random).one_in(4)) {
+    // A target with many senders allows each less than a block. One lane must not take it all.
+    scenario.tuning.window_bytes = kBlockBytes / 2;
+    time_sound_lanes(scenario, random, trace, outcome);
   }
 }
 
