@@ -111,6 +111,7 @@ Both catches are thin: the crawler fails one of the first 1,500 seeds (105), so 
 `share-ignores-the-window` was then lost. Over 2,000 uneven seeds a train took 1,793 ms with the rule and 1,792 without, since the window is seldom under a block. But a target with many senders
 allows each less than that. With a window of a quarter of a block a train took 2,046 ms with the rule and 2,707 without. So one uneven seed in four has a third run, with the poor lane dead and a window of half a block.
 With the poor lane *alive* and that window, 4 of 115 seeds whose lane is 20 ms longer would fail *slow-lane*, by up to 7%. That is not run, and not cured.
+Nor is seed 5630, the one of the first 9,000 that fails the third run (2,768 ms). Trials raise both lanes' rates until they are presumed fast, and so alike, and then one takes nearly all of the window for 1.5 s.
 
 ## Failovers of just over a second
 
@@ -141,4 +142,4 @@ Hedging onto idle lanes whatever their rates, after 750 ms, cured it, but reissu
 
 In uneven 5400 a cold node gave a block to a lane 15 times slower than its sibling, and believed in congestion. It had saved nothing, so the hedge needed a recent probe to show that the idle sibling had no queue.
 But probes are sent when the work stands still, and this lane delivered a piece every 26 ms. The hedge was refused for 700 ms. Now a hedge that lacks only that probe sends it. The train takes 1,927 ms and not 2,595,
-none of the first 15,000 uneven seeds fails, and congested seeds reissue 0.67% of their bytes, against 0.66%.
+none of the first 15,000 uneven seeds fails in that way, and congested seeds reissue 0.67% of their bytes, against 0.66%.
