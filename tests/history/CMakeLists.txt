@@ -28,3 +28,13 @@ add_test(NAME ${forged_holds} COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SO
 set_tests_properties(${congested} ${forged_holds} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
 set_tests_properties(${congested} PROPERTIES FIXTURES_SETUP congested_history PROCESSORS 4)
 set_tests_properties(${forged_holds} PROPERTIES FIXTURES_REQUIRED congested_history)
+
+set(wide history.EveryPromiseHoldsWithExtraStreams)
+set(forged_streams history.EveryRuleRejectsAForgedStream)
+set(kept ${CMAKE_CURRENT_BINARY_DIR}/wide)
+add_test(NAME ${wide} COMMAND ${run} ${kept} --wide)
+add_test(NAME ${forged_streams} COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/forge.py ${kept})
+set_tests_properties(${wide} ${forged_streams} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
+# No stream opens while threads wait for cores.
+set_tests_properties(${wide} PROPERTIES FIXTURES_SETUP wide_history RUN_SERIAL TRUE)
+set_tests_properties(${forged_streams} PROPERTIES FIXTURES_REQUIRED wide_history)

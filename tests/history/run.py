@@ -16,11 +16,14 @@ from driver.cluster import Cluster
 from driver.episodes import Episodes
 from driver.mishaps import Damage, Mishaps
 from driver.network import NODES, Network, Unavailable
+from driver.wide import Wide
 
 SKIPPED = 77
 FULL_LOAD_CORES = 8
 # Trains never pause. At this, all the other work takes about a third of a shaped link.
 CONGESTED_SLOWDOWN = 12
+# The same, for the work that goes on beside a wide train. That needs the cores.
+WIDE_SLOWDOWN = 8
 
 
 def parse_arguments():
@@ -33,8 +36,12 @@ def parse_arguments():
     parser.add_argument(
         "--omit-fences", action="store_true", help="the control: passes if order is seen to break"
     )
-    parser.add_argument(
+    mode = parser.add_mutually_exclusive_group()
+    mode.add_argument(
         "--congested", action="store_true", help="shape the links, and overload them with trains"
+    )
+    mode.add_argument(
+        "--wide", action="store_true", help="give the nodes threads, and strike extra streams"
     )
     return parser.parse_args()
 
@@ -73,17 +80,38 @@ def play_congested(options, network, cluster):
         deal(episodes, cluster, [episodes.mute_a_held_sender] * 4, 0)
 
 
+def play_wide(options, network, cluster):
+    episodes = Wide(network, cluster, options.seed)
+    end = time.monotonic() + options.seconds
+
+    def decks():
+        yield episodes.first_deck() + episodes.deck()
+        while time.monotonic() < end:
+            yield episodes.deck()
+        yield episodes.last_deck()
+
+    for episode in itertools.chain.from_iterable(decks()):
+        if not cluster.all_alive():
+            return
+        episode()
+
+
 def record(options, network, scratch):
     # A machine that cannot keep up excuses so much time that the deadlines mean nothing.
     slowdown = options.slowdown * max(1, FULL_LOAD_CORES / len(os.sched_getaffinity(0)))
     if options.congested:
         slowdown = max(slowdown, CONGESTED_SLOWDOWN)
+    if options.wide:
+        slowdown = max(slowdown, WIDE_SLOWDOWN)
     command = [options.client, "--seed", str(options.seed), "--slowdown", str(slowdown)]
     command += ["--omit-fences"] * options.omit_fences + ["--congested"] * options.congested
+    command += ["--wide"] * options.wide
     cluster = Cluster(command, scratch)
     try:
         if options.congested:
             cluster.record("shaping")
+        elif options.wide:
+            cluster.record("widening", cores=len(os.sched_getaffinity(0)))
         else:
             counted, received = damage.rehearse(random.Random(options.seed))
             cluster.record("rehearsal", counted=counted, received=received)
@@ -91,7 +119,8 @@ def record(options, network, scratch):
             cluster.start(node)
         for node in NODES:
             cluster.await_work(node)
-        (play_congested if options.congested else play)(options, network, cluster)
+        mode = play_wide if options.wide else play_congested if options.congested else play
+        mode(options, network, cluster)
     finally:
         cluster.finish()
         for file in itertools.chain(scratch.glob("*.jsonl"), scratch.glob("*.stderr")):

@@ -2,9 +2,9 @@
 
 import contextlib
 
-from . import congested_coverage, coverage, health, memory
+from . import congested_coverage, coverage, health, memory, wide_coverage
 from . import batches, damage, failover, holds  # noqa: F401 (they add rules)
-from . import identity, linearizability, outcomes  # noqa: F401
+from . import identity, linearizability, outcomes, widths  # noqa: F401
 from .history import load  # noqa: F401
 from .rules import RULES, Promise, promises_tested
 from .timeline import Spans
@@ -51,7 +51,8 @@ def exit_status(verdicts):
 
 def report(history):
     """Prints the verdict and returns an exit status."""
-    exercised = (congested_coverage if history.congested else coverage).measure(history)
+    mode = wide_coverage if history.wide else congested_coverage if history.congested else coverage
+    exercised = mode.measure(history)
     for what, count in exercised.items():
         print(f"{count:>10}  {what}" + ("" if count else "   NOT EXERCISED"))
     for life, resource, early, late in health.usage_trends(history):
@@ -67,6 +68,10 @@ def report(history):
         for rule, violations in found.items():
             for violation in violations[:EXAMPLES]:
                 print(f"    {rule.__name__} ({len(violations)} in all): {violation}")
+    if history.wide and not all(exercised.values()) and exit_status(verdicts) != 1:
+        if why := wide_coverage.excuse(history):
+            print(f"Skipped: no promise was broken, but the machine cannot test them all: {why}.")
+            return SKIPPED
     status = exit_status(verdicts) if all(exercised.values()) else 1
     if status == SKIPPED:
         print("Skipped: deadlines were missed, but only while the host was withholding the cores.")

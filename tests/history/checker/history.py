@@ -43,6 +43,8 @@ class Life:
     traffic: list = field(default_factory=list)
     tallies: list = field(default_factory=list)  # The node's counters, every tenth of a second.
     looks: list = field(default_factory=list)  # At its holds, if the links are congested.
+    widths: list = field(default_factory=list)  # Looks at its streams and threads, if it is wide.
+    censuses: list = field(default_factory=list)  # Of its descriptors, likewise.
     endpoints: dict = field(default_factory=dict)  # The stream of each id in its snapshots.
 
     @property
@@ -124,6 +126,10 @@ class History:
     def congested(self):
         return bool(self.records.get("shaping"))
 
+    @property
+    def wide(self):
+        return bool(self.records.get("widening"))
+
     def window(self, window_id):
         if window_id not in self.windows:
             self.windows[window_id] = Window(window_id)
@@ -171,6 +177,10 @@ class History:
                 life.traffic.append(record)
             case "holds":
                 life.looks.append(record)
+            case "widths":
+                life.widths.append(record)
+            case "census":
+                life.censuses.append(record)
             case "endpoint":
                 life.endpoints[record.id] = record.stream
             case "listening":

@@ -16,6 +16,7 @@ class Promise(Enum):
     DAMAGE = "10. Damage is never announced"
     HOLDS = "6. A hold is visible, has a reason, and ends"
     BATCHES = "A batch may be of any length"
+    WIDTH = "Streams and threads are bounded, and given back"
     IDENTITY = "Only the peer answers for the peer"
     OPERATIONS = "A node knows when its own port is down"
     BAD_INPUT = "Bad input gets an error and nothing else"
@@ -25,11 +26,13 @@ class Promise(Enum):
 # Each kind of run leaves out the promises that it puts to no test.
 ONLY_CONGESTED = (Promise.HOLDS, Promise.BATCHES)
 NEVER_CONGESTED = (Promise.IDENTITY, Promise.OPERATIONS)
+ONLY_WIDE = (Promise.WIDTH,)
 RULES = []
 
 
 def promises_tested(history):
     untested = NEVER_CONGESTED if history.congested else ONLY_CONGESTED
+    untested += NEVER_CONGESTED if history.wide else ONLY_WIDE
     return [promise for promise in Promise if promise not in untested]
 
 

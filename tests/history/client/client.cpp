@@ -1,14 +1,29 @@
 #include "client.hpp"
 
+#include <array>
 #include <fstream>
 
 namespace history {
 
 std::vector<Kind> Options::kinds() const {
   using enum Kind;
+  if (wide) return {wide_blocks, wide_layers, tally, probes, contention, churn};
   if (!congested) return {blocks, odd_blocks, layers, tally, probes, contention, churn};
   return {first_train, second_train, lone_blocks, batches,    odd_blocks,
           layers,      tally,        probes,      contention, churn};
+}
+
+unsigned Options::io_threads() const {
+  // Plenty; none to spare; fewer than a train could use; and the default.
+  constexpr std::array<unsigned, kMaxNodes> kWide{16, 1, 8, 0};
+  return wide ? kWide.at(node) : 1 + node / 2 + node % 2;
+}
+
+Errand Client::errand(unsigned target, Kind kind) const {
+  Errand errand;
+  std::ifstream file(options.directory /
+                     fmt::format("{}-{}-{}.errand", options.node, target, name(kind)));
+  return file >> errand.number >> errand.what ? errand : Errand{};
 }
 
 std::optional<unsigned> Client::named(std::string_view announcement) const {

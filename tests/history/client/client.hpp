@@ -8,6 +8,7 @@
 #include <optional>
 #include <random>
 #include <stop_token>
+#include <string>
 #include <vector>
 
 #include "record.hpp"
@@ -26,11 +27,13 @@ struct Options {
   bool omit_fences = false;  ///< The negative control.
   bool neighbour = false;    ///< Another node on this one's host, which only listens.
   bool congested = false;    ///< The links are shaped, and trains are to overload them.
+  bool wide = false;  ///< There are threads to spare, and long trains when the driver says so.
 
   /// On every other node it is small enough to fill.
   [[nodiscard]] std::size_t queue_depth() const {
     return node % 2 == 1 ? 2048 : stile::Config().queue_depth;
   }
+  [[nodiscard]] unsigned io_threads() const;
   /// The work that each node does on each other, an endpoint for each.
   [[nodiscard]] std::vector<Kind> kinds() const;
 };
@@ -52,6 +55,12 @@ class Dice {
   std::mt19937_64 engine_;
 };
 
+/// What the driver wants of one wide endpoint.
+struct Errand {
+  unsigned number = 0;  ///< Zero while it is to be idle.
+  std::string what;     ///< "train"; "trickle"; or a train with one "reset" or "revoke" in it.
+};
+
 struct Client {
   const Options& options;
   Recorder& recorder;
@@ -70,6 +79,8 @@ struct Client {
   [[nodiscard]] std::optional<unsigned> named(std::string_view announcement) const;
   /// The address that `peer` began with, unless the driver has announced another.
   [[nodiscard]] stile::Address announced_address(unsigned peer) const;
+
+  [[nodiscard]] Errand errand(unsigned target, Kind kind) const;
 
   /// Where `target` keeps the window that it now offers to `origin`.
   [[nodiscard]] std::filesystem::path offer(unsigned target, unsigned origin, Kind kind) const {
@@ -105,6 +116,9 @@ void run_convoys(const std::stop_token& stop, Client& client);
 
 /// Records which endpoints the node's snapshots show to be held.
 void run_hold_watch(const std::stop_token& stop, Client& client);
+
+/// Records the streams and threads that the node's snapshots show, and its descriptors.
+void run_width_watch(const std::stop_token& stop, Client& client);
 
 /// Connects, and records which of the endpoints in the node's snapshots is `stream`'s.
 [[nodiscard]] stile::Endpoint connect_and_identify(Client& client, std::uint32_t stream,

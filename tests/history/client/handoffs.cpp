@@ -14,7 +14,13 @@ constexpr std::size_t kPieceBytes = std::size_t{64} * 1024;
 class Handoffs final : public Workload {
  public:
   Handoffs(Stream& stream, Dice& dice, Kind kind)
-      : stream_(stream), dice_(dice), kind_(kind), sources_(data_bytes(kind)) {}
+      : stream_(stream),
+        dice_(dice),
+        kind_(kind),
+        sources_(data_bytes(kind)),
+        decoy_(is_wide(kind) ? sources_.size() / kSlots : 0) {
+    paint(decoy_, kDecoy);
+  }
 
   void resume(const Window& window) override {
     next_ = window.counter() + 1;
@@ -22,6 +28,10 @@ class Handoffs final : public Workload {
   }
 
   std::chrono::microseconds burst(const Window& window) override {
+    if (is_wide(kind_)) {  // The backlog never runs out.
+      hand_off_next(window, kSlots / 2);
+      return {};
+    }
     if (is_train(kind_)) {  // One after the other, with no rest.
       stream_.drain();
       hand_off_next(window, dice_.between(kSlots / 2, kSlots));
@@ -47,10 +57,7 @@ class Handoffs final : public Workload {
       if (next_ <= window.notice().consumed + kSlots && stream_.outstanding() < kSlots) return true;
       // A target that is dead or has revoked frees no slot. Only an operation finds that out.
       if (turn % 50 == 0 && stream_.outstanding() == 0) {
-        stream_.begin(stream_.step("knock", window));
-        stream_.atomic({.at = window.at(0), .operand = 0});
-        stream_.end();
-        stream_.drain();
+        stream_.knock(window);
         return false;
       }
       stream_.pause(1ms);
@@ -69,11 +76,12 @@ class Handoffs final : public Workload {
     Record issue = stream_.step("handoff", window);
     issue.with("number", number).with("bytes", block.size());
     if (number >= first_blank_ && window.still_open()) issue.with("in_slot", in_slot);
-    if (dice_.one_in(300)) {
+    if (dice_.one_in(is_wide(kind_) ? 3000 : 300)) {
       pieces[dice_.between(0, pieces.size() - 1)].to = window.at(window.region().size());
       issue.with("poison", stile::Errc::out_of_bounds);
     }
     stream_.begin(issue);
+    if (is_wide(kind_)) put_decoys(window.at(block.data() - window.region().data()));
     if (dice_.one_in(2)) {
       stream_.put(pieces);
     } else {
@@ -87,6 +95,15 @@ class Handoffs final : public Workload {
       paint(source, kScribble);
       if (fetch && outcome.ok()) done.with("fetched", outcome.values[0]);
     });
+  }
+
+  // One thread cannot paint blocks as fast as many send them. These cost it nothing, and any byte
+  // of theirs that is late spoils the block, or the blank slot after it.
+  void put_decoys(stile::RemoteAddress slot) {
+    for (std::uint64_t left = dice_.between(0, kMostRepeats); left > 0; --left) {
+      stream_.put(decoy_, slot);
+      stream_.fence();
+    }
   }
 
   std::vector<stile::Put> cut(std::span<const std::byte> source, stile::RemoteAddress to) {
@@ -104,6 +121,7 @@ class Handoffs final : public Workload {
   Dice& dice_;
   Kind kind_;
   std::vector<std::byte> sources_;  ///< Laid out like the slots.
+  std::vector<std::byte> decoy_;
   std::uint64_t next_ = 1;
   std::uint64_t first_blank_ = 1;
 };

@@ -19,7 +19,8 @@ class Layers final : public Workload {
         dice_(dice),
         in_batches_(kind == Kind::batches),
         queue_depth_(queue_depth),
-        buffers_(in_batches_ ? 3 : 6) {
+        buffers_(in_batches_ ? 3 : 6),
+        spare_(is_wide(kind) ? data_bytes(kind) : 0) {
     for (auto& [source, copy] : buffers_) {
       source.resize(data_bytes(kind));
       copy.resize(source.size());
@@ -40,6 +41,7 @@ class Layers final : public Workload {
       if (dice_.one_in(2)) read(window, next_, copy);
       ++next_;
     }
+    if (!spare_.empty()) return {};
     return depth * std::chrono::microseconds(dice_.between(0, in_batches_ ? 150'000 : 50'000));
   }
 
@@ -55,6 +57,7 @@ class Layers final : public Workload {
       stream_.put(begin_batch<stile::Put>(issue, window, source), Tagged::yes);
     } else {
       stream_.begin(issue);
+      repeat([&] { stream_.put(source, window.at(kDataOffset)); });
       const bool flush = dice_.one_in(2);
       in_pieces(source, [&](std::span<std::byte> piece, std::size_t at, bool last) {
         stream_.put(piece, window.at(kDataOffset + at), Tagged{last && !flush});
@@ -81,6 +84,7 @@ class Layers final : public Workload {
       stream_.get(gets, Tagged::yes);
     } else {
       stream_.begin(issue);
+      repeat([&] { stream_.get(spare_, window.at(kDataOffset)); });
       in_pieces(copy, [&](std::span<std::byte> piece, std::size_t at, bool last) {
         stream_.get(piece, window.at(kDataOffset + at), Tagged{last});
       });
@@ -90,6 +94,16 @@ class Layers final : public Workload {
       done.with("issued_ns", issued_ns).with("found", inspect(copy, stamp));
       paint(copy, kScribble);
     });
+  }
+
+  // Only in a wide train. An epoch each time.
+  template <typename Issue>
+  void repeat(Issue issue) {
+    if (spare_.empty() || dice_.one_in(3)) return;
+    for (std::uint64_t left = dice_.between(1, kMostRepeats); left > 0; --left) {
+      stream_.fence();
+      issue();
+    }
   }
 
   // One epoch, shuffled. Lengths cluster round the depth of the small queues.
@@ -133,6 +147,7 @@ class Layers final : public Workload {
   bool in_batches_;
   std::size_t queue_depth_;
   std::vector<Buffers> buffers_;
+  std::vector<std::byte> spare_;  ///< For the repeated gets of a wide train.
   std::uint32_t next_ = 1;
 };
 

@@ -20,7 +20,7 @@ stile::Node start_node(const Options& options) {
     config.lanes.push_back({.listen = lane.socket.to_string(), .fallback = lane.fallback});
   }
   config.key.emplace().bytes.fill(static_cast<std::uint8_t>(options.seed));
-  config.io_threads = 1 + options.node / 2 + options.node % 2;
+  config.io_threads = options.io_threads();
   config.queue_depth = options.queue_depth();
   // One node that lives through the run and one that is killed, with one queue of each depth.
   if (options.node == 0 || options.node == 3) config.zero_copy = stile::ZeroCopy::always;
@@ -100,6 +100,8 @@ void run(const Options& options) {
   if (options.congested) {
     servers.emplace_back(run_hold_watch, std::ref(client));
     servers.emplace_back(run_convoys, std::ref(client));
+  } else if (options.wide) {
+    servers.emplace_back(run_width_watch, std::ref(client));
   } else {
     origins.emplace_back(run_inquirer, std::ref(client));
     if (options.node == 0) origins.emplace_back(run_hoarder, std::ref(client));
@@ -135,6 +137,7 @@ int main(int argc, char** argv) {
   app.add_option("--slowdown", options.slowdown);
   app.add_flag("--omit-fences", options.omit_fences);
   app.add_flag("--congested", options.congested);
+  app.add_flag("--wide", options.wide);
   app.add_flag("--neighbour", options.neighbour);
   app.add_option("addresses", addresses)->required()->expected(2, history::kMaxNodes);
   CLI11_PARSE(app, argc, argv);

@@ -1,5 +1,6 @@
 // The life of an origin: work until something fails, reset, and work again.
 #include <optional>
+#include <utility>
 
 #include "client.hpp"
 #include "workload.hpp"
@@ -25,7 +26,7 @@ class Origin {
       const stile::Address address = client_.announced_address(target_);
       if (address != stream_.peer()) stream_.reconnect(address);
       workload_->resume(*window);
-      work(*window);
+      is_wide(kind_) ? run_errands(*window) : work(*window);
       stream_.drain();
       while (stream_.failed() && !stop_.stop_requested()) {
         reset(*window);
@@ -48,6 +49,7 @@ class Origin {
   std::unique_ptr<Window> await_offer() {
     const Options& options = client_.options;
     for (; !stop_.stop_requested(); stream_.pause(5ms)) {
+      if (is_wide(kind_) && client_.errand(target_, kind_).number == 0) continue;
       auto window = Window::open(client_.offer(target_, options.node, kind_), kind_);
       if (!window || !window->still_open()) continue;
       const bool for_any_life = kind_ == Kind::contention || kind_ == Kind::churn;
@@ -65,6 +67,28 @@ class Origin {
       const bool heavy = kind_ != Kind::probes && kind_ != Kind::contention;
       stream_.pause(std::chrono::duration_cast<std::chrono::nanoseconds>(
           pause * (heavy ? client_.options.slowdown : 1.0)));
+    }
+  }
+
+  void run_errands(const Window& window) {
+    while (!stream_.failed() && !stop_.stop_requested()) {
+      const Errand errand = client_.errand(target_, kind_);
+      const bool is_new = std::exchange(last_errand_, errand.number) != errand.number;
+      if (is_new && (errand.number == 0 || errand.what == "trickle")) {
+        stream_.drain();
+        client_.recorder.write(Record("obeyed"));
+      }
+      if (errand.number == 0) return;
+      if (errand.what == "trickle") {
+        stream_.knock(window);
+        stream_.pause(20ms);
+        continue;
+      }
+      workload_->burst(window);
+      if (!is_new || errand.what == "train") continue;
+      client_.recorder.write(Record("obeyed"));
+      if (errand.what == "reset") return interrupt(window);
+      window.notice().renewal_wanted = true;
     }
   }
 
@@ -107,6 +131,7 @@ class Origin {
   Dice dice_;
   Stream stream_;
   std::unique_ptr<Workload> workload_;
+  unsigned last_errand_ = 0;
   std::optional<std::uint64_t> footprint_;  ///< As it was when the last reset completed.
 };
 

@@ -15,6 +15,8 @@ using Stamp = std::uint64_t;
 inline constexpr Stamp kBlank = 0;
 /// What an origin paints over a buffer the moment that it is its own again.
 inline constexpr Stamp kScribble = 1;
+/// What an origin puts into a slot, behind fences, before the block that belongs there.
+inline constexpr Stamp kDecoy = 2;
 
 /// The stamp of a window's n-th block or version.
 [[nodiscard]] constexpr Stamp stamp_of(std::uint32_t window, std::uint64_t number) {

@@ -87,6 +87,13 @@ std::jthread Stream::repeat_alongside(const stile::Atomic& atomic, std::uint64_t
   });
 }
 
+void Stream::knock(const Window& window) {
+  begin(step("knock", window));
+  atomic({.at = window.at(0), .operand = 0});
+  end();
+  drain();
+}
+
 void Stream::reset(const Window& window, Witness witness) {
   fresh_since_step_ = next_step_;
   failed_ = false;
@@ -111,7 +118,9 @@ void Stream::reconnect(stile::Address peer) {
 }
 
 stile::Endpoint Stream::connect(const stile::Address& peer) {
-  if (client_.options.congested) return connect_and_identify(client_, id_, peer, completions_);
+  if (client_.options.congested || client_.options.wide) {
+    return connect_and_identify(client_, id_, peer, completions_);
+  }
   return client_.node.connect(peer, completions_);
 }
 

@@ -54,6 +54,8 @@ class Stream {
   /// Issues `atomic` untagged from another thread, which must be joined before end().
   [[nodiscard]] std::jthread repeat_alongside(const stile::Atomic& atomic, std::uint64_t count);
 
+  /// A step of its own that changes nothing. Waits for its outcome.
+  void knock(const Window& window);
   /// A step of its own.
   void reset(const Window& window, Witness witness);
   /// Closes the endpoint with whatever is outstanding, and makes a new one.

@@ -31,6 +31,9 @@ enum class Kind : std::uint8_t {
   lone_blocks,
   batches,
   convoy,
+  // Only on wide nodes.
+  wide_blocks,
+  wide_layers,
 };
 
 [[nodiscard]] std::string_view name(Kind kind);
@@ -38,14 +41,18 @@ enum class Kind : std::uint8_t {
 [[nodiscard]] constexpr bool is_train(Kind kind) {
   return kind == Kind::first_train || kind == Kind::second_train;
 }
+[[nodiscard]] constexpr bool is_wide(Kind kind) {
+  return kind == Kind::wide_blocks || kind == Kind::wide_layers;
+}
 [[nodiscard]] constexpr bool has_whole_blocks(Kind kind) {
-  return kind == Kind::blocks || kind == Kind::lone_blocks || is_train(kind);
+  return kind == Kind::blocks || kind == Kind::lone_blocks || kind == Kind::wide_blocks ||
+         is_train(kind);
 }
 [[nodiscard]] constexpr bool has_slots(Kind kind) {
   return has_whole_blocks(kind) || kind == Kind::odd_blocks;
 }
 [[nodiscard]] constexpr bool has_versions(Kind kind) {
-  return kind == Kind::layers || kind == Kind::batches;
+  return kind == Kind::layers || kind == Kind::batches || kind == Kind::wide_layers;
 }
 
 inline constexpr unsigned kMaxNodes = 4;

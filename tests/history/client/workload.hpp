@@ -12,6 +12,9 @@
 
 namespace history {
 
+/// How many more times a step of a wide train may move its bytes, to keep up the backlog.
+inline constexpr std::uint64_t kMostRepeats = 7;
+
 class Workload {
  public:
   virtual ~Workload() = default;

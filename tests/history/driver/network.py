@@ -8,6 +8,7 @@ process ends, however it ends.
 import ctypes
 import itertools
 import os
+import re
 import shutil
 import subprocess
 
@@ -170,6 +171,20 @@ class Network:
     def cable(node, lane, plugged):
         """The node's card stays up and keeps its routes. It only loses its carrier."""
         _ip([f"link set port{node}{lane} {'up' if plugged else 'down'}"])
+
+    @staticmethod
+    def reset_busy_connection(origin, target, lane, dice):
+        """Resets one of those that have carried a train. `dice` is from 0 to 1."""
+        ours = ["state", "established", "dst", f"{host(target, lane)}:{PORT}"]
+        ports = [
+            line.split()[2].rpartition(":")[2]
+            for line in run(*inside(origin), "ss", "-HOtni", *ours).splitlines()
+            if re.search(r"bytes_(sent|received):\d{8}", line)
+        ]
+        if not ports:
+            return 0
+        port = ports[int(dice * len(ports))]
+        return len(run(*inside(origin), "ss", "-HKtn", *ours, "sport", f":{port}").splitlines())
 
     @staticmethod
     def reset_connections(node, lanes):

@@ -3,7 +3,7 @@
 from checker import linearizability, outcomes
 from checker.history import SECOND, Record
 
-FORGERIES, CONGESTED_FORGERIES = [], []
+FORGERIES, CONGESTED_FORGERIES, WIDE_FORGERIES = [], [], []
 
 
 class Forger:
@@ -79,3 +79,7 @@ def caught_by(rule, forgeries=FORGERIES):
 
 def caught_when_congested(rule):
     return caught_by(rule, CONGESTED_FORGERIES)
+
+
+def caught_when_wide(rule):
+    return caught_by(rule, WIDE_FORGERIES)

@@ -1,0 +1,205 @@
+"""Episodes that wait until a train has extra streams, and then strike one of its ends."""
+
+import contextlib
+import functools
+import itertools
+import time
+from time import monotonic_ns
+
+from checker.wide_coverage import is_a_hit, is_in_full_flow
+
+from . import damage
+from .episodes import FATAL_MS, MORTAL, SURVIVABLE_MS, sleep_ms
+from .mishaps import Damage
+from .network import FABRIC, LANES
+
+WIDE, NARROW = (0, 2, 3), 1  # The client gives that one a single I/O thread.
+KINDS = ("wide_blocks", "wide_layers")
+ORIGIN, TARGET = 0, 1
+# What each whole deck adds to the time that may go on longer waits and on strikes that miss.
+USUAL_WAIT_S, PATIENCE_S = 0.3, 20
+NEVER_NS = 1  # A moment before every look.
+# Streams have a second to close. The rest is for looking.
+REST_MS = 2000
+# A train goes on for this long after its fault, to meet whatever that left behind.
+RECOVERY_MS = 150
+
+
+class Wide(Damage):
+    def __init__(self, network, cluster, seed):
+        super().__init__(network, cluster, seed)
+        self._errands = itertools.count(1)
+        self._kinds = itertools.cycle(KINDS)
+        self._patience_s = 0
+        self._end = self._train = self._looks = None
+
+    def first_deck(self):
+        """No hang-up has been lost yet, so the targets too must give everything back."""
+        return [self._strike("idle", lambda: self._rest("idle"))]
+
+    def deck(self):
+        """Every kind of strike once, shuffled. It takes about half a minute."""
+        self._patience_s += PATIENCE_S
+
+        def filtering(name, action, lanes, duration_ms, way="both"):
+            return self._strike(name, lambda: self._filter(name, action, lanes, duration_ms, way))
+
+        def stopping(name, duration_ms, end):
+            return self._strike(name, lambda: self._stop(name, duration_ms, self._end), end)
+
+        def killing(name, end):
+            return self._strike(name, lambda: self._kill(name, 0, self._end), end, MORTAL)
+
+        deck = [
+            filtering("drop_in", "drop", self._some_lanes(), 400, "in"),
+            filtering("drop_out", "drop", self._some_lanes(), 400, "out"),
+            filtering("loss", "lose", self._some_lanes(), 400),
+            filtering("refusal", "refuse", self._some_lanes(), 400, "in"),
+            filtering("total_blip", "drop", LANES, 50),
+            filtering("fabric_outage", "drop", FABRIC, SURVIVABLE_MS),
+            filtering("short_outage", "drop", LANES, SURVIVABLE_MS, self._way()),
+            filtering("long_outage", "drop", LANES, FATAL_MS, self._way()),
+            stopping("stopped_origin", SURVIVABLE_MS, ORIGIN),
+            stopping("stopped_target", SURVIVABLE_MS, TARGET),
+            stopping("long_stop", FATAL_MS, TARGET),
+            killing("killed_origin", ORIGIN),
+            killing("killed_target", TARGET),
+            self._strike("unseen_restart", self._kill_unseen, TARGET, MORTAL),
+            self._strike("link_down", self._link_down),
+            self._strike("reset_storm", self._reset_storm),
+            self._strike("single_resets", self._reset_busy_connections),
+            self._strike("two_trains", self._flap_under_two_trains),
+            self._strike("reset()", lambda: self._interrupt("reset")),
+            self._strike("revoke()", lambda: self._interrupt("revoke")),
+            self._strike("trickle", lambda: self._rest("trickle")),
+            self._narrow_trains,
+        ]
+        self._random.shuffle(deck)
+        return deck
+
+    def last_deck(self):
+        """Damage comes last, as ever. Then everything must be given back."""
+        ways = {"damaged_requests": "requests", "damaged_answers": "answers"}
+        return [
+            *(self._strike(n, functools.partial(self._flip, n, way)) for n, way in ways.items()),
+            self._strike("idle", lambda: self._rest("idle")),
+        ]
+
+    def _victim(self):
+        return self._end
+
+    def _strike(self, name, fault, end=None, among=WIDE):
+        def episode():
+            self._end = self._random.choice(among)
+            other = self._random.choice([node for node in WIDE if node != self._end])
+            at = self._random.choice([ORIGIN, TARGET]) if end is None else end
+            origin, target = (self._end, other) if at == ORIGIN else (other, self._end)
+            with self._running(origin, target, next(self._kinds)):
+                while not self._try(name, fault) and self._patience_s > 0:
+                    self._order("train")
+                sleep_ms(RECOVERY_MS)
+
+        return episode
+
+    def _try(self, name, fault):
+        """Whether the fault met extra streams. It is judged either way.
+
+        A fault that takes effect later than it begins returns when that was.
+        """
+        origin, target, kind = self._train
+        began, queued = time.monotonic(), self._cluster.run_queue_times([origin, target])
+        until = began + max(self._patience_s, USUAL_WAIT_S)
+        with self._cluster.following(origin, "widths") as self._looks:
+            while not _flowing(self._looks()[-3:]) and time.monotonic() < until:
+                time.sleep(0.002)
+            waited_s, since_ns = time.monotonic() - began, monotonic_ns()
+            moment_ns = fault() or since_ns
+            hit = self._had_streams(name, moment_ns)
+        ran_ns, waited_ns = queued()
+        self._cluster.record(
+            "strike",
+            name=name,
+            moment_ns=moment_ns,
+            origin=origin,
+            target=target,
+            kind=kind,
+            ran_ns=ran_ns,
+            waited_ns=waited_ns,
+        )
+        self._patience_s -= max(0, waited_s - USUAL_WAIT_S) if hit else time.monotonic() - began
+        return hit
+
+    def _had_streams(self, name, moment_ns):
+        earlier = [look for look in self._looks() if look["at_ns"] < moment_ns]
+        return bool(earlier) and is_a_hit(name, earlier[-1]["wide"])
+
+    @contextlib.contextmanager
+    def _running(self, origin, target, kind):
+        self._train = origin, target, kind
+        self._order("train")
+        yield
+        self._order("")
+
+    def _order(self, what, train=None):
+        name = "-".join(map(str, train or self._train))
+        self._cluster.announce(f"{name}.errand", what and f"{next(self._errands)} {what}")
+
+    def _obeyed(self, what):
+        """Gives the order, and returns when the origin carried it out."""
+        with self._cluster.following(self._train[0], "obeyed") as answers:
+            self._order(what)
+            until = time.monotonic() + FATAL_MS / 1000
+            while not answers() and time.monotonic() < until:
+                time.sleep(0.002)
+            return answers()[0]["at_ns"] if answers() else NEVER_NS
+
+    def _interrupt(self, what):
+        moment_ns = self._obeyed(what)
+        sleep_ms(300)
+        return moment_ns
+
+    def _rest(self, name):
+        """It is cut short if the streams have gone anyway, since then it shows nothing."""
+        since_ns = self._obeyed("" if name == "idle" else name)
+        sleep_ms(50)
+        moment_ns = NEVER_NS if since_ns == NEVER_NS else monotonic_ns()
+        if self._had_streams(name, moment_ns):
+            sleep_ms(REST_MS)
+            self._cluster.record("rest", since_ns=since_ns)
+        return moment_ns
+
+    def _narrow_trains(self):
+        other = self._random.choice(WIDE)
+        for origin, target in (other, NARROW), (NARROW, other):
+            with self._running(origin, target, KINDS[0]):
+                sleep_ms(600)
+
+    def _flap_under_two_trains(self):
+        """The second comes the other way, so that both ends' threads have to be shared out anew."""
+        origin, target, _ = self._train
+        self._order("train", (target, origin, KINDS[0]))
+        for _ in range(2):
+            self.flap()
+        self._order("", (target, origin, KINDS[0]))
+
+    def _kill_unseen(self):
+        self._start_filter("cover", "drop", self._end, LANES, 400, "both")
+        sleep_ms(100)
+        self._kill("unseen_restart", 0, self._end)
+
+    def _reset_busy_connections(self):
+        """One at a time, so that a lane loses now an extra stream and now its own connection."""
+        origin, target, _ = self._train
+        for _ in range(6):
+            lane, before = self._random.choice(FABRIC), monotonic_ns()
+            count = self._network.reset_busy_connection(origin, target, lane, self._random.random())
+            self._note("reset", origin, [lane], [before, monotonic_ns()], connections=count)
+            sleep_ms(self._random.randrange(100))
+
+    def _flip(self, name, way):
+        with self._damaging(name, self._end, [f"small_{way}", f"large_{way}"]):
+            sleep_ms(1000)
+
+
+def _flowing(looks):
+    return looks and all(any(map(is_in_full_flow, look["wide"])) for look in looks)
