@@ -63,10 +63,11 @@ def main():
     if forger.history.wide and not all(wide_coverage.measure(forger.history).values()):
         print("Skipped: the run that makes the history did not exercise everything.")
         return SKIPPED
+    every_forgery = FORGERIES + CONGESTED_FORGERIES + WIDE_FORGERIES
     problems = [
         f"{rule.__name__} has no forgery"
         for rule in checker.RULES
-        if all(rule is not its_rule for _, its_rule in FORGERIES + CONGESTED_FORGERIES + WIDE_FORGERIES)
+        if all(rule is not its_rule for _, its_rule in every_forgery)
     ]
     verdicts = checker.judge(forger.history)
     for _, found in verdicts.values():

@@ -3,7 +3,7 @@
 from .rules import Promise, rule
 
 BLANK, SCRIBBLE = 0, 1
-HANDOFF_KINDS = ("blocks", "odd_blocks", "first_train", "second_train", "lone_blocks", "wide_blocks")
+HANDOFF_KINDS = "blocks odd_blocks first_train second_train lone_blocks wide_blocks".split()
 
 
 def stamp(window_id, number):

@@ -32,6 +32,10 @@ def is_a_hit(name, rows):
     return bool(rows) if name in RESTS else any(map(is_in_full_flow, rows))
 
 
+def is_starved(ran_ns, waited_ns):
+    return waited_ns > STARVED_SHARE * (ran_ns + waited_ns)
+
+
 def hit(history, strike):
     lives = [life for life in history.lives.values() if life.node == strike.origin]
     for life in [life for life in lives if life.start.at_ns < strike.moment_ns][-1:]:
@@ -99,7 +103,7 @@ def excuse(history):
     strikes = history.records["strike"]
     missed = [strike for strike in strikes if not hit(history, strike)] or strikes
     ran_ns, waited_ns = sum(s.ran_ns for s in missed), sum(s.waited_ns for s in missed)
-    if waited_ns > STARVED_SHARE * (ran_ns + waited_ns):
+    if is_starved(ran_ns, waited_ns):
         share = waited_ns / (ran_ns + waited_ns)
         return f"its threads waited for a core {share:.0%} of the time"
     return None

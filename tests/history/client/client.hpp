@@ -58,7 +58,9 @@ class Dice {
 /// What the driver wants of one wide endpoint.
 struct Errand {
   unsigned number = 0;  ///< Zero while it is to be idle.
-  std::string what;     ///< "train"; "trickle"; or a train with one "reset" or "revoke" in it.
+  /// "trickle"; "train"; or a train that begins with a "reset", with a "revoke", or "afresh" on a
+  /// new endpoint.
+  std::string what;
 };
 
 struct Client {

@@ -73,22 +73,24 @@ class Origin {
   void run_errands(const Window& window) {
     while (!stream_.failed() && !stop_.stop_requested()) {
       const Errand errand = client_.errand(target_, kind_);
-      const bool is_new = std::exchange(last_errand_, errand.number) != errand.number;
-      if (is_new && (errand.number == 0 || errand.what == "trickle")) {
-        stream_.drain();
-        client_.recorder.write(Record("obeyed"));
+      if (std::exchange(last_errand_, errand.number) != errand.number) {
+        const bool under_way =
+            errand.what == "train" || errand.what == "reset" || errand.what == "revoke";
+        if (!under_way) stream_.drain();
+        if (errand.what != "train" && errand.what != "afresh")
+          client_.recorder.write(Record("obeyed"));
+        if (errand.what == "reset") return interrupt(window);
+        if (errand.what == "revoke") window.notice().renewal_wanted = true;
+        if (stream_.failed()) return;
+        if (errand.what == "afresh") stream_.reconnect(stream_.peer());
       }
       if (errand.number == 0) return;
       if (errand.what == "trickle") {
         stream_.knock(window);
         stream_.pause(20ms);
-        continue;
+      } else {
+        workload_->burst(window);
       }
-      workload_->burst(window);
-      if (!is_new || errand.what == "train") continue;
-      client_.recorder.write(Record("obeyed"));
-      if (errand.what == "reset") return interrupt(window);
-      window.notice().renewal_wanted = true;
     }
   }
 

@@ -6,7 +6,7 @@ import itertools
 import time
 from time import monotonic_ns
 
-from checker.wide_coverage import is_a_hit, is_in_full_flow
+from checker.wide_coverage import is_a_hit, is_in_full_flow, is_starved
 
 from . import damage
 from .episodes import FATAL_MS, MORTAL, SURVIVABLE_MS, sleep_ms
@@ -16,8 +16,10 @@ from .network import FABRIC, LANES
 WIDE, NARROW = (0, 2, 3), 1  # The client gives that one a single I/O thread.
 KINDS = ("wide_blocks", "wide_layers")
 ORIGIN, TARGET = 0, 1
-# What each whole deck adds to the time that may go on longer waits and on strikes that miss.
-USUAL_WAIT_S, PATIENCE_S = 0.3, 20
+WAIT_S = 0.5
+# What each whole deck adds to the time that may go on waits in vain and on strikes that miss. On a
+# machine that is short of cores there is less to hope for, so time counts for more.
+PATIENCE_S, STARVED_COST = 90, 6
 NEVER_NS = 1  # A moment before every look.
 # Streams have a second to close. The rest is for looking.
 REST_MS = 2000
@@ -107,12 +109,10 @@ class Wide(Damage):
         A fault that takes effect later than it begins returns when that was.
         """
         origin, target, kind = self._train
-        began, queued = time.monotonic(), self._cluster.run_queue_times([origin, target])
-        until = began + max(self._patience_s, USUAL_WAIT_S)
+        queued = self._cluster.run_queue_times([origin, target])
         with self._cluster.following(origin, "widths") as self._looks:
-            while not _flowing(self._looks()[-3:]) and time.monotonic() < until:
-                time.sleep(0.002)
-            waited_s, since_ns = time.monotonic() - began, monotonic_ns()
+            self._await_streams(queued)
+            struck, since_ns = time.monotonic(), monotonic_ns()
             moment_ns = fault() or since_ns
             hit = self._had_streams(name, moment_ns)
         ran_ns, waited_ns = queued()
@@ -126,8 +126,25 @@ class Wide(Damage):
             ran_ns=ran_ns,
             waited_ns=waited_ns,
         )
-        self._patience_s -= max(0, waited_s - USUAL_WAIT_S) if hit else time.monotonic() - began
+        if not hit:
+            self._spend(time.monotonic() - struck, queued)
         return hit
+
+    def _await_streams(self, queued):
+        """One that streams did not speed up may not try again for seconds. A new endpoint does."""
+        while True:
+            until = time.monotonic() + WAIT_S
+            while time.monotonic() < until:
+                if _flowing(self._looks()[-2:]):
+                    return
+                time.sleep(0.002)
+            self._spend(WAIT_S, queued)
+            if self._patience_s <= 0:
+                return
+            self._order("afresh")
+
+    def _spend(self, seconds, queued):
+        self._patience_s -= seconds * (STARVED_COST if is_starved(*queued()) else 1)
 
     def _had_streams(self, name, moment_ns):
         earlier = [look for look in self._looks() if look["at_ns"] < moment_ns]

@@ -23,8 +23,8 @@ def _narrow_life(f):
 
 def _widen(f, endpoint, at_ns):
     """Its node looks just once, and finds extra streams."""
-    life = endpoint.life
-    number = next(i for i, stream in life.endpoints.items() if f.history.streams[stream] is endpoint)
+    life, streams = endpoint.life, f.history.streams
+    number = next(each for each, stream in life.endpoints.items() if streams[stream] is endpoint)
     look = Record({"since_ns": at_ns, "at_ns": at_ns, "wide": [[number, 0, 2, 2, 2, 0]]})
     for each in f.history.lives.values():
         f.set(each, widths=[look] if each is life else [])
