@@ -44,6 +44,7 @@ def a_run_without_streams_does_not_pass(f):
             f.set(life, widths=[])
         for strike in f.history.records["strike"]:
             f.set(strike, ran_ns=1, waited_ns=waited_ns)
+        f.set(f.history, records={**f.history.records, "in_vain": []})
         f.set(f.record("widening"), cores=wide_coverage.FEWEST_CORES)
         if wrong:
             a_put_lands_after_revoke(f)

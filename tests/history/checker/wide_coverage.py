@@ -18,6 +18,8 @@ RECORDS = "block layers after_revoke after_reset".split()
 COUNTERS = "streams_opened reissued_operations lanes_replaced lent_bytes".split()
 # Streams are given up at a quarter, but over moments. This is over all of a wait and its fault.
 STARVED_SHARE = 0.05
+# So much of that leaves the driver too little patience for the rest of a run.
+STARVED_S = 5
 FEWEST_CORES = 16
 
 
@@ -100,6 +102,8 @@ def excuse(history):
     """Why this machine may have kept streams from opening, if there is evidence that it did."""
     if (cores := history.records["widening"][0].cores) < FEWEST_CORES:
         return f"it has {cores} cores, and extra streams need some to spare"
+    if (lost_s := sum(v.seconds for v in history.records["in_vain"] if v.starved)) > STARVED_S:
+        return f"for {lost_s:.0f} s streams would not stay open, while threads waited for cores"
     strikes = history.records["strike"]
     missed = [strike for strike in strikes if not hit(history, strike)] or strikes
     ran_ns, waited_ns = sum(s.ran_ns for s in missed), sum(s.waited_ns for s in missed)

@@ -144,7 +144,9 @@ class Wide(Damage):
             self._order("afresh")
 
     def _spend(self, seconds, queued):
-        self._patience_s -= seconds * (STARVED_COST if is_starved(*queued()) else 1)
+        starved = is_starved(*queued())
+        self._patience_s -= seconds * (STARVED_COST if starved else 1)
+        self._cluster.record("in_vain", seconds=seconds, starved=starved)
 
     def _had_streams(self, name, moment_ns):
         earlier = [look for look in self._looks() if look["at_ns"] < moment_ns]
