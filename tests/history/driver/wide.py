@@ -41,7 +41,7 @@ class Wide(Damage):
 
     def deck(self):
         """Every kind of strike once, shuffled. It takes about half a minute."""
-        self._patience_s += PATIENCE_S
+        self._patience_s = max(self._patience_s, 0) + PATIENCE_S
 
         def filtering(name, action, lanes, duration_ms, way="both"):
             return self._strike(name, lambda: self._filter(name, action, lanes, duration_ms, way))
@@ -81,6 +81,7 @@ class Wide(Damage):
 
     def last_deck(self):
         """Damage comes last, as ever. Then everything must be given back."""
+        self._patience_s = max(self._patience_s, PATIENCE_S / 4)
         ways = {"damaged_requests": "requests", "damaged_answers": "answers"}
         return [
             *(self._strike(n, functools.partial(self._flip, n, way)) for n, way in ways.items()),
