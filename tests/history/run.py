@@ -33,6 +33,7 @@ def parse_arguments():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=0, help="go on dealing faults this long")
     parser.add_argument("--slowdown", type=float, default=1, help="lighten the load by this factor")
+    parser.add_argument("--more-threads", type=int, default=0, help="for each node, unless --wide")
     parser.add_argument(
         "--omit-fences", action="store_true", help="the control: passes if order is seen to break"
     )
@@ -105,7 +106,7 @@ def record(options, network, scratch):
         slowdown = max(slowdown, WIDE_SLOWDOWN)
     command = [options.client, "--seed", str(options.seed), "--slowdown", str(slowdown)]
     command += ["--omit-fences"] * options.omit_fences + ["--congested"] * options.congested
-    command += ["--wide"] * options.wide
+    command += ["--wide"] * options.wide + ["--more-threads", str(options.more_threads)]
     cluster = Cluster(command, scratch)
     try:
         if options.congested:

@@ -8,6 +8,7 @@
 #include <random>
 #include <set>
 
+#include "support/blocks.hpp"
 #include "support/checks.hpp"
 
 namespace stile::test {
@@ -27,10 +28,13 @@ struct Worker final : node::Task {
     if (only_on && Cores::allowed() != *only_on) strayed = true;
     ran_on = thread();
     ++runs;
-    return {.again = busy, .move = move};
+    if (wakes_itself) wake();
+    return {.again = busy, .move = move, .bulk_bytes = busy && copies ? 128 * kKiB : 0};
   }
 
   std::atomic<bool> busy;
+  std::atomic<bool> copies = true;
+  std::atomic<bool> wakes_itself = false;
   std::atomic<Move> move = Move::stay;
   std::optional<Cores> only_on;
 
@@ -143,6 +147,25 @@ TEST_F(SchedulingTimed, LoadStartsThreadsUpToTheLimitAndNoFurther) {
   await("a second thread works", [&] { return threads_in_use() >= 2; });
   let_the_busy_run(500);
   EXPECT_EQ(scheduler_.started_threads(), 2U);
+}
+
+TEST_F(SchedulingTimed, SmallWorkStartsNoThreadHoweverMuchThereIs) {
+  start(1, 8);
+  for (int count = 0; count < 8; ++count) adopt(0).copies = false;
+  for (const auto& worker : workers_) worker->busy = true;
+  scheduler_.wake_all();
+  let_the_busy_run(500);
+  EXPECT_EQ(scheduler_.started_threads(), 1U);
+}
+
+TEST_F(Scheduling, ATaskThatIsWokenInEveryRunKeepsNoTimerFromFiring) {
+  start(1, 1);
+  Worker& timed = adopt(0);
+  Worker& eager = adopt(0);
+  eager.wakes_itself = true;
+  eager.wake();
+  timed.set_timer(clock_now() + 20ms);
+  await("the timer fires", [&] { return timed.runs == 2; });
 }
 
 class SchedulingWithoutDescriptors : public Scheduling {};

@@ -177,7 +177,8 @@ void IoThread::run(Task& task) {
 
 IoThread* IoThread::wanted_place(const Task& task, const Task::Next& next) {
   if (next.move == Task::Move::home) return scheduler_.home(task.lane_);
-  if (next.move == Task::Move::out) return scheduler_.find_room(task.lane_, kAnyLoad, worked_at_);
+  if (next.move == Task::Move::out)
+    return scheduler_.find_room(task.lane_, Line::bulk, kAnyLoad, worked_at_);
   return next.join;
 }
 
@@ -186,12 +187,13 @@ IoThread* IoThread::wanted_place(const Task& task, const Task::Next& next) {
 IoThread* IoThread::roomier_place(Task& task, Instant now) {
   // Its home may not have been started when it was adopted.
   if (!std::exchange(task.has_run_, true)) return scheduler_.home(task.lane_);
-  if (ready_with_lanes_ == 0 || now - crowded_out_at_ < kSurveyEvery) return nullptr;
+  Instant& crowded_out_at = crowded_out_at_[task.line_ == Line::bulk ? 1 : 0];
+  if (ready_with_lanes_ == 0 || now - crowded_out_at < kSurveyEvery) return nullptr;
   const float load = load_.at(now);
   if (load <= 1) return nullptr;
-  IoThread* const roomier = scheduler_.find_room(task.lane_, load, now);
+  IoThread* const roomier = scheduler_.find_room(task.lane_, task.line_, load, now);
   if (roomier == nullptr) {
-    crowded_out_at_ = now;
+    crowded_out_at = now;
   } else {
     load_.shift(-1, now);
   }

@@ -108,8 +108,9 @@ class IoThread {
   Duration usual_wait_ = std::chrono::milliseconds(1);
   Instant in_step_until_{};
   Instant surveyed_at_{};
-  Instant crowded_out_at_{};  // When it last looked for a thread with room, and found none.
-  bool in_bulk_ = false;      // The last connection that it ran.
+  // When it last found no thread with room: for other work, and for bulk.
+  std::array<Instant, 2> crowded_out_at_{};
+  bool in_bulk_ = false;  // The last connection that it ran.
   Survey survey_;
   WorkLog work_log_;
 };

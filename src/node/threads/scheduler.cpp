@@ -134,13 +134,19 @@ IoThread* Scheduler::home(unsigned lane) {
   return is_running(*thread) ? thread : nullptr;
 }
 
-IoThread* Scheduler::find_room(unsigned lane, float load, Instant now) {
+// Only copying gets threads beyond the homes. Small work gets cheaper by waiting, so a crowd of
+// chatty peers would fill any number, and take the cores from whoever has blocks to move.
+IoThread* Scheduler::find_room(unsigned lane, Line line, float load, Instant now) {
   const values::Cores& cores = homes_[lane]->cores_;
+  const auto is_open = [&](const IoThread& thread) {
+    return thread.cores_ == cores &&
+           (line == Line::bulk || std::ranges::count(homes_, &thread) > 0);
+  };
   const std::lock_guard lock(mutex_);
   IoThread* best = nullptr;
   float least = load;
   for (const auto& thread : threads()) {
-    if (!thread->has_started() || thread->cores_ != cores) continue;
+    if (!thread->has_started() || !is_open(*thread)) continue;
     if (const float its = thread->load_.at(now); its < least) {
       least = its;
       best = thread.get();
@@ -149,7 +155,7 @@ IoThread* Scheduler::find_room(unsigned lane, float load, Instant now) {
     if (least < kLightLoad) break;
   }
   if (least + 1 >= load) best = nullptr;
-  if (least >= kLightLoad && !survey(now).starved) {
+  if (line == Line::bulk && least >= kLightLoad && !survey(now).starved) {
     if (IoThread* const fresh = recruit(cores)) best = fresh;
   }
   if (best != nullptr) best->load_.shift(1, now);

@@ -61,7 +61,7 @@ class Scheduler {
   /// Null if it cannot be started.
   [[nodiscard]] IoThread* home(unsigned lane);
   /// A thread for the lane that would have less than `load` with one more task, or null.
-  [[nodiscard]] IoThread* find_room(unsigned lane, float load, Instant now);
+  [[nodiscard]] IoThread* find_room(unsigned lane, Line line, float load, Instant now);
   [[nodiscard]] Survey survey(Instant now) const;
   void forget(Task& task);
   void note_running();

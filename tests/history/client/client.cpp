@@ -16,7 +16,7 @@ std::vector<Kind> Options::kinds() const {
 unsigned Options::io_threads() const {
   // Plenty; none to spare; fewer than a train could use; and the default.
   constexpr std::array<unsigned, kMaxNodes> kWide{16, 1, 8, 0};
-  return wide ? kWide.at(node) : 1 + node / 2 + node % 2;
+  return wide ? kWide.at(node) : 1 + node / 2 + node % 2 + more_threads;
 }
 
 Errand Client::errand(unsigned target, Kind kind) const {

@@ -27,6 +27,7 @@ struct Options {
   bool omit_fences = false;  ///< The negative control.
   bool neighbour = false;    ///< Another node on this one's host, which only listens.
   bool congested = false;    ///< The links are shaped, and trains are to overload them.
+  unsigned more_threads = 0;
   bool wide = false;  ///< There are threads to spare, and long trains when the driver says so.
 
   /// On every other node it is small enough to fill.

@@ -137,6 +137,7 @@ int main(int argc, char** argv) {
   app.add_option("--slowdown", options.slowdown);
   app.add_flag("--omit-fences", options.omit_fences);
   app.add_flag("--congested", options.congested);
+  app.add_option("--more-threads", options.more_threads);
   app.add_flag("--wide", options.wide);
   app.add_flag("--neighbour", options.neighbour);
   app.add_option("addresses", addresses)->required()->expected(2, history::kMaxNodes);
