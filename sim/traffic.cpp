@@ -117,7 +117,8 @@ void plan_uneven_lanes(Scenario& scenario, Random& random) {
   } else {
     // It trickles for longest on slow links, and if a packet takes nearly as long as a lull.
     mbit = 200;
-    handicap.slowdown = static_cast<unsigned>(random.between(48, 128) / (fabric_lanes - 1));
+    handicap.slowdown =
+        static_cast<unsigned>(random.between(48, 128) / std::max<std::size_t>(fabric_lanes - 1, 1));
     handicap.bloated = true;
   }
   links.target_bytes_per_second = links.origin_bytes_per_second = from_mbit(mbit);

@@ -42,7 +42,7 @@ MutableBytes Scratch::of_this_thread() {
     if (buffer->bytes().empty()) throw std::bad_alloc();
     if (shared != nullptr) shared->buffer_ = buffer;
   }
-  if (std::ranges::find(used_, buffer) == used_.end()) used_.push_back(buffer);
+  if (std::ranges::find(used_, buffer) == used_.end()) used_.push_front(buffer);
   return buffer->bytes();
 }
 

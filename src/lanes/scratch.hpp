@@ -7,8 +7,8 @@
 #pragma once
 
 #include <atomic>
+#include <forward_list>
 #include <memory>
-#include <vector>
 
 #include "lanes/seal.hpp"
 #include "values/pages.hpp"
@@ -62,10 +62,10 @@ class Scratch {
 
   /// Two batches' worth, from the start of a cache line.
   [[nodiscard]] MutableBytes of_this_thread();
-  void trim() { used_ = decltype(used_)(); }
+  void trim() { used_.clear(); }
 
  private:
-  std::vector<std::shared_ptr<Pages>> used_;
+  std::forward_list<std::shared_ptr<Pages>> used_;
 };
 
 }  // namespace stile::lanes

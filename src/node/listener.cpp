@@ -55,7 +55,7 @@ Task::Next Listener::run(std::uint32_t events) {
       auto connection = std::make_shared<InboundConnection>(context_, std::move(*socket), lane_);
       if (!connection->challenge()) continue;
       strangers_.push_back(connection);
-      context_.scheduler.adopt(std::move(connection), Line::urgent);
+      context_.scheduler.adopt(connection, Line::urgent);
     } else if (socket.error() == EAGAIN && watch(socket_.fd(), EPOLLIN)) {
       next = {.at = strangers_.empty() ? kNever : clock_now() + kTidyAfter};
     } else if (socket.error() != ECONNABORTED) {

@@ -152,7 +152,7 @@ void LaneTable::choose_standbys(bool afresh) {
   STILE_RARE_IF(beaten.any(), "lanes: a lane stands by");
   for (std::size_t at = 0; at < lane_count_; ++at) streams_[at].stands_by = beaten[at];
   for (Lane& stream : extra_streams()) {
-    stream.stands_by = !has_backlog_ || stream.gone || stream.current == nullptr ||
+    stream.stands_by = !backlog_lasts() || stream.gone || stream.current == nullptr ||
                        !carries_data((*this)[stream.current->lane]);
   }
 }

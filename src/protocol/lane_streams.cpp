@@ -17,20 +17,18 @@ void LaneTable::set_backlog(bool backlog, Instant now) {
   // The first round begins with the first progress, so that dialling and waking are not in it.
   if (widening_) {
     widening_->round_began_at = kNever;
-    widening_->needed_at = now;
+    if (std::exchange(widening_->lasts, false)) widening_->needed_at = now;
   }
   fit_streams(now);
 }
 
 void LaneTable::count_round(std::size_t bytes, Instant now) {
-  if (!has_backlog_) {
-    if (widening_ && now >= widening_->needed_at + kStableAfter) close_streams();
-    return;
-  }
+  if (widening_ && !widening_->lasts && now >= widening_->needed_at + kStableAfter) close_streams();
+  if (!has_backlog_) return;
   const int spare = is_congested(now) ? -1 : std::min(own_spare_threads_, target_spare_threads_);
   if (!widening_ && spare <= 0) return;
-  if (!widening_) widening_ = std::make_unique<Widening>();
-  auto& [width, began_at, round_bytes, needed_at] = *widening_;
+  if (!widening_) widening_ = std::make_unique<Widening>(Widening{.needed_at = now});
+  auto& [width, began_at, round_bytes, lasts, needed_at] = *widening_;
   if (began_at == kNever) {
     began_at = now;
     round_bytes = 0;
@@ -45,8 +43,11 @@ void LaneTable::count_round(std::size_t bytes, Instant now) {
   if (!over && !(spare < 0 && width.streams() > 0 && is_congested(now))) return;
 
   const std::size_t most = spare < 0 ? 0 : std::max(width.streams(), carriers() + spare);
-  width.observe_round(Rate::of(std::exchange(round_bytes, 0), now - std::exchange(began_at, now)),
-                      lanes, std::min(most, kMaxStreams), now);
+  const Rate rate = Rate::of(std::exchange(round_bytes, 0), now - std::exchange(began_at, now));
+  // Streams that are open from an earlier backlog have had no part in this one's first round.
+  if (std::exchange(lasts, true) || width.streams() == 0 || spare < 0) {
+    width.observe_round(rate, lanes, std::min(most, kMaxStreams), now);
+  }
   fit_streams(now);
 }
 
@@ -61,7 +62,7 @@ void LaneTable::fit_streams(Instant now) {
     stream.gone = hangs || kept == wanted || !carries_data((*this)[stream.current->lane]);
     kept += stream.gone ? 0 : 1;
   }
-  for (; has_backlog_ && kept < wanted && open_stream(now); ++kept)
+  for (; backlog_lasts() && kept < wanted && open_stream(now); ++kept)
     STILE_RARE("streams: one opens");
   choose_standbys();
   close_spent_streams();

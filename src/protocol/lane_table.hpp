@@ -226,7 +226,8 @@ class LaneTable {
     Width width;
     Instant round_began_at = kNever;
     std::size_t round_bytes = 0;
-    Instant needed_at{};  ///< When the last backlog ended, if there is none now.
+    bool lasts = false;   ///< This backlog has lasted for a round.
+    Instant needed_at{};  ///< When the last that did so ended.
   };
 
   [[nodiscard]] std::span<Lane> own_lanes() { return std::span(streams_).first(lane_count_); }
@@ -283,6 +284,7 @@ class LaneTable {
   [[nodiscard]] bool route_is_full(const OriginChannel& channel, Instant since, Instant now) const;
   [[nodiscard]] Siblings siblings_of(const OriginChannel& channel, Instant since) const;
 
+  [[nodiscard]] bool backlog_lasts() const { return widening_ && widening_->lasts; }
   void count_round(std::size_t bytes, Instant now);
   void fit_streams(Instant now);
   [[nodiscard]] bool open_stream(Instant now);

@@ -10,6 +10,7 @@
 #include <limits>
 #include <new>
 #include <span>
+#include <system_error>
 #include <tuple>
 #include <utility>
 
@@ -62,7 +63,10 @@ Status IoThread::start() {
   try {
     const values::SignalsBlocked blocked;
     thread_ = std::thread(&IoThread::work, this);
-  } catch (const std::exception& error) {
+  } catch (const std::bad_alloc&) {
+    trade();
+    throw;
+  } catch (const std::system_error& error) {
     trade();
     return fail(Errc::system, std::string("cannot start an I/O thread: ") + error.what());
   }

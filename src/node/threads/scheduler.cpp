@@ -98,7 +98,7 @@ void Scheduler::stop() {
   }
 }
 
-void Scheduler::adopt(std::shared_ptr<Task> task, Line line, Signals* signals) {
+void Scheduler::adopt(const std::shared_ptr<Task>& task, Line line, Signals* signals) {
   Task& adopted = *task;
   IoThread* thread = threads_.front().get();
   {

@@ -44,7 +44,8 @@ class Scheduler {
 
   // From any thread, with any locks held. Neither takes memory.
   /// Owns the task until it has finished. Its first runs are in `line`.
-  void adopt(std::shared_ptr<Task> task, Line line = Line::small, Signals* signals = nullptr);
+  void adopt(const std::shared_ptr<Task>& task, Line line = Line::small,
+             Signals* signals = nullptr);
   void wake_all();
 
   /// For a caller's thread that has done a task's work, and caught what its run would have thrown.
