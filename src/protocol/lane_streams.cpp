@@ -17,7 +17,10 @@ void LaneTable::set_backlog(bool backlog, Instant now) {
   // The first round begins with the first progress, so that dialling and waking are not in it.
   if (widening_) {
     widening_->round_began_at = kNever;
-    if (std::exchange(widening_->lasts, false)) widening_->needed_at = now;
+    if (std::exchange(widening_->lasts, false)) {
+      widening_->needed_at = now;
+      widening_->width.observe_drained(carrying_lanes(), now);
+    }
   }
   fit_streams(now);
 }

@@ -30,10 +30,11 @@ class Width {
     }
     // New streams take a moment to connect and warm up, so one good round is enough.
     if (trials_left_ > 0 && rate * 8 < to_beat_ * 9) {
-      if (--trials_left_ > 0) return;
-      // A trial can fail by chance, so the first rests are short.
-      step_back(before_, lanes, now + kLapse * (1U << failures_));
-      failures_ = std::min<std::uint8_t>(failures_ + 1, 5);
+      if (trials_left_ == 1) {
+        fail_trial(lanes, now);
+      } else {
+        --trials_left_;
+      }
       return;
     }
     if (std::exchange(trials_left_, 0) > 0) {
@@ -47,11 +48,21 @@ class Width {
     trials_left_ = kRoundsToProveIt;
   }
 
+  /// The train has caught up with its caller. If a trial did that, the caller is the limit.
+  void observe_drained(std::size_t lanes, Instant now) {
+    if (trials_left_ > 0) fail_trial(lanes, now);
+  }
+
  private:
   static constexpr std::uint8_t kRoundsToProveIt = 3;
 
   [[nodiscard]] bool is_time_to_doubt(Instant now) const {
     return now >= changed_at_ + kStableAfter;
+  }
+  // That can be by chance, so the first rests are short.
+  void fail_trial(std::size_t lanes, Instant now) {
+    step_back(before_, lanes, now + kLapse * (1U << failures_));
+    failures_ = std::min<std::uint8_t>(failures_ + 1, 5);
   }
   void step_back(std::size_t width, std::size_t lanes, Instant rest_until) {
     to_beat_ = Rate(0);

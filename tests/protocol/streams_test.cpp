@@ -144,6 +144,23 @@ TEST_F(Streams, DoNotOpenForOneBlockAtATime) {
   EXPECT_EQ(counters().streams_opened, 0U);
 }
 
+TEST_F(Streams, OnTrialAreClosedIfTheTrainCatchesUpWithItsCaller) {
+  ASSERT_TRUE(train_until([&] { return widest > 0; }));
+  finish();
+  step();
+  EXPECT_TRUE(extra_streams().empty());
+}
+
+TEST_F(Streams, ThatAreOpenCarryNothingOfAShortBurst) {
+  widen();
+  finish();
+  ASSERT_FALSE(extra_streams().empty());
+  hand_off(3);
+  step();
+  for (const OriginEnd* stream : extra_streams()) EXPECT_TRUE(stream->channel->flights.empty());
+  EXPECT_FALSE(from.origin.idle());
+}
+
 TEST_F(Streams, OpenOnlyIfBothEndsHaveThreadsToSpareAndNoMoreThanThat) {
   from.origin.set_spare_threads(0);
   train(200ms);
