@@ -26,6 +26,7 @@ class Width {
     const std::size_t width = std::max<std::size_t>(streams_, lanes);
     // Others want the cores. Or it has kept its width for long enough.
     if (streams_ > most || (streams_ > 0 && trials_left_ == 0 && is_time_to_doubt(now))) {
+      changed_at_ = now;
       return step_back(width - lanes, lanes, streams_ > most ? now + kLapse : now);
     }
     // New streams take a moment to connect and warm up, so one good round is enough.
@@ -68,7 +69,7 @@ class Width {
     to_beat_ = Rate(0);
     trials_left_ = 0;
     streams_ = static_cast<std::uint8_t>(width > lanes ? width : 0);
-    changed_at_ = rests_until_ = rest_until;
+    rests_until_ = rest_until;
   }
 
   Rate to_beat_{0};  // The best round at this width, or in a trial, at the one before.

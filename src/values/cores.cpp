@@ -1,5 +1,7 @@
 #include "values/cores.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <string>
@@ -19,8 +21,9 @@ std::string_view take_until(std::string_view& text, char separator) {
   return word;
 }
 
-/// Empty if it cannot be read.
-std::string contents(const fs::path& file) {
+/// Empty if it cannot be read. Paths are joined as strings: GCC 12's `/` can crash if memory runs
+/// out.
+std::string contents(const std::string& file) {
   std::string text = read_small_file(file, 16 << 10).value_or("");
   if (text.ends_with('\n')) text.pop_back();
   return text;
@@ -66,7 +69,8 @@ Cores Cores::allowed() {
 }
 
 Cores Cores::near(std::string_view interface, const fs::path& root) {
-  return parse(contents(root / "sys/class/net" / interface / "device/local_cpulist"))
+  return parse(contents(fmt::format("{}/sys/class/net/{}/device/local_cpulist", root.native(),
+                                    interface)))
       .value_or(Cores());
 }
 
@@ -82,20 +86,20 @@ void Cores::confine_this_thread() const {
 // further down than the path does, and then only the path's root is there.
 std::optional<std::size_t> core_quota(const fs::path& root) {
   std::optional<std::size_t> least;
-  const std::string groups = contents(root / "proc/self/cgroup");
+  const std::string groups = contents(root.native() + "/proc/self/cgroup");
   for (std::string_view lines = groups; !lines.empty();) {
     std::string_view line = take_until(lines, '\n');
     take_until(line, ':');
     const std::string_view controllers = take_until(line, ':');
     if (!controllers.empty() && !names(controllers, "cpu")) continue;
-    const fs::path mount = root / "sys/fs/cgroup" / controllers;
-    for (fs::path group = fs::path(line).relative_path();; group = group.parent_path()) {
-      const fs::path at = mount / group;
-      const auto cores = cores_in(controllers.empty() ? contents(at / "cpu.max")
-                                                      : contents(at / "cpu.cfs_quota_us") + ' ' +
-                                                            contents(at / "cpu.cfs_period_us"));
+    for (std::string_view group = line;; group = group.substr(0, group.rfind('/'))) {
+      const std::string at =
+          fmt::format("{}/sys/fs/cgroup/{}{}/", root.native(), controllers, group);
+      const auto cores = cores_in(controllers.empty() ? contents(at + "cpu.max")
+                                                      : contents(at + "cpu.cfs_quota_us") + ' ' +
+                                                            contents(at + "cpu.cfs_period_us"));
       if (cores) least = std::min(*cores, least.value_or(*cores));
-      if (group.empty()) break;
+      if (!group.starts_with('/')) break;
     }
   }
   return least;

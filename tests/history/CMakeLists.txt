@@ -23,15 +23,20 @@ set_tests_properties(${control} PROPERTIES ENVIRONMENT TSAN_OPTIONS=report_bugs=
 set(congested history.EveryPromiseHoldsOnCongestedLinks)
 set(forged_holds history.EveryRuleRejectsAForgedHold)
 set(kept ${CMAKE_CURRENT_BINARY_DIR}/congested)
-# The limits follow from the links' rates, so the nodes must be able to keep up with those. Under
-# TSan one thread cannot, and no pause in the load would help: the trains never pause.
 if(STILE_SANITIZE MATCHES thread)
-  set(enough_threads --more-threads 4)
+  # Two limits follow from the links' rates, and under TSan one thread cannot keep up with those.
+  # So the usual nodes are held to all the other rules, and nodes with more threads to every one.
+  set(short_of_threads history.NodesThatCannotFillTheirLinksKeepEveryOtherPromise)
+  add_test(NAME ${short_of_threads} COMMAND ${run} ${kept}-slow --congested --slower-than-the-links)
+  add_test(NAME ${congested} COMMAND ${run} ${kept} --congested --more-threads 4)
+  set_tests_properties(${short_of_threads} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
+  set_tests_properties(${short_of_threads} ${congested} PROPERTIES RUN_SERIAL TRUE)
+else()
+  add_test(NAME ${congested} COMMAND ${run} ${kept} --congested)
 endif()
-add_test(NAME ${congested} COMMAND ${run} ${kept} --congested ${enough_threads})
 add_test(NAME ${forged_holds} COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/forge.py ${kept})
 set_tests_properties(${congested} ${forged_holds} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
-set_tests_properties(${congested} PROPERTIES FIXTURES_SETUP congested_history RUN_SERIAL TRUE)
+set_tests_properties(${congested} PROPERTIES FIXTURES_SETUP congested_history PROCESSORS 4)
 set_tests_properties(${forged_holds} PROPERTIES FIXTURES_REQUIRED congested_history)
 
 set(wide history.EveryPromiseHoldsWithExtraStreams)

@@ -35,6 +35,11 @@ def parse_arguments():
     parser.add_argument("--slowdown", type=float, default=1, help="lighten the load by this factor")
     parser.add_argument("--more-threads", type=int, default=0, help="for each node, unless --wide")
     parser.add_argument(
+        "--slower-than-the-links",
+        action="store_true",
+        help="leave out the two rules whose limits follow from the links' rates",
+    )
+    parser.add_argument(
         "--omit-fences", action="store_true", help="the control: passes if order is seen to break"
     )
     mode = parser.add_mutually_exclusive_group()
@@ -144,6 +149,9 @@ def main():
     print(f"Seed {options.seed}; the history goes to {options.directory}", flush=True)
     record(options, network, scratch)
     history = checker.load(options.directory)
+    if options.slower_than_the_links:
+        checker.RULES.remove(checker.holds.a_train_that_stands_still_is_shown_as_held)
+        checker.RULES.remove(checker.holds.a_train_waits_only_for_trains_that_move)
     return checker.report_control(history) if options.omit_fences else checker.report(history)
 
 

@@ -8,9 +8,10 @@ from support import MIB, Remote, eventually, private_host
 
 
 @pytest.fixture
-def pair():
+def pair(request):
     """Two nodes, 4 MiB registered at the target, and an endpoint from the origin to it."""
-    with stile.Node() as origin, stile.Node() as target:
+    config = getattr(request, "param", stile.Config())
+    with stile.Node(config) as origin, stile.Node(config) as target:
         memory = np.zeros(4 * MIB, np.uint8)
         region = target.register(memory)
         yield types.SimpleNamespace(

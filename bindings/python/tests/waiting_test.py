@@ -97,6 +97,8 @@ def test_revoking_wakes_a_thread_that_waits(pair):
         assert isinstance(waiting.exception(), stile.Closed)
 
 
+# A further I/O thread would bring a descriptor of its own.
+@pytest.mark.parametrize("pair", [stile.Config(io_threads=1)], indirect=True, ids=["one thread"])
 def test_many_tasks_await_operations_and_counters_and_leave_no_descriptor(pair):
     async def main():
         counters = [await begun(pair.region.until(0, value)) for value in range(1, 501)]
@@ -106,17 +108,12 @@ def test_many_tasks_await_operations_and_counters_and_leave_no_descriptor(pair):
         assert all(value > index for index, value in enumerate(seen))
 
     def eventfds():
-        """Besides the one that each I/O thread has."""
-        threads = sum(node.snapshot().io_threads_started for node in (pair.origin, pair.target))
         links = [f"/proc/self/fd/{name}" for name in os.listdir("/proc/self/fd")]
-        return sum("eventfd" in os.path.realpath(link) for link in links) - threads
+        return sum("eventfd" in os.path.realpath(link) for link in links)
 
     before = eventfds()
     run(main())
-    # The endpoint's queue keeps one. A thread that is just starting is not yet counted.
-    deadline = time.monotonic() + PATIENCE_S
-    while eventfds() > before + 1:
-        assert time.monotonic() < deadline
+    assert eventfds() <= before + 1  # The endpoint's queue keeps one.
 
 
 def test_a_task_is_woken_when_another_call_takes_its_completion(pair):
