@@ -1,5 +1,7 @@
 # Copying, or lending pages
 
+*Partly overtaken by [threads that own their connections](threads-that-own-their-connections.md).*
+
 **Problem.** One pair spends 2.2 ms of CPU on a checked handoff. With twenty trains under way on the same
 32 cores it is 4.7 ms, and the machine tops out near 5,200 handoffs a second. More I/O threads made it
 worse, and neither a smaller window nor filling blocks past the caches helped. That points at memory

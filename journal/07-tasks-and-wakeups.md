@@ -1,5 +1,7 @@
 # Tasks that belong to no thread, and the price of a wakeup
 
+*Partly overtaken by [threads that own their connections](threads-that-own-their-connections.md).*
+
 **Problem.** One peer's lanes must copy on several cores at once, 512 nodes must fit on 32, and a small
 operation must not pay for either.
 
