@@ -45,7 +45,13 @@ void LaneTable::count_round(std::size_t bytes, Instant now) {
       round_bytes >= factor * factor * tuning_.round_bytes && now - began_at > 4 * round_trip();
   if (!over && !(spare < 0 && width.streams() > 0 && is_congested(now))) return;
 
-  const std::size_t most = spare < 0 ? 0 : std::max(width.streams(), carriers() + spare);
+  // A lane that has shown its rate has met the network's limit. A new stream would be presumed
+  // fast, take more than its share, and be hedged.
+  const bool link_bound = std::ranges::any_of(own_lanes(), [](const Lane& lane) {
+    return lane.current != nullptr && lane.current->is_up() && lane.estimate.is_measured();
+  });
+  const std::size_t most =
+      spare < 0 ? 0 : std::max(width.streams(), carriers() + (link_bound ? 0 : spare));
   const Rate rate = Rate::of(std::exchange(round_bytes, 0), now - std::exchange(began_at, now));
   // Streams that are open from an earlier backlog have had no part in this one's first round.
   if (std::exchange(lasts, true) || width.streams() == 0 || spare < 0) {
