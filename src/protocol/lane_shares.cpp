@@ -65,6 +65,7 @@ bool LaneTable::are_alike(const Lane& a, const Lane& b) const {
 // Estimates leave out the wait for a thread. Where that is most of the time, a lane that is a
 // little nearer would win every piece, and the endpoint have one connection's share of the thread.
 bool LaneTable::differ_little_beside_the_wait(const Lane& a, const Lane& b) const {
+  if (a.estimate.is_measured() || b.estimate.is_measured()) return false;
   const auto block_time = [&](const Lane& lane) {
     return lane.estimate.rate().time_for(ahead_bytes(lane) + tuning_.opening_bytes);
   };
