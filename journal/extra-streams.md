@@ -43,7 +43,7 @@ Doubling, judged over 16 MiB, always ran to sixteen: such rounds differ by a thi
 [performance.md](../docs/performance.md#using-the-cores) has the result.
 
 Streams also opened beside a slow lane, where the links were the limit but not every lane had fallen behind. Each was presumed fast and then hedged: 1.1 to 2.8% was sent twice, against 0.6 to 1.3% without them.
-None opens now while any lane has shown its rate. The figures above are from before that rule.
+None opens now while one lane has under a third of another's rate. The figures above are from before that rule.
 
 ## Left
 

@@ -45,11 +45,16 @@ void LaneTable::count_round(std::size_t bytes, Instant now) {
       round_bytes >= factor * factor * tuning_.round_bytes && now - began_at > 4 * round_trip();
   if (!over && !(spare < 0 && width.streams() > 0 && is_congested(now))) return;
 
-  // A lane that has shown its rate has met the network's limit. A new stream would be presumed
-  // fast, take more than its share, and be hedged.
-  const bool link_bound = std::ranges::any_of(own_lanes(), [](const Lane& lane) {
-    return lane.current != nullptr && lane.current->is_up() && lane.estimate.is_measured();
-  });
+  // A lane that is far slower than the best shows that links are the limit. A new stream would be
+  // presumed fast, take more than its share, and be hedged.
+  Rate best(0);
+  Rate worst = kFastestLane;
+  for (const Lane& lane : own_lanes()) {
+    if (lane.fallback || lane.current == nullptr || !lane.current->is_up()) continue;
+    best = std::max(best, lane.estimate.rate());
+    worst = std::min(worst, lane.estimate.rate());
+  }
+  const bool link_bound = worst * 3 < best;
   const std::size_t most =
       spare < 0 ? 0 : std::max(width.streams(), carriers() + (link_bound ? 0 : spare));
   const Rate rate = Rate::of(std::exchange(round_bytes, 0), now - std::exchange(began_at, now));
