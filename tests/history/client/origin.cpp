@@ -78,7 +78,7 @@ class Origin {
             errand.what == "train" || errand.what == "reset" || errand.what == "revoke";
         if (!under_way) stream_.drain();
         if (errand.what != "train" && errand.what != "afresh")
-          client_.recorder.write(Record("obeyed"));
+          client_.recorder.write(Record("obeyed").with("stream", stream_.id()));
         if (errand.what == "reset") return interrupt(window);
         if (errand.what == "revoke") window.notice().renewal_wanted = true;
         if (stream_.failed()) return;

@@ -36,6 +36,7 @@ class Stream {
 
   Stream(Client& client, unsigned target, Kind kind);
 
+  [[nodiscard]] std::uint32_t id() const { return id_; }
   /// The "issue" record of the next step, to be filled in and passed to begin().
   [[nodiscard]] Record step(std::string_view what, const Window& window) const;
   void begin(const Record& issue);

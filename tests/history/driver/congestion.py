@@ -30,6 +30,12 @@ def shape(network):
         network.shape(node, lane, usual_mbit_s(node, lane))
 
 
+def _is_mostly_held(endpoints, looks):
+    """Half a convoy will be reset and half closed, so this means that some of each are held."""
+    held = {endpoint for look in looks[-1:] for endpoint, _, _ in look["held"]}
+    return sum(each["id"] in held for each in endpoints) > CONVOY_ENDPOINTS // 2
+
+
 class Congestion(Episodes):
     def __init__(self, network, cluster, seed):
         super().__init__(network, cluster, seed)
@@ -98,8 +104,13 @@ class Congestion(Episodes):
         """Three times, since there are moments at which none of it is held."""
         sender, target = self._random.sample(NODES, 2)
         for _ in range(3):
-            with self._convoy([sender], target):
+            with (
+                self._cluster.following(sender, "endpoint") as new,
+                self._cluster.following(sender, "holds") as looks,
+                self._convoy([sender], target),
+            ):
                 sleep_ms(600)
+                self._cluster.await_that(sender, lambda: _is_mostly_held(new(), looks()))
 
     def _lose_the_target(self):
         """The convoy is young, and so is held."""

@@ -25,6 +25,7 @@ NEVER_NS = 1  # A moment before every look.
 REST_MS = 2000
 # A train goes on for this long after its fault, to meet whatever that left behind.
 RECOVERY_MS = 150
+INTERRUPTION_MS = 300
 
 
 class Wide(Damage):
@@ -71,8 +72,8 @@ class Wide(Damage):
             self._strike("reset_storm", self._reset_storm),
             self._strike("single_resets", self._reset_busy_connections),
             self._strike("two_trains", self._flap_under_two_trains),
-            self._strike("reset()", lambda: self._interrupt("reset")),
-            self._strike("revoke()", lambda: self._interrupt("revoke")),
+            self._strike("reset()", self._reset_the_train),
+            self._strike("revoke()", self._revoke_its_region),
             self._strike("trickle", lambda: self._rest("trickle")),
             self._narrow_trains,
         ]
@@ -165,22 +166,32 @@ class Wide(Damage):
         self._cluster.announce(f"{name}.errand", what and f"{next(self._errands)} {what}")
 
     def _obeyed(self, what):
-        """Gives the order, and returns when the origin carried it out."""
+        """Gives the order, and returns when the origin carried it out, and on which stream."""
         with self._cluster.following(self._train[0], "obeyed") as answers:
             self._order(what)
             until = time.monotonic() + FATAL_MS / 1000
             while not answers() and time.monotonic() < until:
                 time.sleep(0.002)
-            return answers()[0]["at_ns"] if answers() else NEVER_NS
+            if not answers():
+                return NEVER_NS, None
+            return answers()[0]["at_ns"], answers()[0]["stream"]
 
-    def _interrupt(self, what):
-        moment_ns = self._obeyed(what)
-        sleep_ms(300)
+    def _reset_the_train(self):
+        """It misses if it cancels nothing. The backlog may have run out since the last look."""
+        with self._cluster.following(self._train[0], "done") as outcomes:
+            moment_ns, stream = self._obeyed("reset")
+            sleep_ms(INTERRUPTION_MS)
+            codes = {done["code"] for done in outcomes() if done["stream"] == stream}
+        return moment_ns if "cancelled" in codes else NEVER_NS
+
+    def _revoke_its_region(self):
+        moment_ns, _ = self._obeyed("revoke")
+        sleep_ms(INTERRUPTION_MS)
         return moment_ns
 
     def _rest(self, name):
         """It is cut short if the streams have gone anyway, since then it shows nothing."""
-        since_ns = self._obeyed("" if name == "idle" else name)
+        since_ns, _ = self._obeyed("" if name == "idle" else name)
         sleep_ms(50)
         moment_ns = NEVER_NS if since_ns == NEVER_NS else monotonic_ns()
         if self._had_streams(name, moment_ns):
