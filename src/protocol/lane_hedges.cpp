@@ -62,7 +62,7 @@ bool LaneTable::replies_crawl(const OriginChannel& channel, Instant when) const 
   const Lane& lane = (*this)[channel];
   const Instant since = channel.pulling_since();
   const Instant long_ago =
-      when - 8 * lane.estimate.round_trip() - tuning_.reissue_after - kSlowestTick;
+      when - lane.estimate.round_trip() - 7 * round_trip() - tuning_.reissue_after - kSlowestTick;
   if (since == kNever || channel.flights.front().sent_at > long_ago) return false;
   // A sibling that has fetched nothing yet is trusted to do better only than a rate that is known.
   const bool known = channel.is_pulling_a_backlog();
@@ -126,7 +126,7 @@ void LaneTable::hedge(OriginChannel& channel, Instant now) {
 }
 
 bool LaneTable::pay_for_hedge(const OriginChannel& channel, Instant now) {
-  const Duration waited = now - std::min(now, channel.owed_since());
+  const Duration waited = now - std::min({now, channel.owed_since(), channel.pulling_since()});
   if (channel.flights.empty() || waited >= kStoppedAfter) return true;
   // Queues stop one connection at a time, and let probes pass. They do not stop a whole fabric.
   const bool fabric_stirs = std::ranges::any_of(streams_, [&](const Lane& lane) {

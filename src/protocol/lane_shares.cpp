@@ -126,6 +126,30 @@ std::size_t LaneTable::allotment(const Lane& taker, std::size_t bytes, const Lan
   return piece_bytes * std::max<std::size_t>(pieces, own_finish <= others_finish ? 1 : 0);
 }
 
+// Estimates are mostly of the other direction, and connections that share a queue differ tenfold.
+// So each lane asks for little at a time, and for more as its replies come. One that crawls then
+// holds a piece, and not the window.
+std::size_t LaneTable::pull_room(const Lane& lane) const {
+  const std::size_t most_bytes =
+      std::max(tuning_.piece_bytes, lane.pull_rate.bytes_in(2 * (kQueueTime + round_trip())));
+  const bool pulls = lane.current->pulling_since() != kNever;
+  return most_bytes - std::min(most_bytes, pulls ? lane.current->flight_bytes : 0);
+}
+
+// No piece is waited for beyond kStoppedAfter, so even a rate learnt from a stall is tried again.
+std::size_t LaneTable::pull_lag_bytes(const Lane& lane, const Lanes& able) const {
+  if (lane.pull_rate == Rate(0)) return 0;
+  const Duration time = std::min(lane.pull_rate.time_for(tuning_.piece_bytes), kStoppedAfter);
+  std::size_t lag_bytes = 0;
+  for (std::size_t at = 0; at < streams_.size(); ++at) {
+    const Lane& other = streams_[at];
+    if (!able[at] || other.pull_rate <= lane.pull_rate) continue;
+    const std::size_t bytes = other.pull_rate.bytes_in(time);
+    lag_bytes += bytes - std::min(bytes, other.current->flight_bytes + tuning_.piece_bytes);
+  }
+  return lag_bytes;
+}
+
 void LaneTable::spare_routes(bool sparing) {
   if (std::exchange(sparing_, sparing) || sparing) choose_standbys();
 }

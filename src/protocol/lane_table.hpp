@@ -46,7 +46,7 @@ class LaneTable {
     Instant retry_at{};
     std::uint64_t sent_bytes = 0;
     LaneEstimate estimate{};  // It outlives connections: a slow path stays slow.
-    Rate pull_rate{0};        // Of its last bundle of gets, from asking to having.
+    Rate pull_rate{0};        // Of its latest gets, from asking to having.
 
     [[nodiscard]] std::uint32_t spell_kib() const {
       return static_cast<std::uint32_t>(sent_bytes >> 10U) - kib_before_spell;
@@ -155,6 +155,10 @@ class LaneTable {
   /// them, which include itself, would finish the rest.
   [[nodiscard]] std::size_t allotment(const Lane& taker, std::size_t bytes,
                                       const Lanes& able) const;
+  /// How many more bytes of gets a carrier may ask for, on a congested network.
+  [[nodiscard]] std::size_t pull_room(const Lane& lane) const;
+  /// How many more the faster ones would fetch, beyond a piece, while it fetched a piece.
+  [[nodiscard]] std::size_t pull_lag_bytes(const Lane& lane, const Lanes& able) const;
   /// A block is about to be shared out. This is where lanes come to be called slow.
   void note_block(std::size_t bytes, Instant now);
 

@@ -171,6 +171,8 @@ class Origin {
   [[nodiscard]] LaneTable::Lanes able_to_take(Sequence next) const;
   [[nodiscard]] LaneTable::Lanes takers_of(Sequence next) const;
   /// Only if the lanes are not even.
+  [[nodiscard]] bool pulls_through_queues(Sequence next) const;
+  [[nodiscard]] bool epoch_goes_on(Sequence from, std::size_t bytes) const;
   [[nodiscard]] std::size_t allotment(const OriginChannel& channel, Sequence next,
                                       LaneTable::Lanes able) const;
   [[nodiscard]] std::size_t bundle_limit(const OriginChannel& channel, Sequence next) const;
@@ -212,6 +214,7 @@ class Origin {
   [[nodiscard]] bool handle_results(Bytes body);
   [[nodiscard]] bool handle_reply(OriginChannel& channel, Bytes body);
   [[nodiscard]] bool handle_rejection(Sequence sequence, Errc reason);
+  [[nodiscard]] bool is_awaited(const Flight& flight) const;
   void settle(Instant now);
 
   const Tuning& tuning_;

@@ -218,6 +218,13 @@ bool Origin::handle_rejection(Sequence sequence, Errc reason) {
   return true;
 }
 
+// Nothing from a rejected operation on will be answered. A lane that seemed to owe it would look
+// late for ever, and so take over nothing from a slow one, for which the error has to wait.
+bool Origin::is_awaited(const Flight& flight) const {
+  const Range range{flight.range.begin, std::min(flight.range.end, rejected_)};
+  return range.begin < rejected_ && !queue_.is_settled(range);
+}
+
 // Draws the consequences of whatever has been acknowledged.
 void Origin::settle(Instant now) {
   if (failure_) return;
@@ -228,10 +235,11 @@ void Origin::settle(Instant now) {
     Ring<Flight>& flights = channel->flights;
     std::size_t pulled_bytes = 0;
     Instant pulling_since = kNever;
-    for (; !flights.empty() && queue_.is_settled(flights.front().range); flights.pop()) {
+    for (; !flights.empty() && !is_awaited(flights.front()); flights.pop()) {
       const Flight& flight = flights.front();
-      settled_bytes += flight.bytes;
       channel->flight_bytes -= flight.bytes;
+      if (flight.range.end > rejected_) continue;
+      settled_bytes += flight.bytes;
       if (flight.pulls) pulled_bytes += flight.bytes;
       pulling_since = std::min(pulling_since, channel->pulling_since());
       // The rest may have been settled by an original that was given up too soon.

@@ -233,7 +233,10 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   }
   channel.composed_bytes = channel.written_bytes + channel.bytes_to_write();
   // What is left may be for another lane to take.
-  if (invited && (stripe_.lend || lanes_.is_wide() || !lanes_.are_even())) invite_lanes(nullptr);
+  const bool pulls = channel.pulling_since() != kNever && lanes_.is_congested(progress_at_);
+  if (invited && (stripe_.lend || pulls || lanes_.is_wide() || !lanes_.are_even())) {
+    invite_lanes(nullptr);
+  }
 }
 
 void Origin::compose_hello(OriginChannel& channel) {
@@ -286,11 +289,28 @@ LaneTable::Lanes Origin::able_to_take(Sequence next) const {
   return lanes_.carriers_that([&](const OriginChannel& each) { return may_leave(next, each); });
 }
 
+bool Origin::pulls_through_queues(Sequence next) const {
+  return queue_[next].opcode == Opcode::get && lanes_.is_congested(progress_at_);
+}
+
+// A guess, which takes the operations that follow to be of this one's length.
+bool Origin::epoch_goes_on(Sequence from, std::size_t bytes) const {
+  const std::size_t count = bytes / std::max<std::size_t>(queue_[from].length, 1);
+  const Sequence last = std::min(from + count, Sequence{raw(queue_.cut_end()) - 1});
+  return unsent_bytes_ > bytes && queue_[last].barrier == queue_[from].barrier;
+}
+
 std::size_t Origin::allotment(const OriginChannel& channel, Sequence next,
                               LaneTable::Lanes able) const {
   const bool reissue = next < unsent_;
   // A fabric that is distrusted may look fast, and must not keep reissues from the fallback.
   if (reissue && !lanes_.is_distrusted(channel)) able &= lanes_.trusted();
+  if (pulls_through_queues(next)) {
+    // What is fenced behind these gets waits for the last of them, which a slow lane must not have.
+    const std::size_t lag_bytes = lanes_.pull_lag_bytes(lanes_[channel], able);
+    const bool in_time = lag_bytes == 0 || (!reissue && epoch_goes_on(next, lag_bytes));
+    return in_time ? lanes_.pull_room(lanes_[channel]) : 0;
+  }
   const std::size_t unplanned = reissue ? 0 : std::min(unsent_bytes_, tuning_.opening_bytes);
   const std::size_t bytes = stripe_.range.contains(next) ? stripe_.left_bytes : unplanned;
   // A slow lane's share of a whole block may be all of the window, with none left for the others.
@@ -310,7 +330,8 @@ std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) co
     // Of a lane's part of the window, some is on its way while some is being acknowledged.
     share = std::min(share, window_bytes() / (3 * std::max<std::size_t>(lanes_.carriers(), 1)));
   }
-  return lanes_.are_even() ? share : std::min(share, allotment(channel, next, able_to_take(next)));
+  if (lanes_.are_even() && !pulls_through_queues(next)) return share;
+  return std::min(share, allotment(channel, next, able_to_take(next)));
 }
 
 // The lanes that may begin a bundle with this operation.
@@ -322,7 +343,7 @@ LaneTable::Lanes Origin::takers_of(Sequence next) const {
   LaneTable::Lanes takers = able;
   // Lanes that pass only small packets keep being acquitted, and would pass the work among them.
   if (next < unsent_ && free.any()) takers &= lanes_.trusted();
-  if (!lanes_.are_even()) {
+  if (!lanes_.are_even() || pulls_through_queues(next)) {
     takers = lanes_.carriers_that([&](const OriginChannel& each) {
       return takers[lanes_.place(each)] && allotment(each, next, able) > 0;
     });

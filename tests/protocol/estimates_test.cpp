@@ -156,6 +156,56 @@ TEST_F(Gets, LeaveASlowLaneThatTookThemAllWhileItWasTheOnlyOne) {
   EXPECT_LT(drain(), links[1].back_rate.time_for(kBlockBytes / 2));
 }
 
+TEST_F(Gets, DoNotWaitForASlowLaneToReportThatOneOfThemFailed) {
+  constexpr unsigned kNoSuchSlot = 1 << 20;
+  links[1].back_rate = kUsualRate / 1000;
+  from.get(0, kBlockBytes / 2, 1);
+  from.send();
+  from.get(kNoSuchSlot, 8, 2);
+  from.get(0, kBlockBytes / 2, 3);
+  from.send();
+  ASSERT_GE(sent_bytes(1), kBlockBytes / 8);
+  EXPECT_LT(drain(), links[1].back_rate.time_for(kBlockBytes / 32));
+  ASSERT_TRUE(from.origin.failure());
+  EXPECT_EQ(from.origin.failure()->code, Errc::out_of_bounds);
+  from.origin.reset(std::nullopt);
+}
+
+/// Puts have shown that the network is full, and something of the lanes that is untrue of replies.
+class GetsBehindQueues : public Gets {
+ protected:
+  static constexpr Rate kBackRate = kUsualRate / 100;
+
+  GetsBehindQueues() {
+    for (Link& link : links) link.back_rate = kBackRate;
+    links[0].rate = links[2].rate = kUsualRate / 10;
+    stream(1s);
+    drain();
+    from.hedges.note_congestion(from.now);
+  }
+  /// The longest that any of four batches took, as a multiple of its time on so many lanes.
+  double slowest_batch(double lanes) {
+    Duration longest{};
+    for (int batch = 0; batch < 4; ++batch) {
+      const Instant began = from.now;
+      for (int block = 0; block < 2; ++block) from.get(0, kBlockBytes, 0);
+      from.send();
+      for (; !from.origin.idle(); advance(1ms)) from.hedges.note_congestion(from.now);
+      longest = std::max(longest, from.now - began);
+    }
+    return lanes * longest / kBackRate.time_for(2 * kBlockBytes);
+  }
+};
+
+TEST_F(GetsBehindQueues, UseEveryLane) {
+  EXPECT_LT(slowest_batch(3), 1.25);
+}
+
+TEST_F(GetsBehindQueues, AreNotHeldUpByALaneThatIsFastOnlyForPuts) {
+  links[1].back_rate = kBackRate / 10;
+  EXPECT_LT(slowest_batch(2), 1.25);
+}
+
 TEST_F(Gets, ComeBackToItOnceItIsMended) {
   links[1].back_rate = kUsualRate / 20;
   pull();
