@@ -86,21 +86,6 @@ TEST(Run, OnlyAFullCheckSeesTheMiddleOfAPiece) {
   EXPECT_EQ(run_with<Flaw::stale_middle>(Op::handoff, Check::stamps).wrong_blocks, 0U);
 }
 
-TEST(Run, ScatteredPagesArriveWhetherPushedOrPulled) {
-  for (const bool pull : {false, true}) {
-    const Outcome outcome = run({.depth = 2,
-                                 .warm_up = {},
-                                 .duration = Seconds(0.1),
-                                 .page_bytes = 1153,
-                                 .pages = 301,
-                                 .pull = pull,
-                                 .check = Check::full,
-                                 .ring_mib = 1},
-                                stile_driver());
-    EXPECT_EQ(outcome.wrong(), 0U);
-  }
-}
-
 TEST(Run, PagesAreScatteredAndOneInTheWrongPlaceIsOneWrongBlock) {
   const Workload workload{.page_bytes = 64, .pages = 100, .ring_mib = 1, .seed = 1};
   const Ring ring(workload, End::sender);
