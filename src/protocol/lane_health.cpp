@@ -168,8 +168,7 @@ void LaneTable::observe_pull(OriginChannel& channel, std::size_t bytes, Instant 
   const Duration took = now - std::min(now, since);
   channel.pulled_at = now;
   // Behind queues replies come in bursts, and a twin may settle a bundle at once.
-  const bool smooth = is_congested(now) && lane.pull_rate > Rate(0);
-  lane.pull_rate = lane.pull_rate.followed_by(bytes, took, smooth ? kLapse : 0ns);
+  lane.pull_rate = lane.pull_rate.followed_by(bytes, took, is_congested(now) ? kLapse : 0ns);
   if ((took - tuning_.reissue_after) / 2 < pull_time(channel, bytes, now, kFastestLane)) {
     lane.estimate.observe_kept_up(bytes, took);
     return;

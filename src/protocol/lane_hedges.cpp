@@ -112,6 +112,9 @@ void LaneTable::hedge(OriginChannel& channel, Instant now) {
     // No report will show how slowly its replies come, and they will not be waited for.
     if (const Flight& oldest = channel.flights.front(); oldest.pulls) {
       estimate.observe_behind(oldest.bytes, waited, 0);
+      Rate& pull_rate = (*this)[channel].pull_rate;
+      pull_rate = std::min(pull_rate > Rate(0) ? pull_rate : kFastestLane, estimate.rate());
+      channel.pulled_at = now;
     }
     estimate.blame(waited, now);
     estimate.forget_round_trip();  // A path that has become longer looks just like this.

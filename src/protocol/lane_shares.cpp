@@ -129,16 +129,23 @@ std::size_t LaneTable::allotment(const Lane& taker, std::size_t bytes, const Lan
 // Estimates are mostly of the other direction, and connections that share a queue differ tenfold.
 // So each lane asks for little at a time, and for more as its replies come. One that crawls then
 // holds a piece, and not the window.
-std::size_t LaneTable::pull_room(const Lane& lane) const {
-  const std::size_t most_bytes =
+std::size_t LaneTable::pull_room(const Lane& lane, Sequence next) const {
+  std::size_t room =
       std::max(tuning_.piece_bytes, lane.pull_rate.bytes_in(2 * (kQueueTime + round_trip())));
-  const bool pulls = lane.current->pulling_since() != kNever;
-  return most_bytes - std::min(most_bytes, pulls ? lane.current->flight_bytes : 0);
+  const Ring<Flight>& flights = lane.current->flights;
+  for (auto at = flights.head(); at != flights.tail() && room > 0; ++at) {
+    // A reissue does not wait for later work, which may be waiting for it.
+    const Flight& flight = flights[at];
+    if (flight.pulls && flight.range.begin < next) room -= std::min(room, flight.bytes);
+  }
+  return room;
 }
 
-// No piece is waited for beyond kStoppedAfter, so even a rate learnt from a stall is tried again.
+// No piece is waited for beyond kStoppedAfter. So one now and then costs little, and shows whether
+// a lane that has been left out is still slow.
 std::size_t LaneTable::pull_lag_bytes(const Lane& lane, const Lanes& able) const {
-  if (lane.pull_rate == Rate(0)) return 0;
+  const Instant tried_at = std::max(lane.current->pulled_at, lane.current->dialled_at);
+  if (lane.pull_rate == Rate(0) || tried_at < progress_at_ - 8 * kStoppedAfter) return 0;
   const Duration time = std::min(lane.pull_rate.time_for(tuning_.piece_bytes), kStoppedAfter);
   std::size_t lag_bytes = 0;
   for (std::size_t at = 0; at < streams_.size(); ++at) {

@@ -156,7 +156,7 @@ class LaneTable {
   [[nodiscard]] std::size_t allotment(const Lane& taker, std::size_t bytes,
                                       const Lanes& able) const;
   /// How many more bytes of gets a carrier may ask for, on a congested network.
-  [[nodiscard]] std::size_t pull_room(const Lane& lane) const;
+  [[nodiscard]] std::size_t pull_room(const Lane& lane, Sequence next) const;
   /// How many more the faster ones would fetch, beyond a piece, while it fetched a piece.
   [[nodiscard]] std::size_t pull_lag_bytes(const Lane& lane, const Lanes& able) const;
   /// A block is about to be shared out. This is where lanes come to be called slow.

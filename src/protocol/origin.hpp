@@ -170,9 +170,9 @@ class Origin {
   [[nodiscard]] Range next_run();
   [[nodiscard]] LaneTable::Lanes able_to_take(Sequence next) const;
   [[nodiscard]] LaneTable::Lanes takers_of(Sequence next) const;
-  /// Only if the lanes are not even.
   [[nodiscard]] bool pulls_through_queues(Sequence next) const;
   [[nodiscard]] bool epoch_goes_on(Sequence from, std::size_t bytes) const;
+  /// Only if the lanes are not even, or it pulls through queues.
   [[nodiscard]] std::size_t allotment(const OriginChannel& channel, Sequence next,
                                       LaneTable::Lanes able) const;
   [[nodiscard]] std::size_t bundle_limit(const OriginChannel& channel, Sequence next) const;

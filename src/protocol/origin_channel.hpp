@@ -70,7 +70,7 @@ struct OriginChannel {
   Instant heard_at{};
   Instant advanced_at{};  ///< When the target last had bytes from it, or sent it a reply.
   Instant drained_at{};   ///< When its socket, having been full, last took more.
-  Instant pulled_at{};    ///< When it last had all the replies to a bundle.
+  Instant pulled_at{};    ///< When it last had all the replies to a bundle, or lost them.
   Instant probe_wanted_at = kNever;  ///< Set until the answer comes, and so are the next two.
   Instant probe_composed_at = kNever;
   Instant probe_sent_at = kNever;

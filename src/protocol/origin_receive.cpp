@@ -218,7 +218,7 @@ bool Origin::handle_rejection(Sequence sequence, Errc reason) {
   return true;
 }
 
-// Nothing from a rejected operation on will be answered. A lane that seemed to owe it would look
+// Nothing from a rejected operation on is ever settled. A lane that seemed to owe it would look
 // late for ever, and so take over nothing from a slow one, for which the error has to wait.
 bool Origin::is_awaited(const Flight& flight) const {
   const Range range{flight.range.begin, std::min(flight.range.end, rejected_)};

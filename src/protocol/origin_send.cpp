@@ -309,7 +309,7 @@ std::size_t Origin::allotment(const OriginChannel& channel, Sequence next,
     // What is fenced behind these gets waits for the last of them, which a slow lane must not have.
     const std::size_t lag_bytes = lanes_.pull_lag_bytes(lanes_[channel], able);
     const bool in_time = lag_bytes == 0 || (!reissue && epoch_goes_on(next, lag_bytes));
-    return in_time ? lanes_.pull_room(lanes_[channel]) : 0;
+    return in_time ? lanes_.pull_room(lanes_[channel], next) : 0;
   }
   const std::size_t unplanned = reissue ? 0 : std::min(unsent_bytes_, tuning_.opening_bytes);
   const std::size_t bytes = stripe_.range.contains(next) ? stripe_.left_bytes : unplanned;

@@ -206,6 +206,14 @@ TEST_F(GetsBehindQueues, AreNotHeldUpByALaneThatIsFastOnlyForPuts) {
   EXPECT_LT(slowest_batch(2), 1.25);
 }
 
+TEST_F(GetsBehindQueues, ComeBackToALaneThatWasLeftOut) {
+  links[1].back_rate = kBackRate / 100;
+  slowest_batch(2);
+  links[1].back_rate = kBackRate;
+  for (const Instant until = from.now + 8s; from.now < until;) slowest_batch(3);
+  EXPECT_LT(slowest_batch(3), 1.25);
+}
+
 TEST_F(Gets, ComeBackToItOnceItIsMended) {
   links[1].back_rate = kUsualRate / 20;
   pull();
