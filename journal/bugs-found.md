@@ -255,6 +255,11 @@ A target now volunteers news only to an origin that it has heard in the last 200
 
 A lane that was behind in the last report of one train was still so at the first report of the next, a second later, and was believed to deliver almost nothing. A unit test had been passing by luck, until another change moved its timing.
 
+## A failed get made sound lanes look late
+
+Found by the history check on congested links. What followed a rejected get was never settled, so the lanes that had asked for it seemed to owe it for ever. None
+would take over the earlier gets from a lane of 10 Mbit/s, and the error waited 3 s for those. [The entry](gets-behind-queues.md) has the rest.
+
 ## Not explained: a cold endpoint failed under TSan
 
 Once, with TSan on a machine that was several times oversubscribed, a new endpoint on congested links got no answer for two seconds from a node with one I/O thread, whose other endpoints were being served.

@@ -58,6 +58,5 @@ it is now judged on nodes with more threads, where the longest wait was 1.4 s. I
 - The wait of 3.7 s was a cold train's first block, from the node with the slow lane. It took 12 s, of which 8 were excused. It was not traced, and is not explained.
 - A few trains that move slowly make the others' holds longer, so the margin of *idle* has shrunk, and one run exceeded it.
 - Twice the node with one thread reported a lost peer 2 and 37 ms too late. A guess: a held endpoint's timer waits in the line of bulk work, for a whole round.
-- A convoy that is called off after 600 ms is not always held by then, on a machine that is short of cores. The check then says that no hold was ended by a close.
-- Gets still take up to 2.5 s, and once took 4.5. A target whose replies back up reads nothing, its lane looks behind, and the rates that follow are no guide.
+- Gets took up to 2.5 s, and once took 4.5. That has [an entry of its own](gets-behind-queues.md).
 - Inline puts count twice in a flight's bytes, so they have half the window.

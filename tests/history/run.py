@@ -24,6 +24,10 @@ FULL_LOAD_CORES = 8
 CONGESTED_SLOWDOWN = 12
 # The same, for the work that goes on beside a wide train. That needs the cores.
 WIDE_SLOWDOWN = 8
+RULES_OF_FULL_LINKS = (
+    checker.holds.a_train_that_stands_still_is_shown_as_held,
+    checker.holds.a_train_waits_only_for_trains_that_move,
+)
 
 
 def parse_arguments():
@@ -150,8 +154,9 @@ def main():
     record(options, network, scratch)
     history = checker.load(options.directory)
     if options.slower_than_the_links:
-        checker.RULES.remove(checker.holds.a_train_that_stands_still_is_shown_as_held)
-        checker.RULES.remove(checker.holds.a_train_waits_only_for_trains_that_move)
+        for rule in RULES_OF_FULL_LINKS:
+            print(f"Left out: {rule.__name__}")
+            checker.RULES.remove(rule)
     return checker.report_control(history) if options.omit_fences else checker.report(history)
 
 

@@ -30,10 +30,12 @@ def shape(network):
         network.shape(node, lane, usual_mbit_s(node, lane))
 
 
-def _is_mostly_held(endpoints, looks):
+def _is_mostly_held(streams, endpoints, looks):
     """Half a convoy will be reset and half closed, so this means that some of each are held."""
+    convoy = {each["stream"] for each in streams if each["kind"] == "convoy"}
+    ids = {each["id"] for each in endpoints if each["stream"] in convoy}
     held = {endpoint for look in looks[-1:] for endpoint, _, _ in look["held"]}
-    return sum(each["id"] in held for each in endpoints) > CONVOY_ENDPOINTS // 2
+    return len(ids & held) > CONVOY_ENDPOINTS // 2
 
 
 class Congestion(Episodes):
@@ -105,12 +107,13 @@ class Congestion(Episodes):
         sender, target = self._random.sample(NODES, 2)
         for _ in range(3):
             with (
-                self._cluster.following(sender, "endpoint") as new,
+                self._cluster.following(sender, "stream") as streams,
+                self._cluster.following(sender, "endpoint") as ids,
                 self._cluster.following(sender, "holds") as looks,
                 self._convoy([sender], target),
             ):
                 sleep_ms(600)
-                self._cluster.await_that(sender, lambda: _is_mostly_held(new(), looks()))
+                self._cluster.await_that(sender, lambda: _is_mostly_held(streams(), ids(), looks()))
 
     def _lose_the_target(self):
         """The convoy is young, and so is held."""

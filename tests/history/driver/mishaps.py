@@ -64,7 +64,7 @@ class Mishaps(Episodes):
         before = monotonic_ns()
         self._network.cable(victim, lane, plugged=False)
         pulled = monotonic_ns()
-        sleep_ms(2000)
+        sleep_ms(3000)
         at_least = [pulled, monotonic_ns()]
         self._network.cable(victim, lane, plugged=True)
         at_most = [before, monotonic_ns() + CARRIER_DELAY_NS]

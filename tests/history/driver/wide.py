@@ -181,8 +181,9 @@ class Wide(Damage):
         with self._cluster.following(self._train[0], "done") as outcomes:
             moment_ns, stream = self._obeyed("reset")
             sleep_ms(INTERRUPTION_MS)
-            codes = {done["code"] for done in outcomes() if done["stream"] == stream}
-        return moment_ns if "cancelled" in codes else NEVER_NS
+            failed = [d for d in outcomes() if d["stream"] == stream and d["code"] != "ok"]
+        cancelled = failed and failed[0].get("cause", failed[0]["code"]) == "cancelled"
+        return moment_ns if cancelled else NEVER_NS
 
     def _revoke_its_region(self):
         moment_ns, _ = self._obeyed("revoke")
