@@ -62,7 +62,7 @@ void Target::begin_era(const wire::Hello& hello) noexcept {
   era_ = hello.era;
   applied_.clear();  // It keeps its memory.
   applied_.insert({Sequence{0}, hello.start});
-  confirmed_ = hello.start;
+  confirmed_ = replied_ = hello.start;
   rejected_ = Sequence::none;
   rejection_ = Errc::ok;
   results_.clear();

@@ -152,7 +152,7 @@ class Target {
   [[nodiscard]] Destination destination(TargetChannel& channel, const Arrival& put);
   [[nodiscard]] bool is_wanted(const Arrival& arrival) const;
   [[nodiscard]] bool is_ready(const Arrival& arrival) const;
-  [[nodiscard]] bool twin_is_writing(const Arrival& arrival) const;
+  [[nodiscard]] bool twin_is_at_work(const Arrival& arrival) const;
   void apply(TargetChannel& channel, const Arrival& arrival);
   void mark_applied(const Arrival& arrival);
   void reject(TargetChannel& channel, Sequence sequence, Errc reason);
@@ -161,6 +161,8 @@ class Target {
 
   // target_gets.cpp: replies.
   [[nodiscard]] bool take_get(TargetChannel& channel, const Arrival& get);
+  [[nodiscard]] bool is_stale(const Arrival& get) const;
+  void set_copying(TargetChannel& channel, bool copying);
   void begin_reply(TargetChannel& channel, const Arrival& get);
 
   // target_send.cpp: welcomes, results and acknowledgements.
@@ -182,7 +184,9 @@ class Target {
   std::array<Generation, kMaxLanes> generations_{};  // The highest seen.
   SequenceSet applied_ = SequenceSet::below(Sequence::first);
   Sequence confirmed_ = Sequence::first;
-  Sequence rejected_ = Sequence::none;  // Nothing from here on is applied any more.
+  Sequence replied_ = Sequence::first;  // The highest barrier. The origin has every reply below it.
+  Sequence oldest_copy_ = Sequence::none;  // Of the gets that drivers are copying.
+  Sequence rejected_ = Sequence::none;     // Nothing from here on is applied any more.
   Errc rejection_ = Errc::ok;
   Ring<wire::Fetched> results_;  // In the order applied, until confirmed.
   SequenceSet flushes_;          // Acknowledge when the floor passes one of these.

@@ -23,7 +23,10 @@ bool Target::is_wanted(const Arrival& arrival) const {
 
 // Only one copy of a put is written at a time. Otherwise this one could finish,
 // and the slot be handed on, while its twin is still inside a read.
-bool Target::twin_is_writing(const Arrival& arrival) const {
+// Nor is anything applied while the twin of a get that it is fenced behind is being copied.
+bool Target::twin_is_at_work(const Arrival& arrival) const {
+  STILE_RARE_IF(oldest_copy_ < arrival.barrier, "target: an operation waits for a get's twin");
+  if (oldest_copy_ < arrival.barrier) return true;
   return arrival.is_bulk() && std::any_of(channels_.begin(), channels_.end(), [&](const auto& c) {
            return c->writing.contains(arrival.sequence);
          });
@@ -52,7 +55,7 @@ Target::Destination Target::destination(TargetChannel& channel, const Arrival& p
   }
   if (channel.staging) return {Kind::staging, missing(channel.staging.get())};
 
-  if (twin_is_writing(put)) {
+  if (twin_is_at_work(put)) {
     STILE_RARE("target: put waits for its twin");
     channel.wait = Wait::twin;
     return {Kind::wait};
@@ -113,8 +116,8 @@ void Target::release_held(TargetChannel& channel) {
   std::size_t bytes = 0;
   while (const Arrival* ready = held_.next_ready(applied_.floor())) {
     // The twin's own follow-up will come back to it.
-    STILE_RARE_IF(twin_is_writing(*ready), "target: held put waits for its twin");
-    if (twin_is_writing(*ready)) break;
+    STILE_RARE_IF(twin_is_at_work(*ready), "target: held put waits for its twin");
+    if (twin_is_at_work(*ready)) break;
     if (bytes >= tuning_.release_bytes) {
       STILE_RARE("target: held operations are left for the next turn");
       wake(channel);
@@ -140,7 +143,7 @@ void Target::follow_up(TargetChannel& channel) {
     if (other->state == TargetChannel::State::greeted) wake(*other);
     if (!other->is_open() || other->wait == Wait::none || other->wait == Wait::output) continue;
     const Arrival& next = other->arrivals[other->next];
-    if (!is_wanted(next) || (is_ready(next) && !twin_is_writing(next))) wake(*other);
+    if (!is_wanted(next) || (is_ready(next) && !twin_is_at_work(next))) wake(*other);
   }
 }
 

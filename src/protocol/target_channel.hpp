@@ -42,6 +42,7 @@ struct TargetChannel {
     Ring<wire::Arrival> unanswered;
     std::size_t reply_bytes = 0;  ///< The most that those will take.
     std::vector<Copy> copies;
+    Sequence oldest_copy = Sequence::none;
   };
 
   TargetChannel(const wire::Hello& greeting, Regions& regions) : hello(greeting), pins(regions) {}

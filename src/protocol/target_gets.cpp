@@ -20,6 +20,20 @@ std::size_t reply_bytes(const wire::Arrival& get) {
 
 }  // namespace
 
+// Its reply would be dropped. And what is fenced behind it may be landing, which a copy would race.
+bool Target::is_stale(const Arrival& get) const {
+  return get.sequence < std::max(confirmed_, replied_) && applied_.contains(get.sequence);
+}
+
+void Target::set_copying(TargetChannel& channel, bool copying) {
+  channel.copying = copying;
+  oldest_copy_ = Sequence::none;
+  for (const auto& each : channels_) {
+    if (!each->copying) continue;
+    oldest_copy_ = std::min(oldest_copy_, each->gets->oldest_copy);
+  }
+}
+
 bool Target::take_get(TargetChannel& channel, const Arrival& get) {
   // No origin sends a get before its flush is over.
   if (!is_ready(get) && !channel.has_gets()) {
@@ -34,11 +48,6 @@ bool Target::take_get(TargetChannel& channel, const Arrival& get) {
     return false;
   }
   if (get.sequence >= rejected_) return true;
-  if (get.sequence < confirmed_) {
-    STILE_RARE("target: confirmed get dropped");
-    ++counters_.duplicates_dropped;
-    return true;
-  }
   if (!channel.gets) channel.gets = std::make_unique<TargetChannel::Gets>();
   channel.gets->unanswered.push(get);
   channel.gets->reply_bytes += reply_bytes(get);
@@ -47,17 +56,24 @@ bool Target::take_get(TargetChannel& channel, const Arrival& get) {
 
 std::span<const Copy> Target::begin_copy(TargetChannel& channel) {
   if (!channel.has_gets() || !channel.is_open()) return {};
-  auto& [unanswered, asked_bytes, copies] = *channel.gets;
+  auto& [unanswered, asked_bytes, copies, oldest_copy] = *channel.gets;
+  oldest_copy = Sequence::none;
   // The output must not move under the copies that point into it.
   std::ignore = channel.output.room(asked_bytes);
   for (; !unanswered.empty(); unanswered.pop()) {
     const Arrival& get = unanswered.front();
     if (!copies.empty() && !channel.pins.has_room_for(get.descriptor.key)) break;
-    begin_reply(channel, get);
+    if (is_stale(get)) {
+      STILE_RARE("target: confirmed get dropped");
+      ++counters_.duplicates_dropped;
+    } else {
+      begin_reply(channel, get);
+      oldest_copy = std::min(oldest_copy, get.sequence);
+    }
     asked_bytes -= reply_bytes(get);
   }
   STILE_RARE_IF(channel.has_gets(), "target: gets need more pins than it has");
-  channel.copying = !copies.empty();
+  set_copying(channel, !copies.empty());
   if (!channel.copying) follow_up(channel);
   return copies;
 }
@@ -78,7 +94,7 @@ void Target::begin_reply(TargetChannel& channel, const Arrival& get) {
 }
 
 void Target::end_copy(TargetChannel& channel) {
-  channel.copying = false;
+  set_copying(channel, false);
   // If it has been closed meanwhile, its gets may belong to an era that has ended.
   STILE_RARE_IF(!channel.is_open(), "target: closed in mid-copy");
   for (const Copy& copy : channel.gets->copies) {
@@ -86,6 +102,12 @@ void Target::end_copy(TargetChannel& channel) {
     if (channel.is_open() && is_wanted(get)) mark_applied(get);
   }
   channel.gets->copies.clear();
+  // What has waited for the copy must be applied by a channel that can say so.
+  if (!channel.is_open()) {
+    channel.pins.release();
+    for (const auto& other : channels_) wake(*other);
+    return;
+  }
   follow_up(channel);
 }
 

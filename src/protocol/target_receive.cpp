@@ -69,7 +69,7 @@ void Target::plan_read(TargetChannel& channel) {
     if (first.kind == Destination::Kind::region) {
       for (; count < std::min(rest.size(), kMaxPayloadSlices); ++count) {
         const Arrival& put = rest[count];
-        if (!put.is_bulk() || !is_wanted(put) || !is_ready(put) || twin_is_writing(put) ||
+        if (!put.is_bulk() || !is_wanted(put) || !is_ready(put) || twin_is_at_work(put) ||
             !channel.pins.has_room_for(put.descriptor.key)) {
           break;
         }
@@ -207,6 +207,7 @@ bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame, Insta
   // The window bounds all that this origin can make us remember.
   const Sequence last = channel.arrivals.back().sequence;
   if (last >= confirmed_ + wire::kWindowOperations) return false;
+  for (const Arrival& each : channel.arrivals) replied_ = std::max(replied_, each.barrier);
   channel.composed_at = bundle->confirmed;
   lull_ = std::chrono::milliseconds(frame.header.lull_ms);
   if (frame.header.flush) flushes_.insert(last);
@@ -228,7 +229,7 @@ bool Target::confirm(Sequence confirmed) {
 bool Target::take_small(TargetChannel& channel, const Arrival& arrival) {
   if (arrival.descriptor.opcode == wire::Opcode::get) {
     if (!take_get(channel, arrival)) return false;
-  } else if (is_ready(arrival) || !is_wanted(arrival)) {
+  } else if ((is_ready(arrival) && !twin_is_at_work(arrival)) || !is_wanted(arrival)) {
     apply(channel, arrival);
   } else if (auto held = held_.reserve(arrival)) {
     if (held->payload) std::copy_n(arrival.data, arrival.descriptor.length, held->payload.get());

@@ -52,6 +52,24 @@ TEST_F(Filling, WhatIsFencedBehindTheGetWaitsForIt) {
   EXPECT_TRUE(holds(0, 'b'));
 }
 
+TEST_F(Filling, SoItDoesIfATwinHasAnsweredTheGet) {
+  tell(b, bundle(2_s, {forge::get(slot(0), kPieceBytes)}));
+  ASSERT_THAT(b.take().replies, SizeIs(1));
+  tell(b, bundle(3_s, {forge::add().fenced_at(3_s), forge::put(slot(0), 'b').fenced_at(3_s)}));
+  EXPECT_EQ(counter(), 0U);
+  EXPECT_TRUE(holds(0, 'a'));
+  finish();
+  EXPECT_EQ(counter(), 1U);
+  EXPECT_TRUE(holds(0, 'b'));
+}
+
+TEST_F(Filling, ATwinIsNotCopiedOnceWhatIsFencedBehindItHasCome) {
+  finish();
+  tell(b, bundle(3_s, {forge::put(slot(0), 'b').fenced_at(3_s)}));
+  tell(b, bundle(2_s, {forge::get(slot(0), kPieceBytes)}));
+  EXPECT_THAT(b.take().replies, IsEmpty());
+}
+
 TEST_F(Filling, AGetMayBeFencedBehindAnotherThatIsNotYetAnswered) {
   tell(b, bundle(2_s, {forge::get(slot(0), 8), forge::get(slot(0), 8).fenced_at(3_s)}));
   EXPECT_THAT(b.take().replies, SizeIs(2));

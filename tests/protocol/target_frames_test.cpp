@@ -282,9 +282,8 @@ TEST_F(TargetAnswer, AConfirmationTakesEffectInTheMiddleOfARead) {
   const Buffer get = bundle(2_s, {forge::get(slot(0), 8)});
   tell(b, bundle(1_s, {put(slot(0), 'a')}) + get);
   tell(a, get + get + forge::probe(3_s) + get);
-  const Transcript heard = a.take();
-  ASSERT_THAT(heard.replies, SizeIs(2));
-  EXPECT_EQ(heard.replies[1].bytes, filled(8, 'a'));
+  EXPECT_THAT(a.take().replies, IsEmpty());
+  EXPECT_EQ(target.counters().duplicates_dropped, 3U);
   EXPECT_FALSE(a.is_closed());
 }
 
