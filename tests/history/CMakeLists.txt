@@ -8,10 +8,23 @@ if(STILE_SANITIZE)
   list(APPEND run --slowdown 4)
 endif()
 
+# add_history(NAME OVERLOADED_NAME DIRECTORY [OPTION...])
+# A few limits assume that blocks move at some rate, and under TSan one thread cannot keep that up.
+# So there the usual nodes are held to all the other rules, and nodes with more threads to every one.
+function(add_history name overloaded directory)
+  if(STILE_SANITIZE MATCHES thread)
+    add_test(NAME ${overloaded} COMMAND ${run} ${directory}-overloaded ${ARGN} --overloaded)
+    add_test(NAME ${name} COMMAND ${run} ${directory} ${ARGN} --more-threads 4)
+    set_tests_properties(${overloaded} ${name} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300 RUN_SERIAL TRUE)
+  else()
+    add_test(NAME ${name} COMMAND ${run} ${directory} ${ARGN})
+  endif()
+endfunction()
+
 set(real history.EveryPromiseHoldsUnderRealFaults)
 set(control history.OrderBreaksWhenTheFencesAreLeftOut)
 set(forged history.EveryRuleRejectsAForgedHistory)
-add_test(NAME ${real} COMMAND ${run} ${kept})
+add_history(${real} history.OverloadedNodesKeepEveryOtherPromise ${kept})
 add_test(NAME ${control} COMMAND ${run} ${CMAKE_CURRENT_BINARY_DIR}/control --omit-fences)
 add_test(NAME ${forged} COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/forge.py ${kept})
 set_tests_properties(${real} ${control} ${forged} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
@@ -23,16 +36,7 @@ set_tests_properties(${control} PROPERTIES ENVIRONMENT TSAN_OPTIONS=report_bugs=
 set(congested history.EveryPromiseHoldsOnCongestedLinks)
 set(forged_holds history.EveryRuleRejectsAForgedHold)
 set(kept ${CMAKE_CURRENT_BINARY_DIR}/congested)
-if(STILE_SANITIZE MATCHES thread)
-  # Two limits follow from the links' rates, and under TSan one thread cannot keep up with those.
-  # So the usual nodes are held to all the other rules, and nodes with more threads to every one.
-  set(short_of_threads history.NodesThatCannotFillTheirLinksKeepEveryOtherPromise)
-  add_test(NAME ${short_of_threads} COMMAND ${run} ${kept}-slow --congested --slower-than-the-links)
-  add_test(NAME ${congested} COMMAND ${run} ${kept} --congested --more-threads 4)
-  set_tests_properties(${short_of_threads} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300 RUN_SERIAL TRUE)
-else()
-  add_test(NAME ${congested} COMMAND ${run} ${kept} --congested)
-endif()
+add_history(${congested} history.NodesThatCannotFillTheirLinksKeepEveryOtherPromise ${kept} --congested)
 add_test(NAME ${forged_holds} COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/forge.py ${kept})
 set_tests_properties(${congested} ${forged_holds} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
 # The kernel shapes links on whichever core is sending, so other tests would take from their rates.

@@ -24,10 +24,6 @@ FULL_LOAD_CORES = 8
 CONGESTED_SLOWDOWN = 12
 # The same, for the work that goes on beside a wide train. That needs the cores.
 WIDE_SLOWDOWN = 8
-RULES_OF_FULL_LINKS = (
-    checker.holds.a_train_that_stands_still_is_shown_as_held,
-    checker.holds.a_train_waits_only_for_trains_that_move,
-)
 
 
 def parse_arguments():
@@ -39,9 +35,9 @@ def parse_arguments():
     parser.add_argument("--slowdown", type=float, default=1, help="lighten the load by this factor")
     parser.add_argument("--more-threads", type=int, default=0, help="for each node, unless --wide")
     parser.add_argument(
-        "--slower-than-the-links",
+        "--overloaded",
         action="store_true",
-        help="leave out the two rules whose limits follow from the links' rates",
+        help="the threads cannot keep up: leave out the limits that assume a rate for bulk work",
     )
     parser.add_argument(
         "--omit-fences", action="store_true", help="the control: passes if order is seen to break"
@@ -118,6 +114,8 @@ def record(options, network, scratch):
     command += ["--wide"] * options.wide + ["--more-threads", str(options.more_threads)]
     cluster = Cluster(command, scratch)
     try:
+        if options.overloaded:
+            cluster.record("overload")
         if options.congested:
             cluster.record("shaping")
         elif options.wide:
@@ -153,10 +151,6 @@ def main():
     print(f"Seed {options.seed}; the history goes to {options.directory}", flush=True)
     record(options, network, scratch)
     history = checker.load(options.directory)
-    if options.slower_than_the_links:
-        for rule in RULES_OF_FULL_LINKS:
-            print(f"Left out: {rule.__name__}")
-            checker.RULES.remove(rule)
     return checker.report_control(history) if options.omit_fences else checker.report(history)
 
 

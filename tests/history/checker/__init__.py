@@ -61,6 +61,8 @@ def report(history):
     print(f"Gaps in scheduling excused {gaps:.1%} of the nodes' time.")
     stolen = _share(history, lambda life: life.stolen)
     print(f"The machine's host withheld a fifth of its cores' time in {stolen:.1%} of it.")
+    if history.overloaded:
+        print("The nodes were overloaded, so limits that assume a rate for bulk work are left out.")
 
     verdicts = judge(history)
     for promise, (verdict, found) in verdicts.items():

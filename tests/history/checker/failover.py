@@ -33,11 +33,12 @@ def waits(history):
 
 @rule(Promise.NOTHING_HANGS)
 def work_moves_to_the_fallback(history):
-    """A shaped fallback cannot carry everyone's blocks in that time, so small steps are timed."""
+    """If a shaped fallback or a thread cannot carry everyone's blocks, small steps are timed."""
     timeline = Timeline(history)
     limit_ns = STANDSTILL_NS + congestion_ns(history)
+    keeps_up = not (history.congested or history.overloaded)
     for fault, step, start_ns, end_ns in waits(history):
-        if end_ns - start_ns > limit_ns and (step.issue.what in SMALL or not history.congested):
+        if end_ns - start_ns > limit_ns and (step.issue.what in SMALL or keeps_up):
             excused = timeline.maybe_unreachable(step.life, step.stream.target)
             if (waited_ns := (~excused).within(start_ns, end_ns)) > limit_ns:
                 yield f"stood still for {waited_ns // MS} ms of a {fault.name}: {step}"

@@ -130,6 +130,10 @@ class History:
     def wide(self):
         return bool(self.records.get("widening"))
 
+    @property
+    def overloaded(self):
+        return bool(self.records.get("overload"))
+
     def window(self, window_id):
         if window_id not in self.windows:
             self.windows[window_id] = Window(window_id)

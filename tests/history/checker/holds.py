@@ -65,7 +65,7 @@ def _troubled(timeline, stream):
 @rule(Promise.HOLDS)
 def a_train_that_stands_still_is_shown_as_held(history):
     timeline = Timeline(history)
-    for stream in trains(history):
+    for stream in [] if history.overloaded else trains(history):
         excused = _troubled(timeline, stream) | timeline.maybe_held(stream)
         for step, start_ns, end_ns in standstills(stream):
             if (waited_ns := running_ns(excused, start_ns, end_ns)) > UNEXPLAINED_NS:
@@ -138,6 +138,8 @@ def deliveries(history):
 @rule(Promise.HOLDS)
 def a_train_waits_only_for_trains_that_move(history):
     """So a sender that stalls in its turn holds up nobody, and holds form no cycle."""
+    if history.overloaded:
+        return
     timeline = Timeline(history)
     into, out_of = deliveries(history)
     for stream in (stream for stream in history.streams.values() if stream.holds):
