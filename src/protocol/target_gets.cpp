@@ -74,7 +74,10 @@ std::span<const Copy> Target::begin_copy(TargetChannel& channel) {
   }
   STILE_RARE_IF(channel.has_gets(), "target: gets need more pins than it has");
   set_copying(channel, !copies.empty());
-  if (!channel.copying) follow_up(channel);
+  if (channel.copying) return copies;
+  // If they were all stale, no write will come to make room.
+  if (channel.wait == Wait::output) wake(channel);
+  follow_up(channel);
   return copies;
 }
 

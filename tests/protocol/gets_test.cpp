@@ -70,6 +70,16 @@ TEST_F(Filling, ATwinIsNotCopiedOnceWhatIsFencedBehindItHasCome) {
   EXPECT_THAT(b.take().replies, IsEmpty());
 }
 
+TEST_F(Filling, AConnectionIsReadOnThoughAllTheGetsThatHeldItUpAreDropped) {
+  finish();
+  Buffer stale = forge::probe(3_s);
+  for (std::size_t bytes = 0; bytes < 4 * Tuning().unsent_reply_bytes; bytes += kPieceBytes) {
+    stale = std::move(stale) + bundle(2_s, {forge::get(slot(0), kPieceBytes)}, {.flush = false});
+  }
+  tell(b, stale + bundle(3_s, {forge::add()}));
+  EXPECT_EQ(counter(), 1U);
+}
+
 TEST_F(Filling, AGetMayBeFencedBehindAnotherThatIsNotYetAnswered) {
   tell(b, bundle(2_s, {forge::get(slot(0), 8), forge::get(slot(0), 8).fenced_at(3_s)}));
   EXPECT_THAT(b.take().replies, SizeIs(2));
