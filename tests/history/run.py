@@ -37,7 +37,7 @@ def parse_arguments():
     parser.add_argument(
         "--overloaded",
         action="store_true",
-        help="the threads cannot keep up: leave out the limits that assume a rate for bulk work",
+        help="the threads cannot keep up: ease the limits that assume a rate for bulk work",
     )
     parser.add_argument(
         "--omit-fences", action="store_true", help="the control: passes if order is seen to break"

@@ -62,7 +62,7 @@ def report(history):
     stolen = _share(history, lambda life: life.stolen)
     print(f"The machine's host withheld a fifth of its cores' time in {stolen:.1%} of it.")
     if history.overloaded:
-        print("The nodes were overloaded, so limits that assume a rate for bulk work are left out.")
+        print("The nodes were overloaded, so limits that assume a rate for bulk work are eased.")
 
     verdicts = judge(history)
     for promise, (verdict, found) in verdicts.items():

@@ -16,17 +16,29 @@ def an_add_is_applied_behind_a_put_that_was_not(f):
     f.set(block, found=memory.BLANK)
 
 
-@caught_by(failover.work_moves_to_the_fallback)
-def a_train_waits_for_the_fabric(f):
+def _waits_for_the_fabric(f, is_chosen):
     f.idle_machine()
     fault = f.fault("silent_fabric")
-    step, start_ns = next((s, at) for its, s, at, _ in failover.waits(f.history) if its is fault)
+    step, start_ns = next(
+        (s, at) for its, s, at, _ in failover.waits(f.history) if its is fault and is_chosen(s)
+    )
     f.set(f.history, records={**f.history.records, "fault": [fault]})
     f.set(f.history, streams={0: step.stream})
     f.set(fault, at_least=[start_ns, start_ns + 1500 * MS])
     f.set(step.done, at_ns=start_ns + 990 * MS)
     assert not any(failover.work_moves_to_the_fallback(f.history)), "it moved in time"
     f.set(step.done, at_ns=start_ns + 1010 * MS)
+
+
+@caught_by(failover.work_moves_to_the_fallback)
+def a_train_waits_for_the_fabric(f):
+    _waits_for_the_fabric(f, lambda step: True)
+
+
+@caught_by(failover.work_moves_to_the_fallback)
+def all_the_trains_between_two_overloaded_nodes_wait_for_the_fabric(f):
+    f.add_records("overload", {})
+    _waits_for_the_fabric(f, failover.shares_one_thread)
 
 
 @caught_by(outcomes.peer_failed_takes_two_seconds_without_a_lane)
