@@ -1,7 +1,7 @@
 #include "lanes/socket.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/errqueue.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
@@ -10,8 +10,6 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
-#include <bit>
 #include <cerrno>
 #include <cstring>
 #include <system_error>
@@ -72,7 +70,6 @@ values::File open_socket(const SocketAddress& address) {
   if (!descriptor) return descriptor;
   const int fd = descriptor.get();
   set_option(fd, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(fd, SOL_SOCKET, SO_ZEROCOPY, 1);
   // Only to reclaim connections to machines that vanished while we were idle.
   // Where work waits, the protocol finds out a hundred times sooner.
   set_option(fd, SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -129,20 +126,25 @@ Transfer outcome(ssize_t result) {
   return {.error = errno == EAGAIN || errno == EINTR ? 0 : errno};
 }
 
-// Nothing waits for the kernel to give the pages back: the seals make that needless. Nothing, if
-// they cannot be sent this way, as when too many are pinned.
+// The kernel takes pages for a socket by way of a pipe. One is made for each loan:
+// that costs little beside the loan, and an idle node holds none of the few that
+// a user is allowed. Nothing, if the pages cannot be sent this way. The thread
+// must have SIGPIPE blocked.
 std::optional<Transfer> lend(const msghdr& message, int socket) {
-  const ssize_t sent = ::sendmsg(socket, &message, MSG_NOSIGNAL | MSG_ZEROCOPY);
-  if (sent < 0 && errno == ENOBUFS) return std::nullopt;
+  constexpr int kPipeBytes = 512 << 10;
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return std::nullopt;
+  const values::File out(ends[0]);
+  const values::File in(ends[1]);
+  if (::fcntl(in.get(), F_SETPIPE_SZ, kPipeBytes) < 0) return std::nullopt;
+  const ssize_t taken =
+      ::vmsplice(in.get(), message.msg_iov, message.msg_iovlen, SPLICE_F_NONBLOCK);
+  if (taken <= 0) return std::nullopt;
+  // What the socket leaves in the pipe will be offered again.
+  const ssize_t sent = ::splice(out.get(), nullptr, socket, nullptr, taken, SPLICE_F_NONBLOCK);
+  // A sandbox may bar the call, which is no reason to give up the connection.
+  if (sent < 0 && (errno == ENOSYS || errno == EPERM || errno == EINVAL)) return std::nullopt;
   return outcome(sent);
-}
-
-// For the trial: what became of the loans, said when their number has doubled.
-void report_loans(std::uint64_t count, bool copied) {
-  static std::array<std::atomic<std::uint64_t>, 2> totals;
-  const std::uint64_t before = totals[copied ? 1 : 0].fetch_add(count);
-  if (std::bit_width(before) == std::bit_width(before + count)) return;
-  fmt::print(stderr, "loans: {} sent in place, {} copied\n", totals[0].load(), totals[1].load());
 }
 
 }  // namespace
@@ -215,18 +217,6 @@ Transfer Socket::write(std::span<const Bytes> from, std::size_t limit, Sending h
     if (const auto sent = lend(message, fd())) return *sent;
   }
   return outcome(::sendmsg(fd(), &message, MSG_NOSIGNAL | (how == Sending::more ? MSG_MORE : 0)));
-}
-
-bool Socket::take_receipts() const {
-  for (bool any = false;; any = true) {
-    alignas(cmsghdr) std::array<std::byte, 128> control;
-    msghdr message{.msg_control = control.data(), .msg_controllen = control.size()};
-    if (::recvmsg(fd(), &message, MSG_ERRQUEUE) < 0) return any;
-    sock_extended_err receipt{};
-    std::memcpy(&receipt, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof receipt);
-    report_loans(receipt.ee_data - receipt.ee_info + 1,
-                 receipt.ee_code == SO_EE_CODE_ZEROCOPY_COPIED);
-  }
 }
 
 Transfer Socket::discard() const {

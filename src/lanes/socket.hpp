@@ -56,8 +56,6 @@ class Socket {
                               std::size_t limit = SIZE_MAX) const;
   [[nodiscard]] Transfer write(std::span<const Bytes> from, std::size_t limit = SIZE_MAX,
                                Sending how = Sending::copy) const;
-  /// The kernel says when it has done with lent pages, by EPOLLERR. False if it had not.
-  [[nodiscard]] bool take_receipts() const;
   /// Reads what has arrived and throws it away.
   [[nodiscard]] Transfer discard() const;
   [[nodiscard]] std::size_t unread_bytes() const;

@@ -8,9 +8,6 @@
 namespace stile::node {
 
 Task::Next Connection::run(std::uint32_t events) {
-  if ((events & EPOLLERR) != 0 && link_ && link_->stream().socket().take_receipts()) {
-    events &= ~EPOLLERR;
-  }
   if (detached_) return linger(events);
   if (ran_out_of_memory_) return hang_up();
   if (link_ && is_cut_off()) {
