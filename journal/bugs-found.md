@@ -260,6 +260,21 @@ A lane that was behind in the last report of one train was still so at the first
 Found by the history check on congested links. What followed a rejected get was never settled, so the lanes that had asked for it seemed to owe it for ever. None
 would take over the earlier gets from a lane of 10 Mbit/s, and the error waited 3 s for those. [The entry](gets-behind-queues.md) has the rest.
 
+## A get's twin was copied while a put landed
+
+Found by TSan, once the plain history had more threads. Gets are copied with no lock held. If one had been sent twice and the first reply had come, the put that was fenced behind it could land during the second copy.
+That reply was always dropped, so no answer was wrong, but it was a data race. Now the put waits for the copy, and no copy begins once it has come. The first version of this left a connection unread if all the gets that held it up were dropped; a review found that.
+
+## Four faults of the history check itself
+
+Each was checked by a second reader. None changed a seed or a load.
+
+- It called a convoy off after 600 ms, by when a slow client had not started it, and then failed because no hold had been ended. It now waits to see the holds.
+- It took a `reset()` for a hit though the train had just run out, and failed because nothing was cancelled. Such a strike is dealt again.
+- A pulled cable left only 0.7 s in which snapshots were judged. It now stays out for 3 s, not 2.
+- Under TSan a node with one thread takes up to 0.96 s over a block with no fault at all, so it could not also move one to the fallback in a second; nor could it at older commits.
+  [It now runs twice](../docs/testing.md#what-the-sanitizers-are-not-asked). The system is not blameless: such a node takes a silent fabric for a congested one, waits 375 ms to hedge, and narrows its window to 256 KiB. That is not cured.
+
 ## Not explained: a cold endpoint failed under TSan
 
 Once, with TSan on a machine that was several times oversubscribed, a new endpoint on congested links got no answer for two seconds from a node with one I/O thread, whose other endpoints were being served.

@@ -31,7 +31,20 @@ With three threads this alone changed little: 5,060 handoffs a second against 4,
 
 The load average is gone from here too. On loopback, lending is no worse for trains on the new engine, and mostly better: 5,710 handoffs a second against 4,744 with fences, and 6,782 against 7,074 with release ordering, which is within the swing (medians of five); on the Xeon,
 17,500 to 26,300 against 14,100 to 18,200. Between machines it had cost 15% more CPU. So the rule is now the path's: lend to a peer on loopback. A pipe kept for each thread, in place of one for each loan, made no difference.
-`MSG_ZEROCOPY` has not been built or measured.
+
+`MSG_ZEROCOPY` was tried in place of the pipe (d31f1be). Nothing waited for the kernel's receipts, since the seals make that needless. **The kernel said that it had copied every loan**,
+on loopback and between virtual machines alike, so none of this says anything about a real card. Handoffs a second at depth 8, as medians of five (worst), and milliseconds of CPU for each:
+
+| | Copy | Pipe | `MSG_ZEROCOPY` |
+|---|---|---|---|
+| Three threads, fences | 3,334 (2,988); 1.56 | 3,245 (3,105); 1.50 | 1,880 (1,839); 2.24 |
+| ...release ordering | 4,003 (3,367); 1.42 | 3,419 (3,336); 1.48 | 2,102 (2,005); 2.24 |
+| Default threads, fences | 3,568 (2,955); 1.81 | 3,584 (2,987); 1.83 | 2,025 (1,854); 2.46 |
+| ...release ordering | 4,328 (3,560); 1.61 | 4,058 (3,394); 1.55 | 2,717 (2,039); 2.27 |
+| Two machines, joined by a tunnel that gave 45 MB/s: seconds of CPU in a run, mean of eight (range) | 1.32 (0.82 to 1.58) | 1.40 (0.87 to 1.72) | 1.38 (0.95 to 1.75) |
+
+It pins the pages and then copies them too, so it was removed. The pipe also hands a card the caller's pages, and needs no receipts. In this sitting the pipe gained nothing over copying for one pair,
+unlike in the one above. So the case for lending on loopback still rests on [crowded machines](05-lending-pages.md).
 
 ## Left
 
