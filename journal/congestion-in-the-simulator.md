@@ -143,3 +143,6 @@ Hedging onto idle lanes whatever their rates, after 750 ms, cured it, but reissu
 In uneven 5400 a cold node gave a block to a lane 15 times slower than its sibling, and believed in congestion. It had saved nothing, so the hedge needed a recent probe to show that the idle sibling had no queue.
 But probes are sent when the work stands still, and this lane delivered a piece every 26 ms. The hedge was refused for 700 ms. Now a hedge that lacks only that probe sends it. The train takes 1,927 ms and not 2,595,
 none of the first 15,000 uneven seeds fails in that way, and congested seeds reissue 0.67% of their bytes, against 0.66%.
+
+Two of the first million seeds fail at 00d1577, both by time alone. In 563825 the last acknowledgement seems to leave by an extra stream that the origin is closing, and the work waits a millisecond for a probe.
+In 852019 the target may hold only four bytes ahead of a fence, four connections stop behind early puts, and the work stands still for 1,010 ms of the 1,000 allowed. Neither is cured.
