@@ -275,6 +275,10 @@ Each was checked by a second reader. None changed a seed or a load.
 - Under TSan a node with one thread takes up to 0.96 s over a block with no fault at all, so it could not also move one to the fallback in a second; nor could it at older commits.
   [It now runs twice](../docs/testing.md#what-the-sanitizers-are-not-asked). The system is not blameless: such a node takes a silent fabric for a congested one, waits 375 ms to hedge, and narrows its window to 256 KiB. That is not cured.
 
+## A test of holds assumed that they never lift
+
+It failed unless five small operations all passed within one hold. Once they took 347 ms, and the train had been let go for a moment meanwhile, as the rules of turns allow. It now goes on until five do.
+
 ## Not explained: a cold endpoint failed under TSan
 
 Once, with TSan on a machine that was several times oversubscribed, a new endpoint on congested links got no answer for two seconds from a node with one I/O thread, whose other endpoints were being served.

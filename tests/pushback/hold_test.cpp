@@ -66,15 +66,19 @@ TEST_P(AHeldTrain, OutlastsTheDeadlineAndGoesOnWhenTheOthersLeave) {
 TEST_P(AHeldTrain, LetsSmallOperationsPassBetweenTheSameNodes) {
   const RemoteAddress counter = route->target.at(take_room());
   Endpoint other = route->origin.connect(route->target.address());
-  const auto began = Clock::now();
-  for (std::uint64_t count = 0; count < 5; ++count) {
-    must(other.fetch_add(counter, 1, Tag{}));
-    const Completion done = route->origin.completions().wait(kPatience).value();
-    ASSERT_EQ(done.code, Errc::ok);
-    EXPECT_EQ(done.value, count);
-  }
-  const auto took = Clock::now() - began;
-  EXPECT_GE(train->state().held_for, took) << "the hold ended first";
+  std::uint64_t count = 0;
+  // A hold may lift for a moment, when those ahead lose packets. Then a round shows nothing.
+  await("five round trips within one hold", [&] {
+    const auto began = Clock::now();
+    for (const std::uint64_t end = count + 5; count < end; ++count) {
+      must(other.fetch_add(counter, 1, Tag{}));
+      const Completion done = route->origin.completions().wait(kPatience).value();
+      EXPECT_EQ(done.code, Errc::ok);
+      EXPECT_EQ(done.value, count);
+    }
+    const auto took = Clock::now() - began;
+    return train->state().held_for >= took;
+  });
 }
 
 TEST_P(AHeldTrain, EndsAtOnceWhenClosed) {
