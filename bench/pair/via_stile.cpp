@@ -84,7 +84,13 @@ class StileSender final : public Sender {
       if (completion.tag != next_tag_++) throw std::runtime_error("completions came out of order");
       fetched[i] = completion.value;
     }
-    if (workload_.pull && count > 0) until_accepted([&] { return peer_.add(counter(), count); });
+    if (workload_.pull && count > 0) {
+      // Unordered, it lets a slot be refilled while a get's twin is read. That reply is dropped,
+      // so only a run that checks everything waits to rule the race out.
+      const Atomic add{
+          .at = counter(), .operand = count, .release = workload_.check == Check::full};
+      until_accepted([&] { return peer_.atomic(add); });
+    }
     return count;
   }
 

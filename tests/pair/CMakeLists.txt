@@ -34,6 +34,3 @@ stile_pair_test(PushedPagesOfAnOddSizeAreWhole --depth 2 --page-bytes 1153 --pag
 stile_pair_test(PulledPagesOfAnOddSizeAreWhole --depth 2 --page-bytes 1153 --pages 301 --pull)
 stile_pair_test(ALongBatchOfPushedPagesIsWhole --page-bytes 300 --pages 70000)
 stile_pair_test(ALongBatchOfPulledPagesIsWhole --page-bytes 300 --pages 70000 --pull)
-# A get that was sent twice may still be read when its slot is filled again. That reply is dropped.
-set_tests_properties(pair.command.PulledPagesOfAnOddSizeAreWhole pair.command.ALongBatchOfPulledPagesIsWhole
-                     PROPERTIES ENVIRONMENT TSAN_OPTIONS=report_bugs=0)

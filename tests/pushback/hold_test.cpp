@@ -65,10 +65,10 @@ TEST_P(AHeldTrain, OutlastsTheDeadlineAndGoesOnWhenTheOthersLeave) {
 
 TEST_P(AHeldTrain, LetsSmallOperationsPassBetweenTheSameNodes) {
   const RemoteAddress counter = route->target.at(take_room());
-  Endpoint other = route->origin.connect(route->target.address());
   std::uint64_t count = 0;
-  // A hold may lift for a moment, when those ahead lose packets. Then a round shows nothing.
+  // A hold may lift for a moment, when those ahead lapse. Then a round shows nothing.
   await("five round trips within one hold", [&] {
+    Endpoint other = route->origin.connect(route->target.address());
     const auto began = Clock::now();
     for (const std::uint64_t end = count + 5; count < end; ++count) {
       must(other.fetch_add(counter, 1, Tag{}));
@@ -76,8 +76,8 @@ TEST_P(AHeldTrain, LetsSmallOperationsPassBetweenTheSameNodes) {
       EXPECT_EQ(done.code, Errc::ok);
       EXPECT_EQ(done.value, count);
     }
-    const auto took = Clock::now() - began;
-    return train->state().held_for >= took;
+    const auto held_for = train->state().held_for;
+    return held_for >= Clock::now() - began;
   });
 }
 
