@@ -279,6 +279,10 @@ Each was checked by a second reader. None changed a seed or a load.
 
 It failed unless five small operations all passed within one hold. Once they took 347 ms, and the train had been let go for a moment meanwhile, as the rules of turns allow. It now goes on until five do.
 
+## A node with one thread opened an extra stream
+
+Found by the wide history under TSan. A thread with little to do counted as one to spare, even if it was the node's only one.
+
 ## Not explained: a cold endpoint failed under TSan
 
 Once, with TSan on a machine that was several times oversubscribed, a new endpoint on congested links got no answer for two seconds from a node with one I/O thread, whose other endpoints were being served.

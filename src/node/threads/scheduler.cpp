@@ -202,6 +202,8 @@ Survey Scheduler::survey(Instant now) const {
     survey.waiting_tasks += thread->waiting_tasks_.load(std::memory_order_relaxed);
     if (load >= kLightLoad) --survey.free_threads;
   }
+  // However little it has to do, the thread that asks is not to spare.
+  survey.free_threads = std::min(survey.free_threads, most_threads_ - 1);
   survey.starved = starving > kStarvedShare * working;
   return survey;
 }
