@@ -31,6 +31,10 @@ Status validate(const Config& config) {
   if (config.io_threads > kMaxThreads) {
     return fail(Errc::invalid_argument, fmt::format("io_threads may be {} at most", kMaxThreads));
   }
+  if (config.streams > protocol::kMaxStreams) {
+    return fail(Errc::invalid_argument,
+                fmt::format("streams may be {} at most", protocol::kMaxStreams));
+  }
   if (config.queue_depth == 0 || config.queue_depth > std::size_t{1} << 32U) {
     return fail(Errc::invalid_argument, "queue_depth must be from 1 to 2^32");
   }
@@ -111,6 +115,7 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   auto agent = std::make_unique<Agent>();
   Context& context = *agent->context;
   context.editions.common.key = config.key.value_or(ClusterKey());
+  context.tuning.streams = config.streams;
   context.zero_copy = config.zero_copy;
   context.queue_depth = config.queue_depth;
   while (context.incarnation == protocol::Incarnation::unknown) {

@@ -29,7 +29,7 @@ void LaneTable::count_round(std::size_t bytes, Instant now) {
   if (widening_ && !widening_->lasts && now >= widening_->needed_at + kStableAfter) close_streams();
   if (!has_backlog_) return;
   const int spare = is_congested(now) ? -1 : std::min(own_spare_threads_, target_spare_threads_);
-  if (!widening_ && spare <= 0) return;
+  if (!widening_ && spare <= 0 && tuning_.streams == 0) return;
   if (!widening_) widening_ = std::make_unique<Widening>(Widening{.needed_at = now});
   auto& [width, began_at, round_bytes, lasts, needed_at] = *widening_;
   if (began_at == kNever) {
@@ -38,6 +38,12 @@ void LaneTable::count_round(std::size_t bytes, Instant now) {
     return;
   }
   round_bytes += bytes;
+  if (tuning_.streams > 0) {
+    if (round_bytes < tuning_.round_bytes) return;
+    round_bytes = 0;
+    lasts = true;
+    return fit_streams(now);
+  }
   // The wider it is, the less a further step can gain, and the longer that takes to see.
   const std::size_t lanes = std::max<std::size_t>(carrying_lanes(), 1);
   const std::size_t factor = std::min<std::size_t>(width_factor(), 4);
@@ -67,7 +73,9 @@ void LaneTable::count_round(std::size_t bytes, Instant now) {
 
 // The number is the endpoint's and not a lane's, so when a port dies the others take up its cores.
 void LaneTable::fit_streams(Instant now) {
-  const std::size_t width = widening_ ? widening_->width.streams() : 0;
+  const std::size_t found = widening_ ? widening_->width.streams() : 0;
+  const std::size_t width =
+      tuning_.streams > 0 ? std::min(tuning_.streams * carrying_lanes(), kMaxStreams) : found;
   const std::size_t wanted = width - std::min(width, carrying_lanes());
   std::size_t kept = 0;
   for (Lane& stream : extra_streams()) {
@@ -82,16 +90,20 @@ void LaneTable::fit_streams(Instant now) {
   close_spent_streams();
 }
 
-// On the lane that has fewest, among those that are about as good as the best.
+// On the lane that has fewest, among those that are about as good as the best, or that are short of
+// the number that was set.
 bool LaneTable::open_stream(Instant now) {
   Rate best(0);
   for (const Lane& lane : lanes()) {
     if (carries_data(lane)) best = std::max(best, lane.estimate.rate());
   }
+  const auto qualifies = [&](const Lane& lane) {
+    if (tuning_.streams > 0) return streams_of(lane) < tuning_.streams;
+    return lane.estimate.rate() * 2 >= best && !lane.current->slow && detour(lane) == 0ns;
+  };
   const Lane* chosen = nullptr;
   for (const Lane& lane : lanes()) {
-    if (lane.fallback || !carries_data(lane) || lane.estimate.rate() * 2 < best) continue;
-    if (lane.current->slow || detour(lane) > 0ns) continue;
+    if (lane.fallback || !carries_data(lane) || !qualifies(lane)) continue;
     if (chosen == nullptr || streams_of(lane) < streams_of(*chosen)) chosen = &lane;
   }
   if (chosen == nullptr) return false;

@@ -103,6 +103,8 @@ struct Tuning {
 
   /// A train is timed over so much before its lanes get another stream, and then over more.
   std::size_t round_bytes = 16 << 20;
+  /// Config::streams. Unless it is zero, each lane gets so many after one round, with no trial.
+  std::size_t streams = 0;
 
   /// So many trains may always use a node's links at once. With enough, they all share fairly.
   std::size_t fewest_trains = 3;

@@ -112,6 +112,7 @@ Status read_setting(const Setting& setting, const std::filesystem::path& directo
   if (setting.key == "insecure") return setting.read(config.insecure);
   if (setting.key == "io_threads") return setting.read_count(config.io_threads);
   if (setting.key == "busy_poll_us") return setting.read_count(config.busy_poll);
+  if (setting.key == "streams") return setting.read_count(config.streams);
   if (setting.key == "zero_copy") return read_zero_copy(setting, config.zero_copy);
   if (setting.key == "queue_depth") return setting.read_count(config.queue_depth);
   if (setting.key == "max_connections") return setting.read_count(config.max_connections);
@@ -119,8 +120,8 @@ Status read_setting(const Setting& setting, const std::filesystem::path& directo
   if (setting.key == "agent")
     return setting.value.is_table() ? Status{} : setting.must_be("a table");
   return setting.unknown(
-      "key_file, insecure, io_threads, busy_poll_us, zero_copy, queue_depth, max_connections, "
-      "[[lane]] and [agent]");
+      "key_file, insecure, io_threads, busy_poll_us, streams, zero_copy, queue_depth, "
+      "max_connections, [[lane]] and [agent]");
 }
 
 }  // namespace

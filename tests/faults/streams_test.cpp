@@ -5,16 +5,15 @@
 namespace stile::test {
 namespace {
 
-/// A node opens no streams while other tests take the cores, so these run alone.
-class WideTrainTimed : public PairTestWith<FaultAction> {
+class WideTrain : public PairTestWith<FaultAction> {
  protected:
-  /// Long enough to be timed, and then to try more streams.
+  /// Long enough for the streams to open, and then to carry most of it.
   static constexpr std::size_t kLongBlockBytes = 64 * kMiB;
   static constexpr unsigned kLane = 1;
 
-  WideTrainTimed() : PairTestWith({.size_bytes = kSlot + 2 * kLongBlockBytes}) {}
+  WideTrain() : PairTestWith({.size_bytes = kSlot + 2 * kLongBlockBytes, .streams = 2}) {}
 
-  /// Returns in mid-block. Streams that do not help are soon closed, so it looks all the time.
+  /// Returns in mid-block.
   void send_until_the_lane_has_extra_streams() {
     await("the lane has extra streams", [&] {
       handoffs_.send();
@@ -33,8 +32,7 @@ class WideTrainTimed : public PairTestWith<FaultAction> {
   std::uint64_t sent_ = 0;
 };
 
-TEST_P(WideTrainTimed, TearsNoBlockAndItsStreamsCloseOnceItIsOver) {
-  if (origin.snapshot().io_threads < 8) GTEST_SKIP() << "two nodes need 8 cores to have spare ones";
+TEST_P(WideTrain, TearsNoBlockAndItsStreamsCloseOnceItIsOver) {
   send_until_the_lane_has_extra_streams();
   must(origin.inject({.action = GetParam(), .lane = kLane}));
   handoffs_.send(2);
@@ -57,7 +55,7 @@ TEST_P(WideTrainTimed, TearsNoBlockAndItsStreamsCloseOnceItIsOver) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(, WideTrainTimed, every_fault_action(), action_name);
+INSTANTIATE_TEST_SUITE_P(, WideTrain, every_fault_action(), action_name);
 
 }  // namespace
 }  // namespace stile::test

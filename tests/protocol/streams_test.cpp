@@ -8,13 +8,15 @@ using testing::Each;
 
 /// A fast network, and a target whose cores can each read one connection at a modest rate.
 struct CoreBoundRig : NetworkRig {
-  static Tuning short_rounds() {
+  static Tuning short_rounds(std::size_t streams) {
     Tuning tuning = miniature();
     tuning.round_bytes = 8 * kBlockBytes;
+    tuning.streams = streams;
     return tuning;
   }
 
-  explicit CoreBoundRig(std::int8_t spare_threads = 16) : NetworkRig({}, short_rounds()) {
+  explicit CoreBoundRig(std::int8_t spare_threads = 16, std::size_t streams = 0)
+      : NetworkRig({}, short_rounds(streams)) {
     set_rates(kFastestLane);
     socket_bytes = 64 * kBlockBytes;
     from.origin.set_spare_threads(spare_threads);
@@ -263,6 +265,84 @@ TEST_F(Streams, DoNotKeepTheFallbackFromTheWorkWhenTheWholeFabricStalls) {
   EXPECT_LE(gap_after_stalling({0, 1, 2}), usual);
   EXPECT_THAT(extra_streams(), IsEmpty());
   finish();
+}
+
+/// Three on each lane, where no trial would open or keep any: both ends are starved, and the
+/// target has one core.
+class SetStreams : public testing::Test, public CoreBoundRig {
+ protected:
+  SetStreams() : CoreBoundRig(-1, 3) { cores = 1; }
+};
+
+TEST_F(SetStreams, OpenOnEachFabricLaneAndStayThoughTheyDoNotHelp) {
+  train(3 * kStableAfter);
+  EXPECT_THAT(streams(), Each(3));
+  EXPECT_EQ(counters().streams_opened, 6U);
+  EXPECT_EQ(from.dials(3), 0U);
+  for (const OriginEnd* stream : extra_streams()) {
+    EXPECT_GT(stream->channel->written_bytes, kBlockBytes);
+  }
+  finish();
+}
+
+TEST_F(SetStreams, OpenOnASlowLaneAndOnACongestedNetwork) {
+  set_rates(Rate(10'000'000));
+  links[1].rate = Rate(2'000'000);
+  cores = 16;
+  train(900ms);
+  EXPECT_THAT(streams(), Each(3));
+  finish();
+}
+
+TEST_F(SetStreams, DoNotOpenForOneBlockAtATime) {
+  depth = 1;
+  EXPECT_GT(train(900ms), 16U);
+  EXPECT_EQ(counters().streams_opened, 0U);
+}
+
+TEST_F(SetStreams, CloseASecondAfterTheBacklog) {
+  ASSERT_TRUE(train_until([&] { return widest == 6; }));
+  finish();
+  depth = 1;
+  train(kStableAfter - kLapse);
+  EXPECT_THAT(streams(), Each(3));
+  train(2 * kLapse);
+  EXPECT_THAT(streams(), Each(1));
+}
+
+TEST_F(SetStreams, OneThatEndsIsReplacedAndThoseOfADeadLaneAreNot) {
+  train(300ms);
+  from.kill(loaded_stream());
+  train(300ms);
+  EXPECT_THAT(streams(), Each(3));
+
+  links[1].stalled = true;
+  train(900ms);
+  EXPECT_EQ(lane(0).streams, 3U);
+  EXPECT_EQ(lane(2).streams, 3U);
+  EXPECT_THAT(extra_streams(), SizeIs(4));
+  finish();
+}
+
+TEST_F(SetStreams, DoNotOpenOnTheFallback) {
+  for (const unsigned index : {0, 1, 2}) links[index].stalled = true;
+  EXPECT_GT(train(900ms), 32U);
+  EXPECT_EQ(counters().streams_opened, 0U);
+  finish();
+}
+
+TEST(StreamsSetTo, SixteenMakeSixteenConnectionsInAll) {
+  CoreBoundRig rig(0, 16);
+  rig.train(300ms);
+  EXPECT_THAT(rig.streams(), testing::UnorderedElementsAre(5, 5, 6));
+  EXPECT_EQ(3 + rig.widest, 16U);
+  rig.finish();
+}
+
+TEST(StreamsSetTo, OneNeverOpenThoughTheyWouldHelp) {
+  CoreBoundRig rig(16, 1);
+  rig.train(300ms);
+  EXPECT_EQ(rig.counters().streams_opened, 0U);
 }
 
 }  // namespace

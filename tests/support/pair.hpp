@@ -42,6 +42,7 @@ struct Pair {
     std::size_t size_bytes = 64 * kMiB;
     std::size_t queue_depth = Config{}.queue_depth;
     ZeroCopy zero_copy = Config{}.zero_copy;
+    unsigned streams = Config{}.streams;
   };
 
   Pair() : Pair(Options{}) {}
