@@ -276,7 +276,7 @@ class Attack final : Sockets {
 
   void hang_up(Connection& connection) {
     end_read(connection, SIZE_MAX);
-    target_.handle_closed(*connection.channel);
+    target_.handle_closed(*connection.channel, now_);
     connections_.remove_if([&](const Connection& other) { return &other == &connection; });
   }
 

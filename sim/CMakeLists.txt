@@ -25,6 +25,7 @@ else()
   set(nodes 4096)
 endif()
 add_test(NAME sim.ThePromisesHoldUnderSimulatedFaults COMMAND stile-sim --seeds ${seeds} --threads 4)
+add_test(NAME sim.OnlyWhatIsAskedForPutsOffTheDeadline COMMAND stile-sim --weather deaf --seeds 3000 --threads 1)
 add_test(NAME sim.APortFailsTowardsEveryPeerAtOnce COMMAND stile-sim --seeds 1 --port-failure ${nodes})
 # No operation fails, and some are reissued: the failure has met work.
 set_tests_properties(sim.APortFailsTowardsEveryPeerAtOnce PROPERTIES

@@ -32,6 +32,10 @@ void Cluster::strike(Fault fault) {
 
   if (fault == Fault::outage || fault == Fault::blackout || fault == Fault::narrowing) {
     impair_lanes(fault, span);
+  } else if (fault == Fault::deafness) {
+    deafen_target();
+  } else if (fault == Fault::sever) {
+    target.sever_a_connection();
   } else if (fault == Fault::crash) {
     crash(random_.one_in(2) ? 0ns : span);
   } else if (fault == Fault::forget) {
@@ -87,6 +91,18 @@ void Cluster::impair_lanes(Fault fault, Duration span) {
     if (deaf_sides == 0) extend(world_.narrow_until);
     if ((deaf_sides & 1U) != 0) extend(condition.deaf_until[0]);
     if ((deaf_sides & 2U) != 0) extend(condition.deaf_until[1]);
+  }
+}
+
+void Cluster::deafen_target() {
+  constexpr Duration kSpan = 4500ms;
+  if (world_.now() < world_.deaf_until) return;
+  world_.trace("fault: the target is deaf for {} us", kSpan / 1us);
+  world_.impair(kSpan);
+  world_.deaf_since = world_.now();
+  world_.deaf_until = world_.now() + kSpan;
+  for (LaneCondition& condition : network_.conditions) {
+    condition.deaf_until.at(protocol::raw(Side::target)) = world_.deaf_until;
   }
 }
 

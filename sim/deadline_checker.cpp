@@ -15,6 +15,8 @@ constexpr Duration kTimeToFindALane = 600ms;
 /// An endpoint that is used to long waits takes up to 600 ms to dial its fallback, and
 /// has then to connect and to find the other lanes silent.
 constexpr Duration kTimeToFailOver = 1s;
+/// A "go" may come as long after a question as a hold adds to the deadline, and has then to travel.
+constexpr Duration kLongestTimeToAnswer = 250ms;
 /// A lane that passes only small packets answers probes, and is trusted for this long.
 constexpr Duration kTimeToDistrust = 2s;
 
@@ -48,9 +50,16 @@ void DeadlineChecker::work_began_to_wait() {
 }
 
 void DeadlineChecker::answered(Instant at) {
+  if (is_unasked(at)) return;
   answered_at_ = std::max(answered_at_, at);
   not_before_ = answered_at_ + kDeadline;
   perhaps_answered();
+}
+
+// A target that has gone deaf may still have much to answer, but it does so without a pause.
+bool DeadlineChecker::is_unasked(Instant at) const {
+  if (world_.now() >= world_.deaf_until) return false;
+  return at - std::max(answered_at_, clock_.at(world_.deaf_since)) > kLongestTimeToAnswer;
 }
 
 void DeadlineChecker::perhaps_answered() {

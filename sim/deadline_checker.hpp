@@ -17,7 +17,8 @@ class DeadlineChecker {
   void told_of(std::size_t lanes);
 
   void work_began_to_wait();
-  /// Bytes came on a connection that had been welcomed, `at` a time by that clock.
+  /// Bytes came on a connection that had been welcomed, `at` a time by that clock. They
+  /// count unless the target is known to have sent them unasked.
   void answered(Instant at);
   /// The target said that it is busy, which may count as an answer and need not.
   void perhaps_answered();
@@ -37,6 +38,7 @@ class DeadlineChecker {
  private:
   static constexpr Duration kLongestRest = 200ms;
 
+  [[nodiscard]] bool is_unasked(Instant at) const;
   [[nodiscard]] Duration longest_sound_spell(std::size_t lane, Instant since) const;
 
   World& world_;

@@ -91,6 +91,13 @@ void Socket::close() {
   peer_.send_here(Packet::Kind::end, 0);
 }
 
+void Socket::sever() {
+  world_.trace("fault: lane {} is reset by the {}", lane_, name(side_));
+  world_.impair(0ns, 1U << lane_);
+  hang_up();
+  peer_.hang_up();
+}
+
 void Socket::stall() {
   if (hung_up_ || stalled_until_ > world_.now()) return;
   world_.trace("fault: lane {} stalls in mid-put, at byte {}", lane_, consumed_);

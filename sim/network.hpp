@@ -48,6 +48,8 @@ class Socket final : public Actor, Flow::Ends {
   /// All that this end has to say is that it does not know the origin.
   void refuse() { refusing_ = true; }
 
+  /// Both ends find the connection reset.
+  void sever();
   /// Stalls at the next byte to be read, as if those after it had not arrived yet.
   void stall();
   /// Ends a stall now. False if there is none.

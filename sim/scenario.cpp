@@ -158,6 +158,13 @@ void plan_blackout(Scenario& scenario, Random& random) {
       std::min(scenario.socket_bytes, scenario.buffer_bytes / 100 + random.spread(24, 8 << 10));
 }
 
+// No thread is slow, so whatever such a target says after a silence, it says unasked.
+void plan_deafness(Scenario& scenario, Random& random) {
+  scenario.faults = {Fault::deafness, Fault::sever};
+  scenario.strikes = random.spread(2, 12);
+  scenario.strike_odds = static_cast<unsigned>(random.spread(8, 1000));
+}
+
 // A run over links has a hundred times the steps, and faults are counted in those.
 void plan_gridlock(Scenario& scenario, Random& random) {
   plan_congestion(scenario, random);
@@ -215,7 +222,11 @@ Scenario Scenario::draw(Weather weather, Random& random) {
   draw_tuning(scenario, random);
   draw_holds(scenario, random);
   draw_streams(scenario, random);
-  draw_faults(scenario, random);
+  if (weather == Weather::deaf) {
+    plan_deafness(scenario, random);
+  } else {
+    draw_faults(scenario, random);
+  }
   if (scenario.weather == Weather::stormy && random.one_in(8)) plan_blackout(scenario, random);
   return scenario;
 }

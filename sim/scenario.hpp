@@ -25,6 +25,7 @@ enum class Weather : std::uint8_t {
   calm,    ///< Threads are delayed by microseconds, and nothing else goes wrong.
   slow,    ///< Threads and processes also stop for long. The network is sound.
   stormy,  ///< Anything.
+  deaf,    ///< The target hears nothing for seconds, and its connections are reset meanwhile.
   // In the rest, links have rates and queues, and connections are TCP's.
   congested,  ///< Trains compete for a link, and nothing goes wrong.
   uneven,     ///< One lane is slow, lossy or long.
@@ -33,7 +34,7 @@ enum class Weather : std::uint8_t {
 };
 
 inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
-    {"calm", "slow", "stormy", "congested", "uneven", "unruly", "gridlock"});
+    {"calm", "slow", "stormy", "deaf", "congested", "uneven", "unruly", "gridlock"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
@@ -48,6 +49,9 @@ enum class Fault : std::uint8_t {
   reset,       ///< Origin::reset().
   disconnect,  ///< Origin::disconnect(), or Target::disconnect().
   trim,        ///< Every task runs for no reason, and frees its buffers.
+  // Only in deaf weather.
+  deafness,  ///< No lane brings the target anything, for twice the deadline and more.
+  sever,     ///< One connection is reset by the target's kernel.
 };
 
 /// A field named `_odds` is the N of "one time in N", and zero for never.
@@ -118,7 +122,7 @@ struct Scenario {
   [[nodiscard]] static Scenario port_failure(std::size_t nodes, Random& random);
   [[nodiscard]] std::size_t lanes() const { return fallbacks.size(); }
   [[nodiscard]] bool is_stormy() const {
-    return weather == Weather::stormy || weather == Weather::gridlock;
+    return weather == Weather::stormy || weather == Weather::deaf || weather == Weather::gridlock;
   }
   [[nodiscard]] bool has_faults() const {
     return is_stormy() || weather == Weather::slow || weather == Weather::unruly;

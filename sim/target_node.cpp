@@ -198,7 +198,8 @@ class TargetNode::Inbound final : public Task, Witness {
   void detach() {
     trace("is {}", channel_->is_closed() ? "closed" : "lost");
     if (channel_->reading) --node_.calls_under_way_;
-    node_.shortage_.forbid_allocation([&] { target().handle_closed(*channel_); });
+    node_.shortage_.forbid_allocation(
+        [&] { target().handle_closed(*channel_, node_.clock_.now()); });
     pass_on_wakeups();
     socket.close();
     world_.require(node_.borrowed_bytes_ == 0 || node_.has_channels(), Checker::isolation,
@@ -345,6 +346,14 @@ void TargetNode::trim() {
     connection->trim_wanted = true;
     connection->wake();
   }
+}
+
+void TargetNode::sever_a_connection() {
+  std::vector<Socket*> open;
+  for (const auto& connection : connections_) {
+    if (!connection->finished()) open.push_back(&connection->socket);
+  }
+  if (!open.empty()) open[world_.random.below(open.size())]->sever();
 }
 
 void TargetNode::shut_down() {

@@ -29,6 +29,8 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets {
   /// If it is idle, or has operations held.
   void disconnect(std::size_t origin);
   void trim();
+  /// Resets any one connection that is still open, at both ends.
+  void sever_a_connection();
 
   /// Ends the sessions, and checks that they leave nothing behind.
   void shut_down();

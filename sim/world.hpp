@@ -97,7 +97,9 @@ struct World {
   Instant held_until{};  ///< When the last imposed hold ends.
   std::vector<Impairment> impairments;
   Instant narrow_until{};  ///< When the last lane that passes only small packets is mended.
-  Instant progress_at{};   ///< When an operation last touched memory or completed.
+  Instant deaf_since{};    ///< The last time for which the target heard nothing, in deaf weather.
+  Instant deaf_until{};
+  Instant progress_at{};  ///< When an operation last touched memory or completed.
   std::optional<Violation> violation;
   const bool tracing;
 

@@ -225,7 +225,7 @@ void InboundConnection::detach() {
       target.health().note_closed(lane_, channel_->hello, by_us, now);
     }
     STILE_CHECK(!channel_->reading || ran_out_of_memory());
-    target->handle_closed(*std::exchange(channel_, nullptr));
+    target->handle_closed(*std::exchange(channel_, nullptr), now);
     target.note_hangup(now);
   }
   session_.reset();

@@ -78,6 +78,7 @@ void Origin::follow_hold(Instant now) {
 
   if (!must_wait_its_turn() || queue_.floor() != unsent_) return stop_resting(now);
   if (rest_ != Rest::awake) return;
+  progress_at_ = now;  // Nothing is owed, even if answers come too late to leave time for a rest.
   // News must not put the question off: the target tells only those whom it has heard lately.
   Instant ask_at{};
   for (const auto& channel : lanes_.channels()) {

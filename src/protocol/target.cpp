@@ -89,7 +89,7 @@ void Target::abandon() noexcept {
   }
 }
 
-void Target::handle_closed(TargetChannel& channel) noexcept {
+void Target::handle_closed(TargetChannel& channel, Instant now) noexcept {
   const bool used_regions = channel.uses_regions();
   STILE_RARE_IF(channel.staging, "target: closed while staging");
   if (channel.staging) held_.release(channel.unstage());
@@ -99,11 +99,8 @@ void Target::handle_closed(TargetChannel& channel) noexcept {
       std::ranges::all_of(channels_, [&](const auto& other) {
         return channel.ack_due || other->acknowledged_at <= channel.acknowledged_at;
       });
-  for (const auto& other : channels_) {
-    if (!spoke_last || !other->is_open() || confirmed_ == applied_.floor()) continue;
-    other->news_due = true;
-    wake(*other);
-  }
+  if (spoke_last && confirmed_ != applied_.floor())
+    volunteer_news(now - kHeartbeat, NewsBy::every_lane);
   std::erase(wakeups_, &channel);
   std::erase_if(channels_, [&](const auto& owned) { return owned.get() == &channel; });
   // Nothing that is held has been acknowledged, and each connection that brought a copy
@@ -128,16 +125,22 @@ void Target::handle_closed(TargetChannel& channel) noexcept {
 }
 
 // A "hold" that is slow to arrive costs little, so it takes one lane. A "go" that took a stalled
-// lane would leave the links idle, so it takes them all. An origin that has not been heard from
-// lately is told when it next asks: it may be cut off, and would take the news for an answer.
+// lane would leave the links idle, so it takes them all. A held origin asks once in kAskAgain.
 void Target::set_held(bool held, Instant now) noexcept {
   if (held == wire::is_hold(orders_)) return;
   ++orders_;
+  volunteer_news(now - kAskAgain - kHeartbeat, held ? NewsBy::one_lane : NewsBy::every_lane);
+}
+
+// The only way in which a target speaks unasked. The origin takes every byte for proof that we hear
+// it, even one of a frame that it cannot read yet, and starts its two seconds again. So if we have
+// not heard it lately we say nothing, and it learns the news when its next question gets through.
+void Target::volunteer_news(Instant if_heard_since, NewsBy lanes) noexcept {
   const auto by_delivery = [](const auto& channel) { return channel->delivered_at; };
   const auto latest = std::ranges::max_element(channels_, {}, by_delivery);
-  if (!has_channels() || now > (*latest)->delivered_at + kAskAgain + kHeartbeat) return;
+  if (!has_channels() || (*latest)->delivered_at < if_heard_since) return;
   for (const auto& channel : channels_) {
-    if (!channel->is_open() || (held && channel != *latest)) continue;
+    if (!channel->is_open() || (lanes == NewsBy::one_lane && channel != *latest)) continue;
     channel->news_due = true;
     wake(*channel);
   }

@@ -95,7 +95,7 @@ class Target {
 
   /// The connection is gone, by our wish or not, and perhaps between a begin_ call and
   /// its end_ call. The channel is freed.
-  void handle_closed(TargetChannel& channel) noexcept;
+  void handle_closed(TargetChannel& channel, Instant now) noexcept;
   /// Closes every connection. The origin sends again whatever it has not heard about.
   void abandon() noexcept;
 
@@ -128,6 +128,8 @@ class Target {
   void begin_era(const wire::Hello& hello) noexcept;
   [[nodiscard]] std::size_t extra_streams() const;
   void close(TargetChannel& channel);
+  enum class NewsBy : std::uint8_t { one_lane, every_lane };
+  void volunteer_news(Instant if_heard_since, NewsBy lanes) noexcept;
   void wake(TargetChannel& channel);
 
   // target_receive.cpp: from bytes to operations. False means "cannot go on for now".

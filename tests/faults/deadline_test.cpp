@@ -147,6 +147,32 @@ TEST_F(DeadlineTimed, CountsFromWhenWorkBeganToWaitAndLaterWorkDoesNotExtendIt) 
   EXPECT_LE(seconds, 2.25);
 }
 
+// A target that loses the connection on which it spoke last has news for the others. Which one
+// that is cannot be chosen, so there are many endpoints.
+TEST_F(DeadlineTimed, IsNotPutOffByWhatADeafTargetSaysUnasked) {
+  std::vector<Endpoint> endpoints;
+  while (endpoints.size() < 16) {
+    Endpoint& each = endpoints.emplace_back(origin.connect(target.address()));
+    for (int round = 0; round < 2; ++round) {
+      must(each.put(block(kBlockBytes, 1), target.at(kSlot), Tag{}));
+      ASSERT_EQ(next().code, Errc::ok);
+    }
+  }
+  target.inject({.action = FaultAction::drop, .direction = FaultDirection::received});
+  for (Endpoint& each : endpoints) must(each.add(target.at(kCounter), 1, Tag{}));
+  const auto issued = Clock::now();
+
+  // Later, the origin would have hung up on the others, in favour of new connections.
+  std::this_thread::sleep_until(issued + 700ms);
+  for (const unsigned lane : {0, 1}) {
+    target.inject({.action = FaultAction::kill, .lane = lane, .duration = 0us});
+  }
+  for (std::size_t left = endpoints.size(); left > 0; --left) {
+    EXPECT_EQ(next().code, Errc::peer_failed);
+  }
+  EXPECT_LE(Seconds(Clock::now() - issued).count(), 2.25);
+}
+
 TEST(Deadline, TimeForWhichTheOriginWasItselfStoppedDoesNotCount) {
   PeerProcess sender;
   PeerProcess receiver;

@@ -86,7 +86,7 @@ TEST_F(Sessions, OneThatWasHungUpOnIsRememberedForLongerThanOneThatLeft) {
     TargetChannel& channel = get_stuck(*stuck);
     while (sweeps-- > 0) sweeper.run(0);
     const Session::Access target(*stuck);
-    target->handle_closed(channel);
+    target->handle_closed(channel, clock_now());
     target.note_hangup(clock_now() - 1ms);
   };
   lose_connection_after(2, 1);

@@ -281,6 +281,16 @@ TEST_F(Hold, NorDoesOneByItsOwnNodeOfWhichTheTargetIsTold) {
   expect_it_finishes_within(kWholeTrain);
 }
 
+// Each answer then finds the next question overdue, so the origin never rests.
+TEST_F(Hold, NorOneWhoseOnlyLaneTakesLongerToAnswerThanTheNextQuestionWaits) {
+  hold_at_target();
+  for (const unsigned index : {1, 2, 3}) links.at(index).stalled = links.at(index).mute = true;
+  links[0].delay = kAskAgain * 2 / 3;
+  advance(kProgressDeadline + kPeerDeadline);
+  ASSERT_FALSE(from.origin.failure());
+  EXPECT_EQ(from.state().held, Held::by_target);
+}
+
 TEST_F(Hold, ItGoesOnlyWhenBothEndsLetIt) {
   hold_at_origin();
   hold_at_target();

@@ -232,7 +232,7 @@ void TargetRig::tell(TargetEnd& end, const Buffer& bytes) {
 }
 
 void TargetRig::kill(TargetEnd& end) {
-  target.handle_closed(*std::exchange(end.channel, nullptr));
+  target.handle_closed(*std::exchange(end.channel, nullptr), now);
   run();
 }
 
@@ -267,7 +267,7 @@ void TargetRig::serve(TargetEnd& end) {
       target.end_write(*end.channel, take_in(end, output));
     }
   }
-  if (end.channel->is_closed()) target.handle_closed(*std::exchange(end.channel, nullptr));
+  if (end.channel->is_closed()) target.handle_closed(*std::exchange(end.channel, nullptr), now);
 }
 
 std::span<const MutableBytes> TargetRig::begin_read(TargetEnd& end) {
