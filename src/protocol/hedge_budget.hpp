@@ -1,8 +1,7 @@
-// What a node may spend on sending work again that a living connection still holds.
+// What a node may spend on sending work again that a living connection is still delivering.
 //
-// Where the network has room, a copy costs nobody anything, and hedges are free. Where it
-// is the bottleneck, every copy makes some other byte late, which would be hedged in turn.
-// There they are paid for out of a share of the bytes that have been delivered.
+// Where the network is the bottleneck, every copy makes some other byte late, which would be
+// hedged in turn. So copies are paid for out of a share of the bytes that have been delivered.
 #pragma once
 
 #include <algorithm>
@@ -39,17 +38,8 @@ class HedgeBudget {
     }
   }
 
-  /// A hedge is all or nothing, so the last one goes into debt. An endpoint may know of
-  /// congestion that its node does not.
-  [[nodiscard]] bool spend(std::size_t bytes, Instant now, bool congested = false) {
-    if (bytes == 0 || !(congested || is_congested(now))) return true;
-    if (balance_bytes_.load(std::memory_order_relaxed) < 0) return false;
-    balance_bytes_.fetch_sub(static_cast<std::int64_t>(bytes), std::memory_order_relaxed);
-    return true;
-  }
-
-  /// The same without debt, and never free.
-  [[nodiscard]] bool spend_savings(std::size_t bytes) {
+  /// All or nothing.
+  [[nodiscard]] bool spend(std::size_t bytes) {
     const auto price = static_cast<std::int64_t>(bytes);
     if (balance_bytes_.load(std::memory_order_relaxed) < price) return false;
     balance_bytes_.fetch_sub(price, std::memory_order_relaxed);

@@ -128,36 +128,22 @@ void LaneTable::hedge(OriginChannel& channel, Instant now) {
   close_spent_streams();
 }
 
+// Only a lane that crawls pays. One that has stopped may never deliver, and congestion is no reason
+// to wait for it: a node that is short of threads believes in that too.
 bool LaneTable::pay_for_hedge(const OriginChannel& channel, Instant now) {
   const Duration waited = now - std::min({now, channel.owed_since(), channel.pulling_since()});
-  if (channel.flights.empty() || waited >= kStoppedAfter) return true;
-  // Queues stop one connection at a time, and let probes pass. They do not stop a whole fabric.
-  const bool fabric_stirs = std::ranges::any_of(streams_, [&](const Lane& lane) {
-    return !lane.fallback && lane.current != nullptr &&
-           lane.current->advanced_at > now - kStoppedAfter / 2;
-  });
-  if (!fabric_stirs && waited >= kStoppedAfter / 2) return true;
+  if (channel.is_accused() || channel.flights.empty() || waited >= kStoppedAfter) return true;
 
-  if (route_is_full(channel, now - waited, now)) return budget_.spend_savings(channel.flight_bytes);
-
-  const bool stopped = channel.is_accused();
-  const Siblings siblings = siblings_of(channel, now - waited);
-  // A copy that has a path to itself takes nothing from anybody. If every carrier is behind, that
-  // is the path of a lane that is not in use.
-  const bool has_a_path = siblings == Siblings::idle || (stopped && are_all_behind());
-  if (has_a_path && cross_traffic_.is_ruled_out(now - waited / 2, now)) return true;
-  // Only a probe can rule it out. A lane that crawls makes progress, so the timer sends none.
-  if (siblings == Siblings::idle && !stopped && !cross_traffic_.is_likely(now)) {
+  // A copy that has a path to itself takes nothing from anybody.
+  if (siblings_are_idle(channel) && !route_is_full(channel, now - waited, now)) {
+    if (cross_traffic_.is_ruled_out(now - waited / 2, now)) return true;
+    // Only a probe can show that. A lane that crawls makes progress, so the timer sends none.
     for (const Lane& lane : streams_) {
-      if (carries_data(lane) && lane.current->lane != channel.lane) probe(*lane.current, now);
+      const bool is_sibling = carries_data(lane) && lane.current->lane != channel.lane;
+      if (is_sibling && !cross_traffic_.is_likely(now)) probe(*lane.current, now);
     }
   }
-
-  // The original may never come, which is worth a debt. Not so if the copy would only queue: a
-  // cold node can see that before it knows of congestion.
-  return stopped && siblings != Siblings::queueing
-             ? budget_.spend(channel.flight_bytes, now, is_congested(now))
-             : budget_.spend_savings(channel.flight_bytes);
+  return budget_.spend(channel.flight_bytes);
 }
 
 // Another connection gets through the same links, but queues there. So this one has only lost a
@@ -171,19 +157,11 @@ bool LaneTable::route_is_full(const OriginChannel& channel, Instant since, Insta
          });
 }
 
-LaneTable::Siblings LaneTable::siblings_of(const OriginChannel& channel, Instant since) const {
-  bool any_loaded = false;
-  bool all_loaded = true;
-  bool any_queues = false;
-  for (const Lane& lane : streams_) {
-    if (!carries_data(lane) || lane.current->lane == channel.lane) continue;
-    const bool loaded = lane.current->unarrived_bytes() > wire::kMaxInlineBytes;
-    any_loaded |= loaded;
-    all_loaded &= loaded;
-    any_queues |= lane.current->is_behind() && lane.current->advanced_at > since;
-  }
-  if (!any_loaded) return Siblings::idle;
-  return all_loaded && any_queues ? Siblings::queueing : Siblings::busy;
+bool LaneTable::siblings_are_idle(const OriginChannel& channel) const {
+  return std::ranges::none_of(streams_, [&](const Lane& lane) {
+    return carries_data(lane) && lane.current->lane != channel.lane &&
+           lane.current->unarrived_bytes() > wire::kMaxInlineBytes;
+  });
 }
 
 }  // namespace stile::protocol

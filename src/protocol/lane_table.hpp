@@ -218,12 +218,6 @@ class LaneTable {
     Duration by_carrier = Duration::max();
     Duration by_any_lane = Duration::max();
   };
-  /// What a copy would find on the other carriers.
-  enum class Siblings : std::uint8_t {
-    idle,
-    busy,
-    queueing,  ///< All have bulk work on its way, and one is behind although it moves.
-  };
 
   /// Apart, since most endpoints never have a train that could use it.
   struct Widening {
@@ -286,7 +280,7 @@ class LaneTable {
   /// False if the budget does not allow it.
   [[nodiscard]] bool pay_for_hedge(const OriginChannel& channel, Instant now);
   [[nodiscard]] bool route_is_full(const OriginChannel& channel, Instant since, Instant now) const;
-  [[nodiscard]] Siblings siblings_of(const OriginChannel& channel, Instant since) const;
+  [[nodiscard]] bool siblings_are_idle(const OriginChannel& channel) const;
 
   [[nodiscard]] bool backlog_lasts() const { return widening_ && widening_->lasts; }
   void count_round(std::size_t bytes, Instant now);

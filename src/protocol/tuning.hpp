@@ -40,10 +40,10 @@ inline constexpr int kRestPerDelay = 64;
 inline constexpr Duration kLongestRest = 400ms;
 /// Two nodes' clocks keep time to one part in so many.
 inline constexpr int kClockTolerance = 1024;
-/// On a congested network, hedges may add one byte in so many.
+/// Hedges of lanes that crawl beside busy siblings may add one byte in so many.
 inline constexpr std::size_t kBytesPerHedgedByte = 200;
 inline constexpr std::int64_t kMostSavedBytes = 32 << 20;
-/// There, too, a connection has not stopped until TCP has had time for two retransmission timeouts.
+/// Behind queues, a connection is not given up until TCP has had time for two retransmissions.
 inline constexpr Duration kStoppedAfter = 750ms;
 
 // Windows and turns.

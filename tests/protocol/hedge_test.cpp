@@ -11,25 +11,14 @@ class Budget : public testing::Test {
   /// How many hedges it pays for, up to a thousand.
   int spend_all() {
     int count = 0;
-    while (count < 1000 && budget.spend(kHedgeBytes, now)) ++count;
+    while (count < 1000 && budget.spend(kHedgeBytes)) ++count;
     return count;
   }
 
   HedgeBudget budget;
-  Instant now = Instant{} + 1h;
 };
 
-TEST_F(Budget, HedgesAreFreeExceptWhileTheNetworkIsCongested) {
-  EXPECT_EQ(spend_all(), 1000);
-  budget.note_congestion(now);
-  EXPECT_EQ(spend_all(), 1);
-  now += kStableAfter;
-  EXPECT_EQ(spend_all(), 1000);
-}
-
-TEST_F(Budget, ThenEachIsPaidForByBytesThatWereDelivered) {
-  budget.note_congestion(now);
-  spend_all();
+TEST_F(Budget, EachHedgeIsPaidForByBytesThatWereDelivered) {
   budget.earn(kHedgeBytes * kBytesPerHedgedByte - 1);
   EXPECT_EQ(spend_all(), 0);
   budget.earn(kBytesPerHedgedByte);
@@ -38,8 +27,7 @@ TEST_F(Budget, ThenEachIsPaidForByBytesThatWereDelivered) {
 
 TEST_F(Budget, OnlySoMuchCanBeSaved) {
   for (int round = 0; round < 500; ++round) budget.earn(kHedgeBytes * kBytesPerHedgedByte);
-  budget.note_congestion(now);
-  EXPECT_EQ(spend_all(), kMostSavedBytes / kHedgeBytes + 1);
+  EXPECT_EQ(spend_all(), kMostSavedBytes / kHedgeBytes);
 }
 
 TEST(Hedge, OnAPathWithRoomAStallCostsAFewRoundTrips) {
@@ -92,7 +80,6 @@ class Congestion : public testing::Test, public NetworkRig {
     stream(500ms);
   }
 
-  void go_into_debt() { ASSERT_TRUE(from.hedges.spend(2 * kMostSavedBytes, from.now)); }
   /// Other senders' bytes keep even a probe waiting.
   void share_queues() {
     for (Link& link : links) link.delay = 1ms;
@@ -122,37 +109,33 @@ TEST_F(Congestion, ALaneMayBeQuietForAsLongAsABlockTakes) {
   EXPECT_EQ(counters().reissued_operations, 0U);
 }
 
-TEST_F(Congestion, OneThatStaysQuietIsHedgedForNothingIfItsSiblingsHaveNoQueue) {
-  go_into_debt();
+TEST_F(Congestion, OneThatStaysQuietIsHedgedForNothing) {
+  from.spend_budget();
   stall_for(1, 100ms);
   EXPECT_EQ(counters().hedges, 1U);
 }
 
-TEST_F(Congestion, IfTheyHaveItIsHedgedWhenTheBudgetAllows) {
+TEST_F(Congestion, SoItIsThoughItsSiblingsQueueButItKeepsItsConnectionWhileTcpMayYetRecover) {
   share_queues();
+  from.spend_budget();
   stall_for(1, 100ms);
   EXPECT_EQ(counters().hedges, 1U);
-}
-
-TEST_F(Congestion, OtherwiseItKeepsItsWorkAndItsConnectionWhileTcpMayYetRecover) {
-  share_queues();
-  go_into_debt();
   stall_for(1, kStoppedAfter / 2);
-  EXPECT_GT(counters().hedges_refused, 0U);
   drain();
-  EXPECT_EQ(counters().reissued_operations, 0U);
+  EXPECT_EQ(counters().hedges, 1U);
   EXPECT_EQ(fabric_dials(), 3U);
 }
 
-TEST_F(Congestion, ButNoLonger) {
+TEST_F(Congestion, OneThatOnlyCrawlsBesideBusySiblingsWaitsForTheBudget) {
   share_queues();
-  go_into_debt();
-  stall_for(1, kStoppedAfter + 100ms);
-  EXPECT_EQ(counters().hedges, 1U);
+  from.spend_budget();
+  links[1].rate = kRate / 10;
+  stream(100ms);
+  EXPECT_GT(counters().hedges_refused, 0U);
 }
 
 TEST_F(Congestion, WorkOnAConnectionThatHasEndedNeedsNoBudget) {
-  go_into_debt();
+  from.spend_budget();
   from.kill(from.lane(1));
   EXPECT_LT(drain(), kStoppedAfter / 2);
   EXPECT_GT(counters().reissued_operations, 0U);

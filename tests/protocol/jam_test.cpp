@@ -67,20 +67,19 @@ TEST_F(Jam, AndWhenTheOtherLanesHaveNoConnectionAtAll) {
   EXPECT_THAT(sent_on(kFallback), ElementsAre(1, 2, 3, 4));
 }
 
-// The rest is what congestion looks like, where a reissue would only add to it.
-
-TEST_F(Jam, NoFullSocketLosesItsWorkWhileTheNetworkIsCongestedAndTheBudgetSpent) {
+// A node whose thread is saturated believes in congestion, and has earned little.
+TEST_F(Jam, AndWhenTheNetworkIsCongestedAndTheBudgetSpent) {
   hedges.note_congestion(now);
-  ASSERT_TRUE(hedges.spend(1, now));
-  for (int round = 0; round < 3; ++round) report_fabric_quiet();
-  EXPECT_THAT(fabric(), ElementsAre(kUp, kUp, kUp));
-  EXPECT_THAT(sent_on(kFallback), IsEmpty());
+  spend_budget();
+  for (const Instant began = now; now - began < kLapse;) report_fabric_quiet();
+  EXPECT_THAT(fabric(), ElementsAre(kSilent, kSilent, kSilent));
+  EXPECT_THAT(sent_on(kFallback), testing::Contains(1));
 }
 
-TEST(SilentFabric, ItIsLeftForTheFallbackInHalfASecondThoughProbesQueueAndTheBudgetIsSpent) {
+TEST(SilentFabric, ItIsLeftForTheFallbackInALapseThoughProbesQueueAndTheBudgetIsSpent) {
   NetworkRig network;
   network.stream(100ms);
-  ASSERT_TRUE(network.from.hedges.spend(2 * kMostSavedBytes, network.from.now, true));
+  network.from.spend_budget();
   for (const unsigned index : {0, 1, 2}) network.links.at(index).stalled = true;
   const Instant began = network.from.now;
   while (network.sent_bytes(kFallback) == 0 && network.from.now < began + kPeerDeadline) {
@@ -88,16 +87,16 @@ TEST(SilentFabric, ItIsLeftForTheFallbackInHalfASecondThoughProbesQueueAndTheBud
     network.from.hedges.note_congestion(network.from.now);
     network.stream(kStep);
   }
-  EXPECT_LT(network.from.now - began, 500ms);
+  EXPECT_LT(network.from.now - began, kLapse);
 }
 
-TEST_F(Jam, NorOneThatTheTargetIsReceivingFromWhichKeepsTheFallbackOut) {
+TEST_F(Jam, OneThatTheTargetIsReceivingFromKeepsItsWorkAndTheFallbackOut) {
   for (int round = 0; round < 3; ++round) report(kFallback, {kLongQuietUs, kLongQuietUs, 0, 0});
   EXPECT_THAT(fabric(), ElementsAre(kSilent, kSilent, kUp));
   EXPECT_THAT(sent_on(kFallback), IsEmpty());
 }
 
-TEST_F(Jam, NorOneThatIsDraining) {
+TEST_F(Jam, SoDoesOneThatIsDraining) {
   for (int round = 0; round < 3; ++round) {
     advance(3ms);
     lane(2).room_bytes = 1;

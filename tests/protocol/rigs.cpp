@@ -158,6 +158,11 @@ void OriginRig::end_copy(OriginEnd& end) {
   origin.end_copy(*end.channel, now);
 }
 
+void OriginRig::spend_budget() {
+  while (hedges.spend(1)) {
+  }
+}
+
 OriginEnd& OriginRig::lane(unsigned index) {
   const auto newest = std::find_if(ends.rbegin(), ends.rend(),
                                    [&](const OriginEnd& end) { return end.lane == index; });

@@ -70,6 +70,8 @@ class OriginRig {
   /// Serves this end, and then whichever are woken, a write each in turn.
   void run(OriginEnd* first = nullptr);
   void end_copy(OriginEnd& end);
+  /// Leaves nothing to pay for a hedge with.
+  void spend_budget();
 
   /// The lane's newest connection.
   [[nodiscard]] OriginEnd& lane(unsigned index);
