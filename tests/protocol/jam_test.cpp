@@ -71,7 +71,8 @@ TEST_F(Jam, AndWhenTheOtherLanesHaveNoConnectionAtAll) {
 TEST_F(Jam, AndWhenTheNetworkIsCongestedAndTheBudgetSpent) {
   hedges.note_congestion(now);
   spend_budget();
-  for (const Instant began = now; now - began < kLapse;) report_fabric_quiet();
+  // Until it has seen a rate, it gives the lanes the longest lull.
+  for (const Instant began = now; now - began < 2 * kLapse;) report_fabric_quiet();
   EXPECT_THAT(fabric(), ElementsAre(kSilent, kSilent, kSilent));
   EXPECT_THAT(sent_on(kFallback), testing::Contains(1));
 }
