@@ -71,8 +71,11 @@ TEST_F(Jam, AndWhenTheOtherLanesHaveNoConnectionAtAll) {
 TEST_F(Jam, AndWhenTheNetworkIsCongestedAndTheBudgetSpent) {
   hedges.note_congestion(now);
   spend_budget();
-  // Until it has seen a rate, it gives the lanes the longest lull.
-  for (const Instant began = now; now - began < 2 * kLapse;) report_fabric_quiet();
+  advance(kLapse);  // The longest lull, which is what it allows until it has seen a rate.
+  for (int round = 0; round < 3; ++round) {
+    advance(kSlowestTick);
+    report_fabric_quiet();
+  }
   EXPECT_THAT(fabric(), ElementsAre(kSilent, kSilent, kSilent));
   EXPECT_THAT(sent_on(kFallback), testing::Contains(1));
 }
