@@ -113,7 +113,7 @@ void InboundConnection::attach(const protocol::wire::Hello& hello) {
   channel_ = &target->handle_hello(hello);
   channel_->driver = this;
   admitted_ = !channel_->is_closed() && channel_->state != protocol::TargetChannel::State::refused;
-  if (admitted_) target.health().note_opened(lane_, hello);
+  if (admitted_) target.health().note_opened(lane_, hello, accepted_at_);
   target.note_told(*edition_);
 }
 
@@ -213,12 +213,12 @@ void InboundConnection::detach() {
   {
     const Session::Access target(*session_);
     const Instant now = clock_now();
-    // What befalls an extra stream is no news of its lane, and nothing would take it back.
+    if (link_->loan_spoilt() && target->awaits_payload(*channel_)) {
+      target.health().suspect_damage(lane_, now);
+    }
+    // Whatever else befalls an extra stream is no news of its lane: nothing would take it back.
     if (admitted_ && channel_->hello.stream == 0) {
-      if (link_->loan_spoilt()) {
-        target.health().note_broken(lane_, lanes::Link::kLoanSpoilt);
-        if (target->awaits_payload(*channel_)) target.health().suspect_damage(lane_);
-      }
+      if (link_->loan_spoilt()) target.health().note_broken(lane_, lanes::Link::kLoanSpoilt);
       if (ran_out_of_memory()) target.health().note_broken(lane_, kOutOfMemory);
       if (is_cut_off()) target.health().note_broken(lane_, kCutOff);
       const bool by_us = channel_->is_closed() || bringing_news_;

@@ -5,6 +5,7 @@
 // origin is seen to go on without it.
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -20,7 +21,8 @@ class InboundHealth {
  public:
   InboundHealth(LaneNews& news, std::span<const ports::Port> ours, const SocketAddress& peer);
 
-  void note_opened(unsigned lane, const protocol::wire::Hello& hello);
+  /// The hello answers a challenge that was made after `accepted_at`, so it is no older than that.
+  void note_opened(unsigned lane, const protocol::wire::Hello& hello, Instant accepted_at);
   void note_received(unsigned lane, std::size_t bytes, Instant now) {
     lanes_[lane].received_bytes += bytes;
     if (now >= judge_at_ && bytes > 0) judge(now);
@@ -30,23 +32,26 @@ class InboundHealth {
   /// For a connection that is certainly not ending by the origin's wish.
   void note_broken(unsigned lane, std::string_view reason);
   /// Lent pages that were still wanted have broken their seal. An origin that has given up may
-  /// change them, so it is damage only if the origin comes back in the same era.
-  void suspect_damage(unsigned lane) { lanes_[lane].suspect = true; }
+  /// change them, so it is damage only once the origin proves to have been in this era after `now`.
+  void suspect_damage(unsigned lane, Instant now) {
+    lanes_[lane].spoilt_at = std::min(lanes_[lane].spoilt_at, now);
+  }
 
   void describe(OriginSnapshot& snapshot) const;
 
  private:
   struct Lane {
     std::uint64_t received_bytes = 0;
-    Instant lost_at = kNever;  // While it is not known whether the origin meant that.
+    Instant lost_at = kNever;    // While it is not known whether the origin meant that.
+    Instant spoilt_at = kNever;  // While it is not known whether that was damage.
     protocol::Generation generation{};
     protocol::Generation newest{};  // A rival's, while there is one.
     unsigned connections = 0;
     bool fallback = false;
     bool down = false;
-    bool suspect = false;
   };
 
+  void report_damage_before(Instant still_waiting_at);
   void judge(Instant now);
   void tell(unsigned lane, LaneEvent event, std::string_view reason = {});
 

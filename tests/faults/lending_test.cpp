@@ -1,4 +1,5 @@
 // Pages that were lent to the kernel cannot be recalled, and the promises hold all the same.
+#include "lanes/handshake.hpp"
 #include "support/pair.hpp"
 
 namespace stile::test {
@@ -71,6 +72,42 @@ TEST_F(Lending, ABufferChangedAfterCloseNeverReachesATargetThatWakes) {
   endpoint.close();
   fill_pattern(source_, 2);
   expect_nothing_of(source_);
+}
+
+// As on a congested link: the origin dials again while it is still waiting, and its hello is so
+// long on the way that it has given up, and its caller has changed the buffer, by then.
+TEST(AHelloFromBeforeTheOriginGaveUp, DoesNotMakeDamageOfABufferChangedSince) {
+  constexpr std::uint64_t kHandshakeBytes = sizeof(lanes::Handshake::Reply);
+  const auto stall_behind_handshakes = [](FaultDirection direction) {
+    return Fault{.direction = direction, .after_bytes = kHandshakeBytes};
+  };
+  std::vector<std::byte> source = pattern(kPieceBytes, 1);
+  std::vector<std::byte> memory(source.size());
+  Node target = must(Node::start({.lanes = {{.listen = "127.0.0.1:0"}}}));
+  Node origin = must(Node::start({.zero_copy = ZeroCopy::always}));
+  const Region region = must(target.register_region(memory));
+  const auto told = [&](LaneEvent event) {
+    return target.snapshot().lanes[0].changes[static_cast<std::size_t>(event)];
+  };
+  Endpoint peer = origin.connect(target.address());
+  must(peer.ping(Tag{}));
+  ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
+
+  must(target.inject(stall_behind_handshakes(FaultDirection::received)));
+  must(peer.put(source, region.handle().at(0), Tag{}));
+  await("the pages to be lent, and go unanswered",
+        [&] { return origin.snapshot().endpoints.at(0).lanes.at(0).state != LaneState::up; });
+  must(origin.inject(stall_behind_handshakes(FaultDirection::sent)));
+  ASSERT_EQ(next_completion(origin.completions()).code, Errc::peer_failed);
+  fill_pattern(source, 2);
+
+  target.clear_faults();
+  await("the seal to break", [&] { return told(LaneEvent::down) > 0; });
+  origin.clear_faults();
+  await("a hello to arrive", [&] { return told(LaneEvent::recovered) > 0; });
+  EXPECT_EQ(target.snapshot().counters.seals_broken, 1U);
+  EXPECT_EQ(told(LaneEvent::damaged), 0U);
+  EXPECT_TRUE(untouched(memory));
 }
 
 }  // namespace
