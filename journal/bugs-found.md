@@ -283,6 +283,17 @@ It failed unless five small operations all passed within one hold. Once they too
 
 Found by the wide history under TSan. A thread with little to do counted as one to spare, even if it was the node's only one.
 
+## A late hello made damage of a buffer that had gone back
+
+Found with lent pages on shaped links, under pauses and kills. A hello that left before its origin gave up, and arrived after the changed pages, was taken
+for proof that the origin was still waiting. Nothing wrong landed, but `damaged` was logged and alerted on. [The entry](certain-damage.md) has the rest.
+
+## A planted bug was looked for under the wrong promise
+
+`sent-ahead-of-get` lets a write leave before an earlier get has its reply. Since the cure for a get's twin, the target drops a get once it has seen what is fenced behind it. So the bug
+no longer returns newer bytes: the get is never answered. The simulator said so in 80 seeds of 3,000, but not under `order`, the only checker that was asked. It is now expected
+under `failover`. `get-reads-later-write` takes the target's guard away too, and shows that `order` still sees the wrong bytes.
+
 ## Not explained: a cold endpoint failed under TSan
 
 Once, with TSan on a machine that was several times oversubscribed, a new endpoint on congested links got no answer for two seconds from a node with one I/O thread, whose other endpoints were being served.
