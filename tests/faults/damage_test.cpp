@@ -163,6 +163,31 @@ TEST_F(Damage, IsLoggedAsAWarningByTheEndThatFindsIt) {
   expect_line("to", relay.front());
 }
 
+TEST(DamageToLentPages, IsToldOnAnExtraStreamToo) {
+  constexpr std::uint64_t kFlipAt = 100 * kKiB;
+  const std::vector<std::byte> source = pattern(32 * kMiB, 1);
+  std::vector<std::byte> memory(source.size());
+  Node target = must(Node::start({.lanes = {{.listen = "127.0.0.1:0"}}}));
+  Node origin = must(Node::start({.streams = 2, .zero_copy = ZeroCopy::always}));
+  const Region region = must(target.register_region(memory));
+  // The first connection is the lane's own.
+  const Forwarder relay(target.address().lanes[0].socket, [](const Passage& passage) {
+    const std::uint64_t at = kFlipAt - passage.offset;
+    if (passage.connection > 0 && passage.outward && at < passage.bytes.size()) {
+      passage.bytes[at] ^= std::byte{1};
+    }
+  });
+  Endpoint peer = origin.connect({{{relay.front()}}});
+  await("the target to tell of damage that it found in lent pages", [&] {
+    must(peer.put(source, region.handle().at(0), Tag{}));
+    EXPECT_EQ(next_completion(origin.completions()).code, Errc::ok);
+    const Snapshot seen = target.snapshot();
+    return seen.lanes[0].changes[static_cast<std::size_t>(LaneEvent::damaged)] >
+           seen.counters.damaged_connections;
+  });
+  EXPECT_TRUE(same(memory, source));
+}
+
 // The overlap makes a check of what has landed, as opposed to what arrived, fail at random.
 TEST(NoDamage, IsSeenInPutsThatOverlapOrMemoryThatChangesUnderGets) {
   constexpr std::size_t kRounds = 100;
