@@ -1,7 +1,7 @@
 # Each folder here is one GoogleTest executable, unless it has a CMakeLists.txt of its own.
 
 # stile_test(NAME [LIBRARY...]) builds NAME_tests from every .cpp file in tests/NAME.
-# A suite whose name ends in "Timed" checks a deadline, so ctest runs its tests alone.
+# A suite whose name ends in "Timed" checks a deadline, so it runs in a quiet stage (gate/stages.py).
 # One that ends in "Descriptors" uses them all up, in any of its processes, which misleads UBSan's vptr check.
 function(stile_test name)
   file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
@@ -12,7 +12,8 @@ function(stile_test name)
   gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "*Descriptors.*"
     PROPERTIES TIMEOUT 180
     ENVIRONMENT "UBSAN_OPTIONS=suppressions='${PROJECT_SOURCE_DIR}/tests/support/no_descriptors.supp'")
-  gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "*Timed.*" PROPERTIES TIMEOUT 180 RUN_SERIAL ON)
+  gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "*Timed.*"
+    PROPERTIES TIMEOUT 180 LABELS timed PROCESSORS 2)
 endfunction()
 
 file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cpp */CMakeLists.txt)

@@ -41,7 +41,7 @@ if(STILE_BUILD_TESTS)
   foreach(test IN LISTS tests)
     cmake_path(GET test STEM name)
     string(REGEX REPLACE _test$ "" name python.${name})
-    add_test(NAME ${name} COMMAND ${Python_EXECUTABLE} -m pytest -q -p no:cacheprovider ${test})
+    add_test(NAME ${name} COMMAND ${Python_EXECUTABLE} -m pytest -q -rfEs -p no:cacheprovider ${test})
     set_tests_properties(${name} PROPERTIES TIMEOUT 1200
       ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;PYTHONDONTWRITEBYTECODE=1")
   endforeach()

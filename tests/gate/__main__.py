@@ -1,0 +1,73 @@
+"""Runs the tests of some builds together, in stages, and says what was not put to the test."""
+
+import argparse
+import os
+import shlex
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import stages
+import verdict
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(prog="./dev test", description=__doc__, allow_abbrev=False)
+    parser.add_argument("--build", type=Path, action="append", required=True, help="its folder")
+    parser.add_argument("-R", metavar="PATTERN", default=".", help="only the tests that match")
+    parser.add_argument("-E", metavar="PATTERN", default="^$", help="none of those that match")
+    parser.add_argument("--beside", metavar="COMMAND", help="a check to run on spare cycles")
+    parser.add_argument(
+        "--strict",
+        action="store_true",
+        help=f"on {verdict.CORES_FOR_EVERY_TEST} cores or more, an unexpected skip fails",
+    )
+    return parser.parse_known_args()
+
+
+class Beside:
+    """A command that gets only the cycles that no test wants. Its outcome counts as a test's."""
+
+    def __init__(self, command):
+        self._name = command
+        self._output = tempfile.TemporaryFile("w+", errors="replace")
+        self._process = subprocess.Popen(
+            ["chrt", "--idle", "0", *shlex.split(command)],
+            stdout=self._output,
+            stderr=subprocess.STDOUT,
+        )
+
+    def outcome(self):
+        status = verdict.Status.FAILED if self._process.wait() else verdict.Status.PASSED
+        self._output.seek(0)
+        output = self._output.read()
+        print(output, end="")
+        return verdict.Outcome(self._name, status, output)
+
+
+def main():
+    options, ctest_arguments = parse_arguments()
+    cores = len(os.sched_getaffinity(0))
+    selection = ["-R", options.R, "-E", options.E, *ctest_arguments]
+    tests = [test for build in options.build for test in stages.list_tests(build, selection)]
+    if not tests:
+        sys.exit("No test matches.")
+
+    outcomes, seconds = [], {}
+    for stage in stages.STAGES:
+        began = time.monotonic()
+        beside = Beside(options.beside) if options.beside and stage == stages.UNTIMED else None
+        if chosen := [test for test in tests if test.stage == stage]:
+            print(f"\nStage '{stage}': {len(chosen)} tests on {cores} cores", flush=True)
+            report = stages.run(chosen, options.build[0] / "stages" / stage, cores, ctest_arguments)
+            outcomes += verdict.read_outcomes(report, [test.name for test in chosen])
+        outcomes += [beside.outcome()] if beside else []
+        seconds[stage] = time.monotonic() - began
+
+    print("\nSeconds:", ", ".join(f"{stage} {took:.0f}" for stage, took in seconds.items()))
+    return verdict.report(outcomes, options.strict and cores >= verdict.CORES_FOR_EVERY_TEST)
+
+
+sys.exit(main())

@@ -1,0 +1,110 @@
+"""The runner is run on tests that are shell commands, by the real CTest."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import verdict
+from verdict import Outcome, Status
+
+FORK = "node.Fork.AChildCanStartANodeOfItsOwn"
+
+
+@pytest.fixture
+def gate(tmp_path):
+    def run(builds, *arguments):
+        for build, tests in builds.items():
+            (tmp_path / build).mkdir()
+            (tmp_path / build / "CTestTestfile.cmake").write_text("\n".join(tests))
+        command = [sys.executable, "-B", Path(__file__).parent, *arguments]
+        command += [f"--build={build}" for build in builds]
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
+
+    return run
+
+
+def shell(name, script, properties=""):
+    return (
+        f"add_test({name} sh -c [[{script}]])\n"
+        f"set_tests_properties({name} PROPERTIES SKIP_RETURN_CODE 77 {properties})"
+    )
+
+
+def test_a_failure_in_any_stage_of_any_build_fails_the_run_and_is_named(gate):
+    sound = [shell("a", "true", "LABELS timed"), shell("b", "true")]
+    broken = [shell("a", "echo why; false", "LABELS timed"), shell("b", "true")]
+    done = gate({"build": sound, "build-asan": broken})
+    assert done.returncode == 1
+    assert "FAILED a (asan)\n  | why\n" in done.stdout
+    assert done.stdout.endswith("3 passed, 1 failed, 0 skipped\n")
+
+
+def test_a_missing_program_is_a_failure_and_no_skip(gate):
+    done = gate({"build": ["add_test(a no-such-program)"]})
+    assert done.returncode == 1
+    assert done.stdout.endswith("0 passed, 1 failed, 0 skipped\n")
+
+
+def test_a_run_that_selects_nothing_fails(gate):
+    assert gate({"build": [shell("a", "true")]}, "-R", "b").returncode == 1
+
+
+def test_the_command_beside_the_tests_counts_as_one(gate):
+    done = gate({"build": [shell("a", "true")]}, "--beside", "false")
+    assert done.returncode == 1
+    assert "FAILED false" in done.stdout
+
+
+def test_properties_reach_the_test(gate):
+    properties = 'ENVIRONMENT "A=1;B=2 3" PASS_REGULAR_EXPRESSION "1 2 3\\n"'
+    properties += " FAIL_REGULAR_EXPRESSION x"
+    tests = [
+        shell("passes", "echo $A $B; false", properties),
+        shell("lacks_the_text", "true", properties),
+        shell("has_the_wrong_text", "echo $A $B; echo x", properties),
+        shell("hangs", "sleep 10", "TIMEOUT 0.2"),
+    ]
+    assert gate({"build": tests}).stdout.endswith("1 passed, 3 failed, 0 skipped\n")
+
+
+def test_stages_do_not_overlap(gate):
+    tests = [
+        shell("untimed", "test -e timed"),
+        shell("timed", "test -e history && sleep 0.2 && touch timed", "LABELS timed"),
+        shell("history", "sleep 0.2 && touch history", "LABELS history"),
+    ]
+    assert gate({"build": tests}).returncode == 0
+
+
+def test_the_run_ends_with_what_was_skipped_or_not_judged_and_why(gate):
+    tests = [
+        shell("script", "seq 10000; echo Skipped: no root; exit 77"),
+        shell("gtest", "echo a.cpp:1: Skipped; echo no cores", "SKIP_REGULAR_EXPRESSION Skipped"),
+        shell("pytest", "echo 'SKIPPED [1] a.py:1: no torch'"),
+        shell("mute", "exit 77"),
+        shell("noisy", "echo Not judged: a noisy host; exit 77"),
+    ]
+    done = gate({"build": tests})
+    assert done.returncode == 0
+    assert done.stdout.endswith(
+        "Skipped:\n  script: no root\n  gtest: no cores\n  pytest: no torch\n"
+        "  mute: it gave no reason\n"
+        "Not judged:\n  noisy: a noisy host\n"
+        "1 passed, 0 failed, 4 skipped\n"
+    )
+
+
+@pytest.mark.parametrize(
+    ("name", "output", "status"),
+    [
+        ("history.Any", "Not judged: a noisy host", 0),
+        ("history.Any", "Skipped: no root", 1),
+        ("history.Any", "", 1),
+        (f"{FORK} (tsan)", "Skipped: TSan allows no new thread after a fork", 0),
+        (f"{FORK} (tsan)", "Skipped: no root", 1),
+        (FORK, "Skipped: TSan allows no new thread after a fork", 1),
+    ],
+)
+def test_a_strict_run_forgives_only_a_noisy_host_and_the_expected_skips(name, output, status):
+    assert verdict.report([Outcome(name, Status.SKIPPED, output)], strict=True) == status

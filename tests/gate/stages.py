@@ -1,0 +1,66 @@
+"""Which tests may share the machine. CTest does the scheduling, a stage at a time.
+
+It can only schedule what is in one tree, so each stage gets a tree of its own, which lists that
+stage's tests from every build. A test chooses its stage by a label.
+"""
+
+import json
+import subprocess
+from dataclasses import dataclass
+
+# Each has cores of its own, by PROCESSORS and PROCESSOR_AFFINITY. What they record is forged later.
+HISTORY = "history"
+# They mostly wait for a deadline, and must wake on time: only each other is running.
+TIMED = "timed"
+# They wait for events and not for clocks, so they may fill every core.
+UNTIMED = "untimed"
+STAGES = (HISTORY, TIMED, UNTIMED)
+
+# A failure's reason, and a skip's, come at the end of its output.
+KEEP_THE_END = ("--test-output-truncation", "head", "--test-output-size-passed", "4096")
+
+
+@dataclass
+class Test:
+    name: str
+    command: list
+    properties: dict
+
+    @property
+    def stage(self):
+        return next((each for each in STAGES if each in self.properties.get("LABELS", [])), UNTIMED)
+
+
+def list_tests(build, selection):
+    """Those of build-asan/ have " (asan)" after their names, and so on."""
+    listing = ["ctest", "--test-dir", build, "--show-only=json-v1", *selection]
+    preset = build.name.partition("-")[2]
+    for test in json.loads(subprocess.check_output(listing))["tests"]:
+        properties = {each["name"]: each["value"] for each in test["properties"]}
+        # The order of the stages sees to these.
+        for name in ("FIXTURES_SETUP", "FIXTURES_REQUIRED", "DEPENDS"):
+            properties.pop(name, None)
+        # There is no command if the program was not found, and then the test must fail.
+        command = test.get("command", ["program-not-found"])
+        yield Test(test["name"] + (f" ({preset})" if preset else ""), command, properties)
+
+
+def _quoted(value):
+    text = ";".join(map(str, value)) if isinstance(value, list) else str(value)
+    return f"[==[{text}]==]"
+
+
+def run(tests, folder, cores, ctest_arguments):
+    """Returns the path of CTest's report."""
+    folder.mkdir(parents=True, exist_ok=True)
+    with open(folder / "CTestTestfile.cmake", "w") as file:
+        for test in tests:
+            name = _quoted(test.name)
+            properties = (f"{key} {_quoted(value)}" for key, value in test.properties.items())
+            print(f"add_test({name} {' '.join(map(_quoted, test.command))})", file=file)
+            print(f"set_tests_properties({name} PROPERTIES {' '.join(properties)})", file=file)
+    report = (folder / "report.xml").resolve()
+    report.unlink(missing_ok=True)
+    ctest = ["ctest", "--test-dir", folder, "--parallel", str(cores), "--output-on-failure"]
+    subprocess.run([*ctest, "--output-junit", report, *KEEP_THE_END, *ctest_arguments], check=False)
+    return report

@@ -1,0 +1,83 @@
+"""What a run of the tests has shown, and what it has not."""
+
+import re
+from dataclasses import dataclass
+from enum import Enum
+from xml.etree import ElementTree
+
+CORES_FOR_EVERY_TEST = 32
+# With that many, and root, nothing else may be skipped: a test's name, and its reason.
+EXPECTED_SKIPS = [
+    (r"node\.Fork\.AChildCanStartANodeOfItsOwn \(tsan\)", "TSan allows no new thread after a fork"),
+    (r"python\.buffers", "could not import 'torch'"),  # It is too large to install for one test.
+]
+LINES_OF_A_FAILURE = 15
+
+# The host was too noisy for a verdict on time. That is no fault of the code's, on any machine.
+NOT_JUDGED = re.compile(r"^Not judged: (.*)", re.MULTILINE)
+# As a script says it, GoogleTest, and pytest, which skips parts of a test that passes.
+SKIPPED = re.compile(r"^(?:Skipped: |.*:\d+: Skipped\n|SKIPPED \[\d+\] \S+ )(.*)", re.MULTILINE)
+
+
+class Status(Enum):
+    PASSED = "passed"
+    FAILED = "failed"
+    SKIPPED = "skipped"
+
+
+@dataclass
+class Outcome:
+    name: str
+    status: Status
+    output: str
+
+    def not_judged(self):
+        return NOT_JUDGED.findall(self.output) if self.status is Status.SKIPPED else []
+
+    def skips(self):
+        if self.status is Status.FAILED:
+            return []
+        reasons = SKIPPED.findall(self.output)
+        unexplained = self.status is Status.SKIPPED and not reasons and not self.not_judged()
+        return ["it gave no reason"] if unexplained else reasons
+
+
+def read_outcomes(report, names):
+    """A test has failed if it is missing from CTest's report, or could not start."""
+    cases = ElementTree.parse(report).iter("testcase") if report.exists() else []
+    found = {case.get("name"): case for case in cases}
+    for name in names:
+        if (case := found.get(name)) is None:
+            yield Outcome(name, Status.FAILED, "CTest did not run it.")
+            continue
+        status = Status.PASSED if case.get("status") == "run" else Status.FAILED
+        if any(each.get("message").startswith("SKIP_") for each in case.iter("skipped")):
+            status = Status.SKIPPED
+        yield Outcome(name, status, case.findtext("system-out") or "")
+
+
+def _is_expected(name, reason):
+    return any(re.fullmatch(test, name) and why in reason for test, why in EXPECTED_SKIPS)
+
+
+def _print_list(title, entries):
+    print(f"{title}:" if entries else f"{title}: nothing.")
+    for name, reason in entries:
+        print(f"  {name}: {reason}")
+
+
+def report(outcomes, strict):
+    """Prints the end of the run, and returns an exit status."""
+    failures = [each for each in outcomes if each.status is Status.FAILED]
+    for failure in failures:
+        last_lines = failure.output.splitlines()[-LINES_OF_A_FAILURE:]
+        print(f"FAILED {failure.name}", *last_lines, sep="\n  | ")
+    skips = [(each.name, reason) for each in outcomes for reason in each.skips()]
+    _print_list("Skipped", skips)
+    _print_list("Not judged", [(each.name, why) for each in outcomes for why in each.not_judged()])
+    unexpected = [skip for skip in skips if strict and not _is_expected(*skip)]
+    if unexpected:
+        _print_list("FAILED, since a machine like this one must not skip", unexpected)
+    counts = {status: sum(each.status is status for each in outcomes) for status in Status}
+    print(", ".join(f"{count} {status.value}" for status, count in counts.items()))
+    return 1 if failures or unexpected else 0
