@@ -62,6 +62,8 @@ inline constexpr int kDeferralPerTime = 8;
 /// A peer that says nothing is asked again this often: by a rival connection, or by a probe if
 /// the endpoint is held. TCP's own back-off would turn an outage of 1.5 s into a failure.
 inline constexpr Duration kAskAgain = 150ms;
+/// TCP's handshake, ours, the welcome, and one to spare.
+inline constexpr int kRoundTripsPerDial = 4;
 /// A new connection needs eight turns on a thread, four at each end. So a node
 /// whose timers run late gives it this many times that delay before it dials
 /// another, or its dialling would feed the overload that made them late.

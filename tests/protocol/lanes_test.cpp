@@ -306,6 +306,23 @@ TEST_F(Stuck, ARivalThatWinsLateSendsAProbeAheadOfItsWork) {
   EXPECT_THAT(rival.take().types, ElementsAre(wire::FrameType::probe, wire::FrameType::bundle));
 }
 
+TEST(LongPath, ARivalIsGivenTheRoundTripsThatAHandshakeTakes) {
+  constexpr Duration kRoundTrip = 90ms;
+  OriginRig rig;
+  rig.put(0, 'a');
+  rig.send();
+  rig.advance(kRoundTrip);
+  rig.tell(0, forge::welcome());
+
+  rig.challenged = false;
+  while (rig.dials(0) == 1) rig.advance(kStep);
+  const OriginEnd& rival = rig.lane(0);
+  rig.advance(3 * kRoundTrip);
+  EXPECT_FALSE(rival.is_closed());
+  rig.advance(2 * kRoundTrip);
+  EXPECT_TRUE(rival.is_closed()) << "its first packet may have been lost";
+}
+
 TEST_F(Stuck, TimeForWhichOurOwnProcessWasStoppedDoesNotCount) {
   now += 10s;
   advance(1s);
