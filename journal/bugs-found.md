@@ -294,6 +294,11 @@ for proof that the origin was still waiting. Nothing wrong landed, but `damaged`
 no longer returns newer bytes: the get is never answered. The simulator said so in 80 seeds of 3,000, but not under `order`, the only checker that was asked. It is now expected
 under `failover`. `get-reads-later-write` takes the target's guard away too, and shows that `order` still sees the wrong bytes.
 
+## `peer_failed` came after four seconds, or from a living peer
+
+Three faults, found by an independent history check, by a review, and by tracing one run that nobody had explained. A target that heard nothing still sent news, which the origin took for an answer. A held
+endpoint whose answers were slow never stopped its 30 s. And on a long path no new connection lived long enough to replace a stuck one. [The entry](what-counts-as-an-answer.md) has the rest.
+
 ## Not explained: a cold endpoint failed under TSan
 
 Once, with TSan on a machine that was several times oversubscribed, a new endpoint on congested links got no answer for two seconds from a node with one I/O thread, whose other endpoints were being served.

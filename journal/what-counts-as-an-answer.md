@@ -1,0 +1,43 @@
+# What counts as an answer
+
+Promise 6 was broken in three ways, all about the clock that ends in `peer_failed`. None gave a wrong answer.
+
+## Late: a target that hears nothing still spoke
+
+**The problem.** With all of an origin's packets dropped, and one connection reset at the target 1.9 s later, `peer_failed` took 3.9 s. A target that loses the
+connection on which it spoke last repeats its acknowledgement on the others, in case that was lost too. The origin takes any byte for an answer.
+The simulator had both faults, but its checker counted bytes just as the origin does. It now has a *deaf* weather, and a checker that ignores what a deaf target says after a silence:
+52 seeds of 3,000 failed on the old code, and none of 30,000 on the new.
+
+**The options.**
+
+| | For | Against |
+|---|---|---|
+| The origin counts only what is new: progress, or a probe's answer | No change at the target | Unasked news can *be* progress, which was made before the outage and never acknowledged. And a heartbeat in mid-frame has nothing new, but is proof |
+| A bit in the header says "unasked" | Exact, for whole frames | The origin also counts bytes that it cannot read yet: part of a sealed record, and what waits in its socket at the deadline. It has to, or a slow lane and a busy node would fail living peers. Each would need a rule |
+| Send no such news | Least code | A spent extra stream can take the last acknowledgement with it, and the work then waits for a timer |
+| **The target speaks only if it has just heard** | Every byte is then proof, read or not. "Hold" and "go" had that rule already, so both now share one function | News may come 50 ms after the last byte that was heard, as a heartbeat may |
+
+Only the last was built; the others fell to the cases in the table.
+
+**A wrong guess.** The first test on real sockets reset the connection after 1.7 s, and passed on the old code. Under the fault injector a deaf target's challenges still get out, so after a second
+the origin has traded its old connections for half-made ones, and the news has no way in. After 0.7 s it fails on the old code (2.71 s, three runs of three). The history check has the original case, with the kernel's drops.
+
+## Early: a held endpoint that never rested
+
+A held endpoint rests between probes, 150 ms apart, and waking started its 30 s again. If an answer took longer than that, the next probe was due already, so it never rested, and failed after 30 s
+of answers. The 30 s now start again whenever it is held, is owed nothing, and has heard. Four of six runs of the reproducer failed so on the old code.
+
+## Early: rivals that never finished a handshake
+
+The other two of those six failed after 6 s, as one run had before, unexplained. A relay that logged every read showed why. The lane's one connection was in TCP's back-off behind a full queue.
+A new one would have worked, and one was dialled every 150 ms, in place of the last. But the round trip was 200 ms, so each was closed before its challenge had come. That holds for any path
+whose handshake takes over 150 ms, which is a round trip of 50 to 75 ms: no connection that stops there is ever replaced.
+
+A rival now has four round trips, if that is longer. The lane's *shortest* round trip is used, and not the time that its last handshake took: that may have had an outage in it, and the next outage would then outlast the deadline.
+The estimate is capped at 100 ms, so paths much longer than 130 ms still cannot replace a stuck connection.
+
+| 24 runs side by side, 12 s each: one lane, 170 ms answers, 25 trains into 50 Mbit/s with 20 ms of buffer | `peer_failed` from a living peer |
+|---|---|
+| Before | 10 |
+| After | 0 |
