@@ -106,6 +106,10 @@ stile_status stile_config_set_busy_poll(stile_config* config, int64_t duration_u
   return set(config, &Config::busy_poll, std::chrono::microseconds(duration_us));
 }
 
+stile_status stile_config_set_streams(stile_config* config, unsigned streams) {
+  return set(config, &Config::streams, streams);
+}
+
 stile_status stile_config_set_zero_copy(stile_config* config, stile_zero_copy when) {
   if (!is_up_to(ZeroCopy::always, when)) {
     return report(STILE_INVALID_ARGUMENT, {"there is no such choice for zero copy"});

@@ -71,7 +71,8 @@ void LaneTable::count_round(std::size_t bytes, Instant now) {
   fit_streams(now);
 }
 
-// The number is the endpoint's and not a lane's, so when a port dies the others take up its cores.
+// A number found by trial is the endpoint's and not a lane's, so when a port dies the others take
+// up its cores.
 void LaneTable::fit_streams(Instant now) {
   const std::size_t found = widening_ ? widening_->width.streams() : 0;
   const std::size_t width =

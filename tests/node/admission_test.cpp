@@ -81,6 +81,7 @@ TEST(Listening, AConfigurationThatMakesNoSenseIsRefused) {
       {.lanes = {{.listen = "127.0.0.1"}}},
       {.lanes = {{.listen = "127.0.0.1:65536"}}},
       {.lanes = {{.listen = "0.0.0.0:0"}}, .insecure = true},
+      {.streams = 17},
       {.queue_depth = 0},
   };
   for (std::size_t i = 0; i < nonsense.size(); ++i) {

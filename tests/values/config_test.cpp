@@ -22,6 +22,7 @@ TEST(Config, ReadsEverySetting) {
     insecure = true
     io_threads = 3
     busy_poll_us = 50
+    streams = 4
     queue_depth = 1024
     max_connections = 900
     [[lane]]
@@ -38,6 +39,7 @@ TEST(Config, ReadsEverySetting) {
   EXPECT_TRUE(config->insecure);
   EXPECT_EQ(config->io_threads, 3U);
   EXPECT_EQ(config->busy_poll.count(), 50);
+  EXPECT_EQ(config->streams, 4U);
   EXPECT_EQ(config->queue_depth, 1024U);
   EXPECT_EQ(config->max_connections, 900U);
   using testing::FieldsAre;

@@ -52,6 +52,7 @@ void bind_config(py::module_& module) {
       .def_readwrite("lanes", &Config::lanes)
       .def_readwrite("insecure", &Config::insecure)
       .def_readwrite("io_threads", &Config::io_threads)
+      .def_readwrite("streams", &Config::streams)
       .def_readwrite("queue_depth", &Config::queue_depth)
       .def_readwrite("max_connections", &Config::max_connections)
       .def_property(

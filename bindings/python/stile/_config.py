@@ -14,7 +14,14 @@ from ._values import expect
 Path: TypeAlias = "str | os.PathLike[str]"
 
 _DEFAULTS = _core.Config()
-_PLAIN_SETTINGS = ("insecure", "io_threads", "busy_poll_us", "queue_depth", "max_connections")
+_PLAIN_SETTINGS = (
+    "insecure",
+    "io_threads",
+    "busy_poll_us",
+    "streams",
+    "queue_depth",
+    "max_connections",
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,9 +76,10 @@ def _lanes_of(config: _core.Config) -> tuple[Lane, ...]:
 class Config:
     """Read once, when a node starts. By default there are four lanes on loopback.
 
-    Listening anywhere else needs a `key`, or `insecure`. Zero `io_threads` or `max_connections`
-    leaves the choice to Stile. `queue_depth` is how much one endpoint may have outstanding,
-    besides one batch that is longer than that.
+    Listening anywhere else needs a `key`, or `insecure`. Zero `io_threads`, `streams` or
+    `max_connections` leaves the choice to Stile. `streams` is how many connections an endpoint has
+    on each fabric lane while a backlog lasts. `queue_depth` is how much one endpoint may have
+    outstanding, besides one batch that is longer than that.
     """
 
     lanes: Sequence[Lane] = _lanes_of(_DEFAULTS)
@@ -79,6 +87,7 @@ class Config:
     insecure: bool = _DEFAULTS.insecure
     io_threads: int = _DEFAULTS.io_threads
     busy_poll_us: int = _DEFAULTS.busy_poll_us
+    streams: int = _DEFAULTS.streams
     zero_copy: ZeroCopy = ZeroCopy(_DEFAULTS.zero_copy)
     queue_depth: int = _DEFAULTS.queue_depth
     max_connections: int = _DEFAULTS.max_connections

@@ -40,6 +40,7 @@ class Config(metaclass=_Bound):
     insecure: bool
     io_threads: int
     busy_poll_us: int
+    streams: int
     zero_copy: int
     queue_depth: int
     max_connections: int
