@@ -245,17 +245,18 @@ class OneSubnetWithArpAsItComes : public OneSubnet {
     b->ip(fmt::format("neighbour replace 10.0.0.1{} lladdr 02:00:00:00:00:0{} dev eth0", address,
                       to_card));
   }
-  /// A handshake that is slow enough counts as unheard, so this goes on to new endpoints.
-  void await_an_endpoint_that_uses_every_card() {
-    await("an endpoint that uses every card", [&] {
-      for (const Machine* machine : {&*a, &*b}) machine->ip("neighbour flush all");
-      endpoint = origin->connect(target->address);
-      const std::array before = {a->sent_bytes("eth1"), a->sent_bytes("eth2")};
-      for (int count = 0; count < 8; ++count) EXPECT_EQ(put(), Errc::ok);
-      return a->sent_bytes("eth1") - before[0] > kRealTrafficBytes &&
-             a->sent_bytes("eth2") - before[1] > kRealTrafficBytes;
-    });
+  /// On a busy machine a bound dial may be so slow that the next, which is not bound, wins the
+  /// lane. So those of lanes 1 and 2 are lost until the lanes are up.
+  void connect_by_every_card() {
+    a->run(
+        "nft 'add table ip unbound; add chain ip unbound out { type filter hook output priority 0; "
+        "}; "
+        "add rule ip unbound out oifname eth0 ip saddr { 10.0.0.11, 10.0.0.12 } drop'");
+    start_origin(kLanesOfA);
+    await_puts_by({"eth0", "eth1", "eth2"});
+    a->run("nft delete table ip unbound");
   }
+
   void await_every_fabric_lane_to_deliver() {
     const auto sent = [&](unsigned lane) { return origin->snapshot().lanes.at(lane).sent_bytes; };
     const std::array before = {sent(0), sent(1), sent(2)};
@@ -272,16 +273,13 @@ class OneSubnetWithArpAsItComes : public OneSubnet {
 TEST_F(OneSubnetWithArpAsItComes, PutsLeaveByEveryCard) {
   wire(false);
   start_target(kLanesOfB);
-  start_origin(kLanesOfA);
-  await_an_endpoint_that_uses_every_card();
-  EXPECT_GT(a->sent_bytes("eth0"), kRealTrafficBytes);
+  connect_by_every_card();
 }
 
 TEST_F(OneSubnetWithArpAsItComes, LanesWhoseAnswersMoveToAnotherCardGoOnUnbound) {
   wire(false);
   start_target(kLanesOfB);
-  start_origin(kLanesOfA);
-  await_an_endpoint_that_uses_every_card();
+  connect_by_every_card();
   for (unsigned address = 0; address < 3; ++address) send_answers_for(address, 0);
   await_every_fabric_lane_to_deliver();
   endpoint = origin->connect(target->address);

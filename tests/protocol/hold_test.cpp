@@ -235,6 +235,25 @@ TEST_F(Hold, NorDoSmallOperationsWaitHoweverManyThereAre) {
   expect_it_finishes_within(kQueueTime);
 }
 
+// A node holds only endpoints that tell it of a train, so these pass their siblings' holds too.
+TEST_F(Hold, RoundTripsJoinNoLineAndAreAsQuickWhileBothEndsHold) {
+  const auto round_trip = [&] {
+    from.hedges.note_congestion(from.now);
+    from.fetch_add(++handoffs);
+    EXPECT_EQ(at_origin().unsent_bytes, 0U);
+    from.send();
+    const Duration took = drain();
+    EXPECT_EQ(at_target().unsent_bytes, 0U);
+    return took;
+  };
+  drain();
+  const Duration usual = round_trip();
+  hold_at_origin();
+  hold_at_target();
+  for (int count = 0; count < 5; ++count) EXPECT_EQ(round_trip(), usual);
+  EXPECT_EQ(to.counter(), handoffs);
+}
+
 TEST_F(Hold, OneThatEndsWithItsTrainDoesNotDelayTheNext) {
   while (at_origin().unsent_bytes > 0 && !from.origin.idle()) advance(kStep);
   to.target.set_held(true, to.now);

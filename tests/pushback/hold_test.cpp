@@ -63,22 +63,18 @@ TEST_P(AHeldTrain, OutlastsTheDeadlineAndGoesOnWhenTheOthersLeave) {
   EXPECT_EQ(counters().peer_failures, 0U);
 }
 
+// A hold may lift for a moment, when those ahead lapse. So only tests/protocol, on its own clock,
+// can show that they wait for no part of one.
 TEST_P(AHeldTrain, LetsSmallOperationsPassBetweenTheSameNodes) {
   const RemoteAddress counter = route->target.at(take_room());
-  std::uint64_t count = 0;
-  // A hold may lift for a moment, when those ahead lapse. Then a round shows nothing.
-  await("five round trips within one hold", [&] {
-    Endpoint other = route->origin.connect(route->target.address());
-    const auto began = Clock::now();
-    for (const std::uint64_t end = count + 5; count < end; ++count) {
-      must(other.fetch_add(counter, 1, Tag{}));
-      const Completion done = route->origin.completions().wait(kPatience).value();
-      EXPECT_EQ(done.code, Errc::ok);
-      EXPECT_EQ(done.value, count);
-    }
-    const auto held_for = train->state().held_for;
-    return held_for >= Clock::now() - began;
-  });
+  Endpoint other = route->origin.connect(route->target.address());
+  for (std::uint64_t count = 0; count < 5; ++count) {
+    must(other.fetch_add(counter, 1, Tag{}));
+    const Completion done = route->origin.completions().wait(kPatience).value();
+    EXPECT_EQ(done.code, Errc::ok);
+    EXPECT_EQ(done.value, count);
+  }
+  EXPECT_LT(train->arrived(), Train::kSlots / 2) << "they waited for the train to have its turn";
 }
 
 TEST_P(AHeldTrain, EndsAtOnceWhenClosed) {
