@@ -1,6 +1,4 @@
 // More is offered than a link carries, and nothing is wrong.
-#include <numeric>
-
 #include "crowded_link.hpp"
 
 namespace stile::test {
@@ -17,15 +15,12 @@ class Congestion : public CrowdedLink, public testing::WithParamInterface<SideAn
     return CrowdedLink::lay_routes(count, side, {.mbit_per_s = 300, .buffer = buffer});
   }
 
-  /// When each train ended, by the odometer, in the order in which they began.
-  std::vector<std::uint64_t> run_trains(std::size_t count, std::uint64_t lead_blocks) {
+  void run_trains(std::size_t count, std::uint64_t lead_blocks) {
     std::vector<const Train*> trains;
     for (const Route& route : lay_routes(count)) {
       trains.push_back(&start_next(route, kBlocks, lead_blocks));
     }
-    std::vector<std::uint64_t> ends;
-    for (const Train* train : trains) ends.push_back(train->finish());
-    return ends;
+    for (const Train* train : trains) train->finish();
   }
 };
 
@@ -39,23 +34,12 @@ TEST_P(Congestion, IsNotTakenForAFault) {
   EXPECT_EQ(all.peer_failures, 0U);
 }
 
-TEST_P(Congestion, LetsTheOldestTrainsEndFirst) {
+// The order in which they end is judged in tests/protocol/pushback_test.cpp.
+TEST_P(Congestion, LetsTrainsThatTakeTurnsAllArriveWhole) {
   constexpr std::size_t kTrains = 16;
-  const std::vector<std::uint64_t> ends = run_trains(kTrains, 3);
-  SCOPED_TRACE(testing::PrintToString(ends));
-
-  // Any one train may be passed: a few go at a time, and one with less left goes before one that is
-  // only a little older. In an order that ignored age, half of all pairs would be reversed.
-  std::size_t reversed = 0;
-  for (auto older = ends.begin(); older != ends.end(); ++older) {
-    reversed += std::count_if(older, ends.end(), [&](std::uint64_t end) { return end < *older; });
-  }
-  EXPECT_LT(share(reversed, kTrains * (kTrains - 1) / 2), 0.3);
-
-  // Sharing the link evenly keeps the order too, but then they all end late: on average at 0.7 to
-  // 0.9 of the whole. One at a time would make it 0.53.
-  const std::uint64_t sum = std::accumulate(ends.begin(), ends.end(), std::uint64_t{0});
-  EXPECT_LT(share(sum / kTrains, kTrains * kBlocks), 0.69);
+  run_trains(kTrains, 3);
+  EXPECT_EQ(counters().payload_bytes, kTrains * kBlocks * kBlockBytes);
+  EXPECT_EQ(counters().peer_failures, 0U);
 }
 
 TEST_P(Congestion, ByTrainsThatNeverEndStarvesNobody) {

@@ -1,4 +1,5 @@
-// One lane of three works, but badly.
+// One lane of three works, but badly. How much is sent twice, and how steadily the lane is called
+// slow, are judged in tests/protocol/pushback_test.cpp: a busy machine changes both.
 #include <fmt/core.h>
 
 #include "detour.hpp"
@@ -36,13 +37,6 @@ constexpr double kRealShare = 0.2;
 
 class SlowLane : public ShapedNetwork, public testing::WithParamInterface<Ailment> {
  protected:
-  /// What became of the bytes that were sent in a stretch of time.
-  struct Stretch {
-    double on_bad_lane;
-    double reissued;
-    double called_slow;  ///< A share of the blocks.
-  };
-
   void SetUp() override {
     ShapedNetwork::SetUp();
     if (IsSkipped()) return;
@@ -82,28 +76,20 @@ class SlowLane : public ShapedNetwork, public testing::WithParamInterface<Ailmen
 
   [[nodiscard]] LaneSnapshot lane(unsigned index) const { return train->state().lanes.at(index); }
 
-  /// Long enough for a bad lane to be tried again many times, and on a slow machine for many
-  /// blocks.
-  [[nodiscard]] Stretch watch_a_stretch() const {
+  /// Of the bytes that are sent in a stretch of time: long enough for a bad lane to be tried again
+  /// many times, and on a slow machine for many blocks.
+  [[nodiscard]] double share_of_bad_lane() const {
     const auto until = Clock::now() + 2s;
     const std::uint64_t until_block = train->arrived() + 128;
     const Snapshot before = origin->snapshot();
-    std::uint64_t looks = 0;
-    std::uint64_t slow = 0;
-    for (; train->arrived() < until_block || Clock::now() < until; ++looks) {
-      train->await_more(1);
-      slow += lane(kBadLane).state == LaneState::slow ? 1 : 0;
-    }
+    while (train->arrived() < until_block || Clock::now() < until) train->await_more(1);
     const Snapshot after = origin->snapshot();
-    const std::uint64_t bytes = after.counters.payload_bytes - before.counters.payload_bytes;
-    return {share(after.lanes[kBadLane].sent_bytes - before.lanes[kBadLane].sent_bytes, bytes),
-            share(after.counters.reissued_bytes - before.counters.reissued_bytes, bytes),
-            share(slow, looks)};
+    return share(after.lanes[kBadLane].sent_bytes - before.lanes[kBadLane].sent_bytes,
+                 after.counters.payload_bytes - before.counters.payload_bytes);
   }
 
   void await_real_share() const {
-    await("the lane to carry its share",
-          [&] { return watch_a_stretch().on_bad_lane > kRealShare; });
+    await("the lane to carry its share", [&] { return share_of_bad_lane() > kRealShare; });
   }
 
   static void await_event(const LaneWatch& watch, LaneEvent event) {
@@ -134,12 +120,10 @@ class SlowLane : public ShapedNetwork, public testing::WithParamInterface<Ailmen
   std::optional<Detour> detour_;
 };
 
-TEST_P(SlowLane, GetsLittleWorkAndLittleIsSentTwice) {
+TEST_P(SlowLane, GetsLittleWork) {
   spoil();
   begin();
-  const Stretch stretch = watch_a_stretch();
-  EXPECT_LT(stretch.on_bad_lane, GetParam().most_share());
-  EXPECT_LT(stretch.reissued, 0.02);
+  EXPECT_LT(share_of_bad_lane(), GetParam().most_share());
   EXPECT_EQ(counters().peer_failures, 0U);
 }
 
@@ -150,8 +134,6 @@ TEST_P(SlowLane, IsNamedWhereverAnOperatorLooks) {
   spoil();
   begin();
   await_event(watch, LaneEvent::slow);
-  // An alert needs it to stay so, and not to come and go.
-  EXPECT_GT(watch_a_stretch().called_slow, 0.75);
   EXPECT_GT(lane(0).round_trip, 0ns);
   // Not at every moment: a lane that is being tried again is presumed better than it was.
   await("its estimates to show what is wrong", [&] {
@@ -179,9 +161,7 @@ TEST_P(SlowLane, LosesItsShareWhenItTurnsBadAndRegainsItWhenMended) {
   const LaneWatch while_bad = origin->watch_lanes();
   spoil();
   await_event(while_bad, LaneEvent::slow);
-  const Stretch stretch = watch_a_stretch();
-  EXPECT_LT(stretch.on_bad_lane, GetParam().most_share());
-  EXPECT_LT(stretch.reissued, 0.02);
+  EXPECT_LT(share_of_bad_lane(), GetParam().most_share());
 
   const LaneWatch once_mended = origin->watch_lanes();
   mend();
@@ -227,7 +207,6 @@ TEST_P(SlowReplies, TurnGetsAwayFromTheirLane) {
   const std::uint64_t bytes = after.counters.payload_bytes - before.counters.payload_bytes;
   EXPECT_LT(share(after.lanes[kBadLane].sent_bytes - before.lanes[kBadLane].sent_bytes, bytes),
             0.1);
-  EXPECT_LT(share(after.counters.reissued_bytes - before.counters.reissued_bytes, bytes), 0.02);
 }
 
 INSTANTIATE_TEST_SUITE_P(AtMbit, SlowReplies, testing::Values(1, 100),

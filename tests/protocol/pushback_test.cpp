@@ -1,0 +1,228 @@
+// The networks of tests/pushback, at a sixteenth, on a clock that a busy machine does not change.
+// Here are the policies that real clocks break by chance: who goes first, and what is sent twice.
+#include <numeric>
+
+#include "network_rig.hpp"
+#include "protocol/turns.hpp"
+
+namespace stile::protocol {
+namespace {
+
+constexpr Rate mbit(std::uint64_t count) {
+  return Rate(count * 125'000 / 16);
+}
+
+double share(std::uint64_t part, std::uint64_t whole) {
+  return static_cast<double>(part) / static_cast<double>(whole);
+}
+
+/// Endpoints whose lanes all cross one node's link, and that node's line.
+class CrowdedLink : public testing::TestWithParam<Held> {
+ protected:
+  static constexpr std::size_t kTrains = 16;
+  static constexpr unsigned kBlocks = 16;
+
+  struct Sender : NetworkRig, Turns::Place {};
+
+  /// When each train ended, in blocks of them all. Each begins three blocks after the last.
+  std::vector<std::uint64_t> run_trains() {
+    std::vector<std::uint64_t> ends(kTrains);
+    for (const Instant until = now() + 60s; arrived() < kTrains * kBlocks && now() < until;) {
+      const std::size_t begun = arrived() / 3;
+      if (begun < kTrains && senders_[begun].handoffs == 0) senders_[begun].hand_off(kBlocks);
+      step();
+      for (std::size_t at = 0; at < kTrains; ++at) {
+        if (ends[at] == 0 && senders_[at].to.counter() == kBlocks) ends[at] = arrived();
+      }
+    }
+    EXPECT_EQ(arrived(), kTrains * kBlocks);
+    return ends;
+  }
+
+ private:
+  [[nodiscard]] Instant now() const { return senders_[0].from.now; }
+  [[nodiscard]] std::uint64_t arrived() const {
+    std::uint64_t blocks = 0;
+    for (const Sender& sender : senders_) blocks += sender.to.counter();
+    return blocks;
+  }
+
+  void step() {
+    give_the_link_to_the_next_lane();
+    for (Sender& sender : senders_) {
+      sender.advance(kStep);
+      const auto train = GetParam() == Held::by_target ? sender.to.target.poll_train()
+                                                       : sender.from.origin.poll_train();
+      if (!train) continue;
+      turns_.update(sender, *train, now());
+      tell(sender);
+    }
+    while (now() >= turns_.deadline()) {
+      if (Turns::Place* place = turns_.poll_release(now())) tell(static_cast<Sender&>(*place));
+    }
+  }
+
+  /// Those with something to send have it for a step each.
+  void give_the_link_to_the_next_lane() {
+    for (Sender& sender : senders_) sender.set_rates(Rate(0));
+    for (std::size_t tried = 0; tried < kTrains * kLanes; ++tried) {
+      const unsigned lane = ++next_ % kLanes;
+      Sender& sender = senders_[next_ / kLanes % kTrains];
+      const auto waits = [&](const OriginEnd& end) {
+        return end.lane == lane && !end.is_closed() && !end.written.empty();
+      };
+      if (std::ranges::none_of(sender.from.ends, waits)) continue;
+      sender.links[lane].rate = mbit(300);
+      return;
+    }
+  }
+
+  void tell(Sender& sender) const {
+    if (GetParam() == Held::by_target) {
+      sender.to.target.set_held(sender.is_held(), sender.to.now);
+      sender.to.run();
+    } else {
+      sender.from.origin.set_held(sender.is_held(), sender.from.now);
+      sender.from.run();
+    }
+  }
+
+  static constexpr unsigned kLanes = 4;
+  const Tuning tuning_ = miniature();
+  std::deque<Sender> senders_{kTrains};
+  Turns turns_{tuning_};
+  std::size_t next_ = 0;
+};
+
+TEST_P(CrowdedLink, LetsTheOldestTrainsEndFirst) {
+  const std::vector<std::uint64_t> ends = run_trains();
+  SCOPED_TRACE(testing::PrintToString(ends));
+
+  // Any one train may be passed: a few go at a time, and one with less left goes before one that is
+  // only a little older. In an order that ignored age, half of all pairs would be reversed.
+  std::size_t reversed = 0;
+  for (auto older = ends.begin(); older != ends.end(); ++older) {
+    reversed += std::count_if(older, ends.end(), [&](std::uint64_t end) { return end < *older; });
+  }
+  EXPECT_LT(share(reversed, kTrains * (kTrains - 1) / 2), 0.3);
+
+  // Sharing the link evenly keeps the order too, but then they all end late: on average at 0.7 to
+  // 0.9 of the whole. One at a time would make it 0.53.
+  const std::uint64_t sum = std::accumulate(ends.begin(), ends.end(), std::uint64_t{0});
+  EXPECT_LT(share(sum / kTrains, kTrains * kBlocks), 0.69);
+}
+
+INSTANTIATE_TEST_SUITE_P(, CrowdedLink, testing::Values(Held::by_target, Held::by_own_node),
+                         [](const auto& each) { return std::string(name(each.param)); });
+
+struct Ailment {
+  const char* name;
+  Rate sound = NetworkRig::kUsualRate;
+  Rate rate = sound;
+  Duration longer{};
+  /// One piece in so many is lost, and the lane stands still until TCP has timed out.
+  std::size_t loss_odds = 0;
+};
+
+/// One lane of three works, but badly.
+class PoorLane : public testing::TestWithParam<Ailment>, public NetworkRig {
+ protected:
+  static constexpr unsigned kBadLane = 1;
+
+  struct Stretch {
+    double reissued;     ///< A share of the bytes.
+    double called_slow;  ///< A share of the time.
+  };
+
+  PoorLane() { set_rates(GetParam().sound); }
+
+  void spoil() {
+    links[kBadLane] = {.rate = GetParam().rate, .delay = GetParam().longer / 2};
+    if (GetParam().loss_odds != 0) next_loss_bytes_ = sent_bytes(kBadLane);
+  }
+
+  void train(Duration time) {
+    for (const Instant until = from.now + time; from.now < until; stream(1ms)) {
+      if (sent_bytes(kBadLane) > next_loss_bytes_) {
+        next_loss_bytes_ = sent_bytes(kBadLane) + GetParam().loss_odds * kPieceBytes;
+        resumes_at_ = from.now + 200ms;
+      }
+      links[kBadLane].stalled = from.now < resumes_at_;
+    }
+  }
+
+  /// Long enough for the lane to be tried again many times.
+  Stretch watch_a_stretch() {
+    const Counters before = counters();
+    std::uint64_t slow = 0;
+    for (int look = 0; look < 200; ++look) {
+      train(10ms);
+      slow += is_called_slow() ? 1 : 0;
+    }
+    return {share(counters().reissued_bytes - before.reissued_bytes,
+                  counters().payload_bytes - before.payload_bytes),
+            share(slow, 200)};
+  }
+
+  [[nodiscard]] bool is_called_slow() const { return lane(kBadLane).state == LaneState::slow; }
+
+ private:
+  std::uint64_t next_loss_bytes_ = UINT64_MAX;
+  Instant resumes_at_{};
+};
+
+TEST_P(PoorLane, HasLittleSentTwiceFromTheStart) {
+  spoil();
+  EXPECT_LT(watch_a_stretch().reissued, 0.02);
+}
+
+TEST_P(PoorLane, ThatWasSoundIsCalledSlowAndStaysSoWhileLittleIsSentTwice) {
+  train(200ms);
+  spoil();
+  for (const Instant until = from.now + 5s; !is_called_slow(); train(10ms)) {
+    ASSERT_LT(from.now, until);
+  }
+  const Stretch stretch = watch_a_stretch();
+  // An alert needs it to stay so, and not to come and go.
+  EXPECT_GT(stretch.called_slow, 0.75);
+  EXPECT_LT(stretch.reissued, 0.02);
+}
+
+/// The nearest that a step's whole bytes come to 1 Mbit/s: it stands for 1.28.
+constexpr Rate kOneByteAStep{1s / kStep};
+
+INSTANTIATE_TEST_SUITE_P(
+    , PoorLane,
+    testing::Values(Ailment{.name = "At1Mbit", .rate = kOneByteAStep},
+                    Ailment{.name = "At100Mbit", .rate = mbit(100)},
+                    Ailment{.name = "At40MbitBeside500", .sound = mbit(500), .rate = mbit(40)},
+                    Ailment{.name = "Losing5Percent", .loss_odds = 20},
+                    Ailment{.name = "Longer20ms", .longer = 20ms}),
+    [](const auto& each) { return each.param.name; });
+
+TEST(PoorReplies, HaveLittleFetchedTwice) {
+  for (const Rate rate : {kOneByteAStep, mbit(100)}) {
+    NetworkRig network;
+    for (NetworkRig::Link& link : network.links) link.back_rate = NetworkRig::kUsualRate;
+    network.links[1].back_rate = rate;
+    const auto read_blocks = [&] {
+      for (const Instant until = network.from.now + 2s; network.from.now < until;) {
+        network.from.buffers.clear();
+        network.from.get(0, NetworkRig::kBlockBytes, 0);
+        network.from.send();
+        network.drain();
+      }
+      return network.counters();
+    };
+    const Counters before = read_blocks();
+    const Counters after = read_blocks();
+    EXPECT_LT(share(after.reissued_bytes - before.reissued_bytes,
+                    after.payload_bytes - before.payload_bytes),
+              0.02)
+        << rate.bytes_per_second();
+    EXPECT_FALSE(network.from.origin.failure());
+  }
+}
+
+}  // namespace
+}  // namespace stile::protocol
