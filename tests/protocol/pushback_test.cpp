@@ -120,8 +120,8 @@ struct Ailment {
   Rate sound = NetworkRig::kUsualRate;
   Rate rate = sound;
   Duration longer{};
-  /// One piece in so many is lost, and the lane stands still until TCP has timed out.
-  std::size_t loss_odds = 0;
+  /// One piece in twenty is lost, and the lane stands still for so long while TCP repairs that.
+  Duration loss_costs{};
 };
 
 /// One lane of three works, but badly.
@@ -138,14 +138,14 @@ class PoorLane : public testing::TestWithParam<Ailment>, public NetworkRig {
 
   void spoil() {
     links[kBadLane] = {.rate = GetParam().rate, .delay = GetParam().longer / 2};
-    if (GetParam().loss_odds != 0) next_loss_bytes_ = sent_bytes(kBadLane);
+    if (GetParam().loss_costs > 0ns) next_loss_bytes_ = sent_bytes(kBadLane);
   }
 
   void train(Duration time) {
     for (const Instant until = from.now + time; from.now < until; stream(1ms)) {
       if (sent_bytes(kBadLane) > next_loss_bytes_) {
-        next_loss_bytes_ = sent_bytes(kBadLane) + GetParam().loss_odds * kPieceBytes;
-        resumes_at_ = from.now + 200ms;
+        next_loss_bytes_ = sent_bytes(kBadLane) + 20 * kPieceBytes;
+        resumes_at_ = from.now + GetParam().loss_costs;
       }
       links[kBadLane].stalled = from.now < resumes_at_;
     }
@@ -196,7 +196,10 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(Ailment{.name = "At1Mbit", .rate = kOneByteAStep},
                     Ailment{.name = "At100Mbit", .rate = mbit(100)},
                     Ailment{.name = "At40MbitBeside500", .sound = mbit(500), .rate = mbit(40)},
-                    Ailment{.name = "Losing5Percent", .loss_odds = 20},
+                    Ailment{.name = "Losing5Percent", .loss_costs = 200ms},
+                    // Between its losses this one looks as good as any.
+                    Ailment{
+                        .name = "Losing5PercentBriefly", .sound = mbit(1500), .loss_costs = 20ms},
                     Ailment{.name = "Longer20ms", .longer = 20ms}),
     [](const auto& each) { return each.param.name; });
 
