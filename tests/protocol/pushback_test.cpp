@@ -1,5 +1,6 @@
 // The networks of tests/pushback, at a sixteenth, on a clock that a busy machine does not change.
-// Here are the policies that real clocks break by chance: who goes first, and what is sent twice.
+// Here are the policies that real clocks break by chance: who goes first, by which lane, and what
+// is sent twice.
 #include <numeric>
 
 #include "network_rig.hpp"
@@ -19,24 +20,30 @@ double share(std::uint64_t part, std::uint64_t whole) {
 /// Endpoints whose lanes all cross one node's link, and that node's line.
 class CrowdedLink : public testing::TestWithParam<Held> {
  protected:
-  static constexpr std::size_t kTrains = 16;
   static constexpr unsigned kBlocks = 16;
 
   struct Sender : NetworkRig, Turns::Place {};
 
-  /// When each train ended, in blocks of them all. Each begins three blocks after the last.
-  std::vector<std::uint64_t> run_trains() {
-    std::vector<std::uint64_t> ends(kTrains);
-    for (const Instant until = now() + 60s; arrived() < kTrains * kBlocks && now() < until;) {
-      const std::size_t begun = arrived() / 3;
-      if (begun < kTrains && senders_[begun].handoffs == 0) senders_[begun].hand_off(kBlocks);
+  /// When each train ended, in blocks of them all. Each begins so many after the last.
+  std::vector<std::uint64_t> run_trains(std::size_t count, std::uint64_t lead_blocks) {
+    senders_.resize(count);
+    std::vector<std::uint64_t> ends(count);
+    std::size_t begun = 0;
+    for (const Instant until = now() + 60s; arrived() < count * kBlocks && now() < until;) {
+      if (begun < count && arrived() >= begun * lead_blocks) senders_[begun++].hand_off(kBlocks);
       step();
-      for (std::size_t at = 0; at < kTrains; ++at) {
+      for (std::size_t at = 0; at < count; ++at) {
         if (ends[at] == 0 && senders_[at].to.counter() == kBlocks) ends[at] = arrived();
       }
     }
-    EXPECT_EQ(arrived(), kTrains * kBlocks);
+    EXPECT_EQ(arrived(), count * kBlocks);
     return ends;
+  }
+
+  [[nodiscard]] std::uint64_t total(std::uint64_t Counters::*counter) const {
+    std::uint64_t sum = 0;
+    for (const Sender& sender : senders_) sum += sender.counters().*counter;
+    return sum;
   }
 
  private:
@@ -65,9 +72,9 @@ class CrowdedLink : public testing::TestWithParam<Held> {
   /// Those with something to send have it for a step each.
   void give_the_link_to_the_next_lane() {
     for (Sender& sender : senders_) sender.set_rates(Rate(0));
-    for (std::size_t tried = 0; tried < kTrains * kLanes; ++tried) {
+    for (std::size_t tried = 0; tried < senders_.size() * kLanes; ++tried) {
       const unsigned lane = ++next_ % kLanes;
-      Sender& sender = senders_[next_ / kLanes % kTrains];
+      Sender& sender = senders_[next_ / kLanes % senders_.size()];
       const auto waits = [&](const OriginEnd& end) {
         return end.lane == lane && !end.is_closed() && !end.written.empty();
       };
@@ -89,13 +96,21 @@ class CrowdedLink : public testing::TestWithParam<Held> {
 
   static constexpr unsigned kLanes = 4;
   const Tuning tuning_ = miniature();
-  std::deque<Sender> senders_{kTrains};
+  std::deque<Sender> senders_;
   Turns turns_{tuning_};
   std::size_t next_ = 0;
 };
 
+// This link loses nothing. The simulator's congested weather has the same bounds where they do.
+TEST_P(CrowdedLink, IsNotTakenForAFault) {
+  run_trains(8, 1);
+  EXPECT_LT(share(total(&Counters::reissued_bytes), total(&Counters::payload_bytes)), 0.01);
+  EXPECT_LE(total(&Counters::lanes_replaced), 1U);
+}
+
 TEST_P(CrowdedLink, LetsTheOldestTrainsEndFirst) {
-  const std::vector<std::uint64_t> ends = run_trains();
+  constexpr std::size_t kTrains = 16;
+  const std::vector<std::uint64_t> ends = run_trains(kTrains, 3);
   SCOPED_TRACE(testing::PrintToString(ends));
 
   // Any one train may be passed: a few go at a time, and one with less left goes before one that is
@@ -122,6 +137,7 @@ struct Ailment {
   Duration longer{};
   /// One piece in twenty is lost, and the lane stands still for so long while TCP repairs that.
   Duration loss_costs{};
+  double most_share = 0.1;  ///< Of the bytes. An even share is a third.
 };
 
 /// One lane of three works, but badly.
@@ -130,7 +146,8 @@ class PoorLane : public testing::TestWithParam<Ailment>, public NetworkRig {
   static constexpr unsigned kBadLane = 1;
 
   struct Stretch {
-    double reissued;     ///< A share of the bytes.
+    double on_bad_lane;  ///< A share of the bytes.
+    double reissued;     ///< The same.
     double called_slow;  ///< A share of the time.
   };
 
@@ -141,6 +158,11 @@ class PoorLane : public testing::TestWithParam<Ailment>, public NetworkRig {
     if (GetParam().loss_costs > 0ns) next_loss_bytes_ = sent_bytes(kBadLane);
   }
 
+  void mend() {
+    links[kBadLane] = {.rate = GetParam().sound};
+    next_loss_bytes_ = UINT64_MAX;
+  }
+
   void train(Duration time) {
     for (const Instant until = from.now + time; from.now < until; stream(1ms)) {
       if (sent_bytes(kBadLane) > next_loss_bytes_) {
@@ -148,44 +170,57 @@ class PoorLane : public testing::TestWithParam<Ailment>, public NetworkRig {
         resumes_at_ = from.now + GetParam().loss_costs;
       }
       links[kBadLane].stalled = from.now < resumes_at_;
+      while (from.buffers.size() > 64) from.buffers.pop_front();  // Eight are under way at most.
     }
   }
 
   /// Long enough for the lane to be tried again many times.
   Stretch watch_a_stretch() {
     const Counters before = counters();
+    const std::uint64_t before_bytes = sent_bytes(kBadLane);
     std::uint64_t slow = 0;
     for (int look = 0; look < 200; ++look) {
       train(10ms);
-      slow += is_called_slow() ? 1 : 0;
+      slow += lane(kBadLane).state == LaneState::slow ? 1 : 0;
     }
-    return {share(counters().reissued_bytes - before.reissued_bytes,
-                  counters().payload_bytes - before.payload_bytes),
-            share(slow, 200)};
+    const std::uint64_t bytes = counters().payload_bytes - before.payload_bytes;
+    return {share(sent_bytes(kBadLane) - before_bytes, bytes),
+            share(counters().reissued_bytes - before.reissued_bytes, bytes), share(slow, 200)};
   }
 
-  [[nodiscard]] bool is_called_slow() const { return lane(kBadLane).state == LaneState::slow; }
+  void train_until(LaneState state) {
+    for (const Instant until = from.now + 5s; lane(kBadLane).state != state; train(10ms)) {
+      ASSERT_LT(from.now, until) << "it never became " << name(state);
+    }
+  }
 
  private:
   std::uint64_t next_loss_bytes_ = UINT64_MAX;
   Instant resumes_at_{};
 };
 
-TEST_P(PoorLane, HasLittleSentTwiceFromTheStart) {
+TEST_P(PoorLane, GetsLittleWorkAndLittleIsSentTwice) {
   spoil();
-  EXPECT_LT(watch_a_stretch().reissued, 0.02);
+  const Stretch stretch = watch_a_stretch();
+  EXPECT_LT(stretch.on_bad_lane, GetParam().most_share);
+  EXPECT_LT(stretch.reissued, 0.02);
 }
 
-TEST_P(PoorLane, ThatWasSoundIsCalledSlowAndStaysSoWhileLittleIsSentTwice) {
+TEST_P(PoorLane, LosesItsShareWhenItTurnsBadAndRegainsItWhenMended) {
+  constexpr double kRealShare = 0.2;
   train(200ms);
+  ASSERT_GT(share(sent_bytes(kBadLane), counters().payload_bytes), kRealShare);
   spoil();
-  for (const Instant until = from.now + 5s; !is_called_slow(); train(10ms)) {
-    ASSERT_LT(from.now, until);
-  }
+  train_until(LaneState::slow);
   const Stretch stretch = watch_a_stretch();
+  EXPECT_LT(stretch.on_bad_lane, GetParam().most_share);
+  EXPECT_LT(stretch.reissued, 0.02);
   // An alert needs it to stay so, and not to come and go.
   EXPECT_GT(stretch.called_slow, 0.75);
-  EXPECT_LT(stretch.reissued, 0.02);
+
+  mend();
+  train_until(LaneState::up);
+  EXPECT_GT(watch_a_stretch().on_bad_lane, kRealShare);
 }
 
 /// The nearest that a step's whole bytes come to 1 Mbit/s: it stands for 1.28.
@@ -193,18 +228,23 @@ constexpr Rate kOneByteAStep{1s / kStep};
 
 INSTANTIATE_TEST_SUITE_P(
     , PoorLane,
-    testing::Values(Ailment{.name = "At1Mbit", .rate = kOneByteAStep},
-                    Ailment{.name = "At100Mbit", .rate = mbit(100)},
-                    Ailment{.name = "At40MbitBeside500", .sound = mbit(500), .rate = mbit(40)},
-                    Ailment{.name = "Losing5Percent", .loss_costs = 200ms},
-                    // Between its losses this one looks as good as any.
-                    Ailment{
-                        .name = "Losing5PercentBriefly", .sound = mbit(1500), .loss_costs = 20ms},
-                    Ailment{.name = "Longer20ms", .longer = 20ms}),
+    testing::Values(
+        Ailment{.name = "At1Mbit", .rate = kOneByteAStep},
+        Ailment{.name = "At100Mbit", .rate = mbit(100)},
+        // With more than its part of the rates' sum, it would make the others wait for it.
+        Ailment{.name = "At40MbitBeside500",
+                .sound = mbit(500),
+                .rate = mbit(40),
+                .most_share = 1.25 * 40 / 1040},
+        Ailment{.name = "Losing5Percent", .loss_costs = 200ms},
+        // Between its losses this one looks as good as any.
+        Ailment{.name = "Losing5PercentBriefly", .sound = mbit(1500), .loss_costs = 20ms},
+        Ailment{.name = "Longer20ms", .longer = 20ms}),
     [](const auto& each) { return each.param.name; });
 
-TEST(PoorReplies, HaveLittleFetchedTwice) {
+TEST(PoorReplies, TurnGetsAwayFromTheirLane) {
   for (const Rate rate : {kOneByteAStep, mbit(100)}) {
+    SCOPED_TRACE(rate.bytes_per_second());
     NetworkRig network;
     for (NetworkRig::Link& link : network.links) link.back_rate = NetworkRig::kUsualRate;
     network.links[1].back_rate = rate;
@@ -218,11 +258,11 @@ TEST(PoorReplies, HaveLittleFetchedTwice) {
       return network.counters();
     };
     const Counters before = read_blocks();
+    const std::uint64_t before_bytes = network.sent_bytes(1);
     const Counters after = read_blocks();
-    EXPECT_LT(share(after.reissued_bytes - before.reissued_bytes,
-                    after.payload_bytes - before.payload_bytes),
-              0.02)
-        << rate.bytes_per_second();
+    const std::uint64_t bytes = after.payload_bytes - before.payload_bytes;
+    EXPECT_LT(share(network.sent_bytes(1) - before_bytes, bytes), 0.1);
+    EXPECT_LT(share(after.reissued_bytes - before.reissued_bytes, bytes), 0.02);
     EXPECT_FALSE(network.from.origin.failure());
   }
 }

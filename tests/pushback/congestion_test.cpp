@@ -1,4 +1,5 @@
-// More is offered than a link carries, and nothing is wrong.
+// More is offered than a link carries, and nothing is wrong. The order in which trains end, and how
+// much is sent twice, are judged in tests/protocol/pushback_test.cpp: a busy machine changes both.
 #include "crowded_link.hpp"
 
 namespace stile::test {
@@ -21,25 +22,17 @@ class Congestion : public CrowdedLink, public testing::WithParamInterface<SideAn
       trains.push_back(&start_next(route, kBlocks, lead_blocks));
     }
     for (const Train* train : trains) train->finish();
+    EXPECT_EQ(counters().payload_bytes, count * kBlocks * kBlockBytes);
+    EXPECT_EQ(counters().peer_failures, 0U);
   }
 };
 
-TEST_P(Congestion, IsNotTakenForAFault) {
-  constexpr std::size_t kTrains = 8;
-  run_trains(kTrains, 1);
-  const Counters all = counters();
-  EXPECT_EQ(all.payload_bytes, kTrains * kBlocks * kBlockBytes);
-  EXPECT_LT(share(all.reissued_bytes, all.payload_bytes), 0.01);
-  EXPECT_LE(all.lanes_replaced, 1U);
-  EXPECT_EQ(all.peer_failures, 0U);
+TEST_P(Congestion, FailsNoneOfEightTrainsThatBeginAlmostTogether) {
+  run_trains(8, 1);
 }
 
-// The order in which they end is judged in tests/protocol/pushback_test.cpp.
-TEST_P(Congestion, LetsTrainsThatTakeTurnsAllArriveWhole) {
-  constexpr std::size_t kTrains = 16;
-  run_trains(kTrains, 3);
-  EXPECT_EQ(counters().payload_bytes, kTrains * kBlocks * kBlockBytes);
-  EXPECT_EQ(counters().peer_failures, 0U);
+TEST_P(Congestion, FailsNoneOfSixteenThatKeepComing) {
+  run_trains(16, 3);
 }
 
 TEST_P(Congestion, ByTrainsThatNeverEndStarvesNobody) {

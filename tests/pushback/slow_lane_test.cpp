@@ -1,5 +1,6 @@
-// One lane of three works, but badly. How much is sent twice, and how steadily the lane is called
-// slow, are judged in tests/protocol/pushback_test.cpp: a busy machine changes both.
+// One lane of three works, but badly. What share it gets, how much is sent twice and how steadily
+// it is called slow are judged in tests/protocol/pushback_test.cpp: a busy machine changes them
+// all.
 #include <fmt/core.h>
 
 #include "detour.hpp"
@@ -22,18 +23,10 @@ struct Ailment {
   unsigned loss_percent = 0;
   std::chrono::milliseconds longer{};
   unsigned sound_mbit_per_s = 0;  ///< What any lane is held to, if not just by the processors.
-
-  /// An even share is a third. Where rates are known, a lane that gets more than its part of their
-  /// sum makes the others wait for it.
-  [[nodiscard]] double most_share() const {
-    return sound_mbit_per_s == 0 ? 0.1
-                                 : 1.25 * share(mbit_per_s, mbit_per_s + 2 * sound_mbit_per_s);
-  }
 };
 
 constexpr unsigned kBadLane = 1;
 constexpr unsigned kFarSwitch = 5;
-constexpr double kRealShare = 0.2;
 
 class SlowLane : public ShapedNetwork, public testing::WithParamInterface<Ailment> {
  protected:
@@ -76,20 +69,12 @@ class SlowLane : public ShapedNetwork, public testing::WithParamInterface<Ailmen
 
   [[nodiscard]] LaneSnapshot lane(unsigned index) const { return train->state().lanes.at(index); }
 
-  /// Of the bytes that are sent in a stretch of time: long enough for a bad lane to be tried again
-  /// many times, and on a slow machine for many blocks.
-  [[nodiscard]] double share_of_bad_lane() const {
+  /// Long enough for a bad lane to be tried again many times, and on a slow machine for many
+  /// blocks. The train checks each.
+  void go_on_for_a_stretch() const {
     const auto until = Clock::now() + 2s;
     const std::uint64_t until_block = train->arrived() + 128;
-    const Snapshot before = origin->snapshot();
     while (train->arrived() < until_block || Clock::now() < until) train->await_more(1);
-    const Snapshot after = origin->snapshot();
-    return share(after.lanes[kBadLane].sent_bytes - before.lanes[kBadLane].sent_bytes,
-                 after.counters.payload_bytes - before.counters.payload_bytes);
-  }
-
-  void await_real_share() const {
-    await("the lane to carry its share", [&] { return share_of_bad_lane() > kRealShare; });
   }
 
   static void await_event(const LaneWatch& watch, LaneEvent event) {
@@ -120,10 +105,10 @@ class SlowLane : public ShapedNetwork, public testing::WithParamInterface<Ailmen
   std::optional<Detour> detour_;
 };
 
-TEST_P(SlowLane, GetsLittleWork) {
+TEST_P(SlowLane, TearsNoBlockAndFailsNothing) {
   spoil();
   begin();
-  EXPECT_LT(share_of_bad_lane(), GetParam().most_share());
+  go_on_for_a_stretch();
   EXPECT_EQ(counters().peer_failures, 0U);
 }
 
@@ -155,18 +140,18 @@ TEST_P(SlowLane, IsNamedWhereverAnOperatorLooks) {
   });
 }
 
-TEST_P(SlowLane, LosesItsShareWhenItTurnsBadAndRegainsItWhenMended) {
+TEST_P(SlowLane, IsCalledSlowWhenItTurnsBadAndRecoversWhenMended) {
   begin();
-  await_real_share();
+  go_on_for_a_stretch();
   const LaneWatch while_bad = origin->watch_lanes();
   spoil();
   await_event(while_bad, LaneEvent::slow);
-  EXPECT_LT(share_of_bad_lane(), GetParam().most_share());
+  go_on_for_a_stretch();
 
   const LaneWatch once_mended = origin->watch_lanes();
   mend();
   await_event(once_mended, LaneEvent::recovered);
-  await_real_share();
+  go_on_for_a_stretch();
   await("the lane to be up", [&] { return lane(kBadLane).state == LaneState::up; });
   EXPECT_EQ(counters().peer_failures, 0U);
 }
@@ -182,7 +167,7 @@ INSTANTIATE_TEST_SUITE_P(
 
 class SlowReplies : public ShapedNetwork, public testing::WithParamInterface<unsigned> {};
 
-TEST_P(SlowReplies, TurnGetsAwayFromTheirLane) {
+TEST_P(SlowReplies, SpoilNoGet) {
   Node& origin = start_node(host_on_rails());
   const Host far = host_on_rails();
   const PeerProcess& target = start_process(far);
@@ -190,23 +175,13 @@ TEST_P(SlowReplies, TurnGetsAwayFromTheirLane) {
   std::ranges::copy(pattern(kBlockBytes, 1), target.memory().begin());
   Endpoint endpoint = origin.connect(target.address());
 
-  const auto read_blocks = [&] {
-    const auto until = Clock::now() + 2s;
-    int blocks = 0;
-    for (; blocks < 128 || Clock::now() < until; ++blocks) {
-      std::vector<std::byte> block(kBlockBytes);
-      must(endpoint.get(block, target.at(0), Tag{}));
-      ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
-      ASSERT_TRUE(target.holds(0, block));
-    }
-  };
-  read_blocks();
-  const Snapshot before = origin.snapshot();
-  read_blocks();
-  const Snapshot after = origin.snapshot();
-  const std::uint64_t bytes = after.counters.payload_bytes - before.counters.payload_bytes;
-  EXPECT_LT(share(after.lanes[kBadLane].sent_bytes - before.lanes[kBadLane].sent_bytes, bytes),
-            0.1);
+  const auto until = Clock::now() + 4s;
+  for (int blocks = 0; blocks < 256 || Clock::now() < until; ++blocks) {
+    std::vector<std::byte> block(kBlockBytes);
+    must(endpoint.get(block, target.at(0), Tag{}));
+    ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
+    ASSERT_TRUE(target.holds(0, block));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(AtMbit, SlowReplies, testing::Values(1, 100),
