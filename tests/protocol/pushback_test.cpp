@@ -237,8 +237,11 @@ INSTANTIATE_TEST_SUITE_P(
                 .rate = mbit(40),
                 .most_share = 1.25 * 40 / 1040},
         Ailment{.name = "Losing5Percent", .loss_costs = 200ms},
-        // Between its losses this one looks as good as any.
-        Ailment{.name = "Losing5PercentBriefly", .sound = mbit(1500), .loss_costs = 20ms},
+        // Between its losses this one looks as good as any. Over all it carries 390 Mbit/s.
+        Ailment{.name = "Losing5PercentBriefly",
+                .sound = mbit(1500),
+                .loss_costs = 20ms,
+                .most_share = 1.25 * 390 / 3390},
         Ailment{.name = "Longer20ms", .longer = 20ms}),
     [](const auto& each) { return each.param.name; });
 
