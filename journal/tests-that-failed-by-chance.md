@@ -1,0 +1,66 @@
+# Tests that failed by chance
+
+**Problem.** A gate that fails by chance is run again until it passes, and then it guards nothing. Two tests did that rerunning themselves. And we wanted
+to run one test on each core, where there had been one on four.
+
+## The hunt
+
+Seven tests at a time on five cores, with a compiler beside them, in random order. Histories and the suites that end in `Timed` were left out.
+
+| Build | What ran | Failed |
+|---|---|---|
+| Release | Every GoogleTest suite and the C tests, twice | None |
+| ASan | pushback, ports, faults, prior_art and node, once | None |
+| TSan | ports, faults, prior_art, node and tools, twice; chaos, starvation, hostile, replay, operations, libfabric and registry, once | None |
+| TSan | pushback, eight times, of which the first had five at a time | Seven tests, below |
+
+| Test | Bound | Seen |
+|---|---|---|
+| `LetsTheOldestTrainsEndFirst`, 3 of 16 runs | Under 0.3 of pairs reversed; the mean end under 0.69 of the whole | 0.30 and 0.37; 0.73 and 0.77 |
+| `IsNotTakenForAFault`, with 5 ms of buffer | Under 1% sent twice | 1.03% |
+| A lane that turns to 100 Mbit/s | Under 2% sent twice | 2.3% |
+| A lane that loses 5% | Under a tenth of the bytes | 0.1006 |
+| The same | Called `slow` for three quarters of the time | 0.23 |
+| Replies at 1 Mbit/s, in earlier runs on a shared machine | Under 2% sent twice | 2.6-3.0% |
+
+No byte was wrong and no operation failed. Each is a policy that rests on time. We take it that a train whose thread waits for a core looks stalled, and that
+a lossy lane is not slow beside siblings that the processor holds back, but we did not trace them.
+
+## What moved
+
+Those tests' policies are now in [tests/protocol/pushback_test.cpp](../tests/protocol/pushback_test.cpp), with the same bounds, on the same networks at a sixteenth.
+Real sockets keep the loads, the check of every block, and the events and names that an operator sees. We broke each policy by hand:
+
+| Broken | Sound | Broken gives |
+|---|---|---|
+| The youngest train goes first | 0.06 of pairs reversed | 0.54-0.62 |
+| No train is held | Mean end at 0.66 | 0.88 |
+| A lane is hedged after 1 ms, for free | Under 1% sent twice | Over 100% |
+| A poor lane is tried without rest | 0.4% sent twice | 3.3% |
+| Shares ignore the rates | Under a tenth of the bytes | 0.16 |
+| A slow lane is never tried again | Over a fifth once mended | Nothing |
+| Replies are not timed | Under a tenth of the gets | A third |
+| One good spell clears the name `slow` | Slow all the time | Half of it |
+
+The last went unnoticed at first. A lane that stands still for 200 ms at each loss never looks sound, so we added one that stands still for 20 ms, which we
+found by trying sixteen kinds. It carries more than a tenth of what all can, so its bound is a quarter over its part of the rates, as for the lane of 40 Mbit/s.
+
+**What was lost.** These links drop no packets: a loss is a pause, and the crowded link has no buffer to overflow. The simulator has real losses, and bounds
+what congestion sends twice and what a poor lane costs, but over many seeds. Nothing now bounds the order of trains where packets are lost.
+
+## Tests that tried again
+
+- **Small operations beside a held train** were repeated until five fell within one hold, since a hold can lift for a moment. They now run once. On the simulated clock,
+  they must take exactly as long under a hold as without one.
+- **Puts by every card, with ARP as it comes,** took new endpoints until one was bound to its cards, since a slow dial loses to the next, which is not bound. The test now
+  drops those until the lanes are up, and has one endpoint. That the first dial is the bound one is tested without a clock.
+- **A mended lane's share** was measured until it was large enough. It is now measured once, on the simulated clock.
+- **Extra streams** opened only where cores were idle and a trial paid, so their tests waited for luck, ran alone, and skipped on a small machine. The setting `streams` opens them
+  anywhere, and the tests pass on one core. Opening by trial is tested on the simulated clock, as before.
+
+Loops that repeat a fault until it has struck, and judge each round, stay: no round's failure is forgiven.
+
+## What is still near a limit
+
+Under TSan and this load, the tests of running out of memory took up to 142 s of the 180 that a test is allowed, and those of chaos up to 100 s.
+`ByTrainsThatNeverEndStarvesNobody` and the tests of holds still assert policies on real clocks. They never failed, so they have not moved.
