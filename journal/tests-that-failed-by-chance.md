@@ -5,14 +5,15 @@ to run one test on each core, where there had been one on four.
 
 ## The hunt
 
-Seven tests at a time on five cores, with a compiler beside them, in random order. Histories and the suites that end in `Timed` were left out.
+Seven tests at a time on five cores, often with a compiler beside them, in random order (the first run under TSan had five). Histories and the suites that end in `Timed` were left out.
 
 | Build | What ran | Failed |
 |---|---|---|
-| Release | Every GoogleTest suite and the C tests, twice | None |
-| ASan | pushback, ports, faults, prior_art and node, once | None |
+| Release | The GoogleTest suites on real sockets and the C tests, twice (those that need etcd or promtool, once) | None |
+| ASan | pushback (after the first moves), ports, faults, prior_art and node, once | None |
 | TSan | ports, faults, prior_art, node and tools, twice; chaos, starvation, hostile, replay, operations, libfabric and registry, once | None |
-| TSan | pushback, eight times, of which the first had five at a time | Seven tests, below |
+| TSan | pushback, eight times | Seven failures, below |
+| TSan | pushback, twice more, after the last of the moves below | None |
 
 | Test | Bound | Seen |
 |---|---|---|
