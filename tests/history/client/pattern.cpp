@@ -4,8 +4,10 @@
 #include <bit>
 
 // These functions race with the transport on purpose, or are ordered with it by
-// way of another process, which ThreadSanitizer cannot see.
-#define RACES __attribute__((no_sanitize("thread")))
+// way of another process, which ThreadSanitizer cannot see. They touch only this
+// client's own memory, word by word, so other checks would merely take the cores. So would
+// calls: what is checked is not otherwise inlined into what is not.
+#define RACES __attribute__((no_sanitize("thread", "address", "undefined"), flatten))
 
 // Null unless ThreadSanitizer is linked in.
 extern "C" [[gnu::weak]] void AnnotateBenignRaceSized(const char* file, int line,

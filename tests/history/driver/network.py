@@ -11,6 +11,7 @@ import os
 import re
 import shutil
 import subprocess
+import time
 
 NODES = range(4)
 LANES = range(4)
@@ -21,6 +22,7 @@ QUEUE_MS, SHORTEST_QUEUE_BYTES, BURST_BYTES = 20, 128 << 10, 32 << 10  # Of a sh
 
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 SETS = range(16)
+EXPIRY_SLACK_S = 0.1
 LOSSES = {
     "drop": "drop",
     "lose": "numgen random mod 8 0 drop",
@@ -28,6 +30,7 @@ LOSSES = {
     "mute": f"tcp sport {PORT} tcp flags & syn == 0 ip length > 52 drop",
     "spare_port": f"tcp sport != {PORT} tcp dport != {PORT} drop",
 }
+REFUSALS = {"refuse": "meta l4proto tcp reject with tcp reset"}
 
 
 class Unavailable(Exception):
@@ -77,19 +80,19 @@ def _ip(lines, node=None):
     )
 
 
-def _ruleset(family, hook, verdicts):
+def _ruleset(family, hook, actions):
     """Faults are set elements that the kernel expires, so a slow driver cannot prolong them."""
-    names = [(f"{name}{number}", verdict) for name, verdict in verdicts.items() for number in SETS]
-    sets = [f"set {name} {{ type ipv4_addr . ipv4_addr; flags timeout; }}" for name, _ in names]
-    rules = [f"ip saddr . ip daddr @{name} {verdict}" for name, verdict in names]
-    chain = [f"chain faults {{ type filter hook {hook} priority 0;", *rules, "}"]
-    return "\n".join([f"table {family} history {{", *sets, *chain, "}"])
+    names = [f"{action}{number}" for action in actions for number in SETS]
+    sets = [f"set {name} {{ type ipv4_addr . ipv4_addr; flags timeout; }}" for name in names]
+    chain = f"chain faults {{ type filter hook {hook} priority 0; }}"
+    return "\n".join([f"table {family} history {{", *sets, chain, "}"])
 
 
 class Network:
     def __init__(self, scratch, prepare=lambda network: None):
         """Also mounts a private memory file system on `scratch`."""
         self._sets = itertools.cycle(SETS)
+        self._rules = {}  # For each table, its rules, and when each has surely expired.
         for tool in ("ip", "ss", "tc", "nft", "mount"):
             if not shutil.which(tool):
                 raise Unavailable(f"{tool} is not installed")
@@ -123,8 +126,7 @@ class Network:
                     [f"addr add {host(node, lane)}/24 dev lane{lane}", *_bring_up(node, lane)], node
                 )
             _ip(["link set lo up"], node)
-            refusals = _ruleset("ip", "input", {"refuse": "meta l4proto tcp reject with tcp reset"})
-            run(*inside(node), "nft", "-f", "-", script=refusals)
+            run(*inside(node), "nft", "-f", "-", script=_ruleset("ip", "input", REFUSALS))
         run("nft", "-f", "-", script=_ruleset("bridge", "forward", LOSSES))
 
     def filter(self, action, paths, duration_ms):
@@ -134,7 +136,7 @@ class Network:
         """
         where, family = (inside(paths[0][1]), "ip") if action == "refuse" else ([], "bridge")
         pairs = [(host(sender, lane), host(receiver, lane)) for sender, receiver, lane in paths]
-        self._apply(where, f"{family} history {action}", pairs, duration_ms)
+        self._apply(where, family, action, pairs, duration_ms)
 
     def lose_fabric(self, node, duration_ms):
         """Also drops what goes between lanes that do not belong together, if either is fabric."""
@@ -143,13 +145,19 @@ class Network:
             for peer, ours, theirs in itertools.product(NODES, LANES, LANES)
             if peer != node and (ours, theirs) != (FALLBACK, FALLBACK)
         ]
-        self._apply([], "bridge history drop", pairs + [(b, a) for a, b in pairs], duration_ms)
+        self._apply([], "bridge", "drop", pairs + [(b, a) for a, b in pairs], duration_ms)
 
-    def _apply(self, where, sets, pairs, duration_ms):
-        name = f"{sets}{next(self._sets)}"
+    def _apply(self, where, family, action, pairs, duration_ms):
+        """Rules whose sets have expired are dropped, since every packet pays for each lookup."""
+        table, name = f"{family} history", f"{action}{next(self._sets)}"
+        rules = self._rules.setdefault((*where, table), {})
+        rule = f"ip saddr . ip daddr @{name} {(LOSSES | REFUSALS)[action]}"
+        live = {each for each, until in rules.items() if time.monotonic() < until} | {rule}
         elements = ", ".join(f"{a} . {b} timeout {duration_ms}ms" for a, b in pairs)
-        script = f"flush set {name}\nadd element {name} {{ {elements} }}"
-        run(*where, "nft", "-f", "-", script=script)
+        script = [f"flush set {table} {name}", f"add element {table} {name} {{ {elements} }}"]
+        script += [f"flush chain {table} faults", *(f"add rule {table} faults {r}" for r in live)]
+        run(*where, "nft", "-f", "-", script="\n".join(script))
+        rules[rule] = time.monotonic() + duration_ms / 1000 + EXPIRY_SLACK_S
 
     @staticmethod
     def shape(node, lane, mbit_s):
