@@ -1,8 +1,11 @@
 // Timing can be held against the transport only while the machine let it run.
+#include <sched.h>
+
 #include <algorithm>
 #include <array>
 #include <fstream>
 #include <map>
+#include <sstream>
 #include <thread>
 #include <utility>
 
@@ -41,16 +44,14 @@ class StolenTime {
  public:
   static constexpr std::chrono::nanoseconds kLookEvery = 100ms;
 
-  StolenTime() { is_severe(); }
+  StolenTime() {
+    sched_getaffinity(0, sizeof cores_, &cores_);
+    is_severe();
+  }
 
-  /// Whether, since the last call, the host has withheld a fifth of what the cores asked for.
+  /// Whether, since the last call, the host has withheld a fifth of what our cores asked for.
   bool is_severe() {
-    std::ifstream stat("/proc/stat");
-    std::string label;
-    std::array<std::int64_t, 8> ticks{};
-    stat >> label;
-    for (std::int64_t& count : ticks) stat >> count;
-    const auto [user, nice, system, idle, iowait, irq, softirq, steal] = ticks;
+    const auto [user, nice, system, idle, iowait, irq, softirq, steal] = ticks_of_our_cores();
     const std::int64_t busy = user + nice + system + irq + softirq;
     const std::int64_t ran = busy - std::exchange(busy_ticks_, busy);
     const std::int64_t stolen = steal - std::exchange(stolen_ticks_, steal);
@@ -60,6 +61,26 @@ class StolenTime {
  private:
   static constexpr std::int64_t kLeastTicks = 5;  // Of 10 ms.
 
+  /// What happens to the others says nothing about this run, which may be pinned beside them.
+  [[nodiscard]] std::array<std::int64_t, 8> ticks_of_our_cores() const {
+    std::array<std::int64_t, 8> sums{};
+    std::ifstream stat("/proc/stat");
+    std::string line;
+    std::getline(stat, line);  // The whole machine's.
+    while (std::getline(stat, line) && line.starts_with("cpu")) {
+      std::istringstream fields(line.substr(3));
+      unsigned core = 0;
+      if (!(fields >> core) || !CPU_ISSET(core, &cores_)) continue;
+      for (std::int64_t& sum : sums) {
+        std::int64_t ticks = 0;
+        fields >> ticks;
+        sum += ticks;
+      }
+    }
+    return sums;
+  }
+
+  cpu_set_t cores_{};
   std::int64_t busy_ticks_ = 0;
   std::int64_t stolen_ticks_ = 0;
 };
