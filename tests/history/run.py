@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 import checker
+from checker.verdict import SKIPPED
 from driver import congestion, damage
 from driver.cluster import Cluster
 from driver.episodes import Episodes
@@ -18,7 +19,6 @@ from driver.mishaps import Damage, Mishaps
 from driver.network import NODES, Network, Unavailable
 from driver.wide import Wide
 
-SKIPPED = 77
 FULL_LOAD_CORES = 8
 # Trains never pause. At this, all the other work takes about a third of a shaped link.
 CONGESTED_SLOWDOWN = 12
@@ -33,11 +33,8 @@ def parse_arguments():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=0, help="go on dealing faults this long")
     parser.add_argument("--slowdown", type=float, default=1, help="lighten the load by this factor")
-    parser.add_argument("--more-threads", type=int, default=0, help="for each node, unless --wide")
     parser.add_argument(
-        "--overloaded",
-        action="store_true",
-        help="the threads cannot keep up: ease the limits that assume a rate for bulk work",
+        "--untimed", action="store_true", help="for TSan: leave out the rules that measure time"
     )
     parser.add_argument(
         "--omit-fences", action="store_true", help="the control: passes if order is seen to break"
@@ -111,11 +108,11 @@ def record(options, network, scratch):
         slowdown = max(slowdown, WIDE_SLOWDOWN)
     command = [options.client, "--seed", str(options.seed), "--slowdown", str(slowdown)]
     command += ["--omit-fences"] * options.omit_fences + ["--congested"] * options.congested
-    command += ["--wide"] * options.wide + ["--more-threads", str(options.more_threads)]
+    command += ["--wide"] * options.wide
     cluster = Cluster(command, scratch)
     try:
-        if options.overloaded:
-            cluster.record("overload")
+        if options.untimed:
+            cluster.record("untimed")
         if options.congested:
             cluster.record("shaping")
         elif options.wide:

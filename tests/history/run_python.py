@@ -10,11 +10,12 @@ import time
 from pathlib import Path
 
 import checker
+from checker.verdict import SKIPPED
 from driver.cluster import Cluster
 from driver.episodes import Episodes
 from driver.network import NODES, Network, Unavailable
 from python_check import verdict
-from run import FULL_LOAD_CORES, SKIPPED
+from run import FULL_LOAD_CORES
 
 
 class PythonEpisodes(Episodes):

@@ -32,7 +32,7 @@ def a_batch_is_refused_only_for_want_of_room(history):
             yield step
 
 
-@rule(Promise.BATCHES)
+@rule(Promise.BATCHES, timed=True)
 def a_second_long_batch_waits_for_the_first(history):
     timeline = Timeline(history)
     for step, outstanding in batches(history):

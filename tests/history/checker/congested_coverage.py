@@ -97,6 +97,8 @@ def _losses(history):
         for fault in fatal
         if f.cause == "peer_failed" and fault.at_most[0] < f.step.done_ns < fault.at_most[1]
     )
+    if history.untimed:
+        return  # Whose turn it is shows only if blocks complete at some rate.
     yield "senders that were lost in their turn, while others were held", sum(
         _had_its_turn(history, fault)
         and any(

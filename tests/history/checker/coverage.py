@@ -4,6 +4,7 @@ from collections import Counter
 
 from . import damage, failover, health, linearizability, memory, outcomes
 from .history import SECOND
+from .parallel import parallel_map
 from .timeline import Spans, Timeline
 
 FAULTS = """blip drop drop_in drop_out loss refusal reset link_down total_blip fabric_outage
@@ -167,4 +168,5 @@ def _damage(history):
 
 def measure(history):
     parts = _work, _faults, _errors, _survival, _deadlines, _mishaps, _damage
-    return dict(item for part in parts for item in part(history))
+    counts = parallel_map(lambda part: list(part(history)), parts)
+    return dict(item for part in counts for item in part)

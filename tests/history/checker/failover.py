@@ -1,17 +1,12 @@
 """Rules about how soon a lane that has failed is noticed, and its work moved."""
 
-import itertools
-
 from .health import congestion_ns
 from .history import MS, SECOND
 from .outcomes import LATENESS_NS
 from .rules import Promise, rule
-from .timeline import Timeline
+from .timeline import FABRIC, Timeline
 
-FABRIC = [0, 1, 2]
 SMALL = ("probe", "volley", "reset", "glance")
-BULK = ("handoff", "layer", "get")
-ONE_THREAD = 0  # The node that the client gives a single I/O thread.
 # Far beyond what a failover takes, and well short of an outage's 1.5 s and of the 2 s deadline.
 STANDSTILL_NS = 1 * SECOND
 # The kernel may keep the news of a lost carrier to itself for a second.
@@ -35,37 +30,15 @@ def waits(history):
                 start_ns = end_ns
 
 
-def shares_one_thread(step):
-    return step.issue.what not in SMALL and ONE_THREAD in (step.life.node, step.stream.target)
-
-
-def _between_siblings_steps(history, stream, start_ns, end_ns):
-    """Cuts a wait wherever another endpoint between the same two nodes completed bulk work."""
-    moments = sorted(
-        step.done_ns
-        for other in history.streams.values()
-        if other is not stream and (other.life, other.target) == (stream.life, stream.target)
-        for step in other.steps
-        if step.ok and step.issue.what in BULK and start_ns < step.done_ns < end_ns
-    )
-    return itertools.pairwise([start_ns, *moments, end_ns])
-
-
-@rule(Promise.NOTHING_HANGS)
+@rule(Promise.NOTHING_HANGS, timed=True)
 def work_moves_to_the_fallback(history):
-    """A shaped fallback cannot carry everyone's blocks in that time, so small steps are timed.
-
-    Nor can an overloaded thread. There it is the pair of nodes whose bulk work must move.
-    """
+    """A shaped fallback cannot carry everyone's blocks in that time, so small steps are timed."""
     timeline = Timeline(history)
     limit_ns = STANDSTILL_NS + congestion_ns(history)
     for fault, step, start_ns, end_ns in waits(history):
         if end_ns - start_ns > limit_ns and (step.issue.what in SMALL or not history.congested):
-            spans = [(start_ns, end_ns)]
-            if history.overloaded and shares_one_thread(step):
-                spans = _between_siblings_steps(history, step.stream, start_ns, end_ns)
             reachable = ~timeline.maybe_unreachable(step.life, step.stream.target)
-            if (waited_ns := max(reachable.within(*span) for span in spans)) > limit_ns:
+            if (waited_ns := reachable.within(start_ns, end_ns)) > limit_ns:
                 yield f"stood still for {waited_ns // MS} ms of a {fault.name}: {step}"
 
 
@@ -81,7 +54,7 @@ def looks_without_a_cable(history):
                     yield look, fault.lanes[0]
 
 
-@rule(Promise.OPERATIONS)
+@rule(Promise.OPERATIONS, timed=True)
 def a_lane_without_a_cable_is_not_called_up(history):
     for look, lane in looks_without_a_cable(history):
         if look.lanes_up >> lane & 1:

@@ -12,6 +12,8 @@ CALL_NS = 100 * MS
 BYSTANDER_NS = 500 * MS
 SETTLING_NS = 300 * MS
 HANG_NS = 8 * SECOND
+# For a run of any speed. Under TSan the slowest steps take 6 s.
+FOR_EVER_NS = 20 * SECOND
 # Where queues overflow, a late packet is left to TCP for this long (protocol.md, "The budget").
 CONGESTION_NS = 750 * MS
 # 8 KiB for each put of 16 MiB, since all else that waits for the same peer is counted too.
@@ -34,7 +36,7 @@ def bystander_ns(history):
     return BYSTANDER_NS + congestion_ns(history)
 
 
-@rule(Promise.NOTHING_BLOCKS)
+@rule(Promise.NOTHING_BLOCKS, timed=True)
 def no_call_waits(history):
     timeline = Timeline(history)
     calls = [
@@ -58,7 +60,7 @@ def bystanders(history, timeline):
             yield step
 
 
-@rule(Promise.NOTHING_BLOCKS)
+@rule(Promise.NOTHING_BLOCKS, timed=True)
 def a_stuck_peer_does_not_delay_the_others(history):
     timeline = Timeline(history)
     for step in bystanders(history, timeline):
@@ -75,21 +77,29 @@ def memory_does_not_grow_with_the_bytes_queued(history):
     yield from (hoard for hoard in history.records["hoard"] if hoard.grown_kib > HOARD_KIB)
 
 
-@rule(Promise.NOTHING_HANGS)
-def every_step_has_an_outcome(history):
+def _steps_longer_than(history, limit_ns):
     """A hold does not count. Nor, in a train on a congested link, does the train's own length."""
     timeline = Timeline(history)
     for stream in history.streams.values():
-        held_up, end = timeline.either_held_up(stream.life, stream.target), stream.life.end
-        held_up |= timeline.maybe_held(stream)
+        held_up = timeline.either_held_up(stream.life, stream.target) | timeline.maybe_held(stream)
         end_ns = 0
         for step in stream.steps:
             start_ns = max(step.issue.at_ns, end_ns if stream.kind in TRAIN_KINDS else 0)
-            end_ns = min(step.done_ns, end.since_ns)
-            if not step.done and end.intent != "killed":
+            end_ns = min(step.done_ns, stream.life.end.since_ns)
+            if end_ns - start_ns > limit_ns and running_ns(held_up, start_ns, end_ns) > limit_ns:
                 yield step
-            elif end_ns - start_ns > HANG_NS and running_ns(held_up, start_ns, end_ns) > HANG_NS:
-                yield step
+
+
+@rule(Promise.NOTHING_HANGS)
+def every_step_has_an_outcome(history):
+    for stream in (s for s in history.streams.values() if s.life.end.intent != "killed"):
+        yield from (step for step in stream.steps if not step.done)
+    yield from _steps_longer_than(history, FOR_EVER_NS)
+
+
+@rule(Promise.NOTHING_HANGS, timed=True)
+def no_step_takes_eight_seconds(history):
+    yield from _steps_longer_than(history, HANG_NS)
 
 
 @rule(Promise.ENDURANCE)

@@ -3,7 +3,6 @@
 import gc
 import json
 import math
-import sys
 from collections import defaultdict
 from dataclasses import dataclass, field
 
@@ -19,7 +18,7 @@ class Record:
     """One line of a history. A field that the line lacks reads as None."""
 
     def __init__(self, fields):
-        self.__dict__ = {sys.intern(key): value for key, value in fields.items()}
+        self.__dict__ = dict(fields)
 
     def __getattr__(self, _):
         return None
@@ -131,8 +130,8 @@ class History:
         return bool(self.records.get("widening"))
 
     @property
-    def overloaded(self):
-        return bool(self.records.get("overload"))
+    def untimed(self):
+        return bool(self.records.get("untimed"))
 
     def window(self, window_id):
         if window_id not in self.windows:
@@ -213,10 +212,9 @@ class History:
 
 
 def _records(file):
-    if file.exists():
-        with open(file) as lines:
-            # SIGKILL may have cut the last line short.
-            yield from (Record(json.loads(line)) for line in lines if line.endswith("\n"))
+    """As one document, which is much faster, and in which all records share their keys."""
+    lines = file.read_text().split("\n")[:-1] if file.exists() else []  # SIGKILL may cut the last.
+    return map(Record, json.loads(f"[{','.join(lines)}]"))
 
 
 def load(directory):

@@ -62,17 +62,17 @@ def _troubled(timeline, stream):
     return disturbed | timeline.either_held_up(stream.life, stream.target)
 
 
-@rule(Promise.HOLDS)
+@rule(Promise.HOLDS, timed=True)
 def a_train_that_stands_still_is_shown_as_held(history):
     timeline = Timeline(history)
-    for stream in [] if history.overloaded else trains(history):
+    for stream in trains(history):
         excused = _troubled(timeline, stream) | timeline.maybe_held(stream)
         for step, start_ns, end_ns in standstills(stream):
             if (waited_ns := running_ns(excused, start_ns, end_ns)) > UNEXPLAINED_NS:
                 yield f"stood still for {waited_ns // MS} ms, and was not held: {step}"
 
 
-@rule(Promise.HOLDS)
+@rule(Promise.HOLDS, timed=True)
 def a_target_shows_whom_it_holds(history):
     timeline = Timeline(history)
     for stream in (stream for stream in history.streams.values() if stream.holds):
@@ -85,38 +85,61 @@ def a_target_shows_whom_it_holds(history):
                     yield f"{stream} was held from {start_ns} to {end_ns}, unknown to its target"
 
 
-@rule(Promise.HOLDS)
-def holds_are_counted_and_timed(history):
-    timeline = Timeline(history)
-    begun = defaultdict(int)
+def _beginnings(history):
+    """Each hold that the look before it did not show, and whose it is."""
     for stream in history.streams.values():
         for earlier, hold in itertools.pairwise([None, *stream.holds]):
-            if earlier and hold.before is earlier.look:
-                continue
-            begun[stream.life] += hold.look.at_ns < stream.life.counters.since_ns
-            held_up, claimed_ns = timeline.held_up(stream.life), hold.look.at_ns - hold.for_ns
-            if running_ns(held_up, claimed_ns, hold.before.since_ns) > LATENESS_NS:
-                yield f"{stream} was not held at {hold.before.since_ns}, but later said so: {hold}"
+            if not (earlier and hold.before is earlier.look):
+                yield stream, hold
+
+
+@rule(Promise.HOLDS)
+def holds_are_counted(history):
+    begun = defaultdict(int)
+    for stream, hold in _beginnings(history):
+        begun[stream.life] += hold.look.at_ns < stream.life.counters.since_ns
     for life, count in begun.items():
         if life.counters.holds < count:
             yield f"life {life.number} showed {count} holds, and counted {life.counters.holds}"
 
 
-@rule(Promise.HOLDS)
-def only_a_train_is_held(history):
-    """A probe's endpoint has a train only while one of its long poisoned puts is outstanding."""
+@rule(Promise.HOLDS, timed=True)
+def a_hold_claims_no_time_from_before_it(history):
     timeline = Timeline(history)
+    for stream, hold in _beginnings(history):
+        held_up, claimed_ns = timeline.held_up(stream.life), hold.look.at_ns - hold.for_ns
+        if running_ns(held_up, claimed_ns, hold.before.since_ns) > LATENESS_NS:
+            yield f"{stream} was not held at {hold.before.since_ns}, but later said so: {hold}"
+
+
+def _holds_and_their_trains(history):
+    """Each hold, whose it is, and the last step before it that could make a train, if any.
+
+    A probe's endpoint has a train only while one of its long poisoned puts is outstanding.
+    """
     for stream in (stream for stream in history.streams.values() if stream.holds):
         steps = [] if stream.kind in SMALL_KINDS else stream.steps
         bulky = [step for step in steps if stream.kind != "probes" or step.issue.astride]
-        held_up = timeline.held_up(stream.life)
         for hold in stream.holds:
             issued = bisect.bisect(bulky, hold.look.at_ns, key=lambda step: step.issue.at_ns)
-            if not issued:
-                yield f"{stream} had no train: {hold}"
-            elif (done_ns := bulky[issued - 1].done_ns) < hold.look.since_ns:
-                if running_ns(held_up, done_ns, hold.look.since_ns) > LATENESS_NS:
-                    yield f"{stream} had had no train since {done_ns}: {hold}"
+            yield stream, hold, bulky[issued - 1] if issued else None
+
+
+@rule(Promise.HOLDS)
+def only_a_train_is_held(history):
+    for stream, hold, last in _holds_and_their_trains(history):
+        if not last:
+            yield f"{stream} had no train: {hold}"
+
+
+@rule(Promise.HOLDS, timed=True)
+def a_hold_ends_with_its_train(history):
+    timeline = Timeline(history)
+    for stream, hold, last in _holds_and_their_trains(history):
+        if last and last.done_ns < hold.look.since_ns:
+            held_up = timeline.held_up(stream.life)
+            if running_ns(held_up, last.done_ns, hold.look.since_ns) > LATENESS_NS:
+                yield f"{stream} had had no train since {last.done_ns}: {hold}"
 
 
 def _between(moments, first_ns, last_ns):
@@ -135,11 +158,9 @@ def deliveries(history):
     return [{node: sorted(each) for node, each in lines.items()} for lines in (into, out_of)]
 
 
-@rule(Promise.HOLDS)
+@rule(Promise.HOLDS, timed=True)
 def a_train_waits_only_for_trains_that_move(history):
     """So a sender that stalls in its turn holds up nobody, and holds form no cycle."""
-    if history.overloaded:
-        return
     timeline = Timeline(history)
     into, out_of = deliveries(history)
     for stream in (stream for stream in history.streams.values() if stream.holds):
@@ -192,7 +213,7 @@ def cuts_during_a_hold(history):
                 yield stream, cut
 
 
-@rule(Promise.HOLDS)
+@rule(Promise.HOLDS, timed=True)
 def a_reset_or_a_close_ends_a_hold(history):
     """What was held comes back at once. The reset itself is small work, and waits for no turn."""
     timeline = Timeline(history)

@@ -76,8 +76,7 @@ def nothing_fails_without_a_reason(history):
             yield failure.step
 
 
-@rule(Promise.NOTHING_HANGS)
-def peer_failed_takes_two_seconds_without_a_lane(history):
+def _untimely_peer_failures(history):
     timeline = Timeline(history)
     for failure in (f for f in failures(history) if f.cause == "peer_failed"):
         step = failure.step
@@ -91,7 +90,25 @@ def peer_failed_takes_two_seconds_without_a_lane(history):
             if step.done_ns - at_ns <= LATENESS_NS + held_up.within(at_ns, step.done_ns)
         ):
             outages = unreachable.clip(step.done_ns - 2 * PEER_TIMEOUT_NS, step.done_ns)
-            yield f"{step}; busy since {failure.busy_ns}; unreachable at most in {outages}"
+            yield failure, f"{step}; busy since {failure.busy_ns}; unreachable at most in {outages}"
+
+
+@rule(Promise.NOTHING_HANGS, timed=True)
+def peer_failed_takes_two_seconds_without_a_lane(history):
+    yield from (evidence for _, evidence in _untimely_peer_failures(history))
+
+
+@rule(Promise.NOTHING_HANGS)
+def peer_failed_takes_two_seconds_and_an_outage(history):
+    """What is left of that at any speed. A slow node may be late to find a lane that works."""
+    timeline = Timeline(history)
+    for failure, evidence in _untimely_peer_failures(history):
+        step = failure.step
+        outages = timeline.maybe_without_a_fabric(step.life.node, step.stream.target)
+        is_early = step.done_ns - failure.busy_ns < PEER_TIMEOUT_NS - CLOCK_ERROR_NS
+        since_ns = max(failure.busy_ns, step.done_ns - 2 * PEER_TIMEOUT_NS)
+        if is_early or not outages.within(since_ns, step.done_ns):
+            yield evidence
 
 
 def _long_steps(history):
@@ -107,7 +124,7 @@ def _waited_ns(timeline, step, start, end):
     return end - start - excused_ns - _grace_ns(timeline, step, start, end)
 
 
-@rule(Promise.NOTHING_HANGS)
+@rule(Promise.NOTHING_HANGS, timed=True)
 def two_seconds_without_a_lane_end_every_operation(history):
     timeline = Timeline(history)
     for step in _long_steps(history):
@@ -116,7 +133,7 @@ def two_seconds_without_a_lane_end_every_operation(history):
                 yield f"waited {waited_ns // MS} ms with no lane: {step}"
 
 
-@rule(Promise.NOTHING_HANGS)
+@rule(Promise.NOTHING_HANGS, timed=True)
 def an_answer_excuses_only_one_endpoint(history):
     """A socket does not show whose it is, but no two endpoints share one."""
     timeline = Timeline(history)
@@ -159,7 +176,13 @@ def peer_restarted_takes_a_restart(history):
             yield failure.step
 
 
-@rule(Promise.DEATH)
+def _was_reset_against(heir, step):
+    """Then the endpoint has met the replacement, and work with a stale key waits for its turn."""
+    resets = [s for s in step.stream.steps[: step.issue.step] if s.issue.what == "reset"]
+    return bool(resets) and resets[-1].ok and heir.start.at_ns < resets[-1].done_ns
+
+
+@rule(Promise.DEATH, timed=True)
 def meeting_the_replacement_ends_the_wait(history):
     timeline = Timeline(history)
     for window in history.windows.values():
@@ -170,6 +193,8 @@ def meeting_the_replacement_ends_the_wait(history):
             if step.stream and step.done and step.done_ns - start_ns > DISCOVERY_NS:
                 unreachable = timeline.maybe_unreachable(step.life, step.stream.target)
                 excused = unreachable | timeline.held_up(step.life)
+                if step.stream.holds and _was_reset_against(heir, step):
+                    excused |= timeline.maybe_held(step.stream)
                 allowed_ns = DISCOVERY_NS + _grace_ns(timeline, step, start_ns, step.done_ns)
                 if (~excused).within(start_ns, step.done_ns) > allowed_ns + LATENESS_NS:
                     yield step

@@ -36,11 +36,20 @@ def promises_tested(history):
     return [promise for promise in Promise if promise not in untested]
 
 
-def rule(promise):
-    """Marks a function of a history that yields the evidence of each violation."""
+def rules_judged(history):
+    promises = promises_tested(history)
+    return [r for r in RULES if r.promise in promises and not (r.timed and history.untimed)]
+
+
+def rule(promise, timed=False):
+    """Marks a function of a history that yields the evidence of each violation.
+
+    A timed rule is one that a correct transport would break if only it ran slowly enough. An
+    `--untimed` run leaves out those and no others.
+    """
 
     def register(function):
-        function.promise = promise
+        function.promise, function.timed = promise, timed
         RULES.append(function)
         return function
 

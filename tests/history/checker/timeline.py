@@ -8,6 +8,7 @@ import math
 from .history import SECOND
 
 LANES = range(4)
+FABRIC = [0, 1, 2]
 
 
 class Spans:
@@ -80,6 +81,13 @@ class Timeline:
         own_gaps = Spans(life.gaps) & ~stops
         absent = self._stopped(target) | self._gaps(target) | self._maybe_dead(target)
         return functools.reduce(Spans.__and__, lanes) | absent | own_gaps
+
+    @functools.cache
+    def maybe_without_a_fabric(self, origin, target):
+        """When, by the driver's doing, the fallback was the most that need have worked."""
+        faults = [f for f in self._between(origin, target) if f.node == target or not f.stopped]
+        lanes = [Spans(f.at_most for f in faults if lane in f.lanes) for lane in FABRIC]
+        return functools.reduce(Spans.__and__, lanes) | self._maybe_dead(target)
 
     @functools.cache
     def surely_unreachable(self, origin, target):

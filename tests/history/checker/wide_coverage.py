@@ -16,11 +16,6 @@ KINDS = ("wide_blocks", "wide_layers")
 STEPS = "handoff layer get flood probe volley reset churn".split()
 RECORDS = "block layers after_revoke after_reset".split()
 COUNTERS = "streams_opened reissued_operations lanes_replaced lent_bytes".split()
-# Streams are given up at a quarter, but over moments. This is over all of a wait and its fault.
-STARVED_SHARE = 0.05
-# So much of that leaves the driver too little patience for the rest of a run.
-STARVED_S = 5
-FEWEST_CORES = 16
 
 
 def is_in_full_flow(row):
@@ -32,10 +27,6 @@ def is_in_full_flow(row):
 def is_a_hit(name, rows):
     """By the origin's last look before the strike. A rest has streams, but no backlog."""
     return bool(rows) if name in RESTS else any(map(is_in_full_flow, rows))
-
-
-def is_starved(ran_ns, waited_ns):
-    return waited_ns > STARVED_SHARE * (ran_ns + waited_ns)
 
 
 def hit(history, strike):
@@ -59,8 +50,12 @@ def _work(history):
         yield f"first errors of trains: {cause}", causes[cause]
     yield "connections reset", sum(fault.connections or 0 for fault in history.records["fault"])
     yield "connections hit by flips", sum(len(fault.hits) for fault in damage.episodes(history))
-    yield "handoffs to or from the node with one thread", sum(
-        step.ok and 1 in (step.life.node, step.stream.target) for step in history.steps["handoff"]
+    narrow = widths.nodes_with(history, io_threads=1)
+    by_trial = widths.nodes_with(history, streams=0)
+    good = [step for step in history.steps["handoff"] if step.ok]
+    yield "handoffs from the node with one thread", sum(s.life.node in narrow for s in good)
+    yield "handoffs to it from a node that goes by trial", sum(
+        s.life.node in by_trial and s.stream.target in narrow for s in good
     )
 
 
@@ -90,24 +85,10 @@ def _widths(history):
     yield "of those, with a release in place of a fence", released
     rests = [rest for rest, _, _ in widths.rests(history)]
     yield "censuses of a node at rest", len(rests)
-    clear = sum(widths.is_clear_of_losses(history, rest) for rest in rests)
-    yield "of those, when no hang-up can have been lost", clear
+    if not history.untimed:  # There is one such rest, and a busy spell may take it all.
+        clear = sum(widths.is_clear_of_losses(history, rest) for rest in rests)
+        yield "of those, when no hang-up can have been lost", clear
 
 
 def measure(history):
     return dict(item for part in (_work, _widths) for item in part(history))
-
-
-def excuse(history):
-    """Why this machine may have kept streams from opening, if there is evidence that it did."""
-    if (cores := history.records["widening"][0].cores) < FEWEST_CORES:
-        return f"it has {cores} cores, and extra streams need some to spare"
-    if (lost_s := sum(v.seconds for v in history.records["in_vain"] if v.starved)) > STARVED_S:
-        return f"for {lost_s:.0f} s streams would not stay open, while threads waited for cores"
-    strikes = history.records["strike"]
-    missed = [strike for strike in strikes if not hit(history, strike)] or strikes
-    ran_ns, waited_ns = sum(s.ran_ns for s in missed), sum(s.waited_ns for s in missed)
-    if is_starved(ran_ns, waited_ns):
-        share = waited_ns / (ran_ns + waited_ns)
-        return f"its threads waited for a core {share:.0%} of the time"
-    return None

@@ -29,8 +29,12 @@ def sightings(history):
                 yield history.streams[life.endpoints[endpoint]], look, lanes
 
 
-def setting(history, life):
-    return next((s.io_threads for s in history.records["settings"] if s.life == life.number), None)
+def nodes_with(history, **wanted):
+    return {
+        history.lives[each.life].node
+        for each in history.records["settings"]
+        if wanted.items() <= vars(each).items()
+    }
 
 
 @rule(Promise.WIDTH)
@@ -49,25 +53,38 @@ def the_fallback_has_no_extra_streams(history):
 
 @rule(Promise.WIDTH)
 def streams_need_a_spare_thread_at_both_ends(history):
-    narrow = {life.node for life in history.lives.values() if setting(history, life) == 1}
+    """Unless the origin's settings ask for them."""
+    narrow, by_trial = nodes_with(history, io_threads=1), nodes_with(history, streams=0)
     for endpoint, look, lanes in sightings(history):
-        if narrow & {endpoint.life.node, endpoint.target}:
+        if endpoint.life.node in by_trial and narrow & {endpoint.life.node, endpoint.target}:
             yield f"{endpoint} had {lanes} at {look.at_ns}"
     for life in history.lives.values():
         if life.node in narrow and life.counters and life.counters.streams_opened:
             yield f"life {life.number} has one thread, and opened {life.counters.streams_opened}"
 
 
-@rule(Promise.WIDTH)
-def streams_close_after_a_second_without_a_backlog(history):
-    timeline, bulky = Timeline(history), {}
+def _sightings_and_their_backlogs(history):
+    """With each sighting, the last step before it that could make a backlog, if any."""
+    bulky = {}
     for endpoint, look, lanes in sightings(history):
         if endpoint not in bulky:
             bulky[endpoint] = [step for step in endpoint.steps if step.issue.what in BULKY]
         issued = bisect.bisect(bulky[endpoint], look.at_ns, key=lambda step: step.issue.at_ns)
-        if not issued:
+        yield endpoint, look, lanes, bulky[endpoint][issued - 1] if issued else None
+
+
+@rule(Promise.WIDTH)
+def streams_open_only_for_a_backlog(history):
+    for endpoint, look, lanes, last in _sightings_and_their_backlogs(history):
+        if not last:
             yield f"{endpoint} had {lanes} at {look.at_ns}, and never a backlog"
-        elif (done_ns := bulky[endpoint][issued - 1].done_ns) < look.since_ns:
+
+
+@rule(Promise.WIDTH, timed=True)
+def streams_close_after_a_second_without_a_backlog(history):
+    timeline = Timeline(history)
+    for endpoint, look, lanes, last in _sightings_and_their_backlogs(history):
+        if last and (done_ns := last.done_ns) < look.since_ns:
             idle_ns = running_ns(timeline.held_up(endpoint.life), done_ns, look.since_ns)
             if idle_ns > IDLE_NS + LATENESS_NS:
                 yield f"{endpoint} had {lanes} at {look.at_ns}, and no backlog since {done_ns}"
@@ -89,8 +106,8 @@ def streams_are_counted(history):
 @rule(Promise.WIDTH)
 def threads_keep_to_their_limit_and_stay(history):
     cores = min((each.cores for each in history.records["widening"]), default=0)
-    for life in (life for life in history.lives.values() if life.widths):
-        asked, started = setting(history, life), 1
+    for settings in history.records["settings"]:
+        life, asked, started = history.lives[settings.life], settings.io_threads, 1
         for look in life.widths:
             # The default is less than the affinity's cores if a cgroup says so.
             limit_is_right = look.most_threads == asked if asked else look.most_threads <= cores
@@ -127,7 +144,7 @@ def no_socket_is_left_behind(history):
             yield f"life {life.number} has sockets that its snapshots do not show: {censuses}"
 
 
-@rule(Promise.WIDTH)
+@rule(Promise.WIDTH, timed=True)
 def a_target_lets_go_of_idle_streams(history):
     """If the hang-up was lost, that takes keepalive five minutes. So no fault may come first."""
     for rest, life, censuses in rests(history):

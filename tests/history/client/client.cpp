@@ -16,7 +16,13 @@ std::vector<Kind> Options::kinds() const {
 unsigned Options::io_threads() const {
   // Plenty; none to spare; fewer than a train could use; and the default.
   constexpr std::array<unsigned, kMaxNodes> kWide{16, 1, 8, 0};
-  return wide ? kWide.at(node) : 1 + node / 2 + node % 2 + more_threads;
+  return wide ? kWide.at(node) : 1 + node / 2 + node % 2;
+}
+
+unsigned Options::streams() const {
+  // More than an endpoint may have on three lanes, and fewer. The other two nodes go by trial.
+  constexpr std::array<unsigned, kMaxNodes> kWide{6, 0, 3, 0};
+  return wide ? kWide.at(node) : 0;
 }
 
 Errand Client::errand(unsigned target, Kind kind) const {

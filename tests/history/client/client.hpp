@@ -27,14 +27,14 @@ struct Options {
   bool omit_fences = false;  ///< The negative control.
   bool neighbour = false;    ///< Another node on this one's host, which only listens.
   bool congested = false;    ///< The links are shaped, and trains are to overload them.
-  unsigned more_threads = 0;
-  bool wide = false;  ///< There are threads to spare, and long trains when the driver says so.
+  bool wide = false;         ///< There are extra streams, and long trains when the driver says so.
 
   /// On every other node it is small enough to fill.
   [[nodiscard]] std::size_t queue_depth() const {
     return node % 2 == 1 ? 2048 : stile::Config().queue_depth;
   }
   [[nodiscard]] unsigned io_threads() const;
+  [[nodiscard]] unsigned streams() const;
   /// The work that each node does on each other, an endpoint for each.
   [[nodiscard]] std::vector<Kind> kinds() const;
 };
@@ -59,8 +59,7 @@ class Dice {
 /// What the driver wants of one wide endpoint.
 struct Errand {
   unsigned number = 0;  ///< Zero while it is to be idle.
-  /// "trickle"; "train"; or a train that begins with a "reset", with a "revoke", or "afresh" on a
-  /// new endpoint.
+  /// "trickle"; "train"; or a train that begins with a "reset" or a "revoke".
   std::string what;
 };
 

@@ -21,6 +21,7 @@ stile::Node start_node(const Options& options) {
   }
   config.key.emplace().bytes.fill(static_cast<std::uint8_t>(options.seed));
   config.io_threads = options.io_threads();
+  config.streams = options.streams();
   config.queue_depth = options.queue_depth();
   // One node that lives through the run and one that is killed, with one queue of each depth.
   if (options.node == 0 || options.node == 3) config.zero_copy = stile::ZeroCopy::always;
@@ -137,7 +138,6 @@ int main(int argc, char** argv) {
   app.add_option("--slowdown", options.slowdown);
   app.add_flag("--omit-fences", options.omit_fences);
   app.add_flag("--congested", options.congested);
-  app.add_option("--more-threads", options.more_threads);
   app.add_flag("--wide", options.wide);
   app.add_flag("--neighbour", options.neighbour);
   app.add_option("addresses", addresses)->required()->expected(2, history::kMaxNodes);

@@ -74,15 +74,13 @@ class Origin {
     while (!stream_.failed() && !stop_.stop_requested()) {
       const Errand errand = client_.errand(target_, kind_);
       if (std::exchange(last_errand_, errand.number) != errand.number) {
-        const bool under_way =
-            errand.what == "train" || errand.what == "reset" || errand.what == "revoke";
-        if (!under_way) stream_.drain();
-        if (errand.what != "train" && errand.what != "afresh")
+        if (errand.number == 0 || errand.what == "trickle") stream_.drain();
+        if (errand.what != "train") {
           client_.recorder.write(Record("obeyed").with("stream", stream_.id()));
+        }
         if (errand.what == "reset") return interrupt(window);
         if (errand.what == "revoke") window.notice().renewal_wanted = true;
         if (stream_.failed()) return;
-        if (errand.what == "afresh") stream_.reconnect(stream_.peer());
       }
       if (errand.number == 0) return;
       if (errand.what == "trickle") {

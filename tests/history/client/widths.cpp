@@ -69,7 +69,9 @@ Record census(const stile::Node& node) {
 }  // namespace
 
 void run_width_watch(const std::stop_token& stop, Client& client) {
-  client.recorder.write(Record("settings").with("io_threads", client.options.io_threads()));
+  client.recorder.write(Record("settings")
+                            .with("io_threads", client.options.io_threads())
+                            .with("streams", client.options.streams()));
   for (unsigned tick = 0; !stop.stop_requested(); ++tick, std::this_thread::sleep_for(kTick)) {
     if (tick % kTicksPerCensus == 0) client.recorder.write(census(client.node));
     const std::int64_t since_ns = now_ns();

@@ -99,24 +99,6 @@ class Cluster:
 
             yield so_far
 
-    def run_queue_times(self, nodes):
-        """Gives a function: how long their threads have run from now on, and waited for a core."""
-
-        def by_thread():
-            times = {}
-            for node in nodes:
-                for file in Path(f"/proc/{self._running[node][1].pid}").glob("task/*/schedstat"):
-                    with contextlib.suppress(OSError):
-                        times[file] = [int(word) for word in file.read_text().split()]
-            return times
-
-        def since():
-            now = by_thread().items()
-            return [sum(t[i] - before.get(file, (0, 0))[i] for file, t in now) for i in (0, 1)]
-
-        before = by_thread()
-        return since
-
     def stop(self, node):
         _, process = self._running[node]
         process.send_signal(signal.SIGSTOP)

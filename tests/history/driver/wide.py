@@ -6,20 +6,21 @@ import itertools
 import time
 from time import monotonic_ns
 
-from checker.wide_coverage import is_a_hit, is_in_full_flow, is_starved
+from checker.wide_coverage import is_a_hit, is_in_full_flow
 
 from . import damage
 from .episodes import FATAL_MS, MORTAL, SURVIVABLE_MS, sleep_ms
 from .mishaps import Damage
 from .network import FABRIC, LANES
 
-WIDE, NARROW = (0, 2, 3), 1  # The client gives that one a single I/O thread.
+# As the client sets them up: nodes that always open extra streams, one that does if they help, and
+# one with a single I/O thread.
+FORCED, BY_TRIAL, NARROW = (0, 2), 3, 1
+WIDE = (*FORCED, BY_TRIAL)
 KINDS = ("wide_blocks", "wide_layers")
 ORIGIN, TARGET = 0, 1
-WAIT_S = 0.5
-# What each whole deck adds to the time that may go on waits in vain and on strikes that miss. On a
-# machine that is short of cores there is less to hope for, so time counts for more.
-PATIENCE_S, STARVED_COST = 90, 6
+# Bounds for a run that is going to fail, since not every kind of strike will have hit.
+WAIT_S, MOST_TRIES = 8, 10
 NEVER_NS = 1  # A moment before every look.
 # Streams have a second to close. The rest is for looking.
 REST_MS = 2000
@@ -33,7 +34,6 @@ class Wide(Damage):
         super().__init__(network, cluster, seed)
         self._errands = itertools.count(1)
         self._kinds = itertools.cycle(KINDS)
-        self._patience_s = 0
         self._end = self._train = self._looks = None
 
     def first_deck(self):
@@ -42,7 +42,6 @@ class Wide(Damage):
 
     def deck(self):
         """Every kind of strike once, shuffled. It takes about half a minute."""
-        self._patience_s = max(self._patience_s, 0) + PATIENCE_S
 
         def filtering(name, action, lanes, duration_ms, way="both"):
             return self._strike(name, lambda: self._filter(name, action, lanes, duration_ms, way))
@@ -76,13 +75,13 @@ class Wide(Damage):
             self._strike("revoke()", self._revoke_its_region),
             self._strike("trickle", lambda: self._rest("trickle")),
             self._narrow_trains,
+            self._flap_under_trials,
         ]
         self._random.shuffle(deck)
         return deck
 
     def last_deck(self):
         """Damage comes last, as ever. Then everything must be given back."""
-        self._patience_s = max(self._patience_s, PATIENCE_S / 4)
         ways = {"damaged_requests": "requests", "damaged_answers": "answers"}
         return [
             *(self._strike(n, functools.partial(self._flip, n, way)) for n, way in ways.items()),
@@ -94,61 +93,35 @@ class Wide(Damage):
 
     def _strike(self, name, fault, end=None, among=WIDE):
         def episode():
-            self._end = self._random.choice(among)
-            other = self._random.choice([node for node in WIDE if node != self._end])
             at = self._random.choice([ORIGIN, TARGET]) if end is None else end
-            origin, target = (self._end, other) if at == ORIGIN else (other, self._end)
-            with self._running(origin, target, next(self._kinds)):
-                while not self._try(name, fault) and self._patience_s > 0:
+            pairs = [pair for pair in itertools.product(FORCED, WIDE) if len(set(pair)) == 2]
+            pair = self._random.choice([pair for pair in pairs if pair[at] in among])
+            self._end = pair[at]
+            with self._running(*pair, next(self._kinds)):
+                for _ in range(MOST_TRIES):
+                    if not self._misses(name, fault):
+                        break
                     self._order("train")
                 sleep_ms(RECOVERY_MS)
 
         return episode
 
-    def _try(self, name, fault):
-        """Whether the fault met extra streams. It is judged either way.
+    def _misses(self, name, fault):
+        """Whether the streams that it waited for had gone by the time of the fault.
 
-        A fault that takes effect later than it begins returns when that was.
+        That is judged either way. One that takes effect later than it begins returns when that was.
         """
         origin, target, kind = self._train
-        queued = self._cluster.run_queue_times([origin, target])
         with self._cluster.following(origin, "widths") as self._looks:
-            self._await_streams(queued)
-            struck, since_ns = time.monotonic(), monotonic_ns()
-            moment_ns = fault() or since_ns
-            hit = self._had_streams(name, moment_ns)
-        ran_ns, waited_ns = queued()
-        self._cluster.record(
-            "strike",
-            name=name,
-            moment_ns=moment_ns,
-            origin=origin,
-            target=target,
-            kind=kind,
-            ran_ns=ran_ns,
-            waited_ns=waited_ns,
-        )
-        if not hit:
-            self._spend(time.monotonic() - struck, queued)
-        return hit
-
-    def _await_streams(self, queued):
-        """One that streams did not speed up may not try again for seconds. A new endpoint does."""
-        while True:
             until = time.monotonic() + WAIT_S
-            while time.monotonic() < until:
-                if _flowing(self._looks()[-2:]):
-                    return
+            while not (flowing := _flowing(self._looks()[-2:])) and time.monotonic() < until:
                 time.sleep(0.002)
-            self._spend(WAIT_S, queued)
-            if self._patience_s <= 0:
-                return
-            self._order("afresh")
-
-    def _spend(self, seconds, queued):
-        starved = is_starved(*queued())
-        self._patience_s -= seconds * (STARVED_COST if starved else 1)
-        self._cluster.record("in_vain", seconds=seconds, starved=starved)
+            since_ns = monotonic_ns()
+            moment_ns = fault() or since_ns
+            self._cluster.record(
+                "strike", name=name, moment_ns=moment_ns, origin=origin, target=target, kind=kind
+            )
+            return flowing and not self._had_streams(name, moment_ns)
 
     def _had_streams(self, name, moment_ns):
         earlier = [look for look in self._looks() if look["at_ns"] < moment_ns]
@@ -201,10 +174,17 @@ class Wide(Damage):
         return moment_ns
 
     def _narrow_trains(self):
-        other = self._random.choice(WIDE)
-        for origin, target in (other, NARROW), (NARROW, other):
+        forced = self._random.choice(FORCED)
+        for origin, target in (BY_TRIAL, NARROW), (NARROW, BY_TRIAL), (forced, NARROW):
             with self._running(origin, target, KINDS[0]):
                 sleep_ms(600)
+
+    def _flap_under_trials(self):
+        """Streams come and go as they are tried, if there are idle cores. So none are demanded."""
+        self._end = BY_TRIAL
+        with self._running(BY_TRIAL, self._random.choice(FORCED), KINDS[0]):
+            for _ in range(2):
+                self.flap()
 
     def _flap_under_two_trains(self):
         """The second comes the other way, so that both ends' threads have to be shared out anew."""

@@ -25,6 +25,30 @@ def an_operation_never_completes(f):
     f.set(f.step("handoff", lambda s: s.life.end.intent == "finished"), done=None)
 
 
+@caught_by(health.every_step_has_an_outcome)
+def an_operation_takes_half_a_minute(f):
+    f.idle_machine()
+    step = f.step("handoff", lambda s: s.life.end.intent == "finished")
+    f.set(step.done, at_ns=step.issue.at_ns + 30 * SECOND)
+
+
+@caught_by(outcomes.peer_failed_takes_two_seconds_and_an_outage)
+def a_peer_fails_with_no_fault_at_all(f):
+    f.idle_machine()
+    step = f.step("probe", lambda s: {s.life.node, s.stream.target} == {0, 1})
+    f.set(f.history, streams={0: step.stream}, records={**f.history.records, "fault": []})
+    f.set(step.stream, steps=[step])
+    f.set(step.done, code="peer_failed", at_ns=step.issue.at_ns + 2100 * MS)
+
+
+@caught_by(outcomes.peer_failed_takes_two_seconds_and_an_outage)
+def a_peer_fails_early_in_an_outage(f):
+    step = f.failure("peer_failed")
+    f.set(f.history, streams={0: step.stream})
+    f.set(step.stream, steps=[step])
+    f.set(step.issue, at_ns=step.done_ns - 1970 * MS)
+
+
 @caught_by(outcomes.nothing_fails_without_a_reason)
 def an_operation_is_cancelled_out_of_the_blue(f):
     f.set(f.failure("peer_failed").done, cause="cancelled", code="cancelled")

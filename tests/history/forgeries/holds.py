@@ -1,7 +1,7 @@
 """Forgeries of holds and batches. They need the history of a congested run."""
 
 from checker import batches, failover, health, holds, memory, outcomes
-from checker.history import BY_OWN_NODE, BY_TARGET, MS, SECOND, Hold, Record
+from checker.history import BY_OWN_NODE, BY_TARGET, MS, SECOND, Hold, Record, Step
 
 from .deadlines import LoneWait
 from .forger import caught_when_congested as caught_by
@@ -54,12 +54,12 @@ def a_hold_is_kept_out_of_the_snapshots(f):
     f.set(step.stream, holds=[])
 
 
-@caught_by(health.every_step_has_an_outcome)
+@caught_by(health.no_step_takes_eight_seconds)
 def a_train_hangs_after_its_hold(f):
     step = _alone(f, "first_train", "handoff")
     _hold(f, step, 0, 5000)
     _finish(f, step, 12_990)
-    _allowed(health.every_step_has_an_outcome, f)
+    _allowed(health.no_step_takes_eight_seconds, f)
     _finish(f, step, 13_010)
 
 
@@ -80,6 +80,26 @@ def a_hold_hides_a_death(f):
     wait.fails(2510)
 
 
+@caught_by(outcomes.meeting_the_replacement_ends_the_wait)
+def a_hold_hides_a_replacement(f):
+    """It may keep work waiting only once a reset has made the endpoint the replacement's."""
+    _untroubled(f)
+    step = f.step("handoff", lambda s: s.life.node < 2 and s.window.life.end.intent == "killed")
+    dead = step.window.life
+    heirs = [life for life in f.history.lives.values() if life.number > dead.number]
+    at_ns = next(heir for heir in heirs if heir.node == dead.node).listening.at_ns
+    reset = Step(step.life, step.stream, step.window, Record({"what": "reset"}))
+    reset.done = Record({"at_ns": at_ns})
+    f.set(f.history, windows={0: step.window})
+    f.set(step.window, steps=[step])
+    f.set(step.stream, steps=[reset, step])
+    f.set(step.issue, at_ns=at_ns, step=1)
+    _hold(f, step, 0, 1000)
+    _finish(f, step, 1000)
+    _allowed(outcomes.meeting_the_replacement_ends_the_wait, f)
+    f.set(reset.done, at_ns=dead.start.at_ns)
+
+
 @caught_by(holds.a_target_shows_whom_it_holds)
 def a_target_holds_an_origin_unawares(f):
     step = _alone(f, "first_train", "handoff")
@@ -89,15 +109,15 @@ def a_target_holds_an_origin_unawares(f):
     _hold(f, step, 0, 1600, BY_TARGET)
 
 
-@caught_by(holds.holds_are_counted_and_timed)
+@caught_by(holds.holds_are_counted)
 def holds_go_uncounted(f):
     f.set(next(s for s in holds.trains(f.history) if s.holds).life.counters, holds=0)
 
 
-@caught_by(holds.holds_are_counted_and_timed)
+@caught_by(holds.a_hold_claims_no_time_from_before_it)
 def a_hold_claims_time_from_before_it_began(f):
     first, *_ = _hold(f, _alone(f, "first_train", "handoff"), 0, 100)
-    _allowed(holds.holds_are_counted_and_timed, f)
+    _allowed(holds.a_hold_claims_no_time_from_before_it, f)
     f.set(first, for_ns=SECOND)
 
 
@@ -111,12 +131,12 @@ def a_probe_waits_for_a_turn(f):
     _hold(f, _alone(f, "probes", "probe"), 0, 20)
 
 
-@caught_by(holds.only_a_train_is_held)
+@caught_by(holds.a_hold_ends_with_its_train)
 def a_hold_outlasts_its_train(f):
     step = _alone(f, "first_train", "handoff")
     _hold(f, step, 0, 1000)
     _finish(f, step, 700)
-    _allowed(holds.only_a_train_is_held, f)
+    _allowed(holds.a_hold_ends_with_its_train, f)
     _finish(f, step, 600)
 
 

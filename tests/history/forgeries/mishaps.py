@@ -16,29 +16,17 @@ def an_add_is_applied_behind_a_put_that_was_not(f):
     f.set(block, found=memory.BLANK)
 
 
-def _waits_for_the_fabric(f, is_chosen):
+@caught_by(failover.work_moves_to_the_fallback)
+def a_train_waits_for_the_fabric(f):
     f.idle_machine()
     fault = f.fault("silent_fabric")
-    step, start_ns = next(
-        (s, at) for its, s, at, _ in failover.waits(f.history) if its is fault and is_chosen(s)
-    )
+    step, start_ns = next((s, at) for its, s, at, _ in failover.waits(f.history) if its is fault)
     f.set(f.history, records={**f.history.records, "fault": [fault]})
     f.set(f.history, streams={0: step.stream})
     f.set(fault, at_least=[start_ns, start_ns + 1500 * MS])
     f.set(step.done, at_ns=start_ns + 990 * MS)
     assert not any(failover.work_moves_to_the_fallback(f.history)), "it moved in time"
     f.set(step.done, at_ns=start_ns + 1010 * MS)
-
-
-@caught_by(failover.work_moves_to_the_fallback)
-def a_train_waits_for_the_fabric(f):
-    _waits_for_the_fabric(f, lambda step: True)
-
-
-@caught_by(failover.work_moves_to_the_fallback)
-def all_the_trains_between_two_overloaded_nodes_wait_for_the_fabric(f):
-    f.add_records("overload", {})
-    _waits_for_the_fabric(f, failover.shares_one_thread)
 
 
 @caught_by(outcomes.peer_failed_takes_two_seconds_without_a_lane)
@@ -78,6 +66,24 @@ def a_lookup_reports_what_the_neighbour_lacks(f):
 @caught_by(identity.a_lookup_fails_only_for_the_peers_own_reasons)
 def a_lookup_takes_the_neighbour_for_a_restart(f):
     f.set(_last_lookup(f), code="peer_restarted")
+
+
+@caught_by(identity.a_lookup_fails_only_for_the_peers_own_reasons)
+def a_lookup_gives_up_on_a_peer_that_is_there(f):
+    f.idle_machine()
+    lookup = _last_lookup(f)
+    f.set(f.history, records={**f.history.records, "fault": [], "lookup": [lookup]})
+    f.set(lookup, code="peer_failed", at_ns=lookup.since_ns + 2000 * MS)
+
+
+@caught_by(identity.a_lookup_takes_two_seconds_without_a_lane_to_fail)
+def a_lookup_fails_while_the_fallback_works(f):
+    f.idle_machine()
+    fault = f.fault("fabric_outage")
+    start_ns, end_ns = fault.at_least
+    life = next(life for life in f.history.lives.values() if life.node != fault.node)
+    lookup = {"life": life.number, "target": fault.node, "since_ns": start_ns, "at_ns": end_ns}
+    f.add_records("lookup", {**lookup, "code": "peer_failed"})
 
 
 def _answered_by_the_neighbour(f, what):

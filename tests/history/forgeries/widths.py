@@ -18,7 +18,8 @@ def _show(f, lanes):
 
 
 def _narrow_life(f):
-    return next(life for life in f.history.lives.values() if widths.setting(f.history, life) == 1)
+    narrow = widths.nodes_with(f.history, io_threads=1)
+    return next(life for life in f.history.lives.values() if life.node in narrow)
 
 
 def _widen(f, endpoint, at_ns):
@@ -42,7 +43,8 @@ def the_fallback_has_two_streams(f):
 
 @caught_by(widths.streams_need_a_spare_thread_at_both_ends)
 def streams_open_to_a_node_with_one_thread(f):
-    step = f.step("handoff", lambda s: s.stream.target == _narrow_life(f).node)
+    narrow, by_trial = _narrow_life(f).node, widths.nodes_with(f.history, streams=0)
+    step = f.step("handoff", lambda s: s.life.node in by_trial and s.stream.target == narrow)
     _widen(f, step.stream, step.issue.at_ns)
 
 
@@ -60,7 +62,7 @@ def streams_outlast_their_train(f):
     _widen(f, step.stream, step.done_ns + 1310 * MS)
 
 
-@caught_by(widths.streams_close_after_a_second_without_a_backlog)
+@caught_by(widths.streams_open_only_for_a_backlog)
 def a_flood_of_adds_opens_streams(f):
     step = f.step("flood")
     _widen(f, step.stream, step.issue.at_ns)
