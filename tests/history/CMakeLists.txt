@@ -42,3 +42,10 @@ add_test(NAME ${forged_streams} COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_
 set_tests_properties(${wide} ${forged_streams} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
 set_tests_properties(${wide} PROPERTIES FIXTURES_SETUP wide_history RUN_SERIAL TRUE)
 set_tests_properties(${forged_streams} PROPERTIES FIXTURES_REQUIRED wide_history)
+
+# Under TSan the queue in front of the thread is longer than the limits, with no fault at all.
+if(NOT STILE_SANITIZE MATCHES thread)
+  set(saturated history.EveryPromiseHoldsOnASaturatedNode)
+  add_test(NAME ${saturated} COMMAND ${run} ${CMAKE_CURRENT_BINARY_DIR}/saturated --saturated)
+  set_tests_properties(${saturated} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300 RUN_SERIAL TRUE)
+endif()

@@ -3,6 +3,7 @@
 
 import argparse
 import itertools
+import math
 import os
 import random
 import shutil
@@ -12,9 +13,9 @@ from pathlib import Path
 
 import checker
 from checker.verdict import SKIPPED
-from driver import congestion, damage
+from driver import congestion, damage, saturation
 from driver.cluster import Cluster
-from driver.episodes import Episodes
+from driver.episodes import Episodes, sleep_ms
 from driver.mishaps import Damage, Mishaps
 from driver.network import NODES, Network, Unavailable
 from driver.wide import Wide
@@ -24,6 +25,8 @@ FULL_LOAD_CORES = 8
 CONGESTED_SLOWDOWN = 12
 # The same, for the work that goes on beside a wide train. That needs the cores.
 WIDE_SLOWDOWN = 8
+# And beside a crowd. The saturated thread must have a core to itself, or its delays are excused.
+SATURATED_SLOWDOWN = 8
 
 
 def parse_arguments():
@@ -45,6 +48,9 @@ def parse_arguments():
     )
     mode.add_argument(
         "--wide", action="store_true", help="give the nodes threads, and strike extra streams"
+    )
+    mode.add_argument(
+        "--saturated", action="store_true", help="leave one node's only I/O thread no time to spare"
     )
     return parser.parse_args()
 
@@ -99,6 +105,14 @@ def play_wide(options, network, cluster):
         episode()
 
 
+def play_saturated(options, network, cluster):
+    episodes = saturation.Saturation(network, cluster, options.seed)
+    sleep_ms(saturation.GATHERING_MS)
+    episodes.calm()
+    episodes.calm()
+    deal(episodes, cluster, episodes.deck(), options.seconds)
+
+
 def record(options, network, scratch):
     # A machine that cannot keep up excuses so much time that the deadlines mean nothing.
     slowdown = options.slowdown * max(1, FULL_LOAD_CORES / len(os.sched_getaffinity(0)))
@@ -106,9 +120,13 @@ def record(options, network, scratch):
         slowdown = max(slowdown, CONGESTED_SLOWDOWN)
     if options.wide:
         slowdown = max(slowdown, WIDE_SLOWDOWN)
+    if options.saturated:
+        slowdown = max(slowdown, SATURATED_SLOWDOWN)
     command = [options.client, "--seed", str(options.seed), "--slowdown", str(slowdown)]
     command += ["--omit-fences"] * options.omit_fences + ["--congested"] * options.congested
     command += ["--wide"] * options.wide
+    if options.saturated:
+        command += ["--crowd", str(math.ceil(saturation.CROWD_ENDPOINTS / options.slowdown))]
     cluster = Cluster(command, scratch)
     try:
         if options.untimed:
@@ -117,6 +135,8 @@ def record(options, network, scratch):
             cluster.record("shaping")
         elif options.wide:
             cluster.record("widening", cores=len(os.sched_getaffinity(0)))
+        elif options.saturated:
+            cluster.record("saturation")
         else:
             counted, received = damage.rehearse(random.Random(options.seed))
             cluster.record("rehearsal", counted=counted, received=received)
@@ -125,6 +145,7 @@ def record(options, network, scratch):
         for node in NODES:
             cluster.await_work(node)
         mode = play_wide if options.wide else play_congested if options.congested else play
+        mode = play_saturated if options.saturated else mode
         mode(options, network, cluster)
     finally:
         cluster.finish()

@@ -1,6 +1,6 @@
 """Judges a history against the promises. It knows Stile only from its public documents."""
 
-from . import congested_coverage, coverage, health, memory, wide_coverage
+from . import congested_coverage, coverage, health, memory, saturated_coverage, wide_coverage
 from . import batches, damage, failover, holds  # noqa: F401 (they add rules)
 from . import identity, linearizability, outcomes, widths  # noqa: F401
 from .history import load  # noqa: F401
@@ -13,7 +13,7 @@ EXAMPLES = 3
 def exercised(history):
     """How often the run met each case that its mode is there for."""
     mode = wide_coverage if history.wide else congested_coverage if history.congested else coverage
-    return mode.measure(history)
+    return (saturated_coverage if history.saturated else mode).measure(history)
 
 
 def report(history):

@@ -14,11 +14,13 @@ CARRIER_NS = 1 * SECOND
 
 
 def waits(history):
-    """For each loss of the whole fabric, the steps that it met, and when each was the oldest.
-
-    Floods are left out: a long one shows no progress until its end.
-    """
+    """For each loss of the whole fabric, the steps that it met, and when each was the oldest."""
     faults = [f for f in history.records["fault"] if f.lanes == FABRIC and f.at_least]
+    return waits_in(history, faults)
+
+
+def waits_in(history, faults):
+    """Floods are left out: a long one shows no progress until its end."""
     for stream in (stream for stream in history.streams.values() if stream.kind != "tally"):
         for fault in (f for f in faults if f.node in (stream.life.node, stream.target)):
             start_ns, last_ns = fault.at_least[0], min(fault.at_least[1], stream.life.end.since_ns)

@@ -126,6 +126,10 @@ class History:
         return bool(self.records.get("shaping"))
 
     @property
+    def saturated(self):
+        return bool(self.records.get("saturation"))
+
+    @property
     def wide(self):
         return bool(self.records.get("widening"))
 

@@ -33,6 +33,7 @@ RULES = []
 def promises_tested(history):
     untested = NEVER_CONGESTED if history.congested else ONLY_CONGESTED
     untested += NEVER_CONGESTED if history.wide else ONLY_WIDE
+    untested += NEVER_CONGESTED if history.saturated else ()
     return [promise for promise in Promise if promise not in untested]
 
 

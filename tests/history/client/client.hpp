@@ -23,6 +23,7 @@ struct Options {
   std::uint32_t life = 0;  ///< Numbers the processes of a run, from 1.
   std::uint64_t seed = 0;
   std::filesystem::path directory;
+  unsigned crowd = 0;        ///< Further endpoints from kSaturatedNode to each of its peers.
   double slowdown = 1;       ///< Stretches the pauses between bursts of work.
   bool omit_fences = false;  ///< The negative control.
   bool neighbour = false;    ///< Another node on this one's host, which only listens.
@@ -38,6 +39,9 @@ struct Options {
   /// The work that each node does on each other, an endpoint for each.
   [[nodiscard]] std::vector<Kind> kinds() const;
 };
+
+/// The one with a single I/O thread.
+inline constexpr unsigned kSaturatedNode = 0;
 
 /// Who the neighbour says that it is.
 inline constexpr unsigned kNeighbour = kMaxNodes;
@@ -115,6 +119,12 @@ void run_hoarder(const std::stop_token& stop, Client& client);
 
 /// Offers a window for convoys, and sends those that the driver orders.
 void run_convoys(const std::stop_token& stop, Client& client);
+
+/// Offers the window that a crowd writes to.
+void run_crowd_target(const std::stop_token& stop, Client& client);
+
+/// Keeps a crowd of endpoints to one peer busy.
+void run_crowd(const std::stop_token& stop, Client& client, unsigned target);
 
 /// Records which endpoints the node's snapshots show to be held.
 void run_hold_watch(const std::stop_token& stop, Client& client);

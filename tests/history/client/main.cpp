@@ -103,6 +103,8 @@ void run(const Options& options) {
     servers.emplace_back(run_convoys, std::ref(client));
   } else if (options.wide) {
     servers.emplace_back(run_width_watch, std::ref(client));
+  } else if (options.crowd > 0) {
+    if (options.node != kSaturatedNode) servers.emplace_back(run_crowd_target, std::ref(client));
   } else {
     origins.emplace_back(run_inquirer, std::ref(client));
     if (options.node == 0) origins.emplace_back(run_hoarder, std::ref(client));
@@ -110,6 +112,9 @@ void run(const Options& options) {
   for (unsigned peer = 0; peer < options.addresses.size(); ++peer) {
     if (peer == options.node) continue;
     servers.emplace_back(run_target, std::ref(client), peer);
+    if (options.crowd > 0 && options.node == kSaturatedNode) {
+      origins.emplace_back(run_crowd, std::ref(client), peer);
+    }
     for (const Kind kind : options.kinds()) {
       origins.emplace_back(run_origin, std::ref(client), peer, kind);
     }
@@ -135,6 +140,7 @@ int main(int argc, char** argv) {
   app.add_option("--life", options.life)->required()->check(CLI::Range(1, 1023));
   app.add_option("--seed", options.seed)->required();
   app.add_option("--directory", options.directory)->required();
+  app.add_option("--crowd", options.crowd);
   app.add_option("--slowdown", options.slowdown);
   app.add_flag("--omit-fences", options.omit_fences);
   app.add_flag("--congested", options.congested);

@@ -65,6 +65,8 @@ class Stream {
   /// Both take completions the moment that they come.
   void pause(std::chrono::nanoseconds time);
   void drain();
+  /// Takes those that have come.
+  void poll() { take({}); }
 
   [[nodiscard]] const stile::Address& peer() const { return endpoint_.peer(); }
   [[nodiscard]] std::size_t outstanding() const { return steps_.size(); }

@@ -19,7 +19,7 @@ struct Shape {
 };
 
 constexpr std::size_t kKiB = 1024;
-constexpr std::array<Shape, 14> kShapes{{{"blocks", kSlots * 2048 * kKiB},
+constexpr std::array<Shape, 15> kShapes{{{"blocks", kSlots * 2048 * kKiB},
                                          {"odd_blocks", kSlots * 320 * kKiB},
                                          {"layers", 384 * kKiB},
                                          {"tally", 0},
@@ -32,7 +32,8 @@ constexpr std::array<Shape, 14> kShapes{{{"blocks", kSlots * 2048 * kKiB},
                                          {"batches", 3072 * kKiB},
                                          {"convoy", 2048 * kKiB},
                                          {"wide_blocks", kSlots * 4096 * kKiB},
-                                         {"wide_layers", 4096 * kKiB}}};
+                                         {"wide_layers", 4096 * kKiB},
+                                         {"crowd", 64 * kKiB}}};
 
 }  // namespace
 

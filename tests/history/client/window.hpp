@@ -34,6 +34,8 @@ enum class Kind : std::uint8_t {
   // Only on wide nodes.
   wide_blocks,
   wide_layers,
+  // Only from a saturated node.
+  crowd,
 };
 
 [[nodiscard]] std::string_view name(Kind kind);

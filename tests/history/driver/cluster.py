@@ -99,6 +99,22 @@ class Cluster:
 
             yield so_far
 
+    def busiest_thread(self, node):
+        """Gives a function: the longest that any one of its threads has run from now on."""
+
+        def by_thread():
+            times = {}
+            for file in Path(f"/proc/{self._running[node][1].pid}").glob("task/*/schedstat"):
+                with contextlib.suppress(OSError):
+                    times[file] = int(file.read_text().split()[0])
+            return times
+
+        def since():
+            return max((ran - before.get(file, 0) for file, ran in by_thread().items()), default=0)
+
+        before = by_thread()
+        return since
+
     def stop(self, node):
         _, process = self._running[node]
         process.send_signal(signal.SIGSTOP)

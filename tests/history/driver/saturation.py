@@ -1,0 +1,45 @@
+"""Episodes for a node whose only I/O thread always has work waiting. It is the victim of all."""
+
+import functools
+from time import monotonic_ns
+
+from .episodes import FATAL_MS, SURVIVABLE_MS, Episodes, sleep_ms
+from .network import FABRIC, LANES
+
+SATURATED_NODE = 0
+CROWD_ENDPOINTS = 48  # To each peer.
+GATHERING_MS = 4000  # The client adds an endpoint every 50 ms.
+CALM_MS = 1500
+RECOVERY_MS = 500
+
+
+class Saturation(Episodes):
+    def deck(self):
+        """It takes about half a minute."""
+        deck = [functools.partial(self._silent_fabric, way) for way in ("in", "out", "both") * 3]
+        deck += [
+            lambda: self._outage("short_outage", LANES, SURVIVABLE_MS, self._way()),
+            lambda: self._outage("long_outage", LANES, FATAL_MS, self._way()),
+        ]
+        self._random.shuffle(deck)
+        return deck
+
+    def calm(self):
+        """The control: what the load does with no fault, and how busy it keeps the thread."""
+        since_ns, busiest_ns = monotonic_ns(), self._cluster.busiest_thread(SATURATED_NODE)
+        sleep_ms(CALM_MS)
+        ran_ns, at_least = busiest_ns(), [since_ns, monotonic_ns()]
+        self._cluster.record("calm", node=SATURATED_NODE, at_least=at_least, ran_ns=ran_ns)
+
+    def _victim(self):
+        return SATURATED_NODE
+
+    def _silent_fabric(self, direction):
+        """A blip comes first. Lanes that have all just been late are what congestion looks like."""
+        self._filter("fabric_blip", "drop", FABRIC, 50)
+        sleep_ms(200)
+        self._outage("silent_fabric", FABRIC, SURVIVABLE_MS, direction)
+
+    def _outage(self, name, lanes, duration_ms, direction):
+        self._filter(name, "drop", lanes, duration_ms, direction)
+        sleep_ms(RECOVERY_MS)
