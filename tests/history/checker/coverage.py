@@ -10,7 +10,7 @@ from .timeline import Spans, Timeline
 FAULTS = """blip drop drop_in drop_out loss refusal reset link_down total_blip fabric_outage
     short_outage long_outage short_stop long_stop instant_restart unseen_restart long_death
     short_refusal rolling_outage stranger lost_answers silent_fabric neighbour
-    unequal_lanes pulled_cable hoard""".split()
+    unequal_lanes pulled_cable hoard deaf_target""".split()
 DAMAGE = """damaged_small_requests damaged_small_answers damaged_large_requests
     damaged_large_answers damage_while_flapping damage_on_the_fallback""".split()
 CAUSES = """peer_failed peer_restarted cancelled bad_key out_of_bounds misaligned
@@ -122,7 +122,7 @@ def _deadlines(history):
         for start, end in timeline.silences(step)
         if end - start > long_ns
     ]
-    for name in ("long_outage", "long_stop", "long_death"):
+    for name in ("long_outage", "long_stop", "long_death", "deaf_target"):
         spans = Spans(fault.at_most for fault in history.records["fault"] if fault.name == name)
         yield f"silences timed in a {name}", sum(spans.within(at, at + 1) for at in starts)
 
@@ -132,6 +132,13 @@ def _mishaps(history):
     yield "handoffs applied, and failed because only answers were lost", sum(
         step.done.cause == "peer_failed" and muted.within(step.issue.at_ns, step.done_ns) > SECOND
         for step in memory.applied_failures(history)
+    )
+    yield "steps that had waited a second when their deaf target lost a connection", sum(
+        step.issue.at_ns + SECOND < fault.at_most[0] and fault.at_most[1] < step.done_ns
+        for fault in history.records["fault"]
+        if fault.name == "late_reset" and fault.connections
+        for step in history.finished()
+        if step.stream and step.stream.target == fault.node
     )
     waits = Counter(f.name for f, step, _, _ in failover.waits(history) if step.issue.number)
     for name in ("silent_fabric", "unequal_fabric_outage"):

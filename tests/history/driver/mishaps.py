@@ -11,6 +11,8 @@ from .network import FABRIC, FALLBACK, LANES, NODES, PORT, address
 
 NEW_PORT, NEIGHBOURS_PORT = PORT + 1, PORT + 2
 FLIPS_PER_SECOND = 80
+# Just before the deadline. The drop outlasts a second deadline that counts from there.
+LATE_RESET_MS, DEAFNESS_MS = 1900, 4500
 
 
 class Mishaps(Episodes):
@@ -23,6 +25,7 @@ class Mishaps(Episodes):
             self._unequal_lanes,
             self._pulled_cable,
             self._hoard,
+            self._deaf_target,
         ]
         self._random.shuffle(deck)
         return deck
@@ -58,6 +61,21 @@ class Mishaps(Episodes):
         with self._announcing("hoard-for", victim):
             sleep_ms(SURVIVABLE_MS - 200)
         sleep_ms(200)
+
+    def _deaf_target(self):
+        """It hears nobody, but is heard. At the last moment it loses connections.
+
+        That gives it news to send unasked, which is no sign that it could answer. Not every
+        connection is missed, so the endpoints lose one lane and then another.
+        """
+        victim, start = self._victim(), monotonic_ns()
+        self._start_filter("deaf_target", "drop", victim, LANES, DEAFNESS_MS, "in")
+        sleep_ms(max(0, LATE_RESET_MS - (monotonic_ns() - start) / MS))
+        for lane in self._random.sample(FABRIC, 2):
+            before = monotonic_ns()
+            count = self._network.reset_accepted_connections(victim, lane)
+            self._note("late_reset", victim, [lane], [before, monotonic_ns()], connections=count)
+        sleep_ms(DEAFNESS_MS - LATE_RESET_MS)
 
     def _pulled_cable(self):
         victim, lane = self._victim(), self._random.choice(FABRIC)

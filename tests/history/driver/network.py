@@ -195,6 +195,12 @@ class Network:
         return len(run(*inside(origin), "ss", "-HKtn", *ours, "sport", f":{port}").splitlines())
 
     @staticmethod
+    def reset_accepted_connections(node, lane):
+        """Those on which it is the target. Returns how many there were."""
+        ours = ["state", "established", "src", f"{host(node, lane)}:{PORT}"]
+        return len(run(*inside(node), "ss", "-HKtn", *ours).splitlines())
+
+    @staticmethod
     def reset_connections(node, lanes):
         """Returns how many there were."""
         subnets = " or ".join(f"dst 10.201.{lane}.0/24" for lane in lanes)

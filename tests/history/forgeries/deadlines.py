@@ -129,6 +129,15 @@ def requests_are_dropped_and_the_target_talks_unasked(f):
 
 
 @overdue
+def a_deaf_target_reports_a_lost_connection_at_the_last_moment(f):
+    wait = LoneWait(f, "deaf_target")
+    wait.answer(-LoneWait.LOOK_MS)
+    wait.target_writes(1900)
+    wait.origin_reads(1900)
+    return wait, 2000
+
+
+@overdue
 def answers_are_dropped_and_the_target_works_on(f):
     wait = LoneWait(f, "long_outage")
     for at_ms in range(200, 2400, 200):
