@@ -1,0 +1,55 @@
+# A saturated node
+
+**The problem.** When the whole fabric falls silent, no endpoint may stand still for a second: by then its work must be on the fallback. Under TSan, a node with one
+I/O thread took up to 2 s. It took the silence for congestion, waited 375 ms to hedge, and paid for its hedges from a budget. But under TSan a block takes
+up to 0.96 s with no fault at all, so that proved little. We wanted a history that fails in a release build, at the usual limits, under a load that keeps well
+inside them when nothing is wrong. It was written from the documents, without reading the transport.
+
+## The loads that were tried
+
+All ran at 4a431a7, on eight cores of a shared machine, whose speed varied twofold from run to run. Node 0 has the one thread, which ran for 90% to 99% of the time unless
+the row says otherwise. "Out" and "in" are further endpoints from and to it, for each of its three peers. Each keeps a fixed number of steps outstanding, two unless stated.
+The figures are the longest that any endpoint stood still, in milliseconds: with no fault, and in three to nine silent fabrics. Each row is one run.
+
+| A step is | Out, in | No fault | Silent fabric | |
+|---|---|---|---|---|
+| A block of 2 MiB | 8, 8 | 194 | 589 | |
+| | 16, 16 | 505 | 655 | No blip came first |
+| | 4, 4; 16 steps | 134 | 495 | |
+| | 16, 16; 8 steps | 736 | 1,104 | Too near the limit with no fault |
+| | 24, 0; 16 steps | 463 | 1,112 | One silence of five failed |
+| | 12, 0; 32 steps | 271 | 625 | |
+| | 0, 32; 16 steps | over 2,000 | 1,949 | The senders call it congestion, and are held, with no fault |
+| The same, and only one peer's fabric is silent | 8, 8 | 205 | 796 | |
+| | 12, 12 | 518 | 987 | |
+| | 14, 14 | 404 | 866 | |
+| | 16, 8; 4 steps | 558 | 1,065 | One of six failed |
+| The same, from a card without segmentation offload | 2, 0 | over 1,500 | 1,324 | Much like TSan. The thread ran for 73% |
+| With three segments at a time | 2, 0 | 527 | 841 | 86% |
+| A block, a fence and a get of it | 8, 8 | 459 | 800 | |
+| 256 KiB | 64, 0 | 920 | 1,482 | Taken while they were still connecting |
+| 2,048 puts of 1 KiB | 8, 0; 8 steps | 221 | 489 | |
+| 16,384 puts of 64 bytes | 8, 0 | 257 | 649 | |
+| 131,072 puts of 8 bytes | 2, 0; 1 step | 270 | 509 | |
+| 4,096 puts of 16 bytes | 0, 32; 4 steps | 97 | 461 | |
+| | 32, 0 | 204 | 1,035 | One of six failed |
+| | **48, 0** | **322** | **1,436** | **Nine of nine failed** |
+
+**Blocks could not show it.** The false belief in congestion is real in a release build. A blip of 50 ms on the fabric brings it on, hundreds of hedges are then refused, and a lone
+probe stands still for about 490 ms, against 100 ms without it. But that only adds 400 ms to a block's time in the queue. To pass a second, the queue must be
+half a second long already, and then the machine's mood decides. Losing the lanes one by one, resetting them in the silence, or losing packets first added nothing.
+
+**Many endpoints of small work did.** There a silence costs four or five times what the queue does, since each step of a failover waits for the thread again.
+That is the load of [`run.py --saturated`](../tests/history/README.md#on-a-saturated-node). The endpoints join one at a time: when all 144 connected at once, a probe took 0.9 s with no fault.
+
+**A wrong start.** The first runs left the usual work at its full pace, by mistake. All eight cores were busy and the thread got 60% of one, in slices too short to be
+recorded as gaps. That is starvation, not saturation. The history now asks the kernel how long the thread ran.
+
+## What the history shows
+
+It breaks two rules, and making the hedges of a stopped lane free (817a8a3) mends neither, though next to none are refused any more.
+
+- **Work reaches the fallback late.** By node 0's snapshots, nine endpoints in ten still call a fabric lane up after 350 ms of silence, and have not dialled the
+  fallback. Most move between 450 and 800 ms, and then need one or two turns of the queue.
+- **A living peer is called failed.** After an outage of 3 s, node 0 takes over 1.2 s to connect its 165 endpoints again. So a reset that began a second before
+  the outage ended gets `peer_failed` a second after it. A few steps fail in the outage of 1.5 s too.
