@@ -53,3 +53,12 @@ It breaks two rules, and making the hedges of a stopped lane free (817a8a3) mend
   fallback. Most move between 450 and 800 ms, and then need one or two turns of the queue.
 - **A living peer is called failed.** After an outage of 3 s, node 0 takes over 1.2 s to connect its 165 endpoints again. So a reset that began a second before
   the outage ended gets `peer_failed` a second after it. A few steps fail in the outage of 1.5 s too.
+
+| Longest standstill, ms: with no fault, and in a silent fabric (early `peer_failed`) | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| 4a431a7 | 322, 1,436 (19) | 341, 1,476 (17) | 456, 1,443 (11) |
+| With free hedges | 268, 1,273 (6) | 515, 1,482 (20) | 393, 1,480 (23) |
+| The same under ASan, with a quarter of the crowd | 237, 1,188 (0) | | |
+
+A silence lasts 1.5 s, so figures near that may hide longer waits. The run with 515 ms also failed its own control: the machine was slow then.
+Under a load of blocks, free hedges do help: the longest wait of a small step in a silence fell from about 490 ms to between 200 and 390.
