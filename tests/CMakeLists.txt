@@ -8,7 +8,12 @@ function(stile_test name)
   add_executable(${name}_tests ${sources})
   target_link_libraries(${name}_tests PRIVATE stile_test_support GTest::gmock GTest::gtest_main ${ARGN})
   set(discovery TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
-  gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "-*Timed.*:*Descriptors.*" PROPERTIES TIMEOUT 180)
+  # Under TSan these keep several threads busy for a minute, so they start first, and have room.
+  if(name MATCHES "^(chaos|starvation)$")
+    set(heavy PROCESSORS 2 COST 60)
+  endif()
+  gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "-*Timed.*:*Descriptors.*"
+    PROPERTIES TIMEOUT 180 ${heavy})
   gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "*Descriptors.*"
     PROPERTIES TIMEOUT 180
     ENVIRONMENT "UBSAN_OPTIONS=suppressions='${PROJECT_SOURCE_DIR}/tests/support/no_descriptors.supp'")

@@ -112,7 +112,9 @@ bool LaneTable::open_stream(Instant now) {
 
   const auto is_free = [](const Lane& stream) { return stream.current == nullptr; };
   const auto at = std::ranges::find_if(extra_streams(), is_free) - extra_streams().begin();
-  if (std::cmp_equal(at + 1, kMaxStreams)) return false;
+  // A lane that carries nothing now may have its own connection back at any moment.
+  const auto own = std::ranges::count(lanes(), false, &Lane::fallback);
+  if (std::cmp_greater_equal(at + own, kMaxStreams)) return false;
   if (at == std::ssize(extra_streams())) streams_.emplace_back();
   OriginChannel& channel =
       add_channel(lane, stream_generation_ = successor(stream_generation_), now);

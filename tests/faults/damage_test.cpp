@@ -237,12 +237,14 @@ TEST(ABufferThatKeepsChanging, IsReissuedFromASnapshotAndCostsOneConnectionAtMos
   Node origin = must(Node::start({.zero_copy = ZeroCopy::never}));
   const Region region = must(target.register_region(memory));
   Endpoint peer = origin.connect(target.address());
-  for (std::uint64_t puts = 1; puts <= 200; ++puts) {
+  // A put is spoilt only if the writer runs beside the sender. Every put is judged, spoilt or not.
+  const auto give_up_at = Clock::now() + kPatience;
+  for (std::uint64_t puts = 1; puts <= 200 || damaged(target) == 0; ++puts) {
+    ASSERT_LT(Clock::now(), give_up_at) << "the writer never ran beside the sender";
     must(peer.put(source.all(), region.handle().at(0), Tag{}));
     ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
     ASSERT_LE(damaged(target), puts);
   }
-  if (damaged(target) == 0) GTEST_SKIP() << "the writer never ran beside the sender";
 }
 
 // The reply is one chunk, and takes three seconds. None of it is passed on until all has come.

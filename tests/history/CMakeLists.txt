@@ -3,7 +3,6 @@ add_executable(stile-history-client ${sources})
 target_link_libraries(stile-history-client PRIVATE stile::stile CLI11::CLI11 fmt::fmt)
 
 set(run ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py $<TARGET_FILE:stile-history-client>)
-set(kept ${CMAKE_CURRENT_BINARY_DIR}/run)
 if(STILE_SANITIZE)
   list(APPEND run --slowdown 4)
 endif()
@@ -12,40 +11,42 @@ if(STILE_SANITIZE MATCHES thread)
   list(APPEND run --untimed)
 endif()
 
-set(real history.EveryPromiseHoldsUnderRealFaults)
-set(control history.OrderBreaksWhenTheFencesAreLeftOut)
-set(forged history.EveryRuleRejectsAForgedHistory)
-add_test(NAME ${real} COMMAND ${run} ${kept})
-add_test(NAME ${control} COMMAND ${run} ${CMAKE_CURRENT_BINARY_DIR}/control --omit-fences)
-add_test(NAME ${forged} COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/forge.py ${kept})
-set_tests_properties(${real} ${control} ${forged} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
-set_tests_properties(${real} PROPERTIES FIXTURES_SETUP history PROCESSORS 4)
-set_tests_properties(${forged} PROPERTIES FIXTURES_REQUIRED history)
-# Without fences, writes to one slot race by design.
-set_tests_properties(${control} PROPERTIES ENVIRONMENT TSAN_OPTIONS=report_bugs=0)
+# add_history(NAME FOLDER CORES [OPTION...]) runs on cores of its own, in a stage of histories alone.
+# With fewer, the nodes wait for each other so much that time is not judged.
+function(add_history name folder cores)
+  add_test(NAME history.${name} COMMAND ${run} ${CMAKE_CURRENT_BINARY_DIR}/${folder} ${ARGN})
+  set_tests_properties(history.${name} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300
+    FIXTURES_SETUP history_${folder} LABELS history PROCESSORS ${cores} PROCESSOR_AFFINITY ON)
+endfunction()
 
-set(congested history.EveryPromiseHoldsOnCongestedLinks)
-set(forged_holds history.EveryRuleRejectsAForgedHold)
-set(kept ${CMAKE_CURRENT_BINARY_DIR}/congested)
-add_test(NAME ${congested} COMMAND ${run} ${kept} --congested)
-add_test(NAME ${forged_holds} COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/forge.py ${kept})
-set_tests_properties(${congested} ${forged_holds} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
-# The kernel shapes links on whichever core is sending, so other tests would take from their rates.
-set_tests_properties(${congested} PROPERTIES FIXTURES_SETUP congested_history RUN_SERIAL TRUE)
-set_tests_properties(${forged_holds} PROPERTIES FIXTURES_REQUIRED congested_history)
+# add_forgeries(NAME FOLDER) falsifies the history that was kept there.
+function(add_forgeries name folder)
+  add_test(NAME history.${name} COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/forge.py
+           ${CMAKE_CURRENT_BINARY_DIR}/${folder})
+  set_tests_properties(history.${name} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300
+    FIXTURES_REQUIRED history_${folder})
+endfunction()
 
-set(wide history.EveryPromiseHoldsWithExtraStreams)
-set(forged_streams history.EveryRuleRejectsAForgedStream)
-set(kept ${CMAKE_CURRENT_BINARY_DIR}/wide)
-add_test(NAME ${wide} COMMAND ${run} ${kept} --wide)
-add_test(NAME ${forged_streams} COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/forge.py ${kept})
-set_tests_properties(${wide} ${forged_streams} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
-set_tests_properties(${wide} PROPERTIES FIXTURES_SETUP wide_history RUN_SERIAL TRUE)
-set_tests_properties(${forged_streams} PROPERTIES FIXTURES_REQUIRED wide_history)
+add_history(EveryPromiseHoldsUnderRealFaults run 8)
+add_forgeries(EveryRuleRejectsAForgedHistory run)
 
-# Under TSan the queue in front of the thread is longer than the limits, with no fault at all.
-if(NOT STILE_SANITIZE MATCHES thread)
-  set(saturated history.EveryPromiseHoldsOnASaturatedNode)
-  add_test(NAME ${saturated} COMMAND ${run} ${CMAKE_CURRENT_BINARY_DIR}/saturated --saturated)
-  set_tests_properties(${saturated} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300 RUN_SERIAL TRUE)
+# The kernel shapes links on whichever core is sending.
+set(congested_cores 8)
+if(STILE_SANITIZE MATCHES address)
+  set(congested_cores 16)
 endif()
+add_history(EveryPromiseHoldsOnCongestedLinks congested ${congested_cores} --congested)
+add_forgeries(EveryRuleRejectsAForgedHold congested)
+
+add_history(EveryPromiseHoldsWithExtraStreams wide 8 --wide)
+add_forgeries(EveryRuleRejectsAForgedStream wide)
+
+# It is about time alone. Under TSan the nodes of the other histories are saturated anyway.
+if(NOT STILE_SANITIZE MATCHES thread)
+  add_history(EveryPromiseHoldsOnASaturatedNode saturated 8 --saturated)
+endif()
+
+add_history(OrderBreaksWhenTheFencesAreLeftOut control 8 --omit-fences)
+# Without fences, writes to one slot race by design.
+set_tests_properties(history.OrderBreaksWhenTheFencesAreLeftOut PROPERTIES
+  ENVIRONMENT TSAN_OPTIONS=report_bugs=0)

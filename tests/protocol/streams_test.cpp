@@ -339,6 +339,14 @@ TEST(StreamsSetTo, SixteenMakeSixteenConnectionsInAll) {
   rig.finish();
 }
 
+TEST(StreamsSetTo, SixteenLeaveRoomForTheConnectionOfALaneThatIsSilent) {
+  CoreBoundRig rig(0, 16);
+  rig.train(300ms);
+  rig.links[1].stalled = true;
+  rig.train(300ms);
+  EXPECT_EQ(3 + rig.widest, 16U);
+}
+
 TEST(StreamsSetTo, OneNeverOpenThoughTheyWouldHelp) {
   CoreBoundRig rig(16, 1);
   rig.train(300ms);
