@@ -34,7 +34,8 @@ The other two of those six failed after 6 s, as one run had before, unexplained.
 A new one would have worked, and one was dialled every 150 ms, in place of the last. But the round trip was 200 ms, so each was closed before its challenge had come. That holds for any path
 whose handshake takes over 150 ms, which is a round trip of 50 to 75 ms: no connection that stops there is ever replaced.
 
-A rival now has four round trips, if that is longer. The lane's *shortest* round trip is used, and not the time that its last handshake took: that may have had an outage in it, and the next outage would then outlast the deadline.
+A rival now has four round trips, if that is longer. The endpoint's *shortest* round trip is used, and not the time that the last handshake took: that may have had an outage in it, and the next outage would then outlast the deadline.
+The lane's own was tried first. A review found that one probe which sat out a stall could make it 100 ms, and space the rivals 400 ms apart on a LAN. So one long lane among short ones is not covered.
 The estimate is capped at 100 ms, so paths much longer than 130 ms still cannot replace a stuck connection.
 
 | 24 runs side by side, 12 s each: one lane, 170 ms answers, 25 trains into 50 Mbit/s with 20 ms of buffer | `peer_failed` from a living peer |

@@ -143,8 +143,7 @@ void LaneTable::tend_lane(Lane& lane, Duration redial_after, Instant now) {
                      ? kAskAgain
                      : std::clamp((now - doubt) / 32, redial_after, kAskAgain);
   // On a long path, rivals that were replaced any sooner would none of them finish a handshake.
-  const Duration longer_round_trip = std::max(lane.estimate.round_trip(), round_trip());
-  redial_after = std::max({redial_after, excused_, kRoundTripsPerDial * longer_round_trip});
+  redial_after = std::max({redial_after, excused_, kRoundTripsPerDial * round_trip()});
   // If no lane answers, a rival is dialled all the same. Its welcome shows that the peer is there.
   const bool unheard =
       redial_interval(now) == kAskAgain && now - unmoved_since(*lane.current) >= kStoppedAfter / 2;

@@ -31,8 +31,8 @@ void Origin::handle_activity(OriginChannel& channel, Instant now) {
   STILE_RARE_IF(channel.is_accused(), "origin: accused lane acquitted");
   channel.acquit();
   channel.heard_at = now;
-  // The target writes only when it has just heard from us, so any byte is an answer. A welcome is
-  // not: a path can pass handshakes and nothing else.
+  // The target writes only when it has just read something of ours, so any byte is an answer. A
+  // welcome is not: a path can pass handshakes and nothing else.
   if (channel.is_up()) answered_at_ = std::max(answered_at_, now);
   if (channel.is_up() && rest_ == Rest::asking) rest_ = Rest::awake;
   channel.answered = channel.is_up();

@@ -7,16 +7,19 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from pathlib import Path
 
 import stages
 import verdict
 
+EVERY_NAME = "."
+
 
 def parse_arguments():
     parser = argparse.ArgumentParser(prog="./dev test", description=__doc__, allow_abbrev=False)
     parser.add_argument("--build", type=Path, action="append", required=True, help="its folder")
-    parser.add_argument("-R", metavar="PATTERN", default=".", help="only the tests that match")
+    parser.add_argument("-R", metavar="PATTERN", default=EVERY_NAME, help="only those that match")
     parser.add_argument("-E", metavar="PATTERN", default="^$", help="none of those that match")
     parser.add_argument("--beside", metavar="COMMAND", help="a check to run on spare cycles")
     parser.add_argument(
@@ -47,13 +50,23 @@ class Beside:
         return verdict.Outcome(self._name, status, output)
 
 
+def select_tests(options, ctest_arguments):
+    selection = ["-R", options.R, "-E", options.E, *ctest_arguments]
+    by_build = [list(stages.list_tests(build, selection)) for build in options.build]
+    # A pattern may name a test that only some builds have.
+    if not (all if options.R == EVERY_NAME else any)(by_build):
+        sys.exit("A build has no tests, or none that match.")
+    tests = [test for each in by_build for test in each]
+    # One's success would hide the other's failure.
+    if twins := [name for name, n in Counter(test.name for test in tests).items() if n > 1]:
+        sys.exit(f"More than one test is called {twins[0]}.")
+    return tests
+
+
 def main():
     options, ctest_arguments = parse_arguments()
     cores = len(os.sched_getaffinity(0))
-    selection = ["-R", options.R, "-E", options.E, *ctest_arguments]
-    tests = [test for build in options.build for test in stages.list_tests(build, selection)]
-    if not tests:
-        sys.exit("No test matches.")
+    tests = select_tests(options, ctest_arguments)
 
     outcomes, seconds = [], {}
     for stage in stages.STAGES:

@@ -1,5 +1,6 @@
 """The runner is run on tests that are shell commands, by the real CTest."""
 
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -48,6 +49,22 @@ def test_a_missing_program_is_a_failure_and_no_skip(gate):
 
 def test_a_run_that_selects_nothing_fails(gate):
     assert gate({"build": [shell("a", "true")]}, "-R", "b").returncode == 1
+
+
+def test_so_does_one_in_which_a_build_has_no_tests(gate):
+    assert gate({"build": [shell("a", "true")], "build-asan": []}).returncode == 1
+
+
+def test_and_one_in_which_two_tests_have_one_name(gate):
+    assert gate({"build": [shell("a", "false"), shell("a", "true")]}).returncode == 1
+
+
+def test_only_a_history_is_pinned(gate):
+    tests = [
+        shell("history", "test $(nproc) = 1", "LABELS history"),
+        shell("other", f"test $(nproc) = {len(os.sched_getaffinity(0))}"),
+    ]
+    assert gate({"build": tests}).returncode == 0
 
 
 def test_the_command_beside_the_tests_counts_as_one(gate):

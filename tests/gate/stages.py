@@ -8,7 +8,7 @@ import json
 import subprocess
 from dataclasses import dataclass
 
-# Each has cores of its own, by PROCESSORS and PROCESSOR_AFFINITY. What they record is forged later.
+# Each is pinned to as many cores as its PROCESSORS says. What they record is forged later.
 HISTORY = "history"
 # They mostly wait for a deadline, and must wake on time: only each other is running.
 TIMED = "timed"
@@ -42,6 +42,8 @@ def list_tests(build, selection):
             properties.pop(name, None)
         # There is no command if the program was not found, and then the test must fail.
         command = test.get("command", ["program-not-found"])
+        # Not in CMake, or a bare `ctest` would pin it to one core.
+        properties["PROCESSOR_AFFINITY"] = HISTORY in properties.get("LABELS", [])
         yield Test(test["name"] + (f" ({preset})" if preset else ""), command, properties)
 
 

@@ -16,7 +16,7 @@ endif()
 function(add_history name folder cores)
   add_test(NAME history.${name} COMMAND ${run} ${CMAKE_CURRENT_BINARY_DIR}/${folder} ${ARGN})
   set_tests_properties(history.${name} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300
-    FIXTURES_SETUP history_${folder} LABELS history PROCESSORS ${cores} PROCESSOR_AFFINITY ON)
+    FIXTURES_SETUP history_${folder} LABELS history PROCESSORS ${cores})
 endfunction()
 
 # add_forgeries(NAME FOLDER) falsifies the history that was kept there.
