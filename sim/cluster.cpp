@@ -33,7 +33,7 @@ void Cluster::strike(Fault fault) {
   if (fault == Fault::outage || fault == Fault::blackout || fault == Fault::narrowing) {
     impair_lanes(fault, span);
   } else if (fault == Fault::deafness) {
-    deafen_target();
+    deafen_target(longest);
   } else if (fault == Fault::sever) {
     target.sever_a_connection();
   } else if (fault == Fault::crash) {
@@ -94,13 +94,12 @@ void Cluster::impair_lanes(Fault fault, Duration span) {
   }
 }
 
-void Cluster::deafen_target() {
-  constexpr Duration kSpan = 4500ms;
+void Cluster::deafen_target(Duration span) {
   if (world_.now() < world_.deaf_until) return;
-  world_.trace("fault: the target is deaf for {} us", kSpan / 1us);
-  world_.impair(kSpan);
+  world_.trace("fault: the target is deaf for {} us", span / 1us);
+  world_.impair(span);
   world_.deaf_since = world_.now();
-  world_.deaf_until = world_.now() + kSpan;
+  world_.deaf_until = world_.now() + span;
   for (LaneCondition& condition : network_.conditions) {
     condition.deaf_until.at(protocol::raw(Side::target)) = world_.deaf_until;
   }

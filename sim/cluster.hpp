@@ -29,7 +29,7 @@ class Cluster {
  private:
   Task* accept(Socket& socket, OriginNode& origin);
   void impair_lanes(Fault fault, Duration span);
-  void deafen_target();
+  void deafen_target(Duration span);
   void crash(Duration down);
   void revoke();
   void desert(OriginNode& origin);

@@ -161,6 +161,7 @@ void plan_blackout(Scenario& scenario, Random& random) {
 // No thread is slow, so whatever such a target says after a silence, it says unasked.
 void plan_deafness(Scenario& scenario, Random& random) {
   scenario.faults = {Fault::deafness, Fault::sever};
+  scenario.longest_fault = 4500ms;
   scenario.strikes = random.spread(2, 12);
   scenario.strike_odds = static_cast<unsigned>(random.spread(8, 1000));
 }

@@ -9,6 +9,7 @@ import pytest
 import verdict
 from verdict import Outcome, Status
 
+HISTORY = "LABELS history PROCESSORS 8"
 FORK = "node.Fork.AChildCanStartANodeOfItsOwn"
 
 
@@ -59,11 +60,15 @@ def test_and_one_in_which_two_tests_have_one_name(gate):
     assert gate({"build": [shell("a", "false"), shell("a", "true")]}).returncode == 1
 
 
-def test_only_a_history_is_pinned(gate):
-    tests = [
-        shell("history", "test $(nproc) = 1", "LABELS history"),
-        shell("other", f"test $(nproc) = {len(os.sched_getaffinity(0))}"),
-    ]
+def test_histories_that_run_together_share_no_core(gate):
+    """Each takes a lock for every core that it may use."""
+    script = f"""{sys.executable} -c 'if True:
+        import fcntl, os, time
+        locks = [open(f"core{{core}}", "w") for core in os.sched_getaffinity(0)]
+        assert len(locks) >= {min(8, len(os.sched_getaffinity(0)))}
+        for lock in locks: fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        time.sleep(0.3)'"""
+    tests = [shell(name, script, HISTORY) for name in "abcde"]
     assert gate({"build": tests}).returncode == 0
 
 
@@ -89,7 +94,7 @@ def test_stages_do_not_overlap(gate):
     tests = [
         shell("untimed", "test -e timed"),
         shell("timed", "test -e history && sleep 0.2 && touch timed", "LABELS timed"),
-        shell("history", "sleep 0.2 && touch history", "LABELS history"),
+        shell("history", "sleep 0.2 && touch history", HISTORY),
     ]
     assert gate({"build": tests}).returncode == 0
 

@@ -8,7 +8,9 @@ import json
 import subprocess
 from dataclasses import dataclass
 
-# Each is pinned to as many cores as its PROCESSORS says. What they record is forged later.
+import pinning
+
+# Each has as many cores to itself as its PROCESSORS says. What they record is forged later.
 HISTORY = "history"
 # They mostly wait for a deadline, and must wake on time: only each other is running.
 TIMED = "timed"
@@ -42,8 +44,6 @@ def list_tests(build, selection):
             properties.pop(name, None)
         # There is no command if the program was not found, and then the test must fail.
         command = test.get("command", ["program-not-found"])
-        # Not in CMake, or a bare `ctest` would pin it to one core.
-        properties["PROCESSOR_AFFINITY"] = HISTORY in properties.get("LABELS", [])
         yield Test(test["name"] + (f" ({preset})" if preset else ""), command, properties)
 
 
@@ -57,6 +57,9 @@ def run(tests, folder, cores, ctest_arguments):
     folder.mkdir(parents=True, exist_ok=True)
     with open(folder / "CTestTestfile.cmake", "w") as file:
         for test in tests:
+            if test.stage == HISTORY:
+                test.command = [*pinning.WRAPPER, *test.command]
+                test.properties["RESOURCE_GROUPS"] = pinning.claim(test.properties["PROCESSORS"])
             name = _quoted(test.name)
             properties = (f"{key} {_quoted(value)}" for key, value in test.properties.items())
             print(f"add_test({name} {' '.join(map(_quoted, test.command))})", file=file)
@@ -64,5 +67,6 @@ def run(tests, folder, cores, ctest_arguments):
     report = (folder / "report.xml").resolve()
     report.unlink(missing_ok=True)
     ctest = ["ctest", "--test-dir", folder, "--parallel", str(cores), "--output-on-failure"]
+    ctest += ["--resource-spec-file", pinning.describe_machine(folder)]
     subprocess.run([*ctest, "--output-junit", report, *KEEP_THE_END, *ctest_arguments], check=False)
     return report
