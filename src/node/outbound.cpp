@@ -70,11 +70,12 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
     const bool more = ingest(now);
     until = std::min(until, now + kLongTurn);
     // A failure's deadline is not met until the last of what it cancels has been told.
-    const bool overdue = more && origin->failure();
-    if (more && pages < kMostPagesPerTurn && (overdue || now < until)) continue;
+    const bool untold = more && origin->failure();
+    if (more && pages < kMostPagesPerTurn && (untold || now < until)) continue;
 
     keep_time(now);
-    if (overdue || origin->is_in_doubt(now)) return {.line = Line::urgent, .at = timer_};
+    set_overdue(origin->is_overdue(now));
+    if (untold || origin->is_in_doubt(now)) return {.line = Line::urgent, .at = timer_};
     if (attending_) return {.line = Line::bulk, .at = timer_};
     // Small work keeps to one lane, and on that lane's thread it needs one wakeup and not two.
     return {.join = last_woken_, .at = timer_};
@@ -245,12 +246,14 @@ void Outbound::Access::wake(protocol::OriginChannel& channel, Signals& signals) 
   } else if (channel.driver != nullptr) {
     auto& connection = *static_cast<OutboundConnection*>(channel.driver);
     if (channel.invited) outbound_.last_woken_ = connection.thread();
+    connection.set_overdue(outbound_.origin_.is_overdue(clock_now()));
     connection.wake(&signals);
   } else if (channel.is_closed()) {
     outbound_.origin_.handle_closed(channel, clock_now());
   } else {
     const auto connection =
         std::make_shared<OutboundConnection>(outbound_.shared_from_this(), channel);
+    connection->set_overdue(outbound_.origin_.is_overdue(clock_now()));
     const Line usual = outbound_.origin_.has_backlog() ? Line::bulk : Line::small;
     outbound_.context_->scheduler.adopt(connection, channel.urgent ? Line::urgent : usual,
                                         &signals);

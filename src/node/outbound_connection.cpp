@@ -155,6 +155,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
   const Instant now = clock_now();
   const auto origin = access();
   origin->end_write(channel_, count, now);
+  set_overdue(origin->is_overdue(now));
   return !blocked_ && origin->has_more_to_write(channel_) ? Step::all : Step::some;
 }
 
@@ -175,6 +176,7 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn) {
     if (link_->take_activity() && count == 0 && !link_->failure())
       origin->handle_activity(channel_, now);
     origin->end_read(channel_, count, now);
+    set_overdue(origin->is_overdue(now));
     origin.note_read(channel_);
   }
   while (!channel_.copies.empty()) land_replies();

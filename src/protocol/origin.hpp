@@ -125,6 +125,10 @@ class Origin {
     return queue_.waiting() && rest_ != Rest::resting &&
            (now - answered_at_ >= kLapse || !lanes_.any_up());
   }
+  /// Work has waited so long that what comes next is likely to be a failover.
+  [[nodiscard]] bool is_overdue(Instant now) const {
+    return queue_.waiting() && rest_ != Rest::resting && now - progress_at_ >= kOverdueAfter;
+  }
   /// Small requests, and pieces that have been cut from large ones, that have yet to leave.
   [[nodiscard]] std::uint64_t unsent_pieces() const {
     return std::max(queue_.cut_end(), unsent_) - unsent_;

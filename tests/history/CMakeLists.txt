@@ -11,12 +11,12 @@ if(STILE_SANITIZE MATCHES thread)
   list(APPEND run --untimed)
 endif()
 
-# add_history(NAME FOLDER CORES [OPTION...]) runs on cores of its own, in a stage of histories alone.
-# With fewer, the nodes wait for each other so much that time is not judged.
-function(add_history name folder cores)
+# add_history(NAME FOLDER CORES SECONDS [OPTION...]) runs on cores of its own, beside other histories.
+# With fewer, the nodes wait for each other so much that time is not judged. The longest go first.
+function(add_history name folder cores seconds)
   add_test(NAME history.${name} COMMAND ${run} ${CMAKE_CURRENT_BINARY_DIR}/${folder} ${ARGN})
   set_tests_properties(history.${name} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300
-    FIXTURES_SETUP history_${folder} LABELS history PROCESSORS ${cores})
+    FIXTURES_SETUP history_${folder} LABELS history PROCESSORS ${cores} COST ${seconds})
 endfunction()
 
 # add_forgeries(NAME FOLDER) falsifies the history that was kept there.
@@ -27,26 +27,28 @@ function(add_forgeries name folder)
     FIXTURES_REQUIRED history_${folder})
 endfunction()
 
-add_history(EveryPromiseHoldsUnderRealFaults run 8)
+add_history(EveryPromiseHoldsUnderRealFaults run 8 85)
 add_forgeries(EveryRuleRejectsAForgedHistory run)
 
 # The kernel shapes links on whichever core is sending.
 set(congested_cores 8)
+set(congested_seconds 70)
 if(STILE_SANITIZE MATCHES address)
   set(congested_cores 16)
+  set(congested_seconds 120)  # Really 60, but two blocks of cores are free at once only at the start.
 endif()
-add_history(EveryPromiseHoldsOnCongestedLinks congested ${congested_cores} --congested)
+add_history(EveryPromiseHoldsOnCongestedLinks congested ${congested_cores} ${congested_seconds} --congested)
 add_forgeries(EveryRuleRejectsAForgedHold congested)
 
-add_history(EveryPromiseHoldsWithExtraStreams wide 8 --wide)
+add_history(EveryPromiseHoldsWithExtraStreams wide 8 40 --wide)
 add_forgeries(EveryRuleRejectsAForgedStream wide)
 
 # It is about time alone. Under TSan the nodes of the other histories are saturated anyway.
 if(NOT STILE_SANITIZE MATCHES thread)
-  add_history(EveryPromiseHoldsOnASaturatedNode saturated 8 --saturated)
+  add_history(EveryPromiseHoldsOnASaturatedNode saturated 8 50 --saturated)
 endif()
 
-add_history(OrderBreaksWhenTheFencesAreLeftOut control 8 --omit-fences)
+add_history(OrderBreaksWhenTheFencesAreLeftOut control 8 10 --omit-fences)
 # Without fences, writes to one slot race by design.
 set_tests_properties(history.OrderBreaksWhenTheFencesAreLeftOut PROPERTIES
   ENVIRONMENT TSAN_OPTIONS=report_bugs=0)

@@ -104,6 +104,26 @@ TEST(ReadyQueue, AFloodOfHandshakesLeavesThreeQuartersOfTheTime) {
   EXPECT_NEAR(bulk_runs, 6000, 1);
 }
 
+TEST(ReadyQueue, AFailoverPassesBothToo) {
+  Lines queue;
+  for (int peer = 0; peer < 500; ++peer) queue.push(peer % 2 == 0 ? small : bulk);
+  for (int step = 0; step < 100; ++step) {
+    run_next(queue, 500us, 100us);
+    queue.push(overdue);
+    ASSERT_EQ(queue.pop(), overdue);
+    queue.charge(overdue, 50us);
+  }
+}
+
+TEST(ReadyQueue, AFloodOfOverdueWorkLeavesAQuarterOfTheTime) {
+  Lines queue;
+  for (int peer = 0; peer < 5000; ++peer) queue.push(overdue);
+  queue.push(bulk);
+  int bulk_runs = 0;
+  for (int run = 0; run < 8000; ++run) bulk_runs += run_next(queue, 70us, 70us) == bulk ? 1 : 0;
+  EXPECT_NEAR(bulk_runs, 2000, 1);
+}
+
 TEST(ReadyQueue, ALongRunIsMadeUpFor) {
   Lines queue;
   queue.push(bulk);

@@ -346,10 +346,14 @@ class Overloaded : public testing::Test, public OriginRig {
   }
 };
 
-TEST_F(Overloaded, ANodeThatIsBehindDialsNeitherRivalsNorTheFallback) {
-  run_late_for(400ms, 15ms);
-  EXPECT_EQ(dials(0), 1U);
+TEST_F(Overloaded, ANodeThatIsBehindDialsNoRivalsAndTheFallbackOnlyOnceItsWorkIsOverdue) {
+  run_late_for(kOverdueAfter / 2, 15ms);
+  EXPECT_FALSE(origin.is_overdue(now));
   EXPECT_EQ(dials(kFallback), 0U);
+  run_late_for(400ms - kOverdueAfter / 2, 15ms);
+  EXPECT_TRUE(origin.is_overdue(now));
+  EXPECT_EQ(dials(0), 1U);
+  EXPECT_EQ(dials(kFallback), 1U);
 }
 
 TEST_F(Overloaded, AnEndpointThatIsStillDiallingIsInDoubtFromTheStart) {

@@ -136,6 +136,7 @@ void IoThread::take_mail() {
 
 void IoThread::make_ready(Task& task) {
   if (task.is_queued()) return;
+  if (task.overdue_.load(std::memory_order_relaxed)) task.join(Line::overdue);
   ready_.push(task, task.line_);
   ready_with_lanes_ += task.has_lane() ? 1 : 0;
 }

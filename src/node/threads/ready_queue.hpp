@@ -1,4 +1,4 @@
-// The order in which a thread runs its ready tasks: in turn within three lines, which share the
+// The order in which a thread runs its ready tasks: in turn within four lines, which share the
 // thread by time. In the last, a turn is so many bytes.
 //
 // In one line, a block would wait behind every peer that has a few bytes to say,
@@ -6,7 +6,7 @@
 // over. Here no line waits for another while it uses less than its share.
 //
 // A few tasks are served at once, but a crowd must not outvote the blocks. So the
-// shares of the first two lines shrink as they lengthen.
+// shares of urgent and small work shrink as they lengthen.
 #pragma once
 
 #include <algorithm>
@@ -24,6 +24,9 @@ enum class Line : std::uint8_t {
   /// What deadlines hang on: timers and handshakes. From half the time down to a quarter.
   /// With more, the rivals that slow answers provoke would keep the answers slow for ever.
   urgent,
+  /// The tasks of an endpoint that has waited long for progress. Up to three quarters of the rest.
+  /// A failover is a dozen short turns, and on a full thread each would wait for everyone's work.
+  overdue,
   /// From a third of the rest down to an eighth. It gets cheaper by waiting, as it
   /// comes in bigger batches.
   small,
@@ -47,7 +50,7 @@ class ReadyQueue {
  public:
   [[nodiscard]] bool empty() const { return size() == 0; }
   [[nodiscard]] std::size_t size() const {
-    return lines_[0].size() + lines_[1].size() + lines_[2].size();
+    return lines_[0].size() + lines_[1].size() + lines_[2].size() + lines_[3].size();
   }
   void clear() {
     for (auto& line : lines_) line.clear();
@@ -62,10 +65,7 @@ class ReadyQueue {
   }
 
   Queued& pop() {
-    const Line line = is_next(Line::urgent, urgent_) ? Line::urgent
-                      : is_next(Line::small, small_) ? Line::small
-                      : !items(Line::bulk).empty()   ? Line::bulk
-                                                     : Line::small;
+    const Line line = next_line();
     for (Items& waiting = items(line);;) {
       Queued& item = waiting.front();
       waiting.pop_front();
@@ -80,6 +80,8 @@ class ReadyQueue {
   void charge(Line line, Duration time) {
     urgent_.add(line == Line::urgent ? -time : time / odds(Line::urgent, kUrgentOdds));
     if (line == Line::urgent) return;
+    overdue_.add(line == Line::overdue ? -time : time * kOverdueTimesTheRest);
+    if (line == Line::overdue) return;
     small_.add(line == Line::small ? -time : time / odds(Line::small, kSmallOdds));
   }
 
@@ -97,6 +99,7 @@ class ReadyQueue {
   };
   static constexpr Odds kUrgentOdds{.least = 1, .most = 3, .tasks_per_step = 32};
   static constexpr Odds kSmallOdds{.least = 2, .most = 7, .tasks_per_step = 16};
+  static constexpr int kOverdueTimesTheRest = 3;
 
   /// The time that a line is owed. Neither debt nor credit is saved up, except that
   /// a long run is made up for. Within reason: the process may have been stopped in it.
@@ -115,13 +118,23 @@ class ReadyQueue {
     return static_cast<int>(
         std::clamp(items(line).size() / range.tasks_per_step, range.least, range.most));
   }
-  bool is_next(Line line, const Credit& credit) {
-    return !items(line).empty() &&
-           (credit.owed >= Duration::zero() || items(line).size() == size());
+  /// The first that is owed time, or else the last that has anything to do.
+  Line next_line() {
+    const auto is_owed = [&](Line line, const Credit& credit) {
+      return !items(line).empty() && credit.owed >= Duration::zero();
+    };
+    if (is_owed(Line::urgent, urgent_)) return Line::urgent;
+    if (is_owed(Line::overdue, overdue_)) return Line::overdue;
+    if (is_owed(Line::small, small_)) return Line::small;
+    for (const Line line : {Line::bulk, Line::small, Line::overdue}) {
+      if (!items(line).empty()) return line;
+    }
+    return Line::urgent;
   }
 
-  std::array<Items, 3> lines_;
+  std::array<Items, 4> lines_;
   Credit urgent_;
+  Credit overdue_;
   Credit small_;
 };
 

@@ -62,6 +62,8 @@ class Task : public Queued {
   void wake(Signals* signals = nullptr) { post(kRun, signals); }
   /// Runs the task at `at`, or up to half a millisecond later.
   void set_timer(Instant at, Signals* signals = nullptr);
+  /// While this holds, it joins that line whenever it is woken.
+  void set_overdue(bool overdue) { overdue_.store(overdue, std::memory_order_relaxed); }
   [[nodiscard]] IoThread* thread() const { return thread_.load(std::memory_order_acquire); }
 
  protected:
@@ -98,6 +100,7 @@ class Task : public Queued {
   Task* next_in_inbox_ = nullptr;
   std::atomic<Instant> wanted_at_{kNever};
   std::atomic<std::uint8_t> mail_{kPosted};
+  std::atomic<bool> overdue_{false};
 
   // Its own thread's.
   bool finished_ = false;
