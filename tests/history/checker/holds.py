@@ -8,7 +8,7 @@ import bisect
 import itertools
 from collections import defaultdict
 
-from .health import bystander_ns, running_ns
+from .health import FOR_EVER_NS, bystander_ns, running_ns
 from .history import BY_TARGET, MS, SECOND, TRAIN_KINDS
 from .outcomes import LATENESS_NS
 from .rules import Promise, rule
@@ -132,14 +132,23 @@ def only_a_train_is_held(history):
             yield f"{stream} had no train: {hold}"
 
 
-@rule(Promise.HOLDS, timed=True)
-def a_hold_ends_with_its_train(history):
+def _holds_outlasting_their_trains(history, limit_ns):
     timeline = Timeline(history)
     for stream, hold, last in _holds_and_their_trains(history):
         if last and last.done_ns < hold.look.since_ns:
             held_up = timeline.held_up(stream.life)
-            if running_ns(held_up, last.done_ns, hold.look.since_ns) > LATENESS_NS:
+            if running_ns(held_up, last.done_ns, hold.look.since_ns) > limit_ns:
                 yield f"{stream} had had no train since {last.done_ns}: {hold}"
+
+
+@rule(Promise.HOLDS, timed=True)
+def a_hold_ends_with_its_train(history):
+    yield from _holds_outlasting_their_trains(history, LATENESS_NS)
+
+
+@rule(Promise.HOLDS)
+def no_hold_outlasts_its_train_for_ever(history):
+    yield from _holds_outlasting_their_trains(history, FOR_EVER_NS)
 
 
 def _between(moments, first_ns, last_ns):
@@ -158,9 +167,7 @@ def deliveries(history):
     return [{node: sorted(each) for node, each in lines.items()} for lines in (into, out_of)]
 
 
-@rule(Promise.HOLDS, timed=True)
-def a_train_waits_only_for_trains_that_move(history):
-    """So a sender that stalls in its turn holds up nobody, and holds form no cycle."""
+def _holds_in_idle_lines(history, limit_ns):
     timeline = Timeline(history)
     into, out_of = deliveries(history)
     for stream in (stream for stream in history.streams.values() if stream.holds):
@@ -168,8 +175,20 @@ def a_train_waits_only_for_trains_that_move(history):
         for by, first_ns, last_ns in unbroken_holds(stream):
             line = into.get(stream.target) if by == BY_TARGET else out_of.get(stream.life.node)
             for start_ns, end_ns in _between(line or [], first_ns, last_ns):
-                if (waited_ns := running_ns(troubled, start_ns, end_ns)) > IDLE_LINE_NS:
+                if (waited_ns := running_ns(troubled, start_ns, end_ns)) > limit_ns:
                     yield f"{stream} was held {waited_ns // MS} ms from {start_ns} in an idle line"
+
+
+@rule(Promise.HOLDS, timed=True)
+def a_train_waits_only_for_trains_that_move(history):
+    """So a sender that stalls in its turn holds up nobody, and holds form no cycle."""
+    yield from _holds_in_idle_lines(history, IDLE_LINE_NS)
+
+
+@rule(Promise.HOLDS)
+def no_train_waits_for_ever_in_an_idle_line(history):
+    """A hold excuses any wait, so without this an untimed run would not call a stuck one a hang."""
+    yield from _holds_in_idle_lines(history, FOR_EVER_NS)
 
 
 def overtakings(history):

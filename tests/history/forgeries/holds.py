@@ -140,6 +140,15 @@ def a_hold_outlasts_its_train(f):
     _finish(f, step, 600)
 
 
+@caught_by(holds.no_hold_outlasts_its_train_for_ever)
+def a_hold_is_never_lifted(f):
+    step = _alone(f, "first_train", "handoff")
+    _hold(f, step, 0, 21_000)
+    _finish(f, step, 1100)
+    _allowed(holds.no_hold_outlasts_its_train_for_ever, f)
+    _finish(f, step, 900)
+
+
 @caught_by(health.a_stuck_peer_does_not_delay_the_others)
 def a_probe_queues_behind_the_trains(f):
     step = _alone(f, "probes", "probe")
@@ -179,6 +188,15 @@ def a_stopped_sender_keeps_its_turn(f):
 @caught_by(holds.a_train_waits_only_for_trains_that_move)
 def a_train_to_a_stopped_target_keeps_its_turn(f):
     _held_in_an_idle_line(f, BY_OWN_NODE)
+
+
+@caught_by(holds.no_train_waits_for_ever_in_an_idle_line)
+def a_turn_never_comes(f):
+    step = _alone(f, "first_train", "handoff")
+    _finish(f, step, 21_000)
+    _hold(f, step, 0, 19_900)
+    _allowed(holds.no_train_waits_for_ever_in_an_idle_line, f)
+    _hold(f, step, 0, 20_100)
 
 
 @caught_by(holds.nobody_starves)
