@@ -179,7 +179,7 @@ def peer_restarted_takes_a_restart(history):
 def _was_reset_against(heir, step):
     """Then the endpoint has met the replacement, and work with a stale key waits for its turn."""
     resets = [s for s in step.stream.steps[: step.issue.step] if s.issue.what == "reset"]
-    return bool(resets) and resets[-1].ok and heir.start.at_ns < resets[-1].done_ns
+    return bool(resets) and resets[-1].ok and heir.listening.at_ns <= resets[-1].done_ns
 
 
 @rule(Promise.DEATH, timed=True)

@@ -97,7 +97,7 @@ def a_hold_hides_a_replacement(f):
     _hold(f, step, 0, 1000)
     _finish(f, step, 1000)
     _allowed(outcomes.meeting_the_replacement_ends_the_wait, f)
-    f.set(reset.done, at_ns=dead.start.at_ns)
+    f.set(reset.done, at_ns=at_ns - MS)  # The dead one's answer, read late.
 
 
 @caught_by(holds.a_target_shows_whom_it_holds)
