@@ -134,7 +134,7 @@ def _mishaps(history):
         for step in memory.applied_failures(history)
     )
     yield "steps that had waited a second when their deaf target lost a connection", sum(
-        step.issue.at_ns + SECOND < fault.at_most[0] and fault.at_most[1] < step.done_ns
+        step.issue.at_ns + SECOND < fault.at_most[0] < step.done_ns
         for fault in history.records["fault"]
         if fault.name == "late_reset" and fault.connections
         for step in history.finished()
