@@ -63,6 +63,14 @@ def streams_need_a_spare_thread_at_both_ends(history):
             yield f"life {life.number} has one thread, and opened {life.counters.streams_opened}"
 
 
+@rule(Promise.WIDTH)
+def forced_streams_open(history):
+    """However busy the cores are. So a starved run may lack some hits, but not the streams."""
+    awaited = {strike.origin for strike in history.records["strike"]}
+    for node in awaited - {endpoint.life.node for endpoint, _, _ in sightings(history)}:
+        yield f"node {node} was set to open extra streams, and none of its trains had any"
+
+
 def _sightings_and_their_backlogs(history):
     """With each sighting, the last step before it that could make a backlog, if any."""
     bulky = {}

@@ -53,6 +53,13 @@ def a_node_with_one_thread_opens_a_stream(f):
     f.set(_narrow_life(f).counters, streams_opened=1)
 
 
+@caught_by(widths.forced_streams_open)
+def a_node_ignores_its_setting(f):
+    origin = f.record("strike").origin
+    for life in (life for life in f.history.lives.values() if life.node == origin):
+        f.set(life, widths=[])
+
+
 @caught_by(widths.streams_close_after_a_second_without_a_backlog)
 def streams_outlast_their_train(f):
     f.idle_machine()
