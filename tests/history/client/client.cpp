@@ -21,7 +21,8 @@ unsigned Options::io_threads() const {
 
 unsigned Options::streams() const {
   // More than an endpoint may have on three lanes, and fewer. The other two nodes go by trial.
-  constexpr std::array<unsigned, kMaxNodes> kWide{6, 0, 3, 0};
+  // These are the two that lend pages: one is killed, and they have one queue of each depth.
+  constexpr std::array<unsigned, kMaxNodes> kWide{6, 0, 0, 3};
   return wide ? kWide.at(node) : 0;
 }
 

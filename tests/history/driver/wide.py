@@ -15,7 +15,7 @@ from .network import FABRIC, LANES
 
 # As the client sets them up: nodes that always open extra streams, one that does if they help, and
 # one with a single I/O thread.
-FORCED, BY_TRIAL, NARROW = (0, 2), 3, 1
+FORCED, BY_TRIAL, NARROW = (0, 3), 2, 1
 WIDE = (*FORCED, BY_TRIAL)
 KINDS = ("wide_blocks", "wide_layers")
 ORIGIN, TARGET = 0, 1
@@ -27,6 +27,8 @@ REST_MS = 2000
 # A train goes on for this long after its fault, to meet whatever that left behind.
 RECOVERY_MS = 150
 INTERRUPTION_MS = 300
+# A train that goes by trial runs this long before its fault, whatever it has opened by then.
+HEAD_START_MS = 300
 
 
 class Wide(Damage):
@@ -75,7 +77,10 @@ class Wide(Damage):
             self._strike("revoke()", self._revoke_its_region),
             self._strike("trickle", lambda: self._rest("trickle")),
             self._narrow_trains,
-            self._flap_under_trials,
+            self._under_trials(self._flap_twice),
+            self._under_trials(self._reset_busy_connections),
+            self._under_trials(lambda: self._filter("short_outage", "drop", LANES, SURVIVABLE_MS)),
+            self._under_trials(lambda: self._kill("killed_origin", 0, BY_TRIAL)),
         ]
         self._random.shuffle(deck)
         return deck
@@ -179,19 +184,27 @@ class Wide(Damage):
             with self._running(origin, target, KINDS[0]):
                 sleep_ms(600)
 
-    def _flap_under_trials(self):
+    def _under_trials(self, fault):
         """Streams come and go as they are tried, if there are idle cores. So none are demanded."""
-        self._end = BY_TRIAL
-        with self._running(BY_TRIAL, self._random.choice(FORCED), KINDS[0]):
-            for _ in range(2):
-                self.flap()
+
+        def episode():
+            self._end = BY_TRIAL
+            with self._running(BY_TRIAL, self._random.choice(FORCED), KINDS[0]):
+                sleep_ms(HEAD_START_MS)
+                fault()
+                sleep_ms(RECOVERY_MS)
+
+        return episode
+
+    def _flap_twice(self):
+        for _ in range(2):
+            self.flap()
 
     def _flap_under_two_trains(self):
         """The second comes the other way, so that both ends' threads have to be shared out anew."""
         origin, target, _ = self._train
         self._order("train", (target, origin, KINDS[0]))
-        for _ in range(2):
-            self.flap()
+        self._flap_twice()
         self._order("", (target, origin, KINDS[0]))
 
     def _kill_unseen(self):
