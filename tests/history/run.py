@@ -115,13 +115,15 @@ def play_saturated(options, network, cluster):
 
 def record(options, network, scratch):
     # A machine that cannot keep up excuses so much time that the deadlines mean nothing.
-    slowdown = options.slowdown * max(1, FULL_LOAD_CORES / len(os.sched_getaffinity(0)))
+    cores = len(os.sched_getaffinity(0))
+    slowdown = options.slowdown * max(1, FULL_LOAD_CORES / cores)
     if options.congested:
         slowdown = max(slowdown, CONGESTED_SLOWDOWN)
     if options.wide:
         slowdown = max(slowdown, WIDE_SLOWDOWN)
     if options.saturated:
         slowdown = max(slowdown, SATURATED_SLOWDOWN)
+    print(f"On {cores} cores, with a slowdown of {slowdown:g}", flush=True)
     command = [options.client, "--seed", str(options.seed), "--slowdown", str(slowdown)]
     command += ["--omit-fences"] * options.omit_fences + ["--congested"] * options.congested
     command += ["--wide"] * options.wide
@@ -134,7 +136,7 @@ def record(options, network, scratch):
         if options.congested:
             cluster.record("shaping")
         elif options.wide:
-            cluster.record("widening", cores=len(os.sched_getaffinity(0)))
+            cluster.record("widening", cores=cores)
         elif options.saturated:
             cluster.record("saturation")
         else:

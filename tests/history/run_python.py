@@ -63,7 +63,9 @@ def record(options):
     print(f"Seed {options.seed}; the history goes to {options.directory}", flush=True)
 
     os.environ["PYTHONPATH"] = f"{options.modules.resolve()}:{Path(__file__).resolve().parent}"
-    slowdown = max(1, FULL_LOAD_CORES / len(os.sched_getaffinity(0)))
+    cores = len(os.sched_getaffinity(0))
+    slowdown = max(1, FULL_LOAD_CORES / cores)
+    print(f"On {cores} cores, with a slowdown of {slowdown:g}", flush=True)
     command = [sys.executable, "-B", "-m", "python_check.client", f"--seed={options.seed}"]
     command += [f"--slowdown={slowdown}"] + ["--control"] * options.control
     cluster = Cluster(command, scratch)
