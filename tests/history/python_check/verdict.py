@@ -3,6 +3,7 @@
 from unittest import mock
 
 from checker.history import SECOND
+from checker.verdict import FAILED, PASSED, Findings, conclude, shares
 
 from . import rules
 
@@ -54,18 +55,22 @@ def report(history):
     exercised = rules.exercised(run)
     for what, count in sorted(exercised.items()):
         print(f"{count:>10}  {what}" + ("" if count else "   NOT EXERCISED"))
-    broken = False
-    for rule in rules.RULES:
-        violations = list(rule(run))
-        broken = broken or bool(violations)
+    excused = max(shares(history, lambda life: life.gaps).values())
+    print(f"Gaps in scheduling excused at most {excused:.1%} of a node's time.")
+    found = {rule: list(rule(run)) for rule in rules.RULES}
+    for rule, violations in found.items():
         print(f"{'BROKEN' if violations else 'kept':>10}  {rule.__name__}")
         for violation in violations[:EXAMPLES]:
             print(f"    ({len(violations)} in all) {violation}")
-    if broken or not all(exercised.values()):
-        return 1
+    findings = Findings(found, broken={rule for rule in found if found[rule]})
+    status, why = conclude(history, findings, [what for what in exercised if not exercised[what]])
+    if why:
+        print(why)
+    if status != PASSED:
+        return status
     missed = list(_missed_forgeries(run))
     print(*missed or ["Every forgery was caught."], sep="\n")
-    return 1 if missed else 0
+    return FAILED if missed else PASSED
 
 
 def report_control(history):
