@@ -48,3 +48,22 @@ bound is timed, and one of 20 s is not. Each of the three histories then passed 
 - **Forced streams found a defect at once.** With `streams = 6`, while single connections were being reset, two snapshots showed 6, 5 and 6 on the fabric: 17.
 - **The checker was slow** only for the plain history, 16 s of 83. Parsing each file as one document, and applying the rules side by side, made it 10 s.
   The rest is faults, which were not shortened.
+
+## The review
+
+Someone who had written none of this looked for what now goes unchecked, and for what could fail by chance.
+
+| Found | Changed |
+|---|---|
+| Under TSan a stuck hold was no hang. Held time is excused without bound, and every rule about a hold's reason was timed. | Two of those have untimed twins, at 20 s: a hold in an idle line, and one that outlasts its train. |
+| The two nodes with forced streams both had the deep queue, and the one that is killed lent no pages. | The other mortal node is forced instead. It lends, and has the small queue. |
+| The default, `streams = 0`, met only flaps. | Its trains also meet single resets, an outage and their origin's death. No streams are demanded of them. |
+| A starved run whose forced streams never opened was only not judged. | It fails, since they open however busy the cores are. |
+| The Python history excused gaps without bound. | It has the same tenth. |
+| A reset that the dead process had answered excused a hold, if it was read once the replacement had been started. | The replacement must have been listening. |
+| The late reset counted as exercised only if `ss -K` returned before the steps failed, about 100 ms later. | It need only have begun. |
+| A report did not say how much the load had been lightened. | Each run prints its cores and its slowdown. |
+
+**One loss stays.** The second run of each history under TSan, with four more threads on each node, is gone. So there congestion, holds and the mishaps meet
+only one to three I/O threads. The wide history now runs under TSan, with up to 16, but on open links. A race that needs both a hold
+and four threads would go unseen.
