@@ -64,6 +64,9 @@ Someone who had written none of this looked for what now goes unchecked, and for
 | The late reset counted as exercised only if `ss -K` returned before the steps failed, about 100 ms later. | It need only have begun. |
 | A report did not say how much the load had been lightened. | Each run prints its cores and its slowdown. |
 
+In two congested runs under TSan, no train was held for as much as 1 s in an idle line, so 20 s leaves room. The Python history's first two runs under
+the bound excused 23% and 42% of a node's time, on eight cores of a busy machine, and so were not judged. It has not been tried on more.
+
 **One loss stays.** The second run of each history under TSan, with four more threads on each node, is gone. So there congestion, holds and the mishaps meet
 only one to three I/O threads. The wide history now runs under TSan, with up to 16, but on open links. A race that needs both a hold
 and four threads would go unseen.
