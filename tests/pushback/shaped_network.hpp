@@ -20,6 +20,10 @@ struct Link {
 /// Holds what leaves by that device to the link's rate. What overflows its buffer is lost.
 void shape(const Namespace& where, const std::string& device, Link link);
 
+[[nodiscard]] inline double share(std::uint64_t part, std::uint64_t whole) {
+  return static_cast<double>(part) / static_cast<double>(whole);
+}
+
 /// What it makes lasts until the test ends.
 class ShapedNetwork : public testing::Test {
  protected:
