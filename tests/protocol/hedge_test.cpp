@@ -134,6 +134,15 @@ TEST_F(Congestion, OneThatOnlyCrawlsBesideBusySiblingsWaitsForTheBudget) {
   EXPECT_GT(counters().hedges_refused, 0U);
 }
 
+TEST_F(Congestion, WithSavingsItIsHedgedLongBeforeItCountsAsStopped) {
+  share_queues();
+  from.hedges.earn(kMostSavedBytes * kBytesPerHedgedByte);
+  links[1].rate = kRate / 10;
+  stream(100ms);
+  EXPECT_GT(counters().hedges, 0U);
+  EXPECT_EQ(counters().hedges_refused, 0U);
+}
+
 TEST_F(Congestion, WorkOnAConnectionThatHasEndedNeedsNoBudget) {
   from.spend_budget();
   from.kill(from.lane(1));
