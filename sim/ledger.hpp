@@ -53,6 +53,8 @@ class Ledger {
   [[nodiscard]] Instant moved_at() const { return moved_at_; }
   /// For each train that is over, how long after it was due.
   [[nodiscard]] const std::vector<Duration>& train_times() const { return train_times_; }
+  /// By the world's odometer.
+  [[nodiscard]] std::uint64_t last_train_end() const { return last_train_end_; }
 
  private:
   /// A request, a flush or a reset. Its tag is its index.
@@ -118,6 +120,7 @@ class Ledger {
   bool restart_excused_ = false;
   Instant moved_at_{};
   std::vector<Duration> train_times_;
+  std::uint64_t last_train_end_ = 0;
 
   std::size_t buffers_size_;
   std::unique_ptr<std::byte[]> buffers_;

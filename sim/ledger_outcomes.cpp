@@ -61,7 +61,11 @@ void Ledger::completed(std::uint64_t retired, std::span<const Completion> comple
     } else if (stretches_[call.stretch].failure == Errc::ok) {
       check_success(retired_, nullptr);
     }
-    if (call.train_due != kNever) train_times_.push_back(world_.now() - call.train_due);
+    ++world_.odometer;
+    if (call.train_due != kNever) {
+      train_times_.push_back(world_.now() - call.train_due);
+      last_train_end_ = world_.odometer;
+    }
     // The buffer is the caller's again, and the caller makes use of it.
     std::fill(buffers_.get() + returned_bytes_, buffers_.get() + call.buffers_end, kScribble);
     returned_bytes_ = call.buffers_end;

@@ -213,6 +213,7 @@ Scenario Scenario::draw(Weather weather, Random& random) {
   if (weather == Weather::uneven) plan_uneven_lanes(scenario, random);
   if (weather == Weather::unruly) plan_unruly_senders(scenario, random);
   if (weather == Weather::gridlock) plan_gridlock(scenario, random);
+  if (weather == Weather::convoy) plan_convoy(scenario, random);
   if (scenario.links) {
     scenario.spare_threads = 16;
     return scenario;

@@ -31,10 +31,11 @@ enum class Weather : std::uint8_t {
   uneven,     ///< One lane is slow, lossy or long.
   unruly,     ///< Some senders never stop, and some stall as soon as they are let go.
   gridlock,   ///< Congested and stormy at once.
+  convoy,     ///< Equal trains set out one after another, faster than their link carries them.
 };
 
 inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
-    {"calm", "slow", "stormy", "deaf", "congested", "uneven", "unruly", "gridlock"});
+    {"calm", "slow", "stormy", "deaf", "congested", "uneven", "unruly", "gridlock", "convoy"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.

@@ -56,6 +56,22 @@ class Simulation {
     return times;
   }
 
+  // In an order that ignored age, half of all pairs would be reversed. Sharing the link evenly
+  // keeps the order, but then all end late. One at a time would put the mean end at 53%.
+  [[nodiscard]] bool oldest_trains_ended_first() const {
+    std::vector<std::uint64_t> ends;
+    std::uint64_t sum = 0;
+    std::size_t reversed = 0;
+    for (const OriginNode& origin : cluster_.origins) {
+      const std::uint64_t end = origin.ledger.last_train_end();
+      reversed += std::ranges::count_if(ends, [&](std::uint64_t older) { return older > end; });
+      ends.push_back(end);
+      sum += end;
+    }
+    const std::size_t pairs = ends.size() * (ends.size() - 1) / 2;
+    return 100 * reversed < 30 * pairs && 100 * sum < 69 * std::ranges::max(ends) * ends.size();
+  }
+
   // A lane that is much slower than its siblings is meant to lose its work. So is one
   // whose thread is away for as long as it takes to dial another.
   [[nodiscard]] bool should_not_reissue() const {
@@ -155,13 +171,15 @@ Outcome run(const Scenario& scenario, const Random& random, bool trace) {
   if (trace) fmt::print("{}\n", scenario.to_string());
   Simulation simulation(world);
   simulation.run();
-  return {.weather = scenario.weather,
-          .violation = world.violation,
-          .steps = simulation.steps(),
-          .simulated = world.now() - Clock::kStart,
-          .counters = simulation.counters(),
-          .slow_but_sound = scenario.has_slow_threads() && simulation.should_not_reissue(),
-          .train_times = simulation.train_times()};
+  return {
+      .weather = scenario.weather,
+      .violation = world.violation,
+      .steps = simulation.steps(),
+      .simulated = world.now() - Clock::kStart,
+      .counters = simulation.counters(),
+      .slow_but_sound = scenario.has_slow_threads() && simulation.should_not_reissue(),
+      .disorderly = scenario.weather == Weather::convoy && !simulation.oldest_trains_ended_first(),
+      .train_times = simulation.train_times()};
 }
 
 // One run may be unlucky by a timeout of TCP's. The Summary holds them all to a closer bound.

@@ -26,6 +26,7 @@ struct Outcome {
   Counters counters;  ///< Of the origins.
   /// Nothing but its threads could have caused a reissue.
   bool slow_but_sound = false;
+  bool disorderly = false;  ///< A convoy's trains ended late, or out of turn.
   std::vector<Duration> train_times;
   Duration time_with_lane_dead{};  ///< Of the one train, if lanes are uneven.
   RareBranches reached{};

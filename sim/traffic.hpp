@@ -56,6 +56,8 @@ struct Train {
 void plan_congestion(Scenario& scenario, Random& random);
 /// The same, behind several origins that have far more to send than a turn allows.
 void plan_unruly_senders(Scenario& scenario, Random& random);
+/// Sixteen origins have a train each, of sixteen blocks, and set out three blocks apart.
+void plan_convoy(Scenario& scenario, Random& random);
 /// One origin sends flat out over a link for each lane, of which one has a handicap.
 void plan_uneven_lanes(Scenario& scenario, Random& random);
 

@@ -14,7 +14,7 @@ HERE = Path(__file__).resolve().parent
 PROTOCOL = HERE.parents[1] / "src" / "protocol"
 FIRST_BATCH_SEEDS = 100
 MOST_SEEDS = 400_000
-WEATHERS_WITH_LINKS = {"congested", "uneven", "unruly", "gridlock"}
+WEATHERS_WITH_LINKS = {"congested", "uneven", "unruly", "gridlock", "convoy"}
 MOST_SEEDS_WITH_LINKS = 6000
 
 
