@@ -33,3 +33,5 @@ lent pages were counted but never logged. By this rule, none of the 79 is damage
 
 **What is left.** If the origin had a replacement on its way already, and dials nothing more in that era, true damage to lent pages shows only in
 `seals_broken`. So does damage to a copy that was no longer wanted. And a caller that changes a buffer too soon still looks like damage.
+So a test on real sockets cannot demand that the first broken seal be reported. One demands nine in ten on a lane's own connection, one that an extra
+stream's are reported at all, and the rule itself is tested without a clock.

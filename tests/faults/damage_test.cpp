@@ -178,6 +178,8 @@ TEST(DamageToLentPages, IsToldOnAnExtraStreamToo) {
     }
   });
   Endpoint peer = origin.connect({{{relay.front()}}});
+  // Not every broken seal proves damage: the copy may be unwanted by then, or the next dial under
+  // way. Which ones must be told is judged without a clock, in tests/node/inbound_health_test.cpp.
   await("the target to tell of damage that it found in lent pages", [&] {
     must(peer.put(source, region.handle().at(0), Tag{}));
     EXPECT_EQ(next_completion(origin.completions()).code, Errc::ok);
