@@ -273,7 +273,7 @@ Each was checked by a second reader. None changed a seed or a load.
 - It took a `reset()` for a hit though the train had just run out, and failed because nothing was cancelled. Such a strike is dealt again.
 - A pulled cable left only 0.7 s in which snapshots were judged. It now stays out for 3 s, not 2.
 - Under TSan a node with one thread takes up to 0.96 s over a block with no fault at all, so it could not also move one to the fallback in a second; nor could it at older commits.
-  [It now runs twice](../docs/testing.md#what-the-sanitizers-are-not-asked). The system is not blameless: such a node takes a silent fabric for a congested one, waits 375 ms to hedge, and narrows its window to 256 KiB. That is not cured.
+  [It now runs twice](../docs/testing.md#what-the-sanitizers-are-not-asked). The system is not blameless: such a node takes a silent fabric for a congested one, waits 375 ms to hedge, and narrows its window to 256 KiB. ([Since cured](overdue-endpoints-go-first.md), and it runs once.)
 
 ## A test of holds assumed that they never lift
 
@@ -298,6 +298,14 @@ under `failover`. `get-reads-later-write` takes the target's guard away too, and
 
 Three faults, found by an independent history check, by a review, and by tracing one run that nobody had explained. A target that heard nothing still sent news, which the origin took for an answer. A held
 endpoint whose answers were slow never stopped its 30 s. And on a long path no new connection lived long enough to replace a stuck one. [The entry](what-counts-as-an-answer.md) has the rest.
+
+## A saturated node was slow to leave a silent fabric, and failed living peers after an outage
+
+Found by a history that was written for it. Paying for hedges was blamed, and was the smaller part: each step of a failover, and of a handshake, waited for all the node's other work. [The entry](overdue-endpoints-go-first.md) has the rest.
+
+## Seventeen connections, where sixteen are the most
+
+Found by the wide history, once streams could be forced open. While a lane was silent its share of the sixteen went to the others, though it still had its own connection.
 
 ## Not explained: a cold endpoint failed under TSan
 

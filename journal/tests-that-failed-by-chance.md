@@ -58,6 +58,9 @@ Its *convoy* weather has the sixteen trains and both bounds on their order, behi
 So the real test's failures need not all have been the machine's. The bounds must hold in 95% of seeds, which is less than the old test asked. Planted bugs that let the
 youngest go first, or hold nobody, are caught. A convoy also sends 2.1% of its bytes twice, which is twice what congested weather may, and which nothing bounds.
 
+It was meant for the gate, and is not in it. Five seeds in 3,000 break the *failover* checker's second, with or without the cap on when the fallback is dialled; one of them is among
+the test's 300. Neither its seeds nor that limit were changed. It stays as a reproducer for the lane policy, and until that is mended, the order of trains under loss is checked only by hand.
+
 ## Tests that tried again
 
 - **Small operations beside a held train** were repeated until five fell within one hold, since a hold can lift for a moment. They now run once. On the simulated clock,

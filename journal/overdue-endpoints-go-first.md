@@ -1,0 +1,40 @@
+# Overdue endpoints go first
+
+**The problem.** [The saturated history](a-saturated-node.md) broke two rules: work stood still for up to 1.48 s of a silent fabric, against 1 s, and a living peer got `peer_failed`
+after an outage. We had expected one cause, the budget for hedges, and had removed it: a lane that has stopped now loses its work without paying. That took the refusals away and left the standstill.
+
+**How we found out.** Each endpoint logged its dials, probes, accusations and hedges, and printed them after any long wait. Each run of the thread was logged too.
+
+- The fallback was dialled after 350 to 650 ms. An endpoint allows six times its usual wait, and 32 times its timer's lag, and on a full thread both are long.
+- A failover is about a dozen short turns: a probe, its answer, a plea for each lane, and the same again for a dead lane that has been given a dead sibling's work.
+  Each waited 100 to 300 ms, behind the batches of the endpoints that had moved already.
+- After an outage, 660 handshakes shared the urgent line's quarter of the thread with every timer. One round of it took 770 ms.
+
+**What was tried.** The load was batches of 4,096 puts, with which the longest wait is about 320 ms when nothing is wrong. Most rows are one run of nine silences, on a host whose speed varied twofold, so only large differences count.
+
+| | Longest standstill, ms | Early `peer_failed` |
+|---|---|---|
+| Free hedges alone | 1,273 to 1,482 | In every run |
+| Fallback after 150 ms, and the deadline excuses a timer that our own work made late | 1,439 (on shared cores) | Yes |
+| A full socket that takes a little more is not acquitted | 1,328 | Yes |
+| A lane that is behind is hedged without a plea; the urgent line keeps a half | 1,366, and 1,151 with no fault: rivals fed on each other | Not counted |
+| No plea, fallback after 150 or 300 ms, late timers excused, rivals only once the probe has left | 1,228 to 1,334 | In two runs of four |
+| ...and congestion no longer lengthens what a copy is expected to take | 1,050 | No |
+| ...and every late timer is excused | 1,298 and 1,402: that put off the doubt as well | Yes |
+| A full table of small puts counts as bulk work | 1,483 and 1,484 | In one of two |
+| Overdue endpoints join the urgent line | 1,482 | Yes |
+| They go to the front of their own line, and the fallback is dialled after 300 ms | 866 to 980 in four runs | No |
+| ...without that cap | 1,063 | Yes |
+| **They have a line of their own, with up to three quarters of the thread; fallback after 200 ms** | 814; 1,016 and 1,224 on a host that was short of cores | No |
+
+**A wrong start** was to go through the lane policy, condition by condition. Each one that went saved a round or two, and another took its place. Four of them also raised what a congested
+network sends twice from 0.99% to between 1.06% and 1.29% in the simulator. None was kept. What mattered was not how many turns a failover takes, but that each waited for everyone's work.
+
+**Chosen: the last row.** An endpoint whose work has not moved for 200 ms is *overdue*. Its task and its connections go before the small and the bulk work, and its fallback is dialled whatever its usual wait.
+Going to the front of the same line measured as well or better. But it has no bound: a peer that acknowledges nothing, very often, could have had the whole line. And in a line of their own an endpoint's timer still
+stands where its handshakes do, which [the storm of dials](a-storm-of-dials.md) needs.
+
+**What it costs.** Probes of overdue endpoints are now answered promptly, so there are more of them, and a thread that is full of failovers does perhaps a quarter less other work meanwhile.
+
+**What is left.** A failover still adds about half a second to the wait in the queue: 200 ms of doubt, a lull of 100 ms, and a second accusation for a socket that took a few bytes. So a node whose
+queue is itself half a second long still misses the history's limit.
