@@ -3,7 +3,6 @@
 
 import argparse
 import itertools
-import math
 import os
 import random
 import shutil
@@ -51,6 +50,9 @@ def parse_arguments():
     )
     mode.add_argument(
         "--saturated", action="store_true", help="leave one node's only I/O thread no time to spare"
+    )
+    parser.add_argument(
+        "--batch", type=int, help="with --saturated: this many puts in a batch, on any machine"
     )
     return parser.parse_args()
 
@@ -108,6 +110,7 @@ def play_wide(options, network, cluster):
 def play_saturated(options, network, cluster):
     episodes = saturation.Saturation(network, cluster, options.seed)
     sleep_ms(saturation.GATHERING_MS)
+    cluster.record("sizing", puts=options.batch or episodes.size_batches())
     episodes.calm()
     episodes.calm()
     deal(episodes, cluster, episodes.deck(), options.seconds)
@@ -128,7 +131,7 @@ def record(options, network, scratch):
     command += ["--omit-fences"] * options.omit_fences + ["--congested"] * options.congested
     command += ["--wide"] * options.wide
     if options.saturated:
-        command += ["--crowd", str(math.ceil(saturation.CROWD_ENDPOINTS / options.slowdown))]
+        command += ["--crowd", str(saturation.CROWD_ENDPOINTS)]
     cluster = Cluster(command, scratch)
     try:
         if options.untimed:
@@ -139,6 +142,7 @@ def record(options, network, scratch):
             cluster.record("widening", cores=cores)
         elif options.saturated:
             cluster.record("saturation")
+            cluster.announce("batch", options.batch or saturation.FIRST_BATCH)
         else:
             counted, received = damage.rehearse(random.Random(options.seed))
             cluster.record("rehearsal", counted=counted, received=received)

@@ -1,4 +1,4 @@
-"""What a run with a saturated node exercised. One whose thread had time to spare does not pass."""
+"""What a run with a saturated node exercised. Also whether its load was the intended one."""
 
 from collections import Counter
 
@@ -9,6 +9,8 @@ from .timeline import Timeline
 FAULTS = "blip reset silent_fabric short_outage long_outage".split()
 STEPS = "scatter handoff layer get flood probe volley reset churn".split()
 BUSY_SHARE = 0.8
+# The driver aims at 250 ms. A queue much longer than that would break the limits by itself.
+LONGEST_CALM_WAIT_NS = 400 * MS
 
 
 def _longest_standstill_ns(history, spells):
@@ -32,14 +34,31 @@ def _work(history):
     )
 
 
+def _busy_share(calm):
+    return calm.ran_ns / (calm.at_least[1] - calm.at_least[0])
+
+
+def failed_control(history):
+    """Why the load was not the one that the limits presume, if so. One good calm is enough."""
+    calms = [
+        (_busy_share(calm), _longest_standstill_ns(history, [calm]))
+        for calm in history.records.get("calm", [])
+    ]
+    if not calms or any(busy > BUSY_SHARE and wait <= LONGEST_CALM_WAIT_NS for busy, wait in calms):
+        return None
+    seen = " and ".join(f"{busy:.0%} with a wait of {wait // MS} ms" for busy, wait in calms)
+    return f"the load did not fit the machine: with no fault, the thread ran for {seen}"
+
+
+def needs_the_control(rule):
+    """A long queue makes work late. It is no reason to call a living peer failed."""
+    return rule.timed and rule is not outcomes.peer_failed_takes_two_seconds_without_a_lane
+
+
 def _load(history):
-    """A queue that was too long by itself would break the limit, and show nothing by it."""
     calms = history.records["calm"]
-    yield "calms in which the thread was saturated, and no wait took half the limit", sum(
-        calm.ran_ns > BUSY_SHARE * (calm.at_least[1] - calm.at_least[0])
-        and _longest_standstill_ns(history, [calm]) < failover.STANDSTILL_NS / 2
-        for calm in calms
-    )
+    yield "puts in a batch", sum(sizing.puts for sizing in history.records["sizing"])
+    yield "% of a calm in which the thread ran", int(100 * max(map(_busy_share, calms), default=0))
     silences = [fault for fault in history.records["fault"] if fault.name == "silent_fabric"]
     for where, spells in [("calm", calms), ("silent_fabric", silences)]:
         longest_ns = _longest_standstill_ns(history, spells)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from .parallel import parallel_map
 from .rules import rules_judged
+from .saturated_coverage import failed_control, needs_the_control
 from .timeline import Spans
 
 PASSED, FAILED, SKIPPED = 0, 1, 77
@@ -35,6 +36,8 @@ def judge(history, rules=None):
     violations = dict(zip(rules, evidence))
     with _stolen_time_excused(history):
         broken = {rule for rule in rules if violations[rule] and any(rule(history))}
+    if failed_control(history):
+        broken = {rule for rule in broken if not needs_the_control(rule)}
     return Findings(violations, broken)
 
 
@@ -56,7 +59,7 @@ def starvation(history):
     node = max(excused, key=excused.get)
     if excused[node] > MOST_EXCUSED and not history.untimed:
         return f"waits for a core excused {excused[node]:.1%} of node {node}'s time, over a tenth"
-    return None
+    return failed_control(history)
 
 
 def conclude(history, findings, unexercised=()):

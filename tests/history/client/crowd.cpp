@@ -2,6 +2,7 @@
 // sender's I/O thread much and the network little. An endpoint issues a batch only when one of its
 // own has completed. So the thread never runs out of work, yet its queue has a fixed length.
 #include <deque>
+#include <fstream>
 #include <thread>
 
 #include "offer.hpp"
@@ -17,6 +18,16 @@ constexpr std::size_t kPutBytes = 16;
 constexpr std::size_t kBatchesOutstanding = 2;
 /// They join one by one, so that the first of them do not wait behind everyone's handshakes.
 constexpr std::chrono::nanoseconds kJoinEvery = 50ms;
+
+/// The driver fits the length of a batch to the machine.
+std::span<const stile::Put> announced_batch(const Client& client,
+                                            std::span<const stile::Put> puts) {
+  std::size_t length = 0;
+  if (!(std::ifstream(client.options.directory / "batch") >> length) || length > puts.size()) {
+    give_up("the driver has announced no batch that fits the window");
+  }
+  return puts.first(length);
+}
 
 /// Never waits, and issues one step at most, so that the caller soon comes to the next endpoint.
 void keep_busy(Stream& stream, const Window& window, std::span<const stile::Put> batch) {
@@ -47,9 +58,9 @@ void run_crowd(const std::stop_token& stop, Client& client, unsigned target) {
     std::this_thread::sleep_for(5ms);
   }
   const std::vector<std::byte> source(kPutBytes);
-  std::vector<stile::Put> batch;
+  std::vector<stile::Put> puts;
   for (std::size_t at = 0; at < window->data().size(); at += kPutBytes) {
-    batch.push_back({source, window->at(kDataOffset + at)});
+    puts.push_back({source, window->at(kDataOffset + at)});
   }
 
   std::deque<Stream> streams;
@@ -58,6 +69,7 @@ void run_crowd(const std::stop_token& stop, Client& client, unsigned target) {
       streams.emplace_back(client, target, Kind::crowd);
       join_ns = now_ns() + kJoinEvery.count();
     }
+    const auto batch = announced_batch(client, puts);
     for (Stream& stream : streams) keep_busy(stream, *window, batch);
   }
   for (Stream& stream : streams) stream.drain();

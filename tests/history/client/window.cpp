@@ -33,7 +33,7 @@ constexpr std::array<Shape, 15> kShapes{{{"blocks", kSlots * 2048 * kKiB},
                                          {"convoy", 2048 * kKiB},
                                          {"wide_blocks", kSlots * 4096 * kKiB},
                                          {"wide_layers", 4096 * kKiB},
-                                         {"crowd", 64 * kKiB}}};
+                                         {"crowd", 1024 * kKiB}}};
 
 }  // namespace
 

@@ -1,7 +1,8 @@
 """Episodes for a node whose only I/O thread always has work waiting. It is the victim of all."""
 
 import functools
-from time import monotonic_ns
+import math
+from time import monotonic, monotonic_ns
 
 from .episodes import FATAL_MS, SURVIVABLE_MS, Episodes, sleep_ms
 from .network import FABRIC, LANES
@@ -9,6 +10,11 @@ from .network import FABRIC, LANES
 SATURATED_NODE = 0
 CROWD_ENDPOINTS = 48  # To each peer.
 GATHERING_MS = 4000  # The client adds an endpoint every 50 ms.
+FIRST_BATCH = 256  # Light on any machine, so that no limit is broken before the sizing.
+# The crowd has 288 batches outstanding, so at this rate each takes 160 ms, and the slowest 250.
+BATCHES_PER_SECOND = 1800
+SIZINGS = 5
+SETTLING_MS, COUNTING_MS = 300, 700
 CALM_MS = 1500
 RECOVERY_MS = 500
 
@@ -24,12 +30,31 @@ class Saturation(Episodes):
         self._random.shuffle(deck)
         return deck
 
+    def size_batches(self):
+        """The crowd is a closed loop, so with a fixed batch its waits would measure the machine.
+
+        A batch has a fixed cost too, so each round falls short of the aim and never beyond it.
+        """
+        puts = FIRST_BATCH
+        for _ in range(SIZINGS):
+            puts = math.ceil(puts * self._batches_per_second() / BATCHES_PER_SECOND) or 1
+            self._cluster.announce("batch", puts)
+            sleep_ms(SETTLING_MS)
+        return puts
+
     def calm(self):
         """The control: what the load does with no fault, and how busy it keeps the thread."""
         since_ns, busiest_ns = monotonic_ns(), self._cluster.busiest_thread(SATURATED_NODE)
         sleep_ms(CALM_MS)
         ran_ns, at_least = busiest_ns(), [since_ns, monotonic_ns()]
         self._cluster.record("calm", node=SATURATED_NODE, at_least=at_least, ran_ns=ran_ns)
+
+    def _batches_per_second(self):
+        with self._cluster.following(SATURATED_NODE, "issue") as issues:
+            since = monotonic()
+            sleep_ms(COUNTING_MS)
+            seconds = monotonic() - since
+            return sum(issue["what"] == "scatter" for issue in issues()) / seconds
 
     def _victim(self):
         return SATURATED_NODE

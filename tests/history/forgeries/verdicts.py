@@ -1,11 +1,14 @@
 """Forgeries of the machine. A busy one may leave time unjudged, and must never make a run pass."""
 
 import math
+from dataclasses import replace
 
 from checker import memory, outcomes, verdict
+from checker.history import MS, Record
 from checker.verdict import FAILED, PASSED, SKIPPED
 
 from .contents import a_put_lands_after_revoke
+from .errors import a_peer_fails_with_no_fault_at_all
 from .errors import an_endpoint_waits_on_though_its_peer_has_restarted
 
 
@@ -23,14 +26,34 @@ def _steal_everything(f):
         f.set(life, stolen=[(0, math.inf)])
 
 
+def _calms(*calms):
+    """Each is the share in which the thread ran, and the ms for which a probe stood still."""
+
+    def machine(f):
+        step = f.step("probe", lambda step: step.stream.target == 0 and step.issue.step > 10)
+        start_ns = step.issue.at_ns
+        f.set(step.done, at_ns=start_ns + max(ms for _, ms in calms) * MS)
+        f.set(f.history, streams={**f.history.streams, "calm": replace(step.stream, steps=[step])})
+        records = [
+            Record({"node": 0, "at_least": [start_ns, start_ns + ms * MS], "ran_ns": ran * ms * MS})
+            for ran, ms in calms
+        ]
+        f.set(f.history, records={**f.history.records, "fault": [], "calm": records})
+
+    return machine
+
+
 def wrong_verdicts(f):
     """Each case is a machine, what happened on it, and the exit status that this must come to."""
     idle, stolen = (lambda f: None), _steal_everything
     busy, starved = (lambda f: _starve_one_node(f, 0.09)), (lambda f: _starve_one_node(f, 0.11))
     late, wrong = an_endpoint_waits_on_though_its_peer_has_restarted, a_put_lands_after_revoke
+    fitted, light, heavy = _calms((0.81, 390)), _calms((0.79, 390)), _calms((0.81, 410))
+    hasty = a_peer_fails_with_no_fault_at_all
     rules = {
         None: memory.a_consumed_slot_stays_blank,
         late: outcomes.meeting_the_replacement_ends_the_wait,
+        hasty: outcomes.peer_failed_takes_two_seconds_without_a_lane,
         wrong: memory.revoked_memory_is_never_touched,
     }
     cases = {
@@ -44,6 +67,14 @@ def wrong_verdicts(f):
         "an idle run is late": (idle, late, [], FAILED),
         "a run is late in stolen time": (stolen, late, [], SKIPPED),
         "a run is wrong in stolen time": (stolen, wrong, [], FAILED),
+        "a crowd fits the machine": (fitted, None, [], PASSED),
+        "a crowd fits in one calm of two": (_calms((1, 410), (1, 390)), None, [], PASSED),
+        "a crowd leaves time to spare": (light, None, [], SKIPPED),
+        "a crowd is too heavy": (heavy, None, [], SKIPPED),
+        "a crowd that fits is late": (fitted, late, [], FAILED),
+        "too heavy a crowd is late": (heavy, late, [], SKIPPED),
+        "too heavy a crowd is wrong": (heavy, wrong, [], FAILED),
+        "too heavy a crowd blames a peer": (heavy, hasty, [], FAILED),
     }
     for story, (machine, forgery, unexercised, expected) in cases.items():
         f.set(f.history, records={**f.history.records, "untimed": []})
