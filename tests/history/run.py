@@ -110,7 +110,8 @@ def play_wide(options, network, cluster):
 def play_saturated(options, network, cluster):
     episodes = saturation.Saturation(network, cluster, options.seed)
     sleep_ms(saturation.GATHERING_MS)
-    cluster.record("sizing", puts=options.batch or episodes.size_batches())
+    puts = options.batch or episodes.size_batches(saturation.crowd(options.slowdown))
+    cluster.record("sizing", puts=puts)
     episodes.calm()
     episodes.calm()
     deal(episodes, cluster, episodes.deck(), options.seconds)
@@ -131,7 +132,7 @@ def record(options, network, scratch):
     command += ["--omit-fences"] * options.omit_fences + ["--congested"] * options.congested
     command += ["--wide"] * options.wide
     if options.saturated:
-        command += ["--crowd", str(saturation.CROWD_ENDPOINTS)]
+        command += ["--crowd", str(saturation.crowd(options.slowdown))]
     cluster = Cluster(command, scratch)
     try:
         if options.untimed:

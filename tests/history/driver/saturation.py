@@ -5,18 +5,23 @@ import math
 from time import monotonic, monotonic_ns
 
 from .episodes import FATAL_MS, SURVIVABLE_MS, Episodes, sleep_ms
-from .network import FABRIC, LANES
+from .network import FABRIC, LANES, NODES
 
 SATURATED_NODE = 0
 CROWD_ENDPOINTS = 48  # To each peer.
 GATHERING_MS = 4000  # The client adds an endpoint every 50 ms.
 FIRST_BATCH = 256  # Light on any machine, so that no limit is broken before the sizing.
-# The crowd has 288 batches outstanding, so at this rate each takes 160 ms, and the slowest 250.
-BATCHES_PER_SECOND = 1800
+BATCHES_OUTSTANDING = 2  # On each endpoint.
+MEAN_BATCH_MS = 160  # The slowest then takes about 250.
 SIZINGS = 5
 SETTLING_MS, COUNTING_MS = 300, 700
 CALM_MS = 1500
 RECOVERY_MS = 500
+
+
+def crowd(slowdown):
+    """Handshakes cost the same with any batch, so only a smaller crowd lightens them."""
+    return math.ceil(CROWD_ENDPOINTS / slowdown)
 
 
 class Saturation(Episodes):
@@ -30,14 +35,15 @@ class Saturation(Episodes):
         self._random.shuffle(deck)
         return deck
 
-    def size_batches(self):
+    def size_batches(self, endpoints):
         """The crowd is a closed loop, so with a fixed batch its waits would measure the machine.
 
         A batch has a fixed cost too, so each round falls short of the aim and never beyond it.
         """
-        puts = FIRST_BATCH
+        outstanding = (len(NODES) - 1) * endpoints * BATCHES_OUTSTANDING
+        puts, aim_per_second = FIRST_BATCH, outstanding * 1000 / MEAN_BATCH_MS
         for _ in range(SIZINGS):
-            puts = math.ceil(puts * self._batches_per_second() / BATCHES_PER_SECOND) or 1
+            puts = math.ceil(puts * self._batches_per_second() / aim_per_second) or 1
             self._cluster.announce("batch", puts)
             sleep_ms(SETTLING_MS)
         return puts
