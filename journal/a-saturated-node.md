@@ -45,6 +45,26 @@ That is the load of [`run.py --saturated`](../tests/history/README.md#on-a-satur
 **A wrong start.** The first runs left the usual work at its full pace, by mistake. All eight cores were busy and the thread got 60% of one, in slices too short to be
 recorded as gaps. That is starvation, not saturation. The history now asks the kernel how long the thread ran.
 
+## Sizing the load
+
+A review found the fixed crowd wrong as a gate. It is a closed loop, so its waits measure the CPU: one binary did 560 to 1,700 batches a second as the host got busier, and the
+longest wait with no fault went from 260 to 840 ms. So the driver now sizes the batch before the calms, for a longest wait of about 250 ms, and a run whose control fails is not judged.
+The limits, faults and seeds are the same. So are the endpoints, whose handshakes bring on the early `peer_failed`. It was to be accepted only if it still failed at 4a431a7:
+
+| Seed | Puts in a batch | No fault, ms | Silent fabric, ms | Standstills over 1 s | Early `peer_failed` | Time with cores withheld | Verdict |
+|---|---|---|---|---|---|---|---|
+| 1 | 2,717 | 211 | 1,160 | 19 | 4 | 20% | Failed |
+| 2 | 6,574 | 296 | 1,247 | 18 | 0 | 0% | Failed |
+| 3 | 6,911 | 359 | 1,446 | 114 | 9 | 50% | Not judged, for the withheld cores |
+| 3, again | 2,816 | 188 | 1,143 | 11 | 7 | 1% | Failed |
+| 4 | 3,752 | 350 | 1,346 | 114 | 7 | 0% | Failed |
+
+**What sizing cannot do.** The host's speed changes within a run too: the calms saw 890 to 2,960 batches a second, for an aim of 1,800. And a handshake costs the same with any batch.
+We tried the whole crowd under ASan, with the cure below. One run passed, and the other had five early `peer_failed`, those that we looked at just after the outage of 1.5 s.
+So ASan keeps its quarter of the crowd, in longer batches, and a machine as slow as ASan may still see a living peer called failed.
+
+The next section's figures are of the fixed load, which is now `--batch 4096`.
+
 ## What the history shows
 
 It breaks two rules, and making the hedges of a stopped lane free (817a8a3) mends neither, though next to none are refused any more.
