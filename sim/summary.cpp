@@ -15,7 +15,7 @@ constexpr std::uint64_t kCongestedSeedsForStatistics = 1000;
 constexpr std::uint64_t kUnevenSeedsForStatistics = 30;
 constexpr std::uint64_t kConvoySeedsForStatistics = 100;
 // Congestion is no fault, so these are all that it may cost.
-constexpr std::uint64_t kReissuedBytesPercent = 1;
+constexpr std::uint64_t kReissuedBytesPerThousand = 15;
 constexpr std::uint64_t kBlocksPerReplacedLane = 1000;
 /// Of the rate with that lane dead.
 constexpr int kRateWithPoorLanePercent = 90;
@@ -103,7 +103,7 @@ void Summary::judge_links(std::vector<std::string>& found) const {
   if (const Totals& congested = totals(Weather::congested);
       congested.seeds >= kCongestedSeedsForStatistics) {
     const Counters& counters = congested.counters;
-    if (100 * counters.reissued_bytes > kReissuedBytesPercent * counters.payload_bytes) {
+    if (1000 * counters.reissued_bytes > kReissuedBytesPerThousand * counters.payload_bytes) {
       found.push_back(fmt::format("thrift in {} congested seeds: {:.1f}% of bytes were reissued",
                                   congested.seeds,
                                   percent(counters.reissued_bytes, counters.payload_bytes)));

@@ -28,14 +28,12 @@ void LaneTable::judge(OriginChannel& channel, const wire::LaneReport& entry, Ins
   }
 }
 
-// The quiet may be of our making, if we were slow to fill the socket or to read from it. But a
-// connection that loses all that it sends can still take bytes and bring some, so that excuse
-// wears out.
+// The quiet may be of our making, if we were slow to read. But a connection that loses all that it
+// sends can still bring some bytes, so that excuse wears out.
 Duration LaneTable::stopped_for(const OriginChannel& channel, const wire::LaneReport& entry) const {
   const Instant owed_since = channel.owed_since();
   const bool excusable = !channel.is_behind() || owed_since > reported_at_ - kStoppedAfter;
-  const Instant stirred_at =
-      excusable ? std::max(channel.heard_at, channel.drained_at) : channel.advanced_at;
+  const Instant stirred_at = excusable ? channel.heard_at : channel.advanced_at;
   Duration quiet = reported_at_ - std::max(owed_since, stirred_at);
   // And one that loses all its answers can still deliver.
   if (channel.is_behind() || owed_since > reported_at_ - kStoppedAfter) {
@@ -74,9 +72,6 @@ bool LaneTable::replies_crawl(const OriginChannel& channel, Instant when) const 
 
 LaneTable::CopyTimes LaneTable::copy_times(const OriginChannel& channel, Instant now) const {
   const std::size_t copy_bytes = std::min(channel.flight_bytes, channel.unarrived_bytes());
-  // A rate that was learnt from a stall can be next to nothing, and an idle lane keeps it. So
-  // rates are no reason to wait long for a lane that has stopped.
-  const Duration longest_copy = is_congested(now) ? kLapse : kSlowestTick;
   CopyTimes best;
   for (const Lane& lane : streams_) {
     if (!works(lane.current) || lane.current == &channel) continue;
@@ -89,8 +84,10 @@ LaneTable::CopyTimes LaneTable::copy_times(const OriginChannel& channel, Instant
         std::max(late, rate.time_for(other.unarrived_bytes())) + rate.time_for(copy_bytes);
     // By a lane that stands by, the copy would meet the very queues that hold up the original.
     const Duration path = lane.estimate.round_trip() + (lane.stands_by ? lull(now) : 0ms);
+    // A rate that was learnt from a stall can be next to nothing, and an idle lane keeps it. So
+    // rates are no reason to wait long for a lane that has stopped.
     best.by_any_lane =
-        std::min(best.by_any_lane, path + std::min(sending, std::max(late, longest_copy)));
+        std::min(best.by_any_lane, path + std::min(sending, std::max(late, kSlowestTick)));
     if (carries_data(other)) best.by_carrier = std::min(best.by_carrier, path + sending);
   }
   return best;

@@ -198,7 +198,7 @@ bool LaneTable::fabric_works() const {
 
 bool LaneTable::fabric_is_in_doubt(Instant now, Instant waiting_since) const {
   const Duration limit =
-      std::min(std::max<Duration>({3 * calm_patience(), lull(now), excused_}), kOverdueAfter);
+      std::min(std::max<Duration>({3 * calm_patience(), lull(now), excused_}), kLongestDoubt);
   return std::none_of(lanes().begin(), lanes().end(), [&](const Lane& lane) {
     return !lane.fallback && lane.current != nullptr && !lane.current->is_silent() &&
            (lane.current->is_up() || lane.failures == 0) &&

@@ -241,7 +241,7 @@ class LaneTable {
   }
 
   [[nodiscard]] Duration calm_patience() const {
-    return std::max(tuning_.probe_after + round_trip(), 2 * usual_wait_);
+    return std::max(tuning_.probe_after + round_trip(), std::min(2 * usual_wait_, kLapse));
   }
 
   OriginChannel* dial(Lane& lane, Instant now);

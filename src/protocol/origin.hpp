@@ -125,9 +125,9 @@ class Origin {
     return queue_.waiting() && rest_ != Rest::resting &&
            (now - answered_at_ >= kLapse || !lanes_.any_up());
   }
-  /// Work has waited so long that what comes next is likely to be a failover.
+  /// Work has waited so long that what comes next may be a failover.
   [[nodiscard]] bool is_overdue(Instant now) const {
-    return queue_.waiting() && rest_ != Rest::resting && now - progress_at_ >= kOverdueAfter;
+    return queue_.waiting() && rest_ != Rest::resting && now - progress_at_ >= kLapse;
   }
   /// Small requests, and pieces that have been cut from large ones, that have yet to leave.
   [[nodiscard]] std::uint64_t unsent_pieces() const {

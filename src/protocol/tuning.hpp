@@ -21,9 +21,8 @@ inline constexpr Duration kProgressDeadline = 30s;
 /// Whatever is running stirs within this time. A longer round trip has a pause in it, a timer that
 /// is later means that we were stopped, and a train that is still for longer is not using its turn.
 inline constexpr Duration kLapse = 100ms;
-/// Work that has not moved for so long gets its fallback dialled and its node's attention, however
-/// slow both ends have been.
-inline constexpr Duration kOverdueAfter = 2 * kLapse;
+/// After so much silence the fallback is dialled, however slow both ends have been.
+inline constexpr Duration kLongestDoubt = 2 * kLapse;
 /// A target that is receiving says so this often, even if nothing is complete yet.
 inline constexpr Duration kHeartbeat = kLapse / 2;
 /// The longest that an endpoint with work waiting goes without looking at its lanes.

@@ -346,11 +346,11 @@ class Overloaded : public testing::Test, public OriginRig {
   }
 };
 
-TEST_F(Overloaded, ANodeThatIsBehindDialsNoRivalsAndTheFallbackOnlyOnceItsWorkIsOverdue) {
-  run_late_for(kOverdueAfter / 2, 15ms);
+TEST_F(Overloaded, ANodeThatIsBehindDialsNoRivalsAndTheFallbackOnlyAfterTheLongestDoubt) {
+  run_late_for(kLapse / 2, 15ms);
   EXPECT_FALSE(origin.is_overdue(now));
   EXPECT_EQ(dials(kFallback), 0U);
-  run_late_for(400ms - kOverdueAfter / 2, 15ms);
+  run_late_for(400ms - kLapse / 2, 15ms);
   EXPECT_TRUE(origin.is_overdue(now));
   EXPECT_EQ(dials(0), 1U);
   EXPECT_EQ(dials(kFallback), 1U);

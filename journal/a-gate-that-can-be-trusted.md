@@ -1,0 +1,24 @@
+# A gate that can be trusted
+
+**The problem.** `.ci/run` took 31 minutes on 32 cores. It built and tested three times in turn, 14 of the minutes ran one test at a time, and the rest used eight slots. A skipped test
+left one line among four thousand, so green could mean "not judged". [Judging time](judging-time.md) and [tests that failed by chance](tests-that-failed-by-chance.md) have the other halves.
+
+**The limit.** The three builds, their tests and lint are about 365 minutes of CPU, which is 11.4 on 32 cores. The histories need 100 core-minutes, and leave about half of that idle by design.
+
+**The options.**
+
+- *One CTest for each build, on a third of the cores.* A history wants eight, so a quarter of the machine would idle, and the slowest build would end alone. Not built.
+- *A scheduler of our own.* CTest has timeouts, skips and reports already. Not built.
+- *`RUN_SERIAL` and resource locks in one run.* They cannot say "these may run together, but with nothing else".
+- **One CTest for each stage, over the tests of all builds.** The runner asks each build for its tests, and writes each stage a test tree of its own.
+- *Precompiled test headers* would save about 20 s by our estimate, and were not built.
+
+Lint runs beside the last stage under `SCHED_IDLE`, so it never keeps a test from a core. It does not run beside the histories, whose cores are to be their own.
+
+**What failed.**
+
+- `PROCESSOR_AFFINITY` does nothing in Debian's CTest, and says nothing. The first full run had every history on all 32 cores; a test of the runner found that. Cores are now CTest resources, and a wrapper pins the test.
+- A review made the runner pass a failing test, by giving it another's name, and pass a build with no tests. Both are refused now.
+- One test skipped itself if a race had not happened in 200 tries. With a strict list of skips that would have failed by chance. It now waits for the race.
+
+**The first run**, unpinned, from a fresh clone: 15 min 28 s, of which the builds took 281 s, the histories 223, the 72 timed tests 24, and the other 4,149 tests 301, with lint going on for 91 s more.
