@@ -46,11 +46,24 @@ stands where its handshakes do, which [the storm of dials](a-storm-of-dials.md) 
 And a congested network sends more twice: 0.66% of its bytes in the simulator at 4a431a7, 0.99% with free hedges, and 1.22% without the two conditions. Its trains take as long as before (p50 816 and 823 ms, p99 6.05 and 6.07 s).
 The simulator's bound on that share went from 1% to 1.5%. It is there to notice a collapse, and time is what counts.
 
-## What is left
+## A living peer was still failed
 
-**A living peer can still be failed after an outage that is nearly long enough.** One of 1.5 s leaves half a second in which to dial again and to finish 660 handshakes, which all advance together. That was missed in two release runs of about thirty,
-both on a host that was withholding cores, and under ASan with the whole crowd. Not counting the time that our own timer waits seemed to cure it, and was taken out: it lets a node that stays busy
-put `peer_failed` off for ever, and a test rightly objected. An endpoint needs only one lane back, so finishing one handshake of each before the other three should do. That is not built.
+An outage of 1.5 s leaves half a second in which to dial again and to finish 660 handshakes. That was still missed in three release runs of about forty, and in half of those under ASan with the whole crowd.
+In a line that is served in order the handshakes all advance together, so none is done when its 150 ms are up, and each is replaced by a rival that begins again.
+
+| Under ASan with the whole crowd | The median endpoint's first step after that outage, ms | |
+|---|---|---|
+| In order | 420; 431 | Two early failures in two runs |
+| The deadline does not count the time that our own timer waits | Not measured | None in two runs. But a node that stays busy could put `peer_failed` off for ever, and a test rightly objected |
+| Only the fallback's dial is overdue | 249; 311 | One in two runs |
+| Whatever a socket brings goes to the front | 136; 218 | None, but other tasks starved: a standstill of 1,115 ms |
+| **Only what it brings in a handshake does** | 294; 295 | None in those two runs, nor in six in release; standstills of 529 to 641 ms |
+
+Eight clean runs do not prove much of a fault that was this rare. And any node can be given more endpoints than it can reconnect in the time.
+
+A review also found that an overdue task which made a large copy was charged to the bulk line, and so earned its own line time. It now pays.
+
+## What is left
 
 A failover still adds a third of a second to the wait in the queue, so a node whose
 queue is itself much over half a second long misses the history's limit.

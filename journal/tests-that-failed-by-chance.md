@@ -56,7 +56,7 @@ what congestion sends twice and what a poor lane costs, but over many seeds.
 Its *convoy* weather has the sixteen trains and both bounds on their order, behind queues of 5 and 50 ms that overflow. We meant to hold every seed to them, but
 10 of 600 miss, narrowly: nine have a mean end of 0.69, and one has 0.31 reversed. (By the clock, not by work done as the old test had it, 9 of 100 missed.)
 So the real test's failures need not all have been the machine's. The bounds must hold in 95% of seeds, which is less than the old test asked. Planted bugs that let the
-youngest go first, or hold nobody, are caught. A convoy also sends 2.1% of its bytes twice, which is twice what congested weather may, and which nothing bounds.
+youngest go first, or hold nobody, are caught. A convoy also sends 2.1% of its bytes twice, which is more than congested weather may, and which nothing bounds.
 
 It was meant for the gate, and is not in it. Five seeds in 3,000 break the *failover* checker's second, with or without the cap on when the fallback is dialled; one of them is among
 the test's 300. Neither its seeds nor that limit were changed. It stays as a reproducer for the lane policy, and until that is mended, the order of trains under loss is checked only by hand.

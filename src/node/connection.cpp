@@ -27,6 +27,7 @@ Task::Next Connection::run(std::uint32_t events) {
     Next next{.again = turn.again,
               .move = turn.move,
               .in_step = turn.in_step,
+              .in_handshake = turn.in_handshake,
               .bulk_bytes = turn.bulk_bytes};
     if (turn.again) {
       yielded_at_ = clock_now();

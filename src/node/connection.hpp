@@ -31,6 +31,7 @@ class Connection : public Task {
     // As in Task::Next.
     Move move = Move::stay;
     bool in_step = false;
+    bool in_handshake = false;
     std::size_t bulk_bytes = 0;
   };
 

@@ -136,6 +136,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
     origin.top_up();
     origin->set_spare_threads(spare_threads());
     turn.in_step = origin->is_in_step();
+    turn.in_handshake = !channel_.is_up();
     if (channel_.is_closed()) return Step::closed;
     moved_ = has_moved(origin);
     if (moved_) return Step::closed;

@@ -347,11 +347,17 @@ class Overloaded : public testing::Test, public OriginRig {
 };
 
 TEST_F(Overloaded, ANodeThatIsBehindDialsNoRivalsAndTheFallbackOnlyAfterTheLongestDoubt) {
+  const Instant began = now;
   run_late_for(kLapse / 2, 15ms);
   EXPECT_FALSE(origin.is_overdue(now));
   EXPECT_EQ(dials(kFallback), 0U);
-  run_late_for(400ms - kLapse / 2, 15ms);
+  run_late_for(kLapse, 15ms);
   EXPECT_TRUE(origin.is_overdue(now));
+  ASSERT_LT(now - began, kLongestDoubt);
+  EXPECT_EQ(dials(kFallback), 0U);
+  run_late_for(began + kLongestDoubt - now, 15ms);
+  EXPECT_EQ(dials(kFallback), 1U);
+  run_late_for(began + 400ms - now, 15ms);
   EXPECT_EQ(dials(0), 1U);
   EXPECT_EQ(dials(kFallback), 1U);
 }

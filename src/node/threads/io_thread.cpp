@@ -137,7 +137,8 @@ void IoThread::take_mail() {
 void IoThread::make_ready(Task& task) {
   if (task.is_queued()) return;
   if (task.overdue_.load(std::memory_order_relaxed)) task.join(Line::overdue);
-  ready_.push(task, task.line_);
+  const bool first = task.line_ == Line::overdue && task.in_handshake_ && task.events_ != 0;
+  first ? ready_.push_first(task, task.line_) : ready_.push(task, task.line_);
   ready_with_lanes_ += task.has_lane() ? 1 : 0;
 }
 
@@ -162,10 +163,14 @@ void IoThread::run(Task& task) {
   const Task::Next next = call(task);
   worked_at_ = clock_now();
 
+  // A large copy is bulk work, wherever it queued. But overdue tasks pay for all that they do, or
+  // they could keep the thread.
+  const bool overdue = task.line_ == Line::overdue;
   if (next.bulk_bytes > 0) task.join(Line::bulk);
-  ready_.charge(task.line_, worked_at_ - began);
+  ready_.charge(overdue ? Line::overdue : task.line_, worked_at_ - began);
   if (--task.runs_in_line_ == 0) task.join(Line::small);
   if (next.line) task.join(*next.line);
+  task.in_handshake_ = next.in_handshake;
   if (task.has_lane()) in_bulk_ = task.line_ == Line::bulk;
   if (next.finished) return finish(task);
   if (next.in_step) in_step_until_ = worked_at_ + kAwaitStep;

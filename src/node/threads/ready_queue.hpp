@@ -57,11 +57,12 @@ class ReadyQueue {
   }
 
   void push(Queued& item, Line line) { items(line).push_back(item); }
+  void push_first(Queued& item, Line line) { items(line).push_front(item); }
   /// For one that has just run, and has more to do. If it is copying, it keeps its place to the end
   /// of its turn. The other lines may still come first.
   void push_again(Queued& item, Line line, std::size_t bulk_bytes) {
     item.spend(bulk_bytes);
-    bulk_bytes > 0 ? items(line).push_front(item) : push(item, line);
+    bulk_bytes > 0 ? push_first(item, line) : push(item, line);
   }
 
   Queued& pop() {

@@ -44,6 +44,9 @@ class Task : public Queued {
     Move move = Move::stay;
     /// It works in step with tasks on other threads, and they would all wait for it to wake.
     bool in_step = false;
+    /// It is part way through a handshake. If it is overdue too, the peer's next word goes to the
+    /// front of that line, or in a crowd every handshake would be given up half done.
+    bool in_handshake = false;
     std::optional<Line> line{};  ///< Where its next run belongs, if it knows better.
     std::size_t bulk_bytes = 0;  ///< What it has copied, if that was much.
     IoThread* join = nullptr;    ///< The thread that its work goes on in.
@@ -105,6 +108,7 @@ class Task : public Queued {
   // Its own thread's.
   bool finished_ = false;
   bool has_run_ = false;
+  bool in_handshake_ = false;
   std::uint8_t lane_ = kNoLane;
   Line line_ = Line::small;
   std::uint8_t runs_in_line_ = 0;  // After so many more, it is small work again.

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from . import failover, outcomes
+from . import failover, health, outcomes
 from .history import MS
 from .timeline import Timeline
 
@@ -51,8 +51,12 @@ def failed_control(history):
 
 
 def needs_the_control(rule):
-    """A long queue makes work late. It is no reason to call a living peer failed."""
-    return rule.timed and rule is not outcomes.peer_failed_takes_two_seconds_without_a_lane
+    """A long queue makes work late. It makes no call wait, and excuses no deadline either way."""
+    return rule in (
+        failover.work_moves_to_the_fallback,
+        health.a_stuck_peer_does_not_delay_the_others,
+        outcomes.meeting_the_replacement_ends_the_wait,
+    )
 
 
 def _load(history):
