@@ -22,3 +22,5 @@ Lint runs beside the last stage under `SCHED_IDLE`, so it never keeps a test fro
 - One test skipped itself if a race had not happened in 200 tries. With a strict list of skips that would have failed by chance. It now waits for the race.
 
 **The first run**, unpinned, from a fresh clone: 15 min 28 s, of which the builds took 281 s, the histories 223, the 72 timed tests 24, and the other 4,149 tests 301, with lint going on for 91 s more.
+Pinned, it took 15 min 2 s. For a minute of that the machine's host withheld a fifth of the cores, and two ASan histories said that their time was not judged.
+The aim of eight minutes for `./dev test` on eight cores has not been measured.

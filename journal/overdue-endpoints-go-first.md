@@ -43,7 +43,7 @@ Going to the front of the same line measured as well or better. But it has no bo
 stands where its handshakes do, which [the storm of dials](a-storm-of-dials.md) needs.
 
 **What it costs.** Probes of overdue endpoints are now answered promptly, so there are more of them, and a thread that is full of failovers does perhaps a quarter less other work meanwhile.
-And a congested network sends more twice: 0.66% of its bytes in the simulator at 4a431a7, 0.99% with free hedges, and 1.22% without the two conditions. Its trains take as long as before (p50 816 and 823 ms, p99 6.05 and 6.07 s).
+And a congested network sends more twice: 0.66% of its bytes in the simulator at 4a431a7, 0.99% with free hedges, and 1.11% in the end. Its trains take as long as before (p50 816 and 820 ms, p99 6.05 and 6.06 s).
 The simulator's bound on that share went from 1% to 1.5%. It is there to notice a collapse, and time is what counts.
 
 ## A living peer was still failed
@@ -62,6 +62,18 @@ In a line that is served in order the handshakes all advance together, so none i
 Eight clean runs do not prove much of a fault that was this rare. And any node can be given more endpoints than it can reconnect in the time.
 
 A review also found that an overdue task which made a large copy was charged to the bulk line, and so earned its own line time. It now pays.
+
+## One condition had to come back
+
+The million seeds showed what the excuse for a socket that takes bytes was for. Without it, slow threads alone caused a reissue in 1.33% of the runs in which nothing else could, against a bound of 1%.
+
+| A socket that takes bytes excuses its lane's quiet | Such reissues, in 38,580 seeds of slow weather | Longest standstill, ms |
+|---|---|---|
+| For 750 ms, as it did | 356 | 634; 669; 733; 794; 1,193 |
+| Never | 532 | 529 to 641 |
+| Unless the lane is behind | 406 | 567 |
+| For 100 ms | 394 | 593; 650 |
+| **For 200 ms, as long as the fallback waits** | 380 | 547; 562; 597; 599 |
 
 ## What is left
 

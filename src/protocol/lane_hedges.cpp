@@ -28,12 +28,17 @@ void LaneTable::judge(OriginChannel& channel, const wire::LaneReport& entry, Ins
   }
 }
 
-// The quiet may be of our making, if we were slow to read. But a connection that loses all that it
-// sends can still bring some bytes, so that excuse wears out.
+// The quiet may be of our making, if we were slow to fill the socket or to read from it. But a
+// connection that loses all that it sends can still take bytes and bring some, so that excuse
+// wears out.
 Duration LaneTable::stopped_for(const OriginChannel& channel, const wire::LaneReport& entry) const {
   const Instant owed_since = channel.owed_since();
   const bool excusable = !channel.is_behind() || owed_since > reported_at_ - kStoppedAfter;
-  const Instant stirred_at = excusable ? channel.heard_at : channel.advanced_at;
+  // A socket may have room that it made long ago, so taking bytes is the weaker excuse.
+  const Instant drained_at =
+      owed_since > reported_at_ - kLongestDoubt ? channel.drained_at : Instant{};
+  const Instant stirred_at =
+      excusable ? std::max(channel.heard_at, drained_at) : channel.advanced_at;
   Duration quiet = reported_at_ - std::max(owed_since, stirred_at);
   // And one that loses all its answers can still deliver.
   if (channel.is_behind() || owed_since > reported_at_ - kStoppedAfter) {

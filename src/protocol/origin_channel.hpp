@@ -69,6 +69,7 @@ struct OriginChannel {
   Duration handshake{};  ///< From dialling to the welcome.
   Instant heard_at{};
   Instant advanced_at{};  ///< When the target last had bytes from it, or sent it a reply.
+  Instant drained_at{};   ///< When its socket, having been full, last took more.
   Instant pulled_at{};    ///< When it last had all the replies to a bundle, or lost them.
   Instant probe_wanted_at = kNever;  ///< Set until the answer comes, and so are the next two.
   Instant probe_composed_at = kNever;

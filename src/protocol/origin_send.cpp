@@ -184,8 +184,11 @@ std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) 
 
 void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
   channel.in_use = Sequence::none;
-  // If the target has heard nothing, that may be because we were slow to write more.
-  if (channel.blocked && count > 0) channel.acquit();
+  if (channel.blocked && count > 0) {
+    // If the target has heard nothing, that is because we were slow to write more.
+    channel.drained_at = now;
+    channel.acquit();
+  }
   if (channel.is_up() && count > 0) {
     channel.written_bytes += count;
     channel.written_at = now;

@@ -21,7 +21,8 @@ inline constexpr Duration kProgressDeadline = 30s;
 /// Whatever is running stirs within this time. A longer round trip has a pause in it, a timer that
 /// is later means that we were stopped, and a train that is still for longer is not using its turn.
 inline constexpr Duration kLapse = 100ms;
-/// After so much silence the fallback is dialled, however slow both ends have been.
+/// After so much silence our own slowness excuses no more: the fallback is dialled, and a lane is
+/// not kept because its socket takes bytes.
 inline constexpr Duration kLongestDoubt = 2 * kLapse;
 /// A target that is receiving says so this often, even if nothing is complete yet.
 inline constexpr Duration kHeartbeat = kLapse / 2;

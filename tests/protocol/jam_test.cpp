@@ -100,16 +100,29 @@ TEST_F(Jam, OneThatTheTargetIsReceivingFromKeepsItsWorkAndTheFallbackOut) {
   EXPECT_THAT(sent_on(kFallback), IsEmpty());
 }
 
-// A socket may have room that it made long ago, so that says nothing of the lane as it is now.
-TEST_F(Jam, OneThatHasTakenALittleOfWhichNothingArrivedDoesNot) {
+TEST_F(Jam, SoDoesOneThatIsDraining) {
   for (int round = 0; round < 3; ++round) {
     advance(3ms);
     lane(2).room_bytes = 1;
     run(&lane(2));
     tell(kFallback, forge::report(1_s, {kLongQuietUs, kLongQuietUs, kLongQuietUs, 0}));
   }
-  EXPECT_THAT(fabric(), ElementsAre(kSilent, kSilent, kSilent));
-  EXPECT_THAT(sent_on(kFallback), ElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(fabric(), ElementsAre(kSilent, kSilent, kUp));
+  EXPECT_THAT(sent_on(kFallback), IsEmpty());
+}
+
+TEST_F(Jam, ButNotForEverIfNothingThatItTakesArrives) {
+  const std::array fallback_alone{
+      wire::LaneReport{.generation = Generation{1}, .lane = LaneId{kFallback}, .busy = true}};
+  const Instant began = now;
+  while (fabric()[2] == kUp && now - began < 2 * kStoppedAfter) {
+    advance(kSlowestTick);
+    lane(2).room_bytes = 1;
+    run(&lane(2));
+    tell(kFallback, forge::ack_with(1_s, {.clock = now - began, .lanes = fallback_alone}));
+  }
+  EXPECT_GE(now - began, kLongestDoubt - kSlowestTick);
+  EXPECT_LE(now - began, kLongestDoubt + 2 * kSlowestTick);
 }
 
 TEST_F(Jam, OneThatHasRoomWhichNobodyHadNoticedIsAcquitted) {
