@@ -75,6 +75,23 @@ The million seeds showed what the excuse for a socket that takes bytes was for. 
 | For 100 ms | 394 | 593; 650 |
 | **For 200 ms, as long as the fallback waits** | 380 | 547; 562; 597; 599 |
 
+## What it did to everything else
+
+Ratios to a control, on a machine that ran nothing else; medians of three alternating runs, and lower is better. The last change above came after them.
+
+| | 4a431a7 | 76fcc0c |
+|---|---|---|
+| p99 with lane faults behind one half-full link, over the lane absent | 4.98 | 2.55 |
+| The same with a link for each lane | 2.65 | 1.62 |
+| A failover beside a slow peer, over one without | 10.7 | 12.0 |
+| Gets on full links, over what the links need | 1.81 | 1.79 |
+| One slow lane, over that lane dead | 1.32 | 1.25 |
+| Full links, over plain sockets: p99; CPU | 0.77; 2.48 | 0.78; 2.42 |
+| A free network, the same | 0.80; 1.81 | 0.73; 1.74 |
+| Short of cores, the same | 3.89; 1.97 | 4.35; 2.02 |
+
+Only the first two are outside the range of the older commit's runs. Two other figures are too, for the worse. A storm of dials makes 8% more of them, and still fails no peer. One lone handoff took 586 µs against 545, which is not explained.
+
 ## What is left
 
 A failover still adds a third of a second to the wait in the queue, so a node whose
