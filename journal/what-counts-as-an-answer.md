@@ -38,7 +38,5 @@ A rival now has four round trips, if that is longer. The endpoint's *shortest* r
 The lane's own was tried first. A review found that one probe which sat out a stall could make it 100 ms, and space the rivals 400 ms apart on a LAN. So one long lane among short ones is not covered.
 The estimate is capped at 100 ms, so paths much longer than 130 ms still cannot replace a stuck connection.
 
-| 24 runs side by side, 12 s each: one lane, 170 ms answers, 25 trains into 50 Mbit/s with 20 ms of buffer | `peer_failed` from a living peer |
-|---|---|
-| Before | 10 |
-| After | 0 |
+With both cures, six runs of six lasted their 50 s. A table here once claimed 10 failures in 24 short runs before, and none after. It was wrong: the second program had been
+compiled against the other tree's headers, and had exited at once.
