@@ -24,3 +24,7 @@ Lint runs beside the last stage under `SCHED_IDLE`, so it never keeps a test fro
 **The first run**, unpinned, from a fresh clone: 15 min 28 s, of which the builds took 281 s, the histories 223, the 72 timed tests 24, and the other 4,149 tests 301, with lint going on for 91 s more.
 Pinned, it took 15 min 2 s. For a minute of that the machine's host withheld a fifth of the cores, and two ASan histories said that their time was not judged.
 The aim of eight minutes for `./dev test` on eight cores has not been measured.
+
+**What it then found.** Two runs passed, and the third failed in `StrangersNeverGetMoreThanHalf` under TSan, with 142 descriptors for 137. The test was right.
+A listener gave a stranger's place away as soon as it had told it to go, and that connection's own task might not run for a while. So strangers could hold up to twice their half.
+144 runs on crowded cores did not repeat it. A crowd that waits in the backlog does, ten times of ten, and is now a test. A place is now free only when its holder has hung up.

@@ -47,9 +47,10 @@ Task::Next Listener::run(std::uint32_t events) {
   Next next{.again = true};
   forget_acquaintances();
   for (int count = 0; count < kAcceptsPerTurn && next.again; ++count) {
-    // The oldest goes, not the newest: a real peer is through in two round trips.
-    if (strangers_.size() >= max_strangers_) turn_away_oldest(1);
     if (strangers_.size() >= max_strangers_) {
+      // The oldest go, not the newest: a real peer is through in two round trips. Several go at
+      // once, since their places are free only when their own tasks have hung up.
+      turn_away_oldest(max_strangers_ / 8);
       next = {.at = clock_now() + kRetryAfter};
     } else if (auto socket = socket_.accept()) {
       auto connection = std::make_shared<InboundConnection>(context_, std::move(*socket), lane_);
@@ -84,8 +85,8 @@ void Listener::forget_acquaintances() {
 
 void Listener::turn_away_oldest(std::size_t count) {
   const Instant now = clock_now();
-  for (; count > 0; --count, strangers_.pop_front()) {
-    const auto connection = strangers_.front().lock();
+  for (std::size_t at = 0; at < count; ++at) {
+    const auto connection = strangers_[at].lock();
     if (connection && connection->is_stranger()) {
       if (now - connection->accepted_at() < kFairChance) return;
       connection->turn_away();

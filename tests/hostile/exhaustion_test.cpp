@@ -86,6 +86,19 @@ TEST_F(FewDescriptors, StrangersNeverGetMoreThanHalf) {
   expect_a_newcomer_is_served();
 }
 
+TEST_F(FewDescriptors, AStrangerHasGoneBeforeAnotherTakesItsPlace) {
+  constexpr std::ptrdiff_t kPlaces = 32;
+  std::deque<RawPeer> crowd;
+  while (std::ssize(crowd) < 4 * kPlaces) crowd.emplace_back(port());
+  for (std::ptrdiff_t accepted = 0; RawPeer & stranger : crowd) {
+    std::byte challenge{};
+    ASSERT_TRUE(stranger.receive({&challenge, 1}));
+    const auto staying = ++accepted - std::ranges::count_if(crowd, &RawPeer::was_hung_up_on);
+    // Each thread may be in the middle of closing one.
+    ASSERT_LE(staying, kPlaces + std::ptrdiff_t{victim.snapshot().io_threads_started});
+  }
+}
+
 TEST_F(FewDescriptors, ACrowdPushesNobodyOutBeforeItHasHadTimeToSayHello) {
   const auto began = std::chrono::steady_clock::now();
   RawPeer first(port());

@@ -89,6 +89,11 @@ bool RawPeer::receive_bare(MutableBytes into) {
          ::recv(socket_.get(), into.data(), into.size(), MSG_WAITALL) == std::ssize(into);
 }
 
+bool RawPeer::was_hung_up_on() const {
+  pollfd watched{.fd = socket_.get(), .events = POLLRDHUP, .revents = 0};
+  return ::poll(&watched, 1, 0) == 1;
+}
+
 std::vector<std::byte> RawPeer::receive_to_end() {
   std::vector<std::byte> said;
   for (std::byte byte{}; receive({&byte, 1});) said.push_back(byte);

@@ -41,6 +41,7 @@ class RawPeer {
 
   /// False if the other end hung up first.
   [[nodiscard]] bool receive(MutableBytes into);
+  [[nodiscard]] bool was_hung_up_on() const;
   /// All that the other end says until it hangs up.
   std::vector<std::byte> receive_to_end();
 
