@@ -28,3 +28,7 @@ The aim of eight minutes for `./dev test` on eight cores has not been measured.
 **What it then found.** Two runs passed, and the third failed in `StrangersNeverGetMoreThanHalf` under TSan, with 142 descriptors for 137. The test was right.
 A listener gave a stranger's place away as soon as it had told it to go, and that connection's own task might not run for a while. So strangers could hold up to twice their half.
 144 runs on crowded cores did not repeat it. A crowd that waits in the backlog does, ten times of ten, and is now a test. A place is now free only when its holder has hung up.
+
+The run after that failed in two tests of `stile-bench pair` at once, with a race between the receiver checking a slot and an I/O thread reusing it. That one was TSan's blind spot: what orders the two is
+a message to the sender's process, on a Unix socket. They had passed only because a receiver that sleeps on its doorbell happens to order them too. With a receiver that never does, 32 runs of 32 reported the race, and none
+once TSan was told that every descriptor orders.

@@ -5,7 +5,9 @@ stile_test(pair stile_bench)
 function(stile_pair_test name)
   add_test(NAME pair.command.${name}
            COMMAND stile-bench pair --seconds 0.2 --warm-up-seconds 0 --ring-mib 1 --check full ${ARGN})
-  set_tests_properties(pair.command.${name} PROPERTIES TIMEOUT 180)
+  # The receiver hands a slot back by a Unix socket, which TSan does not otherwise take to order it.
+  set_tests_properties(pair.command.${name} PROPERTIES TIMEOUT 180
+                       ENVIRONMENT_MODIFICATION "TSAN_OPTIONS=string_append: io_sync=2")
 endfunction()
 
 set(vias stile sockets)
