@@ -32,3 +32,7 @@ A listener gave a stranger's place away as soon as it had told it to go, and tha
 The run after that failed in two tests of `stile-bench pair` at once, with a race between the receiver checking a slot and an I/O thread reusing it. That one was TSan's blind spot: what orders the two is
 a message to the sender's process, on a Unix socket. They had passed only because a receiver that sleeps on its doorbell happens to order them too. With a receiver that never does, 32 runs of 32 reported the race, and none
 once TSan was told that every descriptor orders.
+
+Two passes later, `LosesItsShareWhenItTurnsBad` waited a minute for word that a lane of 40 Mbit/s was slow, on a machine that was also compiling. We could not repeat it: with a sixth of a core, it is still named.
+One way to fail was there to be read, though. The test began to watch only as it spoilt the lane, and a lane that had been called slow before that is not announced again. It now watches from the start, and waits for
+the lane's state as well, so a second failure would say which it is. That this was the cause is a guess.

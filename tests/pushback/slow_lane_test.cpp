@@ -185,11 +185,13 @@ TEST_P(SlowLane, IsNamedWhereverAnOperatorLooks) {
 }
 
 TEST_P(SlowLane, LosesItsShareWhenItTurnsBadAndRecoversWhenMended) {
+  // A lane that a busy machine has already made slow is not announced again.
+  const LaneWatch from_the_start = origin->watch_lanes();
   begin();
   go_on_for_a_stretch();
-  const LaneWatch while_bad = origin->watch_lanes();
   spoil();
-  await_event(while_bad, LaneEvent::slow);
+  await("the lane to be slow", [&] { return lane(kBadLane).state == LaneState::slow; });
+  await_event(from_the_start, LaneEvent::slow);
   expect_little_work();
 
   const LaneWatch once_mended = origin->watch_lanes();
