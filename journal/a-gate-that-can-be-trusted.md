@@ -36,3 +36,7 @@ once TSan was told that every descriptor orders.
 Two passes later, `LosesItsShareWhenItTurnsBad` waited a minute for word that a lane of 40 Mbit/s was slow, on a machine that was also compiling. We could not repeat it: with a sixth of a core, it is still named.
 One way to fail was there to be read, though. The test began to watch only as it spoilt the lane, and a lane that had been called slow before that is not announced again. It now watches from the start, and waits for
 the lane's state as well, so a second failure would say which it is. That this was the cause is a guess.
+
+The next run failed in `Fork.AChildCanStartANodeOfItsOwn` under ASan, whose child hung. With 64 at once, 155 of 3,813 did, and a debugger found those that we read waiting in ASan's allocator, which it does not lock for a fork.
+Some also waited for one of our own locks, which looked like a bug of ours, until its holder turned out to be the child's own thread, in that allocator. Children that allocate are now forked while the other
+threads sleep: no hang in 3,591. The test that forks under traffic is as it was, since its child allocates nothing.

@@ -180,7 +180,7 @@ TEST(Objects, AForkedChildThatClosesThemLeavesItsParentUnharmed) {
     return port->outcome(fi_write(port->ep(), &key, 8, nullptr, self, 0, key, nullptr));
   };
   ASSERT_EQ(write(), 0);
-  ASSERT_TRUE(ForkedChild([&] {
+  ASSERT_TRUE(ForkedChild::at_rest([&] {
                 region.reset();
                 port.reset();
               }).succeeds());

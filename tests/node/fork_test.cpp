@@ -52,7 +52,7 @@ class Fork : public testing::Test {
 };
 
 TEST_F(Fork, AChildThatDestroysEverythingLeavesItsParentUnharmed) {
-  EXPECT_TRUE(ForkedChild([&] { all_.reset(); }).succeeds());
+  EXPECT_TRUE(ForkedChild::at_rest([&] { all_.reset(); }).succeeds());
   expect_parent_unharmed();
 }
 
@@ -108,7 +108,7 @@ TEST_F(Fork, CallsOnWhatIsInheritedSayWhyTheyFail) {
     EXPECT_TRUE(all.origin.snapshot().endpoints.empty());
     all.origin.clear_faults();
   };
-  EXPECT_TRUE(ForkedChild(call_everything).succeeds());
+  EXPECT_TRUE(ForkedChild::at_rest(call_everything).succeeds());
   EXPECT_EQ(must(all.shared.counter(kCounter)), 1U);
   expect_parent_unharmed();
 }
@@ -131,13 +131,13 @@ TEST_F(Fork, AChildCanStartANodeOfItsOwn) {
     must(endpoint.add(counter, 5, Tag{}));
     EXPECT_EQ(next_completion(own.completions()).code, Errc::ok);
   };
-  EXPECT_TRUE(ForkedChild(start_afresh).succeeds());
+  EXPECT_TRUE(ForkedChild::at_rest(start_afresh).succeeds());
   EXPECT_EQ(must(all_->shared.counter(kCounter)), 6U);
   expect_parent_unharmed();
 }
 
 TEST_F(Fork, AChildMayGoOnUsingASharedRegion) {
-  ForkedChild child([&] {
+  ForkedChild child = ForkedChild::at_rest([&] {
     EXPECT_TRUE(must(all_->shared.wait_until(kCounter, 2, kPatience)));
     EXPECT_TRUE(same(all_->shared.memory().subspan(kSlot), all_->block));
     await("the creator goes", [&] { return all_->shared.abandoned(); });
@@ -176,7 +176,7 @@ TEST_F(Fork, AChildThatLivesOnHoldsNoConnectionOpen) {
   const std::size_t with_lanes = sockets();
   ASSERT_GE(with_lanes, before + 4 + kFabricLanes);
   // What is left is the test's own line to the target.
-  EXPECT_TRUE(ForkedChild([&] { EXPECT_LE(sockets(), before + 1); }).succeeds());
+  EXPECT_TRUE(ForkedChild::at_rest([&] { EXPECT_LE(sockets(), before + 1); }).succeeds());
   EXPECT_EQ(pair.flush(), Errc::ok);
 }
 

@@ -47,7 +47,7 @@ TEST_F(Names, AForkedChildMayUseTheRegistryAndCannotReleaseItsParentsClaim) {
     const Registry inherited = std::move(registry_);
     EXPECT_EQ(must(inherited.find("decode-1")), node_.address());
   };
-  EXPECT_TRUE(ForkedChild(in_child).succeeds());
+  EXPECT_TRUE(ForkedChild::at_rest(in_child).succeeds());
   EXPECT_THAT(claim->status(), Succeeds());
   EXPECT_EQ(must(registry_.find("decode-1")), node_.address());
 }

@@ -7,6 +7,9 @@
 
 #include <csignal>
 #include <cstdio>
+#include <filesystem>
+#include <fstream>
+#include <string>
 #include <utility>
 
 #include "support/checks.hpp"
@@ -41,11 +44,29 @@ class ForkedChild {
     return status == 0;
   }
 
+  /// For a `body` that allocates. ASan does not lock its allocator for a fork, so if another thread
+  /// were in it, the child would wait for that thread for ever.
+  template <typename Body>
+  [[nodiscard]] static ForkedChild at_rest(Body body) {
+    await("the other threads sleep", [] { return others_sleep() && others_sleep(); });
+    return ForkedChild(std::move(body));
+  }
+
   /// A child that only exists, with whatever it has inherited. It has left fork() on return.
   [[nodiscard]] static ForkedChild idle() { return ForkedChild(); }
 
  private:
   ForkedChild() : ForkedChild([] { ::raise(SIGSTOP); }) { ::waitpid(pid_, nullptr, WUNTRACED); }
+
+  static bool others_sleep() {
+    for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+      if (task.path().filename() == std::to_string(::gettid())) continue;
+      std::string stat;
+      std::getline(std::ifstream(task.path() / "stat"), stat);
+      if (stat.find(") S ") == std::string::npos) return false;
+    }
+    return true;
+  }
 
   pid_t pid_ = 0;
 };
