@@ -40,3 +40,14 @@ The estimate is capped at 100 ms, so paths much longer than 130 ms still cannot 
 
 With both cures, six runs of six lasted their 50 s. A table here once claimed 10 failures in 24 short runs before, and none after. It was wrong: the second program had been
 compiled against the other tree's headers, and had exited at once.
+
+## Late again: rivals that were turned down
+
+A review of the next lane policy found this in both. On a congested path a rival that comes before TCP has had its chance is turned down, and its welcome counted as an answer. If the path then passed
+only handshakes, each new connection was mute, each of its rivals put the deadline off, and `peer_failed` took 30 s. A protocol test shows it.
+
+| Option | |
+|---|---|
+| Such a welcome counts for nothing | Exact here. But simulator seed 5202 then fails a peer whose lane was sound for 685 ms: we had turned down the one connection that could have shown it |
+| It counts until a rival is let in, and none is turned down for a connection that never answered | Two tests of redials under congestion fail: three lanes' worth of replacements for one |
+| **It counts until a rival is let in, and only if the connection that we keep is from before the silence** | 2.0 s, and the seeds pass |

@@ -35,6 +35,14 @@ TEST_F(FullQueues, EveryConnectionGetsTimeToRetransmitThoughNoWordOfCongestionCo
   EXPECT_EQ(replaced(), 1U);
 }
 
+TEST_F(FullQueues, RivalsThatComeTooEarlyDoNotPutOffTheDeadline) {
+  hedges.note_congestion(now);
+  const Instant began = now;
+  send_block();
+  while (!origin.failure() && now - began < kProgressDeadline) pass_handshakes(1ms);
+  EXPECT_LE((now - began) / 1ms, kPeerDeadline / 1ms + 1);
+}
+
 TEST_F(FullQueues, ARivalHasTimeForAHandshakeThatIsSlowerThanTheFirstWere) {
   send_block();
   silence_last_lane();
