@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <numeric>
 #include <stdexcept>
 #include <system_error>
 #include <utility>
@@ -42,18 +43,6 @@ std::string mac_of(unsigned node, unsigned card) {
 
 std::string port_of(unsigned node, unsigned card) {
   return fmt::format("port{}-{}", card, node);
-}
-
-// `line` is for one device. It is carried out at both ends of the card's link to every node.
-template <typename Namespace, typename Line>
-void at_both_ends(const Namespace& switches, const std::vector<Namespace>& hosts, unsigned card,
-                  const std::string& program, Line line) {
-  std::string for_ports;
-  for (unsigned node = 0; node < hosts.size(); ++node) {
-    hosts[node].run(program, line(fmt::format("eth{}", card)));
-    for_ports += line(port_of(node, card));
-  }
-  switches.run(program, for_ports);
 }
 
 // Reads the script from memory, so that there is no file to leave behind.
@@ -135,6 +124,23 @@ SocketAddress Network::address(unsigned node, unsigned card, std::uint16_t port)
   return {{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 10, a, b, c}, port};
 }
 
+std::vector<unsigned> Network::impaired_nodes(unsigned card) const {
+  if (const std::optional<unsigned> only = links_[card].only_node) return {*only};
+  std::vector<unsigned> all(hosts_.size());
+  std::iota(all.begin(), all.end(), 0);
+  return all;
+}
+
+void Network::at_both_ends(unsigned card,
+                           const std::function<std::string(std::string_view)>& line) const {
+  std::string for_ports;
+  for (const unsigned node : impaired_nodes(card)) {
+    hosts_[node].run("tc", line(fmt::format("eth{}", card)));
+    for_ports += line(port_of(node, card));
+  }
+  switches_.run("tc", for_ports);
+}
+
 // Neighbours are given, not asked for: all namespaces share one ARP table, which by default
 // overflows at 32 nodes.
 void Network::wire() const {
@@ -163,26 +169,26 @@ void Network::wire() const {
 void Network::shape(unsigned card) const {
   const Link& link = links_[card];
   if (link.mbit > 0) {
-    at_both_ends(switches_, hosts_, card, "tc", [&](const std::string& device) {
+    at_both_ends(card, [&](std::string_view device) {
       return fmt::format("qdisc add dev {} root tbf rate {:f}mbit burst {} latency {:f}ms\n",
                          device, link.mbit, Link::kBurstBytes, link.queue_ms);
     });
   }
   if (link.loss_percent == 0) return;
   limit_segments(card, 1);  // Otherwise seven packets would cross as one, and be lost together.
-  for (const Namespace& host : hosts_) {
-    host.run("nft",
-             fmt::format("table ip loss{0} {{\n chain arrivals {{\n"
-                         "type filter hook input priority 0\n"
-                         "iifname eth{0} numgen random mod 1000000 <= {1:.0f} drop\n}}\n}}\n",
-                         card, link.loss_percent * 10'000 - 1));
+  for (const unsigned node : impaired_nodes(card)) {
+    hosts_[node].run(
+        "nft", fmt::format("table ip loss{0} {{\n chain arrivals {{\n"
+                           "type filter hook input priority 0\n"
+                           "iifname eth{0} numgen random mod 1000000 <= {1:.0f} drop\n}}\n}}\n",
+                           card, link.loss_percent * 10'000 - 1));
   }
 }
 
 // At the switch, since a connection would remember the limit of its own card after mend().
 void Network::limit_segments(unsigned card, unsigned segments) const {
   std::string script;
-  for (unsigned node = 0; node < hosts_.size(); ++node) {
+  for (const unsigned node : impaired_nodes(card)) {
     script += fmt::format("link set {} gso_max_segs {}\n", port_of(node, card), segments);
   }
   switches_.run("ip", script);
@@ -190,14 +196,14 @@ void Network::limit_segments(unsigned card, unsigned segments) const {
 
 void Network::mend(unsigned card) const {
   if (links_[card].mbit > 0) {
-    at_both_ends(switches_, hosts_, card, "tc", [](const std::string& device) {
+    at_both_ends(card, [](std::string_view device) {
       return fmt::format("qdisc delete dev {} root\n", device);
     });
   }
   if (links_[card].loss_percent == 0) return;
   limit_segments(card, UINT16_MAX);
-  for (const Namespace& host : hosts_) {
-    host.run("nft", fmt::format("delete table ip loss{}\n", card));
+  for (const unsigned node : impaired_nodes(card)) {
+    hosts_[node].run("nft", fmt::format("delete table ip loss{}\n", card));
   }
 }
 

@@ -6,7 +6,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "stile/address.hpp"
@@ -18,6 +21,8 @@ struct Link {
   double mbit = 0;          ///< 0: as fast as the machine can.
   double queue_ms = 50;     ///< What may wait for it, beyond a burst of kBurstBytes.
   double loss_percent = 0;  ///< Of its packets, at random.
+  /// If set, the other nodes' links are as fast as the machine, and lose nothing.
+  std::optional<unsigned> only_node{};
 
   static constexpr std::uint64_t kBurstBytes = 128 << 10;
 };
@@ -56,6 +61,9 @@ class Network {
     int descriptor_;
   };
 
+  [[nodiscard]] std::vector<unsigned> impaired_nodes(unsigned card) const;
+  /// `line` is for one device. `tc` is given it at both ends of each impaired link.
+  void at_both_ends(unsigned card, const std::function<std::string(std::string_view)>& line) const;
   void wire() const;
   void shape(unsigned card) const;
   void limit_segments(unsigned card, unsigned segments) const;

@@ -8,6 +8,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "bench/check_flag.hpp"
 #include "bench/or_throw.hpp"
 #include "bench/replay/files.hpp"
 #include "bench/replay/output.hpp"
@@ -239,14 +240,7 @@ void add_replay_flags(CLI::App& command, Options& options, Config& settings) {
       ->capture_default_str();
   command.add_flag("--shared-counter", options.shared_counter,
                    "Also add to one counter that all of a node's senders share");
-  command
-      .add_option_function<std::string>(
-          "--check",
-          [&options](const std::string& check) {
-            options.check = check == "full" ? Check::full : Check::stamps;
-          },
-          "Every byte (the default), or the first and last word of each piece")
-      ->check(CLI::IsMember({"full", "stamps"}));
+  add_check_flag(command, options.check);
   CLI::Option* blocking_flush = command.add_flag(
       "--blocking-flush", options.blocking_flush,
       "For comparison: at each fence, wait until all the node's endpoints have flushed");

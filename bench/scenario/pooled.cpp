@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "bench/check_flag.hpp"
 #include "bench/replay/files.hpp"
 #include "bench/replay/output.hpp"
 
@@ -49,14 +50,7 @@ void add_flags(CLI::App& command, Series& series) {
   command.add_option("--block-bytes", size.block_bytes, "A multiple of 256")
       ->check(CLI::Range(256, 1 << 26));
   command.add_option("--threads", series.settings.io_threads, "I/O threads a node; 0 chooses");
-  command
-      .add_option_function<std::string>(
-          "--check",
-          [&series](const std::string& check) {
-            series.check = check == "full" ? Check::full : Check::stamps;
-          },
-          "Every byte (the default), or the first and last word of each piece")
-      ->check(CLI::IsMember({"full", "stamps"}));
+  add_check_flag(command, series.check);
   command.add_flag("--sockets", series.only_sockets,
                    "Make every run over plain sockets, without faults");
   command.add_option("--only", series.only, "Leave out the runs with other names")->delimiter(',');

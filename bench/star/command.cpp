@@ -6,6 +6,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "bench/check_flag.hpp"
 #include "bench/replay/files.hpp"
 #include "bench/replay/output.hpp"
 #include "bench/star/scenarios.hpp"
@@ -67,9 +68,10 @@ struct Scenario {
   const char* description;
   Findings (*run)(const Size&);
   Size size;
-  // What the options mean here.
-  const char* peers = "";
-  const char* operations = "";
+  // What the options mean here, if it has them.
+  const char* peers = nullptr;
+  const char* operations = nullptr;
+  const char* link = nullptr;
 };
 
 void add_impairment_flags(CLI::App& command, Impairments& asked) {
@@ -94,14 +96,22 @@ void add_scenario(CLI::App& parent, const Scenario& scenario) {
   command.option_defaults()->always_capture_default();
   if (scenario.run == run_lanes) {
     add_impairment_flags(command, size.impairments);
-  } else {
-    command.add_option("--seed", size.seed);
+    add_check_flag(command, size.check);
+  }
+  if (scenario.peers) {
     command.add_option("--nodes", size.peers, scenario.peers)->check(CLI::Range(1, 2000));
+  }
+  if (scenario.link) {
+    command.add_option("--link-mbit", size.link.mbit, scenario.link)->check(CLI::Range(0.1, 1e6));
+    command.add_option("--queue-ms", size.link.queue_ms, "The buffer at each end of a link")
+        ->check(CLI::Range(0.1, 10'000.0));
+  }
+  if (scenario.operations) {
+    command.add_option("--seed", size.seed);
     command.add_option("--operations", size.operations, scenario.operations)
         ->check(CLI::Range(2, scenario.run == run_kill ? 5000 : 100'000));
   }
-  command.add_option("--rounds", size.rounds, "Of each variant, taken in turn")
-      ->check(CLI::Range(1, 100'000));
+  command.add_option("--rounds", size.rounds, "Of each variant")->check(CLI::Range(1, 100'000));
   if (size.seconds > 0) {
     command.add_option("--seconds", size.seconds, "Of a round")->check(CLI::Range(0.01, 3600.0));
   }
@@ -157,6 +167,19 @@ void add_star_scenarios(CLI::App& scenario_command) {
                 "One lane of a pair is slow, lossy or long, and is then mended (needs root)",
                 run_lanes,
                 {.seconds = 4, .block_bytes = 2 << 20}});
+  add_scenario(scenario_command,
+               {.name = "pull",
+                .description = "All nodes read from each other at once, on full links (needs root)",
+                .run = run_pull,
+                .size = {.peers = 12, .rounds = 2, .block_bytes = 8 << 20, .link = {200, 20}},
+                .peers = "That read from each other",
+                .link = "The rate of each node's link"});
+  add_scenario(scenario_command,
+               {.name = "neighbour",
+                .description = "A lane to one peer fails while another peer is slow (needs root)",
+                .run = run_neighbour,
+                .size = {.rounds = 21, .block_bytes = 2 << 20, .link = {1000, 20}},
+                .link = "The rate of the slow peer's link"});
 }
 
 }  // namespace stile::bench

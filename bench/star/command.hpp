@@ -1,4 +1,4 @@
-// `stile-bench scenario stall`, `kill` and `storm`.
+// `stile-bench scenario stall`, `kill`, `storm`, `lanes`, `pull` and `neighbour`.
 #pragma once
 
 namespace CLI {

@@ -45,9 +45,9 @@ void Inbox::check_announced_blocks() {
       checked = announced;
     }
     for (; checked < announced; ++checked) {
-      if (!ring.holds(checked, Check::full)) ++wrong_.blocks;
+      if (!ring.holds(checked, Stage::sent)) ++wrong_.blocks;
       // Otherwise a second copy of a put would leave no trace.
-      ring.write(checked, Check::stamps);
+      ring.write(checked, Stage::used);
     }
     std::atomic_ref(*reinterpret_cast<std::uint64_t*>(ring.memory + Shape::kCheckedOffset))
         .store(checked, std::memory_order_release);
@@ -60,7 +60,7 @@ void Inbox::audit(Tally& tally) {
   for (std::size_t at = 0; at < rings_.size(); ++at) {
     const std::uint64_t end = checked_[at];
     for (std::uint64_t block = end - std::min(end, rings_[at].shape.slots); block < end; ++block) {
-      if (!rings_[at].holds(block, Check::stamps)) ++wrong_.late_writes;
+      if (!rings_[at].holds(block, Stage::used)) ++wrong_.late_writes;
     }
   }
   tally.totals.wrong += std::exchange(wrong_, {});

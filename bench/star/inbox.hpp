@@ -1,4 +1,4 @@
-// The receiving end of some streams, and the thread that checks their every byte.
+// The receiving end of some streams, and the thread that checks their blocks.
 #pragma once
 
 #include <atomic>

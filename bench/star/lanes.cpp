@@ -72,8 +72,7 @@ class Hub {
       if (now <= end) ++done;
     };
     while (Clock::now() < end) {
-      while (outbox_.outstanding(0) < kDepth && outbox_.room(0) > 0)
-        outbox_.hand_off(0, Clock::now());
+      outbox_.top_up(0, kDepth);
       outbox_.collect(end);
     }
     outbox_.on_done = {};
@@ -170,8 +169,11 @@ Tally run_condition(const Condition& condition, const Size& size) {
     relay.emplace(condition.delay, [&] { placement.enter(kReceiver); });
     relay->serve(front, behind);
   }
-  const Shape shape{
-      .name = "blocks", .block_bytes = size.block_bytes, .pieces = kPieces, .slots = 128};
+  const Shape shape{.name = "blocks",
+                    .block_bytes = size.block_bytes,
+                    .pieces = kPieces,
+                    .slots = 128,
+                    .check = size.check};
   const auto time = std::chrono::ceil<Duration>(std::chrono::duration<double>(size.seconds));
   const auto part = [&](Member& member) {
     member.id() == kHub ? run_hub(member, *placement.network, condition, shape, time)

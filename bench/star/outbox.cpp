@@ -32,6 +32,12 @@ void Outbox::open(NodeId peer, const Shape& shape, std::size_t ring) {
                       std::vector<Clock::time_point>(shape.slots)});
 }
 
+void Outbox::reconnect(StreamId id) {
+  drain();
+  Endpoint& endpoint = streams_[id].endpoint;
+  endpoint = member_.node().connect(endpoint.peer(), completions_);
+}
+
 void Outbox::warm_up() {
   const auto is_warm = [&](const EndpointSnapshot& endpoint) {
     return fabric_is_up(endpoint) || std::ranges::none_of(streams_, [&](const Stream& stream) {
@@ -72,13 +78,13 @@ void Outbox::prepare(StreamId id, std::uint64_t blocks) {
     collect(Clock::time_point::max());
   }
   Stream& stream = streams_[id];
-  while (stream.filled < stream.issued + blocks) stream.ring.write(stream.filled++, Check::full);
+  while (stream.filled < stream.issued + blocks) stream.ring.write(stream.filled++, Stage::sent);
 }
 
 void Outbox::hand_off(StreamId id, Clock::time_point due, Fence fence) {
   Stream& stream = streams_[id];
   const Shape& shape = stream.ring.shape;
-  if (stream.filled == stream.issued) stream.ring.write(stream.filled++, Check::full);
+  if (stream.filled == stream.issued) stream.ring.write(stream.filled++, Stage::sent);
   const std::size_t offset = shape.offset_of(stream.issued);
   const std::size_t piece_bytes = shape.piece_bytes();
   puts_.clear();
@@ -99,6 +105,10 @@ void Outbox::hand_off(StreamId id, Clock::time_point due, Fence fence) {
   const Atomic add{.at = stream.remote, .operand = 1, .fetch = shape.fetch};
   const Tag tag = owe(id, Purpose::handoff);
   issue(stream, [&] { return stream.endpoint.atomic(add, tag); });
+}
+
+void Outbox::top_up(StreamId id, std::uint64_t depth) {
+  while (outstanding(id) < depth && room(id) > 0) hand_off(id, Clock::now());
 }
 
 template <typename Call>
@@ -135,10 +145,7 @@ void Outbox::handle(const Completion& completion, Clock::time_point now) {
   --owed_;
   const StreamId id = completion.tag >> kPurposeBits;
   Stream& stream = streams_[id];
-  if (!completion.ok()) {
-    throw std::runtime_error(
-        std::string(stream.endpoint.error().value_or(Error(completion.code)).message()));
-  }
+  if (!completion.ok()) throw_failure(stream.endpoint, completion);
   const Shape& shape = stream.ring.shape;
   switch (static_cast<Purpose>(completion.tag & ((1U << kPurposeBits) - 1))) {
     case Purpose::handoff:

@@ -29,6 +29,8 @@ class Outbox {
   /// To one of the rings of an Inbox of `peer`'s.
   void open(NodeId peer, const Shape& shape, std::size_t ring = 0);
   [[nodiscard]] std::size_t streams() const { return streams_.size(); }
+  /// Drains, and goes on with a new endpoint, which knows nothing of what befell the old one.
+  void reconnect(StreamId id);
 
   /// Hands off blocks until all the fabric lanes of all the streams are up.
   void warm_up();
@@ -39,6 +41,8 @@ class Outbox {
   void prepare(StreamId id, std::uint64_t blocks);
   /// Puts, a fence and an add. There must be room.
   void hand_off(StreamId id, Clock::time_point due, Fence fence = Fence::ordinary);
+  /// Hands off blocks until `depth` are outstanding, or there is no room.
+  void top_up(StreamId id, std::uint64_t depth);
 
   /// Takes what completions there are, after waiting for one until `limit`.
   void collect(Clock::time_point limit);

@@ -1,11 +1,12 @@
-// The three failures that appear only at scale, and lanes that are slow. docs/scale.md has the
-// results.
+// The three failures that appear only at scale, and lanes and links that are slow.
+// docs/benchmarks.md describes them.
 #pragma once
 
 #include <cstdint>
 #include <string>
 #include <vector>
 
+#include "bench/pattern.hpp"
 #include "bench/star/star.hpp"
 
 namespace stile::bench::star {
@@ -32,6 +33,8 @@ struct Size {
   unsigned pause_ms = 0;
   Config settings{};
   Impairments impairments{};
+  Check check = Check::full;
+  Link link{};
 };
 
 /// A figure, and what it should be. A miss is reported, and is no failure.
@@ -60,5 +63,7 @@ inline constexpr std::size_t kPieces = 32;
 [[nodiscard]] Findings run_kill(const Size& size);
 [[nodiscard]] Findings run_storm(const Size& size);
 [[nodiscard]] Findings run_lanes(const Size& size);
+[[nodiscard]] Findings run_pull(const Size& size);
+[[nodiscard]] Findings run_neighbour(const Size& size);
 
 }  // namespace stile::bench::star

@@ -24,6 +24,7 @@ struct Shape {
   std::size_t pieces = 1;  ///< The puts of a block, which they must divide.
   std::uint64_t slots = 0;
   bool fetch = true;  ///< Whether the add fetches.
+  Check check = Check::full;
 
   [[nodiscard]] std::size_t piece_bytes() const { return block_bytes / pieces; }
   [[nodiscard]] bool is_one_word() const { return block_bytes == sizeof(std::uint64_t); }
@@ -35,6 +36,9 @@ struct Shape {
   }
 };
 
+/// A slot has a block as it was sent, and then the stamps of the receiver that has used it.
+enum class Stage : std::uint8_t { sent, used };
+
 /// One ring's memory, at either end, and what belongs in it.
 struct Ring {
   Shape shape;
@@ -45,21 +49,24 @@ struct Ring {
     return {memory + shape.offset_of(block), shape.block_bytes};
   }
 
-  // `Check::stamps` is the mark that a receiver leaves on a block that it has used.
-  void write(std::uint64_t block, Check what) const {
-    const std::uint64_t word = word_of(block, what);
+  void write(std::uint64_t block, Stage stage) const {
+    const std::uint64_t word = word_of(block, stage);
     if (shape.is_one_word()) return (void)std::memcpy(slot_of(block).data(), &word, sizeof word);
-    Pattern{what, shape.piece_bytes()}.fill(slot_of(block), derive_seed(seed, word));
+    pattern_of(stage).fill(slot_of(block), derive_seed(seed, word));
   }
-  [[nodiscard]] bool holds(std::uint64_t block, Check what) const {
-    const std::uint64_t word = word_of(block, what);
+  [[nodiscard]] bool holds(std::uint64_t block, Stage stage) const {
+    const std::uint64_t word = word_of(block, stage);
     if (shape.is_one_word()) return std::memcmp(slot_of(block).data(), &word, sizeof word) == 0;
-    return Pattern{what, shape.piece_bytes()}.matches(slot_of(block), derive_seed(seed, word));
+    return pattern_of(stage).matches(slot_of(block), derive_seed(seed, word));
+  }
+
+  [[nodiscard]] Pattern pattern_of(Stage stage) const {
+    return {stage == Stage::sent ? shape.check : Check::stamps, shape.piece_bytes()};
   }
 
   // Pattern would cost a one-word block more than sending it does.
-  [[nodiscard]] std::uint64_t word_of(std::uint64_t block, Check what) const {
-    return (seed + 2 * block + (what == Check::stamps ? 1 : 0)) * 0x9e3779b97f4a7c15;
+  [[nodiscard]] std::uint64_t word_of(std::uint64_t block, Stage stage) const {
+    return (seed + 2 * block + (stage == Stage::used ? 1 : 0)) * 0x9e3779b97f4a7c15;
   }
 };
 

@@ -86,6 +86,30 @@ TEST_F(ShapedLinks, TheLanesScenarioImpairsWhatItSays) {
   EXPECT_LE(figure("unequal_per_s"), 80e6 / 8 / 262'144 + 8 / 0.5);
 }
 
+TEST_F(ShapedLinks, ThePullScenarioReadsEveryPeersBlockInEveryRound) {
+  const Finished finished =
+      bench("scenario pull --nodes 3 --block-bytes 262144 --link-mbit 50 --json out.json");
+  ASSERT_EQ(finished.exit_status, 0) << finished.output;
+  const json result = read_json("out.json");
+  EXPECT_EQ(result["run"]["handoffs"]["done"], 2 * 3 * 2);
+  EXPECT_NEAR(result["targets"]["needed_us"]["value"], 2 * 262'144 * 8 / 50.0, 1);
+  EXPECT_GE(result["targets"]["round_us"]["value"], least_us(2, 50));
+}
+
+TEST_F(ShapedLinks, TheNeighbourScenarioTimesEachFaultAloneAndBesideABacklog) {
+  const Finished finished =
+      bench("scenario neighbour --rounds 2 --block-bytes 65536 --link-mbit 50 --json out.json");
+  ASSERT_EQ(finished.exit_status, 0) << finished.output;
+  const json result = read_json("out.json");
+  for (const std::string company : {"alone", "beside"}) {
+    EXPECT_EQ(result[company + "_control"]["train_us"]["bystander"]["n"], 2);
+    EXPECT_EQ(result[company + "_stall"]["faults_applied"], 2);
+    EXPECT_EQ(result[company + "_drop"]["train_us"]["affected"]["n"], 2);
+  }
+  EXPECT_GE(result["backlog"]["handoffs"]["done"], 32);
+  EXPECT_LE(result["backlog"]["per_s"], 50e6 / 8 / 65'536 + 2);
+}
+
 TEST_F(ShapedLinks, WhatIsMissingIsNamed) {
   add_trains(0, 1, 0s, 50ms);
   write_workload("");
