@@ -9,7 +9,7 @@ import measure
 import plots
 import records
 import tables
-from suites import congested, pair, scale, trade_offs, trains
+from suites import congested, pair, scale, scoreboard, trade_offs, trains
 
 ROOT = Path(__file__).resolve().parents[2]
 SUITES = {
@@ -18,14 +18,23 @@ SUITES = {
     "trade-offs": trade_offs,
     "scale": scale,
     "congested": congested,
+    "scoreboard": scoreboard,
 }
 VIAS = ("stile", "sockets", "ucx", "libfabric")
 
 
 def add_suite_options(add, suite):
     names = list(suite.CASES)
+
+    def rows(text):
+        if unknown := [name for name in text.split(",") if name not in names]:
+            raise argparse.ArgumentTypeError(f"there is no {unknown[0]} among {', '.join(names)}")
+        return text.split(",")
+
     add("--cases", nargs="+", choices=names, default=names, metavar="CASE", help=", ".join(names))
-    add("--rounds", type=int, choices=range(1, 100), default=5, metavar="N", help="default: 5")
+    add("--rows", dest="cases", type=rows, metavar="CASE,...", help="the same, with commas")
+    usual = {"default": getattr(suite, "ROUNDS", 5), "help": "default: %(default)s"}
+    add("--rounds", type=int, choices=range(1, 100), metavar="N", **usual)
     add("--seed", type=int, default=1, help="of the first round; each takes the next")
     add("--seconds", type=float, help="of each run, in the cases that are not of a fixed length")
     add("--quick", action="store_true", help="toy sizes, to see that it works")

@@ -46,11 +46,17 @@ def describe_conditions(options):
     return ", ".join(parts)
 
 
-def call(program, arguments, may_be_late=False):
+def call(program, arguments, may_be_late=False, cores=None):
     """Returns the JSON that it wrote, if any."""
+    allowed = sorted(os.sched_getaffinity(0))[:cores]
     with tempfile.NamedTemporaryFile("r") as file:
         command = [str(program), *shlex.split(arguments)]
-        done = subprocess.run([*command, "--json", file.name], stdout=subprocess.PIPE, text=True)
+        done = subprocess.run(
+            [*command, "--json", file.name],
+            stdout=subprocess.PIPE,
+            text=True,
+            preexec_fn=lambda: os.sched_setaffinity(0, allowed),
+        )
         result = json.loads(file.read() or "null")
     if done.returncode == 0:
         return result
@@ -83,7 +89,8 @@ def run_round(case, number, options):
         for name in list(runs)[:: 1 if seed % 2 else -1]:
             run = runs[name]
             program = options.earlier if name.startswith(EARLIER) else options.build / run.program
-            results[name] = call(program, run.arguments.format(**places), run.may_be_late)
+            arguments = run.arguments.format(**places)
+            results[name] = call(program, arguments, run.may_be_late, case.cores)
     figures = {
         ".".join(filter(None, (name, figure))): read(results[name])
         for name, run in runs.items()

@@ -1,7 +1,7 @@
 """The words in which a suite says what to run.
 
 A suite is a module with `TITLE`, `PLOT` (a file's name), `CASES` (by name, and no two suites
-share one), `tables(results)` and `panels(results)`.
+share one), `tables(results)` and `panels(results)`. With `ROUNDS`, it runs so many by default.
 """
 
 import math
@@ -31,6 +31,7 @@ class Case:
     seconds: float = 0
     # Called before each round, with a way to call stile-bench and with the placeholders.
     prepare: Callable | None = None
+    cores: int | None = None  # Its runs are kept to so many.
 
 
 def at(path, scale=1):

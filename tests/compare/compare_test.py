@@ -12,9 +12,9 @@ COMPARE = Path(__file__).resolve().parents[2] / "bench/compare"
 sys.path.insert(0, str(COMPARE))
 
 import records
-from suites import congested, pair, scale, trade_offs, trains
+from suites import congested, pair, scale, scoreboard, trade_offs, trains
 
-SUITES = (congested, pair, scale, trade_offs, trains)
+SUITES = (congested, pair, scale, scoreboard, trade_offs, trains)
 CASES = [case for suite in SUITES for case in suite.CASES]
 
 
@@ -59,6 +59,13 @@ class Verdicts(unittest.TestCase):
         self.assertEqual(row(pair, text, "Handoffs/s, over the peer's"), ("4", "4", "≥ 3", "met"))
         self.assertEqual(row(pair, text, "CPU a handoff, over the peer's")[0], "0.5")
 
+    def test_a_row_of_the_scoreboard_is_held_to_its_control(self):
+        text = "port stile.p99 absent.p99\nport 120 100\nport 250 200\nport 600 150\n"
+        self.assertEqual(
+            row(scoreboard, text, "port: p99, over that with the lane absent"),
+            ("1.25", "4", "≤ 1.3", "met (2 of 3 rounds meet it)"),
+        )
+
     def test_a_surge_is_judged_while_it_lasts_and_two_seconds_after_its_backlog(self):
         seconds = [(5, 5, 1), (20, 7, 14), (20, 9, 25), (20, 10, 35), (0, 9, 26), (0, 9, 1)]
         timeline = [
@@ -84,6 +91,13 @@ class Runs(unittest.TestCase):
         rounds = records.by_case(parse(done.stdout))["saturated"]
         self.assertEqual(rounds("seed").values, [7, 8])
         self.assertEqual(len(rounds("reissued").values), 2)
+
+    @unittest.skipUnless(os.geteuid() == 0, "network namespaces need root")
+    def test_every_row_of_the_scoreboard_gives_its_ratios(self):
+        done = self.bench(f"scoreboard --rounds 1 --rows {','.join(scoreboard.CASES)}")
+        self.assertEqual(done.returncode, 0, done.stderr)
+        for ratio in scoreboard.ratios(records.by_case(parse(done.stdout))):
+            self.assertEqual(bool(ratio.series), "baseline" not in ratio.label, ratio.label)
 
     def test_a_run_that_fails_ends_the_suite_and_leaves_no_record(self):
         with tempfile.TemporaryDirectory() as build:

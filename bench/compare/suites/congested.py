@@ -5,14 +5,12 @@ import math
 from plan import Case, Run, at, in_ms
 from plots import Panel
 from series import divide
-from suites.replays import TRAIN_P50, TRAIN_P99, cpu_ms, reissued_percent, replay
+from suites.replays import TRAIN_P50, TRAIN_P99, cpu_ms, on_links, reissued_percent
 from tables import against_targets, less, more
 
 TITLE = "On shaped links, beside plain sockets"
 PLOT = "congested.png"
 
-SIZE = "--nodes 24 --seconds {seconds}"
-TOY = "--nodes 4 --block-bytes 262144 --seconds"
 SETTINGS = [(load, queue_ms) for load in (0.6, 0.85, 1.05) for queue_ms in (5, 50)]
 # The share of plain sockets' p99 that each kind of train may take, and its flag.
 LENGTHS = {"even": (0.85, ""), "long-tailed": (1, "--long-tailed")}
@@ -33,20 +31,6 @@ WASTE = {
     "failures": at("peer_failures"),
 }
 AFFECTED = {"hit": in_ms("train_us.affected.p99")}
-
-
-def on_links(scenario, links, runs, seconds=20, toy_seconds=1):
-    """`runs` has, by name, a variant of the scenario, its figures, and any more flags."""
-
-    def write(bench, size, seed, scratch):
-        bench(f"scenario {scenario} {links} --seed {seed} {size} --write {scratch}")
-        return {}
-
-    replays = {
-        name: replay(variant, figures, " ".join([links, *flags]), may_be_late=True)
-        for name, (variant, figures, *flags) in runs.items()
-    }
-    return Case(replays, SIZE, f"{TOY} {toy_seconds}", seconds, write)
 
 
 def fleet(flag, load, queue_ms):
