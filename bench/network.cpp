@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "bench/resources.hpp"
+#include "bench/socket.hpp"
 
 namespace stile::bench {
 namespace {
@@ -111,15 +112,26 @@ void Network::Namespace::run(const std::string& program, const std::string& scri
   if (status != 0) throw std::runtime_error(fmt::format("`{}` could not set up a link", program));
 }
 
-Network::Network(unsigned nodes, std::vector<Link> links)
-    : links_(std::move(links)), switches_(Namespace::make()) {
+Network::Network(unsigned nodes, std::vector<Link> links, Wiring wiring)
+    : links_(std::move(links)), wiring_(wiring), switches_(Namespace::make()) {
   allow_all_descriptors();
+  if (wiring_ == Wiring::loopback) {
+    hosts_.push_back(Namespace::make());
+    wire_loopback();
+    return;
+  }
   while (hosts_.size() < nodes) hosts_.push_back(Namespace::make());
   wire();
   for (unsigned card = 0; card < links_.size(); ++card) shape(card);
 }
 
-SocketAddress Network::address(unsigned node, unsigned card, std::uint16_t port) {
+SocketAddress Network::address(unsigned node, unsigned card, std::uint16_t port) const {
+  if (wiring_ == Wiring::loopback) {
+    constexpr unsigned kPortsPerNode = 100;
+    SocketAddress address = loopback(card + 1);
+    address.port = static_cast<std::uint16_t>(port + node * kPortsPerNode);
+    return address;
+  }
   const auto [a, b, c] = last_octets(node, card);
   return {{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 10, a, b, c}, port};
 }
@@ -166,6 +178,24 @@ void Network::wire() const {
   for (unsigned node = 0; node < hosts_.size(); ++node) hosts_[node].run("ip", at_hosts[node]);
 }
 
+// What no filter sends to a class is not shaped.
+void Network::wire_loopback() const {
+  hosts_[0].run("ip", fmt::format("link set lo up mtu {}\n", kMtu));
+  std::string script = "qdisc add dev lo root handle 1: htb\n";
+  for (unsigned card = 0; card < links_.size(); ++card) {
+    const Link& link = links_[card];
+    if (link.mbit == 0) continue;
+    script += fmt::format(
+        "class add dev lo parent 1: classid 1:{0} htb rate {1:f}mbit burst {2} cburst {2} quantum "
+        "{2}\n"
+        "qdisc add dev lo parent 1:{0} bfifo limit {3:.0f}\n"
+        "filter add dev lo parent 1: prio {0} u32 match ip dst 127.0.0.{0} flowid 1:{0}\n",
+        card + 1, link.mbit, Link::kBurstBytes,
+        Link::kBurstBytes + link.mbit * link.queue_ms * 1000 / 8);
+  }
+  hosts_[0].run("tc", script);
+}
+
 void Network::shape(unsigned card) const {
   const Link& link = links_[card];
   if (link.mbit > 0) {
@@ -195,6 +225,10 @@ void Network::limit_segments(unsigned card, unsigned segments) const {
 }
 
 void Network::mend(unsigned card) const {
+  if (wiring_ == Wiring::loopback) {
+    if (links_[card].mbit == 0) return;
+    return hosts_[0].run("tc", fmt::format("filter delete dev lo parent 1: prio {}\n", card + 1));
+  }
   if (links_[card].mbit > 0) {
     at_both_ends(card, [](std::string_view device) {
       return fmt::format("qdisc delete dev {} root\n", device);

@@ -30,14 +30,21 @@ struct Link {
 /// The namespaces have no names. They vanish with this object and the processes that entered them.
 class Network {
  public:
+  enum class Wiring : std::uint8_t {
+    switches,
+    /// The nodes share one machine. Card `n` is the address 127.0.0.`n + 1`, and
+    /// all that goes to it shares one link, which has a rate and a queue but no loss.
+    loopback,
+  };
+
   /// Every node has a card for each of `links`. Throws unless this is root, with `ip` and `tc`.
-  Network(unsigned nodes, std::vector<Link> links);
+  Network(unsigned nodes, std::vector<Link> links, Wiring wiring = Wiring::switches);
 
   [[nodiscard]] const std::vector<Link>& links() const { return links_; }
-  [[nodiscard]] static SocketAddress address(unsigned node, unsigned card, std::uint16_t port);
+  [[nodiscard]] SocketAddress address(unsigned node, unsigned card, std::uint16_t port) const;
 
   /// Moves the calling thread, and those that it starts from now on, to the node's machine.
-  void enter(unsigned node) const { hosts_[node].enter(); }
+  void enter(unsigned node) const { hosts_[wiring_ == Wiring::loopback ? 0 : node].enter(); }
 
   /// Takes the limit and the loss off that card of every node, while traffic runs.
   void mend(unsigned card) const;
@@ -65,10 +72,12 @@ class Network {
   /// `line` is for one device. `tc` is given it at both ends of each impaired link.
   void at_both_ends(unsigned card, const std::function<std::string(std::string_view)>& line) const;
   void wire() const;
+  void wire_loopback() const;
   void shape(unsigned card) const;
   void limit_segments(unsigned card, unsigned segments) const;
 
   std::vector<Link> links_;
+  Wiring wiring_;
   Namespace switches_;
   std::vector<Namespace> hosts_;
 };

@@ -86,17 +86,19 @@ Placement on_one_machine(NodeId nodes, const Config& settings,
   return placement;
 }
 
-Placement on_shaped_links(NodeId nodes, const Config& settings, const std::vector<Link>& links) {
+Placement on_shaped_links(NodeId nodes, const Config& settings, const std::vector<Link>& links,
+                          Network::Wiring wiring) {
   constexpr std::uint16_t kFirstPort = 7000;
   Placement placement{.addresses = std::vector<Address>(nodes),
                       .settings = settings,
-                      .network = std::make_shared<Network>(nodes, links)};
+                      .network = std::make_shared<Network>(nodes, links, wiring)};
   placement.settings.insecure = true;  // Nothing else can reach that network.
   for (NodeId node = 0; node < nodes; ++node) {
     for (unsigned lane = 0; lane < kLanes; ++lane) {
       const auto port = static_cast<std::uint16_t>(kFirstPort + lane);
       placement.addresses[node].lanes.push_back(
-          {Network::address(node, links.size() == 1 ? 0 : lane, port), lane == kLanes - 1});
+          {placement.network->address(node, links.size() == 1 ? 0 : lane, port),
+           lane == kLanes - 1});
     }
   }
   return placement;

@@ -48,7 +48,8 @@ struct Placement {
 
 /// Every node in a network namespace of its own, with one link for all its lanes or one for each.
 [[nodiscard]] Placement on_shaped_links(NodeId nodes, const Config& settings,
-                                        const std::vector<Link>& links);
+                                        const std::vector<Link>& links,
+                                        Network::Wiring wiring = Network::Wiring::switches);
 
 /// One node's address a line, as Address::parse() takes it but with host names
 /// allowed. Throws std::runtime_error, whose message begins with "name:line: ".

@@ -96,7 +96,14 @@ void add_scenario(CLI::App& parent, const Scenario& scenario) {
   command.option_defaults()->always_capture_default();
   if (scenario.run == run_lanes) {
     add_impairment_flags(command, size.impairments);
+    command.add_option("--puts", size.puts, "For each block")
+        ->check(CLI::IsMember({1, 2, 4, 8, 16, 32}));
     add_check_flag(command, size.check);
+    command
+        .add_flag("--loopback", size.loopback,
+                  "Both nodes on one machine, whose loopback is shaped")
+        ->needs("--lane-mbit")
+        ->excludes("--loss-percent", "--delay-ms");
   }
   if (scenario.peers) {
     command.add_option("--nodes", size.peers, scenario.peers)->check(CLI::Range(1, 2000));

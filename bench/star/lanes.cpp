@@ -158,7 +158,9 @@ void run_receiver(Member& member, const Condition& condition, const Shape& shape
 }
 
 Tally run_condition(const Condition& condition, const Size& size) {
-  replay::Placement placement = replay::on_shaped_links(2, size.settings, condition.links);
+  replay::Placement placement = replay::on_shaped_links(
+      2, size.settings, condition.links,
+      size.loopback ? Network::Wiring::loopback : Network::Wiring::switches);
   std::optional<relay::Relay> relay;
   if (condition.delay.count() > 0) {
     // The relay is on the receiver's machine, and takes the lane's place in its address.
@@ -171,7 +173,7 @@ Tally run_condition(const Condition& condition, const Size& size) {
   }
   const Shape shape{.name = "blocks",
                     .block_bytes = size.block_bytes,
-                    .pieces = kPieces,
+                    .pieces = size.puts,
                     .slots = 128,
                     .check = size.check};
   const auto time = std::chrono::ceil<Duration>(std::chrono::duration<double>(size.seconds));

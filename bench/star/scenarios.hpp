@@ -11,6 +11,9 @@
 
 namespace stile::bench::star {
 
+/// A handoff of a large block has this many puts.
+inline constexpr std::size_t kPieces = 32;
+
 /// What `lanes` tries on one lane, each in a run of its own.
 struct Impairments {
   std::vector<double> mbit{};
@@ -33,8 +36,10 @@ struct Size {
   unsigned pause_ms = 0;
   Config settings{};
   Impairments impairments{};
+  std::size_t puts = kPieces;
   Check check = Check::full;
   Link link{};
+  bool loopback = false;
 };
 
 /// A figure, and what it should be. A miss is reported, and is no failure.
@@ -55,9 +60,6 @@ struct Findings {
   Tallies tallies;
   std::vector<Target> targets;
 };
-
-/// A handoff of a large block has this many puts.
-inline constexpr std::size_t kPieces = 32;
 
 [[nodiscard]] Findings run_stall(const Size& size);
 [[nodiscard]] Findings run_kill(const Size& size);

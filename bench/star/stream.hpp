@@ -5,6 +5,7 @@
 // The sender adds to the first word, and fetches the second to learn of free slots.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -61,7 +62,9 @@ struct Ring {
   }
 
   [[nodiscard]] Pattern pattern_of(Stage stage) const {
-    return {stage == Stage::sent ? shape.check : Check::stamps, shape.piece_bytes()};
+    constexpr std::size_t kMostBetweenStamps = 64 << 10;
+    return {stage == Stage::sent ? shape.check : Check::stamps,
+            std::min(shape.piece_bytes(), kMostBetweenStamps)};
   }
 
   // Pattern would cost a one-word block more than sending it does.

@@ -86,6 +86,15 @@ TEST_F(ShapedLinks, TheLanesScenarioImpairsWhatItSays) {
   EXPECT_LE(figure("unequal_per_s"), 80e6 / 8 / 262'144 + 8 / 0.5);
 }
 
+TEST_F(ShapedLinks, TheLanesScenarioShapesLoopbackToo) {
+  const Finished finished = bench(
+      "scenario lanes --loopback --check stamps --seconds 0.5 --block-bytes 262144 --json out.json "
+      "--lane-mbit 20 --unequal-mbit 20,20,40");
+  ASSERT_EQ(finished.exit_status, 0) << finished.output;
+  EXPECT_LE(read_json("out.json")["targets"]["unequal_per_s"]["value"],
+            80e6 / 8 / 262'144 + 8 / 0.5);
+}
+
 TEST_F(ShapedLinks, ThePullScenarioReadsEveryPeersBlockInEveryRound) {
   const Finished finished =
       bench("scenario pull --nodes 3 --block-bytes 262144 --link-mbit 50 --json out.json");

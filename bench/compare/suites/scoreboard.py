@@ -58,9 +58,9 @@ CASES = {
         "",
         "--nodes 3 --block-bytes 262144",
     ),
-    # Filling and checking every byte would hold the pair back, and so hide what the lane does.
+    # With stamps, the pace is the transport's, and not that of the one thread that fills blocks.
     "slow": program(
-        f"lanes --lane-mbit {','.join(map(str, SLOW_MBIT))} --check stamps",
+        f"lanes --lane-mbit {','.join(map(str, SLOW_MBIT))} --loopback --puts 1 --check stamps",
         {"dead": at("targets.dead_per_s.value"), "ratio": slower_than_dead},
         "--seconds {seconds}",
         "--seconds 0.2 --block-bytes 262144",
