@@ -139,11 +139,8 @@ class Stuck : public Lanes {
     advance(Tuning{}.probe_after);
   }
 
-  bool report_last_lane_until(std::uint32_t quiet_us, const std::function<bool()>& done) {
-    return answer_probes(witness, forge::report(3_s, {0, 0, quiet_us}), done);
-  }
-  bool silence_last_lane(std::uint32_t quiet_us = kLongQuietUs) {
-    return report_last_lane_until(quiet_us, [&] { return state_of(2) == LaneState::silent; });
+  void report_last_lane(std::uint32_t quiet_us) {
+    tell(witness, forge::report(3_s, {0, 0, quiet_us}));
   }
   OriginEnd& await_rival() {
     for (int step = 0; step < 200 && dials(2) == 1; ++step) advance(1ms);
@@ -162,7 +159,8 @@ TEST_F(Stuck, EveryLaneIsProbedOnceUntilItAnswers) {
 }
 
 TEST_F(Stuck, ALaneThatTheTargetCallsQuietLosesItsWorkUntilItAnswersAProbe) {
-  ASSERT_TRUE(silence_last_lane());
+  report_last_lane(kLongQuietUs);
+  EXPECT_EQ(state_of(2), LaneState::silent);
   put_block(0, 'b');
   send();
   EXPECT_THAT(suspect.take().sequences(), IsEmpty());
@@ -175,7 +173,7 @@ TEST_F(Stuck, ALaneThatTheTargetCallsQuietLosesItsWorkUntilItAnswersAProbe) {
 TEST_F(Stuck, AProbeThatLeftAheadOfTheLostWorkWillNotDo) {
   put_block(0, 'b');
   send();
-  ASSERT_TRUE(silence_last_lane());
+  report_last_lane(kLongQuietUs);
   suspect.take();
   tell(suspect, forge::report(3_s, {0, 0, 0}));
   EXPECT_EQ(state_of(2), LaneState::silent);
@@ -186,7 +184,7 @@ TEST_F(Stuck, AProbeThatLeftAheadOfTheLostWorkWillNotDo) {
 }
 
 TEST_F(Stuck, HavingAnsweredItHasItsWholeShareAgainAfterARest) {
-  ASSERT_TRUE(silence_last_lane());
+  report_last_lane(kLongQuietUs);
   tell(suspect, forge::report(4_s, {0, 0, 0}));
   advance(kLongestRest);
   Sequence floor = 4_s;
@@ -196,28 +194,26 @@ TEST_F(Stuck, HavingAnsweredItHasItsWholeShareAgainAfterARest) {
     send();
     floor = floor + 3;
     tell(0, forge::ack(floor));
-    // Its first answer was late, so it is asked whether its path has become longer.
-    if (suspect.channel->probe_composed_at != kNever)
-      tell(suspect, forge::report(floor, {0, 0, 0}));
     advance(kQueueTime);
   }
   EXPECT_THAT(suspect.take().sequences(), SizeIs(1));
 }
 
 TEST_F(Stuck, ALaneThatTheTargetHasHeardFromKeepsIt) {
-  EXPECT_FALSE(silence_last_lane(0));
+  report_last_lane(0);
+  EXPECT_EQ(state_of(2), LaneState::up);
   EXPECT_THAT(take_sent(), IsEmpty());
 }
 
 TEST_F(Stuck, SoDoesOneWhoseAnswerIsWaitingInOurOwnSocket) {
   suspect.unread = forge::ack(3_s);
-  ASSERT_TRUE(report_last_lane_until(kLongQuietUs, [&] { return suspect.unread.empty(); }));
+  report_last_lane(kLongQuietUs);
   EXPECT_EQ(state_of(2), LaneState::up);
 }
 
 TEST_F(Stuck, AndOneThatBringsPartOfAChunk) {
   suspect.trickled = true;
-  ASSERT_TRUE(report_last_lane_until(kLongQuietUs, [&] { return !suspect.trickled; }));
+  report_last_lane(kLongQuietUs);
   EXPECT_EQ(state_of(2), LaneState::up);
   EXPECT_THAT(take_sent(), IsEmpty());
 }
@@ -245,9 +241,19 @@ TEST_F(Stuck, TheRivalGoesIfTheOldConnectionIsMerelyBusy) {
   EXPECT_FALSE(suspect.is_closed());
 }
 
+TEST_F(Stuck, UnderCongestionARivalWinsEarlyOnlyIfTheOldConnectionHasEndedAtTheTarget) {
+  hedges.note_congestion(now);
+  advance(kStoppedAfter / 2 + 2 * kSlowestTick);
+  ASSERT_EQ(dials(0) + dials(2), 4U);
+  tell(lane(0), forge::welcome());
+  EXPECT_FALSE(witness.is_closed());
+  tell(lane(2), forge::welcome(wire::Verdict::welcome_alone));
+  EXPECT_TRUE(suspect.is_closed());
+}
+
 TEST_F(Stuck, TheEndpointFailsWhenNothingHasAnsweredForTwoSeconds) {
   advance(1s);
-  tell(witness, forge::report(3_s, {0, 0, 0}));
+  report_last_lane(0);
   advance(2s - 100us);
   EXPECT_THAT(outcomes(), IsEmpty());
   advance(100us);
@@ -400,8 +406,7 @@ TEST_F(Overloaded, AHandshakeThatHasBegunOutlivesAConnectionThatIsLongMute) {
   // It has outlived the dial after its own, which an unanswered rival does not.
   const auto& older = *std::ranges::find_if(
       ends, [](const OriginEnd& end) { return end.lane == 0 && !end.is_closed(); });
-  const std::size_t dialled = dials(0);
-  while (dials(0) == dialled) run_late_for(kSlowestTick, 0ms);
+  run_late_for(450ms, 0ms);
   EXPECT_FALSE(older.is_closed());
 }
 

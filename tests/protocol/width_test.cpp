@@ -1,4 +1,4 @@
-#include "protocol/multipath/width.hpp"
+#include "protocol/width.hpp"
 
 #include <gtest/gtest.h>
 
