@@ -40,3 +40,6 @@ the lane's state as well, so a second failure would say which it is. That this w
 The next run failed in `Fork.AChildCanStartANodeOfItsOwn` under ASan, whose child hung. With 64 at once, 155 of 3,813 did, and a debugger found those that we read waiting in ASan's allocator, which it does not lock for a fork.
 Some also waited for one of our own locks, which looked like a bug of ours, until its holder turned out to be the child's own thread, in that allocator. Children that allocate are now forked while the other
 threads sleep: no hang in 3,591. The test that forks under traffic is as it was, since its child allocates nothing.
+
+**Eleven runs, then.** Four failed, each in a way of its own, all among the untimed tests and while the machine had other work. One passed with a history not judged, since the host withheld a fifth of the cores for 42% of it.
+The last three passed with time judged. From a fresh clone a run took 12 min 28 s, and with its builds in place under 9 minutes.
