@@ -95,7 +95,6 @@ void Origin::handle_issued(Instant now) {
   fence_timer_.stop_below(queue_.floor(), now);
   if (queue_.waiting() && deadline_ == kNever) {
     progress_at_ = answered_at_ = now;
-    reprieve_ = {};
     lanes_.forget_pace();
     rest_ = Rest::asking;
     spare_routes(now);

@@ -265,7 +265,6 @@ class Origin {
   // Both start when work begins to wait.
   Instant progress_at_{};
   Instant answered_at_{};
-  Duration reprieve_{};      // By how much rivals that were turned down have put that off.
   Duration usually_away_{};  // When our timer was due.
   Instant deadline_ = kNever;
 };

@@ -33,10 +33,7 @@ void Origin::handle_activity(OriginChannel& channel, Instant now) {
   channel.heard_at = now;
   // The target writes only when it has just read something of ours, so any byte is an answer. A
   // welcome is not: a path can pass handshakes and nothing else.
-  if (channel.is_up()) {
-    answered_at_ = std::max(answered_at_, now);
-    reprieve_ = {};
-  }
+  if (channel.is_up()) answered_at_ = std::max(answered_at_, now);
   if (channel.is_up() && rest_ == Rest::asking) rest_ = Rest::awake;
   channel.answered = channel.is_up();
 }
@@ -136,12 +133,9 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   lanes_.handle_welcome(channel, welcome->verdict, now);
   // The deadline may be near, and a probe ahead of the work is answered sooner than the work.
   if (now - answered_at_ >= kLapse && queue_.waiting()) lanes_.probe_all(now);
-  if (!channel.is_closed()) {
-    answered_at_ -= std::exchange(reprieve_, {});
-  } else if (busy || old->dialled_at <= answered_at_ - reprieve_) {
-    // A target that is still working through our bytes is alive. And a rival that we turn down for
-    // a connection from before the silence might have answered, so it counts until one may try.
-    reprieve_ = busy ? 0ns : reprieve_ + (now - std::min(now, answered_at_));
+  // A target that is still working through our bytes is alive. And a rival that we turn down might
+  // have answered. But not if the connection that we keep is itself a rival that never did.
+  if (channel.is_closed() && (busy || old->answered || old->dialled_at <= progress_at_)) {
     answered_at_ = std::max(answered_at_, now);
   }
   return true;

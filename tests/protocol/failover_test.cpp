@@ -35,12 +35,12 @@ TEST_F(FullQueues, EveryConnectionGetsTimeToRetransmitThoughNoWordOfCongestionCo
   EXPECT_EQ(replaced(), 1U);
 }
 
-TEST_F(FullQueues, RivalsThatComeTooEarlyDoNotPutOffTheDeadline) {
+TEST_F(FullQueues, RivalsThatComeTooEarlyPutOffTheDeadlineOnlyOnce) {
   hedges.note_congestion(now);
   const Instant began = now;
   send_block();
   while (!origin.failure() && now - began < kProgressDeadline) pass_handshakes(1ms);
-  EXPECT_LE((now - began) / 1ms, kPeerDeadline / 1ms + 1);
+  EXPECT_LE((now - began) / 1ms, (kPeerDeadline + kStoppedAfter) / 1ms);
 }
 
 TEST_F(FullQueues, ARivalHasTimeForAHandshakeThatIsSlowerThanTheFirstWere) {
