@@ -135,9 +135,8 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   if (now - answered_at_ >= kLapse && queue_.waiting()) lanes_.probe_all(now);
   // A target that is still working through our bytes is alive. And a rival that we turn down might
   // have answered. But not if the connection that we keep is itself a rival that never did.
-  if (channel.is_closed() && (busy || old->answered || old->dialled_at <= progress_at_)) {
-    answered_at_ = std::max(answered_at_, now);
-  }
+  const bool from_before = old != nullptr && (old->answered || old->dialled_at <= progress_at_);
+  if (channel.is_closed() && (busy || from_before)) answered_at_ = std::max(answered_at_, now);
   return true;
 }
 
