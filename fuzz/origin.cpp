@@ -42,9 +42,6 @@ class Attack {
       }
       serve_wakeups();
       take_completions();
-      if (const auto train = origin_.poll_train()) in_line_ = train->unsent_bytes > 0;
-      // A place in its node's line is for work that waits, and that is being timed.
-      STILE_CHECK(!in_line_ || (!origin_.idle() && origin_.deadline() != kNever));
     }
     origin_.cancel();
     while (!connections_.empty()) hang_up(connections_.front());
@@ -72,7 +69,7 @@ class Attack {
         break;
       case 3: {
         EndpointSnapshot snapshot;
-        origin_.describe(snapshot, Instant());
+        origin_.describe(snapshot);
         origin_.trim();
         origin_.set_lending(static_cast<protocol::Origin::Lending>(input_.below(3)));
         break;
@@ -83,10 +80,6 @@ class Attack {
           now_ = std::max(now_, origin_.deadline()) + input_.below(2) * 90ms;
           origin_.handle_timeout(now_);
         }
-        break;
-      case 6:
-        hedges_.note_congestion(now_);
-        origin_.set_held(input_.one_in(2), now_);
         break;
       default:
         issue(static_cast<wire::Opcode>(input_.below(4)));
@@ -148,9 +141,7 @@ class Attack {
                         .rejected = rejects ? draw_sequence() : Sequence::none,
                         .reason = static_cast<Errc>(rejects ? input_.below(16) : 0),
                         .lanes = lanes,
-                        .answers_probe = lanes > 0 && input_.one_in(2),
-                        .orders = static_cast<std::uint32_t>(input_.near(orders_))};
-    if (input_.one_in(4)) ++orders_;
+                        .answers_probe = lanes > 0 && input_.one_in(2)};
     const std::size_t ranges = input_.below(3);
     const std::size_t report_bytes =
         lanes == 0 ? 0 : sizeof(Duration) + lanes * sizeof(wire::LaneReport);
@@ -257,12 +248,9 @@ class Attack {
   Input input_;
   std::deque<GuardedMemory> buffers_;
   std::size_t completed_ = 0;
-  bool in_line_ = false;
-  HedgeBudget hedges_;
-  Origin origin_{EndpointId{1}, {false, false, true}, kTuning, hedges_};
+  Origin origin_{EndpointId{1}, {false, false, true}, kTuning};
   std::list<Connection> connections_;
   Instant now_{1h};
-  std::uint32_t orders_ = 0;
 };
 
 }  // namespace

@@ -109,11 +109,9 @@ class Attack final : Sockets {
       if (connections_.empty() || input_.one_in(12)) connect();
       act(*std::next(connections_.begin(), static_cast<int>(input_.below(connections_.size()))));
       if (!input_.one_in(4)) serve_wakeups();
-      take_turns();
       check_bounds();
     }
     while (!connections_.empty()) hang_up(connections_.front());
-    take_turns();
     check_bounds();
   }
 
@@ -150,9 +148,7 @@ class Attack final : Sockets {
         begin_read(connection);
         return end_read(connection, input_.one_in(2) ? input_.below(4096) : SIZE_MAX);
       case 12:
-        return send_backlog(connection);
       case 13:
-        return target_.set_held(input_.one_in(2), now_);
       case 14:
         return begin_copy(connection);
       default:
@@ -205,20 +201,6 @@ class Attack final : Sockets {
     const Sequence confirmed{input_.one_in(8) ? input_.near(raw(floor_)) : raw(floor_)};
     const bool flush = !input_.one_in(4);
     test::append_bundle(connection.unread, {first, confirmed}, operations, flush, input_.near(0));
-  }
-
-  void send_backlog(Connection& connection) {
-    wire::append_frame(connection.unread, wire::FrameType::train,
-                       wire::Backlog{.serial = input_.near(++announcements_),
-                                     .unsent_bytes = input_.near(input_.below(2) << 20U),
-                                     .age_ms = static_cast<std::uint32_t>(input_.near(0)),
-                                     .held = static_cast<std::uint8_t>(input_.near(0))});
-  }
-
-  void take_turns() {
-    if (const auto train = target_.poll_train()) turns_.update(place_, *train, now_);
-    // The line points to the session, which may be destroyed once its origin has gone.
-    STILE_CHECK(!connections_.empty() || turns_.any() == nullptr);
   }
 
   void begin_read(Connection& connection) {
@@ -318,8 +300,6 @@ class Attack final : Sockets {
   Input input_;
   Memory memory_;
   Target target_{{kIncarnation, memory_, memory_, *this}, kSession, kTuning};
-  Turns turns_{kTuning};
-  Turns::Place place_;
   std::list<Connection> connections_;
   Instant now_{1h};
   std::set<Sequence> numbers_sent_;
@@ -328,7 +308,6 @@ class Attack final : Sockets {
   // What an honest origin would know, so that lies can stay close to the truth.
   Era era_{1};
   std::uint32_t dialled_ = 0;
-  std::uint64_t announcements_ = 0;
   Sequence floor_ = Sequence::first;
   Sequence next_ = Sequence::first;
 };

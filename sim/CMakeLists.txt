@@ -7,7 +7,7 @@ target_include_directories(stile_sim PUBLIC ${PROJECT_SOURCE_DIR})
 target_compile_definitions(stile_sim PUBLIC STILE_SIMULATED)
 target_link_libraries(stile_sim PUBLIC stile_values CLI11::CLI11 nlohmann_json::nlohmann_json Threads::Threads)
 
-file(GLOB protocol CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/protocol/*.cpp)
+file(GLOB_RECURSE protocol CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/protocol/*.cpp)
 add_executable(stile-sim ${protocol})
 target_link_libraries(stile-sim PRIVATE stile_sim)
 target_link_options(stile-sim PRIVATE LINKER:--wrap=_Znwm,--wrap=_Znam)  # See shortage.cpp.
@@ -46,6 +46,9 @@ if(NOT STILE_SANITIZE)
   add_weather_test(APoorLaneIsNoWorseThanADeadOne uneven 600)
   add_weather_test(NobodyStarvesBehindGreedyOrStalledSenders unruly 300)
   add_weather_test(ThePromisesHoldUnderFaultsAndCongestion gridlock 600)
+  add_weather_test(ALaneFaultBehindOneLinkCostsLittleMoreThanAnAbsentLane port 150)
+  add_weather_test(ALaneFaultOnRailsCostsLittleMoreThanAnAbsentLane rails 150)
+  add_weather_test(GetsTakeLittleLongerThanAFullLinkNeeds pull 300)
 endif()
 
 add_test(NAME sim.EveryPlantedBugStillApplies

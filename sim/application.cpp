@@ -54,17 +54,23 @@ Routine Application::run() {
 
 void Application::issue_train(const Train& train) {
   if (node_.ledger.stuck()) node_.reset(true);
-  for (std::size_t block = 0; block < train.blocks; ++block) {
-    for (std::size_t put = 0; put < kPutsPerBlock; ++put) {
-      issue({.opcode = Opcode::put,
-             .at = {draw_key(), random_.between(0, scenario_.region_bytes - kPutBytes)},
-             .length = kPutBytes});
-    }
-    announce();
+  if (train.pulled) {
+    issue({.opcode = Opcode::get, .at = {draw_key(), 0}, .length = train.blocks * kBlockBytes});
+  } else {
+    for (std::size_t block = 0; block < train.blocks; ++block) issue_block();
   }
   node_.flush(true);
   node_.ledger.end_train(Clock::kStart + train.due);
   node_.submit();
+}
+
+void Application::issue_block() {
+  for (std::size_t put = 0; put < kPutsPerBlock; ++put) {
+    issue({.opcode = Opcode::put,
+           .at = {draw_key(), random_.between(0, scenario_.region_bytes - kPutBytes)},
+           .length = kPutBytes});
+  }
+  announce();
 }
 
 void Application::issue_burst() {

@@ -18,6 +18,7 @@ class Application final : public Task {
   [[nodiscard]] bool ready() const override { return draining_ && node_.ledger.drained(); }
 
   void issue_train(const Train& train);
+  void issue_block();
   void issue_burst();
   void issue_handoff();
   void announce();

@@ -11,14 +11,13 @@ Cluster::Cluster(World& world)
   for (std::size_t index = 0; index < world.scenario.origins; ++index) {
     origins.emplace_back(world, machines[index % machines.size()], network_, keys_, index,
                          [this](Socket& end, OriginNode& origin) { return accept(end, origin); });
-    origins.back().hold_checker.let_go = [this, index] { desert(origins[index]); };
     applications.emplace_back(world, keys_, origins.back());
   }
 }
 
 Task* Cluster::accept(Socket& socket, OriginNode& origin) {
-  if (world_.now() >= down_until_) {
-    return &targets.back().accept(socket, origin.index, origin.ledger, origin.hold_checker);
+  if (world_.now() >= std::max(down_until_, network_.conditions[socket.lane()].refused_until)) {
+    return &targets.back().accept(socket, origin.index, origin.ledger);
   }
   socket.close();
   return nullptr;
@@ -36,6 +35,8 @@ void Cluster::strike(Fault fault) {
     deafen_target(longest);
   } else if (fault == Fault::sever) {
     target.sever_a_connection();
+  } else if (fault == Fault::desertion) {
+    desert(origin);
   } else if (fault == Fault::crash) {
     crash(random_.one_in(2) ? 0ns : span);
   } else if (fault == Fault::forget) {
@@ -62,6 +63,27 @@ void Cluster::fail_port(std::size_t lane, Duration span) {
   world_.trace("fault: the target's port {} is down for {} us", lane, span / 1us);
   world_.impair(span, 1U << lane);
   network_.conditions[lane].deaf_until.fill(world_.now() + span);
+}
+
+void Cluster::strike(const LaneFault& fault) {
+  world_.trace(
+      "fault: lane {} {} for {} us", fault.lane,
+      std::array{"stalls", "drops everything", "is killed"}.at(protocol::raw(fault.action)),
+      fault.span / 1us);
+  world_.impair(fault.span, 1U << fault.lane);
+  LaneCondition& condition = network_.conditions[fault.lane];
+  const Instant until = world_.now() + fault.span;
+  switch (fault.action) {
+    case LaneFault::Action::stall:
+      condition.stalled_until = until;
+      break;
+    case LaneFault::Action::drop:
+      condition.dropping_until = until;
+      break;
+    case LaneFault::Action::kill:
+      condition.refused_until = std::max(condition.refused_until, until);
+      network_.sever(fault.lane);
+  }
 }
 
 void Cluster::impair_lanes(Fault fault, Duration span) {
@@ -114,10 +136,7 @@ void Cluster::crash(Duration down) {
   targets.back().crash(random_.one_in(3));
   if (random_.one_in(4)) keys_.replace(0);
   targets.emplace_back(world_, keys_, targets.size() + 1);
-  for (OriginNode& origin : origins) {
-    origin.ledger.excuse_restart();
-    origin.hold_checker.decided(Side::target, Hold::none);
-  }
+  for (OriginNode& origin : origins) origin.ledger.excuse_restart();
 }
 
 void Cluster::follow_up() {
@@ -135,14 +154,11 @@ void Cluster::revoke() {
   targets.back().memory.rekey(keys_[region]);
 }
 
-// A sender that has just been given the link, and does not use it. To the others a frozen one is
-// as good as dead. It is no impairment, since it excuses nothing that happens to them.
+// A sender stops in the middle of a train. To the others a frozen one is as good as dead. It is no
+// impairment, since it excuses nothing that happens to them.
 void Cluster::desert(OriginNode& origin) {
-  if (!world_.faults_allowed || origin.process.paused() ||
-      !random_.one_in(world_.scenario.desertion_odds)) {
-    return;
-  }
-  STILE_RARE("cluster: a sender stalls as soon as it is let go");
+  if (origin.process.paused() || origin.ledger.drained()) return;
+  STILE_RARE("cluster: a sender stalls in mid-train");
   const bool freezes = origin.index == 0 && random_.one_in(2);
   frozen_ |= freezes;
   const Duration span = random_.spread(10ms, 1500ms);

@@ -13,6 +13,7 @@ class Cluster {
   explicit Cluster(World& world);
 
   void strike(Fault fault);
+  void strike(const LaneFault& fault);
   /// The lane loses everything, both ways, for every origin.
   void fail_port(std::size_t lane, Duration span);
   /// Carries out a fault that has been waiting for its chance.

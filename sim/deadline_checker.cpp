@@ -15,7 +15,7 @@ constexpr Duration kTimeToFindALane = 600ms;
 /// An endpoint that is used to long waits takes up to 600 ms to dial its fallback, and
 /// has then to connect and to find the other lanes silent.
 constexpr Duration kTimeToFailOver = 1s;
-/// A "go" may come as long after a question as a hold adds to the deadline, and has then to travel.
+/// What a target says later than this after it last heard anything, it says unasked.
 constexpr Duration kLongestTimeToAnswer = 250ms;
 /// A lane that passes only small packets answers probes, and is trusted for this long.
 constexpr Duration kTimeToDistrust = 2s;
@@ -26,6 +26,14 @@ Duration longest_standstill(const World& world, Instant moved_at) {
   const Duration unseen = scenario.time_to_send_a_table() +
                           scenario.round_trips(scenario.buffer_bytes / scenario.socket_bytes);
   return kTimeToFailOver + unseen + (world.narrow_until > moved_at ? kTimeToDistrust : 0s);
+}
+
+// The link has time meanwhile to carry four blocks for every sender.
+Duration longest_wait_for_the_link(const Scenario& scenario) {
+  const Links& links = *scenario.links;
+  const protocol::Rate slowest(
+      std::min(links.target_bytes_per_second, links.origin_bytes_per_second));
+  return 1s + slowest.time_for(4 * scenario.origins * kBlockBytes);
 }
 
 }  // namespace
@@ -64,7 +72,6 @@ bool DeadlineChecker::is_unasked(Instant at) const {
 
 void DeadlineChecker::perhaps_answered() {
   not_after_ = clock_.now() + kDeadline;
-  rest_ = {};
 }
 
 void DeadlineChecker::paused(Duration span) {
@@ -76,8 +83,8 @@ void DeadlineChecker::paused(Duration span) {
 
 void DeadlineChecker::still_waiting(Duration late) {
   not_after_ += late;
-  world_.require(clock_.now() <= not_after_ + rest_, Checker::deadline,
-                 "peer_failed is {} ms overdue", (clock_.now() - not_after_) / 1ms);
+  world_.require(clock_.now() <= not_after_, Checker::deadline, "peer_failed is {} ms overdue",
+                 (clock_.now() - not_after_) / 1ms);
 }
 
 void DeadlineChecker::peer_failed(Instant last_progress) {
@@ -104,6 +111,14 @@ void DeadlineChecker::standing_still(Instant moved_at) {
     world_.require(spell < limit, Checker::failover,
                    "the work stands still, though lane {} was sound for {} ms", lane, spell / 1ms);
   }
+}
+
+void DeadlineChecker::waiting_for_the_link(Instant moved_at) {
+  const Scenario& scenario = world_.scenario;
+  if (!scenario.links || scenario.is_stormy()) return;
+  const Duration waited = world_.now() - moved_at;
+  world_.require(waited < longest_wait_for_the_link(scenario), Checker::starvation,
+                 "an origin has waited {} ms for its share of the link", waited / 1ms);
 }
 
 Duration DeadlineChecker::longest_sound_spell(std::size_t lane, Instant since) const {

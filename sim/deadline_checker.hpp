@@ -22,10 +22,6 @@ class DeadlineChecker {
   void answered(Instant at);
   /// The target said that it is busy, which may count as an answer and need not.
   void perhaps_answered();
-  /// The origin is held back, and so may rest before it next asks for an answer.
-  void held() { rest_ = kLongestRest; }
-  /// Its timer was due so long ago, and something else has woken it from its rest.
-  void overslept(Duration late) { not_after_ += late; }
   /// The origin's process is being stopped for this long.
   void paused(Duration span);
 
@@ -34,10 +30,10 @@ class DeadlineChecker {
   void peer_failed(Instant last_progress);
   /// Work waits, and none of it has moved since `moved_at`.
   void standing_still(Instant moved_at);
+  /// The same, where no fault excuses it, and a timeout of TCP's is no excuse either.
+  void waiting_for_the_link(Instant moved_at);
 
  private:
-  static constexpr Duration kLongestRest = 200ms;
-
   [[nodiscard]] bool is_unasked(Instant at) const;
   [[nodiscard]] Duration longest_sound_spell(std::size_t lane, Instant since) const;
 
@@ -48,7 +44,6 @@ class DeadlineChecker {
   Instant answered_at_{};
   Instant not_before_{};
   Instant not_after_{};
-  Duration rest_{};  // What a hold since the last answer adds to that.
 };
 
 }  // namespace stile::sim

@@ -21,8 +21,10 @@ Fabric::Fabric(World& world)
   for (std::size_t at = 0; at < links.neighbours; ++at) {
     const std::size_t host = at % scenario_.hosts;
     const std::size_t lane = at % scenario_.lanes();
-    neighbours_.emplace_back(world, from_target(host, lane, kNeverDeaf),
-                             to_target(host, lane, kNeverDeaf));
+    Route there = from_target(host, lane, kNeverDeaf);
+    Route back = to_target(host, lane, kNeverDeaf);
+    if (scenario_.weather == Weather::pull) std::swap(there, back);
+    neighbours_.emplace_back(world, there, back);
   }
 }
 
@@ -45,12 +47,19 @@ Fabric::Neighbour::Neighbour(World& world, const Route& there, const Route& back
   world.clock.schedule(*this, world.now());
 }
 
-// Together, the neighbours fill about half of a link for as long as trains set out.
+// Together, the neighbours fill about half of a link for as long as trains set out. Where origins
+// pull, each sends what an origin gets, at the same times.
 void Fabric::Neighbour::act() {
-  const Links& links = *world_.scenario.links;
-  if (world_.now() > Clock::kStart + world_.scenario.trains.back().due) return;
-  const Duration pause = world_.random.spread(20ms, 1s);
-  unwritten_bytes_ += links.target_bytes_per_second * (pause / 1ms) / 2000 / links.neighbours;
+  const Scenario& scenario = world_.scenario;
+  const Links& links = *scenario.links;
+  if (world_.now() > Clock::kStart + scenario.trains.back().due) return;
+  Duration pause = kPullInterval;
+  if (scenario.weather == Weather::pull) {
+    unwritten_bytes_ += kPulledBlocks * kBlockBytes;
+  } else {
+    pause = world_.random.spread(20ms, 1s);
+    unwritten_bytes_ += links.target_bytes_per_second * (pause / 1ms) / 2000 / links.neighbours;
+  }
   handle_room();
   world_.clock.schedule(*this, world_.now() + pause);
 }

@@ -24,7 +24,7 @@ class Fabric {
     Link in;
   };
 
-  /// A plain connection from the target's machine. Any to any, a node sends as much as it
+  /// A plain connection that goes against the blocks. Any to any, a node sends as much as it
   /// receives, and its acknowledgements queue and are dropped among its own blocks.
   class Neighbour final : public Actor, Flow::Ends {
    public:

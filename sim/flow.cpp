@@ -176,7 +176,6 @@ void Flow::time_out() {
   }
   STILE_RARE_IF(timeouts_ > 0, "network: a timeout backs off");
   if (timeouts_ == 0) {
-    timed_out_at_ = world_.now();
     window_before_timeout_ = window_;
     retreat();
   }

@@ -34,9 +34,6 @@ class Flow final : public Actor {
   /// What has left may still arrive, and then a reset does.
   void abort();
 
-  /// When it last began to time out. Backing off further does not count.
-  [[nodiscard]] Instant timed_out_at() const { return timed_out_at_; }
-
   // At the receiver.
   /// It has room for the stream up to here. The sender knows at once.
   void allow(std::uint64_t end);
@@ -99,7 +96,6 @@ class Flow final : public Actor {
   Duration variation_{};
   Instant sent_at_{};
   Instant timer_at_ = kNever;
-  Instant timed_out_at_{};
   bool tail_probed_ = false;
   unsigned timeouts_ = 0;  // In a row.
   bool stopped_ = false;

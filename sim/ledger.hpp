@@ -38,10 +38,9 @@ class Ledger {
   void completed(std::uint64_t retired, std::span<const Completion> completions);
   /// The origin's socket is reading these.
   void sending(Bytes bytes);
+  /// Part of a get's reply is being copied to the caller's buffer.
+  void landing();
   void check_returned_buffers();
-  /// A bulk put has never left, and the caller has been told all that it can be of what came
-  /// before.
-  [[nodiscard]] bool awaits_only_unsent_bulk();
 
   /// The target has crashed, or has forgotten this endpoint.
   void excuse_restart() { restart_excused_ = true; }
@@ -53,8 +52,6 @@ class Ledger {
   [[nodiscard]] Instant moved_at() const { return moved_at_; }
   /// For each train that is over, how long after it was due.
   [[nodiscard]] const std::vector<Duration>& train_times() const { return train_times_; }
-  /// By the world's odometer.
-  [[nodiscard]] std::uint64_t last_train_end() const { return last_train_end_; }
 
  private:
   /// A request, a flush or a reset. Its tag is its index.
@@ -116,16 +113,13 @@ class Ledger {
   std::size_t retired_ = 0;
   std::size_t succeeded_below_ = 0;  // The caller has been told that these pieces are applied,
   std::size_t sealed_below_ = 0;     // and that these are from before a reset.
-  std::size_t left_below_ = 0;       // None of these is a bulk put that has yet to leave.
   bool restart_excused_ = false;
   Instant moved_at_{};
   std::vector<Duration> train_times_;
-  std::uint64_t last_train_end_ = 0;
 
   std::size_t buffers_size_;
   std::unique_ptr<std::byte[]> buffers_;
   std::size_t lent_bytes_ = 0;
-  std::size_t sent_bytes_ = 0;  // Nothing beyond has been read by a socket.
   std::size_t returned_bytes_ = 0;
 };
 

@@ -61,11 +61,7 @@ void Ledger::completed(std::uint64_t retired, std::span<const Completion> comple
     } else if (stretches_[call.stretch].failure == Errc::ok) {
       check_success(retired_, nullptr);
     }
-    ++world_.odometer;
-    if (call.train_due != kNever) {
-      train_times_.push_back(world_.now() - call.train_due);
-      last_train_end_ = world_.odometer;
-    }
+    if (call.train_due != kNever) train_times_.push_back(world_.now() - call.train_due);
     // The buffer is the caller's again, and the caller makes use of it.
     std::fill(buffers_.get() + returned_bytes_, buffers_.get() + call.buffers_end, kScribble);
     returned_bytes_ = call.buffers_end;
@@ -135,28 +131,11 @@ void Ledger::sending(Bytes bytes) {
   const std::size_t offset = bytes.data() - buffers_.get();
   world_.require(offset >= returned_bytes_, Checker::completion,
                  "a buffer was read after it had gone back to the caller");
-  sent_bytes_ = std::max(sent_bytes_, offset + bytes.size());
 }
 
-bool Ledger::awaits_only_unsent_bulk() {
-  const Stretch& stretch = stretches_.back();
-  for (left_below_ = std::max(left_below_, stretch.first); left_below_ < pieces_.size();
-       ++left_below_) {
-    const protocol::Request& piece = pieces_[left_below_].request;
-    if (piece.opcode == Opcode::put &&
-        (piece.length > protocol::wire::kMaxInlineBytes || piece.page) &&
-        piece.local >= buffers_.get() + sent_bytes_) {
-      break;
-    }
-  }
-  if (left_below_ == pieces_.size() || stretch.applied_below < left_below_) return false;
-  // A batch completes as a whole.
-  std::size_t call = pieces_[left_below_].call;
-  while (call > retired_ && first_piece(call - 1) < first_piece(call) &&
-         pieces_[first_piece(call - 1)].request.batch_continues) {
-    --call;
-  }
-  return call == retired_;
+// Over links, a large get is on its way for seconds after the target has read the last of it.
+void Ledger::landing() {
+  if (world_.scenario.links) world_.progress_at = moved_at_ = world_.now();
 }
 
 void Ledger::check_returned_buffers() {

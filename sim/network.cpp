@@ -36,6 +36,13 @@ Socket& Network::dial(std::size_t host, std::size_t lane, std::function<void(Soc
   return connection.at_origin;
 }
 
+void Network::sever(std::size_t lane) {
+  for (Connection& connection : connections_) {
+    Socket& end = connection.at_target;
+    if (end.lane() == lane && !end.hung_up()) end.sever();
+  }
+}
+
 Socket::Socket(World& world, const LaneCondition& condition, std::size_t lane, Side side,
                Socket& peer)
     : world_(world), condition_(condition), lane_(lane), side_(side), peer_(peer) {
@@ -147,6 +154,8 @@ void Socket::act() {
   if (world_.now() >= stalled_until_ && !hung_up_) arrived_ = std::max(arrived_, withheld_);
   while (!packets_.empty() && !closed_ && !hung_up_) {
     const Packet packet = packets_.front();
+    if (world_.now() < condition_.dropping_until) stalled_until_ = peer_.stalled_until_ = kNever;
+    stalled_until_ = std::max(stalled_until_, condition_.stalled_until);
     if (const Instant at = std::max(packet.at, stalled_until_); at > world_.now()) {
       world_.clock.schedule(*this, at);
       break;

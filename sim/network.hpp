@@ -23,6 +23,9 @@ namespace stile::sim {
 struct LaneCondition {
   std::array<Instant, 2> deaf_until{};  ///< By the side that receives nothing.
   Instant narrow_until{};               ///< Only small packets pass.
+  Instant stalled_until{};              ///< Everything is held, and nothing lost.
+  Instant dropping_until{};             ///< A connection that is used goes silent for good.
+  Instant refused_until{};              ///< The target accepts no connection.
 };
 
 /// One end of a connection. As an actor, it takes in what is on its way there.
@@ -55,15 +58,12 @@ class Socket final : public Actor, Flow::Ends {
   /// Ends a stall now. False if there is none.
   bool unstall();
 
+  [[nodiscard]] std::size_t lane() const { return lane_; }
   [[nodiscard]] bool established() const { return established_; }
   [[nodiscard]] bool hung_up() const { return hung_up_; }
   /// A read would give an error or the end of the stream.
   [[nodiscard]] bool exhausted() const { return hung_up_ && unread_bytes() == 0; }
   [[nodiscard]] bool in_motion() const { return due() != kNever || peer_.due() != kNever; }
-  /// As in Flow, for either direction.
-  [[nodiscard]] Instant timed_out_at() const {
-    return flow_ ? std::max(flow_->timed_out_at(), peer_.flow_->timed_out_at()) : Instant();
-  }
 
  private:
   struct Packet {
@@ -125,6 +125,8 @@ class Network {
   /// The origin's end. `accept` gets the other when the handshake reaches it.
   [[nodiscard]] Socket& dial(std::size_t host, std::size_t lane,
                              std::function<void(Socket&)> accept);
+  /// Resets every connection of the lane.
+  void sever(std::size_t lane);
 
   std::vector<LaneCondition> conditions;
 

@@ -48,10 +48,6 @@ class OriginNode::Outbound final : public Task {
            (far_end_ != nullptr && far_end_->due() != kNever);
   }
 
-  [[nodiscard]] Instant timed_out_at() const {
-    return socket_ != nullptr ? socket_->timed_out_at() : Instant();
-  }
-
   bool trim_wanted = false;
 
  private:
@@ -65,7 +61,7 @@ class OriginNode::Outbound final : public Task {
         origin_.set_spare_threads(world_.spare_threads());
         const bool composed =
             node_.attempt([&] { slices = origin_.begin_write(channel_, node_.clock_.now()); });
-        must_read = !channel_.is_up() || channel_.is_accused();
+        must_read = !channel_.is_up() || channel_.is_suspect();
         node_.follow_up();
         if (!composed) break;
         Transfer write(slices);
@@ -176,6 +172,7 @@ class OriginNode::Outbound final : public Task {
   }
 
   void land(Transfer<Bytes>& landing, const protocol::Copy& copy) {
+    node_.ledger.landing();
     landing.advance(world_.random, SIZE_MAX, [&](Bytes part, std::size_t /*slice*/) {
       std::copy(part.begin(), part.end(), copy.to + (part.data() - copy.from.data()));
     });
@@ -234,7 +231,6 @@ OriginNode::OriginNode(World& world, Machine& machine, Network& network, const K
     : index(its_index),
       process(world),
       ledger(world, keys, index),
-      hold_checker(world, ledger, index),
       world_(world),
       machine_(machine),
       clock_(machine.clock),
@@ -242,13 +238,9 @@ OriginNode::OriginNode(World& world, Machine& machine, Network& network, const K
       accept_(std::move(accept)),
       origin_(protocol::EndpointId{world.random.bits()},
               world.scenario.given_lane ? std::vector{false} : world.scenario.fallbacks,
-              world.scenario.tuning, machine.hedges),
+              world.scenario.tuning),
       shortage_(world, world.scenario.origin_shortage_odds),
       deadline_checker_(world, clock_),
-      seat_(world, machine.departures,
-            {process, shortage_, hold_checker, Side::origin,
-             [this](bool held) { attempt([&] { origin_.set_held(held, clock_.now()); }); },
-             [this] { follow_up(); }}),
       timer_(std::make_unique<Timer>(*this)) {
   // It changes how lanes share a block. Seals themselves are below the protocol.
   using Lending = protocol::Origin::Lending;
@@ -288,9 +280,6 @@ void OriginNode::submit() {
     deadline_checker_.work_began_to_wait();
     progress_at_ = world_.now();
   }
-  // Only a congested node has trains. In a small run, its other endpoints would have to find that.
-  if (world_.scenario.holds > 0 && !world_.random.one_in(8))
-    machine_.hedges.note_congestion(clock_.now());
   attempt([&] { origin_.handle_issued(clock_.now()); });
   follow_up();
 }
@@ -351,24 +340,14 @@ void OriginNode::handle_timeout() {
   const Instant due = origin_.deadline();
   if (clock_.now() < due) return;
   world_.trace("origin {}: timer", index);
-  due_while_held_ = kNever;
-  world_.require(world_.scenario.weather != Weather::calm || in_motion() ||
-                     hold_checker.excused_at() == world_.now(),
-                 Checker::thrift, "work waits, and nothing but the timer would move it");
+  world_.require(world_.scenario.weather != Weather::calm || in_motion(), Checker::thrift,
+                 "work waits, and nothing but the timer would move it");
   const Instant moved_at = std::max({progress_at_, ledger.moved_at(), stalled_until_});
-  hold_checker.standing_still(moved_at);
-  deadline_checker_.standing_still(std::max({moved_at, hold_checker.excused_at(), timed_out_at()}));
+  deadline_checker_.waiting_for_the_link(moved_at);
+  deadline_checker_.standing_still(moved_at);
   attempt([&] { origin_.handle_timeout(clock_.now()); });
   if (!origin_.failure()) deadline_checker_.still_waiting(clock_.now() - due);
   follow_up();
-}
-
-// Like a fault, a timeout may strike the very connection that the work has just moved to.
-Instant OriginNode::timed_out_at() const {
-  Instant last{};
-  if (!world_.scenario.links) return last;
-  for (const auto& connection : connections_) last = std::max(last, connection->timed_out_at());
-  return last;
 }
 
 bool OriginNode::in_motion() const {
@@ -376,23 +355,9 @@ bool OriginNode::in_motion() const {
                      [](const auto& connection) { return connection->in_motion(); });
 }
 
-void OriginNode::take_turns() {
-  const bool had_failed = origin_.failure().has_value();
-  seat_.take_turns(origin_.poll_train());
-  if (origin_.failure() && !had_failed) seat_.take_turns(origin_.poll_train());
-
-  if (origin_.deadline() != due_while_held_ && due_while_held_ < clock_.now()) {
-    deadline_checker_.overslept(clock_.now() - due_while_held_);
-  }
-  const bool held = origin_.held() != Held::no;
-  if (held) deadline_checker_.held();
-  due_while_held_ = held ? origin_.deadline() : kNever;
-}
-
 void OriginNode::follow_up() {
   world_.require(origin_.counters().connections_refused == 0, Checker::spurious,
                  "the origin took one of the target's frames for malformed");
-  take_turns();
   while (protocol::OriginChannel* channel = origin_.poll_wakeup()) {
     if (channel->driver == nullptr) {
       channel->driver =

@@ -12,6 +12,7 @@
 #include "sim/machine.hpp"
 #include "sim/network.hpp"
 #include "sim/shortage.hpp"
+#include "sim/task.hpp"
 
 namespace stile::sim {
 
@@ -49,7 +50,6 @@ class OriginNode {
   const std::size_t index;
   Process process;
   Ledger ledger;
-  HoldChecker hold_checker;
   /// Is woken when nothing is outstanding any more.
   Task* application = nullptr;
 
@@ -63,10 +63,8 @@ class OriginNode {
   template <typename Call>
   bool attempt(Call call);
   void handle_timeout();
-  void take_turns();
   /// What the driver owes the origin after every call.
   void follow_up();
-  [[nodiscard]] Instant timed_out_at() const;
   [[nodiscard]] bool in_motion() const;
 
   World& world_;
@@ -77,10 +75,8 @@ class OriginNode {
   protocol::Origin origin_;
   Shortage shortage_;
   DeadlineChecker deadline_checker_;
-  Usher::Seat seat_;
   Instant progress_at_{};
   Instant stalled_until_{};
-  Instant due_while_held_ = kNever;  // By its own clock.
   std::uint64_t retired_ = 0;
   std::unique_ptr<Timer> timer_;
   std::vector<std::unique_ptr<Outbound>> connections_;

@@ -68,7 +68,6 @@ void draw_tuning(Scenario& scenario, Random& random) {
   if (!random.one_in(5)) tuning.bundle_bytes = random.spread(1, 16 << 10);
   shrink(tuning.window_bytes, 3, 1, 64 << 10);
   shrink(tuning.opening_bytes, 2, 1, 32 << 10);
-  shrink(tuning.turn_bytes, 2, 1, 64 << 10);
   shrink(tuning.window_operations, 4, 1, 64);
   shrink(tuning.cut_ahead_pieces, 3, 1, 32);
   if (scenario.requests > 1000) tuning = {};
@@ -90,9 +89,10 @@ void draw_tuning(Scenario& scenario, Random& random) {
   }
 }
 
-// Only a backlog of bulk puts is a train, so the tuning has to make one of little work.
-void draw_holds(Scenario& scenario, Random& random) {
-  if (scenario.longest_transfer_bytes <= kInline || !random.one_in(3)) return;
+// The lane policy matters most to a backlog of bulk puts, so the tuning has to make one of little
+// work. False if it is left as it was.
+bool draw_backlog(Scenario& scenario, Random& random) {
+  if (scenario.longest_transfer_bytes <= kInline || !random.one_in(3)) return false;
   protocol::Tuning& tuning = scenario.tuning;
   tuning.piece_bytes =
       random.spread(kInline + 1, std::max(scenario.longest_transfer_bytes / 2, 2 * kInline));
@@ -102,17 +102,14 @@ void draw_holds(Scenario& scenario, Random& random) {
   if (random.one_in(2)) {
     for (std::uint32_t& route : scenario.routes) route = random.pick({0, 1, 1, 1, 2});
   }
-  scenario.holds = random.spread(1, 15);
-  scenario.hold_odds = random.pick({1, 4, 16, 64});
-  scenario.longest_hold =
-      random.one_in(60) ? 60s : random.pick<Duration>({200us, 3ms, 30ms, 500ms, 3s});
+  return true;
 }
 
 // Likewise, only a long backlog gets extra streams.
-void draw_streams(Scenario& scenario, Random& random) {
+void draw_streams(Scenario& scenario, bool has_backlog, Random& random) {
   if (scenario.longest_transfer_bytes <= kInline || !random.one_in(3)) return;
   protocol::Tuning& tuning = scenario.tuning;
-  if (scenario.holds == 0) {
+  if (!has_backlog) {
     tuning.piece_bytes = std::min(tuning.piece_bytes, random.spread(kInline + 1, 2 * kInline));
     tuning.bundle_bytes = random.spread(1, 2 * tuning.piece_bytes);
     tuning.opening_bytes = random.spread(1, 2 * tuning.piece_bytes);
@@ -213,7 +210,8 @@ Scenario Scenario::draw(Weather weather, Random& random) {
   if (weather == Weather::uneven) plan_uneven_lanes(scenario, random);
   if (weather == Weather::unruly) plan_unruly_senders(scenario, random);
   if (weather == Weather::gridlock) plan_gridlock(scenario, random);
-  if (weather == Weather::convoy) plan_convoy(scenario, random);
+  if (weather == Weather::port || weather == Weather::rails) plan_lane_faults(scenario, random);
+  if (weather == Weather::pull) plan_pulls(scenario, random);
   if (scenario.links) {
     scenario.spare_threads = 16;
     return scenario;
@@ -222,8 +220,8 @@ Scenario Scenario::draw(Weather weather, Random& random) {
   draw_workload(scenario, random);
   draw_topology(scenario, random);
   draw_tuning(scenario, random);
-  draw_holds(scenario, random);
-  draw_streams(scenario, random);
+  const bool has_backlog = draw_backlog(scenario, random);
+  draw_streams(scenario, has_backlog, random);
   if (weather == Weather::deaf) {
     plan_deafness(scenario, random);
   } else {
@@ -270,20 +268,18 @@ Duration Scenario::time_to_send_a_table() const {
 
 std::string Scenario::to_string() const {
   return fmt::format(
-      "{}; {} origins on {} machines, {} requests each; fallbacks [{}], latencies [{}], routes "
-      "[{}], sockets of "
-      "{}\n"
+      "{}; {} origins on {} machines, {} requests each; fallbacks [{}], latencies [{}], "
+      "sockets of {}\n"
       "pieces of {}, cut {} ahead, bundles of {}, window of {} bytes and {} operations\n"
       "held {}, budget {}, unsent replies {}; probe after {}, reissue after {}\n"
       "send ahead: {}, parking for {}, rooms: {}, opening {}\n"
-      "turns of {}, {} holds of up to {}, given {}; {} spare threads, rounds of {}{}",
+      "given {}; {} spare threads, rounds of {}{}",
       kWeatherNames.at(protocol::raw(weather)), origins, hosts, requests,
       fmt::join(std::vector<int>(fallbacks.begin(), fallbacks.end()), " "),
-      fmt::join(latencies, " "), fmt::join(std::span(routes).first(lanes()), " "), socket_bytes,
-      tuning.piece_bytes, tuning.cut_ahead_pieces, tuning.bundle_bytes, tuning.window_bytes,
-      tuning.window_operations, tuning.held_bytes, budget_bytes, tuning.unsent_reply_bytes,
-      tuning.probe_after, tuning.reissue_after, tuning.send_ahead, tuning.park_for, rooms,
-      tuning.opening_bytes, tuning.turn_bytes, holds, longest_hold,
+      fmt::join(latencies, " "), socket_bytes, tuning.piece_bytes, tuning.cut_ahead_pieces,
+      tuning.bundle_bytes, tuning.window_bytes, tuning.window_operations, tuning.held_bytes,
+      budget_bytes, tuning.unsent_reply_bytes, tuning.probe_after, tuning.reissue_after,
+      tuning.send_ahead, tuning.park_for, rooms, tuning.opening_bytes,
       given_lane ? fmt::format("lane {}", *given_lane) : "every lane", spare_threads,
       tuning.round_bytes, links ? describe(*links, trains) : "");
 }

@@ -29,13 +29,17 @@ enum class Weather : std::uint8_t {
   // In the rest, links have rates and queues, and connections are TCP's.
   congested,  ///< Trains compete for a link, and nothing goes wrong.
   uneven,     ///< One lane is slow, lossy or long.
-  unruly,     ///< Some senders never stop, and some stall as soon as they are let go.
+  unruly,     ///< Some senders have far more to send than the rest, and some stall.
   gridlock,   ///< Congested and stormy at once.
-  convoy,     ///< Equal trains set out one after another, faster than their link carries them.
+  // These three are rows of the Scoreboard.
+  port,   ///< Lanes stall, go silent and are killed behind one link that is half full.
+  rails,  ///< The same, with a link for each lane.
+  pull,   ///< Gets fill a link, and nothing goes wrong.
 };
 
-inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
-    {"calm", "slow", "stormy", "deaf", "congested", "uneven", "unruly", "gridlock", "convoy"});
+inline constexpr auto kWeatherNames =
+    std::to_array<std::string_view>({"calm", "slow", "stormy", "deaf", "congested", "uneven",
+                                     "unruly", "gridlock", "port", "rails", "pull"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
@@ -53,6 +57,8 @@ enum class Fault : std::uint8_t {
   // Only in deaf weather.
   deafness,  ///< No lane brings the target anything, for twice the deadline and more.
   sever,     ///< One connection is reset by the target's kernel.
+  // Only in unruly weather.
+  desertion,  ///< A sender stalls or freezes in the middle of a train.
 };
 
 /// A field named `_odds` is the N of "one time in N", and zero for never.
@@ -99,13 +105,7 @@ struct Scenario {
   std::int8_t spare_threads = 0;  ///< For extra streams.
   unsigned crowding_odds = 0;
 
-  // Holds that are imposed on each end of each endpoint, whatever its node's Turns say.
-  std::size_t holds = 0;
-  unsigned hold_odds = 0;  ///< For each call into the protocol while a train runs.
-  Duration longest_hold{};
-
   // Faults.
-  unsigned desertion_odds = 0;        ///< For each train that is let go: its sender stalls.
   unsigned trap_odds = 0;             ///< For each direction of each connection.
   unsigned ambush_odds = 0;           ///< For each read: a stall begins or ends just then.
   unsigned origin_shortage_odds = 0;  ///< For each allocation: it fails.
@@ -116,6 +116,7 @@ struct Scenario {
   Duration longest_fault{};
   /// When one lane of the target's goes dark towards every origin, or zero.
   Duration port_fails_after{};
+  std::vector<LaneFault> lane_faults;  ///< By when they are due.
 
   [[nodiscard]] static Weather draw_weather(Random& random);
   [[nodiscard]] static Scenario draw(Weather weather, Random& random);

@@ -26,9 +26,13 @@ class Simulation {
         handicap && handicap->dead) {
       fail_port(handicap->lane, handicap->after);
     }
+    for (const LaneFault& fault : scenario.lane_faults) {
+      run_until(fault.due);
+      cluster_.strike(fault);
+    }
     storm();
     world_.trace("faults stop");
-    world_.faults_allowed = world_.holds_allowed = false;
+    world_.faults_allowed = false;
     for (Application& application : cluster_.applications) {
       if (application.resting()) application.wake();
     }
@@ -56,22 +60,6 @@ class Simulation {
     return times;
   }
 
-  // In an order that ignored age, half of all pairs would be reversed. Sharing the link evenly
-  // keeps the order, but then all end late. One at a time would put the mean end at 53%.
-  [[nodiscard]] bool oldest_trains_ended_first() const {
-    std::vector<std::uint64_t> ends;
-    std::uint64_t sum = 0;
-    std::size_t reversed = 0;
-    for (const OriginNode& origin : cluster_.origins) {
-      const std::uint64_t end = origin.ledger.last_train_end();
-      reversed += std::ranges::count_if(ends, [&](std::uint64_t older) { return older > end; });
-      ends.push_back(end);
-      sum += end;
-    }
-    const std::size_t pairs = ends.size() * (ends.size() - 1) / 2;
-    return 100 * reversed < 30 * pairs && 100 * sum < 69 * std::ranges::max(ends) * ends.size();
-  }
-
   // A lane that is much slower than its siblings is meant to lose its work. So is one
   // whose thread is away for as long as it takes to dial another.
   [[nodiscard]] bool should_not_reissue() const {
@@ -89,9 +77,13 @@ class Simulation {
     return !world_.violation && world_.clock.step();
   }
 
-  void fail_port(std::size_t lane, Duration after) {
-    while (world_.now() < Clock::kStart + after && step()) {
+  void run_until(Duration elapsed) {
+    while (world_.now() < Clock::kStart + elapsed && step()) {
     }
+  }
+
+  void fail_port(std::size_t lane, Duration after) {
+    run_until(after);
     cluster_.fail_port(lane, kLongestStorm);
   }
 
@@ -124,7 +116,7 @@ class Simulation {
   }
 
   [[nodiscard]] Instant faults_end() const {
-    Instant end = std::max({world_.now(), world_.held_until, last_train_due()});
+    Instant end = std::max(world_.now(), last_train_due());
     for (const Impairment& each : world_.impairments) end = std::max(end, each.until);
     return end;
   }
@@ -171,15 +163,22 @@ Outcome run(const Scenario& scenario, const Random& random, bool trace) {
   if (trace) fmt::print("{}\n", scenario.to_string());
   Simulation simulation(world);
   simulation.run();
-  return {
-      .weather = scenario.weather,
-      .violation = world.violation,
-      .steps = simulation.steps(),
-      .simulated = world.now() - Clock::kStart,
-      .counters = simulation.counters(),
-      .slow_but_sound = scenario.has_slow_threads() && simulation.should_not_reissue(),
-      .disorderly = scenario.weather == Weather::convoy && !simulation.oldest_trains_ended_first(),
-      .train_times = simulation.train_times()};
+  return {.weather = scenario.weather,
+          .violation = world.violation,
+          .steps = simulation.steps(),
+          .simulated = world.now() - Clock::kStart,
+          .counters = simulation.counters(),
+          .slow_but_sound = scenario.has_slow_threads() && simulation.should_not_reissue(),
+          .train_times = simulation.train_times()};
+}
+
+/// The times of the trains in another run of the same seed, whose verdict goes to the `outcome`.
+std::vector<Duration> repeat(const Scenario& scenario, const Random& random, bool trace,
+                             Outcome& outcome) {
+  Outcome other = run(scenario, random, trace);
+  outcome.steps += other.steps;
+  outcome.violation = other.violation;
+  return std::move(other.train_times);
 }
 
 // One run may be unlucky by a timeout of TCP's. The Summary holds them all to a closer bound.
@@ -188,11 +187,9 @@ constexpr Duration kBadLuck = 200ms;
 /// How long the train takes without its poor lane. The others must be kept busy.
 Duration time_sound_lanes(Scenario scenario, const Random& random, bool trace, Outcome& outcome) {
   scenario.links->handicap->dead = true;
-  const Outcome other = run(scenario, random, trace);
-  outcome.steps += other.steps;
-  outcome.violation = other.violation;
-  if (other.violation) return {};
-  const Duration took = other.train_times.front();
+  const std::vector<Duration> times = repeat(scenario, random, trace, outcome);
+  if (outcome.violation) return {};
+  const Duration took = times.front();
   if (took > kUnevenTrainTime * 100 / 85 + kBadLuck) {
     outcome.violation = {Checker::slow_lane,
                          fmt::format("the sound lanes took {} ms for what they can carry in {}",
@@ -201,19 +198,43 @@ Duration time_sound_lanes(Scenario scenario, const Random& random, bool trace, O
   return took;
 }
 
+void check_poor_lane(Duration poor, Duration dead, std::string_view window, Outcome& outcome) {
+  if (outcome.violation || poor <= dead * 10 / 9 + kBadLuck) return;
+  outcome.violation = {
+      Checker::slow_lane,
+      fmt::format("a train took {} ms, and {} ms with its poor lane dead ({} window)", poor / 1ms,
+                  dead / 1ms, window)};
+}
+
 void compare_with_dead_lane(Scenario scenario, const Random& random, bool trace, Outcome& outcome) {
-  const Duration poor = outcome.train_times.front();
+  outcome.time_with_lane_dead = time_sound_lanes(scenario, random, trace, outcome);
+  check_poor_lane(outcome.train_times.front(), outcome.time_with_lane_dead, "usual", outcome);
+  if (outcome.violation || !Random(random).one_in(4)) return;
+
+  // A target with many senders allows each less than a block. One lane must not take it all.
+  scenario.tuning.window_bytes = kBlockBytes / 2;
   const Duration dead = time_sound_lanes(scenario, random, trace, outcome);
-  outcome.time_with_lane_dead = dead;
   if (outcome.violation) return;
-  if (poor > dead * 10 / 9 + kBadLuck) {
-    outcome.violation = {Checker::slow_lane,
-                         fmt::format("a train took {} ms, and {} ms with its poor lane dead",
-                                     poor / 1ms, dead / 1ms)};
-  } else if (Random(random).one_in(4)) {
-    // A target with many senders allows each less than a block. One lane must not take it all.
-    scenario.tuning.window_bytes = kBlockBytes / 2;
-    time_sound_lanes(scenario, random, trace, outcome);
+  const std::vector<Duration> poor = repeat(scenario, random, trace, outcome);
+  if (!outcome.violation) check_poor_lane(poor.front(), dead, "narrow", outcome);
+}
+
+// No protocol can do better than to make a silent lane cost what one does that is cleanly absent.
+void compare_with_absent_lanes(Scenario scenario, const Random& random, bool trace,
+                               Outcome& outcome) {
+  for (LaneFault& fault : scenario.lane_faults) fault.action = LaneFault::Action::kill;
+  std::vector<Duration> absent = repeat(scenario, random, trace, outcome);
+  if (!outcome.violation) outcome.score = {outcome.train_times, std::move(absent)};
+}
+
+// A round is over when its last get is.
+void compare_with_link(const Scenario& scenario, Outcome& outcome) {
+  const Duration needed(scenario.origins * kPulledBlocks * kBlockBytes * (1s / 1ns) /
+                        scenario.links->target_bytes_per_second);
+  outcome.score = {std::vector<Duration>(kPullRounds), std::vector(kPullRounds, needed)};
+  for (std::size_t at = 0; at < outcome.train_times.size(); ++at) {
+    Duration& round = outcome.score.times[at % kPullRounds];
+    round = std::max(round, outcome.train_times[at]);
   }
 }
 
@@ -228,8 +249,14 @@ Outcome simulate(std::uint64_t seed, const Choices& choices) {
                                                : Scenario::port_failure(choices.nodes, random);
   if (choices.trace) fmt::print("seed {}: ", seed);
   Outcome outcome = run(scenario, random, choices.trace);
-  if (scenario.weather == Weather::uneven && !outcome.violation) {
-    compare_with_dead_lane(scenario, random, choices.trace, outcome);
+  if (!outcome.violation) {
+    if (scenario.weather == Weather::uneven) {
+      compare_with_dead_lane(scenario, random, choices.trace, outcome);
+    } else if (scenario.weather == Weather::pull) {
+      compare_with_link(scenario, outcome);
+    } else if (!scenario.lane_faults.empty()) {
+      compare_with_absent_lanes(scenario, random, choices.trace, outcome);
+    }
   }
   outcome.reached = rare_branches_reached;
   return outcome;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sim/markers.hpp"
+#include "sim/scoreboard.hpp"
 #include "sim/world.hpp"
 #include "stile/snapshot.hpp"
 
@@ -26,8 +27,8 @@ struct Outcome {
   Counters counters;  ///< Of the origins.
   /// Nothing but its threads could have caused a reissue.
   bool slow_but_sound = false;
-  bool disorderly = false;  ///< A convoy's trains ended late, or out of turn.
-  std::vector<Duration> train_times;
+  std::vector<Duration> train_times;  ///< Of one origin after another.
+  Score score{};
   Duration time_with_lane_dead{};  ///< Of the one train, if lanes are uneven.
   RareBranches reached{};
 };

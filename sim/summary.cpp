@@ -13,14 +13,11 @@ constexpr std::uint64_t kNeedlessReissuePercent = 1;
 /// A few seeds have most of the reissues, so fewer than this say more of luck than of the protocol.
 constexpr std::uint64_t kCongestedSeedsForStatistics = 1000;
 constexpr std::uint64_t kUnevenSeedsForStatistics = 30;
-constexpr std::uint64_t kConvoySeedsForStatistics = 100;
 // Congestion is no fault, so these are all that it may cost.
 constexpr std::uint64_t kReissuedBytesPerThousand = 15;
 constexpr std::uint64_t kBlocksPerReplacedLane = 1000;
 /// Of the rate with that lane dead.
 constexpr int kRateWithPoorLanePercent = 90;
-/// One may be unlucky in which packets it loses.
-constexpr std::uint64_t kDisorderlyConvoysPercent = 5;
 
 constexpr std::string_view kRow = "{:<10}{:>10}{:>13}{:>13}{:>12}{:>11}{:>11}\n";
 
@@ -41,13 +38,13 @@ void Summary::add(std::uint64_t seed, const Outcome& outcome) {
     time_with_lane_poor_ += outcome.train_times.front();
     time_with_lane_dead_ += outcome.time_with_lane_dead;
   }
+  scoreboard_.add(outcome.weather, outcome.score);
   for (std::size_t at = 0; at < reached_.size(); ++at) reached_[at] += outcome.reached[at] ? 1 : 0;
 
   if (outcome.slow_but_sound) {
     ++slow_but_sound_;
     if (outcome.counters.reissued_operations > 0) reissued_needlessly_.add(seed, {});
   }
-  if (outcome.disorderly) disorderly_.add(seed, {});
   if (const auto& violation = outcome.violation) {
     checkers_.at(protocol::raw(violation->checker)).add(seed, violation->what);
   }
@@ -81,7 +78,7 @@ std::map<std::string_view, std::uint64_t> Summary::rare_branches() const {
 }
 
 std::vector<std::string> Summary::shortcomings() const {
-  std::vector<std::string> found;
+  std::vector<std::string> found = scoreboard_.shortcomings();
   judge_links(found);
   if (seeds() < kSeedsForStatistics) return found;
   if (100 * reissued_needlessly_.seeds > kNeedlessReissuePercent * slow_but_sound_) {
@@ -114,13 +111,6 @@ void Summary::judge_links(std::vector<std::string>& found) const {
           fmt::format("thrift in {} congested seeds: {} lanes were replaced in {} handoffs",
                       congested.seeds, counters.lanes_replaced, blocks));
     }
-  }
-  if (const std::uint64_t seeds = totals(Weather::convoy).seeds;
-      seeds >= kConvoySeedsForStatistics &&
-      100 * disorderly_.seeds > kDisorderlyConvoysPercent * seeds) {
-    found.push_back(
-        fmt::format("starvation in {} of {} seeds: trains ended late or out of turn, as in seed {}",
-                    disorderly_.seeds, seeds, disorderly_.lowest_seed));
   }
   if (const std::uint64_t seeds = totals(Weather::uneven).seeds;
       seeds >= kUnevenSeedsForStatistics &&
@@ -162,6 +152,7 @@ void Summary::print(double wall_seconds, std::string_view replay_flags) const {
                counters.operations, counters.errors, counters.reissued_operations);
   }
   print_links();
+  scoreboard_.print();
 
   fmt::print("\nSlow threads alone caused a reissue in {} of {} seeds.\n",
              reissued_needlessly_.seeds, slow_but_sound_);

@@ -49,9 +49,9 @@ class Summary {
 
   std::array<Totals, kWeatherNames.size()> weathers_;
   std::array<Failures, kCheckerNames.size()> checkers_;
+  Scoreboard scoreboard_;
   std::uint64_t slow_but_sound_ = 0;
   Failures reissued_needlessly_;
-  Failures disorderly_;
   // Summed over the runs with uneven lanes.
   Duration time_with_lane_poor_{};
   Duration time_with_lane_dead_{};

@@ -271,26 +271,13 @@ TargetNode::TargetNode(World& world, const Keys& keys, std::uint64_t incarnation
       clock_(world),
       incarnation_(protocol::Incarnation{incarnation}),
       shortage_(world, world.scenario.target_shortage_odds),
-      arrivals_(world, process, clock_),
-      sessions_(world.scenario.origins),
-      seats_(world.scenario.origins) {}
+      sessions_(world.scenario.origins) {}
 
 TargetNode::~TargetNode() {
   sessions_.clear();
 }
 
-Task& TargetNode::accept(Socket& socket, std::size_t origin, Ledger& ledger,
-                         HoldChecker& hold_checker) {
-  if (!seats_[origin]) {
-    const auto set_held = [this, origin](bool held) {
-      if (!sessions_[origin]) return;
-      shortage_.forbid_allocation([&] { sessions_[origin]->set_held(held, clock_.now()); });
-    };
-    seats_[origin] = std::make_unique<Usher::Seat>(
-        world_, arrivals_,
-        Usher::Seat::Owner{process, shortage_, hold_checker, Side::target, set_held,
-                           [this, origin] { follow_up(origin); }});
-  }
+Task& TargetNode::accept(Socket& socket, std::size_t origin, Ledger& ledger) {
   Task& task = *connections_.emplace_back(std::make_unique<Inbound>(*this, socket, origin, ledger));
   task.wake();
   return task;
@@ -335,7 +322,6 @@ void TargetNode::disconnect(std::size_t origin) {
 
 void TargetNode::follow_up(std::size_t origin) {
   if (!sessions_[origin]) return;
-  seats_[origin]->take_turns(sessions_[origin]->poll_train());
   while (protocol::TargetChannel* channel = sessions_[origin]->poll_wakeup()) {
     static_cast<Inbound*>(channel->driver)->wake();
   }

@@ -7,8 +7,10 @@
 
 #include "protocol/target.hpp"
 #include "sim/ledger.hpp"
+#include "sim/local_clock.hpp"
 #include "sim/network.hpp"
-#include "sim/usher.hpp"
+#include "sim/shortage.hpp"
+#include "sim/task.hpp"
 
 namespace stile::sim {
 
@@ -20,7 +22,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets {
   virtual ~TargetNode();
 
   /// The task that serves the connection.
-  Task& accept(Socket& socket, std::size_t origin, Ledger& ledger, HoldChecker& hold_checker);
+  Task& accept(Socket& socket, std::size_t origin, Ledger& ledger);
 
   /// Its host may say that the connections are gone, or go down with it.
   void crash(bool silently);
@@ -53,12 +55,10 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets {
   const LocalClock clock_;
   const protocol::Incarnation incarnation_;
   Shortage shortage_;
-  Usher arrivals_;
   std::size_t borrowed_bytes_ = 0;
   unsigned calls_under_way_ = 0;
   protocol::SessionId last_session_{};
   std::vector<std::unique_ptr<protocol::Target>> sessions_;
-  std::vector<std::unique_ptr<Usher::Seat>> seats_;  // They outlive sessions.
   std::vector<std::unique_ptr<Inbound>> connections_;
 };
 

@@ -14,10 +14,9 @@ constexpr std::uint64_t from_mbit(std::uint64_t mbit_per_second) {
 // The defaults, to scale: what is judged here is what users get.
 protocol::Tuning scaled_tuning() {
   protocol::Tuning tuning;
-  for (std::size_t* bytes :
-       {&tuning.piece_bytes, &tuning.bundle_bytes, &tuning.opening_bytes, &tuning.window_bytes,
-        &tuning.turn_bytes, &tuning.round_bytes, &tuning.held_bytes, &tuning.release_bytes,
-        &tuning.unsent_reply_bytes}) {
+  for (std::size_t* bytes : {&tuning.piece_bytes, &tuning.bundle_bytes, &tuning.opening_bytes,
+                             &tuning.window_bytes, &tuning.round_bytes, &tuning.held_bytes,
+                             &tuning.release_bytes, &tuning.unsent_reply_bytes}) {
     *bytes /= kScale;
   }
   return tuning;
@@ -51,6 +50,21 @@ void size_buffers(Scenario& scenario) {
   scenario.buffer_bytes = std::ranges::max(blocks) * kBlockBytes;
 }
 
+// The benchmarks' network. There is only one target, so the node that has many peers is either
+// that, or a machine that all the origins share.
+Links& draw_star(Scenario& scenario, Random& random, std::size_t peers, std::uint64_t mbit) {
+  Links& links = draw_links(scenario, random);
+  scenario.fallbacks = {false, false, false, true};
+  scenario.latencies.assign(scenario.lanes(), 50us);
+  scenario.origins = peers;
+  scenario.hosts = random.pick<std::size_t>({1, peers});
+  links.per_lane = scenario.weather == Weather::rails;
+  if (!links.per_lane) scenario.routes.fill(1);
+  links.target_bytes_per_second = links.origin_bytes_per_second = from_mbit(mbit);
+  links.queue = 20ms;
+  return links;
+}
+
 }  // namespace
 
 void plan_congestion(Scenario& scenario, Random& random) {
@@ -62,7 +76,7 @@ void plan_congestion(Scenario& scenario, Random& random) {
   const std::size_t ports = links.per_lane ? std::ranges::count(scenario.fallbacks, false) : 1;
   const std::uint64_t capacity = from_mbit(random.pick({300, 300, 1000}));
   links.target_bytes_per_second = links.origin_bytes_per_second = capacity / ports;
-  // Then it is the origins' own node that has to order them.
+  // Then they compete for their own node's link.
   if (random.one_in(4)) {
     scenario.hosts = random.pick({1, 1, 2});
     links.target_bytes_per_second *= random.pick({1, 4});
@@ -84,30 +98,17 @@ void plan_congestion(Scenario& scenario, Random& random) {
   size_buffers(scenario);
 }
 
-// A sender that never stops would make a run that never ends. So turns are short instead.
 void plan_unruly_senders(Scenario& scenario, Random& random) {
   plan_congestion(scenario, random);
-  scenario.tuning.turn_bytes = random.between(1, 2) * kBlockBytes;
-  scenario.desertion_odds = random.pick({0, 1, 3, 10});
+  if (!random.one_in(4)) scenario.faults = {Fault::desertion};
+  scenario.strikes = random.spread(1, 30);
+  scenario.strike_odds = static_cast<unsigned>(random.spread(800, 30'000));
   scenario.origins = std::min<std::size_t>(scenario.origins, 6);
   for (Train& train : scenario.trains) train.origin %= scenario.origins;
   for (std::size_t greedy = random.between(3, 8); greedy > 0; --greedy) {
     scenario.trains.insert(scenario.trains.begin(), {.origin = scenario.origins++, .blocks = 32});
   }
   if (scenario.hosts > 2) scenario.hosts = scenario.origins;
-  size_buffers(scenario);
-}
-
-void plan_convoy(Scenario& scenario, Random& random) {
-  Links& links = draw_links(scenario, random);
-  scenario.origins = 16;
-  scenario.hosts = random.pick<std::size_t>({1, scenario.origins});
-  scenario.routes.fill(1);
-  links.target_bytes_per_second = links.origin_bytes_per_second = from_mbit(300);
-  const Duration lead(3 * kBlockBytes * (1s / 1ns) / links.target_bytes_per_second);
-  for (std::size_t origin = 0; origin < scenario.origins; ++origin) {
-    scenario.trains.push_back({.origin = origin, .due = lead * origin, .blocks = 16});
-  }
   size_buffers(scenario);
 }
 
@@ -128,7 +129,7 @@ void plan_uneven_lanes(Scenario& scenario, Random& random) {
   } else if (random.one_in(2)) {
     handicap.extra_round_trip = 20ms;
   } else {
-    // It trickles for longest on slow links, and if a packet takes nearly as long as a lull.
+    // It trickles for longest on slow links, and if a packet takes nearly as long as a timeout.
     mbit = 200;
     handicap.slowdown =
         static_cast<unsigned>(random.between(48, 128) / std::max<std::size_t>(fabric_lanes - 1, 1));
@@ -138,6 +139,51 @@ void plan_uneven_lanes(Scenario& scenario, Random& random) {
   const std::size_t blocks =
       kUnevenTrainTime.count() * (fabric_lanes - 1) * from_mbit(mbit) / 1000 / kBlockBytes;
   scenario.trains = {{.blocks = blocks}};
+  size_buffers(scenario);
+}
+
+void plan_lane_faults(Scenario& scenario, Random& random) {
+  // 78 blocks a second, which is 44% of what the links carry.
+  constexpr std::size_t kTrains = 156;
+  constexpr Duration kSpan = 8s;
+  constexpr auto kKinds = std::to_array<LaneFault>({{LaneFault::Action::stall, 50ms},
+                                                    {LaneFault::Action::drop, 500ms},
+                                                    {LaneFault::Action::kill, 100ms}});
+  // A train of the benchmark's is exposed to those of two nodes.
+  constexpr std::size_t kFaults = 2 * kKinds.size();
+
+  Links& links = draw_star(scenario, random, 7, scenario.weather == Weather::rails ? 1000 : 3000);
+  links.neighbours = random.pick({0, 3});
+  while (scenario.trains.size() < kTrains) {
+    scenario.trains.push_back({.origin = random.below(scenario.origins),
+                               .due = Duration(random.below(kSpan.count())),
+                               .blocks = 4});
+  }
+  std::ranges::stable_sort(scenario.trains, {}, &Train::due);
+  size_buffers(scenario);
+
+  // Each begins as a train does, so that it is sure to meet one. They are kept apart, since the
+  // few seeds in which two lanes were out at once would decide the p99.
+  constexpr std::size_t kTrainsPerFault = kTrains / kFaults;
+  for (std::size_t at = 0; at < kFaults; ++at) {
+    LaneFault& fault = scenario.lane_faults.emplace_back(kKinds.at(at % kKinds.size()));
+    fault.lane = random.below(scenario.lanes() - 1);
+    fault.due = scenario.trains[at * kTrainsPerFault + random.below(kTrainsPerFault / 3)].due;
+    fault.due += Duration(random.below(1ms / 1ns));
+  }
+}
+
+void plan_pulls(Scenario& scenario, Random& random) {
+  Links& links = draw_star(scenario, random, 11, 200);
+  links.neighbours = scenario.origins;
+  scenario.region_bytes = kPulledBlocks * kBlockBytes;
+  for (std::size_t round = 0; round < kPullRounds; ++round) {
+    const Duration due = kPullInterval * round;
+    for (std::size_t origin = 0; origin < scenario.origins; ++origin) {
+      scenario.trains.push_back(
+          {.origin = origin, .due = due, .blocks = kPulledBlocks, .pulled = true});
+    }
+  }
   size_buffers(scenario);
 }
 

@@ -20,6 +20,11 @@ inline constexpr std::size_t kPutBytes = (64 << 10) / kScale;
 inline constexpr std::size_t kBlockBytes = kPutsPerBlock * kPutBytes;
 /// Where lanes are uneven, the one train would keep the sound ones busy for this long.
 inline constexpr std::chrono::milliseconds kUnevenTrainTime{2000};
+/// In pull weather, every origin gets this many blocks at once, in each of so many rounds.
+inline constexpr std::size_t kPulledBlocks = 4;
+inline constexpr std::size_t kPullRounds = 2;
+/// Over twice what a round needs.
+inline constexpr std::chrono::seconds kPullInterval{8};
 
 /// What makes one of the target's ports worse than its siblings.
 struct Handicap {
@@ -41,7 +46,7 @@ struct Links {
   unsigned loss_odds = 0;
   Duration shortest_timeout{};  ///< TCP's. The node lowers it where the kernel allows.
   std::size_t send_buffer_bytes = 0;
-  std::size_t neighbours = 0;  ///< Plain connections that compete with the target's answers.
+  std::size_t neighbours = 0;  ///< Plain connections that go against the blocks.
   std::optional<Handicap> handicap;
 };
 
@@ -50,15 +55,32 @@ struct Train {
   std::size_t origin = 0;
   Duration due{};  ///< From the start of the run.
   std::size_t blocks = 0;
+  bool pulled = false;  ///< It is one get of that size instead.
+};
+
+/// Strikes one lane of every endpoint, both ways.
+struct LaneFault {
+  enum class Action : std::uint8_t {
+    stall,  ///< Its bytes are held, and then delivered.
+    drop,   ///< Its bytes are lost, and a connection that lost some never resumes.
+    kill,   ///< Its connections are reset, and new ones refused.
+  };
+
+  Action action{};
+  Duration span{};
+  std::size_t lane = 0;
+  Duration due{};  ///< From the start of the run.
 };
 
 /// Several origins offer the narrowest link from half to twice what it carries.
 void plan_congestion(Scenario& scenario, Random& random);
-/// The same, behind several origins that have far more to send than a turn allows.
+/// The same, behind several origins that have a long train each. Any sender may stall.
 void plan_unruly_senders(Scenario& scenario, Random& random);
-/// Sixteen origins have a train each, of sixteen blocks, and set out three blocks apart.
-void plan_convoy(Scenario& scenario, Random& random);
 /// One origin sends flat out over a link for each lane, of which one has a handicap.
 void plan_uneven_lanes(Scenario& scenario, Random& random);
+/// One node's part in `stile-bench scenario fleet`: short trains at random times, and lane faults.
+void plan_lane_faults(Scenario& scenario, Random& random);
+/// One node's part in an exchange where twelve all read from each other.
+void plan_pulls(Scenario& scenario, Random& random);
 
 }  // namespace stile::sim

@@ -34,7 +34,7 @@ enum class Checker : std::uint8_t {
   failover,    ///< Work does not wait for silent lanes while another is sound.
   thrift,      ///< Without faults, nothing waits for a timer or is sent twice.
   slow_lane,   ///< A poor lane is not much worse than a dead one.
-  starvation,  ///< Every train gets its turn, and none is held while the link is idle.
+  starvation,  ///< No endpoint waits long for its share of a crowded link.
 };
 
 inline constexpr auto kCheckerNames = std::to_array<std::string_view>(
@@ -93,14 +93,11 @@ struct World {
   const Scenario scenario;
   Clock clock;
   bool faults_allowed = scenario.has_faults();
-  bool holds_allowed = true;
-  Instant held_until{};  ///< When the last imposed hold ends.
   std::vector<Impairment> impairments;
   Instant narrow_until{};  ///< When the last lane that passes only small packets is mended.
   Instant deaf_since{};    ///< The last time for which the target heard nothing, in deaf weather.
   Instant deaf_until{};
-  Instant progress_at{};       ///< When an operation last touched memory or completed.
-  std::uint64_t odometer = 0;  ///< The calls that have completed, of all origins.
+  Instant progress_at{};  ///< When an operation last touched memory or completed.
   std::optional<Violation> violation;
   const bool tracing;
 

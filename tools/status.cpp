@@ -45,10 +45,6 @@ void print_endpoint(const Json& endpoint) {
   if (const Json& error = endpoint.at("error"); !error.is_null()) {
     fmt::print("  {}: {}\n", field(error, "code"), field(error, "message"));
   }
-  if (endpoint.at("held") != "no") {
-    fmt::print("  held {} for {:.3f} s\n", field(endpoint, "held"),
-               endpoint.at("held_for_ns").get<double>() / 1e9);
-  }
   constexpr std::string_view kRow =
       "  {:<4}  {:<8}  {:<10}  {:>10}  {:>7}  {:>14}  {:>14}  {:>8}  {:>8}  {}";
   print_row(kRow, "lane", "kind", "state", "generation", "streams", "unacknowledged", "sent bytes",
@@ -65,13 +61,12 @@ void print_endpoint(const Json& endpoint) {
 
 void print_origins(const Json& origins) {
   if (origins.empty()) return;
-  constexpr std::string_view kRow = "{:<28}  {:>11}  {:>15}  {:>12}  {}";
+  constexpr std::string_view kRow = "{:<28}  {:>11}  {:>15}  {:>12}";
   fmt::print("\n");
-  print_row(kRow, "origin", "connections", "held operations", "kept results", "told to wait");
+  print_row(kRow, "origin", "connections", "held operations", "kept results");
   for (const Json& origin : origins) {
     print_row(kRow, field(origin, "peer"), field(origin, "connections"),
-              field(origin, "held_operations"), field(origin, "kept_results"),
-              origin.at("held") == true ? "yes" : "no");
+              field(origin, "held_operations"), field(origin, "kept_results"));
   }
 }
 

@@ -91,10 +91,9 @@ void add_notes(Lines& table, std::span<const PeerSample* const> peers, std::size
   const std::size_t figures_at = table.front().find("  B/s");
   for (std::size_t row = 0; row < peers.size(); ++row) {
     const PeerSample& peer = *peers[row];
-    const std::string& note = peer.trouble.empty() ? peer.hold : peer.trouble;
-    if (note.empty() || !(room || peer.failed)) continue;
+    if (peer.trouble.empty() || !(room || peer.failed)) continue;
     table[row + 1].resize(room ? notes_at : figures_at, ' ');
-    table[row + 1] += note;
+    table[row + 1] += peer.trouble;
   }
 }
 
@@ -113,10 +112,9 @@ class Frame {
         fmt::format("in/s   bytes {:<5}  operations {:<5}  refused {:<4}  duplicates {}",
                     rate(counters.applied_bytes), rate(counters.applied_operations),
                     rate(counters.connections_refused), rate(counters.duplicates_dropped)),
-        fmt::format("fences/s {:<5}  wait p50 {}  p99 {}  hedges/s {} ({} refused)",
-                    rate(counters.fences), quantile(sample_.fence_waits, 0.5),
-                    quantile(sample_.fence_waits, 0.99), rate(counters.hedges),
-                    rate(counters.hedges_refused))};
+        fmt::format("fences/s {:<5}  wait p50 {}  p99 {}  hedges/s {}", rate(counters.fences),
+                    quantile(sample_.fence_waits, 0.5), quantile(sample_.fence_waits, 0.99),
+                    rate(counters.hedges))};
   }
 
   [[nodiscard]] Lines port_troubles() const {
@@ -152,8 +150,8 @@ class Frame {
     shown.reserve(sample_.peers.size());
     for (const PeerSample& peer : sample_.peers) shown.push_back(&peer);
     std::ranges::sort(shown, std::greater(), [](const PeerSample* peer) {
-      return std::tuple(peer->failed, !peer->trouble.empty(), bytes_of(*peer), !peer->hold.empty(),
-                        peer->inbound, ~peer->id);
+      return std::tuple(peer->failed, !peer->trouble.empty(), bytes_of(*peer), peer->inbound,
+                        ~peer->id);
     });
     // One row is the heading, and one may have to say how many are left out.
     if (shown.size() >= size.rows) shown.resize(std::max<std::size_t>(size.rows, 2) - 2);
@@ -175,15 +173,8 @@ class Frame {
     return brief(static_cast<double>(count) / elapsed_s_);
   }
 
-  [[nodiscard]] std::string census(bool inbound) const {
-    std::size_t all = 0;
-    std::size_t held = 0;
-    for (const PeerSample& peer : sample_.peers) {
-      if (peer.inbound != inbound) continue;
-      ++all;
-      held += peer.hold.empty() ? 0 : 1;
-    }
-    return held == 0 ? std::to_string(all) : fmt::format("{} ({} held)", all, held);
+  [[nodiscard]] std::ptrdiff_t census(bool inbound) const {
+    return std::ranges::count(sample_.peers, inbound, &PeerSample::inbound);
   }
 
   [[nodiscard]] std::string cell(const LaneSample& lane, Detail detail) const {

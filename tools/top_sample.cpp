@@ -10,14 +10,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-std::string describe_hold(const Json& peer, bool inbound) {
-  const Json& held = peer.at("held");
-  if (inbound) return held == true ? "held here" : "";
-  if (held == name(Held::no)) return "";
-  return fmt::format("held {} {:.1f}s", held == name(Held::by_target) ? "there" : "here",
-                     peer.at("held_for_ns").get<double>() / 1e9);
-}
-
 /// `last_error` is about an earlier connection if this one lives.
 std::string describe_trouble(const Json& lane) {
   const std::string state = lane.at("state");
@@ -37,8 +29,7 @@ PeerSample parse_peer(const Json& json, bool inbound) {
       .id = json.at("id"),
       .peer = address.substr(0, address.find(',')),
       .waiting_operations = json.at(inbound ? "held_operations" : "queued_operations"),
-      .unacknowledged_operations = json.value("unacknowledged_operations", std::uint64_t{0}),
-      .hold = describe_hold(json, inbound)};
+      .unacknowledged_operations = json.value("unacknowledged_operations", std::uint64_t{0})};
   if (!inbound && !json.at("error").is_null()) {
     peer.failed = true;
     peer.trouble = json.at("error").at("code");

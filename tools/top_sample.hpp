@@ -33,7 +33,6 @@ struct PeerSample {
   std::uint64_t unacknowledged_operations = 0;
   std::string trouble;  ///< Its error, or else what is wrong with its first bad lane.
   bool failed = false;
-  std::string hold;  ///< Who holds its work back, and for how long. Empty if nobody does.
   std::vector<LaneSample> lanes;
 };
 

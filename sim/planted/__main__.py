@@ -14,7 +14,7 @@ HERE = Path(__file__).resolve().parent
 PROTOCOL = HERE.parents[1] / "src" / "protocol"
 FIRST_BATCH_SEEDS = 100
 MOST_SEEDS = 400_000
-WEATHERS_WITH_LINKS = {"congested", "uneven", "unruly", "gridlock", "convoy"}
+WEATHERS_WITH_LINKS = {"congested", "uneven", "unruly", "gridlock", "port", "rails", "pull"}
 MOST_SEEDS_WITH_LINKS = 6000
 
 
@@ -42,7 +42,8 @@ def build(bug, build_dir, commands):
     program = folder / "stile-sim"
     link = commands[-1].replace("-o stile-sim", f"-o {shlex.quote(str(program))}")
     for name, text in plant(bug).items():
-        source, object_file = folder / name, folder / f"{name}.o"
+        source = folder / Path(name).name
+        object_file = source.with_suffix(".o")
         source.write_text(text)
         words = next(shlex.split(c) for c in commands if str(PROTOCOL / name) in c)
         flags = words[: words.index("-MD")]

@@ -29,8 +29,8 @@ namespace stile::lanes {
 /// Of everything that crosses a lane after the openings, the protocol's frames included.
 /// The defaults are what this build speaks; docs/protocol.md says how to add one.
 struct Versions {
-  std::uint16_t lowest = 3;
-  std::uint16_t highest = 3;
+  std::uint16_t lowest = 4;
+  std::uint16_t highest = 4;
 };
 
 struct Credentials {

@@ -127,10 +127,6 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   scheduler.adopt(context.cap);
   context.staging = std::make_shared<StagingArea>();
   scheduler.adopt(context.staging);
-  for (std::shared_ptr<Usher>* usher : {&context.departures, &context.arrivals}) {
-    *usher = std::make_shared<Usher>(scheduler, context.tuning);
-    scheduler.adopt(*usher);
-  }
   auto keeper = PortKeeper::start(context, agent->directory, config);
   if (!keeper) return tl::unexpected(keeper.error());
   agent->keeper_ = std::move(*keeper);
@@ -145,7 +141,6 @@ Agent::~Agent() {
   // Closing an endpoint may have to wait for a thread to finish a write.
   while (const auto endpoint = context->roster.any_endpoint()) endpoint->close();
   context->scheduler.stop();
-  if (context->arrivals) context->arrivals->clear();
   context->roster.clear();
   context->regions->clear();
 }

@@ -15,11 +15,6 @@ Task::Next Connection::run(std::uint32_t events) {
     link_->stream().socket().abort_on_close(true);
     return hang_up();
   }
-  if (yielded_at_ != kNever) {
-    const Duration wait = clock_now() - std::exchange(yielded_at_, kNever);
-    context_.arrivals->note_thread_wait(wait);
-    context_.departures->note_thread_wait(wait);
-  }
   if (link_) link_->service();
   const Turn turn = take_turn(events);
 
@@ -29,10 +24,7 @@ Task::Next Connection::run(std::uint32_t events) {
               .in_step = turn.in_step,
               .in_handshake = turn.in_handshake,
               .bulk_bytes = turn.bulk_bytes};
-    if (turn.again) {
-      yielded_at_ = clock_now();
-      return next;
-    }
+    if (turn.again) return next;
     const lanes::Interest interest = link_->interest(turn.interest);
     if (await(interest)) {
       const Instant now = clock_now();

@@ -63,7 +63,6 @@ class Connection : public Task {
   Next hang_up();
   Next linger(std::uint32_t events);
 
-  Instant yielded_at_ = kNever;  // When it last gave up its thread with more to do.
   Instant trim_at_ = kNever;
   bool detached_ = false;
   bool ran_out_of_memory_ = false;

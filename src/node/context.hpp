@@ -13,8 +13,6 @@
 #include "node/roster.hpp"
 #include "node/staging_area.hpp"
 #include "node/threads/scheduler.hpp"
-#include "node/usher.hpp"
-#include "protocol/hedge_budget.hpp"
 #include "protocol/tuning.hpp"
 
 namespace stile::node {
@@ -33,9 +31,6 @@ struct Context {
   PortTable ports;
   std::shared_ptr<RegionTable> regions = std::make_shared<RegionTable>();
   std::shared_ptr<StagingArea> staging;
-  std::shared_ptr<Usher> departures;
-  std::shared_ptr<Usher> arrivals;
-  protocol::HedgeBudget hedges;
   lanes::FaultTable faults;
   LaneNews news;
   RedialPace redials;

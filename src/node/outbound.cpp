@@ -56,7 +56,7 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
       completions_(std::move(completions)),
       submissions_(context_->queue_depth),
       peer_(std::move(peer)),
-      origin_(random_id(), fallbacks, context_->tuning, context_->hedges),
+      origin_(random_id(), fallbacks, context_->tuning),
       health_(context_->news, peer_, partners_, fallbacks.size()) {
   if (context_->zero_copy == ZeroCopy::always) origin_.set_lending(Lending::all);
 }
@@ -94,24 +94,6 @@ void Outbound::keep_time(Instant now) {
     commands_.shrink_to_fit();
   }
   timer_ = std::min(origin_.deadline(), trim_at_);
-}
-
-void Outbound::take_turns() noexcept {
-  if (const auto train = origin_.poll_train()) {
-    set_held(context_->departures->update({shared_from_this(), this}, *train));
-  }
-}
-
-void Outbound::released() noexcept {
-  const Access origin(*this);
-  set_held(context_->departures->is_held(*this));
-}
-
-void Outbound::set_held(bool held) noexcept try {
-  origin_.set_held(held, clock_now());
-} catch (const std::bad_alloc&) {
-  context_->scheduler.count_allocation_failure();
-  origin_.abandon();
 }
 
 // On the caller's thread, if the endpoint has nothing in hand. The lanes' threads are
@@ -208,7 +190,6 @@ Outbound::Access::~Access() {
   Scheduler& scheduler = outbound_.context_->scheduler;
   protocol::Origin& origin = outbound_.origin_;
   if (unwinding_) origin.abandon();
-  outbound_.take_turns();
   Signals signals;
   while (protocol::OriginChannel* channel = origin.poll_wakeup()) {
     try {
@@ -219,7 +200,6 @@ Outbound::Access::~Access() {
       origin.abandon();
     }
   }
-  if (origin.failure()) outbound_.take_turns();
   if (origin.deadline() < outbound_.timer_) {
     outbound_.timer_ = origin.deadline();
     outbound_.set_timer(outbound_.timer_, &signals);
@@ -365,7 +345,7 @@ EndpointSnapshot Outbound::describe() const {
   EndpointSnapshot snapshot{.error = submissions_.error()};
   const std::lock_guard lock(mutex_);
   snapshot.peer = peer_.address();
-  origin_.describe(snapshot, clock_now());
+  origin_.describe(snapshot);
   snapshot.queued_operations += submissions_.size() + commands_.size() - taken_;
   std::vector<ports::Partner> expected;
   if (!partners_.knows(snapshot.lanes.size() - 1)) expected = pairing(*context_->ports.states());

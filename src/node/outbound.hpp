@@ -19,9 +19,7 @@
 
 namespace stile::node {
 
-class Outbound final : public Task,
-                       public Usher::Guest,
-                       public std::enable_shared_from_this<Outbound> {
+class Outbound final : public Task, public std::enable_shared_from_this<Outbound> {
  public:
   /// The Origin, locked. Letting go of it acts on whatever it has asked for.
   /// Letting go by an exception fails it, before any other thread can see it half changed.
@@ -109,15 +107,12 @@ class Outbound final : public Task,
   }
   [[nodiscard]] bool start_lanes() noexcept;
   [[nodiscard]] bool wind_up();
-  void released() noexcept override;
 
   // With the lock held.
   bool ingest(Instant now);
   [[nodiscard]] bool take(Command& command);
   void refuse(const Command& command);
   void keep_time(Instant now);
-  void take_turns() noexcept;
-  void set_held(bool held) noexcept;
   void publish_outcomes() noexcept;
   [[nodiscard]] std::string_view lane_error(std::size_t lane) const;
   [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const noexcept;

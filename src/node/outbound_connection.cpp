@@ -141,7 +141,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
     moved_ = has_moved(origin);
     if (moved_) return Step::closed;
     if (link_->may_write()) slices = origin->begin_write(channel_, clock_now());
-    sound_ = channel_.is_up() && !channel_.is_accused();
+    sound_ = channel_.is_up() && !channel_.is_suspect();
   }
   blocked_ = false;
   if (slices.empty()) return Step::nothing;
@@ -167,7 +167,7 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn) {
   {
     const auto origin = access();
     into = origin->begin_read(channel_);
-    pulling = channel_.pulling_since() != kNever && channel_.flight_bytes >= kLongCopyBytes;
+    pulling = channel_.reply_bytes >= kLongCopyBytes;
   }
   const std::size_t count = link_->read({&into, 1});
   if (pulling) turn.bulk_bytes += count;

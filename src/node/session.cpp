@@ -20,7 +20,6 @@ Session::Access::Access(Session& session, const protocol::TargetChannel* running
 
 Session::Access::~Access() {
   if (unwinding_) session_.target_.abandon();
-  session_.take_turns();
   Signals signals;
   while (protocol::TargetChannel* channel = session_.target_.poll_wakeup()) {
     if (channel == running_) {
@@ -33,17 +32,6 @@ Session::Access::~Access() {
   session_.mutex_.unlock();
   signals.send();
   if (signalled != nullptr) signalled->unpin(true);
-}
-
-void Session::take_turns() noexcept {
-  if (const auto train = target_.poll_train()) {
-    target_.set_held(context_.arrivals->update({shared_from_this(), this}, *train), clock_now());
-  }
-}
-
-void Session::released() noexcept {
-  const Access target(*this);
-  target->set_held(context_.arrivals->is_held(*this), clock_now());
 }
 
 std::size_t Session::unread_bytes(const protocol::TargetChannel& channel) {

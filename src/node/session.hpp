@@ -13,9 +13,7 @@
 
 namespace stile::node {
 
-class Session final : public std::enable_shared_from_this<Session>,
-                      public Usher::Guest,
-                      private protocol::Sockets {
+class Session final : private protocol::Sockets {
  public:
   /// The Target, locked. Letting go of it wakes the channels that it has asked for.
   /// Letting go by an exception closes them all.
@@ -55,8 +53,6 @@ class Session final : public std::enable_shared_from_this<Session>,
 
  private:
   std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
-  void released() noexcept override;
-  void take_turns() noexcept;
 
   Context& context_;
   const protocol::SessionId id_;

@@ -17,7 +17,7 @@ using Labels = std::vector<ClientMetric::Label>;
 
 struct CounterHelp {
   std::uint64_t Counters::*member;
-  const char* help;
+  const char* help;  ///< Null if it is not exported.
 };
 
 constexpr auto kCounterHelp = std::to_array<CounterHelp>({
@@ -39,9 +39,9 @@ constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {&Counters::control_frames, "Frames sent that were neither operations nor results."},
     {&Counters::allocation_failures, "Times that the node gave something up for want of memory."},
     {&Counters::damaged_connections, "Connections ended because bytes changed on their way."},
-    {&Counters::holds, "Times that an endpoint's work was held back behind older trains."},
+    {&Counters::holds, "Times that an endpoint's work was held back. Always zero for now."},
     {&Counters::hedges, "Times that a lane's work was sent again while its connection lived."},
-    {&Counters::hedges_refused, "Hedges that were not sent, for want of budget."},
+    {&Counters::hedges_refused, nullptr},
     {&Counters::streams_opened, "Extra connections that were opened to put more cores on a train."},
 });
 static_assert(std::ranges::equal(kCounterHelp, kCounterFields, {}, &CounterHelp::member,
@@ -75,6 +75,7 @@ std::uint64_t sum(const std::vector<Peer>& peers, std::uint64_t Peer::*member) {
 
 void add_counters(Families& all, const Snapshot& snapshot) {
   for (std::size_t at = 0; at < kCounterFields.size(); ++at) {
+    if (kCounterHelp[at].help == nullptr) continue;
     add(family(all, MetricType::Counter, kCounterFields[at].name, kCounterHelp[at].help),
         snapshot.counters.*kCounterFields[at].member);
   }
@@ -123,24 +124,6 @@ void add_gauges(Families& all, const Snapshot& snapshot) {
   gauge("regions", "Regions that are registered.", snapshot.regions);
   gauge("start_time_seconds", "When the node started, since the Unix epoch.",
         std::chrono::duration<double>(snapshot.started_at.time_since_epoch()).count());
-}
-
-void add_holds(Families& all, const Snapshot& snapshot) {
-  auto& endpoints = family(all, MetricType::Gauge, "held_endpoints",
-                           "Endpoints whose bulk work waits behind older trains.");
-  for (const Held held : {Held::by_target, Held::by_own_node}) {
-    add(endpoints, std::ranges::count(snapshot.endpoints, held, &EndpointSnapshot::held),
-        {{"held", std::string(name(held))}});
-  }
-  std::chrono::duration<double> longest{};
-  for (const EndpointSnapshot& endpoint : snapshot.endpoints) {
-    if (endpoint.held_for > longest) longest = endpoint.held_for;
-  }
-  add(family(all, MetricType::Gauge, "longest_hold_seconds",
-             "The longest that one of them has waited."),
-      longest.count());
-  add(family(all, MetricType::Gauge, "held_origins", "Peers' endpoints that were told to wait."),
-      std::ranges::count(snapshot.origins, true, &OriginSnapshot::held));
 }
 
 Labels lane_labels(const Ports& ports, std::size_t lane, const Labels& more = {}) {
@@ -247,7 +230,6 @@ Families metric_families(const Snapshot& snapshot) {
   add_counters(all, snapshot);
   add_fence_waits(all, snapshot.fence_waits);
   add_gauges(all, snapshot);
-  add_holds(all, snapshot);
   add_lane_states(all, snapshot);
   add_lane_estimates(all, snapshot);
   add_ports(all, snapshot.ports);

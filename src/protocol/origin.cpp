@@ -9,11 +9,11 @@
 
 namespace stile::protocol {
 
-Origin::Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning,
-               HedgeBudget& budget)
+Origin::Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning)
     : tuning_(tuning),
       queue_(tuning.piece_bytes, counters_),
-      lanes_(fallbacks, tuning_, raw(id), counters_, budget),
+      paths_(fallbacks),
+      dialer_(paths_, counters_, raw(id)),
       id_(id) {
   STILE_CHECK(tuning.piece_bytes <= wire::kMaxPieceBytes);
   STILE_CHECK(tuning.window_operations <= wire::kWindowOperations);
@@ -23,12 +23,11 @@ Origin::Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& 
 void Origin::issue(const Request& request) {
   // The target may forget an endpoint that has no connection. With everything
   // settled there is nothing for it to remember, so do not ask it to.
-  if (!queue_.waiting() && !failure_ && !lanes_.any_up()) begin_era();
+  if (!queue_.waiting() && !failure_ && !paths_.any_up()) begin_era();
   if (request.release && !failure_) fence_timer_.note(queue_.tail());
   make_room_for_completion(request.tagged);
   queue_.push(request);
   completions_owed_ += request.tagged ? 1 : 0;
-  issued_bytes_ += request.length;
   unsent_bytes_ += request.length;
 }
 
@@ -65,15 +64,21 @@ void Origin::abandon() noexcept {
 }
 
 void Origin::begin_era() {
-  lanes_.hang_up_all();
+  hang_up_all();
   era_ = successor(era_);
   session_ = SessionId::unknown;
   era_start_ = unsent_ = queue_.tail();
   unsent_bytes_ = 0;
-  target_orders_ = 0;
-  train_.set_held_elsewhere(false);
-  train_announced_ = announcement_due_ = false;
   rejected_ = Sequence::none;
+}
+
+// It takes no memory.
+void Origin::hang_up_all() {
+  paths_.hang_up_all();
+  streams_.close_all();
+  streams_.set_backlog(false, {});
+  dialer_.forget_failures();
+  detector_.forget_clock();
 }
 
 // The one way in which an era ends badly. Hanging up matters: a lane may be half
@@ -83,11 +88,8 @@ void Origin::fail(const Failure& failure, Errc rest) {
   fence_timer_.abandon();
   if (rest == Errc::peer_failed || rest == Errc::peer_restarted) ++counters_.peer_failures;
   queue_.fail(failure.code, rest);
-  lanes_.hang_up_all();
-  bursts_.clear();
-  train_.end();
-  rest_ = Rest::asking;
-  held_since_ = deadline_ = kNever;
+  hang_up_all();
+  deadline_ = kNever;
 }
 
 void Origin::handle_issued(Instant now) {
@@ -95,34 +97,30 @@ void Origin::handle_issued(Instant now) {
   fence_timer_.stop_below(queue_.floor(), now);
   if (queue_.waiting() && deadline_ == kNever) {
     progress_at_ = answered_at_ = now;
-    lanes_.forget_pace();
-    rest_ = Rest::asking;
-    spare_routes(now);
-    lanes_.tend(now, progress_at_);
+    pace_ = Rate(0);
+    detector_.handle_progress();
+    tend_lanes(now);
     set_deadline(now);
   }
-  if (!failure_) note_issue(now);
   follow_backlog(now);
   follow_up();
 }
 
 void Origin::handle_lanes(const std::vector<bool>& fallbacks, Instant now) {
   STILE_CHECK(!fallbacks.empty() && fallbacks.size() <= kMaxLanes);
-  stop_resting(now);
-  lanes_.reshape(fallbacks, now);
-  if (queue_.waiting()) lanes_.tend(now, progress_at_);
+  dialer_.reshape(fallbacks, now);
+  if (queue_.waiting()) tend_lanes(now);
   follow_up();
 }
 
 void Origin::handle_closed(OriginChannel& channel, Instant now) {
   const bool was_up = channel.is_up();
-  const std::unique_ptr<OriginChannel> forgotten = lanes_.forget(channel);
-  stop_resting(now);
-  lanes_.lose(channel, now);
+  const std::unique_ptr<OriginChannel> forgotten = paths_.forget(channel);
+  dialer_.lose(channel, now);
   if (queue_.waiting()) {
     // An acknowledgement may have gone down with it.
-    if (was_up) lanes_.probe_all(now);
-    lanes_.tend(now, progress_at_);
+    if (was_up) paths_.probe_all(now);
+    tend_lanes(now);
   }
   follow_up();
 }
@@ -130,16 +128,6 @@ void Origin::handle_closed(OriginChannel& channel, Instant now) {
 void Origin::handle_timeout(Instant now, Duration worked,
                             bool (*has_unread_bytes)(const OriginChannel&)) {
   if (now < deadline_) return;
-  if (rest_ == Rest::resting) {
-    // One lane will do. If it does not answer, they are all asked, as at any other time.
-    stop_resting(now);
-    if (OriginChannel* channel = lanes_[last_lane_].current; channel && channel->is_up()) {
-      lanes_.probe(*channel, now);
-    } else {
-      lanes_.probe_all(now);
-    }
-    return;
-  }
   const Duration late = now - deadline_;
   const Duration away = late - std::min(late, worked);
   usually_away_ += (std::min(away, kLapse) - usually_away_) / 8;
@@ -153,7 +141,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
   }
   // On a busy node the timer can overtake the task that would read the answer.
   if (now - answered_at_ >= kPeerDeadline && has_unread_bytes != nullptr) {
-    for (const auto& channel : lanes_.channels()) {
+    for (const auto& channel : paths_.channels()) {
       if (channel->is_up() && has_unread_bytes(*channel)) answered_at_ = now;
     }
   }
@@ -161,22 +149,29 @@ void Origin::handle_timeout(Instant now, Duration worked,
     STILE_RARE_IF(now - answered_at_ < kPeerDeadline, "origin: answers but no progress");
     fail({.code = Errc::peer_failed}, Errc::peer_failed);
   } else {
-    // The last few dials before the deadline go out however late our timers are.
-    const bool last_chance = now - answered_at_ >= kPeerDeadline - 4 * kAskAgain;
-    lanes_.observe_lag(last_chance || late < kUsualLag ? Duration::zero() : late);
-    if (now - progress_at_ >= lanes_.patience(now)) lanes_.probe_all(now);
-    lanes_.tend(now, progress_at_);
+    dialer_.observe_timer(late, answered_at_ + kPeerDeadline - now);
+    if (now - progress_at_ >= detector_.probe_timeout()) paths_.probe_all(now);
+    tend_lanes(now);
     set_deadline(now);
   }
   follow_up();
 }
 
+void Origin::tend_lanes(Instant now) {
+  if (now - progress_at_ >= kTcpRecovery) {
+    STILE_RARE_IF(streams_.carry(), "streams: the work stands still");
+    streams_.close_all();
+  }
+  if (detector_.needs_report(now)) paths_.probe_all(now);
+  dialer_.tend(now, progress_at_, detector_.probe_timeout());
+}
+
 void Origin::set_deadline(Instant now) {
-  const Duration patience = lanes_.patience(now);
+  const Duration timeout = detector_.probe_timeout();
   const Duration stuck_for = now - progress_at_;
   // The longer nothing has moved, the less a millisecond matters.
   const Duration wait =
-      stuck_for < patience ? patience - stuck_for : std::max(tuning_.probe_after, stuck_for / 4);
+      stuck_for < timeout ? timeout - stuck_for : std::max(tuning_.probe_after, stuck_for / 4);
   deadline_ = std::min(now + std::min(wait, kSlowestTick), answered_at_ + kPeerDeadline);
 }
 
@@ -193,7 +188,7 @@ void Origin::retire() {
   // A twin may have settled an operation while a thread is still inside a write
   // from its buffer, or a failure while one is copying into it. The caller gets it back after that.
   Sequence in_use = Sequence::none;
-  for (const auto& channel : lanes_.channels()) in_use = std::min(in_use, channel->in_use);
+  for (const auto& channel : paths_.channels()) in_use = std::min(in_use, channel->in_use);
   STILE_RARE_IF(in_use < queue_.floor(), "origin: completion waits for a write");
   const std::size_t before = completions_.size();
   queue_.retire(in_use, completions_);
@@ -201,23 +196,24 @@ void Origin::retire() {
 }
 
 void Origin::disconnect() {
-  if (idle()) lanes_.hang_up_all();
+  if (idle()) hang_up_all();
 }
 
 Usage Origin::usage() const {
   Usage usage{.used_at = idle() ? answered_at_ : kNever};
-  for (const auto& channel : lanes_.channels()) usage.connections += channel->is_closed() ? 0 : 1;
+  for (const auto& channel : paths_.channels()) usage.connections += channel->is_closed() ? 0 : 1;
   return usage;
 }
 
 void Origin::trim() {
   if (idle()) {
-    lanes_.hang_up_leftovers();
+    dialer_.hang_up_leftovers();
+    streams_.close_all();
+    paths_.trim();
     room_.window_bytes = 0;  // Whoever was waiting at the target has been served by now.
   }
-  bursts_.trim();
   queue_.trim();
-  lanes_.orphans().trim();
+  paths_.orphans().trim();
   fence_timer_.trim();
   if (completions_owed_ == 0) completions_.shrink_to_fit();
 }
@@ -237,7 +233,7 @@ void Origin::add_to(Snapshot& totals) const {
   totals.fence_waits += fence_timer_.waits();
 }
 
-void Origin::describe(EndpointSnapshot& snapshot, Instant now) const {
+void Origin::describe(EndpointSnapshot& snapshot) const {
   const auto unsettled = [&](Range range) {
     std::uint64_t count = 0;
     for (Sequence at = std::max(range.begin, queue_.floor()); at < range.end; ++at) {
@@ -246,18 +242,16 @@ void Origin::describe(EndpointSnapshot& snapshot, Instant now) const {
     return count;
   };
   snapshot.fence_waits = fence_timer_.waits();
-  snapshot.held = held();
-  if (snapshot.held != Held::no) snapshot.held_for = now - std::min(now, held_since_);
   snapshot.queued_operations = queue_.tail() - std::max(unsent_, queue_.floor());
   snapshot.unacknowledged_operations = unsettled({queue_.floor(), unsent_});
 
-  for (const LaneTable::Lane& lane : lanes_.lanes()) {
+  for (const Path& lane : paths_.lanes()) {
     if (lane.gone) break;
     LaneSnapshot& out = snapshot.lanes.emplace_back();
     out.fallback = lane.fallback;
     out.sent_bytes = lane.sent_bytes;
-    if (lane.estimate.is_measured()) out.bytes_per_second = lane.estimate.rate().bytes_per_second();
-    out.round_trip = lane.estimate.round_trip();
+    if (lane[way_].is_measured()) out.bytes_per_second = lane[way_].rate().bytes_per_second();
+    out.round_trip = lane.rtt.minimum();
     const OriginChannel* channel = lane.current;
     out.generation = raw(channel != nullptr ? channel->generation : lane.generation);
     if (channel == nullptr) {
@@ -268,7 +262,7 @@ void Origin::describe(EndpointSnapshot& snapshot, Instant now) const {
       out.state = channel->health();
     }
   }
-  for (const auto& channel : lanes_.channels()) {
+  for (const auto& channel : paths_.channels()) {
     if (!channel->is_up() || raw(channel->lane) >= snapshot.lanes.size()) continue;
     LaneSnapshot& out = snapshot.lanes[raw(channel->lane)];
     ++out.streams;

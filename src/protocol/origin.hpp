@@ -5,9 +5,8 @@
 // end_ call, and meanwhile any call may be made that is not for the same channel.
 // That is how several threads copy for one endpoint at once.
 //
-// After every call, the driver takes the completions, passes poll_train() to its node's
-// Turns, sees to the channels that poll_wakeup() names, and arranges for handle_timeout() at
-// deadline().
+// After every call, the driver takes the completions, sees to the channels that
+// poll_wakeup() names, and arranges for handle_timeout() at deadline().
 //
 // A call may throw std::bad_alloc and leave anything half done. The driver's next call is
 // then abandon(). Failing takes no memory, and nor does anything asked of an origin that
@@ -22,9 +21,12 @@
 
 #include "protocol/endpoint_queue.hpp"
 #include "protocol/fence_timer.hpp"
-#include "protocol/lane_table.hpp"
+#include "protocol/multipath/dialer.hpp"
+#include "protocol/multipath/extra_streams.hpp"
+#include "protocol/multipath/loss_detector.hpp"
+#include "protocol/multipath/slow_lane_alarm.hpp"
+#include "protocol/multipath/striper.hpp"
 #include "protocol/origin_channel.hpp"
-#include "protocol/train_news.hpp"
 #include "protocol/tuning.hpp"
 #include "protocol/usage.hpp"
 #include "protocol/wire.hpp"
@@ -39,9 +41,8 @@ class Origin {
     std::optional<Request> rejected;  ///< The piece that the target refused, if that is the cause.
   };
 
-  /// `fallbacks` has an entry for each lane. The tuning and the budget must outlive it.
-  Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning,
-         HedgeBudget& budget);
+  /// `fallbacks` has an entry for each lane. The tuning must outlive it.
+  Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning);
   Origin(const Origin&) = delete;
   Origin& operator=(const Origin&) = delete;
 
@@ -69,7 +70,7 @@ class Origin {
   [[nodiscard]] bool has_more_to_write(const OriginChannel& channel) const;
 
   /// Where to read to. end_read() must follow, with zero if nothing was there. The driver reads
-  /// when there are bytes, and after every begin_write() that leaves the channel accused.
+  /// when there are bytes, and after every begin_write() that leaves the channel a suspect.
   [[nodiscard]] MutableBytes begin_read(OriginChannel& channel);
   void end_read(OriginChannel& channel, std::size_t count, Instant now);
   /// After end_read(), and for as long as the channel has `copies`, the driver makes them and calls
@@ -83,7 +84,7 @@ class Origin {
   /// A lane that stays keeps its connection and its work.
   void handle_lanes(const std::vector<bool>& fallbacks, Instant now);
   /// After this, handle_lanes() takes up to so many even if it runs out of memory.
-  void reserve_lanes(std::size_t count) { lanes_.reserve(count); }
+  void reserve_lanes(std::size_t count) { paths_.reserve(count); }
 
   /// The connection is gone, by our wish or not, and perhaps between a begin_ call and
   /// its end_ call. The channel is freed, even if this throws.
@@ -97,11 +98,7 @@ class Origin {
   [[nodiscard]] Instant deadline() const { return deadline_; }
 
   /// A channel that is new, closed, or has something to write or to check.
-  [[nodiscard]] OriginChannel* poll_wakeup() { return lanes_.poll_wakeup(); }
-  [[nodiscard]] std::optional<Train> poll_train() { return train_.poll(); }
-  /// What the node's Turns have decided.
-  void set_held(bool held, Instant now);
-  [[nodiscard]] Held held() const;
+  [[nodiscard]] OriginChannel* poll_wakeup() { return paths_.poll_wakeup(); }
   /// In the order of issue. The driver clears them.
   [[nodiscard]] std::vector<Completion>& completions() { return completions_; }
   /// Requests, flushes and resets that have completed, ever.
@@ -116,18 +113,17 @@ class Origin {
   enum class Lending : std::uint8_t { none, trains, all };
   void set_lending(Lending lending) { lending_ = lending; }
   /// How many more threads the node could give it. Below zero, the node is short of cores.
-  void set_spare_threads(std::int8_t count) { lanes_.set_own_spare_threads(count); }
+  void set_spare_threads(std::int8_t count) { streams_.set_own_spare_threads(count); }
   /// Extra streams carry its blocks, and the fences keep them all in step.
-  [[nodiscard]] bool is_in_step() const { return stripe_.behind_a_fence && lanes_.is_wide(); }
+  [[nodiscard]] bool is_in_step() const { return stripe_.behind_a_fence && streams_.carry(); }
   /// Work waits, and there is no lane or no answer. The timer then decides when to dial
   /// again, and its lateness has to show how long the handshakes are being kept waiting.
   [[nodiscard]] bool is_in_doubt(Instant now) const {
-    return queue_.waiting() && rest_ != Rest::resting &&
-           (now - answered_at_ >= kLapse || !lanes_.any_up());
+    return queue_.waiting() && (now - answered_at_ >= kLapse || !paths_.any_up());
   }
   /// Work has waited so long that what comes next may be a failover.
   [[nodiscard]] bool is_overdue(Instant now) const {
-    return queue_.waiting() && rest_ != Rest::resting && now - progress_at_ >= kLapse;
+    return queue_.waiting() && now - progress_at_ >= kLapse;
   }
   /// Small requests, and pieces that have been cut from large ones, that have yet to leave.
   [[nodiscard]] std::uint64_t unsent_pieces() const {
@@ -145,9 +141,9 @@ class Origin {
 
   [[nodiscard]] const Counters& counters() const { return counters_; }
   [[nodiscard]] std::uint64_t sent_bytes(LaneId lane) const {
-    return lanes_.lanes()[raw(lane)].sent_bytes;
+    return paths_.lanes()[raw(lane)].sent_bytes;
   }
-  void describe(EndpointSnapshot& snapshot, Instant now) const;
+  void describe(EndpointSnapshot& snapshot) const;
   /// Adds to the totals, but for those of the lanes, which its driver numbers.
   void add_to(Snapshot& totals) const;
 
@@ -155,6 +151,8 @@ class Origin {
   // origin.cpp: the session and its deadlines.
   void begin_era();
   void fail(const Failure& failure, Errc rest);
+  void hang_up_all();
+  void tend_lanes(Instant now);
   void follow_up(OriginChannel* running = nullptr);
   void make_room_for_completion(bool tagged);
   void retire();
@@ -167,23 +165,24 @@ class Origin {
     std::size_t left_bytes = 0;
     bool lend = false;
     bool behind_a_fence = false;  ///< That had yet to be passed when it began to leave.
-    LaneTable::Lanes takers{};
+    PathSet::Mask takers{};
   };
+  [[nodiscard]] Striper striper() const { return {paths_, tuning_, way_}; }
   void invite_lanes(OriginChannel* running);
   [[nodiscard]] Stripe plan_stripe(Range run) const;
+  void head_for(const Operation& next);
   [[nodiscard]] Range next_run();
-  [[nodiscard]] LaneTable::Lanes able_to_take(Sequence next) const;
-  [[nodiscard]] LaneTable::Lanes takers_of(Sequence next) const;
-  [[nodiscard]] bool pulls_through_queues(Sequence next) const;
-  [[nodiscard]] bool epoch_goes_on(Sequence from, std::size_t bytes) const;
-  /// Only if the lanes are not even, or it pulls through queues.
+  [[nodiscard]] PathSet::Mask trusted() const;
+  [[nodiscard]] PathSet::Mask able_to_take(Sequence next) const;
+  [[nodiscard]] PathSet::Mask takers_of(Sequence next) const;
+  /// Only if the lanes are not even.
   [[nodiscard]] std::size_t allotment(const OriginChannel& channel, Sequence next,
-                                      LaneTable::Lanes able) const;
+                                      PathSet::Mask able) const;
   [[nodiscard]] std::size_t bundle_limit(const OriginChannel& channel, Sequence next) const;
   [[nodiscard]] bool may_leave(Sequence sequence, const OriginChannel& channel) const;
   [[nodiscard]] bool carries_all_earlier_work(const OriginChannel& channel) const;
   [[nodiscard]] std::size_t window_bytes() const;
-  void spare_routes(Instant now);
+  [[nodiscard]] std::size_t window_room() const;
   [[nodiscard]] bool owes_flush() const;
   [[nodiscard]] std::size_t flight_bytes() const;
   void follow_backlog(Instant now);
@@ -192,23 +191,6 @@ class Origin {
   void compose_bundle(OriginChannel& channel, Instant now);
   void append_operation(OriginChannel& channel, Sequence sequence);
   void launch(OriginChannel& channel, const Flight& flight, std::size_t payload_bytes);
-
-  // origin_hold.cpp: trains, and waiting for their turn.
-  struct Burst {
-    std::uint64_t end_bytes = 0;  ///< Of all that has been issued.
-    Instant issued_at{};
-  };
-  enum class Rest : std::uint8_t {
-    awake,
-    resting,
-    asking,  ///< It may not rest before it has heard from the target.
-  };
-  void note_issue(Instant now);
-  void describe_train();
-  void announce_train(OriginChannel& channel, Instant now);
-  [[nodiscard]] bool must_wait_its_turn() const;
-  void follow_hold(Instant now);
-  void stop_resting(Instant now);
 
   // origin_receive.cpp: what the target says. False means a malformed frame.
   void take_frames(OriginChannel& channel, Instant now);
@@ -219,12 +201,17 @@ class Origin {
   [[nodiscard]] bool handle_reply(OriginChannel& channel, Bytes body);
   [[nodiscard]] bool handle_rejection(Sequence sequence, Errc reason);
   [[nodiscard]] bool is_awaited(const Flight& flight) const;
+  void hedge(OriginChannel& channel, Instant now);
   void settle(Instant now);
 
   const Tuning& tuning_;
   Counters counters_;
   EndpointQueue queue_;
-  LaneTable lanes_;
+  PathSet paths_;
+  Dialer dialer_;
+  LossDetector detector_{paths_, tuning_};
+  ExtraStreams streams_{paths_, tuning_, counters_};
+  SlowLaneAlarm alarm_;
   std::vector<Completion> completions_;  // It has room for those that are owed.
   std::size_t completions_owed_ = 0;
   FenceTimer fence_timer_;
@@ -241,26 +228,15 @@ class Origin {
 
   // Sending.
   Sequence unsent_ = Sequence::first;  // Nothing from here on has ever left.
-  std::uint64_t issued_bytes_ = 0;
   std::uint64_t unsent_bytes_ = 0;
   std::size_t unflushed_bytes_ = 0;  // Sent since we last asked for an acknowledgement.
   wire::Room room_;                  // As the target last had it.
   Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.
   Stripe stripe_;                    // The block that the lanes are sharing out.
+  Rate pace_{0};                     // At which work has been settling since it began to wait.
+  Direction way_ = Direction::out;   // Of the next block to leave, or else the last.
   LaneId last_lane_{};
   Lending lending_ = Lending::none;
-
-  // The train.
-  bool train_announced_ = false;
-  bool announcement_due_ = false;
-  bool held_by_node_ = false;
-  Rest rest_ = Rest::awake;
-  std::uint32_t target_orders_ = 0;  // As in wire::Ack.
-  std::uint64_t announcements_ = 0;
-  Instant held_since_ = kNever;
-  Instant resting_since_{};
-  Ring<Burst> bursts_;  // When the unsent work was issued, for as long as there is much of it.
-  TrainNews train_;
 
   // Both start when work begins to wait.
   Instant progress_at_{};

@@ -15,16 +15,23 @@
 
 namespace stile::protocol {
 
+/// Of the payload: puts go out, and the replies to gets come in.
+enum class Direction : std::uint8_t { out, in };
+
 /// A bundle that a channel has taken and the target has not acknowledged.
 struct Flight {
   Range range;
   bool reissue = false;
-  bool pulls = false;  ///< Most of its bytes are replies to gets.
   std::size_t bytes = 0;
-  std::uint64_t end_bytes = 0;  ///< Where it ends in the channel's stream.
+  std::size_t reply_bytes = 0;    ///< Those of them that are for gets, unless they are few.
+  std::size_t backlog_bytes = 0;  ///< What the channel owed in its direction, with it.
+  std::uint64_t end_bytes = 0;    ///< Where it ends in the channel's stream.
   Instant composed_at = kNever;
   Instant sent_at = kNever;     ///< When the socket was first offered it.
   Instant written_at = kNever;  ///< When the socket had taken it all.
+
+  [[nodiscard]] bool pulls() const { return reply_bytes > 0; }
+  [[nodiscard]] Direction direction() const { return pulls() ? Direction::in : Direction::out; }
 };
 
 /// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent` and `copies`, and own
@@ -41,10 +48,10 @@ struct OriginChannel {
   /// word to the contrary waits in our socket. So the channel gets to write, and then to read.
   enum class Standing : std::uint8_t {
     sound,
-    accused,
-    pleaded,   ///< A write has begun since the accusation.
-    on_trial,  ///< A read has begun since then. If it finds nothing, the work is hedged.
-    silent,    ///< It has lost its work, and gets none until it answers a probe.
+    suspect,
+    rewritten,  ///< A write has begun since then.
+    reread,     ///< A read has begun since then. If it finds nothing, the work is hedged.
+    silent,     ///< It has lost its work, and gets none until it answers a probe.
   };
 
   /// A bulk put of the frame being written.
@@ -68,23 +75,26 @@ struct OriginChannel {
   Instant greeted_at = kNever;
   Duration handshake{};  ///< From dialling to the welcome.
   Instant heard_at{};
-  Instant advanced_at{};  ///< When the target last had bytes from it, or sent it a reply.
-  Instant drained_at{};   ///< When its socket, having been full, last took more.
-  Instant pulled_at{};    ///< When it last had all the replies to a bundle, or lost them.
+  Instant advanced_at{};        ///< When the target last had bytes from it, or sent it a reply.
+  Instant drained_at{};         ///< When its socket, having been full, last took more.
+  Instant kept_pace_at{};       ///< Until when its deliveries have kept up with its siblings'.
+  Instant delivered_sent_at{};  ///< When the latest thing that it has delivered had left.
   Instant probe_wanted_at = kNever;  ///< Set until the answer comes, and so are the next two.
   Instant probe_composed_at = kNever;
   Instant probe_sent_at = kNever;
   Standing standing = Standing::sound;
-  bool probe_led = false;    ///< No work of ours was on its way ahead of the probe.
-  bool probe_stale = false;  ///< Work that has since been hedged left after the probe.
-  bool answered = false;     ///< It has brought more than its welcome.
-  bool slow = false;         ///< It gets far less than its share. Only for operators to see.
+  bool probe_stale = false;      ///< Work that has since been hedged left after the probe.
+  bool replies_in_vain = false;  ///< Its last reply had been overtaken by a twin.
+  bool answered = false;         ///< It has brought more than its welcome.
+  bool slow = false;             ///< It gets far less than its share. Only for operators to see.
 
   // Work.
   bool invited = false;  ///< It may take from the queue until it finds nothing there.
   bool blocked = false;  ///< Its socket is full.
   Ring<Flight> flights;
   std::size_t flight_bytes = 0;
+  std::size_t reply_bytes = 0;    ///< Of its flights.
+  std::size_t replied_bytes = 0;  ///< Read while any were owed, since the last report.
 
   // Places in its stream, which begins after the hello.
   std::uint64_t composed_bytes = 0;
@@ -124,7 +134,18 @@ struct OriginChannel {
       bytes += payloads[at].unsent.size();
     return bytes;
   }
-  [[nodiscard]] std::size_t unarrived_bytes() const { return composed_bytes - arrived_bytes; }
+  [[nodiscard]] std::size_t owed_bytes(Direction way) const {
+    return way == Direction::in ? reply_bytes : composed_bytes - arrived_bytes;
+  }
+  /// The latest of the flights that arrive if its stream does up to there, or null.
+  [[nodiscard]] const Flight* last_to_arrive(std::uint64_t up_to_bytes) const {
+    const Flight* last = nullptr;
+    for (auto at = flights.head(); at != flights.tail() && flights[at].end_bytes <= up_to_bytes;
+         ++at) {
+      if (flights[at].end_bytes > arrived_bytes) last = &flights[at];
+    }
+    return last;
+  }
   /// How much of its stream the socket had taken by then, at least.
   [[nodiscard]] std::uint64_t written_by(Instant then) const {
     if (written_at <= then) return written_bytes;
@@ -142,24 +163,30 @@ struct OriginChannel {
     }
     return blocked || written_bytes > arrived_bytes ? written_at : kNever;
   }
-  /// The same, or when a probe left that is not answered: it may be only answers that are lost.
-  [[nodiscard]] Instant owed_since() const { return std::min(unarrived_since(), probe_sent_at); }
-  /// Since when the replies to its oldest bundle have been the next to come, or never.
-  [[nodiscard]] Instant pulling_since() const {
-    if (flights.empty() || !flights.front().pulls) return kNever;
-    return std::max(flights.front().sent_at, pulled_at);
+  [[nodiscard]] const Flight* oldest_pull() const {
+    for (auto at = flights.head(); at != flights.tail() && reply_bytes > 0; ++at) {
+      if (flights[at].pulls()) return &flights[at];
+    }
+    return nullptr;
   }
-  /// They have been waiting behind others, whose rate is therefore the lane's.
-  [[nodiscard]] bool is_pulling_a_backlog() const { return pulling_since() == pulled_at; }
+  /// When the socket was offered the oldest gets that have not all been answered, or never.
+  [[nodiscard]] Instant unreplied_since() const {
+    const Flight* oldest = oldest_pull();
+    return oldest != nullptr ? oldest->sent_at : kNever;
+  }
+  /// The earlier, or when a probe left that is not answered: it may be only answers that are lost.
+  [[nodiscard]] Instant owed_since() const {
+    return std::min({unarrived_since(), unreplied_since(), probe_sent_at});
+  }
   [[nodiscard]] bool owes_probe() const {
     return probe_wanted_at != kNever && probe_composed_at == kNever;
   }
   [[nodiscard]] bool is_behind() const { return overdue_bytes > 0; }
 
   [[nodiscard]] bool is_silent() const { return standing == Standing::silent; }
-  [[nodiscard]] bool is_accused() const { return standing != Standing::sound && !is_silent(); }
-  void acquit() {
-    if (is_accused()) standing = Standing::sound;
+  [[nodiscard]] bool is_suspect() const { return standing != Standing::sound && !is_silent(); }
+  void clear_suspicion() {
+    if (is_suspect()) standing = Standing::sound;
   }
 };
 

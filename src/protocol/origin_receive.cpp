@@ -20,37 +20,43 @@ constexpr std::uint32_t kLargestRead = 256 << 10;
 
 MutableBytes Origin::begin_read(OriginChannel& channel) {
   // A socket that was full may have had room for some time. Only a write can tell.
-  if (channel.standing == Standing::pleaded || (channel.is_accused() && !channel.blocked)) {
-    channel.standing = Standing::on_trial;
+  if (channel.standing == Standing::rewritten || (channel.is_suspect() && !channel.blocked)) {
+    channel.standing = Standing::reread;
   }
   channel.read_bytes = std::max(channel.read_bytes, kSmallestRead);
   return channel.input.room(channel.read_bytes);
 }
 
 void Origin::handle_activity(OriginChannel& channel, Instant now) {
-  STILE_RARE_IF(channel.is_accused(), "origin: accused lane acquitted");
-  channel.acquit();
+  STILE_RARE_IF(channel.is_suspect(), "origin: a suspect is cleared");
+  channel.clear_suspicion();
   channel.heard_at = now;
   // The target writes only when it has just read something of ours, so any byte is an answer. A
   // welcome is not: a path can pass handshakes and nothing else.
   if (channel.is_up()) answered_at_ = std::max(answered_at_, now);
-  if (channel.is_up() && rest_ == Rest::asking) rest_ = Rest::awake;
   channel.answered = channel.is_up();
 }
 
 void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
   if (channel.is_closed()) return;
   if (count == 0) {
-    if (channel.standing != Standing::on_trial) return;
-    lanes_.hedge(channel, now);
-    follow_up();
+    if (channel.standing == Standing::reread) hedge(channel, now);
     return;
   }
   handle_activity(channel, now);
   if (count == channel.read_bytes)
     channel.read_bytes = std::min(4 * channel.read_bytes, kLargestRead);
+  if (channel.reply_bytes > 0 && !channel.replies_in_vain) channel.replied_bytes += count;
   channel.input.commit(count);
   take_frames(channel, now);
+}
+
+void Origin::hedge(OriginChannel& channel, Instant now) {
+  if (!channel.flights.empty()) ++counters_.hedges;
+  detector_.hedge(channel, now);
+  dialer_.choose_carriers(now);
+  streams_.close_spent();
+  follow_up();
 }
 
 // A get that is landing takes no other reply, so this one settles it whatever has become of the
@@ -78,17 +84,13 @@ void Origin::take_frames(OriginChannel& channel, Instant now) {
     if (frame.header.type != wire::FrameType::reply && !channel.copies.empty()) break;
     if (frame.state == wire::Frame::State::malformed || !handle_frame(channel, frame, now)) {
       ++counters_.connections_refused;
-      lanes_.lose(channel, now);
+      dialer_.lose(channel, now);
       break;
     }
     channel.input.consume(frame.size());
   }
   if (!channel.copies.empty()) return;
   settle(now);
-  // Not just what is settled. On a crowded link that comes too seldom, and if all of a node's
-  // trains seemed to have stopped, none would be held and the link would stay crowded.
-  train_.note_moved(lanes_.take_arrived_bytes(), now);
-  if (!failure_) follow_hold(now);
   follow_up(&channel);
 }
 
@@ -128,15 +130,14 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   const bool busy = welcome->verdict == wire::Verdict::welcome_but_busy;
   // The connection that this one replaces may have been stuck behind a frame that
   // the target had no room for. So fall back on the flush, which needs none.
-  const OriginChannel* old = lanes_.other(channel);
-  if (old != nullptr && old->is_up() && !busy) cautious_until_ = unsent_;
-  lanes_.handle_welcome(channel, welcome->verdict, now);
+  if (const OriginChannel* old = paths_.other(channel); old != nullptr && old->is_up() && !busy) {
+    cautious_until_ = unsent_;
+  }
+  dialer_.handle_welcome(channel, welcome->verdict, now);
   // The deadline may be near, and a probe ahead of the work is answered sooner than the work.
-  if (now - answered_at_ >= kLapse && queue_.waiting()) lanes_.probe_all(now);
-  // A target that is still working through our bytes is alive. And a rival that we turn down might
-  // have answered. But not if the connection that we keep is itself a rival that never did.
-  const bool from_before = old != nullptr && (old->answered || old->dialled_at <= progress_at_);
-  if (channel.is_closed() && (busy || from_before)) answered_at_ = std::max(answered_at_, now);
+  if (now - answered_at_ >= kLapse && queue_.waiting()) paths_.probe_all(now);
+  // A target that is still working through our bytes is alive.
+  if (channel.is_closed() && busy) answered_at_ = std::max(answered_at_, now);
   return true;
 }
 
@@ -153,9 +154,7 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
     return false;
   }
   room_ = ack.room;
-  lanes_.set_target_spare_threads(ack.spare_threads);
-  target_orders_ = std::max(target_orders_, ack.orders);
-  train_.set_held_elsewhere(wire::is_hold(target_orders_));
+  streams_.set_target_spare_threads(ack.spare_threads);
   queue_.acknowledge({Sequence{0}, ack.floor});
   for (unsigned at = 0; at < frame.header.count; ++at) {
     Range range;
@@ -173,7 +172,9 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
                       .answers_probe = ack.answers_probe != 0};
   if (!wire::take(body, report.clock) || report.clock < Duration::zero()) return false;
   std::memcpy(entries.data(), body.data(), body.size());
-  lanes_.handle_report(report, channel, now);
+  detector_.handle_report(report, channel, now);
+  if (report.answers_probe) dialer_.choose_carriers(now);
+  begin_trials(paths_, tuning_, Direction::out, now);
   return true;
 }
 
@@ -197,6 +198,7 @@ bool Origin::handle_reply(OriginChannel& channel, Bytes body) {
   // The first copy to be here in full is the one that counts. It cannot stall on its way to the
   // buffer, so a twin need not wait to see whether it gets there.
   Operation* get = queue_.awaiting(reply.sequence);
+  channel.replies_in_vain = get == nullptr;
   STILE_RARE_IF(get == nullptr, "origin: duplicate reply");
   STILE_RARE_IF(get != nullptr && get->landing, "origin: reply finds its twin landing");
   if (get == nullptr || get->landing || reply.sequence >= rejected_) return true;
@@ -233,33 +235,29 @@ void Origin::settle(Instant now) {
   const bool progress = queue_.raise_floor();
   fence_timer_.stop_below(queue_.floor(), now);
   std::size_t settled_bytes = 0;
-  for (const auto& channel : lanes_.channels()) {
+  for (const auto& channel : paths_.channels()) {
     Ring<Flight>& flights = channel->flights;
-    std::size_t pulled_bytes = 0;
-    Instant pulling_since = kNever;
+    std::optional<Flight> newest;
     for (; !flights.empty() && !is_awaited(flights.front()); flights.pop()) {
       const Flight& flight = flights.front();
       channel->flight_bytes -= flight.bytes;
+      channel->reply_bytes -= flight.reply_bytes;
       if (flight.range.end > rejected_) continue;
       settled_bytes += flight.bytes;
-      if (flight.pulls) pulled_bytes += flight.bytes;
-      pulling_since = std::min(pulling_since, channel->pulling_since());
-      // The rest may have been settled by an original that was given up too soon.
-      if (flight.reissue) continue;
-      lanes_.note_arrival(*channel, flight.end_bytes);
-      // It has run dry, so the time until the next report is no measure of its rate.
-      if (flights.size() == 1 && !channel->blocked) channel->overdue_bytes = 0;
-      if (flight.composed_at < now) lanes_.observe_round_trip(*channel, now - flight.composed_at);
+      // A reissue may have been settled by an original that was given up too soon.
+      if (!flight.reissue) newest = flight;
     }
-    if (pulled_bytes > 0) lanes_.observe_pull(*channel, pulled_bytes, pulling_since, now);
+    if (newest) detector_.handle_settled(*channel, *newest, now);
   }
   if (progress && now > progress_at_) {
+    // Acknowledgements come in bursts, so the pace is taken over several windows.
     const Duration wait = now - std::exchange(progress_at_, now);
-    lanes_.observe_progress(wait, settled_bytes, now);
-    spare_routes(now);
+    pace_ = pace_.followed_by(settled_bytes, wait, pace_ > Rate(0) ? 4 * kQueueTime : 0ns);
+    streams_.observe_progress(settled_bytes, now);
+    detector_.handle_progress();
   }
   if (progress) follow_backlog(now);
-  lanes_.close_spent_streams();
+  streams_.close_spent();
   // What was issued before a rejected operation still gets its true outcome.
   if (queue_.floor() == rejected_) {
     fail({.code = rejection_, .rejected = queue_[rejected_]}, Errc::cancelled);

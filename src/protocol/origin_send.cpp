@@ -19,8 +19,6 @@ constexpr std::size_t kMostSmallPerStripe = 64;
 /// Leaves room for one more descriptor of the largest kind.
 constexpr std::size_t kFullTableBytes = wire::kMaxBodyBytes - 2 * wire::kMaxInlineBytes;
 
-static_assert(kLapse <= wire::kMaxLullMs * 1ms, "a lull must fit in a header");
-
 /// What a frame is finished with when its buffer has gone back to the caller.
 const std::array<std::byte, wire::kMaxPieceBytes> kFiller{};
 
@@ -39,22 +37,30 @@ bool Origin::may_leave(Sequence sequence, const OriginChannel& channel) const {
 }
 
 bool Origin::carries_all_earlier_work(const OriginChannel& channel) const {
-  return std::all_of(lanes_.channels().begin(), lanes_.channels().end(), [&](const auto& other) {
+  return std::all_of(paths_.channels().begin(), paths_.channels().end(), [&](const auto& other) {
     return other.get() == &channel || other->flights.empty();
   });
 }
 
+void Origin::head_for(const Operation& next) {
+  if (next.payload_bytes() == 0) return;
+  way_ = next.opcode == Opcode::get ? Direction::in : Direction::out;
+}
+
 // The operations to send next: the oldest orphans, or else what the window allows.
 Range Origin::next_run() {
-  SequenceSet& orphans = lanes_.orphans();
+  SequenceSet& orphans = paths_.orphans();
   orphans.erase_below(queue_.floor());
   while (!orphans.empty()) {
     const Range run = queue_.skip_settled(*orphans.ranges().begin());
     orphans.erase_below(run.begin);
-    if (!run.empty()) return {run.begin, std::min(run.end, rejected_)};
+    if (run.empty()) continue;
+    head_for(queue_[run.begin]);
+    return {run.begin, std::min(run.end, rejected_)};
   }
   queue_.cut(unsent_ + tuning_.cut_ahead_pieces);
-  if (flight_bytes() >= window_bytes() || must_wait_its_turn()) {
+  if (unsent_ < queue_.cut_end() && unsent_ >= queue_.floor()) head_for(queue_[unsent_]);
+  if (flight_bytes() > 0 && window_room() == 0) {
     STILE_RARE("origin: window full");
     if (!owes_flush()) return {};
     STILE_RARE("origin: stopped before a flush");
@@ -63,49 +69,45 @@ Range Origin::next_run() {
           std::min({queue_.cut_end(), rejected_, queue_.floor() + tuning_.window_operations})};
 }
 
-// A little more than the path holds. Anything beyond that only queues, where it can neither change
-// lanes nor give way to an older train, and falls out of the caches.
+// A little more than the path holds. Anything beyond that only queues, where it cannot change
+// lanes, and falls out of the caches.
 std::size_t Origin::window_bytes() const {
   const auto within = [](std::size_t bytes, std::uint32_t room_bytes) {
     return room_bytes == 0 ? bytes : std::min<std::size_t>(bytes, room_bytes);
   };
-  const Duration round_trip = lanes_.round_trip();
-  std::size_t bytes = lanes_.pace().bytes_in(kQueueTime + 2 * round_trip + lanes_.return_delay());
+  const Duration rtt = paths_.min_rtt();
+  const Duration loop = 2 * rtt + detector_.return_delay();
   // A busy target serves most whoever has most waiting, so there a low pace must not feed itself.
   // And lanes that share blocks need one in hand, or a lost packet on one would stop them all.
-  // But if one does stop, its work must wait behind all that the others hold.
-  const bool congested = lanes_.is_congested(progress_at_);
-  const std::size_t soon_bytes =
-      congested && lanes_.has_pace() ? lanes_.pace().bytes_in(kStoppedAfter / 2) : SIZE_MAX;
-  if (!congested || lanes_.carriers() > 1) {
-    bytes = std::max(bytes, std::min(tuning_.opening_bytes, soon_bytes));
-  }
+  // But a reissue waits behind all that they hold, so slow links hold less.
+  const std::size_t least_bytes =
+      std::min(tuning_.opening_bytes, striper().capacity().bytes_in(kLongestQueueTime + loop));
   // Until the pace is known, the round trip must not be what limits it.
-  if (!congested && !lanes_.has_pace()) {
-    bytes = std::max(tuning_.opening_bytes,
-                     within(kFastestLane.bytes_in(round_trip), room_.opening_bytes));
-  }
-  bytes = within(bytes, room_.window_bytes);
-  const std::size_t most =
-      tuning_.window_bytes * std::min<std::size_t>(lanes_.width_factor() + round_trip / 500us, 4);
-  return std::min(std::max(bytes, tuning_.bundle_bytes), most);
+  const std::size_t bytes =
+      pace_ > Rate(0) ? pace_.bytes_in(kQueueTime + loop)
+                      : within(std::min(kFastestLane, striper().proven() * 2).bytes_in(rtt),
+                               room_.opening_bytes);
+  const std::size_t most_bytes =
+      tuning_.window_bytes * std::min<std::size_t>(streams_.per_lane() + rtt / 500us, 4);
+  return std::min(
+      std::max(within(std::max(bytes, least_bytes), room_.window_bytes), tuning_.bundle_bytes),
+      most_bytes);
 }
 
-// With a full window it may be a core that is the limit, and then more connections do help.
-void Origin::spare_routes(Instant now) {
-  lanes_.spare_routes(lanes_.is_congested(now) && window_bytes() < tuning_.window_bytes);
-}
-
-// The window may shrink, or a hold begin, while all that is in flight is bytes that the
-// target has not been asked to acknowledge.
+// The window may shrink while all that is in flight is bytes that the target has not been asked
+// to acknowledge.
 bool Origin::owes_flush() const {
-  if (must_wait_its_turn()) return unflushed_bytes_ > 0;
   return 2 * unflushed_bytes_ >= std::min(tuning_.window_bytes, window_bytes());
+}
+
+std::size_t Origin::window_room() const {
+  const std::size_t bytes = window_bytes();
+  return bytes - std::min(bytes, flight_bytes());
 }
 
 std::size_t Origin::flight_bytes() const {
   std::size_t bytes = 0;
-  for (const auto& channel : lanes_.channels()) bytes += channel->flight_bytes;
+  for (const auto& channel : paths_.channels()) bytes += channel->flight_bytes;
   return bytes;
 }
 
@@ -114,50 +116,49 @@ std::size_t Origin::flight_bytes() const {
 void Origin::follow_backlog(Instant now) {
   const std::uint64_t bytes = unsent_bytes_ + flight_bytes();
   const std::size_t block_bytes = tuning_.opening_bytes + tuning_.piece_bytes;
-  if (has_backlog() && bytes > 2 * block_bytes) lanes_.set_backlog(true, now);
-  if (bytes <= block_bytes || !queue_.waiting()) lanes_.set_backlog(false, now);
+  if (has_backlog() && bytes > 2 * block_bytes) streams_.set_backlog(true, now);
+  if (bytes <= block_bytes || !queue_.waiting()) streams_.set_backlog(false, now);
 }
 
 // Wakes as many lanes as there are bundles for. A stream of small operations
 // therefore stays on one lane, where it costs one system call a batch.
 void Origin::invite_lanes(OriginChannel* running) {
   const Range run = next_run();
-  const LaneTable::Lanes takers = run.empty() ? LaneTable::Lanes() : takers_of(run.begin);
-  if (running != nullptr && !running->blocked && !takers[lanes_.place(*running)])
+  const PathSet::Mask takers = run.empty() ? PathSet::Mask() : takers_of(run.begin);
+  if (running != nullptr && !running->blocked && !takers[paths_.place(*running)])
     running->invited = false;
   if (takers.none()) return;
-  const auto lanes = lanes_.streams();
+  const auto lanes = paths_.all();
   std::size_t wanted = lanes.size();
   if (run.begin == unsent_) {
-    const std::size_t room = window_bytes() - std::min(window_bytes(), flight_bytes());
-    const auto bytes = std::min<std::uint64_t>(unsent_bytes_, room);
+    const auto bytes = has_backlog() ? std::min<std::uint64_t>(unsent_bytes_, window_room()) : 0;
     wanted = std::max<std::size_t>(1, bytes / tuning_.bundle_bytes);
   }
 
   const auto is_free = [&](const OriginChannel* channel) {
-    return channel != nullptr && takers[lanes_.place(*channel)] && !channel->blocked;
+    return channel != nullptr && takers[paths_.place(*channel)] && !channel->blocked;
   };
   std::size_t invited = std::count_if(lanes.begin(), lanes.end(), [&](const auto& lane) {
     return is_free(lane.current) && lane.current->invited;
   });
   // Start with a lane that is awake anyway, or else with the one used last.
-  const std::size_t first = running != nullptr ? lanes_.place(*running) : raw(last_lane_);
+  const std::size_t first = running != nullptr ? paths_.place(*running) : raw(last_lane_);
   for (std::size_t step = 0; step < lanes.size() && invited < wanted; ++step) {
     OriginChannel* channel = lanes[(first + step) % lanes.size()].current;
     if (!is_free(channel) || channel->invited) continue;
     channel->invited = true;
-    lanes_.wake(*channel);
+    paths_.wake(*channel);
     ++invited;
   }
 }
 
 bool Origin::has_more_to_write(const OriginChannel& channel) const {
-  return channel.invited || channel.owes_probe() || announcement_due_;
+  return channel.invited || channel.owes_probe();
 }
 
 std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) {
   channel.slices.clear();
-  if (channel.is_accused()) channel.standing = OriginChannel::Standing::pleaded;
+  if (channel.is_suspect()) channel.standing = OriginChannel::Standing::rewritten;
   if (channel.is_closed()) return {};
   if (!channel.in_mid_frame()) compose(channel, now);
   // Round trips are timed from here. After the write the thread may have been kept
@@ -187,7 +188,7 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
   if (channel.blocked && count > 0) {
     // If the target has heard nothing, that is because we were slow to write more.
     channel.drained_at = now;
-    channel.acquit();
+    channel.clear_suspicion();
   }
   if (channel.is_up() && count > 0) {
     channel.written_bytes += count;
@@ -221,26 +222,20 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   if (!channel.is_up()) return;
   if (channel.owes_probe()) {
     channel.probe_composed_at = now;
-    channel.probe_led = channel.flights.empty();
     wire::append_frame(channel.output, wire::FrameType::probe, wire::Probe{queue_.floor()});
     ++counters_.control_frames;
   }
   const bool invited = channel.invited;
   if (invited) compose_bundle(channel, now);
-  if (announcement_due_ && channel.payloads.empty()) {
-    announce_train(channel, now);
-    ++counters_.control_frames;
-  }
   channel.composed_bytes = channel.written_bytes + channel.bytes_to_write();
   // What is left may be for another lane to take.
-  const bool pulls = channel.pulling_since() != kNever && lanes_.is_congested(progress_at_);
-  if (invited && (stripe_.lend || pulls || lanes_.is_wide() || !lanes_.are_even())) {
+  if (invited && (stripe_.lend || streams_.carry() || !striper().are_even())) {
     invite_lanes(nullptr);
   }
 }
 
 void Origin::compose_hello(OriginChannel& channel) {
-  const OriginChannel* other = lanes_.other(channel);
+  const OriginChannel* other = paths_.other(channel);
   wire::append_frame(channel.output, wire::FrameType::hello,
                      wire::Hello{.endpoint = id_,
                                  .incarnation = incarnation_,
@@ -258,7 +253,7 @@ void Origin::compose_hello(OriginChannel& channel) {
 // A block is done when its slowest lane is, and the target cannot start on the
 // next before then. So each lane should get its share of each, in one write.
 Origin::Stripe Origin::plan_stripe(Range run) const {
-  const std::size_t carriers = lanes_.carriers();
+  const std::size_t carriers = paths_.carriers();
   const std::size_t most_bytes = carriers * 4 * tuning_.bundle_bytes;
   const Sequence barrier = queue_[run.begin].barrier;
   std::size_t bytes = 0;
@@ -274,7 +269,7 @@ Origin::Stripe Origin::plan_stripe(Range run) const {
   }
   // A lone block arrives sooner if it is copied.
   // And until something has, the path may be congested, where a hedge would spoil the loan.
-  const bool in_train = unsent_bytes_ > bytes + tuning_.bundle_bytes && lanes_.has_pace();
+  const bool in_train = unsent_bytes_ > bytes + tuning_.bundle_bytes && pace_ > Rate(0);
   const bool lend = lending_ == Lending::all || (lending_ == Lending::trains && in_train);
   // Blocks that are too small to be worth sharing go several to a bundle.
   if (carriers < 2 || bytes < 2 * tuning_.bundle_bytes) return {.lend = lend};
@@ -285,118 +280,109 @@ Origin::Stripe Origin::plan_stripe(Range run) const {
           .behind_a_fence = barrier > queue_.floor()};
 }
 
-LaneTable::Lanes Origin::able_to_take(Sequence next) const {
-  return lanes_.carriers_that([&](const OriginChannel& each) { return may_leave(next, each); });
+PathSet::Mask Origin::able_to_take(Sequence next) const {
+  const PathSet::Mask able =
+      paths_.carriers_that([&](const Path& each) { return may_leave(next, *each.current); });
+  if (next < unsent_) return able;
+  const PathSet::Mask needed = able & ~striper().redundant(paths_[last_lane_]);
+  return needed.any() ? needed : able;
 }
 
-bool Origin::pulls_through_queues(Sequence next) const {
-  return queue_[next].opcode == Opcode::get && lanes_.is_congested(progress_at_);
-}
-
-// A guess, which takes the operations that follow to be of this one's length.
-bool Origin::epoch_goes_on(Sequence from, std::size_t bytes) const {
-  const std::size_t count = bytes / std::max<std::size_t>(queue_[from].length, 1);
-  const Sequence last = std::min(from + count, Sequence{raw(queue_.cut_end()) - 1});
-  return unsent_bytes_ > bytes && queue_[last].barrier == queue_[from].barrier;
+PathSet::Mask Origin::trusted() const {
+  return paths_.carriers_that([&](const Path& each) { return !paths_.is_distrusted(each); });
 }
 
 std::size_t Origin::allotment(const OriginChannel& channel, Sequence next,
-                              LaneTable::Lanes able) const {
+                              PathSet::Mask able) const {
   const bool reissue = next < unsent_;
   // A fabric that is distrusted may look fast, and must not keep reissues from the fallback.
-  if (reissue && !lanes_.is_distrusted(channel)) able &= lanes_.trusted();
-  if (pulls_through_queues(next)) {
-    // What is fenced behind these gets waits for the last of them, which a slow lane must not have.
-    const std::size_t lag_bytes = lanes_.pull_lag_bytes(lanes_[channel], able);
-    const bool in_time = lag_bytes == 0 || (!reissue && epoch_goes_on(next, lag_bytes));
-    return in_time ? lanes_.pull_room(lanes_[channel], next) : 0;
-  }
+  if (reissue && !paths_.is_distrusted(paths_[channel])) able &= trusted();
   const std::size_t unplanned = reissue ? 0 : std::min(unsent_bytes_, tuning_.opening_bytes);
   const std::size_t bytes = stripe_.range.contains(next) ? stripe_.left_bytes : unplanned;
   // A slow lane's share of a whole block may be all of the window, with none left for the others.
-  const std::size_t room = window_bytes() - std::min(window_bytes(), flight_bytes());
-  return lanes_.allotment(lanes_[channel], reissue ? bytes : std::min(bytes, room), able);
+  return striper().allotment(paths_[channel], reissue ? bytes : std::min(bytes, window_room()),
+                             able);
 }
 
 // A bundle cannot be taken back, so it is no more than the lane will soon have sent.
 std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) const {
-  const LaneTable::Lane& lane = lanes_[channel];
+  const Path& lane = paths_[channel];
   std::size_t share = 2 * tuning_.bundle_bytes;
   if (!stripe_.range.empty()) {
     const std::size_t shares = std::max<std::size_t>(stripe_.bytes / tuning_.bundle_bytes, 1);
-    share = std::max(lanes_.share(lane, stripe_.bytes), (stripe_.bytes + shares - 1) / shares);
+    share = std::max(striper().share(lane, stripe_.bytes), (stripe_.bytes + shares - 1) / shares);
   }
-  if (lanes_.is_congested(progress_at_)) {
-    // Of a lane's part of the window, some is on its way while some is being acknowledged.
-    share = std::min(share, window_bytes() / (3 * std::max<std::size_t>(lanes_.carriers(), 1)));
-  }
-  if (lanes_.are_even() && !pulls_through_queues(next)) return share;
+  // Of a lane's part of the window, some is on its way while some is being acknowledged.
+  if (lane[way_].is_measured() || way_ == Direction::in)
+    share = std::min(share, window_bytes() / (3 * able_to_take(next).count()));
+  if (striper().are_even()) return share;
   return std::min(share, allotment(channel, next, able_to_take(next)));
 }
 
 // The lanes that may begin a bundle with this operation.
-LaneTable::Lanes Origin::takers_of(Sequence next) const {
-  const LaneTable::Lanes able = able_to_take(next);
-  const LaneTable::Lanes free =
-      able & lanes_.trusted() &
-      lanes_.carriers_that([](const OriginChannel& each) { return !each.blocked; });
-  LaneTable::Lanes takers = able;
+PathSet::Mask Origin::takers_of(Sequence next) const {
+  const PathSet::Mask able = able_to_take(next);
+  const PathSet::Mask free = able & trusted() & paths_.carriers_that([](const Path& each) {
+    return !each.current->blocked;
+  });
+  PathSet::Mask takers = able;
   // Lanes that pass only small packets keep being acquitted, and would pass the work among them.
-  if (next < unsent_ && free.any()) takers &= lanes_.trusted();
-  if (!lanes_.are_even() || pulls_through_queues(next)) {
-    takers = lanes_.carriers_that([&](const OriginChannel& each) {
-      return takers[lanes_.place(each)] && allotment(each, next, able) > 0;
+  if (next < unsent_ && free.any()) takers &= trusted();
+  if (!striper().are_even()) {
+    takers = paths_.carriers_that([&](const Path& each) {
+      return takers[paths_.place(*each.current)] && allotment(*each.current, next, able) > 0;
     });
   }
+
   // Gets never fill a socket, so the first lane to wake would ask for the whole window.
   if (queue_[next].opcode == Opcode::get) {
     std::size_t least_bytes = SIZE_MAX - tuning_.bundle_bytes;
-    for (const LaneTable::Lane& each : lanes_.streams()) {
-      if (each.current == nullptr || !(takers & free)[lanes_.place(*each.current)]) continue;
+    for (const Path& each : paths_.all()) {
+      if (each.current == nullptr || !(takers & free)[paths_.place(*each.current)]) continue;
       least_bytes = std::min(least_bytes, each.current->flight_bytes);
     }
-    return takers & lanes_.carriers_that([&](const OriginChannel& each) {
-      return each.flight_bytes < least_bytes + tuning_.bundle_bytes;
+    return takers & paths_.carriers_that([&](const Path& each) {
+      return each.current->flight_bytes < least_bytes + tuning_.bundle_bytes;
     });
   }
   // A share may be so quickly written that the first lane to wake would take them all, and
   // leave the target to copy them on one thread.
   const bool spread =
-      stripe_.range.contains(next) && (lanes_.is_wide() ? stripe_.behind_a_fence : stripe_.lend);
+      stripe_.range.contains(next) && (streams_.carry() ? stripe_.behind_a_fence : stripe_.lend);
   if (spread && (takers & free & ~stripe_.takers).any()) takers &= ~stripe_.takers;
   return takers;
 }
 
 void Origin::compose_bundle(OriginChannel& channel, Instant now) {
-  const Range run = lanes_.carries_data(channel) ? next_run() : Range{};
-  if (run.empty() || !takers_of(run.begin)[lanes_.place(channel)]) {
+  const Range run = channel.is_up() && paths_.carries(paths_[channel]) ? next_run() : Range{};
+  if (run.empty() || !takers_of(run.begin)[paths_.place(channel)]) {
     channel.invited = false;
     return;
   }
   if (!stripe_.range.contains(run.begin)) {
     stripe_ = plan_stripe(run);
     if (std::max(stripe_.bytes, queue_[run.begin].payload_bytes()) > wire::kMaxInlineBytes) {
-      lanes_.note_block(std::max(stripe_.bytes, tuning_.opening_bytes), now);
+      begin_trials(paths_, tuning_, way_, now);  // Gets bring no reports.
+      alarm_.observe_block(paths_, striper(), std::max(stripe_.bytes, tuning_.opening_bytes), now);
     }
   }
-  const std::size_t most_bytes =
-      must_wait_its_turn() && run.begin == unsent_ ? 0 : bundle_limit(channel, run.begin);
-  stripe_.takers.set(lanes_.place(channel));
+  const std::size_t most_bytes = bundle_limit(channel, run.begin);
+  stripe_.takers.set(paths_.place(channel));
   const bool reissue = run.begin < unsent_;
   channel.reissuing = reissue;
   // Pages that wait in a queue may be hedged, and changed by the caller, which costs the
   // connection.
   channel.lending =
-      stripe_.lend && !reissue && (lending_ == Lending::all || !lanes_.is_congested(now));
+      stripe_.lend && !reissue && (lending_ == Lending::all || !paths_[channel][way_].queues());
   const Sequence limit = stripe_.range.empty() ? run.end : stripe_.range.end;
-  STILE_RARE_IF(reissue && lanes_[channel.lane].fallback, "origin: reissue on the fallback");
-  if (!reissue) announce_train(channel, now);
+  STILE_RARE_IF(reissue && paths_[channel.lane].fallback, "origin: reissue on the fallback");
   const std::size_t frame_at = channel.output.size();
   wire::append_frame(channel.output, wire::FrameType::bundle,
                      wire::Bundle{.first = run.begin, .confirmed = queue_.floor()});
 
   Sequence end = run.begin;
   std::size_t payload_bytes = 0;
+  std::size_t reply_bytes = 0;
   std::size_t frame_bytes = 0;
   bool awaited = reissue;
   const auto more = [&] {
@@ -406,6 +392,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
     const Operation& operation = queue_[end];
     append_operation(channel, end);
     payload_bytes += operation.payload_bytes();
+    if (operation.opcode == Opcode::get) reply_bytes += operation.length;
     awaited |= operation.tagged || !operation.is_bulk();
     if (!reissue) unsent_bytes_ -= operation.length;
     frame_bytes = channel.output.size() - frame_at;
@@ -417,29 +404,28 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   // The flush rides on the data. One acknowledgement, on whichever lane finishes
   // last, answers for all the lanes that carried the epoch.
   stripe_.left_bytes -= std::min(stripe_.left_bytes, payload_bytes);
+  const bool pulls = reply_bytes > channel.bytes_to_write() + wire::kMaxInlineBytes;
+  const std::uint64_t end_bytes = channel.written_bytes + channel.bytes_to_write();
   const Flight flight{.range = {run.begin, end},
                       .reissue = reissue,
-                      .pulls = payload_bytes > 2 * channel.bytes_to_write() + wire::kMaxInlineBytes,
                       .bytes = frame_bytes + payload_bytes,
-                      .end_bytes = channel.written_bytes + channel.bytes_to_write()};
+                      .reply_bytes = pulls ? reply_bytes : 0,
+                      .backlog_bytes = pulls ? channel.reply_bytes + reply_bytes
+                                             : end_bytes - channel.arrived_bytes,
+                      .end_bytes = end_bytes};
   if (!reissue) unflushed_bytes_ += flight.bytes;
-  // What only the weak fence lets follow cannot leave by another lane, should this one stand by.
+  // What only the weak fence lets follow cannot leave by another lane, should this one get no more.
   awaited |= more() && !queue_[end].is_bulk() && queue_[end].barrier > queue_.floor();
-  const bool flush = awaited || !more() || owes_flush() || held() != Held::no;
+  const bool flush = awaited || !more() || owes_flush();
   // A reissue's flush asks nothing about the later work that has left already.
   if (flush && !reissue) unflushed_bytes_ = 0;
   channel.output.overwrite(
       frame_at,
-      wire::Header{
-          .type = wire::FrameType::bundle,
-          .flush = flush,
-          .lull_ms = static_cast<std::uint8_t>(lanes_.lull(now).count() & wire::kMaxLullMs),
-          .count = static_cast<std::uint16_t>(flight.range.size()),
-          .body_bytes = static_cast<std::uint32_t>(frame_bytes - sizeof(wire::Header))});
+      wire::Header{.type = wire::FrameType::bundle,
+                   .flush = flush,
+                   .count = static_cast<std::uint16_t>(flight.range.size()),
+                   .body_bytes = static_cast<std::uint32_t>(frame_bytes - sizeof(wire::Header))});
   launch(channel, flight, payload_bytes);
-  // The next train should have its turn as soon as the last of this one has left.
-  describe_train();
-  announcement_due_ |= train_announced_ && !train_.runs();
 }
 
 void Origin::append_operation(OriginChannel& channel, Sequence sequence) {
@@ -472,10 +458,11 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence) {
 void Origin::launch(OriginChannel& channel, const Flight& flight, std::size_t payload_bytes) {
   channel.flights.push(flight);
   channel.flight_bytes += flight.bytes;
-  lanes_[channel.lane].sent_bytes += payload_bytes;
+  channel.reply_bytes += flight.reply_bytes;
+  paths_[channel.lane].sent_bytes += payload_bytes;
   last_lane_ = channel.lane;
   if (flight.range.begin < unsent_) {
-    lanes_.orphans().erase_below(flight.range.end);
+    paths_.orphans().erase_below(flight.range.end);
     counters_.reissued_bytes += payload_bytes;
     counters_.reissued_operations += flight.range.size();
   } else {

@@ -68,9 +68,6 @@ void Target::begin_era(const wire::Hello& hello) noexcept {
   results_.clear();
   flushes_.clear();
   held_.discard(kEverything);
-  train_.end();
-  train_serial_ = 0;
-  orders_ = 0;
 }
 
 std::size_t Target::extra_streams() const {
@@ -99,8 +96,7 @@ void Target::handle_closed(TargetChannel& channel, Instant now) noexcept {
       std::ranges::all_of(channels_, [&](const auto& other) {
         return channel.ack_due || other->acknowledged_at <= channel.acknowledged_at;
       });
-  if (spoke_last && confirmed_ != applied_.floor())
-    volunteer_news(now - kHeartbeat, NewsBy::every_lane);
+  if (spoke_last && confirmed_ != applied_.floor()) volunteer_news(now - kHeartbeat);
   std::erase(wakeups_, &channel);
   std::erase_if(channels_, [&](const auto& owned) { return owned.get() == &channel; });
   // Nothing that is held has been acknowledged, and each connection that brought a copy
@@ -108,39 +104,22 @@ void Target::handle_closed(TargetChannel& channel, Instant now) noexcept {
   // owed none of the node's memory.
   STILE_RARE_IF(!has_channels() && held_.in_use(),
                 "target: held operations leave with their origin");
-  if (!has_channels()) {
-    held_.discard(kEverything);
-    train_.end();
-  }
-  // What it carried is reissued at once, perhaps behind a put that is waiting out a lull.
-  for (const auto& other : channels_) {
-    if (other->wait != Wait::barrier || lull_ <= tuning_.park_for) continue;
-    other->parked_until = Instant{};
-    wake(*other);
-  }
+  if (!has_channels()) held_.discard(kEverything);
   // It may have been the one to come back for held operations, or the write that a twin
   // or a welcome was waiting for.
   if (held_.next_ready(applied_.floor()) == nullptr && !used_regions) return;
   for (const auto& other : channels_) wake(*other);
 }
 
-// A "hold" that is slow to arrive costs little, so it takes one lane. A "go" that took a stalled
-// lane would leave the links idle, so it takes them all. A held origin asks once in kAskAgain.
-void Target::set_held(bool held, Instant now) noexcept {
-  if (held == wire::is_hold(orders_)) return;
-  ++orders_;
-  volunteer_news(now - kAskAgain - kHeartbeat, held ? NewsBy::one_lane : NewsBy::every_lane);
-}
-
 // The only way in which a target speaks unasked. The origin takes every byte for proof that we hear
 // it, even one of a frame that it cannot read yet, and starts its two seconds again. So if we have
 // not heard it lately we say nothing, and it learns the news when its next question gets through.
-void Target::volunteer_news(Instant if_heard_since, NewsBy lanes) noexcept {
+void Target::volunteer_news(Instant if_heard_since) noexcept {
   const auto by_delivery = [](const auto& channel) { return channel->delivered_at; };
   const auto latest = std::ranges::max_element(channels_, {}, by_delivery);
   if (!has_channels() || (*latest)->delivered_at < if_heard_since) return;
   for (const auto& channel : channels_) {
-    if (!channel->is_open() || (lanes == NewsBy::one_lane && channel != *latest)) continue;
+    if (!channel->is_open()) continue;
     channel->news_due = true;
     wake(*channel);
   }
@@ -203,7 +182,6 @@ void Target::trim(TargetChannel& channel) {
 
 void Target::describe(OriginSnapshot& snapshot) const {
   snapshot.connections = channels_.size();
-  snapshot.held = wire::is_hold(orders_);
   snapshot.held_operations = held_.size();
   snapshot.kept_results = results_.size();
 }

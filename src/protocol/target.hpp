@@ -21,7 +21,6 @@
 #include "protocol/sequence_set.hpp"
 #include "protocol/target_channel.hpp"
 #include "protocol/target_memory.hpp"
-#include "protocol/train_news.hpp"
 #include "protocol/tuning.hpp"
 #include "protocol/usage.hpp"
 #include "stile/snapshot.hpp"
@@ -88,10 +87,6 @@ class Target {
   void set_spare_threads(std::int8_t count) { spare_threads_ = count; }
   /// Extra streams bring its blocks, and the fences keep them all in step.
   [[nodiscard]] bool is_in_step() const { return fenced_ && extra_streams() > 0; }
-  /// For the node's Turns, to be asked after every call.
-  [[nodiscard]] std::optional<Train> poll_train() { return train_.poll(); }
-  /// What they have decided.
-  void set_held(bool held, Instant now) noexcept;
 
   /// The connection is gone, by our wish or not, and perhaps between a begin_ call and
   /// its end_ call. The channel is freed.
@@ -128,15 +123,13 @@ class Target {
   void begin_era(const wire::Hello& hello) noexcept;
   [[nodiscard]] std::size_t extra_streams() const;
   void close(TargetChannel& channel);
-  enum class NewsBy : std::uint8_t { one_lane, every_lane };
-  void volunteer_news(Instant if_heard_since, NewsBy lanes) noexcept;
+  void volunteer_news(Instant if_heard_since) noexcept;
   void wake(TargetChannel& channel);
 
   // target_receive.cpp: from bytes to operations. False means "cannot go on for now".
   void advance(TargetChannel& channel, Instant now);
   void reconsider_parking(TargetChannel& channel, Instant now);
   [[nodiscard]] bool take_frame(TargetChannel& channel, Instant now);
-  [[nodiscard]] bool take_backlog(Bytes body, Instant now);
   [[nodiscard]] bool open_bundle(TargetChannel& channel, const wire::Frame& frame, Instant now);
   [[nodiscard]] bool confirm(Sequence confirmed);
   [[nodiscard]] bool take_small(TargetChannel& channel, const Arrival& arrival);
@@ -192,15 +185,10 @@ class Target {
   Errc rejection_ = Errc::ok;
   Ring<wire::Fetched> results_;  // In the order applied, until confirmed.
   SequenceSet flushes_;          // Acknowledge when the floor passes one of these.
-  Duration lull_{};              // From the latest bundle.
 
   std::size_t unreported_bytes_ = 0;  // Read since the last ack that reported on the lanes.
 
-  // The origin's train, for as long as it has a connection.
-  TrainNews train_;
-  std::uint64_t train_serial_ = 0;  // As in wire::Backlog.
-  std::uint32_t orders_ = 0;        // As in wire::Ack, and so is the next.
-  std::int8_t spare_threads_ = 0;
+  std::int8_t spare_threads_ = 0;  // As in wire::Ack.
   bool fenced_ = false;  // The latest bulk put left before the fence ahead of it was passed.
 
   // Nothing here is applied, rejected or beyond the window, and it is empty without a channel.

@@ -30,8 +30,7 @@ std::span<const MutableBytes> Target::begin_read(TargetChannel& channel, Instant
 
 // An early put is best left in the socket, which is as good a buffer as any. But
 // what it waits for may have been reissued behind it. So unless another lane is
-// visibly at work, or in a lull that the origin too will wait out, the channels
-// start setting puts aside, and read on.
+// visibly at work, the channels start setting puts aside, and read on.
 void Target::reconsider_parking(TargetChannel& channel, Instant now) {
   channel.parked_until = kNever;
   const bool progress = std::any_of(channels_.begin(), channels_.end(), [&](const auto& other) {
@@ -39,16 +38,6 @@ void Target::reconsider_parking(TargetChannel& channel, Instant now) {
     return other->is_open() && is_ready(other->arrivals[other->next]);
   });
   if (progress || held_.next_ready(applied_.floor()) != nullptr) return;
-  for (const auto& other : channels_) {
-    // Between bundles it may be delivering nothing but probes, for ever. And one that crawls
-    // through its bundle is about to be hedged, with the copy behind the parked put.
-    const bool receiving = other->is_open() && other->in_bundle() && !other->is_waiting();
-    if (receiving && now < other->bundle_opened_at + lull_) {
-      STILE_RARE("target: parked through a lull");
-      channel.parked_until = other->bundle_opened_at + lull_;
-      return;
-    }
-  }
   for (const auto& parked : channels_) {
     if (parked->wait != Wait::barrier) continue;
     parked->gave_up_on = parked->arrivals[parked->next].barrier;
@@ -103,7 +92,6 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
   channel.read_bytes += count;
   unreported_bytes_ += count;
   const std::size_t read_bytes = count;
-  const bool was_in_bundle = channel.in_bundle();
   for (const MutableBytes slice : std::span(channel.slices).first(channel.payload_slices)) {
     if (count == 0) break;
     const std::size_t filled = std::min(count, slice.size());
@@ -115,8 +103,6 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
     channel.lookahead_bytes = std::min(8 * count, kLongLookahead);
   }
   advance(channel, now);
-  // Probes can pass where data cannot, and must not keep a turn.
-  if (was_in_bundle || channel.bundle_opened_at == now) train_.note_moved(read_bytes, now);
   const bool trickles = came_short && channel.in_bundle() && !channel.is_waiting() &&
                         now - channel.bundle_opened_at >= tuning_.reissue_after;
   if (trickles && read_bytes > 0) await_payload(channel, now);
@@ -155,8 +141,7 @@ void Target::advance(TargetChannel& channel, Instant now) {
     }
   }
   const bool parked = channel.wait == Wait::barrier;
-  const Duration park_for = std::max(tuning_.park_for, lull_);
-  channel.parked_until = parked ? std::min(channel.parked_until, now + park_for) : kNever;
+  channel.parked_until = parked ? std::min(channel.parked_until, now + tuning_.park_for) : kNever;
   follow_up(channel);
 }
 
@@ -169,8 +154,6 @@ bool Target::take_frame(TargetChannel& channel, Instant now) {
     valid = false;
   } else if (frame.header.type == wire::FrameType::bundle) {
     valid = open_bundle(channel, frame, now);
-  } else if (frame.header.type == wire::FrameType::train) {
-    valid = take_backlog(frame.body, now);
   } else if (frame.header.type == wire::FrameType::probe) {
     const auto probe = wire::exactly<wire::Probe>(frame.body);
     valid = probe && confirm(probe->confirmed);
@@ -182,17 +165,6 @@ bool Target::take_frame(TargetChannel& channel, Instant now) {
     refuse(channel);
   }
   return valid;
-}
-
-bool Target::take_backlog(Bytes body, Instant now) {
-  const auto backlog = wire::exactly<wire::Backlog>(body);
-  if (!backlog) return false;
-  STILE_RARE_IF(backlog->serial < train_serial_, "target: news of a train was overtaken");
-  if (backlog->serial < train_serial_) return true;
-  train_serial_ = backlog->serial;
-  train_.describe(backlog->unsent_bytes, now - std::chrono::milliseconds(backlog->age_ms));
-  train_.set_held_elsewhere(backlog->held != 0);
-  return true;
 }
 
 bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame, Instant now) {
@@ -209,7 +181,6 @@ bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame, Insta
   if (last >= confirmed_ + wire::kWindowOperations) return false;
   for (const Arrival& each : channel.arrivals) replied_ = std::max(replied_, each.barrier);
   channel.composed_at = bundle->confirmed;
-  lull_ = std::chrono::milliseconds(frame.header.lull_ms);
   if (frame.header.flush) flushes_.insert(last);
   const auto put = std::ranges::find_if(channel.arrivals, &Arrival::is_bulk);
   if (put != channel.arrivals.end()) {

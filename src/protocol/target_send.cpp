@@ -100,7 +100,6 @@ void Target::compose_ack(TargetChannel& channel, Instant now) {
                       .lanes = lanes,
                       .answers_probe = channel.report_due && lanes > 0,
                       .spare_threads = spare_threads_,
-                      .orders = orders_,
                       .room = room_};
   wire::append_frame(channel.output, wire::FrameType::ack, ack,
                      ranges * sizeof(Range) + report_bytes, ranges);

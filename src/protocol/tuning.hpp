@@ -18,22 +18,23 @@ using namespace std::chrono_literals;
 inline constexpr Duration kPeerDeadline = 2s;
 /// Probes can pass where data cannot, as on a path with a broken MTU.
 inline constexpr Duration kProgressDeadline = 30s;
-/// Whatever is running stirs within this time. A longer round trip has a pause in it, a timer that
-/// is later means that we were stopped, and a train that is still for longer is not using its turn.
+/// Whatever is running stirs within this time. A timer that is later means that we were stopped,
+/// and work that waits for longer may need a failover.
 inline constexpr Duration kLapse = 100ms;
-/// After so much silence our own slowness excuses no more: the fallback is dialled, and a lane is
-/// not kept because its socket takes bytes.
-inline constexpr Duration kLongestDoubt = 2 * kLapse;
+/// After so much silence our own slowness excuses no more, and the fallback is dialled.
+inline constexpr Duration kLongestDoubt = 200ms;
 /// A target that is receiving says so this often, even if nothing is complete yet.
-inline constexpr Duration kHeartbeat = kLapse / 2;
+inline constexpr Duration kHeartbeat = 50ms;
 /// The longest that an endpoint with work waiting goes without looking at its lanes.
 inline constexpr Duration kSlowestTick = 20ms;
-/// A trouble is over once it has not been seen for this long: a lane's failures, the need for a
-/// fallback, congestion.
+/// A trouble is over once it has not been seen for this long: a lane's failures, or the need for
+/// a fallback.
 inline constexpr Duration kStableAfter = 1s;
 
 // Estimates and hedges.
 
+/// A longer round trip has a pause in it.
+inline constexpr Duration kLongestRtt = 100ms;
 /// About what one core can feed a socket. Lanes that are faster still are all alike.
 inline constexpr Rate kFastestLane{4'000'000'000};
 /// A lane that has kept work waiting is not tried again for so many times as long, which
@@ -43,30 +44,33 @@ inline constexpr int kRestPerDelay = 64;
 inline constexpr Duration kLongestRest = 400ms;
 /// Two nodes' clocks keep time to one part in so many.
 inline constexpr int kClockTolerance = 1024;
-/// Hedges of lanes that crawl beside busy siblings may add one byte in so many.
-inline constexpr std::size_t kBytesPerHedgedByte = 200;
-inline constexpr std::int64_t kMostSavedBytes = 32 << 20;
-/// Behind queues, a connection is not given up until TCP has had time for two retransmissions.
-inline constexpr Duration kStoppedAfter = 750ms;
+/// A path lags while its best sibling delivers more than so many times as fast.
+inline constexpr int kLagFactor = 8;
+/// No path is waited for longer. It outlasts one retransmission timeout of TCP's.
+inline constexpr Duration kLongestTimeout = 300ms;
+/// Time for TCP to retransmit twice.
+inline constexpr Duration kTcpRecovery = 750ms;
 
-// Windows and turns.
+// Windows.
 
 /// An endpoint keeps so much time's work in flight, beyond its round trips.
 inline constexpr Duration kQueueTime = 40ms;
-/// A node whose connections wait so long for a thread is limited by those, and not by its links.
-inline constexpr Duration kLongThreadWait = kLapse / 4;
-/// Once in so many lapses a node tries letting more trains move at once.
-inline constexpr unsigned kRoundsPerTrial = 16;
-/// A train is ranked as if it had come later, by so many times what it will take.
-inline constexpr int kDeferralPerTime = 8;
+/// Links that need longer for a block are given less than one.
+inline constexpr Duration kLongestQueueTime = 100ms;
 
 // Dialling.
 
-/// A peer that says nothing is asked again this often: by a rival connection, or by a probe if
-/// the endpoint is held. TCP's own back-off would turn an outage of 1.5 s into a failure.
+/// A peer that says nothing is asked again this often, by a rival connection. TCP's own back-off
+/// would turn an outage of 1.5 s into a failure.
 inline constexpr Duration kAskAgain = 150ms;
+/// The fallback is dialled once the fabric has been quiet for so many probe timeouts.
+inline constexpr int kTimeoutsPerDoubt = 3;
 /// TCP's handshake, ours, the welcome, and one to spare.
 inline constexpr int kRoundTripsPerDial = 4;
+/// A rival is given no longer for that, or a lane that works for a moment would be missed.
+inline constexpr Duration kLongestDial = kRoundTripsPerDial * kLongestRtt;
+/// A connection gets a rival once it has been mute for so many timeouts, if TCP needs that long.
+inline constexpr int kTimeoutsPerRival = 16;
 /// A new connection needs eight turns on a thread, four at each end. So a node
 /// whose timers run late gives it this many times that delay before it dials
 /// another, or its dialling would feed the overload that made them late.
@@ -83,7 +87,7 @@ inline constexpr Duration kFabricGrace = 10ms;
 struct Tuning {
   /// With no progress for this long, an endpoint probes its lanes.
   Duration probe_after = 1ms;
-  /// A hedge must be expected to save this much, beyond halving the wait.
+  /// The least that a path is waited for, beyond its round trip.
   Duration reissue_after = 700us;
 
   /// Operations leave before their flush is over, and the target holds them to
@@ -110,11 +114,6 @@ struct Tuning {
   std::size_t round_bytes = 16 << 20;
   /// Config::streams. Unless it is zero, each lane gets so many after one round, with no trial.
   std::size_t streams = 0;
-
-  /// So many trains may always use a node's links at once. With enough, they all share fairly.
-  std::size_t fewest_trains = 3;
-  /// A train that has moved this much goes to the back of its node's line. Under 4 GiB.
-  std::size_t turn_bytes = 32 << 20;
 
   /// What a target holds for one origin, ahead of its barriers.
   std::size_t held_bytes = 48 << 20;

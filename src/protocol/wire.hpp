@@ -26,16 +26,14 @@ inline constexpr std::size_t kMaxPieceBytes = 64 << 10;
 inline constexpr std::size_t kMaxInlineBytes = 2 << 10;
 inline constexpr std::size_t kMaxBodyBytes = kMaxPieceBytes + 64;
 inline constexpr std::size_t kMaxAckRanges = 256;
-inline constexpr std::uint8_t kMaxLullMs = 127;
 
 enum class FrameType : std::uint8_t {
   // From the origin.
   hello = 1,
   bundle,
   probe,
-  train,
   // From the target.
-  welcome,
+  welcome = 5,
   ack,
   results,
   reply,
@@ -45,8 +43,7 @@ struct Header {
   FrameType type{};
   /// In a bundle: acknowledge as soon as everything up to my end is applied.
   bool flush : 1 = false;
-  /// In a bundle: a lane that is quiet for less than this will keep its work.
-  std::uint8_t lull_ms : 7 = 0;
+  std::uint8_t unused : 7 = 0;
   /// Descriptors in a bundle, ranges in an ack.
   std::uint16_t count = 0;
   /// What follows, apart from a bundle's bulk payloads.
@@ -121,15 +118,6 @@ struct Probe {
   Sequence confirmed{};
 };
 
-/// Tells the target of the bulk work that has yet to leave, so that it can order its senders.
-struct Backlog {
-  std::uint64_t serial = 0;        ///< Lanes overtake each other. The highest is the latest.
-  std::uint64_t unsent_bytes = 0;  ///< Zero once the train has ended.
-  std::uint32_t age_ms = 0;        ///< How long the oldest of them have waited.
-  std::uint8_t held = 0;           ///< By the origin's own node.
-  std::uint8_t unused[3]{};
-};
-
 /// An origin's share of the memory in which bytes wait for the target to read them. Zero is no
 /// limit.
 struct Room {
@@ -147,15 +135,9 @@ struct Ack {
   std::uint8_t answers_probe = 0;
   /// How many more threads it could give this origin. Below zero, it is short of cores.
   std::int8_t spare_threads = 0;
-  /// How often in this era the target has said "hold" or "go", which take turns. It is a count
-  /// so that an acknowledgement which was overtaken cannot undo a later one.
-  std::uint32_t orders = 0;
+  std::uint8_t unused[4]{};
   Room room{};
 };
-
-constexpr bool is_hold(std::uint32_t orders) {
-  return orders % 2 == 1;
-}
 
 /// One connection, as the target sees it.
 struct LaneReport {
@@ -194,7 +176,7 @@ struct Reply {
 static_assert(sizeof(Header) == 8 && sizeof(Hello) == 48 && sizeof(Welcome) == 24 &&
               sizeof(Bundle) == 16 && sizeof(Descriptor) == 24 && sizeof(Probe) == 8 &&
               sizeof(Ack) == 32 && sizeof(Range) == 16 && sizeof(Fetched) == 16 &&
-              sizeof(Reply) == 16 && sizeof(Backlog) == 24 && sizeof(LaneReport) == 24);
+              sizeof(Reply) == 16 && sizeof(LaneReport) == 24);
 static_assert(kWindowOperations - 1 <= UINT16_MAX, "barrier_distance must span the window");
 
 inline constexpr std::size_t kHelloFrameBytes = sizeof(Header) + sizeof(Hello);

@@ -38,7 +38,7 @@ if(STILE_SANITIZE MATCHES address)
   set(congested_seconds 120)  # Really 60, but two blocks of cores are free at once only at the start.
 endif()
 add_history(EveryPromiseHoldsOnCongestedLinks congested ${congested_cores} ${congested_seconds} --congested)
-add_forgeries(EveryRuleRejectsAForgedHold congested)
+add_forgeries(EveryRuleRejectsAForgedTrain congested)
 
 add_history(EveryPromiseHoldsWithExtraStreams wide 8 40 --wide)
 add_forgeries(EveryRuleRejectsAForgedStream wide)

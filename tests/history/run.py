@@ -88,7 +88,7 @@ def play_congested(options, network, cluster):
     deal(episodes, cluster, episodes.deck(short=not options.seconds), options.seconds)
     if options.seconds and cluster.all_alive():
         episodes.siege()
-        deal(episodes, cluster, [episodes.mute_a_held_sender] * 4, 0)
+        deal(episodes, cluster, [episodes.mute_a_sender] * 4, 0)
 
 
 def play_wide(options, network, cluster):

@@ -48,9 +48,8 @@ TEST_F(Malformed, HeadersEndTheConnectionAndChangeNothing) {
   expect_hangup(bytes_of(wire::Header{.type = FrameType{0xff}}), "type 255");
   expect_hangup(bytes_of(wire::Header{.type = FrameType::bundle, .body_bytes = UINT32_MAX}),
                 "4 GiB");
-  for (const FrameType type :
-       {FrameType::hello, FrameType::bundle, FrameType::probe, FrameType::train, FrameType::welcome,
-        FrameType::ack, FrameType::reply}) {
+  for (const FrameType type : {FrameType::hello, FrameType::bundle, FrameType::probe, FrameType{4},
+                               FrameType::welcome, FrameType::ack, FrameType::reply}) {
     expect_hangup(bytes_of(wire::Header{.type = type}), "no body");
   }
   for (const int count : {0, 1, 3, UINT16_MAX}) {

@@ -11,8 +11,7 @@ namespace {
 
 TEST(Partners, ADialIsBoundToItsCardUnlessTheLastWasAndHeardNothing) {
   const protocol::Tuning tuning;
-  protocol::HedgeBudget budget;
-  const protocol::Origin origin({}, {false, false}, tuning, budget);
+  const protocol::Origin origin({}, {false, false}, tuning);
   Partners partners;
   partners.update(std::array<ports::Partner, 2>{0, 1}, origin);
 

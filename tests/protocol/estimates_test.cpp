@@ -151,7 +151,6 @@ TEST_F(Gets, LeaveASlowLaneThatTookThemAllWhileItWasTheOnlyOne) {
   for (std::size_t get = 0; get < kGets; ++get) from.get(0, kSmallBytes, get);
   from.send();
   ASSERT_GE(sent_bytes(1), kBlockBytes / 2);
-  from.hedges.note_congestion(from.now);
   // Left there, its part alone would take longer than this.
   EXPECT_LT(drain(), links[1].back_rate.time_for(kBlockBytes / 2));
 }
@@ -181,7 +180,6 @@ class GetsBehindQueues : public Gets {
     links[0].rate = links[2].rate = kUsualRate / 10;
     stream(1s);
     drain();
-    from.hedges.note_congestion(from.now);
   }
   /// The longest that any of four batches took, as a multiple of its time on so many lanes.
   double slowest_batch(double lanes) {
@@ -190,7 +188,7 @@ class GetsBehindQueues : public Gets {
       const Instant began = from.now;
       for (int block = 0; block < 2; ++block) from.get(0, kBlockBytes, 0);
       from.send();
-      for (; !from.origin.idle(); advance(1ms)) from.hedges.note_congestion(from.now);
+      while (!from.origin.idle()) advance(1ms);
       longest = std::max(longest, from.now - began);
     }
     return lanes * longest / kBackRate.time_for(2 * kBlockBytes);
@@ -203,6 +201,7 @@ TEST_F(GetsBehindQueues, UseEveryLane) {
 
 TEST_F(GetsBehindQueues, AreNotHeldUpByALaneThatIsFastOnlyForPuts) {
   links[1].back_rate = kBackRate / 10;
+  EXPECT_LT(slowest_batch(2), 2.0) << "the first has to find that out";
   EXPECT_LT(slowest_batch(2), 1.25);
 }
 
@@ -251,7 +250,7 @@ TEST(SmallSocket, ALaneThatCrawlsThroughOneLongBundleIsHedged) {
   rig.send();
   for (std::uint64_t step = 1; step <= 9; ++step) {
     // The socket takes a little just before each report.
-    rig.now += kLapse;
+    rig.advance(kLapse);
     rig.lane(0).room_bytes = kBytesPerStep;
     rig.run(&rig.lane(0));
     std::vector<wire::LaneReport> lanes;
@@ -260,7 +259,8 @@ TEST(SmallSocket, ALaneThatCrawlsThroughOneLongBundleIsHedged) {
                        .generation = Generation{1},
                        .lane = LaneId{lane}});
     }
-    rig.tell(0, forge::ack_with(1_s, {.clock = step * kLapse, .lanes = lanes}));
+    const wire::Report report{.clock = step * kLapse, .lanes = lanes, .answers_probe = true};
+    rig.tell(rig.ends.at(1), forge::ack_with(1_s, report));
   }
   EXPECT_EQ(rig.state().lanes[0].state, LaneState::silent);
 }
@@ -331,6 +331,39 @@ TEST_F(Striping, NorIsOneThatHasBecomeTwentyMillisecondsLonger) {
   links[1].delay = 10ms;
   stream(500ms);
   EXPECT_GE(part_of(2, stream(1s)), 0.9);
+}
+
+class OneRoute : public testing::Test, public NetworkRig {
+ protected:
+  OneRoute() {
+    for (OriginEnd& end : from.ends) end.channel->route = 1;
+  }
+  unsigned lanes_in_use() {
+    stream(1s);
+    const std::array before{sent_bytes(0), sent_bytes(1), sent_bytes(2)};
+    stream(500ms);
+    unsigned count = 0;
+    for (const unsigned index : {0, 1, 2}) count += sent_bytes(index) > before.at(index) ? 1 : 0;
+    return count;
+  }
+};
+
+TEST_F(OneRoute, OneConnectionIsEnoughWhereItIsSlow) {
+  set_rates(kUsualRate / 20);
+  EXPECT_EQ(lanes_in_use(), 1U);
+}
+
+TEST_F(OneRoute, AllAreUsedWhereACoreMayBeTheLimit) {
+  EXPECT_EQ(lanes_in_use(), 3U);
+}
+
+TEST_F(OneRoute, TheOthersTakeOverIfTheOneInUseStalls) {
+  set_rates(kUsualRate / 20);
+  ASSERT_EQ(lanes_in_use(), 1U);
+  for (const unsigned index : {0, 1, 2}) {
+    links.at(index).stalled = lane(index).unacknowledged_operations > 0;
+  }
+  EXPECT_LT(drain(), kTcpRecovery);
 }
 
 TEST(BusyTarget, ALaneThatIsALittleLongerIsUsedWhereTheWaitIsForAThread) {

@@ -110,7 +110,7 @@ Buffer bundle(Sequence first, const std::vector<Operation>& operations, BundleOp
     ++sequence;
   }
   Buffer made = frame(FrameType::bundle, table, operations.size()) + payloads;
-  made.at(sizeof(FrameType)) = static_cast<std::byte>(2 * options.lull.count() + options.flush);
+  made.at(sizeof(FrameType)) = static_cast<std::byte>(options.flush);
   return made;
 }
 
@@ -151,15 +151,6 @@ Buffer report(Sequence floor, const std::vector<std::uint32_t>& quiet_us) {
   return ack_with(floor, {.lanes = lanes, .answers_probe = true});
 }
 
-Buffer orders(Sequence floor, std::uint32_t count) {
-  return frame(FrameType::ack,
-               bytes_of(wire::Ack{.floor = floor, .rejected = Sequence::none, .orders = count}));
-}
-
-Buffer train(const wire::Backlog& backlog) {
-  return frame(FrameType::train, bytes_of(backlog));
-}
-
 Buffer result(Sequence sequence, std::uint64_t value) {
   return frame(FrameType::results, bytes_of(wire::Fetched{sequence, value}));
 }
@@ -184,9 +175,7 @@ Transcript::Bundle read_bundle(const wire::Frame& frame, Bytes& rest) {
   std::vector<wire::Arrival> arrivals;
   const Sequence first =
       wire::decode_bundle(frame.body, frame.header.count, arrivals).value().first;
-  Transcript::Bundle bundle{{first, first + arrivals.size()},
-                            frame.header.flush,
-                            std::chrono::milliseconds(frame.header.lull_ms)};
+  Transcript::Bundle bundle{{first, first + arrivals.size()}, frame.header.flush};
   std::size_t payload_bytes = 0;
   for (const wire::Arrival& arrival : arrivals) {
     bundle.barriers.push_back(arrival.barrier);
@@ -225,9 +214,6 @@ Transcript::Transcript(Bytes bytes) {
         bundles.push_back(read_bundle(frame, bytes));
         break;
       case FrameType::probe:
-        break;
-      case FrameType::train:
-        trains.push_back(next<wire::Backlog>(body));
         break;
       case FrameType::welcome:
         welcomes.push_back(next<wire::Welcome>(body));

@@ -67,7 +67,6 @@ struct Operation {
 struct BundleOptions {
   Sequence confirmed = Sequence::first;
   bool flush = true;
-  std::chrono::milliseconds lull{};
 };
 
 [[nodiscard]] Buffer frame(wire::FrameType type, const Buffer& body, std::size_t count = 0);
@@ -81,8 +80,6 @@ struct BundleOptions {
 /// The answer to a probe, of each lane's first connection, by a clock that stands still.
 /// Those that have not been quiet at all are being read.
 [[nodiscard]] Buffer report(Sequence floor, const std::vector<std::uint32_t>& quiet_us);
-[[nodiscard]] Buffer orders(Sequence floor, std::uint32_t count);
-[[nodiscard]] Buffer train(const wire::Backlog& backlog);
 [[nodiscard]] Buffer result(Sequence sequence, std::uint64_t value);
 [[nodiscard]] Buffer reply(Sequence sequence, const Buffer& bytes, Errc code = Errc::ok);
 
@@ -93,7 +90,6 @@ struct Transcript {
   struct Bundle {
     Range range;
     bool flush = false;
-    std::chrono::milliseconds lull{};
     std::vector<Sequence> barriers;
     Buffer payload;
   };
@@ -116,7 +112,6 @@ struct Transcript {
   std::vector<wire::FrameType> types;
   std::vector<wire::Hello> hellos;
   std::vector<Bundle> bundles;
-  std::vector<wire::Backlog> trains;
   std::vector<wire::Welcome> welcomes;
   std::vector<Ack> acks;
   std::vector<wire::Fetched> results;

@@ -55,8 +55,9 @@ TEST_F(Jam, SoItDoesWhenAllThatTheFullSocketsCarryIsSettled) {
   report_fabric_quiet(5_s);
   add(1);
   send();
-  report_fabric_quiet(5_s);
-  report_fabric_quiet(5_s);
+  EXPECT_TRUE(answer_probes(lane(kFallback),
+                            forge::report(5_s, {kLongQuietUs, kLongQuietUs, kLongQuietUs, 0}),
+                            [&] { return !lane(kFallback).channel->flights.empty(); }));
   EXPECT_THAT(sent_on(kFallback), ElementsAre(5));
 }
 
@@ -67,28 +68,13 @@ TEST_F(Jam, AndWhenTheOtherLanesHaveNoConnectionAtAll) {
   EXPECT_THAT(sent_on(kFallback), ElementsAre(1, 2, 3, 4));
 }
 
-// A node whose thread is saturated believes in congestion, and has earned little.
-TEST_F(Jam, AndWhenTheNetworkIsCongestedAndTheBudgetSpent) {
-  hedges.note_congestion(now);
-  spend_budget();
-  advance(kLapse);  // The longest lull, which is what it allows until it has seen a rate.
-  for (int round = 0; round < 3; ++round) {
-    advance(kSlowestTick);
-    report_fabric_quiet();
-  }
-  EXPECT_THAT(fabric(), ElementsAre(kSilent, kSilent, kSilent));
-  EXPECT_THAT(sent_on(kFallback), testing::Contains(1));
-}
-
-TEST(SilentFabric, ItIsLeftForTheFallbackInALapseThoughProbesQueueAndTheBudgetIsSpent) {
+TEST(SilentFabric, ItIsLeftForTheFallbackInALapseThoughProbesQueue) {
   NetworkRig network;
   network.stream(100ms);
-  network.from.spend_budget();
   for (const unsigned index : {0, 1, 2}) network.links.at(index).stalled = true;
   const Instant began = network.from.now;
   while (network.sent_bytes(kFallback) == 0 && network.from.now < began + kPeerDeadline) {
     if (network.lane(kFallback).state == kUp) network.links[kFallback].delay = 2ms;
-    network.from.hedges.note_congestion(network.from.now);
     network.stream(kStep);
   }
   EXPECT_LT(network.from.now - began, kLapse);
@@ -103,9 +89,14 @@ TEST_F(Jam, OneThatTheTargetIsReceivingFromKeepsItsWorkAndTheFallbackOut) {
 TEST_F(Jam, SoDoesOneThatIsDraining) {
   for (int round = 0; round < 3; ++round) {
     advance(3ms);
+    // All that it had taken arrived long ago, and we have been slow to write more.
+    const std::array lanes{wire::LaneReport{.arrived_bytes = lane(2).channel->written_bytes,
+                                            .quiet_us = kLongQuietUs,
+                                            .generation = Generation{1},
+                                            .lane = LaneId{2}}};
     lane(2).room_bytes = 1;
     run(&lane(2));
-    tell(kFallback, forge::report(1_s, {kLongQuietUs, kLongQuietUs, kLongQuietUs, 0}));
+    tell(kFallback, forge::ack_with(1_s, {.lanes = lanes, .answers_probe = true}));
   }
   EXPECT_THAT(fabric(), ElementsAre(kSilent, kSilent, kUp));
   EXPECT_THAT(sent_on(kFallback), IsEmpty());
@@ -115,13 +106,15 @@ TEST_F(Jam, ButNotForEverIfNothingThatItTakesArrives) {
   const std::array fallback_alone{
       wire::LaneReport{.generation = Generation{1}, .lane = LaneId{kFallback}, .busy = true}};
   const Instant began = now;
-  while (fabric()[2] == kUp && now - began < 2 * kStoppedAfter) {
+  ASSERT_EQ(fabric()[2], kUp);
+  while (fabric()[2] == kUp && now - began < 2 * kTcpRecovery) {
     advance(kSlowestTick);
     lane(2).room_bytes = 1;
     run(&lane(2));
-    tell(kFallback, forge::ack_with(1_s, {.clock = now - began, .lanes = fallback_alone}));
+    tell(kFallback,
+         forge::ack_with(1_s,
+                         {.clock = now - began, .lanes = fallback_alone, .answers_probe = true}));
   }
-  EXPECT_GE(now - began, kLongestDoubt - kSlowestTick);
   EXPECT_LE(now - began, kLongestDoubt + 2 * kSlowestTick);
 }
 

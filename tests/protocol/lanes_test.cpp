@@ -139,8 +139,11 @@ class Stuck : public Lanes {
     advance(Tuning{}.probe_after);
   }
 
-  void report_last_lane(std::uint32_t quiet_us) {
-    tell(witness, forge::report(3_s, {0, 0, quiet_us}));
+  bool report_last_lane_until(std::uint32_t quiet_us, const std::function<bool()>& done) {
+    return answer_probes(witness, forge::report(3_s, {0, 0, quiet_us}), done);
+  }
+  bool silence_last_lane(std::uint32_t quiet_us = kLongQuietUs) {
+    return report_last_lane_until(quiet_us, [&] { return state_of(2) == LaneState::silent; });
   }
   OriginEnd& await_rival() {
     for (int step = 0; step < 200 && dials(2) == 1; ++step) advance(1ms);
@@ -159,8 +162,7 @@ TEST_F(Stuck, EveryLaneIsProbedOnceUntilItAnswers) {
 }
 
 TEST_F(Stuck, ALaneThatTheTargetCallsQuietLosesItsWorkUntilItAnswersAProbe) {
-  report_last_lane(kLongQuietUs);
-  EXPECT_EQ(state_of(2), LaneState::silent);
+  ASSERT_TRUE(silence_last_lane());
   put_block(0, 'b');
   send();
   EXPECT_THAT(suspect.take().sequences(), IsEmpty());
@@ -173,7 +175,7 @@ TEST_F(Stuck, ALaneThatTheTargetCallsQuietLosesItsWorkUntilItAnswersAProbe) {
 TEST_F(Stuck, AProbeThatLeftAheadOfTheLostWorkWillNotDo) {
   put_block(0, 'b');
   send();
-  report_last_lane(kLongQuietUs);
+  ASSERT_TRUE(silence_last_lane());
   suspect.take();
   tell(suspect, forge::report(3_s, {0, 0, 0}));
   EXPECT_EQ(state_of(2), LaneState::silent);
@@ -184,7 +186,7 @@ TEST_F(Stuck, AProbeThatLeftAheadOfTheLostWorkWillNotDo) {
 }
 
 TEST_F(Stuck, HavingAnsweredItHasItsWholeShareAgainAfterARest) {
-  report_last_lane(kLongQuietUs);
+  ASSERT_TRUE(silence_last_lane());
   tell(suspect, forge::report(4_s, {0, 0, 0}));
   advance(kLongestRest);
   Sequence floor = 4_s;
@@ -194,26 +196,28 @@ TEST_F(Stuck, HavingAnsweredItHasItsWholeShareAgainAfterARest) {
     send();
     floor = floor + 3;
     tell(0, forge::ack(floor));
+    // Its first answer was late, so it is asked whether its path has become longer.
+    if (suspect.channel->probe_composed_at != kNever)
+      tell(suspect, forge::report(floor, {0, 0, 0}));
     advance(kQueueTime);
   }
   EXPECT_THAT(suspect.take().sequences(), SizeIs(1));
 }
 
 TEST_F(Stuck, ALaneThatTheTargetHasHeardFromKeepsIt) {
-  report_last_lane(0);
-  EXPECT_EQ(state_of(2), LaneState::up);
+  EXPECT_FALSE(silence_last_lane(0));
   EXPECT_THAT(take_sent(), IsEmpty());
 }
 
 TEST_F(Stuck, SoDoesOneWhoseAnswerIsWaitingInOurOwnSocket) {
   suspect.unread = forge::ack(3_s);
-  report_last_lane(kLongQuietUs);
+  ASSERT_TRUE(report_last_lane_until(kLongQuietUs, [&] { return suspect.unread.empty(); }));
   EXPECT_EQ(state_of(2), LaneState::up);
 }
 
 TEST_F(Stuck, AndOneThatBringsPartOfAChunk) {
   suspect.trickled = true;
-  report_last_lane(kLongQuietUs);
+  ASSERT_TRUE(report_last_lane_until(kLongQuietUs, [&] { return !suspect.trickled; }));
   EXPECT_EQ(state_of(2), LaneState::up);
   EXPECT_THAT(take_sent(), IsEmpty());
 }
@@ -241,19 +245,9 @@ TEST_F(Stuck, TheRivalGoesIfTheOldConnectionIsMerelyBusy) {
   EXPECT_FALSE(suspect.is_closed());
 }
 
-TEST_F(Stuck, UnderCongestionARivalWinsEarlyOnlyIfTheOldConnectionHasEndedAtTheTarget) {
-  hedges.note_congestion(now);
-  advance(kStoppedAfter / 2 + 2 * kSlowestTick);
-  ASSERT_EQ(dials(0) + dials(2), 4U);
-  tell(lane(0), forge::welcome());
-  EXPECT_FALSE(witness.is_closed());
-  tell(lane(2), forge::welcome(wire::Verdict::welcome_alone));
-  EXPECT_TRUE(suspect.is_closed());
-}
-
 TEST_F(Stuck, TheEndpointFailsWhenNothingHasAnsweredForTwoSeconds) {
   advance(1s);
-  report_last_lane(0);
+  tell(witness, forge::report(3_s, {0, 0, 0}));
   advance(2s - 100us);
   EXPECT_THAT(outcomes(), IsEmpty());
   advance(100us);
@@ -406,7 +400,8 @@ TEST_F(Overloaded, AHandshakeThatHasBegunOutlivesAConnectionThatIsLongMute) {
   // It has outlived the dial after its own, which an unanswered rival does not.
   const auto& older = *std::ranges::find_if(
       ends, [](const OriginEnd& end) { return end.lane == 0 && !end.is_closed(); });
-  run_late_for(450ms, 0ms);
+  const std::size_t dialled = dials(0);
+  while (dials(0) == dialled) run_late_for(kSlowestTick, 0ms);
   EXPECT_FALSE(older.is_closed());
 }
 

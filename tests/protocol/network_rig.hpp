@@ -12,8 +12,7 @@ namespace stile::protocol {
   return {.piece_bytes = kPieceBytes,
           .bundle_bytes = 4 * kPieceBytes,
           .opening_bytes = 32 * kPieceBytes,
-          .window_bytes = 128 * kPieceBytes,
-          .turn_bytes = 512 * kPieceBytes};
+          .window_bytes = 128 * kPieceBytes};
 }
 
 class NetworkRig {

@@ -1,10 +1,7 @@
 // The networks of tests/pushback, at a sixteenth, on a clock that a busy machine does not change.
-// Here are the policies that real clocks break by chance: who goes first, by which lane, and what
-// is sent twice.
-#include <numeric>
-
+// Here are the policies that real clocks break by chance: which lane carries what, and what is
+// sent twice.
 #include "network_rig.hpp"
-#include "protocol/turns.hpp"
 
 namespace stile::protocol {
 namespace {
@@ -17,32 +14,26 @@ double share(std::uint64_t part, std::uint64_t whole) {
   return static_cast<double>(part) / static_cast<double>(whole);
 }
 
-/// Endpoints whose lanes all cross one node's link, and that node's line.
-class CrowdedLink : public testing::TestWithParam<Held> {
+/// Endpoints whose lanes all cross one node's link.
+class CrowdedLink : public testing::Test {
  protected:
   static constexpr unsigned kBlocks = 16;
 
-  struct Sender : NetworkRig, Turns::Place {};
-
-  /// When each train ended, in blocks of them all. Each begins so many after the last.
-  std::vector<std::uint64_t> run_trains(std::size_t count, std::uint64_t lead_blocks) {
+  /// Each begins so many blocks after the last.
+  void run_trains(std::size_t count, std::uint64_t lead_blocks) {
     senders_.resize(count);
-    std::vector<std::uint64_t> ends(count);
     std::size_t begun = 0;
     for (const Instant until = now() + 60s; arrived() < count * kBlocks && now() < until;) {
       if (begun < count && arrived() >= begun * lead_blocks) senders_[begun++].hand_off(kBlocks);
-      step();
-      for (std::size_t at = 0; at < count; ++at) {
-        if (ends[at] == 0 && senders_[at].to.counter() == kBlocks) ends[at] = arrived();
-      }
+      give_the_link_to_the_next_lane();
+      for (NetworkRig& sender : senders_) sender.advance(kStep);
     }
     EXPECT_EQ(arrived(), count * kBlocks);
-    return ends;
   }
 
   [[nodiscard]] std::uint64_t total(std::uint64_t Counters::*counter) const {
     std::uint64_t sum = 0;
-    for (const Sender& sender : senders_) sum += sender.counters().*counter;
+    for (const NetworkRig& sender : senders_) sum += sender.counters().*counter;
     return sum;
   }
 
@@ -50,31 +41,16 @@ class CrowdedLink : public testing::TestWithParam<Held> {
   [[nodiscard]] Instant now() const { return senders_[0].from.now; }
   [[nodiscard]] std::uint64_t arrived() const {
     std::uint64_t blocks = 0;
-    for (const Sender& sender : senders_) blocks += sender.to.counter();
+    for (const NetworkRig& sender : senders_) blocks += sender.to.counter();
     return blocks;
-  }
-
-  void step() {
-    give_the_link_to_the_next_lane();
-    for (Sender& sender : senders_) {
-      sender.advance(kStep);
-      const auto train = GetParam() == Held::by_target ? sender.to.target.poll_train()
-                                                       : sender.from.origin.poll_train();
-      if (!train) continue;
-      turns_.update(sender, *train, now());
-      tell(sender);
-    }
-    while (now() >= turns_.deadline()) {
-      if (Turns::Place* place = turns_.poll_release(now())) tell(static_cast<Sender&>(*place));
-    }
   }
 
   /// Those with something to send have it for a step each.
   void give_the_link_to_the_next_lane() {
-    for (Sender& sender : senders_) sender.set_rates(Rate(0));
+    for (NetworkRig& sender : senders_) sender.set_rates(Rate(0));
     for (std::size_t tried = 0; tried < senders_.size() * kLanes; ++tried) {
       const unsigned lane = ++next_ % kLanes;
-      Sender& sender = senders_[next_ / kLanes % senders_.size()];
+      NetworkRig& sender = senders_[next_ / kLanes % senders_.size()];
       const auto waits = [&](const OriginEnd& end) {
         return end.lane == lane && !end.is_closed() && !end.written.empty();
       };
@@ -84,51 +60,17 @@ class CrowdedLink : public testing::TestWithParam<Held> {
     }
   }
 
-  void tell(Sender& sender) const {
-    if (GetParam() == Held::by_target) {
-      sender.to.target.set_held(sender.is_held(), sender.to.now);
-      sender.to.run();
-    } else {
-      sender.from.origin.set_held(sender.is_held(), sender.from.now);
-      sender.from.run();
-    }
-  }
-
   static constexpr unsigned kLanes = 4;
-  const Tuning tuning_ = miniature();
-  std::deque<Sender> senders_;
-  Turns turns_{tuning_};
+  std::deque<NetworkRig> senders_;
   std::size_t next_ = 0;
 };
 
 // This link loses nothing. The simulator's congested weather has the same bounds where they do.
-TEST_P(CrowdedLink, IsNotTakenForAFault) {
+TEST_F(CrowdedLink, IsNotTakenForAFault) {
   run_trains(8, 1);
   EXPECT_LT(share(total(&Counters::reissued_bytes), total(&Counters::payload_bytes)), 0.01);
   EXPECT_LE(total(&Counters::lanes_replaced), 1U);
 }
-
-TEST_P(CrowdedLink, LetsTheOldestTrainsEndFirst) {
-  constexpr std::size_t kTrains = 16;
-  const std::vector<std::uint64_t> ends = run_trains(kTrains, 3);
-  SCOPED_TRACE(testing::PrintToString(ends));
-
-  // Any one train may be passed: a few go at a time, and one with less left goes before one that is
-  // only a little older. In an order that ignored age, half of all pairs would be reversed.
-  std::size_t reversed = 0;
-  for (auto older = ends.begin(); older != ends.end(); ++older) {
-    reversed += std::count_if(older, ends.end(), [&](std::uint64_t end) { return end < *older; });
-  }
-  EXPECT_LT(share(reversed, kTrains * (kTrains - 1) / 2), 0.3);
-
-  // Sharing the link evenly keeps the order too, but then they all end late: on average at 0.7 to
-  // 0.9 of the whole. One at a time would make it 0.53.
-  const std::uint64_t sum = std::accumulate(ends.begin(), ends.end(), std::uint64_t{0});
-  EXPECT_LT(share(sum / kTrains, kTrains * kBlocks), 0.69);
-}
-
-INSTANTIATE_TEST_SUITE_P(, CrowdedLink, testing::Values(Held::by_target, Held::by_own_node),
-                         [](const auto& each) { return std::string(name(each.param)); });
 
 struct Ailment {
   const char* name;
@@ -138,6 +80,7 @@ struct Ailment {
   /// One piece in twenty is lost, and the lane stands still for so long while TCP repairs that.
   Duration loss_costs{};
   double most_share = 0.1;  ///< Of the bytes. An even share is a third.
+  bool is_slow = true;      ///< It can carry under a quarter of that.
 };
 
 /// One lane of three works, but badly.
@@ -211,12 +154,12 @@ TEST_P(PoorLane, LosesItsShareWhenItTurnsBadAndRegainsItWhenMended) {
   train(200ms);
   ASSERT_GT(share(sent_bytes(kBadLane), counters().payload_bytes), kRealShare);
   spoil();
-  train_until(LaneState::slow);
+  if (GetParam().is_slow) train_until(LaneState::slow);
   const Stretch stretch = watch_a_stretch();
   EXPECT_LT(stretch.on_bad_lane, GetParam().most_share);
   EXPECT_LT(stretch.reissued, 0.02);
   // An alert needs it to stay so, and not to come and go.
-  EXPECT_GT(stretch.called_slow, 0.75);
+  EXPECT_GE(stretch.called_slow, GetParam().is_slow ? 0.75 : 0);
 
   mend();
   train_until(LaneState::up);
@@ -241,7 +184,9 @@ INSTANTIATE_TEST_SUITE_P(
         Ailment{.name = "Losing5PercentBriefly",
                 .sound = mbit(1500),
                 .loss_costs = 20ms,
-                .most_share = 1.25 * 390 / 3390},
+                .most_share = 1.25 * 390 / 3390,
+                .is_slow = false},
+        Ailment{.name = "Losing5PercentFor40ms", .sound = mbit(1500), .loss_costs = 40ms},
         Ailment{.name = "Longer20ms", .longer = 20ms}),
     [](const auto& each) { return each.param.name; });
 

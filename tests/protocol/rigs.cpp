@@ -32,7 +32,7 @@ void make(std::span<const Copy> copies) {
 }  // namespace
 
 OriginRig::OriginRig(const Tuning& tuning)
-    : settings(tuning), origin(EndpointId{1}, {false, false, false, true}, settings, hedges) {}
+    : settings(tuning), origin(EndpointId{1}, {false, false, false, true}, settings) {}
 
 void OriginRig::connect() {
   origin.reset({});
@@ -158,9 +158,13 @@ void OriginRig::end_copy(OriginEnd& end) {
   origin.end_copy(*end.channel, now);
 }
 
-void OriginRig::spend_budget() {
-  while (hedges.spend(1)) {
+bool OriginRig::answer_probes(OriginEnd& witness, const Buffer& report,
+                              const std::function<bool()>& done) {
+  for (const Instant until = now + 10ms; now < until; advance(kStep)) {
+    if (witness.channel->probe_composed_at != kNever) tell(witness, report);
+    if (done()) return true;
   }
+  return false;
 }
 
 OriginEnd& OriginRig::lane(unsigned index) {
@@ -200,7 +204,7 @@ std::vector<Errc> OriginRig::outcomes() {
 
 EndpointSnapshot OriginRig::state() const {
   EndpointSnapshot snapshot;
-  origin.describe(snapshot, now);
+  origin.describe(snapshot);
   return snapshot;
 }
 

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <functional>
 #include <map>
 
 #include "frames.hpp"
@@ -70,8 +71,9 @@ class OriginRig {
   /// Serves this end, and then whichever are woken, a write each in turn.
   void run(OriginEnd* first = nullptr);
   void end_copy(OriginEnd& end);
-  /// Leaves nothing to pay for a hedge with.
-  void spend_budget();
+  /// No path is late until a sibling has answered a probe that left after its timeout. So this
+  /// answers each probe on `witness` with `report`, until `done`. False if that takes a lapse.
+  bool answer_probes(OriginEnd& witness, const Buffer& report, const std::function<bool()>& done);
 
   /// The lane's newest connection.
   [[nodiscard]] OriginEnd& lane(unsigned index);
@@ -84,7 +86,6 @@ class OriginRig {
   [[nodiscard]] EndpointSnapshot state() const;
 
   const Tuning settings;
-  HedgeBudget hedges;
   Origin origin;
   Instant now = Instant{} + 1h;
   std::deque<OriginEnd> ends;  ///< In the order dialled.

@@ -38,9 +38,8 @@ TEST_F(Room, ItBoundsWhatIsUnacknowledged) {
   EXPECT_THAT(take_sent(), ElementsAre(5, 6));
 }
 
-TEST_F(Room, SoItDoesOnACongestedNetworkFromTheFirstPiece) {
+TEST_F(Room, SoItDoesFromTheFirstPiece) {
   tell(0, ack_with_room(3_s, bytes_in(2)));
-  hedges.note_congestion(now);
   send_pieces(6);
   EXPECT_THAT(take_sent(), ElementsAre(3, 4));
 }
@@ -88,10 +87,18 @@ std::size_t opening_pieces(std::uint32_t room_bytes) {
   rig.origin.reset({});
   rig.send();
   rig.advance(2ms);
-  const wire::Welcome welcome{
-      .incarnation = kIncarnation, .session = kSession, .opening_bytes = room_bytes};
-  for (const unsigned index : {0, 1, 2}) {
-    rig.tell(index, forge::frame(wire::FrameType::welcome, bytes_of(welcome)));
+  for (const unsigned index : {0, 1, 2}) rig.tell(index, forge::welcome());
+  // It has shown that it can carry what it is given in little more than a round trip.
+  for (int block = 0; block < 12; ++block) {
+    rig.put(0, 'a');
+    rig.send();
+  }
+  while (!rig.origin.idle()) {
+    rig.advance(2ms);
+    const wire::Ack ack{.floor = Sequence{rig.take_sent().back() + 1},
+                        .rejected = Sequence::none,
+                        .room = {.opening_bytes = room_bytes}};
+    rig.tell(0, forge::frame(wire::FrameType::ack, bytes_of(ack)));
   }
   for (int piece = 0; piece < 12; ++piece) {
     rig.put(0, 'a');

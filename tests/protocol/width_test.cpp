@@ -1,4 +1,4 @@
-#include "protocol/width.hpp"
+#include "protocol/multipath/width.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
-// More is offered than a link carries, and nothing is wrong. The order in which trains end, and how
-// much is sent twice, are judged in tests/protocol/pushback_test.cpp: a busy machine changes both.
+// More is offered than a link carries, and nothing is wrong. How much is sent twice is judged in
+// tests/protocol/pushback_test.cpp: a busy machine changes that.
 #include "crowded_link.hpp"
 
 namespace stile::test {
 namespace {
 
-using SideAndBuffer = std::tuple<Held, std::chrono::milliseconds>;
+using SideAndBuffer = std::tuple<Crowded, std::chrono::milliseconds>;
 
 class Congestion : public CrowdedLink, public testing::WithParamInterface<SideAndBuffer> {
  protected:
@@ -50,7 +50,7 @@ TEST_P(Congestion, ByTrainsThatNeverEndStarvesNobody) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, Congestion,
-                         testing::Combine(testing::Values(Held::by_target, Held::by_own_node),
+                         testing::Combine(testing::Values(Crowded::target, Crowded::origin),
                                           testing::Values(5ms, 50ms)),
                          [](const auto& each) {
                            return name_of_side(std::get<0>(each.param)) + "With" +

@@ -5,6 +5,8 @@
 
 namespace stile::test {
 
+enum class Crowded : std::uint8_t { target, origin };
+
 class CrowdedLink : public ShapedNetwork {
  protected:
   /// The two ends of a train. One is the crowded node, and the other is used for nothing else.
@@ -13,10 +15,10 @@ class CrowdedLink : public ShapedNetwork {
     PeerProcess& target;
   };
 
-  /// `side` is the hold that the crowding should cause. Every node gets the same kind of link.
-  std::vector<Route> lay_routes(std::size_t count, Held side, Link link) {
-    Node* one_origin = side == Held::by_own_node ? &start_node(host_behind(link)) : nullptr;
-    PeerProcess* one_target = side == Held::by_target ? &start_process(host_behind(link)) : nullptr;
+  /// Every node gets the same kind of link.
+  std::vector<Route> lay_routes(std::size_t count, Crowded side, Link link) {
+    Node* one_origin = side == Crowded::origin ? &start_node(host_behind(link)) : nullptr;
+    PeerProcess* one_target = side == Crowded::target ? &start_process(host_behind(link)) : nullptr;
     std::vector<Route> routes;
     while (routes.size() < count) {
       routes.push_back({one_origin != nullptr ? *one_origin : start_node(host_behind(link)),
@@ -36,8 +38,8 @@ class CrowdedLink : public ShapedNetwork {
   std::uint64_t next_at_ = 0;
 };
 
-[[nodiscard]] inline std::string name_of_side(Held side) {
-  return side == Held::by_target ? "IntoOneTarget" : "OutOfOneOrigin";
+[[nodiscard]] inline std::string name_of_side(Crowded side) {
+  return side == Crowded::target ? "IntoOneTarget" : "OutOfOneOrigin";
 }
 
 }  // namespace stile::test

@@ -76,7 +76,6 @@ class Peer {
       reply.origins.connections += origin.connections;
       reply.origins.held_operations += origin.held_operations;
       reply.origins.kept_results += origin.kept_results;
-      reply.origins.held += origin.held ? 1 : 0;
     }
     for (const LaneTotals& lane : snapshot.lanes) {
       reply.damage_reports += lane.changes[static_cast<std::size_t>(LaneEvent::damaged)];

@@ -69,7 +69,6 @@ struct OriginSums {
   std::uint64_t connections = 0;
   std::uint64_t held_operations = 0;
   std::uint64_t kept_results = 0;
-  std::uint64_t held = 0;
 };
 
 struct Reply {

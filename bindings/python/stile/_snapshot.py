@@ -33,7 +33,7 @@ class LaneSnapshot:
 class EndpointSnapshot:
     """One of this node's endpoints. Large operations count once for each 64 KiB piece.
 
-    `held` says who has held its bulk work back behind older trains, for `held_for` seconds so far.
+    Nothing holds work back yet, so `held` is always "no" and `held_for` zero.
     """
 
     peer: Address

@@ -65,12 +65,12 @@ typedef struct stile_lane_snapshot {
   unsigned streams;           ///< Its connections that are up.
 } stile_lane_snapshot;
 
-/// Who holds an endpoint's bulk work back, on purpose. The time counts toward no deadline.
+/// Who holds an endpoint's work back, on purpose. Nothing does yet, so it is always STILE_HELD_NO.
 typedef int stile_held;
 enum {
   STILE_HELD_NO,
-  STILE_HELD_BY_TARGET,    ///< Other origins' older work fills the link into the peer.
-  STILE_HELD_BY_OWN_NODE,  ///< Other endpoints' older work fills the link out of this node.
+  STILE_HELD_BY_TARGET,
+  STILE_HELD_BY_OWN_NODE,
 };
 
 /// Such as "by_target". The text is static.
@@ -87,7 +87,7 @@ typedef struct stile_endpoint_snapshot {
   size_t lane_count;
   stile_histogram fence_waits;
   stile_held held;
-  int64_t held_for_ns;  ///< How long the present hold has lasted.
+  int64_t held_for_ns;  ///< How long the present hold has lasted. Zero for now.
 } stile_endpoint_snapshot;
 
 typedef struct stile_inbound_lane_snapshot {
@@ -105,7 +105,7 @@ typedef struct stile_origin_snapshot {
   uint64_t kept_results;
   const stile_inbound_lane_snapshot* lanes;
   size_t lane_count;
-  bool held;  ///< This node has told it to wait for older trains.
+  bool held;  ///< This node holds its work back. False for now.
 } stile_origin_snapshot;
 
 /// One lane, over all the endpoints and origins that there have been.

@@ -1,7 +1,7 @@
 """Judges a history against the promises. It knows Stile only from its public documents."""
 
 from . import congested_coverage, coverage, health, memory, saturated_coverage, wide_coverage
-from . import batches, damage, failover, holds  # noqa: F401 (they add rules)
+from . import batches, damage, failover, trains  # noqa: F401 (they add rules)
 from . import identity, linearizability, outcomes, widths  # noqa: F401
 from .history import load  # noqa: F401
 from .rules import RULES, Promise, promises_tested

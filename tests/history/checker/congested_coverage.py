@@ -1,9 +1,9 @@
-"""What a run on congested links exercised. One in which nothing was held does not pass."""
+"""What a run on congested links exercised."""
 
 from collections import Counter
 
-from . import batches, failover, health, holds, outcomes
-from .history import BY_OWN_NODE, BY_TARGET, SECOND
+from . import batches, failover, health, outcomes, trains
+from .history import SECOND, TRAIN_KINDS
 from .timeline import Timeline
 
 FAULTS = """blip reset drop loss squeeze fabric_outage short_outage short_stop unseen_restart
@@ -11,8 +11,7 @@ FAULTS = """blip reset drop loss squeeze fabric_outage short_outage short_stop u
 FATAL = ("long_outage", "long_stop", "long_death")
 STEPS = "handoff haul layer get flood probe volley reset churn".split()
 RECORDS = "block layers after_revoke after_reset closed".split()
-COUNTERS = "holds reissued_operations lanes_replaced duplicates_dropped".split()
-NO_PROGRESS_NS = 30 * SECOND
+COUNTERS = "reissued_operations lanes_replaced duplicates_dropped".split()
 
 
 def _work(history):
@@ -58,61 +57,31 @@ def _faults(history):
     )
 
 
-def _holds(history):
-    timeline = Timeline(history)
-    unbroken = [hold for stream in holds.trains(history) for hold in holds.unbroken_holds(stream)]
-    for by, name in [(BY_TARGET, "its target"), (BY_OWN_NODE, "its own node")]:
-        yield f"holds by {name} of over a second", sum(
-            whose == by and last_ns - first_ns > SECOND for whose, first_ns, last_ns in unbroken
-        )
-    survived = [
-        timeline.maybe_held(stream).within(start_ns, end_ns)
-        for stream in holds.trains(history)
-        for step, start_ns, end_ns in holds.standstills(stream)
-        if step.ok
-    ]
-    besieged = any(len(convoy.senders) > 1 for convoy in history.records["convoy"])
-    for limit_ns in [outcomes.PEER_TIMEOUT_NS] + [NO_PROGRESS_NS] * besieged:
-        yield f"steps that succeeded after {limit_ns // SECOND} s of holds", sum(
-            held_ns > limit_ns for held_ns in survived
-        )
-    yield "standstills in which a sibling sent 16 MiB", sum(
-        most_bytes >= 16 * holds.MIB for _, most_bytes in holds.overtakings(history)
-    )
-    cuts = Counter(cut.what or "close" for _, cut in holds.cuts_during_a_hold(history))
+def _cuts(history):
+    cuts = Counter(cut.what or "close" for _, cut in trains.cuts_in_mid_train(history))
     for what in ("reset", "close"):
-        yield f"holds ended by a {what}", cuts[what]
+        yield f"trains ended by a {what}", cuts[what]
 
 
 def _losses(history):
-    timeline = Timeline(history)
-
-    def held_when(stream, fault):
-        return timeline.maybe_held(stream).within(fault.at_most[0], fault.at_most[0] + 1) > 0
-
     fatal = [fault for fault in history.records["fault"] if fault.name in FATAL]
-    yield "peers that were lost during a hold, and reported", sum(
-        fault.node == f.step.stream.target and held_when(f.step.stream, fault)
+    yield "peers that were lost in mid-train, and reported", sum(
+        fault.node == f.step.stream.target and f.step.stream.kind in TRAIN_KINDS
         for f in outcomes.failures(history)
         for fault in fatal
         if f.cause == "peer_failed" and fault.at_most[0] < f.step.done_ns < fault.at_most[1]
     )
     if history.untimed:
-        return  # Whose turn it is shows only if blocks complete at some rate.
-    yield "senders that were lost in their turn, while others were held", sum(
-        _had_its_turn(history, fault)
-        and any(
-            held_when(stream, fault)
-            for stream in holds.trains(history)
-            if stream.target == convoy.target and stream.life.node != fault.node
-        )
+        return  # That a convoy is moving shows only if blocks complete at some rate.
+    yield "senders that were lost while their convoy was moving", sum(
+        _was_hauling(history, fault)
         for convoy in history.records["convoy"]
         for fault in fatal
         if fault.node in convoy.senders and convoy.since_ns < fault.at_most[0] < convoy.at_ns
     )
 
 
-def _had_its_turn(history, fault):
+def _was_hauling(history, fault):
     return any(
         0 < fault.at_most[0] - step.done_ns < SECOND // 2
         for step in history.steps["haul"]
@@ -121,5 +90,5 @@ def _had_its_turn(history, fault):
 
 
 def measure(history):
-    parts = _work, _batches, _faults, _holds, _losses
+    parts = _work, _batches, _faults, _cuts, _losses
     return dict(item for part in parts for item in part(history))

@@ -78,10 +78,10 @@ def memory_does_not_grow_with_the_bytes_queued(history):
 
 
 def _steps_longer_than(history, limit_ns):
-    """A hold does not count. Nor, in a train on a congested link, does the train's own length."""
+    """In a train on a congested link, the train's own length does not count."""
     timeline = Timeline(history)
     for stream in history.streams.values():
-        held_up = timeline.either_held_up(stream.life, stream.target) | timeline.maybe_held(stream)
+        held_up = timeline.either_held_up(stream.life, stream.target)
         end_ns = 0
         for step in stream.steps:
             start_ns = max(step.issue.at_ns, end_ns if stream.kind in TRAIN_KINDS else 0)

@@ -9,7 +9,6 @@ from dataclasses import dataclass, field
 MS = 1_000_000
 SECOND = 1000 * MS
 
-BY_TARGET, BY_OWN_NODE = 1, 2  # As stile::Held numbers them.
 # The work that overloads congested links. No other run has any.
 TRAIN_KINDS = ("first_train", "second_train", "batches", "convoy")
 
@@ -41,7 +40,6 @@ class Life:
     stolen: list = field(default_factory=list)
     traffic: list = field(default_factory=list)
     tallies: list = field(default_factory=list)  # The node's counters, every tenth of a second.
-    looks: list = field(default_factory=list)  # At its holds, if the links are congested.
     widths: list = field(default_factory=list)  # Looks at its streams and threads, if it is wide.
     censuses: list = field(default_factory=list)  # Of its descriptors, likewise.
     endpoints: dict = field(default_factory=dict)  # The stream of each id in its snapshots.
@@ -60,22 +58,10 @@ class Stream:
     kind: str
     steps: list = field(default_factory=list)
     closings: dict = field(default_factory=dict)  # By the number of the step that came next.
-    holds: list = field(default_factory=list)
 
     def __repr__(self):
         number = self.steps[0].issue.stream if self.steps else None
         return f"stream {number} ({self.kind}) of life {self.life.number} to node {self.target}"
-
-
-@dataclass(eq=False)
-class Hold:
-    """One look that found an endpoint held, and the looks on either side of it."""
-
-    by: int
-    for_ns: int
-    look: Record
-    before: Record = field(repr=False)
-    after: Record = field(repr=False)
 
 
 @dataclass(eq=False)
@@ -182,8 +168,6 @@ class History:
                 life.stolen.append((record.since_ns, record.at_ns))
             case "traffic":
                 life.traffic.append(record)
-            case "holds":
-                life.looks.append(record)
             case "widths":
                 life.widths.append(record)
             case "census":
@@ -199,14 +183,6 @@ class History:
                 self.records[record.is_a].append(record)
                 if record.is_a == "revoked":
                     self.window(record.window).revoked_ns = record.at_ns
-
-    def join_holds(self, life):
-        first = Record({"since_ns": life.start.at_ns})
-        last = Record({"at_ns": life.end.at_ns})
-        for before, look, after in zip([first, *life.looks], life.looks, [*life.looks[1:], last]):
-            for endpoint, by, for_ns in look.held:
-                stream = self.streams[life.endpoints[endpoint]]
-                stream.holds.append(Hold(by, for_ns, look, before, after))
 
     def _add_step(self, what, life, stream, issue):
         step = Step(life, stream, self.window(issue.window), issue)
@@ -230,5 +206,4 @@ def load(directory):
         life.stderr = (directory / f"life-{life.number}.stderr").read_text(errors="replace")
         for record in _records(directory / f"life-{life.number}.jsonl"):
             history.add_from_client(life, record)
-        history.join_holds(life)
     return history

@@ -13,7 +13,6 @@ CLOCK_ERROR_NS = 20 * MS
 LATENESS_NS = 300 * MS  # From a deadline to the caller having the completion.
 DISCOVERY_NS = 350 * MS  # To find that a lane works again. A 1.5 s outage leaves 500 ms.
 OVERDUE_NS = PEER_TIMEOUT_NS + LATENESS_NS
-HELD_LATENESS_NS = 200 * MS  # A held endpoint "learns of a death up to 0.2 s later".
 
 
 @dataclass
@@ -115,13 +114,8 @@ def _long_steps(history):
     return [s for s in history.finished() if s.stream and s.done_ns - s.issue.at_ns > OVERDUE_NS]
 
 
-def _grace_ns(timeline, step, start, end):
-    return min(HELD_LATENESS_NS, timeline.maybe_held(step.stream).within(start, end))
-
-
 def _waited_ns(timeline, step, start, end):
-    excused_ns = timeline.held_up(step.life).within(start, end)
-    return end - start - excused_ns - _grace_ns(timeline, step, start, end)
+    return end - start - timeline.held_up(step.life).within(start, end)
 
 
 @rule(Promise.NOTHING_HANGS, timed=True)
@@ -176,12 +170,6 @@ def peer_restarted_takes_a_restart(history):
             yield failure.step
 
 
-def _was_reset_against(heir, step):
-    """Then the endpoint has met the replacement, and work with a stale key waits for its turn."""
-    resets = [s for s in step.stream.steps[: step.issue.step] if s.issue.what == "reset"]
-    return bool(resets) and resets[-1].ok and heir.listening.at_ns <= resets[-1].done_ns
-
-
 @rule(Promise.DEATH, timed=True)
 def meeting_the_replacement_ends_the_wait(history):
     timeline = Timeline(history)
@@ -193,10 +181,7 @@ def meeting_the_replacement_ends_the_wait(history):
             if step.stream and step.done and step.done_ns - start_ns > DISCOVERY_NS:
                 unreachable = timeline.maybe_unreachable(step.life, step.stream.target)
                 excused = unreachable | timeline.held_up(step.life)
-                if step.stream.holds and _was_reset_against(heir, step):
-                    excused |= timeline.maybe_held(step.stream)
-                allowed_ns = DISCOVERY_NS + _grace_ns(timeline, step, start_ns, step.done_ns)
-                if (~excused).within(start_ns, step.done_ns) > allowed_ns + LATENESS_NS:
+                if (~excused).within(start_ns, step.done_ns) > DISCOVERY_NS + LATENESS_NS:
                     yield step
 
 

@@ -14,7 +14,7 @@ class Promise(Enum):
     ERRORS_STICK = "8. If an operation is not applied, nothing fenced behind it is"
     DOUBT_ENDS = "9. Both sides can end the doubt"
     DAMAGE = "10. Damage is never announced"
-    HOLDS = "6. A hold is visible, has a reason, and ends"
+    SHARING = "Nobody starves on a full link"
     BATCHES = "A batch may be of any length"
     WIDTH = "Streams and threads are bounded, and given back"
     IDENTITY = "Only the peer answers for the peer"
@@ -24,7 +24,7 @@ class Promise(Enum):
 
 
 # Each kind of run leaves out the promises that it puts to no test.
-ONLY_CONGESTED = (Promise.HOLDS, Promise.BATCHES)
+ONLY_CONGESTED = (Promise.SHARING, Promise.BATCHES)
 NEVER_CONGESTED = (Promise.IDENTITY, Promise.OPERATIONS)
 ONLY_WIDE = (Promise.WIDTH,)
 RULES = []

@@ -65,11 +65,6 @@ class Timeline:
         return self.held_up(life) | self._gaps(target)
 
     @functools.cache
-    def maybe_held(self, stream):
-        """When its node's snapshots leave room for the endpoint to have been held for its turn."""
-        return Spans((hold.before.since_ns, hold.after.at_ns) for hold in stream.holds)
-
-    @functools.cache
     def maybe_unreachable(self, life, target):
         """When no lane from `life` to `target` need have worked.
 

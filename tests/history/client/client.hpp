@@ -126,9 +126,6 @@ void run_crowd_target(const std::stop_token& stop, Client& client);
 /// Keeps a crowd of endpoints to one peer busy.
 void run_crowd(const std::stop_token& stop, Client& client, unsigned target);
 
-/// Records which endpoints the node's snapshots show to be held.
-void run_hold_watch(const std::stop_token& stop, Client& client);
-
 /// Records the streams and threads that the node's snapshots show, and its descriptors.
 void run_width_watch(const std::stop_token& stop, Client& client);
 

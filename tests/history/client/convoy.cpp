@@ -1,5 +1,5 @@
 // A convoy is many endpoints to one peer, each with a backlog that outlasts the episode. They
-// become the oldest trains on both links, take every turn, and would keep them if they could.
+// fill both links, and would keep them if they could.
 #include <fstream>
 #include <thread>
 
@@ -26,7 +26,7 @@ Order current_order(const Options& options) {
   return file >> order.number >> order.target >> order.endpoints ? order : Order{};
 }
 
-/// Most are held when they are stopped. Half end that by a reset, and half by closing.
+/// Most have a backlog when they are stopped. Half end that by a reset, and half by closing.
 void haul(const std::stop_token& stop, Client& client, unsigned target, const Window& window,
           std::span<const std::byte> block, bool reset) {
   Stream stream(client, target, Kind::convoy);

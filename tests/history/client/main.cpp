@@ -99,7 +99,6 @@ void run(const Options& options) {
   servers.emplace_back(run_arena, std::ref(client));
   servers.emplace_back(run_stirrer, std::ref(client));
   if (options.congested) {
-    servers.emplace_back(run_hold_watch, std::ref(client));
     servers.emplace_back(run_convoys, std::ref(client));
   } else if (options.wide) {
     servers.emplace_back(run_width_watch, std::ref(client));

@@ -118,9 +118,7 @@ void Stream::reconnect(stile::Address peer) {
 }
 
 stile::Endpoint Stream::connect(const stile::Address& peer) {
-  if (client_.options.congested || client_.options.wide) {
-    return connect_and_identify(client_, id_, peer, completions_);
-  }
+  if (client_.options.wide) return connect_and_identify(client_, id_, peer, completions_);
   return client_.node.connect(peer, completions_);
 }
 

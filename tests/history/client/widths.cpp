@@ -85,4 +85,20 @@ void run_width_watch(const std::stop_token& stop, Client& client) {
   }
 }
 
+// An endpoint does not say what its id is, so it is the one that was not there before.
+stile::Endpoint connect_and_identify(Client& client, std::uint32_t stream,
+                                     const stile::Address& peer,
+                                     const stile::CompletionQueue& completions) {
+  const std::lock_guard lock(client.connecting);
+  const auto before = client.node.snapshot().endpoints;
+  auto endpoint = client.node.connect(peer, completions);
+  auto added = client.node.snapshot().endpoints;
+  std::erase_if(added, [&](const auto& each) {
+    return std::ranges::count(before, each.id, &stile::EndpointSnapshot::id) > 0;
+  });
+  if (added.size() != 1) give_up("a new endpoint is not in the next snapshot, or not alone");
+  client.recorder.write(Record("endpoint").with("stream", stream).with("id", added.front().id));
+  return endpoint;
+}
+
 }  // namespace history

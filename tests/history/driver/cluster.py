@@ -79,10 +79,6 @@ class Cluster:
 
             self._await(process, is_moving)
 
-    def await_that(self, node, condition):
-        """Returns once the node has brought that about, or clearly never will."""
-        self._await(self._running[node][1], condition)
-
     @contextlib.contextmanager
     def following(self, node, is_a):
         """Gives a function that returns the node's records of that kind, from now on."""

@@ -11,13 +11,12 @@ LANE_MBIT_S = 200
 SLOW_NODE, SLOW_LANE, SLOW_MBIT_S = 1, 2, 10
 SQUEEZED_MBIT_S = 2
 
-# Four times as many as may move at once. At 32 MiB a turn, the last waits for several seconds.
 CONVOY_ENDPOINTS = 12
 # Most of what even the slow node's link has left for trains.
 HAULS_PER_SECOND = 10
-# A train that kept its turn for this long would send far more than is its due.
+# A train that kept the link for this long would send far more than is its due.
 ROUND_MS = 6000
-# From each of three nodes. Together their turns take longer than the 30 s that bound other waits.
+# From each of three nodes.
 SIEGE_ENDPOINTS, SIEGE_MS = 32, 45_000
 
 
@@ -28,14 +27,6 @@ def usual_mbit_s(node, lane):
 def shape(network):
     for node, lane in itertools.product(NODES, LANES):
         network.shape(node, lane, usual_mbit_s(node, lane))
-
-
-def _is_mostly_held(streams, endpoints, looks):
-    """Half a convoy will be reset and half closed, so this means that some of each are held."""
-    convoy = {each["stream"] for each in streams if each["kind"] == "convoy"}
-    ids = {each["id"] for each in endpoints if each["stream"] in convoy}
-    held = {endpoint for look in looks[-1:] for endpoint, _, _ in look["held"]}
-    return len(ids & held) > CONVOY_ENDPOINTS // 2
 
 
 class Congestion(Episodes):
@@ -69,8 +60,8 @@ class Congestion(Episodes):
         with self._convoy([node for node in NODES if node != target], target, SIEGE_ENDPOINTS):
             sleep_ms(SIEGE_MS)
 
-    def mute_a_held_sender(self):
-        """Its targets can still tell it to hold or to go, but that answers nothing that it asks."""
+    def mute_a_sender(self):
+        """Its targets can still send it news, but that answers nothing that it asks."""
         sender = self._victim()
         with self._convoy([sender], self._other_than(sender)):
             sleep_ms(1000)
@@ -87,7 +78,7 @@ class Congestion(Episodes):
         self._note("squeeze", victim, [], [before, monotonic_ns()])
 
     def _stop_the_sender_and_kill_it(self):
-        """Each time, its convoy has the turns."""
+        """Each time, its convoy is moving."""
         sender = self._random.choice(MORTAL)
         with self._convoy([sender], self._other_than(sender)):
             self._cluster.await_hauls(sender, HAULS_PER_SECOND)
@@ -103,20 +94,12 @@ class Congestion(Episodes):
             self._cut_off(sender)
 
     def _call_off_a_convoy(self):
-        """Three times, since there are moments at which none of it is held."""
         sender, target = self._random.sample(NODES, 2)
         for _ in range(3):
-            with (
-                self._cluster.following(sender, "stream") as streams,
-                self._cluster.following(sender, "endpoint") as ids,
-                self._cluster.following(sender, "holds") as looks,
-                self._convoy([sender], target),
-            ):
+            with self._convoy([sender], target):
                 sleep_ms(600)
-                self._cluster.await_that(sender, lambda: _is_mostly_held(streams(), ids(), looks()))
 
     def _lose_the_target(self):
-        """The convoy is young, and so is held."""
         target = self._random.choice(MORTAL)
         with self._convoy([self._other_than(target)], target):
             sleep_ms(1000)

@@ -1,21 +1,17 @@
-// A train that waits behind older ones.
+// A train whose link is full of others, so that most of it has yet to leave.
 #include "crowded_link.hpp"
-#include "stile/metrics.hpp"
 
 namespace stile::test {
 namespace {
 
-using testing::ContainsRegex;
-
 constexpr auto kPeerDeadline = 2s;
-/// More than are served at a time, even while a node tries whether twice as many would carry more.
 constexpr std::size_t kOlderTrains = 10;
-/// So many blocks may be about to arrive at any moment. A turn is 16 for each train.
+/// So many blocks may be about to arrive at any moment.
 constexpr std::uint64_t kNoTimeAtAll = 4;
-/// So slow that the older trains' turns last far longer than the deadline.
+/// So slow that the train lasts far longer than the deadline.
 constexpr Link kNarrow{.mbit_per_s = 100};
 
-class AHeldTrain : public CrowdedLink, public testing::WithParamInterface<Held> {
+class ABacklog : public CrowdedLink, public testing::WithParamInterface<Crowded> {
  protected:
   void SetUp() override {
     CrowdedLink::SetUp();
@@ -26,11 +22,7 @@ class AHeldTrain : public CrowdedLink, public testing::WithParamInterface<Held> 
     }
     route.emplace(routes.back());
     train = &start_next(*route, Train::kSlots);
-    // What it sent before it was held has arrived, so nothing but the hold keeps it waiting.
-    await("the train to be held", [&] {
-      const EndpointSnapshot now = train->state();
-      return now.held == GetParam() && now.unacknowledged_operations == 0;
-    });
+    await("the train to set out", [&] { return train->state().unacknowledged_operations > 0; });
   }
 
   [[nodiscard]] Errc outcome(std::chrono::nanoseconds timeout = kPatience) const {
@@ -42,30 +34,15 @@ class AHeldTrain : public CrowdedLink, public testing::WithParamInterface<Held> 
   Train* train = nullptr;
 };
 
-TEST_P(AHeldTrain, IsSeenToBeHeld) {
-  const EndpointSnapshot state = train->state();
-  EXPECT_GT(state.held_for, 0ns);
-  EXPECT_GT(state.queued_operations, 0U);
-  EXPECT_GT(route->origin.snapshot().counters.holds, 0U);
-  EXPECT_EQ(route->target.origins().held > 0, GetParam() == Held::by_target);
-  EXPECT_THAT(
-      MetricsServer::text(route->origin),
-      ContainsRegex("stile_held_endpoints.held=." + std::string(name(GetParam())) + ".. [1-9]"));
-}
-
-TEST_P(AHeldTrain, OutlastsTheDeadlineAndGoesOnWhenTheOthersLeave) {
-  await("a long hold",
-        [&] { return train->state().held_for > 2 * kPeerDeadline || train->endpoint().error(); });
+TEST_P(ABacklog, OutlastsTheDeadlineAndGoesOnWhenTheOthersLeave) {
+  const auto until = Clock::now() + 2 * kPeerDeadline;
+  await("twice the deadline", [&] { return Clock::now() > until || train->endpoint().error(); });
   for (Train* each : older) each->endpoint().close();
   train->finish();
-  EXPECT_EQ(train->state().held, Held::no);
-  EXPECT_EQ(train->state().held_for, 0ns);
   EXPECT_EQ(counters().peer_failures, 0U);
 }
 
-// A hold may lift for a moment, when those ahead lapse. So only tests/protocol, on its own clock,
-// can show that they wait for no part of one.
-TEST_P(AHeldTrain, LetsSmallOperationsPassBetweenTheSameNodes) {
+TEST_P(ABacklog, LetsSmallOperationsPassBetweenTheSameNodes) {
   const RemoteAddress counter = route->target.at(take_room());
   Endpoint other = route->origin.connect(route->target.address());
   for (std::uint64_t count = 0; count < 5; ++count) {
@@ -74,53 +51,51 @@ TEST_P(AHeldTrain, LetsSmallOperationsPassBetweenTheSameNodes) {
     EXPECT_EQ(done.code, Errc::ok);
     EXPECT_EQ(done.value, count);
   }
-  EXPECT_LT(train->arrived(), Train::kSlots / 2) << "they waited for the train to have its turn";
+  EXPECT_LT(train->arrived(), Train::kSlots / 2) << "they waited for the train";
 }
 
-TEST_P(AHeldTrain, EndsAtOnceWhenClosed) {
+TEST_P(ABacklog, EndsAtOnceWhenClosed) {
   const std::uint64_t before = odometer;
   train->endpoint().close();
   EXPECT_EQ(outcome(0s), Errc::cancelled);
-  EXPECT_LE(odometer - before, kNoTimeAtAll) << "it waited for its turn";
+  EXPECT_LE(odometer - before, kNoTimeAtAll) << "it waited for the link";
 }
 
-TEST_P(AHeldTrain, EndsAtOnceWhenResetAndLeavesNoHoldBehind) {
+TEST_P(ABacklog, EndsAtOnceWhenReset) {
   const std::uint64_t before = odometer;
   must(train->endpoint().reset());
   EXPECT_EQ(outcome(), Errc::cancelled);
-  EXPECT_LE(odometer - before, kNoTimeAtAll) << "it waited for its turn";
+  EXPECT_LE(odometer - before, kNoTimeAtAll) << "it waited for the link";
 
   must(train->endpoint().add(route->target.at(take_room()), 1, Tag{}));
   EXPECT_EQ(outcome(), Errc::ok);
-  EXPECT_EQ(train->state().held, Held::no);
 }
 
-class AHeldTrainTimed : public AHeldTrain {
+class ABacklogTimed : public ABacklog {
  protected:
   void expect_failure_at_the_deadline() const {
     const auto died_at = Clock::now();
     EXPECT_EQ(outcome(), Errc::peer_failed);
     const std::chrono::duration<double> took = Clock::now() - died_at;
     EXPECT_LT(took, kPeerDeadline + 1s) << took.count() << " s";
-    EXPECT_EQ(train->state().held, Held::no);
   }
 };
 
-TEST_P(AHeldTrainTimed, FailsAtItsDeadlineWhenItsTargetIsKilled) {
+TEST_P(ABacklogTimed, FailsAtItsDeadlineWhenItsTargetIsKilled) {
   route->target.kill();
   expect_failure_at_the_deadline();
 }
 
-// Its connections stay open, so only asking can tell this from a hold that goes on.
-TEST_P(AHeldTrainTimed, FailsAtItsDeadlineWhenItsTargetIsStopped) {
+// Its connections stay open, so only asking can tell this from a link that stays full.
+TEST_P(ABacklogTimed, FailsAtItsDeadlineWhenItsTargetIsStopped) {
   route->target.stop();
   expect_failure_at_the_deadline();
 }
 
-const auto kSides = testing::Values(Held::by_target, Held::by_own_node);
+const auto kSides = testing::Values(Crowded::target, Crowded::origin);
 const auto kNameOfSide = [](const auto& each) { return name_of_side(each.param); };
-INSTANTIATE_TEST_SUITE_P(, AHeldTrain, kSides, kNameOfSide);
-INSTANTIATE_TEST_SUITE_P(, AHeldTrainTimed, kSides, kNameOfSide);
+INSTANTIATE_TEST_SUITE_P(, ABacklog, kSides, kNameOfSide);
+INSTANTIATE_TEST_SUITE_P(, ABacklogTimed, kSides, kNameOfSide);
 
 /// The older trains come from processes of their own, and all of those are lost at once.
 class SendersAheadTimed : public ShapedNetwork {
@@ -140,11 +115,11 @@ class SendersAheadTimed : public ShapedNetwork {
                                  [](auto* each) { return each->counters().payload_bytes > 0; });
     });
     const Train& train = start_train(origin, target, Train::kSlots);
-    await("the train to be held", [&] { return train.state().held == Held::by_target; });
+    await("the train to set out", [&] { return train.state().unacknowledged_operations > 0; });
 
     for (PeerProcess* sender : senders) (sender->*mishap)();
     const auto lost_at = Clock::now();
-    await("the hold to end", [&] { return train.state().held == Held::no; });
+    train.await_more(1);
     const std::chrono::duration<double> took = Clock::now() - lost_at;
     EXPECT_LT(took, kPeerDeadline) << took.count() << " s";
     train.finish();

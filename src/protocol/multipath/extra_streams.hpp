@@ -1,0 +1,62 @@
+// More connections on a lane, for as long as it has a backlog: when they open, carry and close.
+//
+// Each is a path of its own, since a connection can stall alone. But none is ever waited for or
+// replaced. It carries only while its lane does, and whatever goes wrong with it, it is closed. So
+// the promises and the deadlines rest on the lanes alone.
+#pragma once
+
+#include "protocol/multipath/path_set.hpp"
+#include "protocol/multipath/width.hpp"
+
+namespace stile::protocol {
+
+class ExtraStreams {
+ public:
+  ExtraStreams(PathSet& paths, const Tuning& tuning, Counters& counters)
+      : paths_(paths), tuning_(tuning), counters_(counters) {}
+
+  /// Whether there is more work than the lanes can have in hand at once.
+  void set_backlog(bool backlog, Instant now);
+  /// How many more threads each end could give this endpoint. Below zero, it should use fewer.
+  void set_own_spare_threads(std::int8_t count) { own_spare_threads_ = count; }
+  void set_target_spare_threads(std::int8_t count) { target_spare_threads_ = count; }
+  void observe_progress(std::size_t bytes, Instant now);
+  /// Those that are silent, or are no longer wanted and have finished their work.
+  void close_spent();
+  void close_all();
+
+  [[nodiscard]] bool carry() const {
+    return std::ranges::any_of(paths_.extra_streams(),
+                               [&](const Path& each) { return paths_.carries(each); });
+  }
+  /// How many streams carry for each lane that does, rounded down, and at least 1.
+  [[nodiscard]] std::size_t per_lane() const {
+    return carry() ? paths_.carriers() / paths_.carrying_lanes() : 1;
+  }
+
+ private:
+  /// Apart, since most endpoints never have a train that could use it.
+  struct Widening {
+    Width width;
+    Instant round_began_at = kNever;
+    std::size_t round_bytes = 0;
+    bool lasts = false;   ///< This backlog has lasted for a round.
+    Instant needed_at{};  ///< When the last that did so ended.
+  };
+
+  void fit(Instant now);
+  [[nodiscard]] bool open(Instant now);
+  [[nodiscard]] std::size_t streams_of(const Path& lane) const;
+  [[nodiscard]] bool links_are_the_limit() const;
+
+  PathSet& paths_;
+  const Tuning& tuning_;
+  Counters& counters_;
+  std::unique_ptr<Widening> widening_;
+  Generation generation_ = Generation::none;  // Of the last one, on any lane.
+  std::int8_t own_spare_threads_ = 0;
+  std::int8_t target_spare_threads_ = 0;
+  bool has_backlog_ = false;
+};
+
+}  // namespace stile::protocol

@@ -1,0 +1,264 @@
+#include "protocol/multipath/loss_detector.hpp"
+
+#include <utility>
+
+#include "protocol/markers.hpp"
+
+namespace stile::protocol {
+namespace {
+
+using Standing = OriginChannel::Standing;
+
+constexpr int kMostBackoff = kLongestTimeout / 1ms;
+
+const wire::LaneReport& entry_for(const OriginChannel& channel, const wire::Report& report) {
+  static constexpr wire::LaneReport kUnknownConnection{.quiet_us = UINT32_MAX};
+  const auto found = std::ranges::find_if(report.lanes, [&](const wire::LaneReport& entry) {
+    return entry.lane == channel.lane && entry.stream == channel.stream &&
+           entry.generation == channel.generation;
+  });
+  return found == report.lanes.end() ? kUnknownConnection : *found;
+}
+
+/// How much of its stream was waiting for the network by then. If the socket has yet to take a
+/// bundle that it was offered by then, it has been full all along, and its last bytes only
+/// replace those that have arrived.
+std::uint64_t queued_by(const OriginChannel& channel, Instant then) {
+  const Ring<Flight>& flights = channel.flights;
+  const bool kept_full =
+      channel.blocked && !flights.empty() && flights[flights.tail() - 1].sent_at <= then;
+  return kept_full ? channel.written_bytes : channel.written_by(then);
+}
+
+}  // namespace
+
+bool LossDetector::is_late(const Path& path, const wire::LaneReport& entry) const {
+  const Instant since = lagging_since(*path.current, entry);
+  if (since >= reported_at_) return false;
+  return std::ranges::any_of(paths_.all(), [&](const Path& sibling) {
+    const bool would_take = paths_.carries(sibling) || (sibling.fallback && sibling.works());
+    return &sibling != &path && would_take &&
+           std::min(sibling.current->delivered_sent_at, reported_at_) >=
+               since + timeout(path, sibling);
+  });
+}
+
+// A path is waited for as long as its copy would take. So copies add no more to a full link than
+// the path would have, had it kept going. Its jitter is added, but a poor path's must not excuse
+// it.
+Duration LossDetector::timeout(const Path& path, const Path& sibling) const {
+  Duration copy{};
+  for (const Direction way : {Direction::out, Direction::in}) {
+    Rate best(0);
+    for (const Path& each : paths_.all()) best = std::max(best, each[way].proven());
+    if (best > Rate(0)) copy += best.time_for(path.current->owed_bytes(way));
+  }
+  const Duration jitter = std::min(path.rtt.jitter(), sibling.rtt.timeout());
+  copy = std::max({copy, sibling.rtt.smoothed(), tuning_.reissue_after});
+  return std::min((path.rtt.minimum() + jitter + copy) * backoff_, kLongestTimeout);
+}
+
+Instant LossDetector::lagging_since(const OriginChannel& channel,
+                                    const wire::LaneReport& entry) const {
+  const Instant owed_since = channel.owed_since();
+  if (entry.busy || owed_since == kNever) return kNever;
+  // A target that is receiving says so. This path loses its answers, whatever else it delivers.
+  const Instant mute_since = std::max(channel.probe_sent_at, channel.heard_at);
+  if (mute_since <= reported_at_ - kTcpRecovery) return mute_since;
+
+  Instant since = std::max(owed_since, channel.kept_pace_at);
+  // It owes only answers, which the target may have been slow to send.
+  if (!channel.is_behind()) since = std::max(since, reported_at_ - 1us * entry.quiet_us);
+  return since;
+}
+
+// Each byte makes up for the time in which the best sibling would deliver eight.
+void LossDetector::credit(Path& path, Direction way, std::size_t bytes, Instant when) {
+  OriginChannel& channel = *path.current;
+  if (bytes == 0) return;
+  Rate best(0);
+  for (const Path& sibling : paths_.all()) {
+    if (&sibling == &path || !paths_.carries(sibling)) continue;
+    // One that has nothing to send can prove nothing, but TCP's first window would take a piece.
+    const Duration trip = sibling.rtt.minimum() + kSlowestTick;
+    const Rate idle =
+        sibling.current->flights.empty() ? Rate::of(tuning_.piece_bytes, trip) : Rate(0);
+    best = std::max({best, sibling[way].proven(), idle});
+  }
+  const Instant since = std::max(channel.kept_pace_at, std::min(channel.owed_since(), when));
+  channel.kept_pace_at = std::max(since, std::min(when, since + best.time_for(kLagFactor * bytes)));
+}
+
+void LossDetector::hedge(OriginChannel& channel, Instant now) {
+  STILE_RARE("lanes: lane silenced");
+  if (!channel.flights.empty()) {
+    Path& path = paths_[channel];
+    bound_reply_rate(path, now);
+    path[channel.flights.front().direction()].rest(now - std::min(now, channel.owed_since()), now);
+    backoff_ = std::min(2 * backoff_, kMostBackoff);
+    path.rtt.forget_minimum();  // A path that has become longer looks just like this.
+    channel.probe_stale = channel.probe_composed_at <= channel.flights.back().composed_at;
+  }
+  channel.standing = Standing::silent;
+  channel.invited = false;
+  paths_.orphan_flights(channel);
+  paths_.probe(channel, now);
+}
+
+Duration LossDetector::probe_timeout() const {
+  Duration jitter = paths_.carriers() > 0 ? kLongestRtt : 0ns;
+  for (const Path& path : paths_.all()) {
+    if (paths_.carries(path)) jitter = std::min(jitter, path.rtt.jitter());
+  }
+  return paths_.min_rtt() + std::max(jitter, tuning_.probe_after);
+}
+
+// Gets that trickle in are progress, and bring no report. And a silent path that still delivers
+// must not be replaced for want of news.
+bool LossDetector::needs_report(Instant now) const {
+  return std::ranges::any_of(paths_.all(), [&](const Path& path) {
+    if (path.is_up() && !path.works()) return now - reported_at_ >= kSlowestTick / 2;
+    return paths_.carries(path) &&
+           path.current->unreplied_since() <= now - path.rtt.timeout() - tuning_.probe_after;
+  });
+}
+
+// Paths are judged as of when the report was made, since our own thread may have been slow to
+// read it. That is as long after the last one as the target's clock says, give or take its drift.
+void LossDetector::handle_report(const wire::Report& report, OriginChannel& bearer, Instant now) {
+  // No report is overtaken by so much, unless the clock has been set back.
+  const bool first =
+      target_clock_ == Duration::min() || report.clock < target_clock_ - kLongestRest;
+  const Duration elapsed = first ? 0ns : std::min(report.clock - target_clock_, kProgressDeadline);
+  if (elapsed < 0ns) {
+    STILE_RARE("lanes: a report was overtaken");
+    if (report.answers_probe) handle_answer(bearer, now);
+    return;
+  }
+  target_clock_ = report.clock;
+  const Duration at_most = now - std::min(now, reported_at_);
+  reported_at_ = first || elapsed >= at_most
+                     ? now
+                     : std::min(now, reported_at_ + elapsed + elapsed / kClockTolerance);
+  if (report.answers_probe) handle_answer(bearer, now);
+  return_delay_ += (std::min(now - reported_at_, kLongestRtt) - return_delay_) / 4;
+
+  for (Path& path : paths_.all()) {
+    if (!path.is_up()) continue;
+    measure(path, entry_for(*path.current, report), elapsed, now);
+    count_replies(path, now);
+  }
+  for (Path& path : paths_.all()) {
+    if (!path.works() || !is_late(path, entry_for(*path.current, report))) continue;
+    path.current->standing = std::max(path.current->standing, Standing::suspect);
+    paths_.wake(*path.current);
+  }
+}
+
+void LossDetector::handle_answer(OriginChannel& channel, Instant now) {
+  Path& path = paths_[channel];
+  const Instant asked_at = std::min(now, std::exchange(channel.probe_composed_at, kNever));
+  channel.probe_wanted_at = channel.probe_sent_at = kNever;
+  channel.delivered_sent_at = std::max(channel.delivered_sent_at, asked_at);
+  paths_.observe_rtt(path, now - asked_at);
+  if (std::exchange(channel.probe_stale, false)) {
+    // New work would queue behind all that the lane has lost.
+    STILE_RARE("lanes: a silent lane is still backed up");
+    paths_.probe(channel, now);
+  } else {
+    STILE_RARE_IF(channel.is_silent(), "lanes: silent lane recovers");
+    channel.standing = Standing::sound;
+  }
+  if (path.rival != nullptr) paths_.hang_up(*path.rival);
+  // Whatever the target's clock says, it had the question before it answered.
+  reported_at_ = std::max(reported_at_, asked_at);
+}
+
+// One acknowledgement is one sample, however many flights it settles. Otherwise a single pause
+// would pass for a long path.
+void LossDetector::handle_settled(OriginChannel& channel, const Flight& newest, Instant now) {
+  if (newest.pulls() || newest.end_bytes > channel.arrived_bytes)
+    observe_delivery(channel, newest, now);
+  channel.arrived_bytes = std::max(channel.arrived_bytes, newest.end_bytes);
+  // It has run dry, so the time until the next report is no measure of its rate.
+  if (channel.flights.empty() && !channel.blocked) channel.overdue_bytes = 0;
+  if (!newest.pulls()) return;
+  for (Path& path : paths_.all()) bound_reply_rate(path, now);
+}
+
+// Replies show a rate only once a whole flight has them. Until then a slow path would be presumed
+// fast, and be given all the work.
+void LossDetector::bound_reply_rate(Path& path, Instant now) const {
+  if (!path.works()) return;
+  const Instant due = now - path.rtt.minimum();
+  const Flight* oldest = path.current->oldest_pull();
+  if (oldest == nullptr || oldest->sent_at > due - tuning_.reissue_after) return;
+  path[Direction::in].observe_at_most(Rate::of(oldest->backlog_bytes, due - oldest->sent_at));
+}
+
+void LossDetector::observe_delivery(OriginChannel& channel, const Flight& flight, Instant when) {
+  const Direction way = flight.direction();
+  if (when <= flight.composed_at) return;
+  Path& path = paths_[channel];
+  const Duration took = when - flight.composed_at;
+  channel.delivered_sent_at = std::max(channel.delivered_sent_at, flight.composed_at);
+  if (flight.backlog_bytes >= tuning_.piece_bytes) {
+    path[way].observe_delivery(flight.backlog_bytes, took, 2 * tuning_.bundle_bytes);
+  }
+  if (way == Direction::in) {
+    const Duration queued = took - path.rtt.minimum();
+    if (queued < tuning_.reissue_after) {
+      path[way].observe_kept_up(flight.backlog_bytes, took);
+    } else {
+      STILE_RARE("lanes: replies show a lane's rate");
+      path[way].observe_behind(flight.backlog_bytes, queued, 2 * tuning_.bundle_bytes);
+      path[way].rest(queued, when);
+    }
+  }
+  paths_.observe_rtt(path, took);
+}
+
+// Bytes that wait unread at the target have arrived, so a busy target makes no path look slow.
+void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration elapsed,
+                           Instant now) {
+  OriginChannel& channel = *path.current;
+  const std::uint64_t arrived =
+      std::clamp(entry.arrived_bytes, channel.reported_bytes, channel.composed_bytes);
+  const std::size_t delivered = arrived - std::exchange(channel.reported_bytes, arrived);
+  const Instant advanced_at = reported_at_ - 1us * entry.quiet_us;
+  channel.advanced_at = std::max(channel.advanced_at, advanced_at);
+  if (const Flight* flight = channel.last_to_arrive(arrived); flight && !flight->pulls()) {
+    observe_delivery(channel, *flight, now);
+  }
+  channel.arrived_bytes = std::max(channel.arrived_bytes, arrived);
+  credit(path, Direction::out, delivered, advanced_at);
+  if (entry.busy) channel.kept_pace_at = reported_at_;
+
+  RateEstimator& estimator = path[Direction::out];
+  const std::uint64_t due = queued_by(channel, reported_at_ - path.rtt.minimum());
+  const bool behind = due > arrived && !entry.busy;
+  const std::uint64_t was_due = std::exchange(channel.overdue_bytes, behind ? due : 0);
+  // Its socket has run dry, so we may have been slow to fill it.
+  if (was_due <= arrived) channel.kept_pace_at = std::max(channel.kept_pace_at, channel.drained_at);
+  if (due <= arrived && delivered >= tuning_.piece_bytes) {
+    estimator.observe_kept_up(delivered, elapsed);
+  }
+  // It shows its rate only if it cannot have run dry between two reports.
+  if (behind && was_due > 0 && (was_due > arrived || channel.blocked)) {
+    STILE_RARE("lanes: a lane shows its rate");
+    estimator.observe_behind(delivered, elapsed, 2 * tuning_.bundle_bytes);
+    if (!channel.is_silent()) estimator.rest(elapsed, now);
+  }
+}
+
+void LossDetector::count_replies(Path& path, Instant now) {
+  OriginChannel& channel = *path.current;
+  const std::size_t bytes = std::exchange(channel.replied_bytes, 0);
+  // On a slow link the first flight takes seconds, and until then a copy would seem to be free.
+  if (path[Direction::in].proven() == Rate(0) && bytes > 0 && channel.unreplied_since() < now) {
+    path[Direction::in].observe_delivery(bytes, now - channel.unreplied_since(), 0);
+  }
+  credit(path, Direction::in, bytes, channel.heard_at);
+}
+
+}  // namespace stile::protocol

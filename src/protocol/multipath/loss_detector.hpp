@@ -1,0 +1,59 @@
+// What each path has delivered, and the one rule by which a path loses its work.
+//
+// A path *lags* while it owes something and delivers it at under an eighth of the rate of its
+// best sibling, or not at all. It is *late* once it has lagged for as long as a copy would take,
+// and a sibling has delivered something that left after that (as in RACK, RFC 8985). Queues
+// lengthen the wait and delay the sibling, so where all paths are slow none is late.
+//
+// The target's reports say how much of the puts has arrived. The replies to gets we see ourselves.
+#pragma once
+
+#include "protocol/multipath/path_set.hpp"
+#include "protocol/wire.hpp"
+
+namespace stile::protocol {
+
+class LossDetector {
+ public:
+  LossDetector(PathSet& paths, const Tuning& tuning) : paths_(paths), tuning_(tuning) {}
+
+  /// Makes suspects of the paths that are late. `bearer` has brought it.
+  void handle_report(const wire::Report& report, OriginChannel& bearer, Instant now);
+  /// Some of the channel's flights have been settled, and taken out.
+  void handle_settled(OriginChannel& channel, const Flight& newest, Instant now);
+  /// A suspect has had nothing to say for itself. It loses its work, until it answers a probe.
+  void hedge(OriginChannel& channel, Instant now);
+  /// Until then, each hedge doubles the wait for the next.
+  void handle_progress() { backoff_ = 1; }
+  /// The next to report may be another machine.
+  void forget_clock() { target_clock_ = Duration::min(); }
+
+  /// For how long no progress is no news.
+  [[nodiscard]] Duration probe_timeout() const;
+  /// Some path may be late, which only a report can tell.
+  [[nodiscard]] bool needs_report(Instant now) const;
+  /// How long reports have lately taken to reach us, beyond the least.
+  [[nodiscard]] Duration return_delay() const { return return_delay_; }
+
+ private:
+  void handle_answer(OriginChannel& channel, Instant now);
+  void observe_delivery(OriginChannel& channel, const Flight& flight, Instant when);
+  void bound_reply_rate(Path& path, Instant now) const;
+  void measure(Path& path, const wire::LaneReport& entry, Duration elapsed, Instant now);
+  void count_replies(Path& path, Instant now);
+  void credit(Path& path, Direction way, std::size_t bytes, Instant when);
+  [[nodiscard]] Instant lagging_since(const OriginChannel& channel,
+                                      const wire::LaneReport& entry) const;
+  [[nodiscard]] Duration timeout(const Path& path, const Path& sibling) const;
+  [[nodiscard]] bool is_late(const Path& path, const wire::LaneReport& entry) const;
+
+  PathSet& paths_;
+  const Tuning& tuning_;
+  // The latest report: what the target's clock said, and ours.
+  Duration target_clock_ = Duration::min();
+  Instant reported_at_{};
+  Duration return_delay_{};
+  int backoff_ = 1;
+};
+
+}  // namespace stile::protocol

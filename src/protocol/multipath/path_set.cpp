@@ -1,0 +1,108 @@
+#include "protocol/multipath/path_set.hpp"
+
+#include <utility>
+
+namespace stile::protocol {
+
+PathSet::PathSet(const std::vector<bool>& fallbacks)
+    : lane_count_(static_cast<std::uint8_t>(fallbacks.size())) {
+  for (const bool fallback : fallbacks) paths_.push_back({.fallback = fallback});
+}
+
+void PathSet::trim() {
+  if (std::ranges::any_of(channels_, &OriginChannel::is_extra)) return;
+  paths_.resize(lane_count_);
+  paths_.shrink_to_fit();
+}
+
+OriginChannel& PathSet::add_channel(LaneId lane, Generation generation, Instant now) {
+  wakeups_.reserve(channels_.size() + 1);
+  OriginChannel& channel = *channels_.emplace_back(std::make_unique<OriginChannel>());
+  channel.lane = lane;
+  channel.generation = generation;
+  channel.dialled_at = now;
+  wake(channel);
+  return channel;
+}
+
+void PathSet::hang_up(OriginChannel& channel) {
+  Path& path = (*this)[channel];
+  if (&channel == path.current) path.current = path.rival;
+  path.rival = nullptr;
+  channel.state = OriginChannel::State::closed;
+  wake(channel);
+  orphan_flights(channel);
+}
+
+void PathSet::hang_up_all() {
+  for (const auto& channel : channels_) {
+    channel->flights.clear();
+    orphan_flights(*channel);
+    if (!channel->is_closed()) hang_up(*channel);
+  }
+  orphans_.clear();
+  fallback_carries_ = distrusted_ = false;
+}
+
+// A dead lane is not a flushed lane: its operations stay unsettled, and so the
+// flush follows them to whichever lane takes them next.
+void PathSet::orphan_flights(OriginChannel& channel) {
+  for (; !channel.flights.empty(); channel.flights.pop()) {
+    orphans_.insert(channel.flights.front().range);
+  }
+  channel.flight_bytes = channel.reply_bytes = 0;
+}
+
+std::unique_ptr<OriginChannel> PathSet::forget(OriginChannel& channel) {
+  std::erase(wakeups_, &channel);
+  channel.wakeup_queued = true;  // So that wake() passes it by.
+  const auto found = std::ranges::find(channels_, &channel, &std::unique_ptr<OriginChannel>::get);
+  std::unique_ptr<OriginChannel> owned = std::move(*found);
+  channels_.erase(found);
+  return owned;
+}
+
+const OriginChannel* PathSet::other(const OriginChannel& channel) const {
+  const Path& path = (*this)[channel];
+  return &channel == path.current ? path.rival : path.current;
+}
+
+bool PathSet::any_up() const {
+  return std::ranges::any_of(lanes(), &Path::is_up);
+}
+
+void PathSet::wake(OriginChannel& channel) {
+  if (!std::exchange(channel.wakeup_queued, true)) wakeups_.push_back(&channel);
+}
+
+OriginChannel* PathSet::poll_wakeup() {
+  if (wakeups_.empty()) return nullptr;
+  OriginChannel* channel = wakeups_.front();
+  wakeups_.erase(wakeups_.begin());
+  channel->wakeup_queued = false;
+  return channel;
+}
+
+void PathSet::probe(OriginChannel& channel, Instant now) {
+  if (channel.probe_wanted_at != kNever) return;
+  channel.probe_wanted_at = now;
+  wake(channel);
+}
+
+void PathSet::probe_all(Instant now) {
+  for (Path& path : paths_) {
+    if (path.is_up()) probe(*path.current, now);
+  }
+}
+
+void PathSet::use_fallback(bool carries, bool distrusted) {
+  fallback_carries_ = carries || distrusted;
+  distrusted_ = distrusted;
+}
+
+void PathSet::observe_rtt(Path& path, Duration sample) {
+  path.rtt.observe(sample);
+  min_rtt_ = std::min(min_rtt_, path.rtt.minimum());
+}
+
+}  // namespace stile::protocol

@@ -1,0 +1,144 @@
+// An endpoint's paths and their connections, and which of them carry work.
+//
+// A path is a lane, or an extra stream on one. The other classes in this folder decide, each about
+// one thing, and this is the state that they share. docs/protocol.md has it all on one page.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bitset>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "protocol/multipath/rate_estimator.hpp"
+#include "protocol/multipath/rtt_estimator.hpp"
+#include "protocol/origin_channel.hpp"
+#include "protocol/sequence_set.hpp"
+
+namespace stile::protocol {
+
+/// It outlives its connections: a slow path stays slow.
+struct Path {
+  OriginChannel* current = nullptr;
+  OriginChannel* rival = nullptr;  ///< Dialled while `current` is mute. The first to answer stays.
+  RttEstimator rtt{};
+  std::array<RateEstimator, 2> rates{};
+  std::uint64_t sent_bytes = 0;
+  bool fallback = false;
+  /// The peer no longer has this lane, or this extra stream is no longer wanted.
+  bool gone = false;
+
+  // The Dialer's.
+  bool lost_connection = false;
+  unsigned failures = 0;                     ///< In a row, without a stable spell.
+  Generation generation = Generation::none;  ///< The last one dialled.
+  Instant retry_at{};
+
+  // The SlowLaneAlarm's.
+  std::uint8_t poor_spells = 0;  ///< In a row, in which it was worth little of most blocks.
+  std::int32_t poor_lead = 0;    ///< In this spell: such blocks, less the others.
+  std::uint64_t bytes_before_spell = 0;
+
+  RateEstimator& operator[](Direction way) { return rates[raw(way)]; }
+  const RateEstimator& operator[](Direction way) const { return rates[raw(way)]; }
+  [[nodiscard]] bool is_up() const { return current != nullptr && current->is_up(); }
+  [[nodiscard]] bool works() const { return is_up() && !current->is_silent(); }
+};
+
+class PathSet {
+ public:
+  /// By place().
+  using Mask = std::bitset<kMaxLanes + kMaxStreams>;
+
+  explicit PathSet(const std::vector<bool>& fallbacks);
+
+  /// The lanes, and then the extra streams.
+  [[nodiscard]] std::span<Path> all() { return paths_; }
+  [[nodiscard]] std::span<const Path> all() const { return paths_; }
+  [[nodiscard]] std::span<Path> lanes() { return all().first(lane_count_); }
+  [[nodiscard]] std::span<const Path> lanes() const { return all().first(lane_count_); }
+  [[nodiscard]] std::span<Path> extra_streams() { return all().subspan(lane_count_); }
+  [[nodiscard]] std::span<const Path> extra_streams() const { return all().subspan(lane_count_); }
+  [[nodiscard]] std::size_t place(const OriginChannel& channel) const {
+    return channel.is_extra() ? lane_count_ + channel.stream - 1 : raw(channel.lane);
+  }
+  Path& operator[](LaneId lane) { return paths_[raw(lane)]; }
+  const Path& operator[](LaneId lane) const { return paths_[raw(lane)]; }
+  Path& operator[](const OriginChannel& channel) { return paths_[place(channel)]; }
+  const Path& operator[](const OriginChannel& channel) const { return paths_[place(channel)]; }
+
+  void reserve(std::size_t lanes) { paths_.reserve(lanes + extra_streams().size()); }
+  void add_lane() { paths_.emplace(paths_.begin() + lane_count_++); }
+  void add_extra_stream() { paths_.emplace_back(); }
+  /// Frees the places of extra streams, if no channel still has one.
+  void trim();
+
+  // Connections.
+  [[nodiscard]] OriginChannel& add_channel(LaneId lane, Generation generation, Instant now);
+  /// Its rival, if any, takes its place, and its work becomes orphans.
+  void hang_up(OriginChannel& channel);
+  /// Forgets their work too. It takes no memory.
+  void hang_up_all();
+  /// Takes out a channel that its driver has finished with. It is never woken again.
+  [[nodiscard]] std::unique_ptr<OriginChannel> forget(OriginChannel& channel);
+  /// Closed ones too, until they are forgotten.
+  [[nodiscard]] std::span<const std::unique_ptr<OriginChannel>> channels() const {
+    return channels_;
+  }
+  /// The other connection on this channel's lane, if any.
+  [[nodiscard]] const OriginChannel* other(const OriginChannel& channel) const;
+  [[nodiscard]] bool any_up() const;
+  void wake(OriginChannel& channel);
+  [[nodiscard]] OriginChannel* poll_wakeup();
+  void probe(OriginChannel& channel, Instant now);
+  void probe_all(Instant now);
+
+  /// What lost and silent channels were carrying. Some of it may be settled by now.
+  [[nodiscard]] SequenceSet& orphans() { return orphans_; }
+  void orphan_flights(OriginChannel& channel);
+
+  // Carriers: the paths that may take work.
+  /// The fabric is `distrusted` if it has lately answered probes and passed no data.
+  void use_fallback(bool carries, bool distrusted);
+  void use_extra_streams(bool carry) { extra_streams_carry_ = carry; }
+  [[nodiscard]] bool fallback_carries() const { return fallback_carries_; }
+  [[nodiscard]] bool is_distrusted(const Path& path) const { return distrusted_ && !path.fallback; }
+  [[nodiscard]] bool carries(const Path& path) const {
+    if (!path.works()) return false;
+    if (!path.current->is_extra()) return !path.fallback || fallback_carries_;
+    return extra_streams_carry_ && !path.gone && carries((*this)[path.current->lane]);
+  }
+  template <typename Test>
+  [[nodiscard]] Mask carriers_that(const Test& test) const {
+    Mask found;
+    for (std::size_t at = 0; at < paths_.size(); ++at) {
+      if (carries(paths_[at]) && test(paths_[at])) found[at] = true;
+    }
+    return found;
+  }
+  [[nodiscard]] std::size_t carriers() const {
+    return carriers_that([](const Path&) { return true; }).count();
+  }
+  [[nodiscard]] std::size_t carrying_lanes() const {
+    return std::ranges::count_if(lanes(), [&](const Path& lane) { return carries(lane); });
+  }
+
+  void observe_rtt(Path& path, Duration sample);
+  /// The shortest ever seen on any path, or zero.
+  [[nodiscard]] Duration min_rtt() const { return min_rtt_ == Duration::max() ? 0ns : min_rtt_; }
+
+ private:
+  std::vector<Path> paths_;  // It has a place for every channel, closed ones too.
+  std::vector<std::unique_ptr<OriginChannel>> channels_;
+  std::vector<OriginChannel*> wakeups_;  // It has room for them all.
+  SequenceSet orphans_;
+  Duration min_rtt_ = Duration::max();
+  std::uint8_t lane_count_ = 0;
+  bool fallback_carries_ = false;
+  bool distrusted_ = false;
+  bool extra_streams_carry_ = false;
+};
+
+}  // namespace stile::protocol

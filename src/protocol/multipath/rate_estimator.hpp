@@ -1,0 +1,72 @@
+// How fast a path delivers, in one direction.
+//
+// A path shows its rate only while bytes queue for it. One that keeps up with all that it is
+// given shows nothing but a lower bound, and one that is given nothing not even that. So a
+// path is presumed fast until it falls behind, and after a rest is tried again.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+#include "protocol/rate.hpp"
+#include "protocol/tuning.hpp"
+
+namespace stile::protocol {
+
+class RateEstimator {
+ public:
+  /// What to plan with.
+  [[nodiscard]] Rate rate() const { return rate_; }
+  [[nodiscard]] bool is_measured() const { return rate_ < kFastestLane; }
+  /// It is slower than a core by so much that bytes will wait for it.
+  [[nodiscard]] bool queues() const { return rate_ < kFastestLane / 2; }
+  /// What it has lately been seen to do, with nothing presumed.
+  [[nodiscard]] Rate proven() const { return proven_; }
+
+  /// A backlog of so many bytes took so long, from sending to delivery. That is only a lower
+  /// bound, so a better sample is believed at once, and a worse one weighs against `memory_bytes`.
+  void observe_delivery(std::size_t bytes, Duration time, std::size_t memory_bytes) {
+    const Rate sample = Rate::of(bytes, time);
+    const auto parts = static_cast<unsigned>(memory_bytes / bytes);
+    proven_ = std::max(sample, (proven_ * parts + sample) / (parts + 1));
+  }
+  /// Bytes were queued for all of `time`, and it delivered so many. The older estimate counts for
+  /// `memory_bytes`.
+  void observe_behind(std::size_t bytes, Duration time, std::size_t memory_bytes) {
+    const Duration memory = std::min(rate_.time_for(memory_bytes), kLongestRtt);
+    rate_ = std::min(rate_.followed_by(bytes, time, guessed_ ? 0ns : memory), kFastestLane);
+    on_trial_ = guessed_ = false;
+  }
+  /// It delivered so many, and had time to spare. TCP delivers much at once when it has filled a
+  /// gap, so one sample at most doubles the rate.
+  void observe_kept_up(std::size_t bytes, Duration time) {
+    rate_ = std::min(on_trial_ ? rate_ * 2 : std::clamp(Rate::of(bytes, time), rate_, rate_ * 2),
+                     kFastestLane);
+  }
+
+  void observe_at_most(Rate rate) { rate_ = std::min(rate_, rate); }
+
+  /// Work has waited so long for the path. That puts off its next trial.
+  void rest(Duration waited, Instant now) {
+    const Duration rest = kRestPerDelay * std::min(waited, kLongestRest);
+    trial_at_ = std::min(std::max(trial_at_, now) + rest, now + kLongestRest);
+  }
+  [[nodiscard]] bool is_due_for_trial(Instant now) const { return now >= trial_at_; }
+  /// Believes it fast enough to be given a piece, and twice as fast whenever it keeps up. The
+  /// same if the last trial showed nothing: blocks may be too small to spare it one.
+  void begin_trial(Rate best, Duration rtt, Instant now) {
+    guessed_ |= rate_ < best / 8;
+    rate_ = std::max({rate_, best / 8, on_trial_ ? std::min(rate_ * 2, best) : rate_});
+    on_trial_ = true;
+    rest(rtt, now);
+  }
+
+ private:
+  Rate rate_ = kFastestLane;
+  Rate proven_{0};
+  Instant trial_at_{};
+  bool on_trial_ = false;
+  bool guessed_ = false;  // A trial has made the rate up, so the next measurement owes it nothing.
+};
+
+}  // namespace stile::protocol

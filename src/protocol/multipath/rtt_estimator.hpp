@@ -1,0 +1,42 @@
+// How long a path takes to deliver what it is given, queues included (RFC 9002, section 5).
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/tuning.hpp"
+
+namespace stile::protocol {
+
+class RttEstimator {
+ public:
+  /// The shortest since forget_minimum(), or zero.
+  [[nodiscard]] Duration minimum() const { return minimum_ == kUnknown ? 0ns : minimum_; }
+  [[nodiscard]] Duration smoothed() const { return std::max(smoothed_, minimum()); }
+  [[nodiscard]] Duration jitter() const { return 4 * variation_; }
+  /// A sound path seldom takes longer.
+  [[nodiscard]] Duration timeout() const {
+    return std::min(smoothed() + jitter(), kLongestTimeout);
+  }
+
+  void observe(Duration sample) {
+    minimum_ = std::min({minimum_, sample, kLongestRtt});
+    if (smoothed_ == 0ns) {
+      smoothed_ = minimum_;
+      variation_ = minimum_ / 2;
+    }
+    // One stall must not make the next as dear. So a timeout that was too short only backs off.
+    sample = std::min(sample, 2 * std::max(timeout(), kUsualLag));
+    variation_ += (std::chrono::abs(smoothed_ - sample) - variation_) / 4;
+    smoothed_ += (sample - smoothed_) / 8;
+  }
+  void forget_minimum() { minimum_ = kUnknown; }
+
+ private:
+  static constexpr Duration kUnknown = Duration::max();
+
+  Duration minimum_ = kUnknown;
+  Duration smoothed_{};
+  Duration variation_{};
+};
+
+}  // namespace stile::protocol

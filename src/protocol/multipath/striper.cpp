@@ -1,0 +1,157 @@
+#include "protocol/multipath/striper.hpp"
+
+namespace stile::protocol {
+namespace {
+
+/// The paths as vessels of different widths, some of them part full, and a block poured over them.
+class Pouring {
+ public:
+  void add(Rate rate, std::uint64_t ahead_bytes) { vessels_[count_++] = {rate, ahead_bytes}; }
+
+  /// When they would finish `bytes` more, shared out as well as can be.
+  [[nodiscard]] Duration level(std::uint64_t bytes) const {
+    Duration level = Duration::max();
+    // A path that is busy until after that gets none, which lowers the level for the rest.
+    for (std::size_t round = 0; round < count_; ++round) {
+      Rate rate(0);
+      std::uint64_t total_bytes = bytes;
+      for (const Vessel& vessel : std::span(vessels_).first(count_)) {
+        if (vessel.rate.time_for(vessel.ahead_bytes) > level) continue;
+        rate = rate + vessel.rate;
+        total_bytes += vessel.ahead_bytes;
+      }
+      level = std::min(level, rate.time_for(total_bytes));
+    }
+    return level;
+  }
+
+ private:
+  struct Vessel {
+    Rate rate{0};
+    std::uint64_t ahead_bytes = 0;
+  };
+
+  std::array<Vessel, kMaxLanes + kMaxStreams> vessels_;
+  std::size_t count_ = 0;
+};
+
+}  // namespace
+
+// Less than the time that it takes to notice a stall is noise. So is what is small beside the wait
+// for a thread: a path that was a little nearer would win every piece, and leave the endpoint one
+// connection's share of that thread.
+Duration Striper::detour(const Path& path) const {
+  const Duration longer = path.rtt.minimum() - paths_.min_rtt();
+  const Duration queueing = path.rtt.smoothed() - path.rtt.minimum();
+  return longer < std::max({tuning_.reissue_after, paths_.min_rtt() / 4, queueing / 2}) ? 0ns
+                                                                                        : longer;
+}
+
+// One with a queue is not like one without. Its socket would take the whole window, and the window
+// would then shrink to that one path's rate.
+bool Striper::are_alike(const Path& a, const Path& b) const {
+  const auto queue = [&](const Path& path) {
+    return path[way_].is_measured() ? rate(path).time_for(path.current->owed_bytes(way_)) : 0ns;
+  };
+  return std::min(rate(a), rate(b)) * 4 >= std::max(rate(a), rate(b)) * 3 &&
+         detour(a) == detour(b) && std::chrono::abs(queue(a) - queue(b)) < tuning_.reissue_after;
+}
+
+bool Striper::are_even() const {
+  const Path* first = nullptr;
+  return std::ranges::all_of(paths_.all(), [&](const Path& path) {
+    if (!paths_.carries(path)) return true;
+    if (first == nullptr) first = &path;
+    return are_alike(*first, path);
+  });
+}
+
+Rate Striper::capacity() const {
+  Rate sum(0);
+  for (const Path& path : paths_.all()) {
+    if (paths_.carries(path)) sum = sum + rate(path);
+  }
+  return sum;
+}
+
+Rate Striper::proven() const {
+  Rate sum(0);
+  for (const Path& path : paths_.all()) sum = sum + path[way_].proven();
+  return sum;
+}
+
+// Connections that meet the same queues carry no more than one would. But they lose more packets,
+// and wake the target for smaller reads, only to wait at the fence for each other.
+PathSet::Mask Striper::redundant(const Path& used_last) const {
+  // Rates are noisy there, and the one in use has the congestion window.
+  const auto merit = [&](const Path& path) {
+    return std::pair(&path == &used_last ? rate(path) * 4 : rate(path), &path);
+  };
+  const auto replaces = [&](const Path& other, const Path& path) {
+    return &other != &path && other[way_].queues() && paths_.carries(other) &&
+           other.current->route == path.current->route && merit(other) > merit(path) &&
+           rate(other).bytes_in(kLongestQueueTime) < tuning_.window_bytes;
+  };
+  return paths_.carriers_that([&](const Path& path) {
+    return path.current->route != 0 && std::ranges::any_of(paths_.all(), [&](const Path& other) {
+             return replaces(other, path);
+           });
+  });
+}
+
+// A round trip that is longer counts as the bytes that could be sent meanwhile.
+std::uint64_t Striper::ahead_bytes(const Path& path) const {
+  return path.current->owed_bytes(way_) + rate(path).bytes_in(detour(path));
+}
+
+std::size_t Striper::share(const Path& taker, std::size_t block_bytes) const {
+  if (are_even()) return (block_bytes + paths_.carriers() - 1) / paths_.carriers();
+  Pouring pouring;
+  for (const Path& path : paths_.all()) {
+    if (paths_.carries(path)) pouring.add(rate(path), rate(path).bytes_in(detour(path)));
+  }
+  return rate(taker).bytes_in(pouring.level(block_bytes) - detour(taker));
+}
+
+// Paths that are alike go as one, so that whichever has a thread first can take the work.
+std::size_t Striper::allotment(const Path& taker, std::size_t bytes,
+                               const PathSet::Mask& able) const {
+  const std::size_t piece_bytes = tuning_.piece_bytes;
+  Pouring pouring;
+  Rate pooled_rate(0);
+  std::uint64_t pooled_bytes = 0;
+  Duration own_finish = Duration::max();  // Of one more piece.
+  Duration others_finish = Duration::max();
+  for (std::size_t at = 0; const Path& path : paths_.all()) {
+    if (!able[at++]) continue;
+    const Duration finish = rate(path).time_for(ahead_bytes(path) + piece_bytes);
+    if (are_alike(path, taker)) {
+      pooled_rate = pooled_rate + rate(path);
+      pooled_bytes += ahead_bytes(path);
+      own_finish = std::min(own_finish, finish);
+    } else {
+      pouring.add(rate(path), ahead_bytes(path));
+      others_finish = std::min(others_finish, finish);
+    }
+  }
+  if (others_finish == Duration::max()) return SIZE_MAX;
+  pouring.add(pooled_rate, pooled_bytes);
+  const std::uint64_t room = pooled_rate.bytes_in(pouring.level(bytes));
+  const std::size_t pieces = (room - std::min(room, pooled_bytes)) / piece_bytes;
+  // The path that would finish a piece first always takes it, so work never waits for nobody.
+  return piece_bytes * std::max<std::size_t>(pieces, own_finish <= others_finish ? 1 : 0);
+}
+
+void begin_trials(PathSet& paths, const Tuning& tuning, Direction way, Instant now) {
+  Rate best(0);
+  for (const Path& path : paths.all()) {
+    if (paths.carries(path)) best = std::max(best, path[way].rate());
+  }
+  for (Path& path : paths.all()) {
+    if (!paths.carries(path) || !path[way].is_due_for_trial(now)) continue;
+    if (Striper(paths, tuning, way).detour(path) > 0ns) paths.probe(*path.current, now);
+    path[way].begin_trial(best, path.rtt.minimum(), now);
+  }
+}
+
+}  // namespace stile::protocol

@@ -1,0 +1,44 @@
+// How much of a block each path should take, so that they all finish it at once (earliest
+// completion first). It has no state of its own.
+#pragma once
+
+#include "protocol/multipath/path_set.hpp"
+
+namespace stile::protocol {
+
+class Striper {
+ public:
+  Striper(const PathSet& paths, const Tuning& tuning, Direction way)
+      : paths_(paths), tuning_(tuning), way_(way) {}
+
+  /// The carriers are all alike, and any will do as well as another.
+  [[nodiscard]] bool are_even() const;
+  /// Of all the carriers together.
+  [[nodiscard]] Rate capacity() const;
+  /// The same, with nothing presumed.
+  [[nodiscard]] Rate proven() const;
+  /// A carrier's part of a block, if none had anything else to send.
+  [[nodiscard]] std::size_t share(const Path& taker, std::size_t block_bytes) const;
+  /// How much of `bytes` a carrier would finish no later than those that are `able` to take
+  /// them, which include itself, would finish the rest.
+  [[nodiscard]] std::size_t allotment(const Path& taker, std::size_t bytes,
+                                      const PathSet::Mask& able) const;
+  /// The carriers that new work should keep off, since another crosses the same slow links.
+  [[nodiscard]] PathSet::Mask redundant(const Path& used_last) const;
+  /// How much longer its round trip is than the best path's.
+  [[nodiscard]] Duration detour(const Path& path) const;
+
+ private:
+  [[nodiscard]] Rate rate(const Path& path) const { return path[way_].rate(); }
+  [[nodiscard]] bool are_alike(const Path& a, const Path& b) const;
+  [[nodiscard]] std::uint64_t ahead_bytes(const Path& path) const;
+
+  const PathSet& paths_;
+  const Tuning& tuning_;
+  Direction way_;
+};
+
+/// A path that is believed slow gets no work, and so could never show that it has been mended.
+void begin_trials(PathSet& paths, const Tuning& tuning, Direction way, Instant now);
+
+}  // namespace stile::protocol

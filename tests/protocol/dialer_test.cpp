@@ -1,0 +1,109 @@
+// How long a mute connection is waited for before it gets a rival.
+#include "network_rig.hpp"
+
+namespace stile::protocol {
+namespace {
+
+class Rival : public testing::Test, public NetworkRig {
+ protected:
+  void fill_queues() {
+    set_rates(kUsualRate / 100);
+    stream(2s);
+  }
+  /// Stops the present connections of these lanes, and returns when one of them has a rival.
+  Duration wait_after_stalling(std::initializer_list<unsigned> lanes) {
+    const Instant began = from.now;
+    for (const unsigned index : lanes) from.lane(index).stalled = true;
+    const auto has_rival = [&](unsigned index) { return from.dials(index) > 1; };
+    while (std::ranges::none_of(lanes, has_rival) && from.now - began < kPeerDeadline)
+      stream(kStep);
+    return from.now - began;
+  }
+};
+
+TEST_F(Rival, OnAPathWithRoomItComesSoonAndTakesTheLane) {
+  set_rates(kFastestLane);
+  stream(100ms);
+  EXPECT_LT(wait_after_stalling({2}), kAskAgain / 2);
+  stream(400ms);
+  EXPECT_EQ(counters().lanes_replaced, 1U);
+  EXPECT_EQ(lane(2).state, LaneState::up);
+}
+
+TEST_F(Rival, BehindQueuesItWaitsUntilTcpHasHadTimeToRetransmit) {
+  fill_queues();
+  const Duration wait = wait_after_stalling({2});
+  EXPECT_GE(wait, 2 * kTcpRecovery);
+  EXPECT_LT(wait, kPeerDeadline);
+  EXPECT_EQ(counters().hedges, 1U) << "but the work does not wait";
+}
+
+TEST_F(Rival, ButNotIfThePeerIsUnheardAndTheDeadlineHangsOnIt) {
+  fill_queues();
+  links[3].stalled = true;
+  EXPECT_LT(wait_after_stalling({0, 1, 2}), kTcpRecovery / 2 + kAskAgain);
+  stream(kPeerDeadline);
+  EXPECT_FALSE(from.origin.failure());
+}
+
+TEST_F(Rival, BehindQueuesItHasTimeForAHandshakeThatIsSlowerThanTheFirstWere) {
+  fill_queues();
+  links[2].delay = 50ms;
+  wait_after_stalling({2});
+  stream(2 * kAskAgain);
+  EXPECT_EQ(counters().lanes_replaced, 1U);
+}
+
+TEST(Redial, AConnectionThatAdvancesIsKeptHoweverLongItsProbeWaits) {
+  NetworkRig network;
+  network.set_rates(kFastestLane);
+  network.links[2].rate = Rate(10'000);
+  network.links[2].mute = true;  // Only the other lanes bring word of it.
+  for (int block = 0; block < 2000; ++block) {
+    network.hand_off();
+    network.advance(1ms);
+  }
+  EXPECT_EQ(network.from.dials(2), 1U);
+}
+
+// On a full link the first SYNs may all be lost, and the next handshakes meet its queue.
+TEST(FirstContact, ARivalHasTimeForAHandshakeThatMeetsAQueue) {
+  constexpr Duration kHandshake = 350ms;
+  OriginRig rig;
+  rig.challenged = false;
+  rig.add(1);
+  rig.send();
+  while (rig.dials(0) < 2) rig.advance(1ms);
+  const OriginEnd& rival = rig.lane(0);
+  rig.advance(kHandshake);
+  EXPECT_FALSE(rival.is_closed());
+}
+
+TEST(FirstContact, TheLastDialsBeforeTheDeadlineComeOftenAllTheSame) {
+  OriginRig rig;
+  rig.challenged = false;
+  rig.add(1);
+  rig.send();
+  rig.advance(kPeerDeadline - 4 * kAskAgain);
+  const std::size_t before = rig.dials(0);
+  rig.advance(4 * kAskAgain - 1ms);
+  EXPECT_GE(rig.dials(0) - before, 3U);
+}
+
+TEST(HandshakesAlone, DoNotPutOffTheDeadlineHoweverSlowTheyAre) {
+  OriginRig rig;
+  rig.connect();
+  const Instant began = rig.now;
+  rig.add(1);
+  rig.send();
+  while (!rig.origin.failure() && rig.now - began < 2 * kPeerDeadline) {
+    rig.advance(1ms);
+    OriginEnd& newest = rig.lane(0);
+    if (newest.is_closed() || newest.channel->is_up()) continue;
+    if (rig.now - newest.channel->dialled_at >= 50ms) rig.tell(newest, forge::welcome());
+  }
+  EXPECT_EQ(rig.now - began, kPeerDeadline);
+}
+
+}  // namespace
+}  // namespace stile::protocol
