@@ -128,7 +128,7 @@ class Target {
 
   // target_receive.cpp: from bytes to operations. False means "cannot go on for now".
   void advance(TargetChannel& channel, Instant now);
-  void reconsider_parking(TargetChannel& channel, Instant now);
+  void reconsider_parking(TargetChannel& channel);
   [[nodiscard]] bool take_frame(TargetChannel& channel, Instant now);
   [[nodiscard]] bool open_bundle(TargetChannel& channel, const wire::Frame& frame, Instant now);
   [[nodiscard]] bool confirm(Sequence confirmed);

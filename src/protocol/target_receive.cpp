@@ -21,7 +21,7 @@ std::span<const MutableBytes> Target::begin_read(TargetChannel& channel, Instant
   channel.slices.clear();
   channel.awaited_bytes = 0;
   if (!channel.is_open()) return {};
-  if (now >= channel.parked_until) reconsider_parking(channel, now);
+  if (now >= channel.parked_until) reconsider_parking(channel);
   advance(channel, now);
   if (channel.is_open() && channel.wait == Wait::none) plan_read(channel);
   channel.reading = !channel.slices.empty();
@@ -31,7 +31,7 @@ std::span<const MutableBytes> Target::begin_read(TargetChannel& channel, Instant
 // An early put is best left in the socket, which is as good a buffer as any. But
 // what it waits for may have been reissued behind it. So unless another lane is
 // visibly at work, the channels start setting puts aside, and read on.
-void Target::reconsider_parking(TargetChannel& channel, Instant now) {
+void Target::reconsider_parking(TargetChannel& channel) {
   channel.parked_until = kNever;
   const bool progress = std::any_of(channels_.begin(), channels_.end(), [&](const auto& other) {
     if (other->wait != Wait::barrier) return is_busy(*other);
