@@ -181,10 +181,10 @@ class GetsBehindQueues : public Gets {
     stream(1s);
     drain();
   }
-  /// The longest that any of four batches took, as a multiple of its time on so many lanes.
-  double slowest_batch(double lanes) {
+  /// The longest that any of these batches took, as a multiple of its time on so many lanes.
+  double slowest_batch(double lanes, int batches = 4) {
     Duration longest{};
-    for (int batch = 0; batch < 4; ++batch) {
+    for (int batch = 0; batch < batches; ++batch) {
       const Instant began = from.now;
       for (int block = 0; block < 2; ++block) from.get(0, kBlockBytes, 0);
       from.send();
@@ -201,7 +201,7 @@ TEST_F(GetsBehindQueues, UseEveryLane) {
 
 TEST_F(GetsBehindQueues, AreNotHeldUpByALaneThatIsFastOnlyForPuts) {
   links[1].back_rate = kBackRate / 10;
-  EXPECT_LT(slowest_batch(2), 2.0) << "the first has to find that out";
+  EXPECT_LT(slowest_batch(2, 1), 2.0) << "the first has to find that out";
   EXPECT_LT(slowest_batch(2), 1.25);
 }
 
@@ -364,6 +364,18 @@ TEST_F(OneRoute, TheOthersTakeOverIfTheOneInUseStalls) {
     links.at(index).stalled = lane(index).unacknowledged_operations > 0;
   }
   EXPECT_LT(drain(), kTcpRecovery);
+}
+
+// The one in use may have no room for it.
+TEST_F(OneRoute, AReissueMayTakeAnyOfThem) {
+  set_rates(kUsualRate / 20);
+  ASSERT_EQ(lanes_in_use(), 1U);
+  unsigned used = 0;
+  while (lane(used).unacknowledged_operations == 0) ++used;
+  from.kill(from.lane(used));
+  for (const unsigned other : {(used + 1) % 3, (used + 2) % 3}) {
+    EXPECT_GT(lane(other).unacknowledged_operations, 0U) << other;
+  }
 }
 
 TEST(BusyTarget, ALaneThatIsALittleLongerIsUsedWhereTheWaitIsForAThread) {

@@ -55,9 +55,8 @@ TEST_F(Jam, SoItDoesWhenAllThatTheFullSocketsCarryIsSettled) {
   report_fabric_quiet(5_s);
   add(1);
   send();
-  EXPECT_TRUE(answer_probes(lane(kFallback),
-                            forge::report(5_s, {kLongQuietUs, kLongQuietUs, kLongQuietUs, 0}),
-                            [&] { return !lane(kFallback).channel->flights.empty(); }));
+  report_fabric_quiet(5_s);
+  report_fabric_quiet(5_s);
   EXPECT_THAT(sent_on(kFallback), ElementsAre(5));
 }
 

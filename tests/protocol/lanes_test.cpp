@@ -245,6 +245,24 @@ TEST_F(Stuck, TheRivalGoesIfTheOldConnectionIsMerelyBusy) {
   EXPECT_FALSE(suspect.is_closed());
 }
 
+TEST_F(Stuck, ARivalThatHasMetAQueueIsTooEarly) {
+  ASSERT_TRUE(silence_last_lane());
+  OriginEnd& rival = await_rival();
+  advance(10ms);
+  tell(rival, forge::welcome());
+  EXPECT_TRUE(rival.is_closed());
+  EXPECT_FALSE(suspect.is_closed());
+}
+
+TEST_F(Stuck, UnlessTheOldConnectionHasEndedAtTheTarget) {
+  ASSERT_TRUE(silence_last_lane());
+  OriginEnd& rival = await_rival();
+  advance(10ms);
+  tell(rival, forge::welcome(wire::Verdict::welcome_alone));
+  EXPECT_FALSE(rival.is_closed());
+  EXPECT_TRUE(suspect.is_closed());
+}
+
 TEST_F(Stuck, TheEndpointFailsWhenNothingHasAnsweredForTwoSeconds) {
   advance(1s);
   tell(witness, forge::report(3_s, {0, 0, 0}));

@@ -21,9 +21,10 @@ Duration time_to_hedge(NetworkRig& network, NetworkRig* neighbour = nullptr) {
 TEST(Hedge, OnAPathWithRoomAStallCostsAFewRoundTrips) {
   NetworkRig network(1ms);
   network.set_rates(kFastestLane);
+  Duration usual{};
   for (int block = 0; block < 40; ++block) {
     network.hand_off();
-    network.drain();
+    usual = network.drain();
   }
   network.links[2].stalled = true;
   const Instant began = network.from.now;
@@ -35,6 +36,7 @@ TEST(Hedge, OnAPathWithRoomAStallCostsAFewRoundTrips) {
   // Its own round trip, the copy's, and one for a probe that leaves after that.
   EXPECT_LT(network.from.now - began, 4 * 2ms);
   network.drain();
+  EXPECT_LT(network.from.now - began, usual + 10ms);
   EXPECT_EQ(network.counters().hedges, 1U);
   EXPECT_EQ(network.counters().reissued_bytes, network.sent_bytes(2) - before);
 }
@@ -209,6 +211,16 @@ TEST_F(Timeout, ALaneThatKeepsStallingDoesNotMakeItsNextStallDear) {
   }
   ASSERT_GT(counters().hedges, 0U);
   stream(kLongestRest);
+  EXPECT_LE(time_to_hedge(*this), usual() * 3 / 2);
+}
+
+TEST_F(Timeout, NorDoLongWaitsForABusyPeer) {
+  for (int round = 0; round < 40; ++round) {
+    to.asleep = true;
+    stream(7ms);
+    to.asleep = false;
+    for (TargetEnd& end : to.ends) to.run(&end);
+  }
   EXPECT_LE(time_to_hedge(*this), usual() * 3 / 2);
 }
 

@@ -159,7 +159,9 @@ TEST_P(PoorLane, LosesItsShareWhenItTurnsBadAndRegainsItWhenMended) {
   EXPECT_LT(stretch.on_bad_lane, GetParam().most_share);
   EXPECT_LT(stretch.reissued, 0.02);
   // An alert needs it to stay so, and not to come and go.
-  EXPECT_GE(stretch.called_slow, GetParam().is_slow ? 0.75 : 0);
+  if (GetParam().is_slow) {
+    EXPECT_GT(stretch.called_slow, 0.75);
+  }
 
   mend();
   train_until(LaneState::up);

@@ -72,7 +72,7 @@ class OriginRig {
   void run(OriginEnd* first = nullptr);
   void end_copy(OriginEnd& end);
   /// No path is late until a sibling has answered a probe that left after its timeout. So this
-  /// answers each probe on `witness` with `report`, until `done`. False if that takes a lapse.
+  /// answers each probe on `witness` with `report`, until `done`. False if that takes 10 ms.
   bool answer_probes(OriginEnd& witness, const Buffer& report, const std::function<bool()>& done);
 
   /// The lane's newest connection.

@@ -110,6 +110,26 @@ TEST_F(Early, OtherwiseItIsStagedAndSoUncoversAReissueBehindIt) {
   EXPECT_EQ(target.counters().staged_bytes, kPieceBytes);
 }
 
+TEST_F(Early, ALaneThatCrawlsThroughItsBundleDoesNotKeepItParked) {
+  Buffer start = earlier;
+  Buffer more = cut_off(start, 200);
+  std::ignore = cut_off(more, 100);
+  tell(b, later);
+  tell(a, start);
+  advance(park_for / 2);
+  tell(a, more);
+  advance(park_for / 2);
+  EXPECT_EQ(target.counters().staged_bytes, kPieceBytes);
+}
+
+TEST_F(Early, NorDoProbesOnAnotherLane) {
+  tell(b, later);
+  advance(park_for / 2);
+  tell(a, forge::probe());
+  advance(park_for / 2);
+  EXPECT_EQ(target.counters().staged_bytes, kPieceBytes);
+}
+
 TEST_F(Early, HavingGivenUpALaneStagesAtOnceUntilTheOriginHasHeardThatTheBarrierWasMet) {
   tell(b, later);
   advance(park_for);
