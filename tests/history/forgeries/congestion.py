@@ -41,6 +41,17 @@ def a_train_stands_still(f):
     _finish(f, step, 3010)
 
 
+@caught_by(trains.no_train_stands_still_for_three_seconds)
+def a_bystander_stands_still_during_a_siege(f):
+    step = _alone(f, "first_train", "handoff")
+    _finish(f, step, 3010)
+    siege = Record({"since_ns": step.issue.at_ns, "at_ns": step.done_ns})
+    f.set(f.history, records={**f.history.records, "convoy": [siege]})
+    f.set(siege, senders=[step.life.node, 2], target=step.stream.target)
+    _allowed(trains.no_train_stands_still_for_three_seconds, f)
+    f.set(siege, target=3)
+
+
 @caught_by(health.no_step_takes_eight_seconds)
 def a_train_hangs(f):
     step = _alone(f, "first_train", "handoff")
