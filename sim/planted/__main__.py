@@ -53,14 +53,18 @@ def build(bug, build_dir, commands):
     return program
 
 
+def simulate(program, weather, first, count):
+    command = [program, "--threads=2", f"--first={first}", f"--seeds={count}"]
+    command += [f"--weather={weather}"] if weather else []
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
 def hunt(bug, program, sound_program):
     """The first seed that the bug's checker fails and what it says, or None."""
     first, count = 1, FIRST_BATCH_SEEDS
     weather = bug.get("weather")
     while first <= (MOST_SEEDS_WITH_LINKS if weather in WEATHERS_WITH_LINKS else MOST_SEEDS):
-        command = [program, "--threads=2", f"--first={first}", f"--seeds={count}"]
-        command += [f"--weather={weather}"] if weather else []
-        output = subprocess.run(command, capture_output=True, text=True, check=False).stdout
+        output = simulate(program, weather, first, count).stdout
         failure = rf"^FAILED {bug['checker']} in .*? seeds: (.*)(?:\n.*--first|, as in seed) (\d+)"
         of_all = rf"^FAILED {bug['checker']} in \d+ {weather} seeds: (.*)"
         if found := re.search(failure, output, re.MULTILINE):
@@ -69,8 +73,8 @@ def hunt(bug, program, sound_program):
             caught = "many", found[1]
         if found:
             # A failure that the protocol has without the bug proves nothing.
-            sound = subprocess.run([sound_program, *command[1:]], capture_output=True, check=False)
-            if sound.returncode == 0:
+            seeds = (found[2], 1) if "--first" in found[0] else (first, count)
+            if simulate(sound_program, weather, *seeds).returncode == 0:
                 return caught
         first, count = first + count, 2 * count
     return None
