@@ -1,5 +1,7 @@
 # A saturated node
 
+*Partly overtaken: holds, the budget for hedges and the mode for congestion gave way to [one rule for a late lane](one-rule-for-a-late-lane.md).*
+
 **The problem.** When the whole fabric falls silent, no endpoint may stand still for a second: by then its work must be on the fallback. Under TSan, a node with one
 I/O thread took up to 2 s. It took the silence for congestion, waited 375 ms to hedge, and paid for its hedges from a budget. But under TSan a block takes
 up to 0.96 s with no fault at all, so that proved little. We wanted a history that fails in a release build, at the usual limits, under a load that keeps well

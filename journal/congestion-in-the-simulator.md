@@ -1,5 +1,7 @@
 # Congestion in the simulator
 
+*Partly overtaken: turns, lulls, the budget for hedges and the mode for congestion gave way to [one rule for a late lane](one-rule-for-a-late-lane.md).*
+
 **The problem.** On shaped links, with no fault, the protocol sent 7-20% of its bytes twice and replaced thousands of
 sound lanes. A million seeds had never shown it, because the simulator's connections had a latency and a buffer and
 nothing else: no connection could slow another, and only a fault made one quiet. Each look at the real thing took 24

@@ -1,5 +1,7 @@
 # Estimates and hedges
 
+*Partly overtaken: lulls, the budget for hedges and the mode for congestion gave way to [one rule for a late lane](one-rule-for-a-late-lane.md).*
+
 **The problem.** The rules for silence had been fitted to loopback, where a lane that is quiet for a millisecond has failed and a copy is free.
 On 24 links of 300 Mbit/s at a load of 0.85, with no fault, they sent 19% of all bytes twice, replaced 4,000 sound lanes in 7,296 handoffs, and took four
 times the CPU of plain sockets. And since every lane took an equal share of each block, a pair with one lane at 1 Gbit/s ran at 0.15 of its rate with that lane dead.

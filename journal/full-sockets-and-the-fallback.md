@@ -1,5 +1,7 @@
 # Full sockets and the fallback
 
+*Partly overtaken: a silent lane is now found by [one rule for a late lane](one-rule-for-a-late-lane.md).*
+
 *Overtaken: [reports](estimates-and-hedges.md) show what a full socket does, and the rule has gone.*
 
 **Problem.** A replay dropped all three fabric lanes of six nodes for 2.6 s at a time, and left the fallback alone. Of 840

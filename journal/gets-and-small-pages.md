@@ -71,5 +71,5 @@ Small operations, medians of 24 runs in millions a second: `--op small` 4.65 bef
 
 ## Not done
 
-Gets [take no turns](../docs/protocol.md#turns). That needs the origin to see congestion in how its replies arrive, and a train of gets to stand in the
+Gets [take no turns](taking-turns.md). That needs the origin to see congestion in how its replies arrive, and a train of gets to stand in the
 opposite lines: among the origin's arrivals and the target's departures.

@@ -1,5 +1,7 @@
 # Gets behind queues
 
+*Overtaken: gets and puts are now judged alike, by [one rule for a late lane](one-rule-for-a-late-lane.md).*
+
 **The problem.** The [history check on congested links](../tests/history/README.md#on-congested-links) allows a train 3 s for a step, unless it is held or there is a fault. It failed now and then.
 Passing runs had little to spare: their longest wait was 1.5 to 2.8 s, nearly always a batch of 3 MiB of gets, and mostly to or from the node with a lane of 10 Mbit/s.
 
@@ -42,5 +44,5 @@ their shaped links, 292 to 293 handoffs a second against 294 to 295. A pair's ha
 
 ## What is left
 
-- Gets [take no turns](../docs/protocol.md#turns), and only puts show that a network is congested. So a fleet that only pulls has none of this.
+- Gets [take no turns](taking-turns.md), and only puts show that a network is congested. So a fleet that only pulls has none of this.
 - A piece on a slow lane can still hold up the end of a batch, once in 6 s.

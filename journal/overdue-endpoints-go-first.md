@@ -1,5 +1,7 @@
 # Overdue endpoints go first
 
+*Partly overtaken: the conditions for a hedge gave way to [one rule for a late lane](one-rule-for-a-late-lane.md). The overdue line stays.*
+
 **The problem.** [The saturated history](a-saturated-node.md) broke two rules: work stood still for up to 1.48 s of a silent fabric, against 1 s, and a living peer got `peer_failed`
 after an outage. We had expected one cause, the budget for hedges, and had removed it: a lane that has stopped now loses its work without paying. That took the refusals away and left the standstill.
 

@@ -1,6 +1,6 @@
 # Real round trips
 
-*Partly overtaken: lulls now follow from [estimates](estimates-and-hedges.md).*
+*Partly overtaken: lulls came to follow from [estimates](estimates-and-hedges.md), and then gave way to [one rule for a late lane](one-rule-for-a-late-lane.md).*
 
 **Problem.** The timers were tuned on loopback, where a round trip is always about as short as the shortest. Between 16 virtual
 machines, with plain sockets at 78 blocks a second each, it was 1 to 3 ms when idle and 18 to 93 ms at p99. The first section

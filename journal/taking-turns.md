@@ -1,5 +1,7 @@
 # Trains take turns
 
+*Overtaken, but for the window and room: turns and holds went with the change to [one rule for a late lane](one-rule-for-a-late-lane.md).*
+
 **The problem.** TCP shares a full link fairly, so all the trains on it finish late. In a fluid model of 24 nodes at a load of 0.85, serving the oldest
 first takes the p99 from 5.9 s to 3.6 s, whether one, two or three trains go at a time.
 

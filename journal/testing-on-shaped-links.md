@@ -1,5 +1,7 @@
 # What the tests on shaped links found
 
+*Partly overtaken: turns and their tests went with the change to [one rule for a late lane](one-rule-for-a-late-lane.md).*
+
 [tests/pushback](../tests/pushback) runs real nodes behind links that the kernel holds to a rate. It counts blocks and
 bytes. The figures are from a machine that was busy with builds, which turned out to matter.
 

@@ -1,5 +1,7 @@
 # Turns on a busy node
 
+*Partly overtaken: trains are no longer held, since the change to [one rule for a late lane](one-rule-for-a-late-lane.md).*
+
 **The problem.** Under TSan, the [history check on congested links](../tests/history/README.md#on-congested-links) found batches of 3 MiB that took over 3 s, though nothing held
 them and neither node had a fault. With three such runs at once, 4 of 9 failed. The release build's longest such waits were 1.8 to 2.5 s.
 

@@ -14,7 +14,7 @@ SETTLING_NS = 300 * MS
 HANG_NS = 8 * SECOND
 # For a run of any speed. Under TSan the slowest steps take 6 s.
 FOR_EVER_NS = 20 * SECOND
-# Where queues overflow, a late packet is left to TCP for this long (protocol.md, "The budget").
+# Where queues overflow, every lane may be waiting for TCP to retransmit twice.
 CONGESTION_NS = 750 * MS
 # 8 KiB for each put of 16 MiB, since all else that waits for the same peer is counted too.
 HOARD_KIB = 128 << 10
