@@ -139,11 +139,12 @@ void Origin::handle_timeout(Instant now, Duration worked,
     answered_at_ = std::min(now, answered_at_ + away);
     progress_at_ = std::min(now, progress_at_ + away);
   }
-  // On a busy node the timer can overtake the task that would read the answer.
-  if (now - answered_at_ >= kPeerDeadline && has_unread_bytes != nullptr) {
-    for (const auto& channel : paths_.channels()) {
-      if (channel->is_up() && has_unread_bytes(*channel)) answered_at_ = now;
-    }
+  // On a busy node the timer, and a rival's handshake, overtake the task that would read an answer.
+  for (const auto& channel : paths_.channels()) {
+    if (has_unread_bytes == nullptr || !channel->is_up()) continue;
+    const Instant quiet_since =
+        std::min(answered_at_, std::max(channel->probe_wanted_at, channel->heard_at));
+    if (now - quiet_since >= kLapse && has_unread_bytes(*channel)) handle_activity(*channel, now);
   }
   if (now - answered_at_ >= kPeerDeadline || now - progress_at_ >= kProgressDeadline) {
     STILE_RARE_IF(now - answered_at_ < kPeerDeadline, "origin: answers but no progress");

@@ -92,7 +92,7 @@ class Origin {
 
   /// If the call is late, `worked` is how much of the delay went on the node's own
   /// work. For the rest it was stopped or starved.
-  /// `has_unread_bytes` is asked of channels that are up, before the peer is given up.
+  /// `has_unread_bytes` is asked of channels that are up, and have long seemed quiet.
   void handle_timeout(Instant now, Duration worked = {},
                       bool (*has_unread_bytes)(const OriginChannel&) = nullptr);
   [[nodiscard]] Instant deadline() const { return deadline_; }

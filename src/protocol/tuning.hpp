@@ -67,8 +67,6 @@ inline constexpr Duration kAskAgain = 150ms;
 inline constexpr int kTimeoutsPerDoubt = 3;
 /// TCP's handshake, ours, the welcome, and one to spare.
 inline constexpr int kRoundTripsPerDial = 4;
-/// A rival is given no longer for that, or a lane that works for a moment would be missed.
-inline constexpr Duration kLongestDial = kRoundTripsPerDial * kLongestRtt;
 /// A connection gets a rival once it has been mute for so many timeouts, if TCP needs that long.
 inline constexpr int kTimeoutsPerRival = 16;
 /// A new connection needs eight turns on a thread, four at each end. So a node

@@ -66,28 +66,73 @@ TEST(Redial, AConnectionThatAdvancesIsKeptHoweverLongItsProbeWaits) {
   EXPECT_EQ(network.from.dials(2), 1U);
 }
 
-// On a full link the first SYNs may all be lost, and the next handshakes meet its queue.
-TEST(FirstContact, ARivalHasTimeForAHandshakeThatMeetsAQueue) {
-  constexpr Duration kHandshake = 350ms;
-  OriginRig rig;
-  rig.challenged = false;
-  rig.add(1);
-  rig.send();
-  while (rig.dials(0) < 2) rig.advance(1ms);
-  const OriginEnd& rival = rig.lane(0);
-  rig.advance(kHandshake);
+// A busy node's timer and handshakes go ahead of the connections that have work.
+class OwnSlowness : public testing::Test, public OriginRig {
+ protected:
+  OwnSlowness() {
+    connect();
+    add(1);
+    send();
+  }
+  void run_only_the_timer(Duration time, bool (*has_unread_bytes)(const OriginChannel&)) {
+    for (const Instant until = now + time; now < until;) {
+      now = origin.deadline();
+      origin.handle_timeout(now, {}, has_unread_bytes);
+    }
+    run();
+  }
+};
+
+TEST_F(OwnSlowness, AConnectionWhoseProbeWeHaveNotWrittenGetsNoRival) {
+  run_only_the_timer(kTcpRecovery, nullptr);
+  EXPECT_EQ(dials(0), 1U);
+  run_only_the_timer(kTcpRecovery, nullptr);
+  EXPECT_GT(dials(0), 1U) << "but now it has been written";
+}
+
+TEST_F(OwnSlowness, NorDoesOneWhoseAnswerWeHaveNotRead) {
+  advance(10ms);
+  run_only_the_timer(kPeerDeadline, [](const OriginChannel&) { return true; });
+  EXPECT_EQ(dials(0) + dials(1) + dials(2), 3U);
+}
+
+/// Its first dials have been lost, as all that meets a full queue may be.
+class FirstContact : public testing::Test, public OriginRig {
+ protected:
+  FirstContact() {
+    challenged = false;
+    add(1);
+    send();
+  }
+  OriginEnd& await_rival(unsigned index) {
+    while (dials(index) < 2) advance(1ms);
+    return lane(index);
+  }
+};
+
+TEST_F(FirstContact, RivalsAreNotAllDialledAtOneMoment) {
+  await_rival(0);
+  EXPECT_EQ(dials(1), 1U);
+  await_rival(1);
+  EXPECT_EQ(dials(2), 1U);
+}
+
+TEST_F(FirstContact, ARivalHasTimeForEachStepOfAHandshakeThatMeetsAQueue) {
+  constexpr Duration kRoundTrip = 140ms;
+  OriginEnd& rival = await_rival(0);
+  advance(2 * kRoundTrip);
+  challenged = true;
+  run(&ends.front());  // Having said hello, the first is not overtaken.
+  run(&rival);
+  advance(kRoundTrip);
   EXPECT_FALSE(rival.is_closed());
 }
 
-TEST(FirstContact, TheLastDialsBeforeTheDeadlineComeOftenAllTheSame) {
-  OriginRig rig;
-  rig.challenged = false;
-  rig.add(1);
-  rig.send();
-  rig.advance(kPeerDeadline - 4 * kAskAgain);
-  const std::size_t before = rig.dials(0);
-  rig.advance(4 * kAskAgain - 1ms);
-  EXPECT_GE(rig.dials(0) - before, 3U);
+TEST_F(FirstContact, TheLastDialsBeforeTheDeadlineComeOftenAllTheSame) {
+  advance(kPeerDeadline - 4 * kAskAgain);
+  const std::size_t before = dials(0);
+  advance(4 * kAskAgain - 1ms);
+  EXPECT_GE(dials(0) - before, 3U);
 }
 
 TEST(HandshakesAlone, DoNotPutOffTheDeadlineHoweverSlowTheyAre) {

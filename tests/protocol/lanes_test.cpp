@@ -418,8 +418,7 @@ TEST_F(Overloaded, AHandshakeThatHasBegunOutlivesAConnectionThatIsLongMute) {
   // It has outlived the dial after its own, which an unanswered rival does not.
   const auto& older = *std::ranges::find_if(
       ends, [](const OriginEnd& end) { return end.lane == 0 && !end.is_closed(); });
-  const std::size_t dialled = dials(0);
-  while (dials(0) == dialled) run_late_for(kSlowestTick, 0ms);
+  run_late_for(450ms, 0ms);
   EXPECT_FALSE(older.is_closed());
 }
 

@@ -9,18 +9,25 @@ namespace {
 
 using State = OriginChannel::State;
 
-/// Since when the channel has left a hello or a probe unanswered, or never.
+/// Since when the channel has left a hello or a probe unanswered, or never. Until the socket has
+/// been offered the probe, or is full, the delay is our own.
 Instant mute_since(const OriginChannel& channel) {
   if (!channel.is_up()) return channel.dialled_at;
-  return std::max({channel.probe_wanted_at, channel.heard_at, channel.advanced_at});
+  const Instant asked_at = channel.blocked ? channel.probe_wanted_at : channel.probe_sent_at;
+  return std::max({asked_at, channel.heard_at, channel.advanced_at});
+}
+
+/// When it was dialled, or else said hello.
+Instant last_step(const OriginChannel& rival) {
+  return rival.state == State::dialling ? rival.dialled_at : rival.greeted_at;
 }
 
 /// Behind queues, which make round trips long, TCP is most likely about to retransmit. A lane whose
 /// work has moved is not missed, and may have a third try, which takes as long as the first two.
-Instant may_recover_until(const Path& lane, Duration rtt) {
-  const Instant since = mute_since(*lane.current);
-  if (!lane.is_up() || since == kNever) return {};
-  return since + std::min(kTimeoutsPerRival * rtt, lane.works() ? kTcpRecovery : 2 * kTcpRecovery);
+Instant may_recover_until(const Path& lane, Duration rtt, Instant now) {
+  if (!lane.is_up()) return {};
+  return std::min(now, mute_since(*lane.current)) +
+         std::min(kTimeoutsPerRival * rtt, lane.works() ? kTcpRecovery : 2 * kTcpRecovery);
 }
 
 /// A redial's welcome does not count, since a path can pass handshakes and nothing else.
@@ -116,19 +123,22 @@ bool Dialer::is_time_for_a_rival(const Path& lane, Instant now) const {
   if (heard && lane.works()) return false;
   const Duration timeout = longest_timeout();
   // If no lane is heard, the deadline may hang on this one.
-  if (now < may_recover_until(lane, timeout) && (heard || now - since < kTcpRecovery / 2))
+  if (now < may_recover_until(lane, timeout, now) && (heard || now - since < kTcpRecovery / 2))
     return false;
 
   // The longer it has been gone, the less the hurry. A peer that is not heard may only be busy.
   Duration pause = heard ? std::clamp((now - since) / 32, kSlowestTick, kAskAgain) : kAskAgain;
   pause = std::max({pause, excused_, kRoundTripsPerDial * paths_.min_rtt()});
-  if (lane.rival == nullptr) return now - since >= pause;
-  // Rivals that were replaced before they could finish a handshake would never win. A peer that
-  // has not been met may be behind any queue.
-  const Duration handshake =
-      timeout == 0ns ? kLongestDial : std::min(kRoundTripsPerDial * timeout, kLongestDial);
-  return now - std::max(since, lane.rival->dialled_at) >=
-         std::max(pause, last_chance_ ? 0ns : handshake);
+  if (lane.rival == nullptr) {
+    // A full queue drops all the dials that come at one moment, so the next ones are spread out.
+    const Duration stagger = kAskAgain * raw(lane.current->lane) / std::ssize(paths_.lanes());
+    return now - since >= pause + (heard || lane.is_up() ? 0ns : stagger);
+  }
+  // Rivals that were replaced in mid-handshake would never win. A peer that has not been met may
+  // be behind any queue.
+  const Duration step = timeout == 0ns ? kLongestTimeout : timeout;
+  return now - std::max(since, last_step(*lane.rival)) >=
+         std::max(pause, last_chance_ ? 0ns : step);
 }
 
 // The last few dials before the deadline go out however slow either end seems to be.
@@ -158,10 +168,11 @@ void Dialer::handle_welcome(OriginChannel& channel, wire::Verdict verdict, Insta
     return;
   }
   channel.handshake = now - channel.dialled_at;
-  if (&channel == path.rival && verdict != wire::Verdict::welcome_alone && hears_the_peer(now)) {
+  if (&channel == path.rival && verdict != wire::Verdict::welcome_alone) {
     // The old connection's bytes may be in the same queues that the handshake has met.
-    const Instant until = may_recover_until(path, std::max(longest_timeout(), channel.handshake));
-    if (now < until) {
+    const Duration rtt = std::max(longest_timeout(), channel.handshake);
+    const Instant until = may_recover_until(path, rtt, now);
+    if (now < until && (hears_the_peer(now) || mute_since(*path.current) > channel.dialled_at)) {
       STILE_RARE("lanes: a rival is too early");
       path.retry_at = std::min(now + kAskAgain, until);
       paths_.hang_up(channel);
