@@ -203,15 +203,15 @@ void LossDetector::observe_delivery(OriginChannel& channel, const Flight& flight
   const Duration took = when - flight.composed_at;
   channel.delivered_sent_at = std::max(channel.delivered_sent_at, flight.composed_at);
   if (flight.backlog_bytes >= tuning_.piece_bytes) {
-    path[way].observe_delivery(flight.backlog_bytes, took, 2 * tuning_.bundle_bytes);
+    path[way].observe_delivery(flight.backlog_bytes, took, memory_bytes());
   }
   if (way == Direction::in) {
     const Duration queued = took - path.rtt.minimum();
     if (queued < tuning_.reissue_after) {
-      path[way].observe_kept_up(flight.backlog_bytes, took);
+      path[way].observe_kept_up(flight.backlog_bytes, took, memory_bytes());
     } else {
       STILE_RARE("lanes: replies show a lane's rate");
-      path[way].observe_behind(flight.backlog_bytes, queued, 2 * tuning_.bundle_bytes);
+      path[way].observe_behind(flight.backlog_bytes, queued, memory_bytes());
       path[way].rest(queued, when);
     }
   }
@@ -241,12 +241,12 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
   // Its socket has run dry, so we may have been slow to fill it.
   if (was_due <= arrived) channel.kept_pace_at = std::max(channel.kept_pace_at, channel.drained_at);
   if (due <= arrived && delivered >= tuning_.piece_bytes) {
-    estimator.observe_kept_up(delivered, elapsed);
+    estimator.observe_kept_up(delivered, elapsed, memory_bytes());
   }
   // It shows its rate only if it cannot have run dry between two reports.
   if (behind && was_due > 0 && (was_due > arrived || channel.blocked)) {
     STILE_RARE("lanes: a lane shows its rate");
-    estimator.observe_behind(delivered, elapsed, 2 * tuning_.bundle_bytes);
+    estimator.observe_behind(delivered, elapsed, memory_bytes());
     if (!channel.is_silent()) estimator.rest(elapsed, now);
   }
 }

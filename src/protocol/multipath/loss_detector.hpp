@@ -42,6 +42,8 @@ class LossDetector {
   void measure(Path& path, const wire::LaneReport& entry, Duration elapsed, Instant now);
   void count_replies(Path& path, Instant now);
   void credit(Path& path, Direction way, std::size_t bytes, Instant when);
+  /// What a rate's past counts for, beside a new sample.
+  [[nodiscard]] std::size_t memory_bytes() const { return 2 * tuning_.bundle_bytes; }
   [[nodiscard]] Instant lagging_since(const OriginChannel& channel,
                                       const wire::LaneReport& entry) const;
   [[nodiscard]] Duration timeout(const Path& path, const Path& sibling) const;

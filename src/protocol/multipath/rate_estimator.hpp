@@ -33,15 +33,14 @@ class RateEstimator {
   /// Bytes were queued for all of `time`, and it delivered so many. The older estimate counts for
   /// `memory_bytes`.
   void observe_behind(std::size_t bytes, Duration time, std::size_t memory_bytes) {
-    const Duration memory = std::min(rate_.time_for(memory_bytes), kLongestRtt);
-    rate_ = std::min(rate_.followed_by(bytes, time, guessed_ ? 0ns : memory), kFastestLane);
+    rate_ = mean_with(bytes, time, guessed_ ? 0 : memory_bytes);
     on_trial_ = guessed_ = false;
   }
-  /// It delivered so many, and had time to spare. TCP delivers much at once when it has filled a
-  /// gap, so one sample at most doubles the rate.
-  void observe_kept_up(std::size_t bytes, Duration time) {
-    rate_ = std::min(on_trial_ ? rate_ * 2 : std::clamp(Rate::of(bytes, time), rate_, rate_ * 2),
-                     kFastestLane);
+  /// It had time to spare, so the sample can only raise the rate. It weighs no more for that, or a
+  /// lossy path would be believed to be as fast as it is between its losses.
+  void observe_kept_up(std::size_t bytes, Duration time, std::size_t memory_bytes) {
+    rate_ = on_trial_ ? std::min(rate_ * 2, kFastestLane)
+                      : std::max(rate_, mean_with(bytes, time, memory_bytes));
   }
 
   void observe_at_most(Rate rate) { rate_ = std::min(rate_, rate); }
@@ -62,6 +61,11 @@ class RateEstimator {
   }
 
  private:
+  [[nodiscard]] Rate mean_with(std::size_t bytes, Duration time, std::size_t memory_bytes) const {
+    const Duration memory = std::min(rate_.time_for(memory_bytes), kLongestRtt);
+    return std::min(rate_.followed_by(bytes, time, memory), kFastestLane);
+  }
+
   Rate rate_ = kFastestLane;
   Rate proven_{0};
   Instant trial_at_{};
