@@ -114,12 +114,11 @@ void Origin::handle_lanes(const std::vector<bool>& fallbacks, Instant now) {
 }
 
 void Origin::handle_closed(OriginChannel& channel, Instant now) {
-  const bool was_up = channel.is_up();
   const std::unique_ptr<OriginChannel> forgotten = paths_.forget(channel);
   dialer_.lose(channel, now);
   if (queue_.waiting()) {
-    // An acknowledgement may have gone down with it.
-    if (was_up) paths_.probe_all(now);
+    // An acknowledgement may have gone down with it, whichever end hung up.
+    if (channel.greeted_at != kNever) paths_.probe_all(now);
     tend_lanes(now);
   }
   follow_up();

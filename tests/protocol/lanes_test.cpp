@@ -72,6 +72,16 @@ TEST_F(Lanes, AnIdleEndpointHasNoTimerAndLeavesItsFallbackAndItsLostLanesUndiall
   for (OriginEnd& end : ends) EXPECT_THAT(end.take().types, IsEmpty());
 }
 
+TEST_F(Lanes, AnyConnectionThatHasSaidHelloMayTakeAnAcknowledgementDownWithIt) {
+  kill(lane(2));
+  add(1);
+  send();
+  ASSERT_THAT(lane(2).take().hellos, SizeIs(1));
+  ASSERT_THAT(lane(1).take().types, IsEmpty());
+  kill(lane(2));
+  EXPECT_THAT(lane(1).take().types, ElementsAre(FrameType::probe));
+}
+
 TEST_F(Lanes, OrphansLeaveBeforeNewWork) {
   kill(lane(2));
   add(1);
