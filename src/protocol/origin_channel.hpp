@@ -137,6 +137,10 @@ struct OriginChannel {
   [[nodiscard]] std::size_t owed_bytes(Direction way) const {
     return way == Direction::in ? reply_bytes : composed_bytes - arrived_bytes;
   }
+  /// Its work waits behind bytes that a twin has overtaken.
+  [[nodiscard]] bool sends_in_vain() const {
+    return !flights.empty() && arrived_bytes + flights.front().bytes < flights.front().end_bytes;
+  }
   /// The latest of the flights that arrive if its stream does up to there, or null.
   [[nodiscard]] const Flight* last_to_arrive(std::uint64_t up_to_bytes) const {
     const Flight* last = nullptr;

@@ -231,7 +231,7 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
     observe_delivery(channel, *flight, now);
   }
   channel.arrived_bytes = std::max(channel.arrived_bytes, arrived);
-  credit(path, Direction::out, delivered, advanced_at);
+  if (!channel.sends_in_vain()) credit(path, Direction::out, delivered, advanced_at);
   if (entry.busy) channel.kept_pace_at = reported_at_;
 
   RateEstimator& estimator = path[Direction::out];
