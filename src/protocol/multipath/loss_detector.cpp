@@ -30,6 +30,12 @@ std::uint64_t queued_by(const OriginChannel& channel, Instant then) {
   return kept_full ? channel.written_bytes : channel.written_by(then);
 }
 
+/// Takes so much off its lag. It cannot get ahead of `now`.
+void make_up(OriginChannel& channel, Duration time, Instant now) {
+  const Instant since = std::max(channel.kept_pace_at, std::min(channel.owed_since(), now));
+  channel.kept_pace_at = std::max(since, std::min(now, since + time));
+}
+
 }  // namespace
 
 bool LossDetector::is_late(const Path& path, const wire::LaneReport& entry) const {
@@ -85,8 +91,7 @@ void LossDetector::credit(Path& path, Direction way, std::size_t bytes, Instant 
         sibling.current->flights.empty() ? Rate::of(tuning_.piece_bytes, trip) : Rate(0);
     best = std::max({best, sibling[way].proven(), idle});
   }
-  const Instant since = std::max(channel.kept_pace_at, std::min(channel.owed_since(), when));
-  channel.kept_pace_at = std::max(since, std::min(when, since + best.time_for(kLagFactor * bytes)));
+  make_up(channel, best.time_for(kLagFactor * bytes), when);
 }
 
 void LossDetector::hedge(OriginChannel& channel, Instant now) {
@@ -113,13 +118,13 @@ Duration LossDetector::probe_timeout() const {
   return paths_.min_rtt() + std::max(jitter, tuning_.probe_after);
 }
 
-// Gets that trickle in are progress, and bring no report. And a silent path that still delivers
-// must not be replaced for want of news.
+// Work that trickles in is progress, but brings no news of idle siblings. And a silent path that
+// still delivers must not be replaced for want of news.
 bool LossDetector::needs_report(Instant now) const {
   return std::ranges::any_of(paths_.all(), [&](const Path& path) {
     if (path.is_up() && !path.works()) return now - reported_at_ >= kSlowestTick / 2;
     return paths_.carries(path) &&
-           path.current->unreplied_since() <= now - path.rtt.timeout() - tuning_.probe_after;
+           path.current->owed_since() <= now - path.rtt.timeout() - tuning_.probe_after;
   });
 }
 
@@ -232,7 +237,7 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
   }
   channel.arrived_bytes = std::max(channel.arrived_bytes, arrived);
   if (!channel.sends_in_vain()) credit(path, Direction::out, delivered, advanced_at);
-  if (entry.busy) channel.kept_pace_at = reported_at_;
+  if (entry.busy) make_up(channel, elapsed, reported_at_);
 
   RateEstimator& estimator = path[Direction::out];
   const std::uint64_t due = queued_by(channel, reported_at_ - path.rtt.minimum());
