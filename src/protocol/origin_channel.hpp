@@ -94,7 +94,7 @@ struct OriginChannel {
   Ring<Flight> flights;
   std::size_t flight_bytes = 0;
   std::size_t reply_bytes = 0;    ///< Of its flights.
-  std::size_t replied_bytes = 0;  ///< Read while any were owed, since the last report.
+  std::size_t replied_bytes = 0;  ///< Since the last report.
 
   // Places in its stream, which begins after the hello.
   std::uint64_t composed_bytes = 0;

@@ -46,8 +46,11 @@ void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
   handle_activity(channel, now);
   if (count == channel.read_bytes)
     channel.read_bytes = std::min(4 * channel.read_bytes, kLargestRead);
-  if (channel.reply_bytes > 0 && !channel.replies_in_vain) channel.replied_bytes += count;
   channel.input.commit(count);
+  const bool replies =
+      channel.reply_bytes > 0 ||
+      wire::peek_frame(channel.input.bytes()).header.type == wire::FrameType::reply;
+  if (replies && !channel.replies_in_vain) channel.replied_bytes += count;
   take_frames(channel, now);
 }
 

@@ -82,13 +82,13 @@ Instant LossDetector::lagging_since(const OriginChannel& channel,
 void LossDetector::credit(Path& path, Direction way, std::size_t bytes, Instant when) {
   OriginChannel& channel = *path.current;
   if (bytes == 0) return;
+  const std::size_t copy_bytes = std::min(bytes + channel.owed_bytes(way), tuning_.piece_bytes);
   Rate best(0);
   for (const Path& sibling : paths_.all()) {
     if (&sibling == &path || !paths_.carries(sibling)) continue;
     // One that has nothing to send can prove nothing, but TCP's first window would take a piece.
     const Duration trip = sibling.rtt.minimum() + kSlowestTick;
-    const Rate idle =
-        sibling.current->flights.empty() ? Rate::of(tuning_.piece_bytes, trip) : Rate(0);
+    const Rate idle = sibling.current->flights.empty() ? Rate::of(copy_bytes, trip) : Rate(0);
     best = std::max({best, sibling[way].proven(), idle});
   }
   make_up(channel, best.time_for(kLagFactor * bytes), when);
