@@ -172,12 +172,11 @@ class Origin {
   [[nodiscard]] Stripe plan_stripe(Range run) const;
   void head_for(const Operation& next);
   [[nodiscard]] Range next_run();
-  [[nodiscard]] PathSet::Mask trusted() const;
   [[nodiscard]] PathSet::Mask able_to_take(Sequence next) const;
   [[nodiscard]] PathSet::Mask takers_of(Sequence next) const;
   /// Only if the lanes are not even.
   [[nodiscard]] std::size_t allotment(const OriginChannel& channel, Sequence next,
-                                      PathSet::Mask able) const;
+                                      const PathSet::Mask& able) const;
   [[nodiscard]] std::size_t bundle_limit(const OriginChannel& channel, Sequence next) const;
   [[nodiscard]] bool may_leave(Sequence sequence, const OriginChannel& channel) const;
   [[nodiscard]] bool carries_all_earlier_work(const OriginChannel& channel) const;

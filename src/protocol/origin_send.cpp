@@ -283,7 +283,7 @@ Origin::Stripe Origin::plan_stripe(Range run) const {
 PathSet::Mask Origin::able_to_take(Sequence next) const {
   const PathSet::Mask able =
       paths_.carriers_that([&](const Path& each) { return may_leave(next, *each.current); });
-  if (next < unsent_) return able;
+  if (next < unsent_) return paths_.least_lately_hedged(able, progress_at_);
   const PathSet::Mask needed = able & ~striper().redundant(paths_[last_lane_]);
   // A socket that is full holds puts back. Gets have only their replies to go by.
   return (needed.any() ? needed : able) & paths_.carriers_that([&](const Path& each) {
@@ -292,15 +292,9 @@ PathSet::Mask Origin::able_to_take(Sequence next) const {
   });
 }
 
-PathSet::Mask Origin::trusted() const {
-  return paths_.carriers_that([&](const Path& each) { return !paths_.is_distrusted(each); });
-}
-
 std::size_t Origin::allotment(const OriginChannel& channel, Sequence next,
-                              PathSet::Mask able) const {
+                              const PathSet::Mask& able) const {
   const bool reissue = next < unsent_;
-  // A fabric that is distrusted may look fast, and must not keep reissues from the fallback.
-  if (reissue && !paths_.is_distrusted(paths_[channel])) able &= trusted();
   const std::size_t unplanned = reissue ? 0 : std::min(unsent_bytes_, tuning_.opening_bytes);
   const std::size_t bytes = stripe_.range.contains(next) ? stripe_.left_bytes : unplanned;
   // A slow lane's share of a whole block may be all of the window, with none left for the others.
@@ -327,12 +321,9 @@ std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) co
 // The lanes that may begin a bundle with this operation.
 PathSet::Mask Origin::takers_of(Sequence next) const {
   const PathSet::Mask able = able_to_take(next);
-  const PathSet::Mask free = able & trusted() & paths_.carriers_that([](const Path& each) {
-    return !each.current->blocked;
-  });
+  const PathSet::Mask free =
+      able & paths_.carriers_that([](const Path& each) { return !each.current->blocked; });
   PathSet::Mask takers = able;
-  // Lanes that pass only small packets keep being acquitted, and would pass the work among them.
-  if (next < unsent_ && free.any()) takers &= trusted();
   if (!striper().are_even()) {
     takers = paths_.carriers_that([&](const Path& each) {
       return takers[paths_.place(*each.current)] && allotment(*each.current, next, able) > 0;

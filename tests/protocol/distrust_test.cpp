@@ -29,12 +29,6 @@ class Distrust : public testing::Test, public OriginRig {
   }
 };
 
-TEST_F(Distrust, GivesTheFallbackFirstClaimOnAReissue) {
-  kill(lane(0));
-  EXPECT_THAT(lane(kFallback).take().sequences(), ElementsAre(1));
-  EXPECT_THAT(take_sent(), IsEmpty());
-}
-
 TEST_F(Distrust, LeavesTheFabricWhatTheFallbackCannotTake) {
   kill(lane(kFallback));
   kill(lane(0));

@@ -182,6 +182,19 @@ TEST_F(Stuck, ALaneThatTheTargetCallsQuietLosesItsWorkUntilItAnswersAProbe) {
   EXPECT_EQ(state_of(2), LaneState::up);
 }
 
+TEST_F(Stuck, HavingAnsweredItGetsThatWorkBackLast) {
+  ASSERT_TRUE(silence_last_lane());
+  tell(suspect, forge::report(3_s, {0, 0, 0}));
+  ASSERT_EQ(state_of(2), LaneState::up);
+  ASSERT_THAT(lane(0).take().sequences(), ElementsAre(3));
+  kill(lane(0));
+  tell(0, forge::welcome());
+  ASSERT_THAT(lane(1).take().sequences(), ElementsAre(3));
+  kill(lane(1));
+  EXPECT_THAT(lane(0).take().sequences(), ElementsAre(3));
+  EXPECT_THAT(suspect.take().sequences(), IsEmpty());
+}
+
 TEST_F(Stuck, AProbeThatLeftAheadOfTheLostWorkWillNotDo) {
   put_block(0, 'b');
   send();

@@ -223,7 +223,7 @@ void Dialer::choose_carriers(Instant now) {
     // A dial that has been given a rival is not worth waiting for.
     return lane.failures == 0 && lane.rival == nullptr && now - lane.current->dialled_at < grace;
   });
-  paths_.use_fallback(!fabric_will_do, now < fabric_distrusted_until_);
+  paths_.use_fallback(!fabric_will_do || now < fabric_distrusted_until_);
 }
 
 void Dialer::forget_failures() {

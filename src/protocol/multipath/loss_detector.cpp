@@ -96,8 +96,9 @@ void LossDetector::credit(Path& path, Direction way, std::size_t bytes, Instant 
 
 void LossDetector::hedge(OriginChannel& channel, Instant now) {
   STILE_RARE("lanes: lane silenced");
+  Path& path = paths_[channel];
+  path.hedged_at = now;
   if (!channel.flights.empty()) {
-    Path& path = paths_[channel];
     bound_reply_rate(path, now);
     path[channel.flights.front().direction()].rest(now - std::min(now, channel.owed_since()), now);
     backoff_ = std::min(2 * backoff_, kMostBackoff);

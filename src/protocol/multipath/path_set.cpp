@@ -41,7 +41,7 @@ void PathSet::hang_up_all() {
     if (!channel->is_closed()) hang_up(*channel);
   }
   orphans_.clear();
-  fallback_carries_ = distrusted_ = false;
+  fallback_carries_ = false;
 }
 
 // A dead lane is not a flushed lane: its operations stay unsettled, and so the
@@ -95,9 +95,14 @@ void PathSet::probe_all(Instant now) {
   }
 }
 
-void PathSet::use_fallback(bool carries, bool distrusted) {
-  fallback_carries_ = carries || distrusted;
-  distrusted_ = distrusted;
+// Paths that pass only small packets keep being acquitted, and would pass the work among them.
+PathSet::Mask PathSet::least_lately_hedged(const Mask& able, Instant since) const {
+  Instant first = kNever;
+  for (std::size_t at = 0; at < paths_.size(); ++at) {
+    if (able[at]) first = std::min(first, paths_[at].hedged_at);
+  }
+  return able &
+         carriers_that([&](const Path& path) { return path.hedged_at <= std::max(first, since); });
 }
 
 void PathSet::observe_rtt(Path& path, Duration sample) {

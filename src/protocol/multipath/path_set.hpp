@@ -26,6 +26,7 @@ struct Path {
   RttEstimator rtt{};
   std::array<RateEstimator, 2> rates{};
   std::uint64_t sent_bytes = 0;
+  Instant hedged_at{};
   bool fallback = false;
   /// The peer no longer has this lane, or this extra stream is no longer wanted.
   bool gone = false;
@@ -100,11 +101,9 @@ class PathSet {
   void orphan_flights(OriginChannel& channel);
 
   // Carriers: the paths that may take work.
-  /// The fabric is `distrusted` if it has lately answered probes and passed no data.
-  void use_fallback(bool carries, bool distrusted);
+  void use_fallback(bool carries) { fallback_carries_ = carries; }
   void use_extra_streams(bool carry) { extra_streams_carry_ = carry; }
   [[nodiscard]] bool fallback_carries() const { return fallback_carries_; }
-  [[nodiscard]] bool is_distrusted(const Path& path) const { return distrusted_ && !path.fallback; }
   [[nodiscard]] bool carries(const Path& path) const {
     if (!path.works()) return false;
     if (!path.current->is_extra()) return !path.fallback || fallback_carries_;
@@ -124,6 +123,8 @@ class PathSet {
   [[nodiscard]] std::size_t carrying_lanes() const {
     return std::ranges::count_if(lanes(), [&](const Path& lane) { return carries(lane); });
   }
+  /// Those of `able` that have not been hedged `since` then, or else the one that was first.
+  [[nodiscard]] Mask least_lately_hedged(const Mask& able, Instant since) const;
 
   void observe_rtt(Path& path, Duration sample);
   /// The shortest ever seen on any path, or zero.
@@ -137,7 +138,6 @@ class PathSet {
   Duration min_rtt_ = Duration::max();
   std::uint8_t lane_count_ = 0;
   bool fallback_carries_ = false;
-  bool distrusted_ = false;
   bool extra_streams_carry_ = false;
 };
 
