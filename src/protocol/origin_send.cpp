@@ -285,11 +285,8 @@ PathSet::Mask Origin::able_to_take(Sequence next) const {
       paths_.carriers_that([&](const Path& each) { return may_leave(next, *each.current); });
   if (next < unsent_) return paths_.least_lately_hedged(able, progress_at_);
   const PathSet::Mask needed = able & ~striper().redundant(paths_[last_lane_]);
-  // A socket that is full holds puts back. Gets have only their replies to go by.
-  return (needed.any() ? needed : able) & paths_.carriers_that([&](const Path& each) {
-    return queue_[next].opcode != Opcode::get ||
-           each.current->reply_bytes < std::max(striper().proven_bytes(each), tuning_.piece_bytes);
-  });
+  return (needed.any() ? needed : able) &
+         paths_.carriers_that([&](const Path& each) { return striper().headroom(each) > 0; });
 }
 
 std::size_t Origin::allotment(const OriginChannel& channel, Sequence next,
@@ -310,7 +307,7 @@ std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) co
     const std::size_t shares = std::max<std::size_t>(stripe_.bytes / tuning_.bundle_bytes, 1);
     share = std::max(striper().share(lane, stripe_.bytes), (stripe_.bytes + shares - 1) / shares);
   }
-  share = std::min(share, std::max(striper().proven_bytes(lane), tuning_.bundle_bytes));
+  if (next >= unsent_) share = std::min(share, striper().headroom(lane));
   // Of a lane's part of the window, some is on its way while some is being acknowledged.
   if (lane[way_].is_measured() || way_ == Direction::in)
     share = std::min(share, window_bytes() / (3 * able_to_take(next).count()));

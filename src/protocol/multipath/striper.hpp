@@ -23,11 +23,8 @@ class Striper {
   /// them, which include itself, would finish the rest.
   [[nodiscard]] std::size_t allotment(const Path& taker, std::size_t bytes,
                                       const PathSet::Mask& able) const;
-  /// What it has been seen to deliver in the time that work may queue. Its rate may be only
-  /// presumed, and work that it has taken cannot change lanes.
-  [[nodiscard]] std::size_t proven_bytes(const Path& path) const {
-    return path[way_].proven().bytes_in(kLongestQueueTime + path.rtt.minimum());
-  }
+  /// How much more new work a carrier may take at once, whatever its rate is presumed to be.
+  [[nodiscard]] std::size_t headroom(const Path& path) const;
   /// The carriers that new work should keep off, since another crosses the same slow links.
   [[nodiscard]] PathSet::Mask redundant(const Path& used_last) const;
   /// How much longer its round trip is than the best path's.
