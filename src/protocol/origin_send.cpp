@@ -285,8 +285,7 @@ PathSet::Mask Origin::able_to_take(Sequence next) const {
       paths_.carriers_that([&](const Path& each) { return may_leave(next, *each.current); });
   if (next < unsent_) return paths_.least_lately_hedged(able, progress_at_);
   const PathSet::Mask needed = able & ~striper().redundant(paths_[last_lane_]);
-  return (needed.any() ? needed : able) &
-         paths_.carriers_that([&](const Path& each) { return striper().headroom(each) > 0; });
+  return needed.any() ? needed : able;
 }
 
 std::size_t Origin::allotment(const OriginChannel& channel, Sequence next,
@@ -335,7 +334,8 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
       least_bytes = std::min(least_bytes, each.current->flight_bytes);
     }
     return takers & paths_.carriers_that([&](const Path& each) {
-      return each.current->flight_bytes < least_bytes + tuning_.bundle_bytes;
+      return each.current->flight_bytes < least_bytes + tuning_.bundle_bytes &&
+             (next < unsent_ || striper().headroom(each) > 0);
     });
   }
   // A share may be so quickly written that the first lane to wake would take them all, and

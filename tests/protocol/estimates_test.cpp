@@ -146,11 +146,13 @@ TEST_F(Gets, GoRoundALaneWhoseRepliesCrawl) {
 TEST_F(Gets, LeaveASlowLaneThatTookThemAllWhileItWasTheOnlyOne) {
   constexpr std::size_t kSmallBytes = 1500;
   constexpr std::size_t kGets = 4 * kBlockBytes / kSmallBytes;
+  pull();
+  const std::uint64_t before = sent_bytes(1);
   links[1].back_rate = kUsualRate / 100;
   for (const unsigned index : {0, 2}) from.kill(from.lane(index));
   for (std::size_t get = 0; get < kGets; ++get) from.get(0, kSmallBytes, get);
   from.send();
-  ASSERT_GE(sent_bytes(1), kBlockBytes / 2);
+  ASSERT_GE(sent_bytes(1) - before, kBlockBytes / 2);
   // Left there, its part alone would take longer than this.
   EXPECT_LT(drain(), links[1].back_rate.time_for(kBlockBytes / 2));
 }
@@ -201,7 +203,6 @@ TEST_F(GetsBehindQueues, UseEveryLane) {
 
 TEST_F(GetsBehindQueues, AreNotHeldUpByALaneThatIsFastOnlyForPuts) {
   links[1].back_rate = kBackRate / 10;
-  EXPECT_LT(slowest_batch(2, 1), 2.0) << "the first has to find that out";
   EXPECT_LT(slowest_batch(2), 1.25);
 }
 

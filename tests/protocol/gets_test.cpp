@@ -1,5 +1,5 @@
 // Replies are copied with no lock held, at both ends. What may happen meanwhile?
-#include "rigs.hpp"
+#include "network_rig.hpp"
 
 namespace stile::protocol {
 namespace {
@@ -144,10 +144,22 @@ TEST(Pulling, AGetCompletesThoughItsLaneGoesAsItLands) {
   EXPECT_EQ(got, filled(8, 'a'));
 }
 
-TEST(Pulling, ALaneThatWakesFirstLeavesTheOthersTheirShare) {
+TEST(Pulling, ALaneThatHasFetchedNothingAsksForOneBundle) {
   OriginRig rig;
   rig.connect();
   std::ignore = rig.get(0, 48 * kPieceBytes, 1);
+  rig.send();
+  for (const unsigned lane : {0, 1, 2}) EXPECT_THAT(rig.lane(lane).take().sequences(), SizeIs(1));
+}
+
+TEST(Pulling, ALaneThatWakesFirstLeavesTheOthersTheirShare) {
+  NetworkRig network({}, small_pieces());
+  OriginRig& rig = network.from;
+  std::ignore = rig.get(0, 48 * kPieceBytes, 1);
+  rig.send();
+  network.drain();
+
+  std::ignore = rig.get(0, 48 * kPieceBytes, 2);
   rig.origin.handle_issued(rig.now);
   OriginChannel& early = *rig.lane(0).channel;
   while (const std::size_t count = total_size(rig.origin.begin_write(early, rig.now))) {

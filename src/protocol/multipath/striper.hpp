@@ -23,7 +23,7 @@ class Striper {
   /// them, which include itself, would finish the rest.
   [[nodiscard]] std::size_t allotment(const Path& taker, std::size_t bytes,
                                       const PathSet::Mask& able) const;
-  /// How much more new work a carrier may take at once, whatever its rate is presumed to be.
+  /// How much new work a carrier may take, whatever its rate is presumed to be.
   [[nodiscard]] std::size_t headroom(const Path& path) const;
   /// The carriers that new work should keep off, since another crosses the same slow links.
   [[nodiscard]] PathSet::Mask redundant(const Path& used_last) const;
