@@ -102,14 +102,11 @@ PathSet::Mask Striper::redundant(const Path& used_last) const {
 // It is what the path has been seen to deliver in the time that work may queue. At first a socket
 // that fills holds puts back, but gets have only their replies to go by.
 std::size_t Striper::headroom(const Path& path) const {
-  const std::size_t proven_bytes =
-      path[way_].proven().bytes_in(kLongestQueueTime + path.rtt.minimum());
-  if (way_ == Direction::out) {
-    const auto fabric = std::ranges::count(paths_.lanes(), false, &Path::fallback);
-    return std::max(proven_bytes, tuning_.opening_bytes / std::max<std::size_t>(fabric, 1));
-  }
-  const std::size_t most_bytes = std::max(proven_bytes, tuning_.bundle_bytes);
-  return most_bytes - std::min(most_bytes, path.current->reply_bytes);
+  const std::size_t bytes = std::max(
+      tuning_.bundle_bytes, path[way_].proven().bytes_in(kLongestQueueTime + path.rtt.minimum()));
+  if (way_ == Direction::in) return bytes - std::min(bytes, path.current->reply_bytes);
+  const auto fabric = std::ranges::count(paths_.lanes(), false, &Path::fallback);
+  return std::max(bytes, tuning_.opening_bytes / std::max<std::size_t>(fabric, 1));
 }
 
 // A round trip that is longer counts as the bytes that could be sent meanwhile.
