@@ -51,7 +51,7 @@ only handshakes, each new connection was mute, each of its rivals put the deadli
 | Such a welcome counts for nothing | Exact here. But simulator seed 5202 then fails a peer whose lane was sound for 685 ms: we had turned down the one connection that could have shown it |
 | It counts until a rival is let in, and none is turned down for a connection that never answered | Two tests of redials under congestion fail: three lanes' worth of replacements for one |
 | It counts until a rival is let in, and only if the connection that we keep is from before the silence | 2.0 s, and 50,000 seeds pass. Of the million, 69748 and 240719 fail a peer whose lane was sound for all the 750 ms that we waited, and broke just as we stopped |
-| No rival is turned down after 550 ms | Would be exact both ways. Not built: a policy that lets them in after 375 ms [replaced 1,468 lanes](one-rule-for-a-late-lane.md#why-it-is-out) on overloaded machines |
-| **It counts, but not if the connection that we keep was made during the silence** | Never early, and one condition. On such a path `peer_failed` takes up to 2.75 s, which promise 6 now says |
+| No rival is turned down after 550 ms | Would be exact both ways. Not built: a policy that lets them in after 375 ms [replaced 1,468 lanes](rivals-on-an-overloaded-fleet.md) on overloaded machines |
+| **It counts, but not if the connection that we keep was made during the silence** | Never early, and one condition. On such a path `peer_failed` takes up to 2.75 s, which promise 6 said for a while |
 
-A rival that carried a probe before it was turned down would settle the question, but a lane has no state for two connections that are up.
+Since then the question has gone away. The [one rule](one-rule-for-a-late-lane.md) turns a rival down only if the peer has been heard anyway, so its welcome counts for nothing, and the deadline is 2 s again.
