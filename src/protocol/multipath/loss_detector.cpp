@@ -125,7 +125,7 @@ bool LossDetector::needs_report(Instant now) const {
   return std::ranges::any_of(paths_.all(), [&](const Path& path) {
     if (path.is_up() && !path.works()) return now - reported_at_ >= kSlowestTick / 2;
     return paths_.carries(path) &&
-           path.current->owed_since() <= now - path.rtt.timeout() - tuning_.probe_after;
+           path.current->owed_since() <= now - path.rtt.timeout() - kSlowestTick;
   });
 }
 
