@@ -83,7 +83,6 @@ struct OriginChannel {
   Instant probe_composed_at = kNever;
   Instant probe_sent_at = kNever;
   Standing standing = Standing::sound;
-  bool probe_stale = false;      ///< Work that has since been hedged left after the probe.
   bool replies_in_vain = false;  ///< Its last reply had been overtaken by a twin.
   bool answered = false;         ///< It has brought more than its welcome.
   bool slow = false;             ///< It gets far less than its share. Only for operators to see.

@@ -195,19 +195,6 @@ TEST_F(Stuck, HavingAnsweredItGetsThatWorkBackLast) {
   EXPECT_THAT(suspect.take().sequences(), IsEmpty());
 }
 
-TEST_F(Stuck, AProbeThatLeftAheadOfTheLostWorkWillNotDo) {
-  put_block(0, 'b');
-  send();
-  ASSERT_TRUE(silence_last_lane());
-  suspect.take();
-  tell(suspect, forge::report(3_s, {0, 0, 0}));
-  EXPECT_EQ(state_of(2), LaneState::silent);
-  EXPECT_THAT(suspect.take().types, ElementsAre(FrameType::probe));
-
-  tell(suspect, forge::report(3_s, {0, 0, 0}));
-  EXPECT_EQ(state_of(2), LaneState::up);
-}
-
 TEST_F(Stuck, HavingAnsweredItHasItsWholeShareAgainAfterARest) {
   ASSERT_TRUE(silence_last_lane());
   tell(suspect, forge::report(4_s, {0, 0, 0}));

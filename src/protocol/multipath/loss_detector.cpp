@@ -99,11 +99,9 @@ void LossDetector::hedge(OriginChannel& channel, Instant now) {
   Path& path = paths_[channel];
   path.hedged_at = now;
   if (!channel.flights.empty()) {
-    bound_reply_rate(path, now);
     path[channel.flights.front().direction()].rest(now - std::min(now, channel.owed_since()), now);
     backoff_ = std::min(2 * backoff_, kMostBackoff);
     path.rtt.forget_minimum();  // A path that has become longer looks just like this.
-    channel.probe_stale = channel.probe_composed_at <= channel.flights.back().composed_at;
   }
   channel.standing = Standing::silent;
   channel.invited = false;
@@ -167,14 +165,8 @@ void LossDetector::handle_answer(OriginChannel& channel, Instant now) {
   channel.probe_wanted_at = channel.probe_sent_at = kNever;
   channel.delivered_sent_at = std::max(channel.delivered_sent_at, asked_at);
   paths_.observe_rtt(path, now - asked_at);
-  if (std::exchange(channel.probe_stale, false)) {
-    // New work would queue behind all that the lane has lost.
-    STILE_RARE("lanes: a silent lane is still backed up");
-    paths_.probe(channel, now);
-  } else {
-    STILE_RARE_IF(channel.is_silent(), "lanes: silent lane recovers");
-    channel.standing = Standing::sound;
-  }
+  STILE_RARE_IF(channel.is_silent(), "lanes: silent lane recovers");
+  channel.standing = Standing::sound;
   if (path.rival != nullptr) paths_.hang_up(*path.rival);
   // Whatever the target's clock says, it had the question before it answered.
   reported_at_ = std::max(reported_at_, asked_at);
@@ -186,8 +178,6 @@ void LossDetector::handle_settled(OriginChannel& channel, const Flight& newest, 
   if (newest.pulls() || newest.end_bytes > channel.arrived_bytes)
     observe_delivery(channel, newest, now);
   channel.arrived_bytes = std::max(channel.arrived_bytes, newest.end_bytes);
-  // It has run dry, so the time until the next report is no measure of its rate.
-  if (channel.flights.empty() && !channel.blocked) channel.overdue_bytes = 0;
   if (!newest.pulls()) return;
   for (Path& path : paths_.all()) bound_reply_rate(path, now);
 }
@@ -250,7 +240,7 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
     estimator.observe_kept_up(delivered, elapsed, memory_bytes());
   }
   // It shows its rate only if it cannot have run dry between two reports.
-  if (behind && was_due > 0 && (was_due > arrived || channel.blocked)) {
+  if (behind && was_due > arrived) {
     STILE_RARE("lanes: a lane shows its rate");
     estimator.observe_behind(delivered, elapsed, memory_bytes());
     if (!channel.is_silent()) estimator.rest(elapsed, now);

@@ -33,8 +33,8 @@ class RateEstimator {
   /// Bytes were queued for all of `time`, and it delivered so many. The older estimate counts for
   /// `memory_bytes`.
   void observe_behind(std::size_t bytes, Duration time, std::size_t memory_bytes) {
-    rate_ = mean_with(bytes, time, guessed_ ? 0 : memory_bytes);
-    on_trial_ = guessed_ = false;
+    rate_ = mean_with(bytes, time, memory_bytes);
+    on_trial_ = false;
   }
   /// It had time to spare, so the sample can only raise the rate. It weighs no more for that, or a
   /// lossy path would be believed to be as fast as it is between its losses.
@@ -54,7 +54,6 @@ class RateEstimator {
   /// Believes it fast enough to be given a piece, and twice as fast whenever it keeps up. The
   /// same if the last trial showed nothing: blocks may be too small to spare it one.
   void begin_trial(Rate best, Duration rtt, Instant now) {
-    guessed_ |= rate_ < best / 8;
     rate_ = std::max({rate_, best / 8, on_trial_ ? std::min(rate_ * 2, best) : rate_});
     on_trial_ = true;
     rest(rtt, now);
@@ -62,15 +61,13 @@ class RateEstimator {
 
  private:
   [[nodiscard]] Rate mean_with(std::size_t bytes, Duration time, std::size_t memory_bytes) const {
-    const Duration memory = std::min(rate_.time_for(memory_bytes), kLongestRtt);
-    return std::min(rate_.followed_by(bytes, time, memory), kFastestLane);
+    return std::min(rate_.followed_by(bytes, time, rate_.time_for(memory_bytes)), kFastestLane);
   }
 
   Rate rate_ = kFastestLane;
   Rate proven_{0};
   Instant trial_at_{};
   bool on_trial_ = false;
-  bool guessed_ = false;  // A trial has made the rate up, so the next measurement owes it nothing.
 };
 
 }  // namespace stile::protocol

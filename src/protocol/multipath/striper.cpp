@@ -43,8 +43,7 @@ class Pouring {
 Duration Striper::detour(const Path& path) const {
   const Duration longer = path.rtt.minimum() - paths_.min_rtt();
   const Duration queueing = path.rtt.smoothed() - path.rtt.minimum();
-  return longer < std::max({tuning_.reissue_after, paths_.min_rtt() / 4, queueing / 2}) ? 0ns
-                                                                                        : longer;
+  return longer < std::max(tuning_.reissue_after, queueing / 2) ? 0ns : longer;
 }
 
 // One with a queue is not like one without. Its socket would take the whole window, and the window
