@@ -120,10 +120,13 @@ Duration LossDetector::probe_timeout() const {
 // Work that trickles in is progress, but brings no news of idle siblings. And a silent path that
 // still delivers must not be replaced for want of news.
 bool LossDetector::needs_report(Instant now) const {
+  Duration timeout = kLongestTimeout;
+  for (const Path& path : paths_.all()) {
+    if (paths_.carries(path)) timeout = std::min(timeout, path.rtt.timeout());
+  }
   return std::ranges::any_of(paths_.all(), [&](const Path& path) {
     if (path.is_up() && !path.works()) return now - reported_at_ >= kSlowestTick / 2;
-    return paths_.carries(path) &&
-           path.current->owed_since() <= now - path.rtt.timeout() - kSlowestTick;
+    return paths_.carries(path) && path.current->owed_since() <= now - timeout - kSlowestTick;
   });
 }
 
