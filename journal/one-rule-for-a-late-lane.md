@@ -82,7 +82,7 @@ and 450 ms to 4. The old policy has the same flaw, and meets it less, probably b
 
 - Tell the protocol when TCP has connected, so that a dial whose SYN was lost can be told from one that waits for a busy peer. Not built.
 - The replacements with cores overloaded are not traced. A version that made every rival wait for TCP, heard or not, had a hundred under the cap against 800; it also [put off the deadline](what-counts-as-an-answer.md#late-again-rivals-that-were-turned-down), which has a cure now.
-- `Overloaded.AHandshakeThatHasBegunOutlives…` and one case of `PoorLane` fail, as do unruly seed 270, and seeds 139613 and 157895 of the first 200,000. An earlier version passed the four real-fault histories in a release build; no sanitizer has run.
+- `Overloaded.AHandshakeThatHasBegunOutlives…` and one case of `PoorLane` fail, as do unruly seed 270, and seeds 139613 and 157895 of the first 200,000 ([since traced](which-rules-earn-their-place.md#why-the-seeds-failed)). An earlier version passed the four real-fault histories in a release build; no sanitizer has run.
 - Four tests of policy were loosened for it, and nobody else has read that: a stall on a path of 2 ms (7 to 8 ms), the first batch of gets beside a slow lane (1.25 to 2), and two cases about a lane with a quarter of its siblings' rate and a handshake that has begun.
 - `hot`, the planted bugs and the figures in docs/ have not been done again.
 

@@ -65,6 +65,13 @@ In one such second, the target's link dropped 167 full-sized packets, while the 
 That is Floyd and Jacobson's phase effect, and real packets keep no such time. With up to one packet's jitter, 16 failures in the 300 or so seeds of that shape became none, and bytes sent twice fell from 10% to 2%.
 No checker changed. But the simulator no longer shows what a real network that starved one machine so would do to us.
 
+## What is left
+
+- Unruly seed 938. After progress that settles no whole flight, the endpoint's first pace is a flight over the last gap alone: 39 MB/s, on lanes that carry 0.2. Timing it from when the flight left cures the seed,
+  but `SetStreams.OpenOnEachFabricLane…` then dials its fallback once, and we have not traced that.
+- Before the last change, uneven seed 3550 was slow because extra streams opened on a full link.
+- Nobody has measured what trying each lane in turn costs a fabric with a broken MTU. The simulator shows only that it fails over in time.
+
 ## Wrong guesses
 
 - **That more tries would get through the lock-out.** Without the doubled wait 14 of those seeds failed, with the longest wait halved 16, and with reissues held to the window 12.
