@@ -69,6 +69,7 @@ No checker changed. But the simulator no longer shows what a real network that s
 
 - Unruly seed 938. After progress that settles no whole flight, the endpoint's first pace is a flight over the last gap alone: 39 MB/s, on lanes that carry 0.2. Timing it from when the flight left cures the seed,
   but `SetStreams.OpenOnEachFabricLane…` then dials its fallback once, and we have not traced that.
+- The planted bug `copies-taken-to-be-free` now passes 300 pull seeds, at 1.08. It doubles the bytes that congested seeds send twice, to 1.39%, which is within their bound.
 - Before the last change, uneven seed 3550 was slow because extra streams opened on a full link.
 - Nobody has measured what trying each lane in turn costs a fabric with a broken MTU. The simulator shows only that it fails over in time.
 
