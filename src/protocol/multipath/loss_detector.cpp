@@ -126,7 +126,9 @@ bool LossDetector::needs_report(Instant now) const {
   }
   return std::ranges::any_of(paths_.all(), [&](const Path& path) {
     if (path.is_up() && !path.works()) return now - reported_at_ >= kSlowestTick / 2;
-    return paths_.carries(path) && path.current->owed_since() <= now - timeout - kSlowestTick;
+    if (!paths_.carries(path)) return false;
+    const OriginChannel& channel = *path.current;
+    return std::max(channel.owed_since(), channel.kept_pace_at) <= now - timeout - kSlowestTick;
   });
 }
 
