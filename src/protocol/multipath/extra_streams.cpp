@@ -24,7 +24,7 @@ void ExtraStreams::set_backlog(bool backlog, Instant now) {
 void ExtraStreams::observe_progress(std::size_t bytes, Instant now) {
   if (widening_ && !widening_->lasts && now >= widening_->needed_at + kStableAfter) close_all();
   if (!has_backlog_) return;
-  const int spare = std::min(own_spare_threads_, target_spare_threads_);
+  const std::int8_t spare = std::min(own_spare_threads_, target_spare_threads_);
   if (!widening_ && spare <= 0 && tuning_.streams == 0) return;
   if (!widening_) widening_ = std::make_unique<Widening>(Widening{.needed_at = now});
   auto& [width, began_at, round_bytes, lasts, needed_at] = *widening_;
