@@ -1,9 +1,9 @@
 # One rule for a late lane
 
-**It is built, wins the failover rows, and is not in use.** cdfca6e has it, and 1df3062 takes it out again, because on separate machines it fails living peers.
+It is in use. cdfca6e had it first, and 1df3062 took it out for a while, because on separate machines it [failed living peers](rivals-on-an-overloaded-fleet.md). c67c55f is the last commit with the old policy.
 
-**The problem.** "Congested" is one flag for a whole node. While it is up, a lane that has really stopped waits for a lull or a budget, toward every peer. Gets have a second controller, which
-never sees congestion. With turns, that policy is 2,120 lines, most of them one class.
+**The problem.** "Congested" was one flag for a whole node. While it was up, a lane that had really stopped waited for a lull or a budget, toward every peer. Gets had a second controller, which
+never saw congestion. With turns, that policy was 2,120 lines, most of them one class.
 
 ## The design
 
@@ -14,7 +14,9 @@ Evidence belongs to the path that showed it, and puts and gets are judged alike.
 3. It is late if a sibling then delivers something that left after the wait was over.
 
 The second step replaces the budget: a lane that is waited for as long as its copy takes adds no more to a link than it would have by going on. There are no turns, lulls or signs of cross traffic.
-It is 1,577 lines, of which 294 are extra streams.
+It is 1,600 lines, of which 294 are extra streams. We had hoped for 1,100, but [most of its rules earn their place](which-rules-earn-their-place.md).
+
+**Turns went** because each of their faults needed another rule, and they tied endpoints together and complicated promise 6. That gives up a fifth of the p99 on full links, and [more in a siege](a-siege-without-turns.md).
 
 ## The race
 
@@ -62,31 +64,21 @@ In the simulator, each changed by itself, on the version of the time. So a row's
 - **Sampling a rate only when bytes come,** so that a stall does not ruin it, gained nothing once a slow route had one connection. Removed.
 - **A rival for a lane that still had its work** made a loop once waits could outlast it: each new connection to a lane with a broken MTU took the work again, for 30 s. A lane must now lose its work first.
 
-## Why it is out
-
-64 virtual machines of two cores, any to any, with no fault. The cap of 300 Mbit/s queues for about 100 ms and drops 5% of packets. Each figure is one run's; the old policy was run on two clusters.
-
-| | Peer failures, old | New | Lanes replaced, old | New |
-|---|---|---|---|---|
-| No cap, cores overloaded | 0, 0, 0 | 0 | 0, 0, 0 | **1,468** |
-| Capped, at 0.85 | 0, 0, 0 | 0, **3** | 13, 18, 10 | 67, 58 |
-| Capped, with a twofold surge | 4, 2, 1 | 8, 2 | 73, 64, 59 | 170, 142 |
-
-With cores overloaded its median train was 1.9 s against 0.8.
-
-The first version failed about 30 peers in a surge. We guessed at connections being replaced too soon; mending that took 1,700 replacements to 100, and left the failures as they were.
-A dump at each failure showed that all were **first contacts**: the four first dials hung, and each rival was replaced after 150 ms, with a round trip of 100. Giving rivals 300 ms took 23 failures to 8,
-and 450 ms to 4. The old policy has the same flaw, and meets it less, probably because turns keep its queues shorter.
+- **No new work for a lane under an eighth of the best rate,** for `slow`. Against presumed rates, it took that row from 1.30 to 1.10 in three runs, but 15 of 3,000 uneven seeds failed: a long lane is presumed fast too.
+  Against proven rates no seed failed, and nothing was gained. Removed.
+- **Asking for a report whenever work was a tick overdue** tripled the control frames on full links, from 30,000 to 88,000, and took `full`'s CPU to 4 times plain sockets'. It now asks only if no report has shown the lane keeping pace.
 
 ## What is left
 
-- Tell the protocol when TCP has connected, so that a dial whose SYN was lost can be told from one that waits for a busy peer. Not built.
-- The replacements with cores overloaded are not traced. A version that made every rival wait for TCP, heard or not, had a hundred under the cap against 800; it also [put off the deadline](what-counts-as-an-answer.md#late-again-rivals-that-were-turned-down), which has a cure now.
-- `Overloaded.AHandshakeThatHasBegunOutlives…` and one case of `PoorLane` fail, as do unruly seed 270, and seeds 139613 and 157895 of the first 200,000 ([since traced](which-rules-earn-their-place.md#why-the-seeds-failed)). An earlier version passed the four real-fault histories in a release build; no sanitizer has run.
-- Four tests of policy were loosened for it, and nobody else has read that: a stall on a path of 2 ms (7 to 8 ms), the first batch of gets beside a slow lane (1.25 to 2), and two cases about a lane with a quarter of its siblings' rate and a handshake that has begun.
-- `hot`, the planted bugs and the figures in docs/ have not been done again.
+[performance.md](../docs/performance.md#on-a-network-that-pushes-back) has the scoreboard as it stands.
+
+- `slow` misses its target. With fixed threads it is better than the old policy's, so we suspect the search for streams, but have not shown that.
+- A mended lane can take 1.2 s to be in full use. In the one such run that we traced, pauses of 6 ms ended two trials, and each was followed by a rest of 400 ms.
+- The first pace of a train can be 200 times too high, if progress comes before a whole flight has settled. That opens the whole window. Taking it over all the time that the bytes were under way cures it, but made one protocol test dial its fallback, which we have not traced.
+- Beside a running train on a path of 2 ms, a stall is noticed after 8 to 11 ms, where it was 6.
+- A cold train on a long path starts smaller: 100 ms against 20 for 16 blocks at a round trip of 20 ms, in a test that has no slow start.
 
 ## What the old policy shows under the new checks
 
-That commit also restores the simulator's failover clock, which restarted at every timeout of TCP's, and runs a living poor lane with a narrow window. The policy in use fails both: 3 congested seeds of 20,000 and 13 unruly of 6,000
-stand still for a second, and uneven seeds 146 and 1361 are 30-40% too slow. It scores 2.2 in the simulator's `port` and 2.0 in its `pull`. So those checks are out with it.
+cdfca6e also restored the simulator's failover clock, which restarted at every timeout of TCP's, and added a living poor lane with a narrow window. The old policy fails both: 3 congested seeds of 20,000 and 13 unruly of 6,000
+stand still for a second, and uneven seeds 146 and 1361 are 30-40% too slow. It scores 2.2 in the simulator's `port` and 2.0 in its `pull`.
