@@ -45,7 +45,7 @@ Rows marked * were run again at e3f4926 on 2,500 uneven seeds, of which one fail
 | A lane that loses only answers is late; a silent one brings reports; slow replies put off a trial, and a silent lane does not | Nothing here, or a test of their own | kept, unproven: few or no seeds have the case |
 
 With the deletions together, one round of the scoreboard on 32 cores of an AMD EPYC gave `port` 1.13, `pull` 1.08, `neighbour` 0.95 and 2.9 ms for a 50 ms stall.
-`slow` was 1.16, which misses 1.15; its rounds before were 1.06 to 1.13.
+`slow` was 1.16, which misses 1.15; later rounds were 1.17 to 1.95.
 
 ## Why the seeds failed
 
@@ -64,12 +64,12 @@ With the deletions together, one round of the scoreboard on 32 cores of an AMD E
 In one such second, the target's link dropped 167 full-sized packets, while the other machine sent it 166 and the first 4,193. Probes still fitted, so every new connection looked sound.
 That is Floyd and Jacobson's phase effect, and real packets keep no such time. With up to one packet's jitter, 16 failures in the 300 or so seeds of that shape became none, and bytes sent twice fell from 10% to 2%.
 No checker changed. But the simulator no longer shows what a real network that starved one machine so would do to us.
+A review accepted the change, with a warning: through Linux's `tbf`, a light sender lost up to 78% of a second's packets beside one that lost 0.2%. So the simulator may now be kinder than the kernel.
 
 ## What is left
 
-- Unruly seed 938. After progress that settles no whole flight, the endpoint's first pace is a flight over the last gap alone: 39 MB/s, on lanes that carry 0.2. Timing it from when the flight left cures the seed,
-  but `SetStreams.OpenOnEachFabricLane…` then dials its fallback once, and we have not traced that.
-- The planted bug `copies-taken-to-be-free` now passes 300 pull seeds, at 1.08. It doubles the bytes that congested seeds send twice, to 1.39%, which is within their bound.
+- Unruly seed 938 failed because [a first pace can be far too high](one-rule-for-a-late-lane.md#what-is-left). It has since passed, by chance.
+- The planted bug `copies-taken-to-be-free` no longer shows in `pull`. It doubles the bytes that congested seeds send twice, so their bound went back from 1.5% to 1%, which catches it. They send 0.6%.
 - Before the last change, uneven seed 3550 was slow because extra streams opened on a full link.
 - Nobody has measured what trying each lane in turn costs a fabric with a broken MTU. The simulator shows only that it fails over in time.
 
