@@ -2,7 +2,7 @@
 
 **The problem.** [The lane policy](one-rule-for-a-late-lane.md) was built a rule at a time, each on the version of its day. Some may have been made needless by later ones. It also failed a few seeds.
 
-**Seven rules went, and two became one. That is far from the third of the code that we hoped for:** most of what moves no row in the simulator is there for real threads and sockets.
+**Six rules went, and two became one. That is far from the third of the code that we hoped for:** most of what moves no row in the simulator is there for real threads and sockets.
 
 ## The screen
 
@@ -17,7 +17,7 @@ Rows marked * were run again at e3f4926 on 2,500 uneven seeds, of which one fail
 | A socket that is full shows a rate, though it may have run dry | Nothing | **deleted** |
 | ...but not once all its flights are settled | Nothing | **deleted** |
 | A trial's guess is forgotten at the next sample | Nothing | **deleted** |
-| A rate's memory is at most 100 ms | Nothing | **deleted** |
+| A rate's memory is at most 100 ms | Nothing here. But under the sanitizers, operators were never shown the true rate of a lane of 1 Mbit/s | deleted, and put back |
 | A quarter of the round trip is no detour | Nothing | **deleted** |
 | The fallback has first claim on reissues (two rules) | 3 default seeds fail; a test | **replaced**, below |
 | Jitter is added to the wait | `pull` 1.18, 17% twice | kept |

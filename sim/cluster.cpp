@@ -24,6 +24,7 @@ Task* Cluster::accept(Socket& socket, OriginNode& origin) {
 }
 
 void Cluster::strike(Fault fault) {
+  if (fault == Fault::desertion) return desert(origins[random_.below(origins.size())]);
   const Duration longest = world_.scenario.longest_fault;
   const Duration span = random_.spread(random_.one_in(2) ? longest / 4 : 100us, longest);
   OriginNode& origin = origins[random_.below(origins.size())];
@@ -35,8 +36,6 @@ void Cluster::strike(Fault fault) {
     deafen_target(longest);
   } else if (fault == Fault::sever) {
     target.sever_a_connection();
-  } else if (fault == Fault::desertion) {
-    desert(origin);
   } else if (fault == Fault::crash) {
     crash(random_.one_in(2) ? 0ns : span);
   } else if (fault == Fault::forget) {

@@ -61,7 +61,8 @@ class RateEstimator {
 
  private:
   [[nodiscard]] Rate mean_with(std::size_t bytes, Duration time, std::size_t memory_bytes) const {
-    return std::min(rate_.followed_by(bytes, time, rate_.time_for(memory_bytes)), kFastestLane);
+    const Duration memory = std::min(rate_.time_for(memory_bytes), kLongestRtt);
+    return std::min(rate_.followed_by(bytes, time, memory), kFastestLane);
   }
 
   Rate rate_ = kFastestLane;
