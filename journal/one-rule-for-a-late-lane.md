@@ -66,6 +66,8 @@ In the simulator, each changed by itself, on the version of the time. So a row's
 
 - **No new work for a lane under an eighth of the best rate,** for `slow`. Against presumed rates, it took that row from 1.30 to 1.10 in three runs, but 15 of 3,000 uneven seeds failed: a long lane is presumed fast too.
   Against proven rates no seed failed, and nothing was gained. Removed.
+- **Forgetting a lane's least round trip only at a hedge.** On a busy machine a lane that became 20 ms longer was never hedged, so its old round trip stood, and each trial gave it work: 15 of 24 runs under TSan failed their test.
+  Forgetting it for any lane under an eighth of the best rate left none, but misled sound lanes in the simulator. It is now forgotten at the trials of a lane that has been called slow, which leaves 1 in 24. The old policy had none.
 - **Asking for a report whenever work was a tick overdue** tripled the control frames on full links, from 30,000 to 88,000, and took `full`'s CPU to 4 times plain sockets'. It now asks only if no report has shown the lane keeping pace.
 
 ## What is left

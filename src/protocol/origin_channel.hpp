@@ -85,7 +85,7 @@ struct OriginChannel {
   Standing standing = Standing::sound;
   bool replies_in_vain = false;  ///< Its last reply had been overtaken by a twin.
   bool answered = false;         ///< It has brought more than its welcome.
-  bool slow = false;             ///< It gets far less than its share. Only for operators to see.
+  bool slow = false;             ///< It has long had far less than its share.
 
   // Work.
   bool invited = false;  ///< It may take from the queue until it finds nothing there.

@@ -1,4 +1,4 @@
-// Which lanes operators are told are slow. Nothing else depends on it.
+// Which lanes have been slow for long enough that operators are told.
 #pragma once
 
 #include "protocol/multipath/striper.hpp"

@@ -158,8 +158,11 @@ void begin_trials(PathSet& paths, const Tuning& tuning, Direction way, Instant n
   }
   for (Path& path : paths.all()) {
     if (!paths.carries(path) || !path[way].is_due_for_trial(now)) continue;
-    if (Striper(paths, tuning, way).detour(path) > 0ns) paths.probe(*path.current, now);
+    // A slow one may only have become longer, which a probe can show if nothing is ahead of it.
+    const bool in_doubt = path.current->slow && path.current->flights.empty();
+    if (in_doubt || Striper(paths, tuning, way).detour(path) > 0ns) paths.probe(*path.current, now);
     path[way].begin_trial(best, path.rtt.minimum(), now);
+    if (in_doubt) path.rtt.forget_minimum();
   }
 }
 
