@@ -20,10 +20,11 @@ endif()
 
 set(package ${PROJECT_BINARY_DIR}/python/stile)
 
-file(GLOB sources CONFIGURE_DEPENDS core/*.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS core/*.cpp)
 Python_add_library(stile_python MODULE WITH_SOABI ${sources})
 set_target_properties(stile_python PROPERTIES
   OUTPUT_NAME _core LIBRARY_OUTPUT_DIRECTORY ${package} CXX_VISIBILITY_PRESET hidden)
+target_include_directories(stile_python PRIVATE core)
 target_compile_definitions(stile_python PRIVATE STILE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(stile_python PRIVATE stile::stile fmt::fmt pybind11::headers)
 target_link_options(stile_python PRIVATE LINKER:--exclude-libs,ALL,--as-needed)
@@ -44,5 +45,8 @@ if(STILE_BUILD_TESTS)
     add_test(NAME ${name} COMMAND ${Python_EXECUTABLE} -m pytest -q -rfEs -p no:cacheprovider ${test})
     set_tests_properties(${name} PROPERTIES TIMEOUT 1200
       ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;PYTHONDONTWRITEBYTECODE=1")
+    if(name MATCHES _timed$)
+      set_tests_properties(${name} PROPERTIES LABELS timed PROCESSORS 2)
+    endif()
   endforeach()
 endif()

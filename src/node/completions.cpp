@@ -102,6 +102,10 @@ std::optional<Completion> CompletionQueue::wait(std::chrono::nanoseconds timeout
   return completion;
 }
 
+void CompletionQueue::also_ring(Doorbell& doorbell) const {
+  if (!queue_.inherited()) queue_->also_ring(doorbell);
+}
+
 Result<int> CompletionQueue::descriptor() const {
   if (queue_.inherited()) return Birth::refusal();
   return queue_->descriptor();

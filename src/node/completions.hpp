@@ -35,7 +35,11 @@ class Completions {
   /// In two steps, so that nobody is woken into a lock that the caller still holds.
   /// Each completion has had a Place kept for it.
   void push(std::span<const Completion> completions);
-  void announce() { doorbell_.ring(); }
+  void announce() {
+    doorbell_.ring();
+    if (Doorbell* second = second_doorbell_.load()) second->ring();
+  }
+  void also_ring(Doorbell& doorbell) { second_doorbell_.store(&doorbell); }
 
   [[nodiscard]] std::size_t poll(std::span<Completion> out);
   [[nodiscard]] std::size_t wait(std::span<Completion> out, std::chrono::nanoseconds timeout);
@@ -49,6 +53,7 @@ class Completions {
 
   Doorbell own_doorbell_;
   Doorbell& doorbell_;
+  std::atomic<Doorbell*> second_doorbell_{nullptr};
   Mutex mutex_;
   protocol::Ring<Completion> queue_;
   values::File event_;  // Made on demand: keeping it true costs system calls.

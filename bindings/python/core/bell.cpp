@@ -2,10 +2,10 @@
 
 #include <sys/eventfd.h>
 
-#include <csignal>
 #include <system_error>
 
 #include "failure.hpp"
+#include "thread.hpp"
 
 namespace stile::python {
 
@@ -33,7 +33,7 @@ Bell::~Bell() {
 
 void Bell::add(int alarm) {
   const std::lock_guard lock(mutex_);
-  if (!thread_.joinable()) thread_ = std::thread([this] { relay(); });
+  if (!thread_.joinable()) thread_ = start_thread([this] { relay(); });
   alarms_.add(alarm);
   changed_.notify_one();
 }
@@ -44,10 +44,6 @@ void Bell::remove(int alarm) {
 }
 
 void Bell::relay() {
-  sigset_t all{};
-  sigfillset(&all);
-  pthread_sigmask(SIG_BLOCK, &all, nullptr);  // They are for the application's threads.
-
   std::unique_lock lock(mutex_);
   for (;;) {
     changed_.wait(lock, [this] { return stopping_ || !alarms_.empty(); });

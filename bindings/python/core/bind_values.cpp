@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "address_map.hpp"
+#include "batch.hpp"
 #include "bindings.hpp"
 
 namespace stile::python {
@@ -76,7 +76,6 @@ void bind_memory(py::module_& module) {
   py::class_<Memory>(module, "Memory", py::buffer_protocol())
       .def_static("of_buffer", [](py::handle object) { return Memory::of_buffer(object.ptr()); })
       .def_static("of_tensor", [](py::handle capsule) { return Memory::of_tensor(capsule.ptr()); })
-      .def_static("at", &Memory::at)
       .def_readonly("read_only", &Memory::read_only)
       .def_property_readonly(
           "address",
@@ -97,15 +96,6 @@ void bind_memory(py::module_& module) {
                            const Numbers& remote_offsets, const Numbers& sizes_bytes) {
         self.add_parts(local, {RegionKey{key}, offset}, local_offsets, remote_offsets, sizes_bytes);
       });
-
-  py::class_<AddressMap>(module, "AddressMap")
-      .def(py::init<>())
-      .def("insert", [](AddressMap& self, std::uint64_t address, std::uint64_t size_bytes,
-                        std::uint64_t key) { self.insert(address, size_bytes, RegionKey{key}); })
-      .def("erase", &AddressMap::erase)
-      .def("overlaps", &AddressMap::overlaps)
-      .def("holders", &AddressMap::holders)
-      .def("translate", &AddressMap::translate);
 }
 
 }  // namespace

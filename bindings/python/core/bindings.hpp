@@ -23,6 +23,7 @@ void bind_node(py::module_& module);
 void bind_endpoint(py::module_& module);
 void bind_regions(py::module_& module);
 void bind_services(py::module_& module);
+void bind_mooncake(py::module_& module);
 
 /// The instance of stile.Error that stands for `error`, or None.
 py::object to_exception(const std::optional<Error>& error);
@@ -40,7 +41,7 @@ class OwnedNode {
   explicit OwnedNode(const Config& config);
 
   [[nodiscard]] const Owned<Node>& node() const { return node_; }
-  /// All of the node's regions ring this, so that one thread serves every asyncio wait.
+  /// The node's regions and endpoints ring this, so that one thread serves every asyncio wait.
   [[nodiscard]] const Owned<Bell>& bell() const { return bell_; }
 
   /// Makes a call that waits for the network, while other Python threads run.

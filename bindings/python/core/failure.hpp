@@ -22,6 +22,17 @@ class Failure : public std::exception {
   Error error_;
 };
 
+/// The target refused the operation.
+constexpr bool is_rejection(Errc code) {
+  return code == Errc::bad_key || code == Errc::out_of_bounds || code == Errc::misaligned ||
+         code == Errc::access_denied;
+}
+
+/// Said by an issuing call, it is of earlier work, and stays until a reset.
+constexpr bool has_stuck(Errc code) {
+  return code != Errc::try_again && code != Errc::invalid_argument && code != Errc::closed;
+}
+
 template <typename T>
 T must(Result<T> result) {
   if (!result) throw Failure(result.error());

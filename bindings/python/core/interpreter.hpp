@@ -9,16 +9,23 @@
 
 namespace stile::python {
 
-/// Makes a call in which this thread may have to take the interpreter's lock. A daemon thread
-/// that tries once the interpreter is exiting is ended by unwinding its stack, which would abort
-/// in the first destructor. So it sleeps here for the moment that the process has left.
+/// Makes a call in which this thread may have to take the interpreter's lock: any that can run
+/// Python code, as the collector does when an object is made. A daemon thread that tries once the
+/// interpreter is exiting is ended by unwinding its stack, which would abort in the first
+/// destructor. So it sleeps here for the moment that the process has left. The call must not throw.
+///
+/// A `catch` would abort too, if an exception is being handled already. And inlined into a
+/// function that is `noexcept`, the destructor here might be skipped.
 template <typename Call>
-void park_if_exiting(const Call& call) noexcept {
-  try {
-    call();
-  } catch (...) {
-    for (;;) ::pause();
-  }
+[[gnu::noinline]] void park_if_exiting(const Call& call) {
+  struct Brake {
+    bool unwinding = true;
+    ~Brake() {
+      while (unwinding) ::pause();
+    }
+  } brake;
+  call();
+  brake.unwinding = false;
 }
 
 /// While it lives, other Python threads run, and this one must touch no Python object.

@@ -1,67 +1,68 @@
 #include "stream.hpp"
 
-#include <algorithm>
-#include <array>
+#include <fmt/core.h>
+
+#include <stdexcept>
 
 #include "failure.hpp"
 #include "interpreter.hpp"
 
 namespace stile::python {
-namespace {
 
-bool speaks_of_accepted_work(const Error& error) {
-  const Errc code = error.code();
-  return code != Errc::try_again && code != Errc::invalid_argument && code != Errc::closed;
-}
-
-}  // namespace
-
-Stream::Stream(Node& node, const Address& peer) : endpoint_(node.connect(peer, completions_)) {}
+Stream::Stream(Node& node, const Address& peer, std::shared_ptr<Bell> bell)
+    : bell_(std::move(bell)), endpoint_(node.connect(peer, completions_)) {}
 
 // The memory is held before the endpoint hears of it, and no Python code runs in between.
 template <typename Call>
-std::shared_ptr<Outcome> Stream::issue(Pending pending, const Call& call) {
+void Stream::issue(Pending pending, const Call& call) {
   collect();
+  pending.fences = fences_;
   Pending& queued = pending_.emplace_back(std::move(pending));
-  if (const Status accepted = call(queued); !accepted) {
-    const Pending refused = std::move(queued);
-    pending_.pop_back();
-    if (speaks_of_accepted_work(accepted.error())) note_heard();
-    throw Failure(accepted.error());
+  try {
+    if (const Status accepted = call(Tag{issued_}); !accepted) {
+      if (has_stuck(accepted.error().code())) note_heard();
+      throw Failure(accepted.error());
+    }
+  } catch (...) {
+    pending_.pop_back();  // The caller's batch still holds the memory.
+    throw;
   }
+  ++issued_;
   queued.outcome->resets = resets_;
-  return queued.outcome;
 }
 
-std::shared_ptr<Outcome> Stream::put(const Batch& batch) {
-  if (batch.pieces.empty()) return flush();
-  return issue({.held = batch.held}, [&](Pending&) { return endpoint_.put(batch.pieces, Tag{}); });
+void Stream::put(SharedOutcome outcome, const Batch& batch) {
+  if (batch.pieces.empty()) return flush(std::move(outcome));
+  issue({std::move(outcome), Order::free, batch.held},
+        [&](Tag tag) { return endpoint_.put(batch.pieces, tag); });
 }
 
-std::shared_ptr<Outcome> Stream::get(const Batch& batch) {
-  if (batch.pieces.empty()) return flush();
-  return issue({.held = batch.held}, [&](Pending&) { return endpoint_.get(batch.gets(), Tag{}); });
+void Stream::get(SharedOutcome outcome, const Batch& batch) {
+  if (batch.pieces.empty()) return flush(std::move(outcome));
+  issue({std::move(outcome), Order::free, batch.held},
+        [&](Tag tag) { return endpoint_.get(batch.gets(), tag); });
 }
 
-std::shared_ptr<Outcome> Stream::atomic(const Atomic& atomic) {
-  return issue({}, [&](Pending&) { return endpoint_.atomic(atomic, Tag{}); });
+void Stream::atomic(SharedOutcome outcome, const Atomic& atomic) {
+  issue({std::move(outcome), atomic.release ? Order::release : Order::free},
+        [&](Tag tag) { return endpoint_.atomic(atomic, tag); });
 }
 
-std::shared_ptr<Outcome> Stream::ping() {
-  return issue({}, [&](Pending&) { return endpoint_.ping(Tag{}); });
+void Stream::ping(SharedOutcome outcome) {
+  issue({std::move(outcome), Order::summary}, [&](Tag tag) { return endpoint_.ping(tag); });
 }
 
-std::shared_ptr<Outcome> Stream::flush() {
-  return issue({}, [&](Pending&) { return endpoint_.flush(Tag{}); });
+void Stream::flush(SharedOutcome outcome) {
+  issue({std::move(outcome), Order::summary}, [&](Tag tag) { return endpoint_.flush(tag); });
 }
 
-std::shared_ptr<Outcome> Stream::reset() {
-  return issue({}, [&](Pending& own) {
+void Stream::reset(SharedOutcome outcome) {
+  issue({std::move(outcome), Order::summary}, [&](Tag tag) {
     const std::optional<Error> before = error();
-    Status accepted = endpoint_.reset(Tag{});
+    Status accepted = endpoint_.reset(tag);
     if (!accepted) return accepted;
     remember_cause(before);
-    own.cause.reset();
+    pending_.back().cause.reset();
     // Whoever resets has given up on all that went before.
     ++resets_;
     heard_ = false;
@@ -70,18 +71,23 @@ std::shared_ptr<Outcome> Stream::reset() {
   });
 }
 
+void Stream::fence() {
+  endpoint_.fence();
+  ++fences_;
+}
+
 void Stream::close() {
   remember_cause(error());
   endpoint_.close();
   collect();
 }
 
-std::shared_ptr<Outcome> Stream::last_outstanding() {
+SharedOutcome Stream::last_outstanding() {
   collect();
   return pending_.empty() ? nullptr : pending_.back().outcome;
 }
 
-const std::optional<Loss>& Stream::loss() {
+std::optional<Loss>& Stream::loss() {
   collect();
   return loss_;
 }
@@ -93,18 +99,21 @@ void Stream::note_heard() {
 
 std::optional<Error> Stream::tell_error() {
   std::optional<Error> stuck = error();
-  if (stuck && speaks_of_accepted_work(*stuck)) note_heard();
+  if (stuck && has_stuck(stuck->code())) note_heard();
   return stuck;
 }
 
-std::optional<Error> Stream::tell_error(const Outcome& outcome) {
-  if (outcome.error && outcome.resets == resets_) note_heard();
-  return outcome.error;
+std::uint64_t Stream::value_or_throw(const Outcome& outcome) {
+  if (!outcome.error) return outcome.value;
+  if (outcome.resets == resets_) note_heard();
+  throw Failure(*outcome.error);
 }
 
-void Stream::note_failed(const std::shared_ptr<Outcome>& outcome) {
+void Stream::note_failed(const SharedOutcome& outcome) {
   if (heard_ || outcome->resets != resets_) return;
-  if (!loss_) loss_ = Loss{.first_error = *outcome->error};
+  const Error& error = *outcome->error;
+  if (!loss_) loss_ = Loss{.error = error, .only_cancelled = error.code() == Errc::cancelled};
+  if (is_rejection(loss_->error.code()) && !is_rejection(error.code())) loss_->error = error;
   ++loss_->operations;
   loss_->last = outcome;
 }
@@ -115,30 +124,55 @@ void Stream::remember_cause(const std::optional<Error>& error) {
   }
 }
 
-// An operation speaks for those before it. So one that was cancelled by their failure reports
-// that failure, just as it would have if it had been issued a moment later.
-Error Stream::explain(const Pending& pending, Errc code) const {
-  const std::optional<Error> cause = pending.cause ? pending.cause : error();
-  return cause && cause->code() != Errc::cancelled ? *cause : Error(code);
+// An operation speaks for those before it. So one that was cancelled by their failure reports that
+// failure, just as it would have if it had been issued a moment later. But a rejection also says
+// "not applied", which is known only of what could not overtake the operation that was refused.
+Error Stream::explain(const Pending& pending, Errc code) {
+  const std::optional<Error> stuck = pending.cause ? pending.cause : error();
+  Error cause = stuck && stuck->code() != Errc::cancelled ? *stuck : Error(code);
+  if (!is_rejection(cause.code())) return cause;
+
+  const std::uint64_t resets = pending.outcome->resets;
+  if (!rejection_ || rejection_->resets != resets) {
+    if (!is_rejection(code)) return Error(code);
+    rejection_ = Rejection{.resets = resets, .fences = pending.fences};
+    return cause;
+  }
+  if (pending.order == Order::summary) return rejection_->doubt.value_or(cause);
+  if (pending.order == Order::release || pending.fences != rejection_->fences) return cause;
+  if (!rejection_->doubt) {
+    rejection_->doubt.emplace(
+        Errc::cancelled,
+        fmt::format("what was not fenced behind a refused operation may have been applied ({}: {})",
+                    name(cause.code()), cause.message()));
+  }
+  return *rejection_->doubt;
+}
+
+void Stream::settle(const Pending& pending, const Completion& completion) {
+  if (completion.tag != issued_ - pending_.size()) {
+    throw std::logic_error("a completion is not that of the oldest operation");
+  }
+  Outcome& outcome = *pending.outcome;
+  if (!completion.ok()) outcome.error = explain(pending, completion.code);
+  outcome.value = completion.value;
+  outcome.done = true;
+  if (outcome.error) note_failed(pending.outcome);
 }
 
 void Stream::collect() {
   // Letting go of memory can run Python code that comes back here, so that is done last.
   std::vector<Pending> finished;
-  std::array<Completion, 32> arrived;
-  while (const std::size_t count = completions_.poll(arrived)) {
-    for (const Completion& completion : std::span(arrived).first(count)) {
-      Pending& oldest = pending_.front();
-      Outcome& outcome = *oldest.outcome;
-      if (!completion.ok()) outcome.error = explain(oldest, completion.code);
-      outcome.value = completion.value;
-      outcome.done = true;
-      if (outcome.error) note_failed(oldest.outcome);
-      finished.push_back(std::move(oldest));
-      pending_.pop_front();
-    }
+  for (;;) {
+    if (unsettled_.empty()) unsettled_ = std::span(arrived_).first(completions_.poll(arrived_));
+    if (unsettled_.empty()) return;
+    // What can throw comes before anything changes.
+    Pending& place = finished.emplace_back();
+    settle(pending_.front(), unsettled_.front());
+    place = std::move(pending_.front());
+    pending_.pop_front();
+    unsettled_ = unsettled_.subspan(1);
   }
-  if (!finished.empty()) alarms_.raise();
 }
 
 bool Stream::wait(const Outcome& outcome, std::chrono::nanoseconds timeout) {
@@ -151,10 +185,6 @@ bool Stream::wait(const Outcome& outcome, std::chrono::nanoseconds timeout) {
     const Unlocked unlocked;
     doorbell_.wait(seen, left);
   }
-}
-
-int Stream::descriptor() const {
-  return must(completions_.descriptor());
 }
 
 }  // namespace stile::python

@@ -1,9 +1,10 @@
 // An endpoint, and the memory that its outstanding operations use.
 //
-// Every operation is tagged, and completions come in the order of issue, so a queue
-// matches them up. Any call takes in those that have arrived; no thread waits for them.
+// Every operation is tagged with its number, and completions come in the order of issue, so a
+// queue matches them up. Any call takes in those that have arrived; no thread waits for them.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <deque>
 #include <memory>
@@ -15,6 +16,7 @@
 
 namespace stile::python {
 
+/// The caller makes it, so that nothing is left to allocate once the operation is accepted.
 struct Outcome {
   bool done = false;
   std::uint64_t value = 0;
@@ -22,66 +24,88 @@ struct Outcome {
   std::uint64_t resets = 0;  ///< Up to this operation, and including it.
 };
 
+using SharedOutcome = std::shared_ptr<Outcome>;
+
 /// Operations that have failed since the last reset, when no caller has been told of any.
 struct Loss {
-  Error first_error;
+  Error error;  ///< The first, unless that is a rejection and a later one may have been applied.
+  bool only_cancelled = false;  ///< By closing: nothing had gone wrong.
+  bool logged = false;          ///< Which tells no caller.
   std::size_t operations = 0;
   std::weak_ptr<Outcome> last;
 };
 
 class Stream {
  public:
-  Stream(Node& node, const Address& peer);
+  Stream(Node& node, const Address& peer, std::shared_ptr<Bell> bell);
 
   // Each is accepted whole, or throws and has issued nothing.
-  std::shared_ptr<Outcome> put(const Batch& batch);
-  std::shared_ptr<Outcome> get(const Batch& batch);
-  std::shared_ptr<Outcome> atomic(const Atomic& atomic);
-  std::shared_ptr<Outcome> ping();
-  std::shared_ptr<Outcome> flush();
-  std::shared_ptr<Outcome> reset();
+  void put(SharedOutcome outcome, const Batch& batch);
+  void get(SharedOutcome outcome, const Batch& batch);
+  void atomic(SharedOutcome outcome, const Atomic& atomic);
+  void ping(SharedOutcome outcome);
+  void flush(SharedOutcome outcome);
+  void reset(SharedOutcome outcome);
 
-  void fence() { endpoint_.fence(); }
+  void fence();
   [[nodiscard]] std::optional<Error> error() const { return endpoint_.error(); }
   void close();
 
   /// Null if everything has finished.
-  [[nodiscard]] std::shared_ptr<Outcome> last_outstanding();
-  [[nodiscard]] const std::optional<Loss>& loss();
+  [[nodiscard]] SharedOutcome last_outstanding();
+  [[nodiscard]] std::optional<Loss>& loss();
   /// Errors stick, so a caller who is given one has heard of every failure up to the next reset.
   void note_heard();
 
   // For a caller to see, who has then heard.
   [[nodiscard]] std::optional<Error> tell_error();
-  [[nodiscard]] std::optional<Error> tell_error(const Outcome& outcome);
+  [[nodiscard]] std::uint64_t value_or_throw(const Outcome& outcome);
 
-  /// Settles what has completed, and lets go of its memory.
+  /// Settles what has completed, and lets go of its memory. If it throws, nothing is lost.
   void collect();
   /// Gives up the interpreter's lock meanwhile. False if the time ran out first.
   bool wait(const Outcome& outcome, std::chrono::nanoseconds timeout);
-
-  /// An event loop needs both: the queue's descriptor says that there is something to
-  /// collect, and its alarm that somebody else has.
-  [[nodiscard]] int descriptor() const;
-  Alarms& alarms() { return alarms_; }
+  /// From now on completions also ring the node's bell, which event loops can watch.
+  void ring_bell() const { completions_.also_ring(bell_->doorbell()); }
 
  private:
+  enum class Order : std::uint8_t {
+    free,     ///< It may overtake whatever is not fenced before it.
+    release,  ///< It is applied only if all before it was.
+    summary,  ///< It changes nothing, and only speaks for all before it.
+  };
+
   struct Pending {
-    std::shared_ptr<Outcome> outcome = std::make_shared<Outcome>();
+    SharedOutcome outcome;
+    Order order = Order::free;
     std::vector<Memory> held;
+    std::uint64_t fences = 0;    ///< Before it.
     std::optional<Error> cause;  ///< Set if the endpoint has forgotten why this might fail.
   };
 
+  /// The last operation that the target refused.
+  struct Rejection {
+    std::uint64_t resets;
+    std::uint64_t fences;
+    std::optional<Error> doubt;  ///< Set once an operation that may have overtaken it has ended.
+  };
+
   template <typename Call>
-  std::shared_ptr<Outcome> issue(Pending pending, const Call& call);
-  [[nodiscard]] Error explain(const Pending& pending, Errc code) const;
-  void note_failed(const std::shared_ptr<Outcome>& outcome);
+  void issue(Pending pending, const Call& call);
+  void settle(const Pending& pending, const Completion& completion);
+  [[nodiscard]] Error explain(const Pending& pending, Errc code);
+  void note_failed(const SharedOutcome& outcome);
   void remember_cause(const std::optional<Error>& error);
 
+  std::uint64_t issued_ = 0;
+  std::uint64_t fences_ = 0;
   std::uint64_t resets_ = 0;
   bool heard_ = false;
   std::optional<Loss> loss_;  // Never once `heard_`.
-  Alarms alarms_;
+  std::optional<Rejection> rejection_;
+  std::array<Completion, 8> arrived_;
+  std::span<const Completion> unsettled_;  // The end of `arrived_`.
+  std::shared_ptr<Bell> bell_;
   Doorbell doorbell_;
   CompletionQueue completions_{&doorbell_};
   std::deque<Pending> pending_;

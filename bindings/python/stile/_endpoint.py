@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import enum
 import operator
-from collections.abc import Generator, Iterable, Sequence
+from collections.abc import Callable, Generator, Iterable, Sequence
 from typing import TYPE_CHECKING, Any, Literal
 
 from . import _core, _waiting
@@ -12,7 +12,7 @@ from ._closing import Closing
 from ._errors import Error, InvalidArgument, Timeout
 from ._memory import Buffer, borrow
 from ._values import Address, RemoteAddress, expect
-from ._work import Work
+from ._work import EndpointWork
 
 if TYPE_CHECKING:
     from ._node import Node
@@ -34,15 +34,15 @@ class Operation:
 
     Operations finish in the order of issue, so each speaks for all before it: if it succeeded,
     they were applied too (since the last reset), and if one of them failed, it raises that error.
+    But one that may have overtaken a refused operation, and so may have been applied, raises
+    Cancelled and not Rejected.
     """
 
     __slots__ = ("_endpoint", "_outcome")
 
-    def __init__(self, endpoint: Endpoint, outcome: _core.Outcome):
+    def __init__(self, endpoint: Endpoint):
         self._endpoint = endpoint
-        self._outcome = outcome
-        if endpoint._work.dropped:  # By a finalizer, in the same garbage as the endpoint.
-            endpoint._work.drop()
+        self._outcome = _core.Outcome()
 
     def done(self) -> bool:
         """Whether it has finished, well or badly. Its buffers are then yours again."""
@@ -57,14 +57,12 @@ class Operation:
         core, outcome = self._endpoint._core, self._outcome
         if not _waiting.block(lambda seconds: core.wait(outcome, seconds), timeout):
             raise Timeout(f"peer {self._endpoint.peer.lanes[0]}: not finished after {timeout} s")
-        if error := core.error_of(outcome):
-            raise error
-        return outcome.value
+        return core.value_of(outcome)
 
     def __await__(self) -> Generator[Any, None, int]:
-        core, outcome = self._endpoint._core, self._outcome
-        core.collect()
-        yield from _waiting.suspend(core, lambda: outcome.done).__await__()
+        if not self.done():
+            self._endpoint._core.ring_bell()
+            yield from _waiting.suspend(self._endpoint._bell, self.done).__await__()
         return self.wait()
 
 
@@ -72,10 +70,11 @@ class Endpoint(Closing):
     """Issues operations on one peer. `Node.connect()` makes one.
 
     No call here waits for the network, any thread may make them, and one that raises has issued
-    nothing. Operations between two fences may be applied in any order. The endpoint keeps their
-    buffers alive, but until they finish a put's must not change, and a get's must not be used.
+    nothing, unless the exception is a signal handler's. Operations between two fences may be
+    applied in any order. The endpoint keeps their buffers alive, but until they finish a put's
+    must not change, and a get's must not be used.
 
-    After the first operation that fails, every later one raises that error, until `reset()`.
+    After the first operation that fails, every later one fails too, until `reset()`.
 
     Work goes on when the endpoint is dropped, and a failure that nobody has seen is then logged.
     The end of a `with` block waits for the work, raises such a failure, and closes the endpoint.
@@ -84,7 +83,8 @@ class Endpoint(Closing):
     def __init__(self, node: Node, peer: Address):
         self._peer = peer
         self._core: _core.Endpoint = _core.Endpoint(node._core, peer.text)
-        self._work: Work = Work(node, peer.lanes[0], self._core)
+        self._bell: _core.Bell = node._bell
+        self._work: EndpointWork = EndpointWork(node, peer.lanes[0], self._core)
 
     @property
     def peer(self) -> Address:
@@ -98,11 +98,11 @@ class Endpoint(Closing):
 
     def put(self, source: Buffer, to: RemoteAddress) -> Operation:
         """Writes all of `source` to the peer. A large one spreads over the lanes by itself."""
-        return self._put(_whole([(source, to)], writable=False))
+        return self._issue(self._core.put, _whole([(source, to)], writable=False))
 
     def put_batch(self, pieces: Iterable[tuple[Buffer, RemoteAddress]]) -> Operation:
         """Writes each (source, to) as one operation, which is accepted whole or not at all."""
-        return self._put(_whole(pieces, writable=False))
+        return self._issue(self._core.put, _whole(pieces, writable=False))
 
     def put_pages(
         self,
@@ -118,15 +118,16 @@ class Endpoint(Closing):
         `size_bytes` is one size for all, or one for each. NumPy arrays will do for the lists.
         """
         memory = borrow(source, writable=False)
-        return self._put(_parts(memory, to, local_offsets, remote_offsets, size_bytes))
+        batch = _parts(memory, to, local_offsets, remote_offsets, size_bytes)
+        return self._issue(self._core.put, batch)
 
     def get(self, into: Buffer, source: RemoteAddress) -> Operation:
         """Fills all of `into` from the peer."""
-        return self._get(_whole([(into, source)], writable=True))
+        return self._issue(self._core.get, _whole([(into, source)], writable=True))
 
     def get_batch(self, pieces: Iterable[tuple[Buffer, RemoteAddress]]) -> Operation:
         """Reads each (into, source) as one operation, which is accepted whole or not at all."""
-        return self._get(_whole(pieces, writable=True))
+        return self._issue(self._core.get, _whole(pieces, writable=True))
 
     def get_pages(
         self,
@@ -138,7 +139,8 @@ class Endpoint(Closing):
     ) -> Operation:
         """As `put_pages()`, the other way."""
         memory = borrow(into, writable=True)
-        return self._get(_parts(memory, source, local_offsets, remote_offsets, size_bytes))
+        batch = _parts(memory, source, local_offsets, remote_offsets, size_bytes)
+        return self._issue(self._core.get, batch)
 
     def atomic(
         self,
@@ -161,8 +163,8 @@ class Endpoint(Closing):
             raise InvalidArgument(f"a word has 32 or 64 bits, not {bits!r}")
         code, word = expect(AtomicOp, op).value, expect(RemoteAddress, at)
         values = _unsigned(operand, bits), _unsigned(expected, bits)
-        outcome = self._core.atomic(code, word.key, word.offset, *values, bits // 8, fetch, release)
-        return Operation(self, outcome)
+        how = bits // 8, fetch, release
+        return self._issue(self._core.atomic, code, word.key, word.offset, *values, *how)
 
     def add(self, at: RemoteAddress, addend: int, *, release: bool = False) -> Operation:
         """Adds to a 64-bit word. After a fence, this is how a block is announced."""
@@ -186,30 +188,30 @@ class Endpoint(Closing):
 
     def ping(self) -> Operation:
         """Finishes once the peer has answered it. It needs no region."""
-        return Operation(self, self._core.ping())
+        return self._issue(self._core.ping)
 
     def flush(self) -> Operation:
         """Finishes once everything before it has. It is accepted even after an error."""
-        return Operation(self, self._core.flush())
+        return self._issue(self._core.flush)
 
     def reset(self) -> Operation:
         """Cancels what is outstanding, clears the error and starts afresh.
 
         New operations may follow at once. Once this has succeeded, nothing from before it lands.
         """
-        return Operation(self, self._core.reset())
+        return self._issue(self._core.reset)
 
     def close(self) -> None:
         """Cancels what is outstanding and hangs up. On return every buffer is free."""
         self._core.close()
-        self._work.report(cancellation=False)
+        self._core.forgive_cancellation()
+        self._work.report()
 
     def __exit__(self, *exception: object) -> None:
         try:
             if exception[0] is None:
                 self._work.finish()
-                if error := self._work.take_unheard():
-                    raise error
+                self._core.raise_loss()
         finally:
             self._work.abandon()
 
@@ -220,11 +222,12 @@ class Endpoint(Closing):
     def __repr__(self) -> str:
         return f"<stile.Endpoint to {self._peer}>"
 
-    def _put(self, batch: _core.Batch) -> Operation:
-        return Operation(self, self._core.put(batch))
-
-    def _get(self, batch: _core.Batch) -> Operation:
-        return Operation(self, self._core.get(batch))
+    def _issue(self, call: Callable[..., None], *arguments: object) -> Operation:
+        operation = Operation(self)  # First, so that a MemoryError has issued nothing.
+        call(operation._outcome, *arguments)
+        if self._work.dropped:  # By a finalizer, in the same garbage as the endpoint.
+            self._work.drop()
+        return operation
 
 
 def _whole(pieces: Iterable[tuple[Buffer, RemoteAddress]], *, writable: bool) -> _core.Batch:

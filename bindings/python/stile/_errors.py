@@ -2,6 +2,8 @@
 
 from typing import ClassVar
 
+from . import _core
+
 
 class Error(Exception):
     """Any error of Stile's. The message says what happened, to which peer, and what to do."""
@@ -51,7 +53,10 @@ class SystemFailure(Error, OSError):
 
 
 class Rejected(Error):
-    """The target refused an operation. The error sticks to the endpoint until `reset()`."""
+    """The target refused this operation, or an earlier one that it could not overtake.
+
+    So this one was not applied. The error sticks to the endpoint until `reset()`.
+    """
 
 
 class BadKey(Rejected):
@@ -83,7 +88,7 @@ class OutcomeUnknown(Error):
 
 
 class Cancelled(OutcomeUnknown):
-    """The endpoint was reset or closed while the operation was outstanding."""
+    """The endpoint was reset or closed, or an earlier operation was refused, meanwhile."""
 
     code = "cancelled"
 
@@ -119,8 +124,4 @@ _BY_CODE = {
     for kind in list(globals().values())
     if isinstance(kind, type) and issubclass(kind, Error) and "code" in vars(kind)
 }
-
-
-def from_code(code: str, message: str) -> Error:
-    """Makes the exception for an error of the C++ library."""
-    return _BY_CODE.get(code, Error)(message)
+_core.set_error_classes(_BY_CODE, Error)

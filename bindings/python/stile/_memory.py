@@ -15,6 +15,9 @@ _HOST_DEVICES = (1, 3, 11)
 def borrow(buffer: Buffer, *, writable: bool) -> _core.Memory:
     """The result keeps `buffer` alive."""
     if _core.has_buffer(buffer):
+        # For some of NumPy's element types, the buffer protocol does not say what they hold.
+        if getattr(getattr(buffer, "dtype", None), "hasobject", False):
+            raise InvalidArgument("the array holds Python objects, not plain data")
         memory = _core.Memory.of_buffer(buffer)
     elif hasattr(buffer, "__dlpack__"):
         memory = _borrow_tensor(buffer)

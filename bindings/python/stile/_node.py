@@ -5,10 +5,9 @@ from __future__ import annotations
 import atexit
 import contextlib
 import enum
-import threading
 import weakref
 
-from . import _config, _core, _snapshot, _work
+from . import _config, _core, _exit, _snapshot, _work
 from ._closing import Closing
 from ._config import Config
 from ._endpoint import Endpoint
@@ -74,7 +73,7 @@ class Node(Closing):
         the node's threads wait for swap or for a disk, they serve no peer at all.
         """
         region = Region(self, buffer, rights)
-        self._dependents.add(region)
+        self._adopt(region)
         return region
 
     def connect(self, peer: Address | str) -> Endpoint:
@@ -145,6 +144,7 @@ class Node(Closing):
             work.abandon()
         _close_all(self._dependents)
         self._core.close()
+        _close_all(self._dependents)  # What other threads have made meanwhile.
 
     def __exit__(self, *exception: object) -> None:
         try:
@@ -156,6 +156,13 @@ class Node(Closing):
 
     def __repr__(self) -> str:
         return f"<stile.Node at {self._address}{', closed' if self.closed else ''}>"
+
+    def _adopt(self, dependent: Closing) -> None:
+        """It is closed with the node, even if another thread is closing that just now."""
+        self._dependents.add(dependent)
+        if self.closed:
+            dependent.close()
+            raise Closed("the node has been closed")
 
 
 def _close_all(members: set[Closing] | weakref.WeakSet[Closing]) -> None:
@@ -174,8 +181,4 @@ def _at_exit() -> None:
 
 
 _nodes: weakref.WeakSet[Closing] = weakref.WeakSet()
-
-# A process that multiprocessing has forked ends without atexit, but not without this hook, which
-# concurrent.futures relies on too. It is refused once the interpreter has begun to exit.
-with contextlib.suppress(AttributeError, RuntimeError):
-    threading._register_atexit(_work.finish_all)  # type: ignore[attr-defined]
+_exit.after_threads(_work.at_exit)  # A child of multiprocessing ends without atexit.

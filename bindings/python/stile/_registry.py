@@ -90,6 +90,9 @@ def _keep_trying(attempt: Callable[[], Address], timeout: float | None) -> Addre
         return isinstance(outcome, Address)
 
     _waiting.block(succeeds, timeout)
-    if isinstance(outcome, Error):
+    if isinstance(outcome, Address):
+        return outcome
+    try:
         raise outcome
-    return outcome
+    finally:
+        del outcome  # Its traceback has this frame: a cycle, which would keep the caller's too.

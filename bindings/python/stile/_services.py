@@ -27,7 +27,7 @@ class Service(Closing, Generic[_Core]):
     def __init__(self, node: Node, core: _Core):
         self._node = node
         self._core = core
-        node._dependents.add(self)
+        node._adopt(self)
 
     def close(self) -> None:
         """Stops it. The node goes on."""

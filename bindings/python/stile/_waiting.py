@@ -14,6 +14,8 @@ from ._errors import InvalidArgument
 
 # Python runs signal handlers between calls, so this is how late Ctrl-C can be.
 _LONGEST_SLEEP_S = 0.05
+# How often a task looks, if there is no descriptor to wake it by.
+_POLL_S = 0.001
 
 
 def block(wait: Callable[[float], bool], timeout: float | None) -> bool:
@@ -29,14 +31,18 @@ def block(wait: Callable[[float], bool], timeout: float | None) -> bool:
     return True
 
 
-async def suspend(source: _core.Endpoint | _core.Bell, ready: Callable[[], bool]) -> None:
-    """Returns once `ready()`, which is asked whenever `source` has news. It may raise."""
+async def suspend(bell: _core.Bell, ready: Callable[[], bool]) -> None:
+    """Returns once `ready()`, which is asked whenever `bell` rings. It may raise."""
     if ready():
         return
     loop = asyncio.get_running_loop()
-    watch = _watches.get((loop, source))
-    if watch is None:
-        watch = _watches[loop, source] = _Watch(loop, source)
+    while (watch := _watches.get((loop, bell))) is None:
+        try:
+            _watches[loop, bell] = _Watch(loop, bell)
+        except OSError:  # Raising that would say that the operation has failed.
+            await asyncio.sleep(_POLL_S)
+            if ready():
+                return
     woken = loop.create_future()
     watch.waiting[woken] = ready
     try:
@@ -45,29 +51,24 @@ async def suspend(source: _core.Endpoint | _core.Bell, ready: Callable[[], bool]
     finally:
         del watch.waiting[woken]
         if not watch.waiting:
-            _watches.pop((loop, source)).close()
+            _watches.pop((loop, bell)).close()
 
 
 class _Watch:
-    """The tasks of one event loop that wait on one source. They share its descriptors."""
+    """The tasks of one event loop that wait on one bell. They share one descriptor."""
 
-    def __init__(self, loop: asyncio.AbstractEventLoop, source: _core.Endpoint | _core.Bell):
+    def __init__(self, loop: asyncio.AbstractEventLoop, bell: _core.Bell):
         self.waiting: dict[asyncio.Future[None], Callable[[], bool]] = {}
-        self._source = source
-        descriptors = source.descriptors() if isinstance(source, _core.Endpoint) else []
         with contextlib.ExitStack() as undo:
             self._alarm = _core.new_alarm()
             undo.callback(os.close, self._alarm)
-            source.add_alarm(self._alarm)
-            undo.callback(source.remove_alarm, self._alarm)
-            for descriptor in (self._alarm, *descriptors):
-                loop.add_reader(descriptor, self._look)
-                undo.callback(loop.remove_reader, descriptor)
+            bell.add_alarm(self._alarm)
+            undo.callback(bell.remove_alarm, self._alarm)
+            loop.add_reader(self._alarm, self._look)
+            undo.callback(loop.remove_reader, self._alarm)
             self.close = undo.pop_all().close
 
     def _look(self) -> None:
-        if isinstance(self._source, _core.Endpoint):
-            self._source.collect()
         with contextlib.suppress(BlockingIOError):
             os.read(self._alarm, 8)
         for woken, ready in list(self.waiting.items()):
@@ -78,4 +79,4 @@ class _Watch:
                 woken.set_exception(error)
 
 
-_watches: dict[tuple[asyncio.AbstractEventLoop, object], _Watch] = {}
+_watches: dict[tuple[asyncio.AbstractEventLoop, _core.Bell], _Watch] = {}

@@ -10,6 +10,7 @@ path waits for a lock, and the thread comes from `_thread`: `Thread.start()` wou
 from __future__ import annotations
 
 import _thread
+import abc
 import functools
 import logging
 import os
@@ -17,7 +18,6 @@ import sys
 import weakref
 
 from . import _core, _waiting
-from ._errors import Cancelled, Error, from_code
 
 _log = logging.getLogger("stile")
 
@@ -25,36 +25,46 @@ _log = logging.getLogger("stile")
 _SWEEP_EVERY_S = 0.01
 
 
-class Work:
+class Work(abc.ABC):
+    """What a node has accepted, and what its end or the process's must therefore see to."""
+
+    def __init__(self, node: object):
+        self.node = node
+        _everything[id(self)] = self
+
+    @abc.abstractmethod
+    def finish(self) -> None:
+        """Waits for all that has been accepted so far. Other threads cannot prolong that."""
+
+    @abc.abstractmethod
+    def report(self) -> None:
+        """Logs, once, any failure that no caller has been told of. A caller may yet be."""
+
+    @abc.abstractmethod
+    def abandon(self) -> None:
+        """Cancels what is outstanding, though its owner has not asked for that."""
+
+
+class EndpointWork(Work):
     """The part of an Endpoint that can outlive it."""
 
     def __init__(self, node: object, peer: str, core: _core.Endpoint):
-        self.node = node
         self.core = core
         self.dropped = False
         self._peer = peer
-        _everything[id(self)] = self
+        super().__init__(node)
 
     def finish(self) -> None:
-        """Waits for all that has been accepted so far. Other threads cannot prolong that."""
         if last := self.core.last_outstanding():
             _waiting.block(functools.partial(self.core.wait, last), None)
 
-    def take_unheard(self) -> Error | None:
-        """The failure that no caller has been told of, if any. It is given out once."""
-        loss = self.core.take_loss()
-        return from_code(*loss[1:]) if loss else None
-
-    def report(self, *, cancellation: bool = True) -> None:
-        """Logs that failure. A caller who asked for a cancellation need not be told of it."""
-        if loss := self.core.take_loss():
+    def report(self) -> None:
+        if loss := self.core.loss_to_log():
             count, code, message = loss
-            if cancellation or code != Cancelled.code:
-                line = "%d operation(s) to %s failed, and nobody waited for them: %s: %s"
-                _log.error(line, count, self._peer, code, message)
+            line = "%d operation(s) to %s failed, and nobody waited for them: %s: %s"
+            _log.error(line, count, self._peer, code, message)
 
     def abandon(self) -> None:
-        """Cancels what is outstanding, though its owner has not asked for that."""
         self.core.close()
         if not self.core.can_hear_of_loss():
             self.report()
@@ -64,7 +74,7 @@ class Work:
         self.dropped = True
         if self.core.is_settled():
             return
-        if _exiting or sys.is_finalizing():  # Nobody would wait for the thread.
+        if is_exiting():  # Nobody would wait for the thread.
             self.finish()
         if not self.core.last_outstanding():
             self.report()
@@ -79,7 +89,7 @@ class Work:
 
 
 _everything: weakref.WeakValueDictionary[int, Work] = weakref.WeakValueDictionary()
-_orphans: dict[int, Work] = {}
+_orphans: dict[int, EndpointWork] = {}
 _tending = _thread.allocate_lock()  # Held while the thread exists.
 _sweeping = _thread.allocate_lock()  # Held while it may have a failure in hand, not yet logged.
 _exiting = False
@@ -92,20 +102,20 @@ def of(node: object | None) -> list[Work]:
     return [work for work in alive if work and (node is None or work.node is node)]
 
 
-def finish_all() -> None:
-    """Waits for all work, and reports what failed."""
+def is_exiting() -> bool:
+    """If so, whoever drops work must wait for it: nobody else will."""
+    return _exiting or sys.is_finalizing()
+
+
+def at_exit() -> None:
+    """Waits for all work, and reports what failed. Other exit handlers may yet make more."""
+    global _exiting
+    _exiting = True
     for work in of(None):
         work.finish()
         work.report()
     with _sweeping:
         pass
-
-
-def at_exit() -> None:
-    """From now on a dropped endpoint waits for its work: other exit handlers may yet make some."""
-    global _exiting
-    _exiting = True
-    finish_all()
 
 
 def _tend() -> None:
@@ -133,7 +143,8 @@ def _sweep() -> None:
 
 
 def _forget_the_parents() -> None:
-    global _tending, _sweeping
+    global _tending, _sweeping, _exiting
+    _exiting = False
     _tending, _sweeping = _thread.allocate_lock(), _thread.allocate_lock()
     _orphans.clear()
 

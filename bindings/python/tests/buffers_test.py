@@ -85,6 +85,8 @@ def test_torch_tensors_are_used_in_place(pair):
         (Tensor(np.zeros((2, 3)).T), stile.InvalidArgument, "contiguous"),
         (np.array([None, None]), stile.InvalidArgument, "Python objects"),
         (np.zeros(2, [("a", "u8"), ("b", "O")]), stile.InvalidArgument, "Python objects"),
+        (np.zeros(2, [("at", "M8[s]"), ("b", "O")]), stile.InvalidArgument, "Python objects"),
+        (np.zeros(2, [("a:b", "O")]), stile.InvalidArgument, "Python objects"),
         (Tensor(np.zeros(8), device=2), stile.NotHostMemory, "GPU"),
         (CudaArray(), stile.NotHostMemory, "GPU"),
         ("text", TypeError, "not str"),

@@ -4,6 +4,7 @@ import types
 import numpy as np
 import pytest
 import stile
+from engines import Far, Near
 from support import MIB, Remote, eventually, private_host
 
 
@@ -39,8 +40,25 @@ def spawn():
 
 
 @pytest.fixture
-def etcd(tmp_path):
+def near():
+    worker = Near()
+    yield worker
+    worker.node.close()
+
+
+@pytest.fixture
+def far(spawn):
+    return Far(spawn)
+
+
+@pytest.fixture
+def etcd(etcd_server):
     """The "host:port" of a real etcd."""
+    return etcd_server.address
+
+
+@pytest.fixture
+def etcd_server(tmp_path):
     host = private_host()
     with stile.Node(stile.Config.on_host(host)) as finder_of_ports:
         clients, peers = (f"http://{lane}" for lane in finder_of_ports.address.lanes[:2])
@@ -57,6 +75,6 @@ def etcd(tmp_path):
     with subprocess.Popen(command, stderr=subprocess.DEVNULL) as server:
         try:
             eventually(answers)
-            yield clients.removeprefix("http://")
+            yield types.SimpleNamespace(address=clients.removeprefix("http://"), process=server)
         finally:
             server.kill()

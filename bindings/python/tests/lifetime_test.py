@@ -5,6 +5,7 @@ import gc
 import inspect
 import itertools
 import weakref
+from unittest import mock
 
 import pytest
 import stile
@@ -97,6 +98,37 @@ def test_an_operation_keeps_its_endpoint_and_node_and_then_lets_them_go(pair):
     assert alive() is None
 
 
+@pytest.mark.parametrize("how", ["wait", "with", "registry"])
+def test_an_error_keeps_nothing_of_its_caller_alive(pair, how):
+    def fail():
+        own = set()
+        with contextlib.suppress(stile.Error), pair.peer:
+            failing = pair.peer.put(b"x", pair.at(1 << 40))
+            if how == "wait":
+                failing.wait()
+            elif how == "registry":
+                stile.Registry(["127.0.0.1:1"]).wait_for("nobody", 0)
+        return weakref.ref(own)
+
+    gc.disable()
+    try:
+        assert fail()() is None
+    finally:
+        gc.enable()
+
+
+def test_a_name_that_is_claimed_while_its_node_closes_is_given_up(etcd):
+    registry, node = stile.Registry([etcd]), stile.Node()
+
+    def too_late(*arguments):
+        node.close()  # As another thread might.
+        return stile.NameClaim(*arguments)
+
+    with mock.patch("stile._registry.NameClaim", too_late), pytest.raises(stile.Closed):
+        registry.claim(node, "brief")
+    assert registry.list() == {}
+
+
 @pytest.mark.parametrize(
     "ending, stderr",
     [
@@ -143,6 +175,45 @@ def test_the_interpreter_exits_cleanly_under_daemon_threads(closed_at_exit):
         {closed_at_exit} or atexit._clear()
         """
     )
+
+
+@pytest.mark.parametrize("call", ["peer.ping()", "peer.error", "Cycle(), peer.ping()"])
+def test_the_interpreter_exits_cleanly_under_daemon_threads_that_are_getting_errors(call):
+    for _ in range(3):
+        run_program(
+            f"""
+            import gc, sys, threading, time, stile
+            node = stile.Node()
+            peer = node.connect(node.address)
+            peer.close()
+            failing = threading.Event()
+
+            class Cycle:  # Its finalizer gives up the GIL, wherever the collector runs it.
+                def __init__(self):
+                    self.itself = self
+
+                def __del__(self, sleep=time.sleep):
+                    sleep(0.001)
+
+            def repeat():
+                failing.set()
+                while True:
+                    try:
+                        {call}
+                    except stile.Error:
+                        pass
+
+            class Slow:
+                def __del__(self, sleep=time.sleep):
+                    sleep(0.05)
+
+            sys.modules["slow"] = Slow()
+            gc.set_threshold(7)
+            for _ in range(8):
+                threading.Thread(target=repeat, daemon=True).start()
+            failing.wait()
+            """
+        )
 
 
 def test_a_forked_child_is_told_can_start_afresh_and_leaves_the_parent_unharmed(tmp_path):

@@ -1,104 +1,21 @@
 """stile.mooncake, against a peer in another process."""
 
-import contextlib
 import ctypes
+import gc
 import itertools
 import mmap
+import struct
 import threading
+import zlib
 from concurrent.futures import ThreadPoolExecutor
-from unittest import mock
 
 import numpy as np
 import pytest
 import stile
+from engines import PAGE, SIZE, Far, Near, Worker
 from stile import Fault
 from stile.mooncake import TransferEngine, TransferOpcode
 from support import MIB, eventually, noise, private_host, run_program
-
-SIZE = 32 * MIB
-PAGE = 4096
-
-
-class Worker:
-    """An engine and a pool of memory, which it leaves to the test to register."""
-
-    def __init__(self, name="127.0.0.1", metadata_server="P2PHANDSHAKE"):
-        self.engine = TransferEngine()
-        assert self.engine.initialize(name, metadata_server, "rdma", "") == 0
-        self.name = f"{name.partition(':')[0]}:{self.engine.get_rpc_port()}"
-        self.pool = np.zeros(SIZE, np.uint8)
-        self.base = self.pool.ctypes.data
-        self.node = self.engine._running().node  # For faults and counters.
-
-    def describe(self):
-        return self.name, self.base
-
-    def call(self, method, *arguments):
-        return getattr(self.engine, method)(*arguments)
-
-    def read(self, offset=0, size=SIZE):
-        return self.pool[offset : offset + size].tobytes()
-
-    def register_pages(self, count):
-        return {self.engine.register_memory(self.base + PAGE * at, PAGE) for at in range(count)}
-
-    def start_churning(self):
-        def churn():
-            while True:
-                assert self.engine.register_memory(self.base + SIZE - PAGE, PAGE) == 0
-                assert self.engine.unregister_memory(self.base + SIZE - PAGE) == 0
-
-        threading.Thread(target=churn, daemon=True).start()
-
-
-class Far:
-    """A Worker in another process."""
-
-    def __init__(self, spawn, *arguments):
-        self.process = spawn(Worker, *arguments)
-        self.name, self.base = self.process.describe()
-        self.read = self.process.read
-
-    def register(self, offset=0, size=SIZE):
-        assert self.process.call("register_memory", self.base + offset, size) == 0
-        return self
-
-    def unregister(self, offset=0):
-        assert self.process.call("unregister_memory", self.base + offset) == 0
-
-
-class Near(Worker):
-    """A Worker in this process, with all of its pool registered and full of noise."""
-
-    def __init__(self, *arguments):
-        super().__init__(*arguments)
-        self.pool[:] = noise(SIZE)
-        assert self.engine.register_memory(self.base, SIZE) == 0
-
-    def write(self, far, offset=0, size=PAGE):
-        one = far.name, self.base + offset, far.base + offset, size
-        return self.engine.transfer_sync_write(*one)
-
-    def submit(self, far, offset=0, size=PAGE):
-        one = far.name, self.base + offset, far.base + offset, size
-        batch_id = self.engine.transfer_submit_write(*one)
-        assert batch_id > 0
-        return batch_id
-
-    def status(self, *batch_ids):
-        return self.engine.get_batch_transfer_status(batch_ids)
-
-
-@pytest.fixture
-def near():
-    worker = Near()
-    yield worker
-    worker.node.close()
-
-
-@pytest.fixture
-def far(spawn):
-    return Far(spawn)
 
 
 def test_every_form_of_write_and_read_moves_its_bytes(near, far):
@@ -165,10 +82,18 @@ def test_registration_takes_a_whole_batch_or_none_and_gives_mooncakes_codes():
     assert engine.batch_register_memory([base + 5000, base], [10, 0]) == -1
     assert engine.batch_register_memory([base + 5000, base], [10]) == -1
     assert engine.unregister_memory(base + 5000) == engine.unregister_memory(base + 101) == -3
-    assert engine.batch_unregister_memory([base + 100, base]) == -3
     assert engine.batch_unregister_memory([base + 100, base + 200]) == 0
     with pytest.raises(TypeError):
         engine.register_memory(worker.pool, SIZE)
+
+
+def test_unregistering_a_batch_with_an_unknown_address_closes_the_rest(near, far):
+    far.register(0, PAGE).register(2 * PAGE, PAGE)
+    assert near.engine.send_probe(far.name) == 0
+    three = [far.base + at * PAGE for at in range(3)]
+    assert far.process.call("batch_unregister_memory", three) == -3
+    assert near.write(far, 0) == near.write(far, 2 * PAGE) == -1
+    assert far.read() == bytes(SIZE)
 
 
 def test_a_pointer_to_what_is_not_writable_host_memory_is_refused(near, caplog):
@@ -297,10 +222,22 @@ def test_an_interrupted_read_is_not_repeated_into_a_later_registration_of_ours(n
     far.unregister(0)
     near.node.clear_faults()
     assert near.engine.unregister_memory(near.base) == 0
+    assert near.read(8 * MIB, MIB) == bytes(MIB)
     near.pool[:] = 7
     assert near.engine.register_memory(near.base, SIZE) == 0
-    assert (near.status(interrupted), near.status(doomed)) == (-1, -1)
+    assert (near.status(interrupted), near.status(doomed)) == (0, -1)
     assert (near.pool == 7).all()
+
+
+def test_a_transfer_that_a_neighbour_has_interrupted_arrives_though_nobody_asks(near, far):
+    far.register(0, 8 * MIB).register(8 * MIB, MIB)
+    assert near.engine.send_probe(far.name) == 0
+    near.node.inject(Fault.STALL, direction=stile.Direction.SENT, after_bytes=30_000)
+    doomed, sound = near.submit(far, 0, 8 * MIB), near.submit(far, 8 * MIB, MIB)
+    far.unregister(0)
+    near.node.clear_faults()
+    eventually(lambda: far.read(8 * MIB, MIB) == near.read(8 * MIB, MIB))
+    assert (near.status(sound), near.status(doomed)) == (0, -1)
 
 
 def test_a_batch_with_one_address_that_is_no_longer_registered_writes_nothing(near, far):
@@ -309,18 +246,6 @@ def test_a_batch_with_one_address_that_is_no_longer_registered_writes_nothing(ne
     far.unregister(PAGE)
     assert near.write(far, 0, 2 * PAGE) == -1
     assert far.read(0, PAGE) == bytes(PAGE)
-
-
-def test_freeing_waits_for_our_transfers_even_if_unregistering_was_interrupted(near, far):
-    own = near.engine.allocate_managed_buffer(MIB)
-    assert near.write(far.register()) == 0
-    far.process.freeze()
-    batch_id = near.engine.batch_transfer_async_read(far.name, [own], [far.base], [MIB])
-    with mock.patch.object(stile.Operation, "wait", side_effect=KeyboardInterrupt):
-        with pytest.raises(KeyboardInterrupt):
-            near.engine.unregister_memory(own)
-    assert near.engine.free_managed_buffer(own, MIB) == 0
-    assert near.engine.transfer_check_status(batch_id) == -1
 
 
 def test_unregistering_waits_for_our_own_transfers(near, far):
@@ -335,17 +260,20 @@ def test_unregistering_waits_for_our_own_transfers(near, far):
 def test_threads_succeed_while_lanes_die_and_a_neighbours_buffer_comes_and_goes(near, far):
     far.register(0, SIZE - 2 * PAGE).process.start_churning()
     assert near.engine.send_probe(far.name) == 0
-    shared = near.engine._running().peer(far.name)._link.shared
+    running = near.engine._running()
+    process = running.peer(far.name)._process
     meddled, finished = threading.Event(), threading.Event()
 
     def meddle():
         for turn in itertools.takewhile(lambda _: not finished.is_set(), itertools.count()):
             near.write(far, SIZE - PAGE)  # It may go either way.
             assert near.write(far.register(SIZE - 2 * PAGE, PAGE), SIZE - 2 * PAGE) == 0
+            request = True, [near.base], [far.base + SIZE - 2 * PAGE], [1]
+            stale = process.bind(process.read_table(process.ask_edition()), request)
             far.unregister(SIZE - 2 * PAGE)
             assert near.write(far, SIZE - 2 * PAGE) == -1
-            with contextlib.suppress(stile.Error):  # As if it had gone under a transfer.
-                shared.put(b"x", stile.RemoteAddress(12345, 0)).wait()
+            running.core.carry(stale)  # As if it had gone under a transfer.
+            assert isinstance(stale.error(), stile.BadKey)
             near.node.inject(Fault.KILL, lane=turn % 3, seconds=0)
             if turn == 30:
                 meddled.set()
@@ -422,6 +350,88 @@ def test_a_restart_costs_no_failure_when_the_new_address_gives_it_away(near):
     assert new.engine.register_memory(new.base, SIZE) == near.write(new) == 0
 
 
+def restart(worker):
+    """Another engine takes its name, and its pool."""
+    worker.engine = None
+    worker.engine = TransferEngine()
+    assert worker.engine.initialize(worker.name, "P2PHANDSHAKE", "tcp", "") == 0
+    assert worker.name.endswith(f":{worker.engine.get_rpc_port()}")
+
+
+@pytest.mark.parametrize("acknowledge", ["send_probe", "get_first_buffer_address"])
+def test_a_dead_processs_addresses_are_refused_until_a_probe(near, caplog, acknowledge):
+    peer = Worker(private_host())
+    assert peer.engine.register_memory(peer.base + MIB, MIB) == near.write(peer, MIB) == 0
+    assert peer.engine.unregister_memory(peer.base + MIB) == 0  # As in an orderly end.
+    assert near.write(peer, MIB) == -1
+    peer.pool[:] = 0
+    for untouched in (3 * MIB, 5 * MIB):
+        restart(peer)
+        assert peer.engine.register_memory(peer.base + untouched - 2 * PAGE, PAGE) == 0
+        assert peer.engine.register_memory(peer.base, 2 * MIB + PAGE) == 0
+        for offset in (MIB, MIB - PAGE + 1, 2 * MIB - 1):
+            assert near.write(peer, offset) == -1
+        assert near.write(peer, untouched - 2 * PAGE) == 0  # No other process has had this.
+        assert near.write(peer, MIB) == -1
+    assert not peer.pool[: 2 * MIB + PAGE].any() and "send_probe" in caplog.text
+    assert getattr(near.engine, acknowledge)(peer.name) >= 0
+    assert near.write(peer, MIB) == 0
+
+
+def test_a_dropped_engine_stops_at_once_though_its_transfers_have_failed(near, spawn):
+    dropped, dead = Near(), Far(spawn, private_host()).register()
+    assert near.write(dropped) == dropped.write(dead) == 0
+    dead.process.kill()
+    gc.disable()
+    try:
+        assert dropped.write(dead) == dropped.engine.send_probe("no port") == -1
+        dropped.engine = None
+        assert dropped.node.closed
+    finally:
+        gc.enable()
+
+
+def test_a_known_peer_is_reached_again_without_the_lane_that_is_in_its_name(near, far):
+    assert near.write(far.register()) == 0
+    far.process.inject(Fault.KILL, 0)
+    far.process.freeze()
+    assert near.write(far) == -1
+    far.process.thaw()
+    assert near.write(far, PAGE) == 0
+
+
+def test_a_known_peer_is_reached_again_while_etcd_is_away(spawn, etcd_server):
+    near, name = Near("127.0.0.1", etcd_server.address), private_host()
+    far = Far(spawn, name, etcd_server.address).register()
+    far.name = name
+    assert near.write(far) == 0
+    etcd_server.process.kill()
+    far.process.freeze()
+    assert near.write(far) == -1
+    far.process.thaw()
+    assert near.write(far, PAGE) == 0
+
+
+def test_two_names_for_one_process_share_what_keeps_late_bytes_away(near, far):
+    assert near.write(far.register()) == 0
+    endpoints = len(near.node.snapshot().endpoints)
+    far.name = far.name.replace("127.0.0.1", "localhost")
+    assert near.write(far) == 0
+    assert len(near.node.snapshot().endpoints) == endpoints
+
+
+def test_no_more_of_a_peers_table_is_read_than_an_engine_can_have(near):
+    def row(address, serial):
+        fields = struct.pack("<QQQI", address, 1, 1, serial)
+        return fields + struct.pack("<I", zlib.crc32(fields))
+
+    torn = b"x" * 32
+    table = bytes(8) + row(0x1000, 1) + torn * ((1 << 20) - 1) + row(0x2000, 0)
+    with stile.Node() as liar:
+        liar.publish("mooncake.buffers.2", liar.register(table, stile.Rights.READ).handle)
+        assert near.engine.get_first_buffer_address(liar.address.lanes[0]) == 0x1000
+
+
 def test_peers_that_are_not_there_give_mooncakes_codes(near):
     with stile.Node() as not_an_engine:
         for name in (not_an_engine.address.lanes[0], "no port"):
@@ -466,6 +476,17 @@ def test_with_etcd_a_peer_goes_by_its_own_name_even_after_a_restart(spawn, etcd)
         far.process.kill()
 
 
+def test_with_etcd_a_dead_peers_name_does_not_lead_to_whoever_has_its_port(spawn, etcd):
+    near, name = Near("127.0.0.1", etcd), private_host()
+    dead = Far(spawn, name, etcd)
+    dead.process.kill()
+    squatter = Far(spawn, dead.name, etcd).register()
+    assert squatter.name == dead.name
+    squatter.name = name
+    assert near.write(squatter) == near.engine.send_probe(name) == -1
+    assert squatter.read() == bytes(SIZE)
+
+
 def test_a_fork_and_an_exit_with_a_transfer_in_flight_are_clean():
     output = run_program(
         """
@@ -485,3 +506,42 @@ def test_a_fork_and_an_exit_with_a_transfer_in_flight_are_clean():
         """
     )
     assert "fork()" in output
+
+
+def submitter(far):
+    return f"""
+        import multiprocessing, threading
+        from stile.mooncake import TransferEngine
+
+        def submit():
+            global engine
+            threading.main_thread().join()
+            engine = TransferEngine()
+            engine.initialize("127.0.0.1", "P2PHANDSHAKE", "tcp", "")
+            own = engine.allocate_managed_buffer({SIZE})
+            engine.write_bytes_to_buffer(own, b"x" * {SIZE}, {SIZE})
+            engine.send_probe("{far.name}")
+            hinder(engine._running().node)
+            assert engine.transfer_submit_write("{far.name}", own, {far.base}, {SIZE})
+
+        def start():
+            threading.Thread(target=submit).start()
+
+        from stile import Fault
+        """
+
+
+@pytest.mark.parametrize(
+    "ending", ["start()", "multiprocessing.get_context('fork').Process(target=start).start()"]
+)
+def test_an_exit_waits_for_what_a_thread_has_submitted(far, ending):
+    hinder = "hinder = lambda node: node.inject(Fault.STALL, seconds=0.2, after_bytes=30_000)"
+    run_program(f"{submitter(far.register())}{hinder}; {ending}")
+    assert far.read() == b"x" * SIZE
+
+
+def test_an_exit_reports_a_failure_whose_status_was_not_taken(far):
+    run_program(
+        f"{submitter(far.register())}hinder = lambda node: node.inject(Fault.STALL); start()",
+        stderr=r"1 transfer\(s\) failed, and nobody took their status: peer_failed: .*\n",
+    )

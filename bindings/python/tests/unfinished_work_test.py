@@ -182,6 +182,36 @@ def test_the_end_of_an_endpoints_block_raises_a_failure_that_was_not_seen(pair, 
     assert not caplog.records
 
 
+def test_the_end_of_an_endpoints_block_raises_a_failure_that_was_only_logged(pair, caplog):
+    pair.origin.inject(stile.Fault.STALL)
+    with pytest.raises(stile.Cancelled), pair.peer:
+        hand_off(pair.peer, pair.at)
+        pair.origin.close()  # As another thread might.
+    assert len(caplog.records) == 1
+
+
+def test_the_end_of_an_endpoints_block_raises_after_the_main_thread_has_ended(pair):
+    output = run_program(
+        f"""
+        import threading, stile
+        issued = threading.Event()
+
+        def send():
+            try:
+                with stile.Node().connect("{pair.target.address}") as peer:
+                    peer.put(b"x", stile.RemoteAddress({NOWHERE.key}, 0))
+                    issued.set()
+                    threading.main_thread().join()
+            except stile.BadKey:
+                print("raised")
+
+        threading.Thread(target=send).start()
+        issued.wait()
+        """
+    )
+    assert output == "raised\n"
+
+
 def test_the_end_of_a_nodes_block_waits_for_its_work(pair):
     with stile.Node() as node:
         stall_briefly(node)
@@ -197,14 +227,25 @@ def test_an_exception_that_ends_a_block_cancels_and_reports(pair, caplog):
     assert "cancelled" in caplog.text
 
 
-def sender(pair, to):
+def sender(pair, to, lazily=False):
     return f"""
         import atexit
         last_of_all = []
         atexit.register(lambda: [call() and None for call in last_of_all])
-        import multiprocessing, stile
+        import multiprocessing, threading
+        if {not lazily}:
+            import stile
+
+        def in_a_childs_last_thread(call):
+            def last():
+                threading.main_thread().join()
+                call()
+
+            start = lambda: threading.Thread(target=last).start()
+            multiprocessing.get_context("fork").Process(target=start).start()
 
         def send():
+            import stile
             node = stile.Node()
             node.inject(stile.Fault.STALL, seconds=0.2)
             peer = node.connect("{pair.target.address}")
@@ -222,6 +263,8 @@ ENDINGS = [
     "last_of_all.append(send)",
     "last_of_all.append(lambda: globals().update(kept=send()))",
     "(child := multiprocessing.get_context('fork').Process(target=send)).start(); child.join()",
+    "in_a_childs_last_thread(send)",
+    "in_a_childs_last_thread(lambda: globals().update(kept=send()))",
 ]
 
 
@@ -234,6 +277,11 @@ def test_a_process_that_ends_delivers_first(pair, ending):
 @pytest.mark.parametrize("ending", ENDINGS)
 def test_a_process_that_ends_reports_what_it_could_not_deliver(pair, ending):
     run_program(f"{sender(pair, NOWHERE)}\n        {ending}", stderr=unheard("bad_key"))
+
+
+def test_a_child_delivers_though_only_its_last_thread_imports_the_package(pair):
+    run_program(f"{sender(pair, pair.at(0), lazily=True)}\n        {ENDINGS[-1]}")
+    assert pair.region.counter(COUNTER) == 1
 
 
 def test_a_forked_child_tends_its_own_orphans_and_not_its_parents(pair):

@@ -27,6 +27,11 @@ async def begun(awaitable):
     return task
 
 
+def eventfds():
+    links = [f"/proc/self/fd/{name}" for name in os.listdir("/proc/self/fd")]
+    return sum("eventfd" in os.path.realpath(link) for link in links)
+
+
 def test_a_timeout_leaves_the_operation_going(pair):
     pair.origin.inject(Fault.STALL)
     added = pair.peer.add(pair.at(0), 3)
@@ -107,13 +112,43 @@ def test_many_tasks_await_operations_and_counters_and_leave_no_descriptor(pair):
         seen = await asyncio.gather(*counters)
         assert all(value > index for index, value in enumerate(seen))
 
-    def eventfds():
-        links = [f"/proc/self/fd/{name}" for name in os.listdir("/proc/self/fd")]
-        return sum("eventfd" in os.path.realpath(link) for link in links)
-
     before = eventfds()
     run(main())
-    assert eventfds() <= before + 1  # The endpoint's queue keeps one.
+    assert eventfds() <= before
+
+
+@pytest.mark.parametrize("pair", [stile.Config(io_threads=1)], indirect=True, ids=["one thread"])
+def test_tasks_that_await_many_endpoints_share_one_descriptor(pair):
+    async def main():
+        pair.origin.inject(Fault.STALL)
+        before = eventfds()
+        tasks = [await begun(pair.origin.connect(pair.target.address).ping()) for _ in range(20)]
+        assert eventfds() <= before + 1
+        pair.origin.clear_faults()
+        await asyncio.gather(*tasks)
+
+    run(main())
+
+
+def test_a_task_awaits_its_operation_though_there_is_no_descriptor_left():
+    run_program(
+        """
+        import asyncio, resource, stile
+        node = stile.Node()
+        peer = node.connect(node.address)
+        word = node.register(bytearray(8)).handle.at(0)
+
+        async def main():
+            peer.add(word, 7).wait()
+            limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+            node.inject(stile.Fault.STALL, seconds=0.05)
+            resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+            asyncio.get_running_loop().call_soon(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
+            assert await peer.fetch_add(word, 1) == 7
+
+        asyncio.run(main())
+        """
+    )
 
 
 def test_a_task_is_woken_when_another_call_takes_its_completion(pair):
@@ -122,7 +157,7 @@ def test_a_task_is_woken_when_another_call_takes_its_completion(pair):
         added = pair.peer.fetch_add(pair.at(0), 1)
         task = await begun(added)
         pair.origin.clear_faults()
-        added.wait()  # Blocks the loop, so that it never sees the queue's descriptor readable.
+        added.wait()  # Blocks the loop, and takes the completion from under it.
         assert await task == 0
 
     run(main())

@@ -5,20 +5,16 @@ from __future__ import annotations
 import enum
 import functools
 import itertools
-import logging
-import weakref
 from collections.abc import Callable, Sequence
 from typing import ParamSpec
 
-from .. import Closed, Error, InvalidArgument, NotFound, NotHostMemory
+from .. import Closed, Error, InvalidArgument, NotFound, NotHostMemory, _core, _waiting
 from .._values import expect
-from . import _setup
-from ._buffers import Buffers, NotRegistered, Overlap
-from ._peer import Peer, Request, Transfer
+from ._peer import Request
+from ._running import NotRegistered, Overlap, Running, log
 
 __all__ = ["TransferEngine", "TransferOpcode"]
 
-_log = logging.getLogger("stile.mooncake")
 _Arguments = ParamSpec("_Arguments")
 _CODES: dict[type[Error], int] = {NotRegistered: -3, Overlap: -7}
 
@@ -39,7 +35,7 @@ def _on_error(code: int) -> Callable[[Callable[_Arguments, int]], Callable[_Argu
             try:
                 return call(*arguments, **keywords)
             except Error as error:
-                _log.error("%s failed: %s", call.__name__.lstrip("_"), str(error))
+                log.error("%s failed: %s", call.__name__.lstrip("_"), str(error))
                 return code and _CODES.get(type(error), code)
 
         return coded
@@ -47,39 +43,19 @@ def _on_error(code: int) -> Callable[[Callable[_Arguments, int]], Callable[_Argu
     return decorate
 
 
-class _Running:
-    """What an engine has once it is initialized."""
-
-    def __init__(self, local_hostname: str, metadata_server: str):
-        self.registry = _setup.open_registry(metadata_server)
-        self.node = _setup.start_node(local_hostname)
-        # The caller may free registered memory as soon as it has dropped the engine.
-        weakref.finalize(self, self.node.close)
-        self.buffers = Buffers(self.node)
-        self.batches: dict[int, Transfer] = {}
-        self._peers: dict[str, Peer] = {}
-        if self.registry is not None:
-            self.registry.claim(self.node, local_hostname)
-
-    def peer(self, name: str) -> Peer:
-        if expect(str, name) not in self._peers:
-            find = self.node.resolve if self.registry is None else self.registry.find
-            peer = Peer(self.node, self.buffers, functools.partial(find, name))
-            self._peers.setdefault(name, peer)
-        return self._peers[name]
-
-
 class TransferEngine:
     """Copies between this process's registered memory and a peer's, by raw address.
 
     Calls return 0 or a negative code, and log why to the logger "stile.mooncake". Any thread may
     make them, and those that wait release the GIL. `transport_hint` is accepted and ignored.
+
+    Dropping the engine stops it: its buffers are unregistered, and its transfers cancelled.
     """
 
     TransferOpcode = TransferOpcode
 
     def __init__(self) -> None:
-        self._state: _Running | None = None
+        self._state: Running | None = None
         self._batch_ids = itertools.count(1)
 
     @_on_error(-1)
@@ -94,7 +70,7 @@ class TransferEngine:
         """
         if self._state is not None and not self._state.node.closed:
             raise InvalidArgument("the engine is initialized already")
-        self._state = _Running(expect(str, local_hostname), expect(str, metadata_server))
+        self._state = Running(expect(str, local_hostname), expect(str, metadata_server))
         return 0
 
     def initialize_ext(
@@ -117,8 +93,12 @@ class TransferEngine:
 
     @_on_error(-1)
     def send_probe(self, peer_server_name: str) -> int:
-        """0 if the peer answers. It also finds a peer again after a restart."""
-        self._running().peer(peer_server_name).rows()
+        """0 if the peer answers.
+
+        Once a peer has restarted, transfers to addresses that the old process had are refused
+        until this has succeeded. It says that nothing more is meant for the old one.
+        """
+        self._running().peer(expect(str, peer_server_name)).probe()
         return 0
 
     # Memory.
@@ -134,7 +114,7 @@ class TransferEngine:
         """Registers all of them, or none. They must stay allocated until they are unregistered."""
         if expect(str, location) not in ("", "*") and not location.startswith("cpu"):
             raise NotHostMemory(f"Stile moves host memory only, not memory on {location}")
-        self._running().buffers.register(buffer_addresses, capacities)
+        self._running().register(buffer_addresses, capacities)
         return 0
 
     def unregister_memory(self, buffer_addr: int) -> int:
@@ -143,45 +123,46 @@ class TransferEngine:
 
     @_on_error(-1)
     def batch_unregister_memory(self, buffer_addresses: Sequence[int]) -> int:
-        """Unregisters all of them, or none. Waits for this engine's transfers that use them."""
-        self._running().buffers.unregister(buffer_addresses)
+        """Unregisters all that are registered, and gives -3 if any is not.
+
+        It waits for this engine's transfers that use them, or cancels those if it is interrupted.
+        """
+        self._running().unregister(buffer_addresses)
         return 0
 
     @_on_error(0)
     def allocate_managed_buffer(self, length: int) -> int:
         """The address of new, registered memory, or 0."""
-        return self._running().buffers.allocate(length)
+        return self._running().allocate(length)
 
     @_on_error(-1)
     def free_managed_buffer(self, buffer_addr: int, length: int) -> int:
         """Unregisters and frees what `allocate_managed_buffer()` returned."""
-        self._running().buffers.free(buffer_addr)
+        self._running().free(buffer_addr)
         return 0
 
     @_on_error(0)
     def get_first_buffer_address(self, segment_name: str) -> int:
-        """The address of the peer's oldest registered buffer, or 0."""
-        rows = self._running().peer(segment_name).rows()
-        if not rows:
+        """The address of the peer's oldest registered buffer, or 0. It counts as a probe."""
+        address = self._running().peer(expect(str, segment_name)).probe().oldest_address()
+        if address is None:
             raise NotFound(f"peer {segment_name} has registered no memory")
-        return min(rows, key=lambda row: row.serial).address
+        return address
 
     @_on_error(-1)
     def write_bytes_to_buffer(self, dest_address: int, src_ptr: bytes | str, length: int) -> int:
         """Copies the first `length` bytes of `src_ptr` into this engine's registered memory."""
         data = memoryview(src_ptr.encode() if isinstance(src_ptr, str) else src_ptr).cast("B")
-        if length > len(data):
+        if not 0 <= length <= len(data):
             raise InvalidArgument(f"{length} bytes cannot be taken from {len(data)}")
-        with self._running().buffers.view(dest_address, length) as view:
-            view[:] = data[:length]
+        self._running().core.write_bytes(dest_address, _core.Memory.of_buffer(data[:length]))
         return 0
 
     def read_bytes_from_buffer(self, source_address: int, length: int) -> bytes:
         """Copies bytes out of this engine's registered memory. Having no code, it raises."""
-        with self._running().buffers.view(source_address, length) as view:
-            return bytes(view)
+        return self._running().core.read_bytes(source_address, length)
 
-    # Transfers that wait. 0 means that every byte has arrived.
+    # Transfers that wait. 0 means that every byte has arrived. An interrupt cancels them.
 
     def transfer_sync_write(
         self,
@@ -257,7 +238,10 @@ class TransferEngine:
         transport_hint: str = "",
     ) -> int:
         """Writes or reads many ranges, as `opcode` says."""
-        self._start(target_hostname, buffers, peer_buffer_addresses, lengths, opcode).finish()
+        running = self._running()
+        transfer = _bind(running, target_hostname, buffers, peer_buffer_addresses, lengths, opcode)
+        running.core.carry(transfer)
+        transfer.result()
         return 0
 
     # Transfers that return a batch id, or 0 if they could not start.
@@ -309,53 +293,69 @@ class TransferEngine:
         transport_hint: str = "",
     ) -> int:
         """Starts to write or read many ranges, as `opcode` says."""
-        transfer = self._start(target_hostname, buffers, peer_buffer_addresses, lengths, opcode)
+        running = self._running()
+        transfer = _bind(running, target_hostname, buffers, peer_buffer_addresses, lengths, opcode)
         batch_id = next(self._batch_ids)
-        self._running().batches[batch_id] = transfer
+        try:
+            running.batches[batch_id] = transfer
+            running.core.submit(transfer)
+        except BaseException:  # Without its id, the caller could never wait for it.
+            running.core.cancel(transfer)
+            running.batches.pop(batch_id, None)
+            raise
         return batch_id
 
+    @_on_error(-1)
     def get_batch_transfer_status(self, batch_ids: Sequence[int]) -> int:
-        """Waits for all of them, and forgets them. 0 if every one succeeded, else -1."""
-        return min(map(self._finish_batch, dict.fromkeys(batch_ids)), default=0)
+        """Waits for all of them, and forgets them. 0 if every one succeeded, else -1.
+
+        If it is interrupted they go on, none is forgotten, and the caller may ask again.
+        """
+        batches = self._running().batches
+        wanted = dict.fromkeys(batch_ids)
+        known = {at: transfer for at in wanted if (transfer := batches.get(at)) is not None}
+        for transfer in known.values():
+            _waiting.block(transfer.wait, None)
+        try:
+            return min([_status(at, batches.pop(at, None)) for at in wanted], default=0)
+        except BaseException:
+            batches.update(known)
+            raise
 
     @_on_error(-1)
     def transfer_check_status(self, batch_id: int) -> int:
         """0 while it is under way. Then, once, 1 if it succeeded or -1 if it failed."""
         transfer = self._running().batches.get(batch_id)
-        if transfer is not None and transfer.is_pending():
+        if transfer is not None and not transfer.wait(0):
             return 0
-        return self._finish_batch(batch_id) or 1
+        return self.get_batch_transfer_status([batch_id]) or 1
 
-    def _running(self) -> _Running:
+    def _running(self) -> Running:
         if self._state is None:
             raise Closed("the engine has not been initialized")
-        # Before any lock is touched, since a forked child may have inherited it locked.
         if self._state.node.closed:
             raise Closed("the engine has stopped, or this process has only inherited it by fork()")
         return self._state
 
-    def _start(
-        self,
-        name: str,
-        local: Sequence[int],
-        remote: Sequence[int],
-        sizes: Sequence[int],
-        opcode: int,
-    ) -> Transfer:
-        running = self._running()
-        write = TransferOpcode(opcode) is TransferOpcode.Write
-        request = Request(write, list(local), list(remote), list(sizes))
-        return running.peer(name).start(request)
 
-    @_on_error(-1)
-    def _finish_batch(self, batch_id: int) -> int:
-        batches = self._running().batches
-        transfer = batches.pop(batch_id, None)
-        if transfer is None:
-            raise NotFound(f"there is no batch {batch_id}, or its status has been taken already")
-        try:
-            transfer.finish()
-        except KeyboardInterrupt:
-            batches[batch_id] = transfer  # It goes on, so the caller may wait again.
-            raise
+def _bind(
+    running: Running,
+    name: str,
+    local: Sequence[int],
+    remote: Sequence[int],
+    sizes: Sequence[int],
+    opcode: int,
+) -> _core.Transfer:
+    write = TransferOpcode(opcode) is TransferOpcode.Write
+    request = Request(write, list(local), list(remote), list(sizes))
+    return running.peer(expect(str, name)).bind(request)
+
+
+def _status(batch_id: int, finished: _core.Transfer | None) -> int:
+    if finished is None:
+        log.error("there is no batch %s, or its status has been taken already", batch_id)
+    elif error := finished.error():
+        log.error("batch %s failed: %s", batch_id, str(error))
+    else:
         return 0
+    return -1

@@ -44,16 +44,15 @@ bool AddressMap::walk(std::uint64_t address, std::uint64_t size_bytes, const Vis
   return true;
 }
 
-std::set<std::uint64_t> AddressMap::holders(const Numbers& addresses,
-                                            const Numbers& sizes_bytes) const {
-  require_equal_lengths(addresses, addresses, sizes_bytes);
+std::set<std::uint64_t> AddressMap::holders(std::span<const Put> pieces) const {
   std::set<std::uint64_t> starts;
-  for (std::size_t at = 0; at < addresses.size(); ++at) {
+  for (const Put& piece : pieces) {
+    const auto address = reinterpret_cast<std::uintptr_t>(piece.from.data());
     const auto note = [&](RemoteAddress inside, std::uint64_t done, std::uint64_t /*step*/) {
-      starts.insert(addresses[at] + done - inside.offset);
+      starts.insert(address + done - inside.offset);
     };
-    if (!walk(addresses[at], sizes_bytes[at], note)) {
-      throw unregistered(Errc::invalid_argument, "local", addresses[at], sizes_bytes[at]);
+    if (!walk(address, piece.from.size(), note)) {
+      throw unregistered(Errc::invalid_argument, "local", address, piece.from.size());
     }
   }
   return starts;
@@ -68,6 +67,9 @@ Batch AddressMap::translate(const Numbers& local, const Numbers& remote,
     const auto add = [&](RemoteAddress inside, std::uint64_t done, std::uint64_t step) {
       batch.pieces.push_back({Memory::at(local[at] + done, step).bytes, inside});
     };
+    if (sizes_bytes[at] > UINT64_MAX - local[at]) {
+      throw unregistered(Errc::invalid_argument, "local", local[at], sizes_bytes[at]);
+    }
     if (!walk(remote[at], sizes_bytes[at], add)) {
       throw unregistered(Errc::not_found, "remote", remote[at], sizes_bytes[at]);
     }

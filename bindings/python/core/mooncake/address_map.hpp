@@ -12,13 +12,20 @@ namespace stile::python {
 
 class AddressMap {
  public:
+  struct Buffer {
+    std::uint64_t size_bytes;
+    RegionKey key;
+  };
+
   void insert(std::uint64_t address, std::uint64_t size_bytes, RegionKey key);
   void erase(std::uint64_t address) { buffers_.erase(address); }
+  /// Moves all of the other's buffers here, which takes no memory.
+  void merge(AddressMap& other) { buffers_.merge(other.buffers_); }
+  [[nodiscard]] const std::map<std::uint64_t, Buffer>& all() const { return buffers_; }
   [[nodiscard]] bool overlaps(std::uint64_t address, std::uint64_t size_bytes) const;
 
-  /// Where the buffers start that these ranges lie in. Throws if one byte lies in none.
-  [[nodiscard]] std::set<std::uint64_t> holders(const Numbers& addresses,
-                                                const Numbers& sizes_bytes) const;
+  /// Where the buffers start that the pieces' local bytes lie in. Throws if one lies in none.
+  [[nodiscard]] std::set<std::uint64_t> holders(std::span<const Put> pieces) const;
 
   /// Pairs local addresses, which the caller answers for, with those of this map. A range that
   /// runs on into the next buffer is cut there. Throws not_found if one byte lies in none.
@@ -26,11 +33,6 @@ class AddressMap {
                                 const Numbers& sizes_bytes) const;
 
  private:
-  struct Buffer {
-    std::uint64_t size_bytes;
-    RegionKey key;
-  };
-
   /// Calls `visit(remote address, bytes visited before, bytes)` for each buffer that the range
   /// crosses. False if it comes to a gap.
   template <typename Visit>

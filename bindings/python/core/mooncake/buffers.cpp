@@ -1,0 +1,62 @@
+#include "buffers.hpp"
+
+#include <fmt/core.h>
+
+#include "failure.hpp"
+
+namespace stile::python {
+namespace {
+
+Region open(Node& node, std::uint64_t address, std::uint64_t size_bytes) {
+  Result<Region> region = node.register_region(Memory::at(address, size_bytes).bytes);
+  if (region || region.error().code() != Errc::invalid_argument) return must(std::move(region));
+  throw Failure(Errc::invalid_argument,
+                fmt::format("the buffer at {:#x} is empty, or not all writable host memory. If "
+                            "that is a GPU pointer: Stile moves host memory only, so stage the "
+                            "data through a CPU buffer",
+                            address));
+}
+
+}  // namespace
+
+bool Buffers::add(Node& node, const Numbers& addresses, const Numbers& sizes_bytes) {
+  if (addresses.size() != sizes_bytes.size()) {
+    throw Failure(Errc::invalid_argument, fmt::format("there are {} addresses and {} sizes",
+                                                      addresses.size(), sizes_bytes.size()));
+  }
+  // No peer knows their keys until they are in the table.
+  AddressMap map;
+  std::map<std::uint64_t, Registration> registrations;
+  for (std::size_t at = 0; at < addresses.size(); ++at) {
+    const std::uint64_t address = addresses[at];
+    const std::uint64_t size_bytes = sizes_bytes[at];
+    Region region = open(node, address, size_bytes);
+    if (map_.overlaps(address, size_bytes) || map.overlaps(address, size_bytes)) return false;
+    map.insert(address, size_bytes, region.handle().key);
+    registrations.emplace(address, Registration{std::move(region)});
+  }
+  table_.reserve(addresses.size());
+
+  for (const std::uint64_t address : addresses) {
+    Registration& registration = registrations.at(address);
+    registration.row = table_.add(address, registration.region.handle());
+  }
+  map_.merge(map);
+  registrations_.merge(registrations);
+  return true;
+}
+
+bool Buffers::remove(std::uint64_t address) noexcept {
+  const auto found = registrations_.find(address);
+  if (found == registrations_.end()) return false;
+  table_.remove(found->second.row);
+  map_.erase(address);
+  registrations_.erase(found);  // Which revokes it.
+  return true;
+}
+
+void Buffers::clear() noexcept {
+  while (!registrations_.empty()) remove(registrations_.begin()->first);
+}
+
+}  // namespace stile::python

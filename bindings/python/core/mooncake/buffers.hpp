@@ -1,0 +1,37 @@
+// An engine's own registered memory, which its caller names by raw addresses.
+//
+// No call here runs Python code or gives up the interpreter's lock. So neither another thread, nor
+// a finalizer, nor a signal handler can come upon a change that is half made.
+#pragma once
+
+#include <map>
+
+#include "address_map.hpp"
+#include "table.hpp"
+
+namespace stile::python {
+
+class Buffers {
+ public:
+  explicit Buffers(Node& node) : table_(node) {}
+
+  /// All of them, or none. False if one overlaps another buffer.
+  [[nodiscard]] bool add(Node& node, const Numbers& addresses, const Numbers& sizes_bytes);
+  /// On return no peer touches it. False if no buffer starts there.
+  bool remove(std::uint64_t address) noexcept;
+  void clear() noexcept;
+
+  [[nodiscard]] const AddressMap& map() const { return map_; }
+
+ private:
+  struct Registration {
+    Region region;
+    std::uint32_t row = 0;
+  };
+
+  Table table_;
+  AddressMap map_;
+  std::map<std::uint64_t, Registration> registrations_;
+};
+
+}  // namespace stile::python

@@ -1,0 +1,76 @@
+#include "courier.hpp"
+
+#include <array>
+
+#include "failure.hpp"
+#include "thread.hpp"
+
+namespace stile::python {
+
+Courier::Courier() : thread_(start_thread([this] { run(); })) {}
+
+std::shared_ptr<Link> Courier::link(Node& node, const Address& address, RegionKey table) {
+  const std::lock_guard lock(mutex_);
+  if (closed_) throw Failure(Errc::closed, "the engine has stopped");
+  // No name leads to these any more.
+  std::erase_if(links_, [](const auto& entry) {
+    return entry.second.use_count() == 1 && !entry.second->expects_completions();
+  });
+  if (const auto known = links_.find(table); known != links_.end()) return known->second;
+  auto link = std::make_shared<Link>(node, address, table, mailbox_);
+  links_.emplace(table, link);
+  return link;
+}
+
+void Courier::submit(const SharedTransfer& transfer) {
+  const std::lock_guard lock(mutex_);
+  if (closed_) throw Failure(Errc::closed, "the engine has stopped");
+  transfer->link->submit(transfer);
+  transfer->submitted = true;
+}
+
+void Courier::cancel(Transfer& transfer) noexcept {
+  const std::lock_guard lock(mutex_);
+  if (transfer.submitted && !transfer.done) transfer.link->cancel(transfer);
+}
+
+std::vector<SharedTransfer> Courier::unfinished() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<SharedTransfer> transfers;
+  for (const auto& [table, link] : links_) link->list_unfinished(transfers);
+  return transfers;
+}
+
+void Courier::close() noexcept {
+  {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(closed_, true)) return;
+    for (const auto& [table, link] : links_) link->close();
+    while (deliver_some()) {
+    }
+    links_.clear();
+  }
+  mailbox_->doorbell.ring();
+  thread_.join();
+}
+
+bool Courier::deliver_some() noexcept {
+  std::array<Completion, 32> arrived;
+  const std::size_t count = mailbox_->completions.poll(arrived);
+  for (const Completion& completion : std::span(arrived).first(count)) Link::deliver(completion);
+  return count == arrived.size();
+}
+
+void Courier::run() {
+  for (;;) {
+    const std::uint32_t seen = mailbox_->doorbell.rings();
+    {
+      const std::lock_guard lock(mutex_);
+      if (closed_) return;
+      if (deliver_some()) continue;
+    }
+    mailbox_->doorbell.wait(seen, std::chrono::nanoseconds::max());
+  }
+}
+
+}  // namespace stile::python

@@ -1,0 +1,45 @@
+// An engine's links, and the thread that sees their transfers through.
+//
+// The thread never takes the interpreter's lock. So a transfer goes on, repeats and all, whatever
+// Python's threads do, and any of them may wait for it: even a finalizer, or a signal handler.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "link.hpp"
+
+namespace stile::python {
+
+class Courier {
+ public:
+  Courier();
+  Courier(const Courier&) = delete;
+  Courier& operator=(const Courier&) = delete;
+  ~Courier() { close(); }
+
+  /// There is one for each process, by however many names it goes.
+  [[nodiscard]] std::shared_ptr<Link> link(Node& node, const Address& address, RegionKey table);
+
+  /// If it throws, nothing was sent.
+  void submit(const SharedTransfer& transfer);
+  /// See Link::cancel(). It does nothing to a transfer that is not under way.
+  void cancel(Transfer& transfer) noexcept;
+  [[nodiscard]] std::vector<SharedTransfer> unfinished() const;
+
+  /// On return every transfer is done. One thread at a time may call it.
+  void close() noexcept;
+
+ private:
+  void run();
+  bool deliver_some() noexcept;
+
+  const std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
+  mutable std::mutex mutex_;
+  std::map<RegionKey, std::shared_ptr<Link>> links_;
+  bool closed_ = false;
+  std::thread thread_;
+};
+
+}  // namespace stile::python

@@ -1,0 +1,198 @@
+#include "link.hpp"
+
+#include <algorithm>
+
+#include "failure.hpp"
+
+namespace stile::python {
+namespace {
+
+using Kind = Transfer::Kind;
+
+template <typename Call>
+Status unless_out_of_memory(const Call& call) noexcept {
+  try {
+    return call();
+  } catch (const std::bad_alloc&) {
+    return fail(Errc::origin_failed);
+  }
+}
+
+void finish(std::list<SharedTransfer>& queue, std::list<SharedTransfer>::iterator place,
+            std::optional<Error> error) noexcept {
+  const SharedTransfer transfer = std::move(*place);
+  queue.erase(place);
+  transfer->batch = {};
+  transfer->error = std::move(error);
+  transfer->done = true;
+  transfer->doorbell.ring();
+}
+
+}  // namespace
+
+bool Transfer::wait(std::chrono::nanoseconds timeout) {
+  const std::uint32_t seen = doorbell.rings();
+  if (!done) doorbell.wait(seen, timeout);
+  return done;
+}
+
+Link::Link(Node& node, const Address& address, RegionKey table, std::shared_ptr<Mailbox> mailbox)
+    : table_(table),
+      mailbox_(std::move(mailbox)),
+      shared_{*this, node.connect(address, mailbox_->completions)},
+      alone_{*this, node.connect(address, mailbox_->completions)},
+      asking_{*this, node.connect(address, mailbox_->completions)} {}
+
+bool Link::expects_completions() const {
+  return std::ranges::any_of(std::array{&shared_, &alone_, &asking_}, [](const Channel* channel) {
+    return channel->resetting || !channel->outstanding.empty();
+  });
+}
+
+// Where it can, a question goes ahead of its transfer on the same endpoint. A dead peer's two
+// seconds then count from the question, and not from when the transfer gives up waiting for it.
+void Link::submit(SharedTransfer transfer) {
+  const bool busy = !shared_.waiting.empty() || !shared_.outstanding.empty();
+  Channel& channel = transfer->kind == Kind::question && busy ? asking_ : shared_;
+  channel.waiting.push_back(std::move(transfer));
+  advance();
+}
+
+void Link::cancel(Transfer& transfer) noexcept {
+  transfer.unwanted = true;
+  const auto place_in = [&](Queue& queue) {
+    return std::ranges::find(queue, &transfer, &SharedTransfer::get);
+  };
+  for (Channel* channel : {&shared_, &alone_}) {
+    if (const auto place = place_in(channel->waiting); place != channel->waiting.end()) {
+      return finish(channel->waiting, place, Error(Errc::cancelled));
+    }
+    // If it is doubtful, the completions are on their way. With no reset, the transfer runs on.
+    if (!channel->doubtful && place_in(channel->outstanding) != channel->outstanding.end()) {
+      std::ignore = reset(*channel);
+    }
+  }
+}
+
+void Link::list_unfinished(std::vector<SharedTransfer>& transfers) const {
+  for (const Channel* channel : {&shared_, &alone_}) {
+    for (const Queue* queue : {&channel->outstanding, &channel->waiting}) {
+      std::ranges::copy_if(*queue, std::back_inserter(transfers),
+                           [](const SharedTransfer& each) { return each->kind != Kind::question; });
+    }
+  }
+}
+
+void Link::close() noexcept {
+  closed_ = true;
+  for (Channel* channel : {&shared_, &alone_, &asking_}) {
+    channel->endpoint.close();
+    fail_waiting(*channel, Error(Errc::cancelled));
+  }
+}
+
+void Link::advance() noexcept {
+  if (!asking_.waiting.empty()) mend(asking_);
+  while (!asking_.doubtful && issue_next(asking_)) {
+  }
+
+  for (Channel* channel : {&shared_, &alone_}) {
+    if (!shared_.waiting.empty() || !alone_.waiting.empty()) mend(*channel);
+  }
+  const auto is_sound = [this] { return !shared_.doubtful && !alone_.doubtful; };
+  while (is_sound() && alone_.outstanding.empty() && issue_next(alone_)) {
+  }
+  while (is_sound() && issue_next(shared_)) {
+  }
+}
+
+/// False if there is none, or it must go on waiting.
+bool Link::issue_next(Channel& channel) noexcept {
+  if (channel.waiting.empty()) return false;
+  const auto next = channel.waiting.begin();
+  const Transfer& transfer = **next;
+  bool refused = false;
+  const Status accepted = unless_out_of_memory([&] {
+    if (transfer.batch.pieces.empty()) return channel.endpoint.flush(channel.tag());
+    Status status = transfer.kind == Kind::write
+                        ? channel.endpoint.put(transfer.batch.pieces, channel.tag())
+                        : channel.endpoint.get(transfer.batch.gets(), channel.tag());
+    refused = !status && has_stuck(status.error().code());
+    return status;
+  });
+  if (accepted) {
+    channel.outstanding.splice(channel.outstanding.end(), channel.waiting, next);
+  } else if (!refused) {
+    finish(channel.waiting, next, accepted.error());
+  } else if (channel.outstanding.empty()) {  // Otherwise a completion is about to tell of it.
+    channel.doubtful = true;
+    mend(channel);
+  }
+  return !refused;
+}
+
+void Link::mend(Channel& channel) noexcept {
+  // The endpoint forgets its error in a reset, so first what is outstanding hears of it.
+  if (!channel.doubtful || channel.resetting || !channel.outstanding.empty()) return;
+  if (const Status accepted = reset(channel); !accepted) fail_waiting(channel, accepted.error());
+}
+
+Status Link::reset(Channel& channel) noexcept {
+  Status accepted = unless_out_of_memory([&] { return channel.endpoint.reset(channel.tag()); });
+  if (accepted) channel.doubtful = channel.resetting = true;
+  return accepted;
+}
+
+void Link::deliver(const Completion& completion) noexcept {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): it is what tag() made.
+  Channel& channel = *reinterpret_cast<Channel*>(completion.tag);
+  Link& link = channel.link;
+  if (channel.outstanding.empty()) {
+    link.settle_reset(channel, completion.code);
+  } else {
+    link.settle_oldest(channel, completion.code);
+  }
+  link.advance();
+}
+
+void Link::settle_reset(Channel& channel, Errc code) noexcept {
+  channel.resetting = false;
+  channel.doubtful = code != Errc::ok;
+  if (code == Errc::ok) return;
+  lost_ = true;
+  fail_waiting(channel, channel.explain(code));
+}
+
+void Link::settle_oldest(Channel& channel, Errc code) noexcept {
+  const auto oldest = channel.outstanding.begin();
+  const bool is_question = (*oldest)->kind == Kind::question;
+  if (code == Errc::ok) {
+    if (is_question) lost_ = false;
+    return finish(channel.outstanding, oldest, std::nullopt);
+  }
+
+  const bool is_news = !std::exchange(channel.doubtful, true);
+  if (code == Errc::cancelled && &channel == &shared_ && !(*oldest)->unwanted && !closed_) {
+    Queue& again = (is_question ? asking_ : alone_).waiting;
+    return again.splice(again.end(), channel.outstanding, oldest);
+  }
+  if (is_question || code == Errc::peer_failed || code == Errc::peer_restarted) lost_ = true;
+  // One verdict serves all that waits, which would otherwise take two seconds each.
+  if (is_news && code == Errc::peer_failed) fail_waiting(channel, channel.explain(code));
+  finish(channel.outstanding, oldest, channel.explain(code));
+}
+
+/// All that this channel holds up.
+void Link::fail_waiting(Channel& channel, const Error& error) noexcept {
+  for (Channel* each : {&shared_, &alone_, &asking_}) {
+    if ((each == &asking_) != (&channel == &asking_)) continue;
+    while (!each->waiting.empty()) finish(each->waiting, each->waiting.begin(), error);
+  }
+}
+
+Error Link::Channel::explain(Errc code) const {
+  const std::optional<Error> stuck = endpoint.error();
+  return stuck && stuck->code() == code ? *stuck : Error(code);
+}
+
+}  // namespace stile::python

@@ -1,0 +1,112 @@
+#include "table.hpp"
+
+#include <fmt/core.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <bit>
+#include <cstring>
+
+#include "failure.hpp"
+
+namespace stile::python {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+/// The first one that is all zeros ends the table.
+struct Row {
+  std::uint64_t address = 0;
+  std::uint64_t size_bytes = 0;
+  RegionKey key{};
+  std::uint32_t serial = 0;  ///< The order of registration.
+  std::uint32_t checksum = 0;
+
+  friend bool operator==(const Row&, const Row&) = default;
+};
+static_assert(sizeof(Row) == kRowBytes);
+
+/// The CRC-32 of all that comes before the checksum.
+std::uint32_t checksum_of(const Row& row) {
+  static constexpr auto kRemainders = [] {
+    std::array<std::uint32_t, 256> remainders{};
+    for (std::uint32_t byte = 0; byte < remainders.size(); ++byte) {
+      std::uint32_t value = byte;
+      for (int bit = 0; bit < 8; ++bit) value = value >> 1 ^ ((value & 1) != 0 ? 0xEDB88320 : 0);
+      remainders[byte] = value;
+    }
+    return remainders;
+  }();
+  std::uint32_t sum = UINT32_MAX;
+  for (const std::byte byte : std::as_bytes(std::span(&row, 1)).first(offsetof(Row, checksum))) {
+    sum = sum >> 8 ^ kRemainders[(sum ^ std::to_integer<std::uint32_t>(byte)) & 0xFF];
+  }
+  return ~sum;
+}
+
+std::byte* map_zeros() {
+  void* memory =
+      ::mmap(nullptr, kTableBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) throw Failure(Errc::system, "cannot map the table of buffers");
+  return static_cast<std::byte*>(memory);
+}
+
+}  // namespace
+
+void Table::Unmap::operator()(std::byte* memory) const {
+  ::munmap(memory, kTableBytes);
+}
+
+Table::Table(Node& node)
+    : memory_(map_zeros()),
+      region_(must(node.register_region({memory_.get(), kTableBytes}, Rights::read))) {
+  must(node.publish(kTableName, region_.handle().to_string()));
+}
+
+std::byte* Table::at(std::uint32_t row) const {
+  return memory_.get() + kEditionBytes + row * kRowBytes;
+}
+
+void Table::reserve(std::size_t rows) {
+  if (rows_ever_used_ - vacated_.size() + rows >= kMaxRows) {
+    throw Failure(Errc::invalid_argument,
+                  fmt::format("an engine takes fewer than {} buffers", kMaxRows));
+  }
+  vacated_.reserve(std::bit_ceil(rows_ever_used_ + rows));
+}
+
+std::uint32_t Table::add(std::uint64_t address, const RegionHandle& handle) noexcept {
+  if (vacated_.empty()) vacated_.push_back(rows_ever_used_++);
+  std::ranges::pop_heap(vacated_, std::greater{});
+  const std::uint32_t place = vacated_.back();
+  vacated_.pop_back();
+  Row row{address, handle.size_bytes, handle.key, serial_++};
+  row.checksum = checksum_of(row);
+  std::memcpy(at(place), &row, sizeof row);
+  return place;
+}
+
+void Table::remove(std::uint32_t row) noexcept {
+  at(row)[offsetof(Row, checksum)] ^= std::byte{0xFF};
+  std::atomic_ref(*reinterpret_cast<std::uint64_t*>(memory_.get())).store(++edition_);
+  vacated_.push_back(row);
+  std::ranges::push_heap(vacated_, std::greater{});
+}
+
+bool TableCopy::add_rows(std::span<const std::byte> rows) {
+  for (; rows.size() >= kRowBytes; rows = rows.subspan(kRowBytes)) {
+    Row row;
+    std::memcpy(&row, rows.data(), sizeof row);
+    if (row == Row{}) return false;
+    if (row.checksum != checksum_of(row)) continue;
+    buffers_.insert(row.address, row.size_bytes, row.key);
+    if (oldest_address_ && oldest_serial_ <= row.serial) continue;
+    oldest_address_ = row.address;
+    oldest_serial_ = row.serial;
+  }
+  return true;
+}
+
+}  // namespace stile::python

@@ -1,0 +1,68 @@
+// The table from which peers learn which addresses are registered, and under which keys.
+//
+// It is a read-only region that changes in place, a row at a time, so registering costs the same
+// however many buffers there are, and a reader never has to start again. A row that changes while
+// it is read fails its checksum and is left out, which is right: it was coming or going anyway.
+//
+// Before the rows comes the edition, a count of removals. While it stays the same, every row that
+// a reader has is still right.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "address_map.hpp"
+#include "stile/node.hpp"
+
+namespace stile::python {
+
+inline constexpr std::string_view kTableName = "mooncake.buffers.2";
+inline constexpr std::size_t kEditionBytes = 8;
+inline constexpr std::size_t kRowBytes = 32;
+inline constexpr std::size_t kMaxRows = 1 << 20;  // Pages that are never touched take no memory.
+inline constexpr std::size_t kTableBytes = kEditionBytes + kMaxRows * kRowBytes;
+
+/// This process's own.
+class Table {
+ public:
+  /// Publishes it.
+  explicit Table(Node& node);
+
+  /// Throws, or lets so many rows be added, and any be removed, with no chance of failure.
+  void reserve(std::size_t rows);
+  /// Says which row it has taken.
+  [[nodiscard]] std::uint32_t add(std::uint64_t address, const RegionHandle& handle) noexcept;
+  void remove(std::uint32_t row) noexcept;
+
+ private:
+  struct Unmap {
+    void operator()(std::byte* memory) const;
+  };
+
+  [[nodiscard]] std::byte* at(std::uint32_t row) const;
+
+  std::unique_ptr<std::byte, Unmap> memory_;
+  Region region_;
+  std::uint64_t edition_ = 0;
+  std::uint32_t serial_ = 0;
+  std::uint32_t rows_ever_used_ = 0;
+  std::vector<std::uint32_t> vacated_;  // A heap, with the lowest row on top.
+};
+
+/// What has been read of a peer's.
+class TableCopy {
+ public:
+  /// False if the table ends among them.
+  bool add_rows(std::span<const std::byte> rows);
+
+  [[nodiscard]] const AddressMap& buffers() const { return buffers_; }
+  [[nodiscard]] std::optional<std::uint64_t> oldest_address() const { return oldest_address_; }
+
+ private:
+  AddressMap buffers_;
+  std::optional<std::uint64_t> oldest_address_;
+  std::uint32_t oldest_serial_ = 0;
+};
+
+}  // namespace stile::python

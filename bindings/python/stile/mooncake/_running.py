@@ -1,0 +1,112 @@
+"""What an engine has once it is initialized, and how that ends."""
+
+from __future__ import annotations
+
+import logging
+import mmap
+import operator
+import os
+from collections.abc import Sequence
+
+from .. import InvalidArgument, Node, _core, _waiting, _work
+from . import _search, _setup
+from ._peer import Peer
+
+log = logging.getLogger("stile.mooncake")
+
+
+class NotRegistered(InvalidArgument):
+    """No registered buffer starts at the address."""
+
+
+class Overlap(InvalidArgument):
+    """Some of the memory is registered already."""
+
+
+class Running(_work.Work):
+    """Any thread may use it. Only the engine refers to it, so it ends when that is dropped."""
+
+    def __init__(self, local_hostname: str, metadata_server: str):
+        self._registry = _setup.open_registry(metadata_server)
+        self.node: Node = _setup.start_node(local_hostname)
+        self.batches: dict[int, _core.Transfer] = {}
+        self._reported: set[int] = set()
+        self._peers: dict[str, Peer] = {}
+        self._allocated: dict[int, _core.Memory] = {}
+        self._pid = os.getpid()
+        if self._registry is not None:
+            self.node.publish(_search.OWN_NAME, local_hostname)  # Before the table can be seen.
+        self.core = _core.Engine(self.node._core)
+        super().__init__(self.node)
+        if self._registry is not None:
+            self._registry.claim(self.node, local_hostname)
+
+    def __del__(self) -> None:
+        """The caller may free registered memory as soon as it has dropped the engine."""
+        if hasattr(self, "core"):  # Unless __init__ raised.
+            try:
+                if _work.is_exiting():
+                    self.finish()
+            finally:
+                self.abandon()
+                self.node.close()
+
+    def peer(self, name: str) -> Peer:
+        if name not in self._peers:
+            self._peers.setdefault(name, Peer(self.node, self.core, name, self._registry))
+        return self._peers[name]
+
+    def register(self, addresses: Sequence[int], sizes: Sequence[int]) -> None:
+        """All of them, or none."""
+        addresses, sizes = list(map(operator.index, addresses)), list(map(operator.index, sizes))
+        if not self.core.register(self.node._core, addresses, sizes):
+            raise Overlap("the memory overlaps another buffer")
+
+    def unregister(self, addresses: Sequence[int]) -> None:
+        """All that are registered. Afterwards neither peers nor our own transfers use them."""
+        stranger = self.core.unregister(list(map(operator.index, addresses)))
+        if stranger is not None:
+            raise NotRegistered(f"no registered buffer starts at {stranger:#x}")
+
+    def allocate(self, size_bytes: int) -> int:
+        """Maps zeroed memory, and registers it."""
+        try:
+            memory = _core.Memory.of_buffer(mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE))
+        except (OSError, OverflowError) as error:
+            raise InvalidArgument(f"cannot allocate {size_bytes} bytes: {error}") from error
+        address = memory.address
+        self._allocated[address] = memory  # First: it must never be registered and not mapped.
+        try:
+            if not self.core.register(self.node._core, [address], [size_bytes]):
+                raise Overlap(f"the memory at {address:#x} was freed while registered")
+        except InvalidArgument:
+            del self._allocated[address]
+            raise
+        return address
+
+    def free(self, address: int) -> None:
+        """Unregisters what `allocate()` returned, if the caller has not, and then unmaps it."""
+        if address not in self._allocated:
+            raise NotRegistered(f"no managed buffer starts at {address:#x}")
+        self.core.unregister([address])
+        self._allocated.pop(address, None)
+
+    def finish(self) -> None:
+        for transfer in self.core.unfinished():
+            _waiting.block(transfer.wait, None)
+
+    def report(self) -> None:
+        if os.getpid() != self._pid:  # The transfers are the parent's.
+            return
+        batches = self.batches.copy().items()
+        errors = {at: it.error() for at, it in batches if at not in self._reported}
+        failures = {batch_id: error for batch_id, error in errors.items() if error is not None}
+        if failures:
+            self._reported.update(failures)
+            first = next(iter(failures.values()))
+            line = "%d transfer(s) failed, and nobody took their status: %s: %s"
+            log.error(line, len(failures), first.code, str(first))
+
+    def abandon(self) -> None:
+        self.core.close()
+        self.report()

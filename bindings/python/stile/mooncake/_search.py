@@ -1,0 +1,75 @@
+"""Asking who has a name, on a thread of its own, so that the caller can try other ways too."""
+
+from __future__ import annotations
+
+import _thread
+import contextlib
+import copy
+import sys
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from .. import Address, Node, NotFound, PeerFailed, RegionHandle, Registry, _core
+
+OWN_NAME = "mooncake.name"  # What an engine that is in etcd publishes its name as.
+
+# While searches go unanswered, this is how often another begins.
+_EVERY_S = 0.1
+
+
+class Found(NamedTuple):
+    address: Address
+    table_key: int
+
+
+def look(node: Node, registry: Registry | None, name: str) -> Found:
+    address = node.resolve(name) if registry is None else registry.find(name)
+    published = node.published(address)
+    # A name outlives its engine by a lease, and another may have come by the ports.
+    if registry is not None and (other := published.get(OWN_NAME, name)) != name:
+        raise PeerFailed(f"peer {name} has gone, and {other} has its port {address.lanes[0]}")
+    if _core.TABLE_NAME not in published:
+        raise NotFound(f"peer {name} is not a Mooncake engine")
+    return Found(address, RegionHandle.parse(published[_core.TABLE_NAME]).key)
+
+
+class Search:
+    """Callers share one until it begins. What it finds is then no older than their calls.
+
+    It has no lock, for one caller to overtake another at, or for a finalizer to find held.
+    """
+
+    def __init__(self, ask: Callable[[], Found], previous: Search | None):
+        self.began_at: float | None = None
+        self.finished = False
+        self._found: Found | None = None
+        self._error = Exception()
+        self._thread: int | None = None
+        with contextlib.suppress(RuntimeError):
+            if not sys.is_finalizing():
+                self._thread = _thread.start_new_thread(self._run, (ask, previous))
+        if self._thread is None:
+            self._run(ask, None)
+
+    def can_be_shared(self) -> bool:
+        # The collector can run a finalizer, and so a transfer, on the search's own thread.
+        return self.began_at is None and self._thread != _thread.get_ident()
+
+    def result(self) -> Found:
+        """Once it has finished."""
+        if self._found is None:
+            raise copy.copy(self._error)  # The traceback of one caller must not keep another.
+        return self._found
+
+    def _run(self, ask: Callable[[], Found], previous: Search | None) -> None:
+        try:
+            if previous is not None and not previous.finished:
+                waited_s = time.monotonic() - (previous.began_at or time.monotonic())
+                time.sleep(max(_EVERY_S - waited_s, 0))
+            self.began_at = time.monotonic()
+            self._found = ask()
+        except Exception as error:
+            self._error = error.with_traceback(None)
+        finally:
+            self.finished = True

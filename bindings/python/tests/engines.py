@@ -1,0 +1,83 @@
+"""Mooncake engines for the tests, in this process and in others."""
+
+import threading
+
+import numpy as np
+from stile.mooncake import TransferEngine
+from support import MIB, noise
+
+SIZE = 32 * MIB
+PAGE = 4096
+
+
+class Worker:
+    """An engine and a pool of memory, which it leaves to the test to register."""
+
+    def __init__(self, name="127.0.0.1", metadata_server="P2PHANDSHAKE"):
+        self.engine = TransferEngine()
+        assert self.engine.initialize(name, metadata_server, "rdma", "") == 0
+        self.name = f"{name.partition(':')[0]}:{self.engine.get_rpc_port()}"
+        self.pool = np.zeros(SIZE, np.uint8)
+        self.base = self.pool.ctypes.data
+        self.node = self.engine._running().node  # For faults and counters.
+
+    def describe(self):
+        return self.name, self.base
+
+    def call(self, method, *arguments):
+        return getattr(self.engine, method)(*arguments)
+
+    def read(self, offset=0, size=SIZE):
+        return self.pool[offset : offset + size].tobytes()
+
+    def inject(self, fault, lane):
+        self.node.inject(fault, lane=lane)
+
+    def register_pages(self, count):
+        return {self.engine.register_memory(self.base + PAGE * at, PAGE) for at in range(count)}
+
+    def start_churning(self):
+        def churn():
+            while True:
+                assert self.engine.register_memory(self.base + SIZE - PAGE, PAGE) == 0
+                assert self.engine.unregister_memory(self.base + SIZE - PAGE) == 0
+
+        threading.Thread(target=churn, daemon=True).start()
+
+
+class Far:
+    """A Worker in another process."""
+
+    def __init__(self, spawn, *arguments):
+        self.process = spawn(Worker, *arguments)
+        self.name, self.base = self.process.describe()
+        self.read = self.process.read
+
+    def register(self, offset=0, size=SIZE):
+        assert self.process.call("register_memory", self.base + offset, size) == 0
+        return self
+
+    def unregister(self, offset=0):
+        assert self.process.call("unregister_memory", self.base + offset) == 0
+
+
+class Near(Worker):
+    """A Worker in this process, with all of its pool registered and full of noise."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.pool[:] = noise(SIZE)
+        assert self.engine.register_memory(self.base, SIZE) == 0
+
+    def write(self, far, offset=0, size=PAGE):
+        one = far.name, self.base + offset, far.base + offset, size
+        return self.engine.transfer_sync_write(*one)
+
+    def submit(self, far, offset=0, size=PAGE):
+        one = far.name, self.base + offset, far.base + offset, size
+        batch_id = self.engine.transfer_submit_write(*one)
+        assert batch_id > 0
+        return batch_id
+
+    def status(self, *batch_ids):
+        return self.engine.get_batch_transfer_status(batch_ids)

@@ -1,0 +1,97 @@
+"""How long the Mooncake engine takes over a peer that has gone, by the real clock."""
+
+import logging
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import stile
+from engines import PAGE, SIZE, Far, Near
+from stile import Fault
+from support import MIB, eventually, private_host
+
+VERDICT_S = 2
+LATENESS_S = 0.4
+
+
+@pytest.fixture(autouse=True)
+def quiet():
+    logging.disable()
+    yield
+    logging.disable(logging.NOTSET)
+
+
+def timed(call, *arguments):
+    began = time.monotonic()
+    return call(*arguments), time.monotonic() - began
+
+
+def leave_batches_to_repeat(near, far):
+    """As a peer does that ends in good order: it refuses one, and has gone before the repeats."""
+    far.register(0, MIB).register(MIB, SIZE - MIB)
+    assert near.engine.send_probe(far.name) == 0
+    near.node.inject(Fault.STALL, direction=stile.Direction.SENT, after_bytes=30_000)
+    batch_ids = [near.submit(far, 0, MIB)] + [near.submit(far, MIB, SIZE - MIB) for _ in range(20)]
+    far.unregister(0)
+    near.node.clear_faults()
+    eventually(lambda: near.node.snapshot().counters["errors"])
+    far.process.kill()
+    return batch_ids
+
+
+def test_a_dead_peer_gives_its_verdict_in_two_seconds_also_when_it_is_looked_for(near, spawn):
+    far = Far(spawn, private_host()).register()
+    assert near.write(far) == 0
+    far.process.kill()
+    for _ in range(2):
+        code, took_s = timed(near.write, far)
+        assert code == -1 and took_s < VERDICT_S + LATENESS_S
+
+
+def test_no_thread_waits_longer_for_a_dead_peer_because_others_keep_trying(near, spawn):
+    far = Far(spawn, private_host()).register()
+    assert near.write(far) == 0
+    far.process.kill()
+    with ThreadPoolExecutor(64) as threads:
+        calls = list(threads.map(lambda _: timed(near.write, far), range(3 * 64)))
+    assert {code for code, _ in calls} == {-1}
+    assert max(took_s for _, took_s in calls) < 2 * VERDICT_S
+
+
+def test_batches_that_wait_to_be_repeated_share_one_verdict(near, spawn):
+    far = Far(spawn, private_host())
+    batch_ids = leave_batches_to_repeat(near, far)
+    code, took_s = timed(near.status, *batch_ids)
+    assert code == -1 and took_s < VERDICT_S + LATENESS_S
+
+
+def test_the_batches_of_a_process_that_has_gone_do_not_hold_up_its_successor(spawn, etcd):
+    near, name = Near("127.0.0.1", etcd), private_host()
+    old = Far(spawn, name, etcd)
+    old.name = name
+    batch_ids = leave_batches_to_repeat(near, old)
+    new = Far(spawn, name, etcd)
+    new.name = name
+    assert near.engine.send_probe(name) == 0
+    with ThreadPoolExecutor(1) as thread:
+        status = thread.submit(near.status, *batch_ids)
+        for offset in range(0, 20 * PAGE, PAGE):
+            code, took_s = timed(near.write, new.register(offset, PAGE), offset)
+            assert code == 0 and took_s < VERDICT_S / 2
+        assert status.result() == -1
+
+
+def test_no_transfer_to_a_known_peer_waits_out_an_etcd_that_hangs(spawn, etcd_server):
+    near, name = Near("127.0.0.1", etcd_server.address), private_host()
+    far = Far(spawn, name, etcd_server.address).register()
+    far.name = name
+    assert near.write(far) == 0
+    far.process.freeze()
+    assert near.write(far) == -1
+    far.process.thaw()
+    etcd_server.process.send_signal(signal.SIGSTOP)
+    with ThreadPoolExecutor(4) as threads:
+        calls = list(threads.map(lambda _: timed(near.write, far), range(4)))
+    etcd_server.process.send_signal(signal.SIGCONT)
+    assert all(code == 0 and took_s < VERDICT_S / 2 for code, took_s in calls)
