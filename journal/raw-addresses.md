@@ -13,7 +13,7 @@ writer needs the peer's table of buffers. There may be thousands, they come and 
 Writers keep a copy, and read it again when an address is missing or the table's count of removals has moved.
 
 **Errors stick, but Mooncake's transfers fail one by one.** An endpoint for each transfer would cost three
-connections for each of a thousand batch ids. So they share one, and when a stale key fails it, all that were on it are
+connections for each of a thousand batch ids. So they share one, and when a stale key fails it, the others that were on it are
 repeated after a reset, one at a time, on a second endpoint. Repeating them on the shared one could go on for ever beside a thread that
 keeps meeting stale keys. Endpoints are reset and not replaced, because only a reset keeps the late bytes of a failed transfer
 from landing on a later one.
@@ -30,4 +30,14 @@ tell the two apart, and a stalled transfer of 8 MiB went on into memory that had
 | **Ask before each transfer, and never change keys after** | Chosen. It costs a round trip, for 8 bytes |
 
 The question can be delayed just as the bytes can, but its caller is then still in the call that begins the transfer, and has sent nothing.
-After half a second the old keys are used, which is safe. After a restart we do not look for the new process either, and fail once.
+After half a second the old keys are used, which is safe. After a restart, the old process's addresses are
+[refused until a probe](bugs/k1-mooncake-writes-into-restarted-peer.md).
+
+**Who does the work.** At first the callers did, in Python, under a lock for the buffers and one for each name. But a signal handler can raise, and a finalizer can
+call the engine, between any two steps of Python code, and a repeat happened only when its status was taken. Now:
+
+| Part | Where | Why it is safe |
+|---|---|---|
+| Our buffers and table | `core/mooncake/buffers.cpp` | Each change is one call that runs no Python code |
+| Issuing, resets and repeats, for each process | `core/mooncake/link.cpp` | The engine's own thread drives it, and never takes the GIL. Callers only wait |
+| From a name to a process and its keys | `stile/mooncake/_peer.py` | It has no lock, and replaces what it knows in one assignment |

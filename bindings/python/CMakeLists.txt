@@ -1,7 +1,7 @@
 # Leaves the package in python/stile of the build folder, for PYTHONPATH or for a wheel.
 
-# A sanitizer's runtime has to be in the program from the start, and the interpreter has none.
-if(STILE_SANITIZE)
+# Of the sanitizer builds, only ASan's tests it.
+if(STILE_SANITIZE AND NOT (STILE_BUILD_TESTS AND STILE_SANITIZE MATCHES "^address"))
   return()
 endif()
 
@@ -39,12 +39,27 @@ endforeach()
 
 if(STILE_BUILD_TESTS)
   file(GLOB tests CONFIGURE_DEPENDS tests/*_test.py)
+  set(interpreter ${Python_EXECUTABLE})
+  set(environment PYTHONPATH=${PROJECT_BINARY_DIR}/python PYTHONDONTWRITEBYTECODE=1)
+  if(STILE_SANITIZE)
+    find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module Development.Embed)
+    add_executable(stile-python tests/interpreter.cpp)
+    target_link_libraries(stile-python PRIVATE Python::Python)
+    set_target_properties(stile-python PROPERTIES ENABLE_EXPORTS ON)
+    set(interpreter stile-python)
+    # ASan sees only what comes from malloc, and the interpreter does not free it all at exit.
+    list(APPEND environment PYTHONMALLOC=malloc LSAN_OPTIONS=detect_leaks=0)
+    # Its allocator can be left locked in the child of a fork among threads.
+    set(selection -k "not test_a_fork")
+    # These would compile the package again, or starve or time the sanitizer.
+    list(FILTER tests EXCLUDE REGEX "(package|exhaustion|timed)_test.py$")
+  endif()
   foreach(test IN LISTS tests)
     cmake_path(GET test STEM name)
     string(REGEX REPLACE _test$ "" name python.${name})
-    add_test(NAME ${name} COMMAND ${Python_EXECUTABLE} -m pytest -q -rfEs -p no:cacheprovider ${test})
-    set_tests_properties(${name} PROPERTIES TIMEOUT 1200
-      ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;PYTHONDONTWRITEBYTECODE=1")
+    add_test(NAME ${name}
+      COMMAND ${interpreter} -m pytest -q -rfEs -p no:cacheprovider ${selection} ${test})
+    set_tests_properties(${name} PROPERTIES TIMEOUT 1200 ENVIRONMENT "${environment}")
     if(name MATCHES _timed$)
       set_tests_properties(${name} PROPERTIES LABELS timed PROCESSORS 2)
     endif()

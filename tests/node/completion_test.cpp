@@ -92,6 +92,17 @@ TEST_F(Completions, GoToTheQueueThatTheEndpointWasGiven) {
   EXPECT_TRUE(nothing_completed());
 }
 
+TEST_F(Completions, RingASecondDoorbellAsWellAsTheFirst) {
+  Doorbell second;
+  const CompletionQueue own;
+  Endpoint other = origin.connect(target.address(), own);
+  own.also_ring(second);
+  const std::uint32_t seen = second.rings();
+  must(other.add(target.at(kCounter), 1, Tag{1}));
+  EXPECT_EQ(next_completion(own).tag, 1U);
+  EXPECT_TRUE(second.wait(seen, kPatience));
+}
+
 TEST_F(Completions, SeveralWaitingThreadsGetEachOneExactlyOnce) {
   constexpr std::uint64_t kEach = 2000;
   std::vector<std::atomic<int>> times_seen(4 * kEach);

@@ -55,7 +55,8 @@ class SystemFailure(Error, OSError):
 class Rejected(Error):
     """The target refused this operation, or an earlier one that it could not overtake.
 
-    So this one was not applied. The error sticks to the endpoint until `reset()`.
+    So this one was not applied. A batch raises it for any of its pieces, and the others may have
+    been. The error sticks to the endpoint until `reset()`.
     """
 
 

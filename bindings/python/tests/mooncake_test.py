@@ -82,6 +82,7 @@ def test_registration_takes_a_whole_batch_or_none_and_gives_mooncakes_codes():
     assert engine.batch_register_memory([base + 5000, base], [10, 0]) == -1
     assert engine.batch_register_memory([base + 5000, base], [10]) == -1
     assert engine.unregister_memory(base + 5000) == engine.unregister_memory(base + 101) == -3
+    assert engine.unregister_memory(-1) == engine.unregister_memory(2**64) == -3
     assert engine.batch_unregister_memory([base + 100, base + 200]) == 0
     with pytest.raises(TypeError):
         engine.register_memory(worker.pool, SIZE)

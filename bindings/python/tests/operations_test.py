@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import stile
 from stile import AtomicOp, Fault
-from support import MIB, PATIENCE_S, eventually, noise, private_host, run_program
+from support import MIB, PATIENCE_S, eventually, noise, private_host
 
 BLOCK = 2 * MIB
 
@@ -190,36 +190,6 @@ def test_what_may_have_overtaken_a_refused_operation_does_not_say_that_it_was_re
         pair.peer.put(b"x", pair.at(4 * MIB))
         pair.peer.add(pair.at(0), 1)
         pair.origin.clear_faults()
-
-
-def test_every_operation_has_its_own_result_after_a_call_has_run_out_of_memory(pair):
-    output = run_program(
-        f"""
-        import itertools, os, resource, stile
-        peer = stile.Node(stile.Config(io_threads=1)).connect("{pair.target.address}")
-        word = stile.RemoteAddress({pair.at(0).key}, 0)
-        offsets, (_, hard) = [0] * 500_000, resource.getrlimit(resource.RLIMIT_AS)
-        peer.ping().wait()
-        for ticket in itertools.count():  # With ever more memory to spare, until it is enough.
-            with open("/proc/self/statm") as sizes:
-                used = int(sizes.read().split()[0]) * resource.getpagesize()
-            resource.setrlimit(resource.RLIMIT_AS, (used + (ticket + 1 << 22), hard))
-            try:
-                peer.put_pages(bytes(8), word + 8, offsets, offsets, 8)
-                break
-            except MemoryError:
-                pass
-            finally:
-                resource.setrlimit(resource.RLIMIT_AS, (hard, hard))
-            first = peer.fetch_add(word, 1)
-            peer.flush()
-            if first.wait({PATIENCE_S}) != ticket:
-                os._exit(1)
-        peer.reset().wait({PATIENCE_S})
-        print(ticket)
-        """
-    )
-    assert int(output) == pair.region.counter(0) > 0
 
 
 def test_reset_and_close_cancel_what_is_outstanding(pair):

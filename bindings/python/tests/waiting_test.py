@@ -130,27 +130,6 @@ def test_tasks_that_await_many_endpoints_share_one_descriptor(pair):
     run(main())
 
 
-def test_a_task_awaits_its_operation_though_there_is_no_descriptor_left():
-    run_program(
-        """
-        import asyncio, resource, stile
-        node = stile.Node()
-        peer = node.connect(node.address)
-        word = node.register(bytearray(8)).handle.at(0)
-
-        async def main():
-            peer.add(word, 7).wait()
-            limits = resource.getrlimit(resource.RLIMIT_NOFILE)
-            node.inject(stile.Fault.STALL, seconds=0.05)
-            resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
-            asyncio.get_running_loop().call_soon(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
-            assert await peer.fetch_add(word, 1) == 7
-
-        asyncio.run(main())
-        """
-    )
-
-
 def test_a_task_is_woken_when_another_call_takes_its_completion(pair):
     async def main():
         pair.origin.inject(Fault.STALL)

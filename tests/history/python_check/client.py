@@ -104,11 +104,20 @@ def start(functions, stop):
     return threads
 
 
-def end_on_signal(threads, stop):
-    signal.sigwait({signal.SIGTERM})
-    stop.set()
-    for thread in threads:
-        thread.join()
+def set_on_signal(*events):
+    for event in events:
+        signal.sigwait({signal.SIGTERM})
+        event.set()
+
+
+def keep_failing(endpoint):
+    """A daemon thread, which is getting errors as the interpreter exits."""
+    endpoint.close()
+    threading.main_thread().join()
+    while True:
+        with contextlib.suppress(stile.Closed):
+            endpoint.ping()
+        time.sleep(0.001)
 
 
 def main():
@@ -122,10 +131,19 @@ def main():
     def workers(plain, engine):
         return [(plain if kind == "plain" else engine)(client, to, kind).run for to, kind in pairs]
 
-    servers = start([client.watch_for_gaps, *workers(PlainTarget, EngineTarget)], closing)
-    end_on_signal(start(workers(PlainOrigin, EngineOrigin), client.draining), client.draining)
+    start([client.watch_for_gaps, *workers(PlainTarget, EngineTarget)], closing)
+    threading.Thread(target=set_on_signal, args=(client.draining, closing)).start()
+    closed = client.node.connect(client.node.address)
+    threading.Thread(target=keep_failing, args=(closed,), daemon=True).start()
+
+    # Signal handlers run only in the main thread, so that is one of the engine's origins.
+    own, *others = workers(PlainOrigin, EngineOrigin)
+    origins = start(others, client.draining)
+    own(client.draining)
+    for thread in origins:
+        thread.join()
     print("drained", flush=True)
-    end_on_signal(servers, closing)
+    # The main thread ends here, and the others go on serving.
 
 
 if __name__ == "__main__":

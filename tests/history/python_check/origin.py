@@ -1,6 +1,9 @@
 """Works on one target's windows, and records each transfer as it begins and as it ends."""
 
 import asyncio
+import contextlib
+import signal
+import threading
 import time
 from dataclasses import dataclass
 
@@ -28,6 +31,29 @@ class Transfer:
             self.longest_call = max(self.longest_call, this, key=lambda call: call[1] - call[0])
 
 
+class Interrupt(Exception):
+    pass
+
+
+def interrupted_after(seconds, function, *arguments):
+    """What the call returns, or None if a signal handler has raised in it. For the main thread."""
+    armed = True
+
+    def interrupt(*_):
+        if armed:
+            raise Interrupt
+
+    with contextlib.suppress(Interrupt):
+        try:
+            signal.signal(signal.SIGALRM, interrupt)
+            signal.setitimer(signal.ITIMER_REAL, seconds)
+            return function(*arguments)
+        finally:
+            armed = False
+            signal.setitimer(signal.ITIMER_REAL, 0)
+    return None
+
+
 class Origin:
     def __init__(self, client, target, kind):
         self.client, self.target, self.kind = client, target, kind
@@ -49,7 +75,10 @@ class Origin:
         if not file.exists():
             return False
         if not self.memory or self.memory.replaced():
-            self.memory = w.Memory(file)
+            memory = w.Memory(file)  # First, so that it is no newer than the process that answers.
+            if not self.greet():
+                return False
+            self.memory = memory
         window, notices = self.memory.window, self.memory.notices
         if not window:
             return False
@@ -61,6 +90,10 @@ class Origin:
         if self.is_open():
             self.client.record("look", window=window, stamps=stamps)
         self.start_afresh()
+        return True
+
+    def greet(self):
+        """Whatever must be done once for each process of the target's. False if it has failed."""
         return True
 
     def is_open(self):
@@ -104,6 +137,12 @@ class EngineOrigin(Origin):
         for buffer in (self.source, self.sink):
             assert self._engine.register_memory(buffer.ctypes.data, buffer.nbytes) == 0
 
+    def greet(self):
+        since_ns = time.monotonic_ns()
+        answered = self._engine.send_probe(self._name) == 0
+        self.client.record("probe", target=self.target, since_ns=since_ns, answered=answered)
+        return answered
+
     def start_afresh(self):
         self._written = {}  # For a slot, the last write, if it succeeded.
 
@@ -115,9 +154,11 @@ class EngineOrigin(Origin):
         if self.dice.randrange(2):
             number = self.dice.choice(slots)
             transfer = self._begin(number, reading, how="sync")
-            call = self._engine.batch_transfer_sync
-            status = transfer.call(call, *self._arguments(transfer, buffer))
-            self._end(number, transfer, status == 0, buffer)
+            call = [self._engine.batch_transfer_sync, *self._arguments(transfer, buffer)]
+            if threading.current_thread() is threading.main_thread() and self.dice.randrange(2):
+                call = [interrupted_after, self.dice.uniform(1e-5, 2e-3), *call]
+            status = transfer.call(*call)
+            self._end(number, transfer, status == 0, buffer, interrupted=status is None)
         else:
             self._several_at_once(slots, reading, buffer)
         return True
@@ -154,8 +195,8 @@ class EngineOrigin(Origin):
         w.paint(self.source, transfer.stamp, w.slot(number))
         return transfer
 
-    def _end(self, number, transfer, ok, buffer):
-        self.end(transfer, "ok" if ok else "failed", buffer)
+    def _end(self, number, transfer, ok, buffer, interrupted=False):
+        self.end(transfer, "ok" if ok else "interrupted" if interrupted else "failed", buffer)
         if buffer is self.source:
             self._written.pop(number, None)
             if ok:
@@ -229,7 +270,8 @@ class PlainOrigin(Origin):
     def _finish(self, transfer, buffer):
         try:
             if isinstance(transfer.handle, stile.Error):
-                transfer.call(self._wait, self._peer.flush())  # Then its buffers are free.
+                with contextlib.suppress(stile.Cancelled):  # It speaks of others, not of this one.
+                    transfer.call(self._wait, self._peer.flush())  # Then its buffers are free.
                 raise transfer.handle
             value = transfer.call(self._wait, transfer.handle)
             counter = int(self.memory.notices[w.COUNTER])

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from checker.health import HANG_NS
 from checker.history import MS, Life, Record
 from checker.outcomes import DISCOVERY_NS, LATENESS_NS, PEER_TIMEOUT_NS
-from checker.timeline import Spans, Timeline
+from checker.timeline import Timeline
 
 from .window import BLANK
 
@@ -129,12 +129,32 @@ def nothing_succeeds_on_what_was_shut_or_dead(run):
                 yield each
 
 
+def nothing_reaches_a_successor_before_a_probe(run):
+    """The engine cannot refuse an address at which it has never seen a buffer."""
+    probes = [record for record in run.records["probe"] if record.answered]
+    for each in (each for each in run.finished if each.ok and not each.plain):
+        begin, end = each.begin, run.window_of(each).life.end
+        if begin.at_ns < end.at_ns:
+            continue
+        seen = any(
+            other.ok and other.begin.kind == begin.kind and other.finish.at_ns < end.since_ns
+            for other in run.neighbours(each)
+        )
+        if seen and not any(
+            (probe.life, probe.target) == (begin.life, begin.target)
+            and end.since_ns < probe.at_ns
+            and probe.since_ns < each.begun_ns
+            for probe in probes
+        ):
+            yield each
+
+
 def a_reads_buffer_is_left_alone_afterwards(run):
     yield from (each for each in run.transfers.values() if each.begin.buffer_untouched is False)
 
 
-def _was_cut_off(run, transfer, also=Spans()):
-    unreachable = run.timeline.maybe_unreachable(transfer.life, transfer.begin.target) | also
+def _was_cut_off(run, transfer):
+    unreachable = run.timeline.maybe_unreachable(transfer.life, transfer.begin.target)
     return any(
         unreachable.within(at_ns - PEER_TIMEOUT_NS, at_ns) >= PEER_TIMEOUT_NS - DISCOVERY_NS
         for at_ns in range(transfer.finish.at_ns, transfer.begin.at_ns - LATENESS_NS, -10 * MS)
@@ -142,32 +162,19 @@ def _was_cut_off(run, transfer, also=Spans()):
 
 
 def _engines_own_reason(run, transfer):
-    """Those that mooncake.md adds to the transport's."""
-    begin, window = transfer.begin, run.window_of(transfer)
+    """The one that mooncake.md adds to the transport's."""
+    begin = transfer.begin
     earlier = [each for each in run.neighbours(transfer) if each.finish.at_ns < begin.at_ns]
-    if begin.withdrawn:
-        return "its own buffer was unregistered"
-    if earlier and not any(run.window_of(each).life is window.life for each in earlier):
-        return "the first since a restart"
     known = any(each.ok and each.begin.window == begin.window for each in earlier)
     if not known and transfer.begun_ns - begin.at_ns >= ENGINE_QUESTION_NS:
         return "a new registration, and a slow answer"
-    contact_ns = max((each.begin.at_ns for each in earlier if each.ok), default=0)
-    if not contact_ns or any(
-        not each.ok and contact_ns < each.finish.at_ns and each.begin.at_ns < transfer.finish.at_ns
-        for each in run.neighbours(transfer)
-        if each is not transfer
-    ):
-        ends = transfer.life.node, begin.target
-        faults = [f for f in run.records["fault"] if f.node in ends and 0 in f.lanes]
-        first_lane = Spans(f.at_most for f in faults if not f.stopped)
-        if _was_cut_off(run, transfer, first_lane):
-            return "the first lane was down, on first use or after a failure"
     return None
 
 
 def reason_for_failing(run, transfer):
     window, code, at_ns = run.window_of(transfer), transfer.finish.code, transfer.finish.at_ns
+    if code == "interrupted":
+        return "a signal handler raised"
     if window.shutting_ns < at_ns and code in ("failed", "bad_key"):
         return "the window was shut"
     if window.life.end.since_ns < at_ns and code in ("failed", "bad_key", "peer_restarted"):
@@ -228,6 +235,7 @@ RULES = (
     memory_that_was_shut_stands_still,
     nothing_lands_in_a_later_registration,
     nothing_succeeds_on_what_was_shut_or_dead,
+    nothing_reaches_a_successor_before_a_probe,
     a_reads_buffer_is_left_alone_afterwards,
     nothing_fails_without_a_reason,
     nothing_hangs,
@@ -260,4 +268,5 @@ def exercised(run):
             "failed: the target died",
         ):
             counts[f"{api}: {needed}"] += 0
+    counts["engine: failed: a signal handler raised"] += 0
     return counts

@@ -33,6 +33,11 @@ def _forgeries(run):
                 break
         yield rules.nothing_fails_without_a_reason, each.finish, {"code": code}
 
+    rule = rules.nothing_reaches_a_successor_before_a_probe
+    latest = max((each for each in good if not each.plain), key=lambda each: each.begin.at_ns)
+    just_before = dict.fromkeys(("at_ns", "since_ns"), latest.begin.at_ns - 1)
+    yield rule, run.window_of(latest).life.end, just_before
+
     death = next(fault for fault in run.records["fault"] if fault.name == "very_long_death")
     for plain in (True, False):
         each = next(e for e in run.finished if e.plain == plain and e.begin.target == death.node)

@@ -64,8 +64,9 @@ class Running(_work.Work):
 
     def unregister(self, addresses: Sequence[int]) -> None:
         """All that are registered. Afterwards neither peers nor our own transfers use them."""
-        stranger = self.core.unregister(list(map(operator.index, addresses)))
-        if stranger is not None:
+        # A number that is no address stands for 0, where no buffer starts either.
+        starts = [at if 0 <= at < 1 << 64 else 0 for at in map(operator.index, addresses)]
+        if (stranger := self.core.unregister(starts)) is not None:
             raise NotRegistered(f"no registered buffer starts at {stranger:#x}")
 
     def allocate(self, size_bytes: int) -> int:
