@@ -22,8 +22,8 @@ Errc refusal(const Scenario& scenario, const protocol::Request& piece) {
                         : piece.opcode == Opcode::get ? Rights::read
                                                       : Rights::atomic;
   if (!allows(scenario.regions[Keys::region_of(piece.at.key)], needed)) return Errc::access_denied;
-  // None of a put that overruns its region may be written.
-  const std::uint64_t reach = piece.length + (piece.opcode == Opcode::put ? piece.operand : 0);
+  // None of a put or a get that overruns its region may be applied.
+  const std::uint64_t reach = piece.length + (needed == Rights::atomic ? 0 : piece.operand);
   if (piece.at.offset > scenario.region_bytes || piece.at.offset + reach > scenario.region_bytes) {
     return Errc::out_of_bounds;
   }

@@ -77,7 +77,7 @@ Workload workload_from(const Arguments& arguments) {
           "--release needs --via stile, and puts to release");
   require(!workload.release || (workload.fence && !workload.blocking_flush),
           "--release excludes --no-fence and --blocking-flush");
-  require(workload.zero_copy == ZeroCopy::automatic || arguments.via == "stile",
+  require(workload.zero_copy == Config().zero_copy || arguments.via == "stile",
           "--zero-copy needs --via stile");
   require(!peer || arguments.rtt_us == 0, "--rtt-us needs --via stile or --via sockets");
   require(!peer || arguments.via == "provider" || workload.threads <= 1,

@@ -13,6 +13,7 @@
 #include "node/roster.hpp"
 #include "node/staging_area.hpp"
 #include "node/threads/scheduler.hpp"
+#include "protocol/multipath/train_count.hpp"
 #include "protocol/tuning.hpp"
 
 namespace stile::node {
@@ -34,6 +35,7 @@ struct Context {
   lanes::FaultTable faults;
   LaneNews news;
   RedialPace redials;
+  protocol::TrainCount trains;
   Roster roster;
   Scheduler scheduler;
   std::shared_ptr<ConnectionCap> cap;

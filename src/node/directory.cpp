@@ -28,8 +28,8 @@ Status Directory::publish(std::string_view name, std::string_view value) {
   if (page.size() > kBytes) {
     return fail(Errc::invalid_argument, "a node can publish 16 KiB in all; withdraw something");
   }
-  entries_ = std::move(entries);
   issue_edition(std::move(page), address_);
+  entries_ = std::move(entries);  // Only now that nothing can throw.
   return {};
 }
 

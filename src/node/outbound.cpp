@@ -42,7 +42,12 @@ std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, PeerL
   if (valid) {
     outbound->context_->scheduler.adopt(outbound);
     // Last: if memory runs out, the node must not be left to close a task that it never adopted.
-    outbound->context_->roster.add(outbound);
+    try {
+      outbound->context_->roster.add(outbound);
+    } catch (const std::bad_alloc&) {
+      outbound->close();
+      throw;
+    }
   } else {
     outbound->submissions_.close(valid.error());
     outbound->closed_ = true;
@@ -200,6 +205,8 @@ Outbound::Access::~Access() {
       origin.abandon();
     }
   }
+  outbound_.train_.set(origin.has_backlog());
+  origin.set_company(outbound_.train_.has_company());
   if (origin.deadline() < outbound_.timer_) {
     outbound_.timer_ = origin.deadline();
     outbound_.set_timer(outbound_.timer_, &signals);

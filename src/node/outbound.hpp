@@ -134,6 +134,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   std::size_t taken_ = 0;
   Partners partners_;
   OutboundHealth health_;
+  protocol::TrainCount::Entry train_{context_->trains};
   bool attending_ = false;  // Lanes look at the submissions, and nobody is woken for them.
   bool failure_published_ = false;
   bool completed_ = false;  // Since the lock was taken.

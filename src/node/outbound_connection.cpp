@@ -93,6 +93,7 @@ void OutboundConnection::meet(const lanes::Answerer& answerer) {
     const auto origin = access();
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
     origin.note_answerer(channel_, answerer);
+    channel_.takes_get_parts = link_->version() >= protocol::wire::kGetPartVersion;
     path = {origin.partner(channel_.lane).value_or(path.lane), origin.peer().name()};
   }
   link_->identify(path);

@@ -62,6 +62,7 @@ Result<bool> Region::wait_until(std::uint64_t offset, std::uint64_t value,
 
   // The pin lasts through the sleep, since whoever revokes may then free the doorbell too.
   const auto revoked = [] { return fail(Errc::closed, "the region has been revoked"); };
+  region.table().listen(region);
   if (!region.pin()) return revoked();
   const std::optional<bool> reached =
       sleep_until(region, *reinterpret_cast<const std::uint64_t*>(word), value, timeout);

@@ -3,7 +3,7 @@
 #include <sodium.h>
 
 #include <algorithm>
-#include <mutex>
+#include <bit>
 #include <thread>
 
 namespace stile::node {
@@ -20,7 +20,10 @@ bool Registration::pin() {
 }
 
 void Registration::unpin(bool signalled) {
-  if (signalled) doorbell_.ring();
+  if (signalled) {
+    doorbell_.ring();
+    table_->ring_overlapping(*this);
+  }
   --pins_;
 }
 
@@ -36,44 +39,88 @@ void RegionTable::add(Registration& region) {
   for (;;) {
     randombytes_buf(&region.key, sizeof region.key);
     if (protocol::raw(region.key) < kReservedKeys) continue;
-    const std::unique_lock lock(mutex_);
-    if (regions_.emplace(region.key, &region).second) return;
+    const std::lock_guard lock(mutex_);
+    if (!regions_.emplace(region.key, &region).second) continue;
+    ++size_;
+    if (region.listens_) enlist(region);
+    return;
   }
 }
 
 void RegionTable::replace(Registration& region) {
-  const std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   regions_[region.key] = &region;
 }
 
 void RegionTable::revoke(Registration& region) {
   std::unique_lock lock(mutex_);
   const auto found = regions_.find(region.key);
-  if (found != regions_.end() && found->second == &region) regions_.erase(found);
+  if (found != regions_.end() && found->second == &region) {
+    regions_.erase(found);
+    if (protocol::raw(region.key) >= kReservedKeys) --size_;
+  }
+  if (region.among_listeners_.is_linked()) listeners_.erase(listeners_.iterator_to(region));
   region.announce_revocation();
   lock.unlock();
   region.await_unpinned();
 }
 
-// The lock keeps the regions from being destroyed meanwhile. Giving up a pin does not need it.
+// The lock keeps the regions from being destroyed meanwhile. The I/O threads have ended, and a
+// sleeper gives up its pin without it.
 void RegionTable::clear() {
-  const std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   for (const auto& [key, region] : regions_) region->announce_revocation();
   for (const auto& [key, region] : regions_) region->await_unpinned();
   regions_.clear();
+  listeners_.clear();
+  size_ = 0;
+}
+
+RegionTable::Place::type RegionTable::Place::operator()(const Registration& region) const {
+  return {std::bit_width(region.memory.size()),
+          reinterpret_cast<std::uintptr_t>(region.memory.data())};
+}
+
+void RegionTable::enlist(Registration& region) {
+  listeners_.insert(region);
+  ++enlisted_;
+}
+
+void RegionTable::listen(Registration& region) {
+  if (region.listens_) return;
+  const std::lock_guard lock(mutex_);
+  if (region.listens_ || region.revoked_) return;
+  enlist(region);
+  region.listens_ = true;
+}
+
+// The atomic comes before this look at `enlisted_`, and a waiter is counted there before it looks
+// at the word. So one of the two sees the other.
+void RegionTable::ring_overlapping(Registration& region) {
+  if (region.alone_at_ == enlisted_) return;
+  const std::uintptr_t begin = Place()(region).second;
+  const std::uintptr_t end = begin + region.memory.size();
+  bool alone = true;
+  const std::lock_guard lock(mutex_);
+  for (auto at = listeners_.begin(); at != listeners_.end();) {
+    const unsigned bits = Place()(*at).first;
+    const std::uintptr_t reach = (std::uintptr_t{2} << (bits - 1)) - 1;
+    const auto last = listeners_.lower_bound({bits, end});
+    for (at = listeners_.lower_bound({bits, begin - std::min(begin, reach)}); at != last; ++at) {
+      const bool overlaps = Place()(*at).second + at->memory.size() > begin;
+      if (!overlaps || &at->doorbell_ == &region.doorbell_) continue;
+      at->doorbell_.ring();
+      alone = false;
+    }
+    at = listeners_.lower_bound({bits + 1, 0});
+  }
+  if (alone) region.alone_at_ = enlisted_.load();
 }
 
 std::shared_ptr<Registration> RegionTable::find(RegionKey key) const {
-  const std::shared_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   const auto found = regions_.find(key);
   return found == regions_.end() ? nullptr : found->second->shared_from_this();
-}
-
-std::size_t RegionTable::size() const {
-  const std::shared_lock lock(mutex_);
-  return std::count_if(regions_.begin(), regions_.end(), [](const auto& entry) {
-    return protocol::raw(entry.first) >= kReservedKeys;
-  });
 }
 
 protocol::RegionView* SessionRegions::pin(RegionKey key) {

@@ -3,8 +3,9 @@
 
 #include <array>
 #include <atomic>
+#include <boost/intrusive/set.hpp>
 #include <memory>
-#include <shared_mutex>
+#include <mutex>
 #include <unordered_map>
 #include <utility>
 
@@ -21,7 +22,8 @@ class Registration : public protocol::RegionView,
   Registration(std::shared_ptr<RegionTable> table, const RegionView& view, Doorbell* doorbell)
       : RegionView(view),
         table_(std::move(table)),
-        doorbell_(doorbell != nullptr ? *doorbell : own_doorbell_) {}
+        doorbell_(doorbell != nullptr ? *doorbell : own_doorbell_),
+        listens_(doorbell != nullptr) {}
 
   [[nodiscard]] RegionTable& table() const { return *table_; }
   [[nodiscard]] Doorbell& doorbell() const { return doorbell_; }
@@ -47,6 +49,10 @@ class Registration : public protocol::RegionView,
   // before it reads the count. So either the pin is refused, or it is waited for.
   std::atomic<std::uint32_t> pins_{0};
   std::atomic<bool> revoked_{false};
+
+  boost::intrusive::set_member_hook<> among_listeners_;  // Under the table's lock.
+  std::atomic<bool> listens_;
+  std::atomic<std::uint64_t> alone_at_{0};  // The table's `enlisted_` when none overlapped this.
 };
 
 class RegionTable {
@@ -62,14 +68,38 @@ class RegionTable {
   /// Revokes them all.
   void clear();
 
+  // Regions may overlap, and an atomic that comes by one changes the memory of the others. Those
+  // that have a caller's doorbell, or have been waited on, are *listeners*, and hear of it.
+  /// Before a waiter's first look at its counter.
+  void listen(Registration& region);
+  /// After an atomic. It takes the lock only if there may be such a listener.
+  void ring_overlapping(Registration& region);
+
   [[nodiscard]] std::shared_ptr<Registration> find(RegionKey key) const;
 
   /// Of the application's.
-  [[nodiscard]] std::size_t size() const;
+  [[nodiscard]] std::size_t size() const { return size_; }
 
  private:
-  mutable std::shared_mutex mutex_;
+  /// By the bits of its size, and then by its start. So a search for overlaps need look no further
+  /// back than each size can reach.
+  struct Place {
+    using type = std::pair<unsigned, std::uintptr_t>;
+    type operator()(const Registration& region) const;
+  };
+
+  void enlist(Registration& region);
+
+  // Not a shared one, whose readers could keep a revocation waiting for as long as they overlap.
+  mutable std::mutex mutex_;
   std::unordered_map<RegionKey, Registration*> regions_;
+  boost::intrusive::multiset<
+      Registration, boost::intrusive::key_of_value<Place>,
+      boost::intrusive::member_hook<Registration, decltype(Registration::among_listeners_),
+                                    &Registration::among_listeners_>>
+      listeners_;
+  std::atomic<std::uint64_t> enlisted_{0};  // Ever.
+  std::atomic<std::size_t> size_{0};
 };
 
 /// One session's way to the regions, under that session's lock.

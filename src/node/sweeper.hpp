@@ -6,6 +6,7 @@
 
 #include "node/roster.hpp"
 #include "node/threads/task.hpp"
+#include "protocol/tuning.hpp"
 
 namespace stile::node {
 
@@ -13,7 +14,7 @@ class Sweeper final : public Task {
  public:
   /// `linger` is far longer than an origin goes on trying, unless it is stopped itself.
   /// There are four sweeps in that time.
-  explicit Sweeper(Roster& roster, Duration linger = std::chrono::seconds(40))
+  explicit Sweeper(Roster& roster, Duration linger = protocol::kSessionKept)
       : roster_(roster), linger_(linger) {}
 
   Next run(std::uint32_t events) override;

@@ -64,12 +64,18 @@ void Origin::abandon() noexcept {
 }
 
 void Origin::begin_era() {
-  hang_up_all();
-  era_ = successor(era_);
-  session_ = SessionId::unknown;
-  era_start_ = unsent_ = queue_.tail();
+  unsent_ = queue_.tail();
   unsent_bytes_ = 0;
   rejected_ = Sequence::none;
+  leave_session();
+}
+
+// Only when all that has ever left is settled.
+void Origin::leave_session() {
+  hang_up_all();
+  era_ = successor(era_);
+  era_start_ = unsent_;
+  session_ = SessionId::unknown;
 }
 
 // It takes no memory.
@@ -96,6 +102,9 @@ void Origin::handle_issued(Instant now) {
   fence_timer_.start(now);
   fence_timer_.stop_below(queue_.floor(), now);
   if (queue_.waiting() && deadline_ == kNever) {
+    // Connections that look up may have been hung up on unheard. Work that left by one could not
+    // be sent again to a target that has forgotten us.
+    if (session_ != SessionId::unknown && now - known_at_ >= kSessionTrusted) leave_session();
     progress_at_ = answered_at_ = now;
     pace_ = Rate(0);
     detector_.handle_progress();

@@ -114,6 +114,8 @@ class Origin {
   void set_lending(Lending lending) { lending_ = lending; }
   /// How many more threads the node could give it. Below zero, the node is short of cores.
   void set_spare_threads(std::int8_t count) { streams_.set_own_spare_threads(count); }
+  /// Whether another of the node's endpoints has a backlog.
+  void set_company(bool company) { has_company_ = company; }
   /// Extra streams carry its blocks, and the fences keep them all in step.
   [[nodiscard]] bool is_in_step() const { return stripe_.behind_a_fence && streams_.carry(); }
   /// Work waits, and there is no lane or no answer. The timer then decides when to dial
@@ -150,6 +152,7 @@ class Origin {
  private:
   // origin.cpp: the session and its deadlines.
   void begin_era();
+  void leave_session();
   void fail(const Failure& failure, Errc rest);
   void hang_up_all();
   void tend_lanes(Instant now);
@@ -188,7 +191,7 @@ class Origin {
   void compose(OriginChannel& channel, Instant now);
   void compose_hello(OriginChannel& channel);
   void compose_bundle(OriginChannel& channel, Instant now);
-  void append_operation(OriginChannel& channel, Sequence sequence);
+  void append_operation(OriginChannel& channel, Sequence sequence, bool opens_bundle);
   void launch(OriginChannel& channel, const Flight& flight, std::size_t payload_bytes);
 
   // origin_receive.cpp: what the target says. False means a malformed frame.
@@ -219,6 +222,7 @@ class Origin {
   const EndpointId id_;
   Incarnation incarnation_ = Incarnation::unknown;
   SessionId session_ = SessionId::unknown;
+  Instant known_at_{};  // Once all is settled: the target had the session then, or later.
   Sequence era_start_ = Sequence::first;
   Era era_ = Era::none;
   Errc rejection_ = Errc::ok;
@@ -236,6 +240,7 @@ class Origin {
   Direction way_ = Direction::out;   // Of the next block to leave, or else the last.
   LaneId last_lane_{};
   Lending lending_ = Lending::none;
+  bool has_company_ = false;
 
   // Both start when work begins to wait.
   Instant progress_at_{};

@@ -35,7 +35,7 @@ struct Flight {
 };
 
 /// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent` and `copies`, and own
-/// `route` and `driver`. The rest is the protocol's.
+/// `takes_get_parts`, `route` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -66,6 +66,7 @@ struct OriginChannel {
   State state = State::dialling;
   bool spare = false;   ///< Its lane has failed and another works, so dialling it can wait.
   bool urgent = false;  ///< No lane has been heard from lately, so the deadline may hang on it.
+  bool takes_get_parts = true;  ///< Not so if the target is of an older version.
   /// The same for connections that are known to cross the same links. Zero if nothing is known.
   std::uint32_t route = 0;
   void* driver = nullptr;

@@ -128,6 +128,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   }
   incarnation_ = welcome->incarnation;
   session_ = welcome->session;
+  known_at_ = std::max(known_at_, channel.greeted_at);
   room_.opening_bytes = welcome->opening_bytes;
   queue_.acknowledge_reset();
   const bool busy = welcome->verdict == wire::Verdict::welcome_but_busy;

@@ -284,6 +284,8 @@ PathSet::Mask Origin::able_to_take(Sequence next) const {
   const PathSet::Mask able =
       paths_.carriers_that([&](const Path& each) { return may_leave(next, *each.current); });
   if (next < unsent_) return paths_.least_lately_hedged(able, progress_at_);
+  // Among its own node's trains, one connection's share of the queue can stay small for good.
+  if (has_company_) return able;
   const PathSet::Mask needed = able & ~striper().redundant(paths_[last_lane_]);
   return needed.any() ? needed : able;
 }
@@ -383,7 +385,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   };
   do {
     const Operation& operation = queue_[end];
-    append_operation(channel, end);
+    append_operation(channel, end, end == run.begin);
     payload_bytes += operation.payload_bytes();
     if (operation.opcode == Opcode::get) reply_bytes += operation.length;
     awaited |= operation.tagged || !operation.is_bulk();
@@ -406,7 +408,10 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
                       .backlog_bytes = pulls ? channel.reply_bytes + reply_bytes
                                              : end_bytes - channel.arrived_bytes,
                       .end_bytes = end_bytes};
-  if (!reissue) unflushed_bytes_ += flight.bytes;
+  if (!reissue) {
+    unflushed_bytes_ += flight.bytes;
+    known_at_ = now;
+  }
   // What only the weak fence lets follow cannot leave by another lane, should this one get no more.
   awaited |= more() && !queue_[end].is_bulk() && queue_[end].barrier > queue_.floor();
   const bool flush = awaited || !more() || owes_flush();
@@ -421,15 +426,19 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   launch(channel, flight, payload_bytes);
 }
 
-void Origin::append_operation(OriginChannel& channel, Sequence sequence) {
+void Origin::append_operation(OriginChannel& channel, Sequence sequence, bool opens_bundle) {
   const Operation& operation = queue_[sequence];
   // What is below the floor is applied, so the barrier loses nothing by this.
   const Sequence barrier = std::max(operation.barrier, queue_.floor());
-  const bool part =
-      operation.opcode == Opcode::put && (!operation.last_piece || operation.expected > 0);
+  const bool get = operation.opcode == Opcode::get;
+  // A get's first piece in a bundle speaks for those behind it.
+  const bool has_parts = get ? channel.takes_get_parts && (opens_bundle || operation.expected == 0)
+                             : operation.opcode == Opcode::put;
+  const bool part = has_parts && (!operation.last_piece || operation.expected > 0);
+  const Opcode as_part = get ? Opcode::get_part : Opcode::put_part;
   const Opcode whole = operation.page ? Opcode::put_page : operation.opcode;
   channel.output.append_value(
-      wire::Descriptor{.opcode = part ? Opcode::put_part : whole,
+      wire::Descriptor{.opcode = part ? as_part : whole,
                        .atomic = operation.atomic,
                        .barrier_distance = static_cast<std::uint16_t>(sequence - barrier),
                        .length = static_cast<std::uint32_t>(operation.length),
@@ -442,7 +451,7 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence) {
     if (operation.page) channel.lending = false;
   } else if (operation.opcode == Opcode::put) {
     channel.output.append({operation.local, operation.length});
-  } else if (operation.opcode != Opcode::get) {
+  } else if (!get) {
     channel.output.append_value(operation.operand);
     if (operation.atomic == AtomicOp::compare_swap) channel.output.append_value(operation.expected);
   }

@@ -55,9 +55,8 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
   const MutableBytes memory = region.memory;
   const Rights needed = needed_for(operation.opcode);
   if (!allows(region.rights, needed)) return {.error = Errc::access_denied};
-  const bool put = operation.opcode == Opcode::put;
-  const std::uint64_t later_bytes = put ? arrival.operand : 0;
-  const std::uint64_t earlier_bytes = put ? arrival.expected : 0;
+  const std::uint64_t later_bytes = needed == Rights::atomic ? 0 : arrival.operand;
+  const std::uint64_t earlier_bytes = needed == Rights::atomic ? 0 : arrival.expected;
   // What lies before the region wraps around, to beyond its end.
   const std::uint64_t offset = operation.offset - region.first_offset;
   if (offset > memory.size() || operation.length > memory.size() - offset ||

@@ -179,6 +179,15 @@ bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame, Insta
   // The window bounds all that this origin can make us remember.
   const Sequence last = channel.arrivals.back().sequence;
   if (last >= confirmed_ + wire::kWindowOperations) return false;
+  // No origin sends a get before its flush is over. To find that out in its turn would be too late
+  // for whatever changes memory ahead of it.
+  const auto is_get = [](const Arrival& each) {
+    return each.descriptor.opcode == wire::Opcode::get;
+  };
+  if (std::any_of(std::ranges::find_if_not(channel.arrivals, is_get), channel.arrivals.end(),
+                  [&](const Arrival& each) { return is_get(each) && !is_ready(each); })) {
+    return false;
+  }
   for (const Arrival& each : channel.arrivals) replied_ = std::max(replied_, each.barrier);
   channel.composed_at = bundle->confirmed;
   if (frame.header.flush) flushes_.insert(last);

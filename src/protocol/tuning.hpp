@@ -18,6 +18,10 @@ using namespace std::chrono_literals;
 inline constexpr Duration kPeerDeadline = 2s;
 /// Probes can pass where data cannot, as on a path with a broken MTU.
 inline constexpr Duration kProgressDeadline = 30s;
+/// A target remembers an endpoint for at least this long after it last had a connection of it.
+inline constexpr Duration kSessionKept = 40s;
+/// So an origin relies on that for no longer than this, which leaves it time to get through.
+inline constexpr Duration kSessionTrusted = 30s;
 /// Whatever is running stirs within this time. A timer that is later means that we were stopped,
 /// and work that waits for longer may need a failover.
 inline constexpr Duration kLapse = 100ms;

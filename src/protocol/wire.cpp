@@ -19,6 +19,9 @@ bool decode_arrival(Bytes& body, Arrival& arrival) {
   switch (descriptor.opcode) {
     case Opcode::get:
       return true;
+    case Opcode::get_part:
+      descriptor.opcode = Opcode::get;
+      return take(body, arrival.operand) && take(body, arrival.expected);
     case Opcode::put_page:
       descriptor.opcode = Opcode::put;
       arrival.bulk = true;
@@ -41,6 +44,15 @@ bool decode_arrival(Bytes& body, Arrival& arrival) {
              (descriptor.atomic != AtomicOp::compare_swap || take(body, arrival.expected));
   }
   return false;
+}
+
+void continue_get(const Arrival& earlier, Arrival& piece) {
+  if (earlier.descriptor.opcode != Opcode::get || piece.descriptor.opcode != Opcode::get ||
+      earlier.operand == 0) {
+    return;
+  }
+  piece.operand = earlier.operand - piece.descriptor.length;
+  piece.expected = earlier.expected + earlier.descriptor.length;
 }
 
 }  // namespace
@@ -84,6 +96,7 @@ std::optional<Bundle> decode_bundle(Bytes body, std::size_t count, std::vector<A
     arrival.sequence = sequence;
     ++sequence;
     if (!decode_arrival(body, arrival)) return std::nullopt;
+    if (&arrival != arrivals.data()) continue_get(*std::prev(&arrival), arrival);
   }
   if (!body.empty()) return std::nullopt;
   return bundle;

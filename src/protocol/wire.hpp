@@ -101,9 +101,14 @@ enum class Opcode : std::uint8_t {
   put_part,
   /// A put that is bulk however short it is, though never empty. It is decoded as a put.
   put_page,
+  /// To a get what put_part is to a put, since kGetPartVersion. The later pieces that follow it in
+  /// its bundle are plain gets, and their operands are worked out from its own.
+  get_part,
 };
 
-/// Followed by the operands of an atomic or a put_part, and then by an inline put's bytes.
+inline constexpr std::uint16_t kGetPartVersion = 5;
+
+/// Followed by the operands of an atomic or a part, and then by an inline put's bytes.
 struct Descriptor {
   Opcode opcode{};
   AtomicOp atomic{};

@@ -33,6 +33,15 @@ class Lending : public PairTest {
   Bytes source_ = block(4 * kPieceBytes, 1);
 };
 
+// What was lent can be read after its completion, so it takes the caller's word.
+TEST(Trains, AreNotLentUnlessTheCallerAsks) {
+  Pair pair;
+  const Bytes source = pair.block(kBlockBytes, 1);
+  for (int block = 0; block < 64; ++block) pair.hand_off(source, kSlot);
+  ASSERT_EQ(pair.flush(), Errc::ok);
+  EXPECT_EQ(pair.counters().lent_bytes, 0U);
+}
+
 TEST_F(Lending, PutsOfAnySizeAndAlignmentArriveWhole) {
   const Bytes all = block(40 * kMiB, 1);
   std::size_t at = 0;

@@ -52,6 +52,7 @@ std::vector<Mistake> mistakes() {
       {"PutWhoseEndWraps", Errc::out_of_bounds, all, put(kWraps, 16)},
       {"LargePutWhoseEndWraps", Errc::out_of_bounds, all, put(kWraps, 2 * kPieceBytes)},
       {"GetOneByteTooLong", Errc::out_of_bounds, all, get(kRegionBytes - 7, 8)},
+      {"LargeGetOneByteTooLong", Errc::out_of_bounds, all, get(1, kRegionBytes)},
       {"GetWhoseEndWraps", Errc::out_of_bounds, all, get(kWraps, 16)},
       {"AddPastTheEnd", Errc::out_of_bounds, all, add(kRegionBytes)},
       {"AddWhoseEndWraps", Errc::out_of_bounds, all, add(kWraps)},

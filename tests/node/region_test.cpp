@@ -53,6 +53,12 @@ TEST_F(Regions, OffsetsMayBeginAnywhereAndNothingOutsideThemIsReached) {
             Errc::invalid_argument);
 }
 
+TEST_F(Regions, ALongGetThatBeginsBeforeTheFirstOffsetLeavesItsBufferAlone) {
+  const Region region = must(target_.register_region(memory_, Rights::all, nullptr, kKiB));
+  EXPECT_EQ(outcome(endpoint_.get(data_, region.handle().at(0), Tag{})), Errc::out_of_bounds);
+  EXPECT_TRUE(same(data_, pattern(kBlockBytes, 1)));
+}
+
 TEST_F(Regions, KeysAreAllDifferentAndEveryBitOfThemVaries) {
   std::set<RegionKey> keys;
   std::array<int, 64> ones{};

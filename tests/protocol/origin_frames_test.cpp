@@ -86,6 +86,64 @@ TEST_F(OriginWelcome, AnEndpointThatLostItsLanesWhileIdleBeginsANewEraAndNamesNo
   EXPECT_EQ(hello.incarnation, kIncarnation);
 }
 
+// The target may have hung up on them all, unheard, and forgotten the session since.
+TEST_F(OriginWelcome, SoDoesOneThatHasLongBeenIdleThoughItsLanesLookUp) {
+  tell(0, forge::welcome());
+  tell(0, forge::ack(2_s));
+  OriginEnd& old = lane(0);
+  old.take();
+  now += 35s;
+  add(2);
+  send();
+  EXPECT_TRUE(old.is_closed());
+  EXPECT_THAT(old.take().bundles, IsEmpty());
+  const wire::Hello hello = lane(0).take().hellos.at(0);
+  EXPECT_EQ(hello.start, 2_s);
+  EXPECT_EQ(hello.session, SessionId::unknown);
+  EXPECT_EQ(hello.incarnation, kIncarnation);
+  tell(0, forge::welcome());
+  EXPECT_THAT(lane(0).take().sequences(), ElementsAre(2));
+}
+
+TEST_F(OriginWelcome, AnAcknowledgementThatWaitedOutOurPauseDoesNotShowThatWeAreStillKnown) {
+  tell(0, forge::welcome());
+  now += 1min;
+  tell(0, forge::ack(2_s));
+  lane(0).take();
+  add(2);
+  send();
+  EXPECT_THAT(lane(0).take().hellos,
+              ElementsAre(testing::Field(&wire::Hello::session, SessionId::unknown)));
+}
+
+TEST_F(OriginWelcome, AnEndpointThatIsUsedNowAndThenKeepsItsEra) {
+  const Era era = lane(0).take().hellos.at(0).era;
+  tell(0, forge::welcome());
+  for (std::uint64_t next = 2; next < 10; ++next) {
+    tell(ends.front(), forge::ack(Sequence{next}));
+    now += 20s;
+    add(next);
+    send();
+  }
+  for (OriginEnd& end : ends) {
+    for (const wire::Hello& hello : end.take().hellos) EXPECT_EQ(hello.era, era);
+  }
+}
+
+TEST_F(OriginWelcome, ATargetOfAnOlderVersionIsAskedForPlainGets) {
+  const auto bytes_for_a_long_get = [](bool takes_get_parts) {
+    OriginRig rig;
+    rig.get(0, 2 * kPieceBytes, 1);
+    rig.send();
+    OriginEnd& end = rig.lane(0);
+    end.take();
+    end.channel->takes_get_parts = takes_get_parts;
+    rig.tell(end, forge::welcome());
+    return end.written.size();
+  };
+  EXPECT_LT(bytes_for_a_long_get(false), bytes_for_a_long_get(true));
+}
+
 class Connected : public testing::Test, public OriginRig {
  protected:
   Connected() { connect(); }

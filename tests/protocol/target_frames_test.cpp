@@ -293,6 +293,13 @@ TEST_F(TargetAnswer, AGetAheadOfItsBarrierClosesItsConnection) {
   EXPECT_THAT(a.take().replies, IsEmpty());
 }
 
+TEST_F(TargetAnswer, NothingAheadOfSuchAGetInItsBundleIsApplied) {
+  tell(a, bundle(1_s, {add(), forge::put(slot(0), 'a')}, {.flush = false}) +
+              bundle(4_s, {add(), forge::get(slot(0), 8).fenced_at(4_s)}));
+  EXPECT_TRUE(a.is_closed());
+  EXPECT_EQ(counter(), 1U);
+}
+
 TEST_F(TargetAnswer, AnOriginThatTakesNoRepliesIsNotReadUntilItDoes) {
   a.room_bytes = 0;
   std::vector operations(10, forge::get(slot(0), wire::kMaxPieceBytes));

@@ -1,8 +1,10 @@
 // What an operator is told when memory runs out, by threads that have none either.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <optional>
 
 #include "starvation/shortage.hpp"
 #include "starvation/stream.hpp"
@@ -60,6 +62,46 @@ TEST_F(AShortage, CostsTheControlSocketOnlyTheRequestInHand) {
     EXPECT_EQ(Shortage::failures(), 1);
   }
   EXPECT_EQ(code_of(ControlClient(socket).status()), Errc::ok);
+}
+
+/// Runs `call` with each of its allocations failing in turn, and `check` after each failure.
+template <typename Call, typename Check>
+void fail_each_allocation(const Call& call, const Check& check) {
+  for (std::int64_t successes = 0;; ++successes) {
+    try {
+      const Shortage shortage({}, successes, 1);
+      Shortage::exposed(call);
+      return;
+    } catch (const std::bad_alloc&) {
+      SCOPED_TRACE(successes);
+      check();
+    }
+  }
+}
+
+TEST(ACallThatFindsNoMemory, PublishesNothingThenOrLater) {
+  Node node = must(Node::start({}));
+  Node peer = must(Node::start({}));
+  must(node.publish("slot", "old"));
+  fail_each_allocation([&] { must(node.publish("slot", "new")); },
+                       [&] {
+                         must(node.publish("other", "value"));
+                         EXPECT_EQ(must(peer.lookup(node.address(), "slot")), "old");
+                       });
+  EXPECT_EQ(must(peer.lookup(node.address(), "slot")), "new");
+}
+
+TEST(ACallThatFindsNoMemory, LeavesNoEndpointBehindToKeepTheCallersQueue) {
+  Node node = must(Node::start({}));
+  const Node peer = must(Node::start({}));
+  std::optional<CompletionQueue> queue(std::in_place);
+  int descriptor = must(queue->descriptor());
+  fail_each_allocation([&] { std::ignore = node.connect(peer.address(), *queue); },
+                       [&] {
+                         queue.reset();
+                         await("the queue to go", [&] { return ::fcntl(descriptor, F_GETFD) < 0; });
+                         descriptor = must(queue.emplace().descriptor());
+                       });
 }
 
 }  // namespace

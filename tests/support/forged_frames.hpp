@@ -28,8 +28,11 @@ inline void append_bundle(protocol::ByteQueue& out, const protocol::wire::Bundle
   for (const wire::Descriptor& operation : operations) {
     table.append_value(operation);
     if (operation.opcode == wire::Opcode::put_part) table.append_value(later_bytes);
-    if (operation.opcode == wire::Opcode::put || operation.opcode == wire::Opcode::put_part ||
-        operation.opcode == wire::Opcode::put_page) {
+    if (operation.opcode == wire::Opcode::get_part) {
+      table.append_value(std::array<std::uint64_t, 2>{later_bytes, 0});
+    } else if (operation.opcode == wire::Opcode::put ||
+               operation.opcode == wire::Opcode::put_part ||
+               operation.opcode == wire::Opcode::put_page) {
       if (operation.opcode != wire::Opcode::put_page &&
           !wire::is_bulk(wire::Opcode::put, operation.length)) {
         append_forged_bytes(table, operation.length);

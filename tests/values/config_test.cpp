@@ -49,7 +49,7 @@ TEST(Config, ReadsEverySetting) {
 }
 
 TEST(Config, ZeroCopyIsOneOfThreeWords) {
-  EXPECT_EQ(Config::parse("").value().zero_copy, ZeroCopy::automatic);
+  EXPECT_EQ(Config::parse("").value().zero_copy, ZeroCopy::never);
   EXPECT_EQ(Config::parse("zero_copy = 'automatic'").value().zero_copy, ZeroCopy::automatic);
   EXPECT_EQ(Config::parse("zero_copy = 'never'").value().zero_copy, ZeroCopy::never);
   EXPECT_EQ(Config::parse("zero_copy = 'always'").value().zero_copy, ZeroCopy::always);

@@ -61,7 +61,11 @@ class Lane:
 
 
 class ZeroCopy(enum.Enum):
-    """Whether large puts are copied into the kernel, or their pages lent to it."""
+    """Whether large puts are copied into the kernel, or their pages lent to it.
+
+    The default is NEVER: what is written to a lent buffer after its operation is over may still
+    leave the process, though no target applies it.
+    """
 
     AUTOMATIC = 0
     NEVER = 1

@@ -60,7 +60,8 @@ stile_status stile_config_set_busy_poll(stile_config* config, int64_t duration_u
 /// Connections on each fabric lane while a backlog lasts, up to 16 in all; 0 finds it by trial.
 stile_status stile_config_set_streams(stile_config* config, unsigned streams);
 
-/// Whether large puts are copied into the kernel, or their pages lent to it.
+/// Whether large puts are copied into the kernel, or their pages lent to it. The default is never
+/// to lend: what is written to a lent buffer after its completion may still leave the process.
 typedef int stile_zero_copy;
 enum { STILE_ZERO_COPY_AUTOMATIC, STILE_ZERO_COPY_NEVER, STILE_ZERO_COPY_ALWAYS };
 stile_status stile_config_set_zero_copy(stile_config* config, stile_zero_copy when);
