@@ -1,7 +1,6 @@
 // What the endpoints of one node share. Its links are in the Fabric.
 #pragma once
 
-#include "protocol/multipath/train_count.hpp"
 #include "sim/local_clock.hpp"
 
 namespace stile::sim {
@@ -11,7 +10,6 @@ struct Machine {
 
   const std::size_t index;
   const LocalClock clock;
-  protocol::TrainCount trains;
 };
 
 }  // namespace stile::sim

@@ -366,8 +366,6 @@ void OriginNode::follow_up() {
     }
     static_cast<Outbound*>(channel->driver)->wake();
   }
-  train_.set(origin_.has_backlog());
-  origin_.set_company(train_.has_company());
   timer_->wake_by(clock_.when(origin_.deadline()));
   const std::uint64_t calls = ledger.calls() - origin_.retired();
   world_.require(origin_.failure() ||

@@ -69,7 +69,6 @@ class OriginNode {
 
   World& world_;
   Machine& machine_;
-  protocol::TrainCount::Entry train_{machine_.trains};
   const LocalClock& clock_;
   Network& network_;
   const Accept accept_;

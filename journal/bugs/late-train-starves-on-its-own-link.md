@@ -6,10 +6,14 @@
 
 **How it showed.** `Congestion.ByTrainsThatNeverEndStarvesNobody` failed about one run in 55: 16 blocks took the time of 375, where an even share gives 80 and the limit is 320.
 
-**Cause.** On a slow route an endpoint kept to one connection. In its own node's full queue, a TCP connection whose window has been cut can stay small for good, and the train's share with it.
+**Cause.** Linux lets a socket have two bursts in its own machine's queue, and sizes them by the shortest round trip that it has seen. `ss` showed the oldest train
+with a shortest of 9 µs and 91 packets in flight on a connection, and the later ones, which had only ever met a full queue, with 10 ms and 4 packets.
 
-**Fix.** An endpoint keeps to one connection only while no other endpoint of its node has a backlog (`TrainCount`). Three connections do not all stay small. Shares are still TCP's, and not even. The simulator's machines count their trains in the same way.
+**Fix.** While a node has several trains, those on slow lanes write in records (`MSG_EOR`) of about what the link drains in 125 µs, and at least six packets.
+So no connection has long bursts. The protocol is unchanged. FIGURES
 
-**Cost.** Several trains out of one node lose more packets, and wake their targets for smaller reads.
+Letting each train use all three of its connections was tried first. It cured the case with 5 ms of buffer, but made that with 50 ms fail every time (422 to 519), since the oldest train gained most.
 
-**Test.** That test, unchanged; and `CrowdedLink.TrainsOutOfOneNodeEachUseAllTheirConnections` in tests/pushback/congestion_test.cpp, which fails every time without the fix.
+**Cost.** A system call for every 8 KiB, where several trains share a link of under about 4 Gbit/s.
+
+**Test.** That test, unchanged; and `CrowdedLink.ALateTrainGetsAtLeastAThirdOfItsShareOfItsOwnNodesLink` in tests/pushback/congestion_test.cpp, which fails without the fix.

@@ -46,6 +46,8 @@ class FaultySocket {
   /// finished with the connection goes on calling service() until this is false.
   [[nodiscard]] bool must_linger() const;
 
+  void limit_bursts(std::size_t bytes) { socket_.limit_bursts(bytes); }
+
   [[nodiscard]] const Socket& socket() const { return socket_; }
   [[nodiscard]] const Path& path() const { return path_; }
 

@@ -31,6 +31,9 @@ class Link {
   [[nodiscard]] std::size_t read(std::span<const MutableBytes> into);
   [[nodiscard]] std::size_t write(std::span<const Bytes> from, Handling handling = {});
 
+  /// As the Socket's.
+  void limit_bursts(std::size_t bytes) { stream_.limit_bursts(bytes); }
+
   /// As the Unsealer's.
   [[nodiscard]] bool read_ahead(std::size_t bytes);
 

@@ -14,6 +14,7 @@
 #include <cstring>
 #include <system_error>
 
+#include "lanes/slices.hpp"
 #include "values/check.hpp"
 
 namespace stile::lanes {
@@ -211,12 +212,30 @@ Transfer Socket::read(std::span<const MutableBytes> into, std::size_t limit) con
 }
 
 Transfer Socket::write(std::span<const Bytes> from, std::size_t limit, Sending how) const {
+  if (burst_bytes_ != 0 && how != Sending::lend) return write_bursts(from, limit);
   std::array<iovec, kMaxSlices> vectors;
   const msghdr message = gather(from, limit, vectors);
   if (how == Sending::lend) {
     if (const auto sent = lend(message, fd())) return *sent;
   }
   return outcome(::sendmsg(fd(), &message, MSG_NOSIGNAL | (how == Sending::more ? MSG_MORE : 0)));
+}
+
+// The kernel joins nothing to what ends a record.
+Transfer Socket::write_bursts(std::span<const Bytes> from, std::size_t limit) const {
+  const std::size_t total = std::min(total_size(from), limit);
+  SliceCursor<Bytes> cursor(from);
+  for (std::size_t done = 0; done < total;) {
+    SliceList<Bytes> burst;
+    burst.push(cursor, std::min<std::size_t>(total - done, burst_bytes_));
+    std::array<iovec, kMaxSlices> vectors;
+    const msghdr message = gather(burst.slices(), SIZE_MAX, vectors);
+    const Transfer sent = outcome(::sendmsg(fd(), &message, MSG_NOSIGNAL | MSG_EOR));
+    done += sent.bytes;
+    if (sent.bytes < burst.bytes()) return {done, sent.error};
+    cursor.skip(sent.bytes);
+  }
+  return {.bytes = total};
 }
 
 Transfer Socket::discard() const {

@@ -56,6 +56,8 @@ class Socket {
                               std::size_t limit = SIZE_MAX) const;
   [[nodiscard]] Transfer write(std::span<const Bytes> from, std::size_t limit = SIZE_MAX,
                                Sending how = Sending::copy) const;
+  /// What is copied from now on leaves in bursts of no more than this. Zero is no limit.
+  void limit_bursts(std::size_t bytes) { burst_bytes_ = static_cast<std::uint32_t>(bytes); }
   /// Reads what has arrived and throws it away.
   [[nodiscard]] Transfer discard() const;
   [[nodiscard]] std::size_t unread_bytes() const;
@@ -78,7 +80,10 @@ class Socket {
   [[nodiscard]] int fd() const { return descriptor_.get(); }
 
  private:
+  [[nodiscard]] Transfer write_bursts(std::span<const Bytes> from, std::size_t limit) const;
+
   values::File descriptor_;
+  std::uint32_t burst_bytes_ = 0;
 };
 
 }  // namespace stile::lanes

@@ -1,6 +1,7 @@
 // What all the tasks of one node share. Handles keep it alive after the node has gone.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "lanes/fault_table.hpp"
@@ -13,7 +14,6 @@
 #include "node/roster.hpp"
 #include "node/staging_area.hpp"
 #include "node/threads/scheduler.hpp"
-#include "protocol/multipath/train_count.hpp"
 #include "protocol/tuning.hpp"
 
 namespace stile::node {
@@ -35,7 +35,7 @@ struct Context {
   lanes::FaultTable faults;
   LaneNews news;
   RedialPace redials;
-  protocol::TrainCount trains;
+  std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
   Roster roster;
   Scheduler scheduler;
   std::shared_ptr<ConnectionCap> cap;

@@ -205,8 +205,10 @@ Outbound::Access::~Access() {
       origin.abandon();
     }
   }
-  outbound_.train_.set(origin.has_backlog());
-  origin.set_company(outbound_.train_.has_company());
+  if (const bool train = origin.has_backlog();
+      std::exchange(outbound_.among_trains_, train) != train) {
+    outbound_.context_->trains.fetch_add(train ? 1 : -1, std::memory_order_relaxed);
+  }
   if (origin.deadline() < outbound_.timer_) {
     outbound_.timer_ = origin.deadline();
     outbound_.set_timer(outbound_.timer_, &signals);

@@ -134,11 +134,11 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   std::size_t taken_ = 0;
   Partners partners_;
   OutboundHealth health_;
-  protocol::TrainCount::Entry train_{context_->trains};
   bool attending_ = false;  // Lanes look at the submissions, and nobody is woken for them.
   bool failure_published_ = false;
   bool completed_ = false;  // Since the lock was taken.
   bool closed_ = false;
+  bool among_trains_ = false;
   std::uint16_t starved_lanes_ = 0;  // A bit for each whose error there was no memory to note.
   std::atomic<std::uint16_t> announcing_{0};  // Threads that are about to ring the doorbell.
   IoThread* last_woken_ = nullptr;  // The thread of a lane that has been given something to do.

@@ -19,6 +19,16 @@ std::uint32_t route_of(const ports::Departure& departure, const SocketAddress& t
   return static_cast<std::uint32_t>(sum) | 1U;
 }
 
+// Linux lets each socket have two bursts in its own machine's queue. They are of 64 KiB for one
+// that has ever seen that queue empty, and of two packets for one that came when it was full. So
+// where trains share a slow link, all keep to about what it drains in an eighth of a millisecond.
+std::size_t burst_bytes(protocol::Rate rate, unsigned trains) {
+  constexpr std::size_t kUnitBytes = std::size_t{6} * 1448;  // Whole packets, at the usual MTU.
+  if (trains < 2) return 0;
+  const std::size_t bytes = rate.bytes_in(std::chrono::microseconds(125)) * trains;
+  return bytes >= 64 << 10 ? 0 : std::max<std::size_t>(bytes / kUnitBytes, 1) * kUnitBytes;
+}
+
 }  // namespace
 
 bool OutboundConnection::dial() {
@@ -142,6 +152,10 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
     moved_ = has_moved(origin);
     if (moved_) return Step::closed;
     if (link_->may_write()) slices = origin->begin_write(channel_, clock_now());
+    if (channel_.route != 0) {
+      link_->limit_bursts(
+          burst_bytes(origin->rate(channel_), context_.trains.load(std::memory_order_relaxed)));
+    }
     sound_ = channel_.is_up() && !channel_.is_suspect();
   }
   blocked_ = false;

@@ -114,8 +114,10 @@ class Origin {
   void set_lending(Lending lending) { lending_ = lending; }
   /// How many more threads the node could give it. Below zero, the node is short of cores.
   void set_spare_threads(std::int8_t count) { streams_.set_own_spare_threads(count); }
-  /// Whether another of the node's endpoints has a backlog.
-  void set_company(bool company) { has_company_ = company; }
+  /// At which this connection's path is believed to carry puts.
+  [[nodiscard]] Rate rate(const OriginChannel& channel) const {
+    return paths_[channel][Direction::out].rate();
+  }
   /// Extra streams carry its blocks, and the fences keep them all in step.
   [[nodiscard]] bool is_in_step() const { return stripe_.behind_a_fence && streams_.carry(); }
   /// Work waits, and there is no lane or no answer. The timer then decides when to dial
@@ -240,7 +242,6 @@ class Origin {
   Direction way_ = Direction::out;   // Of the next block to leave, or else the last.
   LaneId last_lane_{};
   Lending lending_ = Lending::none;
-  bool has_company_ = false;
 
   // Both start when work begins to wait.
   Instant progress_at_{};

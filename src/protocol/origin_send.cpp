@@ -284,8 +284,6 @@ PathSet::Mask Origin::able_to_take(Sequence next) const {
   const PathSet::Mask able =
       paths_.carriers_that([&](const Path& each) { return may_leave(next, *each.current); });
   if (next < unsent_) return paths_.least_lately_hedged(able, progress_at_);
-  // Among its own node's trains, one connection's share of the queue can stay small for good.
-  if (has_company_) return able;
   const PathSet::Mask needed = able & ~striper().redundant(paths_[last_lane_]);
   return needed.any() ? needed : able;
 }

@@ -49,23 +49,6 @@ TEST_P(Congestion, ByTrainsThatNeverEndStarvesNobody) {
   EXPECT_EQ(counters().peer_failures, 0U);
 }
 
-// One connection's share of its own node's queue can stay small for good.
-TEST_F(CrowdedLink, TrainsOutOfOneNodeEachUseAllTheirConnections) {
-  std::vector<const Train*> trains;
-  for (const Route& route : lay_routes(2, Crowded::origin, {.mbit_per_s = 300, .buffer = 5ms})) {
-    trains.push_back(&start_next(route, Train::kEndless));
-  }
-  for (const Train* train : trains) {
-    train->await_more(4);
-    const EndpointSnapshot before = train->state();
-    train->await_more(8);
-    const EndpointSnapshot after = train->state();
-    for (unsigned lane = 0; lane < 3; ++lane) {
-      EXPECT_GT(after.lanes.at(lane).sent_bytes, before.lanes.at(lane).sent_bytes) << lane;
-    }
-  }
-}
-
 INSTANTIATE_TEST_SUITE_P(, Congestion,
                          testing::Combine(testing::Values(Crowded::target, Crowded::origin),
                                           testing::Values(5ms, 50ms)),
