@@ -7,6 +7,7 @@
 
 #include "node/agent.hpp"
 #include "registry/keeper.hpp"
+#include "values/file.hpp"
 #include "values/text.hpp"
 
 namespace stile {
@@ -51,6 +52,7 @@ Result<Registry> Registry::open(const RegistryConfig& config) {
   if (config.lease < kShortestLease || config.lease > kLongestLease) {
     return fail(Errc::invalid_argument, "a lease must last from two seconds to a day");
   }
+  values::plug_standard_descriptors();
   return check_word("prefix", config.prefix)
       .and_then([&] { return registry::Gateway::validate(config); })
       .map([&] { return Registry(std::make_shared<registry::Etcd>(config), config); });

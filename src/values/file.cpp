@@ -8,6 +8,22 @@
 
 namespace stile::values {
 
+void plug_standard_descriptors() {
+  for (int standard = 0; standard <= STDERR_FILENO; ++standard) {
+    if (::fcntl(standard, F_GETFD) >= 0) continue;
+    const int plug = ::open("/dev/null", O_PATH | O_CLOEXEC);
+    if (plug > STDERR_FILENO) ::close(plug);  // Another thread has filled the gap.
+  }
+}
+
+File::File(int descriptor) : descriptor_(descriptor) {
+  if (descriptor < 0 || descriptor > STDERR_FILENO) return;
+  descriptor_ = ::fcntl(descriptor, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
+  const int error_number = errno;
+  ::close(descriptor);
+  errno = error_number;
+}
+
 File::~File() {
   if (!*this) return;
   std::optional<ForkHeldOff> hold;

@@ -17,11 +17,16 @@
 
 namespace stile::values {
 
+/// A program may run with standard input, output or error closed, and print all the same. This
+/// fills such gaps with descriptors that fail as closed ones do, so that none of ours gets there.
+void plug_standard_descriptors();
+
 /// Owns a descriptor, or nothing if the call that was to make it failed.
 class File {
  public:
   File() = default;
-  explicit File(int descriptor) : descriptor_(descriptor) {}
+  /// One that is 0, 1 or 2 is moved above them, so use get() from here on.
+  explicit File(int descriptor);
   File(File&& other) noexcept { *this = std::move(other); }
   File& operator=(File&& other) noexcept {
     std::swap(descriptor_, other.descriptor_);
@@ -33,6 +38,7 @@ class File {
   /// What `make()` returns, which must not block. In a forked child the result owns nothing.
   template <typename Make>
   [[nodiscard]] static File closed_on_fork(const Make& make) {
+    plug_standard_descriptors();
     const ForkHeldOff hold;
     File file(make());
     if (!file) return file;

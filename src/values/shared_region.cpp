@@ -109,6 +109,7 @@ Result<SharedRegion> SharedRegion::create(const std::filesystem::path& path,
     return fail(Errc::invalid_argument,
                 fmt::format("a shared region must have 1 to {} bytes", kMaxSizeBytes));
   }
+  values::plug_standard_descriptors();
   if (auto removed = remove_leftover(path); !removed) return tl::unexpected(removed.error());
 
   auto mapping = std::make_unique<Mapping>();
@@ -136,6 +137,7 @@ Result<SharedRegion> SharedRegion::create(const std::filesystem::path& path,
 }
 
 Result<SharedRegion> SharedRegion::open(const std::filesystem::path& path) {
+  values::plug_standard_descriptors();
   auto mapping = std::make_unique<Mapping>();
   mapping->path = path;
   mapping->file = File(::open(path.c_str(), kOpenFlags));
