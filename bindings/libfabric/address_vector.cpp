@@ -10,8 +10,12 @@ namespace stile::fabric {
 namespace {
 
 const char* to_text(fid_av* /*vector*/, const void* name, char* into, std::size_t* room) noexcept {
-  const std::optional<Address> address = from_name(name);
-  const std::string text = address ? address->to_string() : "not a Stile address";
+  std::string text;  // Empty if there is no memory for it.
+  guard([&] {
+    const std::optional<Address> address = from_name(name);
+    text = address ? address->to_string() : "not a Stile address";
+    return 0;
+  });
   const std::size_t end = std::min(*room, text.size() + 1);
   copy_out(text.c_str(), text.size() + 1, into, room);
   if (end > 0) into[end - 1] = '\0';
@@ -50,10 +54,14 @@ int AddressVector::insert(const void* names, std::size_t count, fi_addr_t* indic
   const auto held = domain_->progress().lock();
   int inserted = 0;
   for (std::size_t i = 0; i < count; ++i) {
-    std::optional<Address> address = from_name(static_cast<const Name*>(names) + i);
-    if ((flags & FI_SYNC_ERR) != 0) static_cast<int*>(errors)[i] = address ? 0 : FI_EINVAL;
-    inserted += address ? 1 : 0;
-    const fi_addr_t index = address ? add(std::move(*address)) : FI_ADDR_NOTAVAIL;
+    fi_addr_t index = FI_ADDR_NOTAVAIL;
+    const int status = guard([&] {
+      std::optional<Address> address = from_name(static_cast<const Name*>(names) + i);
+      if (address) index = add(std::move(*address));
+      return address ? 0 : -FI_EINVAL;
+    });
+    if ((flags & FI_SYNC_ERR) != 0) static_cast<int*>(errors)[i] = -status;
+    inserted += status == 0 ? 1 : 0;
     if (indices != nullptr) indices[i] = index;
   }
   return inserted;
@@ -85,8 +93,8 @@ int AddressVector::remove(fi_addr_t* indices, std::size_t count, std::uint64_t f
   for (const fi_addr_t index : std::span(indices, count)) {
     if (find(index) == nullptr) return -FI_EINVAL;
     for (RdmEndpoint* endpoint : endpoints_) endpoint->forget(index);
-    addresses_[index].reset();
     vacant_.insert(index);
+    addresses_[index].reset();
   }
   return FI_SUCCESS;
 }

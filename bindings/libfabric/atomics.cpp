@@ -1,7 +1,6 @@
 #include "atomics.hpp"
 
 #include <algorithm>
-#include <cstring>
 #include <optional>
 
 #include "rdm_endpoint.hpp"
@@ -71,18 +70,7 @@ class LocalWords {
     return static_cast<std::byte*>(segment_->addr) + done_++ * static_cast<std::size_t>(width_);
   }
 
-  std::uint64_t next_value() {
-    return width_ == Width::bits32 ? load<std::uint32_t>() : load<std::uint64_t>();
-  }
-
  private:
-  template <typename Word>
-  Word load() {
-    Word word = 0;
-    std::memcpy(&word, next(), sizeof word);
-    return word;
-  }
-
   const fi_ioc* segment_;
   std::size_t done_ = 0;
   Width width_;
@@ -94,21 +82,32 @@ struct Buffers {
   Segments results{};
 };
 
-// Operands are read here and now, so every atomic is as good as injected.
-void issue_words(Peer& peer, Atomic atomic, const fi_msg_atomic& message, const Buffers& buffers) {
+void add_parts(Operation& operation, const Atomic& atomic, const fi_msg_atomic& message,
+               const Buffers& buffers) {
+  const std::span remotes(message.rma_iov, message.rma_iov_count);
+  const auto word = [&](const fi_rma_ioc& remote, std::size_t index, const Atomic& what) {
+    const std::uint64_t bytes_on = index * static_cast<std::uint64_t>(atomic.width);
+    return Part{.kind = Part::Kind::atomic,
+                .remote = remote_address(remote.key, remote.addr, bytes_on),
+                .atomic = what};
+  };
   LocalWords operands(buffers.operands, atomic.width);
   LocalWords comparands(buffers.comparands, atomic.width);
   LocalWords results(buffers.results, atomic.width);
-  for (const fi_rma_ioc& remote : std::span(message.rma_iov, message.rma_iov_count)) {
-    atomic.at = {RegionKey{remote.key}, remote.addr};
+  operation.parts.reserve(total_words(remotes));
+  for (const fi_rma_ioc& remote : remotes) {
     for (std::size_t i = 0; i < remote.count; ++i) {
-      if (message.op != FI_ATOMIC_READ) atomic.operand = operands.next_value();
-      if (message.op == FI_CSWAP) atomic.expected = comparands.next_value();
-      peer.atomic(atomic, atomic.fetch ? results.next() : nullptr);
-      // An offset that wrapped around could be in bounds again.
-      atomic.at.offset +=
-          std::min(static_cast<std::uint64_t>(atomic.width), UINT64_MAX - atomic.at.offset);
+      Part& part = operation.parts.emplace_back(word(remote, i, atomic));
+      if (message.op != FI_ATOMIC_READ) part.operand = operands.next();
+      if (message.op == FI_CSWAP) part.comparand = comparands.next();
+      if (atomic.fetch) part.result = results.next();
     }
+  }
+  if (operation.parts.size() < 2) return;
+  const Atomic add_nothing{.op = AtomicOp::add, .width = atomic.width, .fetch = atomic.fetch};
+  for (const fi_rma_ioc& remote : remotes) {
+    if (remote.count > 0) operation.checks.push_back(word(remote, 0, add_nothing));
+    if (remote.count > 1) operation.checks.push_back(word(remote, remote.count - 1, add_nothing));
   }
 }
 
@@ -126,7 +125,7 @@ ssize_t post(fid_ep* endpoint, Family family, const fi_msg_atomic& message, cons
   const std::uint64_t kind = FI_ATOMIC | (atomic->fetch ? FI_READ : FI_WRITE);
   return RdmEndpoint::from(endpoint).post(
       {message.addr, message.context, kind, flags},
-      [&](Peer& peer) { issue_words(peer, *atomic, message, buffers); });
+      [&](Operation& operation) { add_parts(operation, *atomic, message, buffers); });
 }
 
 /// What the calls that take no message have in common.

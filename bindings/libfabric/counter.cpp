@@ -23,6 +23,11 @@ Counter::Counter(Domain& domain) : domain_(domain) {
   ops = &table;
 }
 
+void Counter::record(const Outcome& outcome, bool only_witness) {
+  ++(outcome.error ? errors_ : successes_);
+  if (outcome.error && only_witness) ++unseen_failures_;
+}
+
 std::uint64_t Counter::read() {
   const auto held = domain_->progress().lock();
   domain_->progress().collect();
@@ -32,6 +37,7 @@ std::uint64_t Counter::read() {
 std::uint64_t Counter::read_errors() {
   const auto held = domain_->progress().lock();
   domain_->progress().collect();
+  unseen_failures_ = 0;
   return errors_read_ = errors_;
 }
 
@@ -57,10 +63,12 @@ int Counter::set(std::uint64_t value) {
   return apply([&] { successes_ = value; });
 }
 
+// A failure that nothing has told of counts as after the change, or it would be lost.
 int Counter::set_errors(std::uint64_t value) {
   return apply([&] {
-    errors_ = value;
-    if (value == 0) errors_read_ = 0;  // Clearing the errors is not a new one.
+    errors_ = value + unseen_failures_;
+    // Clearing the errors is not a new one.
+    if (value == 0 || unseen_failures_ > 0) errors_read_ = value;
   });
 }
 
@@ -73,6 +81,7 @@ int Counter::await(std::uint64_t threshold, int timeout_ms) {
     if (!errors_known) errors_known = errors_read_;
     if (errors_ != *errors_known) result = -FI_EAVAIL;
     if (successes_ >= threshold) result = FI_SUCCESS;
+    if (result == -FI_EAVAIL) unseen_failures_ = 0;
     return result != -FI_ETIMEDOUT;
   });
   return result;

@@ -17,7 +17,8 @@ class Counter final : public Object<Counter, fid_cntr, FI_CLASS_CNTR> {
 
   // These need the domain's lock.
 
-  void record(const Outcome& outcome) { ++(outcome.error ? errors_ : successes_); }
+  /// `only_witness`: no queue tells of it.
+  void record(const Outcome& outcome, bool only_witness);
   [[nodiscard]] bool has_unread_error() const { return errors_ != errors_read_; }
 
  private:
@@ -36,6 +37,7 @@ class Counter final : public Object<Counter, fid_cntr, FI_CLASS_CNTR> {
   std::uint64_t successes_ = 0;
   std::uint64_t errors_ = 0;
   std::uint64_t errors_read_ = 0;
+  std::uint64_t unseen_failures_ = 0;  // That the application can know of from no call so far.
 };
 
 }  // namespace stile::fabric

@@ -1,10 +1,9 @@
 #include "cq.hpp"
 
 #include <algorithm>
-#include <cstdio>
 #include <cstring>
-
-#include "info.hpp"
+#include <optional>
+#include <span>
 
 namespace stile::fabric {
 namespace {
@@ -47,13 +46,22 @@ int error_number(Errc code) {
   }
 }
 
+/// As much as fits, and a NUL. Gives the bytes that it wrote.
+std::size_t copy_text(std::string_view text, std::span<char> into) {
+  const std::size_t length = std::min(text.size(), into.size() - 1);
+  std::memmove(into.data(), text.data(), length);
+  into[length] = '\0';
+  return length + 1;
+}
+
 const char* explain(fid_cq* /*queue*/, int code, const void* message, char* into,
                     std::size_t room) noexcept {
-  thread_local std::string text;
-  text = message != nullptr ? static_cast<const char*>(message) : describe(static_cast<Errc>(code));
-  if (into == nullptr || room == 0) return text.c_str();
-  std::snprintf(into, room, "%s", text.c_str());
-  return into;
+  thread_local std::array<char, kMaxErrorBytes> own;
+  const std::span<char> buffer = into == nullptr || room == 0 ? own : std::span(into, room);
+  copy_text(
+      message != nullptr ? static_cast<const char*>(message) : describe(static_cast<Errc>(code)),
+      buffer);
+  return buffer.data();
 }
 
 // Nothing here is a received message, so nothing has a source.
@@ -88,9 +96,9 @@ Cq::Cq(Domain& domain, const fi_cq_attr& attr)
   ops = &table;
 }
 
-void Cq::record(const Outcome& outcome) {
-  if (outcome.error) ++errors_;
-  if (outcome.error || outcome.announce) entries_.push_back(outcome);
+void Cq::record(std::list<Outcome>& outcome) {
+  if (outcome.front().error) ++errors_;
+  if (outcome.front().error || outcome.front().announce) entries_.splice(entries_.end(), outcome);
 }
 
 ssize_t Cq::take(void* into, std::size_t count) {
@@ -118,10 +126,28 @@ ssize_t Cq::read_from(void* into, std::size_t count, fi_addr_t* sources) {
 // A threshold is a hint, which a provider may return ahead of.
 ssize_t Cq::await(void* into, std::size_t count, const void* /*condition*/, int timeout_ms) {
   ssize_t result = -FI_EAGAIN;
+  std::optional<std::uint64_t> signals_before;
   (void)domain_->progress().wait(timeout_ms, [&] {
+    if (signals_before && signals_before != signals_) return true;
     result = take(into, count);
-    return result != -FI_EAGAIN || std::exchange(signalled_, false);
+    if (result != -FI_EAGAIN) return true;
+    if (signals_before) return false;
+    if (unused_signals_ > 0) {
+      --unused_signals_;
+      return true;
+    }
+    signals_before = signals_;
+    ++waits_;
+    return false;
   });
+  if (!signals_before) return result;
+
+  const auto held = domain_->progress().lock();
+  if (signals_before == signals_) {
+    --waits_;
+  } else if (result != -FI_EAGAIN) {
+    ++unused_signals_;  // The signal came as this wait ended anyway.
+  }
   return result;
 }
 
@@ -132,7 +158,7 @@ ssize_t Cq::await_from(void* into, std::size_t count, fi_addr_t* sources, const 
 
 int Cq::signal() {
   const auto held = domain_->progress().lock();
-  signalled_ = true;
+  ++(std::exchange(waits_, 0) > 0 ? signals_ : unused_signals_);
   domain_->progress().wake();
   return FI_SUCCESS;
 }
@@ -144,20 +170,20 @@ ssize_t Cq::read_error(fi_cq_err_entry* into, std::uint64_t /*flags*/) {
   const Outcome& outcome = entries_.front();
   if (!outcome.error) return -FI_EAGAIN;
 
-  last_message_ = outcome.error->message();
   fi_cq_err_entry entry{.op_context = outcome.context,
                         .flags = outcome.flags,
                         .err = error_number(outcome.error->code()),
-                        .prov_errno = static_cast<int>(outcome.error->code()),
-                        .err_data = last_message_.data(),
-                        .err_data_size = last_message_.size() + 1};
+                        .prov_errno = static_cast<int>(outcome.error->code())};
   // Before 1.5 the entry ended with err_data, and a caller could not bring a buffer.
   const bool legacy = domain_->api_version() < FI_VERSION(1, 5);
   if (!legacy && into->err_data_size != 0 && into->err_data != nullptr) {
     entry.err_data = into->err_data;
-    entry.err_data_size = std::min(entry.err_data_size, into->err_data_size);
-    std::snprintf(static_cast<char*>(entry.err_data), entry.err_data_size, "%s",
-                  last_message_.c_str());
+    entry.err_data_size = copy_text(outcome.error->message(),
+                                    {static_cast<char*>(into->err_data), into->err_data_size});
+  } else {
+    // The size stays 0. Otherwise the next call with this entry would seem to bring a buffer.
+    entry.err_data = last_message_.data();
+    copy_text(outcome.error->message(), last_message_);
   }
   std::memcpy(into, &entry, legacy ? offsetof(fi_cq_err_entry, err_data_size) : sizeof entry);
   entries_.pop_front();

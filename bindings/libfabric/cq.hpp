@@ -4,10 +4,11 @@
 
 #include <rdma/fi_eq.h>
 
-#include <deque>
-#include <string>
+#include <array>
+#include <list>
 
 #include "domain.hpp"
+#include "info.hpp"
 #include "outcome.hpp"
 
 namespace stile::fabric {
@@ -22,7 +23,7 @@ class Cq final : public Object<Cq, fid_cq, FI_CLASS_CQ> {
   // These need the domain's lock.
 
   /// Never loses an entry, however full the queue: fullness only stops new operations.
-  void record(const Outcome& outcome);
+  void record(std::list<Outcome>& outcome);
   [[nodiscard]] bool has_room() const { return entries_.size() < capacity_; }
   [[nodiscard]] bool has_unread_error() const { return errors_ > 0; }
 
@@ -39,10 +40,14 @@ class Cq final : public Object<Cq, fid_cq, FI_CLASS_CQ> {
   Use<Domain> domain_;
   std::size_t entry_bytes_;
   std::size_t capacity_;
-  std::deque<Outcome> entries_;
+  std::list<Outcome> entries_;
   std::size_t errors_ = 0;
-  std::string last_message_;  // Lent to a caller who brings no buffer for it.
-  bool signalled_ = false;
+  std::array<char, kMaxErrorBytes> last_message_{};  // Lent to a caller who brings no buffer.
+
+  // A signal ends every wait that is under way. One that finds none ends a later one.
+  std::uint64_t signals_ = 0;  // That have found a wait.
+  std::size_t waits_ = 0;      // Begun since the last of those.
+  std::uint64_t unused_signals_ = 0;
 };
 
 }  // namespace stile::fabric

@@ -23,7 +23,7 @@ int explain(const Error& error) {
 template <typename Child, typename Attributes, typename Fid>
 int open_child(fid_domain* domain, Attributes* attributes, Fid** out, void* context) noexcept {
   if (attributes == nullptr) return -FI_EINVAL;
-  return Child::open(Domain::from(domain), *attributes, out, context);
+  return guard([&] { return Child::open(Domain::from(domain), *attributes, out, context); });
 }
 
 fi_ops_domain domain_table{.size = sizeof domain_table,

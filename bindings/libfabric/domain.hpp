@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "leftovers.hpp"
 #include "name.hpp"
 #include "object.hpp"
 #include "progress.hpp"
@@ -21,6 +22,7 @@ class Domain final : public Object<Domain, fid_domain, FI_CLASS_DOMAIN> {
 
   [[nodiscard]] Node& node() { return node_; }
   [[nodiscard]] Progress& progress() { return progress_; }
+  [[nodiscard]] Leftovers& leftovers() { return leftovers_; }
   [[nodiscard]] const Name& name() const { return name_; }
   [[nodiscard]] bool has_virtual_addresses() const { return virtual_addresses_; }
   [[nodiscard]] std::uint32_t api_version() const { return fabric_->api_version; }
@@ -33,6 +35,7 @@ class Domain final : public Object<Domain, fid_domain, FI_CLASS_DOMAIN> {
   Use<Fabric> fabric_;
   Progress progress_;
   Node node_;
+  Leftovers leftovers_{progress_};
   std::optional<ControlServer> control_server_;
   Name name_;
   bool virtual_addresses_;

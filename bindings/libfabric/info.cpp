@@ -17,7 +17,6 @@ constexpr std::uint64_t kCaps = kKinds | kOriginCaps | kTargetCaps | FI_FENCE | 
 
 /// For the counts that only memory limits.
 constexpr std::size_t kPlenty = 1U << 20U;
-constexpr std::size_t kMaxErrorBytes = 4096;
 
 bool is_ours(const char* name) {
   return name == nullptr || std::strcmp(name, kName) == 0;
@@ -140,7 +139,7 @@ fi_info* describe(const fi_info& hints, int mr_mode, std::uint64_t reach) {
 }  // namespace
 
 int get_info(std::uint32_t version, const char* node, const char* service, std::uint64_t /*flags*/,
-             const fi_info* hints, fi_info** out) noexcept {
+             const fi_info* hints, fi_info** out) {
   const fi_info wanted = hints != nullptr ? *hints : fi_info{};
   const std::optional<int> mr_mode = choose_mr_mode(version, wanted.domain_attr);
   if (node != nullptr || service != nullptr || !mr_mode || !can_meet(wanted)) return -FI_ENODATA;

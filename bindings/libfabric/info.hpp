@@ -15,6 +15,7 @@ inline constexpr std::size_t kMaxMessageBytes = std::size_t{1} << 40U;
 inline constexpr std::size_t kMaxInjectBytes = 4096;
 inline constexpr std::size_t kMaxSegments = 32;
 inline constexpr std::size_t kMaxAtomicWords = 64;
+inline constexpr std::size_t kMaxErrorBytes = 4096;
 
 /// Every completion is FI_DELIVERY_COMPLETE, which includes the two weaker levels.
 inline constexpr std::uint64_t kOperationFlags = FI_COMPLETION | FI_INJECT | FI_INJECT_COMPLETE |
@@ -32,6 +33,6 @@ inline constexpr std::uint64_t kOperationFlags = FI_COMPLETION | FI_INJECT | FI_
 
 /// fi_getinfo().
 int get_info(std::uint32_t version, const char* node, const char* service, std::uint64_t flags,
-             const fi_info* hints, fi_info** out) noexcept;
+             const fi_info* hints, fi_info** out);
 
 }  // namespace stile::fabric

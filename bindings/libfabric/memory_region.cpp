@@ -7,19 +7,16 @@
 namespace stile::fabric {
 namespace {
 
-// Stile has one right for all atomics. It goes with the right to write, as with verbs.
+// Atomics go with the right to write. Those that fetch need the right to read as well.
 Rights rights_for(std::uint64_t access) {
-  const Rights read = (access & FI_REMOTE_READ) != 0 ? Rights::read : Rights::none;
-  return (access & FI_REMOTE_WRITE) != 0 ? read | Rights::write | Rights::atomic : read;
+  const bool read = (access & FI_REMOTE_READ) != 0;
+  if ((access & FI_REMOTE_WRITE) == 0) return read ? Rights::read : Rights::none;
+  return read ? Rights::all : Rights::write | Rights::blind_atomic;
 }
 
-int register_vector(fid_t object, const iovec* segments, std::size_t count, std::uint64_t access,
-                    std::uint64_t offset, std::uint64_t /*requested_key*/, std::uint64_t flags,
-                    fid_mr** out, void* context) noexcept {
-  if (flags != 0) return -FI_EOPNOTSUPP;
-  if (count != 1 || offset != 0) return -FI_EINVAL;
-  Domain& domain = Domain::from(object);
-  const std::span memory(static_cast<std::byte*>(segments->iov_base), segments->iov_len);
+int open_region(Domain& domain, const iovec& segment, std::uint64_t access, fid_mr** out,
+                void* context) {
+  const std::span memory(static_cast<std::byte*>(segment.iov_base), segment.iov_len);
   const std::uint64_t first_offset =
       domain.has_virtual_addresses() ? reinterpret_cast<std::uintptr_t>(memory.data()) : 0;
   const Rights rights = rights_for(access);
@@ -35,6 +32,14 @@ int register_vector(fid_t object, const iovec* segments, std::size_t count, std:
     return -FI_EINVAL;
   }
   return MemoryRegion::create(out, context, domain, std::move(*region), first_offset);
+}
+
+int register_vector(fid_t object, const iovec* segments, std::size_t count, std::uint64_t access,
+                    std::uint64_t offset, std::uint64_t /*requested_key*/, std::uint64_t flags,
+                    fid_mr** out, void* context) noexcept {
+  if (flags != 0) return -FI_EOPNOTSUPP;
+  if (count != 1 || offset != 0) return -FI_EINVAL;
+  return guard([&] { return open_region(Domain::from(object), *segments, access, out, context); });
 }
 
 int register_buffer(fid_t object, const void* buffer, std::size_t bytes, std::uint64_t access,

@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <exception>
 #include <memory>
 #include <utility>
 
@@ -25,6 +26,16 @@ struct Unsupported {
 };
 inline constexpr Unsupported kUnsupported;
 
+/// No exception may reach C. Only a want of memory, or of a thread, raises one here.
+template <typename Body>
+auto guard(Body body) noexcept -> decltype(body()) {
+  try {
+    return body();
+  } catch (const std::exception&) {
+    return -FI_ENOMEM;
+  }
+}
+
 /// Fits the slot whose arguments are an object and then those of `Member`.
 template <auto Member>
 struct Call;
@@ -38,7 +49,7 @@ struct Call<Member> {
   template <typename Fid>
   constexpr operator Slot<Fid>() const {  // NOLINT(google-explicit-constructor)
     return [](Fid* object, Arguments... arguments) noexcept {
-      return (Self::from(object).*Member)(arguments...);
+      return guard([&] { return (Self::from(object).*Member)(arguments...); });
     };
   }
 };
@@ -65,6 +76,8 @@ class Object : public Fid {
   // `Self` hides those that it has.
   int bind(fid_t /*other*/, std::uint64_t /*flags*/) { return -FI_ENOSYS; }
   int control(int /*command*/, void* /*argument*/) { return -FI_ENOSYS; }
+  /// The part of closing that may throw. The object then stays open.
+  void wind_up() {}
 
  protected:
   Object() : Fid{} {
@@ -78,13 +91,16 @@ class Object : public Fid {
   template <typename>
   friend class Use;
 
-  static int close(fid_t object) {
+  static int close(fid_t object) noexcept {
     Self* const self = &from(object);
     // In a forked child its locks may be held by threads that are not there.
     if (self->birth_.inherited()) return FI_SUCCESS;
     if (self->users_ > 0) return -FI_EBUSY;
-    delete self;
-    return FI_SUCCESS;
+    return guard([self]() -> int {
+      self->wind_up();
+      delete self;
+      return FI_SUCCESS;
+    });
   }
 
   const Birth birth_;

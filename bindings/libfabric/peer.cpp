@@ -1,34 +1,34 @@
 #include "peer.hpp"
 
-#include <bit>
-#include <cstdlib>
-#include <cstring>
+#include <new>
+#include <string>
+
+#include "info.hpp"
 
 namespace stile::fabric {
 namespace {
 
-void store(std::uint64_t value, Width width, void* into) {
-  const auto low = static_cast<std::uint32_t>(value);
-  if (width == Width::bits32) {
-    std::memcpy(into, &low, sizeof low);
-  } else {
-    std::memcpy(into, &value, sizeof value);
-  }
+bool is_rejection(Errc code) {
+  return code == Errc::bad_key || code == Errc::out_of_bounds || code == Errc::misaligned ||
+         code == Errc::access_denied;
 }
 
-// With the provider's own bounds, Stile has no reason to refuse a flush or a reset.
-void insist(const Status& status) {
-  if (status) return;
-  warn(status.error().message());
-  std::abort();
+/// For a part that was rejected although the checks had passed: its region has just been closed.
+Error partly_applied(const Error& rejection) noexcept {
+  try {
+    return {Errc::cancelled,
+            "the operation may have been applied in part: " + std::string(rejection.message())};
+  } catch (const std::bad_alloc&) {
+    return Error(Errc::cancelled);
+  }
 }
 
 }  // namespace
 
-void Audience::tell(const Outcome& outcome) const {
+void Audience::tell(std::list<Outcome>& outcome) const {
+  const Use<Counter>& counter = (outcome.front().flags & FI_READ) != 0 ? reads : writes;
+  if (counter) counter->record(outcome.front(), !queue);
   if (queue) queue->record(outcome);
-  const Use<Counter>& counter = (outcome.flags & FI_READ) != 0 ? reads : writes;
-  if (counter) counter->record(outcome);
 }
 
 bool Audience::has_unread_error() const {
@@ -38,81 +38,155 @@ bool Audience::has_unread_error() const {
 
 Peer::Peer(Domain& domain, const Address& address, const Audience& audience)
     : progress_(domain.progress()),
-      audience_(audience),
+      leftovers_(domain.leftovers()),
+      audience_(&audience),
+      address_(address),
       endpoint_(domain.node().connect(address, progress_.completions())) {}
 
-Peer::~Peer() {
-  endpoint_.close();
-  progress_.collect();  // No tag may point here afterwards.
+bool Peer::has_room() const {
+  return operations_.size() < kMaxOperations && progress_.has_room(parts_);
 }
 
+void Peer::inherit_failure() {
+  stick(Error(Errc::cancelled));
+  failed_ = true;
+}
+
+// Stile's reset waits for the next operation. By itself it could fail, if the peer is still
+// away, and that error would stick with no entry to tell of it.
 void Peer::reset() {
-  insist(endpoint_.reset());
+  stuck_.reset();
   failed_ = false;
+  owes_reset_ = true;
 }
 
-Tag Peer::tag() {
-  return {std::bit_cast<std::uint64_t>(this)};
-}
-
-void Peer::begin(const Outcome& outcome, bool fenced) {
-  if (fenced) endpoint_.fence();
-  operations_.push_back({outcome});
-}
-
-void Peer::put(std::span<const std::byte> from, RemoteAddress to, bool copy) {
-  Part part;
-  if (copy) {
-    part.copy.assign(from.begin(), from.end());
-    from = part.copy;  // Moving the part leaves these bytes where they are.
+void Peer::accept(Operation&& operation) {
+  // Even an operation of no bytes succeeds only if the peer answers.
+  if (operation.parts.empty()) operation.parts.push_back({.kind = Part::Kind::ping});
+  // Only behind a fence can an operand be the result of something that has yet to complete.
+  if (operation.injected || (!operation.fenced && held_fences_ == 0)) {
+    for (Part& part : operation.parts) part.load_operands();
   }
-  track(endpoint_.put(from, to, tag()), std::move(part));
-}
+  operation.held =
+      !stuck_ && (released_ < operations_.size() || awaits_reads(operation) || awaits_leftovers());
+  if (operation.held) progress_.start_thread();
 
-void Peer::get(std::span<std::byte> into, RemoteAddress from) {
-  track(endpoint_.get(into, from, tag()), {});
-}
-
-void Peer::atomic(const Atomic& atomic, void* result) {
-  track(endpoint_.atomic(atomic, tag()), {.result = result, .width = atomic.width});
-}
-
-void Peer::track(const Status& issued, Part part) {
-  if (!issued) {
-    operations_.back().refused = true;
-    return;
+  const Operation& accepted = operations_.emplace_back(std::move(operation));
+  parts_ += accepted.size();
+  progress_.take_room(accepted.size());
+  if (accepted.held) {
+    held_fences_ += accepted.fenced ? 1 : 0;
+    progress_.hold();
   }
-  ++operations_.back().parts;
-  parts_.push_back(std::move(part));
-  progress_.expect_completion();
+  advance();
 }
 
-// A flush is accepted even after an error, and then completes with one. So it stands in
-// for parts that were refused, and the error entry comes in its proper turn.
-void Peer::end() {
-  if (operations_.back().parts > 0 && !operations_.back().refused) return;
-  insist(endpoint_.flush(tag()));
-  track({}, {});
+bool Peer::awaits_reads(const Operation& operation) const {
+  return operation.fenced && reading_ > 0;
 }
 
-void Peer::complete(const Completion& completion) {
+bool Peer::awaits_leftovers() {
+  if (cleared_edition_ == leftovers_.edition()) return false;
+  if (leftovers_.any_for(address_)) return true;
+  cleared_edition_ = leftovers_.edition();
+  return false;
+}
+
+void Peer::advance() noexcept {
+  for (; released_ < operations_.size(); ++released_) {
+    Operation& operation = operations_[released_];
+    try {
+      if (!stuck_ && !issue(operation)) break;
+    } catch (const std::bad_alloc&) {
+      stick(Error(Errc::origin_failed));
+    }
+    reading_ += operation.reads() ? 1 : 0;
+    if (operation.held) {
+      held_fences_ -= operation.fenced ? 1 : 0;
+      progress_.release();
+    }
+  }
+  report();
+}
+
+/// False if it must go on waiting.
+bool Peer::issue(Operation& operation) {
+  if (awaits_reads(operation)) return false;
+  if (awaits_leftovers()) {
+    leftovers_.settle_for(*this);
+    return false;
+  }
+  Status status = owes_reset_ ? endpoint_.reset() : Status();
+  if (status) owes_reset_ = false;
+  if (operation.fenced) endpoint_.fence();
+  while (status && operation.issued < operation.size()) {
+    if (operation.issued > 0 && operation.issued == operation.checks.size()) endpoint_.fence();
+    status = operation[operation.issued].issue(endpoint_, tag());
+    if (!status) break;
+    ++operation.issued;
+    progress_.expect_completion();
+  }
+  if (!status) stick(status.error());
+  return true;
+}
+
+// A rejection is of one operation. Those behind it are only cancelled.
+void Peer::stick(const Error& error) {
+  if (!stuck_) stuck_ = is_rejection(error.code()) ? Error(Errc::cancelled) : error;
+}
+
+void Peer::give_up(const Error& error) noexcept {
+  if (released_ == operations_.size()) return;
+  stick(error);
+  advance();
+}
+
+void Peer::complete(const Completion& completion) noexcept {
   Operation& operation = operations_.front();
-  const Part& part = parts_.front();
+  std::optional<Error>& error = operation.outcome.front().error;
+  const std::size_t at = operation.completed++;
+  in_doubt_ = !completion.ok();
   if (completion.ok()) {
-    if (part.result != nullptr) store(completion.value, part.width, part.result);
-  } else if (!operation.outcome.error) {
-    operation.outcome.error = explain(completion.code);
+    operation[at].store_result(completion.value);
+  } else if (!error) {
+    error = explain(completion.code);
+    stick(*error);
+    const bool one_of_several = operation.parts.size() > 1 && at >= operation.checks.size();
+    if (one_of_several && is_rejection(completion.code)) error = partly_applied(*error);
   }
-  parts_.pop_front();
-  if (--operation.parts > 0) return;
+  report();
+  advance();
+}
 
-  if (operation.outcome.error) failed_ = true;
-  audience_.tell(operation.outcome);
-  operations_.pop_front();
+void Peer::report() {
+  for (; released_ > 0; --released_, operations_.pop_front()) {
+    Operation& operation = operations_.front();
+    if (operation.completed < operation.issued) return;
+    reading_ -= operation.reads() ? 1 : 0;
+    parts_ -= operation.size();
+    progress_.give_room(operation.size());
+
+    std::optional<Error>& error = operation.outcome.front().error;
+    if (!error && operation.issued < operation.size()) error = stuck_;
+    if (error) failed_ = true;
+    if (audience_ != nullptr) audience_->tell(operation.outcome);
+    if (operation.issued == 0) progress_.wake();  // No completion has rung for it.
+  }
+}
+
+void Peer::retire() {
+  progress_.collect();
+  if (in_doubt_ || released_ > 0) leftovers_.keep(endpoint_);
+  leftovers_.forget(*this);
+  retired_ = true;
+  stick(Error(Errc::cancelled));
+  advance();
+  // The reset has cancelled them, for which Stile does not need the network.
+  progress_.collect_until([this] { return operations_.empty(); });
 }
 
 Error Peer::explain(Errc code) const {
-  const std::optional<Error> stuck = endpoint_.error();
+  const std::optional<Error> stuck = retired_ ? std::nullopt : endpoint_.error();
   return stuck && stuck->code() == code ? *stuck : Error(code);
 }
 

@@ -1,19 +1,18 @@
 // One libfabric endpoint's operations on one peer: a stile::Endpoint, and what is outstanding on
 // it.
 //
-// A libfabric operation is one or more of Stile's, its parts. They complete in the order
-// of issue, so a tag need only name the peer: the part is the one at the front.
+// Parts complete in the order of issue, so a tag need only name the peer: the part is the one at
+// the front. An operation is issued as it is accepted, unless it must be held: behind a fence
+// until the reads ahead of it have filled their buffers, or until the node has no Leftovers.
 #pragma once
 
 #include <cstddef>
 #include <deque>
 #include <optional>
-#include <span>
-#include <vector>
 
 #include "counter.hpp"
 #include "cq.hpp"
-#include "outcome.hpp"
+#include "operation.hpp"
 #include "stile/endpoint.hpp"
 
 namespace stile::fabric {
@@ -24,58 +23,65 @@ struct Audience {
   Use<Counter> reads;
   Use<Counter> writes;
 
-  void tell(const Outcome& outcome) const;
+  void tell(std::list<Outcome>& outcome) const;
   /// The queue decides if there is one: it names each operation that failed.
   [[nodiscard]] bool has_unread_error() const;
 };
 
-/// All of it needs the domain's lock.
-class Peer {
+/// All of it needs the domain's lock. It must be retired before it is destroyed.
+class Peer final : public Recipient {
  public:
   Peer(Domain& domain, const Address& address, const Audience& audience);
-  Peer(const Peer&) = delete;
-  Peer& operator=(const Peer&) = delete;
-  /// Cancels what is outstanding, and tells the audience.
-  ~Peer();
 
-  [[nodiscard]] const Address& address() const { return endpoint_.peer(); }
+  [[nodiscard]] const Address& address() const { return address_; }
   [[nodiscard]] std::size_t outstanding() const { return operations_.size(); }
+  [[nodiscard]] bool has_room() const;
   /// Whether an operation has been reported as failed, since the last reset.
   [[nodiscard]] bool failed() const { return failed_; }
+  /// Starts out as if an operation had failed.
+  void inherit_failure();
+  /// Needs nothing to be outstanding.
   void reset();
 
-  /// An operation is begin(), its parts, and end(). None of them can be refused:
-  /// whatever goes wrong is the operation's outcome.
-  void begin(const Outcome& outcome, bool fenced);
-  void put(std::span<const std::byte> from, RemoteAddress to, bool copy);
-  void get(std::span<std::byte> into, RemoteAddress from);
-  void atomic(const Atomic& atomic, void* result);
-  void end();
+  /// If this throws, nothing was issued. Whatever else goes wrong is the operation's outcome.
+  void accept(Operation&& operation);
+  /// Cancels what is outstanding and frees its buffers. If this throws, it has not begun.
+  void retire();
+  /// The audience hears no more.
+  void silence() { audience_ = nullptr; }
 
-  void complete(const Completion& completion);
+  /// Issues what need wait no longer, and reports what has ended.
+  void advance() noexcept;
+  /// Fails what is held.
+  void give_up(const Error& error) noexcept;
+  void complete(const Completion& completion) noexcept override;
 
  private:
-  struct Operation {
-    Outcome outcome;
-    std::size_t parts = 0;  ///< That have not completed.
-    bool refused = false;   ///< Some were not issued, because an error had stuck.
-  };
-  struct Part {
-    void* result = nullptr;
-    Width width{};
-    std::vector<std::byte> copy{};
-  };
-
-  [[nodiscard]] Tag tag();
-  void track(const Status& issued, Part part);
+  [[nodiscard]] bool awaits_reads(const Operation& operation) const;
+  [[nodiscard]] bool awaits_leftovers();
+  [[nodiscard]] bool issue(Operation& operation);
+  void stick(const Error& error);
+  void report();
   [[nodiscard]] Error explain(Errc code) const;
 
   Progress& progress_;
-  const Audience& audience_;
+  Leftovers& leftovers_;
+  const Audience* audience_;
+  const Address address_;
   Endpoint endpoint_;
+
   std::deque<Operation> operations_;
-  std::deque<Part> parts_;
+  std::size_t released_ = 0;  // So many at the front are not held.
+  std::size_t reading_ = 0;   // Of those, the reads and fetches.
+  std::size_t held_fences_ = 0;
+  std::size_t parts_ = 0;
+  std::uint64_t cleared_edition_ = 0;  // Of the leftovers, when none was for this node.
+
+  std::optional<Error> stuck_;  // For whatever has not been issued.
   bool failed_ = false;
+  bool owes_reset_ = false;
+  bool in_doubt_ = false;  // A part has failed, and none has succeeded since.
+  bool retired_ = false;
 };
 
 }  // namespace stile::fabric

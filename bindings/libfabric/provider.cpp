@@ -12,13 +12,18 @@ namespace stile::fabric {
 namespace {
 
 int open_fabric(fi_fabric_attr* /*attr*/, fid_fabric** out, void* context) noexcept {
-  return Fabric::create(out, context);
+  return guard([&] { return Fabric::create(out, context); });
+}
+
+int get_info_guarded(std::uint32_t version, const char* node, const char* service,
+                     std::uint64_t flags, const fi_info* hints, fi_info** out) noexcept {
+  return guard([&] { return get_info(version, node, service, flags, hints, out); });
 }
 
 fi_provider provider{.version = FI_VERSION(STILE_VERSION_MAJOR, STILE_VERSION_MINOR),
                      .fi_version = FI_VERSION(1, 17),
                      .name = kName,
-                     .getinfo = get_info,
+                     .getinfo = get_info_guarded,
                      .fabric = open_fabric};
 
 std::optional<std::filesystem::path> path_setting(const char* name) {

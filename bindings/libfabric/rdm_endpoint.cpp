@@ -43,12 +43,14 @@ RdmEndpoint::RdmEndpoint(Domain& domain, const fi_info& info)
   collective = &no_collectives;
 }
 
-// libfabric has what is outstanding dropped in silence, so the audience leaves first.
-RdmEndpoint::~RdmEndpoint() {
+// libfabric has what is outstanding dropped in silence.
+void RdmEndpoint::wind_up() {
   const auto held = domain_->progress().lock();
   domain_->progress().collect();
-  audience_ = {};
-  by_index_.clear();
+  for (std::shared_ptr<Peer>& peer : by_index_) {
+    if (peer) peer->silence();
+  }
+  for (std::shared_ptr<Peer>& peer : by_index_) retire(peer);
   if (vector_) vector_->detach(*this);
 }
 
@@ -125,6 +127,7 @@ int RdmEndpoint::recover() {
   if (audience_.has_unread_error() || std::ranges::any_of(by_index_, has_more_errors)) {
     return -FI_EAVAIL;
   }
+  unseen_failures_.clear();
   for (const std::shared_ptr<Peer>& peer : by_index_) {
     if (peer && peer->failed()) peer->reset();
   }
@@ -135,45 +138,78 @@ int RdmEndpoint::get_name(void* into, std::size_t* room) {
   return copy_out(&domain_->name(), sizeof(Name), into, room);
 }
 
-tl::expected<Peer*, int> RdmEndpoint::begin(const Request& request) {
+tl::expected<Peer*, int> RdmEndpoint::admit(const Request& request) {
   if (!enabled_) return tl::unexpected(-FI_EOPBADSTATE);
   if (!initiates_ || !within(request.flags, kOperationFlags | kSilent)) {
     return tl::unexpected(-FI_EOPNOTSUPP);
   }
+  if (!unseen_failures_.empty() && !audience_.has_unread_error()) unseen_failures_.clear();
   Peer* const peer = find(request.peer);
   if (peer == nullptr) return tl::unexpected(-FI_EINVAL);
 
-  const auto has_room = [&] {
-    return peer->outstanding() < kMaxOperations && domain_->progress().has_room();
-  };
-  if (!has_room()) domain_->progress().collect();
-  if (!has_room() || (audience_.queue && !audience_.queue->has_room())) {
+  if (!peer->has_room()) domain_->progress().collect();
+  if (!peer->has_room() || (audience_.queue && !audience_.queue->has_room())) {
     return tl::unexpected(-FI_EAGAIN);
   }
+  return peer;
+}
 
+Operation RdmEndpoint::operation_for(const Request& request) const {
   const bool announce =
       (request.flags & kSilent) == 0 && (!selective_ || (request.flags & FI_COMPLETION) != 0);
-  peer->begin({request.context, request.kind, announce}, (request.flags & FI_FENCE) != 0);
-  return peer;
+  return {.outcome = {Outcome{request.context, request.kind, announce}},
+          .fenced = (request.flags & FI_FENCE) != 0,
+          .injected = (request.flags & FI_INJECT) != 0};
 }
 
 Peer* RdmEndpoint::find(fi_addr_t index) {
   if (index < by_index_.size() && by_index_[index]) return by_index_[index].get();
   const Address* address = vector_->find(index);
   if (address == nullptr) return nullptr;
-
-  std::weak_ptr<Peer>& known = by_address_[address->to_string()];
-  std::shared_ptr<Peer> peer = known.lock();
-  if (!peer) known = peer = std::make_shared<Peer>(*domain_, *address, audience_);
   by_index_.resize(std::max(by_index_.size(), index + 1));
-  by_index_[index] = peer;
-  return peer.get();
+  by_index_[index] = find_or_make(*address);
+  return by_index_[index].get();
+}
+
+std::shared_ptr<Peer> RdmEndpoint::find_or_make(const Address& address) {
+  for (const auto& [socket, fallback] : address.lanes) {
+    for (auto [at, end] = by_lane_.equal_range({socket.ip, socket.port}); at != end; ++at) {
+      std::shared_ptr<Peer> known = at->second.lock();
+      if (known && are_one_node(known->address(), address)) return known;
+    }
+  }
+  auto peer = std::make_shared<Peer>(*domain_, address, audience_);
+  for (const auto& [socket, fallback] : address.lanes) {
+    by_lane_.emplace(LaneKey{socket.ip, socket.port}, peer);
+  }
+  // Removing a peer and inserting it again must not let a signal pass an error either.
+  const auto is_this_node = [&](const Address& other) { return are_one_node(other, address); };
+  if (std::ranges::any_of(unseen_failures_, is_this_node)) peer->inherit_failure();
+  return peer;
 }
 
 void RdmEndpoint::forget(fi_addr_t index) {
   if (index >= by_index_.size()) return;
-  const std::shared_ptr<Peer> peer = std::move(by_index_[index]);
-  if (peer.use_count() == 1) by_address_.erase(peer->address().to_string());
+  if (!audience_.has_unread_error()) unseen_failures_.clear();
+  retire(by_index_[index]);
+}
+
+/// Empties an index. If this throws, it has not.
+void RdmEndpoint::retire(std::shared_ptr<Peer>& peer) {
+  if (peer.use_count() != 1) return peer.reset();
+  Address address = peer->address();
+  if (unseen_failures_.size() == unseen_failures_.capacity()) {
+    unseen_failures_.reserve(2 * unseen_failures_.size() + 1);
+  }
+  peer->retire();
+  const bool unseen = peer->failed() && audience_.has_unread_error();
+  peer.reset();
+  for (const auto& [socket, fallback] : address.lanes) {
+    for (auto [at, end] = by_lane_.equal_range({socket.ip, socket.port}); at != end;) {
+      at = at->second.expired() ? by_lane_.erase(at) : std::next(at);
+    }
+  }
+  if (unseen) unseen_failures_.push_back(std::move(address));
 }
 
 }  // namespace stile::fabric

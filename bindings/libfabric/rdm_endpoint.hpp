@@ -5,7 +5,7 @@
 
 #include <map>
 #include <memory>
-#include <string>
+#include <utility>
 #include <vector>
 
 #include "address_vector.hpp"
@@ -29,7 +29,6 @@ class RdmEndpoint final : public Object<RdmEndpoint, fid_ep, FI_CLASS_EP> {
  public:
   static int open(Domain& domain, const fi_info& info, fid_ep** out, void* context);
   RdmEndpoint(Domain& domain, const fi_info& info);
-  ~RdmEndpoint();
 
   /// For the calls that take no flags.
   [[nodiscard]] std::uint64_t default_flags() const { return default_flags_; }
@@ -37,15 +36,18 @@ class RdmEndpoint final : public Object<RdmEndpoint, fid_ep, FI_CLASS_EP> {
     return (default_flags_ & FI_FENCE) | FI_INJECT | kSilent;
   }
 
-  /// Accepts one operation whole or not at all. `issue_parts` is given its Peer.
-  template <typename IssueParts>
-  ssize_t post(const Request& request, IssueParts issue_parts) {
-    const auto held = domain_->progress().lock();
-    const tl::expected<Peer*, int> peer = begin(request);
-    if (!peer) return peer.error();
-    issue_parts(**peer);
-    (*peer)->end();
-    return FI_SUCCESS;
+  /// Accepts one operation whole or not at all. `add_parts` is given it to fill in.
+  template <typename AddParts>
+  ssize_t post(const Request& request, AddParts add_parts) noexcept {
+    return guard([&]() -> ssize_t {
+      const auto held = domain_->progress().lock();
+      const tl::expected<Peer*, int> peer = admit(request);
+      if (!peer) return peer.error();
+      Operation operation = operation_for(request);
+      add_parts(operation);
+      (*peer)->accept(std::move(operation));
+      return FI_SUCCESS;
+    });
   }
 
   /// The vector is about to lose this address. Needs the domain's lock.
@@ -53,6 +55,7 @@ class RdmEndpoint final : public Object<RdmEndpoint, fid_ep, FI_CLASS_EP> {
 
   int bind(fid_t other, std::uint64_t flags);
   int control(int command, void* argument);
+  void wind_up();
 
  private:
   int bind_vector(AddressVector& vector);
@@ -61,8 +64,11 @@ class RdmEndpoint final : public Object<RdmEndpoint, fid_ep, FI_CLASS_EP> {
   int enable();
   int recover();
   int get_name(void* into, std::size_t* room);
-  tl::expected<Peer*, int> begin(const Request& request);
+  tl::expected<Peer*, int> admit(const Request& request);
+  [[nodiscard]] Operation operation_for(const Request& request) const;
   Peer* find(fi_addr_t index);
+  std::shared_ptr<Peer> find_or_make(const Address& address);
+  void retire(std::shared_ptr<Peer>& peer);
 
   Use<Domain> domain_;
   Use<AddressVector> vector_;
@@ -73,9 +79,12 @@ class RdmEndpoint final : public Object<RdmEndpoint, fid_ep, FI_CLASS_EP> {
   bool selective_ = false;
   bool enabled_ = false;
 
-  // Two indices may hold one address, and a fence must order what went through either.
+  // Two indices may lead to one node, and a fence must order what went through either.
   std::vector<std::shared_ptr<Peer>> by_index_;
-  std::map<std::string, std::weak_ptr<Peer>> by_address_;
+  using LaneKey = std::pair<decltype(SocketAddress::ip), std::uint16_t>;
+  std::multimap<LaneKey, std::weak_ptr<Peer>> by_lane_;
+  // Peers that had failed when they were removed, while an error is still unread.
+  std::vector<Address> unseen_failures_;
 };
 
 }  // namespace stile::fabric

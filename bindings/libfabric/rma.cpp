@@ -27,12 +27,25 @@ void for_each_run(const fi_msg_rma& message, Visit visit) {
     while (!local.empty()) {
       for (; remote_done == remote->len; ++remote) remote_done = 0;
       const std::size_t bytes = std::min(local.size(), remote->len - remote_done);
-      // An offset that wrapped around could be in bounds again.
-      const std::uint64_t offset = remote->addr + std::min(remote_done, UINT64_MAX - remote->addr);
-      visit(local.first(bytes), RemoteAddress{RegionKey{remote->key}, offset});
+      visit(local.first(bytes), remote_address(remote->key, remote->addr, remote_done));
       local = local.subspan(bytes);
       remote_done += bytes;
     }
+  }
+}
+
+void add_parts(Operation& operation, Part::Kind kind, const fi_msg_rma& message) {
+  for_each_run(message, [&](std::span<std::byte> local, RemoteAddress remote) {
+    Part& part = operation.parts.emplace_back(Part{kind, remote, local});
+    if (kind != Part::Kind::put || !operation.injected) return;
+    part.copy.assign(local.begin(), local.end());
+    part.local = part.copy;  // Moving the part leaves these bytes where they are.
+  });
+  if (operation.parts.size() < 2) return;
+  for (const fi_rma_iov& remote : std::span(message.rma_iov, message.rma_iov_count)) {
+    if (remote.len == 0) continue;
+    operation.checks.push_back({kind, remote_address(remote.key, remote.addr, 0)});
+    operation.checks.push_back({kind, remote_address(remote.key, remote.addr, remote.len)});
   }
 }
 
@@ -48,10 +61,8 @@ ssize_t transfer(fid_ep* endpoint, const fi_msg_rma* message, std::uint64_t flag
   }
 
   const Request request{message->addr, message->context, FI_RMA | Direction, flags};
-  return RdmEndpoint::from(endpoint).post(request, [&](Peer& peer) {
-    for_each_run(*message, [&](std::span<std::byte> local, RemoteAddress remote) {
-      Direction == FI_WRITE ? peer.put(local, remote, copy) : peer.get(local, remote);
-    });
+  return RdmEndpoint::from(endpoint).post(request, [&](Operation& operation) {
+    add_parts(operation, Direction == FI_WRITE ? Part::Kind::put : Part::Kind::get, *message);
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include "node/agent.hpp"
 #include "node/outbound.hpp"
+#include "values/file.hpp"
 
 namespace stile {
 namespace {
@@ -27,6 +28,7 @@ Status check_protection(const values::MemoryMap& map, Bytes memory, Rights right
 }  // namespace
 
 Result<Node> Node::start(const Config& config) {
+  values::plug_standard_descriptors();
   auto agent = node::Agent::start(config);
   if (!agent) return tl::unexpected(agent.error());
   return Node(std::move(*agent));
@@ -47,7 +49,8 @@ Result<Region> Node::register_region(std::span<std::byte> memory, Rights rights,
   if (memory.data() == nullptr || memory.empty()) {
     return fail(Errc::invalid_argument, "a region needs at least one byte of memory");
   }
-  if (!allows(Rights::all, rights)) return fail(Errc::invalid_argument, "there are no such rights");
+  if (!allows(Rights::all | Rights::blind_atomic, rights))
+    return fail(Errc::invalid_argument, "there are no such rights");
   if (first_offset > UINT64_MAX - memory.size()) {
     return fail(Errc::invalid_argument, "the region's offsets do not fit in 64 bits");
   }

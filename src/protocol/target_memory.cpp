@@ -54,7 +54,9 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
   const RegionView& region = *pins_[index];
   const MutableBytes memory = region.memory;
   const Rights needed = needed_for(operation.opcode);
-  if (!allows(region.rights, needed)) return {.error = Errc::access_denied};
+  const bool blind =
+      operation.opcode == Opcode::atomic && allows(region.rights, Rights::blind_atomic);
+  if (!blind && !allows(region.rights, needed)) return {.error = Errc::access_denied};
   const bool put = operation.opcode == Opcode::put;
   const std::uint64_t later_bytes = put ? arrival.operand : 0;
   const std::uint64_t earlier_bytes = put ? arrival.expected : 0;

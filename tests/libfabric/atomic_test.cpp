@@ -157,7 +157,7 @@ TEST_F(Atomics, MessageCallsTakeSegmentsAtTheTargetToo) {
   const auto in = cut(operands, 1);
   const auto compared = cut(comparands, 2);
   auto out = cut(results, 4);
-  const std::array<fi_rma_ioc, 2> remote = {{{0, 3, target.key}, {24, 2, target.write_only_key}}};
+  const std::array<fi_rma_ioc, 2> remote = {{{0, 3, target.key}, {24, 2, target.second_key}}};
   fi_msg_atomic message{in.data(), nullptr,   3,      peer,      remote.data(),
                         2,         FI_UINT64, FI_SUM, context(7)};
   expect_applied(fi_atomicmsg(port.ep(), &message, 0), kUpdate, FI_SUM, 8, 5);

@@ -144,5 +144,37 @@ TEST(Counters, TheApplicationCanChangeOneAndSoEndAWait) {
   EXPECT_EQ(fi_cntr_readerr(counter), 0U);
 }
 
+TEST(Queues, ASignalForEachThreadEndsEveryWait) {
+  constexpr int kThreads = 4;
+  const Port port;
+  std::vector<std::future<ssize_t>> waits;
+  for (int i = 0; i < kThreads; ++i) {
+    waits.push_back(std::async(std::launch::async, [&] {
+      fi_cq_msg_entry entry{};
+      return fi_cq_sread(port.queue.get(), &entry, 1, nullptr, kPatienceMs);
+    }));
+  }
+  // Whether a thread is asleep by now must make no difference.
+  const Clock::time_point deadline = Clock::now() + kPatience / 2;
+  for (int i = 0; i < kThreads; ++i) ok(fi_cq_signal(port.queue.get()));
+  for (auto& wait : waits) EXPECT_EQ(wait.wait_until(deadline), std::future_status::ready);
+}
+
+// Timed, because the stuck peer gives its segments back when it has failed.
+TEST(BackPressureTimed, AStuckPeerThatHasTheDomainsSegmentsLeavesRoomForAnother) {
+  const Link link({.queue_flags = FI_TRANSMIT | FI_SELECTIVE_COMPLETION});
+  const Target second;
+  const fi_addr_t other = link.port.insert(second.name);
+  const std::array<std::uint64_t, 64> zeros{};
+  must(link.target.control().inject({}));
+  for (std::size_t i = 0; i < link.port.info->tx_attr->size; ++i) {
+    const ssize_t posted = fi_atomic(link.port.ep(), zeros.data(), zeros.size(), nullptr, link.peer,
+                                     0, link.target.key, FI_UINT64, FI_SUM, nullptr);
+    if (posted == -FI_EAGAIN) break;
+    ok(posted);
+  }
+  EXPECT_EQ(fi_inject_write(link.port.ep(), link.few.data(), 8, other, 0, second.key), 0);
+}
+
 }  // namespace
 }  // namespace stile::test

@@ -112,5 +112,74 @@ TEST_F(Errors, ARestartedPeerGetsNothingUntilTheEndpointIsEnabledAgain) {
   EXPECT_EQ(target.word(0), 2U);
 }
 
+TEST_F(Errors, AnEntryThatIsUsedAgainIsNotTakenToBringABuffer) {
+  fi_cq_err_entry failure{};
+  ok(write(few, Target::kBytes));
+  ok(add_one(0, FI_FENCE));
+  await("both have failed", [&] { return fi_cntr_readerr(port.writes.get()) == 2; });
+  for (const char* words : {"rejected a put of 8 bytes", "earlier operation"}) {
+    ASSERT_EQ(fi_cq_readerr(port.queue.get(), &failure, 0), 1);
+    ASSERT_EQ(failure.err_data_size, 0U);
+    EXPECT_THAT(static_cast<const char*>(failure.err_data), HasSubstr(words));
+  }
+}
+
+TEST_F(Errors, ACallOfManyPartsThatIsRejectedHasChangedNothing) {
+  const auto rejection = [&](ssize_t posted) {
+    const int error = port.outcome(posted);
+    ok(fi_enable(port.ep()));
+    return error;
+  };
+  const std::vector<std::uint64_t> ones(16, 1);
+  std::vector<std::uint64_t> local = ones;
+  const std::array<iovec, 2> halves = {{{&local[0], 64}, {&local[8], 64}}};
+  const std::uint64_t at = Target::kBytes - 64;
+  EXPECT_EQ(
+      rejection(fi_readv(port.ep(), halves.data(), nullptr, 2, peer, at, target.key, nullptr)),
+      FI_EACCES);
+  EXPECT_EQ(local, ones);
+  local = ones;
+  EXPECT_EQ(
+      rejection(fi_writev(port.ep(), halves.data(), nullptr, 2, peer, at, target.key, nullptr)),
+      FI_EACCES);
+  EXPECT_EQ(rejection(fi_atomic(port.ep(), ones.data(), 16, nullptr, peer, at, target.key,
+                                FI_UINT64, FI_SUM, nullptr)),
+            FI_EACCES);
+
+  const std::array<fi_rma_iov, 2> stale = {{{0, 64, target.key}, {64, 64, target.key + 1}}};
+  const fi_msg_rma writing{halves.data(), nullptr, 2, peer, stale.data(), 2};
+  EXPECT_EQ(rejection(fi_writemsg(port.ep(), &writing, 0)), FI_EKEYREJECTED);
+  const fi_ioc operands{local.data(), 2};
+  const std::array<fi_rma_ioc, 2> askew = {{{0, 1, target.key}, {12, 1, target.key}}};
+  const fi_msg_atomic adding{&operands, nullptr, 1, peer, askew.data(), 2, FI_UINT64, FI_SUM};
+  EXPECT_EQ(rejection(fi_atomicmsg(port.ep(), &adding, 0)), FI_EINVAL);
+
+  ASSERT_EQ(port.outcome(write({}, 0)), 0);  // Nothing older lands after this.
+  EXPECT_TRUE(untouched(target.memory));
+}
+
+TEST_F(Errors, AnOperationOfNoBytesSucceedsOnlyIfThePeerAnswers) {
+  ASSERT_EQ(port.outcome(fi_read(port.ep(), nullptr, 0, nullptr, peer, 0, 0, nullptr)), 0);
+  target.kill();
+  ok(fi_read(port.ep(), nullptr, 0, nullptr, peer, 0, target.key, nullptr));
+  ok(write({}, 0));
+  ok(fi_atomic(port.ep(), nullptr, 0, nullptr, peer, 0, target.key, FI_UINT64, FI_SUM, nullptr));
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(port.next().error, FI_EHOSTUNREACH);
+}
+
+TEST(ErrorsWithoutAQueue, ClearingTheCounterDoesNotWipeAnErrorThatNobodyHasSeen) {
+  const Link link({.queue_flags = 0});
+  std::uint64_t word = 0;
+  ok(link.write(link.few, Target::kBytes));
+  ok(fi_read(link.port.ep(), &word, 8, nullptr, link.peer, 0, link.target.key, nullptr));
+  await("both have failed", [&] { return fi_cntr_readerr(link.port.reads.get()) == 1; });
+  ok(fi_cntr_seterr(link.port.writes.get(), 0));
+  EXPECT_EQ(fi_enable(link.port.ep()), -FI_EAVAIL);
+  EXPECT_EQ(fi_cntr_readerr(link.port.writes.get()), 1U);
+  ok(fi_cntr_seterr(link.port.writes.get(), 0));
+  EXPECT_EQ(fi_cntr_readerr(link.port.writes.get()), 0U);
+  ok(fi_enable(link.port.ep()));
+}
+
 }  // namespace
 }  // namespace stile::test

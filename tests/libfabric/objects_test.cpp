@@ -225,5 +225,24 @@ TEST(MemoryRegions, TheTargetEnforcesTheAccessThatWasRegistered) {
   EXPECT_EQ(attempt(read()), FI_EACCES);
 }
 
+TEST(MemoryRegions, OneThatIsOnlyForWritingCannotBeReadByFetching) {
+  const Link link;
+  const std::uint64_t key = link.target.write_only_key;
+  const std::uint64_t one = 1;
+  std::uint64_t result = 0;
+  link.target.word(0) = 42;
+  for (const fi_op op : {FI_ATOMIC_READ, FI_SUM, FI_CSWAP}) {
+    const ssize_t posted =
+        op == FI_CSWAP ? fi_compare_atomic(link.port.ep(), &one, 1, nullptr, &one, nullptr, &result,
+                                           nullptr, link.peer, 0, key, FI_UINT64, op, nullptr)
+                       : fi_fetch_atomic(link.port.ep(), &one, 1, nullptr, &result, nullptr,
+                                         link.peer, 0, key, FI_UINT64, op, nullptr);
+    EXPECT_EQ(link.port.outcome(posted), FI_EACCES);
+    ok(fi_enable(link.port.ep()));
+  }
+  EXPECT_EQ(result, 0U);
+  EXPECT_EQ(link.target.word(0), 42U);
+}
+
 }  // namespace
 }  // namespace stile::test

@@ -41,7 +41,7 @@ void Target::start(const Address& lanes) {
   std::istringstream line(process_->read_line());
   std::string pid;
   std::string address;
-  line >> pid >> address >> virtual_address >> key >> read_only_key >> write_only_key;
+  line >> pid >> address >> virtual_address >> key >> second_key >> read_only_key >> write_only_key;
   for (std::uint8_t& byte : name) {
     unsigned value = 0;
     line >> value;

@@ -40,6 +40,7 @@ class Target {
   Name name{};
   std::uint64_t virtual_address = 0;  ///< Of the memory, in the child.
   std::uint64_t key = 0;
+  std::uint64_t second_key = 0;  ///< With the same access.
   std::uint64_t read_only_key = 0;
   std::uint64_t write_only_key = 0;
 

@@ -18,6 +18,7 @@ int main(int argc, char** argv) {
 
   const stile::test::Port port({.mr_mode = std::stoi(argv[2])});
   const std::array regions = {port.expose(memory, FI_REMOTE_READ | FI_REMOTE_WRITE),
+                              port.expose(memory, FI_REMOTE_READ | FI_REMOTE_WRITE),
                               port.expose(memory, FI_REMOTE_READ),
                               port.expose(memory, FI_REMOTE_WRITE)};
   const stile::test::Name name = port.name();

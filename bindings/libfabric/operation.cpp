@@ -1,0 +1,64 @@
+#include "operation.hpp"
+
+#include <rdma/fabric.h>
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace stile::fabric {
+namespace {
+
+template <typename Word>
+Word load(const void* from) {
+  Word word = 0;
+  std::memcpy(&word, from, sizeof word);
+  return word;
+}
+
+std::uint64_t load(const void* from, Width width) {
+  return width == Width::bits32 ? load<std::uint32_t>(from) : load<std::uint64_t>(from);
+}
+
+}  // namespace
+
+void Part::load_operands() {
+  if (operand != nullptr) atomic.operand = load(std::exchange(operand, nullptr), atomic.width);
+  if (comparand != nullptr) atomic.expected = load(std::exchange(comparand, nullptr), atomic.width);
+}
+
+void Part::store_result(std::uint64_t value) const {
+  if (result == nullptr) return;
+  const auto low = static_cast<std::uint32_t>(value);
+  if (atomic.width == Width::bits32) {
+    std::memcpy(result, &low, sizeof low);
+  } else {
+    std::memcpy(result, &value, sizeof value);
+  }
+}
+
+Status Part::issue(Endpoint& endpoint, Tag tag) {
+  switch (kind) {
+    case Kind::put:
+      return endpoint.put(local, remote, tag);
+    case Kind::get:
+      return endpoint.get(local, remote, tag);
+    case Kind::atomic:
+      load_operands();
+      atomic.at = remote;
+      return endpoint.atomic(atomic, tag);
+    case Kind::ping:
+      break;
+  }
+  return endpoint.ping(tag);
+}
+
+bool Operation::reads() const {
+  return (outcome.front().flags & FI_READ) != 0;
+}
+
+RemoteAddress remote_address(std::uint64_t key, std::uint64_t start, std::uint64_t bytes_on) {
+  return {RegionKey{key}, start + std::min(bytes_on, UINT64_MAX - start)};
+}
+
+}  // namespace stile::fabric

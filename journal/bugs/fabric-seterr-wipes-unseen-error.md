@@ -1,0 +1,16 @@
+# `fi_cntr_seterr` wiped a failure that the application had never seen
+
+**Status:** fixed.
+
+**Found by** reading the libfabric provider during independent testing, and then shown by the test below.
+
+**How it showed.** With counters and no queue, a write failed just before `fi_cntr_seterr(0)`. No call ever told of it,
+and `fi_enable` let later signals through.
+
+**Cause.** The call took in what had completed, and then overwrote the count.
+
+**Fix.** If the counter is the only witness, failures that neither `fi_cntr_readerr` nor `fi_cntr_wait` has told of
+count as after the change.
+
+**Test.** `ErrorsWithoutAQueue.ClearingTheCounterDoesNotWipeAnErrorThatNobodyHasSeen` in tests/libfabric/error_test.cpp,
+which fails without the fix.
