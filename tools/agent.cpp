@@ -1,6 +1,5 @@
 #include "agent.hpp"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
@@ -10,9 +9,9 @@
 #include <csignal>
 #include <cstdio>
 #include <cstring>
-#include <system_error>
-#include <thread>
+#include <ctime>
 
+#include "announce_file.hpp"
 #include "stile/control.hpp"
 #include "stile/lane_log.hpp"
 #include "stile/metrics.hpp"
@@ -23,11 +22,12 @@ namespace stile::tools {
 namespace {
 
 /// Threads inherit the mask, so this must come before any starts.
-sigset_t block_stop_signals() {
+sigset_t block_signals() {
   sigset_t signals;
   ::sigemptyset(&signals);
   ::sigaddset(&signals, SIGTERM);
   ::sigaddset(&signals, SIGINT);
+  ::sigaddset(&signals, SIGHUP);
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
 }
@@ -38,20 +38,6 @@ void raise_descriptor_limit() {
   if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
-}
-
-/// The file appears whole or not at all. Only its owner may read it, since a handle is a secret.
-Status write_atomically(const std::filesystem::path& file, std::string_view text) {
-  std::string draft = file.native() + ".XXXXXX";
-  const int descriptor = ::mkostemp(draft.data(), O_CLOEXEC);
-  const bool written = descriptor >= 0 &&
-                       ::write(descriptor, text.data(), text.size()) == std::ssize(text) &&
-                       std::rename(draft.c_str(), file.c_str()) == 0;
-  const std::error_code error(errno, std::generic_category());
-  if (descriptor >= 0) ::close(descriptor);
-  if (written) return {};
-  if (descriptor >= 0) ::unlink(draft.c_str());
-  return fail(Errc::system, fmt::format("cannot write {}: {}", file.native(), error.message()));
 }
 
 Result<std::optional<NameClaim>> claim_name(const AgentSettings& settings, Node& node) {
@@ -95,10 +81,9 @@ std::string announcement(const Node& node, const Region& region,
 }
 
 /// Scripts take this as the sign that the agent is ready.
-Status announce(const AgentSettings& settings, const Node& node, const std::string& text) {
-  if (!settings.announce_file.empty()) {
-    if (auto written = write_atomically(settings.announce_file, text); !written) return written;
-  }
+Status announce(const AgentSettings& settings, const Node& node, AnnounceFile& file,
+                const std::string& text) {
+  if (auto written = file.update(text); !written) return written;
   std::fputs(text.c_str(), stdout);
   std::fflush(stdout);
 
@@ -112,26 +97,30 @@ Status announce(const AgentSettings& settings, const Node& node, const std::stri
   return {};
 }
 
-/// Writes the file again whenever a lane gets an address, until the watch is closed.
+/// Gives the signal that stops the agent. Until then it keeps the file up to date, by looking:
+/// not every new address comes with a change in a lane, and a write may have to be tried again.
 template <typename Text>
-void keep_announcing(const std::filesystem::path& file, const LaneWatch& watch, const Text& text,
-                     std::string last) {
-  while (!watch.wait(std::chrono::nanoseconds::max()).changes.empty()) {
-    std::string now = text();
-    if (now == last) continue;
-    if (const Status written = write_atomically(file, now)) {
-      last = std::move(now);
-    } else {
-      spdlog::warn("{}", written.error().message());
+int serve(const sigset_t& signals, AnnounceFile& file, const Text& text) {
+  constexpr timespec kBetweenLooks{.tv_nsec = 250'000'000};
+  for (bool failing = false;;) {
+    const int signal = ::sigtimedwait(&signals, nullptr, &kBetweenLooks);
+    if (signal == SIGHUP) {
+      spdlog::info("ignoring SIGHUP: settings are read only at the start");
+    } else if (signal > 0) {
+      return signal;
     }
+    const Status written = file.update(text());
+    if (!written && !failing) spdlog::warn("{}; will go on trying", written.error().message());
+    failing = !written;
   }
 }
 
 }  // namespace
 
 Status run_agent(const AgentSettings& settings) {
-  const sigset_t stop_signals = block_stop_signals();
+  const sigset_t signals = block_signals();
   std::signal(SIGPIPE, SIG_IGN);  // Whoever reads our output may leave first.
+  std::signal(SIGXFSZ, SIG_IGN);  // The log may outgrow `ulimit -f`.
   raise_descriptor_limit();
   open_log(settings.log_level);
 
@@ -155,25 +144,14 @@ Status run_agent(const AgentSettings& settings) {
   // Last, so that whoever finds the name finds the region too.
   const auto claim = claim_name(settings, *node);
   if (!claim) return tl::unexpected(claim.error());
-  const LaneWatch watch = node->watch_lanes();
   const auto text = [&] { return announcement(*node, *region, *metrics); };
-  const std::string first = text();
-  if (auto announced = announce(settings, *node, first); !announced) return announced;
-  std::thread announcer;
-  if (settings.announce_file.empty()) {
-    watch.close();
-  } else {
-    announcer = std::thread([&] { keep_announcing(settings.announce_file, watch, text, first); });
-  }
+  AnnounceFile file(settings.announce_file);
+  if (auto announced = announce(settings, *node, file, text()); !announced) return announced;
 
-  int signal = 0;
-  ::sigwait(&stop_signals, &signal);
-  watch.close();
-  if (announcer.joinable()) announcer.join();
+  const int signal = serve(signals, file, text);
   const Counters totals = node->snapshot().counters;
   spdlog::info("stopping on SIG{}, having applied {} operations and {} bytes",
                ::sigabbrev_np(signal), totals.applied_operations, totals.applied_bytes);
-  if (!settings.announce_file.empty()) ::unlink(settings.announce_file.c_str());
   return {};
 }
 

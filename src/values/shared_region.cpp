@@ -4,7 +4,9 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <pwd.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -52,6 +54,67 @@ tl::unexpected<Error> refuse(Errc code, const std::filesystem::path& path, std::
   return fail(code, fmt::format("{} {}", path.native(), why));
 }
 
+/// Whether the path still leads to this file. It may have been moved, or replaced.
+bool is_at(const File& file, const std::filesystem::path& path) {
+  struct stat held {};
+  struct stat named {};
+  return ::fstat(file.get(), &held) == 0 && ::lstat(path.c_str(), &named) == 0 &&
+         held.st_dev == named.st_dev && held.st_ino == named.st_ino;
+}
+
+std::filesystem::path directory_of(const std::filesystem::path& path) {
+  return path.has_parent_path() ? path.parent_path() : ".";
+}
+
+/// The user that the packaged agent runs as.
+bool is_the_service(uid_t user) {
+  passwd entry{};
+  passwd* found = nullptr;
+  std::array<char, 4096> strings{};
+  return ::getpwnam_r("stile", &entry, strings.data(), strings.size(), &found) == 0 &&
+         found != nullptr && found->pw_uid == user;
+}
+
+/// Where anybody can make a file, as in /dev/shm, its name says nothing of who did.
+Status check_owner(const std::filesystem::path& path, uid_t owner) {
+  if (owner == ::geteuid() || owner == 0) return {};
+  struct stat directory {};
+  if (::stat(directory_of(path).c_str(), &directory) != 0) return cannot("open", path);
+  if ((directory.st_mode & S_IWOTH) == 0 || owner == directory.st_uid || is_the_service(owner)) {
+    return {};
+  }
+  return refuse(Errc::access_denied, path,
+                fmt::format("belongs to user {}, and any user could have put it there; run as that "
+                            "user, or keep the region in a directory that others cannot write to",
+                            owner));
+}
+
+/// Follows symbolic links by hand, since they can be planted too.
+Result<File> open_unless_planted(std::filesystem::path path) {
+  constexpr int kMostLinks = 40;
+  for (int links = 0; links <= kMostLinks; ++links) {
+    File file(::open(path.c_str(), kOpenFlags | O_NOFOLLOW));
+    if (!file && errno != ELOOP) return cannot("open", path);
+    struct stat status {};
+    if ((file ? ::fstat(file.get(), &status) : ::lstat(path.c_str(), &status)) != 0) {
+      return cannot("open", path);
+    }
+    if (auto owned = check_owner(path, status.st_uid); !owned) return tl::unexpected(owned.error());
+    if (file) return file;
+    std::error_code error;
+    const std::filesystem::path next = std::filesystem::read_symlink(path, error);
+    if (error) return cannot("open", path, error.value());
+    path = directory_of(path) / next;
+  }
+  return cannot("open", path, ELOOP);
+}
+
+/// Asked first, because the kernel's own answer is SIGXFSZ.
+bool is_over_the_limit(std::uint64_t file_bytes) {
+  rlimit limit{};
+  return ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && file_bytes > limit.rlim_cur;
+}
+
 Status remove_leftover(const std::filesystem::path& path) {
   const File file(::open(path.c_str(), kOpenFlags | O_NOFOLLOW));
   if (!file) return errno == ENOENT ? Status{} : cannot("replace", path);
@@ -59,9 +122,8 @@ Status remove_leftover(const std::filesystem::path& path) {
     return refuse(Errc::invalid_argument, path,
                   "exists and is not a Stile region; remove it or choose another path");
   }
-  // Without a link, a rival has replaced it since we opened it, and the path is now theirs.
-  struct stat status {};
-  if (!take_lock(file) || ::fstat(file.get(), &status) != 0 || status.st_nlink == 0) {
+  // A rival may have replaced it since we opened it, and the path is then theirs.
+  if (!take_lock(file) || !is_at(file, path)) {
     return refuse(Errc::system, path, "is in use by another process; choose another path");
   }
   if (::unlink(path.c_str()) != 0) return cannot("replace", path);
@@ -89,9 +151,30 @@ struct SharedRegion::Mapping {
 
   ~Mapping() {
     if (!bytes.empty()) ::munmap(bytes.data(), bytes.size());
-    // Someone may have removed our file by hand and made their own.
-    struct stat status {};
-    if (lock && ::fstat(lock.get(), &status) == 0 && status.st_nlink > 0) ::unlink(path.c_str());
+    if (lock && is_at(lock, path)) ::unlink(path.c_str());
+  }
+
+  // The file gets its name only when it is locked and labelled. So wherever its creator dies,
+  // a successor finds nothing, or a file that it knows.
+  Status make(const Label& label) {
+    constexpr mode_t kMode = S_IRUSR | S_IWUSR;
+    const auto lock_and_label = [&] {
+      return take_lock(lock) && ::pwrite(lock.get(), &label, sizeof label, 0) == sizeof label &&
+             ::fdatasync(lock.get()) == 0;
+    };
+    const std::filesystem::path directory = directory_of(path);
+    lock = File::closed_on_fork(
+        [&] { return ::open(directory.c_str(), kOpenFlags | O_TMPFILE, kMode); });
+    if (lock && lock_and_label() &&
+        ::linkat(AT_FDCWD, fmt::format("/proc/self/fd/{}", lock.get()).c_str(), AT_FDCWD,
+                 path.c_str(), AT_SYMLINK_FOLLOW) == 0) {
+      return {};
+    }
+    // That takes /proc, and a file system that has nameless files. Any other error comes again.
+    lock = File::closed_on_fork(
+        [&] { return ::open(path.c_str(), kOpenFlags | O_CREAT | O_EXCL, kMode); });
+    if (!lock) return cannot("create", path);
+    return lock_and_label() ? Status{} : cannot("write", path);
   }
 
   Status map(std::uint64_t size_bytes) {
@@ -110,23 +193,23 @@ Result<SharedRegion> SharedRegion::create(const std::filesystem::path& path,
                 fmt::format("a shared region must have 1 to {} bytes", kMaxSizeBytes));
   }
   values::plug_standard_descriptors();
+  const auto cannot_reserve = [&](int error_number) {
+    return cannot(fmt::format("reserve {} bytes for", size_bytes), path, error_number);
+  };
+  if (is_over_the_limit(sizeof(Label))) return cannot_reserve(EFBIG);
   if (auto removed = remove_leftover(path); !removed) return tl::unexpected(removed.error());
 
   auto mapping = std::make_unique<Mapping>();
-  mapping->path = path;
-  mapping->lock = File::closed_on_fork(
-      [&] { return ::open(path.c_str(), kOpenFlags | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR); });
-  if (!mapping->lock) return cannot("create", path);
-
-  // The label goes in before the slow part, so that a crash there leaves a file that we know.
-  const Label label{.size_bytes = size_bytes};
-  if (!take_lock(mapping->lock) ||
-      ::pwrite(mapping->lock.get(), &label, sizeof label, 0) != sizeof label) {
-    return cannot("write", path);
+  std::error_code error;
+  mapping->path = std::filesystem::absolute(path, error);  // The program may change directory.
+  if (error) return cannot("create", path, error.value());
+  if (auto made = mapping->make({.size_bytes = size_bytes}); !made) {
+    return tl::unexpected(made.error());
   }
+  if (is_over_the_limit(kHeaderBytes + size_bytes)) return cannot_reserve(EFBIG);
   const auto length = static_cast<off_t>(kHeaderBytes + size_bytes);
   if (const int error_number = ::posix_fallocate(mapping->lock.get(), 0, length)) {
-    return cannot(fmt::format("reserve {} bytes for", size_bytes), path, error_number);
+    return cannot_reserve(error_number);
   }
   // A mapping would keep the lock of the descriptor that it came from, and the kernel may
   // free a dead process's mappings only after its successor has started.
@@ -140,9 +223,11 @@ Result<SharedRegion> SharedRegion::open(const std::filesystem::path& path) {
   values::plug_standard_descriptors();
   auto mapping = std::make_unique<Mapping>();
   mapping->path = path;
-  mapping->file = File(::open(path.c_str(), kOpenFlags));
+  Result<File> file = open_unless_planted(path);
+  if (!file) return tl::unexpected(file.error());
+  mapping->file = std::move(*file);
   struct stat status {};
-  if (!mapping->file || ::fstat(mapping->file.get(), &status) != 0) return cannot("open", path);
+  if (::fstat(mapping->file.get(), &status) != 0) return cannot("open", path);
 
   const auto label = read_label(mapping->file);
   if (!label || static_cast<std::uint64_t>(status.st_size) != kHeaderBytes + label->size_bytes) {

@@ -42,6 +42,28 @@ class Ports : public TwoMachines {
   }
 };
 
+TEST_F(Ports, AnAddressIsAnnouncedEvenIfItsCardHasNoCarrier) {
+  b->ip("address flush dev eth1");
+  network->pull_cable(*b, "eth1");
+  await("the carrier has gone",
+        [&] { return b->ip("link show eth1").find("NO-CARRIER") != std::string::npos; });
+  start_target(kByInterface);
+  b->ip("address add 10.0.1.2/24 dev eth1");
+  await_announcement(kLanesOfB);
+}
+
+TEST_F(Ports, AnAnnouncementThatCouldNotBeWrittenIsTriedAgain) {
+  b->ip("address flush dev eth1");
+  start_target(kByInterface);
+  std::filesystem::path aside = directory.path();
+  aside += "-aside";
+  std::filesystem::rename(directory.path(), aside);
+  b->ip("address add 10.0.1.2/24 dev eth1");
+  await_target_log("cannot write");
+  std::filesystem::rename(aside, directory.path());
+  await_announcement(kLanesOfB);
+}
+
 TEST_F(Ports, AnAddressThatIsNotThereYetIsWarnedOfAndThenTakenUp) {
   a->ip("address flush dev eth1");
   b->ip("address flush dev eth1");

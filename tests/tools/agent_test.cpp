@@ -94,6 +94,31 @@ TEST_F(Agent, RemovesWhatItMadeWhenToldToStop) {
   }
 }
 
+TEST_F(Agent, CarriesOnAfterSighup) {
+  RunningAgent agent(agent_in(directory));
+  agent.program.signal(SIGHUP);
+  EXPECT_THAT(run_stile({"status", "-s", directory / "control"}), ExitedCleanly());
+  agent.program.signal(SIGTERM);
+  EXPECT_THAT(agent.program.finish(), ExitedCleanly());
+  EXPECT_TRUE(std::filesystem::is_empty(directory.path()));
+}
+
+TEST_F(Agent, LeavesItsSuccessorsAnnouncementWhenItStops) {
+  const ScratchDirectory other;
+  RunningAgent old(agent_in(other, {"--announce-file", directory / "ready"}));
+  const RunningAgent successor(agent_in(directory, {"--announce-file", directory / "ready"}));
+  old.program.signal(SIGTERM);
+  EXPECT_THAT(old.program.finish(), ExitedCleanly());
+  EXPECT_THAT(directory.read("ready"), testing::HasSubstr(successor.handle.to_string()));
+}
+
+TEST_F(Agent, DoesNotAnnounceItselfOverAFileOfAnotherKind) {
+  const std::string key = make_key("key");
+  const std::string before = directory.read("key");
+  EXPECT_THAT(refused({"--announce-file", key}), Complained(1, "is not an announcement"));
+  EXPECT_EQ(directory.read("key"), before);
+}
+
 TEST_F(Agent, StartsAgainOverWhatAKilledOneLeft) {
   RunningAgent first(agent_in(directory));
   first.program.signal(SIGKILL);

@@ -1,10 +1,16 @@
 #include "stile/shared_region.hpp"
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 
 #include "support/result_matchers.hpp"
 #include "support/scratch_directory.hpp"
@@ -131,6 +137,74 @@ TEST_F(SharedRegions, LeaveNothingBehindIfThereIsNoRoom) {
   };
   EXPECT_EXIT(create_under_a_limit(), testing::ExitedWithCode(0), "cannot reserve 1048576 bytes");
   EXPECT_FALSE(std::filesystem::exists(path));
+}
+
+TEST_F(SharedRegions, GiveAnErrorAndNoSignalIfTheyAreOverTheLimitOnFiles) {
+  const auto create_under_a_limit = [&] {
+    const rlimit limit{8192, 8192};
+    ::setrlimit(RLIMIT_FSIZE, &limit);
+    ::_exit(SharedRegion::create(path, 1 << 20) ? 1 : 0);
+  };
+  EXPECT_EXIT(create_under_a_limit(), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(SharedRegions, CanBeMadeAfterACreatorDiedBeforeItsFirstWrite) {
+  const auto create_and_die = [&] {
+    std::array<sock_filter, 4> die_on_pwrite = {
+        {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_pwrite64, 0, 1),
+         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+    const sock_fprog program{die_on_pwrite.size(), die_on_pwrite.data()};
+    const rlimit no_core{};
+    ::setrlimit(RLIMIT_CORE, &no_core);
+    ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    ::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
+    (void)SharedRegion::create(path, 8);
+  };
+  EXPECT_EXIT(create_and_die(), testing::KilledBySignal(SIGSYS), "");
+  EXPECT_THAT(SharedRegion::create(path, 8), Succeeds());
+}
+
+TEST_F(SharedRegions, DoNotRemoveASuccessorThatHasTheirPath) {
+  std::optional<SharedRegion> old = SharedRegion::create(path, 8).value();
+  std::filesystem::rename(path, directory / "aside");
+  const auto successor = SharedRegion::create(path, 8).value();
+  old.reset();
+  EXPECT_THAT(SharedRegion::open(path), Succeeds());
+}
+
+TEST_F(SharedRegions, RemoveTheirOwnFileAfterAChangeOfDirectory) {
+  const ScratchDirectory other;
+  other.write("region", "somebody's thesis");
+  const std::filesystem::path before = std::filesystem::current_path();
+  std::filesystem::current_path(directory.path());
+  std::optional<SharedRegion> region = SharedRegion::create("region", 8).value();
+  std::filesystem::current_path(other.path());
+  region.reset();
+  std::filesystem::current_path(before);
+  EXPECT_FALSE(std::filesystem::exists(path));
+  EXPECT_EQ(other.read("region"), "somebody's thesis");
+}
+
+TEST_F(SharedRegions, AreNotBelievedIfAnotherUserMayHavePlantedThem) {
+  constexpr uid_t kNobody = 65534;
+  const ScratchDirectory own;
+  const auto planted = SharedRegion::create(path, 8).value();
+  const auto elsewhere = SharedRegion::create(own / "region", 8).value();
+  const std::filesystem::path link = directory / "link";
+  std::filesystem::create_symlink(own / "region", link);
+  ASSERT_EQ(::chmod(directory.path().c_str(), 01777), 0);
+  EXPECT_THAT(SharedRegion::open(path), Succeeds());
+  EXPECT_THAT(SharedRegion::open(link), Succeeds());
+
+  // Only root can give a file away.
+  if (::chown(path.c_str(), kNobody, kNobody) != 0) return;
+  ASSERT_EQ(::lchown(link.c_str(), kNobody, kNobody), 0);
+  EXPECT_THAT(SharedRegion::open(path), FailsWith(Errc::access_denied, "belongs to user 65534"));
+  EXPECT_THAT(SharedRegion::open(link), FailsWith(Errc::access_denied, "belongs to user 65534"));
+  ASSERT_EQ(::chmod(directory.path().c_str(), 0755), 0);
+  EXPECT_THAT(SharedRegion::open(path), Succeeds());
 }
 
 }  // namespace

@@ -14,7 +14,8 @@ typedef struct stile_shared_region stile_shared_region;
 /// region whose creator died is replaced; any other file at `path` is an error.
 stile_status stile_shared_region_create(const char* path, uint64_t size_bytes,
                                         stile_shared_region** region);
-/// Maps what another process created.
+/// Maps what another process created. One that a stranger may have planted gives
+/// STILE_ACCESS_DENIED: shared_region.hpp has the rule.
 stile_status stile_shared_region_open(const char* path, stile_shared_region** region);
 /// Unmaps the memory, so first free any stile_region that serves it.
 void stile_shared_region_free(stile_shared_region* region);
