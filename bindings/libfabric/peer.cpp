@@ -26,8 +26,14 @@ Error partly_applied(const Error& rejection) noexcept {
 }  // namespace
 
 void Audience::tell(std::list<Outcome>& outcome) const {
-  const Use<Counter>& counter = (outcome.front().flags & FI_READ) != 0 ? reads : writes;
-  if (counter) counter->record(outcome.front(), !queue);
+  const bool read = (outcome.front().flags & FI_READ) != 0;
+  const Use<Counter>& counter = read ? reads : writes;
+  if (counter) {
+    counter->record(outcome.front(), !queue);
+  } else if (!queue && outcome.front().error) {
+    // Somebody must hear of it. An enabled endpoint has a queue or a counter.
+    (read ? writes : reads)->record(outcome.front(), true);
+  }
   if (queue) queue->record(outcome);
 }
 

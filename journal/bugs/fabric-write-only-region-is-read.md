@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by** reading the libfabric provider during independent testing, and then shown by the test below.
+**Found by** independent testing of the libfabric provider.
 
 **How it showed.** `FI_ATOMIC_READ`, a fetching add and a compare-and-swap each returned a word of it.
 

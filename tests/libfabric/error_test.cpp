@@ -181,5 +181,16 @@ TEST(ErrorsWithoutAQueue, ClearingTheCounterDoesNotWipeAnErrorThatNobodyHasSeen)
   ok(fi_enable(link.port.ep()));
 }
 
+TEST(ErrorsWithoutAQueue, AFailureThatHasNoCounterOfItsOwnGoesToTheOther) {
+  const Link link({.queue_flags = 0});
+  const Owned<fid_ep> ep = link.port.open_endpoint();
+  ok(fi_ep_bind(ep.get(), &link.port.addresses->fid, 0));
+  ok(fi_ep_bind(ep.get(), &link.port.reads->fid, FI_READ));
+  ok(fi_enable(ep.get()));
+  ok(fi_write(ep.get(), link.few.data(), 8, nullptr, link.peer, 0, link.target.key + 1, nullptr));
+  ASSERT_EQ(fi_cntr_wait(link.port.reads.get(), 1, kPatienceMs), -FI_EAVAIL);
+  EXPECT_EQ(fi_enable(ep.get()), -FI_EAVAIL);
+}
+
 }  // namespace
 }  // namespace stile::test

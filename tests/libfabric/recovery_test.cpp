@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <csignal>
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "libfabric/support/target.hpp"
@@ -120,6 +121,38 @@ TEST_F(Recovery, EnablingWhileThePeerIsStillAwayLeavesNoErrorBehind) {
   target.process().signal(SIGCONT);
   ok(fi_enable(port.ep()));
   EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
+}
+
+TEST_F(Recovery, ThreadsChainOnWhatTheyFetchWhileOthersCloseTheirEndpointsInMidWork) {
+  const auto work = [&](std::size_t slot) {
+    std::uint64_t fetched = 0;
+    const std::uint64_t one = 1;
+    const iovec local{&fetched, 8};
+    const fi_rma_iov remote{slot + 8, 8, target.key};
+    const fi_msg_rma writing{&local, nullptr, 1, peer, &remote, 1};
+    for (int round = 0; round < 20; ++round) {
+      const Owned<fid_cntr> done = port.open_counter();
+      const Owned<fid_ep> ep = port.open_endpoint();
+      ok(fi_ep_bind(ep.get(), &port.addresses->fid, 0));
+      ok(fi_ep_bind(ep.get(), &done->fid, FI_READ | FI_WRITE));
+      ok(fi_enable(ep.get()));
+      const auto chain = [&] {
+        ok(fi_fetch_atomic(ep.get(), &one, 1, nullptr, &fetched, nullptr, peer, slot, target.key,
+                           FI_UINT64, FI_SUM, nullptr));
+        ok(fi_writemsg(ep.get(), &writing, FI_FENCE));
+      };
+      chain();
+      ok(fi_cntr_wait(done.get(), 2, kPatienceMs));
+      EXPECT_EQ(read_counter(target.word(slot)), fetched + 1);
+      EXPECT_EQ(read_counter(target.word(slot + 8)), fetched);
+      chain();  // Left outstanding.
+    }
+  };
+  std::vector<std::future<void>> threads;
+  for (std::size_t slot = 0; slot < 64; slot += 16) {
+    threads.push_back(std::async(std::launch::async, work, slot));
+  }
+  for (auto& thread : threads) thread.get();
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Unmodified Open MPI on four ranks, while their lanes are killed. The programs check their own
 // answers; this checks, from Stile's counters, that it carried the bytes and lost lanes under them.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -99,6 +100,18 @@ TEST_F(Mpi, AProgramInCGetsTheRightAnswersWhileLanesAreKilled) {
 
 TEST_F(Mpi, AProgramWithMpi4pyGetsTheRightAnswersWhileLanesAreKilled) {
   run({"/usr/bin/python3", "-B", "-m", "mpi4py", MPI_SOURCES "/windows.py"});
+}
+
+TEST(MpiKnownIssue, AnAccumulateOfAPairAtAnOddIndexIsExpectedToFail) {
+  const auto replace_pair_at = [](const char* index) {
+    const ScratchDirectory scratch;
+    return Program(MPI_SOURCES "/mpirun", {"stile", "-np", "2", "--mca", "orte_tmpdir_base",
+                                           scratch.path(), MPI_PAIRS, index})
+        .finish();
+  };
+  ASSERT_EQ(replace_pair_at("2").exit_code, 0);
+  const Outcome odd = replace_pair_at("1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(odd.exit_code, 0), "exit_code");
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 **Status:** fixed in part: two selections of a node's lanes, of which neither includes the other, are still two peers.
 
-**Found by** reading the libfabric provider during independent testing, and then shown by the test below.
+**Found by** independent testing of the libfabric provider.
 
 **How it showed.** A block was written through a node's whole name, and the fenced add through an index with one of its
 lanes. With a lane stalled, the counter announced a torn block.

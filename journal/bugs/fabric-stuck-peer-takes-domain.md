@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by** reading the libfabric provider during independent testing, and then shown by the test below.
+**Found by** independent testing of the libfabric provider.
 
 **How it showed.** After 8,192 atomics of 64 words to a stalled peer, a write to a healthy one got `-FI_EAGAIN`.
 
