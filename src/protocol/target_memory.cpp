@@ -54,7 +54,9 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
   const RegionView& region = *pins_[index];
   const MutableBytes memory = region.memory;
   const Rights needed = needed_for(operation.opcode);
-  if (!allows(region.rights, needed)) return {.error = Errc::access_denied};
+  const bool blind =
+      operation.opcode == Opcode::atomic && allows(region.rights, Rights::blind_atomic);
+  if (!blind && !allows(region.rights, needed)) return {.error = Errc::access_denied};
   const std::uint64_t later_bytes = needed == Rights::atomic ? 0 : arrival.operand;
   const std::uint64_t earlier_bytes = needed == Rights::atomic ? 0 : arrival.expected;
   // What lies before the region wraps around, to beyond its end.
