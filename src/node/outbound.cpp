@@ -42,7 +42,12 @@ std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, PeerL
   if (valid) {
     outbound->context_->scheduler.adopt(outbound);
     // Last: if memory runs out, the node must not be left to close a task that it never adopted.
-    outbound->context_->roster.add(outbound);
+    try {
+      outbound->context_->roster.add(outbound);
+    } catch (const std::bad_alloc&) {
+      outbound->close();
+      throw;
+    }
   } else {
     outbound->submissions_.close(valid.error());
     outbound->closed_ = true;
@@ -199,6 +204,10 @@ Outbound::Access::~Access() {
       scheduler.count_allocation_failure();
       origin.abandon();
     }
+  }
+  if (const bool train = origin.has_backlog();
+      std::exchange(outbound_.among_trains_, train) != train) {
+    outbound_.context_->trains.fetch_add(train ? 1 : -1, std::memory_order_relaxed);
   }
   if (origin.deadline() < outbound_.timer_) {
     outbound_.timer_ = origin.deadline();
