@@ -53,10 +53,13 @@ void bind_unfinished_work(py::class_<Self>& endpoint) {
              const Loss* loss = loss_of(self);
              return loss != nullptr && !loss->last.expired();
            })
-      .def("forgive_cancellation",
+      .def("close_as_asked",
            [](const Self& self) {
+             if (self.closed()) return;
+             const bool had_loss = loss_of(self) != nullptr;
+             self->close();
              const Loss* loss = loss_of(self);
-             if (loss != nullptr && loss->only_cancelled) self->note_heard();
+             if (!had_loss && loss != nullptr && loss->only_cancelled) self->note_heard();
            })
       .def("raise_loss",
            [](const Self& self) {

@@ -1,11 +1,13 @@
 // The part of stile.mooncake that touches memory. The rest finds peers, and gives Mooncake's codes.
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <cstring>
 
 #include "bindings.hpp"
 #include "mooncake/buffers.hpp"
 #include "mooncake/courier.hpp"
-#include "mooncake/ranges.hpp"
+#include "stile/registry.hpp"
 
 namespace stile::python {
 namespace {
@@ -17,14 +19,20 @@ using Kind = Transfer::Kind;
 constexpr auto kLongestSleep = 50ms;
 
 struct Engine {
-  explicit Engine(Node& node) : buffers(node) {}
+  Engine(Node& node, std::chrono::nanoseconds copy_life)
+      : buffers(node), courier(buffers.table().ages(), copy_life) {}
 
   Buffers buffers;
   Courier courier;
+  std::optional<NameClaim> claim;
 };
 
-// A call that may give up the interpreter's lock keeps a share, in case another thread closes it.
 using Self = Owned<Engine>;
+
+/// For a call that may give up the interpreter's lock, in case another thread closes the engine.
+std::shared_ptr<Engine> share_of(const Self& self) {
+  return self.share();
+}
 
 bool wait(Transfer& transfer, std::chrono::nanoseconds timeout) {
   if (transfer.done || timeout <= 0ns) return transfer.done;
@@ -53,22 +61,58 @@ void see_out(Engine& engine, std::span<const SharedTransfer> transfers) {
   }
 }
 
-/// Nothing can unregister its buffers between the check and the moment when it is listed.
-void submit(Engine& engine, const SharedTransfer& transfer) {
-  transfer->holders = engine.buffers.map().holders(transfer->batch.pieces);
+/// Nothing can unregister its buffers between the check and the moment when it is listed. Those
+/// from `serial` on were registered while it waited to learn the peer's keys.
+void submit(Engine& engine, const SharedTransfer& transfer, std::uint32_t serial) {
+  const AddressMap& own = engine.buffers.map();
+  transfer->holders = own.holders(transfer->batch.pieces);
+  for (const std::uint64_t start : transfer->holders) {
+    if (!own.has_serial(start, serial, engine.buffers.table().next_serial())) continue;
+    throw Failure(Errc::invalid_argument,
+                  fmt::format("the buffer at {:#x} was registered after the call began", start));
+  }
   engine.courier.submit(transfer);
 }
 
-void carry(const Self& self, const SharedTransfer& transfer) {
-  const std::shared_ptr<Engine> engine = self.share();
-  submit(*engine, transfer);
+void carry(const Self& self, const SharedTransfer& transfer, std::uint32_t serial) {
+  const std::shared_ptr<Engine> engine = share_of(self);
+  submit(*engine, transfer, serial);
   see_out(*engine, {&transfer, 1});
+}
+
+bool register_all(const Self& self, const OwnedNode& node, const Numbers& addresses,
+                  const Numbers& sizes_bytes) {
+  const bool added = self->buffers.add(*node.node(), addresses, sizes_bytes);
+  if (self->buffers.table().ages().take_news()) self->courier.wake();
+  return added;
+}
+
+/// Peers that know this process ask it, and not etcd. So it must say when it has lost the name.
+void claim(const Self& self, const Owned<Registry>& registry, OwnedNode& owner,
+           const std::string& name) {
+  const std::shared_ptr<Engine> engine = share_of(self);
+  const auto on_change = [&table = engine->buffers.table()](const Status& status) {
+    if (status || status.error().code() == Errc::access_denied) table.set_ousted(!status);
+  };
+  const Registry& names = *registry;
+  engine->claim =
+      must(owner.unlocked([&](Node& node) { return names.claim(node, name, on_change); }));
+}
+
+void shut_down(Self& self) {
+  if (self.closed()) return;
+  const std::shared_ptr<Engine> engine = self.close();
+  engine->courier.close();
+  engine->buffers.clear();
+  std::optional<NameClaim> claim = std::exchange(engine->claim, std::nullopt);
+  const Unlocked unlocked;
+  claim.reset();
 }
 
 /// Gives the first address at which no buffer starts. It waits for the users even of such a one,
 /// which another thread may be unregistering.
 std::optional<std::uint64_t> unregister(const Self& self, const Numbers& addresses) {
-  const std::shared_ptr<Engine> engine = self.share();
+  const std::shared_ptr<Engine> engine = share_of(self);
   const std::set<std::uint64_t> starts(addresses.begin(), addresses.end());
   std::vector<SharedTransfer> users = engine->courier.unfinished();
   std::erase_if(users, [&](const SharedTransfer& transfer) {
@@ -116,11 +160,16 @@ const std::vector<std::byte>& answer_or_throw(const Transfer& transfer) {
 
 void bind_peers(py::module_& module) {
   module.attr("TABLE_NAME") = kTableName;
-  module.attr("TABLE_BYTES") = kTableBytes;
+  module.attr("AGES_AT") = kAgesAt;
+  module.attr("AGES_BYTES") = kAgesBytes;
+  module.attr("AGE_STEP_S") = std::chrono::duration<double>(Ages::kStep).count();
+  module.attr("OUSTED") = kOusted;
   module.attr("EDITION_BYTES") = kEditionBytes;
   module.attr("ROW_BYTES") = kRowBytes;
 
-  py::class_<Link, std::shared_ptr<Link>>(module, "Link").def("is_lost", &Link::is_lost);
+  py::class_<Link, std::shared_ptr<Link>>(module, "Link")
+      .def("is_lost", &Link::is_lost)
+      .def_readonly("ever_registered", &Link::ever_registered);
 
   py::class_<Transfer, SharedTransfer>(module, "Transfer")
       .def(py::init([](const std::shared_ptr<Link>& link, const TableCopy& table, bool write,
@@ -134,8 +183,16 @@ void bind_peers(py::module_& module) {
            [](const Transfer& self) { return self.done ? to_exception(self.error) : py::none(); })
       .def("result", [](const Transfer& self) { return to_bytes(answer_or_throw(self)); });
 
-  py::class_<TableCopy>(module, "TableCopy")
-      .def(py::init<>())
+  py::class_<TableCopy, std::shared_ptr<TableCopy>>(module, "TableCopy")
+      .def(py::init<std::string>())
+      .def_property_readonly("edition",
+                             [](const TableCopy& self) { return py::bytes(self.edition); })
+      .def_readwrite("read_at", &TableCopy::read_at)
+      .def("uses_serials",
+           [](const TableCopy& self, const Numbers& addresses, const Numbers& sizes_bytes,
+              std::uint32_t first, std::uint32_t end) {
+             return self.buffers().uses_serials(addresses, sizes_bytes, first, end);
+           })
       .def("add_rows", [](TableCopy& self,
                           const Transfer& asked) { return self.add_rows(answer_or_throw(asked)); })
       .def("oldest_address", &TableCopy::oldest_address);
@@ -153,10 +210,12 @@ void bind_mooncake(py::module_& module) {
   bind_peers(module);
 
   py::class_<Self>(module, "Engine")
-      .def(py::init([](const OwnedNode& node) { return Self("engine", *node.node()); }))
-      .def("register",
-           [](const Self& self, const OwnedNode& node, const Numbers& addresses,
-              const Numbers& sizes) { return self->buffers.add(*node.node(), addresses, sizes); })
+      .def(py::init([](const OwnedNode& node, double copy_life_s) {
+        return Self("engine", *node.node(), from_seconds(copy_life_s));
+      }))
+      .def("claim", &claim)
+      .def("next_serial", [](const Self& self) { return self->buffers.table().next_serial(); })
+      .def("register", &register_all)
       .def("unregister", &unregister)
       .def("read_bytes",
            [](const Self& self, std::uint64_t address, std::uint64_t size_bytes) {
@@ -172,22 +231,23 @@ void bind_mooncake(py::module_& module) {
              return self->courier.link(*node.node(), must(Address::parse(peer)), RegionKey{table});
            })
       .def("ask", &ask)
-      .def("submit", [](const Self& self, const SharedTransfer& it) { submit(*self, it); })
+      .def("keep_copy",
+           [](const Self& self, Link& link, std::shared_ptr<TableCopy> copy) {
+             self->courier.keep_copy(link, std::move(copy));
+           })
+      .def("kept_copy", [](const Self& self, Link& link) { return self->courier.kept_copy(link); })
+      .def("submit", [](const Self& self, const SharedTransfer& transfer,
+                        std::uint32_t serial) { submit(*self, transfer, serial); })
       .def("carry", &carry)
       .def("cancel",
            [](const Self& self, const SharedTransfer& transfer) {
-             if (!self.closed()) cancel(*std::shared_ptr(self.share()), {&transfer, 1});
+             if (!self.closed()) cancel(*share_of(self), {&transfer, 1});
            })
       .def("unfinished",
            [](const Self& self) {
              return self.closed() ? std::vector<SharedTransfer>{} : self->courier.unfinished();
            })
-      .def("close", [](Self& self) {
-        if (self.closed()) return;
-        self->courier.close();
-        self->buffers.clear();
-        self.close();
-      });
+      .def("close", &shut_down);
 }
 
 }  // namespace stile::python

@@ -203,8 +203,7 @@ class Endpoint(Closing):
 
     def close(self) -> None:
         """Cancels what is outstanding and hangs up. On return every buffer is free."""
-        self._core.close()
-        self._core.forgive_cancellation()
+        self._core.close_as_asked()  # What this cancels is no failure.
         self._work.report()
 
     def __exit__(self, *exception: object) -> None:

@@ -10,6 +10,11 @@ SIZE = 32 * MIB
 PAGE = 4096
 
 
+def outstanding(node):
+    endpoints = node.snapshot().endpoints
+    return sum(it.queued_operations + it.unacknowledged_operations for it in endpoints)
+
+
 class Worker:
     """An engine and a pool of memory, which it leaves to the test to register."""
 

@@ -9,7 +9,7 @@ from unittest import mock
 
 import pytest
 import stile
-from support import MIB, run_program, unheard
+from support import MIB, private_host, run_program, unheard
 
 # Leaves 64 MiB of puts and gets under way between two nodes.
 BUSY = """
@@ -127,6 +127,20 @@ def test_a_name_that_is_claimed_while_its_node_closes_is_given_up(etcd):
     with mock.patch("stile._registry.NameClaim", too_late), pytest.raises(stile.Closed):
         registry.claim(node, "brief")
     assert registry.list() == {}
+
+
+def test_a_service_that_starts_while_its_node_closes_does_not_keep_the_node():
+    node, start = stile.Node(stile.Config.on_host(private_host())), stile._core.LaneWatch
+    config = stile.Config.on_host(node.address.lanes[0])
+
+    def too_late(*arguments):
+        watch = start(*arguments)
+        node.close()  # As another thread might.
+        return watch
+
+    with mock.patch("stile._core.LaneWatch", too_late), pytest.raises(stile.Closed):
+        stile.LaneWatch(node)
+    stile.Node(config).close()  # Its port is free.
 
 
 @pytest.mark.parametrize(

@@ -8,7 +8,7 @@ import threading
 
 import pytest
 import stile
-from engines import PAGE, SIZE, Near
+from engines import PAGE, SIZE, Near, outstanding
 from stile import Fault
 from support import MIB, PATIENCE_S, eventually
 
@@ -92,15 +92,8 @@ def test_an_interrupted_read_leaves_its_buffer_alone_and_fails_no_other_transfer
     near.node.inject(Fault.STALL, direction=stile.Direction.RECEIVED, after_bytes=30_000)
     neighbour = [near.base + SIZE - MIB], [far.base], [MIB]
     neighbour = near.engine.batch_transfer_async_read(far.name, *neighbour)
-    operations = near.node.snapshot().endpoints
-
-    def has_issued_more():
-        def total(endpoints):
-            return sum(it.queued_operations + it.unacknowledged_operations for it in endpoints)
-
-        return total(near.node.snapshot().endpoints) > total(operations) + 1
-
-    with interrupted_once(has_issued_more):
+    before = outstanding(near.node)
+    with interrupted_once(lambda: outstanding(near.node) > before + 1):  # One is a question.
         pages = range(0, 8 * MIB, PAGE)
         ranges = [near.base + at for at in pages], [far.base + at for at in pages]
         near.engine.batch_transfer_sync_read(far.name, *ranges, [PAGE] * len(pages))
@@ -137,7 +130,7 @@ def test_wherever_unregistering_is_interrupted_another_call_finishes_it(near):
 def test_unregistering_that_is_interrupted_in_its_wait_cancels_our_transfers(near, far):
     own = near.engine.allocate_managed_buffer(MIB)
     assert near.write(far.register()) == 0
-    far.process.freeze()
+    near.node.inject(Fault.STALL, direction=stile.Direction.RECEIVED, after_bytes=30_000)
     batch_id = near.engine.batch_transfer_async_read(far.name, [own], [far.base], [MIB])
     regions = near.node.snapshot().regions
     with interrupted_once(lambda: near.node.snapshot().regions < regions):

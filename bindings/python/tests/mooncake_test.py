@@ -1,18 +1,21 @@
 """stile.mooncake, against a peer in another process."""
 
+import contextlib
 import ctypes
 import gc
 import itertools
 import mmap
 import struct
 import threading
+import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 import pytest
 import stile
-from engines import PAGE, SIZE, Far, Near, Worker
+from engines import PAGE, SIZE, Far, Near, Worker, outstanding
 from stile import Fault
 from stile.mooncake import TransferEngine, TransferOpcode
 from support import MIB, eventually, noise, private_host, run_program
@@ -199,18 +202,50 @@ def test_unregistering_stops_a_transfer_in_mid_frame_and_fails_no_other(near, fa
     assert near.status(doomed) == near.engine.transfer_check_status(others[0]) == -1
 
 
-@pytest.mark.parametrize("arrives_bytes", [0, 30_000])
-def test_a_transfer_never_goes_on_into_a_later_registration(near, far, arrives_bytes):
+def test_a_transfer_never_goes_on_into_a_later_registration(near, far):
     assert near.write(far.register()) == 0
-    near.node.inject(Fault.STALL, direction=stile.Direction.SENT, after_bytes=arrives_bytes)
+    near.node.inject(Fault.STALL, direction=stile.Direction.SENT, after_bytes=30_000)
     late = near.submit(far, PAGE, 8 * MIB)
-    eventually(lambda: not arrives_bytes or any(far.read(PAGE, PAGE)))
+    eventually(lambda: any(far.read(PAGE, PAGE)))
     far.unregister()
     before = far.register().read()
     near.node.clear_faults()
     assert near.status(late) == -1
     assert far.read() == before
     assert near.write(far, 16 * MIB) == 0
+
+
+@contextlib.contextmanager
+def held_up(near, call, *arguments):
+    """Another thread is in the call, whose first question to the peer is stalled meanwhile."""
+    with ThreadPoolExecutor(1) as thread:
+        near.node.inject(Fault.STALL, direction=stile.Direction.SENT)
+        code = thread.submit(call, *arguments)
+        eventually(lambda: outstanding(near.node))
+        yield code
+        near.node.clear_faults()
+
+
+def test_a_transfer_that_has_sent_nothing_yet_never_begins_on_a_later_registration(near, far):
+    assert near.write(far.register()) == 0
+    with held_up(near, near.write, far, PAGE, 8 * MIB) as code:
+        time.sleep(1.2)  # Well beyond the half second in which it might be meant for the new one.
+        far.unregister()
+        before = far.register().read()
+    assert code.result() == -1
+    assert far.read() == before
+    assert near.write(far, 16 * MIB) == 0
+
+
+def test_a_transfer_that_waits_for_a_slow_peer_never_takes_a_later_buffer_of_ours(near, far):
+    assert near.engine.send_probe(far.register().name) == 0
+    read = near.engine.transfer_sync_read, far.name, near.base, far.base, PAGE
+    with held_up(near, *read) as code:
+        assert near.engine.unregister_memory(near.base) == 0
+        near.pool[:PAGE] = 7
+        assert near.engine.register_memory(near.base, SIZE) == 0
+    assert code.result() == -1
+    assert (near.pool[:PAGE] == 7).all()
 
 
 def test_an_interrupted_read_is_not_repeated_into_a_later_registration_of_ours(near, far):
@@ -269,11 +304,12 @@ def test_threads_succeed_while_lanes_die_and_a_neighbours_buffer_comes_and_goes(
         for turn in itertools.takewhile(lambda _: not finished.is_set(), itertools.count()):
             near.write(far, SIZE - PAGE)  # It may go either way.
             assert near.write(far.register(SIZE - 2 * PAGE, PAGE), SIZE - 2 * PAGE) == 0
-            request = True, [near.base], [far.base + SIZE - 2 * PAGE], [1]
-            stale = process.bind(process.read_table(process.ask_edition()), request)
+            table = process.read_table(process.ask_edition())
+            ranges = [near.base], [far.base + SIZE - 2 * PAGE], [1]
+            stale = stile._core.Transfer(process.link, table, True, *ranges)
             far.unregister(SIZE - 2 * PAGE)
             assert near.write(far, SIZE - 2 * PAGE) == -1
-            running.core.carry(stale)  # As if it had gone under a transfer.
+            running.core.carry(stale, running.core.next_serial())  # As if it had gone meanwhile.
             assert isinstance(stale.error(), stile.BadKey)
             near.node.inject(Fault.KILL, lane=turn % 3, seconds=0)
             if turn == 30:
@@ -315,8 +351,10 @@ def test_a_transfer_survives_the_loss_of_every_lane_but_the_fallback(near, far):
 def test_a_frozen_peer_fails_only_its_own_transfers_and_works_again_later(near, far, spawn):
     other = Far(spawn).register()
     assert near.write(far.register()) == 0
-    far.process.freeze()
+    near.node.inject(Fault.STALL, direction=stile.Direction.SENT, after_bytes=30_000)
     lost = near.submit(far, 0, MIB)
+    far.process.freeze()
+    near.node.clear_faults()
     assert near.write(other) == 0
     assert near.status(lost) == near.engine.send_probe(far.name) == -1
     far.process.thaw()
@@ -488,6 +526,36 @@ def test_with_etcd_a_dead_peers_name_does_not_lead_to_whoever_has_its_port(spawn
     assert squatter.read() == bytes(SIZE)
 
 
+def test_a_peer_that_has_lost_its_name_sends_those_who_know_it_to_its_successor(spawn, etcd):
+    near, name = Near("127.0.0.1", etcd), private_host()
+    old = Far(spawn, name, etcd).register()
+    old.name = name
+    assert near.write(old) == 0
+    old.process.freeze()
+    new = Far(spawn, name, etcd).register()
+    new.name = name
+    old.process.thaw()
+    eventually(lambda: near.write(old) == -1)
+    assert near.engine.send_probe(name) == near.write(new) == 0
+    assert new.read(0, PAGE) == near.read(0, PAGE)
+
+
+def test_what_is_known_of_a_peer_that_goes_unused_is_let_go(far):
+    limits = {"_COPY_LIFE_S": 0.01, "_MANY_NAMES": 2, "_NAME_LIFE_S": 0}
+    with mock.patch.multiple("stile.mooncake._running", **limits):
+        near = Near()
+        running = near.engine._running()
+        assert near.write(far.register()) == 0
+        link = running.peer(far.name)._process.link
+        eventually(lambda: time.sleep(0.05) or running.core.kept_copy(link) is None)
+        assert near.write(far) == 0
+        del link
+        for _ in range(10):
+            passing = Worker()
+            assert near.engine.send_probe(passing.name) == 0
+        assert len(near.node.snapshot().endpoints) <= 4 * 3
+
+
 def test_a_fork_and_an_exit_with_a_transfer_in_flight_are_clean():
     output = run_program(
         """
@@ -542,7 +610,8 @@ def test_an_exit_waits_for_what_a_thread_has_submitted(far, ending):
 
 
 def test_an_exit_reports_a_failure_whose_status_was_not_taken(far):
+    hinder = "hinder = lambda node: node.inject(Fault.STALL, after_bytes=30_000)"
     run_program(
-        f"{submitter(far.register())}hinder = lambda node: node.inject(Fault.STALL); start()",
+        f"{submitter(far.register())}{hinder}; start()",
         stderr=r"1 transfer\(s\) failed, and nobody took their status: peer_failed: .*\n",
     )

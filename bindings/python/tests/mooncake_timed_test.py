@@ -2,6 +2,7 @@
 
 import logging
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -49,6 +50,22 @@ def test_a_dead_peer_gives_its_verdict_in_two_seconds_also_when_it_is_looked_for
         assert code == -1 and took_s < VERDICT_S + LATENESS_S
 
 
+def test_a_short_pause_neither_fails_a_sound_transfer_nor_lets_a_bad_one_by(near, far):
+    assert near.write(far.register(0, PAGE).register(PAGE, PAGE), 0, 2 * PAGE) == 0
+    far.unregister(0)
+    far.register(0, PAGE).process.freeze()
+    threading.Timer(0.8, far.process.thaw).start()
+    assert near.write(far) == 0
+
+    before = far.read(0, 2 * PAGE)
+    near.pool[:] = 7
+    far.unregister(PAGE)
+    far.process.freeze()
+    threading.Timer(0.8, far.process.thaw).start()
+    assert near.write(far, 0, 2 * PAGE) == -1
+    assert far.read(0, 2 * PAGE) == before
+
+
 def test_no_thread_waits_longer_for_a_dead_peer_because_others_keep_trying(near, spawn):
     far = Far(spawn, private_host()).register()
     assert near.write(far) == 0
@@ -80,6 +97,25 @@ def test_the_batches_of_a_process_that_has_gone_do_not_hold_up_its_successor(spa
             code, took_s = timed(near.write, new.register(offset, PAGE), offset)
             assert code == 0 and took_s < VERDICT_S / 2
         assert status.result() == -1
+
+
+def test_a_search_for_a_process_that_has_gone_fails_no_transfer_to_its_successor(spawn, etcd):
+    near, name = Near("127.0.0.1", etcd), private_host()
+    Far(spawn, name, etcd).process.kill()
+    found = threading.Event()
+
+    def keep_probing():
+        while not found.is_set():
+            near.engine.send_probe(name)
+
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(keep_probing)
+        try:
+            new = Far(spawn, name, etcd).register()
+            new.name = name
+            assert near.write(new) == 0
+        finally:
+            found.set()
 
 
 def test_no_transfer_to_a_known_peer_waits_out_an_etcd_that_hangs(spawn, etcd_server):

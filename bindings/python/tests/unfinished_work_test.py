@@ -165,6 +165,14 @@ def test_what_a_closed_node_cancelled_is_logged_only_when_its_operation_goes_uns
     assert "cancelled" in caplog.text
 
 
+def test_closing_an_endpoint_reports_what_its_node_has_cancelled(pair, caplog):
+    pair.origin.inject(stile.Fault.STALL)
+    held = hand_off(pair.peer, pair.at)
+    pair.origin.close()
+    pair.peer.close()
+    assert held.done() and "cancelled" in caplog.text
+
+
 def test_the_end_of_an_endpoints_block_waits_for_its_work(pair):
     with pair.origin.connect(pair.target.address) as peer:
         stall_briefly(pair.origin)

@@ -11,7 +11,6 @@ from checker.timeline import Timeline
 
 from .window import BLANK
 
-ENGINE_QUESTION_NS = 500 * MS  # After this a transfer goes ahead with what was last known.
 SHUTTING_NS = 1000 * MS  # One that waited for the network would wait out an outage of 1.5 s.
 
 
@@ -161,16 +160,6 @@ def _was_cut_off(run, transfer):
     )
 
 
-def _engines_own_reason(run, transfer):
-    """The one that mooncake.md adds to the transport's."""
-    begin = transfer.begin
-    earlier = [each for each in run.neighbours(transfer) if each.finish.at_ns < begin.at_ns]
-    known = any(each.ok and each.begin.window == begin.window for each in earlier)
-    if not known and transfer.begun_ns - begin.at_ns >= ENGINE_QUESTION_NS:
-        return "a new registration, and a slow answer"
-    return None
-
-
 def reason_for_failing(run, transfer):
     window, code, at_ns = run.window_of(transfer), transfer.finish.code, transfer.finish.at_ns
     if code == "interrupted":
@@ -187,7 +176,7 @@ def reason_for_failing(run, transfer):
         return "the first since a restart"
     if code in ("failed", "peer_failed") and _was_cut_off(run, transfer):
         return "two seconds without a lane"
-    return None if transfer.plain else _engines_own_reason(run, transfer)
+    return None
 
 
 def nothing_fails_without_a_reason(run):

@@ -16,10 +16,6 @@ Failure unregistered(Errc code, const char* side, std::uint64_t address, std::ui
 
 }  // namespace
 
-void AddressMap::insert(std::uint64_t address, std::uint64_t size_bytes, RegionKey key) {
-  buffers_.insert_or_assign(address, Buffer{size_bytes, key});
-}
-
 bool AddressMap::overlaps(std::uint64_t address, std::uint64_t size_bytes) const {
   auto next = buffers_.upper_bound(address);
   if (next != buffers_.end() && next->first - address < size_bytes) return true;
@@ -56,6 +52,19 @@ std::set<std::uint64_t> AddressMap::holders(std::span<const Put> pieces) const {
     }
   }
   return starts;
+}
+
+bool AddressMap::uses_serials(const Numbers& addresses, const Numbers& sizes_bytes,
+                              std::uint32_t first, std::uint32_t end) const {
+  require_equal_lengths(addresses, addresses, sizes_bytes);
+  bool found = false;
+  for (std::size_t at = 0; at < addresses.size(); ++at) {
+    walk(addresses[at], sizes_bytes[at],
+         [&](RemoteAddress inside, std::uint64_t done, std::uint64_t /*step*/) {
+           found |= has_serial(addresses[at] + done - inside.offset, first, end);
+         });
+  }
+  return found;
 }
 
 Batch AddressMap::translate(const Numbers& local, const Numbers& remote,

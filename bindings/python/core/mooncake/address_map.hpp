@@ -15,9 +15,10 @@ class AddressMap {
   struct Buffer {
     std::uint64_t size_bytes;
     RegionKey key;
+    std::uint32_t serial;  ///< The order of registration. It wraps around.
   };
 
-  void insert(std::uint64_t address, std::uint64_t size_bytes, RegionKey key);
+  void insert(std::uint64_t address, Buffer buffer) { buffers_.insert_or_assign(address, buffer); }
   void erase(std::uint64_t address) { buffers_.erase(address); }
   /// Moves all of the other's buffers here, which takes no memory.
   void merge(AddressMap& other) { buffers_.merge(other.buffers_); }
@@ -26,6 +27,14 @@ class AddressMap {
 
   /// Where the buffers start that the pieces' local bytes lie in. Throws if one lies in none.
   [[nodiscard]] std::set<std::uint64_t> holders(std::span<const Put> pieces) const;
+
+  /// Whether the buffer that starts there has a serial number from `first` up to `end`.
+  [[nodiscard]] bool has_serial(std::uint64_t start, std::uint32_t first, std::uint32_t end) const {
+    return buffers_.at(start).serial - first < end - first;
+  }
+  /// The same, of any buffer that these ranges cross.
+  [[nodiscard]] bool uses_serials(const Numbers& addresses, const Numbers& sizes_bytes,
+                                  std::uint32_t first, std::uint32_t end) const;
 
   /// Pairs local addresses, which the caller answers for, with those of this map. A range that
   /// runs on into the next buffer is cut there. Throws not_found if one byte lies in none.

@@ -32,7 +32,8 @@ bool Buffers::add(Node& node, const Numbers& addresses, const Numbers& sizes_byt
     const std::uint64_t size_bytes = sizes_bytes[at];
     Region region = open(node, address, size_bytes);
     if (map_.overlaps(address, size_bytes) || map.overlaps(address, size_bytes)) return false;
-    map.insert(address, size_bytes, region.handle().key);
+    const auto serial = static_cast<std::uint32_t>(table_.next_serial() + at);
+    map.insert(address, {size_bytes, region.handle().key, serial});
     registrations.emplace(address, Registration{std::move(region)});
   }
   table_.reserve(addresses.size());

@@ -22,6 +22,7 @@ class Buffers {
   void clear() noexcept;
 
   [[nodiscard]] const AddressMap& map() const { return map_; }
+  [[nodiscard]] Table& table() { return table_; }
 
  private:
   struct Registration {

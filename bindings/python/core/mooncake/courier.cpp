@@ -7,7 +7,8 @@
 
 namespace stile::python {
 
-Courier::Courier() : thread_(start_thread([this] { run(); })) {}
+Courier::Courier(Ages& ages, std::chrono::nanoseconds copy_life)
+    : ages_(ages), copy_life_(copy_life), thread_(start_thread([this] { run(); })) {}
 
 std::shared_ptr<Link> Courier::link(Node& node, const Address& address, RegionKey table) {
   const std::lock_guard lock(mutex_);
@@ -20,6 +21,30 @@ std::shared_ptr<Link> Courier::link(Node& node, const Address& address, RegionKe
   auto link = std::make_shared<Link>(node, address, table, mailbox_);
   links_.emplace(table, link);
   return link;
+}
+
+void Courier::keep_copy(Link& link, std::shared_ptr<TableCopy> copy) {
+  const std::lock_guard lock(mutex_);
+  if (!link.copy || link.copy->read_at <= copy->read_at) link.copy.swap(copy);
+  link.copy_was_used = true;
+  if (drop_at_ != Clock::time_point::max()) return;
+  drop_at_ = Clock::now() + copy_life_;
+  wake();
+}
+
+std::shared_ptr<TableCopy> Courier::kept_copy(Link& link) const {
+  const std::lock_guard lock(mutex_);
+  link.copy_was_used = true;
+  return link.copy;
+}
+
+void Courier::drop_unused_copies(Clock::time_point now) noexcept {
+  if (now < drop_at_) return;
+  drop_at_ = Clock::time_point::max();
+  for (const auto& [table, link] : links_) {
+    if (!std::exchange(link->copy_was_used, false)) link->copy.reset();
+    if (link->copy) drop_at_ = now + copy_life_;
+  }
 }
 
 void Courier::submit(const SharedTransfer& transfer) {
@@ -64,12 +89,17 @@ bool Courier::deliver_some() noexcept {
 void Courier::run() {
   for (;;) {
     const std::uint32_t seen = mailbox_->doorbell.rings();
+    const Clock::time_point now = Clock::now();
+    Clock::time_point next = ages_.refresh(now);
     {
       const std::lock_guard lock(mutex_);
       if (closed_) return;
+      drop_unused_copies(now);
+      next = std::min(next, drop_at_);
       if (deliver_some()) continue;
     }
-    mailbox_->doorbell.wait(seen, std::chrono::nanoseconds::max());
+    const bool is_idle = next == Clock::time_point::max();
+    mailbox_->doorbell.wait(seen, is_idle ? std::chrono::nanoseconds::max() : next - now);
   }
 }
 

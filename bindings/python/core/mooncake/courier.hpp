@@ -14,13 +14,20 @@ namespace stile::python {
 
 class Courier {
  public:
-  Courier();
+  /// It also keeps the `ages` up to date. A copy of a table lasts one or two `copy_life`s unused.
+  Courier(Ages& ages, std::chrono::nanoseconds copy_life);
   Courier(const Courier&) = delete;
   Courier& operator=(const Courier&) = delete;
   ~Courier() { close(); }
 
   /// There is one for each process, by however many names it goes.
   [[nodiscard]] std::shared_ptr<Link> link(Node& node, const Address& address, RegionKey table);
+
+  /// In place of any older one.
+  void keep_copy(Link& link, std::shared_ptr<TableCopy> copy);
+  [[nodiscard]] std::shared_ptr<TableCopy> kept_copy(Link& link) const;
+  /// Has the thread look again at what is due.
+  void wake() const { mailbox_->doorbell.ring(); }
 
   /// If it throws, nothing was sent.
   void submit(const SharedTransfer& transfer);
@@ -32,12 +39,18 @@ class Courier {
   void close() noexcept;
 
  private:
+  using Clock = Ages::Clock;
+
   void run();
   bool deliver_some() noexcept;
+  void drop_unused_copies(Clock::time_point now) noexcept;
 
+  Ages& ages_;
+  const std::chrono::nanoseconds copy_life_;
   const std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   mutable std::mutex mutex_;
   std::map<RegionKey, std::shared_ptr<Link>> links_;
+  Clock::time_point drop_at_ = Clock::time_point::max();
   bool closed_ = false;
   std::thread thread_;
 };

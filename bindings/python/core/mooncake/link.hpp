@@ -16,7 +16,9 @@
 #include <vector>
 
 #include "batch.hpp"
+#include "ranges.hpp"
 #include "stile/node.hpp"
+#include "table.hpp"
 
 namespace stile::python {
 
@@ -55,6 +57,12 @@ class Link {
   Link(Node& node, const Address& address, RegionKey table, std::shared_ptr<Mailbox> mailbox);
   Link(const Link&) = delete;
   Link& operator=(const Link&) = delete;
+
+  /// All that the process has been seen to register. Only the interpreter's lock guards it.
+  Ranges ever_registered;
+  /// The newest of its table, until that has gone unused for a while.
+  std::shared_ptr<TableCopy> copy;
+  bool copy_was_used = false;
 
   /// Its key is random, so it also tells a process from its successor.
   [[nodiscard]] RegionKey table() const { return table_; }

@@ -61,12 +61,22 @@ void Table::Unmap::operator()(std::byte* memory) const {
 
 Table::Table(Node& node)
     : memory_(map_zeros()),
-      region_(must(node.register_region({memory_.get(), kTableBytes}, Rights::read))) {
+      region_(must(node.register_region({memory_.get(), kTableBytes}, Rights::read))),
+      ages_(std::span<std::uint32_t, Ages::kWords>(
+          reinterpret_cast<std::uint32_t*>(memory_.get() + kAgesAt), Ages::kWords)) {
   must(node.publish(kTableName, region_.handle().to_string()));
 }
 
 std::byte* Table::at(std::uint32_t row) const {
   return memory_.get() + kEditionBytes + row * kRowBytes;
+}
+
+std::atomic_ref<std::uint64_t> Table::edition() const {
+  return std::atomic_ref(*reinterpret_cast<std::uint64_t*>(memory_.get()));
+}
+
+void Table::set_ousted(bool ousted) noexcept {
+  ousted ? edition().fetch_or(kOusted) : edition().fetch_and(~kOusted);
 }
 
 void Table::reserve(std::size_t rows) {
@@ -84,13 +94,14 @@ std::uint32_t Table::add(std::uint64_t address, const RegionHandle& handle) noex
   vacated_.pop_back();
   Row row{address, handle.size_bytes, handle.key, serial_++};
   row.checksum = checksum_of(row);
+  ages_.note(serial_);
   std::memcpy(at(place), &row, sizeof row);
   return place;
 }
 
 void Table::remove(std::uint32_t row) noexcept {
   at(row)[offsetof(Row, checksum)] ^= std::byte{0xFF};
-  std::atomic_ref(*reinterpret_cast<std::uint64_t*>(memory_.get())).store(++edition_);
+  edition().fetch_add(1);
   vacated_.push_back(row);
   std::ranges::push_heap(vacated_, std::greater{});
 }
@@ -101,7 +112,7 @@ bool TableCopy::add_rows(std::span<const std::byte> rows) {
     std::memcpy(&row, rows.data(), sizeof row);
     if (row == Row{}) return false;
     if (row.checksum != checksum_of(row)) continue;
-    buffers_.insert(row.address, row.size_bytes, row.key);
+    buffers_.insert(row.address, {row.size_bytes, row.key, row.serial});
     if (oldest_address_ && oldest_serial_ <= row.serial) continue;
     oldest_address_ = row.address;
     oldest_serial_ = row.serial;

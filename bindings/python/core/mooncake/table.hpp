@@ -5,14 +5,17 @@
 // it is read fails its checksum and is left out, which is right: it was coming or going anyway.
 //
 // Before the rows comes the edition, a count of removals. While it stays the same, every row that
-// a reader has is still right.
+// a reader has is still right. After the rows come their ages.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "address_map.hpp"
+#include "ages.hpp"
 #include "stile/node.hpp"
 
 namespace stile::python {
@@ -21,7 +24,11 @@ inline constexpr std::string_view kTableName = "mooncake.buffers.2";
 inline constexpr std::size_t kEditionBytes = 8;
 inline constexpr std::size_t kRowBytes = 32;
 inline constexpr std::size_t kMaxRows = 1 << 20;  // Pages that are never touched take no memory.
-inline constexpr std::size_t kTableBytes = kEditionBytes + kMaxRows * kRowBytes;
+inline constexpr std::size_t kAgesAt = kEditionBytes + kMaxRows * kRowBytes;
+inline constexpr std::size_t kAgesBytes = Ages::kWords * sizeof(std::uint32_t);
+inline constexpr std::size_t kTableBytes = kAgesAt + kAgesBytes;
+/// A bit of the edition: another process has taken this one's name.
+inline constexpr std::uint64_t kOusted = std::uint64_t{1} << 63;
 
 /// This process's own.
 class Table {
@@ -34,6 +41,12 @@ class Table {
   /// Says which row it has taken.
   [[nodiscard]] std::uint32_t add(std::uint64_t address, const RegionHandle& handle) noexcept;
   void remove(std::uint32_t row) noexcept;
+  /// That of the next row to be added.
+  [[nodiscard]] std::uint32_t next_serial() const { return serial_; }
+
+  // For any thread.
+  void set_ousted(bool ousted) noexcept;
+  [[nodiscard]] Ages& ages() { return ages_; }
 
  private:
   struct Unmap {
@@ -41,10 +54,11 @@ class Table {
   };
 
   [[nodiscard]] std::byte* at(std::uint32_t row) const;
+  [[nodiscard]] std::atomic_ref<std::uint64_t> edition() const;
 
   std::unique_ptr<std::byte, Unmap> memory_;
   Region region_;
-  std::uint64_t edition_ = 0;
+  Ages ages_;
   std::uint32_t serial_ = 0;
   std::uint32_t rows_ever_used_ = 0;
   std::vector<std::uint32_t> vacated_;  // A heap, with the lowest row on top.
@@ -53,6 +67,11 @@ class Table {
 /// What has been read of a peer's.
 class TableCopy {
  public:
+  explicit TableCopy(std::string its_edition) : edition(std::move(its_edition)) {}
+
+  const std::string edition;  ///< As it was before the first row was read.
+  double read_at = 0;         ///< When the last was, by Python's clock.
+
   /// False if the table ends among them.
   bool add_rows(std::span<const std::byte> rows);
 

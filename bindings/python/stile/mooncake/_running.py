@@ -6,6 +6,7 @@ import logging
 import mmap
 import operator
 import os
+import time
 from collections.abc import Sequence
 
 from .. import InvalidArgument, Node, _core, _waiting, _work
@@ -13,6 +14,12 @@ from . import _search, _setup
 from ._peer import Peer
 
 log = logging.getLogger("stile.mooncake")
+
+# A copy of a peer's table is dropped when it has gone unused for once or twice as long as this.
+_COPY_LIFE_S = 20
+# The rest of what is known of a name is small, and guards against restarts and late bytes. It is
+# forgotten only when there are so many names, and this one has gone unused for so long.
+_MANY_NAMES, _NAME_LIFE_S = 1024, 3600
 
 
 class NotRegistered(InvalidArgument):
@@ -36,10 +43,10 @@ class Running(_work.Work):
         self._pid = os.getpid()
         if self._registry is not None:
             self.node.publish(_search.OWN_NAME, local_hostname)  # Before the table can be seen.
-        self.core = _core.Engine(self.node._core)
+        self.core = _core.Engine(self.node._core, _COPY_LIFE_S)
         super().__init__(self.node)
         if self._registry is not None:
-            self._registry.claim(self.node, local_hostname)
+            self.core.claim(self._registry._core, self.node._core, local_hostname)
 
     def __del__(self) -> None:
         """The caller may free registered memory as soon as it has dropped the engine."""
@@ -52,9 +59,15 @@ class Running(_work.Work):
                 self.node.close()
 
     def peer(self, name: str) -> Peer:
-        if name not in self._peers:
-            self._peers.setdefault(name, Peer(self.node, self.core, name, self._registry))
-        return self._peers[name]
+        now = time.monotonic()
+        if (peer := self._peers.get(name)) is None:
+            if len(self._peers) >= _MANY_NAMES:
+                for other, known in self._peers.copy().items():
+                    if now - known.used_at > _NAME_LIFE_S:
+                        self._peers.pop(other, None)
+            peer = self._peers.setdefault(name, Peer(self.node, self.core, name, self._registry))
+        peer.used_at = now
+        return peer
 
     def register(self, addresses: Sequence[int], sizes: Sequence[int]) -> None:
         """All of them, or none."""

@@ -20,7 +20,7 @@ _EVERY_S = 0.1
 
 class Found(NamedTuple):
     address: Address
-    table_key: int
+    table: RegionHandle
 
 
 def look(node: Node, registry: Registry | None, name: str) -> Found:
@@ -31,7 +31,7 @@ def look(node: Node, registry: Registry | None, name: str) -> Found:
         raise PeerFailed(f"peer {name} has gone, and {other} has its port {address.lanes[0]}")
     if _core.TABLE_NAME not in published:
         raise NotFound(f"peer {name} is not a Mooncake engine")
-    return Found(address, RegionHandle.parse(published[_core.TABLE_NAME]).key)
+    return Found(address, RegionHandle.parse(published[_core.TABLE_NAME]))
 
 
 class Search:

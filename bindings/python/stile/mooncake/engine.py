@@ -5,12 +5,13 @@ from __future__ import annotations
 import enum
 import functools
 import itertools
+import time
 from collections.abc import Callable, Sequence
 from typing import ParamSpec
 
 from .. import Closed, Error, InvalidArgument, NotFound, NotHostMemory, _core, _waiting
 from .._values import expect
-from ._peer import Request
+from ._process import Request
 from ._running import NotRegistered, Overlap, Running, log
 
 __all__ = ["TransferEngine", "TransferOpcode"]
@@ -239,8 +240,9 @@ class TransferEngine:
     ) -> int:
         """Writes or reads many ranges, as `opcode` says."""
         running = self._running()
+        serial = running.core.next_serial()  # It is not meant for what we register from now on.
         transfer = _bind(running, target_hostname, buffers, peer_buffer_addresses, lengths, opcode)
-        running.core.carry(transfer)
+        running.core.carry(transfer, serial)
         transfer.result()
         return 0
 
@@ -294,11 +296,12 @@ class TransferEngine:
     ) -> int:
         """Starts to write or read many ranges, as `opcode` says."""
         running = self._running()
+        serial = running.core.next_serial()
         transfer = _bind(running, target_hostname, buffers, peer_buffer_addresses, lengths, opcode)
         batch_id = next(self._batch_ids)
         try:
             running.batches[batch_id] = transfer
-            running.core.submit(transfer)
+            running.core.submit(transfer, serial)
         except BaseException:  # Without its id, the caller could never wait for it.
             running.core.cancel(transfer)
             running.batches.pop(batch_id, None)
@@ -347,7 +350,7 @@ def _bind(
     opcode: int,
 ) -> _core.Transfer:
     write = TransferOpcode(opcode) is TransferOpcode.Write
-    request = Request(write, list(local), list(remote), list(sizes))
+    request = Request(write, list(local), list(remote), list(sizes), time.monotonic())
     return running.peer(expect(str, name)).bind(request)
 
 
