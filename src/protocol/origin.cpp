@@ -109,6 +109,7 @@ void Origin::handle_issued(Instant now) {
 void Origin::handle_lanes(const std::vector<bool>& fallbacks, Instant now) {
   STILE_CHECK(!fallbacks.empty() && fallbacks.size() <= kMaxLanes);
   dialer_.reshape(fallbacks, now);
+  streams_.close_those_of_gone_lanes();
   if (queue_.waiting()) tend_lanes(now);
   follow_up();
 }

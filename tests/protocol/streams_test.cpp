@@ -353,5 +353,17 @@ TEST(StreamsSetTo, OneNeverOpenThoughTheyWouldHelp) {
   EXPECT_EQ(rig.counters().streams_opened, 0U);
 }
 
+TEST(StreamsOfALaneThatIsGone, AreClosedWithIt) {
+  CoreBoundRig rig(16, /*streams=*/3);
+  const auto beyond_the_first = [&] {
+    return std::ranges::count_if(rig.extra_streams(), [](const auto* stream) {
+      return stream->lane != 0 && !stream->channel->is_closed();
+    });
+  };
+  ASSERT_TRUE(rig.train_until([&] { return beyond_the_first() > 0; }));
+  rig.from.origin.handle_lanes({false}, rig.from.now);
+  EXPECT_EQ(beyond_the_first(), 0);
+}
+
 }  // namespace
 }  // namespace stile::protocol

@@ -137,6 +137,14 @@ void ExtraStreams::close_spent() {
   }
 }
 
+void ExtraStreams::close_those_of_gone_lanes() {
+  for (Path& stream : paths_.extra_streams()) {
+    if (stream.current != nullptr && paths_[stream.current->lane].gone) {
+      paths_.hang_up(*stream.current);
+    }
+  }
+}
+
 void ExtraStreams::close_all() {
   for (Path& stream : paths_.extra_streams()) {
     if (stream.current != nullptr) paths_.hang_up(*stream.current);

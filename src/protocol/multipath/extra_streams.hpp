@@ -23,6 +23,7 @@ class ExtraStreams {
   void observe_progress(std::size_t bytes, Instant now);
   /// Those that are silent, or are no longer wanted and have finished their work.
   void close_spent();
+  void close_those_of_gone_lanes();
   void close_all();
 
   [[nodiscard]] bool carry() const {
