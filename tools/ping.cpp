@@ -10,6 +10,7 @@
 #include <future>
 #include <map>
 #include <system_error>
+#include <thread>
 
 #include "stile/node.hpp"
 
@@ -20,10 +21,14 @@ using Clock = std::chrono::steady_clock;
 using Milliseconds = std::chrono::duration<double, std::milli>;
 
 constexpr std::chrono::milliseconds kLookEvery{5};
+constexpr std::chrono::seconds kLongestWait{2};
+constexpr auto kForever = std::chrono::nanoseconds::max();
+constexpr const char* kTimedOut = "timed out: no answer in 2 s";
 
-/// The configuration may be that of a running agent, whose ports are taken.
+/// The configuration may be that of a running agent, whose ports and cores are its own.
 void free_ports(std::vector<LaneConfig>& lanes) {
   for (LaneConfig& lane : lanes) {
+    lane.cores.clear();
     for (std::string* text : {&lane.listen, &lane.advertise}) {
       if (!text->empty()) *text = text->substr(0, text->rfind(':')) + ":0";
     }
@@ -46,7 +51,7 @@ Result<Milliseconds> round_trip(Node& node, Endpoint& endpoint) {
     if (done && done->code != Errc::peer_failed) return fail(done->code);
     const std::string error = node.snapshot().endpoints.at(0).lanes.at(0).last_error;
     if (done || is_conclusive(error)) {
-      return fail(Errc::peer_failed, error.empty() ? "timed out: no answer in 2 s" : error);
+      return fail(Errc::peer_failed, error.empty() ? kTimedOut : error);
     }
   }
 }
@@ -62,8 +67,30 @@ Result<LaneConfig> way_out(const Snapshot& ours, const LaneSnapshot& theirs) {
   return LaneConfig{SocketAddress{port.address->ip}.to_string()};
 }
 
-Result<std::string> ping_lane(Config config, const Result<LaneConfig>& from, SocketAddress to,
-                              unsigned count) {
+/// Whoever has a port answers to an address of that port alone. So this seeks the peer's whole
+/// address there, as an endpoint would. Its other lanes are called fallbacks, so that this one is
+/// dialled first, and they may do the work if it is refused.
+Status check_who_answers(Node& node, Address peer, const SocketAddress& to) {
+  for (LaneAddress& lane : peer.lanes) lane.fallback = lane.socket != to;
+  const CompletionQueue completions;
+  Endpoint endpoint = node.connect(peer, completions);
+  // A refusal is not final: behind a relay, the first lane may have to answer before this one can.
+  for (const auto until = Clock::now() + kLongestWait;; std::this_thread::sleep_for(kLookEvery)) {
+    const bool failed = !endpoint.ping(Tag{}) || !completions.wait(kForever).value().ok();
+    const EndpointSnapshot state = node.snapshot().endpoints.at(0);
+    const auto found = std::ranges::find(state.peer.lanes, to, &LaneAddress::socket);
+    if (found == state.peer.lanes.end()) {
+      return fail(Errc::peer_failed, "the peer no longer has this port");
+    }
+    const LaneSnapshot& lane = state.lanes.at(found - state.peer.lanes.begin());
+    if (lane.state == LaneState::up) return {};
+    if (!failed && Clock::now() < until) continue;
+    return fail(Errc::peer_failed, lane.last_error.empty() ? kTimedOut : lane.last_error);
+  }
+}
+
+Result<std::string> ping_lane(Config config, const Result<LaneConfig>& from, const Address& peer,
+                              SocketAddress to, unsigned count) {
   if (!from) return tl::unexpected(from.error());
   config.lanes = {*from};
   auto node = Node::start(config);
@@ -82,6 +109,8 @@ Result<std::string> ping_lane(Config config, const Result<LaneConfig>& from, Soc
     }
     times_ms.push_back(time->count());
   }
+  endpoint.close();
+  if (auto same = check_who_answers(*node, peer, to); !same) return tl::unexpected(same.error());
   std::ranges::sort(times_ms);
   return fmt::format("{:.3f} ms (min {:.3f}, max {:.3f}, to connect {:.3f})", times_ms[count / 2],
                      times_ms.front(), times_ms.back(), first->count());
@@ -151,7 +180,8 @@ Status run_ping(Config config, std::string_view peer, unsigned count) {
   std::size_t width = 0;
   for (const LaneAddress& lane : address->lanes) {
     const auto from = way_out(ours, ours.endpoints.at(0).lanes[results.size()]);
-    results.push_back(std::async(std::launch::async, ping_lane, config, from, lane.socket, count));
+    results.push_back(
+        std::async(std::launch::async, ping_lane, config, from, *address, lane.socket, count));
     width = std::max(width, lane.socket.to_string().size());
   }
   std::size_t working = 0;

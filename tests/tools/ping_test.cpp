@@ -109,6 +109,31 @@ TEST_F(Ping, TakesTheKeyAndHostsFromTheFileOfARunningAgent) {
               AllOf(HasSubstr("ok"), Not(HasSubstr("failed"))));
 }
 
+TEST_F(Ping, FailsALaneAtWhichAnotherNodeAnswers) {
+  // The agent has the second port of an address whose node is gone.
+  const Outcome outcome = run_stile({"ping", "127.255.255.200:1," + lane(1)});
+  EXPECT_EQ(outcome.exit_code, 1);
+  EXPECT_THAT(outcome.out, fails(1, "another node, " + lane(0)));
+
+  const ScratchDirectory other;
+  const RunningAgent neighbour(agent_in(other));
+  Address mixed = agent.address;
+  mixed.lanes[3] = neighbour.address.lanes[3];
+  EXPECT_THAT(run_stile({"ping", mixed.to_string()}).out,
+              AllOf(works(0), works(1), works(2), ContainsRegex("lane 3 .* failed +another node")));
+}
+
+TEST_F(Ping, PaysNoHeedToTheCoresInTheFile) {
+  const auto file = directory.write("agent.toml", R"(
+    [[lane]]
+    listen = "127.0.0.1:0"
+    cores = "1022"
+    [[lane]]
+    listen = "127.0.0.2:0"
+    cores = "1023")");
+  EXPECT_THAT(run_stile({"ping", "-c", file, agent.address.to_string()}), ExitedCleanly());
+}
+
 TEST_F(Ping, IsToldWhatIsWrongWithItsArguments) {
   EXPECT_THAT(run_stile({"ping"}), Complained(2, "peer"));
   EXPECT_THAT(run_stile({"ping", "-n", "0", lane(0)}), Complained(2, "--count"));
