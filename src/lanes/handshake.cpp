@@ -19,6 +19,7 @@ constexpr char kDiallerLabel = 'D';
 constexpr char kAcceptorLabel = 'A';
 
 constexpr Handshake::Magic kMagicOfVersion1 = {'S', 'T', 'I', 'L', 'E', '\n', 1, 0};
+constexpr std::uint16_t kFirstVersionWithClaims = 5;
 
 template <typename Message>
 MutableBytes room_for(Message& message) {
@@ -69,9 +70,10 @@ Address unpack(const Handshake::Lanes& packed) {
   return address;
 }
 
-bool once_had(const Credentials& node, const Address& address) {
+template <typename Matches>
+bool once_had(const Credentials& node, const Matches& matches) {
   for (const Credentials* old = node.earlier; old != nullptr; old = old->earlier) {
-    if (old->identity.address == address) return true;
+    if (matches(old->identity.address)) return true;
   }
   return false;
 }
@@ -110,7 +112,8 @@ Handshake::Handshake(Role role, const Credentials& credentials, const Setting& s
     reply_.response = {.name = credentials.identity.name(),
                        .dialled = setting.sought.dialled,
                        .alias = setting.sought.alias,
-                       .sought = pack(setting.sought.address)};
+                       .sought = pack(setting.sought.address),
+                       .claim = setting.sought.claim};
     input_ = room_for(challenge_);
   } else {
     output_ = bytes_of(challenge_);
@@ -156,6 +159,7 @@ Status Handshake::handle_opening() {
   version_ = highest;
 
   if (role_ == Role::dialler) {
+    if (version_ < kFirstVersionWithClaims) reply_.response.claim = {};
     reply_.response.mac = response_mac();
     reply_.response.checksum = checksum_of(reply_.response);
     output_ = bytes_of(reply_);
@@ -174,17 +178,18 @@ Status Handshake::handle_response() {
 
   const bool has_key = same(response.mac, response_mac());
   if (has_key) {
-    const Sought sought{response.dialled, unpack(response.sought), response.alias};
-    verdict_ = {.address = pack(credentials_.identity.address),
-                .lane = static_cast<std::uint8_t>(credentials_.identity.place_of(lane_)),
-                .recognition = recognise(credentials_.identity, local_, sought),
-                .outgrown = once_had(credentials_, sought.address)};
+    verdict_ = judge(response);
     verdict_.mac = verdict_mac();
   }
   verdict_.checksum = checksum_of(verdict_);
   output_ = bytes_of(verdict_);
 
   if (!has_key) return wrong_key();
+  if (verdict_.lacks_claim != 0) {
+    return fail(Errc::not_found,
+                fmt::format("{} is looking for a name that this node has not claimed",
+                            response.name.to_string()));
+  }
   if (verdict_.recognition == Recognition::someone_else) {
     return fail(Errc::not_found,
                 fmt::format("{} is looking for {}, which no longer has this port",
@@ -194,12 +199,31 @@ Status Handshake::handle_response() {
   return {};
 }
 
+Handshake::Verdict Handshake::judge(const Response& response) const {
+  const Identity& self = credentials_.identity;
+  const Sought sought{response.dialled, unpack(response.sought), response.alias, response.claim};
+  const ClaimedNames* claimed = credentials_.claimed;
+  const bool lacks_claim = version_ >= kFirstVersionWithClaims && sought.claim != NameDigest() &&
+                           (claimed == nullptr || !claimed->has(sought.claim));
+  const bool named_before =
+      once_had(credentials_, [&](const Address& old) { return names(sought.address, old); });
+  return {
+      .address = pack(self.address),
+      .lane = static_cast<std::uint8_t>(self.place_of(lane_)),
+      .recognition =
+          lacks_claim ? Recognition::someone_else : recognise(self, local_, sought, named_before),
+      .outgrown = once_had(credentials_, [&](const Address& old) { return old == sought.address; }),
+      .lacks_claim = lacks_claim};
+}
+
 Status Handshake::handle_verdict() {
   if (verdict_.checksum != checksum_of(verdict_)) return fail_as_damaged();
   if (!same(verdict_.mac, verdict_mac())) return wrong_key();
   if (verdict_.recognition == Recognition::someone_else) {
-    return fail(Errc::not_found, fmt::format("another node, {}, answers at this port",
-                                             verdict_.address.sockets[0].to_string()));
+    return fail(Errc::not_found,
+                fmt::format("another node, {}, answers at this port{}",
+                            verdict_.address.sockets[0].to_string(),
+                            verdict_.lacks_claim != 0 ? ", and has not claimed the name" : ""));
   }
   step_ = Step::done;
   return {};
@@ -211,7 +235,8 @@ tl::unexpected<Error> Handshake::fail_as_damaged() {
 }
 
 Answerer Handshake::answerer() const {
-  return {unpack(verdict_.address), verdict_.lane, verdict_.recognition, verdict_.outgrown != 0};
+  return {unpack(verdict_.address), verdict_.lane, verdict_.recognition, verdict_.outgrown != 0,
+          reply_.response.claim != NameDigest()};
 }
 
 // Both openings are under it, so whoever narrows a range to force a downgrade is found out.

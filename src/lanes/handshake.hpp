@@ -30,7 +30,7 @@ namespace stile::lanes {
 /// The defaults are what this build speaks; docs/protocol.md says how to add one.
 struct Versions {
   std::uint16_t lowest = 4;
-  std::uint16_t highest = 4;
+  std::uint16_t highest = 5;
 };
 
 struct Credentials {
@@ -38,6 +38,7 @@ struct Credentials {
   Identity identity;
   Versions versions;
   const Credentials* earlier = nullptr;  ///< With an address that the node had before, and so on.
+  const ClaimedNames* claimed = nullptr;
 };
 
 /// What a dialler learns of the node that admitted it.
@@ -45,7 +46,8 @@ struct Answerer {
   Address address;
   unsigned lane = 0;  ///< The one of those that took the connection.
   Recognition recognition{};
-  bool outgrown = false;  ///< The address that was sought was once the whole of its own.
+  bool outgrown = false;   ///< The address that was sought was once the whole of its own.
+  bool has_claim = false;  ///< A name was sought, and it has claimed that.
 };
 
 class Handshake {
@@ -81,7 +83,7 @@ class Handshake {
     SocketAddress dialled;
     SocketAddress alias;
     Lanes sought;
-    std::array<std::uint8_t, 6> unused{};
+    NameDigest claim{};  ///< Zeros before version 5.
     Mac mac{};
     std::uint64_t checksum = 0;
   };
@@ -91,7 +93,7 @@ class Handshake {
     std::uint8_t lane = 0;
     Recognition recognition{};
     std::uint8_t outgrown = 0;
-    std::uint8_t unused = 0;
+    std::uint8_t lacks_claim = 0;  ///< That is why it is someone else. Zero before version 5.
     Mac mac{};
     std::uint64_t checksum = 0;
   };
@@ -139,6 +141,7 @@ class Handshake {
 
   [[nodiscard]] Status handle_opening();
   [[nodiscard]] Status handle_response();
+  [[nodiscard]] Verdict judge(const Response& response) const;
   [[nodiscard]] Status handle_verdict();
   [[nodiscard]] tl::unexpected<Error> fail_as_damaged();
   [[nodiscard]] Mac response_mac() const;

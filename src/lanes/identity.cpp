@@ -1,13 +1,12 @@
 #include "lanes/identity.hpp"
 
 #include <algorithm>
+#include <cstring>
+
+#include "lanes/seal.hpp"
 
 namespace stile::lanes {
 namespace {
-
-bool has(const Address& node, const SocketAddress& socket) {
-  return std::ranges::count(node.lanes, socket, &LaneAddress::socket) > 0;
-}
 
 /// The node's address as one who goes by where it listens would write it. A wildcard
 /// stands for whichever host `address` has for that port.
@@ -22,7 +21,43 @@ Address as_bound(const Identity& self, const Address& address) {
   return bound;
 }
 
+/// A node that has restarted without some of its cards has only part of the address that it had.
+/// That address, in turn, may be from when another card was missing.
+bool is_left_of(const Identity& self, const Address& address) {
+  if (self.awaited_ports.empty()) return false;
+  if (names(self.address, address)) return true;
+  std::vector<std::uint16_t> awaited = self.awaited_ports;
+  for (const LaneAddress& lane : address.lanes) {
+    if (has(self.address, lane.socket)) continue;
+    const auto port = std::ranges::find(awaited, lane.socket.port);
+    if (port == awaited.end()) return false;
+    awaited.erase(port);
+  }
+  return true;
+}
+
 }  // namespace
+
+NameDigest digest_of(std::string_view name) {
+  const std::uint64_t sum = checksum(std::as_bytes(std::span(name))) | 1U;
+  NameDigest digest;
+  std::memcpy(digest.data(), &sum, digest.size());
+  return digest;
+}
+
+void ClaimedNames::add(const NameDigest& name) {
+  const std::lock_guard lock(mutex_);
+  names_.insert(name);
+}
+
+bool ClaimedNames::has(const NameDigest& name) const {
+  const std::lock_guard lock(mutex_);
+  return names_.contains(name);
+}
+
+bool has(const Address& node, const SocketAddress& socket) {
+  return std::ranges::count(node.lanes, socket, &LaneAddress::socket) > 0;
+}
 
 bool names(const Address& address, const Address& node) {
   if (address.lanes.empty()) return true;
@@ -32,12 +67,11 @@ bool names(const Address& address, const Address& node) {
                              [&](const LaneAddress& lane) { return has(node, lane.socket); });
 }
 
-Recognition recognise(const Identity& self, const SocketAddress& local, const Sought& sought) {
+Recognition recognise(const Identity& self, const SocketAddress& local, const Sought& sought,
+                      bool named_before) {
   const bool advertised = has(self.address, sought.dialled);
   if (!advertised && sought.dialled != local) return Recognition::translated;
-  // A node that has restarted without its first port has only some of the address that it had.
-  const bool part_of_it = self.incomplete && names(self.address, sought.address);
-  if (sought.alias != self.name() && !part_of_it &&
+  if (!named_before && !has(self.address, sought.alias) && !is_left_of(self, sought.address) &&
       !names(sought.address, advertised ? self.address : as_bound(self, sought.address))) {
     return Recognition::someone_else;
   }

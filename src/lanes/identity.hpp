@@ -5,18 +5,40 @@
 // node says "that is not me" only if it was dialled at a socket of its own.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <mutex>
+#include <set>
+#include <string_view>
 #include <vector>
 
 #include "stile/address.hpp"
 
 namespace stile::lanes {
 
+/// Stands for a name in the registry. Zeros stand for none.
+using NameDigest = std::array<std::uint8_t, 6>;
+
+[[nodiscard]] NameDigest digest_of(std::string_view name);
+
+/// The names that a node has claimed. None is ever dropped: a node that has lost a name still
+/// serves the endpoints that found it by that. Any thread may use it.
+class ClaimedNames {
+ public:
+  void add(const NameDigest& name);
+  [[nodiscard]] bool has(const NameDigest& name) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::set<NameDigest> names_;
+};
+
 /// What a node knows of itself.
 struct Identity {
   Address address;                       ///< As advertised. Its first lane is the node's name.
   std::vector<SocketAddress> listening;  ///< Where each lane is bound.
-  bool incomplete = false;  ///< Some of its lanes have no address yet, and are left out.
+  /// The TCP ports of the lanes that have no address yet, and are left out. Zero for "any".
+  std::vector<std::uint16_t> awaited_ports{};
   /// By the node's own number for a lane: where that is in `address`, if not in the same place.
   std::vector<std::uint8_t> places{};
 
@@ -35,7 +57,8 @@ struct Identity {
 struct Sought {
   SocketAddress dialled;
   Address address;      ///< With no lanes, anyone will do.
-  SocketAddress alias;  ///< The name of a node known to be behind `address`, or zeros.
+  SocketAddress alias;  ///< Whoever has this lane will do too. Or zeros.
+  NameDigest claim{};   ///< Whoever it is must have claimed this name, if there is one.
 };
 
 enum class Recognition : std::uint8_t {
@@ -45,12 +68,15 @@ enum class Recognition : std::uint8_t {
   translated,  ///< Reached through a relay or NAT, so there is no telling.
 };
 
+[[nodiscard]] bool has(const Address& node, const SocketAddress& socket);
+
 /// An address names the node whose first lane is its first, whatever has become of the
 /// other ports, and the node that has every one of its lanes.
 [[nodiscard]] bool names(const Address& address, const Address& node);
 
-/// `local` is the acceptor's end of the connection.
+/// `local` is the acceptor's end of the connection. `named_before` says that the address which is
+/// sought names one that the node had earlier in this run.
 [[nodiscard]] Recognition recognise(const Identity& self, const SocketAddress& local,
-                                    const Sought& sought);
+                                    const Sought& sought, bool named_before);
 
 }  // namespace stile::lanes

@@ -115,6 +115,7 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   auto agent = std::make_unique<Agent>();
   Context& context = *agent->context;
   context.editions.common.key = config.key.value_or(ClusterKey());
+  context.editions.common.claimed = &context.claimed;
   context.tuning.streams = config.streams;
   context.zero_copy = config.zero_copy;
   context.queue_depth = config.queue_depth;
@@ -137,6 +138,7 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
 }
 
 Agent::~Agent() {
+  context->stopping.request_stop();
   keeper_.reset();
   // Closing an endpoint may have to wait for a thread to finish a write.
   while (const auto endpoint = context->roster.any_endpoint()) endpoint->close();

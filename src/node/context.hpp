@@ -2,8 +2,10 @@
 #pragma once
 
 #include <memory>
+#include <stop_token>
 
 #include "lanes/fault_table.hpp"
+#include "node/address_book.hpp"
 #include "node/connection_cap.hpp"
 #include "node/editions.hpp"
 #include "node/lane_news.hpp"
@@ -27,6 +29,9 @@ struct Context {
   std::size_t queue_depth = 0;
   std::chrono::system_clock::time_point started_at = std::chrono::system_clock::now();
 
+  std::stop_source stopping;  ///< Requested as the node begins to stop.
+  lanes::ClaimedNames claimed;
+  AddressBook address_book;
   Editions editions;
   PortTable ports;
   std::shared_ptr<RegionTable> regions = std::make_shared<RegionTable>();

@@ -4,7 +4,8 @@
 
 namespace stile::node {
 
-void Editions::issue(std::span<const std::optional<Lane>> lanes) {
+void Editions::issue(std::span<const std::optional<Lane>> lanes,
+                     std::vector<std::uint16_t> awaited_ports) {
   const auto is_there = [](const std::optional<Lane>& lane) { return lane.has_value(); };
   if (!first_lane_) first_lane_ = std::ranges::find_if(lanes, is_there) - lanes.begin();
 
@@ -22,7 +23,7 @@ void Editions::issue(std::span<const std::optional<Lane>> lanes) {
   for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
     if (lane != *first_lane_) list(lane);
   }
-  identity.incomplete = !std::ranges::all_of(lanes, is_there);
+  identity.awaited_ports = std::move(awaited_ports);
   // An address must have a fabric lane. Until there is one, the first stands in for it.
   if (std::ranges::all_of(listed, &LaneAddress::fallback)) {
     list(*first_lane_);
@@ -30,9 +31,20 @@ void Editions::issue(std::span<const std::optional<Lane>> lanes) {
   }
 
   if (!all_.front().identity.address.lanes.empty()) edition.earlier = &all_.front();
-  const auto known = std::ranges::find(all_, identity, &lanes::Credentials::identity);
-  const auto* issued = known != all_.end() ? &*known : &all_.emplace_front(std::move(edition));
-  current_.store(issued, std::memory_order_release);
+  const auto first_with_it = [&](auto end) {
+    return std::ranges::find(all_.cbegin(), end, identity, &lanes::Credentials::identity);
+  };
+  // Peers may still go by any address that the node has had, so an edition that does not know of
+  // them all is not used again.
+  const auto outdated = std::next(last_novel_);
+  auto issued = first_with_it(outdated);
+  if (issued == outdated) {
+    const bool novel = first_with_it(all_.cend()) == all_.cend();
+    all_.push_front(std::move(edition));
+    issued = all_.cbegin();
+    if (novel) last_novel_ = issued;
+  }
+  current_.store(&*issued, std::memory_order_release);
 }
 
 }  // namespace stile::node

@@ -2,7 +2,7 @@
 // interface or subnet gets one.
 //
 // Node::address() and every handshake hold a reference, from any thread. So an edition is
-// never changed or freed, and there is one for each address that the node has ever had.
+// never changed or freed, and there is one or a few for each address that the node has ever had.
 #pragma once
 
 #include <atomic>
@@ -30,11 +30,13 @@ class Editions {
   }
 
   /// From one thread at a time. At least one lane must be there, and none may go.
-  void issue(std::span<const std::optional<Lane>> lanes);
+  void issue(std::span<const std::optional<Lane>> lanes, std::vector<std::uint16_t> awaited_ports);
 
  private:
   std::forward_list<lanes::Credentials> all_{lanes::Credentials{}};
   std::atomic<const lanes::Credentials*> current_{&all_.front()};
+  /// The newest whose address was new. It and those after it know of every address so far.
+  std::forward_list<lanes::Credentials>::const_iterator last_novel_ = all_.begin();
   /// The first lane of an address is the node's name, so the one that began there stays there.
   std::optional<std::size_t> first_lane_;
 };

@@ -67,9 +67,15 @@ Endpoint Node::connect(const Address& peer) {
 }
 
 Endpoint Node::connect(const Address& peer, const CompletionQueue& completions) {
+  return connect_to_claimant(peer, completions, {});
+}
+
+Endpoint Node::connect_to_claimant(const Address& peer, const CompletionQueue& completions,
+                                   std::string_view claim) {
   // What is made from something inherited is inherited too. With no address it takes no lock.
   const Birth birth = agent_.inherited() ? agent_.birth() : completions.queue_.birth();
-  node::PeerLanes lanes(birth.inherited() ? Address() : peer);
+  node::PeerLanes lanes(birth.inherited() ? Address() : peer, node::PeerLanes::Purpose::work,
+                        claim.empty() ? lanes::NameDigest() : lanes::digest_of(claim));
   return Endpoint(
       node::Outbound::open(agent_->context, std::move(lanes), completions.queue_.share()), birth);
 }

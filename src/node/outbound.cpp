@@ -35,6 +35,7 @@ std::string_view noun(protocol::wire::Opcode opcode) {
 std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, PeerLanes peer,
                                          std::shared_ptr<Completions> completions) {
   const Status valid = peer.given().validate();
+  if (valid) peer.guess(context->address_book, *context->ports.states());
   const std::vector<bool> fallbacks = valid ? peer.fallbacks() : std::vector{false};
 
   auto outbound = std::make_shared<Outbound>(std::move(context), std::move(peer), fallbacks,
@@ -260,12 +261,17 @@ std::string_view Outbound::lane_error(std::size_t lane) const {
   return (starved_lanes_ >> lane & 1U) != 0 ? kOutOfMemory : std::string_view();
 }
 
-void Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
+bool Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
+                                     const SocketAddress& dialled,
                                      const lanes::Answerer& answerer) const {
   // One that has been given up may tell of a process that is no more.
-  if (channel.is_closed()) return;
-  auto layout = outbound_.peer_.hear(channel.lane, answerer);
-  if (!layout) return;
+  if (channel.is_closed()) return true;
+  if (const Status vetted = outbound_.peer_.vet(dialled, answerer); !vetted) {
+    note_lane_error(channel.lane, vetted.error().message());
+    return false;
+  }
+  auto layout = outbound_.peer_.hear(dialled, answerer, outbound_.context_->address_book);
+  if (!layout) return true;
   // All the room first, so that the three agree on the lanes even if memory runs out.
   const std::vector<bool> fallbacks = layout->fallbacks();
   outbound_.health_.grow(fallbacks.size());
@@ -273,6 +279,7 @@ void Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
   outbound_.peer_.adopt(std::move(*layout));
   outbound_.origin_.handle_lanes(fallbacks, clock_now());
   pair(*outbound_.context_->ports.states());
+  return true;
 }
 
 // In this order, so that whoever sees a completion also finds its error, and the

@@ -36,8 +36,10 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
 
     protocol::Origin* operator->() const { return &outbound_.origin_; }
     [[nodiscard]] const PeerLanes& peer() const { return outbound_.peer_; }
-    void note_answerer(const protocol::OriginChannel& channel,
-                       const lanes::Answerer& answerer) const;
+    /// False if it is not to be taken for the peer.
+    [[nodiscard]] bool note_answerer(const protocol::OriginChannel& channel,
+                                     const SocketAddress& dialled,
+                                     const lanes::Answerer& answerer) const;
     /// Pairs the peer's lanes with our ports as they are now.
     void pair(const PortStates& own) const {
       outbound_.partners_.update(outbound_.pairing(own), outbound_.origin_);

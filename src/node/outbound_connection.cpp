@@ -86,16 +86,17 @@ bool OutboundConnection::has_a_sure_sibling(const PortStates& own, const ports::
   return false;
 }
 
-// Only now may it be known which of whose lanes this is.
-void OutboundConnection::meet(const lanes::Answerer& answerer) {
+// Only now may it be known which of whose lanes this is. False if it is not the peer's.
+bool OutboundConnection::meet(const lanes::Answerer& answerer) {
   lanes::Path path = link_->stream().path();
   {
     const auto origin = access();
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
-    origin.note_answerer(channel_, answerer);
+    if (!origin.note_answerer(channel_, dialled_, answerer)) return false;
     path = {origin.partner(channel_.lane).value_or(path.lane), origin.peer().name()};
   }
   link_->identify(path);
+  return true;
 }
 
 // Left as it is, a connection that was made as a fallback's might be taken for a fabric
@@ -112,7 +113,9 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
     set_lane(link_->stream().path().lane);
     turn.move = channel_.is_extra() ? Move::out : Move::home;
   }
-  if (const auto answerer = link_->take_answerer()) meet(*answerer);
+  if (const auto answerer = link_->take_answerer(); answerer && !meet(*answerer)) {
+    return {.over = true};
+  }
   const Instant until = clock_now() + kLongTurn;
   for (int round = 0; round < kRoundsPerTurn; ++round) {
     woken_ = false;

@@ -29,7 +29,7 @@ class OutboundConnection final : public Connection {
 
   [[nodiscard]] bool dial();
   [[nodiscard]] bool has_a_sure_sibling(const PortStates& own, const ports::Port& port);
-  void meet(const lanes::Answerer& answerer);
+  [[nodiscard]] bool meet(const lanes::Answerer& answerer);
   [[nodiscard]] bool has_moved(const Outbound::Access& origin) const;
   [[nodiscard]] Step write(Turn& turn);
   [[nodiscard]] Step read(Turn& turn);

@@ -1,15 +1,45 @@
 #include "node/peer_lanes.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+
+#include "lanes/ports/pairing.hpp"
 
 namespace stile::node {
 namespace {
 
+using lanes::has;
 using lanes::Recognition;
 using protocol::LaneId;
 
 bool is_loopback(const LaneAddress& lane) {
   return lane.socket.is_loopback();
+}
+
+unsigned place_of(const SocketAddress& socket, const Address& address) {
+  const auto found = std::ranges::find(address.lanes, socket, &LaneAddress::socket);
+  return static_cast<unsigned>(found - address.lanes.begin());
+}
+
+/// Each of our ports leaves by its own network, and no subnet says which reaches `to`.
+bool is_routed(const PortStates& own, const SocketAddress& to) {
+  const ports::Port& first = own.ports.front();
+  bool crosses = false;
+  bool differ = false;
+  for (const ports::Port& port : own.ports) {
+    if (port.subnet && port.subnet->holds(to)) return false;
+    crosses |= ports::crosses(port, own.host, to);
+    differ |= !port.address || !first.address || port.address->ip != first.address->ip;
+  }
+  return crosses && differ;
+}
+
+/// A node serves whoever comes in by any of its ports, whatever number they have for that lane.
+Address from_every_port(const PortStates& own, const SocketAddress& to) {
+  Address ways;
+  for (const ports::Port& port : own.ports) ways.lanes.push_back({to, port.fallback});
+  return ways;
 }
 
 }  // namespace
@@ -20,45 +50,113 @@ std::vector<bool> Layout::fallbacks() const {
   return kinds;
 }
 
-PeerLanes::PeerLanes(Address given, Answerers answerers)
+PeerLanes::PeerLanes(Address given, Purpose purpose, lanes::NameDigest claim)
     : given_(std::move(given)),
-      answerers_(answerers),
-      follows_(given_.lanes.size() == 1),
-      layout_{given_} {}
+      purpose_(purpose),
+      claim_(claim),
+      follows_(is_lone() && purpose != Purpose::address),
+      layout_{given_, 0, given_.lanes.empty() ? SocketAddress() : first()} {}
 
-// What was given is known to work, though the peer may advertise that lane otherwise.
+void PeerLanes::guess(const AddressBook& book, const PortStates& own) {
+  if (!is_lone() || own.ports.empty()) return;
+  guessing_ = true;
+  const std::optional<Address> known = book.find(first());
+  const unsigned place = known ? place_of(first(), *known) : 0;
+  if (purpose_ == Purpose::address) {
+    layout_.address = from_every_port(own, first());
+    std::vector<LaneAddress>& ways = layout_.address.lanes;
+    for (std::size_t at = 0; known && at < known->lanes.size() && ways.size() < kMaxLanes; ++at) {
+      if (at != place) ways.push_back(known->lanes[at]);
+    }
+  } else if (known && ports::pair_lanes(own.ports, *known)[place]) {
+    // The rest may be out of date, so the lane that was given has to be one that is dialled.
+    layout_ = {*known, place, first()};
+  } else if (is_routed(own, first())) {
+    layout_.address = from_every_port(own, first());
+  }
+}
+
 const SocketAddress& PeerLanes::socket(LaneId lane) const {
-  return (lane == LaneId{0} ? given_.lanes.front() : address().lanes[number(lane)]).socket;
+  return lane == LaneId{0} ? layout_.anchor : address().lanes[number(lane)].socket;
 }
 
 lanes::Sought PeerLanes::sought(LaneId lane) const {
-  return {.dialled = socket(lane),
-          .address = answerers_ == Answerers::named ? given_ : Address(),
-          .alias = alias_};
+  lanes::Sought sought{.dialled = socket(lane), .alias = alias_, .claim = claim_};
+  if (!follows_ || guessing_) {
+    sought.address = given_;
+  } else if (is_lone() && lane == LaneId{0}) {
+    sought.address.lanes = {{layout_.anchor}};
+  } else {
+    // What has been learnt, since the peer may come back without the lane that was given. But it
+    // is that lane, and not the peer's first, that says who it is if nothing else is the same.
+    sought.address = address();
+    std::swap(sought.address.lanes.front(), sought.address.lanes[layout_.first_given]);
+    if (alias_ == SocketAddress() && (is_lone() || layout_.anchor != first())) {
+      sought.alias = first();
+    }
+  }
+  return sought;
 }
 
-std::optional<Layout> PeerLanes::hear(LaneId lane, const lanes::Answerer& answerer) {
+Status PeerLanes::vet(const SocketAddress& dialled, const lanes::Answerer& answerer) {
+  if (dialled == layout_.anchor) return {};
   const Address& told = answerer.address;
-  if (answerers_ == Answerers::anyone || !told.validate()) return std::nullopt;
+  const SocketAddress name = told.lanes.empty() ? dialled : told.lanes.front().socket;
+  // It once had that lane, but whoever has it now is the one that is meant.
+  if (guessing_ && !has(told, first())) {
+    return fail(Errc::not_found, fmt::format("{} answers at this port, and no longer has {}",
+                                             name.to_string(), first().to_string()));
+  }
+  if (purpose_ == Purpose::work || answerer.recognition != Recognition::translated ||
+      answerer.has_claim || name == alias_ ||
+      std::ranges::any_of(given_.lanes, [&](const auto& lane) { return has(told, lane.socket); })) {
+    return {};
+  }
+  // One relay may lead astray. Two that lead to the same node are believed.
+  if (name == behind_relay_ && dialled != relay_) return {};
+  relay_ = dialled;
+  behind_relay_ = name;
+  return fail(Errc::not_found,
+              fmt::format("a relay leads to {}, and no other lane confirms that it is the peer",
+                          name.to_string()));
+}
+
+std::optional<Layout> PeerLanes::hear(const SocketAddress& dialled, const lanes::Answerer& answerer,
+                                      AddressBook& book) {
+  const Address& told = answerer.address;
+  if (!told.validate()) return std::nullopt;
   // With only its first lane behind a relay, a peer looks like a neighbour on the others.
   // So whoever is behind the first is taken at those too.
-  if (lane == LaneId{0}) {
+  const bool at_anchor = dialled == layout_.anchor;
+  if (at_anchor) {
     const bool is_own = answerer.recognition == Recognition::advertised;
     alias_ = is_own ? SocketAddress() : told.lanes.front().socket;
   }
+  follows_ |= purpose_ != Purpose::address && (told == given_ || answerer.outgrown);
 
-  follows_ |= told == given_ || answerer.outgrown;
-  if (!follows_ || told == address()) return std::nullopt;
   // Its lanes would go round the relay, or be out of reach, or lead to this machine.
-  const LaneAddress& first = given_.lanes.front();
   if (answerer.recognition == Recognition::translated) return std::nullopt;
-  if (!is_loopback(first) && std::ranges::any_of(told.lanes, is_loopback)) return std::nullopt;
+  if (!first().is_loopback() && std::ranges::any_of(told.lanes, is_loopback)) return std::nullopt;
+  if (has(told, dialled)) book.note(dialled, told);
+  if (!follows_) return std::nullopt;
+  guessing_ = false;
+  return told == address() ? std::nullopt : lay_out(at_anchor, answerer);
+}
 
-  const auto found = std::ranges::find(told.lanes, first.socket, &LaneAddress::socket);
-  auto place = static_cast<unsigned>(found - told.lanes.begin());
-  if (found == told.lanes.end() && lane == LaneId{0}) place = answerer.lane;
-  if (place >= told.lanes.size()) return std::nullopt;
-  return Layout{told, place};
+std::optional<Layout> PeerLanes::lay_out(bool at_anchor, const lanes::Answerer& answerer) const {
+  const Address& told = answerer.address;
+  for (const SocketAddress& anchor : {first(), layout_.anchor}) {
+    if (has(told, anchor)) return Layout{told, place_of(anchor, told), anchor};
+  }
+  if (at_anchor) {
+    if (answerer.lane >= told.lanes.size()) return std::nullopt;
+    return Layout{told, answerer.lane, layout_.anchor};
+  }
+  // That card has been renumbered. With fewer lanes it is only missing, and is waited for.
+  if (!has(address(), layout_.anchor) || told.lanes.size() < address().lanes.size()) {
+    return std::nullopt;
+  }
+  return Layout{told, layout_.first_given, told.lanes[layout_.first_given].socket};
 }
 
 }  // namespace stile::node

@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "lanes/handshake.hpp"
+#include "node/address_book.hpp"
+#include "node/port_table.hpp"
 #include "protocol/ids.hpp"
 #include "stile/address.hpp"
 
@@ -20,6 +22,9 @@ namespace stile::node {
 struct Layout {
   Address address;
   unsigned first_given = 0;  ///< Its place in `address`.
+  /// Where it is dialled: as it was given, though the peer may advertise it otherwise, until the
+  /// peer's card is renumbered.
+  SocketAddress anchor{};
 
   /// From a LaneId to a place in `address`, or back.
   [[nodiscard]] unsigned trade(unsigned at) const {
@@ -33,14 +38,22 @@ struct Layout {
 /// Under the endpoint's lock, except given().
 class PeerLanes {
  public:
-  /// Who may answer at the address's ports.
-  enum class Answerers : std::uint8_t { named, anyone };
+  enum class Purpose : std::uint8_t {
+    work,      ///< Its handles are good at one node alone, so the wrong one can do none of it.
+    question,  ///< Any node could answer, so it must be clear that the right one has.
+    address,   ///< The question of what its lanes are. They are not followed.
+  };
 
-  explicit PeerLanes(Address given, Answerers answerers = Answerers::named);
+  /// With a `claim`, only a node that has claimed that name will do.
+  explicit PeerLanes(Address given, Purpose purpose = Purpose::work, lanes::NameDigest claim = {});
+
+  /// Before the first dial. To one lane that was given alone, adds other ways to the node that has
+  /// it: the lanes that it last told of, or the same lane from our other ports.
+  void guess(const AddressBook& book, const PortStates& own);
 
   /// Never changes. It is what says who the peer is.
   [[nodiscard]] const Address& given() const { return given_; }
-  /// The lanes that are in use: as given, until the peer has said otherwise.
+  /// The lanes that are in use: as given or guessed, until the peer has said otherwise.
   [[nodiscard]] const Address& address() const { return layout_.address; }
   [[nodiscard]] const SocketAddress& name() const { return address().lanes.front().socket; }
 
@@ -53,15 +66,28 @@ class PeerLanes {
   [[nodiscard]] const SocketAddress& socket(protocol::LaneId lane) const;
   [[nodiscard]] lanes::Sought sought(protocol::LaneId lane) const;
 
-  /// A node has admitted a connection of this lane. Gives the layout to adopt, if it is new.
-  [[nodiscard]] std::optional<Layout> hear(protocol::LaneId lane, const lanes::Answerer& answerer);
+  /// A node has admitted a connection. Says why it is not to be taken for the peer, if it is not.
+  [[nodiscard]] Status vet(const SocketAddress& dialled, const lanes::Answerer& answerer);
+  /// Of one that has been vetted. Gives the layout to adopt, if it is new.
+  [[nodiscard]] std::optional<Layout> hear(const SocketAddress& dialled,
+                                           const lanes::Answerer& answerer, AddressBook& book);
   void adopt(Layout&& layout) noexcept { layout_ = std::move(layout); }
 
  private:
+  [[nodiscard]] const SocketAddress& first() const { return given_.lanes.front().socket; }
+  [[nodiscard]] bool is_lone() const { return given_.lanes.size() == 1; }
+  [[nodiscard]] std::optional<Layout> lay_out(bool at_anchor,
+                                              const lanes::Answerer& answerer) const;
+
   const Address given_;
-  const Answerers answerers_;
+  const Purpose purpose_;
+  const lanes::NameDigest claim_;
   bool follows_;
-  SocketAddress alias_;  // Who last answered at the first given lane, if that is not its own.
+  bool guessing_ = false;  // No handshake has yet borne the layout out.
+  SocketAddress alias_;    // Who last answered at the anchor, if that is not its own.
+  // The last relay that led to a node with nothing to show that it is the peer, and that node.
+  SocketAddress relay_;
+  SocketAddress behind_relay_;
   Layout layout_;
 };
 

@@ -176,14 +176,18 @@ void PortKeeper::publish(ports::Host host, std::vector<Port> ports) {
 
 void PortKeeper::issue_address() {
   std::vector<std::optional<Editions::Lane>> lanes(lanes_.size());
+  std::vector<std::uint16_t> awaited_ports;
   for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
-    if (!lanes_[lane].listener) continue;
+    if (!lanes_[lane].listener) {
+      awaited_ports.push_back(names_[lane].tcp_port);
+      continue;
+    }
     const SocketAddress listening = lanes_[lane].listener->socket().local_address();
     SocketAddress advertised = names_[lane].advertise.value_or(listening);
     if (advertised.port == 0) advertised.port = listening.port;
     lanes[lane] = {{advertised, names_[lane].fallback}, listening};
   }
-  context_.editions.issue(lanes);
+  context_.editions.issue(lanes, std::move(awaited_ports));
   directory_.publish_address(context_.address());
 }
 

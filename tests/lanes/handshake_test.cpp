@@ -41,7 +41,8 @@ class InMemory : public Handshakes {
 
   /// Carries a byte at a time, for as long as there are any.
   void shake(const Meddler& meddle = [](Role, MutableBytes, std::size_t) {}) {
-    const Handshake::Setting setting{.sought = {kAcceptors.lanes[2].socket, kAcceptors}, .lane = 2};
+    const Handshake::Setting setting{.sought = {kAcceptors.lanes[2].socket, kAcceptors, {}, claim},
+                                     .lane = 2};
     dialler.reset(new End{{Role::dialler, of_dialler, setting}});
     acceptor.reset(new End{{Role::acceptor, of_acceptor, setting}});
     for (int round = 0; round < 2; ++round) {
@@ -50,6 +51,7 @@ class InMemory : public Handshakes {
     }
   }
 
+  NameDigest claim{};
   std::unique_ptr<End> dialler;
   std::unique_ptr<End> acceptor;
 
@@ -74,6 +76,29 @@ TEST_F(InMemory, TheDiallerLearnsTheAcceptorsLanesAndWhichOneItReached) {
   ASSERT_TRUE(dialler->handshake.admitted() && acceptor->handshake.admitted());
   EXPECT_EQ(dialler->handshake.answerer().address, kAcceptors);
   EXPECT_EQ(dialler->handshake.answerer().lane, 2U);
+}
+
+TEST_F(InMemory, ANameIsSoughtOnlyIfBothEndsSpeakVersionFive) {
+  ClaimedNames claimed;
+  claimed.add(digest_of("decode-2"));
+  of_acceptor.claimed = &claimed;
+  claim = digest_of("decode-1");
+  shake();
+  EXPECT_THAT(dialler->error, HasSubstr("has not claimed the name"));
+  EXPECT_FALSE(acceptor->handshake.admitted());
+
+  for (Credentials* old : {&of_dialler, &of_acceptor}) {
+    old->versions = {4, 4};
+    shake();
+    ASSERT_TRUE(dialler->handshake.admitted() && acceptor->handshake.admitted());
+    EXPECT_FALSE(dialler->handshake.answerer().has_claim);
+    old->versions = {};
+  }
+
+  claimed.add(claim);
+  shake();
+  ASSERT_TRUE(dialler->handshake.admitted() && acceptor->handshake.admitted());
+  EXPECT_TRUE(dialler->handshake.answerer().has_claim);
 }
 
 TEST_F(InMemory, ADiallerWithoutTheKeyIsToldNoLaneAndIsNotTakenForDamage) {

@@ -1,5 +1,6 @@
 // An endpoint talks to the node that its address names, whoever else has come by its ports.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <list>
 
@@ -122,9 +123,37 @@ TEST_F(Identity, AnySelectionOfANodesLanesNamesIt) {
   }
 }
 
-TEST_F(Identity, ResolveTakesAnyAnswerIfNoNodeHasThePortsGiven) {
-  const Node peer = start("peer", {{1, 1}});
-  EXPECT_EQ(must(origin.resolve(old.to_string())), peer.address());
+TEST_F(Identity, ResolveDoesNotGiveANeighbourThatHasOneOfThePortsGiven) {
+  const Node neighbour = start("neighbour", {{1, 1}});
+  EXPECT_THAT(origin.resolve(old.to_string()),
+              FailsWith(Errc::peer_failed, "answers at this port"));
+}
+
+// Expected to fail. By ports alone this cannot be told from a restart of the peer, which must work.
+TEST_F(Identity, KnownIssueANewcomerOnADeadNodesFirstPortAnswersForItsBareAddress) {
+  const Node newcomer = start("newcomer", {{0, 0}});
+  const auto answer = origin.lookup(old, "who");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(answer), "answer");
+}
+
+TEST_F(Identity, ARelayThatLeadsToAnotherNodeAnswersNoQuestionWhileTheFirstLaneIsOut) {
+  Node peer = start("peer", config_for(old));
+  const Node other = start("other", {});
+  const Address address = forwarded({{old.lanes[0], other.address().lanes[1]}}, {1});
+  for (int round = 0; round < 50; ++round) ASSERT_EQ(must(origin.lookup(address, "who")), "peer");
+  must(peer.inject({.action = FaultAction::drop, .lane = 0}));
+  EXPECT_THAT(origin.lookup(address, "who"), FailsWith(Errc::peer_failed, "relay"));
+  EXPECT_THAT(origin.resolve(address.to_string()), FailsWith(Errc::peer_failed, "relay"));
+}
+
+TEST_F(Identity, BehindRelaysTwoLanesDoForAQuestionWithoutTheFirstAndOneForWork) {
+  Node peer = start("peer", config_for(old));
+  const Address address = forwarded(old, {0, 1, 2, 3});
+  for (const unsigned at : {0, 1}) must(peer.inject({.action = FaultAction::drop, .lane = at}));
+  EXPECT_EQ(must(origin.lookup(address, "who")), "peer");
+  must(peer.inject({.action = FaultAction::drop, .lane = 2}));
+  Endpoint endpoint = origin.connect(address);
+  EXPECT_EQ(ping(endpoint), Errc::ok);
 }
 
 TEST_F(Identity, APeerMayBeBehindRelaysThatItKnowsNothingOf) {

@@ -146,5 +146,37 @@ TEST_F(Learning, AChoiceOfSeveralLanesIsKeptTo) {
   }
 }
 
+TEST_F(Learning, ALaneThatIsOutLeadsToTheOthersOfAPeerThatTheNodeHasMet) {
+  must(peer->publish("who", "peer"));
+  for (const unsigned lane : {kFallbackLane, 0U, 1U}) {
+    const Address given = only(peer->address(), lane);
+    peer->clear_faults();
+    endpoint = origin.connect({{given.lanes[0], given.lanes[0]}});
+    ASSERT_EQ(ping(), Errc::ok);
+    must(peer->inject({.action = FaultAction::drop, .lane = lane}));
+    endpoint = origin.connect(given);
+    EXPECT_EQ(ping(), Errc::ok) << "lane " << lane;
+    EXPECT_EQ(must(origin.lookup(given, "who")), "peer");
+    EXPECT_EQ(must(origin.resolve(given.to_string())), peer->address());
+  }
+}
+
+TEST_F(Learning, WhatTheNodeRemembersLeadsToNoNeighbourAndHidesNoSuccessor) {
+  const Address old = peer->address();
+  endpoint = origin.connect(only(old, 1));
+  ASSERT_EQ(ping(), Errc::ok);
+  peer.reset();
+  const Node neighbour = must(Node::start(config_for({{old.lanes[0], old.lanes[2]}})));
+  endpoint = origin.connect(only(old, 1));
+  EXPECT_EQ(ping(), Errc::peer_failed);
+
+  peer = must(Node::start(config_for({{private_lanes(1).lanes[0], old.lanes[1]}})));
+  EXPECT_EQ(must(origin.resolve(only(old, 1).to_string())), peer->address());
+  endpoint = origin.connect(only(old, 1));
+  EXPECT_EQ(ping(), Errc::ok);
+  EXPECT_EQ(state().peer, peer->address());
+  EXPECT_THAT(neighbour.snapshot().origins, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace stile::test
