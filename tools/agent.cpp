@@ -10,6 +10,7 @@
 #include <csignal>
 #include <cstdio>
 #include <cstring>
+#include <future>
 #include <system_error>
 #include <thread>
 
@@ -54,6 +55,13 @@ Status write_atomically(const std::filesystem::path& file, std::string_view text
   return fail(Errc::system, fmt::format("cannot write {}: {}", file.native(), error.message()));
 }
 
+bool is_told_to_stop() {
+  sigset_t pending;
+  ::sigpending(&pending);
+  return ::sigismember(&pending, SIGTERM) == 1 || ::sigismember(&pending, SIGINT) == 1;
+}
+
+/// A dead holder's name can take long to get. Gives `cancelled` if a signal to stop comes first.
 Result<std::optional<NameClaim>> claim_name(const AgentSettings& settings, Node& node) {
   if (settings.node_name.empty() != settings.etcd.endpoints.empty()) {
     return fail(Errc::invalid_argument, "to register, the agent needs both etcd and node_name");
@@ -68,7 +76,14 @@ Result<std::optional<NameClaim>> claim_name(const AgentSettings& settings, Node&
     }
   };
   auto claim = Registry::open(settings.etcd).and_then([&](const Registry& registry) {
-    return registry.claim(node, settings.node_name, log);
+    std::stop_source stop;
+    auto claiming = std::async(std::launch::async, [&] {
+      return registry.stopped_by(stop.get_token()).claim(node, settings.node_name, log);
+    });
+    while (claiming.wait_for(std::chrono::milliseconds(50)) != std::future_status::ready) {
+      if (is_told_to_stop()) stop.request_stop();
+    }
+    return claiming.get();
   });
   if (!claim) return tl::unexpected(claim.error());
   log({});
@@ -154,6 +169,10 @@ Status run_agent(const AgentSettings& settings) {
   if (!control) return tl::unexpected(control.error());
   // Last, so that whoever finds the name finds the region too.
   const auto claim = claim_name(settings, *node);
+  if (!claim && claim.error().code() == Errc::cancelled) {
+    spdlog::info("stopping on a signal, without the name {}", settings.node_name);
+    return {};
+  }
   if (!claim) return tl::unexpected(claim.error());
   const LaneWatch watch = node->watch_lanes();
   const auto text = [&] { return announcement(*node, *region, *metrics); };

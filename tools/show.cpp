@@ -43,26 +43,42 @@ void print_offer(const Json& offer) {
   }
 }
 
-Status show_peer(std::string_view host_port, const ShowFlags& flags) {
+Result<Node> start_node(const ShowFlags& flags) {
   Config config{.lanes = {{.listen = "127.0.0.1:0"}}};
   if (flags.key_file) {
     const auto key = ClusterKey::load(*flags.key_file);
     if (!key) return tl::unexpected(key.error());
     config.key = *key;
   }
-  auto node = Node::start(config);
-  if (!node) return tl::unexpected(node.error());
-  const auto peer = node->resolve(host_port);
-  if (!peer) return tl::unexpected(peer.error());
-  const auto published = node->published(*peer);
-  if (!published) return tl::unexpected(published.error());
+  return Node::start(config);
+}
 
-  const Json offer = describe_offer(*peer, *published);
+void show_offer(const Address& peer, const Publications& published, const ShowFlags& flags) {
+  const Json offer = describe_offer(peer, published);
   if (flags.json) {
     fmt::print("{}\n", escaped(offer, 2));
   } else {
     print_offer(offer);
   }
+}
+
+Status show_peer(Node& node, const ShowFlags& flags) {
+  const auto peer = node.resolve(flags.peer);
+  if (!peer) return tl::unexpected(peer.error());
+  return node.published(*peer).map(
+      [&](const Publications& published) { show_offer(*peer, published, flags); });
+}
+
+Status show_named(Node& node, const Registry& registry, const ShowFlags& flags) {
+  auto endpoint = registry.connect(node, flags.peer);
+  if (!endpoint) return tl::unexpected(endpoint.error());
+  const auto published = node.published(endpoint->peer());
+  if (!published) return tl::unexpected(published.error());
+  // That was asked of an address. The endpoint tells whether the named node is still there.
+  if (auto issued = endpoint->ping(Tag{}); !issued) return issued;
+  std::ignore = node.completions().wait(std::chrono::nanoseconds::max());
+  if (const auto error = endpoint->error()) return tl::unexpected(*error);
+  show_offer(endpoint->peer(), *published, flags);
   return {};
 }
 
@@ -83,7 +99,7 @@ Status show_names(const Registry& registry, bool as_json) {
 Status run_show(const ShowFlags& flags) {
   if (flags.etcd.empty()) {
     if (flags.peer.empty()) return fail(Errc::invalid_argument, "give a HOST:PORT, or --etcd");
-    return show_peer(flags.peer, flags);
+    return start_node(flags).and_then([&](Node node) { return show_peer(node, flags); });
   }
   RegistryConfig config;
   for (const auto& [key, value] : flags.etcd) {
@@ -92,9 +108,7 @@ Status run_show(const ShowFlags& flags) {
   const auto registry = Registry::open(config);
   if (!registry) return tl::unexpected(registry.error());
   if (flags.peer.empty()) return show_names(*registry, flags.json);
-  return registry->find(flags.peer).and_then([&](const Address& peer) {
-    return show_peer(peer.to_string(), flags);
-  });
+  return start_node(flags).and_then([&](Node node) { return show_named(node, *registry, flags); });
 }
 
 }  // namespace stile::tools

@@ -1,6 +1,7 @@
 // What is registered is not the node that will run, which a later process starts, but an
 // usher that publishes that node's address. So a name that a killed run has left in etcd
-// misleads nobody: its usher does not answer.
+// misleads nobody: its usher does not answer, and another that has its port publishes under
+// another name.
 #include "bench/replay/rendezvous.hpp"
 
 #include <fmt/core.h>
@@ -22,7 +23,6 @@ using Clock = std::chrono::steady_clock;
 using Names = std::map<std::string, Address>;
 
 constexpr auto kPatience = 5min;
-constexpr std::string_view kLanesName = "lanes";
 
 std::string name_of(std::string_view stage, NodeId node) {
   return fmt::format("{}/{}", stage, node);
@@ -79,7 +79,7 @@ Status ask_ushers(Node& asker, const Names& names, std::vector<Address>& address
       complete = fail(Errc::not_found, fmt::format("node {} has not registered in etcd", node));
       continue;
     }
-    const auto address = asker.lookup(usher->second, kLanesName).and_then(Address::parse);
+    const auto address = asker.lookup(usher->second, usher->first).and_then(Address::parse);
     // That took two seconds, so look at the names afresh.
     if (!address) return tl::unexpected(address.error());
     addresses[node] = *address;
@@ -110,7 +110,7 @@ std::vector<Address> meet(const Rendezvous& rendezvous, const Config& settings, 
   std::optional<Node> placeholder = start_on(settings, lanes_of(rendezvous.lanes));
   const SocketAddress host{.ip = placeholder->address().lanes.front().socket.ip};
   Node usher = start_on(settings, {{.listen = host.to_string()}});
-  or_throw(usher.publish(kLanesName, placeholder->address().to_string()));
+  or_throw(usher.publish(name_of("node", self), placeholder->address().to_string()));
   NameClaim present = or_throw(registry.claim(usher, name_of("node", self)));
 
   std::vector<Address> addresses(nodes);

@@ -57,9 +57,9 @@ std::vector<Entry> entries_in(const json& reply) {
 
 /// `read` may throw if the reply is not of the shape that it expects.
 template <typename Read>
-auto call(Gateway& gateway, std::string_view path, const json& request, Read read)
-    -> Result<decltype(read(request))> {
-  const auto reply = gateway.post(path, request);
+auto call(Gateway& gateway, const Patience& patience, std::string_view path, const json& request,
+          Read read) -> Result<decltype(read(request))> {
+  const auto reply = gateway.post(path, request, patience);
   if (!reply) return tl::unexpected(reply.error());
   try {
     return read(*reply);
@@ -71,21 +71,21 @@ auto call(Gateway& gateway, std::string_view path, const json& request, Read rea
 
 }  // namespace
 
-Result<std::optional<Entry>> Etcd::get(std::string_view key) {
-  return call(gateway_, "/v3/kv/range", {{"key", encode(key)}}, [](const json& reply) {
+Result<std::optional<Entry>> Etcd::get(std::string_view key, const Patience& patience) {
+  return call(gateway_, patience, "/v3/kv/range", {{"key", encode(key)}}, [](const json& reply) {
     const std::vector<Entry> entries = entries_in(reply);
     return entries.empty() ? std::nullopt : std::optional(entries.front());
   });
 }
 
-Result<std::vector<Entry>> Etcd::get_all(std::string_view prefix) {
+Result<std::vector<Entry>> Etcd::get_all(std::string_view prefix, const Patience& patience) {
   std::string end(prefix);
   ++end.back();
-  return call(gateway_, "/v3/kv/range", {{"key", encode(prefix)}, {"range_end", encode(end)}},
-              entries_in);
+  return call(gateway_, patience, "/v3/kv/range",
+              {{"key", encode(prefix)}, {"range_end", encode(end)}}, entries_in);
 }
 
-Result<bool> Etcd::put_if_unchanged(const Entry& entry) {
+Result<bool> Etcd::put_if_unchanged(const Entry& entry, const Patience& patience) {
   const json unchanged = {{"key", encode(entry.key)},
                           {"target", "MOD"},
                           {"result", "EQUAL"},
@@ -95,32 +95,33 @@ Result<bool> Etcd::put_if_unchanged(const Entry& entry) {
                     {"lease", encode_number(entry.lease)}};
   const json request = {{"compare", json::array({unchanged})},
                         {"success", json::array({json{{"request_put", put}}})}};
-  return call(gateway_, "/v3/kv/txn", request,
+  return call(gateway_, patience, "/v3/kv/txn", request,
               [](const json& reply) { return reply.value("succeeded", false); });
 }
 
-Result<LeaseId> Etcd::grant(std::chrono::seconds length) {
+Result<LeaseId> Etcd::grant(std::chrono::seconds length, const Patience& patience) {
   return call(
-      gateway_, "/v3/lease/grant", {{"TTL", encode_number(length.count())}},
+      gateway_, patience, "/v3/lease/grant", {{"TTL", encode_number(length.count())}},
       [](const json& reply) { return LeaseId(std::stoll(reply.at("ID").get<std::string>())); });
 }
 
-Result<bool> Etcd::renew(LeaseId lease) {
-  return call(gateway_, "/v3/lease/keepalive", {{"ID", encode_number(lease)}},
+Result<bool> Etcd::renew(LeaseId lease, const Patience& patience) {
+  return call(gateway_, patience, "/v3/lease/keepalive", {{"ID", encode_number(lease)}},
               [](const json& reply) { return number_in<std::int64_t>(reply, "TTL") > 0; });
 }
 
-Result<LeaseAge> Etcd::age(LeaseId lease) {
-  return call(gateway_, "/v3/lease/timetolive", {{"ID", encode_number(lease)}},
+Result<LeaseAge> Etcd::age(LeaseId lease, const Patience& patience) {
+  return call(gateway_, patience, "/v3/lease/timetolive", {{"ID", encode_number(lease)}},
               [](const json& reply) {
                 return LeaseAge{number_in<std::chrono::seconds>(reply, "grantedTTL"),
-                                number_in<std::chrono::seconds>(reply, "TTL")};
+                                number_in<std::chrono::seconds>(reply, "TTL"),
+                                number_in<std::uint64_t>(reply.at("header"), "raft_term")};
               });
 }
 
-void Etcd::revoke(LeaseId lease) {
+void Etcd::revoke(LeaseId lease, const Patience& patience) {
   if (lease == LeaseId::none) return;
-  std::ignore = gateway_.post("/v3/lease/revoke", {{"ID", encode_number(lease)}});
+  std::ignore = gateway_.post("/v3/lease/revoke", {{"ID", encode_number(lease)}}, patience);
 }
 
 }  // namespace stile::registry

@@ -25,24 +25,30 @@ struct Entry {
 struct LeaseAge {
   std::chrono::seconds granted{};
   std::chrono::seconds left{};  ///< Rounded down. Negative if there is no such lease.
+  std::uint64_t term = 0;  ///< Changes with etcd's leader, who gives every lease its time afresh.
 };
 
 class Etcd {
  public:
   explicit Etcd(const RegistryConfig& config) : gateway_(config) {}
 
-  [[nodiscard]] Result<std::optional<Entry>> get(std::string_view key);
+  [[nodiscard]] Result<std::optional<Entry>> get(std::string_view key,
+                                                 const Patience& patience = {});
   /// The prefix must end in a byte below 0xff.
-  [[nodiscard]] Result<std::vector<Entry>> get_all(std::string_view prefix);
+  [[nodiscard]] Result<std::vector<Entry>> get_all(std::string_view prefix,
+                                                   const Patience& patience = {});
   /// False, with nothing written, unless the key is still at `entry.revision`.
-  [[nodiscard]] Result<bool> put_if_unchanged(const Entry& entry);
+  [[nodiscard]] Result<bool> put_if_unchanged(const Entry& entry, const Patience& patience = {});
 
-  [[nodiscard]] Result<LeaseId> grant(std::chrono::seconds length);
+  [[nodiscard]] Result<LeaseId> grant(std::chrono::seconds length, const Patience& patience = {});
   /// False if the lease is no more.
-  [[nodiscard]] Result<bool> renew(LeaseId lease);
-  [[nodiscard]] Result<LeaseAge> age(LeaseId lease);
+  [[nodiscard]] Result<bool> renew(LeaseId lease, const Patience& patience = {});
+  [[nodiscard]] Result<LeaseAge> age(LeaseId lease, const Patience& patience = {});
   /// Deletes its keys too. If this fails, the lease expires.
-  void revoke(LeaseId lease);
+  void revoke(LeaseId lease, const Patience& patience = {});
+
+  /// For one request to one member.
+  [[nodiscard]] std::chrono::milliseconds timeout() const { return gateway_.timeout(); }
 
  private:
   Gateway gateway_;

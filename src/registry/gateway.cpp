@@ -55,6 +55,11 @@ std::size_t collect(char* bytes, std::size_t /*one*/, std::size_t count, void* i
   return count;
 }
 
+int is_stopped(void* stop, curl_off_t /*to_get*/, curl_off_t /*got*/, curl_off_t /*to_send*/,
+               curl_off_t /*sent*/) noexcept {
+  return static_cast<const std::stop_token*>(stop)->stop_requested() ? 1 : 0;
+}
+
 Result<json> interpret(long http_status, const std::string& text) {
   json reply = json::parse(text, nullptr, false);
   // A streaming call, such as a renewal, wraps its answer, and can fail under status 200.
@@ -69,15 +74,21 @@ Result<json> interpret(long http_status, const std::string& text) {
                                         http_status, values::quote(text)));
 }
 
-Result<json> post_to(CURL* session, const std::string& url, const std::string& body) {
+Result<json> post_to(CURL* session, const std::string& url, const std::string& body,
+                     std::chrono::milliseconds timeout, const std::stop_token& stop) {
   std::string reply;
   std::array<char, CURL_ERROR_SIZE> detail{};
   curl_easy_setopt(session, CURLOPT_URL, url.c_str());
   curl_easy_setopt(session, CURLOPT_POSTFIELDS, body.c_str());
   curl_easy_setopt(session, CURLOPT_WRITEDATA, &reply);
+  curl_easy_setopt(session, CURLOPT_XFERINFODATA, &stop);
+  // Zero would mean for ever.
+  curl_easy_setopt(session, CURLOPT_TIMEOUT_MS, std::max<long>(timeout.count(), 1));
   curl_easy_setopt(session, CURLOPT_ERRORBUFFER, detail.data());
+  curl_easy_setopt(session, CURLOPT_NOPROGRESS, stop.stop_possible() ? 0L : 1L);
   const CURLcode code = curl_easy_perform(session);
   curl_easy_setopt(session, CURLOPT_ERRORBUFFER, nullptr);
+  curl_easy_setopt(session, CURLOPT_NOPROGRESS, 1L);
   if (code != CURLE_OK) {
     return fail(Errc::system, detail.front() != '\0' ? detail.data() : curl_easy_strerror(code));
   }
@@ -115,14 +126,18 @@ Gateway::Gateway(RegistryConfig config) : config_(std::move(config)) {
   }
 }
 
-Result<json> Gateway::post(std::string_view path, const json& request) {
+Result<json> Gateway::post(std::string_view path, const json& request, const Patience& patience) {
   Session session = take_session();
   const std::string body = request.dump();
   const std::size_t first = preferred_;
   std::string failures;
   for (std::size_t turn = 0; turn < urls_.size(); ++turn) {
     const std::size_t at = (first + turn) % urls_.size();
-    auto reply = post_to(session.get(), fmt::format("{}{}", urls_[at], path), body);
+    if (patience.stop.stop_requested()) break;
+    const auto share = std::chrono::duration_cast<std::chrono::milliseconds>(
+        patience.left() / static_cast<int>(urls_.size() - turn));
+    auto reply = post_to(session.get(), fmt::format("{}{}", urls_[at], path), body,
+                         std::min(config_.timeout, share), patience.stop);
     if (reply) {
       preferred_ = at;
       if (pool_.inherited()) return reply;
@@ -132,6 +147,7 @@ Result<json> Gateway::post(std::string_view path, const json& request) {
     }
     failures += fmt::format("{}{}: {}", turn == 0 ? "" : "; ", urls_[at], reply.error().message());
   }
+  if (patience.stop.stop_requested()) return Patience::stopped();
   return fail(Errc::system, "cannot use etcd: " + failures);
 }
 
@@ -147,7 +163,7 @@ Gateway::Session Gateway::take_session() {
   CURL* const curl = session.get();
   if (curl == nullptr) throw std::bad_alloc();
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, &collect);
-  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, static_cast<long>(config_.timeout.count()));
+  curl_easy_setopt(curl, CURLOPT_XFERINFOFUNCTION, &is_stopped);
   curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
   // On one port etcd tells gRPC from JSON by the version of HTTP, among other things.
   curl_easy_setopt(curl, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));

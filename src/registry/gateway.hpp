@@ -12,8 +12,11 @@
 
 #include "stile/process_local.hpp"
 #include "stile/registry.hpp"
+#include "values/patience.hpp"
 
 namespace stile::registry {
+
+using values::Patience;
 
 class Gateway {
  public:
@@ -21,8 +24,12 @@ class Gateway {
   explicit Gateway(RegistryConfig config);
 
   /// Tries each endpoint once, from the one that answered last. So a request that
-  /// timed out may take effect twice, and must be harmless if it does.
-  [[nodiscard]] Result<nlohmann::json> post(std::string_view path, const nlohmann::json& request);
+  /// timed out may take effect twice, and must be harmless if it does. If time is short, the
+  /// endpoints share what there is. A stop is noticed within a second.
+  [[nodiscard]] Result<nlohmann::json> post(std::string_view path, const nlohmann::json& request,
+                                            const Patience& patience = {});
+
+  [[nodiscard]] std::chrono::milliseconds timeout() const { return config_.timeout; }
 
  private:
   /// One request at a time, over connections that it keeps open.

@@ -28,7 +28,10 @@ Status unless_out_of_memory(Call call) {
 }  // namespace
 
 Keeper::Keeper(Tenure tenure, NameClaim::OnChange on_change)
-    : tenure_(std::move(tenure)), on_change_(std::move(on_change)) {
+    : tenure_(std::move(tenure)),
+      on_change_(std::move(on_change)),
+      node_stopping_(tenure_.node_stopping()),
+      if_the_node_stops_(node_stopping_, [this] { stop_.request_stop(); }) {
   const values::SignalsBlocked blocked;
   thread_ = std::thread([this] { run(); });
 }
@@ -38,17 +41,15 @@ Keeper::~Keeper() {
 }
 
 Status Keeper::status() const {
+  if (node_stopping_.stop_requested()) return fail(Errc::closed, "the node has stopped");
+  if (stop_.stop_requested()) return fail(Errc::closed, "the name has been released");
   const std::lock_guard lock(mutex_);
-  return stopping_ ? fail(Errc::closed, "the name has been released") : status_;
+  return status_;
 }
 
 void Keeper::stop() {
   std::call_once(stopped_, [this] {
-    {
-      const std::lock_guard lock(mutex_);
-      stopping_ = true;
-    }
-    stop_wanted_.notify_one();
+    stop_.request_stop();
     thread_.join();
   });
 }
@@ -56,12 +57,12 @@ void Keeper::stop() {
 void Keeper::run() {
   ::pthread_setname_np(::pthread_self(), "stile-registry");
 
-  for (;;) {
+  const Patience patience{stop_.get_token()};
+  while (!stop_.stop_requested()) {
+    patience.sleep(tenure_.renewal_interval());
+    const Status renewed = unless_out_of_memory([&] { return tenure_.renew(patience); });
+    if (stop_.stop_requested()) break;
     std::unique_lock lock(mutex_);
-    if (stop_wanted_.wait_for(lock, tenure_.renewal_interval(), [&] { return stopping_; })) break;
-    lock.unlock();
-    const Status renewed = unless_out_of_memory([&] { return tenure_.renew(); });
-    lock.lock();
     const bool changed = code_of(std::exchange(status_, renewed)) != code_of(renewed);
     lock.unlock();
     if (changed && on_change_) on_change_(renewed);

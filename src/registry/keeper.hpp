@@ -1,8 +1,9 @@
 // The thread behind a NameClaim.
 #pragma once
 
-#include <condition_variable>
+#include <functional>
 #include <mutex>
+#include <stop_token>
 #include <thread>
 
 #include "registry/tenure.hpp"
@@ -25,9 +26,10 @@ class Keeper {
   Tenure tenure_;  // The thread's alone.
   const NameClaim::OnChange on_change_;
   mutable std::mutex mutex_;
-  std::condition_variable stop_wanted_;
-  bool stopping_ = false;
   Status status_;
+  std::stop_source stop_;
+  const std::stop_token node_stopping_;
+  const std::stop_callback<std::function<void()>> if_the_node_stops_;
   std::once_flag stopped_;
   std::thread thread_;
 };

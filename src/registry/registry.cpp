@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "node/agent.hpp"
 #include "registry/keeper.hpp"
@@ -13,6 +12,8 @@ namespace stile {
 namespace {
 
 using namespace std::chrono_literals;
+using registry::Entry;
+using registry::Patience;
 using std::chrono::nanoseconds;
 
 /// Etcd grants no less, as it is usually set up.
@@ -32,17 +33,40 @@ Status check_word(std::string_view what, std::string_view word) {
 
 /// Polls, ever more slowly. A watch would answer sooner, but would have to be resumed
 /// across every failover, compaction and loss of data, and nobody waits for long.
+///
+/// The last try may begin as the time runs out, so there is a grace for it: as long as a dead peer
+/// takes, or as one request to etcd may.
 template <typename Try>
-Result<Address> keep_trying(nanoseconds timeout, Try attempt) {
-  const auto start = std::chrono::steady_clock::now();
+auto keep_trying(const registry::Etcd& etcd, const std::stop_token& stop, nanoseconds timeout,
+                 Try attempt) {
+  using Clock = Patience::Clock;
+  constexpr nanoseconds kAsGoodAsForever = std::chrono::years(50);
+  const auto deadline = Clock::now() + std::clamp(timeout, 0ns, kAsGoodAsForever);
+  const auto grace = std::clamp<std::chrono::milliseconds>(etcd.timeout(), 2s, kLongestLease);
+  const Patience patience{stop, deadline + grace};
   for (nanoseconds pause = 10ms;; pause = std::min<nanoseconds>(2 * pause, 500ms)) {
-    Result<Address> address = attempt();
-    const nanoseconds waited = std::chrono::steady_clock::now() - start;
-    if (address || address.error().code() == Errc::invalid_argument || waited >= timeout) {
-      return address;
+    auto outcome = attempt(patience);
+    const nanoseconds left = deadline - Clock::now();
+    if (outcome || left <= 0ns) return outcome;
+    const Errc code = outcome.error().code();
+    if (code == Errc::invalid_argument || code == Errc::cancelled || code == Errc::closed) {
+      return outcome;
     }
-    std::this_thread::sleep_for(std::min(pause, timeout - waited));
+    patience.sleep(std::min(pause, left));
   }
+}
+
+Result<Entry> entry_at(registry::Etcd& etcd, const std::string& key, const Patience& patience) {
+  const auto entry = etcd.get(key, patience);
+  if (!entry) return tl::unexpected(entry.error());
+  if (entry->has_value()) return **entry;
+  return fail(Errc::not_found, fmt::format("no node is registered in etcd as {}", key));
+}
+
+Result<Address> address_in(const Entry& entry) {
+  return Address::parse(entry.value).map_error([&](const Error& error) {
+    return Error(error.code(), fmt::format("{} in etcd: {}", entry.key, error.message()));
+  });
 }
 
 }  // namespace
@@ -59,18 +83,25 @@ Result<Registry> Registry::open(const RegistryConfig& config) {
 Registry::Registry(std::shared_ptr<registry::Etcd> etcd, const RegistryConfig& config)
     : etcd_(std::move(etcd)), prefix_(config.prefix), lease_(config.lease) {}
 
+Registry Registry::stopped_by(std::stop_token stop) const {
+  Registry copy = *this;
+  copy.stop_ = std::move(stop);
+  return copy;
+}
+
 Result<std::string> Registry::key_of(std::string_view name) const {
   return check_word("name", name).map([&] { return prefix_ + std::string(name); });
 }
 
 Result<NameClaim> Registry::claim(Node& node, std::string_view name,
                                   NameClaim::OnChange on_change) const {
+  if (node.agent_.inherited()) return Birth::refusal();
   const auto key = key_of(name);
   if (!key) return tl::unexpected(key.error());
   // The claim may outlive the node, which may also be moved.
   const auto address = [context = node.agent_->context] { return context->address(); };
   registry::Tenure tenure(etcd_, *key, address, lease_);
-  if (auto begun = tenure.begin(node); !begun) return tl::unexpected(begun.error());
+  if (auto begun = tenure.begin(node, {stop_}); !begun) return tl::unexpected(begun.error());
   try {
     return NameClaim(std::make_unique<registry::Keeper>(std::move(tenure), std::move(on_change)));
   } catch (const std::system_error& error) {
@@ -79,20 +110,17 @@ Result<NameClaim> Registry::claim(Node& node, std::string_view name,
 }
 
 Result<Address> Registry::find(std::string_view name) const {
-  const auto key = key_of(name);
-  if (!key) return tl::unexpected(key.error());
-  const auto entry = etcd_->get(*key);
-  if (!entry) return tl::unexpected(entry.error());
-  if (!entry->has_value()) {
-    return fail(Errc::not_found, fmt::format("no node is registered in etcd as {}", *key));
-  }
-  return Address::parse((*entry)->value).map_error([&](const Error& error) {
-    return Error(error.code(), fmt::format("{} in etcd: {}", *key, error.message()));
-  });
+  return key_of(name)
+      .and_then([&](const std::string& key) { return entry_at(*etcd_, key, {stop_}); })
+      .and_then(address_in);
 }
 
 Result<Address> Registry::wait_for(std::string_view name, nanoseconds timeout) const {
-  return keep_trying(timeout, [&] { return find(name); });
+  const auto key = key_of(name);
+  if (!key) return tl::unexpected(key.error());
+  return keep_trying(*etcd_, stop_, timeout, [&](const Patience& patience) {
+    return entry_at(*etcd_, *key, patience).and_then(address_in);
+  });
 }
 
 Result<Endpoint> Registry::connect(Node& node, std::string_view name, nanoseconds timeout) const {
@@ -101,21 +129,26 @@ Result<Endpoint> Registry::connect(Node& node, std::string_view name, nanosecond
 
 Result<Endpoint> Registry::connect(Node& node, std::string_view name, nanoseconds timeout,
                                    const CompletionQueue& completions) const {
-  const auto answering = [&](const Address& address) -> Result<Address> {
-    const Status answer = registry::answers(node, address);
-    if (answer) return address;
+  if (node.agent_.inherited()) return Birth::refusal();
+  const auto key = key_of(name);
+  if (!key) return tl::unexpected(key.error());
+  return keep_trying(*etcd_, stop_, timeout, [&](const Patience& patience) -> Result<Endpoint> {
+    const auto entry = entry_at(*etcd_, *key, patience);
+    const auto address = entry.and_then(address_in);
+    if (!address) return tl::unexpected(address.error());
+    const std::string_view claim = registry::claim_of(*entry);
+    const Status answer = registry::answers(node.agent_->context, *address, claim, patience);
+    if (answer) return node.connect_to_claimant(*address, completions, claim);
     return fail(answer.error().code(),
                 fmt::format("{} is registered, but {}", name, answer.error().message()));
-  };
-  return keep_trying(timeout, [&] { return find(name).and_then(answering); })
-      .map([&](const Address& address) { return node.connect(address, completions); });
+  });
 }
 
 Result<std::map<std::string, Address>> Registry::list() const {
-  const auto entries = etcd_->get_all(prefix_);
+  const auto entries = etcd_->get_all(prefix_, {stop_});
   if (!entries) return tl::unexpected(entries.error());
   std::map<std::string, Address> nodes;
-  for (const registry::Entry& entry : *entries) {
+  for (const Entry& entry : *entries) {
     // What others keep under the same prefix is no node, and no reason to fail.
     const auto address = Address::parse(entry.value);
     if (!address || !entry.key.starts_with(prefix_)) continue;

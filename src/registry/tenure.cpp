@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <thread>
+#include <set>
 
+#include "node/agent.hpp"
+#include "node/discovery.hpp"
 #include "values/text.hpp"
 
 namespace stile::registry {
@@ -15,22 +17,46 @@ using Clock = std::chrono::steady_clock;
 
 constexpr int kMaxRaces = 8;
 constexpr auto kLeasePoll = 100ms;
+constexpr std::size_t kLeasesRemembered = 16;
 
-bool share_a_port(const Address& ours, const Address& theirs) {
-  return std::ranges::any_of(ours.lanes, [&](const LaneAddress& lane) {
-    return std::ranges::count(theirs.lanes, lane.socket, &LaneAddress::socket) > 0;
-  });
+/// Whether the node has a socket that the holder had, so that the holder is dead. To have one
+/// that is spelt the same proves nothing: every machine has loopback, many have the same private
+/// bridge, and a node may advertise, or wait for, an address that is another machine's.
+bool has_replaced(const node::Context& node, const Address& holder) {
+  const auto own = node.ports.states();
+  const lanes::Identity& self = node.editions.current().identity;
+  const auto is_here = [&](const LaneAddress& lane) {
+    const SocketAddress& socket = lane.socket;
+    return socket.is_loopback() || own->host.has(socket) ||
+           std::ranges::any_of(own->ports, [&](const ports::Port& port) {
+             return port.is_up() && port.address && port.address->ip == socket.ip;
+           });
+  };
+  bool shares = false;
+  std::set<decltype(SocketAddress::ip)> shared_hosts;
+  for (const LaneAddress& lane : holder.lanes) {
+    const auto takes_it = [&](const SocketAddress& at) {
+      return at.port == lane.socket.port && (at.ip == lane.socket.ip || at.is_wildcard());
+    };
+    if (!is_here(lane) || std::ranges::none_of(self.listening, takes_it)) continue;
+    shares = true;
+    if (!lane.socket.is_loopback()) shared_hosts.insert(lane.socket.ip);
+  }
+  // It was on this machine if all its hosts are here, or, since a card may be missing, two are.
+  return shares && (std::ranges::all_of(holder.lanes, is_here) || shared_hosts.size() >= 2);
 }
 
 }  // namespace
 
-Status answers(Node& asker, const Address& address) {
-  const auto found = asker.resolve(address.to_string());
+Status answers(const std::shared_ptr<node::Context>& asker, const Address& address,
+               std::string_view claim, const Patience& patience) {
+  const lanes::NameDigest digest = claim.empty() ? lanes::NameDigest() : lanes::digest_of(claim);
+  const auto found = node::read_address(
+      asker, node::PeerLanes(address, node::PeerLanes::Purpose::address, digest), patience);
   if (!found) return tl::unexpected(found.error());
-  // It may have gained a lane since it last wrote its address.
-  const auto is_there = [&](const LaneAddress& lane) {
-    return std::ranges::count(found->lanes, lane.socket, &LaneAddress::socket) > 0;
-  };
+  // That is all there is to go by without a claim, or with a node too old to check one. It may
+  // have gained a lane since it last wrote its address.
+  const auto is_there = [&](const LaneAddress& lane) { return lanes::has(*found, lane.socket); };
   if (std::ranges::all_of(address.lanes, is_there)) return {};
   return fail(Errc::peer_restarted, fmt::format("a port of {} now belongs to {}",
                                                 address.to_string(), found->to_string()));
@@ -40,88 +66,143 @@ Tenure::Tenure(std::shared_ptr<Etcd> etcd, std::string key, std::function<Addres
                std::chrono::seconds length)
     : etcd_(std::move(etcd)), key_(std::move(key)), address_(std::move(address)), length_(length) {}
 
-Status Tenure::begin(Node& node) {
-  return establish(&node);
+Status Tenure::begin(Node& node, const Patience& patience) {
+  node_ = node.agent_->context;
+  Status established = establish(patience);
+  if (!established) end();
+  return established;
 }
 
-Status Tenure::renew() {
+Status Tenure::renew(const Patience& patience) {
   if (lease_ != LeaseId::none) {
-    const auto renewed = etcd_->renew(lease_);
+    const auto renewed = etcd_->renew(lease_, patience);
     if (!renewed) return tl::unexpected(renewed.error());
     if (!*renewed) lease_ = LeaseId::none;
   }
   // Whoever ousts us revokes our lease. Only a key changed by hand needs looking for.
   const bool current = held_ == address_().to_string();
   if (lease_ != LeaseId::none && current && ++renewals_ % kRenewalsPerLease != 0) return {};
-  return establish(nullptr);
+  return establish(patience);
 }
 
 void Tenure::end() {
-  etcd_->revoke(std::exchange(lease_, LeaseId::none));
+  etcd_->revoke(std::exchange(lease_, LeaseId::none), {.until = Clock::now() + etcd_->timeout()});
 }
 
-// Without a judge, any other holder is taken to be alive.
-Status Tenure::establish(Node* judge) {
+// Only a look tells whether a write took effect, since its answer may be lost, or be a repeat's.
+Status Tenure::establish(const Patience& patience) {
   const std::string value = address_().to_string();
-  offered_.insert(value);
   for (int race = 0; race < kMaxRaces; ++race) {
-    const auto found = etcd_->get(key_);
+    const auto found = etcd_->get(key_, patience);
     if (!found) return tl::unexpected(found.error());
     const Entry holder = found->value_or(Entry{});
-    if (offered_.contains(holder.value) && judge == nullptr) {
-      lease_ = holder.lease;  // Perhaps from a write of ours whose answer was lost.
-      held_ = holder.value;
-      if (held_ == value) return {};
-      // The node's address has changed. The next look tells whether this was written.
-      const auto written = etcd_->put_if_unchanged({key_, value, lease_, holder.revision});
-      if (!written) return tl::unexpected(written.error());
-      continue;
+    if (lease_ != LeaseId::none && holder.lease == lease_ && holder.value == value) {
+      held_ = value;
+      revision_ = holder.revision;
+      ousted_ = false;
+      return {};
     }
-    lease_ = LeaseId::none;
-    if (found->has_value()) {
-      if (judge == nullptr)
-        return held_by(holder, "which took it while this node was out of touch");
-      if (auto dead = confirm_dead(*judge, holder); !dead) return dead;
+    held_.clear();
+    if (found->has_value() && std::ranges::count(granted_, holder.lease) == 0) {
+      etcd_->revoke(std::exchange(lease_, LeaseId::none), patience);
+      const bool has_held = revision_ != Revision::never;
+      Status may = has_held ? confirm_outdated(holder, patience) : confirm_dead(holder, patience);
+      if (!may) return may;
     }
-
-    const auto lease = etcd_->grant(length_);
-    if (!lease) return tl::unexpected(lease.error());
-    const auto written = etcd_->put_if_unchanged({key_, value, *lease, holder.revision});
-    if (!written) return tl::unexpected(written.error());
-    if (!*written) continue;
-    lease_ = *lease;
-    held_ = value;
-    etcd_->revoke(holder.lease);
-    return {};
+    if (Status written = write_over(holder, value, patience); !written) return written;
   }
   return fail(Errc::access_denied, fmt::format("other nodes keep changing {} in etcd", key_));
 }
 
-// It takes two witnesses. A holder that is only cut off from us still renews its
-// lease, and one that is only cut off from etcd still answers.
-Status Tenure::confirm_dead(Node& judge, const Entry& holder) {
-  const auto address = Address::parse(holder.value);
-  if (!address) return held_by(holder, "which is no node; use another prefix");
-  if (share_a_port(address_(), *address)) return {};
-  if (answers(judge, *address)) return held_by(holder, "which is alive");
-  if (holder.lease == LeaseId::none) return held_by(holder, "with no lease; delete the key");
-  return confirm_unrenewed(holder);
+// It writes nothing if the entry has changed meanwhile.
+Status Tenure::write_over(const Entry& holder, const std::string& value, const Patience& patience) {
+  if (lease_ == LeaseId::none) {
+    const auto lease = etcd_->grant(length_, patience);
+    if (!lease) return tl::unexpected(lease.error());
+    if (granted_.size() == kLeasesRemembered) granted_.erase(granted_.begin());
+    lease_ = granted_.emplace_back(*lease);
+  }
+  // First, so that whoever finds the entry is answered.
+  node_->claimed.add(lanes::digest_of(key_));
+  const auto written = etcd_->put_if_unchanged({key_, value, lease_, holder.revision}, patience);
+  if (!written) return tl::unexpected(written.error());
+  if (*written && holder.lease != lease_) etcd_->revoke(holder.lease, patience);
+  return {};
 }
 
-// Watches the lease until it has missed two renewals, or had one. Etcd tells what is
-// left of it in whole seconds, so each verdict has a second's margin.
-Status Tenure::confirm_unrenewed(const Entry& holder) {
-  for (auto expires_by = Clock::time_point::max();; std::this_thread::sleep_for(kLeasePoll)) {
+// It takes two witnesses. A holder that is only cut off from us still renews its
+// lease, and one that is only cut off from etcd still answers.
+Status Tenure::confirm_dead(const Entry& holder, const Patience& patience) {
+  const auto address = Address::parse(holder.value);
+  if (!address) return held_by(holder, "which is no node; use another prefix");
+  if (has_replaced(*node_, *address)) return {};
+  if (Status silent = confirm_silent(holder, *address, patience); !silent) return silent;
+  if (holder.lease == LeaseId::none) return held_by(holder, "with no lease; delete the key");
+  return confirm_unrenewed(holder, patience);
+}
+
+// For a node that has had the name. Etcd may have been put back from a copy, which has our own
+// entry without its lease, or one from before ours. But after a loss of its data, a living
+// successor's looks as old, so that one takes the same witnesses, without the wait.
+Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
+  const auto address = Address::parse(holder.value);
+  if (!address) return held_by(holder, "which is no node; use another prefix");
+  if (holder.lease == LeaseId::none) {
+    if (has_replaced(*node_, *address) || (!ousted_ && *address == address_())) return {};
+    return held_by(holder, "with no lease; delete the key");
+  }
+  if (holder.revision > revision_) {
+    ousted_ = true;
+    return held_by(holder, "which took it while this node was out of touch");
+  }
+  if (has_replaced(*node_, *address)) return {};
+  const auto age = etcd_->age(holder.lease, patience);
+  if (!age) return tl::unexpected(age.error());
+  if (!is_unrenewed(*age)) return held_by(holder, "since etcd lost its newer data");
+  return confirm_silent(holder, *address, patience);
+}
+
+Status Tenure::confirm_silent(const Entry& holder, const Address& address,
+                              const Patience& patience) {
+  Status answer = answers(node_, address, claim_of(holder), patience);
+  if (answer) {
+    // Through what it advertises, a node that has had the name may reach itself.
+    const bool by_us = address == address_() && node_->claimed.has(lanes::digest_of(key_));
+    return by_us ? Status() : held_by(holder, "which is alive");
+  }
+  const Errc code = answer.error().code();
+  return code == Errc::peer_failed || code == Errc::peer_restarted ? Status() : answer;
+}
+
+// Etcd tells what is left of a lease in whole seconds, so each verdict has a second's margin.
+bool Tenure::is_unrenewed(const LeaseAge& age) {
+  return age.left < 0s || age.granted - age.left > 2 * interval_of(age.granted) + 1s;
+}
+
+// Watches the lease until it has missed two renewals, or had two. An election looks like one, and
+// a member may tell of that before it tells of the new term.
+Status Tenure::confirm_unrenewed(const Entry& holder, const Patience& patience) {
+  auto expires_by = Clock::time_point::max();
+  std::uint64_t term = 0;
+  for (int renewals = 0; renewals < 2; patience.sleep(kLeasePoll)) {
     const auto asked = Clock::now();
-    const auto age = etcd_->age(holder.lease);
+    const auto age = etcd_->age(holder.lease, patience);
     if (!age) return tl::unexpected(age.error());
-    if (age->left < 0s || age->granted - age->left > 2 * interval_of(age->granted) + 1s) return {};
+    if (is_unrenewed(*age)) return {};
+    // Between leaders a lease is said to last for ever.
+    if (std::exchange(term, age->term) != age->term || age->left > 2 * age->granted) {
+      renewals = 0;
+      expires_by = Clock::time_point::max();
+      continue;
+    }
     // With nothing left it reads as zero until etcd gets round to deleting it.
     if (age->left > 0s && asked + age->left > expires_by) {
-      return held_by(holder, "which does not answer this node, but renews its lease");
+      ++renewals;
+      expires_by = Clock::time_point::max();
     }
     expires_by = std::min(expires_by, Clock::now() + age->left + 1s);
   }
+  return held_by(holder, "which does not answer this node, but renews its lease");
 }
 
 tl::unexpected<Error> Tenure::held_by(const Entry& holder, std::string_view who) const {

@@ -4,16 +4,25 @@
 #include <chrono>
 #include <functional>
 #include <memory>
-#include <set>
 #include <string>
+#include <vector>
 
+#include "node/context.hpp"
 #include "registry/etcd.hpp"
 #include "stile/node.hpp"
 
 namespace stile::registry {
 
-/// Whether some node has every lane of this address now. A dead one takes two seconds.
-[[nodiscard]] Status answers(Node& asker, const Address& address);
+/// The name that an entry's node must show that it has claimed. One with no lease was written by
+/// hand, perhaps for a node that knows nothing of it, so it asks for none.
+[[nodiscard]] inline std::string_view claim_of(const Entry& entry) {
+  return entry.lease == LeaseId::none ? std::string_view() : entry.key;
+}
+
+/// Whether a node that has made that claim has every lane of the address now. A dead one takes
+/// two seconds.
+[[nodiscard]] Status answers(const std::shared_ptr<node::Context>& asker, const Address& address,
+                             std::string_view claim, const Patience& patience);
 
 class Tenure {
  public:
@@ -25,12 +34,15 @@ class Tenure {
          std::chrono::seconds length);
 
   /// Takes the name if it is vacant or its holder is dead.
-  [[nodiscard]] Status begin(Node& node);
-  /// Keeps the name, or takes it again if it is vacant. It never ousts another:
+  [[nodiscard]] Status begin(Node& node, const Patience& patience = {});
+  /// Keeps the name, or takes it again if it is vacant. It never ousts one who came later:
   /// two nodes that cannot reach each other would take turns for ever.
-  [[nodiscard]] Status renew();
+  [[nodiscard]] Status renew(const Patience& patience = {});
+  /// Waits for etcd no longer than one request may take.
   void end();
 
+  /// Once it has begun.
+  [[nodiscard]] std::stop_token node_stopping() const { return node_->stopping.get_token(); }
   [[nodiscard]] std::chrono::milliseconds renewal_interval() const { return interval_of(length_); }
 
  private:
@@ -38,18 +50,30 @@ class Tenure {
     return length / kRenewalsPerLease;
   }
 
-  [[nodiscard]] Status establish(Node* judge);
-  [[nodiscard]] Status confirm_dead(Node& judge, const Entry& holder);
-  [[nodiscard]] Status confirm_unrenewed(const Entry& holder);
+  [[nodiscard]] static bool is_unrenewed(const LeaseAge& age);
+
+  [[nodiscard]] Status establish(const Patience& patience);
+  [[nodiscard]] Status write_over(const Entry& holder, const std::string& value,
+                                  const Patience& patience);
+  [[nodiscard]] Status confirm_dead(const Entry& holder, const Patience& patience);
+  [[nodiscard]] Status confirm_outdated(const Entry& holder, const Patience& patience);
+  [[nodiscard]] Status confirm_silent(const Entry& holder, const Address& address,
+                                      const Patience& patience);
+  [[nodiscard]] Status confirm_unrenewed(const Entry& holder, const Patience& patience);
   [[nodiscard]] tl::unexpected<Error> held_by(const Entry& holder, std::string_view who) const;
 
   std::shared_ptr<Etcd> etcd_;
   std::string key_;
   std::function<Address()> address_;
-  std::string held_;               // The value that etcd is known to have had from us last.
-  std::set<std::string> offered_;  // Every value that it may have.
   std::chrono::seconds length_;
+  std::shared_ptr<node::Context> node_;
   LeaseId lease_ = LeaseId::none;
+  // An entry is ours if its lease is, since another node's may read the same. These are the last
+  // few, which a backup of etcd may bring back.
+  std::vector<LeaseId> granted_;
+  std::string held_;                     // Our entry's value, or empty if that is in doubt.
+  Revision revision_ = Revision::never;  // Of our entry, when it was last seen.
+  bool ousted_ = false;                  // A later holder has been seen since.
   unsigned renewals_ = 0;
 };
 

@@ -112,6 +112,30 @@ TEST_F(RegisteredAgent, WithoutEtcdOrWithoutANameItDoesNotStart) {
   EXPECT_THAT(run_stile(agent(directory_, "10")), Complained(1, "cannot use etcd"));
 }
 
+TEST_F(RegisteredAgent, ShowDoesNotTakeAnotherNodeOnItsPortsForIt) {
+  RunningAgent killed(agent(directory_, "3600"));
+  killed.program.signal(SIGKILL);
+  killed.program.finish();
+  const Node newcomer = must(Node::start(config_for(killed.address)));
+  EXPECT_THAT(run_stile({"show", "--etcd", etcd_.endpoint(), "decode"}),
+              Complained(1, "another node"));
+}
+
+TEST_F(RegisteredAgent, ItStopsOnASignalWhileItWaitsForADeadNodesName) {
+  registry::Etcd by_hand(etcd_.config());
+  const Address dead = must(Node::start(config_for(private_lanes(4)))).address();
+  ASSERT_TRUE(
+      must(by_hand.put_if_unchanged({"/stile/decode", dead.to_string(), must(by_hand.grant(1h))})));
+  Program waiting(STILE_COMMAND, agent(directory_, "10"));
+  await("its control socket", [&] { return std::filesystem::exists(directory_ / "control"); });
+  waiting.signal(SIGTERM);
+  await("its files to go", [&] { return !std::filesystem::exists(directory_ / "region"); });
+  const Outcome outcome = waiting.finish();
+  EXPECT_THAT(outcome, ExitedCleanly());
+  EXPECT_EQ(outcome.out, "");
+  EXPECT_EQ(must(registry_.find("decode")), dead);
+}
+
 TEST(RegisteredFromAFile, TheAgentUsesHttpsAndShowFindsItByName) {
   const EtcdServer etcd({.tls = true});
   const RegistryConfig files = etcd.config();

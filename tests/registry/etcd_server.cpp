@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "registry/gateway.hpp"
 #include "support/checks.hpp"
 #include "support/peer_process.hpp"
 
@@ -47,6 +51,39 @@ RegistryConfig EtcdServer::config() const {
 
 void EtcdServer::lose_data() {
   std::filesystem::remove_all(directory_ / "data");
+}
+
+void EtcdServer::back_up() {
+  members_[0].program->signal(SIGTERM);
+  members_[0].program->finish();
+  kill();
+  std::filesystem::copy(directory_ / "data", directory_ / "backup",
+                        std::filesystem::copy_options::recursive);
+  restart();
+}
+
+void EtcdServer::restore() {
+  kill();
+  lose_data();
+  std::filesystem::rename(directory_ / "backup", directory_ / "data");
+  restart();
+}
+
+void EtcdServer::change_leader() const {
+  // Of the members, only the leader obeys.
+  registry::Gateway any(config());
+  await("another member to lead", [&] {
+    for (const Member& member : members_) {
+      registry::Gateway one({.endpoints = {member.clients}, .timeout = config().timeout});
+      const auto status = one.post("/v3/maintenance/status", nlohmann::json::object());
+      if (!status || status->value("leader", "") == status->at("header").at("member_id")) continue;
+      const nlohmann::json request = {{"targetID", status->at("header").at("member_id")}};
+      std::ignore = any.post("/v3/maintenance/transfer-leadership", request);
+      const auto after = one.post("/v3/maintenance/status", nlohmann::json::object());
+      return after && after->value("leader", "") == after->at("header").at("member_id");
+    }
+    return false;
+  });
 }
 
 void EtcdServer::restart() {

@@ -36,6 +36,11 @@ class EtcdServer {
   /// It goes on accepting connections, and never answers.
   void freeze(unsigned member = 0) { members_[member].program->stop(); }
   void lose_data();
+  /// Both kill a lone member, and start it again.
+  void back_up();
+  void restore();
+  /// Returns once another member leads.
+  void change_leader() const;
   /// Starts whichever members were killed.
   void restart();
 

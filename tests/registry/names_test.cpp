@@ -181,6 +181,128 @@ TEST_F(Names, AHolderLearnsThatItsKeyWasOverwrittenAndReturnsWhenItIsVacant) {
   EXPECT_EQ(must(registry_.wait_for("mine", kPatience)), node_.address());
 }
 
+TEST_F(Names, AForkedChildCanNeitherClaimNorConnectWithItsParentsNode) {
+  const NameClaim claim = must(registry_.claim(node_, "mine"));
+  const registry::Entry before = *must(by_hand_.get("/stile/mine"));
+  const auto in_child = [&] {
+    ASSERT_THAT(registry_.claim(node_, "mine"), FailsWith(Errc::closed, "forked"));
+    EXPECT_THAT(registry_.connect(other_, "mine", 1h), FailsWith(Errc::closed, "forked"));
+  };
+  EXPECT_TRUE(ForkedChild::at_rest(in_child).succeeds());
+  EXPECT_EQ(must(by_hand_.get("/stile/mine")).value().revision, before.revision);
+}
+
+TEST_F(Names, AClaimEndsWithItsNode) {
+  std::optional node = must(Node::start({}));
+  const NameClaim claim = must(open_with_lease(1h).claim(*node, "mine"));
+  node.reset();
+  ASSERT_EQ(code_of(claim.status()), Errc::closed);
+  await("the name to go", [&] { return code_of(registry_.find("mine")) == Errc::not_found; });
+}
+
+TEST_F(Names, AKeyThatWasPutBackWithoutItsLeaseGetsOne) {
+  NameClaim claim = must(open_with_lease(2s).claim(node_, "mine"));
+  put_by_hand("/stile/mine", node_.address().to_string());
+  await("a lease", [&] {
+    std::this_thread::sleep_for(20ms);
+    const auto entry = must(by_hand_.get("/stile/mine"));
+    return entry && entry->lease != registry::LeaseId::none;
+  });
+  claim.release();
+  EXPECT_EQ(code_of(registry_.find("mine")), Errc::not_found);
+}
+
+TEST_F(Names, AnEntryWithTheSameTextAndAnothersLeaseIsNeitherOverwrittenNorRevoked) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  Address address = must(Address::parse("10.0.0.1:7000"));
+  registry::Tenure tenure(
+      etcd, "/stile/a", [&] { return address; }, 1h);
+  must(tenure.begin(node_));
+  const registry::Entry ours = *must(etcd->get("/stile/a"));
+  put_by_hand("/stile/a", ours.value, must(by_hand_.grant(1h)));
+  by_hand_.revoke(ours.lease);
+
+  EXPECT_EQ(code_of(tenure.renew()), Errc::access_denied);
+  address = must(Address::parse("10.0.0.2:7000"));
+  EXPECT_EQ(code_of(tenure.renew()), Errc::access_denied);
+  tenure.end();
+  EXPECT_EQ(must(registry_.find("a")).to_string(), ours.value);
+}
+
+class PortsThatChangeHands : public Names {
+ protected:
+  /// As if it had been killed: its name stays in etcd.
+  void kill_the_holder() {
+    claim_.release();
+    holder_.reset();
+    put_by_hand("/stile/decode-1", address_.to_string(), must(by_hand_.grant(1h)));
+  }
+  Errc outcome(const Status& issued) {
+    must(issued);
+    return next_completion(node_.completions()).code;
+  }
+
+  std::optional<Node> holder_ = must(Node::start(config_for(private_lanes(4))));
+  const Address address_ = holder_->address();
+  NameClaim claim_ = must(registry_.claim(*holder_, "decode-1"));
+};
+
+TEST_F(PortsThatChangeHands, ANewcomerWithAllOfThemDoesNotAnswerToTheNameNorKeepItFromASuccessor) {
+  kill_the_holder();
+  Node newcomer = must(Node::start(config_for(address_)));
+  const NameClaim own = must(registry_.claim(newcomer, "decode-2"));
+  EXPECT_THAT(registry_.connect(node_, "decode-1"), FailsWith(Errc::peer_failed, "another node"));
+  EXPECT_THAT(registry_.connect(node_, "decode-2"), Succeeds());
+
+  put_by_hand("/stile/decode-1", address_.to_string(), must(by_hand_.grant(10s)));
+  EXPECT_THAT(registry_.claim(other_, "decode-1"), Succeeds());
+}
+
+TEST_F(PortsThatChangeHands, AnEndpointThatWasConnectedByNameReachesOnlyANodeOfThatName) {
+  Endpoint endpoint = must(registry_.connect(node_, "decode-1"));
+  kill_the_holder();
+  Node newcomer = must(Node::start(config_for(address_)));
+  EXPECT_EQ(outcome(endpoint.ping(Tag{})), Errc::peer_failed);
+  EXPECT_EQ(outcome(endpoint.reset(Tag{})), Errc::peer_failed);
+  EXPECT_THAT(newcomer.snapshot().origins, testing::IsEmpty());
+
+  const NameClaim claim = must(registry_.claim(newcomer, "decode-1"));
+  EXPECT_EQ(outcome(endpoint.reset(Tag{})), Errc::ok);
+}
+
+class RestoredBackup : public Names {
+ protected:
+  /// The backup has the entry of a predecessor, who stopped before the node began.
+  void restore_over(const Address& predecessor, std::chrono::seconds lease) {
+    const registry::LeaseId old = must(by_hand_.grant(lease));
+    put_by_hand("/stile/mine", predecessor.to_string(), old);
+    etcd_.back_up();
+    by_hand_.revoke(old);
+    const NameClaim claim = must(registry_.claim(node_, "mine"));
+    etcd_.restore();
+    restored_at_ = Clock::now();
+    await("the node to have its name again", [&] {
+      std::this_thread::sleep_for(20ms);
+      return registry_.find("mine") == node_.address();
+    });
+  }
+
+  Clock::time_point restored_at_;
+};
+
+TEST_F(RestoredBackup, ANodeTakesItsNameBackAtOnceFromAPredecessorWhosePortItHas) {
+  Address predecessor = private_lanes(1);
+  predecessor.lanes[0].socket.port = 1;
+  predecessor.lanes.push_back(node_.address().lanes[1]);
+  restore_over(predecessor, 1h);
+}
+
+TEST_F(RestoredBackup, ANodeTakesItsNameBackFromAPredecessorElsewhereBeforeItsLeaseRunsOut) {
+  const Address dead = must(Node::start(config_for(private_lanes(4)))).address();
+  restore_over(dead, 40s);
+  EXPECT_LT(Clock::now() - restored_at_, 35s);
+}
+
 TEST(RegistrySettings, ThoseThatMakeNoSenseAreRefusedBeforeAnybodyIsAsked) {
   const auto refused = [](const char* words) { return FailsWith(Errc::invalid_argument, words); };
   EXPECT_THAT(Registry::open({}), refused("at least one"));

@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "lanes/socket.hpp"
 #include "registry/etcd.hpp"
 #include "registry/etcd_server.hpp"
 #include "support/handoffs.hpp"
@@ -110,6 +111,55 @@ TEST(OutageOfOneMember, TheOthersServeWhetherItHangsOrDies) {
   etcd.kill(0);
   const NameClaim after = must(must(Registry::open(etcd.config())).claim(node, "after"));
   EXPECT_EQ(must(registry.wait_for("after", kPatience)), node.address());
+}
+
+TEST(OutageOfOneMember, AnElectionDoesNotPassForADeadHoldersRenewal) {
+  const EtcdServer etcd({.members = 3});
+  const Registry registry = must(Registry::open(etcd.config()));
+  registry::Etcd by_hand(etcd.config());
+  const Address dead = must(Node::start(config_for(private_lanes(4)))).address();
+  Node node = must(Node::start({}));
+  const registry::LeaseId lease = must(by_hand.grant(30s));
+  ASSERT_TRUE(must(by_hand.put_if_unchanged({"/stile/a", dead.to_string(), lease})));
+
+  auto claim = std::async(std::launch::async, [&] { return registry.claim(node, "a"); });
+  await("the lease to be watched", [&] {
+    std::this_thread::sleep_for(20ms);
+    return must(by_hand.age(lease)).left <= 25s;
+  });
+  etcd.change_leader();
+  EXPECT_THAT(claim.get(), Succeeds());
+}
+
+/// Members that take connections and never answer.
+class HungEtcdTimed : public testing::Test {
+ protected:
+  HungEtcdTimed() {
+    for (int member = 0; member < 5; ++member) {
+      members_.push_back(must(lanes::Socket::listen(private_lanes(1).lanes[0].socket)));
+      config_.endpoints.push_back(members_.back().local_address().to_string());
+    }
+  }
+
+  std::vector<lanes::Socket> members_;
+  RegistryConfig config_;
+  Node node_ = must(Node::start({}));
+};
+
+TEST_F(HungEtcdTimed, AWaitOverrunsItsTimeoutByTwoSecondsHoweverManyMembersThereAre) {
+  const Registry registry = must(Registry::open(config_));
+  const auto start = Clock::now();
+  auto waited = std::async(std::launch::async, [&] { return registry.wait_for("a", 500ms); });
+  EXPECT_EQ(code_of(registry.connect(node_, "a", 500ms)), Errc::system);
+  EXPECT_EQ(code_of(waited.get()), Errc::system);
+  EXPECT_LT(Clock::now() - start, 3500ms);
+}
+
+TEST_F(HungEtcdTimed, ASingleTryStillReachesTheMemberThatAnswers) {
+  const EtcdServer etcd;
+  const NameClaim claim = must(must(Registry::open(etcd.config())).claim(node_, "a"));
+  config_.endpoints = {config_.endpoints.front(), etcd.endpoint()};
+  EXPECT_THAT(must(Registry::open(config_)).connect(node_, "a"), Succeeds());
 }
 
 }  // namespace

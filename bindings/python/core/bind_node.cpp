@@ -96,6 +96,7 @@ void OwnedNode::close() {
   std::shared_ptr<Node> node = node_.close();
   if (node_.inherited()) return;
   const Unlocked unlocked;
+  closing_.request_stop();
   while (calls_ != 0) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   node.reset();
 }

@@ -1,11 +1,14 @@
 // What runs beside a node, on threads of its own.
 #include <pybind11/stl/filesystem.h>
 
+#include <future>
+
 #include "bindings.hpp"
 #include "stile/control.hpp"
 #include "stile/lane_log.hpp"
 #include "stile/metrics.hpp"
 #include "stile/registry.hpp"
+#include "stream.hpp"
 
 namespace stile::python {
 namespace {
@@ -49,10 +52,51 @@ Owned<Registry> open_registry(const std::vector<std::string>& endpoints, const s
                                               .key_file = key_file})));
 }
 
+/// Makes a call of the registry's on another thread, so that this one can run signal handlers.
+/// If one raises, or `closing` says so, the call is stopped.
+template <typename Call>
+auto interruptibly(const Owned<Registry>& self, Call call, const std::stop_token& closing = {}) {
+  std::stop_source stop;
+  const std::stop_callback if_closed(closing, [&] { stop.request_stop(); });
+  auto answer = std::async(std::launch::async, [registry = self->stopped_by(stop.get_token()),
+                                                call = std::move(call)]() mutable {
+    const Call own = std::move(call);  // What it holds is let go of as it returns.
+    return own(registry);
+  });
+  const auto is_ready = [&] {
+    const Unlocked unlocked;
+    return answer.wait_for(std::chrono::milliseconds(50)) == std::future_status::ready;
+  };
+  while (!is_ready()) {
+    if (PyErr_CheckSignals() == 0) continue;
+    stop.request_stop();
+    {
+      const Unlocked unlocked;
+      answer = {};  // Waits for it, and gives up whatever it has got.
+    }
+    throw py::error_already_set();
+  }
+  if (closing.stop_requested()) throw Failure(Errc::closed, "the node has been closed");
+  return must(answer.get());
+}
+
 Service<NameClaim> claim(const Owned<Registry>& self, OwnedNode& owner, const std::string& name) {
-  const Registry& registry = *self;
-  auto held = must(owner.unlocked([&](Node& node) { return registry.claim(node, name); }));
-  return beside(owner, "claim", std::move(held));
+  auto call = [&, node = owner.lend()](const Registry& registry) {
+    return registry.claim(*node, name);
+  };
+  return beside(owner, "claim", interruptibly(self, std::move(call), owner.closing()));
+}
+
+std::pair<Owned<Stream>, std::string> connect(const Owned<Registry>& self, OwnedNode& owner,
+                                              const std::string& name, double seconds) {
+  Owned<Stream> stream("endpoint", [&](const CompletionQueue& completions) {
+    auto call = [&, node = owner.lend()](const Registry& registry) {
+      return registry.connect(*node, name, from_seconds(seconds), completions);
+    };
+    return interruptibly(self, std::move(call), owner.closing());
+  });
+  std::string peer = stream->peer().to_string();
+  return {std::move(stream), std::move(peer)};
 }
 
 void bind_registry(py::module_& module) {
@@ -64,15 +108,25 @@ void bind_registry(py::module_& module) {
   py::class_<Owned<Registry>>(module, "Registry")
       .def(py::init(&open_registry))
       .def("claim", &claim)
+      .def("connect", &connect)
       .def("find",
            [](const Owned<Registry>& self, const std::string& name) {
-             const Unlocked unlocked;
-             return must(self->find(name)).to_string();
+             const auto call = [&](const Registry& registry) { return registry.find(name); };
+             return interruptibly(self, call).to_string();
+           })
+      .def("wait_for",
+           [](const Owned<Registry>& self, const std::string& name, double seconds) {
+             const auto call = [&](const Registry& registry) {
+               return registry.wait_for(name, from_seconds(seconds));
+             };
+             return interruptibly(self, call).to_string();
            })
       .def("list", [](const Owned<Registry>& self) {
-        const Unlocked unlocked;
+        const auto call = [](const Registry& registry) { return registry.list(); };
         std::map<std::string, std::string> names;
-        for (const auto& [name, address] : must(self->list())) names[name] = address.to_string();
+        for (const auto& [name, address] : interruptibly(self, call)) {
+          names[name] = address.to_string();
+        }
         return names;
       });
 }

@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <chrono>
+#include <stop_token>
 #include <string_view>
 
 #include "bell.hpp"
@@ -54,11 +55,21 @@ class OwnedNode {
     return call(node);
   }
 
+  /// For such a call that another thread makes. It lasts as long as what this gives, and is to
+  /// end soon after closing().
+  [[nodiscard]] std::shared_ptr<Node> lend() {
+    Node& node = *node_;
+    ++calls_;
+    return {&node, [this](Node*) { --calls_; }};
+  }
+  [[nodiscard]] std::stop_token closing() const { return closing_.get_token(); }
+
   /// Waits for such calls, so that no thread of Stile's is left when the process exits.
   void close();
 
  private:
   std::atomic<unsigned> calls_{0};
+  std::stop_source closing_;
   Owned<Bell> bell_;
   Owned<Node> node_;
 };

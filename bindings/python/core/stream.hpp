@@ -6,6 +6,7 @@
 
 #include <chrono>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -32,6 +33,10 @@ struct Loss {
 class Stream {
  public:
   Stream(Node& node, const Address& peer);
+  explicit Stream(const std::function<Endpoint(const CompletionQueue&)>& connect)
+      : endpoint_(connect(completions_)) {}
+
+  [[nodiscard]] const Address& peer() const { return endpoint_.peer(); }
 
   // Each is accepted whole, or throws and has issued nothing.
   std::shared_ptr<Outcome> put(const Batch& batch);

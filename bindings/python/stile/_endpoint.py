@@ -81,9 +81,9 @@ class Endpoint(Closing):
     The end of a `with` block waits for the work, raises such a failure, and closes the endpoint.
     """
 
-    def __init__(self, node: Node, peer: Address):
+    def __init__(self, node: Node, peer: Address, _made: _core.Endpoint | None = None):
         self._peer = peer
-        self._core: _core.Endpoint = _core.Endpoint(node._core, peer.text)
+        self._core: _core.Endpoint = _made or _core.Endpoint(node._core, peer.text)
         self._work: Work = Work(node, peer.lanes[0], self._core)
 
     @property

@@ -2,13 +2,13 @@
 
 from __future__ import annotations
 
-import time
-from collections.abc import Callable, Sequence
+import math
+from collections.abc import Sequence
 
-from . import _core, _waiting
+from . import _core
 from ._config import Path
 from ._endpoint import Endpoint
-from ._errors import Error, NotFound, OutcomeUnknown, SystemFailure
+from ._errors import Error, InvalidArgument
 from ._node import Node
 from ._services import Service
 from ._values import Address, expect
@@ -59,37 +59,24 @@ class Registry:
 
     def wait_for(self, name: str, timeout: float | None = None) -> Address:
         """Tries `find()` until it succeeds. After `timeout` seconds, raises the last error."""
-        return _keep_trying(lambda: self.find(name), timeout)
+        return Address(self._core.wait_for(expect(str, name), _seconds(timeout)))
 
     def connect(self, node: Node, name: str, timeout: float | None = 0) -> Endpoint:
-        """As `wait_for()`, but the named node must also answer. Then connects `node` to it."""
-        expect(Node, node)
+        """As `wait_for()`, but the named node must also answer. Then connects `node` to it.
 
-        def answering() -> Address:
-            address = self.find(name)
-            node.published(address)
-            return address
-
-        return node.connect(_keep_trying(answering, timeout))
+        The endpoint never reaches a node that has not claimed the name.
+        """
+        core = expect(Node, node)._core
+        made, peer = self._core.connect(core, expect(str, name), _seconds(timeout))
+        return Endpoint(node, Address(peer), made)
 
     def list(self) -> dict[str, Address]:
         """Every name under the prefix, as they were at one moment."""
         return {name: Address(text) for name, text in self._core.list().items()}
 
 
-def _keep_trying(attempt: Callable[[], Address], timeout: float | None) -> Address:
-    outcome: Address | Error = NotFound()
-
-    def succeeds(pause_s: float) -> bool:
-        nonlocal outcome
-        try:
-            outcome = attempt()
-        except (NotFound, SystemFailure, OutcomeUnknown) as error:
-            outcome = error
-            time.sleep(pause_s)
-        return isinstance(outcome, Address)
-
-    _waiting.block(succeeds, timeout)
-    if isinstance(outcome, Error):
-        raise outcome
-    return outcome
+def _seconds(timeout: float | None) -> float:
+    forever_s = 1e9
+    if timeout is not None and math.isnan(timeout):
+        raise InvalidArgument("a timeout must be a number of seconds, or None")
+    return forever_s if timeout is None else min(max(timeout, 0), forever_s)

@@ -5,7 +5,9 @@ import contextlib
 import http.client
 import json
 import pickle
+import signal
 import subprocess
+import threading
 from pathlib import Path
 
 import pytest
@@ -196,3 +198,44 @@ def test_nodes_find_each_other_by_name_in_etcd(pair, etcd):
     pair.target.close()
     with pytest.raises(stile.NotFound):
         registry.find("decode-0")
+
+
+def killed_agent(etcd, folder, name):
+    """Leaves a name in etcd for an hour, and gives the address that it had."""
+    command = [STILE, "agent", "--host", private_host(), "--etcd", etcd, "--node-name", name]
+    command += ["--etcd-lease-s", "3600", "--region-file", folder / "region"]
+    command += ["--control-socket", folder / "control"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as agent:
+        address = agent.stdout.readline().strip().removeprefix("address=")
+        agent.kill()
+    return stile.Address(address)
+
+
+def test_a_name_does_not_lead_to_another_node_on_its_ports(pair, etcd, tmp_path):
+    address = killed_agent(etcd, tmp_path, "decode-1")
+    registry = stile.Registry([etcd], timeout=PATIENCE_S)
+    with stile.Node(Config(lanes=[Lane(lane) for lane in address.lanes])):
+        with pytest.raises(stile.PeerFailed, match="another node"):
+            registry.connect(pair.origin, "decode-1")
+
+
+def test_a_claim_that_waits_is_ended_by_a_signal_and_by_closing_its_node(etcd, tmp_path):
+    killed_agent(etcd, tmp_path, "decode-1")
+    registry, node = stile.Registry([etcd], timeout=PATIENCE_S), stile.Node()
+
+    def interrupt(*_):
+        raise InterruptedError
+
+    before = signal.signal(signal.SIGALRM, interrupt)
+    try:
+        with pytest.raises(InterruptedError):
+            signal.setitimer(signal.ITIMER_REAL, 0.3)
+            registry.claim(node, "decode-1")
+    finally:
+        signal.signal(signal.SIGALRM, before)
+
+    closer = threading.Timer(0.3, node.close)
+    closer.start()
+    with pytest.raises(stile.Closed):
+        registry.claim(node, "decode-1")
+    closer.join()

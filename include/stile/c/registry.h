@@ -39,7 +39,8 @@ stile_status stile_registry_find(const stile_registry* registry, const char* nam
                                  int64_t timeout_ns, char** address);
 
 /// Waits until the name is registered and its node answers, then does as
-/// stile_node_connect(). A dead peer can overrun the timeout by two seconds.
+/// stile_node_connect(). The endpoint never reaches a node that has not claimed the name.
+/// The last try can overrun the timeout by two seconds, or by `timeout_ms` if that is longer.
 stile_status stile_registry_connect(const stile_registry* registry, stile_node* node,
                                     const char* name, int64_t timeout_ns, const stile_queue* queue,
                                     stile_endpoint** endpoint);
@@ -61,7 +62,8 @@ stile_status stile_registry_claim(const stile_registry* registry, stile_node* no
                                   stile_claim** claim);
 
 /// How the last renewal went: STILE_SYSTEM while etcd is away, STILE_ACCESS_DENIED while
-/// another node has the name, STILE_CLOSED after a release. It never waits.
+/// another node has the name, STILE_CLOSED after a release or once the node has gone.
+/// It never waits.
 stile_status stile_claim_status(const stile_claim* claim);
 
 /// Withdraws the name, or leaves it to expire if etcd does not answer in time.

@@ -1,0 +1,146 @@
+// Who a node is, when its addresses change or are spelt like another machine's.
+#include <fmt/core.h>
+
+#include <array>
+
+#include "registry/etcd_server.hpp"
+#include "support/pair.hpp"
+#include "two_machines.hpp"
+
+namespace stile::test {
+namespace {
+
+constexpr auto kByInterface = "%eth0:7000,%eth1:7000,%eth2:7000,+%mgmt:7000";
+
+class Addresses : public TwoMachines {
+ protected:
+  void SetUp() override {
+    TwoMachines::SetUp();
+    if (IsSkipped()) return;
+    wire_rails(*a, 3);
+    wire_rails(*b, 3);
+    origin = start(*a, kByInterface);
+  }
+
+  static Node start(const Machine& machine, const std::string& lanes) {
+    return machine.inside([&] { return must(Node::start(config_of(lanes))); });
+  }
+  void renumber(unsigned rail, const std::string& host) {
+    b->ip(fmt::format("address flush dev eth{}", rail));
+    b->ip(fmt::format("address add {}/24 dev eth{}", host, rail));
+    await("the new address",
+          [&] { return peer->address().lanes[rail].socket.to_string() == host + ":7000"; });
+  }
+  Endpoint connect(const std::string& text) { return origin->connect(must(Address::parse(text))); }
+  /// Over new connections.
+  Errc reach(Endpoint& by) {
+    must(by.reset(Tag{}));
+    return next_completion(origin->completions()).code;
+  }
+
+  std::optional<Node> peer;
+};
+
+TEST_F(Addresses, EndpointsFollowAPeerWhoseCardsAreRenumberedOneAfterAnother) {
+  peer = start(*b, kByInterface);
+  const std::string first = peer->address().to_string();
+  std::array endpoints = {connect(first), connect("10.0.0.2:7000"), connect("10.0.1.2:7000")};
+  for (Endpoint& each : endpoints) ASSERT_EQ(reach(each), Errc::ok);
+  for (unsigned rail = 0; rail < 3; ++rail) {
+    renumber(rail, fmt::format("10.0.{}.9", rail));
+    for (Endpoint& each : endpoints) ASSERT_EQ(reach(each), Errc::ok) << "rail " << rail;
+    Endpoint fresh = connect(first);
+    ASSERT_EQ(reach(fresh), Errc::ok) << "rail " << rail;
+  }
+  for (const EndpointSnapshot& each : origin->snapshot().endpoints) {
+    EXPECT_EQ(each.peer, peer->address());
+  }
+}
+
+TEST_F(Addresses, APeerThatGetsItsOldAddressBackStillAnswersToTheOneInBetween) {
+  peer = start(*b, kByInterface);
+  renumber(0, "10.0.0.9");
+  endpoint = origin->connect(peer->address());
+  renumber(0, "10.0.0.2");
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(Addresses, ANewEndpointGivenAPortThatAPeerHasLostDoesNotReachThatPeer) {
+  peer = start(*b, kByInterface);
+  endpoint = connect("10.0.0.2:7000");
+  ASSERT_EQ(reach(*endpoint), Errc::ok);
+  renumber(0, "10.0.0.9");  // The old one may be another machine's by now.
+  endpoint = connect("10.0.0.2:7000");
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
+TEST_F(Addresses, AnEndpointGivenOneLaneReachesAPeerThatRestartsWithoutThatCard) {
+  peer = start(*b, kByInterface);
+  endpoint = connect("10.0.0.2:7000");
+  ASSERT_EQ(reach(*endpoint), Errc::ok);
+  peer.reset();
+  b->ip("address flush dev eth0");
+  peer = start(*b, kByInterface);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(Addresses, AnAddressThatLacksOneCardNamesAPeerThatRestartsWithoutAnother) {
+  b->ip("address flush dev eth2");
+  peer = start(*b, kByInterface);
+  endpoint = origin->connect(peer->address());
+  peer.reset();
+  b->ip("address flush dev eth0");
+  b->ip("address add 10.0.2.2/24 dev eth2");
+  peer = start(*b, kByInterface);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(Addresses, ARoutedFallbackThatIsGivenAloneNeedsNoFabricPort) {
+  network->set("ipv4/ip_forward", 1);
+  for (const char* router : {"192.168.0.254", "192.168.9.254"}) {
+    network->ip(fmt::format("address add {}/24 dev net3", router));
+  }
+  a->ip("route add default via 192.168.0.254");
+  b->ip("address flush dev mgmt");
+  b->ip("address add 192.168.9.2/24 dev mgmt");
+  b->ip("route add default via 192.168.9.254");
+  peer = start(*b, kByInterface);
+  must(peer->publish("who", "peer"));
+  for (unsigned rail = 0; rail < 3; ++rail) network->break_switch(rail);
+
+  endpoint = connect("192.168.9.2:7000");
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  Node asker = start(*a, "%eth0:0,%eth1:0,%eth2:0,+%mgmt:0");
+  EXPECT_EQ(must(asker.lookup(endpoint->peer(), "who")), "peer");
+}
+
+/// Two machines that have copies of one file.
+class SharedLane : public Addresses {
+ protected:
+  void expect_the_holder_keeps_its_name(const std::string& lanes) {
+    const EtcdServer etcd;
+    const Registry registry = must(Registry::open(etcd.config()));
+    Node holder = start(*a, lanes);
+    Node rival = start(*b, lanes);
+    const NameClaim claim = must(registry.claim(holder, "decode"));
+    EXPECT_THAT(registry.claim(rival, "decode"), FailsWith(Errc::access_denied, "is alive"));
+    EXPECT_EQ(must(registry.find("decode")), holder.address());
+  }
+};
+
+TEST_F(SharedLane, ThatTheRivalsMachineLacksDoesNotTakeALivingNodesName) {
+  expect_the_holder_keeps_its_name("%eth0:7001,+192.168.0.1:7001");
+}
+
+TEST_F(SharedLane, OnLoopbackDoesNotTakeALivingNodesName) {
+  expect_the_holder_keeps_its_name("%eth0:7001,+127.0.0.4:7001");
+}
+
+TEST_F(SharedLane, OnABridgeThatEveryMachineHasDoesNotTakeALivingNodesName) {
+  network->plug(*a, "docker0", 4, "172.17.0.1/16");
+  network->plug(*b, "docker0", 5, "172.17.0.1/16");
+  expect_the_holder_keeps_its_name("%eth0:7001,+%docker0:7001");
+}
+
+}  // namespace
+}  // namespace stile::test
