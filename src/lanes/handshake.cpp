@@ -203,7 +203,7 @@ Handshake::Verdict Handshake::judge(const Response& response) const {
   const Identity& self = credentials_.identity;
   const Sought sought{response.dialled, unpack(response.sought), response.alias, response.claim};
   const ClaimedNames* claimed = credentials_.claimed;
-  const bool lacks_claim = version_ >= kFirstVersionWithClaims && sought.claim != NameDigest() &&
+  const bool lacks_claim = version_ >= kFirstVersionWithClaims && sought.claim != kNoName &&
                            (claimed == nullptr || !claimed->has(sought.claim));
   const bool named_before =
       once_had(credentials_, [&](const Address& old) { return names(sought.address, old); });
@@ -236,7 +236,7 @@ tl::unexpected<Error> Handshake::fail_as_damaged() {
 
 Answerer Handshake::answerer() const {
   return {unpack(verdict_.address), verdict_.lane, verdict_.recognition, verdict_.outgrown != 0,
-          reply_.response.claim != NameDigest()};
+          reply_.response.claim != kNoName};
 }
 
 // Both openings are under it, so whoever narrows a range to force a downgrade is found out.

@@ -39,6 +39,7 @@ bool is_left_of(const Identity& self, const Address& address) {
 }  // namespace
 
 NameDigest digest_of(std::string_view name) {
+  if (name.empty()) return kNoName;
   const std::uint64_t sum = checksum(std::as_bytes(std::span(name))) | 1U;
   NameDigest digest;
   std::memcpy(digest.data(), &sum, digest.size());

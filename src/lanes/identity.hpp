@@ -16,9 +16,11 @@
 
 namespace stile::lanes {
 
-/// Stands for a name in the registry. Zeros stand for none.
+/// Stands for a name in the registry.
 using NameDigest = std::array<std::uint8_t, 6>;
+inline constexpr NameDigest kNoName{};
 
+/// kNoName if it is empty, and never otherwise.
 [[nodiscard]] NameDigest digest_of(std::string_view name);
 
 /// The names that a node has claimed. None is ever dropped: a node that has lost a name still

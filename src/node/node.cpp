@@ -75,7 +75,7 @@ Endpoint Node::connect_to_claimant(const Address& peer, const CompletionQueue& c
   // What is made from something inherited is inherited too. With no address it takes no lock.
   const Birth birth = agent_.inherited() ? agent_.birth() : completions.queue_.birth();
   node::PeerLanes lanes(birth.inherited() ? Address() : peer, node::PeerLanes::Purpose::work,
-                        claim.empty() ? lanes::NameDigest() : lanes::digest_of(claim));
+                        lanes::digest_of(claim));
   return Endpoint(
       node::Outbound::open(agent_->context, std::move(lanes), completions.queue_.share()), birth);
 }

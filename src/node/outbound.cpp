@@ -264,8 +264,9 @@ std::string_view Outbound::lane_error(std::size_t lane) const {
 bool Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
                                      const SocketAddress& dialled,
                                      const lanes::Answerer& answerer) const {
-  // One that has been given up may tell of a process that is no more.
-  if (channel.is_closed()) return true;
+  // One that has been given up may tell of a process that is no more. One whose lane has moved may
+  // tell of another node, and is about to be closed.
+  if (channel.is_closed() || outbound_.peer_.socket(channel.lane) != dialled) return true;
   if (const Status vetted = outbound_.peer_.vet(dialled, answerer); !vetted) {
     note_lane_error(channel.lane, vetted.error().message());
     return false;

@@ -50,7 +50,7 @@ bool has_replaced(const node::Context& node, const Address& holder) {
 
 Status answers(const std::shared_ptr<node::Context>& asker, const Address& address,
                std::string_view claim, const Patience& patience) {
-  const lanes::NameDigest digest = claim.empty() ? lanes::NameDigest() : lanes::digest_of(claim);
+  const lanes::NameDigest digest = lanes::digest_of(claim);
   const auto found = node::read_address(
       asker, node::PeerLanes(address, node::PeerLanes::Purpose::address, digest), patience);
   if (!found) return tl::unexpected(found.error());
