@@ -70,17 +70,22 @@ void EtcdServer::restore() {
 }
 
 void EtcdServer::change_leader() const {
-  // Of the members, only the leader obeys.
-  registry::Gateway any(config());
+  const auto own_id = [](const nlohmann::json& status) {
+    return status.at("header").value("member_id", "");
+  };
+  const auto leads = [&](const nlohmann::json& status) {
+    return status.value("leader", "") == own_id(status);
+  };
+  registry::Gateway any(config());  // Of the members, only the leader obeys.
   await("another member to lead", [&] {
     for (const Member& member : members_) {
       registry::Gateway one({.endpoints = {member.clients}, .timeout = config().timeout});
       const auto status = one.post("/v3/maintenance/status", nlohmann::json::object());
-      if (!status || status->value("leader", "") == status->at("header").at("member_id")) continue;
-      const nlohmann::json request = {{"targetID", status->at("header").at("member_id")}};
-      std::ignore = any.post("/v3/maintenance/transfer-leadership", request);
+      if (!status || leads(*status)) continue;
+      std::ignore =
+          any.post("/v3/maintenance/transfer-leadership", {{"targetID", own_id(*status)}});
       const auto after = one.post("/v3/maintenance/status", nlohmann::json::object());
-      return after && after->value("leader", "") == after->at("header").at("member_id");
+      return after && leads(*after);
     }
     return false;
   });
