@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "registry/gateway.hpp"
 #include "support/checks.hpp"
 #include "support/peer_process.hpp"
 
@@ -47,6 +51,44 @@ RegistryConfig EtcdServer::config() const {
 
 void EtcdServer::lose_data() {
   std::filesystem::remove_all(directory_ / "data");
+}
+
+void EtcdServer::back_up() {
+  members_[0].program->signal(SIGTERM);
+  members_[0].program->finish();
+  kill();
+  std::filesystem::copy(directory_ / "data", directory_ / "backup",
+                        std::filesystem::copy_options::recursive);
+  restart();
+}
+
+void EtcdServer::restore() {
+  kill();
+  lose_data();
+  std::filesystem::rename(directory_ / "backup", directory_ / "data");
+  restart();
+}
+
+void EtcdServer::change_leader() const {
+  const auto own_id = [](const nlohmann::json& status) {
+    return status.at("header").value("member_id", "");
+  };
+  const auto leads = [&](const nlohmann::json& status) {
+    return status.value("leader", "") == own_id(status);
+  };
+  registry::Gateway any(config());  // Of the members, only the leader obeys.
+  await("another member to lead", [&] {
+    for (const Member& member : members_) {
+      registry::Gateway one({.endpoints = {member.clients}, .timeout = config().timeout});
+      const auto status = one.post("/v3/maintenance/status", nlohmann::json::object());
+      if (!status || leads(*status)) continue;
+      std::ignore =
+          any.post("/v3/maintenance/transfer-leadership", {{"targetID", own_id(*status)}});
+      const auto after = one.post("/v3/maintenance/status", nlohmann::json::object());
+      return after && leads(*after);
+    }
+    return false;
+  });
 }
 
 void EtcdServer::restart() {
