@@ -30,7 +30,7 @@ tell the two apart, and a stalled transfer of 8 MiB went on into memory that had
 | **Ask before each transfer, and never change keys after** | Chosen. It costs a round trip, for 8 bytes |
 
 The question can be delayed just as the bytes can, but its caller is then still in the call that begins the transfer, and has sent nothing.
-After half a second the old keys are used, which is safe. After a restart, the old process's addresses are
+If the answer is slow, it also asks [how old the registrations are](bugs/mooncake-short-pause-uses-stale-keys.md). After a restart, the old process's addresses are
 [refused until a probe](bugs/k1-mooncake-writes-into-restarted-peer.md).
 
 **Who does the work.** At first the callers did, in Python, under a lock for the buffers and one for each name. But a signal handler can raise, and a finalizer can
@@ -40,4 +40,4 @@ call the engine, between any two steps of Python code, and a repeat happened onl
 |---|---|---|
 | Our buffers and table | `core/mooncake/buffers.cpp` | Each change is one call that runs no Python code |
 | Issuing, resets and repeats, for each process | `core/mooncake/link.cpp` | The engine's own thread drives it, and never takes the GIL. Callers only wait |
-| From a name to a process and its keys | `stile/mooncake/_peer.py` | It has no lock, and replaces what it knows in one assignment |
+| From a name to a process and its keys | `stile/mooncake/_peer.py`, `_process.py` | They have no lock, and replace what they know in one assignment |

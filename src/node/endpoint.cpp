@@ -126,6 +126,11 @@ Status Endpoint::reset(OptionalTag tag) {
   return submit(outbound_, Kind::reset, {}, tag);
 }
 
+Status Endpoint::redirect(const Address& peer) {
+  if (outbound_.inherited()) return Birth::refusal();
+  return peer.validate().and_then([&] { return outbound_->redirect(peer); });
+}
+
 std::optional<Error> Endpoint::error() const {
   if (outbound_.inherited()) return Birth::refusal().value();
   return outbound_->submissions().error();

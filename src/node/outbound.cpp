@@ -281,15 +281,27 @@ bool Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
     return false;
   }
   auto layout = outbound_.peer_.hear(dialled, answerer, outbound_.context_->address_book);
-  if (!layout) return true;
-  // All the room first, so that the three agree on the lanes even if memory runs out.
-  const std::vector<bool> fallbacks = layout->fallbacks();
-  outbound_.health_.grow(fallbacks.size());
-  outbound_.origin_.reserve_lanes(fallbacks.size());
-  outbound_.peer_.adopt(std::move(*layout));
-  outbound_.origin_.handle_lanes(fallbacks, clock_now());
-  pair(*outbound_.context_->ports.states());
+  if (layout) outbound_.adopt(std::move(*layout), *this);
   return true;
+}
+
+void Outbound::adopt(Layout layout, const Access& origin) {
+  // All the room first, so that the three agree on the lanes even if memory runs out.
+  const std::vector<bool> fallbacks = layout.fallbacks();
+  health_.grow(fallbacks.size());
+  origin_.reserve_lanes(fallbacks.size());
+  peer_.adopt(std::move(layout));
+  origin_.handle_lanes(fallbacks, clock_now());
+  origin.pair(*context_->ports.states());
+}
+
+Status Outbound::redirect(const Address& peer) {
+  Layout layout{peer, 0, peer.lanes.front().socket};
+  const Access origin(*this);
+  if (closed_) return fail(Errc::closed);
+  peer_.follow();
+  adopt(std::move(layout), origin);
+  return {};
 }
 
 // In this order, so that whoever sees a completion also finds its error, and the

@@ -87,6 +87,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   }
 
   [[nodiscard]] SubmissionQueue& submissions() { return submissions_; }
+  [[nodiscard]] Status redirect(const Address& peer);
   void close() noexcept;
 
   [[nodiscard]] const Address& peer() const { return peer_.given(); }
@@ -115,6 +116,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] bool take(Command& command);
   void refuse(const Command& command);
   void keep_time(Instant now);
+  void adopt(Layout layout, const Access& origin);
   void publish_outcomes() noexcept;
   [[nodiscard]] std::string_view lane_error(std::size_t lane) const;
   [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const noexcept;

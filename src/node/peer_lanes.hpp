@@ -71,6 +71,11 @@ class PeerLanes {
   /// Of one that has been vetted. Gives the layout to adopt, if it is new.
   [[nodiscard]] std::optional<Layout> hear(const SocketAddress& dialled,
                                            const lanes::Answerer& answerer, AddressBook& book);
+  /// The layout that is adopted next is the peer's whole address, whatever was given.
+  void follow() noexcept {
+    follows_ = true;
+    guessing_ = false;
+  }
   void adopt(Layout&& layout) noexcept { layout_ = std::move(layout); }
 
  private:

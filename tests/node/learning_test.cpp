@@ -34,6 +34,20 @@ TEST_P(GivenOneLane, ItLearnsThemAllWithTheirKindsAndStripesOverTheFabric) {
   use_lanes();
 }
 
+TEST_P(GivenOneLane, RedirectedItDialsTheNewAddressAndNoLongerTheOld) {
+  ASSERT_EQ(ping(), Errc::ok);
+  const Node moved = must(Node::start({}));
+  must(endpoint.redirect(moved.address()));
+  must(endpoint.reset(Tag{}));
+  ASSERT_EQ(next().code, Errc::ok);
+  ASSERT_EQ(ping(), Errc::ok);
+  EXPECT_EQ(state().peer, moved.address());
+  EXPECT_THAT(moved.snapshot().origins, SizeIs(1));
+  EXPECT_EQ(endpoint.redirect({}).error().code(), Errc::invalid_argument);
+  endpoint.close();
+  EXPECT_EQ(endpoint.redirect(moved.address()).error().code(), Errc::closed);
+}
+
 TEST_P(GivenOneLane, TheFirstWorkGoesOverItAndIsCountedUnderItsRealNumber) {
   const LaneWatch watch = origin.watch_lanes(/*routine=*/true);
   for (unsigned at = 0; at < 4; ++at) {

@@ -17,7 +17,10 @@ std::shared_ptr<Link> Courier::link(Node& node, const Address& address, RegionKe
   std::erase_if(links_, [](const auto& entry) {
     return entry.second.use_count() == 1 && !entry.second->expects_completions();
   });
-  if (const auto known = links_.find(table); known != links_.end()) return known->second;
+  if (const auto known = links_.find(table); known != links_.end()) {
+    known->second->found_at(address);
+    return known->second;
+  }
   auto link = std::make_shared<Link>(node, address, table, mailbox_);
   links_.emplace(table, link);
   return link;

@@ -39,6 +39,7 @@ bool Transfer::wait(std::chrono::nanoseconds timeout) {
 Link::Link(Node& node, const Address& address, RegionKey table, std::shared_ptr<Mailbox> mailbox)
     : table_(table),
       mailbox_(std::move(mailbox)),
+      address_(address),
       shared_{*this, node.connect(address, mailbox_->completions)},
       alone_{*this, node.connect(address, mailbox_->completions)},
       asking_{*this, node.connect(address, mailbox_->completions)} {}
@@ -49,8 +50,14 @@ bool Link::expects_completions() const {
   });
 }
 
-// Where it can, a question goes ahead of its transfer on the same endpoint. A dead peer's two
-// seconds then count from the question, and not from when the transfer gives up waiting for it.
+void Link::found_at(const Address& address) {
+  if (address == address_) return;
+  for (Channel* channel : {&shared_, &alone_, &asking_}) must(channel->endpoint.redirect(address));
+  address_ = address;
+}
+
+// Where it can, a question goes on the endpoint that its transfer will use. That saves
+// connections, and its answer then shows that any doubt there has ended.
 void Link::submit(SharedTransfer transfer) {
   const bool busy = !shared_.waiting.empty() || !shared_.outstanding.empty();
   Channel& channel = transfer->kind == Kind::question && busy ? asking_ : shared_;

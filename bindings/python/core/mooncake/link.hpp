@@ -70,6 +70,9 @@ class Link {
   [[nodiscard]] bool is_lost() const { return lost_; }
   [[nodiscard]] bool expects_completions() const;
 
+  /// The process has been found there, which need not be where it was.
+  void found_at(const Address& address);
+
   /// If it throws, it has not taken the transfer.
   void submit(SharedTransfer transfer);
   /// It will be done without waiting for the peer, and nothing later is issued before a reset.
@@ -108,6 +111,7 @@ class Link {
 
   const RegionKey table_;
   const std::shared_ptr<Mailbox> mailbox_;
+  Address address_;
   Channel shared_;
   Channel alone_;   // For repeats, one at a time.
   Channel asking_;  // For questions, which must not queue behind data.
