@@ -95,6 +95,7 @@ class Ledger {
   void check_rejection(const protocol::Request& rejected, Errc code);
   void check_success(std::size_t index, const Completion* completion);
   void check_error(std::size_t index, Errc code);
+  [[nodiscard]] Errc judge_rejected_call(std::size_t index, Errc code) const;
   void note_doubt(std::size_t index);
   [[nodiscard]] std::size_t first_piece(std::size_t call) const {
     return call == 0 ? stretches_.front().first : calls_[call - 1].pieces_end;

@@ -104,10 +104,33 @@ void Ledger::check_error(std::size_t index, Errc code) {
     std::size_t culprit = pieces_[stretch.rejected].call;
     while (pieces_[first_piece(culprit)].request.batch_continues) ++culprit;
     if (index != culprit) expected = index < culprit ? Errc::ok : Errc::cancelled;
+    if (index == culprit) expected = judge_rejected_call(index, code);
   }
   world_.require(code == expected, Checker::spurious, "call {} got {} instead of {}", index,
                  name(code), name(expected));
   if (code == Errc::peer_failed) note_doubt(index);
+}
+
+// A rejection must mean that no part of the call changed memory. The origin may fear that one did
+// only if the key has gone under a put, or if there were other parts that were sound.
+Errc Ledger::judge_rejected_call(std::size_t index, Errc code) const {
+  const Stretch& stretch = stretches_[calls_[index].stretch];
+  std::size_t begin = first_piece(index);
+  while (begin > stretch.first && pieces_[begin - 1].request.batch_continues) --begin;
+  bool changed = begin < stretch.rejected;
+  bool in_doubt = false;
+  for (std::size_t number = stretch.rejected; number < calls_[index].pieces_end; ++number) {
+    const Piece& piece = pieces_[number];
+    const Opcode opcode = piece.request.opcode;
+    const std::uint64_t held =
+        hash({piece.request.local, opcode == Opcode::get ? piece.request.length : 0});
+    changed |= piece.written_bytes > 0 || (opcode == Opcode::get && piece.request.length > 8 &&
+                                           std::ranges::count(piece.results, held) > 0);
+    in_doubt |= (opcode == Opcode::put || opcode == Opcode::get) &&
+                refusal(world_.scenario, piece.request) == Errc::ok;
+  }
+  STILE_RARE_IF(changed, "outcome: a call is rejected part of the way through");
+  return changed || (in_doubt && code == Errc::cancelled) ? Errc::cancelled : stretch.failure;
 }
 
 // Promise 8 is about what is applied, not about what is reported. When only answers are

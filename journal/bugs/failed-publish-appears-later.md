@@ -8,6 +8,6 @@
 
 **Cause.** `Directory::publish` kept the new entries before it had made their page.
 
-**Fix.** It keeps them last. `Outbound::open` had the same mistake: if its last allocation failed, the endpoint stayed until the node ended, and kept the caller's queue. It is now closed.
+**Fix.** It keeps them last. `connect` had [the same mistake](failed-connect-leaks-its-endpoint.md).
 
-**Test.** The two of `ACallThatFindsNoMemory` in tests/starvation/services_test.cpp, which fail without the fixes.
+**Test.** `ACallThatFindsNoMemory.PublishesNothingThenOrLater` in tests/starvation/services_test.cpp, which fails without the fix.

@@ -16,4 +16,4 @@ Letting each train use all three of its connections was tried first. It cured th
 
 **Cost.** A system call for every 8 KiB, where several trains share a link of under about 4 Gbit/s.
 
-**Test.** That test, unchanged; and `CrowdedLink.ALateTrainGetsAtLeastAThirdOfItsShareOfItsOwnNodesLink` in tests/pushback/congestion_test.cpp, which fails without the fix.
+**Test.** That test, unchanged, which fails only now and then without the fix; and `Sealer.FramesArriveWholeInShortBursts` in tests/lanes/sealer_test.cpp, which fails every time if records are not ended.

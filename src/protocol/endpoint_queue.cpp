@@ -87,6 +87,11 @@ void EndpointQueue::acknowledge_reset() {
   }
 }
 
+void EndpointQueue::mark_begun(Sequence sequence) {
+  Operation& operation = operations_[raw(sequence)];
+  operation.begun = operation.opcode == Opcode::put;
+}
+
 Operation* EndpointQueue::awaiting(Sequence sequence) {
   if (!Range{floor_, cut_end()}.contains(sequence)) return nullptr;
   Operation& operation = operations_[raw(sequence)];
@@ -144,9 +149,18 @@ Errc EndpointQueue::pass_over(const Request* request) {
   ++counters_.operations;
   ++counters_.errors;
   // It may be the rest of a batch whose start was queued, and has the first error.
-  const Errc outcome = request_error_ == Errc::ok ? stuck_ : request_error_;
-  if (!request->batch_continues) request_error_ = Errc::ok;
+  const Errc outcome = request_error_ == Errc::ok ? stuck_ : request_outcome();
+  if (!request->batch_continues) {
+    request_error_ = Errc::ok;
+    request_begun_ = false;
+  }
   return outcome;
+}
+
+// A rejection says that nothing happened. Of a request or a batch that was stopped part of the
+// way through, that would be untrue.
+Errc EndpointQueue::request_outcome() const {
+  return wire::is_rejection(request_error_) && request_begun_ ? Errc::cancelled : request_error_;
 }
 
 void EndpointQueue::settle_all() {
@@ -170,6 +184,7 @@ void EndpointQueue::retire(Sequence in_use, std::vector<Completion>& completions
 inline void EndpointQueue::retire_operation(const Operation& operation,
                                             std::vector<Completion>& completions) {
   if (request_error_ == Errc::ok) request_error_ = operation.outcome;
+  request_begun_ |= operation.outcome == Errc::ok || operation.landing || operation.begun;
   if (!operation.last_piece) return;
 
   const bool ok = request_error_ == Errc::ok;
@@ -177,12 +192,15 @@ inline void EndpointQueue::retire_operation(const Operation& operation,
   if (operation.tagged) {
     // A fetch's result has taken the place of its operand.
     const bool fetched = ok && operation.opcode == Opcode::fetch;
-    completions.push_back({operation.tag, fetched ? operation.operand : 0, request_error_});
+    completions.push_back({operation.tag, fetched ? operation.operand : 0, request_outcome()});
   }
   ++retired_;
   ++counters_.operations;
   counters_.errors += ok ? 0 : 1;
-  if (!operation.batch_continues) request_error_ = Errc::ok;
+  if (!operation.batch_continues) {
+    request_error_ = Errc::ok;
+    request_begun_ = false;
+  }
 }
 
 void EndpointQueue::retire_operations(Sequence end, std::vector<Completion>& completions) {

@@ -46,6 +46,7 @@ struct Operation : Request {
   bool awaits_result = false;  ///< No acknowledgement settles a get or a fetch without it.
   Errc outcome = Errc::ok;
   bool landing = false;  ///< A get has its reply, which is being copied to its buffer.
+  bool begun = false;    ///< A put has been written, at least in part, whatever its outcome.
 
   [[nodiscard]] bool is_bulk() const { return page || wire::is_bulk(opcode, length); }
   [[nodiscard]] std::size_t payload_bytes() const {
@@ -74,6 +75,7 @@ class EndpointQueue {
   // What the target says.
   void acknowledge(Range applied);
   void acknowledge_reset();
+  void mark_begun(Sequence sequence);
   /// The operation that this result is for, if it still awaits one.
   [[nodiscard]] Operation* awaiting(Sequence sequence);
   /// Moves the floor over what has been settled. True if it moved.
@@ -124,6 +126,7 @@ class EndpointQueue {
 
   [[nodiscard]] std::uint64_t pieces(const Operation& operation) const;
   void settle_all();
+  [[nodiscard]] Errc request_outcome() const;
   void retire_operations(Sequence end, std::vector<Completion>& completions);
   void retire_operation(const Operation& operation, std::vector<Completion>& completions);
 
@@ -145,6 +148,7 @@ class EndpointQueue {
   bool resetting_ = false;
   Errc stuck_ = Errc::ok;          // What newcomers get.
   Errc request_error_ = Errc::ok;  // The first among the pieces of the request being retired.
+  bool request_begun_ = false;     // Some of it has changed memory, at one end or the other.
   std::uint64_t retired_ = 0;
 };
 

@@ -166,6 +166,11 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
     queue_.acknowledge(range);
   }
   if (ack.rejected != Sequence::none && !handle_rejection(ack.rejected, ack.reason)) return false;
+  if (ack.rejected != Sequence::none && ack.first_written != 0) {
+    const Sequence written = ack.rejected + (ack.first_written - 1);
+    if (written >= unsent_) return false;
+    queue_.mark_begun(written);
+  }
   if (ack.lanes == 0) return true;
 
   // Lanes are judged only on what is still unacknowledged after this.

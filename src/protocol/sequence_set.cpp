@@ -40,6 +40,11 @@ void SequenceSet::make_spare() {
   spare_ = one.extract(one.begin());
 }
 
+Sequence SequenceSet::first_from(Sequence bound) const {
+  const auto run = runs_.upper_bound({.end = bound});
+  return run == runs_.end() ? Sequence::none : std::max(run->begin, bound);
+}
+
 bool SequenceSet::contains(Range range) const {
   const auto run = runs_.lower_bound({.end = range.end});
   return run != runs_.end() && run->begin <= range.begin;

@@ -50,6 +50,9 @@ class SequenceSet {
     return sequence < end_ && contains({sequence, sequence + 1});
   }
 
+  /// The lowest member that is not below `bound`, or none.
+  [[nodiscard]] Sequence first_from(Sequence bound) const;
+
   /// For a set made by below(): the lowest number that is missing.
   [[nodiscard]] Sequence floor() const { return runs_.begin()->end; }
 

@@ -149,6 +149,7 @@ class Target {
   [[nodiscard]] bool is_ready(const Arrival& arrival) const;
   [[nodiscard]] bool twin_is_at_work(const Arrival& arrival) const;
   void apply(TargetChannel& channel, const Arrival& arrival);
+  void mark_begun(Range puts);
   void mark_applied(const Arrival& arrival);
   void reject(TargetChannel& channel, Sequence sequence, Errc reason);
   void release_held(TargetChannel& channel);
@@ -164,6 +165,7 @@ class Target {
   void compose_welcome(TargetChannel& channel);
   void compose_results(TargetChannel& channel);
   void compose_ack(TargetChannel& channel, Instant now);
+  [[nodiscard]] std::uint32_t first_written() const;
   [[nodiscard]] wire::LaneReport report_on(TargetChannel& channel, Instant now);
   [[nodiscard]] bool is_busy(const TargetChannel& channel) const;
   [[nodiscard]] bool earlier_era_uses_regions() const;
@@ -178,6 +180,7 @@ class Target {
   Era era_ = Era::none;
   std::array<Generation, kMaxLanes> generations_{};  // The highest seen.
   SequenceSet applied_ = SequenceSet::below(Sequence::first);
+  SequenceSet begun_;  // Bulk puts of which some bytes may have been written.
   Sequence confirmed_ = Sequence::first;
   Sequence replied_ = Sequence::first;  // The highest barrier. The origin has every reply below it.
   Sequence oldest_copy_ = Sequence::none;  // Of the gets that drivers are copying.

@@ -92,6 +92,16 @@ void Target::apply(TargetChannel& channel, const Arrival& arrival) {
   mark_applied(arrival);
 }
 
+// A key can be revoked in mid-put, and the origin must not then be told that nothing was written.
+void Target::mark_begun(Range puts) {
+  constexpr std::size_t kMostRuns = 256;  // Far more than lanes make. Beyond it, gaps are filled.
+  begun_.erase_below(applied_.floor());
+  if (begun_.ranges().size() >= kMostRuns) {
+    begun_.insert({begun_.ranges().begin()->begin, begun_.ranges().rbegin()->end});
+  }
+  begun_.insert(puts);
+}
+
 void Target::mark_applied(const Arrival& arrival) {
   applied_.insert(arrival.sequence);
   ++counters_.applied_operations;

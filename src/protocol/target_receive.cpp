@@ -66,6 +66,7 @@ void Target::plan_read(TargetChannel& channel) {
         if (error != Errc::ok) break;
         channel.slices.emplace_back(at, put.descriptor.length);
       }
+      mark_begun({rest.front().sequence, rest.front().sequence + count});
       channel.writing = {rest.front().sequence, rest.front().sequence + count};
     } else if (first.kind == Destination::Kind::discard) {
       // The key may have gone since advance() looked, which the others should hear of.
@@ -231,6 +232,7 @@ bool Target::take_payload(TargetChannel& channel, const Arrival& put) {
 
   const std::size_t count =
       std::min<std::size_t>(channel.input.size(), put.descriptor.length - channel.received_bytes);
+  if (to.kind == Destination::Kind::region) mark_begun({put.sequence, put.sequence + 1});
   if (!to.bytes.empty()) std::copy_n(channel.input.bytes().data(), count, to.bytes.data());
   if (to.kind == Destination::Kind::region) STILE_TOUCHED(put.sequence, to.bytes.data(), count);
   channel.input.consume(count);

@@ -100,6 +100,7 @@ void Target::compose_ack(TargetChannel& channel, Instant now) {
                       .lanes = lanes,
                       .answers_probe = channel.report_due && lanes > 0,
                       .spare_threads = spare_threads_,
+                      .first_written = first_written(),
                       .room = room_};
   wire::append_frame(channel.output, wire::FrameType::ack, ack,
                      ranges * sizeof(Range) + report_bytes, ranges);
@@ -110,6 +111,12 @@ void Target::compose_ack(TargetChannel& channel, Instant now) {
   channel.ack_due = channel.news_due = channel.report_due = false;
   channel.acknowledged_at = now;
   ++counters_.control_frames;
+}
+
+std::uint32_t Target::first_written() const {
+  if (rejected_ == Sequence::none) return 0;
+  const Sequence first = std::min(applied_.first_from(rejected_), begun_.first_from(rejected_));
+  return first == Sequence::none ? 0 : static_cast<std::uint32_t>(first - rejected_) + 1;
 }
 
 // The socket of a channel that is being read is left alone: asking would wait for the copy.

@@ -140,7 +140,9 @@ struct Ack {
   std::uint8_t answers_probe = 0;
   /// How many more threads it could give this origin. Below zero, it is short of cores.
   std::int8_t spare_threads = 0;
-  std::uint8_t unused[4]{};
+  /// From `rejected` on, the first operation that may have changed memory: one more than how far
+  /// on it is, or zero if there is none. Always zero before version 5.
+  std::uint32_t first_written = 0;
   Room room{};
 };
 

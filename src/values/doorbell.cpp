@@ -28,8 +28,11 @@ void sleep_while_equal(std::atomic<std::uint32_t>& word, std::uint32_t value, na
   ::syscall(SYS_futex, &word, FUTEX_WAIT, value, &relative, nullptr, 0);
 }
 
-void wake_all(std::atomic<std::uint32_t>& word) {
-  ::syscall(SYS_futex, &word, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
+// In one step, since a process that was killed between the two would leave sleepers that no later
+// ring knew of.
+void clear_and_wake_all(std::atomic<std::uint32_t>& word, std::uint32_t bit) {
+  ::syscall(SYS_futex, &word, FUTEX_WAKE_OP, INT_MAX, nullptr, &word,
+            FUTEX_OP(FUTEX_OP_ANDN, bit, FUTEX_OP_CMP_EQ, 0));
 }
 
 /// Subtracts the time that has passed, since a deadline would overflow for a huge timeout.
@@ -76,9 +79,8 @@ void Doorbell::ring() {
   constexpr std::uint32_t kOneRing = kSleeping << 1U;
   if ((word_.fetch_add(kOneRing) & kSleeping) == 0) return;
   // This may clear the bit under a sleeper who came after our ring. The wake-up
-  // below reaches that one too, and it sets the bit again.
-  word_.fetch_and(~kSleeping);
-  wake_all(word_);
+  // reaches that one too, and it sets the bit again.
+  clear_and_wake_all(word_, kSleeping);
 }
 
 }  // namespace stile

@@ -31,7 +31,9 @@ Words words(Errc code) {
     case Errc::access_denied:
       return {"access_denied", "the region's rights do not allow that; reset() to go on"};
     case Errc::cancelled:
-      return {"cancelled", "an earlier operation failed, or the endpoint was reset or closed"};
+      return {
+          "cancelled",
+          "an earlier operation or a part of this one failed, or the endpoint was reset or closed"};
     case Errc::peer_failed:
       return {"peer_failed",
               "no lane has worked for two seconds, and what was outstanding may or may not have "

@@ -79,7 +79,8 @@ Protection MemoryMap::weakest(Bytes memory) const {
   const auto start = reinterpret_cast<std::uintptr_t>(memory.data());
   if (memory.size() > UINTPTR_MAX - start) return Protection::unmapped;
   Survey survey{.next = start, .end = start + memory.size()};
-  if (query(survey) || read(survey)) {
+  // The process's list is its main thread's, and is empty if that had left when it was opened.
+  if (ask(survey) || (of_this_process_ && MemoryMap("/proc/thread-self/maps").ask(survey))) {
     return survey.finished() ? survey.weakest : Protection::unmapped;
   }
   return has_hole(survey.next, survey.end) ? Protection::unmapped : survey.weakest;

@@ -17,7 +17,8 @@ enum class Protection : std::uint8_t { unmapped, unreadable, read_only, writable
 /// run out of descriptors.
 class MemoryMap {
  public:
-  explicit MemoryMap(const std::filesystem::path& maps = "/proc/self/maps");
+  MemoryMap() : MemoryMap("/proc/self/maps") { of_this_process_ = true; }
+  explicit MemoryMap(const std::filesystem::path& maps);
 
   /// That of the page which allows least. Without /proc only holes can be found, and
   /// whatever is mapped is taken to be writable.
@@ -27,10 +28,12 @@ class MemoryMap {
   class Survey;
 
   // Each is false if the system gave no answer.
+  [[nodiscard]] bool ask(Survey& survey) const { return query(survey) || read(survey); }
   [[nodiscard]] bool query(Survey& survey) const;
   [[nodiscard]] bool read(Survey& survey) const;
 
   const File maps_;
+  bool of_this_process_ = false;
   mutable std::mutex reading_;  // The kernel keeps one position in the list for each open file.
 };
 

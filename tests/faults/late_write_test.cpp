@@ -86,7 +86,8 @@ TEST_F(LateWrite, APutStalledInMidFrameAndReleasedAfterItsKeyWasRevokedChangesNo
   std::copy(new_block_.begin(), new_block_.end(), slot_.begin());
   target.clear_faults();
 
-  EXPECT_EQ(next().code, Errc::bad_key);
+  EXPECT_EQ(next().code, Errc::cancelled) << "a rejection would say that none of it was written";
+  EXPECT_EQ(endpoint.error().value().code(), Errc::bad_key);
   EXPECT_EQ(next().code, Errc::cancelled);
   must(endpoint.reset());
   use_lanes();
@@ -152,7 +153,8 @@ TEST_F(LateWrite, AGetNeverReturnsWhatWasWrittenAfterItsKeyWasRevoked) {
   origin.clear_faults();
 
   const Errc outcome = next().code;
-  EXPECT_TRUE(outcome == Errc::bad_key || outcome == Errc::ok) << outcome;
+  const Errc cause = outcome == Errc::cancelled ? endpoint.error().value().code() : outcome;
+  EXPECT_TRUE(cause == Errc::bad_key || cause == Errc::ok) << cause;
   EXPECT_TRUE(untouched(into));
 }
 

@@ -99,13 +99,18 @@ TEST_P(LongBatch, ArrivesWithOneLaneStalledAndAnotherLosingEverything) {
 }
 
 // The rejection of the first page can be back before the last has left the submission queue.
-TEST_P(LongBatch, FailsWithTheErrorOfItsOneBadPageWhereverThatIs) {
+TEST_P(LongBatch, FailsBecauseOfItsOneBadPageWhereverThatIs) {
   for (const std::size_t stray : {std::size_t{0}, kPages / 2, kPages - 1}) {
     use_lanes();
     must(issue(Tag{}, stray));
     endpoint.fence();
     (void)endpoint.add(target.at(kCounter), 1);  // Refused, if the error has stuck already.
-    EXPECT_EQ(next().code, Errc::out_of_bounds) << stray;
+    // Only if it is the first can the others all be stopped, as a rejection would say that they
+    // were.
+    const Errc outcome = next().code;
+    EXPECT_TRUE(outcome == Errc::cancelled || (stray == 0 && outcome == Errc::out_of_bounds))
+        << stray;
+    EXPECT_EQ(endpoint.error().value().code(), Errc::out_of_bounds) << stray;
     must(endpoint.reset());
     ASSERT_EQ(flush(), Errc::ok);
     EXPECT_EQ(target.counter(kCounter), 0U);

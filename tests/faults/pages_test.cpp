@@ -85,7 +85,8 @@ TEST_F(SmallPages, AreNotReadOnceTheirRegionIsRevokedInMidTransfer) {
   target.revoke(regions_.front().key);
   fill_pattern(there_, 1);
   const Errc outcome = next().code;
-  EXPECT_TRUE(outcome == Errc::bad_key || outcome == Errc::ok) << outcome;
+  const Errc cause = outcome == Errc::cancelled ? endpoint.error().value().code() : outcome;
+  EXPECT_TRUE(cause == Errc::bad_key || cause == Errc::ok) << cause;
   EXPECT_TRUE(untouched(here_));
 }
 

@@ -2,7 +2,10 @@
 #include <gtest/gtest.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <thread>
@@ -56,6 +59,22 @@ TEST(Sealer, FramesArriveWholeThroughTinySockets) {
     SCOPED_TRACE(socket_bytes);
     SealedPair pair(socket_bytes, socket_bytes);
     expect_random_frames_to_arrive(pair, 512 * kKiB);
+  }
+}
+
+TEST(Sealer, FramesArriveWholeInShortBursts) {
+  for (const std::optional<int> socket_bytes : {std::optional(9000), std::optional<int>()}) {
+    SealedPair pair(socket_bytes);
+    pair.sending->limit_bursts(1000);
+    const Buffer source = pattern(512 * kKiB, 1);
+    pair.send({Bytes(source).first(100), Bytes(source).subspan(100)}, 0);
+    pair.receive(source.size());
+    EXPECT_TRUE(same(pair.received, source));
+    // On loopback a packet could hold 64 KiB.
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    ASSERT_EQ(::getsockopt(pair.sending->socket().fd(), IPPROTO_TCP, TCP_INFO, &info, &size), 0);
+    EXPECT_GE(info.tcpi_data_segs_out, 512 * kKiB / 1000);
   }
 }
 

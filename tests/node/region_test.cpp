@@ -59,6 +59,36 @@ TEST_F(Regions, ALongGetThatBeginsBeforeTheFirstOffsetLeavesItsBufferAlone) {
   EXPECT_TRUE(same(data_, pattern(kBlockBytes, 1)));
 }
 
+TEST_F(Regions, APutOrAGetThatIsRejectedBecauseOfARevocationHasChangedNothing) {
+  for (int round = 0; round < 40; ++round) {
+    const bool put = round % 2 == 0;
+    std::vector<std::byte> source = pattern(4 * kBlockBytes, 1);
+    std::vector<std::byte> destination(source.size());
+    Region region = must(target_.register_region(put ? destination : source));
+    const auto applied = [&] { return target_.snapshot().counters.applied_operations; };
+    const std::uint64_t before = applied();
+    must(put ? endpoint_.put(source, region.handle().at(0), Tag{})
+             : endpoint_.get(destination, region.handle().at(0), Tag{}));
+    if (round % 4 < 2) await("it to begin", [&] { return applied() > before; });
+    region.revoke();
+    if (next_completion(origin_.completions()).code == Errc::bad_key) {
+      EXPECT_TRUE(untouched(destination)) << (put ? "put" : "get");
+    }
+    must(endpoint_.reset(Tag{}));
+    ASSERT_EQ(next_completion(origin_.completions()).code, Errc::ok);
+  }
+}
+
+TEST_F(Regions, ABatchIsRejectedOnlyIfNoneOfItWasApplied) {
+  const ConstBytes bytes = ConstBytes(data_).first(8);
+  const Put sound{bytes, region_.handle().at(0)};
+  const Put wrong{bytes, region_.handle().at(memory_.size())};
+  EXPECT_EQ(outcome(endpoint_.put(std::array{wrong, wrong}, Tag{})), Errc::out_of_bounds);
+  must(endpoint_.reset());
+  EXPECT_EQ(outcome(endpoint_.put(std::array{sound, wrong}, Tag{})), Errc::cancelled);
+  EXPECT_EQ(endpoint_.error().value().code(), Errc::out_of_bounds);
+}
+
 TEST_F(Regions, KeysAreAllDifferentAndEveryBitOfThemVaries) {
   std::set<RegionKey> keys;
   std::array<int, 64> ones{};

@@ -145,12 +145,13 @@ TEST_F(Batch, AnEmptyOneCompletes) {
   EXPECT_EQ(completion.tag, 5U);
 }
 
-TEST_F(Batch, FailsWithTheErrorOfTheOnePutThatWasRejected) {
+TEST_F(Batch, FailsBecauseOfTheOnePutThatWasRejected) {
   const ConstBytes data = block(64, 1);
   const std::array puts{Put{data, target.at(kSlot)}, Put{data, target.at(target.memory().size())},
                         Put{data, target.at(kSlot + 64)}};
   must(endpoint.put(puts, Tag{}));
-  EXPECT_EQ(next().code, Errc::out_of_bounds);
+  EXPECT_EQ(next().code, Errc::cancelled) << "its first entry was applied";
+  EXPECT_EQ(endpoint.error().value().code(), Errc::out_of_bounds);
 }
 
 TEST_F(Batch, OfGetsGathersFromSeveralRegionsWithOneCompletion) {
@@ -181,12 +182,13 @@ TEST_F(Batch, OfNoGetsCompletes) {
   EXPECT_EQ(completion.tag, 5U);
 }
 
-TEST_F(Batch, FailsWithTheErrorOfTheOneGetThatWasRejected) {
+TEST_F(Batch, FailsBecauseOfTheOneGetThatWasRejected) {
   const std::array gets{Get{buffer(64), target.at(kSlot)},
                         Get{buffer(64), target.at(target.memory().size())},
                         Get{buffer(64), target.at(kSlot)}};
   must(endpoint.get(gets, Tag{}));
-  EXPECT_EQ(next().code, Errc::out_of_bounds);
+  EXPECT_EQ(next().code, Errc::cancelled) << "its first entry was applied";
+  EXPECT_EQ(endpoint.error().value().code(), Errc::out_of_bounds);
 }
 
 }  // namespace

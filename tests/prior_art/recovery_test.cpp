@@ -265,7 +265,8 @@ TEST_F(Recovery, PagesCanBeGivenToAnotherRequestAsSoonAsTheAbortedOnesKeyIsRevok
   ASSERT_EQ(next_completion(other.completions()).code, Errc::ok);
 
   origin.clear_faults();
-  EXPECT_EQ(next().code, Errc::bad_key);
+  EXPECT_EQ(next().code, Errc::cancelled);
+  EXPECT_EQ(endpoint.error().value().code(), Errc::bad_key);
   must(endpoint.reset());
   use_lanes();
   EXPECT_TRUE(target.holds(kSlot, data));

@@ -7,8 +7,12 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <future>
 #include <thread>
 #include <vector>
+
+#include "support/forked_child.hpp"
+#include "support/mapping.hpp"
 
 namespace stile::test {
 namespace {
@@ -87,6 +91,23 @@ TEST(DoorbellDeathTest, RingsWithoutASystemCallUnlessSomeoneSlept) {
   EXPECT_EXIT(ring_and_exit(), testing::KilledBySignal(SIGSYS), "");
   doorbell.ring();
   EXPECT_EXIT(ring_and_exit(), testing::ExitedWithCode(0), "");
+}
+
+TEST(Doorbell, ARingerThatIsKilledHalfWayDeafensNobody) {
+  const Mapping shared(1, PROT_READ | PROT_WRITE, MAP_SHARED);
+  auto& counter = *reinterpret_cast<std::uint64_t*>(shared.all().data());
+  auto& doorbell = *new (&shared.all()[64]) Doorbell;
+  auto sleeper = std::async(std::launch::async,
+                            [&] { std::ignore = doorbell.wait_until(counter, 1, kPatience); });
+  ASSERT_EQ(sleeper.wait_for(20ms), std::future_status::timeout);
+  auto ringer = ForkedChild::at_rest([&] {
+    die_at_the_next_futex_call();
+    doorbell.ring();
+  });
+  std::ignore = ringer.succeeds();
+
+  add_and_ring(counter, doorbell);
+  EXPECT_EQ(sleeper.wait_for(kPatience / 2), std::future_status::ready);
 }
 
 }  // namespace

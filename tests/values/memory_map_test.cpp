@@ -1,9 +1,11 @@
 #include "values/memory_map.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/syscall.h>
 
 #include <fstream>
 
+#include "support/forked_child.hpp"
 #include "support/mapping.hpp"
 #include "support/scratch_directory.hpp"
 
@@ -64,6 +66,18 @@ TEST_F(MemoryMaps, AChangeOfProtectionShowsAtOnce) {
   EXPECT_EQ(map.weakest(memory.all()), Protection::writable);
   memory.protect(0, PROT_READ);
   EXPECT_EQ(map.weakest(memory.all()), Protection::read_only);
+}
+
+TEST_F(MemoryMaps, ProtectionIsFoundAfterTheMainThreadHasLeft) {
+  const Mapping memory(1, PROT_READ);
+  ForkedChild child([&] {
+    std::thread([pages = memory.all()] {
+      await("the main thread to leave", [] { return std::ifstream("/proc/self/maps").get() < 0; });
+      ::_exit(MemoryMap().weakest(pages) == Protection::read_only ? 0 : 1);
+    }).detach();
+    ::syscall(SYS_exit, 0);
+  });
+  EXPECT_TRUE(child.succeeds());
 }
 
 TEST_F(MemoryMaps, WithoutProcOnlyHolesAreFound) {

@@ -16,7 +16,9 @@
 //
 // An error need not mean "not applied". Only a rejection by the target does. After
 // STILE_PEER_FAILED a put and the add behind it may both have landed, so do not just
-// repeat the add, which would count twice. Reset, and then read the counter.
+// repeat the add, which would count twice. Reset, and then read the counter. So a call that
+// the target stops part of the way through, by a revocation or at one entry of a batch,
+// completes with STILE_CANCELLED, and only the endpoint's error names the rejection.
 //
 // Buffers must be host memory, readable for a put and writable for a get. As with
 // memcpy(), nothing checks that: a GPU pointer, or memory that is unmapped too soon,
