@@ -1,0 +1,253 @@
+// The part of stile.mooncake that touches memory. The rest finds peers, and gives Mooncake's codes.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "bindings.hpp"
+#include "mooncake/buffers.hpp"
+#include "mooncake/courier.hpp"
+#include "stile/registry.hpp"
+
+namespace stile::python {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = Transfer::Kind;
+
+/// How late Ctrl-C can be.
+constexpr auto kLongestSleep = 50ms;
+
+struct Engine {
+  Engine(Node& node, std::chrono::nanoseconds copy_life)
+      : buffers(node), courier(buffers.table().ages(), copy_life) {}
+
+  Buffers buffers;
+  Courier courier;
+  std::optional<NameClaim> claim;
+};
+
+using Self = Owned<Engine>;
+
+/// For a call that may give up the interpreter's lock, in case another thread closes the engine.
+std::shared_ptr<Engine> share_of(const Self& self) {
+  return self.share();
+}
+
+bool wait(Transfer& transfer, std::chrono::nanoseconds timeout) {
+  if (transfer.done || timeout <= 0ns) return transfer.done;
+  const Unlocked unlocked;
+  return transfer.wait(timeout);
+}
+
+void cancel(Engine& engine, std::span<const SharedTransfer> transfers) {
+  for (const SharedTransfer& transfer : transfers) engine.courier.cancel(*transfer);
+  for (const SharedTransfer& transfer : transfers) {
+    while (transfer->submitted && !wait(*transfer, kLongestSleep)) {
+    }
+  }
+}
+
+/// However this ends, they are done: if a signal handler raises, they are cancelled.
+void see_out(Engine& engine, std::span<const SharedTransfer> transfers) {
+  for (const SharedTransfer& transfer : transfers) {
+    while (!transfer->done) {
+      if (PyErr_CheckSignals() != 0) {
+        cancel(engine, transfers);
+        throw py::error_already_set();
+      }
+      wait(*transfer, kLongestSleep);
+    }
+  }
+}
+
+/// Nothing can unregister its buffers between the check and the moment when it is listed. Those
+/// from `serial` on were registered while it waited to learn the peer's keys.
+void submit(Engine& engine, const SharedTransfer& transfer, std::uint32_t serial) {
+  const AddressMap& own = engine.buffers.map();
+  transfer->holders = own.holders(transfer->batch.pieces);
+  for (const std::uint64_t start : transfer->holders) {
+    if (!own.has_serial(start, serial, engine.buffers.table().next_serial())) continue;
+    throw Failure(Errc::invalid_argument,
+                  fmt::format("the buffer at {:#x} was registered after the call began", start));
+  }
+  engine.courier.submit(transfer);
+}
+
+void carry(const Self& self, const SharedTransfer& transfer, std::uint32_t serial) {
+  const std::shared_ptr<Engine> engine = share_of(self);
+  submit(*engine, transfer, serial);
+  see_out(*engine, {&transfer, 1});
+}
+
+bool register_all(const Self& self, const OwnedNode& node, const Numbers& addresses,
+                  const Numbers& sizes_bytes) {
+  const bool added = self->buffers.add(*node.node(), addresses, sizes_bytes);
+  if (self->buffers.table().ages().take_news()) self->courier.wake();
+  return added;
+}
+
+/// Peers that know this process ask it, and not etcd. So it must say when it has lost the name.
+void claim(const Self& self, const Owned<Registry>& registry, OwnedNode& owner,
+           const std::string& name) {
+  const std::shared_ptr<Engine> engine = share_of(self);
+  const auto on_change = [&table = engine->buffers.table()](const Status& status) {
+    if (status || status.error().code() == Errc::access_denied) table.set_ousted(!status);
+  };
+  const Registry& names = *registry;
+  engine->claim =
+      must(owner.unlocked([&](Node& node) { return names.claim(node, name, on_change); }));
+}
+
+void shut_down(Self& self) {
+  if (self.closed()) return;
+  const std::shared_ptr<Engine> engine = self.close();
+  engine->courier.close();
+  engine->buffers.clear();
+  std::optional<NameClaim> claim = std::exchange(engine->claim, std::nullopt);
+  const Unlocked unlocked;
+  claim.reset();
+}
+
+/// Gives the first address at which no buffer starts. It waits for the users even of such a one,
+/// which another thread may be unregistering.
+std::optional<std::uint64_t> unregister(const Self& self, const Numbers& addresses) {
+  const std::shared_ptr<Engine> engine = share_of(self);
+  const std::set<std::uint64_t> starts(addresses.begin(), addresses.end());
+  std::vector<SharedTransfer> users = engine->courier.unfinished();
+  std::erase_if(users, [&](const SharedTransfer& transfer) {
+    return std::ranges::none_of(transfer->holders, [&](auto at) { return starts.contains(at); });
+  });
+  std::optional<std::uint64_t> stranger;
+  for (const std::uint64_t start : starts) {
+    if (!engine->buffers.remove(start) && !stranger) stranger = start;
+  }
+  see_out(*engine, users);
+  return stranger;
+}
+
+std::span<std::byte> registered(const Self& self, std::uint64_t address, std::uint64_t size_bytes) {
+  const std::span<std::byte> bytes = Memory::at(address, size_bytes).bytes;
+  std::ignore = self->buffers.map().holders(std::array{Put{.from = bytes}});
+  return bytes;
+}
+
+py::bytes to_bytes(std::span<const std::byte> bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+SharedTransfer make_transfer(const std::shared_ptr<Link>& link, Kind kind) {
+  auto transfer = std::make_shared<Transfer>();
+  transfer->link = link;
+  transfer->kind = kind;
+  return transfer;
+}
+
+SharedTransfer ask(const Self& self, const std::shared_ptr<Link>& link, std::uint64_t offset,
+                   std::size_t size_bytes) {
+  SharedTransfer question = make_transfer(link, Kind::question);
+  question->answer.resize(size_bytes);
+  question->batch.pieces.push_back({question->answer, {link->table(), offset}});
+  self->courier.submit(question);
+  return question;
+}
+
+const std::vector<std::byte>& answer_or_throw(const Transfer& transfer) {
+  if (!transfer.done) throw Failure(Errc::try_again, "the transfer is still under way");
+  if (transfer.error) throw Failure(*transfer.error);
+  return transfer.answer;
+}
+
+void bind_peers(py::module_& module) {
+  module.attr("TABLE_NAME") = kTableName;
+  module.attr("AGES_AT") = kAgesAt;
+  module.attr("AGES_BYTES") = kAgesBytes;
+  module.attr("AGE_STEP_S") = std::chrono::duration<double>(Ages::kStep).count();
+  module.attr("OUSTED") = kOusted;
+  module.attr("EDITION_BYTES") = kEditionBytes;
+  module.attr("ROW_BYTES") = kRowBytes;
+
+  py::class_<Link, std::shared_ptr<Link>>(module, "Link")
+      .def("is_lost", &Link::is_lost)
+      .def_readonly("ever_registered", &Link::ever_registered);
+
+  py::class_<Transfer, SharedTransfer>(module, "Transfer")
+      .def(py::init([](const std::shared_ptr<Link>& link, const TableCopy& table, bool write,
+                       const Numbers& local, const Numbers& remote, const Numbers& sizes_bytes) {
+        SharedTransfer transfer = make_transfer(link, write ? Kind::write : Kind::read);
+        transfer->batch = table.buffers().translate(local, remote, sizes_bytes);
+        return transfer;
+      }))
+      .def("wait", [](Transfer& self, double seconds) { return wait(self, from_seconds(seconds)); })
+      .def("error",
+           [](const Transfer& self) { return self.done ? to_exception(self.error) : py::none(); })
+      .def("result", [](const Transfer& self) { return to_bytes(answer_or_throw(self)); });
+
+  py::class_<TableCopy, std::shared_ptr<TableCopy>>(module, "TableCopy")
+      .def(py::init<std::string>())
+      .def_property_readonly("edition",
+                             [](const TableCopy& self) { return py::bytes(self.edition); })
+      .def_readwrite("read_at", &TableCopy::read_at)
+      .def("uses_serials",
+           [](const TableCopy& self, const Numbers& addresses, const Numbers& sizes_bytes,
+              std::uint32_t first, std::uint32_t end) {
+             return self.buffers().uses_serials(addresses, sizes_bytes, first, end);
+           })
+      .def("add_rows", [](TableCopy& self,
+                          const Transfer& asked) { return self.add_rows(answer_or_throw(asked)); })
+      .def("oldest_address", &TableCopy::oldest_address);
+
+  py::class_<Ranges>(module, "Ranges")
+      .def(py::init<>())
+      .def("add_table", [](Ranges& self, const TableCopy& table) { self.add(table.buffers()); })
+      .def("add_ranges", [](Ranges& self, const Ranges& others) { self.add(others); })
+      .def("first_among", &Ranges::first_among);
+}
+
+}  // namespace
+
+void bind_mooncake(py::module_& module) {
+  bind_peers(module);
+
+  py::class_<Self>(module, "Engine")
+      .def(py::init([](const OwnedNode& node, double copy_life_s) {
+        return Self("engine", *node.node(), from_seconds(copy_life_s));
+      }))
+      .def("claim", &claim)
+      .def("next_serial", [](const Self& self) { return self->buffers.table().next_serial(); })
+      .def("register", &register_all)
+      .def("unregister", &unregister)
+      .def("read_bytes",
+           [](const Self& self, std::uint64_t address, std::uint64_t size_bytes) {
+             return to_bytes(registered(self, address, size_bytes));
+           })
+      .def("write_bytes",
+           [](const Self& self, std::uint64_t address, const Memory& data) {
+             const std::span<std::byte> into = registered(self, address, data.bytes.size());
+             if (!into.empty()) std::memmove(into.data(), data.bytes.data(), into.size());
+           })
+      .def("link",
+           [](const Self& self, const OwnedNode& node, std::string_view peer, std::uint64_t table) {
+             return self->courier.link(*node.node(), must(Address::parse(peer)), RegionKey{table});
+           })
+      .def("ask", &ask)
+      .def("keep_copy",
+           [](const Self& self, Link& link, std::shared_ptr<TableCopy> copy) {
+             self->courier.keep_copy(link, std::move(copy));
+           })
+      .def("kept_copy", [](const Self& self, Link& link) { return self->courier.kept_copy(link); })
+      .def("submit", [](const Self& self, const SharedTransfer& transfer,
+                        std::uint32_t serial) { submit(*self, transfer, serial); })
+      .def("carry", &carry)
+      .def("cancel",
+           [](const Self& self, const SharedTransfer& transfer) {
+             if (!self.closed()) cancel(*share_of(self), {&transfer, 1});
+           })
+      .def("unfinished",
+           [](const Self& self) {
+             return self.closed() ? std::vector<SharedTransfer>{} : self->courier.unfinished();
+           })
+      .def("close", &shut_down);
+}
+
+}  // namespace stile::python
