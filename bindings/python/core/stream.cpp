@@ -134,9 +134,12 @@ Error Stream::explain(const Pending& pending, Errc code) {
 
   const std::uint64_t resets = pending.outcome->resets;
   if (!rejection_ || rejection_->resets != resets) {
-    if (!is_rejection(code)) return Error(code);
     rejection_ = Rejection{.resets = resets, .fences = pending.fences};
-    return cause;
+    if (is_rejection(code)) return cause;
+    return rejection_->doubt.emplace(
+        Errc::cancelled,
+        fmt::format("an operation was refused, and may have been applied in part ({}: {})",
+                    name(cause.code()), cause.message()));
   }
   if (pending.order == Order::summary) return rejection_->doubt.value_or(cause);
   if (pending.order == Order::release || pending.fences != rejection_->fences) return cause;
