@@ -7,6 +7,7 @@
 #include <array>
 #include <chrono>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -38,6 +39,10 @@ struct Loss {
 class Stream {
  public:
   Stream(Node& node, const Address& peer, std::shared_ptr<Bell> bell);
+  Stream(const std::function<Endpoint(const CompletionQueue&)>& connect, std::shared_ptr<Bell> bell)
+      : bell_(std::move(bell)), endpoint_(connect(completions_)) {}
+
+  [[nodiscard]] const Address& peer() const { return endpoint_.peer(); }
 
   // Each is accepted whole, or throws and has issued nothing.
   void put(SharedOutcome outcome, const Batch& batch);
