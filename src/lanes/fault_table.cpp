@@ -42,13 +42,8 @@ FaultTable::Effects FaultTable::effects(const Path& path, std::uint64_t seen, In
     } else if (now < entry.until) {
       const Effect effect{entry.number, fault.after_bytes, fault.action,
                           fault.direction == FaultDirection::both};
-      const auto apply_to = [&](Effect& way) {
-        const bool harsher = fault.action == FaultAction::drop && way.action != FaultAction::drop;
-        const bool sooner = fault.action == way.action && fault.after_bytes < way.after_bytes;
-        if (way.fault == 0 || harsher || sooner) way = effect;
-      };
-      if (fault.direction != FaultDirection::received) apply_to(effects.sent);
-      if (fault.direction != FaultDirection::sent) apply_to(effects.received);
+      if (fault.direction != FaultDirection::received) effects.sent.push_back(effect);
+      if (fault.direction != FaultDirection::sent) effects.received.push_back(effect);
       effects.changes_at = std::min(effects.changes_at, entry.until);
     }
   }

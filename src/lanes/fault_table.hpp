@@ -21,15 +21,16 @@ struct Path {
 class FaultTable {
  public:
   struct Effect {
-    std::uint64_t fault = 0;  ///< Which one; 0 for none.
+    std::uint64_t fault = 0;  ///< Which one.
     std::uint64_t after_bytes = 0;
     FaultAction action{};
     bool both_ways = false;
   };
   struct Effects {
     bool killed = false;
-    Effect sent;
-    Effect received;
+    // Every stall and drop: which comes first depends on what each has let pass.
+    std::vector<Effect> sent;
+    std::vector<Effect> received;
     Instant changes_at = kNever;
   };
 

@@ -14,6 +14,31 @@ constexpr std::size_t kPathCapacityBytes = 2 << 20;
 
 }  // namespace
 
+bool FaultySocket::Direction::dropping(bool both_ways) const {
+  return std::ranges::any_of(effects, [&](const FaultTable::Effect& effect) {
+    return effect.action == FaultAction::drop && effect.after_bytes == 0 &&
+           (effect.both_ways || !both_ways);
+  });
+}
+
+std::size_t FaultySocket::Direction::allowance() const {
+  std::uint64_t least = SIZE_MAX;
+  for (const FaultTable::Effect& effect : effects) least = std::min(least, effect.after_bytes);
+  return least;
+}
+
+void FaultySocket::Direction::passed(std::size_t bytes) {
+  for (FaultTable::Effect& effect : effects) effect.after_bytes -= bytes;
+}
+
+void FaultySocket::Direction::adopt(std::vector<FaultTable::Effect> current) {
+  for (FaultTable::Effect& effect : current) {
+    const auto known = std::ranges::find(effects, effect.fault, &FaultTable::Effect::fault);
+    if (known != effects.end()) effect = *known;
+  }
+  effects = std::move(current);
+}
+
 FaultySocket::FaultySocket(Socket socket, const FaultTable& faults, Path path)
     : socket_(std::move(socket)), faults_(faults), path_(path), seen_version_(faults.version()) {
   refresh();
@@ -25,11 +50,13 @@ void FaultySocket::identify(const Path& path) {
 }
 
 void FaultySocket::refresh() {
-  const std::uint64_t seen = std::exchange(seen_version_, faults_.version());
-  if (seen_version_ == 0) return;
-  const auto effects = faults_.effects(path_, seen, std::chrono::steady_clock::now());
-  if (effects.sent.fault != sent_.effect.fault) sent_.effect = effects.sent;
-  if (effects.received.fault != received_.effect.fault) received_.effect = effects.received;
+  const std::uint64_t version = faults_.version();
+  if (version == 0) return;
+  // If this runs out of memory, the faults are still unseen.
+  auto effects = faults_.effects(path_, seen_version_, std::chrono::steady_clock::now());
+  seen_version_ = version;
+  sent_.adopt(std::move(effects.sent));
+  received_.adopt(std::move(effects.received));
   changes_at_ = effects.changes_at;
   deaf_ = received_.shut() || received_.severed;
   hangup_hidden_ &= received_.shut();
@@ -119,7 +146,7 @@ Transfer FaultySocket::read_and_lose() {
 
 void FaultySocket::sever(Direction& direction) {
   direction.severed = true;
-  if (direction.effect.both_ways) sent_.severed = received_.severed = true;
+  if (direction.dropping(/*both_ways=*/true)) sent_.severed = received_.severed = true;
   if (received_.severed) deaf_ = true;
 }
 

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "lanes/fault_table.hpp"
 #include "lanes/socket.hpp"
@@ -51,14 +52,18 @@ class FaultySocket {
 
  private:
   struct Direction {
-    [[no_unique_address]] FaultTable::Effect effect;  // `after_bytes` counts down.
-    bool severed = false;                             // It has lost bytes, and never resumes.
+    std::vector<FaultTable::Effect> effects;  // Each one's `after_bytes` counts down.
+    bool severed = false;                     // It has lost bytes, and never resumes.
 
-    [[nodiscard]] bool faulty() const { return effect.fault != 0; }
-    [[nodiscard]] bool shut() const { return faulty() && effect.after_bytes == 0; }
-    [[nodiscard]] bool stalled() const { return shut() && effect.action == FaultAction::stall; }
-    [[nodiscard]] std::size_t allowance() const { return faulty() ? effect.after_bytes : SIZE_MAX; }
-    void passed(std::size_t bytes) { effect.after_bytes -= faulty() ? bytes : 0; }
+    [[nodiscard]] bool faulty() const { return !effects.empty(); }
+    [[nodiscard]] bool shut() const { return allowance() == 0; }
+    /// A drop that has begun outweighs a stall.
+    [[nodiscard]] bool stalled() const { return shut() && !dropping(); }
+    [[nodiscard]] bool dropping(bool both_ways = false) const;
+    [[nodiscard]] std::size_t allowance() const;
+    void passed(std::size_t bytes);
+    /// Those that it had already keep their counts.
+    void adopt(std::vector<FaultTable::Effect> current);
   };
 
   void refresh();
