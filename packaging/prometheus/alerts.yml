@@ -15,8 +15,13 @@ groups:
           summary: "{{ $labels.instance }} keeps finding a peer with no working lane"
 
       - alert: StileOperationsRejected
+        # A count that is there from the first scrape of a node, or of its successor, never increases.
         expr: |
           increase(stile_endpoint_errors_total{code=~"out_of_bounds|misaligned|access_denied"}[10m]) > 0
+          or stile_endpoint_errors_total{code=~"out_of_bounds|misaligned|access_denied"} > 0
+            unless last_over_time(stile_endpoint_errors_total[1h] offset 10m)
+          or stile_endpoint_errors_total{code=~"out_of_bounds|misaligned|access_denied"} > 0
+            and ignoring (code) changes(stile_start_time_seconds[10m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "Peers reject operations from {{ $labels.instance }} with {{ $labels.code }}"
@@ -37,13 +42,18 @@ groups:
           summary: "Lanes of {{ $labels.instance }} may share one network card"
 
       - alert: StilePortDown
-        # Only while another fabric lane works: peers that have gone are down on every lane.
+        # Peers that have gone are down on every lane, so those are taken off, and another fabric lane
+        # must work. A node with no work has only old news of its lanes.
         expr: |
           sum without (state, direction) (stile_lanes{kind="fabric", state=~"down|silent|connecting"})
+            - ignoring (lane) group_left
+              min without (lane) (sum without (state, direction) (stile_lanes{kind="fabric", state=~"down|silent|connecting"}))
             > sum without (state, direction) (stile_lanes{kind="fabric", state=~"up|slow"})
           and ignoring (lane)
             max without (lane) (sum without (state, direction) (stile_lanes{kind="fabric", state=~"up|slow"}))
             > 2 * min without (lane) (sum without (state, direction) (stile_lanes{kind="fabric", state=~"up|slow"}))
+          unless ignoring (lane, kind)
+            rate(stile_operations_total[4m]) + rate(stile_applied_operations_total[4m]) == 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -54,6 +64,8 @@ groups:
         expr: |
           sum without (state, direction) (stile_lanes{kind="fabric", direction="out", state="slow"})
             > sum without (state, direction) (stile_lanes{kind="fabric", direction="out", state="up"})
+          unless ignoring (lane, kind)
+            rate(stile_operations_total[4m]) + rate(stile_applied_operations_total[4m]) == 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -69,10 +81,11 @@ groups:
           summary: "Over a tenth of what {{ $labels.instance }} sends takes the fallback"
 
       - alert: StileLaneFlapping
-        # A port that flaps goes down once for each peer.
+        # A port that flaps goes down once for each peer that it had at the time.
         expr: |
           sum without (event, kind) (increase(stile_lane_changes_total{event="down"}[15m]))
-            > ignoring (lane) group_left 15 * clamp_min(stile_endpoints + stile_origins, 1)
+            > ignoring (lane) group_left
+              15 * clamp_min(max_over_time(stile_endpoints[15m]) + max_over_time(stile_origins[15m]), 1)
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -103,9 +116,14 @@ groups:
           summary: "An endpoint on {{ $labels.instance }} issues faster than its peer takes"
 
       - alert: StileDataDamaged
-        # Sound hardware never does this, so once is enough.
+        # Sound hardware never does this, so once is enough, even before the first scrape.
         expr: |
-          sum without (event, kind) (increase(stile_lane_changes_total{event="damaged"}[1h])) > 0
+          sum without (event, kind) (
+            increase(stile_lane_changes_total{event="damaged"}[1h]) > 0
+            or stile_lane_changes_total{event="damaged"} > 0
+              unless last_over_time(stile_lane_changes_total{event="damaged"}[1h] offset 1h)
+            or stile_lane_changes_total{event="damaged"} > 0
+              and ignoring (lane, kind, event) changes(stile_start_time_seconds[1h]) > 0)
         labels: {severity: warning}
         annotations:
           summary: "Lane {{ $labels.lane }} of {{ $labels.instance }} receives bytes that changed on their way"

@@ -23,6 +23,7 @@ void InboundHealth::note_opened(unsigned lane, const protocol::wire::Hello& hell
   if (std::exchange(era_, hello.era) != hello.era) {
     for (Lane& each : lanes_) each.lost_at = each.spoilt_at = kNever;
   }
+  heard_at_ = std::max(heard_at_, accepted_at);
   // When a hello arrives proves nothing: the origin may have given up while it was on its way.
   report_damage_before(accepted_at);
   if (hello.stream != 0) return;
@@ -90,10 +91,11 @@ void InboundHealth::judge(Instant now) {
   }
 }
 
-void InboundHealth::describe(OriginSnapshot& snapshot) const {
+void InboundHealth::describe(OriginSnapshot& snapshot, Instant now) const {
+  const bool forgotten = now - heard_at_ >= kTroubleRemembered;
   for (const Lane& lane : lanes_) {
     const LaneState working = lane.connections > 0 ? LaneState::up : LaneState::idle;
-    snapshot.lanes.push_back({.state = lane.down ? LaneState::down : working,
+    snapshot.lanes.push_back({.state = lane.down && !forgotten ? LaneState::down : working,
                               .generation = protocol::raw(lane.generation),
                               .received_bytes = lane.received_bytes});
   }

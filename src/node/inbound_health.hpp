@@ -25,7 +25,9 @@ class InboundHealth {
   void note_opened(unsigned lane, const protocol::wire::Hello& hello, Instant accepted_at);
   void note_received(unsigned lane, std::size_t bytes, Instant now) {
     lanes_[lane].received_bytes += bytes;
-    if (now >= judge_at_ && bytes > 0) judge(now);
+    if (bytes == 0) return;
+    heard_at_ = now;
+    if (now >= judge_at_) judge(now);
   }
   /// `by_us` if the protocol had closed it: it was replaced, or idle for too long.
   void note_closed(unsigned lane, const protocol::wire::Hello& hello, bool by_us, Instant now);
@@ -37,7 +39,7 @@ class InboundHealth {
     lanes_[lane].spoilt_at = std::min(lanes_[lane].spoilt_at, now);
   }
 
-  void describe(OriginSnapshot& snapshot) const;
+  void describe(OriginSnapshot& snapshot, Instant now) const;
 
  private:
   struct Lane {
@@ -58,6 +60,7 @@ class InboundHealth {
   LaneNews& news_;
   const SocketAddress peer_;
   protocol::Era era_{};
+  Instant heard_at_;
   Instant judge_at_ = kNever;
   std::vector<Lane> lanes_;
 };

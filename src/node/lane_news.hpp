@@ -16,6 +16,10 @@
 
 namespace stile::node {
 
+/// Idle lanes are not probed, so after this long without work a lane's trouble is no longer shown.
+/// It is less than the five minutes for which the alerts wait, so that they pass over a flap.
+inline constexpr std::chrono::minutes kTroubleRemembered{3};
+
 /// A reason that is short enough to be copied when there is no memory.
 inline constexpr std::string_view kOutOfMemory = "out of memory";
 

@@ -128,6 +128,7 @@ bool Outbound::ingest(Instant now) {
   }
   if (issued) {
     origin_.handle_issued(now);
+    health_.note_work(now);
     trim_at_ = trim_time(now);
   }
   // With a backlog, new requests would only join it. The lanes collect them as
@@ -354,6 +355,7 @@ EndpointSnapshot Outbound::describe() const {
   snapshot.peer = peer_.address();
   origin_.describe(snapshot);
   snapshot.queued_operations += submissions_.size() + commands_.size() - taken_;
+  health_.describe(snapshot, clock_now());
   std::vector<ports::Partner> expected;
   if (!partners_.knows(snapshot.lanes.size() - 1)) expected = pairing(*context_->ports.states());
   for (std::size_t at = 0; at < snapshot.lanes.size(); ++at) {

@@ -15,6 +15,7 @@ void OutboundHealth::note_change(const protocol::OriginChannel& channel, const C
   const LaneState before = lanes_[index].state;
   const LaneState state = channel.health();
   lanes_[index] = {state, channel.generation};
+  failed_ = false;
   // After a reset, the new connection may be up before the old one's task has ended.
   const bool replaced = counters.lanes_replaced != replacements_;
   replacements_ = counters.lanes_replaced;
@@ -54,8 +55,22 @@ void OutboundHealth::note_failure(Errc code) {
   if (code == Errc::cancelled) return;
   news_.count_endpoint_error(code);
   if (code != Errc::peer_failed && code != Errc::origin_failed) return;
+  failed_ = true;
   const std::string_view reason = code == Errc::peer_failed ? "no answer" : kOutOfMemory;
   for (unsigned lane = 0; lane < peer_.address().lanes.size(); ++lane) note_down(lane, reason);
+}
+
+void OutboundHealth::describe(EndpointSnapshot& snapshot, Instant now) const {
+  const bool matters = snapshot.queued_operations + snapshot.unacknowledged_operations > 0 ||
+                       (failed_ && snapshot.error);
+  const bool forgotten = !matters && now - worked_at_ >= kTroubleRemembered;
+  for (LaneSnapshot& lane : snapshot.lanes) {
+    // The protocol begins afresh when it fails.
+    if (failed_ && lane.state == LaneState::idle) lane.state = LaneState::down;
+    if (!forgotten) continue;
+    const bool connected = works(lane.state) || lane.state == LaneState::silent;
+    lane.state = connected ? LaneState::up : LaneState::idle;
+  }
 }
 
 void OutboundHealth::note_down(unsigned lane, std::string_view reason) {

@@ -32,6 +32,10 @@ class OutboundHealth {
   /// Before the channel is freed. `error` is why its socket failed, if that is the cause.
   void note_closing(const protocol::OriginChannel& channel, std::string_view error, Instant now);
   void note_failure(Errc code);
+  void note_work(Instant now) { worked_at_ = now; }
+
+  /// Corrects the states that the protocol has put in `snapshot`, whose lanes are by LaneId.
+  void describe(EndpointSnapshot& snapshot, Instant now) const;
 
  private:
   struct Lane {
@@ -48,6 +52,8 @@ class OutboundHealth {
   const Partners& partners_;
   std::vector<Lane> lanes_;
   std::uint64_t replacements_ = 0;
+  Instant worked_at_;
+  bool failed_ = false;  // Every lane has been told to be down, and none has worked since.
 };
 
 }  // namespace stile::node

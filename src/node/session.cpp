@@ -52,7 +52,7 @@ OriginSnapshot Session::describe() const {
   OriginSnapshot snapshot{.id = raw(id_), .peer = peer_};
   const std::lock_guard lock(mutex_);
   target_.describe(snapshot);
-  health_.describe(snapshot);
+  health_.describe(snapshot, clock_now());
   return snapshot;
 }
 

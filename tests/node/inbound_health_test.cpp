@@ -52,5 +52,20 @@ TEST_F(LentPagesThatBrokeTheirSeal, AreNeverToldOnceTheOriginHasBegunAnotherEra)
   EXPECT_THAT(greet(kLane, {.era = successor(kEra)}, kBrokenAt + 2ms), ElementsAre());
 }
 
+TEST(AnInboundLaneThatIsDown, IsNotShownSoForEverOnceItsOriginIsQuiet) {
+  LaneNews news;
+  InboundHealth health(news, std::vector<ports::Port>(2), SocketAddress());
+  const Instant heard_at = Instant() + 1h;
+  health.note_broken(1, "reset");
+  health.note_received(0, 64, heard_at);
+  const auto shown = [&](Duration later) {
+    OriginSnapshot snapshot;
+    health.describe(snapshot, heard_at + later);
+    return snapshot.lanes[1].state;
+  };
+  EXPECT_EQ(shown(2min), LaneState::down);
+  EXPECT_EQ(shown(3min), LaneState::idle);
+}
+
 }  // namespace
 }  // namespace stile::node

@@ -65,5 +65,22 @@ TEST_F(ASlowLane, IsClosedLikeAnyOtherThatWorks) {
   EXPECT_THAT(heard(), ElementsAre(LaneEvent::closed));
 }
 
+TEST_F(ASlowLane, IsNotShownSoForEverWithoutWorkNorIsADeadOne) {
+  const Instant worked_at = Instant() + std::chrono::hours(1);
+  health_.note_work(worked_at);
+  const auto shown = [&](std::chrono::minutes later, EndpointSnapshot snapshot = {}) {
+    snapshot.lanes = {{.state = LaneState::slow}, {.state = LaneState::down}};
+    health_.describe(snapshot, worked_at + later);
+    return std::array{snapshot.lanes[0].state, snapshot.lanes[1].state};
+  };
+  using namespace std::chrono_literals;
+  const auto in_trouble = ElementsAre(LaneState::slow, LaneState::down);
+  EXPECT_THAT(shown(2min), in_trouble);
+  EXPECT_THAT(shown(3min), ElementsAre(LaneState::up, LaneState::idle));
+  EXPECT_THAT(shown(3min, {.unacknowledged_operations = 1}), in_trouble);
+  health_.note_failure(Errc::peer_failed);
+  EXPECT_THAT(shown(3min, {.error = Error(Errc::peer_failed)}), in_trouble);
+}
+
 }  // namespace
 }  // namespace stile::node

@@ -199,3 +199,76 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "a keeps refusing connections"}
+
+  - name: what happened before the first scrape fires too, and again after a restart
+    interval: 1m
+    input_series:
+      - {series: 'stile_start_time_seconds{instance="a"}', values: '1x99 2x30'}
+      - {series: 'stile_endpoint_errors_total{instance="a", code="misaligned"}', values: '1x130'}
+      - {series: 'stile_lane_changes_total{instance="a", lane="1", kind="fabric", event="damaged"}', values: '1x130'}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: StileOperationsRejected
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, code: misaligned}
+            exp_annotations: {summary: "Peers reject operations from a with misaligned"}
+      - eval_time: 1m
+        alertname: StileDataDamaged
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, lane: "1"}
+            exp_annotations: {summary: "Lane 1 of a receives bytes that changed on their way"}
+      - {eval_time: 15m, alertname: StileOperationsRejected}
+      - {eval_time: 70m, alertname: StileDataDamaged}
+      - eval_time: 101m
+        alertname: StileOperationsRejected
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, code: misaligned}
+            exp_annotations: {summary: "Peers reject operations from a with misaligned"}
+      - eval_time: 101m
+        alertname: StileDataDamaged
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, lane: "1"}
+            exp_annotations: {summary: "Lane 1 of a receives bytes that changed on their way"}
+      - {eval_time: 115m, alertname: StileOperationsRejected}
+
+  - name: a state that is left over from the last work is no alert, until work shows that it holds
+    interval: 1m
+    input_series:
+      - {series: 'stile_operations_total{instance="a"}', values: '0 9x20 10+1x20'}
+      - {series: 'stile_applied_operations_total{instance="a"}', values: '0x42'}
+      - {series: 'stile_lanes{instance="a", lane="0", kind="fabric", direction="out", state="up"}', values: '1x42'}
+      - {series: 'stile_lanes{instance="a", lane="0", kind="fabric", direction="out", state="down"}', values: '0x42'}
+      - {series: 'stile_lanes{instance="a", lane="1", kind="fabric", direction="out", state="up"}', values: '1 0x41'}
+      - {series: 'stile_lanes{instance="a", lane="1", kind="fabric", direction="out", state="down"}', values: '0 1x41'}
+      - {series: 'stile_lanes{instance="a", lane="2", kind="fabric", direction="out", state="up"}', values: '1 0x20 1x20'}
+      - {series: 'stile_lanes{instance="a", lane="2", kind="fabric", direction="out", state="slow"}', values: '0 1x20 0x20'}
+      - {series: 'stile_lanes{instance="a", lane="2", kind="fabric", direction="out", state="down"}', values: '0x42'}
+    alert_rule_test:
+      - {eval_time: 7m, alertname: StilePortDown}
+      - {eval_time: 7m, alertname: StileLaneSlow}
+      - {eval_time: 20m, alertname: StilePortDown}
+      - eval_time: 30m
+        alertname: StilePortDown
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, lane: "1", kind: fabric}
+            exp_annotations: {summary: "Lane 1 of a fails toward most peers"}
+
+  - name: peers that have gone are not a port, though the living ones need only one lane
+    interval: 1m
+    input_series:
+      - {series: 'stile_lanes{instance="a", lane="0", kind="fabric", direction="out", state="up"}', values: '2x20'}
+      - {series: 'stile_lanes{instance="a", lane="0", kind="fabric", direction="out", state="down"}', values: '1x20'}
+      - {series: 'stile_lanes{instance="a", lane="1", kind="fabric", direction="out", state="up"}', values: '0x20'}
+      - {series: 'stile_lanes{instance="a", lane="1", kind="fabric", direction="out", state="down"}', values: '1x20'}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: StilePortDown}
+
+  - name: one flap is not many when the peers have left
+    interval: 1m
+    input_series:
+      - {series: 'stile_endpoints{instance="a"}', values: '511x5 0x20'}
+      - {series: 'stile_origins{instance="a"}', values: '511x6 0x19'}
+      - {series: 'stile_lane_changes_total{instance="a", lane="2", kind="fabric", event="down"}', values: '0x3 1022x22'}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: StileLaneFlapping}
+      - {eval_time: 17m, alertname: StileLaneFlapping}
