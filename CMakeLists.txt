@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(stile VERSION 0.1.0 LANGUAGES C CXX
+project(stile VERSION 0.2.0 LANGUAGES C CXX
   DESCRIPTION "One-sided remote writes and atomics over lanes that fail")
 
 include(CMakeDependentOption)
@@ -48,7 +48,7 @@ find_package(spdlog REQUIRED)
 find_package(tl-expected REQUIRED)
 find_package(tomlplusplus REQUIRED)
 pkg_check_modules(curl REQUIRED IMPORTED_TARGET libcurl)
-pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-pull)
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 if(STILE_BUILD_COMMAND OR STILE_BUILD_BENCH OR STILE_BUILD_SIM)

@@ -22,13 +22,14 @@ function(stile_layer name)
   target_link_libraries(stile_shared PRIVATE stile_${name})
 endfunction()
 
-stile_layer(values fmt::fmt tl::expected tomlplusplus::tomlplusplus PkgConfig::sodium)
+stile_layer(values fmt::fmt nlohmann_json::nlohmann_json tl::expected tomlplusplus::tomlplusplus
+  PkgConfig::sodium)
 stile_layer(protocol stile_values)
 stile_layer(lanes stile_values PkgConfig::xxhash)
 stile_layer(node stile_protocol stile_lanes Boost::headers Threads::Threads)
-stile_layer(control stile_node nlohmann_json::nlohmann_json)
-stile_layer(registry stile_node nlohmann_json::nlohmann_json PkgConfig::curl)
-stile_layer(operations stile_node spdlog::spdlog PkgConfig::prometheus civetweb-cpp)
+stile_layer(control stile_node)
+stile_layer(registry stile_node PkgConfig::curl)
+stile_layer(operations stile_node spdlog::spdlog PkgConfig::prometheus)
 
 # What applications in this build link, statically. It shows them the public headers only.
 add_library(stile_library INTERFACE)

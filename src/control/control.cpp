@@ -11,42 +11,47 @@
 namespace stile {
 namespace {
 
-using control::Json;
+using values::JsonText;
+using values::JsonValue;
 
-Json parse(std::string_view text) {
-  return Json::parse(text, nullptr, /*allow_exceptions=*/false);
-}
+/// A node passes over a request whose client has gone, but it may have been stopped just after
+/// it looked, or have had no memory for its reply.
+constexpr std::string_view kOutcomeUnknown = "; the request may have taken effect";
 
-/// Errors can quote a peer's bytes, which need not be UTF-8.
-std::string print(const Json& json) {
-  return json.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
-}
-
-Result<Json> execute(Node& node, const Json& request, const ControlServer::Audit& audit) {
-  const std::string command =
-      request.is_object() && request.size() == 1 ? request.begin().key() : "";
+Result<JsonText> execute(Node& node, const JsonValue& request, const ControlServer::Audit& audit) {
+  const bool is_one = request.kind == JsonValue::Kind::object && request.children.size() == 1;
+  const std::string command = is_one ? request.children.front().key : "";
   if (command == "status") return control::encode_status(node.address(), node.snapshot());
 
+  // It is written first, so that lack of memory cannot keep a change out of the audit.
+  JsonText change = JsonText::object();
   if (command == "inject") {
-    const auto fault = control::decode_fault(request.front());
+    const auto fault = control::decode_fault(request.children.front());
     if (!fault) return tl::unexpected(fault.error());
+    change.add(command, control::encode_fault(*fault));
     if (auto injected = node.inject(*fault); !injected) return tl::unexpected(injected.error());
   } else if (command == "clear_faults") {
+    change.add(command, JsonText::object());
     node.clear_faults();
   } else {
     return fail(Errc::invalid_argument,
                 "expected a JSON object with one key: status, inject or clear_faults");
   }
-  if (audit) audit(print(request));
-  return Json::object();
+  if (audit) audit(change.text());
+  return JsonText::object();
 }
 
-Result<std::string> call(const std::filesystem::path& socket, const char* command, Json argument) {
-  const auto line = control::ask(socket, print(Json::object({{command, std::move(argument)}})));
+Result<std::string> call(const std::filesystem::path& socket, std::string_view command,
+                         const JsonText& argument, std::string_view if_unanswered = {}) {
+  const auto line =
+      control::ask(socket, JsonText::object({{command, argument}}).text(), if_unanswered);
   if (!line) return tl::unexpected(line.error());
-  const Json reply = parse(*line);
-  if (reply.contains("ok")) return print(reply["ok"]);
-  if (reply.contains("error")) return tl::unexpected(control::decode_error(reply["error"]));
+  const JsonValue reply = JsonValue::parse(*line);
+  constexpr std::string_view kOk = R"({"ok":)";
+  if (reply.children.size() == 1 && line->starts_with(kOk) && line->ends_with('}')) {
+    return line->substr(kOk.size(), line->size() - kOk.size() - 1);
+  }
+  if (reply["error"].exists()) return tl::unexpected(control::decode_error(reply["error"]));
   return fail(Errc::system, fmt::format("{} is not a Stile control socket", socket.native()));
 }
 
@@ -55,9 +60,9 @@ Result<std::string> call(const std::filesystem::path& socket, const char* comman
 Result<ControlServer> ControlServer::start(Node& node, const std::filesystem::path& socket,
                                            Audit audit) {
   auto answer = [&node, audit = std::move(audit)](std::string_view request) {
-    auto result = execute(node, parse(request), audit);
-    if (!result) return print(Json::object({{"error", control::encode_error(result.error())}}));
-    return print(Json::object({{"ok", std::move(*result)}}));
+    const auto result = execute(node, JsonValue::parse(request), audit);
+    if (result) return fmt::format("{{\"ok\":{}}}\n", result->text());
+    return fmt::format("{{\"error\":{}}}\n", control::encode_error(result.error()).text());
   };
   auto listener = control::Listener::start(socket, std::move(answer));
   if (!listener) return tl::unexpected(listener.error());
@@ -71,15 +76,16 @@ ControlServer& ControlServer::operator=(ControlServer&&) noexcept = default;
 ControlServer::~ControlServer() = default;
 
 Result<std::string> ControlClient::status() const {
-  return call(socket_, "status", Json::object());
+  return call(socket_, "status", JsonText::object());
 }
 
 Status ControlClient::inject(const Fault& fault) const {
-  return call(socket_, "inject", control::encode_fault(fault)).map([](const auto&) {});
+  return call(socket_, "inject", control::encode_fault(fault), kOutcomeUnknown)
+      .map([](const auto&) {});
 }
 
 Status ControlClient::clear_faults() const {
-  return call(socket_, "clear_faults", Json::object()).map([](const auto&) {});
+  return call(socket_, "clear_faults", JsonText::object(), kOutcomeUnknown).map([](const auto&) {});
 }
 
 }  // namespace stile

@@ -1,26 +1,24 @@
 #include "control/socket.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <poll.h>
-#include <sys/eventfd.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
 #include <array>
-#include <new>
-#include <optional>
-#include <vector>
-
-#include "values/signals_blocked.hpp"
+#include <thread>
 
 namespace stile::control {
 namespace {
 
 using values::cannot;
 using values::File;
+using Clock = std::chrono::steady_clock;
 
 constexpr uid_t kRoot = 0;
-constexpr int kTickMilliseconds = 100;
+constexpr std::chrono::milliseconds kBetweenDials{10};
 constexpr std::size_t kMaxReplyBytes = std::size_t{256} << 20U;
 
 Result<sockaddr_un> socket_address(const std::filesystem::path& path) {
@@ -44,12 +42,55 @@ File nonblocking_socket() {
       [] { return ::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0); });
 }
 
-std::optional<uid_t> peer_user(const File& socket) {
+/// The file's mode should have kept others out, but a mode can be changed.
+bool is_our_user_or_root(const File& client) {
   ucred credentials{};
   socklen_t size = sizeof credentials;
-  if (::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) return {};
-  return credentials.uid;
+  return ::getsockopt(client.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) == 0 &&
+         (credentials.uid == ::geteuid() || credentials.uid == kRoot);
 }
+
+bool is_at(const std::filesystem::path& path, ino_t file) {
+  struct stat status {};
+  return ::lstat(path.c_str(), &status) == 0 && status.st_ino == file;
+}
+
+tl::unexpected<Error> in_use(const std::filesystem::path& path) {
+  return fail(Errc::system,
+              fmt::format("{} is in use by another process; choose another path", path.native()));
+}
+
+/// Held from finding a socket dead until ours listens, as until then ours looks dead too.
+/// It is a file beside the socket, since any user could keep the directory locked.
+class StartLock {
+ public:
+  explicit StartLock(const std::filesystem::path& socket)
+      : socket_(socket), path_(socket.native() + ".starting") {}
+  StartLock(const StartLock&) = delete;
+  StartLock& operator=(const StartLock&) = delete;
+  ~StartLock() {
+    if (held_) ::unlink(path_.c_str());
+  }
+
+  /// Does not wait: whoever has it is about to have the socket.
+  [[nodiscard]] Status take() {
+    File file(::open(path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC,
+                     S_IRUSR | S_IWUSR));
+    struct stat status {};
+    if (!file || ::fstat(file.get(), &status) != 0) return cannot("listen on", socket_);
+    if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
+      return errno == EWOULDBLOCK ? in_use(socket_) : cannot("lock", path_);
+    }
+    if (!is_at(path_, status.st_ino)) return in_use(socket_);  // Its holder has just finished.
+    held_ = std::move(file);
+    return {};
+  }
+
+ private:
+  const std::filesystem::path& socket_;
+  const std::filesystem::path path_;
+  File held_;
+};
 
 Status remove_leftover(const std::filesystem::path& path, const sockaddr_un& address) {
   struct stat status {};
@@ -59,149 +100,113 @@ Status remove_leftover(const std::filesystem::path& path, const sockaddr_un& add
                 fmt::format("{} exists and is not a socket; choose another path", path.native()));
   }
   const File probe = nonblocking_socket();
-  if (probe && (connect_to(probe, address) || errno == EAGAIN)) {
-    return fail(Errc::system,
-                fmt::format("{} is in use by another process; choose another path", path.native()));
-  }
+  if (probe && (connect_to(probe, address) || errno == EAGAIN)) return in_use(path);
   if (errno != ECONNREFUSED || ::unlink(path.c_str()) != 0) return cannot("replace", path);
   return {};
 }
 
-Result<File> dial(const std::filesystem::path& path) {
+/// After a call that failed. False, with errno set, if that was for good or the time is up.
+/// The deadline is ours to keep: the kernel's would begin again after every signal.
+bool may_try_again(const File& socket, short events, Clock::time_point deadline) {
+  if (errno != EAGAIN) return false;
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+  if (left.count() <= 0) {
+    errno = ETIMEDOUT;
+    return false;
+  }
+  if (events == 0) {
+    std::this_thread::sleep_for(kBetweenDials);
+  } else {
+    pollfd wanted{.fd = socket.get(), .events = events};
+    ::poll(&wanted, 1, static_cast<int>(left.count()));
+  }
+  return true;
+}
+
+Result<File> dial_and_send(const std::filesystem::path& path, std::string_view line) {
   const auto address = socket_address(path);
   if (!address) return tl::unexpected(address.error());
-  File socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const timeval patience{.tv_sec = kPatience.count()};
-  if (!socket ||
-      ::setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience) != 0 ||
-      ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience) != 0 ||
-      !connect_to(socket, *address)) {
-    return cannot("reach a node at", path);
+  const auto deadline = Clock::now() + kPatience;
+  File socket = nonblocking_socket();
+  while (!socket || !connect_to(socket, *address)) {
+    // Nothing announces room in a full backlog.
+    if (!socket || !may_try_again(socket, 0, deadline)) return cannot("reach a node at", path);
+  }
+  while (!line.empty()) {
+    const ssize_t count = ::send(socket.get(), line.data(), line.size(), MSG_NOSIGNAL);
+    if (count < 0 && !may_try_again(socket, POLLOUT, deadline)) return cannot("send to", path);
+    if (count > 0) line.remove_prefix(count);
   }
   return socket;
 }
 
+Result<std::string> receive_line(const File& socket, const std::filesystem::path& path) {
+  std::string line;
+  for (auto deadline = Clock::now() + kPatience; !line.ends_with('\n');) {
+    std::array<char, 16384> buffer{};
+    const ssize_t count = ::recv(socket.get(), buffer.data(), buffer.size(), 0);
+    if (count < 0 && may_try_again(socket, POLLIN, deadline)) continue;
+    if (count <= 0) return cannot("hear from", path, count == 0 ? ECONNRESET : errno);
+    if (line.size() > kMaxReplyBytes) return cannot("hear from", path, EMSGSIZE);
+    line.append(buffer.data(), count);
+    deadline = Clock::now() + kPatience;
+  }
+  line.pop_back();
+  return line;
+}
+
 }  // namespace
 
-Result<std::string> ask(const std::filesystem::path& socket, std::string_view request) {
-  const auto connection = dial(socket);
+Result<std::string> ask(const std::filesystem::path& socket, std::string_view request,
+                        std::string_view if_unanswered) {
+  const auto connection = dial_and_send(socket, fmt::format("{}\n", request));
   if (!connection) return tl::unexpected(connection.error());
-  const std::string line = fmt::format("{}\n", request);
-  if (::send(connection->get(), line.data(), line.size(), MSG_NOSIGNAL) != std::ssize(line)) {
-    return cannot("send to", socket);
-  }
-
-  std::string reply;
-  while (!reply.ends_with('\n')) {
-    std::array<char, 16384> buffer{};
-    const ssize_t count = ::recv(connection->get(), buffer.data(), buffer.size(), 0);
-    if (count < 0 && errno == EINTR) continue;
-    if (count < 0) return cannot("hear from", socket, errno == EAGAIN ? ETIMEDOUT : errno);
-    if (count == 0) return cannot("hear from", socket, ECONNRESET);
-    if (reply.size() > kMaxReplyBytes) return cannot("hear from", socket, EMSGSIZE);
-    reply.append(buffer.data(), count);
-  }
-  reply.pop_back();
-  return reply;
+  auto reply = receive_line(*connection, socket);
+  if (reply) return reply;
+  return fail(reply.error().code(), fmt::format("{}{}", reply.error().message(), if_unanswered));
 }
 
 Result<std::unique_ptr<Listener>> Listener::start(const std::filesystem::path& socket,
-                                                  Answer answer) {
-  const auto address = socket_address(socket);
-  if (!address) return tl::unexpected(address.error());
-  if (auto removed = remove_leftover(socket, *address); !removed) {
-    return tl::unexpected(removed.error());
-  }
-
-  File stop(::eventfd(0, EFD_CLOEXEC));
-  File listening = nonblocking_socket();
-  // Linux gives the file the mode that the socket has at bind(), so it is never open to others.
-  if (!stop || !listening || ::fchmod(listening.get(), S_IRUSR | S_IWUSR) != 0 ||
-      ::bind(listening.get(), reinterpret_cast<const sockaddr*>(&*address), sizeof *address) != 0 ||
-      ::listen(listening.get(), SOMAXCONN) != 0) {
-    return cannot("listen on", socket);
-  }
-  return std::make_unique<Listener>(socket, std::move(listening), std::move(stop),
-                                    std::move(answer));
+                                                  values::RequestServer::Answer answer) {
+  // It is made first, so that the file has an owner whatever fails next.
+  auto listener = std::make_unique<Listener>(socket);
+  if (auto listening = listener->listen(); !listening) return tl::unexpected(listening.error());
+  auto server = values::RequestServer::start(listener->socket_.get(),
+                                             {.ending = "\n",
+                                              .max_request_bytes = kMaxRequestBytes,
+                                              .max_clients = kMaxClients,
+                                              .patience = kPatience,
+                                              .admits = is_our_user_or_root},
+                                             std::move(answer));
+  if (!server) return tl::unexpected(server.error());
+  listener->server_ = std::move(*server);
+  return listener;
 }
 
-Listener::Listener(std::filesystem::path path, File socket, File stop, Answer answer)
-    : path_(std::move(path)),
-      socket_(std::move(socket)),
-      stop_(std::move(stop)),
-      answer_(std::move(answer)) {
-  ::lstat(path_.c_str(), &bound_);
-  const values::SignalsBlocked blocked;
-  thread_ = std::thread([this] { run(); });
+Status Listener::listen() {
+  const auto address = socket_address(path_);
+  if (!address) return tl::unexpected(address.error());
+  StartLock lock(path_);
+  if (auto locked = lock.take(); !locked) return locked;
+  if (auto removed = remove_leftover(path_, *address); !removed) return removed;
+
+  socket_ = nonblocking_socket();
+  struct stat file {};
+  // Linux gives the file the mode that the socket has at bind(), so it is never open to others.
+  if (!socket_ || ::fchmod(socket_.get(), S_IRUSR | S_IWUSR) != 0 ||
+      ::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&*address), sizeof *address) != 0 ||
+      ::lstat(path_.c_str(), &file) != 0) {
+    return cannot("listen on", path_);
+  }
+  bound_ = file.st_ino;
+  if (::listen(socket_.get(), SOMAXCONN) != 0) return cannot("listen on", path_);
+  return {};
 }
 
 Listener::~Listener() {
-  ::eventfd_write(stop_.get(), 1);
-  thread_.join();
+  server_.reset();
   // Someone may have removed our socket by hand and made their own.
-  struct stat now {};
-  if (::lstat(path_.c_str(), &now) == 0 && now.st_ino == bound_.st_ino) ::unlink(path_.c_str());
-}
-
-void Listener::run() {
-  for (;;) {
-    try {
-      if (!wait_for_work()) return;
-      std::erase_if(clients_, [this](Client& client) {
-        return !serve(client) || Clock::now() > client.deadline;
-      });
-      accept_one();
-    } catch (const std::bad_alloc&) {
-      // Those who were asking are hung up on, and may ask again.
-      clients_.clear();
-      pollfd stop{.fd = stop_.get(), .events = POLLIN};
-      if (::poll(&stop, 1, kTickMilliseconds) > 0) return;
-    }
-  }
-}
-
-bool Listener::wait_for_work() {
-  std::vector<pollfd> watched = {{.fd = stop_.get(), .events = POLLIN}};
-  // With no descriptors left the socket stays readable, and watching it would spin.
-  if (!accept_failed_) watched.push_back({.fd = socket_.get(), .events = POLLIN});
-  for (const Client& client : clients_) {
-    const short events = client.unsent_reply.empty() ? POLLIN : POLLOUT;
-    watched.push_back({.fd = client.socket.get(), .events = events});
-  }
-  const bool idle = clients_.empty() && !accept_failed_;
-  ::poll(watched.data(), watched.size(), idle ? -1 : kTickMilliseconds);
-  return watched.front().revents == 0;
-}
-
-void Listener::accept_one() {
-  File socket = File::closed_on_fork(
-      [&] { return ::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK); });
-  accept_failed_ = !socket && errno != EAGAIN;
-  if (!socket) return;
-  // The file's mode should have kept others out, but a mode can be changed.
-  const auto user = peer_user(socket);
-  if (user != ::geteuid() && user != kRoot) return;
-  // Making room, where a refusal would let a few stuck clients shut out the operator.
-  if (clients_.size() == kMaxClients) clients_.pop_front();
-  clients_.push_back({std::move(socket), Clock::now() + kPatience});
-}
-
-bool Listener::serve(Client& client) {
-  if (client.unsent_reply.empty()) {
-    std::array<char, kMaxRequestBytes> buffer{};
-    const std::size_t room = kMaxRequestBytes - client.request.size();
-    const ssize_t count = ::recv(client.socket.get(), buffer.data(), room, 0);
-    if (count <= 0) return count < 0 && errno == EAGAIN;
-    client.request.append(buffer.data(), count);
-    const std::size_t end = client.request.find('\n');
-    if (end == std::string::npos) return client.request.size() < kMaxRequestBytes;
-    client.unsent_reply = answer_(std::string_view(client.request).substr(0, end)) + '\n';
-  }
-  const ssize_t count = ::send(client.socket.get(), client.unsent_reply.data(),
-                               client.unsent_reply.size(), MSG_NOSIGNAL);
-  if (count < 0) return errno == EAGAIN;
-  client.unsent_reply.erase(0, count);
-  return !client.unsent_reply.empty();
+  if (bound_ && is_at(path_, *bound_)) ::unlink(path_.c_str());
 }
 
 }  // namespace stile::control

@@ -6,16 +6,15 @@
 
 #include <chrono>
 #include <cstddef>
-#include <deque>
 #include <filesystem>
-#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
-#include <thread>
 
 #include "stile/error.hpp"
 #include "values/file.hpp"
+#include "values/request_server.hpp"
 
 namespace stile::control {
 
@@ -23,45 +22,30 @@ inline constexpr std::size_t kMaxRequestBytes = 4096;
 inline constexpr std::size_t kMaxClients = 16;
 inline constexpr std::chrono::seconds kPatience{5};
 
-/// Sends `request` and returns the reply, both without their newline.
-[[nodiscard]] Result<std::string> ask(const std::filesystem::path& socket,
-                                      std::string_view request);
+/// Sends `request` and returns the reply, both without their newline. If the request has gone and
+/// no reply comes, `if_unanswered` ends the error's message.
+[[nodiscard]] Result<std::string> ask(const std::filesystem::path& socket, std::string_view request,
+                                      std::string_view if_unanswered = {});
 
-/// Serves all its clients from one thread, and waits for none of them.
+/// The socket's file, and the thread that serves it.
 class Listener {
  public:
-  using Answer = std::function<std::string(std::string_view request)>;
+  /// `answer` gives the reply with its newline.
+  [[nodiscard]] static Result<std::unique_ptr<Listener>> start(
+      const std::filesystem::path& socket, values::RequestServer::Answer answer);
 
-  [[nodiscard]] static Result<std::unique_ptr<Listener>> start(const std::filesystem::path& socket,
-                                                               Answer answer);
-
-  Listener(std::filesystem::path path, values::File socket, values::File stop, Answer answer);
+  explicit Listener(std::filesystem::path path) : path_(std::move(path)) {}
+  Listener(const Listener&) = delete;
+  Listener& operator=(const Listener&) = delete;
   ~Listener();
 
  private:
-  using Clock = std::chrono::steady_clock;
+  [[nodiscard]] Status listen();
 
-  struct Client {
-    values::File socket;
-    Clock::time_point deadline;
-    std::string request{};
-    std::string unsent_reply{};
-  };
-
-  void run();
-  [[nodiscard]] bool wait_for_work();
-  void accept_one();
-  /// False once there is nothing more to do for the client.
-  [[nodiscard]] bool serve(Client& client);
-
-  std::filesystem::path path_;
-  struct stat bound_ {};
+  const std::filesystem::path path_;
   values::File socket_;
-  values::File stop_;
-  Answer answer_;
-  std::deque<Client> clients_;  ///< Oldest first.
-  bool accept_failed_ = false;
-  std::thread thread_;
+  std::optional<ino_t> bound_;  // The file, once there is one.
+  std::unique_ptr<values::RequestServer> server_;
 };
 
 }  // namespace stile::control

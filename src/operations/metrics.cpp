@@ -1,78 +1,52 @@
 #include "stile/metrics.hpp"
 
 #include <fmt/core.h>
-#include <prometheus/exposer.h>
 #include <prometheus/text_serializer.h>
 
-#include <future>
-#include <new>
+#include <sstream>
 
 #include "lanes/socket.hpp"
 #include "operations/metric_families.hpp"
-#include "operations/sigpipe_kept.hpp"
 #include "stile/node.hpp"
-#include "values/signals_blocked.hpp"
+#include "values/request_server.hpp"
 
 namespace stile {
 namespace operations {
 namespace {
 
-constexpr std::chrono::milliseconds kKnockEvery{5};
-constexpr unsigned kWorkers = 4;
+/// Anyone may connect. A request is its head alone: a body is never waited for.
+constexpr values::RequestServer::Rules kRules{.ending = "\r\n\r\n",
+                                              .max_request_bytes = 16 << 10,
+                                              .max_clients = 24,
+                                              .patience = std::chrono::seconds(2)};
 
-class Collector final : public prometheus::Collectable {
- public:
-  explicit Collector(const Node& node) : node_(node) {}
+std::string head(std::string_view status, std::size_t body_bytes = 0) {
+  return fmt::format(
+      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
+      "Content-Length: {}\r\nAllow: GET, HEAD\r\nConnection: close\r\n\r\n",
+      status, body_bytes);
+}
 
-  std::vector<prometheus::MetricFamily> Collect() const override {
-    try {
-      return metric_families(node_.snapshot());
-    } catch (const std::bad_alloc&) {
-      return {};  // The server is written in C, and an exception would end the process.
-    }
-  }
-
- private:
-  const Node& node_;
-};
-
-/// A client that says nothing holds one of the threads, so it is not given long.
-std::vector<std::string> server_options(const SocketAddress& listen) {
-  return {"listening_ports",        listen.to_string(),   "num_threads",
-          std::to_string(kWorkers), "request_timeout_ms", "2000"};
+std::string answer(const Node& node, std::string_view request) {
+  const std::string_view line = request.substr(0, request.find('\r'));
+  const std::size_t space = line.find(' ');
+  if (space == std::string_view::npos) return head("400 Bad Request");
+  const std::string_view method = line.substr(0, space);
+  if (method != "GET" && method != "HEAD") return head("405 Method Not Allowed");
+  std::string_view path = line.substr(space + 1);
+  path = path.substr(0, path.find_first_of(" ?"));
+  if (path != "/metrics" && path != "/metrics/") return head("404 Not Found");
+  const std::string body = MetricsServer::text(node);
+  return head("200 OK", body.size()).append(method == "GET" ? std::string_view(body) : "");
 }
 
 }  // namespace
 
 class Exporter {
  public:
-  Exporter(const Node& node, const SocketAddress& listen)
-      : collector_(std::make_shared<Collector>(node)), address_(listen) {
-    const SigpipeKept sigpipe;
-    exposer_.emplace(server_options(listen), sigpipe.callbacks());
-    SigpipeKept::await_threads(kWorkers + 1);  // And the one that accepts.
-    exposer_->RegisterCollectable(collector_);
-    address_.port = static_cast<std::uint16_t>(exposer_->GetListeningPorts().at(0));
-  }
-  Exporter(const Exporter&) = delete;
-  Exporter& operator=(const Exporter&) = delete;
-
-  // The server looks whether it is to stop every two seconds, and whenever someone connects.
-  ~Exporter() {
-    const auto stopped =
-        std::async(std::launch::async | std::launch::deferred, [this] { exposer_.reset(); });
-    for (Result<lanes::Socket> knock;
-         stopped.wait_for(kKnockEvery) == std::future_status::timeout;) {
-      knock = lanes::Socket::dial({}, address_);
-    }
-  }
-
-  [[nodiscard]] const SocketAddress& address() const { return address_; }
-
- private:
-  const std::shared_ptr<Collector> collector_;
-  std::optional<prometheus::Exposer> exposer_;
-  SocketAddress address_;
+  lanes::Socket listening;
+  SocketAddress address;
+  std::unique_ptr<values::RequestServer> server;
 };
 
 }  // namespace operations
@@ -82,20 +56,26 @@ Result<MetricsServer> MetricsServer::start(const Node& node, std::string_view li
   const auto address =
       SocketAddress::resolve(fmt::format("{}{}", port_alone ? "127.0.0.1:" : "", listen));
   if (!address) return tl::unexpected(address.error());
-  try {
-    const values::SignalsBlocked blocked;
-    return MetricsServer(std::make_unique<operations::Exporter>(node, *address));
-  } catch (const std::runtime_error&) {
-    // The library does not say why.
-    const char* guess = address->is_ipv4() ? "is the port in use, or the address another machine's?"
-                                           : "the HTTP library may have been built without IPv6";
-    return fail(Errc::system,
-                fmt::format("cannot serve metrics on {}: {}", address->to_string(), guess));
+  auto listening = lanes::Socket::listen(*address);
+  if (!listening) {
+    return fail(Errc::system, fmt::format("cannot serve metrics: {}", listening.error().message()));
   }
+  auto exporter = std::make_unique<operations::Exporter>();
+  exporter->address = listening->local_address();
+  exporter->listening = std::move(*listening);
+  auto server = values::RequestServer::start(
+      exporter->listening.fd(), operations::kRules,
+      [&node](std::string_view request) { return operations::answer(node, request); });
+  if (!server) return tl::unexpected(server.error());
+  exporter->server = std::move(*server);
+  return MetricsServer(std::move(exporter));
 }
 
 std::string MetricsServer::text(const Node& node) {
-  return prometheus::TextSerializer().Serialize(operations::metric_families(node.snapshot()));
+  std::ostringstream text;
+  text.exceptions(std::ios::badbit);  // Or it would swallow std::bad_alloc, and give a part.
+  prometheus::TextSerializer().Serialize(text, operations::metric_families(node.snapshot()));
+  return text.str();
 }
 
 MetricsServer::MetricsServer(std::unique_ptr<operations::Exporter> exporter)
@@ -105,7 +85,7 @@ MetricsServer& MetricsServer::operator=(MetricsServer&&) noexcept = default;
 MetricsServer::~MetricsServer() = default;
 
 const SocketAddress& MetricsServer::address() const {
-  return exporter_->address();
+  return exporter_->address;
 }
 
 }  // namespace stile

@@ -5,13 +5,13 @@
 #include <fmt/core.h>
 #include <sodium.h>
 
-#include <nlohmann/json.hpp>
 #include <stdexcept>
 
 namespace stile::registry {
 namespace {
 
-using nlohmann::json;
+using values::JsonText;
+using values::JsonValue;
 
 constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;
 
@@ -28,8 +28,17 @@ std::string encode_number(Number number) {
   return std::to_string(static_cast<std::int64_t>(number));
 }
 
-std::string bytes_in(const json& object, const char* field) {
-  const std::string text = object.value(field, "");
+/// A field that is there must be of its kind.
+const JsonValue& field_in(const JsonValue& object, const char* field, JsonValue::Kind kind) {
+  const JsonValue& value = object[field];
+  if (object.kind != JsonValue::Kind::object || (value.exists() && value.kind != kind)) {
+    throw std::invalid_argument(fmt::format("bad {}", field));
+  }
+  return value;
+}
+
+std::string bytes_in(const JsonValue& object, const char* field) {
+  const std::string& text = field_in(object, field, JsonValue::Kind::string).string;
   std::string bytes(text.size(), '\0');
   std::size_t size = 0;
   if (sodium_base642bin(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(), text.data(),
@@ -41,13 +50,14 @@ std::string bytes_in(const json& object, const char* field) {
 }
 
 template <typename Number>
-Number number_in(const json& object, const char* field) {
-  return Number(std::stoll(object.value(field, "0")));
+Number number_in(const JsonValue& object, const char* field) {
+  const JsonValue& value = field_in(object, field, JsonValue::Kind::string);
+  return Number(value.exists() ? std::stoll(value.string) : 0);
 }
 
-std::vector<Entry> entries_in(const json& reply) {
+std::vector<Entry> entries_in(const JsonValue& reply) {
   std::vector<Entry> entries;
-  for (const json& each : reply.value("kvs", json::array())) {
+  for (const JsonValue& each : field_in(reply, "kvs", JsonValue::Kind::array).children) {
     entries.push_back({bytes_in(each, "key"), bytes_in(each, "value"),
                        number_in<LeaseId>(each, "lease"),
                        number_in<Revision>(each, "mod_revision")});
@@ -55,15 +65,16 @@ std::vector<Entry> entries_in(const json& reply) {
   return entries;
 }
 
-/// `read` may throw if the reply is not of the shape that it expects.
+/// `read` may throw a std::logic_error if the reply is not of the shape that it expects.
 template <typename Read>
-auto call(Gateway& gateway, const Patience& patience, std::string_view path, const json& request,
-          Read read) -> Result<decltype(read(request))> {
-  const auto reply = gateway.post(path, request, patience);
+auto call(Gateway& gateway, const Patience& patience, std::string_view path,
+          std::initializer_list<JsonText::Member> request, Read read)
+    -> Result<decltype(read(JsonValue()))> {
+  const auto reply = gateway.post(path, JsonText::object(request), patience);
   if (!reply) return tl::unexpected(reply.error());
   try {
     return read(*reply);
-  } catch (const std::exception& error) {
+  } catch (const std::logic_error& error) {
     return fail(Errc::system,
                 fmt::format("etcd's answer to {} makes no sense: {}", path, error.what()));
   }
@@ -72,10 +83,11 @@ auto call(Gateway& gateway, const Patience& patience, std::string_view path, con
 }  // namespace
 
 Result<std::optional<Entry>> Etcd::get(std::string_view key, const Patience& patience) {
-  return call(gateway_, patience, "/v3/kv/range", {{"key", encode(key)}}, [](const json& reply) {
-    const std::vector<Entry> entries = entries_in(reply);
-    return entries.empty() ? std::nullopt : std::optional(entries.front());
-  });
+  return call(gateway_, patience, "/v3/kv/range", {{"key", encode(key)}},
+              [](const JsonValue& reply) {
+                const std::vector<Entry> entries = entries_in(reply);
+                return entries.empty() ? std::nullopt : std::optional(entries.front());
+              });
 }
 
 Result<std::vector<Entry>> Etcd::get_all(std::string_view prefix, const Patience& patience) {
@@ -86,42 +98,43 @@ Result<std::vector<Entry>> Etcd::get_all(std::string_view prefix, const Patience
 }
 
 Result<bool> Etcd::put_if_unchanged(const Entry& entry, const Patience& patience) {
-  const json unchanged = {{"key", encode(entry.key)},
-                          {"target", "MOD"},
-                          {"result", "EQUAL"},
-                          {"mod_revision", encode_number(entry.revision)}};
-  const json put = {{"key", encode(entry.key)},
-                    {"value", encode(entry.value)},
-                    {"lease", encode_number(entry.lease)}};
-  const json request = {{"compare", json::array({unchanged})},
-                        {"success", json::array({json{{"request_put", put}}})}};
-  return call(gateway_, patience, "/v3/kv/txn", request,
-              [](const json& reply) { return reply.value("succeeded", false); });
+  const JsonText unchanged = JsonText::object({{"key", encode(entry.key)},
+                                               {"target", "MOD"},
+                                               {"result", "EQUAL"},
+                                               {"mod_revision", encode_number(entry.revision)}});
+  const JsonText put = JsonText::object({{"key", encode(entry.key)},
+                                         {"value", encode(entry.value)},
+                                         {"lease", encode_number(entry.lease)}});
+  return call(
+      gateway_, patience, "/v3/kv/txn",
+      {{"compare", JsonText::array({unchanged})},
+       {"success", JsonText::array({JsonText::object({{"request_put", put}})})}},
+      [](const JsonValue& reply) { return reply["succeeded"].kind == JsonValue::Kind::truth; });
 }
 
 Result<LeaseId> Etcd::grant(std::chrono::seconds length, const Patience& patience) {
-  return call(
-      gateway_, patience, "/v3/lease/grant", {{"TTL", encode_number(length.count())}},
-      [](const json& reply) { return LeaseId(std::stoll(reply.at("ID").get<std::string>())); });
+  return call(gateway_, patience, "/v3/lease/grant", {{"TTL", encode_number(length.count())}},
+              [](const JsonValue& reply) { return LeaseId(std::stoll(reply["ID"].string)); });
 }
 
 Result<bool> Etcd::renew(LeaseId lease, const Patience& patience) {
   return call(gateway_, patience, "/v3/lease/keepalive", {{"ID", encode_number(lease)}},
-              [](const json& reply) { return number_in<std::int64_t>(reply, "TTL") > 0; });
+              [](const JsonValue& reply) { return number_in<std::int64_t>(reply, "TTL") > 0; });
 }
 
 Result<LeaseAge> Etcd::age(LeaseId lease, const Patience& patience) {
   return call(gateway_, patience, "/v3/lease/timetolive", {{"ID", encode_number(lease)}},
-              [](const json& reply) {
+              [](const JsonValue& reply) {
                 return LeaseAge{number_in<std::chrono::seconds>(reply, "grantedTTL"),
                                 number_in<std::chrono::seconds>(reply, "TTL"),
-                                number_in<std::uint64_t>(reply.at("header"), "raft_term")};
+                                number_in<std::uint64_t>(reply["header"], "raft_term")};
               });
 }
 
 void Etcd::revoke(LeaseId lease, const Patience& patience) {
   if (lease == LeaseId::none) return;
-  std::ignore = gateway_.post("/v3/lease/revoke", {{"ID", encode_number(lease)}}, patience);
+  std::ignore =
+      gateway_.post("/v3/lease/revoke", JsonText::object({{"ID", encode_number(lease)}}), patience);
 }
 
 }  // namespace stile::registry

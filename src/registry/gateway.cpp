@@ -5,7 +5,6 @@
 
 #include <array>
 #include <new>
-#include <nlohmann/json.hpp>
 
 #include "values/file.hpp"
 #include "values/text.hpp"
@@ -13,7 +12,8 @@
 namespace stile::registry {
 namespace {
 
-using nlohmann::json;
+using values::JsonText;
+using values::JsonValue;
 
 /// Room for a listing of 50,000 nodes.
 constexpr std::size_t kMaxReplyBytes = std::size_t{16} << 20U;
@@ -60,22 +60,22 @@ int is_stopped(void* stop, curl_off_t /*to_get*/, curl_off_t /*got*/, curl_off_t
   return static_cast<const std::stop_token*>(stop)->stop_requested() ? 1 : 0;
 }
 
-Result<json> interpret(long http_status, const std::string& text) {
-  json reply = json::parse(text, nullptr, false);
+Result<JsonValue> interpret(long http_status, const std::string& text) {
+  JsonValue whole = JsonValue::parse(text);
+  if (http_status == 200 && whole["header"].exists()) return whole;
   // A streaming call, such as a renewal, wraps its answer, and can fail under status 200.
-  if (reply.contains("result")) reply = json(std::move(reply["result"]));
-  if (http_status == 200 && reply.contains("header")) return reply;
-  if (reply.contains("error") && reply["error"].is_object())
-    reply = json(std::move(reply["error"]));
-  if (reply.contains("message") && reply["message"].is_string()) {
-    return fail(Errc::system, values::quote(reply["message"].get<std::string>()));
+  const JsonValue& reply = whole["result"].exists() ? whole["result"] : whole;
+  if (http_status == 200 && reply["header"].exists()) return reply;
+  const JsonValue& error = reply["error"].kind == JsonValue::Kind::object ? reply["error"] : reply;
+  if (error["message"].kind == JsonValue::Kind::string) {
+    return fail(Errc::system, values::quote(error["message"].string));
   }
   return fail(Errc::system, fmt::format("not an answer of etcd's v3 gateway (HTTP {}, {})",
                                         http_status, values::quote(text)));
 }
 
-Result<json> post_to(CURL* session, const std::string& url, const std::string& body,
-                     std::chrono::milliseconds timeout, const std::stop_token& stop) {
+Result<JsonValue> post_to(CURL* session, const std::string& url, const std::string& body,
+                          std::chrono::milliseconds timeout, const std::stop_token& stop) {
   std::string reply;
   std::array<char, CURL_ERROR_SIZE> detail{};
   curl_easy_setopt(session, CURLOPT_URL, url.c_str());
@@ -126,9 +126,10 @@ Gateway::Gateway(RegistryConfig config) : config_(std::move(config)) {
   }
 }
 
-Result<json> Gateway::post(std::string_view path, const json& request, const Patience& patience) {
+Result<JsonValue> Gateway::post(std::string_view path, const JsonText& request,
+                                const Patience& patience) {
   Session session = take_session();
-  const std::string body = request.dump();
+  const std::string& body = request.text();
   const std::size_t first = preferred_;
   std::string failures;
   for (std::size_t turn = 0; turn < urls_.size(); ++turn) {

@@ -6,12 +6,12 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
-#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
 #include "stile/process_local.hpp"
 #include "stile/registry.hpp"
+#include "values/json.hpp"
 #include "values/patience.hpp"
 
 namespace stile::registry {
@@ -26,8 +26,9 @@ class Gateway {
   /// Tries each endpoint once, from the one that answered last. So a request that
   /// timed out may take effect twice, and must be harmless if it does. If time is short, the
   /// endpoints share what there is. A stop is noticed within a second.
-  [[nodiscard]] Result<nlohmann::json> post(std::string_view path, const nlohmann::json& request,
-                                            const Patience& patience = {});
+  [[nodiscard]] Result<values::JsonValue> post(std::string_view path,
+                                               const values::JsonText& request,
+                                               const Patience& patience = {});
 
   [[nodiscard]] std::chrono::milliseconds timeout() const { return config_.timeout; }
 

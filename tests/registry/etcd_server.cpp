@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <csignal>
-#include <nlohmann/json.hpp>
 
 #include "registry/gateway.hpp"
 #include "support/checks.hpp"
@@ -70,17 +69,21 @@ void EtcdServer::restore() {
 }
 
 void EtcdServer::change_leader() const {
+  const auto leads = [](const values::JsonValue& status) {
+    return status["leader"].string == status["header"]["member_id"].string;
+  };
   // Of the members, only the leader obeys.
   registry::Gateway any(config());
   await("another member to lead", [&] {
     for (const Member& member : members_) {
       registry::Gateway one({.endpoints = {member.clients}, .timeout = config().timeout});
-      const auto status = one.post("/v3/maintenance/status", nlohmann::json::object());
-      if (!status || status->value("leader", "") == status->at("header").at("member_id")) continue;
-      const nlohmann::json request = {{"targetID", status->at("header").at("member_id")}};
+      const auto status = one.post("/v3/maintenance/status", values::JsonText::object());
+      if (!status || leads(*status)) continue;
+      const auto request =
+          values::JsonText::object({{"targetID", (*status)["header"]["member_id"].string}});
       std::ignore = any.post("/v3/maintenance/transfer-leadership", request);
-      const auto after = one.post("/v3/maintenance/status", nlohmann::json::object());
-      return after && after->value("leader", "") == after->at("header").at("member_id");
+      const auto after = one.post("/v3/maintenance/status", values::JsonText::object());
+      return after && leads(*after);
     }
     return false;
   });

@@ -1,4 +1,5 @@
 stile_test(starvation)
+target_sources(starvation_tests PRIVATE ../registry/etcd_server.cpp)
 if(NOT STILE_SANITIZE)
   target_compile_definitions(starvation_tests PRIVATE STILE_REPLACE_CALLOC)
 endif()

@@ -4,12 +4,14 @@
 
 #include <atomic>
 
+#include "registry/etcd_server.hpp"
 #include "starvation/shortage.hpp"
 #include "starvation/stream.hpp"
 #include "stile/control.hpp"
 #include "stile/lane_log.hpp"
 #include "stile/metrics.hpp"
 #include "support/checks.hpp"
+#include "support/program.hpp"
 #include "support/scratch_directory.hpp"
 
 namespace stile::test {
@@ -60,6 +62,91 @@ TEST_F(AShortage, CostsTheControlSocketOnlyTheRequestInHand) {
     EXPECT_EQ(Shortage::failures(), 1);
   }
   EXPECT_EQ(code_of(ControlClient(socket).status()), Errc::ok);
+}
+
+/// Repeats `call` with memory ending at each allocation in turn, until it has had all it needs.
+template <typename Call>
+void at_every_allocation(const Threads& threads, Call call) {
+  for (std::int64_t successes = 0;; ++successes) {
+    const Shortage shortage(threads, successes, Shortage::kEndless);
+    try {
+      call();
+    } catch (const std::bad_alloc&) {
+      continue;
+    }
+    if (Shortage::failures() == 0) return;
+  }
+}
+
+class AServiceWithNoMemory : public testing::Test {
+ protected:
+  Node node = must(Node::start({.lanes = {{.listen = "127.0.0.1:0"}}}));
+  Endpoint endpoint = node.connect(node.address());
+  Threads threads;
+  ScratchDirectory directory;
+  std::filesystem::path socket = directory / "control";
+  ControlClient client{socket};
+};
+
+TEST_F(AServiceWithNoMemory, HangsUpOnAControlRequestWhereverItRunsOut) {
+  const auto server =
+      noting_threads(threads, [&] { return must(ControlServer::start(node, socket)); });
+  const std::string whole = must(client.status());
+  at_every_allocation(threads, [&] { EXPECT_EQ(client.status().value_or(whole), whole); });
+  at_every_allocation(threads, [&] { std::ignore = client.inject({.peer = node.address()}); });
+  EXPECT_EQ(code_of(client.clear_faults()), Errc::ok);
+}
+
+TEST_F(AServiceWithNoMemory, ThrowsInAControlClient) {
+  const auto server = must(ControlServer::start(node, socket));
+  at_every_allocation({}, [&] { Shortage::exposed([&] { must(client.status()); }); });
+  at_every_allocation({}, [&] {
+    EXPECT_EQ(Shortage::exposed([&] { return code_of(client.inject({.lane = 9})); }),
+              Errc::invalid_argument);
+  });
+}
+
+TEST_F(AServiceWithNoMemory, LeavesNoSocketBehindIfItCannotStart) {
+  at_every_allocation({}, [&] {
+    EXPECT_TRUE(std::filesystem::is_empty(directory.path()));
+    std::ignore = Shortage::exposed([&] { return ControlServer::start(node, socket); });
+  });
+}
+
+TEST_F(AServiceWithNoMemory, ServesMetricsWholeOrNotAtAll) {
+  at_every_allocation({}, [&] {
+    std::ignore = Shortage::exposed([&] { return MetricsServer::start(node, "0"); });
+  });
+  const std::string whole = MetricsServer::text(node);
+  at_every_allocation({}, [&] {
+    const std::string text = Shortage::exposed([&] { return MetricsServer::text(node); });
+    ASSERT_EQ(text.size(), whole.size());
+  });
+
+  const auto server =
+      noting_threads(threads, [&] { return must(MetricsServer::start(node, "0")); });
+  const Arguments scrape = {"-sf", "--noproxy", "*", server.address().to_string() + "/metrics"};
+  for (const std::int64_t successes : {0, 1, 2, 3, 10, 100}) {
+    const Shortage shortage(threads, successes, Shortage::kEndless);
+    EXPECT_NE(Program("/usr/bin/curl", scrape).finish().exit_code, 0);
+  }
+  EXPECT_EQ(Program("/usr/bin/curl", scrape).finish().out, whole);
+}
+
+TEST_F(AServiceWithNoMemory, ThrowsOrFailsInACallToEtcd) {
+  const EtcdServer etcd;
+  const Registry registry = must(Registry::open(etcd.config()));
+  const NameClaim claim = must(registry.claim(node, "a"));
+  at_every_allocation({}, [&] {
+    const auto listed = Shortage::exposed([&] { return registry.list(); });
+    EXPECT_TRUE(!listed || listed->size() == 1);
+  });
+  int names = 0;
+  at_every_allocation({}, [&] {
+    const std::string name = "b" + std::to_string(++names);
+    std::ignore = Shortage::exposed([&] { return registry.claim(node, name); });
+  });
+  EXPECT_EQ(must(registry.find("a")).to_string(), node.address().to_string());
 }
 
 }  // namespace

@@ -3,10 +3,14 @@
 #include <sys/syscall.h>
 #include <sys/un.h>
 
+#include <csignal>
 #include <deque>
+#include <future>
+#include <latch>
 
 #include "control/socket.hpp"
 #include "stile/control.hpp"
+#include "support/checks.hpp"
 #include "support/running_agent.hpp"
 
 namespace stile::test {
@@ -118,6 +122,62 @@ TEST_F(ControlSocket, NeverReplacesWhatIsNotALeftover) {
   EXPECT_THAT(ControlServer::start(node, ""), FailsWith(Errc::invalid_argument, "107 bytes"));
   EXPECT_EQ(directory.read("notes"), "keep");
   EXPECT_THAT(client.status(), Succeeds());
+}
+
+TEST_F(ControlSocket, GoesToOneOfTwoServersThatStartTogether) {
+  server.reset();
+  sockaddr_un address{.sun_family = AF_UNIX};
+  path.native().copy(address.sun_path, sizeof address.sun_path - 1);
+  for (int round = 0; round < 1000; ++round) {
+    // What a killed server leaves.
+    ASSERT_EQ(::bind(values::File(::socket(AF_UNIX, SOCK_STREAM, 0)).get(),
+                     reinterpret_cast<sockaddr*>(&address), sizeof address),
+              0);
+    std::latch both(2);
+    const auto start = [&] {
+      both.arrive_and_wait();
+      return ControlServer::start(node, path);
+    };
+    auto starting = std::async(std::launch::async, start);
+    const auto one = start();
+    const auto other = starting.get();
+    ASSERT_NE(one.has_value(), other.has_value()) << "in round " << round;
+    ASSERT_THAT(client.clear_faults(), Succeeds());
+  }
+  EXPECT_TRUE(std::filesystem::is_empty(directory.path()));
+}
+
+TEST(ControlClient, GivesUpThoughSignalsKeepInterruptingIt) {
+  const ScratchDirectory directory;
+  const RunningAgent agent(agent_in(directory));
+  agent.program.stop();
+  const sighandler_t before = std::signal(SIGUSR1, [](int) {});
+  std::atomic<bool> answered = false;
+  Result<std::string> status;
+  std::thread asking([&] {
+    status = ControlClient(directory / "control").status();
+    answered = true;
+  });
+  EXPECT_NO_THROW(await("it to give up", [&] {
+    ::pthread_kill(asking.native_handle(), SIGUSR1);
+    return answered.load();
+  }));
+  asking.join();
+  std::signal(SIGUSR1, before);
+  EXPECT_THAT(status, FailsWith(Errc::system, "timed out"));
+}
+
+TEST(ControlClient, ThatGaveUpLeavesNoFaultToStrikeLater) {
+  const ScratchDirectory directory;
+  const RunningAgent agent(agent_in(directory));
+  const ControlClient client(directory / "control");
+  agent.program.stop();
+  EXPECT_THAT(client.inject({.action = FaultAction::kill}), FailsWith(Errc::system, "may have"));
+  agent.program.signal(SIGCONT);
+  ASSERT_THAT(client.status(), Succeeds());  // Its turn comes after the fault's.
+  Node node = Node::start({}).value();
+  Endpoint endpoint = node.connect(agent.address);
+  EXPECT_EQ(add_one(node, endpoint, agent.handle.at(0)), Errc::ok);
 }
 
 TEST(ControlClient, GivesUpOnANodeThatDoesNotAnswer) {

@@ -2,8 +2,10 @@
 #include "stile/metrics.hpp"
 
 #include <fmt/core.h>
+#include <sys/socket.h>
 
 #include <csignal>
+#include <future>
 #include <regex>
 #include <set>
 
@@ -156,6 +158,66 @@ TEST_F(Metrics, AreServedDespiteClientsThatSayNothing) {
   std::vector<lanes::Socket> mute;
   while (mute.size() < 6) mute.push_back(must(lanes::Socket::dial({}, server.address())));
   EXPECT_EQ(Scrape(server)["endpoints"], 1);
+}
+
+/// What the server says to `request`, up to when it hangs up.
+std::string exchange(const MetricsServer& server, std::string_view request) {
+  const auto client = must(lanes::Socket::dial({}, server.address()));
+  await("the request to go",
+        [&] { return ::send(client.fd(), request.data(), request.size(), MSG_NOSIGNAL) > 0; });
+  std::string reply;
+  await("the hang-up", [&] {
+    std::array<char, 16384> buffer{};
+    const ssize_t count = ::recv(client.fd(), buffer.data(), buffer.size(), 0);
+    if (count > 0) reply.append(buffer.data(), count);
+    return count == 0 || (count < 0 && errno != EAGAIN);
+  });
+  return reply;
+}
+
+TEST_F(Metrics, AreAllThatTheirServerServes) {
+  EXPECT_THAT(exchange(server, "GET /metrics?a=b HTTP/1.0\r\n\r\n"), HasSubstr("\nstile_regions"));
+  EXPECT_THAT(exchange(server, "HEAD /metrics HTTP/1.1\r\n\r\n"),
+              testing::AllOf(StartsWith("HTTP/1.1 200"), testing::EndsWith("\r\n\r\n")));
+  EXPECT_THAT(exchange(server, "GET / HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 404"));
+  EXPECT_THAT(exchange(server, "PUT /metrics HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 405"));
+  EXPECT_THAT(exchange(server, "\xff\r\n\r\n"), StartsWith("HTTP/1.1 400"));
+}
+
+TEST_F(Metrics, HangUpOnClientsThatNeverFinishAndAreServedMeanwhile) {
+  std::vector<lanes::Socket> slow;
+  for (const std::string_view rest : {"Content-Length: 1000000000\r\n\r\n", "Endless: ",
+                                      "Transfer-Encoding: chunked\r\n\r\nfffffff\r\n"}) {
+    const std::string head = fmt::format("GET /metrics HTTP/1.1\r\nHost: x\r\n{}", rest);
+    for (int count = 0; count < 4; ++count) {
+      const int fd = slow.emplace_back(must(lanes::Socket::dial({}, server.address()))).fd();
+      await("the head to go", [&] {
+        return ::send(fd, head.data(), head.size(), MSG_NOSIGNAL) > 0 || errno == EPIPE;
+      });
+    }
+  }
+  auto scrape = std::async(std::launch::async, [&] { return Scrape(server)["endpoints"]; });
+  EXPECT_NO_THROW(await("each to be hung up on", [&] {
+    std::this_thread::sleep_for(50ms);  // The pace of the drip.
+    std::erase_if(slow,
+                  [](const auto& each) { return ::send(each.fd(), "x", 1, MSG_NOSIGNAL) < 0; });
+    return slow.empty();
+  }));
+  slow.clear();
+  EXPECT_EQ(scrape.get(), 1);
+}
+
+TEST_F(Metrics, ShowTheLanesOfAPeerThatHasFailedAsDownUntilItIsBack) {
+  const auto down = [&] { return Scrape(server).sum(R"(lanes\{.*"out",state="down")"); };
+  use_lanes();
+  must(origin.inject({.action = FaultAction::kill}));
+  must(endpoint.ping(Tag{}));
+  ASSERT_EQ(next().code, Errc::peer_failed);
+  EXPECT_EQ(down(), 4);
+  origin.clear_faults();
+  must(endpoint.reset());
+  use_lanes();
+  EXPECT_NE(lane(kFallbackLane).state, LaneState::down);
 }
 
 TEST(MetricsAtScale, HaveTheSameSeriesWith512PeersAsWithNone) {

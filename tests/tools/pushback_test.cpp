@@ -35,7 +35,7 @@ class Pushback : public testing::Test {
   }
 
   [[nodiscard]] std::vector<std::string> top(std::size_t columns) const {
-    const auto sample = tools::parse_sample(control::encode_status(address_, snapshot_).dump());
+    const auto sample = tools::parse_sample(control::encode_status(address_, snapshot_).text());
     return tools::draw_frame(sample.value(), 1s, {.rows = 24, .columns = columns});
   }
 

@@ -6,7 +6,7 @@
 
 STILE_BEGIN_C
 
-/// Serves /metrics over HTTP, from threads of its own, to anyone who can reach it.
+/// Serves /metrics over HTTP, from a thread of its own, to anyone who can reach it.
 typedef struct stile_metrics_server stile_metrics_server;
 
 /// `listen` is "host:port", or a port alone, which is then on loopback; port 0 picks a

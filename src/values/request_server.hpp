@@ -1,0 +1,72 @@
+// What the control socket and the metrics port share: a connection carries one request and one
+// reply. All clients are served from one thread, which waits for none of them.
+#pragma once
+
+#include <poll.h>
+
+#include <chrono>
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <thread>
+#include <vector>
+
+#include "stile/error.hpp"
+#include "values/file.hpp"
+
+namespace stile::values {
+
+class RequestServer {
+ public:
+  /// Is given a request without its ending. If it runs out of memory, the client is hung up on.
+  using Answer = std::function<std::string(std::string_view request)>;
+
+  struct Rules {
+    std::string_view ending;  ///< Of a request. Whatever follows is never looked at.
+    std::size_t max_request_bytes = 0;
+    std::size_t max_clients = 0;                   ///< One more takes the place of the oldest.
+    std::chrono::seconds patience{};               ///< For a whole connection, however it is spent.
+    bool (*admits)(const File& client) = nullptr;  ///< Everybody, if null.
+  };
+
+  /// `listening` is a socket that does not block, and that outlives the server.
+  [[nodiscard]] static Result<std::unique_ptr<RequestServer>> start(int listening,
+                                                                    const Rules& rules,
+                                                                    Answer answer);
+
+  RequestServer(int listening, File stop, const Rules& rules, Answer answer);
+  RequestServer(const RequestServer&) = delete;
+  RequestServer& operator=(const RequestServer&) = delete;
+  ~RequestServer();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Client {
+    File socket;
+    Clock::time_point deadline;
+    std::string request{};
+    std::string reply{};
+    std::size_t sent_bytes = 0;
+  };
+
+  void run();
+  [[nodiscard]] bool wait_for_work();
+  void accept_one();
+  /// False once there is nothing more to do for the client.
+  [[nodiscard]] bool serve(Client& client);
+
+  const int listening_;
+  const File stop_;
+  const Rules rules_;
+  const Answer answer_;
+  // These two have all their room from the start.
+  std::vector<Client> clients_;  // Oldest first.
+  std::vector<pollfd> watched_;
+  bool accept_failed_ = false;
+  std::thread thread_;
+};
+
+}  // namespace stile::values
