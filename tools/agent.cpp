@@ -1,17 +1,18 @@
 #include "agent.hpp"
 
 #include <fmt/core.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
-#include <cstdio>
 #include <cstring>
 #include <ctime>
 #include <future>
+#include <system_error>
 
+#include "agent_log.hpp"
 #include "announce_file.hpp"
 #include "stile/control.hpp"
 #include "stile/lane_log.hpp"
@@ -76,12 +77,6 @@ Result<std::optional<NameClaim>> claim_name(const AgentSettings& settings, Node&
   return std::move(*claim);
 }
 
-void open_log(std::optional<LogLevel> level) {
-  constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn};
-  spdlog::set_default_logger(spdlog::stderr_color_mt("stile"));
-  spdlog::set_level(level ? kLevels.at(static_cast<std::size_t>(*level)) : spdlog::level::off);
-}
-
 Result<std::optional<MetricsServer>> serve_metrics(const Node& node, const std::string& listen) {
   if (listen.empty()) return std::nullopt;
   return MetricsServer::start(node, listen);
@@ -95,12 +90,26 @@ std::string announcement(const Node& node, const Region& region,
   return text;
 }
 
+/// Waits for a reader that has stalled, but not once a signal says to stop.
+void print_ready_lines(std::string_view text) {
+  constexpr int kTickMilliseconds = 50;
+  for (pollfd room{.fd = STDOUT_FILENO, .events = POLLOUT}; !text.empty();) {
+    if (::poll(&room, 1, kTickMilliseconds) == 0) {
+      if (is_told_to_stop()) return;
+    } else if (const ssize_t count = ::write(STDOUT_FILENO, text.data(), text.size()); count > 0) {
+      text.remove_prefix(count);
+    } else if (errno != EAGAIN) {
+      spdlog::warn("cannot write to standard output: {}", std::generic_category().message(errno));
+      return;
+    }
+  }
+}
+
 /// Scripts take this as the sign that the agent is ready.
 Status announce(const AgentSettings& settings, const Node& node, AnnounceFile& file,
                 const std::string& text) {
   if (auto written = file.update(text); !written) return written;
-  std::fputs(text.c_str(), stdout);
-  std::fflush(stdout);
+  print_ready_lines(text);
 
   spdlog::info("serving {} bytes of {} as \"{}\"", settings.region_bytes,
                settings.region_file.native(), settings.name);
@@ -130,15 +139,8 @@ int serve(const sigset_t& signals, AnnounceFile& file, const Text& text) {
   }
 }
 
-}  // namespace
-
-Status run_agent(const AgentSettings& settings) {
-  const sigset_t signals = block_signals();
-  std::signal(SIGPIPE, SIG_IGN);  // Whoever reads our output may leave first.
-  std::signal(SIGXFSZ, SIG_IGN);  // The log may outgrow `ulimit -f`.
-  raise_descriptor_limit();
-  open_log(settings.log_level);
-
+Status run_until(const sigset_t& signals, const AgentSettings& settings) {
+  const AgentLog agent_log(settings.log_level);
   // They are destroyed in reverse: the region is revoked before its memory is unmapped.
   auto node = Node::start(settings.node);
   if (!node) return tl::unexpected(node.error());
@@ -172,6 +174,19 @@ Status run_agent(const AgentSettings& settings) {
   spdlog::info("stopping on SIG{}, having applied {} operations and {} bytes",
                ::sigabbrev_np(signal), totals.applied_operations, totals.applied_bytes);
   return {};
+}
+
+}  // namespace
+
+Status run_agent(const AgentSettings& settings) {
+  const sigset_t signals = block_signals();
+  std::signal(SIGPIPE, SIG_IGN);  // Whoever reads our output may leave first.
+  std::signal(SIGXFSZ, SIG_IGN);  // The log may outgrow `ulimit -f`.
+  raise_descriptor_limit();
+  Status done = run_until(signals, settings);
+  // Its files are gone, and printing the reason may block.
+  if (!done) ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  return done;
 }
 
 }  // namespace stile::tools

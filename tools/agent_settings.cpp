@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <charconv>
+#include <fstream>
 #include <limits>
 #include <map>
 
@@ -101,8 +102,33 @@ Status apply(std::string key, const toml::node& value, const std::filesystem::pa
   return apply({std::move(key), value.as_string()->get()}, directory, settings);
 }
 
-Status apply_file(const std::filesystem::path& file, AgentSettings& settings) {
-  auto config = Config::load(file);
+/// Config::load, but for the file's `key_file`, which need not be readable if a flag overrides it.
+Result<Config> load_without_key(const std::filesystem::path& file) {
+  auto whole = Config::load(file);
+  if (std::error_code ignored; whole || !is_regular_file(file, ignored)) return whole;
+  toml::source_region key;
+  try {
+    const toml::table table = toml::parse_file(file.native());
+    if (!table.contains("key_file")) return whole;
+    key = table.at("key_file").source();
+  } catch (const toml::parse_error&) {
+    return whole;
+  }
+  // Its lines are left blank, so that an error still has the right number.
+  std::string text;
+  std::ifstream lines(file);
+  std::size_t number = 1;
+  for (std::string line; std::getline(lines, line); ++number) {
+    if (number < key.begin.line || number > key.end.line) text += line;
+    text += '\n';
+  }
+  return Config::parse(text, file.parent_path()).map_error([&](const Error& error) {
+    return Error(error.code(), fmt::format("{}: {}", file.native(), error.message()));
+  });
+}
+
+Status apply_file(const std::filesystem::path& file, bool with_key, AgentSettings& settings) {
+  auto config = with_key ? Config::load(file) : load_without_key(file);
   if (!config) return tl::unexpected(config.error());
   settings.node = std::move(*config);
 
@@ -173,10 +199,15 @@ std::filesystem::path default_region_file() {
   return fmt::format("/dev/shm/stile-{}.region", ::geteuid());
 }
 
+Status check_settings(const std::vector<AgentSetting>& settings) {
+  AgentSettings unused;
+  return apply_flags({.agent = settings}, unused);
+}
+
 Result<AgentSettings> settle(const AgentFlags& flags) {
   AgentSettings settings;
   if (flags.config_file) {
-    if (auto read = apply_file(*flags.config_file, settings); !read) {
+    if (auto read = apply_file(*flags.config_file, /*with_key=*/!flags.key_file, settings); !read) {
       return tl::unexpected(read.error());
     }
   }

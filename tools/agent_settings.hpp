@@ -53,4 +53,7 @@ struct AgentFlags {
 
 [[nodiscard]] Result<AgentSettings> settle(const AgentFlags& flags);
 
+/// Whether each value has the form that its key needs. It opens no file.
+[[nodiscard]] Status check_settings(const std::vector<AgentSetting>& settings);
+
 }  // namespace stile::tools

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstdio>
 #include <map>
+#include <ranges>
+#include <system_error>
 
 #include "agent.hpp"
 #include "agent_settings.hpp"
@@ -157,6 +159,20 @@ void add_fault_flags(CLI::App& command, FaultFlags& flags) {
       ->check(CLI::NonNegativeNumber);
 }
 
+/// The parser would read 010 as octal.
+void make_numbers_decimal(CLI::App& command) {
+  const auto without_leading_zeros = [](std::string text) {
+    while (text.size() > 1 && text[0] == '0' && text[1] >= '0' && text[1] <= '9') text.erase(0, 1);
+    return text;
+  };
+  for (const char* flag :
+       {"--for", "--after-bytes", "--interval", "--count", "--io-threads", "--busy-poll-us"}) {
+    if (CLI::Option* option = command.get_option_no_throw(flag)) {
+      option->transform(without_leading_zeros);
+    }
+  }
+}
+
 void add_commands(CLI::App& app, Flags& flags) {
   app.add_subcommand("keygen", "Make a cluster key")
       ->add_option("file", flags.key_file, "Where to put it; never overwritten")
@@ -185,6 +201,7 @@ void add_commands(CLI::App& app, Flags& flags) {
         ->type_name("FILE")
         ->capture_default_str();
   }
+  for (CLI::App* command : app.get_subcommands({})) make_numbers_decimal(*command);
 }
 
 Result<Fault> to_fault(const FaultFlags& flags) {
@@ -198,22 +215,49 @@ Result<Fault> to_fault(const FaultFlags& flags) {
     fault.peer = *peer;
   }
   if (flags.lane == "*") return fault;
-  for (unsigned lane = 0; lane < kMaxLanes; ++lane) {
+  // A peer's fallback may count as one lane past our last.
+  for (unsigned lane = 0; lane <= kMaxLanes; ++lane) {
     if (flags.lane == std::to_string(lane)) fault.lane = lane;
   }
   if (fault.lane) return fault;
   return fail(Errc::invalid_argument,
-              fmt::format("bad lane \"{}\": expected 0 to {}, or *", flags.lane, kMaxLanes - 1));
+              fmt::format("bad lane \"{}\": expected 0 to {}, or *", flags.lane, kMaxLanes));
+}
+
+Status check_fault(const FaultFlags& flags) {
+  if (flags.action != "clear") return to_fault(flags).map([](const Fault&) {});
+  if (flags.peer == "*" && flags.lane == "*" && !flags.duration_us) return {};
+  return fail(Errc::invalid_argument, "clear ends every fault; it takes no peer, lane or time");
+}
+
+/// Only its form: a host that cannot be found is a failure, and no fault of the command line.
+Status check_peer(const std::string& peer) {
+  for (const auto each : std::views::split(peer, ',')) {
+    const std::string_view lane(each.begin(), each.end());
+    const std::size_t colon = lane.find_last_not_of("0123456789");
+    const bool has_port = colon != std::string_view::npos && lane[colon] == ':' &&
+                          lane.find_last_not_of('0') != colon;
+    if (has_port) continue;
+    return fail(Errc::invalid_argument,
+                fmt::format("bad address \"{}\": expected HOST:PORT, with a port above 0", peer));
+  }
+  return {};
+}
+
+/// What is wrong with a command line that the parser has let through.
+Status check_usage(std::string_view command, const Flags& flags) {
+  if (command == "agent") return check_settings(flags.agent.agent);
+  if (command == "fault") return check_fault(flags.fault);
+  if (command == "ping") return check_peer(flags.peer);
+  if (command != "show") return {};
+  if (!flags.show.etcd.empty()) return check_settings(flags.show.etcd);
+  if (flags.show.peer.empty()) return fail(Errc::invalid_argument, "give a HOST:PORT, or --etcd");
+  return check_peer(flags.show.peer);
 }
 
 Status run_fault(const ControlClient& node, const FaultFlags& flags) {
-  if (flags.action != "clear") {
-    return to_fault(flags).and_then([&](const Fault& fault) { return node.inject(fault); });
-  }
-  if (flags.peer != "*" || flags.lane != "*" || flags.duration_us) {
-    return fail(Errc::invalid_argument, "clear ends every fault; it takes no peer, lane or time");
-  }
-  return node.clear_faults();
+  if (flags.action == "clear") return node.clear_faults();
+  return to_fault(flags).and_then([&](const Fault& fault) { return node.inject(fault); });
 }
 
 Status run(std::string_view command, const Flags& flags) {
@@ -244,9 +288,18 @@ int run_command_line(int argc, char** argv) {
   }
 
   const std::string command = app.get_subcommands().front()->get_name();
-  const Status done = run(command, flags);
+  const Status usage = check_usage(command, flags);
+  const Status done = usage ? run(command, flags) : usage;
   if (!done) fmt::print(stderr, "stile {}: {}\n", command, done.error().message());
+  if (!usage) return 2;
   return done ? 0 : 1;
+}
+
+/// Printing only fills a buffer, so a full disk may not have shown yet.
+void finish_output() {
+  errno = EIO;  // In case an earlier write has failed, and this one does not.
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return;
+  throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
 }
 
 }  // namespace
@@ -254,7 +307,9 @@ int run_command_line(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   try {
-    return stile::tools::run_command_line(argc, argv);
+    const int status = stile::tools::run_command_line(argc, argv);
+    if (status == 0) stile::tools::finish_output();
+    return status;
   } catch (const std::exception& error) {
     // Such as no memory, or a full disk under our output. Unwinding has removed an agent's files.
     std::fprintf(stderr, "stile: %s\n", error.what());

@@ -98,7 +98,6 @@ Status show_names(const Registry& registry, bool as_json) {
 
 Status run_show(const ShowFlags& flags) {
   if (flags.etcd.empty()) {
-    if (flags.peer.empty()) return fail(Errc::invalid_argument, "give a HOST:PORT, or --etcd");
     return start_node(flags).and_then([&](Node node) { return show_peer(node, flags); });
   }
   RegistryConfig config;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "node/agent.hpp"
 #include "node/outbound.hpp"
 #include "values/file.hpp"
@@ -97,7 +99,10 @@ Status Node::inject(const Fault& fault) {
   if (fault.peer) {
     if (auto valid = fault.peer->validate(); !valid) return valid;
   }
-  if (fault.lane && *fault.lane >= agent_->context->ports.states()->ports.size()) {
+  const auto own = agent_->context->ports.states();
+  // With no fallback of our own, a peer's counts as one lane past our last.
+  const bool one_more = std::ranges::none_of(own->ports, &ports::Port::fallback);
+  if (fault.lane && *fault.lane >= own->ports.size() + (one_more ? 1 : 0)) {
     return fail(Errc::invalid_argument, fmt::format("this node has no lane {}", *fault.lane));
   }
   if (fault.duration && fault.duration->count() < 0) {

@@ -1,8 +1,10 @@
 #include "stile/lane_log.hpp"
 
 #include <fmt/core.h>
+#include <poll.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <new>
 #include <thread>
@@ -18,19 +20,35 @@ namespace {
 using Sink = decltype(LaneLogOptions::sink);
 
 constexpr std::chrono::milliseconds kAwaitMemory{10};
+constexpr std::chrono::seconds kLastLines{2};
 
-Sink spdlog_sink() {
-  auto logger = spdlog::get("stile");
-  if (!logger) {
-    // Not registered: the name stays free for the application. And without the lock
-    // that all of spdlog's consoles share, which a forked child could find held for ever.
-    logger = std::make_shared<spdlog::logger>(
-        "stile", std::make_shared<spdlog::sinks::stderr_color_sink_st>());
-    logger->set_level(spdlog::level::debug);
-  }
+Sink spdlog_sink(const std::shared_ptr<spdlog::logger>& logger) {
   return [logger](LogLevel level, std::string_view line) {
     constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn};
     logger->log(kLevels.at(static_cast<std::size_t>(level)), "{}", line);
+  };
+}
+
+/// Waits until a line will not block, but not past `deadline`, which may change meanwhile.
+bool standard_error_has_room(const std::atomic<Instant>& deadline) {
+  constexpr int kTickMilliseconds = 100;
+  pollfd room{.fd = STDERR_FILENO, .events = POLLOUT};
+  for (bool late = false; !late;) {
+    late = std::chrono::steady_clock::now() >= deadline.load();
+    if (::poll(&room, 1, late ? 0 : kTickMilliseconds) != 0) return true;
+  }
+  return false;
+}
+
+Sink default_sink(const std::atomic<Instant>& deadline) {
+  if (const auto registered = spdlog::get("stile")) return spdlog_sink(registered);
+  // Not registered: the name stays free for the application. And without the lock
+  // that all of spdlog's consoles share, which a forked child could find held for ever.
+  const auto logger = std::make_shared<spdlog::logger>(
+      "stile", std::make_shared<spdlog::sinks::stderr_color_sink_st>());
+  logger->set_level(spdlog::level::debug);
+  return [&deadline, write = spdlog_sink(logger)](LogLevel level, std::string_view line) {
+    if (standard_error_has_room(deadline)) write(level, line);
   };
 }
 
@@ -41,12 +59,12 @@ class LogWriter {
   LogWriter(LaneWatch watch, LaneLogOptions options)
       : watch_(std::move(watch)),
         lines_(options.level, options.lines_per_period, options.period),
-        sink_(options.sink ? std::move(options.sink) : spdlog_sink()),
+        sink_(options.sink ? std::move(options.sink) : default_sink(stop_by_)),
         thread_([this] { run(); }) {}
   LogWriter(const LogWriter&) = delete;
   LogWriter& operator=(const LogWriter&) = delete;
   ~LogWriter() {
-    stopping_ = true;
+    stop_by_ = std::chrono::steady_clock::now() + kLastLines;
     watch_.close();
     thread_.join();
   }
@@ -55,7 +73,7 @@ class LogWriter {
   void run() {
     using Clock = std::chrono::steady_clock;
     for (bool last = false; !last;) {
-      last = stopping_;
+      last = stop_by_.load() != kNever;
       try {
         write_batch();
         batch_ = watch_.wait(lines_.deadline() - Clock::now());
@@ -86,8 +104,8 @@ class LogWriter {
   // Kept until there is memory for its lines, one of which may say that there was none.
   LaneWatch::Batch batch_;
   LaneLines lines_;
+  std::atomic<Instant> stop_by_{kNever};
   const Sink sink_;
-  std::atomic<bool> stopping_{false};
   std::thread thread_;
 };
 

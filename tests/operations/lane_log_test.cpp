@@ -10,8 +10,10 @@
 #include <regex>
 
 #include "support/descriptors.hpp"
+#include "support/full_pipe.hpp"
 #include "support/pair.hpp"
 #include "support/result_matchers.hpp"
+#include "support/scratch_directory.hpp"
 
 namespace stile::test {
 namespace {
@@ -124,6 +126,20 @@ TEST_F(Logging, ASinkThatBlocksHoldsUpNothingAndIsToldWhatItMissed) {
   EXPECT_FALSE(told);
   release.set_value();
   await("the news of the loss", [&] { return told.load(); });
+}
+
+TEST_F(Logging, ToAStandardErrorThatNobodyReadsCanStillBeEnded) {
+  const ScratchDirectory directory;
+  FullPipe pipe(directory / "log");
+  const values::File saved(::dup(STDERR_FILENO));
+  ::dup2(values::File(::open((directory / "log").c_str(), O_WRONLY)).get(), STDERR_FILENO);
+  std::optional log = must(LaneLog::start(origin, {.level = LogLevel::debug}));
+  use_lanes();
+  const auto ended = std::async(std::launch::async, [&] { log.reset(); });
+  EXPECT_EQ(ended.wait_for(kPatience), std::future_status::ready);
+  pipe.drain();
+  ended.wait();
+  ::dup2(saved.get(), STDERR_FILENO);
 }
 
 TEST_F(Logging, GoesToTheSpdlogLoggerNamedStile) {

@@ -193,9 +193,9 @@ TEST_F(Agent, SaysWhatIsWrongWithItsFile) {
 
 TEST_F(Agent, SaysWhatIsWrongWithItsFlags) {
   EXPECT_THAT(refused({"--config", directory / "none"}), Complained(1, "No such file"));
-  EXPECT_THAT(refused({"--region-size", "2MB"}), Complained(1, "bad region size"));
-  EXPECT_THAT(refused({"--region-size", "16777216TiB"}), Complained(1, "bad region size"));
-  EXPECT_THAT(refused({"--rights", "rx"}), Complained(1, "bad rights"));
+  EXPECT_THAT(refused({"--region-size", "2MB"}), Complained(2, "bad region size"));
+  EXPECT_THAT(refused({"--region-size", "16777216TiB"}), Complained(2, "bad region size"));
+  EXPECT_THAT(refused({"--rights", "rx"}), Complained(2, "bad rights"));
   EXPECT_THAT(refused({"--listen", "+127.0.0.1:0"}), Complained(1, "fallback"));
   EXPECT_THAT(refused({"--advertise", "127.0.0.1:0"}), Complained(1, "there are 4"));
   EXPECT_THAT(refused({"--announce-file", directory / "no/such"}), Complained(1, "cannot write"));
@@ -240,6 +240,20 @@ TEST(Keygen, NeverOverwritesAKey) {
   EXPECT_THAT(key, testing::MatchesRegex("[0-9a-f]{64}\n"));
   EXPECT_THAT(run_stile({"keygen", directory / "key"}), Complained(1, "File exists"));
   EXPECT_EQ(directory.read("key"), key);
+}
+
+TEST_F(Agent, TakesTheKeyThatItIsGivenThoughItsFileNamesOneThatIsNotThere) {
+  const std::string key = make_key("key");
+  const auto bad = directory.write("bad.toml", "key_file = 'gone'\nio_threads = 'x'\n");
+  EXPECT_THAT(refused({"--config", bad, "--key-file", key}), Complained(1, "line 2"));
+  const auto file = directory.write("agent.toml", "io_threads = 1\nkey_file = 'gone'\n");
+  const RunningAgent agent(agent_in(directory, {"--config", file, "--key-file", key}));
+  EXPECT_THAT(run_stile({"show", "--key-file", key, agent.address.to_string()}), ExitedCleanly());
+}
+
+TEST_F(Agent, DoesNotAnnounceItselfOverItsOwnRegion) {
+  EXPECT_THAT(run_stile(agent_in(directory, {"--announce-file", directory / "region"})),
+              Complained(1, "is not an announcement"));
 }
 
 }  // namespace

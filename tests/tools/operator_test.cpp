@@ -120,14 +120,30 @@ TEST_F(Operator, CanAimAtSingleLanes) {
   EXPECT_GE(lanes[3]["sent_bytes"], 1000);
 }
 
+TEST_F(Operator, CanAimAtAPeersFallbackFromANodeThatHasNone) {
+  Node plain = Node::start({.lanes = {{.listen = "127.0.0.1:0"}}}).value();
+  const auto control = ControlServer::start(plain, directory / "plain").value();
+  EXPECT_THAT(on("plain", {"fault", "kill", "--lane", "2"}), Complained(1, "no lane 2"));
+  EXPECT_THAT(on("plain", {"fault", "kill", "--lane", "1"}), ExitedCleanly());
+}
+
+TEST_F(Operator, WritesNumbersInDecimalEvenWithLeadingZeros) {
+  ASSERT_THAT(on("control", {"fault", "stall", "--for", "010ms", "--after-bytes", "0100"}),
+              ExitedCleanly());
+  agent.program.signal(SIGTERM);
+  EXPECT_THAT(agent.program.finish().err, testing::AllOf(HasSubstr(R"("duration_us":10000,)"),
+                                                         HasSubstr(R"("after_bytes":100})")));
+}
+
 TEST_F(Operator, IsToldWhatIsWrongWithAFault) {
   EXPECT_THAT(on("control", {"fault", "melt"}), Complained(2, "melt"));
   EXPECT_THAT(on("control", {"fault", "stall", "--for", "50"}), Complained(2, "unit"));
   EXPECT_THAT(on("control", {"fault", "stall", "--for", "-5s"}), Complained(2, "--for"));
   EXPECT_THAT(on("control", {"fault", "stall", "--for", "9999999999s"}), Complained(1, "duration"));
-  EXPECT_THAT(on("control", {"fault", "stall", "--lane", "16"}), Complained(1, "bad lane"));
-  EXPECT_THAT(on("control", {"fault", "stall", "--peer", "nobody"}), Complained(1, "bad address"));
-  EXPECT_THAT(on("control", {"fault", "clear", "--lane", "1"}), Complained(1, "every fault"));
+  EXPECT_THAT(on("control", {"fault", "stall", "--lane", "17"}), Complained(2, "bad lane"));
+  EXPECT_THAT(on("control", {"fault", "stall", "--lane", "16"}), Complained(1, "no lane 16"));
+  EXPECT_THAT(on("control", {"fault", "stall", "--peer", "nobody"}), Complained(2, "bad address"));
+  EXPECT_THAT(on("control", {"fault", "clear", "--lane", "1"}), Complained(2, "every fault"));
   EXPECT_THAT(on("nobody", {"fault", "stall"}), Complained(1, "cannot reach a node"));
   EXPECT_EQ(add(), Errc::ok);
 }

@@ -137,8 +137,8 @@ TEST_F(Ping, PaysNoHeedToTheCoresInTheFile) {
 TEST_F(Ping, IsToldWhatIsWrongWithItsArguments) {
   EXPECT_THAT(run_stile({"ping"}), Complained(2, "peer"));
   EXPECT_THAT(run_stile({"ping", "-n", "0", lane(0)}), Complained(2, "--count"));
-  EXPECT_THAT(run_stile({"ping", "127.0.0.1"}), Complained(1, "127.0.0.1"));
-  EXPECT_THAT(run_stile({"ping", "127.0.0.1:0"}), Complained(1, "port"));
+  EXPECT_THAT(run_stile({"ping", "127.0.0.1"}), Complained(2, "127.0.0.1"));
+  EXPECT_THAT(run_stile({"ping", "127.0.0.1:0"}), Complained(2, "port"));
 }
 
 TEST(AgentLog, HasTheLevelThatItIsGiven) {
@@ -152,7 +152,7 @@ TEST(AgentLog, HasTheLevelThatItIsGiven) {
   EXPECT_THAT(log_of_a_ping("debug"), ContainsRegex("lane 3 from [0-9.:]+ connected"));
   EXPECT_THAT(log_of_a_ping("info"), AllOf(HasSubstr("listening"), Not(HasSubstr("connected"))));
   EXPECT_EQ(log_of_a_ping("off"), "");
-  EXPECT_THAT(run_stile({"agent", "--log-level", "loud"}), Complained(1, "bad log level"));
+  EXPECT_THAT(run_stile({"agent", "--log-level", "loud"}), Complained(2, "bad log level"));
 }
 
 }  // namespace

@@ -36,8 +36,8 @@ TEST(Show, WhatAPeerPublishesCannotControlTheTerminal) {
 }
 
 TEST(Show, ItSaysWhatItNeeds) {
-  EXPECT_THAT(run_stile({"show"}), Complained(1, "HOST:PORT"));
-  EXPECT_THAT(run_stile({"show", "nowhere"}), Complained(1, "HOST:PORT"));
+  EXPECT_THAT(run_stile({"show"}), Complained(2, "HOST:PORT"));
+  EXPECT_THAT(run_stile({"show", "nowhere"}), Complained(2, "HOST:PORT"));
 }
 
 }  // namespace
