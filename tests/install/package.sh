@@ -44,6 +44,8 @@ fi
 sed "s|^ExecStart=|&$scratch/root|" "$unit" >stile-agent.service
 complaints=$(systemd-analyze verify ./stile-agent.service 2>&1) || fail "$complaints"
 if grep stile <<<"$complaints"; then fail "systemd does not like the unit"; fi
+# By default systemd gives up for good after five starts, which is five seconds without etcd.
+has '^StartLimitIntervalSec=0$' "$(sed -n '/^\[Unit\]/,/^\[Service\]/p' "$unit")"
 
 # The unit's own command line and the sample configuration, moved to free ports and to here.
 sed -i -e 's/:7000"/:0"/' -e "s|\"/dev/shm/|\"$scratch/|" -e "s|\"/run/stile/|\"$scratch/|" \
