@@ -12,5 +12,6 @@ endfunction()
 
 stile_install_test(OtherProjectsBuildAndRunAgainstAMovedInstallation installed)
 stile_install_test(TheLibraryExportsThePublicApiAndNothingElse exports)
+stile_install_test(ThePublicHeadersAreThoseRecordedForTheLibrarysName abi)
 stile_install_test(TheLibraryAloneNeedsNoneOfTheTestsDependencies minimal)
 stile_install_test(TheDebianPackageIsCompleteAndItsAgentServes package)
