@@ -1,6 +1,7 @@
 // What all the tasks of one node share. Handles keep it alive after the node has gone.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <stop_token>
 
@@ -39,6 +40,7 @@ struct Context {
   lanes::FaultTable faults;
   LaneNews news;
   RedialPace redials;
+  std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
   Roster roster;
   Scheduler scheduler;
   std::shared_ptr<ConnectionCap> cap;

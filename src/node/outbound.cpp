@@ -43,7 +43,12 @@ std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, PeerL
   if (valid) {
     outbound->context_->scheduler.adopt(outbound);
     // Last: if memory runs out, the node must not be left to close a task that it never adopted.
-    outbound->context_->roster.add(outbound);
+    try {
+      outbound->context_->roster.add(outbound);
+    } catch (const std::bad_alloc&) {
+      outbound->close();
+      throw;
+    }
   } else {
     outbound->submissions_.close(valid.error());
     outbound->closed_ = true;
@@ -202,6 +207,10 @@ Outbound::Access::~Access() {
       origin.abandon();
     }
   }
+  if (const bool train = origin.has_backlog();
+      std::exchange(outbound_.among_trains_, train) != train) {
+    outbound_.context_->trains.fetch_add(train ? 1 : -1, std::memory_order_relaxed);
+  }
   if (origin.deadline() < outbound_.timer_) {
     outbound_.timer_ = origin.deadline();
     outbound_.set_timer(outbound_.timer_, &signals);
@@ -265,8 +274,9 @@ std::string_view Outbound::lane_error(std::size_t lane) const {
 bool Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
                                      const SocketAddress& dialled,
                                      const lanes::Answerer& answerer) const {
-  // One that has been given up may tell of a process that is no more.
-  if (channel.is_closed()) return true;
+  // One that has been given up may tell of a process that is no more. One whose lane has moved may
+  // tell of another node, and is about to be closed.
+  if (channel.is_closed() || outbound_.peer_.socket(channel.lane) != dialled) return true;
   if (const Status vetted = outbound_.peer_.vet(dialled, answerer); !vetted) {
     note_lane_error(channel.lane, vetted.error().message());
     return false;
