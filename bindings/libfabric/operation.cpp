@@ -28,7 +28,7 @@ void Part::load_operands() {
 }
 
 void Part::store_result(std::uint64_t value) const {
-  if (result == nullptr) return;
+  if (kind != Kind::atomic || result == nullptr) return;
   const auto low = static_cast<std::uint32_t>(value);
   if (atomic.width == Width::bits32) {
     std::memcpy(result, &low, sizeof low);
@@ -51,6 +51,13 @@ Status Part::issue(Endpoint& endpoint, Tag tag) {
       break;
   }
   return endpoint.ping(tag);
+}
+
+void Operation::deliver() const {
+  for (const Part& part : parts) {
+    if (part.kind != Part::Kind::get || part.result == nullptr) return;
+    std::memcpy(part.result, part.copy.data(), part.copy.size());
+  }
 }
 
 bool Operation::reads() const {

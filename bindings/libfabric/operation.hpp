@@ -20,12 +20,12 @@ struct Part {
   Kind kind = Kind::ping;
   RemoteAddress remote{};
   std::span<std::byte> local{};
-  std::vector<std::byte> copy{};  ///< What `local` refers to, if the put was injected.
+  std::vector<std::byte> copy{};  ///< What `local` refers to, if it is not the caller's.
 
   Atomic atomic{};                  ///< But for its address.
   const void* operand = nullptr;    ///< Where atomic.operand has yet to be read from.
   const void* comparand = nullptr;  ///< Likewise for atomic.expected.
-  void* result = nullptr;
+  void* result = nullptr;           ///< For the old value, or for what a get has brought to `copy`.
 
   void load_operands();
   void store_result(std::uint64_t value) const;
@@ -53,6 +53,8 @@ struct Operation {
   [[nodiscard]] Part& operator[](std::size_t at) {
     return at < checks.size() ? checks[at] : parts[at - checks.size()];
   }
+  /// Hands over what its gets have brought to their copies, once all have succeeded.
+  void deliver() const;
   /// Whether it writes to the caller's memory.
   [[nodiscard]] bool reads() const;
 };

@@ -157,7 +157,7 @@ void Peer::complete(const Completion& completion) noexcept {
   } else if (!error) {
     error = explain(completion.code);
     stick(*error);
-    const bool one_of_several = operation.parts.size() > 1 && at >= operation.checks.size();
+    const bool one_of_several = !operation.checks.empty() && at >= operation.checks.size();
     if (one_of_several && is_rejection(completion.code)) error = partly_applied(*error);
   }
   report();
@@ -174,7 +174,11 @@ void Peer::report() {
 
     std::optional<Error>& error = operation.outcome.front().error;
     if (!error && operation.issued < operation.size()) error = stuck_;
-    if (error) failed_ = true;
+    if (error) {
+      failed_ = true;
+    } else {
+      operation.deliver();
+    }
     if (audience_ != nullptr) audience_->tell(operation.outcome);
     if (operation.issued == 0) progress_.wake();  // No completion has rung for it.
   }

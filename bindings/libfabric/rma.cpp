@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "rdm_endpoint.hpp"
 
@@ -34,7 +35,12 @@ void for_each_run(const fi_msg_rma& message, Visit visit) {
   }
 }
 
-void add_parts(Operation& operation, Part::Kind kind, const fi_msg_rma& message) {
+/// Checks would cost a read two round trips. So a short one goes by way of copies, which keeps a
+/// rejection from the caller's buffers just as well.
+constexpr std::size_t kMostStagedBytes = 64U << 10U;
+
+void add_parts(Operation& operation, Part::Kind kind, const fi_msg_rma& message,
+               std::size_t bytes) {
   for_each_run(message, [&](std::span<std::byte> local, RemoteAddress remote) {
     Part& part = operation.parts.emplace_back(Part{kind, remote, local});
     if (kind != Part::Kind::put || !operation.injected) return;
@@ -42,6 +48,13 @@ void add_parts(Operation& operation, Part::Kind kind, const fi_msg_rma& message)
     part.local = part.copy;  // Moving the part leaves these bytes where they are.
   });
   if (operation.parts.size() < 2) return;
+  if (kind == Part::Kind::get && bytes <= kMostStagedBytes) {
+    for (Part& part : operation.parts) {
+      part.copy.resize(part.local.size());
+      part.result = std::exchange(part.local, part.copy).data();
+    }
+    return;
+  }
   for (const fi_rma_iov& remote : std::span(message.rma_iov, message.rma_iov_count)) {
     if (remote.len == 0) continue;
     operation.checks.push_back({kind, remote_address(remote.key, remote.addr, 0)});
@@ -62,7 +75,8 @@ ssize_t transfer(fid_ep* endpoint, const fi_msg_rma* message, std::uint64_t flag
 
   const Request request{message->addr, message->context, FI_RMA | Direction, flags};
   return RdmEndpoint::from(endpoint).post(request, [&](Operation& operation) {
-    add_parts(operation, Direction == FI_WRITE ? Part::Kind::put : Part::Kind::get, *message);
+    add_parts(operation, Direction == FI_WRITE ? Part::Kind::put : Part::Kind::get, *message,
+              bytes);
   });
 }
 

@@ -162,7 +162,7 @@ TEST(Queues, ASignalForEachThreadEndsEveryWait) {
 
 // Timed, because the stuck peer gives its segments back when it has failed.
 TEST(BackPressureTimed, AStuckPeerThatHasTheDomainsSegmentsLeavesRoomForAnother) {
-  const Link link({.queue_flags = FI_TRANSMIT | FI_SELECTIVE_COMPLETION});
+  const Link link({.queue_flags = FI_TRANSMIT | FI_SELECTIVE_COMPLETION, .queue_size = 1U << 20U});
   const Target second;
   const fi_addr_t other = link.port.insert(second.name);
   const std::array<std::uint64_t, 64> zeros{};

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "libfabric/support/target.hpp"
+#include "stile/node.hpp"
 
 namespace stile::test {
 namespace {
@@ -139,6 +140,12 @@ TEST_F(Errors, ACallOfManyPartsThatIsRejectedHasChangedNothing) {
       FI_EACCES);
   EXPECT_EQ(local, ones);
   local = ones;
+  std::vector<std::byte> big = data;
+  const std::array<iovec, 2> long_read = {{{big.data(), 64}, {&big[64], big.size() - 64}}};
+  EXPECT_EQ(
+      rejection(fi_readv(port.ep(), long_read.data(), nullptr, 2, peer, at, target.key, nullptr)),
+      FI_EACCES);
+  EXPECT_TRUE(same(big, data));
   EXPECT_EQ(
       rejection(fi_writev(port.ep(), halves.data(), nullptr, 2, peer, at, target.key, nullptr)),
       FI_EACCES);
@@ -156,6 +163,24 @@ TEST_F(Errors, ACallOfManyPartsThatIsRejectedHasChangedNothing) {
 
   ASSERT_EQ(port.outcome(write({}, 0)), 0);  // Nothing older lands after this.
   EXPECT_TRUE(untouched(target.memory));
+}
+
+TEST_F(Errors, ACallOfManyPartsWhoseRegionIsClosedHalfWayIsNotSaidToBeRejected) {
+  std::vector<std::byte> memory(data.size());
+  Node node = must(Node::start({}));
+  Region region = must(node.register_region(memory));
+  const std::string address = node.address().to_string();
+  ASSERT_EQ(fi_av_insertsvc(port.addresses.get(), address.c_str(), nullptr, &peer, 0, nullptr), 1);
+  must(node.inject({.direction = FaultDirection::received, .after_bytes = 32 * kKiB}));
+  auto* const bytes = const_cast<std::byte*>(data.data());
+  const std::array<iovec, 2> local = {{{bytes, kKiB}, {bytes + kKiB, data.size() - kKiB}}};
+  ok(fi_writev(port.ep(), local.data(), nullptr, 2, peer, 0,
+               static_cast<std::uint64_t>(region.handle().key), nullptr));
+  await("a part has landed", [&] { return node.snapshot().counters.applied_bytes > 0; });
+  region.revoke();
+  node.clear_faults();
+  // The stall may have outlasted the deadline. That says "outcome unknown" too.
+  EXPECT_THAT(port.next().error, testing::AnyOf(FI_ECANCELED, FI_EHOSTUNREACH));
 }
 
 TEST_F(Errors, AnOperationOfNoBytesSucceedsOnlyIfThePeerAnswers) {
