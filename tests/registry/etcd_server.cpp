@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <csignal>
-#include <nlohmann/json.hpp>
 
 #include "registry/gateway.hpp"
 #include "support/checks.hpp"
@@ -70,6 +69,22 @@ void EtcdServer::restore() {
 }
 
 void EtcdServer::change_leader() const {
+<<<<<<< HEAD
+  const auto leads = [](const values::JsonValue& status) {
+    return status["leader"].string == status["header"]["member_id"].string;
+  };
+  // Of the members, only the leader obeys.
+  registry::Gateway any(config());
+  await("another member to lead", [&] {
+    for (const Member& member : members_) {
+      registry::Gateway one({.endpoints = {member.clients}, .timeout = config().timeout});
+      const auto status = one.post("/v3/maintenance/status", values::JsonText::object());
+      if (!status || leads(*status)) continue;
+      const auto request =
+          values::JsonText::object({{"targetID", (*status)["header"]["member_id"].string}});
+      std::ignore = any.post("/v3/maintenance/transfer-leadership", request);
+      const auto after = one.post("/v3/maintenance/status", values::JsonText::object());
+=======
   const auto own_id = [](const nlohmann::json& status) {
     return status.at("header").value("member_id", "");
   };
@@ -85,6 +100,7 @@ void EtcdServer::change_leader() const {
       std::ignore =
           any.post("/v3/maintenance/transfer-leadership", {{"targetID", own_id(*status)}});
       const auto after = one.post("/v3/maintenance/status", nlohmann::json::object());
+>>>>>>> identity
       return after && leads(*after);
     }
     return false;
