@@ -16,7 +16,9 @@ HISTORY = "history"
 TIMED = "timed"
 # They wait for events and not for clocks, so they may fill every core.
 UNTIMED = "untimed"
-STAGES = (HISTORY, TIMED, UNTIMED)
+# They show bugs that are still open, and are expected to fail. Some judge time.
+KNOWN = "known"
+STAGES = (HISTORY, TIMED, UNTIMED, KNOWN)
 
 # A failure's reason, and a skip's, come at the end of its output.
 KEEP_THE_END = ("--test-output-truncation", "head", "--test-output-size-passed", "4096")

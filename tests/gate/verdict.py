@@ -15,6 +15,8 @@ LINES_OF_A_FAILURE = 15
 
 # The host was too noisy for a verdict on time. That is no fault of the code's, on any machine.
 NOT_JUDGED = re.compile(r"^Not judged: (.*)", re.MULTILINE)
+# As tests/known/expect_failure.py says it.
+KNOWN_ISSUE = re.compile(r"^Known issue: (.*)", re.MULTILINE)
 # As a script says it, GoogleTest, and pytest, which skips parts of a test that passes.
 SKIPPED = re.compile(r"^(?:Skipped: |.*:\d+: Skipped\n|SKIPPED \[\d+\] \S+ )(.*)", re.MULTILINE)
 
@@ -34,11 +36,15 @@ class Outcome:
     def not_judged(self):
         return NOT_JUDGED.findall(self.output) if self.status is Status.SKIPPED else []
 
+    def known_issues(self):
+        return KNOWN_ISSUE.findall(self.output) if self.status is Status.SKIPPED else []
+
     def skips(self):
         if self.status is Status.FAILED:
             return []
         reasons = SKIPPED.findall(self.output)
-        unexplained = self.status is Status.SKIPPED and not reasons and not self.not_judged()
+        explained = reasons or self.not_judged() or self.known_issues()
+        unexplained = self.status is Status.SKIPPED and not explained
         return ["it gave no reason"] if unexplained else reasons
 
 
@@ -72,6 +78,8 @@ def report(outcomes, strict):
     for failure in failures:
         last_lines = failure.output.splitlines()[-LINES_OF_A_FAILURE:]
         print(f"FAILED {failure.name}", *last_lines, sep="\n  | ")
+    known = [(each.name, what) for each in outcomes for what in each.known_issues()]
+    _print_list("Expected to fail", known)
     skips = [(each.name, reason) for each in outcomes for reason in each.skips()]
     _print_list("Skipped", skips)
     _print_list("Not judged", [(each.name, why) for each in outcomes for why in each.not_judged()])
