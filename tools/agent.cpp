@@ -10,10 +10,7 @@
 #include <cstring>
 #include <ctime>
 #include <future>
-<<<<<<< HEAD
 #include <system_error>
-=======
->>>>>>> identity
 
 #include "agent_log.hpp"
 #include "announce_file.hpp"

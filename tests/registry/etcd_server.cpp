@@ -69,7 +69,6 @@ void EtcdServer::restore() {
 }
 
 void EtcdServer::change_leader() const {
-<<<<<<< HEAD
   const auto leads = [](const values::JsonValue& status) {
     return status["leader"].string == status["header"]["member_id"].string;
   };
@@ -84,23 +83,6 @@ void EtcdServer::change_leader() const {
           values::JsonText::object({{"targetID", (*status)["header"]["member_id"].string}});
       std::ignore = any.post("/v3/maintenance/transfer-leadership", request);
       const auto after = one.post("/v3/maintenance/status", values::JsonText::object());
-=======
-  const auto own_id = [](const nlohmann::json& status) {
-    return status.at("header").value("member_id", "");
-  };
-  const auto leads = [&](const nlohmann::json& status) {
-    return status.value("leader", "") == own_id(status);
-  };
-  registry::Gateway any(config());  // Of the members, only the leader obeys.
-  await("another member to lead", [&] {
-    for (const Member& member : members_) {
-      registry::Gateway one({.endpoints = {member.clients}, .timeout = config().timeout});
-      const auto status = one.post("/v3/maintenance/status", nlohmann::json::object());
-      if (!status || leads(*status)) continue;
-      std::ignore =
-          any.post("/v3/maintenance/transfer-leadership", {{"targetID", own_id(*status)}});
-      const auto after = one.post("/v3/maintenance/status", nlohmann::json::object());
->>>>>>> identity
       return after && leads(*after);
     }
     return false;
