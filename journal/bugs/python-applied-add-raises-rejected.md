@@ -11,7 +11,7 @@ about 2% of rounds, so a caller who repeats what was refused counted twice.
 
 **Fix.** A rejection is passed on only to what could not overtake the refused operation: what is fenced behind it, and atomics
 with `release`. Anything else raises `Cancelled`, with the refusal in its message. So do a flush behind it and the end of `with
-endpoint`, and the log says the same. A batch still has the first error among its pieces, as in C++.
+endpoint`, and the log says the same.
 
 **Cost.** Code that catches only `Rejected` behind an unfenced failure now meets `Cancelled`.
 

@@ -109,10 +109,13 @@ std::uint64_t Stream::value_or_throw(const Outcome& outcome) {
   throw Failure(*outcome.error);
 }
 
-void Stream::note_failed(const SharedOutcome& outcome) {
+void Stream::note_failed(const Pending& pending) {
+  const SharedOutcome& outcome = pending.outcome;
   if (heard_ || outcome->resets != resets_) return;
   const Error& error = *outcome->error;
-  if (!loss_) loss_ = Loss{.error = error, .only_cancelled = error.code() == Errc::cancelled};
+  const bool was_sound = pending.cause && pending.cause->code() == Errc::cancelled;
+  if (!loss_)
+    loss_ = Loss{.error = error, .only_cancelled = was_sound && error.code() == Errc::cancelled};
   if (is_rejection(loss_->error.code()) && !is_rejection(error.code())) loss_->error = error;
   ++loss_->operations;
   loss_->last = outcome;
@@ -160,7 +163,7 @@ void Stream::settle(const Pending& pending, const Completion& completion) {
   if (!completion.ok()) outcome.error = explain(pending, completion.code);
   outcome.value = completion.value;
   outcome.done = true;
-  if (outcome.error) note_failed(pending.outcome);
+  if (outcome.error) note_failed(pending);
 }
 
 void Stream::collect() {

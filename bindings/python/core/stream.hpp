@@ -99,7 +99,7 @@ class Stream {
   void issue(Pending pending, const Call& call);
   void settle(const Pending& pending, const Completion& completion);
   [[nodiscard]] Error explain(const Pending& pending, Errc code);
-  void note_failed(const SharedOutcome& outcome);
+  void note_failed(const Pending& pending);
   void remember_cause(const std::optional<Error>& error);
 
   std::uint64_t issued_ = 0;

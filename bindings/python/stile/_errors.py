@@ -55,8 +55,8 @@ class SystemFailure(Error, OSError):
 class Rejected(Error):
     """The target refused this operation, or an earlier one that it could not overtake.
 
-    So this one was not applied. A batch raises it for any of its pieces, and the others may have
-    been. The error sticks to the endpoint until `reset()`.
+    So none of this one was applied: one that was refused part of the way through raises Cancelled.
+    The error sticks to the endpoint until `reset()`.
     """
 
 

@@ -166,6 +166,8 @@ def reason_for_failing(run, transfer):
         return "a signal handler raised"
     if window.shutting_ns < at_ns and code in ("failed", "bad_key"):
         return "the window was shut"
+    if code == "cancelled" and window.shutting_ns < at_ns and transfer.begin.at_ns < window.shut_ns:
+        return "the window was shut"  # Under it, so that it was refused part of the way through.
     if window.life.end.since_ns < at_ns and code in ("failed", "bad_key", "peer_restarted"):
         return "the target died"
     if code == "peer_restarted" and not any(

@@ -199,7 +199,10 @@ void Link::fail_waiting(Channel& channel, const Error& error) noexcept {
 
 Error Link::Channel::explain(Errc code) const {
   const std::optional<Error> stuck = endpoint.error();
-  return stuck && stuck->code() == code ? *stuck : Error(code);
+  // One that is refused part of the way through completes as cancelled.
+  const bool tells_why =
+      stuck && (stuck->code() == code || (code == Errc::cancelled && is_rejection(stuck->code())));
+  return tells_why ? *stuck : Error(code);
 }
 
 }  // namespace stile::python
