@@ -196,6 +196,47 @@ TEST_F(Ports, AnInterfaceThatIsRenumberedListensOnItsNewAddress) {
   await_puts_by({"eth2"});
 }
 
+TEST_F(Ports, ALinkLocalAddressIsTakenOnlyByALaneThatAsksForIt) {
+  a->ip("address add 169.254.7.9/16 scope link dev eth1");
+  const Node node = a->inside([] {
+    return must(
+        Node::start(config_of("%eth1:1,0.0.0.0/0%eth1:2,169.254.7.9:3,169.254.0.0/16%eth1:4")));
+  });
+  EXPECT_EQ(node.address().to_string(), "10.0.1.1:1,10.0.1.1:2,169.254.7.9:3,169.254.7.9:4");
+}
+
+TEST_F(Ports, AnIpv6AddressThatAnotherMachineHasIsNotOurs) {
+  a->ip("address flush dev eth1");
+  a->ip("address add fd00:1::1/64 dev eth1 nodad");
+  b->ip("address add fd00:1::2/64 dev eth1 nodad");
+  a->set("ipv6/conf/eth1/dad_transmits", 100);  // One question might be lost.
+  a->ip("address add fd00:1::2/64 dev eth1");
+  await("the kernel to find the duplicate",
+        [&] { return a->ip("address show dev eth1").find("dadfailed") != std::string::npos; });
+  const Node node =
+      a->inside([] { return must(Node::start(config_of("%eth1:7000,[fd00:1::2]:7001"))); });
+  EXPECT_EQ(node.address().lanes.at(0).socket.to_string(), "[fd00:1::1]:7000");
+  EXPECT_FALSE(node.snapshot().ports.at(1).up);
+}
+
+TEST_F(Ports, AnIpv6AddressIsDownUntilTheKernelHasCheckedIt) {
+  b->ip("address flush dev eth1");
+  b->ip("address add fd00:1::2/64 dev eth1 nodad");
+  await("the first address to be usable",
+        [&] { return b->ip("address show dev eth1 scope global tentative").empty(); });
+  b->set("ipv6/conf/eth1/dad_transmits", 200);  // A second each.
+  b->ip("address add fd00:1::3/64 dev eth1");
+  start_target("%eth1:7000,[fd00:1::3]:7001");
+  EXPECT_EQ(target->address.to_string(), "[fd00:1::2]:7000,[fd00:1::3]:7001");
+  await_target_log("lane 1: port_down ([fd00:1::3] is still tentative on eth1)");
+
+  b->ip("address delete fd00:1::3/64 dev eth1");
+  b->ip("address delete fd00:1::2/64 dev eth1");
+  b->set("ipv6/conf/eth1/dad_transmits", 1);
+  b->ip("address add fd00:1::3/64 dev eth1");
+  await_target_log("lane 1: port_up ([fd00:1::3]:7001 on eth1)");
+}
+
 TEST_F(Ports, AnIdleReceiverWhoseCableIsPulledShowsItAndSaysSo) {
   start_target(kLanesOfB);
   start_origin(kLanesOfA);

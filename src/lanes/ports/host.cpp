@@ -81,6 +81,33 @@ void for_each_row(std::string_view table, std::size_t count, const Take& take) {
   }
 }
 
+std::optional<SocketAddress> parse_ipv6(std::string_view digits) {
+  SocketAddress address;
+  if (digits.size() != 2 * address.ip.size()) return std::nullopt;
+  for (std::size_t at = 0; at < address.ip.size(); ++at) {
+    address.ip[at] = values::parse_digits<std::uint8_t>(digits.substr(2 * at, 2), 16).value_or(0);
+  }
+  return address;
+}
+
+/// getifaddrs() lists an IPv6 address whatever has come of the check for duplicates.
+void heed_duplicate_checks(std::map<std::string, Interface>& interfaces) {
+  for_each_row("if_inet6", 6, [&](const std::vector<std::string>& words) {
+    const auto address = parse_ipv6(words[0]);
+    const unsigned flags = values::parse_digits<unsigned>(words[4], 16).value_or(0);
+    const auto owner = interfaces.find(words[5]);
+    if (!address || owner == interfaces.end()) return;
+    Interface& interface = owner->second;
+    const auto own = std::ranges::find(interface.addresses, *address, &Subnet::member);
+    if (own == interface.addresses.end()) return;
+    if ((flags & IFA_F_DADFAILED) != 0) {
+      interface.addresses.erase(own);
+    } else if ((flags & (IFA_F_TENTATIVE | IFA_F_OPTIMISTIC)) == IFA_F_TENTATIVE) {
+      interface.tentative.push_back(*own);
+    }
+  });
+}
+
 std::vector<Route> read_routes() {
   std::vector<Route> routes;
   for_each_row("route", 8, [&](const std::vector<std::string>& words) {
@@ -90,15 +117,11 @@ std::vector<Route> read_routes() {
     routes.push_back({{from_ipv4(*to), static_cast<unsigned>(std::popcount(*mask))}, words[0]});
   });
   for_each_row("ipv6_route", 10, [&](const std::vector<std::string>& words) {
-    const std::string_view digits = words[0];
+    const auto to = parse_ipv6(words[0]);
     const auto bits = values::parse_digits<unsigned>(words[1], 16);
     // Those by "lo" are the ones that lead nowhere.
-    if (digits.size() != 32 || !bits || *bits > 128 || words[9] == "lo") return;
-    Route& route = routes.emplace_back(Route{{.bits = *bits}, words[9]});
-    for (std::size_t at = 0; at < route.to.member.ip.size(); ++at) {
-      route.to.member.ip[at] =
-          values::parse_digits<std::uint8_t>(digits.substr(2 * at, 2), 16).value_or(0);
-    }
+    if (!to || !bits || *bits > 128 || words[9] == "lo") return;
+    routes.push_back({{*to, *bits}, words[9]});
   });
   return routes;
 }
@@ -128,15 +151,17 @@ Result<Host> Host::read() {
       found[name].addresses.push_back(*subnet);
     }
   }
+  heed_duplicate_checks(found);
   Host host{.routes = read_routes(), .may_bind = may_bind_to_a_device()};
   for (auto& [name, interface] : found) host.interfaces.push_back(std::move(interface));
   return host;
 }
 
 bool Host::has(const SocketAddress& address) const {
+  const auto is_it = [&](const Subnet& own) { return own.member.ip == address.ip; };
   return std::ranges::any_of(interfaces, [&](const Interface& interface) {
-    return std::ranges::any_of(interface.addresses,
-                               [&](const Subnet& own) { return own.member.ip == address.ip; });
+    return std::ranges::any_of(interface.addresses, is_it) &&
+           std::ranges::none_of(interface.tentative, is_it);
   });
 }
 

@@ -21,6 +21,8 @@ struct Interface {
   bool asks_for_others = false;      ///< Its ARP requests may give those as the sender's.
   bool strict_reverse_path = false;  ///< It drops what it would not be the way back for.
   std::vector<Subnet> addresses{};   ///< Each as the member of its subnet.
+  /// Those of them that cannot be used until the kernel has found that no other machine has them.
+  std::vector<Subnet> tentative{};
 
   friend bool operator==(const Interface&, const Interface&) = default;
 };
@@ -40,6 +42,7 @@ struct Host {
   /// It may wait for a lock that drivers hold while links change, so it is not for I/O threads.
   [[nodiscard]] static Result<Host> read();
 
+  /// A tentative address may yet be another machine's, so it does not count.
   [[nodiscard]] bool has(const SocketAddress& address) const;
 
   friend bool operator==(const Host&, const Host&) = default;

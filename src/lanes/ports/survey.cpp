@@ -3,30 +3,49 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 
 namespace stile::ports {
 namespace {
 
 constexpr Subnet kLoopback{{.ip = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 127}}, 8};
+constexpr Subnet kLinkLocal{{.ip = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 169, 254}}, 16};
 
 struct Place {
   const Interface* interface = nullptr;
   Subnet subnet;
+
+  [[nodiscard]] bool is_tentative() const {
+    return std::ranges::count(interface->tentative, subnet) > 0;
+  }
 };
 
-/// The addresses that the name could mean: IPv4 first, and then by their interfaces' names.
+/// A card gets a link-local address when DHCP is late, so only a lane that asks for one takes one.
+bool could_mean(const PortName& name, const SocketAddress& address) {
+  if (name.address) return name.address->ip == address.ip;
+  if (name.subnet && !name.subnet->holds(address)) return false;
+  return !kLinkLocal.holds(address) || (name.subnet && name.subnet->bits >= kLinkLocal.bits);
+}
+
+/// The addresses that the name could mean: IPv4 first, tentative ones last, and otherwise by their
+/// interfaces' names.
 std::vector<Place> places_for(const PortName& name, const Host& host) {
   std::vector<Place> places;
   for (const Interface& interface : host.interfaces) {
     if (!name.interface.empty() && name.interface != interface.name) continue;
     for (const Subnet& own : interface.addresses) {
-      if (name.address && name.address->ip != own.member.ip) continue;
-      if (!name.subnet || name.subnet->holds(own.member)) places.push_back({&interface, own});
+      if (could_mean(name, own.member)) places.push_back({&interface, own});
     }
   }
+  std::stable_partition(places.begin(), places.end(), std::not_fn(&Place::is_tentative));
   std::stable_partition(places.begin(), places.end(),
                         [](const Place& at) { return at.subnet.member.is_ipv4(); });
   return places;
+}
+
+std::string still_tentative(const Place& place) {
+  return fmt::format("{} is still tentative on {}", host_of(place.subnet.member),
+                     place.interface->name);
 }
 
 std::string why_nowhere(const PortName& name, const Host& host) {
@@ -34,11 +53,13 @@ std::string why_nowhere(const PortName& name, const Host& host) {
   if (!name.interface.empty() && std::ranges::count(host.interfaces, who, &Interface::name) == 0) {
     return fmt::format("there is no interface {}", who);
   }
+  const std::vector<Place> places = places_for(name, host);
+  if (!places.empty() && places.back().is_tentative()) return still_tentative(places.back());
   if (name.address) return fmt::format("{} has no address {}", who, host_of(*name.address));
   if (!name.subnet) return fmt::format("{} has no address", who);
   return fmt::format("{} has no {}address in {}/{}", who,
-                     places_for(name, host).empty() ? "" : "other card with an ",
-                     host_of(name.subnet->member), name.subnet->bits);
+                     places.empty() ? "" : "other card with an ", host_of(name.subnet->member),
+                     name.subnet->bits);
 }
 
 void settle(Port& port, const PortName& name, const Place& place) {
@@ -52,6 +73,8 @@ void settle(Port& port, const PortName& name, const Place& place) {
     port.fault = fmt::format("{} is set down", interface.name);
   } else if (!interface.carrier) {
     port.fault = fmt::format("{} has no carrier", interface.name);
+  } else if (place.is_tentative()) {
+    port.fault = still_tentative(place);
   }
 }
 
@@ -69,11 +92,17 @@ void settle_on_no_card(Port& port, const PortName& name, const Host& host) {
 
 /// Lanes that are named by a subnet alone each take a card of their own in it. They choose
 /// last, but keep the address that they had.
-void choose_places(std::span<const PortName> names, const Host& host, std::vector<Port>& ports) {
+void choose_places(std::span<const PortName> names, const Host& host, bool starting,
+                   std::vector<Port>& ports) {
+  const auto had = [&](std::size_t lane, const Place& place) {
+    return ports[lane].address && ports[lane].address->ip == place.subnet.member.ip;
+  };
   const auto place_all = [&](const auto& suits) {
     for (std::size_t lane = 0; lane < ports.size(); ++lane) {
       if (names[lane].is_loopback() || !ports[lane].interface.empty()) continue;
       for (const Place& place : places_for(names[lane], host)) {
+        // It may prove to be another machine's. But a node cannot start with no address at all.
+        if (place.is_tentative() && !starting && !had(lane, place)) continue;
         if (!suits(lane, place)) continue;
         settle(ports[lane], names[lane], place);
         break;
@@ -88,8 +117,7 @@ void choose_places(std::span<const PortName> names, const Host& host, std::vecto
     return names[lane].subnet && names[lane].interface.empty();
   };
   const auto is_kept = [&](std::size_t lane, const Place& place) {
-    return names[lane].subnet && ports[lane].address &&
-           ports[lane].address->ip == place.subnet.member.ip;
+    return names[lane].subnet && had(lane, place);
   };
   const auto is_exact = [&](std::size_t lane, const Place& place) {
     return !by_subnet_alone(lane) && is_best_family(lane, place);
@@ -174,7 +202,7 @@ std::vector<Port> survey(std::span<const PortName> names, const Host& host,
       port.fault = why_nowhere(name, host);
     }
   }
-  choose_places(names, host, ports);
+  choose_places(names, host, before.empty(), ports);
 
   for (std::size_t lane = 0; lane < ports.size(); ++lane) {
     const auto own = std::ranges::find(host.interfaces, ports[lane].interface, &Interface::name);
