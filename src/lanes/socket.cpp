@@ -155,6 +155,21 @@ tl::unexpected<Error> system_failure(const std::string& attempt) {
               fmt::format("cannot {}: {}", attempt, std::generic_category().message(errno)));
 }
 
+// With ip_nonlocal_bind any address may be bound, so routing is asked too, which sends nothing.
+// IPv4 has no route from an address that is not ours. IPv6 has, but never chooses it as a source.
+bool is_local(const SocketAddress& address) {
+  if (!Socket::listen({.ip = address.ip})) return false;
+  const SystemAddress from = to_system({.ip = address.ip});
+  const SystemAddress to = to_system({.ip = address.ip, .port = 1});
+  const Socket probe(values::File::closed_on_fork(
+      [&] { return ::socket(to.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0); }));
+  // A sandbox may bar UDP.
+  if (probe.fd() < 0 || (address.is_ipv4() && ::bind(probe.fd(), &from.any, from.size) != 0)) {
+    return true;
+  }
+  return ::connect(probe.fd(), &to.any, to.size) == 0 && probe.local_address().ip == address.ip;
+}
+
 Result<Socket> Socket::listen(const SocketAddress& address) {
   return open_listener(address, [](int /*fd*/) { return true; });
 }

@@ -18,6 +18,9 @@ namespace stile::lanes {
 /// "cannot do this: the system's reason", from errno.
 [[nodiscard]] tl::unexpected<Error> system_failure(const std::string& attempt);
 
+/// Whether the address is this machine's. The kernel also knows of those that no interface lists.
+[[nodiscard]] bool is_local(const SocketAddress& address);
+
 /// What came of a read or a write. No bytes and no error means "not now".
 struct Transfer {
   std::size_t bytes = 0;

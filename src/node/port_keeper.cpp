@@ -23,11 +23,6 @@ bool is_on_a_card(const PortName& name) {
   return !name.is_loopback() && !name.is_wildcard();
 }
 
-/// Asks the kernel itself, which also knows of addresses that no interface lists.
-bool is_ours(const SocketAddress& address) {
-  return lanes::Socket::listen({.ip = address.ip}).has_value();
-}
-
 /// What a watcher must hear, having heard all about `was`.
 std::vector<LaneChange> news_of(unsigned lane, const Port& was, const Port& is) {
   std::vector<LaneChange> news;
@@ -100,7 +95,7 @@ Status PortKeeper::open(const Config& config) {
   if (!std::ranges::all_of(names_, &PortName::is_loopback)) {
     host = ports::Host::read().value_or(host);
   }
-  std::vector<Port> ports = ports::survey(names_, host, {}, is_ours);
+  std::vector<Port> ports = ports::survey(names_, host, {}, lanes::is_local);
 
   const auto has_address = [](const Port& port) { return port.is_up() || !port.interface.empty(); };
   if (std::ranges::none_of(ports, has_address)) {
@@ -214,7 +209,7 @@ bool PortKeeper::refresh() {
   auto host = ports::Host::read();
   if (!host && changes_) return false;
   if (!host) host = last->host;
-  std::vector<Port> ports = ports::survey(names_, *host, last->ports, is_ours);
+  std::vector<Port> ports = ports::survey(names_, *host, last->ports, lanes::is_local);
 
   bool settled = changes_ || std::ranges::all_of(ports, &Port::is_up);
   for (unsigned lane = 0; lane < ports.size(); ++lane) {

@@ -237,6 +237,23 @@ TEST_F(Ports, AnIpv6AddressIsDownUntilTheKernelHasCheckedIt) {
   await_target_log("lane 1: port_up ([fd00:1::3]:7001 on eth1)");
 }
 
+TEST_F(Ports, ALostAddressIsNoticedWhereAnyAddressMayBeBound) {
+  b->set("ipv4/ip_nonlocal_bind", 1);
+  b->set("ipv6/ip_nonlocal_bind", 1);
+  b->ip("address add fd00:2::2/64 dev eth2 nodad");
+  b->ip("-6 route add default dev eth0");
+  b->ip("route add default dev eth0");
+  b->ip("address add fd00::2/64 dev eth0 nodad");
+  b->ip("route add local 10.9.0.0/24 dev lo");
+  start_target("10.0.1.2:7000,[fd00:2::2]:7000,10.9.0.7:7000");
+  b->ip("address flush dev eth1");
+  b->ip("address flush dev eth2");
+  await_target_log("lane 0: port_down (this machine has no address 10.0.1.2)");
+  await_target_log("lane 1: port_down (this machine has no address [fd00:2::2])");
+  EXPECT_THAT(target->program.err(), testing::Not(HasSubstr("lane 2: port_down")))
+      << "a local route makes it ours";
+}
+
 TEST_F(Ports, AnIdleReceiverWhoseCableIsPulledShowsItAndSaysSo) {
   start_target(kLanesOfB);
   start_origin(kLanesOfA);
