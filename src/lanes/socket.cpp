@@ -192,6 +192,12 @@ Result<Socket> Socket::listen_also_on(const std::string& device) const {
   });
 }
 
+Result<Socket> Socket::duplicate() const {
+  auto descriptor = values::File::closed_on_fork([&] { return ::fcntl(fd(), F_DUPFD_CLOEXEC, 0); });
+  if (!descriptor) return system_failure("duplicate a socket");
+  return Socket(std::move(descriptor));
+}
+
 Result<Socket> Socket::dial(const std::optional<SocketAddress>& from, const SocketAddress& to,
                             const std::string& device) {
   const std::string attempt = "connect to " + to.to_string();

@@ -47,6 +47,8 @@ class Socket {
   /// A second listener on this one's address. It takes the connections that come in by
   /// `device`, and they answer by it. Any others still come to this one.
   [[nodiscard]] Result<Socket> listen_also_on(const std::string& device) const;
+  /// Another descriptor for the same socket.
+  [[nodiscard]] Result<Socket> duplicate() const;
   /// Returns before the connection is made; a read tells how that went. With a `device`,
   /// the connection leaves by it, and hears nothing that comes in by another.
   [[nodiscard]] static Result<Socket> dial(const std::optional<SocketAddress>& from,

@@ -7,7 +7,13 @@ namespace stile::node {
 void Editions::issue(std::span<const std::optional<Lane>> lanes,
                      std::vector<std::uint16_t> awaited_ports) {
   const auto is_there = [](const std::optional<Lane>& lane) { return lane.has_value(); };
-  if (!first_lane_) first_lane_ = std::ranges::find_if(lanes, is_there) - lanes.begin();
+  if (!first_lane_ || !lanes[*first_lane_]) {
+    auto first = std::ranges::find_if(lanes, [&](const std::optional<Lane>& lane) {
+      return lane && lane->advertised.socket == current().identity.name();
+    });
+    if (first == lanes.end()) first = std::ranges::find_if(lanes, is_there);
+    first_lane_ = first - lanes.begin();
+  }
 
   lanes::Credentials edition = common;
   lanes::Identity& identity = edition.identity;

@@ -29,7 +29,7 @@ class Editions {
     return *current_.load(std::memory_order_acquire);
   }
 
-  /// From one thread at a time. At least one lane must be there, and none may go.
+  /// From one thread at a time. At least one lane must be there.
   void issue(std::span<const std::optional<Lane>> lanes, std::vector<std::uint16_t> awaited_ports);
 
  private:
@@ -38,6 +38,7 @@ class Editions {
   /// The newest whose address was new. It and those after it know of every address so far.
   std::forward_list<lanes::Credentials>::const_iterator last_novel_ = all_.begin();
   /// The first lane of an address is the node's name, so the one that began there stays there.
+  /// If it goes, its place is for the lane that has taken its address.
   std::optional<std::size_t> first_lane_;
 };
 

@@ -114,6 +114,8 @@ Status PortKeeper::open(const Config& config) {
 Status PortKeeper::listen(unsigned lane, Port& port) {
   if (!port.address) return {};
   Lane& own = lanes_[lane];
+  // The address that it last had has gone to another lane.
+  if (!own.listener && port.interface.empty() && !names_[lane].address) return {};
   if (!own.listener || own.listener->socket().local_address().ip != port.address->ip) {
     // Loopback's address will not come later, as ::1 will not on a machine without IPv6.
     const SocketAddress at{port.address->ip, names_[lane].tcp_port};
@@ -134,6 +136,35 @@ Status PortKeeper::listen(unsigned lane, Port& port) {
     add_listener(own.bound, std::move(*socket), lane);
   }
   return {};
+}
+
+// A lane keeps its listener until it has a new one, so two that exchanged addresses would wait
+// for each other. The socket itself is passed on, since a retired listener closes it only later.
+void PortKeeper::hand_over_listeners(const std::vector<Port>& ports) {
+  const auto is_at = [&](unsigned lane, const SocketAddress& at) {
+    return !ports[lane].interface.empty() && ports[lane].address == at;
+  };
+  std::vector<std::optional<lanes::Socket>> handed(ports.size());
+  for (unsigned from = 0; from < ports.size(); ++from) {
+    Lane& giver = lanes_[from];
+    if (!giver.listener) continue;
+    const SocketAddress at = giver.listener->socket().local_address();
+    if (is_at(from, at)) continue;
+    unsigned to = 0;
+    while (to < ports.size() && !is_at(to, at)) ++to;
+    if (to == ports.size()) continue;
+    // If this fails, so does listening there, and both are tried again.
+    auto socket = giver.listener->socket().duplicate();
+    if (!socket) continue;
+    handed[to] = std::move(*socket);
+    retire(giver.bound);
+    retire(giver.listener);
+  }
+  for (unsigned lane = 0; lane < ports.size(); ++lane) {
+    if (!handed[lane]) continue;
+    retire(lanes_[lane].bound);
+    add_listener(lanes_[lane].listener, std::move(*handed[lane]), lane);
+  }
 }
 
 void PortKeeper::add_listener(std::shared_ptr<Listener>& slot, lanes::Socket socket,
@@ -211,6 +242,7 @@ bool PortKeeper::refresh() {
   if (!host) host = last->host;
   std::vector<Port> ports = ports::survey(names_, *host, last->ports, lanes::is_local);
 
+  hand_over_listeners(ports);
   bool settled = changes_ || std::ranges::all_of(ports, &Port::is_up);
   for (unsigned lane = 0; lane < ports.size(); ++lane) {
     if (const Status listening = listen(lane, ports[lane]); !listening) {

@@ -31,15 +31,17 @@ class PortKeeper {
 
  private:
   struct Lane {
-    std::shared_ptr<Listener> listener;  // Stays while the port is down, and so keeps its number.
-    std::shared_ptr<Listener> bound;     // For what comes in by the lane's own card.
-    unsigned bound_index = 0;            // That card's.
+    // Stays while the port is down, and so keeps its number, unless another lane gets its address.
+    std::shared_ptr<Listener> listener;
+    std::shared_ptr<Listener> bound;  // For what comes in by the lane's own card.
+    unsigned bound_index = 0;         // That card's.
   };
 
   // Until the thread starts, and then on it alone.
   [[nodiscard]] Status read_names(const Config& config);
   [[nodiscard]] Status open(const Config& config);
   [[nodiscard]] Status listen(unsigned lane, ports::Port& port);
+  void hand_over_listeners(const std::vector<ports::Port>& ports);
   void add_listener(std::shared_ptr<Listener>& slot, lanes::Socket socket, unsigned lane);
   void retire(std::shared_ptr<Listener>& slot);
   void publish(ports::Host host, std::vector<ports::Port> ports);

@@ -196,6 +196,46 @@ TEST_F(Ports, AnInterfaceThatIsRenumberedListensOnItsNewAddress) {
   await_puts_by({"eth2"});
 }
 
+TEST_F(Ports, TwoCardsThatExchangeTheirAddressesBothComeBack) {
+  for (const Machine* machine : {&*a, &*b}) keep_arp_to_each_card(*machine);
+  start_target("%eth0:7000,%eth1:7000");
+  for (const Machine* machine : {&*a, &*b}) {
+    for (const char* card : {"eth0", "eth1"}) machine->ip(fmt::format("address flush {}", card));
+  }
+  a->ip("address add 10.0.1.1/24 dev eth0");
+  a->ip("address add 10.0.0.1/24 dev eth1");
+  // So that it finds both changes at one look.
+  target->program.stop();
+  b->ip("address add 10.0.1.2/24 dev eth0");
+  b->ip("address add 10.0.0.2/24 dev eth1");
+  target->program.signal(SIGCONT);
+
+  await_announcement("10.0.1.2:7000,10.0.0.2:7000");
+  start_origin("%eth0:7000,%eth1:7000");
+  await_puts_by({"eth0", "eth1"});
+  await_gets_by({"eth0", "eth1"});
+  EXPECT_THAT(target->program.err(), testing::Not(HasSubstr("cannot listen")));
+}
+
+TEST_F(Ports, AnAddressThatMovesToAnotherLanesCardIsThatLanesUntilItMovesBack) {
+  start_target("%eth0:7000,%eth1:7000,%eth2:7000");
+  const auto move = [&](const char* from, const char* to) {
+    for (const auto& [machine, address] : {std::pair{&*a, "10.0.0.1/24"}, {&*b, "10.0.0.2/24"}}) {
+      for (const char* card : {from, to}) machine->ip(fmt::format("address flush {}", card));
+      machine->ip(fmt::format("address add {} dev {}", address, to));
+    }
+  };
+  move("eth0", "eth2");
+  await_announcement("10.0.0.2:7000,10.0.1.2:7000");
+  await_target_log("lane 2: port_up (10.0.0.2:7000 on eth2)");
+  EXPECT_THAT(ask_target({"status"}), HasSubstr("eth0 has no address"));
+  start_origin("10.0.0.1:7000,10.0.1.1:7000");
+  await_puts_by({"eth1", "eth2"});
+
+  move("eth2", "eth0");
+  await_puts_by({"eth0", "eth1"});
+}
+
 TEST_F(Ports, ALinkLocalAddressIsTakenOnlyByALaneThatAsksForIt) {
   a->ip("address add 169.254.7.9/16 scope link dev eth1");
   const Node node = a->inside([] {
