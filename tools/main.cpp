@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cstdio>
 #include <map>
-#include <ranges>
+#include <sstream>
 #include <system_error>
 
 #include "agent.hpp"
@@ -232,11 +232,11 @@ Status check_fault(const FaultFlags& flags) {
 
 /// Only its form: a host that cannot be found is a failure, and no fault of the command line.
 Status check_peer(const std::string& peer) {
-  for (const auto each : std::views::split(peer, ',')) {
-    const std::string_view lane(each.begin(), each.end());
+  std::istringstream lanes(peer + ',');
+  for (std::string lane; std::getline(lanes, lane, ',');) {
     const std::size_t colon = lane.find_last_not_of("0123456789");
-    const bool has_port = colon != std::string_view::npos && lane[colon] == ':' &&
-                          lane.find_last_not_of('0') != colon;
+    const bool has_port =
+        colon != std::string::npos && lane[colon] == ':' && lane.find_last_not_of('0') != colon;
     if (has_port) continue;
     return fail(Errc::invalid_argument,
                 fmt::format("bad address \"{}\": expected HOST:PORT, with a port above 0", peer));

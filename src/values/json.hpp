@@ -18,6 +18,7 @@ class JsonText {
   using Member = std::pair<std::string_view, JsonText>;
 
   JsonText() : text_("null") {}
+  // NOLINTBEGIN(google-explicit-constructor): a member is written as {"key", value}.
   /// What is not UTF-8, as a peer's bytes in an error need not be, is replaced.
   JsonText(std::string_view string);
   JsonText(const std::string& string) : JsonText(std::string_view(string)) {}
@@ -26,6 +27,7 @@ class JsonText {
   JsonText(double number);
   template <std::integral Number>
   JsonText(Number number) : text_(std::to_string(number)) {}
+  // NOLINTEND(google-explicit-constructor)
 
   [[nodiscard]] static JsonText object(std::initializer_list<Member> members = {});
   [[nodiscard]] static JsonText array(std::initializer_list<JsonText> elements = {});
