@@ -42,8 +42,8 @@ FaultTable::Effects FaultTable::effects(const Path& path, std::uint64_t seen, In
     } else if (now < entry.until) {
       const Effect effect{entry.number, fault.after_bytes, fault.action,
                           fault.direction == FaultDirection::both};
-      if (fault.direction != FaultDirection::received) effects.sent.push_back(effect);
-      if (fault.direction != FaultDirection::sent) effects.received.push_back(effect);
+      if (fault.direction != FaultDirection::received) effects.sent.push_front(effect);
+      if (fault.direction != FaultDirection::sent) effects.received.push_front(effect);
       effects.changes_at = std::min(effects.changes_at, entry.until);
     }
   }

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <forward_list>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -29,8 +30,8 @@ class FaultTable {
   struct Effects {
     bool killed = false;
     // Every stall and drop: which comes first depends on what each has let pass.
-    std::vector<Effect> sent;
-    std::vector<Effect> received;
+    std::forward_list<Effect> sent;
+    std::forward_list<Effect> received;
     Instant changes_at = kNever;
   };
 

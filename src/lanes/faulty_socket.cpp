@@ -31,7 +31,7 @@ void FaultySocket::Direction::passed(std::size_t bytes) {
   for (FaultTable::Effect& effect : effects) effect.after_bytes -= bytes;
 }
 
-void FaultySocket::Direction::adopt(std::vector<FaultTable::Effect> current) {
+void FaultySocket::Direction::adopt(std::forward_list<FaultTable::Effect> current) {
   for (FaultTable::Effect& effect : current) {
     const auto known = std::ranges::find(effects, effect.fault, &FaultTable::Effect::fault);
     if (known != effects.end()) effect = *known;

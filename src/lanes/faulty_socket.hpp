@@ -6,8 +6,8 @@
 
 #include <atomic>
 #include <cstdint>
+#include <forward_list>
 #include <memory>
-#include <vector>
 
 #include "lanes/fault_table.hpp"
 #include "lanes/socket.hpp"
@@ -54,8 +54,9 @@ class FaultySocket {
 
  private:
   struct Direction {
-    std::vector<FaultTable::Effect> effects;  // Each one's `after_bytes` counts down.
-    bool severed = false;                     // It has lost bytes, and never resumes.
+    // Each one's `after_bytes` counts down. An empty list costs a connection only a pointer.
+    std::forward_list<FaultTable::Effect> effects;
+    bool severed = false;  // It has lost bytes, and never resumes.
 
     [[nodiscard]] bool faulty() const { return !effects.empty(); }
     [[nodiscard]] bool shut() const { return allowance() == 0; }
@@ -65,7 +66,7 @@ class FaultySocket {
     [[nodiscard]] std::size_t allowance() const;
     void passed(std::size_t bytes);
     /// Those that it had already keep their counts.
-    void adopt(std::vector<FaultTable::Effect> current);
+    void adopt(std::forward_list<FaultTable::Effect> current);
   };
 
   void refresh();
