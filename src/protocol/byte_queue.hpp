@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <cstring>
 #include <memory>
 #include <span>
@@ -22,7 +23,7 @@ class ByteQueue {
     if (capacity_ - end_ < count) make_room(count);
     return {storage_.get() + end_, count};
   }
-  void commit(std::size_t count) { end_ += count; }
+  void commit(std::size_t count) { end_ += static_cast<std::uint32_t>(count); }
 
   void append(Bytes more) {
     if (more.empty()) return;
@@ -42,7 +43,7 @@ class ByteQueue {
   }
 
   void consume(std::size_t count) {
-    begin_ += count;
+    begin_ += static_cast<std::uint32_t>(count);
     if (empty()) clear();
   }
   void clear() { begin_ = end_ = 0; }
@@ -56,9 +57,10 @@ class ByteQueue {
   void make_room(std::size_t count);
 
   std::unique_ptr<std::byte[]> storage_;
-  std::size_t capacity_ = 0;
-  std::size_t begin_ = 0;
-  std::size_t end_ = 0;
+  // An idle peer has fifteen of these, and none ever holds more than a few megabytes.
+  std::uint32_t capacity_ = 0;
+  std::uint32_t begin_ = 0;
+  std::uint32_t end_ = 0;
 };
 
 }  // namespace stile::protocol

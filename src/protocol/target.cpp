@@ -62,7 +62,7 @@ void Target::begin_era(const wire::Hello& hello) noexcept {
   era_ = hello.era;
   applied_.clear();  // It keeps its memory.
   applied_.insert({Sequence{0}, hello.start});
-  begun_.clear();
+  begun_.reset();
   confirmed_ = replied_ = hello.start;
   rejected_ = Sequence::none;
   rejection_ = Errc::ok;
@@ -169,8 +169,7 @@ Usage Target::usage() const {
 void Target::trim(TargetChannel& channel) {
   results_.trim();
   applied_.trim();
-  begun_.erase_below(applied_.floor());
-  begun_.trim();
+  if (begun_ && begun_->first_from(applied_.floor()) == Sequence::none) begun_.reset();
   flushes_.trim();
   channel.input.trim();
   channel.output.trim();

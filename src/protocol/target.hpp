@@ -180,7 +180,7 @@ class Target {
   Era era_ = Era::none;
   std::array<Generation, kMaxLanes> generations_{};  // The highest seen.
   SequenceSet applied_ = SequenceSet::below(Sequence::first);
-  SequenceSet begun_;  // Bulk puts of which some bytes may have been written.
+  std::unique_ptr<SequenceSet> begun_;  // Bulk puts that may be written in part, unless idle.
   Sequence confirmed_ = Sequence::first;
   Sequence replied_ = Sequence::first;  // The highest barrier. The origin has every reply below it.
   Sequence oldest_copy_ = Sequence::none;  // Of the gets that drivers are copying.

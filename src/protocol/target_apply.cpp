@@ -95,11 +95,12 @@ void Target::apply(TargetChannel& channel, const Arrival& arrival) {
 // A key can be revoked in mid-put, and the origin must not then be told that nothing was written.
 void Target::mark_begun(Range puts) {
   constexpr std::size_t kMostRuns = 256;  // Far more than lanes make. Beyond it, gaps are filled.
-  begun_.erase_below(applied_.floor());
-  if (begun_.ranges().size() >= kMostRuns) {
-    begun_.insert({begun_.ranges().begin()->begin, begun_.ranges().rbegin()->end});
+  if (!begun_) begun_ = std::make_unique<SequenceSet>();
+  begun_->erase_below(applied_.floor());
+  if (begun_->ranges().size() >= kMostRuns) {
+    begun_->insert({begun_->ranges().begin()->begin, begun_->ranges().rbegin()->end});
   }
-  begun_.insert(puts);
+  begun_->insert(puts);
 }
 
 void Target::mark_applied(const Arrival& arrival) {

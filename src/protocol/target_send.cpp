@@ -115,7 +115,8 @@ void Target::compose_ack(TargetChannel& channel, Instant now) {
 
 std::uint32_t Target::first_written() const {
   if (rejected_ == Sequence::none) return 0;
-  const Sequence first = std::min(applied_.first_from(rejected_), begun_.first_from(rejected_));
+  const Sequence first = std::min(applied_.first_from(rejected_),
+                                  begun_ ? begun_->first_from(rejected_) : Sequence::none);
   return first == Sequence::none ? 0 : static_cast<std::uint32_t>(first - rejected_) + 1;
 }
 
