@@ -12,7 +12,6 @@
 #include <mutex>
 #include <new>
 #include <string>
-#include <thread>
 
 namespace stile::tools {
 namespace {
@@ -50,11 +49,12 @@ class LogQueue final : public spdlog::sinks::base_sink<std::mutex> {
     }
   }
 
-  void close() {
+  /// False if the writer is stuck.
+  [[nodiscard]] bool close() {
     std::unique_lock lock(mutex_);
     closed_ = true;
     changed_.notify_all();
-    changed_.wait_for(lock, kLastLines, [&] { return lines_.empty(); });
+    return changed_.wait_for(lock, kLastLines, [&] { return lines_.empty(); });
   }
 
  private:
@@ -90,12 +90,16 @@ AgentLog::AgentLog(std::optional<LogLevel> level) : queue_(std::make_shared<LogQ
   constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn};
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("stile", queue_));
   spdlog::set_level(level ? kLevels.at(static_cast<std::size_t>(*level)) : spdlog::level::off);
-  // It may never return from a write, so it keeps the queue alive and nobody joins it.
-  std::thread([queue = queue_] { queue->write_until_closed(); }).detach();
+  // It may never return from a write, so it keeps the queue alive.
+  writer_ = std::thread([queue = queue_] { queue->write_until_closed(); });
 }
 
 AgentLog::~AgentLog() {
-  queue_->close();
+  if (queue_->close()) {
+    writer_.join();
+  } else {
+    writer_.detach();
+  }
 }
 
 }  // namespace stile::tools

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <thread>
 
 #include "stile/lane_log.hpp"
 
@@ -23,6 +24,7 @@ class AgentLog {
 
  private:
   const std::shared_ptr<LogQueue> queue_;
+  std::thread writer_;
 };
 
 }  // namespace stile::tools

@@ -12,7 +12,7 @@ Destroying a `LaneLog` also waited for ever for standard error, and so did the r
 blocked.
 
 **Fix.** All of the agent's lines go to a queue of 1,024 that drops and counts (tools/agent_log.cpp). Its writer gets 2 s at the
-end and is never joined. The wait for standard output ends on a signal to stop. A `LaneLog` that writes to standard error waits
+end and is then left behind. The wait for standard output ends on a signal to stop. A `LaneLog` that writes to standard error waits
 for room first, and for 2 s at most once it is being destroyed. A sink of the application's is still waited for, since it may use
 the application's objects.
 
