@@ -17,6 +17,10 @@ constexpr Duration kTimeToFindALane = 600ms;
 constexpr Duration kTimeToFailOver = 1s;
 /// What a target says later than this after it last heard anything, it says unasked.
 constexpr Duration kLongestTimeToAnswer = 250ms;
+/// Bytes that are older than this when they are read are old news.
+constexpr Duration kLongestWayBack = 300ms;
+/// A handshake that is under way at the deadline may be waited for.
+constexpr Duration kLongestOvertime = 250ms;
 /// A lane that passes only small packets answers probes, and is trusted for this long.
 constexpr Duration kTimeToDistrust = 2s;
 
@@ -57,11 +61,29 @@ void DeadlineChecker::work_began_to_wait() {
   perhaps_answered();
 }
 
-void DeadlineChecker::answered(Instant at) {
-  if (is_unasked(at)) return;
-  answered_at_ = std::max(answered_at_, at);
-  not_before_ = answered_at_ + kDeadline;
-  perhaps_answered();
+void DeadlineChecker::asked() {
+  excuse_delay_in_asking();
+  asked_ = true;
+}
+
+void DeadlineChecker::excuse_delay_in_asking() {
+  if (!asked_) not_after_ = std::max(not_after_, clock_.now() + kDeadline);
+}
+
+void DeadlineChecker::heard(const Arrival& arrival) {
+  if (is_unasked(arrival.at) && !arrival.progress) return;
+  answered_at_ = std::max(answered_at_, arrival.at);
+  // The least that they prove.
+  Instant heard_us_at = arrival.progress ? arrival.at : arrival.earlier_at;
+  if (arrival.probed_at != kNever) heard_us_at = std::max(heard_us_at, arrival.probed_at);
+  not_before_ = std::max(not_before_, heard_us_at + kDeadline);
+
+  // And the most. The origin may have no way to tell the age of an answer to a recent probe.
+  const Instant latest = std::max(arrival.written_at, arrival.earlier_at) + kLongestWayBack;
+  const bool recent_probe =
+      arrival.probed_at != kNever && arrival.probed_at + kDeadline + kLongestWayBack >= not_before_;
+  if (arrival.progress || recent_probe || latest >= arrival.at) return perhaps_answered();
+  not_after_ = std::max(not_after_, latest + kDeadline);
 }
 
 // A target that has gone deaf may still have much to answer, but it does so without a pause.
@@ -72,6 +94,11 @@ bool DeadlineChecker::is_unasked(Instant at) const {
 
 void DeadlineChecker::perhaps_answered() {
   not_after_ = clock_.now() + kDeadline;
+  asked_ = false;
+}
+
+void DeadlineChecker::greeted() {
+  greeted_at_ = clock_.now();
 }
 
 void DeadlineChecker::paused(Duration span) {
@@ -83,7 +110,9 @@ void DeadlineChecker::paused(Duration span) {
 
 void DeadlineChecker::still_waiting(Duration late) {
   not_after_ += late;
-  world_.require(clock_.now() <= not_after_, Checker::deadline, "peer_failed is {} ms overdue",
+  const bool in_handshake = clock_.now() <= greeted_at_ + kLongestOvertime;
+  world_.require(clock_.now() <= not_after_ + (in_handshake ? kLongestOvertime : 0ms),
+                 Checker::deadline, "peer_failed is {} ms overdue",
                  (clock_.now() - not_after_) / 1ms);
 }
 

@@ -17,11 +17,21 @@ class DeadlineChecker {
   void told_of(std::size_t lanes);
 
   void work_began_to_wait();
-  /// Bytes came on a connection that had been welcomed, `at` a time by that clock. They
-  /// count unless the target is known to have sent them unasked.
-  void answered(Instant at);
+  /// A connection that is up has been offered bytes.
+  void asked();
+  /// Bytes came on a connection that had been welcomed. Times are by the origin's clock.
+  struct Arrival {
+    Instant at;
+    Instant written_at;
+    Instant earlier_at;  ///< When it last brought any, before this burst.
+    Instant probed_at;   ///< If they answer a probe, and else never.
+    bool progress = false;
+  };
+  void heard(const Arrival& arrival);
   /// The target said that it is busy, which may count as an answer and need not.
   void perhaps_answered();
+  /// The target has spoken in a handshake.
+  void greeted();
   /// The origin's process is being stopped for this long.
   void paused(Duration span);
 
@@ -35,6 +45,7 @@ class DeadlineChecker {
 
  private:
   [[nodiscard]] bool is_unasked(Instant at) const;
+  void excuse_delay_in_asking();
   [[nodiscard]] Duration longest_sound_spell(std::size_t lane, Instant since) const;
 
   World& world_;
@@ -44,6 +55,8 @@ class DeadlineChecker {
   Instant answered_at_{};
   Instant not_before_{};
   Instant not_after_{};
+  Instant greeted_at_{};
+  bool asked_ = false;
 };
 
 }  // namespace stile::sim

@@ -71,6 +71,7 @@ bool Socket::writable() const {
 void Socket::write(Bytes bytes) {
   peer_.bytes_.insert(peer_.bytes_.end(), bytes.begin(), bytes.end());
   peer_.sent_ += bytes.size();
+  if (side_ == Side::target) peer_.writes_.push({world_.now(), peer_.sent_});
   if (flow_) return peer_.flow_->write(bytes.size());
   peer_.send_here(Packet::Kind::data, peer_.sent_);
 }
@@ -79,6 +80,11 @@ void Socket::read(MutableBytes into) {
   std::memcpy(into.data(), bytes_.data() + bytes_.size() - (sent_ - consumed_), into.size());
   consumed_ += into.size();
   if (consumed_ == sent_) bytes_.clear();
+  for (std::uint64_t passed = 0; !writes_.empty() && passed < consumed_;) {
+    last_read_written_at_ = writes_.front().at;
+    passed = writes_.front().end;
+    if (passed <= consumed_) writes_.pop();
+  }
   if (flow_) return flow_->allow(consumed_ + world_.scenario.socket_bytes);
   if (peer_.task_ != nullptr) peer_.task_->notify();
 }

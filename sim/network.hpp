@@ -46,6 +46,8 @@ class Socket final : public Actor, Flow::Ends {
   void write(Bytes bytes);
   [[nodiscard]] std::size_t unread_bytes() const { return arrived_ - consumed_; }
   void read(MutableBytes into);
+  /// When the peer wrote the last byte that has been read here.
+  [[nodiscard]] Instant last_read_written_at() const { return last_read_written_at_; }
   /// What we have written may still arrive, or not; and the peer may never hear of it.
   void close();
   /// All that this end has to say is that it does not know the origin.
@@ -70,6 +72,11 @@ class Socket final : public Actor, Flow::Ends {
     enum class Kind : std::uint8_t { greeting, data, end } kind{};
     Instant at;
     std::uint64_t end = 0;  // In the stream.
+  };
+
+  struct Write {
+    Instant at;
+    std::uint64_t end = 0;
   };
 
   void act() override;
@@ -98,6 +105,8 @@ class Socket final : public Actor, Flow::Ends {
   std::uint64_t arrived_ = 0;
   std::uint64_t withheld_ = 0;  // What will have arrived once the stall is over.
   std::uint64_t consumed_ = 0;
+  protocol::Ring<Write> writes_;  // Only towards the origin, and not yet read to their ends.
+  Instant last_read_written_at_{};
   std::unique_ptr<Flow> flow_;
   protocol::Ring<Packet> packets_;
   Instant stalled_until_{};

@@ -9,6 +9,9 @@ namespace stile::sim {
 
 using protocol::raw;
 
+/// Bytes that come within this time may all be of one retransmission.
+constexpr Duration kBurst = 100ms;
+
 template <typename Call>
 bool OriginNode::attempt(Call call) {
   if (shortage_.spares(call)) return true;
@@ -59,6 +62,8 @@ class OriginNode::Outbound final : public Task {
       if (socket_->established()) {
         std::span<const Bytes> slices;
         origin_.set_spare_threads(world_.spare_threads());
+        if (channel_.state == protocol::OriginChannel::State::dialling)
+          node_.deadline_checker_.greeted();
         const bool composed =
             node_.attempt([&] { slices = origin_.begin_write(channel_, node_.clock_.now()); });
         must_read = !channel_.is_up() || channel_.is_suspect();
@@ -101,7 +106,8 @@ class OriginNode::Outbound final : public Task {
             }
           }
           co_await preemption();
-          take_frames([&] { origin_.end_copy(channel_, node_.clock_.now()); });
+          const Instant now = node_.clock_.now();
+          take_frames(true, now, [&] { origin_.end_copy(channel_, now); });
         }
         again |= read.complete();
         greeted_ = true;
@@ -154,6 +160,7 @@ class OriginNode::Outbound final : public Task {
     } else {
       trace("has written {}", count);
     }
+    if (channel_.is_up()) node_.deadline_checker_.asked();
     node_.attempt([&] { origin_.end_write(channel_, count, returned_at); });
     node_.follow_up();
   }
@@ -167,8 +174,13 @@ class OriginNode::Outbound final : public Task {
     if (count > 0) trace("has read {}", count);
     // The handshake's last message comes just before the welcome.
     if (count > 0 && !std::exchange(met_, true) && !channel_.is_closed()) node_.learn_lanes();
-    if (count > 0 && channel_.is_up()) node_.deadline_checker_.answered(returned_at);
-    take_frames([&] { origin_.end_read(channel_, count, returned_at); });
+    if (count > 0) note_arrival(returned_at);
+    take_frames(count > 0, returned_at, [&] { origin_.end_read(channel_, count, returned_at); });
+  }
+
+  void note_arrival(Instant at) {
+    if (!channel_.is_up()) burst_at_ = earlier_burst_at_ = at;
+    if (at - burst_at_ >= kBurst) earlier_burst_at_ = std::exchange(burst_at_, at);
   }
 
   void land(Transfer<Bytes>& landing, const protocol::Copy& copy) {
@@ -179,11 +191,21 @@ class OriginNode::Outbound final : public Task {
   }
 
   template <typename Call>
-  void take_frames(Call call) {
+  void take_frames(bool any, Instant at, Call call) {
+    const protocol::Sequence floor = origin_.floor();
+    const Instant probed_at = channel_.probe_composed_at;
     const bool was_closed = channel_.is_closed();
     const bool was_up = channel_.is_up();
     const bool was_silent = channel_.is_silent();
     ran_out_ = !node_.attempt(call);
+    if (const bool progress = origin_.floor() > floor; any && (was_up || progress)) {
+      node_.deadline_checker_.heard(
+          {.at = at,
+           .written_at = node_.clock_.at(socket_->last_read_written_at()),
+           .earlier_at = earlier_burst_at_,
+           .probed_at = channel_.probe_composed_at == kNever ? probed_at : kNever,
+           .progress = progress});
+    }
     if (channel_.is_silent() && !was_silent) trace("is silenced");
     if (channel_.is_closed() && !was_closed && !origin_.failure()) {
       // An extra stream is closed as soon as it is spent or silent.
@@ -220,6 +242,8 @@ class OriginNode::Outbound final : public Task {
   protocol::OriginChannel& channel_;
   Socket* socket_ = nullptr;
   const Task* far_end_ = nullptr;
+  Instant burst_at_{};
+  Instant earlier_burst_at_{};
   bool greeted_ = false;
   bool met_ = false;
   bool blocked_ = false;

@@ -88,7 +88,7 @@ std::size_t Link::checked(Transfer transfer) {
 Interest Link::interest(Interest wanted) const {
   const bool speaking = handshake_ && !handshake_->output().empty();
   if (!admitted()) wanted.readable = !speaking;
-  wanted.writable = speaking || (wanted.writable && may_send());
+  wanted.writable |= speaking;
   return stream_.filter(wanted);
 }
 

@@ -30,6 +30,7 @@ bool OutboundConnection::dial() {
     const auto origin = access();
     if (channel_.is_closed()) return false;
     sought = origin.peer().sought(channel_.lane);
+    connecting_ = channel_.is_rival;
     origin.pair(*own);
     const ports::Partner partner = origin.partner(channel_.lane);
     if (!partner) {
@@ -112,6 +113,11 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
     set_lane(link_->stream().path().lane);
     turn.move = channel_.is_extra() ? Move::out : Move::home;
   }
+  if (connecting_ && (events != 0 || link_->may_write())) {
+    connecting_ = false;
+    const auto origin = access();
+    protocol::Origin::handle_connected(channel_, clock_now());
+  }
   if (const auto answerer = link_->take_answerer()) meet(*answerer);
   const Instant until = clock_now() + kLongTurn;
   for (int round = 0; round < kRoundsPerTurn; ++round) {
@@ -125,7 +131,7 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
     turn.again = wrote == Step::all || got == Step::all || woken_;
     if (!turn.again || turn.bulk_bytes > 0 || clock_now() >= until) break;
   }
-  turn.interest = {.readable = true, .writable = blocked_};
+  turn.interest = {.readable = true, .writable = blocked_ || connecting_};
   return turn;
 }
 

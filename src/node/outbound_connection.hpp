@@ -45,7 +45,8 @@ class OutboundConnection final : public Connection {
   bool on_trial_ = false;  // It is bound to a card that its answers may not come in by.
   bool woken_ = false;     // By our own call into the protocol.
   bool blocked_ = false;
-  bool sound_ = false;  // The protocol needs no read of it that finds nothing.
+  bool connecting_ = false;  // The protocol is to be told when TCP has connected.
+  bool sound_ = false;       // The protocol needs no read of it that finds nothing.
 };
 
 }  // namespace stile::node

@@ -79,6 +79,7 @@ void Origin::hang_up_all() {
   streams_.set_backlog(false, {});
   dialer_.forget_failures();
   detector_.forget_clock();
+  clock_.forget_target();
 }
 
 // The one way in which an era ends badly. Hanging up matters: a lane may be half
@@ -96,7 +97,8 @@ void Origin::handle_issued(Instant now) {
   fence_timer_.start(now);
   fence_timer_.stop_below(queue_.floor(), now);
   if (queue_.waiting() && deadline_ == kNever) {
-    progress_at_ = answered_at_ = now;
+    progress_at_ = now;
+    clock_.restart(now);
     pace_ = Rate(0);
     detector_.handle_progress();
     tend_lanes(now);
@@ -135,26 +137,46 @@ void Origin::handle_timeout(Instant now, Duration worked,
   if (away > kLapse || starved) {
     // We were not listening, which is not the peer's fault.
     STILE_RARE("origin: was itself paused");
-    answered_at_ = std::min(now, answered_at_ + away);
+    clock_.excuse(away, now);
     progress_at_ = std::min(now, progress_at_ + away);
   }
+  excuse_delay_in_asking(now);
   // On a busy node the timer, and a rival's handshake, overtake the task that would read an answer.
+  bool unread = false;
   for (const auto& channel : paths_.channels()) {
     if (has_unread_bytes == nullptr || !channel->is_up()) continue;
     const Instant quiet_since =
-        std::min(answered_at_, std::max(channel->probe_wanted_at, channel->heard_at));
-    if (now - quiet_since >= kLapse && has_unread_bytes(*channel)) handle_activity(*channel, now);
+        std::min(clock_.since(), std::max(channel->probe_wanted_at, channel->heard_at));
+    if (now - quiet_since < kLapse || !has_unread_bytes(*channel)) continue;
+    handle_activity(*channel, now);
+    unread = true;
   }
-  if (now - answered_at_ >= kPeerDeadline || now - progress_at_ >= kProgressDeadline) {
-    STILE_RARE_IF(now - answered_at_ < kPeerDeadline, "origin: answers but no progress");
+  const bool unanswered = now >= clock_.expires_at() && !unread;
+  if (unanswered || now - progress_at_ >= kProgressDeadline) {
+    STILE_RARE_IF(!unanswered, "origin: answers but no progress");
     fail({.code = Errc::peer_failed}, Errc::peer_failed);
   } else {
-    dialer_.observe_timer(late, answered_at_ + kPeerDeadline - now);
+    STILE_RARE_IF(now >= clock_.due_at(), "origin: a handshake is waited for");
+    dialer_.observe_timer(late, clock_.due_at() - now);
     if (now - progress_at_ >= detector_.probe_timeout()) paths_.probe_all(now);
     tend_lanes(now);
     set_deadline(now);
   }
   follow_up();
+}
+
+// While a lane works and has been asked nothing, the silence is of our own making.
+void Origin::excuse_delay_in_asking(Instant now) {
+  if (!clock_.is_yet_to_ask() || now - clock_.since() <= kLapse) return;
+  const auto is_asked = [](const Path& path) {
+    return path.works() && (path.current->blocked || path.current->owed_since() != kNever);
+  };
+  if (std::ranges::none_of(paths_.lanes(), &Path::works) ||
+      std::ranges::any_of(paths_.all(), is_asked)) {
+    return clock_.handle_asked();
+  }
+  STILE_RARE("origin: is itself slow to ask");
+  clock_.excuse_delay_in_asking(now);
 }
 
 void Origin::tend_lanes(Instant now) {
@@ -172,7 +194,9 @@ void Origin::set_deadline(Instant now) {
   // The longer nothing has moved, the less a millisecond matters.
   const Duration wait =
       stuck_for < timeout ? timeout - stuck_for : std::max(tuning_.probe_after, stuck_for / 4);
-  deadline_ = std::min(now + std::min(wait, kSlowestTick), answered_at_ + kPeerDeadline);
+  deadline_ = now + std::min(wait, kSlowestTick);
+  // If it has expired, there are bytes to be read first.
+  if (clock_.expires_at() > now) deadline_ = std::min(deadline_, clock_.expires_at());
 }
 
 void Origin::follow_up(OriginChannel* running) {
@@ -200,7 +224,7 @@ void Origin::disconnect() {
 }
 
 Usage Origin::usage() const {
-  Usage usage{.used_at = idle() ? answered_at_ : kNever};
+  Usage usage{.used_at = idle() ? clock_.since() : kNever};
   for (const auto& channel : paths_.channels()) usage.connections += channel->is_closed() ? 0 : 1;
   return usage;
 }

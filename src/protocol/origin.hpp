@@ -27,6 +27,7 @@
 #include "protocol/multipath/slow_lane_alarm.hpp"
 #include "protocol/multipath/striper.hpp"
 #include "protocol/origin_channel.hpp"
+#include "protocol/peer_clock.hpp"
 #include "protocol/tuning.hpp"
 #include "protocol/usage.hpp"
 #include "protocol/wire.hpp"
@@ -61,6 +62,9 @@ class Origin {
   /// In place of issue() or flush(), once it has failed and is idle. Returns the outcome.
   [[nodiscard]] Errc pass_over(const Request* request) { return queue_.pass_over(request); }
   void handle_issued(Instant now);
+
+  /// TCP has connected. It need only be said of a rival.
+  static void handle_connected(OriginChannel& channel, Instant now) { channel.connected_at = now; }
 
   /// What to write next, or nothing. If something, end_write() must follow, with
   /// how much the socket took. Having been given less than all, the driver asks
@@ -103,6 +107,8 @@ class Origin {
   [[nodiscard]] std::vector<Completion>& completions() { return completions_; }
   /// Requests, flushes and resets that have completed, ever.
   [[nodiscard]] std::uint64_t retired() const { return queue_.retired(); }
+  /// All before it has been applied, or has failed. Progress is a rise in this.
+  [[nodiscard]] Sequence floor() const { return queue_.floor(); }
   [[nodiscard]] const std::optional<Failure>& failure() const { return failure_; }
 
   /// More waits to be sent than a lane takes at once.
@@ -119,7 +125,7 @@ class Origin {
   /// Work waits, and there is no lane or no answer. The timer then decides when to dial
   /// again, and its lateness has to show how long the handshakes are being kept waiting.
   [[nodiscard]] bool is_in_doubt(Instant now) const {
-    return queue_.waiting() && (now - answered_at_ >= kLapse || !paths_.any_up());
+    return queue_.waiting() && (now - clock_.since() >= kLapse || !paths_.any_up());
   }
   /// Work has waited so long that what comes next may be a failover.
   [[nodiscard]] bool is_overdue(Instant now) const {
@@ -153,6 +159,7 @@ class Origin {
   void fail(const Failure& failure, Errc rest);
   void hang_up_all();
   void tend_lanes(Instant now);
+  void excuse_delay_in_asking(Instant now);
   void follow_up(OriginChannel* running = nullptr);
   void make_room_for_completion(bool tagged);
   void retire();
@@ -186,7 +193,7 @@ class Origin {
   [[nodiscard]] std::size_t flight_bytes() const;
   void follow_backlog(Instant now);
   void compose(OriginChannel& channel, Instant now);
-  void compose_hello(OriginChannel& channel);
+  void compose_hello(OriginChannel& channel, Instant now);
   void compose_bundle(OriginChannel& channel, Instant now);
   void append_operation(OriginChannel& channel, Sequence sequence);
   void launch(OriginChannel& channel, const Flight& flight, std::size_t payload_bytes);
@@ -239,7 +246,7 @@ class Origin {
 
   // Both start when work begins to wait.
   Instant progress_at_{};
-  Instant answered_at_{};
+  PeerClock clock_;
   Duration usually_away_{};  // When our timer was due.
   Instant deadline_ = kNever;
 };

@@ -9,6 +9,7 @@
 #include "protocol/byte_queue.hpp"
 #include "protocol/copy.hpp"
 #include "protocol/ids.hpp"
+#include "protocol/peer_clock.hpp"
 #include "protocol/ring.hpp"
 #include "stile/snapshot.hpp"
 #include "values/time.hpp"
@@ -34,8 +35,8 @@ struct Flight {
   [[nodiscard]] Direction direction() const { return pulls() ? Direction::in : Direction::out; }
 };
 
-/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent` and `copies`, and own
-/// `route` and `driver`. The rest is the protocol's.
+/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `is_rival` and
+/// `copies`, and own `route` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -64,17 +65,20 @@ struct OriginChannel {
   std::uint8_t stream = 0;  ///< Zero for the lane's own. Extra ones are numbered across all lanes.
   Generation generation{};
   State state = State::dialling;
-  bool spare = false;   ///< Its lane has failed and another works, so dialling it can wait.
-  bool urgent = false;  ///< No lane has been heard from lately, so the deadline may hang on it.
+  bool spare = false;     ///< Its lane has failed and another works, so dialling it can wait.
+  bool urgent = false;    ///< No lane has been heard from lately, so the deadline may hang on it.
+  bool is_rival = false;  ///< When it was dialled. It is then timed step by step.
   /// The same for connections that are known to cross the same links. Zero if nothing is known.
   std::uint32_t route = 0;
   void* driver = nullptr;
 
   // Health.
   Instant dialled_at{};
+  Instant connected_at{};  ///< When TCP had, if the driver has said.
   Instant greeted_at = kNever;
   Duration handshake{};  ///< From dialling to the welcome.
   Instant heard_at{};
+  PeerClock::Arrivals arrivals;
   Instant advanced_at{};        ///< When the target last had bytes from it, or sent it a reply.
   Instant drained_at{};         ///< When its socket, having been full, last took more.
   Instant kept_pace_at{};       ///< Until when its deliveries have kept up with its siblings'.
@@ -114,6 +118,8 @@ struct OriginChannel {
   std::uint32_t read_bytes = 0;  ///< How much the last read asked for.
   bool lending = false;          ///< The driver need not copy the payloads, the last of the slices.
   bool reissuing = false;        ///< They have been sent before.
+
+  std::uint8_t lone_bytes = 0;  ///< So many of `output` are a probe that has a write to itself.
 
   bool wakeup_queued = false;
 

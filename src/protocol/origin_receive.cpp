@@ -31,9 +31,8 @@ void Origin::handle_activity(OriginChannel& channel, Instant now) {
   STILE_RARE_IF(channel.is_suspect(), "origin: a suspect is cleared");
   channel.clear_suspicion();
   channel.heard_at = now;
-  // The target writes only when it has just read something of ours, so any byte is an answer. A
-  // welcome is not: a path can pass handshakes and nothing else.
-  if (channel.is_up()) answered_at_ = std::max(answered_at_, now);
+  // A welcome is no answer: a path can pass handshakes and nothing else.
+  if (channel.is_up()) clock_.handle_bytes(channel.arrivals, now);
   channel.answered = channel.is_up();
 }
 
@@ -136,11 +135,12 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   if (const OriginChannel* old = paths_.other(channel); old != nullptr && old->is_up() && !busy) {
     cautious_until_ = unsent_;
   }
+  channel.arrivals = {.latest = now, .earlier = now};
   dialer_.handle_welcome(channel, welcome->verdict, now);
   // The deadline may be near, and a probe ahead of the work is answered sooner than the work.
-  if (now - answered_at_ >= kLapse && queue_.waiting()) paths_.probe_all(now);
+  if (now - clock_.since() >= kLapse && queue_.waiting()) paths_.probe_all(now);
   // A target that is still working through our bytes is alive.
-  if (channel.is_closed() && busy) answered_at_ = std::max(answered_at_, now);
+  if (channel.is_closed() && busy) clock_.restart(now);
   return true;
 }
 
@@ -175,6 +175,8 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
                       .answers_probe = ack.answers_probe != 0};
   if (!wire::take(body, report.clock) || report.clock < Duration::zero()) return false;
   std::memcpy(entries.data(), body.data(), body.size());
+  clock_.handle_report(report.clock, report.answers_probe ? channel.probe_composed_at : kNever,
+                       now);
   detector_.handle_report(report, channel, now);
   if (report.answers_probe) dialer_.choose_carriers(now);
   begin_trials(paths_, tuning_, Direction::out, now);
@@ -250,7 +252,9 @@ void Origin::settle(Instant now) {
       // A reissue may have been settled by an original that was given up too soon.
       if (!flight.reissue) newest = flight;
     }
-    if (newest) detector_.handle_settled(*channel, *newest, now);
+    if (!newest) continue;
+    detector_.handle_settled(*channel, *newest, now);
+    dialer_.handle_delivered(*channel, *newest);
   }
   if (progress && now > progress_at_) {
     // Acknowledgements come in bursts, so the pace is taken over several windows.
@@ -259,7 +263,10 @@ void Origin::settle(Instant now) {
     streams_.observe_progress(settled_bytes, now);
     detector_.handle_progress();
   }
-  if (progress) follow_backlog(now);
+  if (progress) {
+    clock_.restart(now);
+    follow_backlog(now);
+  }
   streams_.close_spent();
   // What was issued before a rejected operation still gets its true outcome.
   if (queue_.floor() == rejected_) {

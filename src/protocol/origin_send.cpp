@@ -153,13 +153,14 @@ void Origin::invite_lanes(OriginChannel* running) {
 }
 
 bool Origin::has_more_to_write(const OriginChannel& channel) const {
-  return channel.invited || channel.owes_probe();
+  return channel.invited || channel.owes_probe() || channel.in_mid_frame();
 }
 
 std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) {
   channel.slices.clear();
   if (channel.is_suspect()) channel.standing = OriginChannel::Standing::rewritten;
   if (channel.is_closed()) return {};
+  if (channel.is_up() && queue_.waiting()) excuse_delay_in_asking(now);
   if (!channel.in_mid_frame()) compose(channel, now);
   // Round trips are timed from here. After the write the thread may have been kept
   // from its clock until the answer was back, and the shortest is never forgotten.
@@ -168,6 +169,10 @@ std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) 
     channel.flights.back().composed_at = std::min(channel.flights.back().composed_at, now);
   }
 
+  if (channel.lone_bytes > 0) {
+    channel.slices.push_back(channel.output.bytes().first(channel.lone_bytes));
+    return channel.slices;
+  }
   if (!channel.output.empty()) channel.slices.push_back(channel.output.bytes());
   for (auto at = channel.payloads.head(); at != channel.payloads.tail(); ++at) {
     const auto& [sequence, unsent] = channel.payloads[at];
@@ -190,12 +195,16 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
     channel.drained_at = now;
     channel.clear_suspicion();
   }
+  if (channel.is_up()) clock_.handle_asked();
   if (channel.is_up() && count > 0) {
     channel.written_bytes += count;
     channel.written_at = now;
   }
   const std::size_t of_output = std::min(count, channel.output.size());
   channel.output.consume(of_output);
+  const bool took_the_probe = channel.lone_bytes > 0 && of_output == channel.lone_bytes;
+  channel.lone_bytes -=
+      static_cast<std::uint8_t>(std::min<std::size_t>(of_output, channel.lone_bytes));
   for (count -= of_output; count > 0;) {
     Bytes& unsent = channel.payloads.front().unsent;
     const std::size_t taken = std::min(count, unsent.size());
@@ -203,7 +212,7 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
     count -= taken;
     if (unsent.empty()) channel.payloads.pop();
   }
-  channel.blocked = channel.in_mid_frame();
+  channel.blocked = channel.in_mid_frame() && !took_the_probe;
 
   // Stamped now and not when composed: until the socket has been offered the
   // bytes, any delay is ours and not the lane's.
@@ -212,18 +221,21 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
   if (!channel.flights.empty()) {
     Flight& flight = channel.flights.back();
     flight.sent_at = std::min(flight.sent_at, now);
-    if (!channel.blocked) flight.written_at = std::min(flight.written_at, now);
+    if (!channel.in_mid_frame()) flight.written_at = std::min(flight.written_at, now);
   }
   follow_up(&channel);
 }
 
 void Origin::compose(OriginChannel& channel, Instant now) {
-  if (channel.state == OriginChannel::State::dialling) compose_hello(channel);
+  if (channel.state == OriginChannel::State::dialling) compose_hello(channel, now);
   if (!channel.is_up()) return;
   if (channel.owes_probe()) {
     channel.probe_composed_at = now;
     wire::append_frame(channel.output, wire::FrameType::probe, wire::Probe{queue_.floor()});
     ++counters_.control_frames;
+    // The deadline may hang on it, and a full queue lets in small packets where it drops large
+    // ones.
+    if (!channel.answered) channel.lone_bytes = static_cast<std::uint8_t>(channel.output.size());
   }
   const bool invited = channel.invited;
   if (invited) compose_bundle(channel, now);
@@ -234,7 +246,9 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   }
 }
 
-void Origin::compose_hello(OriginChannel& channel) {
+void Origin::compose_hello(OriginChannel& channel, Instant now) {
+  // The peer has spoken. The welcome and an answer take about as long again as that took.
+  clock_.expect_answer(now + std::min(2 * (now - channel.dialled_at), kLongestOvertime));
   const OriginChannel* other = paths_.other(channel);
   wire::append_frame(channel.output, wire::FrameType::hello,
                      wire::Hello{.endpoint = id_,
@@ -283,7 +297,7 @@ Origin::Stripe Origin::plan_stripe(Range run) const {
 PathSet::Mask Origin::able_to_take(Sequence next) const {
   const PathSet::Mask able =
       paths_.carriers_that([&](const Path& each) { return may_leave(next, *each.current); });
-  if (next < unsent_) return paths_.least_lately_hedged(able, progress_at_);
+  if (next < unsent_) return paths_.least_lately_tried(able, progress_at_);
   const PathSet::Mask needed = able & ~striper().redundant(paths_[last_lane_]);
   return needed.any() ? needed : able;
 }
@@ -365,8 +379,8 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   channel.reissuing = reissue;
   // Pages that wait in a queue may be hedged, and changed by the caller, which costs the
   // connection.
-  channel.lending =
-      stripe_.lend && !reissue && (lending_ == Lending::all || !paths_[channel][way_].queues());
+  channel.lending = stripe_.lend && !reissue && channel.lone_bytes == 0 &&
+                    (lending_ == Lending::all || !paths_[channel][way_].queues());
   const Sequence limit = stripe_.range.empty() ? run.end : stripe_.range.end;
   STILE_RARE_IF(reissue && paths_[channel.lane].fallback, "origin: reissue on the fallback");
   const std::size_t frame_at = channel.output.size();

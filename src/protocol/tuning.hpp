@@ -16,6 +16,10 @@ using namespace std::chrono_literals;
 
 /// Promise 6.
 inline constexpr Duration kPeerDeadline = 2s;
+/// An answer that is older than this on arrival has been held up, and the rest of its age counts.
+inline constexpr Duration kLongestWayBack = 200ms;
+/// The most that a handshake in which the peer has spoken is waited for, beyond the deadline.
+inline constexpr Duration kLongestOvertime = 250ms;
 /// Probes can pass where data cannot, as on a path with a broken MTU.
 inline constexpr Duration kProgressDeadline = 30s;
 /// Whatever is running stirs within this time. A timer that is later means that we were stopped,

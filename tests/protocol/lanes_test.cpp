@@ -288,7 +288,7 @@ TEST_F(Stuck, AnAnswerThatWaitsInOurOwnSocketIsAnAnswer) {
   now = origin.deadline() + 2ms;
   origin.handle_timeout(now, {},
                         [](const OriginChannel& channel) { return raw(channel.lane) == 2; });
-  run();
+  tell(suspect, forge::report(3_s, {0, 0, 0}));
   advance(1s);
   EXPECT_THAT(outcomes(), IsEmpty());
 }
@@ -300,10 +300,13 @@ TEST_F(Stuck, TheBytesOfAHandshakeAreNot) {
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
 }
 
-TEST_F(Stuck, PartOfAChunkIsAnAnswer) {
-  advance(1s);
-  suspect.trickled = true;
-  run(&suspect);
+TEST_F(Stuck, PartsOfAChunkThatKeepComingAreAnAnswer) {
+  advance(1s - 2 * kLapse);
+  for (int part = 0; part < 2; ++part) {
+    advance(kLapse);
+    suspect.trickled = true;
+    run(&suspect);
+  }
   advance(2s - 100us);
   EXPECT_THAT(outcomes(), IsEmpty());
   advance(100us);

@@ -133,10 +133,11 @@ void OriginRig::run(OriginEnd* first) {
 
 // True if the socket took all that there was.
 bool OriginRig::write(OriginEnd& end) {
-  if (!challenged && end.channel->state == OriginChannel::State::dialling) return false;
+  if (!challenged && !end.challenged && end.channel->state == OriginChannel::State::dialling)
+    return false;
   const auto slices = origin.begin_write(*end.channel, now);
   if (slices.empty()) return false;
-  const std::size_t offered = total_size(slices);
+  const std::size_t offered = end.writes.emplace_back(total_size(slices));
   std::size_t count = 0;
   for (const Bytes slice : slices) count += take_in(end, slice);
   origin.end_write(*end.channel, count, now);

@@ -17,9 +17,10 @@ Instant mute_since(const OriginChannel& channel) {
   return std::max({asked_at, channel.heard_at, channel.advanced_at});
 }
 
-/// When it was dialled, or else said hello.
+/// When it was dialled, connected or said hello. Each step is a round trip from the next.
 Instant last_step(const OriginChannel& rival) {
-  return rival.state == State::dialling ? rival.dialled_at : rival.greeted_at;
+  if (rival.state != State::dialling) return rival.greeted_at;
+  return std::max(rival.dialled_at, rival.connected_at);
 }
 
 /// Behind queues, which make round trips long, TCP is most likely about to retransmit. A lane whose
@@ -67,8 +68,7 @@ void Dialer::tend(Instant now, Instant waiting_since, Duration probe_timeout) {
   for (Path& lane : paths_.lanes()) {
     if (!lane.fallback) tend_lane(lane, now);
   }
-  // Fabric lanes can answer every probe and pass no data, as with a broken MTU.
-  if (now - waiting_since >= kPeerDeadline) fabric_distrusted_until_ = now + kPeerDeadline;
+  judge_fabric(now, waiting_since);
   // Most endpoints never need their fallback, and never open it.
   const Duration doubt =
       std::min(std::max(kTimeoutsPerDoubt * probe_timeout, excused_), kLongestDoubt);
@@ -81,6 +81,31 @@ void Dialer::tend(Instant now, Instant waiting_since, Duration probe_timeout) {
   choose_carriers(now);
   // An acknowledgement of other lanes' work may be on its way by the fallback.
   if (now - fallback_needed_at_ >= kStableAfter && release_fallbacks()) paths_.probe_all(now);
+}
+
+// Fabric lanes can answer every probe and pass no data, as with a broken MTU. Then the fallback
+// joins in. And until they have delivered something, it does so whenever one of them loses work.
+void Dialer::judge_fabric(Instant now, Instant waiting_since) {
+  bool all_have_tried = true;
+  Instant lost_work_at{};
+  for (const Path& lane : paths_.lanes()) {
+    if (lane.fallback || lane.gone) continue;
+    all_have_tried &= lane.lost_work_at > waiting_since || !lane.works();
+    lost_work_at = std::max(lost_work_at, lane.lost_work_at);
+  }
+  const bool tried = all_have_tried && lost_work_at > waiting_since && fabric_works();
+  if (now - waiting_since >= (tried ? kTcpRecovery : kPeerDeadline)) {
+    STILE_RARE("lanes: the fabric is distrusted");
+    fabric_distrusted_until_ = now + kPeerDeadline;
+    fabric_on_probation_ = true;
+  } else if (fabric_on_probation_) {
+    fabric_distrusted_until_ = std::max(fabric_distrusted_until_, lost_work_at + kPeerDeadline);
+  }
+}
+
+void Dialer::handle_delivered(const OriginChannel& channel, const Flight& flight) {
+  if (flight.bytes > wire::kMaxInlineBytes && !paths_[channel.lane].fallback)
+    fabric_on_probation_ = false;
 }
 
 void Dialer::tend_lane(Path& lane, Instant now) {
@@ -128,17 +153,19 @@ bool Dialer::is_time_for_a_rival(const Path& lane, Instant now) const {
 
   // The longer it has been gone, the less the hurry. A peer that is not heard may only be busy.
   Duration pause = heard ? std::clamp((now - since) / 32, kSlowestTick, kAskAgain) : kAskAgain;
-  pause = std::max({pause, excused_, kRoundTripsPerDial * paths_.min_rtt()});
+  pause = std::max(pause, excused_);
+  const Duration handshake = kRoundTripsPerDial * paths_.min_rtt();
   if (lane.rival == nullptr) {
     // A full queue drops all the dials that come at one moment, so the next ones are spread out.
     const Duration stagger = kAskAgain * raw(lane.current->lane) / std::ssize(paths_.lanes());
-    return now - since >= pause + (heard || lane.is_up() ? 0ns : stagger);
+    return now - since >= std::max(pause, handshake) + (heard || lane.is_up() ? 0ns : stagger);
   }
   // Rivals that were replaced in mid-handshake would never win. A peer that has not been met may
   // be behind any queue.
-  const Duration step = timeout == 0ns ? kLongestTimeout : timeout;
+  const Duration queued = std::max(handshake, timeout == 0ns ? kLongestTimeout : timeout);
+  const Duration trip = std::min(lane.rtt.least_ever(), kLongestTimeout) * 5 / 4;
   return now - std::max(since, last_step(*lane.rival)) >=
-         std::max(pause, last_chance_ ? 0ns : step);
+         std::max({pause, trip, last_chance_ ? 0ns : queued});
 }
 
 // The last few dials before the deadline go out however slow either end seems to be.
@@ -152,6 +179,7 @@ OriginChannel* Dialer::dial(Path& lane, Instant now) {
   const LaneId id{static_cast<std::uint8_t>(&lane - paths_.lanes().data())};
   OriginChannel& channel = paths_.add_channel(id, lane.generation, now);
   channel.spare = !lane.fallback && lane.failures > 0 && lane.current == nullptr && fabric_works();
+  channel.is_rival = lane.current != nullptr;
   channel.urgent = !hears_the_peer(now);
   return &channel;
 }
@@ -196,6 +224,7 @@ void Dialer::lose(OriginChannel& channel, Instant now) {
   if (channel.is_closed()) return;
   if (channel.is_extra()) return paths_.hang_up(channel);
   Path& lane = paths_[channel];
+  if (!channel.flights.empty()) lane.lost_work_at = now;
   if (channel.is_up()) {
     lane.lost_connection = true;
     if (now - channel.dialled_at >= kStableAfter) lane.failures = 0;
@@ -231,7 +260,7 @@ void Dialer::forget_failures() {
     lane.failures = 0;
     lane.retry_at = {};
   }
-  led_by_fallback_ = last_chance_ = false;
+  led_by_fallback_ = last_chance_ = fabric_on_probation_ = false;
 }
 
 void Dialer::hang_up_leftovers() {

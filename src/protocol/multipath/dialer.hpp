@@ -26,6 +26,8 @@ class Dialer {
   void observe_timer(Duration late, Duration left);
 
   void handle_welcome(OriginChannel& channel, wire::Verdict verdict, Instant now);
+  /// A flight that had not been sent before has been settled.
+  void handle_delivered(const OriginChannel& channel, const Flight& flight);
   /// Gives the connection up as failed.
   void lose(OriginChannel& channel, Instant now);
   /// After a lane has fallen silent, or has answered.
@@ -38,6 +40,7 @@ class Dialer {
   void hang_up_leftovers();
 
  private:
+  void judge_fabric(Instant now, Instant waiting_since);
   void tend_lane(Path& lane, Instant now);
   [[nodiscard]] bool is_time_for_a_rival(const Path& lane, Instant now) const;
   [[nodiscard]] Duration longest_timeout() const;
@@ -55,6 +58,7 @@ class Dialer {
   Duration excused_{};
   Instant fallback_needed_at_{};
   Instant fabric_distrusted_until_{};
+  bool fabric_on_probation_ = false;  // It has delivered nothing large since it was distrusted.
   bool last_chance_ = false;
   bool led_by_fallback_ = false;  // A connection made for the work has turned out to be one.
 };

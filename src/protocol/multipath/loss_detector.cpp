@@ -97,7 +97,7 @@ void LossDetector::credit(Path& path, Direction way, std::size_t bytes, Instant 
 void LossDetector::hedge(OriginChannel& channel, Instant now) {
   STILE_RARE("lanes: lane silenced");
   Path& path = paths_[channel];
-  path.hedged_at = now;
+  path.lost_work_at = now;
   if (!channel.flights.empty()) {
     path[channel.flights.front().direction()].rest(now - std::min(now, channel.owed_since()), now);
     backoff_ = std::min(2 * backoff_, kMostBackoff);

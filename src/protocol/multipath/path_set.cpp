@@ -96,13 +96,13 @@ void PathSet::probe_all(Instant now) {
 }
 
 // Paths that pass only small packets keep being acquitted, and would pass the work among them.
-PathSet::Mask PathSet::least_lately_hedged(const Mask& able, Instant since) const {
+PathSet::Mask PathSet::least_lately_tried(const Mask& able, Instant since) const {
   Instant first = kNever;
   for (std::size_t at = 0; at < paths_.size(); ++at) {
-    if (able[at]) first = std::min(first, paths_[at].hedged_at);
+    if (able[at]) first = std::min(first, paths_[at].lost_work_at);
   }
-  return able &
-         carriers_that([&](const Path& path) { return path.hedged_at <= std::max(first, since); });
+  return able & carriers_that(
+                    [&](const Path& path) { return path.lost_work_at <= std::max(first, since); });
 }
 
 void PathSet::observe_rtt(Path& path, Duration sample) {

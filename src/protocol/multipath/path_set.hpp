@@ -26,7 +26,7 @@ struct Path {
   RttEstimator rtt{};
   std::array<RateEstimator, 2> rates{};
   std::uint64_t sent_bytes = 0;
-  Instant hedged_at{};
+  Instant lost_work_at{};  ///< By a hedge, or with its connection.
   bool fallback = false;
   /// The peer no longer has this lane, or this extra stream is no longer wanted.
   bool gone = false;
@@ -123,8 +123,8 @@ class PathSet {
   [[nodiscard]] std::size_t carrying_lanes() const {
     return std::ranges::count_if(lanes(), [&](const Path& lane) { return carries(lane); });
   }
-  /// Those of `able` that have not been hedged `since` then, or else the one that was first.
-  [[nodiscard]] Mask least_lately_hedged(const Mask& able, Instant since) const;
+  /// Those of `able` that have lost no work `since` then, or else the one that was first.
+  [[nodiscard]] Mask least_lately_tried(const Mask& able, Instant since) const;
 
   void observe_rtt(Path& path, Duration sample);
   /// The shortest ever seen on any path, or zero.

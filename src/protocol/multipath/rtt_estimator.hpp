@@ -11,6 +11,8 @@ class RttEstimator {
  public:
   /// The shortest since forget_minimum(), or zero.
   [[nodiscard]] Duration minimum() const { return minimum_ == kUnknown ? 0ns : minimum_; }
+  /// The shortest ever, however long, or zero.
+  [[nodiscard]] Duration least_ever() const { return least_ever_ == kUnknown ? 0ns : least_ever_; }
   [[nodiscard]] Duration smoothed() const { return std::max(smoothed_, minimum()); }
   [[nodiscard]] Duration jitter() const { return 4 * variation_; }
   /// A sound path seldom takes longer.
@@ -19,6 +21,7 @@ class RttEstimator {
   }
 
   void observe(Duration sample) {
+    least_ever_ = std::min(least_ever_, sample);
     minimum_ = std::min({minimum_, sample, kLongestRtt});
     if (smoothed_ == 0ns) {
       smoothed_ = minimum_;
@@ -35,6 +38,7 @@ class RttEstimator {
   static constexpr Duration kUnknown = Duration::max();
 
   Duration minimum_ = kUnknown;
+  Duration least_ever_ = kUnknown;
   Duration smoothed_{};
   Duration variation_{};
 };

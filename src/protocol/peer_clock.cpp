@@ -1,0 +1,36 @@
+#include "protocol/peer_clock.hpp"
+
+#include "protocol/markers.hpp"
+
+namespace stile::protocol {
+namespace {
+
+/// Far more than two clocks drift apart, as one part in so many. To date a report too early could
+/// fail a living peer.
+constexpr int kDriftAllowance = 32;
+
+}  // namespace
+
+void PeerClock::handle_report(Duration target_clock, Instant probed_at, Instant now) {
+  Instant written_at = now;
+  if (reported_at_ != kNever) {
+    // Both readings are of the peer's choosing, but neither is negative.
+    const Duration elapsed = std::max<Duration>(target_clock - target_clock_, -kProgressDeadline);
+    if (elapsed < now - reported_at_) {
+      written_at = reported_at_ + elapsed + std::chrono::abs(elapsed) / kDriftAllowance;
+    }
+    if (probed_at != kNever) written_at = std::max(written_at, probed_at);
+    written_at = std::min(written_at, now);
+  } else if (probed_at == kNever) {
+    return;
+  } else if (probed_at + kLongestWayBack < since_) {
+    // Nothing tells its age, and its question is not one of this silence.
+    return;
+  }
+  STILE_RARE_IF(written_at + kLongestWayBack < now, "origin: an old answer comes late");
+  target_clock_ = target_clock;
+  reported_at_ = written_at;
+  handle_proof(written_at, now);
+}
+
+}  // namespace stile::protocol

@@ -1,0 +1,71 @@
+// The two seconds of promise 6: when they begin, and what puts them off.
+//
+// They begin when work begins to wait, and again with each *answer*. Progress is an answer as of
+// now. Other bytes may be old, since a kernel retransmits what its process wrote long ago, even
+// after that has died. So they count as of the latest moment at which they prove that the peer
+// heard us, and a little later for the way back. Our own delays are not held against the peer.
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/tuning.hpp"
+
+namespace stile::protocol {
+
+class PeerClock {
+ public:
+  /// What one connection has brought, in spells of kLapse.
+  struct Arrivals {
+    Instant latest{};  ///< When the latest spell began.
+    Instant earlier{};
+  };
+
+  /// Work begins to wait, or has made progress.
+  void restart(Instant now) {
+    since_ = std::max(since_, now);
+    asked_ = false;
+  }
+  /// Bytes of any kind, on a connection that has been welcomed. To a sender that hears nothing TCP
+  /// allows one late burst. A second shows that the first was acknowledged.
+  void handle_bytes(Arrivals& arrivals, Instant now) {
+    if (now - arrivals.latest >= kLapse) arrivals = {.latest = now, .earlier = arrivals.latest};
+    handle_proof(arrivals.earlier, now);
+  }
+  /// A report, which a target writes only when it has just read something of ours. `probed_at` is
+  /// when the probe that it answers was composed, or never.
+  void handle_report(Duration target_clock, Instant probed_at, Instant now);
+  /// The next to report may be another machine.
+  void forget_target() { reported_at_ = kNever; }
+
+  /// Since the last answer, nothing has been asked: it all waits for our own thread.
+  [[nodiscard]] bool is_yet_to_ask() const { return !asked_; }
+  void excuse_delay_in_asking(Instant now) { since_ = std::max(since_, now - kLapse); }
+  void handle_asked() { asked_ = true; }
+  /// We were stopped or starved for so long.
+  void excuse(Duration away, Instant now) { since_ = std::min(now, since_ + away); }
+  /// The peer has spoken in a handshake, which may bring an answer by then.
+  void expect_answer(Instant by) { expected_by_ = std::max(expected_by_, by); }
+
+  [[nodiscard]] Instant since() const { return since_; }
+  /// When the two seconds are over.
+  [[nodiscard]] Instant due_at() const { return since_ + kPeerDeadline; }
+  /// When the peer has failed.
+  [[nodiscard]] Instant expires_at() const {
+    return std::clamp(expected_by_, due_at(), due_at() + kLongestOvertime);
+  }
+
+ private:
+  void handle_proof(Instant heard_us_at, Instant now) {
+    if (heard_us_at + kLongestWayBack >= now) return restart(now);
+    since_ = std::max(since_, heard_us_at + kLongestWayBack);
+  }
+
+  Instant since_{};
+  Instant expected_by_{};
+  // The last report: what the target's clock said, and at the latest, ours.
+  Duration target_clock_{};
+  Instant reported_at_ = kNever;
+  bool asked_ = false;
+};
+
+}  // namespace stile::protocol

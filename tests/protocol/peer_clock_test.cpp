@@ -1,0 +1,158 @@
+// When the two seconds of promise 6 begin, and what puts them off.
+#include "rigs.hpp"
+
+namespace stile::protocol {
+namespace {
+
+/// An add waits, every lane has been probed, and no new connection gets through.
+class Silence : public testing::Test, public OriginRig {
+ protected:
+  Silence() {
+    connect();
+    challenged = false;
+    add(1);
+    send();
+    advance(10ms);
+  }
+
+  /// The answer to a probe, written so long after the add was issued. It has nothing new.
+  static Buffer answer(Duration written) {
+    const wire::LaneReport busy{.generation = Generation{1}, .busy = true};
+    return forge::ack_with(1_s,
+                           {.clock = 1h + written, .lanes = {&busy, 1}, .answers_probe = true});
+  }
+  void trickle(OriginEnd& end) {
+    end.trickled = true;
+    run(&end);
+  }
+  /// Counted from when the add was issued.
+  Duration fails_after() {
+    while (!origin.failure()) advance(kStep);
+    return now - began;
+  }
+
+  const Instant began = now;
+  OriginEnd& first() { return ends.at(0); }
+  OriginEnd& second() { return ends.at(1); }
+};
+
+TEST_F(Silence, IsNotEndedByAnOldAcknowledgementThatTcpDeliversLate) {
+  advance(1500ms);
+  tell(second(), forge::ack(1_s));
+  advance(1ms);
+  tell(second(), forge::ack(1_s));
+  EXPECT_LE(fails_after(), 2250ms);
+}
+
+TEST_F(Silence, NorByAProbesAnswerThatWasWrittenLongAgo) {
+  tell(first(), answer(10ms));
+  advance(1500ms);
+  tell(second(), answer(10ms));
+  EXPECT_LE(fails_after(), 2250ms);
+}
+
+TEST_F(Silence, NorByTheFirstAnswerOfAllIfItsProbeIsFromBeforeTheLastProgress) {
+  add(2);
+  send();
+  advance(500ms);
+  tell(first(), forge::ack(2_s));
+  const Duration progress = now - began;
+  advance(1500ms);
+  tell(second(), answer(0ms));
+  EXPECT_EQ(fails_after(), progress + 2s);
+}
+
+TEST_F(Silence, NorByPartOfAChunkOnEachLaneInTurn) {
+  for (const unsigned index : {0, 1, 2}) {
+    advance(600ms);
+    trickle(ends.at(index));
+  }
+  EXPECT_LE(fails_after(), 2250ms);
+}
+
+TEST_F(Silence, IsEndedByProgressHoweverLateThatIs) {
+  add(2);
+  send();
+  advance(1500ms);
+  tell(second(), forge::ack(2_s));
+  const Duration progress = now - began;
+  EXPECT_EQ(fails_after(), progress + 2s);
+}
+
+TEST_F(Silence, AndByASlowTargetThatAnswersEachProbeInTime) {
+  for (int probe = 0; probe < 5; ++probe) {
+    advance(1900ms);
+    ASSERT_FALSE(origin.failure());
+    tell(first(), answer(now - began));
+  }
+  const Duration answered = now - began;
+  EXPECT_EQ(fails_after(), answered + 2s);
+}
+
+TEST_F(Silence, AndByBytesThatKeepComing) {
+  for (const Duration gap : {20ms, 900ms}) {
+    for (const Instant until = now + 5s; now < until;) {
+      advance(gap);
+      ASSERT_FALSE(origin.failure());
+      trickle(first());
+    }
+  }
+}
+
+TEST_F(Silence, DoesNotEndInFailureWhileBytesWaitInOurOwnSocket) {
+  advance(1980ms);
+  for (const Instant until = now + 1s; now < until;) {
+    now = origin.deadline();
+    origin.handle_timeout(now, {}, [](const OriginChannel& each) { return raw(each.lane) == 2; });
+    ASSERT_FALSE(origin.failure());
+  }
+  const Duration read = now - began;
+  EXPECT_EQ(fails_after(), read + 2s);
+}
+
+/// Its timer runs on time, but its connections wait for their thread.
+class OwnDelay : public testing::Test, public OriginRig {
+ protected:
+  OwnDelay() {
+    connect();
+    challenged = false;
+  }
+  /// Returns how long after the first write the endpoint fails.
+  Duration fails_after_waiting_to_write(Duration wait) {
+    origin.handle_issued(now);
+    for (const Instant until = now + wait; now < until && !origin.failure();) {
+      now += kStep;
+      origin.handle_timeout(now);
+    }
+    const Instant asked = now;
+    run();
+    while (!origin.failure()) advance(kStep);
+    return now - asked;
+  }
+};
+
+TEST_F(OwnDelay, InAskingIsNotHeldAgainstThePeer) {
+  add(1);
+  EXPECT_GE(fails_after_waiting_to_write(2500ms), 2s - kLapse);
+}
+
+TEST_F(OwnDelay, NorIsItAfterProgress) {
+  add(1);
+  send();
+  add(2);
+  origin.handle_issued(now);
+  const Buffer ack = forge::ack(2_s);
+  std::ranges::copy(ack, origin.begin_read(*lane(0).channel).begin());
+  origin.end_read(*lane(0).channel, ack.size(), now);
+  EXPECT_GE(fails_after_waiting_to_write(700ms), 2s - kLapse);
+}
+
+TEST_F(OwnDelay, IsNoExcuseWhileAnEarlierQuestionIsUnanswered) {
+  add(1);
+  send();
+  add(2);
+  EXPECT_EQ(fails_after_waiting_to_write(700ms), 1300ms);
+}
+
+}  // namespace
+}  // namespace stile::protocol

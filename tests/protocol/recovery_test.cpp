@@ -1,0 +1,172 @@
+// Finding a lane that works in time: over long paths, and past lanes that only seem to work.
+#include "network_rig.hpp"
+
+namespace stile::protocol {
+namespace {
+
+constexpr unsigned kFallback = 3;
+
+/// Here a dial takes one round trip to connect, and another until the target speaks.
+class LongLanes : public NetworkRig {
+ public:
+  LongLanes(Duration fabric_rtt, Duration fallback_rtt) : NetworkRig(fabric_rtt / 2) {
+    links[kFallback].delay = fallback_rtt / 2;
+    from.challenged = false;
+  }
+
+  /// Keeps one add going.
+  void work(Duration time) {
+    for (const Instant until = from.now + time; from.now < until && !from.origin.failure();) {
+      if (from.origin.idle()) {
+        from.add(++handoffs);
+        from.send();
+      }
+      advance(kStep);
+      shake_hands();
+    }
+  }
+  /// The connections that there are will not get through in time, whatever becomes of their lanes.
+  void stall_connections() {
+    for (OriginEnd& end : from.ends) end.stalled = true;
+  }
+  void cut(std::initializer_list<unsigned> lanes, bool is_cut = true) {
+    for (const unsigned index : lanes) links.at(index).stalled = is_cut;
+  }
+  [[nodiscard]] bool recovers() {
+    const std::uint64_t before = to.counter();
+    work(3s);
+    return !from.origin.failure() && to.counter() > before + 1;
+  }
+
+ private:
+  void shake_hands() {
+    for (std::size_t at = 0, count = from.ends.size(); at < count; ++at) {
+      OriginEnd& end = from.ends[at];
+      if (end.is_closed() || end.channel->state != OriginChannel::State::dialling) continue;
+      const Link& link = links.at(end.lane);
+      end.stalled |= link.stalled;
+      const Duration age = from.now - end.channel->dialled_at;
+      if (end.stalled || age < 2 * link.delay) continue;
+      if (end.channel->connected_at == Instant{}) Origin::handle_connected(*end.channel, from.now);
+      end.challenged = age >= 4 * link.delay;
+      if (end.challenged) from.run(&end);
+    }
+  }
+};
+
+TEST(LongLane, AStuckFallbackIsReplacedBesideAShortFabric) {
+  LongLanes network(200us, 90ms);
+  network.cut({0, 1, 2});
+  ASSERT_TRUE(network.recovers());
+  network.stall_connections();
+  EXPECT_TRUE(network.recovers());
+}
+
+TEST(LongLane, SoIsOneOfAQuarterOfASecond) {
+  LongLanes network(250ms, 250ms);
+  network.cut({0, 1, 2});
+  ASSERT_TRUE(network.recovers());
+  network.stall_connections();
+  EXPECT_TRUE(network.recovers());
+}
+
+TEST(LongLane, AFallbackThatHasNeverBeenMeasuredIsFoundAfterAnOutage) {
+  for (Duration outage = 1100ms; outage <= 1600ms; outage += 50ms) {
+    LongLanes network(200us, 95ms);
+    network.cut({0, 1, 2, 3});
+    network.work(outage);
+    network.cut({kFallback}, false);
+    EXPECT_TRUE(network.recovers()) << outage / 1ms;
+  }
+}
+
+TEST(LongLane, AnOutageIsOutlivedIfItLeavesTimeForADialAndTwoRoundTrips) {
+  constexpr Duration kRoundTrip = 90ms;
+  for (Duration outage = 1400ms; outage <= 2s - 200ms - 2 * kRoundTrip; outage += 20ms) {
+    LongLanes network(kRoundTrip, kRoundTrip);
+    network.stall_connections();
+    network.cut({0, 1, 2, 3});
+    network.work(outage);
+    network.cut({0, 1, 2, 3}, false);
+    EXPECT_TRUE(network.recovers()) << outage / 1ms;
+  }
+}
+
+TEST(LongLane, HandshakesThatLeadToNothingPutTheDeadlineOffOnlyALittle) {
+  LongLanes network(90ms, 90ms);
+  const Instant began = network.from.now;
+  while (!network.from.origin.failure()) {
+    for (OriginEnd& end : network.from.ends) end.stalled |= end.channel && end.channel->is_up();
+    network.work(kStep);
+  }
+  EXPECT_LE(network.from.now - began, 2250ms + kStep);
+}
+
+TEST(NewConnection, AfterASilenceItsProbeDoesNotShareAPacketWithBulkWork) {
+  OriginRig rig;
+  rig.connect();
+  rig.put(0, 'a');
+  rig.send();
+  rig.advance(500ms);
+  OriginEnd& rival = rig.lane(0);
+  rival.writes.clear();
+  rig.tell(rival, forge::welcome());
+  EXPECT_THAT(rival.writes, ElementsAre(forge::probe().size(), testing::Gt(kPieceBytes)));
+}
+
+/// The fabric passes handshakes and probes. The fallback is sound, and a little longer.
+class FalseLanes : public NetworkRig {
+ public:
+  explicit FalseLanes(Duration rtt) : NetworkRig(rtt / 2) { links[kFallback].delay = 2 * rtt / 3; }
+
+  /// Keeps one put going, and calls `spoil` on each fabric connection that has taken it. Returns
+  /// how long each put took.
+  std::vector<Duration> put_for(Duration time, const std::function<void(OriginEnd&)>& spoil) {
+    std::vector<Duration> waits;
+    for (const Instant until = from.now + time; from.now < until && !from.origin.failure();) {
+      const Instant began = from.now;
+      hand_off(1, kPieceBytes);
+      for (; !from.origin.idle(); advance(kStep)) {
+        for (std::size_t at = 0; at < from.ends.size(); ++at) {
+          OriginEnd& end = from.ends[at];
+          if (end.lane == kFallback || end.is_closed() || end.channel->flights.empty()) continue;
+          end.stalled = true;
+          spoil(end);
+        }
+      }
+      waits.push_back(from.now - began);
+    }
+    return waits;
+  }
+};
+
+TEST(FalseFabric, WhoseConnectionsKeepEndingDoesNotKeepWorkFromTheFallback) {
+  // They end slowly enough for one always to be back before the last has ended.
+  constexpr Duration kRoundTrip = 60ms;
+  FalseLanes network(kRoundTrip);
+  const auto waits = network.put_for(3s, [&](OriginEnd& end) {
+    if (network.from.now - end.channel->flights.front().sent_at >= kRoundTrip)
+      network.from.kill(end);
+  });
+  EXPECT_FALSE(network.from.origin.failure());
+  EXPECT_LT(std::ranges::max(waits), 1s);
+}
+
+TEST(FalseFabric, WhichLosesLargePacketsHoldsTheWorkUpOnceAndNotForLong) {
+  FalseLanes network(6ms);
+  const auto waits = network.put_for(8s, [](OriginEnd&) {});
+  EXPECT_LT(std::ranges::max(waits), 1s);
+  EXPECT_LE(std::ranges::count_if(waits, [](Duration wait) { return wait > kLongestTimeout; }), 1);
+}
+
+TEST(FalseFabric, HasAllTheWorkBackOnceItIsMended) {
+  FalseLanes network(6ms);
+  network.put_for(3s, [](OriginEnd&) {});
+  network.stream(3s);
+  const std::uint64_t before = network.sent_bytes(kFallback);
+  network.stream(100ms);
+  EXPECT_EQ(network.sent_bytes(kFallback), before);
+}
+
+}  // namespace
+}  // namespace stile::protocol
