@@ -11,6 +11,7 @@
 #include "node/port_table.hpp"
 #include "node/redial_pace.hpp"
 #include "node/region_table.hpp"
+#include "node/rival_pace.hpp"
 #include "node/roster.hpp"
 #include "node/staging_area.hpp"
 #include "node/threads/scheduler.hpp"
@@ -35,6 +36,7 @@ struct Context {
   lanes::FaultTable faults;
   LaneNews news;
   RedialPace redials;
+  RivalPace rivals;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
   Roster roster;
   Scheduler scheduler;

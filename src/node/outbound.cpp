@@ -247,6 +247,7 @@ void Outbound::Access::wake(protocol::OriginChannel& channel, Signals& signals) 
     outbound_.context_->scheduler.adopt(connection, channel.urgent ? Line::urgent : usual,
                                         &signals);
     channel.driver = connection.get();
+    channel.awaits_thread = true;
   }
 }
 

@@ -86,6 +86,15 @@ bool OutboundConnection::dial() {
   return true;
 }
 
+// It then waits to be replaced.
+bool OutboundConnection::is_held_back() {
+  const auto origin = access();
+  if (channel_.is_closed()) return false;
+  const Instant now = clock_now();
+  if (channel_.awaits_thread) origin->handle_dialling(channel_, now);
+  return channel_.is_rival && !context_.rivals.admit(origin.peer().socket(channel_.lane), now);
+}
+
 // One ARP packet can deafen every connection that is on trial, so they must not be all there are.
 bool OutboundConnection::has_a_sure_sibling(const PortStates& own, const ports::Port& port) {
   const auto in_use = access().partners().in_use();
@@ -119,6 +128,7 @@ bool OutboundConnection::has_moved(const Outbound::Access& origin) const {
 
 Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
   Turn turn;
+  if (!link_ && is_held_back()) return turn;
   if (!link_) {
     if (!dial()) return {.over = true};
     set_lane(link_->stream().path().lane);
@@ -129,6 +139,7 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
     const auto origin = access();
     protocol::Origin::handle_connected(channel_, clock_now());
   }
+  if (link_->may_write() && !std::exchange(spoken_to_, true)) context_.rivals.heard(dialled_);
   if (const auto answerer = link_->take_answerer()) meet(*answerer);
   const Instant until = clock_now() + kLongTurn;
   for (int round = 0; round < kRoundsPerTurn; ++round) {
@@ -157,7 +168,9 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
     if (channel_.is_closed()) return Step::closed;
     moved_ = has_moved(origin);
     if (moved_) return Step::closed;
-    if (link_->may_write()) slices = origin->begin_write(channel_, clock_now());
+    const Instant now = clock_now();
+    channel_.own_wait = now - queued_at();
+    if (link_->may_write()) slices = origin->begin_write(channel_, now);
     if (channel_.route != 0) {
       link_->limit_bursts(
           burst_bytes(origin->rate(channel_), context_.trains.load(std::memory_order_relaxed)));

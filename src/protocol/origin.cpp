@@ -174,16 +174,23 @@ void Origin::handle_timeout(Instant now, Duration worked,
   follow_up();
 }
 
-// While a lane works and has been asked nothing, the silence is of our own making.
+void Origin::handle_dialling(OriginChannel& channel, Instant now) {
+  if (queue_.waiting()) excuse_delay_in_asking(now);
+  channel.awaits_thread = false;
+  if (std::ranges::none_of(paths_.lanes(), &Path::works)) clock_.handle_asked();
+}
+
+// While a lane that works has been asked nothing, or none works and none has been dialled, the
+// silence is of our own making.
 void Origin::excuse_delay_in_asking(Instant now) {
   if (!clock_.is_yet_to_ask() || now - clock_.since() <= kLapse) return;
   const auto is_asked = [](const Path& path) {
     return path.works() && (path.current->blocked || path.current->owed_since() != kNever);
   };
-  if (std::ranges::none_of(paths_.lanes(), &Path::works) ||
-      std::ranges::any_of(paths_.all(), is_asked)) {
-    return clock_.handle_asked();
-  }
+  const bool is_ours = std::ranges::any_of(paths_.lanes(), &Path::works)
+                           ? std::ranges::none_of(paths_.all(), is_asked)
+                           : std::ranges::any_of(paths_.channels(), &OriginChannel::awaits_thread);
+  if (!is_ours) return clock_.handle_asked();
   STILE_RARE("origin: is itself slow to ask");
   clock_.excuse_delay_in_asking(now);
 }

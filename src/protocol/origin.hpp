@@ -63,6 +63,8 @@ class Origin {
   [[nodiscard]] Errc pass_over(const Request* request) { return queue_.pass_over(request); }
   void handle_issued(Instant now);
 
+  /// A new channel that `awaits_thread` has had its turn.
+  void handle_dialling(OriginChannel& channel, Instant now);
   /// TCP has connected. It need only be said of a rival.
   static void handle_connected(OriginChannel& channel, Instant now) { channel.connected_at = now; }
 

@@ -36,7 +36,8 @@ struct Flight {
 };
 
 /// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `is_rival` and
-/// `copies`, and own `takes_get_parts`, `route` and `driver`. The rest is the protocol's.
+/// `copies`, and own `takes_get_parts`, `own_wait`, `route` and `driver`. The rest is the
+/// protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -69,8 +70,10 @@ struct OriginChannel {
   bool urgent = false;  ///< No lane has been heard from lately, so the deadline may hang on it.
   bool takes_get_parts = true;  ///< Not so if the target is of an older version.
   bool is_rival = false;        ///< When it was dialled. It is then timed step by step.
+  bool awaits_thread = false;   ///< A driver that cannot dial it at once sets this.
   /// The same for connections that are known to cross the same links. Zero if nothing is known.
   std::uint32_t route = 0;
+  Duration own_wait{};  ///< For so long, what the peer has said may have waited for our thread.
   void* driver = nullptr;
 
   // Health.

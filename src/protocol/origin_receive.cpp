@@ -32,7 +32,7 @@ void Origin::handle_activity(OriginChannel& channel, Instant now) {
   channel.clear_suspicion();
   channel.heard_at = now;
   // A welcome is no answer: a path can pass handshakes and nothing else.
-  if (channel.is_up()) clock_.handle_bytes(channel.arrivals, now);
+  if (channel.is_up()) clock_.handle_bytes(channel.arrivals, channel.own_wait, now);
   channel.answered = channel.is_up();
 }
 
@@ -176,8 +176,8 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
                       .answers_probe = ack.answers_probe != 0};
   if (!wire::take(body, report.clock) || report.clock < Duration::zero()) return false;
   std::memcpy(entries.data(), body.data(), body.size());
-  clock_.handle_report(report.clock, report.answers_probe ? channel.probe_composed_at : kNever,
-                       now);
+  const Instant probed_at = report.answers_probe ? channel.probe_composed_at : kNever;
+  clock_.handle_report(report.clock, probed_at, channel.own_wait, now);
   detector_.handle_report(report, channel, now);
   if (report.answers_probe) dialer_.choose_carriers(now);
   begin_trials(paths_, tuning_, Direction::out, now);

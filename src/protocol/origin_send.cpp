@@ -247,8 +247,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
 }
 
 void Origin::compose_hello(OriginChannel& channel, Instant now) {
-  // The peer has spoken. The welcome and an answer take about as long again as that took.
-  clock_.expect_answer(now + std::min(2 * (now - channel.dialled_at), kLongestOvertime));
+  clock_.handle_opening(now - channel.dialled_at, channel.own_wait, now);
   const OriginChannel* other = paths_.other(channel);
   wire::append_frame(channel.output, wire::FrameType::hello,
                      wire::Hello{.endpoint = id_,

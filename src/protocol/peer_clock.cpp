@@ -11,7 +11,8 @@ constexpr int kDriftAllowance = 32;
 
 }  // namespace
 
-void PeerClock::handle_report(Duration target_clock, Instant probed_at, Instant now) {
+void PeerClock::handle_report(Duration target_clock, Instant probed_at, Duration own_wait,
+                              Instant now) {
   Instant written_at = now;
   if (reported_at_ != kNever) {
     // Both readings are of the peer's choosing, but neither is negative.
@@ -23,14 +24,14 @@ void PeerClock::handle_report(Duration target_clock, Instant probed_at, Instant 
     written_at = std::min(written_at, now);
   } else if (probed_at == kNever) {
     return;
-  } else if (probed_at + kLongestWayBack < since_) {
+  } else if (probed_at + own_wait + kLongestWayBack < since_) {
     // Nothing tells its age, and its question is not one of this silence.
     return;
   }
   STILE_RARE_IF(written_at + kLongestWayBack < now, "origin: an old answer comes late");
   target_clock_ = target_clock;
   reported_at_ = written_at;
-  handle_proof(written_at, now);
+  handle_proof(written_at + own_wait, now);
 }
 
 }  // namespace stile::protocol

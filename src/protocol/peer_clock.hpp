@@ -3,10 +3,12 @@
 // They begin when work begins to wait, and again with each *answer*. Progress is an answer as of
 // now. Other bytes may be old, since a kernel retransmits what its process wrote long ago, even
 // after that has died. So they count as of the latest moment at which they prove that the peer
-// heard us, and a little later for the way back. Our own delays are not held against the peer.
+// heard us, and a little later for the way back. Our own delays are not held against the peer:
+// `own_wait` is how long what is being read may have waited for our thread.
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/tuning.hpp"
 
@@ -23,17 +25,17 @@ class PeerClock {
   /// Work begins to wait, or has made progress.
   void restart(Instant now) {
     since_ = std::max(since_, now);
-    asked_ = false;
+    asked_ = opening_excused_ = false;
   }
   /// Bytes of any kind, on a connection that has been welcomed. To a sender that hears nothing TCP
   /// allows one late burst. A second shows that the first was acknowledged.
-  void handle_bytes(Arrivals& arrivals, Instant now) {
+  void handle_bytes(Arrivals& arrivals, Duration own_wait, Instant now) {
     if (now - arrivals.latest >= kLapse) arrivals = {.latest = now, .earlier = arrivals.latest};
-    handle_proof(arrivals.earlier, now);
+    handle_proof(arrivals.earlier + own_wait, now);
   }
   /// A report, which a target writes only when it has just read something of ours. `probed_at` is
   /// when the probe that it answers was composed, or never.
-  void handle_report(Duration target_clock, Instant probed_at, Instant now);
+  void handle_report(Duration target_clock, Instant probed_at, Duration own_wait, Instant now);
   /// The next to report may be another machine.
   void forget_target() { reported_at_ = kNever; }
 
@@ -43,8 +45,12 @@ class PeerClock {
   void handle_asked() { asked_ = true; }
   /// We were stopped or starved for so long.
   void excuse(Duration away, Instant now) { since_ = std::min(now, since_ + away); }
-  /// The peer has spoken in a handshake, which may bring an answer by then.
-  void expect_answer(Instant by) { expected_by_ = std::max(expected_by_, by); }
+  /// The peer has spoken in a handshake, so long after the dial. That is no answer, since a path
+  /// can pass handshakes and nothing else. But one may follow in about as long again.
+  void handle_opening(Duration took, Duration own_wait, Instant now) {
+    expected_by_ = std::max(expected_by_, now + std::min(2 * took, kLongestOvertime));
+    if (own_wait > kLapse && !std::exchange(opening_excused_, true)) excuse(own_wait - kLapse, now);
+  }
 
   [[nodiscard]] Instant since() const { return since_; }
   /// When the two seconds are over.
@@ -66,6 +72,7 @@ class PeerClock {
   Duration target_clock_{};
   Instant reported_at_ = kNever;
   bool asked_ = false;
+  bool opening_excused_ = false;  // Once in a silence, or handshakes alone could keep it going.
 };
 
 }  // namespace stile::protocol

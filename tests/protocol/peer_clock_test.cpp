@@ -110,6 +110,15 @@ TEST_F(Silence, DoesNotEndInFailureWhileBytesWaitInOurOwnSocket) {
   EXPECT_EQ(fails_after(), read + 2s);
 }
 
+TEST_F(Silence, IsEndedByAnAnswerThatIsOldOnlyBecauseWeWereSlowToReadIt) {
+  tell(first(), answer(10ms));
+  advance(1500ms);
+  second().channel->own_wait = 1500ms;
+  tell(second(), answer(10ms));
+  const Duration read = now - began;
+  EXPECT_EQ(fails_after(), read + 2s);
+}
+
 /// Its timer runs on time, but its connections wait for their thread.
 class OwnDelay : public testing::Test, public OriginRig {
  protected:
@@ -152,6 +161,27 @@ TEST_F(OwnDelay, IsNoExcuseWhileAnEarlierQuestionIsUnanswered) {
   send();
   add(2);
   EXPECT_EQ(fails_after_waiting_to_write(700ms), 1300ms);
+}
+
+TEST(OwnDelayInDialling, IsNotHeldAgainstThePeerEitherButOnlyOnce) {
+  OriginRig rig;
+  rig.challenged = false;
+  rig.add(1);
+  rig.send();
+  for (OriginEnd& end : rig.ends) end.channel->awaits_thread = true;
+  rig.advance(700ms);
+  rig.origin.handle_dialling(*rig.ends.front().channel, rig.now);
+  const Instant dialled = rig.now;
+
+  rig.advance(600ms);
+  for (const unsigned index : {0, 1, 2}) {
+    OriginEnd& end = rig.ends.at(index);
+    end.challenged = true;
+    end.channel->own_wait = 600ms;
+    rig.run(&end);
+  }
+  while (!rig.origin.failure()) rig.advance(kStep);
+  EXPECT_EQ(rig.now - dialled, 2s + 600ms - 2 * kLapse);
 }
 
 }  // namespace

@@ -75,6 +75,8 @@ class Task : public Queued {
   static constexpr Duration kLongTurn = std::chrono::milliseconds(1);
 
   // From its own run, or its constructor.
+  /// Since when this run had been waiting for its thread.
+  [[nodiscard]] Instant queued_at() const { return queued_at_; }
   /// Its bytes cross this lane of ours. It moves to that lane's cores, and from then on to
   /// wherever among them there is room.
   void set_lane(unsigned lane) { lane_ = static_cast<std::uint8_t>(lane); }
@@ -115,7 +117,8 @@ class Task : public Queued {
   std::uint16_t events_ = 0;
   std::uint16_t watched_ = 0;  // What epoll has yet to report.
   int descriptor_ = -1;        // While it is in the thread's epoll set.
-  Instant timer_ = kNever;     // Exactly while it is among the thread's timers.
+  Instant queued_at_{};
+  Instant timer_ = kNever;  // Exactly while it is among the thread's timers.
   boost::intrusive::set_member_hook<boost::intrusive::optimize_size<true>> among_timers_;
 
   // Under the scheduler's lock, and both from its adoption to its end.

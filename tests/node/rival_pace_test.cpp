@@ -1,0 +1,49 @@
+// How many of a crowd's rivals are really dialled.
+#include "node/rival_pace.hpp"
+
+#include <gtest/gtest.h>
+
+namespace stile::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Rivals : public testing::Test {
+ protected:
+  /// How many are admitted, of so many in each millisecond.
+  int dial(const SocketAddress& to, int each_millisecond, Duration time) {
+    int admitted = 0;
+    for (const Instant until = now + time; now < until; now += 1ms) {
+      for (int each = 0; each < each_millisecond; ++each) admitted += pace.admit(to, now) ? 1 : 0;
+    }
+    return admitted;
+  }
+
+  RivalPace pace;
+  Instant now = Instant{} + 1h;
+  const SocketAddress silent = SocketAddress::parse("10.0.0.1:7000").value();
+  const SocketAddress other = SocketAddress::parse("10.0.0.1:7001").value();
+};
+
+TEST_F(Rivals, ToAPortThatAnswersNoneAreFewButKeepComing) {
+  dial(silent, 20, 100ms);
+  EXPECT_NEAR(dial(silent, 20, 1s), 500, 5);
+}
+
+TEST_F(Rivals, AllGoOnceThePortHasSpoken) {
+  dial(silent, 20, 500ms);
+  pace.heard(silent);
+  EXPECT_EQ(dial(silent, 20, 100ms), 2000);
+}
+
+TEST_F(Rivals, ToAnotherPortAreNotHeldBack) {
+  dial(silent, 20, 500ms);
+  EXPECT_EQ(dial(other, 20, 100ms), 2000);
+}
+
+TEST_F(Rivals, OfAFewEndpointsAllGo) {
+  for (int round = 0; round < 20; ++round, now += 150ms) EXPECT_EQ(dial(silent, 30, 1ms), 30);
+}
+
+}  // namespace
+}  // namespace stile::node
