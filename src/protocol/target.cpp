@@ -111,9 +111,10 @@ void Target::handle_closed(TargetChannel& channel, Instant now) noexcept {
   for (const auto& other : channels_) wake(*other);
 }
 
-// The only way in which a target speaks unasked. The origin takes every byte for proof that we hear
-// it, even one of a frame that it cannot read yet, and starts its two seconds again. So if we have
-// not heard it lately we say nothing, and it learns the news when its next question gets through.
+// The only way in which a target speaks unasked. The origin takes what we write for proof that we
+// hear it, even part of a frame that it cannot read yet, and starts its two seconds again. If we
+// have not heard it lately we say nothing, and it learns the news when its next question gets
+// through.
 void Target::volunteer_news(Instant if_heard_since) noexcept {
   const auto by_delivery = [](const auto& channel) { return channel->delivered_at; };
   const auto latest = std::ranges::max_element(channels_, {}, by_delivery);
