@@ -1,16 +1,21 @@
 #include "agent.hpp"
 
 #include <fmt/core.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
-#include <cstdio>
 #include <cstring>
 #include <ctime>
+#include <future>
+<<<<<<< HEAD
+#include <system_error>
+=======
+>>>>>>> identity
 
+#include "agent_log.hpp"
 #include "announce_file.hpp"
 #include "stile/control.hpp"
 #include "stile/lane_log.hpp"
@@ -40,6 +45,13 @@ void raise_descriptor_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+bool is_told_to_stop() {
+  sigset_t pending;
+  ::sigpending(&pending);
+  return ::sigismember(&pending, SIGTERM) == 1 || ::sigismember(&pending, SIGINT) == 1;
+}
+
+/// A dead holder's name can take long to get. Gives `cancelled` if a signal to stop comes first.
 Result<std::optional<NameClaim>> claim_name(const AgentSettings& settings, Node& node) {
   if (settings.node_name.empty() != settings.etcd.endpoints.empty()) {
     return fail(Errc::invalid_argument, "to register, the agent needs both etcd and node_name");
@@ -54,17 +66,18 @@ Result<std::optional<NameClaim>> claim_name(const AgentSettings& settings, Node&
     }
   };
   auto claim = Registry::open(settings.etcd).and_then([&](const Registry& registry) {
-    return registry.claim(node, settings.node_name, log);
+    std::stop_source stop;
+    auto claiming = std::async(std::launch::async, [&] {
+      return registry.stopped_by(stop.get_token()).claim(node, settings.node_name, log);
+    });
+    while (claiming.wait_for(std::chrono::milliseconds(50)) != std::future_status::ready) {
+      if (is_told_to_stop()) stop.request_stop();
+    }
+    return claiming.get();
   });
   if (!claim) return tl::unexpected(claim.error());
   log({});
   return std::move(*claim);
-}
-
-void open_log(std::optional<LogLevel> level) {
-  constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn};
-  spdlog::set_default_logger(spdlog::stderr_color_mt("stile"));
-  spdlog::set_level(level ? kLevels.at(static_cast<std::size_t>(*level)) : spdlog::level::off);
 }
 
 Result<std::optional<MetricsServer>> serve_metrics(const Node& node, const std::string& listen) {
@@ -80,12 +93,26 @@ std::string announcement(const Node& node, const Region& region,
   return text;
 }
 
+/// Waits for a reader that has stalled, but not once a signal says to stop.
+void print_ready_lines(std::string_view text) {
+  constexpr int kTickMilliseconds = 50;
+  for (pollfd room{.fd = STDOUT_FILENO, .events = POLLOUT}; !text.empty();) {
+    if (::poll(&room, 1, kTickMilliseconds) == 0) {
+      if (is_told_to_stop()) return;
+    } else if (const ssize_t count = ::write(STDOUT_FILENO, text.data(), text.size()); count > 0) {
+      text.remove_prefix(count);
+    } else if (errno != EAGAIN) {
+      spdlog::warn("cannot write to standard output: {}", std::generic_category().message(errno));
+      return;
+    }
+  }
+}
+
 /// Scripts take this as the sign that the agent is ready.
 Status announce(const AgentSettings& settings, const Node& node, AnnounceFile& file,
                 const std::string& text) {
   if (auto written = file.update(text); !written) return written;
-  std::fputs(text.c_str(), stdout);
-  std::fflush(stdout);
+  print_ready_lines(text);
 
   spdlog::info("serving {} bytes of {} as \"{}\"", settings.region_bytes,
                settings.region_file.native(), settings.name);
@@ -115,15 +142,8 @@ int serve(const sigset_t& signals, AnnounceFile& file, const Text& text) {
   }
 }
 
-}  // namespace
-
-Status run_agent(const AgentSettings& settings) {
-  const sigset_t signals = block_signals();
-  std::signal(SIGPIPE, SIG_IGN);  // Whoever reads our output may leave first.
-  std::signal(SIGXFSZ, SIG_IGN);  // The log may outgrow `ulimit -f`.
-  raise_descriptor_limit();
-  open_log(settings.log_level);
-
+Status run_until(const sigset_t& signals, const AgentSettings& settings) {
+  const AgentLog agent_log(settings.log_level);
   // They are destroyed in reverse: the region is revoked before its memory is unmapped.
   auto node = Node::start(settings.node);
   if (!node) return tl::unexpected(node.error());
@@ -143,6 +163,10 @@ Status run_agent(const AgentSettings& settings) {
   if (!control) return tl::unexpected(control.error());
   // Last, so that whoever finds the name finds the region too.
   const auto claim = claim_name(settings, *node);
+  if (!claim && claim.error().code() == Errc::cancelled) {
+    spdlog::info("stopping on a signal, without the name {}", settings.node_name);
+    return {};
+  }
   if (!claim) return tl::unexpected(claim.error());
   const auto text = [&] { return announcement(*node, *region, *metrics); };
   AnnounceFile file(settings.announce_file);
@@ -153,6 +177,19 @@ Status run_agent(const AgentSettings& settings) {
   spdlog::info("stopping on SIG{}, having applied {} operations and {} bytes",
                ::sigabbrev_np(signal), totals.applied_operations, totals.applied_bytes);
   return {};
+}
+
+}  // namespace
+
+Status run_agent(const AgentSettings& settings) {
+  const sigset_t signals = block_signals();
+  std::signal(SIGPIPE, SIG_IGN);  // Whoever reads our output may leave first.
+  std::signal(SIGXFSZ, SIG_IGN);  // The log may outgrow `ulimit -f`.
+  raise_descriptor_limit();
+  Status done = run_until(signals, settings);
+  // Its files are gone, and printing the reason may block.
+  if (!done) ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  return done;
 }
 
 }  // namespace stile::tools

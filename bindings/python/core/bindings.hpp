@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <chrono>
+#include <stop_token>
 #include <string_view>
 
 #include "bell.hpp"
@@ -23,6 +24,7 @@ void bind_node(py::module_& module);
 void bind_endpoint(py::module_& module);
 void bind_regions(py::module_& module);
 void bind_services(py::module_& module);
+void bind_mooncake(py::module_& module);
 
 /// The instance of stile.Error that stands for `error`, or None.
 py::object to_exception(const std::optional<Error>& error);
@@ -40,7 +42,7 @@ class OwnedNode {
   explicit OwnedNode(const Config& config);
 
   [[nodiscard]] const Owned<Node>& node() const { return node_; }
-  /// All of the node's regions ring this, so that one thread serves every asyncio wait.
+  /// The node's regions and endpoints ring this, so that one thread serves every asyncio wait.
   [[nodiscard]] const Owned<Bell>& bell() const { return bell_; }
 
   /// Makes a call that waits for the network, while other Python threads run.
@@ -54,11 +56,21 @@ class OwnedNode {
     return call(node);
   }
 
+  /// For such a call that another thread makes. It lasts as long as what this gives, and is to
+  /// end soon after closing().
+  [[nodiscard]] std::shared_ptr<Node> lend() {
+    Node& node = *node_;
+    ++calls_;
+    return {&node, [this](Node*) { --calls_; }};
+  }
+  [[nodiscard]] std::stop_token closing() const { return closing_.get_token(); }
+
   /// Waits for such calls, so that no thread of Stile's is left when the process exits.
   void close();
 
  private:
   std::atomic<unsigned> calls_{0};
+  std::stop_source closing_;
   Owned<Bell> bell_;
   Owned<Node> node_;
 };

@@ -168,6 +168,30 @@ def test_an_add_behind_a_failed_put_raises_that_failure_even_after_a_reset(pair)
     assert pair.region.counter(0) == 0
 
 
+def test_what_may_have_overtaken_a_refused_operation_does_not_say_that_it_was_refused(pair):
+    for _ in range(2):
+        pair.origin.inject(Fault.STALL)
+        refused = pair.peer.put(b"x", pair.at(4 * MIB))
+        beside = pair.peer.add(pair.at(0), 1)
+        released = pair.peer.add(pair.at(8), 1, release=True)
+        pair.peer.fence()
+        fenced, flushed = pair.peer.add(pair.at(8), 1), pair.peer.flush()
+        pair.origin.clear_faults()
+        for operation in (beside, flushed):
+            with pytest.raises(stile.Cancelled, match="out_of_bounds"):
+                operation.wait()
+        for operation in (refused, released, fenced):
+            with pytest.raises(stile.OutOfBounds):
+                operation.wait()
+        pair.peer.reset().wait()
+    assert pair.region.counter(8) == 0
+    with pytest.raises(stile.Cancelled, match="out_of_bounds"), pair.peer:
+        pair.origin.inject(Fault.STALL)
+        pair.peer.put(b"x", pair.at(4 * MIB))
+        pair.peer.add(pair.at(0), 1)
+        pair.origin.clear_faults()
+
+
 def test_reset_and_close_cancel_what_is_outstanding(pair):
     pair.origin.inject(Fault.STALL)
     before_reset = pair.peer.put(b"x", pair.at(0))
