@@ -63,12 +63,12 @@ void set_option(int fd, int level, int option, int value) {
 }
 
 // Accepted sockets inherit these from their listener.
-values::File open_socket(const SocketAddress& address) {
+values::File open_socket(const SocketAddress& address, int type = SOCK_STREAM) {
   auto descriptor = values::File::closed_on_fork([&] {
     return ::socket(address.is_ipv4() ? AF_INET : AF_INET6,
-                    SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+                    type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   });
-  if (!descriptor) return descriptor;
+  if (!descriptor || type != SOCK_STREAM) return descriptor;
   const int fd = descriptor.get();
   set_option(fd, IPPROTO_TCP, TCP_NODELAY, 1);
   // Only to reclaim connections to machines that vanished while we were idle.
@@ -196,6 +196,18 @@ Result<Socket> Socket::dial(const std::optional<SocketAddress>& from, const Sock
     return system_failure(attempt);
   }
   return Socket(std::move(descriptor));
+}
+
+void Socket::knock(const std::optional<SocketAddress>& from, const SocketAddress& to,
+                   const std::string& device) {
+  const values::File descriptor = open_socket(to, SOCK_DGRAM);
+  if (!descriptor || (!device.empty() && !bind_to_device(descriptor.get(), device))) return;
+  if (from) {
+    const SystemAddress at = to_system({.ip = from->ip});
+    if (::bind(descriptor.get(), &at.any, at.size) != 0) return;
+  }
+  const SystemAddress at = to_system(to);
+  ::sendto(descriptor.get(), "", 0, 0, &at.any, at.size);
 }
 
 tl::expected<Socket, int> Socket::accept() const {

@@ -48,6 +48,9 @@ class Socket {
   /// the connection leaves by it, and hears nothing that comes in by another.
   [[nodiscard]] static Result<Socket> dial(const std::optional<SocketAddress>& from,
                                            const SocketAddress& to, const std::string& device = {});
+  /// Sends an empty datagram, so that the kernel finds the next hop's link address. It may fail.
+  static void knock(const std::optional<SocketAddress>& from, const SocketAddress& to,
+                    const std::string& device);
   /// The next connection, or the errno that says why there is none.
   [[nodiscard]] tl::expected<Socket, int> accept() const;
 

@@ -27,6 +27,7 @@ class Connection : public Task {
     bool over = false;   ///< Nothing more is wanted of the link.
     bool again = false;  ///< It stopped only to be fair.
     bool moved_bytes = false;
+    bool must_knock = false;  ///< At the peer's fallbacks, once no lock is held.
     lanes::Interest interest{};
     // As in Task::Next.
     Move move = Move::stay;

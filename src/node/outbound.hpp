@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "node/completions.hpp"
@@ -48,6 +49,12 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
       return outbound_.partners_[raw(lane)];
     }
     [[nodiscard]] Partners& partners() const { return outbound_.partners_; }
+    /// True once in half a minute. The kernel may forget a neighbour after a whole one.
+    [[nodiscard]] bool is_time_to_knock(Instant now) const {
+      const auto period =
+          static_cast<std::uint16_t>(now.time_since_epoch() / std::chrono::seconds(30) + 1);
+      return std::exchange(outbound_.knocked_in_, period) != period;
+    }
     /// For a lane that is about to take work.
     void top_up() const;
     void note_lane_error(protocol::LaneId lane, std::string_view message) const noexcept;
@@ -143,6 +150,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   bool among_trains_ = false;
   std::uint16_t starved_lanes_ = 0;  // A bit for each whose error there was no memory to note.
   std::atomic<std::uint16_t> announcing_{0};  // Threads that are about to ring the doorbell.
+  std::uint16_t knocked_in_ = 0;  // Which half minute of the clock, plus one.
   IoThread* last_woken_ = nullptr;  // The thread of a lane that has been given something to do.
   Instant timer_ = kNever;
   Instant trim_at_ = kNever;

@@ -95,6 +95,27 @@ bool OutboundConnection::is_held_back() {
   return channel_.is_rival && !context_.rivals.admit(origin.peer().socket(channel_.lane), now);
 }
 
+// A fallback is dialled only in an outage, and the kernel asks for an unknown neighbour only once a
+// second. So it is made known beforehand, and again before the kernel would forget it.
+void OutboundConnection::knock_at_fallbacks() {
+  const auto own = context_.ports.states();
+  std::vector<std::pair<ports::Departure, SocketAddress>> doors;
+  {
+    const auto origin = access();
+    const std::vector<bool> fallbacks = origin.peer().fallbacks();
+    for (std::size_t at = 0; at < fallbacks.size(); ++at) {
+      const protocol::LaneId lane{static_cast<std::uint8_t>(at)};
+      const SocketAddress& to = origin.peer().socket(lane);
+      const ports::Partner partner = origin.partner(lane);
+      if (!fallbacks[at] || to.is_loopback() || !partner) continue;
+      const bool has_port = *partner < own->ports.size();
+      doors.emplace_back(
+          has_port ? ports::depart(own->ports[*partner], own->host, to) : ports::Departure(), to);
+    }
+  }
+  for (const auto& [departure, to] : doors) lanes::Socket::knock(departure.from, to, departure.device);
+}
+
 // One ARP packet can deafen every connection that is on trial, so they must not be all there are.
 bool OutboundConnection::has_a_sure_sibling(const PortStates& own, const ports::Port& port) {
   const auto in_use = access().partners().in_use();
@@ -140,7 +161,6 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
     const auto origin = access();
     protocol::Origin::handle_connected(channel_, clock_now());
   }
-  if (link_->may_write() && !std::exchange(spoken_to_, true)) context_.rivals.heard(dialled_);
   if (const auto answerer = link_->take_answerer(); answerer && !meet(*answerer)) {
     return {.over = true};
   }
@@ -156,6 +176,7 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
     turn.again = wrote == Step::all || got == Step::all || woken_;
     if (!turn.again || turn.bulk_bytes > 0 || clock_now() >= until) break;
   }
+  if (turn.must_knock) knock_at_fallbacks();
   turn.interest = {.readable = true, .writable = blocked_ || connecting_};
   return turn;
 }
@@ -172,7 +193,9 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
     moved_ = has_moved(origin);
     if (moved_) return Step::closed;
     const Instant now = clock_now();
-    channel_.own_wait = now - queued_at();
+    channel_.own_wait = waited(now);
+    if (link_->may_write() && channel_.state == protocol::OriginChannel::State::dialling)
+      context_.rivals.heard(dialled_);
     if (link_->may_write()) slices = origin->begin_write(channel_, now);
     if (channel_.route != 0) {
       link_->limit_bursts(
@@ -193,6 +216,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
   const Instant now = clock_now();
   const auto origin = access();
   origin->end_write(channel_, count, now);
+  turn.must_knock |= channel_.is_up() && channel_.route != 0 && origin.is_time_to_knock(now);
   set_overdue(origin->is_overdue(now));
   return !blocked_ && origin->has_more_to_write(channel_) ? Step::all : Step::some;
 }

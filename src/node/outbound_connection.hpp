@@ -29,6 +29,7 @@ class OutboundConnection final : public Connection {
 
   [[nodiscard]] bool is_held_back();
   [[nodiscard]] bool dial();
+  void knock_at_fallbacks();
   [[nodiscard]] bool has_a_sure_sibling(const PortStates& own, const ports::Port& port);
   [[nodiscard]] bool meet(const lanes::Answerer& answerer);
   [[nodiscard]] bool has_moved(const Outbound::Access& origin) const;
@@ -46,7 +47,6 @@ class OutboundConnection final : public Connection {
   bool on_trial_ = false;  // It is bound to a card that its answers may not come in by.
   bool woken_ = false;     // By our own call into the protocol.
   bool blocked_ = false;
-  bool spoken_to_ = false;
   bool connecting_ = false;  // The protocol is to be told when TCP has connected.
   bool sound_ = false;       // The protocol needs no read of it that finds nothing.
 };

@@ -66,7 +66,7 @@ class Origin {
   /// A new channel that `awaits_thread` has had its turn.
   void handle_dialling(OriginChannel& channel, Instant now);
   /// TCP has connected. It need only be said of a rival.
-  static void handle_connected(OriginChannel& channel, Instant now) { channel.connected_at = now; }
+  static void handle_connected(OriginChannel& channel, Instant now) { channel.heard_at = now; }
 
   /// What to write next, or nothing. If something, end_write() must follow, with
   /// how much the socket took. Having been given less than all, the driver asks
@@ -248,13 +248,12 @@ class Origin {
   Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.
   Stripe stripe_;                    // The block that the lanes are sharing out.
   Rate pace_{0};                     // At which work has been settling since it began to wait.
+  [[no_unique_address]] PeerClock clock_;
   Direction way_ = Direction::out;   // Of the next block to leave, or else the last.
   LaneId last_lane_{};
   Lending lending_ = Lending::none;
 
-  // Both start when work begins to wait.
-  Instant progress_at_{};
-  PeerClock clock_;
+  Instant progress_at_{};  // Or when work began to wait.
   Duration usually_away_{};  // When our timer was due.
   Instant deadline_ = kNever;
 };

@@ -73,15 +73,15 @@ struct OriginChannel {
   bool awaits_thread = false;   ///< A driver that cannot dial it at once sets this.
   /// The same for connections that are known to cross the same links. Zero if nothing is known.
   std::uint32_t route = 0;
-  Duration own_wait{};  ///< For so long, what the peer has said may have waited for our thread.
+  /// For so long, what the peer has said may have waited for our thread.
+  std::chrono::duration<std::uint32_t, std::milli> own_wait{};
   void* driver = nullptr;
 
   // Health.
   Instant dialled_at{};
-  Instant connected_at{};  ///< When TCP had, if the driver has said.
   Instant greeted_at = kNever;
   Duration handshake{};  ///< From dialling to the welcome.
-  Instant heard_at{};
+  Instant heard_at{};  ///< At first, when TCP connected, if the driver has said.
   PeerClock::Arrivals arrivals;
   Instant advanced_at{};        ///< When the target last had bytes from it, or sent it a reply.
   Instant drained_at{};         ///< When its socket, having been full, last took more.

@@ -61,6 +61,20 @@ TEST_F(Rails, MayBeListedInAnyOrderAndAreCountedAndFaultedInOurOwn) {
   expect_the_fallback_to_outlive_the_fabric();
 }
 
+// The kernel asks for an unknown neighbour only once a second, which is too late in an outage.
+TEST_F(Rails, TheFallbacksNeighbourIsKnownBeforeItIsEverDialled) {
+  wire_rails(*a, 1);
+  wire_rails(*b, 1);
+  // So that no slow moment can make it known by a dial.
+  a->ip("rule add ipproto tcp to 192.168.0.2 prohibit");
+  start_target("10.0.0.2:7000,+192.168.0.2:7000");
+  start_origin("10.0.0.1:7000,+192.168.0.1:7000");
+  ASSERT_EQ(put(), Errc::ok);
+  await("the neighbour", [&] {
+    return a->ip("neighbour show to 192.168.0.2").find("lladdr") != std::string::npos;
+  });
+}
+
 TEST_F(Rails, ANodeWithoutAFallbackStillReachesItsPeers) {
   wire_rails(*a, 3);
   wire_rails(*b, 2);

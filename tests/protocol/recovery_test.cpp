@@ -47,7 +47,7 @@ class LongLanes : public NetworkRig {
       end.stalled |= link.stalled;
       const Duration age = from.now - end.channel->dialled_at;
       if (end.stalled || age < 2 * link.delay) continue;
-      if (end.channel->connected_at == Instant{}) Origin::handle_connected(*end.channel, from.now);
+      if (end.channel->heard_at == Instant{}) Origin::handle_connected(*end.channel, from.now);
       end.challenged = age >= 4 * link.delay;
       if (end.challenged) from.run(&end);
     }
@@ -112,6 +112,43 @@ TEST(NewConnection, AfterASilenceItsProbeDoesNotShareAPacketWithBulkWork) {
   rival.writes.clear();
   rig.tell(rival, forge::welcome());
   EXPECT_THAT(rival.writes, ElementsAre(forge::probe().size(), testing::Gt(kPieceBytes)));
+}
+
+TEST(NewConnection, NorDoesTheAnswerShareOneWithReplies) {
+  TargetRig rig;
+  TargetEnd& end = rig.connect(0);
+  rig.tell(end, forge::probe() + forge::bundle(1_s, {forge::get(slot(0), kPieceBytes)}));
+  ASSERT_THAT(end.writes, SizeIs(3)) << "the first is the welcome";
+  EXPECT_LT(end.writes[1], 200U);
+  const Transcript said = end.take();
+  EXPECT_TRUE(said.acks.at(0).answers_probe);
+  EXPECT_THAT(said.replies, SizeIs(1));
+}
+
+/// Each connection stops for over a second in the middle of its first piece, as in TCP's back-off.
+class Backoff : public testing::Test, public NetworkRig {
+ protected:
+  Duration put_a_piece(Duration stop) {
+    const Instant began = from.now;
+    links[1].stalled = links[2].stalled = links[kFallback].stalled = true;
+    links[0].rate = Rate(20'000);
+    from.kill(from.lane(1));
+    from.kill(from.lane(2));
+    hand_off(1, kPieceBytes);
+    std::map<OriginEnd*, Instant> stopped_at;
+    for (; !from.origin.idle() && from.now - began < 8s; advance(kStep)) {
+      for (OriginEnd& end : from.ends) {
+        if (end.is_closed() || end.channel->arrived_bytes <= wire::kMaxInlineBytes) continue;
+        end.stalled = from.now - stopped_at.try_emplace(&end, from.now).first->second < stop;
+      }
+    }
+    return from.now - began;
+  }
+};
+
+TEST_F(Backoff, IsSatOutOnceReplacingTheConnectionHasProvedFruitless) {
+  EXPECT_LT(put_a_piece(3s), 8s);
+  EXPECT_FALSE(from.origin.failure());
 }
 
 /// The fabric passes handshakes and probes. The fallback is sound, and a little longer.

@@ -274,6 +274,7 @@ void TargetRig::serve(TargetEnd& end) {
       end_copy(end);
     }
     if (const Bytes output = target.begin_write(*end.channel, now); !output.empty()) {
+      end.writes.push_back(output.size());
       target.end_write(*end.channel, take_in(end, output));
     }
   }

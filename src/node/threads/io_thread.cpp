@@ -136,7 +136,7 @@ void IoThread::take_mail() {
 
 void IoThread::make_ready(Task& task) {
   if (task.is_queued()) return;
-  task.queued_at_ = std::max(polled_at_, worked_at_);
+  task.queued_at_ = Task::stamp(std::max(polled_at_, worked_at_));
   if (task.overdue_.load(std::memory_order_relaxed)) task.join(Line::overdue);
   const bool first = task.line_ == Line::overdue && task.in_handshake_ && task.events_ != 0;
   first ? ready_.push_first(task, task.line_) : ready_.push(task, task.line_);
@@ -179,7 +179,7 @@ void IoThread::run(Task& task) {
 
   add_timer(task, next.at);
   if (next.again) {
-    task.queued_at_ = worked_at_;
+    task.queued_at_ = Task::stamp(worked_at_);
     ready_.push_again(task, task.line_, next.bulk_bytes);
     ready_with_lanes_ += task.has_lane() ? 1 : 0;
   } else {

@@ -75,8 +75,9 @@ class Task : public Queued {
   static constexpr Duration kLongTurn = std::chrono::milliseconds(1);
 
   // From its own run, or its constructor.
-  /// Since when this run had been waiting for its thread.
-  [[nodiscard]] Instant queued_at() const { return queued_at_; }
+  using Milliseconds = std::chrono::duration<std::uint32_t, std::milli>;
+  /// How long ago this run began to wait for its thread.
+  [[nodiscard]] Milliseconds waited(Instant now) const { return stamp(now) - queued_at_; }
   /// Its bytes cross this lane of ours. It moves to that lane's cores, and from then on to
   /// wherever among them there is room.
   void set_lane(unsigned lane) { lane_ = static_cast<std::uint8_t>(lane); }
@@ -98,6 +99,13 @@ class Task : public Queued {
   void join(Line line, std::uint8_t runs = 1);
   [[nodiscard]] bool has_lane() const { return lane_ != kNoLane; }
 
+  /// It wraps round.
+  static Milliseconds stamp(Instant at) {
+    return std::chrono::duration_cast<Milliseconds>(at.time_since_epoch());
+  }
+
+  Milliseconds queued_at_{};  // Its own thread's. It is here to fill a gap.
+
   // Any thread's. Whoever sets kPosted puts the task in an inbox, so it is in one at most, and
   // until its own thread has taken it out and cleared the bit, it is not destroyed. The bit is
   // also set before the task is adopted and after it has finished, which keeps it out of all.
@@ -117,7 +125,6 @@ class Task : public Queued {
   std::uint16_t events_ = 0;
   std::uint16_t watched_ = 0;  // What epoll has yet to report.
   int descriptor_ = -1;        // While it is in the thread's epoll set.
-  Instant queued_at_{};
   Instant timer_ = kNever;  // Exactly while it is among the thread's timers.
   boost::intrusive::set_member_hook<boost::intrusive::optimize_size<true>> among_timers_;
 
