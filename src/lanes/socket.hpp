@@ -18,6 +18,9 @@ namespace stile::lanes {
 /// "cannot do this: the system's reason", from errno.
 [[nodiscard]] tl::unexpected<Error> system_failure(const std::string& attempt);
 
+/// Whether the address is this machine's. The kernel also knows of those that no interface lists.
+[[nodiscard]] bool is_local(const SocketAddress& address);
+
 /// What came of a read or a write. No bytes and no error means "not now".
 struct Transfer {
   std::size_t bytes = 0;
@@ -44,6 +47,8 @@ class Socket {
   /// A second listener on this one's address. It takes the connections that come in by
   /// `device`, and they answer by it. Any others still come to this one.
   [[nodiscard]] Result<Socket> listen_also_on(const std::string& device) const;
+  /// Another descriptor for the same socket.
+  [[nodiscard]] Result<Socket> duplicate() const;
   /// Returns before the connection is made; a read tells how that went. With a `device`,
   /// the connection leaves by it, and hears nothing that comes in by another.
   [[nodiscard]] static Result<Socket> dial(const std::optional<SocketAddress>& from,
