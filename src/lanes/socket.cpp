@@ -65,8 +65,7 @@ void set_option(int fd, int level, int option, int value) {
 // Accepted sockets inherit these from their listener.
 values::File open_socket(const SocketAddress& address, int type = SOCK_STREAM) {
   auto descriptor = values::File::closed_on_fork([&] {
-    return ::socket(address.is_ipv4() ? AF_INET : AF_INET6,
-                    type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+    return ::socket(address.is_ipv4() ? AF_INET : AF_INET6, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   });
   if (!descriptor || type != SOCK_STREAM) return descriptor;
   const int fd = descriptor.get();

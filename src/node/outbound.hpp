@@ -150,7 +150,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   bool among_trains_ = false;
   std::uint16_t starved_lanes_ = 0;  // A bit for each whose error there was no memory to note.
   std::atomic<std::uint16_t> announcing_{0};  // Threads that are about to ring the doorbell.
-  std::uint16_t knocked_in_ = 0;  // Which half minute of the clock, plus one.
+  std::uint16_t knocked_in_ = 0;              // Which half minute of the clock, plus one.
   IoThread* last_woken_ = nullptr;  // The thread of a lane that has been given something to do.
   Instant timer_ = kNever;
   Instant trim_at_ = kNever;

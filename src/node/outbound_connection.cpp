@@ -113,7 +113,8 @@ void OutboundConnection::knock_at_fallbacks() {
           has_port ? ports::depart(own->ports[*partner], own->host, to) : ports::Departure(), to);
     }
   }
-  for (const auto& [departure, to] : doors) lanes::Socket::knock(departure.from, to, departure.device);
+  for (const auto& [departure, to] : doors)
+    lanes::Socket::knock(departure.from, to, departure.device);
 }
 
 // One ARP packet can deafen every connection that is on trial, so they must not be all there are.

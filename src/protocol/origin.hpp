@@ -249,11 +249,11 @@ class Origin {
   Stripe stripe_;                    // The block that the lanes are sharing out.
   Rate pace_{0};                     // At which work has been settling since it began to wait.
   [[no_unique_address]] PeerClock clock_;
-  Direction way_ = Direction::out;   // Of the next block to leave, or else the last.
+  Direction way_ = Direction::out;  // Of the next block to leave, or else the last.
   LaneId last_lane_{};
   Lending lending_ = Lending::none;
 
-  Instant progress_at_{};  // Or when work began to wait.
+  Instant progress_at_{};    // Or when work began to wait.
   Duration usually_away_{};  // When our timer was due.
   Instant deadline_ = kNever;
 };

@@ -81,7 +81,7 @@ struct OriginChannel {
   Instant dialled_at{};
   Instant greeted_at = kNever;
   Duration handshake{};  ///< From dialling to the welcome.
-  Instant heard_at{};  ///< At first, when TCP connected, if the driver has said.
+  Instant heard_at{};    ///< At first, when TCP connected, if the driver has said.
   PeerClock::Arrivals arrivals;
   Instant advanced_at{};        ///< When the target last had bytes from it, or sent it a reply.
   Instant drained_at{};         ///< When its socket, having been full, last took more.
@@ -96,8 +96,9 @@ struct OriginChannel {
   bool slow = false;             ///< It has long had far less than its share.
 
   // Work.
-  bool invited = false;  ///< It may take from the queue until it finds nothing there.
-  bool blocked = false;  ///< Its socket is full.
+  bool invited = false;     ///< It may take from the queue until it finds nothing there.
+  bool blocked = false;     ///< Its socket is full.
+  bool holds_back = false;  ///< It has taken a bundle, which waits until its probe is answered.
   Ring<Flight> flights;
   std::size_t flight_bytes = 0;
   std::size_t reply_bytes = 0;    ///< Of its flights.
@@ -123,7 +124,7 @@ struct OriginChannel {
   bool lending = false;          ///< The driver need not copy the payloads, the last of the slices.
   bool reissuing = false;        ///< They have been sent before.
 
-  std::uint8_t lone_bytes = 0;  ///< So many of `output` are a probe that has a write to itself.
+  std::uint8_t lone_bytes = 0;  ///< While it holds back, so many of `output` may go all the same.
 
   bool wakeup_queued = false;
 

@@ -34,6 +34,7 @@ void Origin::handle_activity(OriginChannel& channel, Instant now) {
   // A welcome is no answer: a path can pass handshakes and nothing else.
   if (channel.is_up()) clock_.handle_bytes(channel.arrivals, channel.own_wait, now);
   channel.answered = channel.is_up();
+  if (std::exchange(channel.holds_back, false)) paths_.wake(channel);
 }
 
 void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
@@ -137,11 +138,11 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
     cautious_until_ = unsent_;
   }
   channel.arrivals = {.latest = now, .earlier = now};
-  const bool old_one_works = dialer_.handle_welcome(channel, welcome->verdict, now);
+  dialer_.handle_welcome(channel, welcome->verdict, now);
   // The deadline may be near, and a probe ahead of the work is answered sooner than the work.
   if (now - clock_.since() >= kLapse && queue_.waiting()) paths_.probe_all(now);
   // A target that is still working through our bytes is alive.
-  if (old_one_works) clock_.restart(now);
+  if (channel.is_closed() && busy) clock_.restart(now);
   return true;
 }
 

@@ -153,7 +153,7 @@ void Origin::invite_lanes(OriginChannel* running) {
 }
 
 bool Origin::has_more_to_write(const OriginChannel& channel) const {
-  return channel.invited || channel.owes_probe() || channel.in_mid_frame();
+  return !channel.holds_back && (channel.invited || channel.owes_probe());
 }
 
 std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) {
@@ -169,8 +169,9 @@ std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) 
     channel.flights.back().composed_at = std::min(channel.flights.back().composed_at, now);
   }
 
-  if (channel.lone_bytes > 0) {
-    channel.slices.push_back(channel.output.bytes().first(channel.lone_bytes));
+  if (channel.holds_back) {
+    if (channel.lone_bytes > 0)
+      channel.slices.push_back(channel.output.bytes().first(channel.lone_bytes));
     return channel.slices;
   }
   if (!channel.output.empty()) channel.slices.push_back(channel.output.bytes());
@@ -202,7 +203,6 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
   }
   const std::size_t of_output = std::min(count, channel.output.size());
   channel.output.consume(of_output);
-  const bool took_the_probe = channel.lone_bytes > 0 && of_output == channel.lone_bytes;
   channel.lone_bytes -=
       static_cast<std::uint8_t>(std::min<std::size_t>(of_output, channel.lone_bytes));
   for (count -= of_output; count > 0;) {
@@ -212,16 +212,16 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
     count -= taken;
     if (unsent.empty()) channel.payloads.pop();
   }
-  channel.blocked = channel.in_mid_frame() && !took_the_probe;
+  channel.blocked = channel.holds_back ? channel.lone_bytes > 0 : channel.in_mid_frame();
 
   // Stamped now and not when composed: until the socket has been offered the
   // bytes, any delay is ours and not the lane's.
   if (channel.probe_composed_at != kNever)
     channel.probe_sent_at = std::min(channel.probe_sent_at, now);
-  if (!channel.flights.empty()) {
+  if (!channel.flights.empty() && !channel.holds_back) {
     Flight& flight = channel.flights.back();
     flight.sent_at = std::min(flight.sent_at, now);
-    if (!channel.in_mid_frame()) flight.written_at = std::min(flight.written_at, now);
+    if (!channel.blocked) flight.written_at = std::min(flight.written_at, now);
   }
   follow_up(&channel);
 }
@@ -233,12 +233,21 @@ void Origin::compose(OriginChannel& channel, Instant now) {
     channel.probe_composed_at = now;
     wire::append_frame(channel.output, wire::FrameType::probe, wire::Probe{queue_.floor()});
     ++counters_.control_frames;
-    // The deadline may hang on it, and a full queue lets in small packets where it drops large
-    // ones.
-    if (!channel.answered) channel.lone_bytes = static_cast<std::uint8_t>(channel.output.size());
   }
   const bool invited = channel.invited;
+  const std::size_t probe_bytes = channel.output.size();
   if (invited) compose_bundle(channel, now);
+  // The deadline may hang on this connection's first answer. A full queue lets small packets in and
+  // drops large ones, and TCP would make one packet of the probe and puts, or its answer and
+  // replies.
+  if (!channel.answered && channel.probe_composed_at != kNever &&
+      channel.output.size() > probe_bytes && channel.flights.back().bytes > wire::kMaxInlineBytes &&
+      now - clock_.since() >= kLongestDoubt) {
+    STILE_RARE("origin: a first probe goes alone");
+    channel.holds_back = true;
+    channel.lone_bytes = static_cast<std::uint8_t>(probe_bytes);
+    channel.lending = false;
+  }
   channel.composed_bytes = channel.written_bytes + channel.bytes_to_write();
   // What is left may be for another lane to take.
   if (invited && (stripe_.lend || streams_.carry() || !striper().are_even())) {
@@ -378,8 +387,8 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   channel.reissuing = reissue;
   // Pages that wait in a queue may be hedged, and changed by the caller, which costs the
   // connection.
-  channel.lending = stripe_.lend && !reissue && channel.lone_bytes == 0 &&
-                    (lending_ == Lending::all || !paths_[channel][way_].queues());
+  channel.lending =
+      stripe_.lend && !reissue && (lending_ == Lending::all || !paths_[channel][way_].queues());
   const Sequence limit = stripe_.range.empty() ? run.end : stripe_.range.end;
   STILE_RARE_IF(reissue && paths_[channel.lane].fallback, "origin: reissue on the fallback");
   const std::size_t frame_at = channel.output.size();

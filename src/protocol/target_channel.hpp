@@ -34,7 +34,7 @@ struct TargetChannel {
     barrier,  ///< The next put is early, and its turn should come soon.
     twin,     ///< Another lane is in the middle of a write of the same put.
     memory,   ///< The next operation is early, and there is no room to hold it.
-    output,   ///< The origin is not taking its replies, or its first probe is being answered.
+    output,   ///< The origin is not taking its replies.
   };
 
   /// From their turn until their replies are in `output`.
@@ -89,7 +89,6 @@ struct TargetChannel {
   /// The same for news that its own bytes did not cause, and which says nothing of its health.
   bool news_due = false;
   bool report_due = false;
-  bool began_with_a_probe = false;  ///< Until it takes another frame.
   std::unique_ptr<Gets> gets;  ///< Apart, since most of a node's channels are idle.
   ByteQueue output;
   Instant acknowledged_at{};

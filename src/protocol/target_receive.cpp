@@ -149,13 +149,6 @@ void Target::advance(TargetChannel& channel, Instant now) {
 bool Target::take_frame(TargetChannel& channel, Instant now) {
   const wire::Frame frame = wire::peek_frame(channel.input.bytes());
   if (frame.state == wire::Frame::State::incomplete) return false;
-  // The origin's deadline may hang on this answer, and a full queue would drop it with the replies.
-  if (channel.began_with_a_probe && (channel.report_due || !channel.output.empty())) {
-    STILE_RARE("target: a first probe is answered alone");
-    channel.wait = Wait::output;
-    return false;
-  }
-  channel.began_with_a_probe = false;
 
   bool valid = false;
   if (frame.state == wire::Frame::State::malformed) {
@@ -166,7 +159,6 @@ bool Target::take_frame(TargetChannel& channel, Instant now) {
     const auto probe = wire::exactly<wire::Probe>(frame.body);
     valid = probe && confirm(probe->confirmed);
     channel.report_due = true;
-    channel.began_with_a_probe = channel.read_bytes == channel.input.size();
   }
   if (valid) {
     channel.input.consume(frame.size());

@@ -81,10 +81,6 @@ inline constexpr int kTimeoutsPerRival = 16;
 /// whose timers run late gives it this many times that delay before it dials
 /// another, or its dialling would feed the overload that made them late.
 inline constexpr int kLagsPerDial = 32;
-/// After so many connections have been replaced in mid-piece with no progress, TCP is left to
-/// recover, for as long as four retransmissions take.
-inline constexpr int kFruitlessReplacements = 3;
-inline constexpr Duration kLongestTcpRecovery = 4s;
 /// Timers are this late on an idle machine too.
 inline constexpr Duration kUsualLag = 1ms;
 /// A lane that keeps failing waits between attempts, doubling from the one to the other.

@@ -70,9 +70,8 @@ TEST_F(Rails, TheFallbacksNeighbourIsKnownBeforeItIsEverDialled) {
   start_target("10.0.0.2:7000,+192.168.0.2:7000");
   start_origin("10.0.0.1:7000,+192.168.0.1:7000");
   ASSERT_EQ(put(), Errc::ok);
-  await("the neighbour", [&] {
-    return a->ip("neighbour show to 192.168.0.2").find("lladdr") != std::string::npos;
-  });
+  await("the neighbour",
+        [&] { return a->ip("neighbour show to 192.168.0.2").find("lladdr") != std::string::npos; });
 }
 
 TEST_F(Rails, ANodeWithoutAFallbackStillReachesItsPeers) {

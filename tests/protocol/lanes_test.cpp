@@ -328,7 +328,9 @@ TEST_F(Stuck, ARivalThatWinsLateSendsAProbeAheadOfItsWork) {
   OriginEnd& rival = lane(0);
   rival.take();
   tell(rival, forge::welcome());
-  EXPECT_THAT(rival.take().types, ElementsAre(wire::FrameType::probe, wire::FrameType::bundle));
+  EXPECT_THAT(rival.take().types, ElementsAre(wire::FrameType::probe));
+  tell(rival, forge::report(1_s, {0, 0, 0}));
+  EXPECT_THAT(rival.take().types, ElementsAre(wire::FrameType::bundle));
 }
 
 TEST(LongPath, ARivalIsGivenTheRoundTripsThatAHandshakeTakes) {

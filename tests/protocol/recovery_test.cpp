@@ -102,53 +102,40 @@ TEST(LongLane, HandshakesThatLeadToNothingPutTheDeadlineOffOnlyALittle) {
   EXPECT_LE(network.from.now - began, 2250ms + kStep);
 }
 
-TEST(NewConnection, AfterASilenceItsProbeDoesNotShareAPacketWithBulkWork) {
-  OriginRig rig;
-  rig.connect();
-  rig.put(0, 'a');
-  rig.send();
-  rig.advance(500ms);
-  OriginEnd& rival = rig.lane(0);
-  rival.writes.clear();
-  rig.tell(rival, forge::welcome());
-  EXPECT_THAT(rival.writes, ElementsAre(forge::probe().size(), testing::Gt(kPieceBytes)));
-}
-
-TEST(NewConnection, NorDoesTheAnswerShareOneWithReplies) {
-  TargetRig rig;
-  TargetEnd& end = rig.connect(0);
-  rig.tell(end, forge::probe() + forge::bundle(1_s, {forge::get(slot(0), kPieceBytes)}));
-  ASSERT_THAT(end.writes, SizeIs(3)) << "the first is the welcome";
-  EXPECT_LT(end.writes[1], 200U);
-  const Transcript said = end.take();
-  EXPECT_TRUE(said.acks.at(0).answers_probe);
-  EXPECT_THAT(said.replies, SizeIs(1));
-}
-
-/// Each connection stops for over a second in the middle of its first piece, as in TCP's back-off.
-class Backoff : public testing::Test, public NetworkRig {
+/// A rival has just won, half a second into a silence.
+class NewConnection : public testing::Test, public OriginRig {
  protected:
-  Duration put_a_piece(Duration stop) {
-    const Instant began = from.now;
-    links[1].stalled = links[2].stalled = links[kFallback].stalled = true;
-    links[0].rate = Rate(20'000);
-    from.kill(from.lane(1));
-    from.kill(from.lane(2));
-    hand_off(1, kPieceBytes);
-    std::map<OriginEnd*, Instant> stopped_at;
-    for (; !from.origin.idle() && from.now - began < 8s; advance(kStep)) {
-      for (OriginEnd& end : from.ends) {
-        if (end.is_closed() || end.channel->arrived_bytes <= wire::kMaxInlineBytes) continue;
-        end.stalled = from.now - stopped_at.try_emplace(&end, from.now).first->second < stop;
-      }
-    }
-    return from.now - began;
+  NewConnection() { connect(); }
+  OriginEnd& win() {
+    send();
+    advance(500ms);
+    OriginEnd& rival = lane(0);
+    rival.take();
+    tell(rival, forge::welcome());
+    return rival;
+  }
+  void expect_the_probe_to_go_alone() {
+    OriginEnd& rival = win();
+    advance(100ms);
+    EXPECT_THAT(rival.take().types, ElementsAre(wire::FrameType::probe));
+    tell(rival, forge::report(1_s, {0, 0, 0}));
+    EXPECT_THAT(rival.take().sequences(), ElementsAre(1));
   }
 };
 
-TEST_F(Backoff, IsSatOutOnceReplacingTheConnectionHasProvedFruitless) {
-  EXPECT_LT(put_a_piece(3s), 8s);
-  EXPECT_FALSE(from.origin.failure());
+TEST_F(NewConnection, SendsNoPutsUntilItsProbeIsAnswered) {
+  put(0, 'a');
+  expect_the_probe_to_go_alone();
+}
+
+TEST_F(NewConnection, NorAsksForRepliesThatTheAnswerWouldShareAPacketWith) {
+  get(0, kPieceBytes, 1);
+  expect_the_probe_to_go_alone();
+}
+
+TEST_F(NewConnection, ButSmallWorkDoesNotWait) {
+  add(1);
+  EXPECT_THAT(win().take().sequences(), ElementsAre(1));
 }
 
 /// The fabric passes handshakes and probes. The fallback is sound, and a little longer.

@@ -137,7 +137,7 @@ bool OriginRig::write(OriginEnd& end) {
     return false;
   const auto slices = origin.begin_write(*end.channel, now);
   if (slices.empty()) return false;
-  const std::size_t offered = end.writes.emplace_back(total_size(slices));
+  const std::size_t offered = total_size(slices);
   std::size_t count = 0;
   for (const Bytes slice : slices) count += take_in(end, slice);
   origin.end_write(*end.channel, count, now);
@@ -274,7 +274,6 @@ void TargetRig::serve(TargetEnd& end) {
       end_copy(end);
     }
     if (const Bytes output = target.begin_write(*end.channel, now); !output.empty()) {
-      end.writes.push_back(output.size());
       target.end_write(*end.channel, take_in(end, output));
     }
   }

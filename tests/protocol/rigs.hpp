@@ -39,7 +39,6 @@ struct End {
   bool stalled = false;                   ///< On a NetworkRig, what an origin writes stays here.
   std::size_t readable_bytes = SIZE_MAX;  ///< How much more a target has time to read.
   bool challenged = false;                ///< As OriginRig::challenged, for this one alone.
-  std::vector<std::size_t> writes;        ///< How much it offered in each.
   bool slow_to_copy = false;              ///< The test ends its copies.
 
   [[nodiscard]] bool is_closed() const { return channel == nullptr; }

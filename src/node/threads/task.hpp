@@ -125,7 +125,7 @@ class Task : public Queued {
   std::uint16_t events_ = 0;
   std::uint16_t watched_ = 0;  // What epoll has yet to report.
   int descriptor_ = -1;        // While it is in the thread's epoll set.
-  Instant timer_ = kNever;  // Exactly while it is among the thread's timers.
+  Instant timer_ = kNever;     // Exactly while it is among the thread's timers.
   boost::intrusive::set_member_hook<boost::intrusive::optimize_size<true>> among_timers_;
 
   // Under the scheduler's lock, and both from its adoption to its end.

@@ -46,11 +46,6 @@ bool has_overtaken(const OriginChannel& rival, const OriginChannel& current, Ins
   return (current.is_up() ? mute_since(current) : current.greeted_at) <= now - kPeerDeadline / 2;
 }
 
-/// Part of a piece has crossed it, and would be thrown away with it.
-bool has_carried_bulk(const OriginChannel& channel) {
-  return channel.arrived_bytes + channel.input.size() > wire::kMaxInlineBytes;
-}
-
 }  // namespace
 
 void Dialer::reshape(const std::vector<bool>& fallbacks, Instant now) {
@@ -70,7 +65,6 @@ void Dialer::reshape(const std::vector<bool>& fallbacks, Instant now) {
 }
 
 void Dialer::tend(Instant now, Instant waiting_since, Duration probe_timeout) {
-  if (now - waiting_since < kTcpRecovery / 2) fruitless_replacements_ = 0;
   for (Path& lane : paths_.lanes()) {
     if (!lane.fallback) tend_lane(lane, now);
   }
@@ -129,8 +123,7 @@ void Dialer::tend_lane(Path& lane, Instant now) {
     return;
   }
   if (!is_time_for_a_rival(lane, now)) return;
-  if (lane.rival != nullptr && has_overtaken(*lane.rival, *lane.current, now) &&
-      !is_worth_waiting_for(*lane.current, now)) {
+  if (lane.rival != nullptr && has_overtaken(*lane.rival, *lane.current, now)) {
     lane.lost_connection |= lane.is_up();
     paths_.hang_up(*lane.current);
   } else if (lane.rival != nullptr) {
@@ -191,25 +184,16 @@ OriginChannel* Dialer::dial(Path& lane, Instant now) {
   return &channel;
 }
 
-// On a link so full that TCP times out several times in each piece, every connection would be
-// replaced before it had finished one.
-bool Dialer::is_worth_waiting_for(const OriginChannel& mute, Instant now) const {
-  return fruitless_replacements_ >= kFruitlessReplacements && has_carried_bulk(mute) &&
-         now - mute.advanced_at < kLongestTcpRecovery;
-}
-
-bool Dialer::handle_welcome(OriginChannel& channel, wire::Verdict verdict, Instant now) {
+void Dialer::handle_welcome(OriginChannel& channel, wire::Verdict verdict, Instant now) {
   Path& path = paths_[channel];
   paths_.observe_rtt(path, now - std::min(now, channel.greeted_at));
-  if (&channel == path.rival && path.is_up() &&
-      (verdict == wire::Verdict::welcome_but_busy ||
-       (verdict == wire::Verdict::welcome && is_worth_waiting_for(*path.current, now)))) {
+  if (&channel == path.rival && verdict == wire::Verdict::welcome_but_busy && path.is_up()) {
     // Busy is not dead, and replacing the connection would only add to the load.
     STILE_RARE("lanes: busy connection kept");
     path.current->heard_at = now;
     path.current->answered = true;
     paths_.hang_up(channel);
-    return true;
+    return;
   }
   channel.handshake = now - channel.dialled_at;
   if (&channel == path.rival && verdict != wire::Verdict::welcome_alone) {
@@ -220,13 +204,11 @@ bool Dialer::handle_welcome(OriginChannel& channel, wire::Verdict verdict, Insta
       STILE_RARE("lanes: a rival is too early");
       path.retry_at = std::min(now + kAskAgain, until);
       paths_.hang_up(channel);
-      return false;
+      return;
     }
   }
   if (&channel == path.rival) {
     STILE_RARE("lanes: rival wins");
-    if (has_carried_bulk(*path.current) && fruitless_replacements_ < kFruitlessReplacements)
-      ++fruitless_replacements_;
     path.lost_connection |= path.is_up();
     paths_.hang_up(*path.current);
   } else if (path.rival != nullptr) {
@@ -236,7 +218,6 @@ bool Dialer::handle_welcome(OriginChannel& channel, wire::Verdict verdict, Insta
   channel.slow = path.poor_spells == 2;
   if (std::exchange(path.lost_connection, false)) ++counters_.lanes_replaced;
   choose_carriers(now);
-  return false;
 }
 
 void Dialer::lose(OriginChannel& channel, Instant now) {
@@ -249,8 +230,7 @@ void Dialer::lose(OriginChannel& channel, Instant now) {
     if (now - channel.dialled_at >= kStableAfter) lane.failures = 0;
   }
   // The first retry is at once. Jitter keeps a port's many peers out of step.
-  const Duration backoff =
-      std::min(kLongestBackoff, kShortestBackoff * ((1 << lane.failures) / 2));
+  const Duration backoff = std::min(kLongestBackoff, kShortestBackoff * ((1 << lane.failures) / 2));
   lane.retry_at = now + backoff * (50 + static_cast<int>(jitter_() % 51)) / 100;
   if (lane.failures < 8) ++lane.failures;
   paths_.hang_up(channel);

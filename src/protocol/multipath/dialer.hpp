@@ -25,8 +25,7 @@ class Dialer {
   /// call, silence is put down to that lateness.
   void observe_timer(Duration late, Duration left);
 
-  /// True if it is turned down because the lane's old connection is still at work.
-  [[nodiscard]] bool handle_welcome(OriginChannel& channel, wire::Verdict verdict, Instant now);
+  void handle_welcome(OriginChannel& channel, wire::Verdict verdict, Instant now);
   /// A flight that had not been sent before has been settled.
   void handle_delivered(const OriginChannel& channel, const Flight& flight);
   /// Gives the connection up as failed.
@@ -44,7 +43,6 @@ class Dialer {
   void judge_fabric(Instant now, Instant waiting_since);
   void tend_lane(Path& lane, Instant now);
   [[nodiscard]] bool is_time_for_a_rival(const Path& lane, Instant now) const;
-  [[nodiscard]] bool is_worth_waiting_for(const OriginChannel& mute, Instant now) const;
   [[nodiscard]] Duration longest_timeout() const;
 
   [[nodiscard]] OriginChannel* dial(Path& lane, Instant now);
@@ -61,7 +59,6 @@ class Dialer {
   Instant fallback_needed_at_{};
   Instant fabric_distrusted_until_{};
   bool fabric_on_probation_ = false;  // It has delivered nothing large since it was distrusted.
-  std::uint8_t fruitless_replacements_ = 0;  // Since the last progress, in mid-piece.
   bool last_chance_ = false;
   bool led_by_fallback_ = false;  // A connection made for the work has turned out to be one.
 };

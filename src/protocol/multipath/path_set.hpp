@@ -26,7 +26,7 @@ struct Path {
   RttEstimator rtt{};
   std::array<RateEstimator, 2> rates{};
   std::uint64_t sent_bytes = 0;
-  Instant retry_at{};  ///< When the Dialer may dial it again.
+  Instant retry_at{};      ///< When the Dialer may dial it again.
   Instant lost_work_at{};  ///< By a hedge, or with its connection.
   bool fallback = false;
   /// The peer no longer has this lane, or this extra stream is no longer wanted.
@@ -34,7 +34,7 @@ struct Path {
 
   // The Dialer's.
   bool lost_connection = false;
-  std::uint8_t failures = 0;                     ///< In a row, without a stable spell.
+  std::uint8_t failures = 0;                 ///< In a row, without a stable spell.
   Generation generation = Generation::none;  ///< The last one dialled.
 
   // The SlowLaneAlarm's.
