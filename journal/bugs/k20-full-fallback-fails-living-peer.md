@@ -1,6 +1,6 @@
 # When the fabric failed under load, senders got `peer_failed` in hundreds though the fallback worked
 
-**Status:** fixed.
+**Status:** fixed in part: if such an overload lasts, about one endpoint in a hundred finishes no piece in 30 s, and fails for that.
 
 **Found by** independent testing of the core on congested links.
 
@@ -8,9 +8,15 @@
 
 **Cause.** A new connection proves itself by answering a probe. That left in one write with the reissued puts, and so in a full-sized packet. A queue that is full by bytes drops those, and lets small ones in.
 
-**Fix.** The first probe on a connection has a write, and so a packet, to itself. The work follows at once, without waiting for the answer. Holding the work back until then would cost every failover a round trip.
-Merely leaving it for the next write was tried first: a mute sibling took it in between.
+**Fix.** After 200 ms of silence a new connection's probe goes alone. It takes its bundle at once, so that no mute sibling does, but holds it back until the probe is answered, unless it is small.
+Giving the probe a write of its own was enough for these puts, but [not for gets](k20-gets-fail-on-full-fallback.md).
 
-**Cost.** One more system call on a connection that is made during a silence.
+**What is left.** 400 connections have less than a packet each of that queue, so TCP times out several times in a piece, and a connection that is replaced loses its part of one. In 50 s, 3 endpoints
+made no progress for 30 s. Leaving TCP 4 s to recover, once three replacements had been fruitless, helped no more than holding back did, and made seven simulator seeds in 100,000 stand still. It was taken out again.
+The cure is for the target to share its link, as in [the siege](../a-siege-without-turns.md).
 
-**Test.** `NewConnection.AfterASilenceItsProbeDoesNotShareAPacketWithBulkWork` in tests/protocol/recovery_test.cpp, which fails without the fix.
+**Cost.** One more round trip for bulk work, in a failover that has already taken 200 ms.
+
+**A test that was changed.** `Stuck.ARivalThatWinsLateSendsAProbeAheadOfItsWork` expected the bundle with the probe. It now expects it with the answer.
+
+**Test.** `NewConnection.SendsNoPutsUntilItsProbeIsAnswered` in tests/protocol/recovery_test.cpp, which fails without the fix.
