@@ -1,0 +1,16 @@
+# An outage of 1.2 s failed an endpoint, if what came back was a fallback that it had never used
+
+**Status:** fixed in part: work that begins in an outage, towards a neighbour that the kernel does not know, still depends on the kernel's timers.
+
+**Found by** independent testing of the core with the kernel's default ARP timers.
+
+**How it showed.** All four lanes went dark, and the fallback alone returned after 1.2 s. The endpoint failed at 2 s.
+
+**Cause.** The fallback is dialled only once the fabric is in doubt, so its neighbour was unknown. The kernel asks at about 0, 1 and 2 s, and every rival only queues behind that.
+
+**Fix.** An endpoint with work sends an empty datagram to the peer's fallback twice a minute, which has the kernel find the neighbour and keep it.
+A process without privileges cannot make the kernel ask sooner, so [ports.md](../../docs/ports.md#the-fallbacks-neighbour) has the settings for the rest.
+
+**Cost.** That datagram, and an entry in the kernel's table of neighbours for each peer's fallback.
+
+**Test.** `Rails.TheFallbacksNeighbourIsKnownBeforeItIsEverDialled` in tests/ports/wiring_test.cpp, which fails without the fix.
