@@ -9,6 +9,7 @@
 #include "protocol/byte_queue.hpp"
 #include "protocol/copy.hpp"
 #include "protocol/ids.hpp"
+#include "protocol/peer_clock.hpp"
 #include "protocol/ring.hpp"
 #include "stile/snapshot.hpp"
 #include "values/time.hpp"
@@ -34,8 +35,9 @@ struct Flight {
   [[nodiscard]] Direction direction() const { return pulls() ? Direction::in : Direction::out; }
 };
 
-/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent` and `copies`, and own
-/// `takes_get_parts`, `route` and `driver`. The rest is the protocol's.
+/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `is_rival` and
+/// `copies`, and own `takes_get_parts`, `own_wait`, `route` and `driver`. The rest is the
+/// protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -67,15 +69,20 @@ struct OriginChannel {
   bool spare = false;   ///< Its lane has failed and another works, so dialling it can wait.
   bool urgent = false;  ///< No lane has been heard from lately, so the deadline may hang on it.
   bool takes_get_parts = true;  ///< Not so if the target is of an older version.
+  bool is_rival = false;        ///< When it was dialled. It is then timed step by step.
+  bool awaits_thread = false;   ///< A driver that cannot dial it at once sets this.
   /// The same for connections that are known to cross the same links. Zero if nothing is known.
   std::uint32_t route = 0;
+  /// For so long, what the peer has said may have waited for our thread.
+  std::chrono::duration<std::uint32_t, std::milli> own_wait{};
   void* driver = nullptr;
 
   // Health.
   Instant dialled_at{};
   Instant greeted_at = kNever;
   Duration handshake{};  ///< From dialling to the welcome.
-  Instant heard_at{};
+  Instant heard_at{};    ///< At first, when TCP connected, if the driver has said.
+  PeerClock::Arrivals arrivals;
   Instant advanced_at{};        ///< When the target last had bytes from it, or sent it a reply.
   Instant drained_at{};         ///< When its socket, having been full, last took more.
   Instant kept_pace_at{};       ///< Until when its deliveries have kept up with its siblings'.
@@ -89,8 +96,9 @@ struct OriginChannel {
   bool slow = false;             ///< It has long had far less than its share.
 
   // Work.
-  bool invited = false;  ///< It may take from the queue until it finds nothing there.
-  bool blocked = false;  ///< Its socket is full.
+  bool invited = false;     ///< It may take from the queue until it finds nothing there.
+  bool blocked = false;     ///< Its socket is full.
+  bool holds_back = false;  ///< It has taken a bundle, which waits until its probe is answered.
   Ring<Flight> flights;
   std::size_t flight_bytes = 0;
   std::size_t reply_bytes = 0;    ///< Of its flights.
@@ -115,6 +123,8 @@ struct OriginChannel {
   std::uint32_t read_bytes = 0;  ///< How much the last read asked for.
   bool lending = false;          ///< The driver need not copy the payloads, the last of the slices.
   bool reissuing = false;        ///< They have been sent before.
+
+  std::uint8_t lone_bytes = 0;  ///< While it holds back, so many of `output` may go all the same.
 
   bool wakeup_queued = false;
 
