@@ -87,6 +87,13 @@ values::File open_socket(const SocketAddress& address) {
   return descriptor;
 }
 
+tcp_info info_of(int fd) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 bool bind_to_device(int fd, const std::string& device) {
   const auto size = static_cast<socklen_t>(device.size());
   return ::setsockopt(fd, SOL_SOCKET, SO_BINDTODEVICE, device.data(), size) == 0;
@@ -202,6 +209,14 @@ tl::expected<Socket, int> Socket::accept() const {
       [&] { return ::accept4(fd(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); });
   if (!descriptor) return tl::unexpected(errno);
   return Socket(std::move(descriptor));
+}
+
+std::size_t Socket::backlog() const {
+  return info_of(fd()).tcpi_unacked;  // That is what it means for a listener.
+}
+
+std::chrono::microseconds Socket::round_trip() const {
+  return std::chrono::microseconds(info_of(fd()).tcpi_rtt);
 }
 
 Transfer Socket::read(std::span<const MutableBytes> into, std::size_t limit) const {

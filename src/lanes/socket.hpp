@@ -50,6 +50,8 @@ class Socket {
                                            const SocketAddress& to, const std::string& device = {});
   /// The next connection, or the errno that says why there is none.
   [[nodiscard]] tl::expected<Socket, int> accept() const;
+  /// How many are waiting to be accepted.
+  [[nodiscard]] std::size_t backlog() const;
 
   /// Each moves at most `limit` bytes, to or from at most kMaxSlices places.
   [[nodiscard]] Transfer read(std::span<const MutableBytes> into,
@@ -59,6 +61,8 @@ class Socket {
   /// Reads what has arrived and throws it away.
   [[nodiscard]] Transfer discard() const;
   [[nodiscard]] std::size_t unread_bytes() const;
+  /// As TCP has measured it.
+  [[nodiscard]] std::chrono::microseconds round_trip() const;
 
   /// It is not readable before it has so many bytes, or has ended. A read still takes what there
   /// is.

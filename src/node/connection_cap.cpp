@@ -13,90 +13,247 @@
 namespace stile::node {
 namespace {
 
+using namespace std::chrono_literals;
+using protocol::Usage;
+
 /// An origin that has work waiting is heard from more often than this.
 constexpr Duration kIdleAfter = 5 * protocol::kSlowestTick / 2;
+/// A connection in use is kept at least so long, while others wait for its descriptor.
+constexpr Duration kTurn = 250ms;
 /// A sweep looks at every peer, so sweeps are spaced, and each frees one in eight.
-constexpr std::chrono::milliseconds kSweepInterval{10};
+constexpr Duration kSweepInterval = 10ms;
 constexpr std::size_t kOneIn = 8;
+/// While a ration is being kept to, a sweep only looks whether it is still needed.
+constexpr Duration kReviewInterval = 100ms;
 
-/// The rest is for the application, and for connections that have yet to say hello.
-std::size_t three_quarters_of_the_descriptors() {
+// In thirty-seconds of the process's limit. The last four are the application's and the threads'.
+constexpr std::size_t kBudgetParts = 24;
+/// Beyond the budget. Our own dials get further, or a crowd of peers would keep them out.
+constexpr std::size_t kAcceptingParts = 3;
+constexpr std::size_t kDiallingParts = 4;
+/// Endpoints that hear nothing are sure of one part in so many of the budget.
+constexpr std::size_t kUnheardOneIn = 4;
+
+/// With no more strangers than this, they are not why descriptors have run out.
+constexpr std::size_t kFewStrangers = 8;
+/// For how long after a failure the application is taken to leave no more than it did then.
+constexpr Duration kStrangersRetryAfter = 200ms;
+constexpr Duration kMembersRetryAfter = 10s;
+
+std::size_t descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur / 4 * 3;
+  return limit.rlim_cur;
 }
 
-struct Candidate {
-  protocol::Usage usage;
-  std::shared_ptr<Outbound> endpoint{};  // One or the other.
-  std::shared_ptr<Session> session{};
-};
-
-/// Returns how many connections it closed. Work may have come since the sweep looked.
-template <typename Access>
-std::size_t disconnect(const Access& end, Instant unused_since) {
-  const protocol::Usage before = end->usage();
-  if (before.used_at > unused_since) return 0;
-  end->disconnect();
-  return before.connections - end->usage().connections;
+std::size_t less(std::size_t count, std::size_t taken) {
+  return count - std::min(count, taken);
 }
 
 }  // namespace
 
+// What every endpoint and session has, at about one moment.
+class ConnectionCap::Census {
+ public:
+  // No lock is held while the list grows: a failure there would be laid at that peer's door.
+  Census(const Roster& roster, Instant now) : now_(now) {
+    for (const auto& endpoint : roster.endpoints()) {
+      const Usage usage = Outbound::Access(*endpoint)->usage();
+      add({.usage = usage, .endpoint = endpoint});
+    }
+    for (const auto& session : roster.sessions()) {
+      const Usage usage = Session::Access(*session)->usage();
+      add({.usage = usage, .session = session});
+    }
+  }
+
+  /// Returns how many it closed, which is about `wanted` if there are enough.
+  std::size_t close_idle(std::size_t wanted) {
+    const Instant before = now_ - kIdleAfter;
+    return close(wanted, &Usage::used_at, before, [&](const auto& end) {
+      // Work may have come since we looked.
+      if (end->usage().used_at <= before) end->disconnect();
+    });
+  }
+  /// To an endpoint that has work, that is a lost lane, and it dials again.
+  void end_turns(std::size_t wanted) {
+    close(wanted, &Usage::served_since, now_ - kTurn,
+          [this](const auto& end) { this->end_turn(end); });
+  }
+
+  // Of the ends that are not unheard.
+  std::size_t connections = 0;
+  std::size_t established = 0;
+  std::size_t demand = 0;  ///< The lanes of those that have been used lately.
+
+  std::size_t unheard = 0;
+  std::size_t unheard_connections = 0;
+  std::size_t unheard_demand = 0;
+
+ private:
+  struct End {
+    Usage usage;
+    std::shared_ptr<Outbound> endpoint{};  // One or the other.
+    std::shared_ptr<Session> session{};
+  };
+
+  void end_turn(const Outbound::Access& origin) const { origin->yield(now_); }
+  static void end_turn(const Session::Access& target) { target->abandon(); }
+
+  void add(End end) {
+    const Usage& usage = end.usage;
+    if (usage.unheard_from <= now_) {
+      ++unheard;
+      unheard_connections += usage.connections;
+      unheard_demand += 2 * (usage.lanes + 1);  // With rivals, and a fallback.
+      return;
+    }
+    connections += usage.connections;
+    established += usage.established;
+    if (usage.connections == 0) return;
+    if (usage.used_at > now_ - protocol::kStableAfter) demand += usage.lanes;
+    ends_.push_back(std::move(end));
+  }
+
+  template <typename Close>
+  std::size_t close(std::size_t wanted, Instant Usage::*order, Instant before, const Close& how) {
+    if (wanted == 0) return 0;
+    const auto time_of = [&](const End& end) { return end.usage.*order; };
+    std::ranges::sort(ends_, {}, time_of);
+    const auto close_one = [&](const auto& end) {
+      const std::size_t had = end->usage().connections;
+      how(end);
+      return less(had, end->usage().connections);
+    };
+    std::size_t closed = 0;
+    for (const End& end : ends_) {
+      if (closed >= wanted || time_of(end) > before) break;
+      closed += end.endpoint ? close_one(Outbound::Access(*end.endpoint))
+                             : close_one(Session::Access(*end.session));
+    }
+    return closed;
+  }
+
+  const Instant now_;
+  std::vector<End> ends_;
+};
+
 ConnectionCap::ConnectionCap(Roster& roster, std::size_t max_connections)
     : roster_(roster),
-      max_connections_(max_connections != 0 ? max_connections
-                                            : three_quarters_of_the_descriptors()) {}
+      limit_(descriptor_limit()),
+      max_connections_(max_connections != 0 ? max_connections : limit_ * kBudgetParts / 32),
+      max_strangers_(limit_ / 2) {}
+
+// Whoever has set a higher cap has chosen to leave the application less.
+std::size_t ConnectionCap::budget() const {
+  const std::size_t limit = limit_.load(std::memory_order_relaxed);
+  return std::clamp(max_connections_, limit * kBudgetParts / 32, limit);
+}
+
+std::size_t ConnectionCap::budget_and(std::size_t parts) const {
+  return budget() + limit_.load(std::memory_order_relaxed) * parts / 32;
+}
 
 void ConnectionCap::opened() {
-  if (open_.fetch_add(1, std::memory_order_relaxed) == max_connections_) wake();
+  const std::size_t before = open_.fetch_add(1, std::memory_order_relaxed);
+  if (before == max_connections_ || before == budget()) wake();
+}
+
+bool ConnectionCap::may_dial(bool long_shot) {
+  // Long shots stop short of the budget, so that nobody else loses a connection for them.
+  const std::size_t all = budget();
+  if (long_shot && count() >= all - all / kOneIn &&
+      long_shots_.load(std::memory_order_relaxed) >= all / kUnheardOneIn) {
+    return false;
+  }
+  if (count() < budget_and(kDiallingParts)) return true;
+  wake();
+  return false;
+}
+
+bool ConnectionCap::may_accept() {
+  if (count() < budget_and(kAcceptingParts)) return true;
+  wake();
+  return false;
+}
+
+std::size_t ConnectionCap::places_for_strangers(Instant now) const {
+  const std::size_t places = std::min(max_strangers_, less(budget_and(kDiallingParts), count()));
+  return now < left_for_strangers_until_.load() ? std::min(places, left_for_strangers_.load())
+                                                : places;
 }
 
 void ConnectionCap::socket_failed() {
   if (starved_ || values::File(eventfd(0, EFD_CLOEXEC))) return;
-  starved_ = true;
-  wake();
+  if (const std::size_t strangers = strangers_; strangers > kFewStrangers) {
+    left_for_strangers_ = strangers / 2;
+    left_for_strangers_until_ = clock_now() + kStrangersRetryAfter;
+  } else {
+    starved_ = true;
+    wake();
+  }
 }
 
 Task::Next ConnectionCap::run(std::uint32_t /*events*/) {
   const Instant now = clock_now();
   if (now < next_sweep_) return {.at = next_sweep_};
-  const std::size_t open = open_.load(std::memory_order_relaxed);
-  if (!starved_.exchange(false) && open <= max_connections_) return {};
+  bool starved = starved_.exchange(false);
+  if (const std::size_t limit = descriptor_limit(); limit > count()) {
+    limit_ = limit;
+  } else {
+    starved = false;  // The limit has been lowered, and nothing that we closed could be reopened.
+  }
+  const bool over = starved || count() > std::min(max_connections_, budget());
+  if (!over && ration() == protocol::Ration{}) return {};
 
-  const std::size_t room = std::min(open, max_connections_);
-  close_idle(room - room / kOneIn, now - kIdleAfter);
+  sweep(starved, now);
   next_sweep_ = clock_now() + kSweepInterval;
-  return {.at = next_sweep_};
+  return {.at = over ? next_sweep_ : now + kReviewInterval};
 }
 
-void ConnectionCap::close_idle(std::size_t keep, Instant unused_since) {
-  std::size_t open = 0;
-  std::vector<Candidate> idle;
-  const auto consider = [&](Candidate candidate) {
-    const auto [connections, used_at] = candidate.usage;
-    open += connections;
-    if (connections > 0 && used_at <= unused_since) idle.push_back(std::move(candidate));
-  };
-  // No lock is held while the list grows: a failure there would be laid at that peer's door.
-  for (const auto& endpoint : roster_.endpoints()) {
-    const protocol::Usage usage = Outbound::Access(*endpoint)->usage();
-    consider({.usage = usage, .endpoint = endpoint});
+void ConnectionCap::sweep(bool starved, Instant now) {
+  if (starved) {
+    left_for_members_ = count();
+    left_for_members_until_ = now + kMembersRetryAfter;
   }
-  for (const auto& session : roster_.sessions()) {
-    const protocol::Usage usage = Session::Access(*session)->usage();
-    consider({.usage = usage, .session = session});
-  }
-  // The peers' own figures include dials that have no socket, and ours those being closed.
-  open = std::min(open, open_.load(std::memory_order_relaxed));
+  const std::size_t all =
+      now < left_for_members_until_ ? std::min(budget(), left_for_members_) : budget();
+  Census census(roster_, now);
+  protocol::Ration next = ration();
 
-  std::sort(idle.begin(), idle.end(), [](const Candidate& a, const Candidate& b) {
-    return a.usage.used_at < b.usage.used_at;
-  });
-  std::size_t closed = 0;
-  for (auto next = idle.begin(); next != idle.end() && open > keep + closed; ++next) {
-    closed += next->endpoint ? disconnect(Outbound::Access(*next->endpoint), unused_since)
-                             : disconnect(Session::Access(*next->session), unused_since);
+  // Those that hear nothing share what the others leave.
+  const std::size_t spare = std::max(less(all, census.connections), all / kUnheardOneIn);
+  std::size_t given_back = 0;
+  next.while_unheard = 0;
+  if (census.unheard_demand > spare) {
+    const std::size_t each = std::clamp<std::size_t>(spare / census.unheard, 1, UINT8_MAX);
+    next.while_unheard = static_cast<std::uint8_t>(each);
+    given_back = less(census.unheard_connections, std::min(spare, each * census.unheard));
+  }
+
+  // The ends' own figures include dials that have no socket, and ours those being closed.
+  const std::size_t open =
+      less(std::min(census.connections + census.unheard_connections, count()), given_back);
+  const std::size_t cap = std::min(max_connections_, budget());
+  std::size_t excess = open > cap ? open - (cap - cap / kOneIn) : 0;
+  if (starved && given_back == 0) excess = std::max(excess, (open + kOneIn - 1) / kOneIn);
+  const std::size_t closed = census.close_idle(excess);
+
+  // It ends only once all could have all their lanes again, or it would soon begin anew.
+  const bool stuck = starved && excess > 0 && closed == 0;
+  const std::size_t for_unheard = std::min(census.unheard_connections, all / kUnheardOneIn);
+  if (stuck || less(std::min(census.connections, count()), closed) + for_unheard > budget()) {
+    crowded_at_ = now;
+  }
+  const bool was_crowded = next.one_lane;
+  next.one_lane = now < crowded_at_ + protocol::kStableAfter ||
+                  (was_crowded && census.demand + for_unheard > all - all / kOneIn);
+  ration_.store(next, std::memory_order_relaxed);
+
+  // If it is the application that has taken the descriptors, it would take ours too.
+  const bool full = stuck ? open >= limit_ / 2 : count() >= budget_and(kAcceptingParts);
+  if (was_crowded && full) {
+    census.end_turns(less(census.established, closed + (stuck ? open - excess : budget())));
   }
 }
 

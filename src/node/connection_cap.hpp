@@ -1,9 +1,16 @@
-// Keeps a node's connections under their cap, by closing those of the endpoints
-// and origins that have gone unused for longest.
+// The node's one budget of descriptors, which its connections and its strangers share with the
+// application (docs/scale.md). When it runs short, they give way in this order:
 //
-// It counts connections as they come and go, and asks who is idle only when there
-// are too many, so an operation pays nothing for it. A connection that is in use is
-// neither closed nor refused: the cap may be exceeded for as long as all are.
+//   1. strangers, who have only what the members leave (see Listener);
+//   2. the dials of endpoints that hear nothing;
+//   3. connections that are idle, those unused for longest first;
+//   4. all but one lane of each endpoint, ours and our peers';
+//   5. connections in use, which take turns.
+//
+// `max_connections` brings about only the third, so that a setting is never why work waits.
+//
+// It counts connections as they come and go, and asks who has them only when there are too many,
+// so an operation pays nothing for it.
 #pragma once
 
 #include <algorithm>
@@ -12,6 +19,7 @@
 
 #include "node/roster.hpp"
 #include "node/threads/task.hpp"
+#include "protocol/usage.hpp"
 
 namespace stile::node {
 
@@ -23,6 +31,15 @@ class ConnectionCap final : public Task {
   // From any task, with no lock held.
   void opened();
   void closed() { open_.fetch_sub(1, std::memory_order_relaxed); }
+  /// These two count dials that are long shots, as in OriginChannel, until they are answered.
+  void long_shot_began() { long_shots_.fetch_add(1, std::memory_order_relaxed); }
+  void long_shot_ended() { long_shots_.fetch_sub(1, std::memory_order_relaxed); }
+  /// And these, accepted connections until they have said hello.
+  void stranger_came() { strangers_.fetch_add(1, std::memory_order_relaxed); }
+  void stranger_went() { strangers_.fetch_sub(1, std::memory_order_relaxed); }
+  /// If not, room is being made.
+  [[nodiscard]] bool may_dial(bool long_shot);
+  [[nodiscard]] bool may_accept();
   /// A socket could not be made or accepted. If that was for want of a descriptor,
   /// some are freed, whatever the cap.
   void socket_failed();
@@ -32,16 +49,38 @@ class ConnectionCap final : public Task {
   [[nodiscard]] std::size_t room() const {
     return max_connections_ - std::min(max_connections_, count());
   }
+  /// For all the lanes together.
+  [[nodiscard]] std::size_t places_for_strangers(Instant now) const;
+  [[nodiscard]] protocol::Ration ration() const { return ration_.load(std::memory_order_relaxed); }
 
   Next run(std::uint32_t events) override;
 
  private:
-  void close_idle(std::size_t keep, Instant unused_since);
+  class Census;
+
+  /// What connections may have before they are rationed.
+  [[nodiscard]] std::size_t budget() const;
+  /// The same, with so many thirty-seconds of the process's limit added.
+  [[nodiscard]] std::size_t budget_and(std::size_t parts) const;
+  void sweep(bool starved, Instant now);
 
   Roster& roster_;
+  std::atomic<std::size_t> limit_;  // The process's, as of the last run.
   const std::size_t max_connections_;
+  const std::size_t max_strangers_;
   std::atomic<std::size_t> open_{0};
+  std::atomic<std::size_t> long_shots_{0};
+  std::atomic<std::size_t> strangers_{0};
+  std::atomic<protocol::Ration> ration_{};
+
+  // The application may leave less than the budget, which shows only when a socket fails.
   std::atomic<bool> starved_{false};
+  std::atomic<std::size_t> left_for_strangers_{0};
+  std::atomic<Instant> left_for_strangers_until_{};
+  std::size_t left_for_members_ = 0;
+  Instant left_for_members_until_{};
+
+  Instant crowded_at_{};  // When closing the idle was last not enough.
   Instant next_sweep_{};
 };
 

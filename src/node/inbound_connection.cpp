@@ -11,6 +11,8 @@
 namespace stile::node {
 namespace {
 
+using Centiseconds = std::chrono::duration<std::int64_t, std::centi>;
+
 /// Longer than a dialler keeps trying.
 constexpr std::chrono::seconds kHelloTimeout{3};
 
@@ -105,16 +107,23 @@ bool InboundConnection::receive_hello() {
 }
 
 void InboundConnection::attach(const protocol::wire::Hello& hello) {
-  stranger_ = false;
+  end_as_stranger();
   // No successor may come to turn it out, if its origin gives it up and the news is lost.
   if (hello.stream != 0) link_->stream().socket().keep_alive_after(std::chrono::seconds(5));
   session_ = context_.roster.session(context_, hello.endpoint, link_->peer_name());
   const Session::Access target(*session_);
   channel_ = &target->handle_hello(hello);
   channel_->driver = this;
+  channel_->handshake = clock_now() - accepted_at_;
+  // Less would only blur the order in which peers have been idle.
+  channel_->round_trip = std::chrono::floor<Centiseconds>(link_->stream().socket().round_trip());
   admitted_ = !channel_->is_closed() && channel_->state != protocol::TargetChannel::State::refused;
   if (admitted_) target.health().note_opened(lane_, hello, accepted_at_);
   target.note_told(*edition_);
+}
+
+void InboundConnection::end_as_stranger() {
+  if (stranger_.exchange(false)) context_.cap->stranger_went();
 }
 
 // Only a handshake tells an origin of a lane that has come, and sound connections last for ever.
@@ -150,6 +159,7 @@ InboundConnection::Step InboundConnection::read(Turn& turn) {
   const auto target = access();
   if (link_->take_activity()) protocol::Target::handle_activity(*channel_, now);
   target->end_read(*channel_, count, now);
+  if (target->keeps_to_one_lane()) target.health().excuse_closed_lanes();
   target.health().note_received(lane_, count, now);
   note_channel(target);
   turn.in_step |= turn.bulk_bytes > 0 && target->is_in_step();
@@ -188,6 +198,7 @@ bool InboundConnection::write(Turn& turn) {
     const auto target = access();
     target->set_room(room_for_each(thread()->survey().waiting_tasks, context_.cap->count()));
     target->set_spare_threads(spare_threads());
+    target->set_crowded(context_.cap->ration().one_lane);
     from = target->begin_write(*channel_, clock_now());
     if (channel_->is_closed()) return false;
   }
@@ -200,7 +211,7 @@ bool InboundConnection::write(Turn& turn) {
 }
 
 void InboundConnection::detach() {
-  stranger_ = false;
+  end_as_stranger();
   if (link_->damaged()) {
     const bool known = link_->admitted();
     report_damage({.lane = lane_, .inbound = true, .peer = known ? link_->peer_name() : remote_});

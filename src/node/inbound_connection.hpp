@@ -21,8 +21,9 @@ class InboundConnection final : public Connection {
   /// From any thread. It has not yet shown the key and said hello.
   [[nodiscard]] bool is_stranger() const { return stranger_; }
   [[nodiscard]] Instant accepted_at() const { return accepted_at_; }
-  /// From any thread. Makes a stranger hang up when it next runs.
-  void turn_away() { turned_away_ = true; }
+  [[nodiscard]] const SocketAddress& remote() const { return remote_; }
+  /// From any thread. Makes a stranger hang up when it next runs. False if it has been told before.
+  [[nodiscard]] bool turn_away() { return !turned_away_.exchange(true); }
   /// From any thread that holds the session's lock.
   [[nodiscard]] std::size_t unread_bytes() const { return link_->unread_bytes(); }
 
@@ -39,6 +40,7 @@ class InboundConnection final : public Connection {
 
   [[nodiscard]] bool receive_hello();
   void attach(const protocol::wire::Hello& hello);
+  void end_as_stranger();
   [[nodiscard]] bool must_bring_news();
   void refuse(std::string_view reason);
   [[nodiscard]] Step read(Turn& turn);

@@ -27,6 +27,10 @@ class InboundHealth {
     lanes_[lane].received_bytes += bytes;
     if (now >= judge_at_ && bytes > 0) judge(now);
   }
+  /// The origin means to go on without them.
+  void excuse_closed_lanes() {
+    for (Lane& lane : lanes_) lane.lost_at = kNever;
+  }
   /// `by_us` if the protocol had closed it: it was replaced, or idle for too long.
   void note_closed(unsigned lane, const protocol::wire::Hello& hello, bool by_us, Instant now);
   /// For a connection that is certainly not ending by the origin's wish.

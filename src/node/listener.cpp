@@ -1,38 +1,39 @@
 #include "node/listener.hpp"
 
 #include <sys/epoll.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <map>
 #include <utility>
 
 namespace stile::node {
 namespace {
 
+using namespace std::chrono_literals;
+
 /// One turn serves every peer that is dialling, so it is a long one. A backlog that is
 /// not cleared fills with the rivals that the wait provokes.
 constexpr int kAcceptsPerTurn = 256;
-constexpr std::chrono::milliseconds kRetryAfter{5};
-constexpr std::chrono::seconds kTidyAfter{4};
-/// Nobody is turned away sooner. Otherwise a crowd of real peers would push each other
-/// out before any was through; as it is, the rest wait in the kernel's backlog.
-constexpr std::chrono::milliseconds kFairChance{100};
+constexpr Duration kRetryAfter = 5ms;
+constexpr std::size_t kMostStrangersPerLane = 4096;
 
-/// Together, the lanes' strangers get half the descriptors at most.
-std::size_t stranger_limit(std::size_t lanes) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return std::clamp<std::size_t>(limit.rlim_cur / 2 / lanes, 8, 4096);
-}
+/// Short of a flood, nobody is turned away sooner. Otherwise a crowd of real peers would push each
+/// other out before any was through; as it is, the rest wait in the kernel's backlog.
+constexpr Duration kFairChance = 100ms;
+/// In a flood the backlog is kept moving, so that a real peer is at its head within this time.
+constexpr Duration kLongestQueue = 400ms;
+constexpr Duration kShortestChance = 1ms;
+/// It is a flood once more than three in four are turned away, for long enough.
+constexpr std::size_t kFutilityOfTurningAway = 4;
+constexpr std::size_t kFutilityOfAccepting = 3;
+/// An address with no more places than this is not the flood's: an endpoint has two a lane.
+constexpr std::size_t kFewPlaces = 4;
 
 }  // namespace
 
 Listener::Listener(Context& context, lanes::Socket socket, unsigned lane, std::size_t lane_count)
-    : context_(context),
-      socket_(std::move(socket)),
-      lane_(lane),
-      max_strangers_(stranger_limit(lane_count)) {}
+    : context_(context), socket_(std::move(socket)), lane_(lane), lane_count_(lane_count) {}
 
 void Listener::retire() {
   retired_ = true;
@@ -44,28 +45,8 @@ Task::Next Listener::run(std::uint32_t events) {
     unwatch();
     return {.finished = true};
   }
-  Next next{.again = true};
   forget_acquaintances();
-  for (int count = 0; count < kAcceptsPerTurn && next.again; ++count) {
-    if (strangers_.size() >= max_strangers_) {
-      // The oldest go, not the newest: a real peer is through in two round trips. Several go at
-      // once, since their places are free only when their own tasks have hung up.
-      turn_away_oldest(max_strangers_ / 8);
-      next = {.at = clock_now() + kRetryAfter};
-    } else if (auto socket = socket_.accept()) {
-      auto connection = std::make_shared<InboundConnection>(context_, std::move(*socket), lane_);
-      if (!connection->challenge()) continue;
-      strangers_.push_back(connection);
-      context_.scheduler.adopt(connection, Line::urgent);
-    } else if (socket.error() == EAGAIN && watch(socket_.fd(), EPOLLIN)) {
-      next = {.at = strangers_.empty() ? kNever : clock_now() + kTidyAfter};
-    } else if (socket.error() != ECONNABORTED) {
-      // Out of descriptors or memory. The socket stays readable, so wait by the clock.
-      context_.cap->socket_failed();
-      turn_away_oldest(strangers_.size() / 2);
-      next = {.at = clock_now() + kRetryAfter};
-    }
-  }
+  Next next = accept_some();
   next.line = Line::urgent;
   // Only now, so that a lane which nobody dials has no thread.
   if (events != 0 && !std::exchange(dialled_, true)) {
@@ -75,23 +56,81 @@ Task::Next Listener::run(std::uint32_t events) {
   return next;
 }
 
-void Listener::forget_acquaintances() {
-  while (!strangers_.empty()) {
-    const auto oldest = strangers_.front().lock();
-    if (oldest && oldest->is_stranger()) return;
-    strangers_.pop_front();
+Task::Next Listener::accept_some() {
+  ConnectionCap& cap = *context_.cap;
+  for (int count = 0; count < kAcceptsPerTurn; ++count) {
+    const Instant now = clock_now();
+    if (const std::size_t most = places(now); strangers_.size() >= most) {
+      // The oldest go, not the newest: a real peer is through in two round trips. Several go at
+      // once, since their places are free only when their own tasks have hung up.
+      const Duration chance = fair_chance(most);
+      const bool flood = chance < kFairChance;
+      turn_away_oldest(strangers_.size() - most + (flood ? most : (most + 7) / 8), chance, most);
+      return {.at = now + (flood ? kShortestChance : kRetryAfter)};
+    }
+    if (!cap.may_accept()) return {.at = now + kRetryAfter};
+    if (auto socket = socket_.accept()) {
+      auto connection = std::make_shared<InboundConnection>(context_, std::move(*socket), lane_);
+      futility_ -= std::min(futility_, kFutilityOfAccepting);
+      if (!connection->challenge()) continue;
+      strangers_.push_back(connection);
+      cap.stranger_came();
+      context_.scheduler.adopt(connection, Line::urgent);
+    } else if (socket.error() == EAGAIN && watch(socket_.fd(), EPOLLIN)) {
+      // Members may need their places meanwhile.
+      return {.at = strangers_.empty() ? kNever : now + kFairChance};
+    } else if (socket.error() != ECONNABORTED) {
+      // Out of descriptors or memory. The socket stays readable, so wait by the clock.
+      cap.socket_failed();
+      turn_away_oldest((strangers_.size() + 1) / 2, kFairChance, strangers_.size());
+      return {.at = now + kRetryAfter};
+    }
   }
+  return {.again = true};
 }
 
-void Listener::turn_away_oldest(std::size_t count) {
+std::size_t Listener::places(Instant now) const {
+  const std::size_t of_lane = context_.cap->places_for_strangers(now) / lane_count_;
+  return std::max<std::size_t>(std::min(of_lane, kMostStrangersPerLane) / listeners_, 1);
+}
+
+Duration Listener::fair_chance(std::size_t places) const {
+  if (futility_ < 2 * places) return kFairChance;
+  const auto queued = static_cast<Duration::rep>(std::max<std::size_t>(socket_.backlog(), 1));
+  return std::clamp(kLongestQueue * static_cast<Duration::rep>(places) / queued, kShortestChance,
+                    kFairChance);
+}
+
+void Listener::forget_acquaintances() {
+  std::erase_if(strangers_, [](const auto& each) {
+    const auto connection = each.lock();
+    return !connection || !connection->is_stranger();
+  });
+}
+
+// Up to half of the places are safe for those whose address has few, however far away they are.
+void Listener::turn_away_oldest(std::size_t count, Duration chance, std::size_t places) {
   const Instant now = clock_now();
-  for (std::size_t at = 0; at < count; ++at) {
-    const auto connection = strangers_[at].lock();
-    if (connection && connection->is_stranger()) {
-      if (now - connection->accepted_at() < kFairChance) return;
-      connection->turn_away();
-      connection->wake();
+  const auto oldest = strangers_.empty() ? nullptr : strangers_.front().lock();
+  if (!oldest || now - oldest->accepted_at() < chance) return;
+
+  std::map<decltype(SocketAddress::ip), std::size_t> places_of;
+  for (const auto& each : strangers_) {
+    if (const auto connection = each.lock()) ++places_of[connection->remote().ip];
+  }
+  std::size_t safe_places = places > 2 * kFewPlaces ? places / 2 : 0;
+  for (const auto& each : strangers_) {
+    const auto connection = each.lock();
+    if (!connection || !connection->is_stranger()) continue;
+    if (count == 0 || now - connection->accepted_at() < chance) return;
+    if (safe_places > 0 && places_of[connection->remote().ip] <= kFewPlaces) {
+      --safe_places;
+      continue;
     }
+    --count;
+    if (!connection->turn_away()) continue;
+    connection->wake();
+    futility_ = std::min(futility_ + kFutilityOfTurningAway, 8 * places);
   }
 }
 

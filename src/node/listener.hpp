@@ -3,8 +3,8 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <memory>
+#include <vector>
 
 #include "node/context.hpp"
 #include "node/inbound_connection.hpp"
@@ -16,22 +16,29 @@ class Listener final : public Task {
   Listener(Context& context, lanes::Socket socket, unsigned lane, std::size_t lane_count);
 
   [[nodiscard]] const lanes::Socket& socket() const { return socket_; }
+  /// From any thread. So many listeners, with this one, share the lane's places for strangers.
+  void share_lane_among(unsigned listeners) { listeners_ = listeners; }
   /// From any thread, once it has been adopted. The connections that it has accepted go on.
   void retire();
 
   Next run(std::uint32_t events) override;
 
  private:
+  [[nodiscard]] Next accept_some();
+  [[nodiscard]] std::size_t places(Instant now) const;
+  [[nodiscard]] Duration fair_chance(std::size_t places) const;
   void forget_acquaintances();
-  void turn_away_oldest(std::size_t count);
+  void turn_away_oldest(std::size_t count, Duration chance, std::size_t places);
 
   Context& context_;
   lanes::Socket socket_;
-  unsigned lane_;
-  std::size_t max_strangers_;
+  const unsigned lane_;
+  const std::size_t lane_count_;
+  std::atomic<unsigned> listeners_{1};
   bool dialled_ = false;
   std::atomic<bool> retired_{false};
-  std::deque<std::weak_ptr<InboundConnection>> strangers_;  // Oldest first.
+  std::vector<std::weak_ptr<InboundConnection>> strangers_;  // Oldest first.
+  std::size_t futility_ = 0;  // It rises while most of those accepted have to be turned away.
 };
 
 }  // namespace stile::node

@@ -113,6 +113,7 @@ bool Outbound::start_lanes() noexcept {
 
 // True if more is waiting, which the endpoint's task will come back for.
 bool Outbound::ingest(Instant now) {
+  origin_.set_ration(context_->cap->ration());
   const bool resumed = !commands_.empty();
   bool more = !resumed && submissions_.take(commands_);
   if (more) wake();

@@ -8,6 +8,8 @@
 namespace stile::node {
 namespace {
 
+constexpr std::string_view kNoDescriptor = "this node has no descriptor to spare; raise its limit";
+
 // On loopback there are no links, and the address may be a relay's.
 std::uint32_t route_of(const ports::Departure& departure, const SocketAddress& to) {
   if (to.is_loopback()) return 0;
@@ -51,6 +53,10 @@ bool OutboundConnection::dial() {
   }
   if (is_cut_off()) return false;
   if (channel_.spare && !context_.redials.admit(clock_now())) return false;
+  if (!context_.cap->may_dial(channel_.long_shot)) {
+    if (!channel_.is_extra()) access().note_lane_error(channel_.lane, kNoDescriptor);
+    return false;
+  }
   // Nothing is lost if an extra stream is deaf.
   if (departure.on_trial && !channel_.is_extra()) {
     on_trial_ = has_a_sure_sibling(*own, own->ports[path.lane]) &&
@@ -71,6 +77,8 @@ bool OutboundConnection::dial() {
   link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.editions.current(),
                 context_.faults, path, sought);
   context_.cap->opened();
+  long_shot_ = channel_.long_shot;
+  if (long_shot_) context_.cap->long_shot_began();
   link_->service();
   return true;
 }
@@ -88,6 +96,7 @@ bool OutboundConnection::has_a_sure_sibling(const PortStates& own, const ports::
 
 // Only now may it be known which of whose lanes this is.
 void OutboundConnection::meet(const lanes::Answerer& answerer) {
+  if (std::exchange(long_shot_, false)) context_.cap->long_shot_ended();
   lanes::Path path = link_->stream().path();
   {
     const auto origin = access();
@@ -197,6 +206,7 @@ void OutboundConnection::land_replies() {
 
 void OutboundConnection::detach() {
   if (link_) context_.cap->closed();
+  if (long_shot_) context_.cap->long_shot_ended();
   if (link_ && link_->damaged()) {
     report_damage({.lane = link_->stream().path().lane, .peer = link_->peer_name()});
   }

@@ -41,9 +41,10 @@ class OutboundConnection final : public Connection {
   const std::shared_ptr<Outbound> endpoint_;
   protocol::OriginChannel& channel_;
   SocketAddress dialled_;
-  bool moved_ = false;     // Its lane now runs between other ports, so its end is no failure.
-  bool on_trial_ = false;  // It is bound to a card that its answers may not come in by.
-  bool woken_ = false;     // By our own call into the protocol.
+  bool moved_ = false;      // Its lane now runs between other ports, so its end is no failure.
+  bool on_trial_ = false;   // It is bound to a card that its answers may not come in by.
+  bool long_shot_ = false;  // It counts as one, until the peer has answered.
+  bool woken_ = false;      // By our own call into the protocol.
   bool blocked_ = false;
   bool sound_ = false;  // The protocol needs no read of it that finds nothing.
 };

@@ -137,7 +137,9 @@ Status PortKeeper::listen(unsigned lane, Port& port) {
     if (!socket) return tl::unexpected(socket.error());
     own.bound_index = port.index;
     add_listener(own.bound, std::move(*socket), lane);
+    own.bound->share_lane_among(2);
   }
+  own.listener->share_lane_among(own.bound ? 2 : 1);
   return {};
 }
 

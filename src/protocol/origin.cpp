@@ -14,6 +14,7 @@ Origin::Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& 
       queue_(tuning.piece_bytes, counters_),
       paths_(fallbacks),
       dialer_(paths_, counters_, raw(id)),
+      rationer_(paths_, dialer_, raw(id)),
       id_(id) {
   STILE_CHECK(tuning.piece_bytes <= wire::kMaxPieceBytes);
   STILE_CHECK(tuning.window_operations <= wire::kWindowOperations);
@@ -87,6 +88,7 @@ void Origin::fail(const Failure& failure, Errc rest) {
   failure_ = failure;
   fence_timer_.abandon();
   if (rest == Errc::peer_failed || rest == Errc::peer_restarted) ++counters_.peer_failures;
+  if (rest == Errc::peer_failed) rationer_.set_given_up(true);
   queue_.fail(failure.code, rest);
   hang_up_all();
   deadline_ = kNever;
@@ -163,6 +165,7 @@ void Origin::tend_lanes(Instant now) {
     streams_.close_all();
   }
   if (detector_.needs_report(now)) paths_.probe_all(now);
+  if (rationer_.tend(now, progress_at_)) return;
   dialer_.tend(now, progress_at_, detector_.probe_timeout());
 }
 
@@ -199,9 +202,27 @@ void Origin::disconnect() {
   if (idle()) hang_up_all();
 }
 
+// The timer dials again, which leaves the descriptors to others for a moment.
+void Origin::yield(Instant now) {
+  if (!queue_.waiting()) return disconnect();
+  for (const auto& channel : paths_.channels()) {
+    if (!channel->is_closed()) paths_.hang_up(*channel);
+  }
+  for (Path& lane : paths_.lanes()) lane.retry_at = now + kSlowestTick;
+}
+
 Usage Origin::usage() const {
   Usage usage{.used_at = idle() ? answered_at_ : kNever};
-  for (const auto& channel : paths_.channels()) usage.connections += channel->is_closed() ? 0 : 1;
+  if (queue_.waiting()) usage.unheard_from = rationer_.unheard_from(answered_at_);
+  usage.lanes = std::ranges::count(paths_.lanes(), false, &Path::fallback);
+  for (const auto& channel : paths_.channels()) {
+    usage.connections += channel->is_closed() ? 0 : 1;
+    if (!channel->is_up()) continue;
+    ++usage.established;
+    const Instant up_at = channel->dialled_at + channel->handshake;
+    if (channel->answered && progress_at_ > up_at)
+      usage.served_since = std::min(usage.served_since, up_at);
+  }
   return usage;
 }
 

@@ -24,6 +24,7 @@
 #include "protocol/multipath/dialer.hpp"
 #include "protocol/multipath/extra_streams.hpp"
 #include "protocol/multipath/loss_detector.hpp"
+#include "protocol/multipath/rationer.hpp"
 #include "protocol/multipath/slow_lane_alarm.hpp"
 #include "protocol/multipath/striper.hpp"
 #include "protocol/origin_channel.hpp"
@@ -133,7 +134,11 @@ class Origin {
   [[nodiscard]] bool idle() const { return queue_.empty(); }
   /// Closes an idle endpoint's connections. They come back with the next work.
   void disconnect();
+  /// Closes them even if it has work, so that another endpoint may have a turn.
+  void yield(Instant now);
   [[nodiscard]] Usage usage() const;
+  /// It takes effect when the lanes are next tended, which is soon while work waits.
+  void set_ration(Ration ration) { rationer_.set_ration(ration); }
   /// Frees buffers that are empty and, if idle, closes the connections that only
   /// doubt had opened. A channel's buffers must not be between begin and end.
   void trim();
@@ -208,6 +213,7 @@ class Origin {
   EndpointQueue queue_;
   PathSet paths_;
   Dialer dialer_;
+  Rationer rationer_;
   LossDetector detector_{paths_, tuning_};
   ExtraStreams streams_{paths_, tuning_, counters_};
   SlowLaneAlarm alarm_;

@@ -34,8 +34,8 @@ struct Flight {
   [[nodiscard]] Direction direction() const { return pulls() ? Direction::in : Direction::out; }
 };
 
-/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent` and `copies`, and own
-/// `route` and `driver`. The rest is the protocol's.
+/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `long_shot` and
+/// `copies`, and own `route` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -64,8 +64,9 @@ struct OriginChannel {
   std::uint8_t stream = 0;  ///< Zero for the lane's own. Extra ones are numbered across all lanes.
   Generation generation{};
   State state = State::dialling;
-  bool spare = false;   ///< Its lane has failed and another works, so dialling it can wait.
-  bool urgent = false;  ///< No lane has been heard from lately, so the deadline may hang on it.
+  bool spare = false;      ///< Its lane has failed and another works, so dialling it can wait.
+  bool urgent = false;     ///< No lane has been heard from lately, so the deadline may hang on it.
+  bool long_shot = false;  ///< It is one of the dials that take turns, for want of descriptors.
   /// The same for connections that are known to cross the same links. Zero if nothing is known.
   std::uint32_t route = 0;
   void* driver = nullptr;

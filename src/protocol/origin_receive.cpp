@@ -130,6 +130,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   session_ = welcome->session;
   room_.opening_bytes = welcome->opening_bytes;
   queue_.acknowledge_reset();
+  rationer_.set_given_up(false);
   const bool busy = welcome->verdict == wire::Verdict::welcome_but_busy;
   // The connection that this one replaces may have been stuck behind a frame that
   // the target had no room for. So fall back on the flush, which needs none.
@@ -157,6 +158,7 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
     return false;
   }
   room_ = ack.room;
+  rationer_.set_target_crowded(ack.crowded != 0);
   streams_.set_target_spare_threads(ack.spare_threads);
   queue_.acknowledge({Sequence{0}, ack.floor});
   for (unsigned at = 0; at < frame.header.count; ++at) {

@@ -114,7 +114,7 @@ std::size_t Origin::flight_bytes() const {
 // Extra streams are for as long as blocks queue up. Once the caller is the limit, they would only
 // keep more threads awake.
 void Origin::follow_backlog(Instant now) {
-  const std::uint64_t bytes = unsent_bytes_ + flight_bytes();
+  const std::uint64_t bytes = rationer_.keeps_to_one_lane() ? 0 : unsent_bytes_ + flight_bytes();
   const std::size_t block_bytes = tuning_.opening_bytes + tuning_.piece_bytes;
   if (has_backlog() && bytes > 2 * block_bytes) streams_.set_backlog(true, now);
   if (bytes <= block_bytes || !queue_.waiting()) streams_.set_backlog(false, now);
@@ -416,6 +416,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
       frame_at,
       wire::Header{.type = wire::FrameType::bundle,
                    .flush = flush,
+                   .one_lane = rationer_.keeps_to_one_lane(),
                    .count = static_cast<std::uint16_t>(flight.range.size()),
                    .body_bytes = static_cast<std::uint32_t>(frame_bytes - sizeof(wire::Header))});
   launch(channel, flight, payload_bytes);

@@ -154,13 +154,24 @@ bool Target::evict_if_stuck() {
   return true;
 }
 
+// What follows an answer of ours takes a round trip to come, and the rest of a frame may have to
+// wait for TCP to retransmit. If that passed for idleness, a distant origin would never be served.
 Usage Target::usage() const {
-  Usage usage;
+  Usage usage{.lanes = kMaxLanes - std::ranges::count(generations_, Generation::none)};
+  const bool heard = std::ranges::any_of(
+      channels_, [](const auto& each) { return !each->is_closed() && each->read_bytes > 0; });
   for (const auto& channel : channels_) {
     if (channel->is_closed()) continue;
-    ++usage.connections;
-    const Instant used_at = std::max(channel->delivered_at, channel->acknowledged_at);
+    usage.established = ++usage.connections;
+    const bool in_mid_frame = channel->in_bundle() || channel->blocked;
+    const Duration trip = heard ? channel->round_trip : channel->handshake;
+    const Duration wait = in_mid_frame ? kPeerDeadline : std::min(2 * trip, kStableAfter);
+    const Instant used_at = std::max(channel->delivered_at, channel->acknowledged_at) + wait;
     usage.used_at = std::max(usage.used_at, channel->is_open() ? used_at : kNever);
+    // On a slow link, turns that were too short for a piece would get nothing done.
+    if (channel->read_bytes > (in_mid_frame ? tuning_.bundle_bytes : 0)) {
+      usage.served_since = std::min(usage.served_since, channel->welcomed_at + trip);
+    }
   }
   return usage;
 }

@@ -17,9 +17,9 @@
 
 namespace stile::protocol {
 
-/// Drivers read `state`, `wait`, `parked_until` and `awaited_bytes`, and own `driver`. They may ask
-/// about its gets with no lock held: only calls for this channel change those. The rest is the
-/// protocol's.
+/// Drivers read `state`, `wait`, `parked_until` and `awaited_bytes`, and own `driver`,
+/// `handshake` and `round_trip`. They may ask about its gets with no lock held: only calls for this
+/// channel change those. The rest is the protocol's.
 struct TargetChannel {
   enum class State : std::uint8_t {
     greeted,  ///< The welcome has yet to be sent.
@@ -49,6 +49,9 @@ struct TargetChannel {
 
   const wire::Hello hello;
   void* driver = nullptr;
+  Duration handshake{};   ///< From accepting it to its hello: a round trip, and any pause.
+  Duration round_trip{};  ///< As the system has it, which knows nothing of relays.
+  Instant welcomed_at{};
   State state = State::greeted;
   Wait wait = Wait::none;
 

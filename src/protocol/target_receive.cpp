@@ -181,6 +181,7 @@ bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame, Insta
   if (last >= confirmed_ + wire::kWindowOperations) return false;
   for (const Arrival& each : channel.arrivals) replied_ = std::max(replied_, each.barrier);
   channel.composed_at = bundle->confirmed;
+  one_lane_ = frame.header.one_lane;
   if (frame.header.flush) flushes_.insert(last);
   const auto put = std::ranges::find_if(channel.arrivals, &Arrival::is_bulk);
   if (put != channel.arrivals.end()) {

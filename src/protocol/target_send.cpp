@@ -19,7 +19,7 @@ Bytes Target::begin_write(TargetChannel& channel, Instant now) {
   if (channel.state == State::greeted && !earlier_era_uses_regions()) {
     compose_welcome(channel);
     channel.state = State::open;
-    channel.acknowledged_at = now;
+    channel.welcomed_at = channel.acknowledged_at = now;
     wake(channel);
   }
   STILE_RARE_IF(channel.state == State::greeted, "target: welcome waits for an old write");
@@ -100,6 +100,7 @@ void Target::compose_ack(TargetChannel& channel, Instant now) {
                       .lanes = lanes,
                       .answers_probe = channel.report_due && lanes > 0,
                       .spare_threads = spare_threads_,
+                      .crowded = crowded_,
                       .room = room_};
   wire::append_frame(channel.output, wire::FrameType::ack, ack,
                      ranges * sizeof(Range) + report_bytes, ranges);

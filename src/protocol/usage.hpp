@@ -1,7 +1,8 @@
-// What either end of an endpoint tells a driver that has too many connections.
+// What either end of an endpoint tells a driver that has too many connections, and what it is told.
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "values/time.hpp"
 
@@ -9,7 +10,24 @@ namespace stile::protocol {
 
 struct Usage {
   std::size_t connections = 0;  ///< Apart from those that are being closed.
-  Instant used_at{};            ///< kNever while it is known to be at work.
+  std::size_t established = 0;  ///< Those of them that are through their handshake.
+  std::size_t lanes = 0;        ///< Of the fabric, which it would all use but for a shortage.
+  /// kNever while it is known to be at work. It is still to come while the peer's next bytes
+  /// may be on their way.
+  Instant used_at{};
+  /// Since when it has been connected, or kNever if it has had nothing of that yet.
+  Instant served_since = kNever;
+  /// While work waits: from when its peer counts as unheard, unless it answers first.
+  Instant unheard_from = kNever;
+};
+
+/// How many connections each endpoint may have. By default, as many as it has a use for.
+struct alignas(2) Ration {
+  bool one_lane = false;  ///< While its peer is heard.
+  /// While its peer is not. Zero is no limit.
+  std::uint8_t while_unheard = 0;
+
+  friend bool operator==(Ration, Ration) = default;
 };
 
 }  // namespace stile::protocol

@@ -43,7 +43,9 @@ struct Header {
   FrameType type{};
   /// In a bundle: acknowledge as soon as everything up to my end is applied.
   bool flush : 1 = false;
-  std::uint8_t unused : 7 = 0;
+  /// In a bundle: I keep to one lane for want of descriptors, so the others have not failed.
+  bool one_lane : 1 = false;
+  std::uint8_t unused : 6 = 0;
   /// Descriptors in a bundle, ranges in an ack.
   std::uint16_t count = 0;
   /// What follows, apart from a bundle's bulk payloads.
@@ -135,7 +137,8 @@ struct Ack {
   std::uint8_t answers_probe = 0;
   /// How many more threads it could give this origin. Below zero, it is short of cores.
   std::int8_t spare_threads = 0;
-  std::uint8_t unused[4]{};
+  std::uint8_t crowded = 0;  ///< It is short of descriptors: the origin is to keep to one lane.
+  std::uint8_t unused[3]{};
   Room room{};
 };
 

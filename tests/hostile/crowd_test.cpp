@@ -3,6 +3,7 @@
 
 #include "hostile/victim.hpp"
 #include "protocol/tuning.hpp"
+#include "support/checks.hpp"
 #include "support/peer_process.hpp"
 
 namespace stile::test {
@@ -76,6 +77,20 @@ TEST_F(Crowd, ThoseThatWaitForAThreadShareAsMuchUntilTheTargetHasCaughtUp) {
   EXPECT_GE(least, share_among(kConnections));
   EXPECT_EQ(least, share_among(share_among(1) / least));
   EXPECT_TRUE(eventually([&] { return room_for_one().window_bytes == share_among(1); }));
+}
+
+TEST(OverItsCap, ATargetGivesADistantPeerTimeForItsFirstOperationToArrive) {
+  const Node target = Node::start({.max_connections = 1}).value();
+  const SocketAddress port = target.address().lanes[0].socket;
+  RawPeer distant(port);
+  await("it is challenged", [&] { return distant.has_unread_bytes(); });
+  std::this_thread::sleep_for(500ms);  // Its round trip.
+  ASSERT_TRUE(distant.shake_hands({}) && distant.say_hello());
+
+  RawPeer near(port);
+  ASSERT_TRUE(near.shake_hands({}) && near.say_hello());
+  await("the cap is kept", [&] { return near.was_hung_up_on() || distant.was_hung_up_on(); });
+  EXPECT_FALSE(distant.was_hung_up_on());
 }
 
 }  // namespace

@@ -94,6 +94,11 @@ bool RawPeer::was_hung_up_on() const {
   return ::poll(&watched, 1, 0) == 1;
 }
 
+bool RawPeer::has_unread_bytes() const {
+  pollfd watched{.fd = socket_.get(), .events = POLLIN, .revents = 0};
+  return ::poll(&watched, 1, 0) == 1;
+}
+
 std::vector<std::byte> RawPeer::receive_to_end() {
   std::vector<std::byte> said;
   for (std::byte byte{}; receive({&byte, 1});) said.push_back(byte);

@@ -42,6 +42,7 @@ class RawPeer {
   /// False if the other end hung up first.
   [[nodiscard]] bool receive(MutableBytes into);
   [[nodiscard]] bool was_hung_up_on() const;
+  [[nodiscard]] bool has_unread_bytes() const;
   /// All that the other end says until it hangs up.
   std::vector<std::byte> receive_to_end();
 

@@ -13,6 +13,7 @@ class AFailedFlood : public testing::Test {
   void SetUp() override {
     context_->queue_depth = kAdds;
     context_->scheduler.stop();  // So that it queues nothing.
+    context_->cap = std::make_shared<ConnectionCap>(context_->roster, 0);
     endpoint_ = std::make_shared<Outbound>(context_, PeerLanes(*Address::parse("127.0.0.1:1")),
                                            std::vector{false}, completions_);
     // Once it has failed it dials nobody, and refuses nothing that came before it said so.

@@ -1,8 +1,11 @@
 // Which cards the bytes really take, by the kernel's count, for each way of wiring two machines.
 #include <fmt/core.h>
+#include <poll.h>
+#include <sys/resource.h>
 
 #include <csignal>
 
+#include "lanes/socket.hpp"
 #include "two_machines.hpp"
 
 namespace stile::test {
@@ -325,6 +328,40 @@ TEST_F(OneSubnet, NodesOnOneMachineTalkWhateverBecomesOfItsCables) {
     return std::ranges::all_of(lanes, [](const auto& lane) { return lane.sent_bytes > 0; });
   });
   EXPECT_EQ(must(origin->resolve("10.0.0.11:7000")), origin->address());
+}
+
+TEST_F(OneSubnet, StrangersWhoReachALaneByTwoCardsShareItsPlaces) {
+  constexpr std::ptrdiff_t kDescriptors = 256;
+  wire(true);
+  start_target(kLanesOfB);
+  rlimit before{};
+  ::getrlimit(RLIMIT_NOFILE, &before);
+  const rlimit few{kDescriptors, before.rlim_max};
+  ::setrlimit(RLIMIT_NOFILE, &few);
+  start_origin("10.0.0.10:7000,10.0.0.11:7000");
+  ::setrlimit(RLIMIT_NOFILE, &before);
+
+  b->ip("route add 10.0.0.10 via 192.168.0.1 table 9");
+  b->ip("rule add from 192.168.0.2 table 9");
+  std::vector<lanes::Socket> strangers;
+  const SocketAddress lane = origin->address().lanes[0].socket;
+  for (std::ptrdiff_t count = 0; count < kDescriptors; ++count) {
+    const auto from =
+        must(SocketAddress::resolve(count % 2 == 0 ? "10.0.0.20:0" : "192.168.0.2:0"));
+    strangers.push_back(b->inside([&] { return must(lanes::Socket::dial(from, lane)); }));
+  }
+  const auto count_with = [&](short event) {
+    return std::ranges::count_if(strangers, [&](const lanes::Socket& stranger) {
+      pollfd watched{.fd = stranger.fd(), .events = event, .revents = 0};
+      return ::poll(&watched, 1, 0) == 1;
+    });
+  };
+  await("all have been challenged", [&] {
+    const std::ptrdiff_t challenged = count_with(POLLIN);
+    // Each thread may be in the middle of closing one.
+    EXPECT_LE(challenged - count_with(POLLRDHUP), kDescriptors / 2 / 2 + 2);
+    return challenged == kDescriptors || HasFailure();
+  });
 }
 
 TEST_F(OneSubnet, APortThatIsBoundToItsCardIsStillInUseToASecondNode) {

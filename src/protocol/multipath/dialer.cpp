@@ -67,8 +67,7 @@ void Dialer::tend(Instant now, Instant waiting_since, Duration probe_timeout) {
   for (Path& lane : paths_.lanes()) {
     if (!lane.fallback) tend_lane(lane, now);
   }
-  // Fabric lanes can answer every probe and pass no data, as with a broken MTU.
-  if (now - waiting_since >= kPeerDeadline) fabric_distrusted_until_ = now + kPeerDeadline;
+  judge_fabric(now, waiting_since);
   // Most endpoints never need their fallback, and never open it.
   const Duration doubt =
       std::min(std::max(kTimeoutsPerDoubt * probe_timeout, excused_), kLongestDoubt);
@@ -81,6 +80,11 @@ void Dialer::tend(Instant now, Instant waiting_since, Duration probe_timeout) {
   choose_carriers(now);
   // An acknowledgement of other lanes' work may be on its way by the fallback.
   if (now - fallback_needed_at_ >= kStableAfter && release_fallbacks()) paths_.probe_all(now);
+}
+
+// Fabric lanes can answer every probe and pass no data, as with a broken MTU.
+void Dialer::judge_fabric(Instant now, Instant waiting_since) {
+  if (now - waiting_since >= kPeerDeadline) fabric_distrusted_until_ = now + kPeerDeadline;
 }
 
 void Dialer::tend_lane(Path& lane, Instant now) {

@@ -37,12 +37,17 @@ class Dialer {
   /// that are half made, and a fallback that is not needed.
   void hang_up_leftovers();
 
+  // For the Rationer, while it tends the lanes instead.
+  /// The caller makes it the lane's current connection, or its rival.
+  [[nodiscard]] OriginChannel* dial(Path& lane, Instant now);
+  void judge_fabric(Instant now, Instant waiting_since);
+  [[nodiscard]] bool distrusts_fabric(Instant now) const { return now < fabric_distrusted_until_; }
+
  private:
   void tend_lane(Path& lane, Instant now);
   [[nodiscard]] bool is_time_for_a_rival(const Path& lane, Instant now) const;
   [[nodiscard]] Duration longest_timeout() const;
 
-  [[nodiscard]] OriginChannel* dial(Path& lane, Instant now);
   /// True if one of them was up.
   bool release_fallbacks();
   [[nodiscard]] bool fabric_works() const;

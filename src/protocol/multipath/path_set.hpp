@@ -9,6 +9,7 @@
 #include <bitset>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -103,9 +104,12 @@ class PathSet {
   // Carriers: the paths that may take work.
   void use_fallback(bool carries) { fallback_carries_ = carries; }
   void use_extra_streams(bool carry) { extra_streams_carry_ = carry; }
+  /// For as long as that lane works, no other carries.
+  void keep_to(std::optional<LaneId> lane) { only_lane_ = lane; }
   [[nodiscard]] bool fallback_carries() const { return fallback_carries_; }
   [[nodiscard]] bool carries(const Path& path) const {
     if (!path.works()) return false;
+    if (only_lane_ && (*this)[*only_lane_].works()) return &path == &(*this)[*only_lane_];
     if (!path.current->is_extra()) return !path.fallback || fallback_carries_;
     return extra_streams_carry_ && !path.gone && carries((*this)[path.current->lane]);
   }
@@ -137,6 +141,7 @@ class PathSet {
   SequenceSet orphans_;
   Duration min_rtt_ = Duration::max();
   std::uint8_t lane_count_ = 0;
+  std::optional<LaneId> only_lane_;
   bool fallback_carries_ = false;
   bool extra_streams_carry_ = false;
 };

@@ -1,0 +1,140 @@
+#include "protocol/multipath/rationer.hpp"
+
+#include <functional>
+#include <tuple>
+
+namespace stile::protocol {
+namespace {
+
+/// Time for a peer at the longest round trip to speak on a new connection.
+constexpr Duration kTurn = 5 * kLongestRtt / 2;
+
+/// It has left no question unanswered for long.
+bool is_promising(const Path& lane, Instant now) {
+  if (!lane.works()) return false;
+  const OriginChannel& channel = *lane.current;
+  return std::max({channel.probe_wanted_at, channel.heard_at, channel.advanced_at}) >
+         now - kLongestDoubt;
+}
+
+/// Each step of a handshake earns another, and a longer one if the peer has proved slow.
+Instant end_of_turn(const OriginChannel& channel) {
+  if (channel.answered) return channel.heard_at + kTurn;
+  if (channel.greeted_at == kNever) return channel.dialled_at + kTurn;
+  const Instant step_at = std::max(channel.greeted_at, channel.heard_at);
+  return step_at + std::max(kTurn, 2 * (step_at - channel.dialled_at));
+}
+
+}  // namespace
+
+// Of the kind that is wanted if there is one, not slow if there is one, and then in our own order.
+template <typename Test>
+Path* Rationer::best_lane(Kind kind, const Test& test) const {
+  const std::span<Path> lanes = paths_.lanes();
+  const auto fabric = std::max<std::size_t>(std::ranges::count(lanes, false, &Path::fallback), 1);
+  const auto demerits = [&](const Path& lane) {
+    return std::tuple(!is_of(kind, lane), lane.poor_spells == 2);
+  };
+  Path* best = nullptr;
+  for (std::size_t step = 0; step < lanes.size(); ++step) {
+    Path& lane = lanes[(seed_ % fabric + step) % lanes.size()];
+    if (lane.gone || !test(lane)) continue;
+    if (best == nullptr || demerits(lane) < demerits(*best)) best = &lane;
+  }
+  return best;
+}
+
+bool Rationer::tend(Instant now, Instant waiting_since) {
+  paths_.keep_to(std::nullopt);
+  if (!keeps_to_one_lane() && own_.while_unheard == 0) return false;
+
+  dialer_.judge_fabric(now, waiting_since);
+  const Kind kind = dialer_.distrusts_fabric(now) ? Kind::fallback : Kind::fabric;
+  const Path* heard = best_lane(
+      kind, [&](const Path& lane) { return is_promising(lane, now) && lane.current->answered; });
+  if (heard == nullptr && now >= unheard_from(waiting_since)) {
+    const std::size_t most = own_.while_unheard;
+    if (most == 0 || most >= 2 * paths_.lanes().size()) return false;
+    // The peer may only be slow, so one connection waits for it if there is another to try with.
+    take_turns(most, most > 1 ? best_lane(kind, std::mem_fn(&Path::is_up)) : nullptr, Kind::any,
+               now);
+  } else if (!keeps_to_one_lane()) {
+    return false;
+  } else if (heard == nullptr) {
+    const bool trying = std::ranges::any_of(paths_.lanes(), [](const Path& lane) {
+      return lane.current != nullptr && !lane.current->is_silent();
+    });
+    if (!trying) dial_next(nullptr, kind, now);
+  } else {
+    paths_.keep_to(heard->current->lane);
+    next_lane_ = is_of(kind, *heard) ? raw(heard->current->lane) : next_lane_;
+    is_of(kind, *heard) ? keep_to(*heard, now) : take_turns(2, heard, kind, now);
+  }
+  dialer_.choose_carriers(now);
+  return true;
+}
+
+// The others go once their work is done. One that would be a better choice is asked first.
+void Rationer::keep_to(const Path& lane, Instant now) {
+  const Path* better = best_lane(lane.fallback ? Kind::fallback : Kind::fabric,
+                                 [&](const Path& each) { return is_promising(each, now); });
+  for (Path& other : paths_.lanes()) {
+    if (other.rival != nullptr) paths_.hang_up(*other.rival);
+    if (&other == &lane || other.current == nullptr) continue;
+    if (&other == better) {
+      paths_.probe(*other.current, now);
+    } else if (other.current->flights.empty()) {
+      paths_.hang_up(*other.current);
+    }
+  }
+}
+
+void Rationer::take_turns(std::size_t most, const Path* kept, Kind kind, Instant now) {
+  const OriginChannel* const kept_channel = kept != nullptr ? kept->current : nullptr;
+  const auto takes_turns = [&](const auto& channel) {
+    return !channel->is_closed() && !channel->is_extra() && channel.get() != kept_channel;
+  };
+  std::size_t count = kept != nullptr ? 1 : 0;
+  for (const auto& channel : paths_.channels()) count += takes_turns(channel) ? 1 : 0;
+
+  // They are in the order of dialling, so it is the oldest that are too many.
+  for (const auto& channel : paths_.channels()) {
+    if (!takes_turns(channel)) continue;
+    Path& lane = paths_[*channel];
+    if (count > most || !is_of(kind, lane) || now >= end_of_turn(*channel)) {
+      lane.lost_connection |= channel->is_up();
+      paths_.hang_up(*channel);
+      --count;
+    } else if (channel->is_up()) {
+      paths_.probe(*channel, now);
+    }
+  }
+  for (; count < most; ++count) {
+    OriginChannel* const channel = dial_next(kind == Kind::any ? nullptr : kept, kind, now);
+    if (channel == nullptr) break;
+    channel->long_shot = true;
+  }
+}
+
+// The next lane that has no dial under way, and is not resting after a failure.
+OriginChannel* Rationer::dial_next(const Path* kept, Kind kind, Instant now) {
+  const std::span<Path> lanes = paths_.lanes();
+  if (next_lane_ == UINT8_MAX) {
+    const Path* first = best_lane(kind, [](const Path& /*lane*/) { return true; });
+    next_lane_ = static_cast<std::uint8_t>(first - lanes.data());
+  }
+  for (std::size_t step = 0; step < lanes.size(); ++step) {
+    const std::size_t at = (next_lane_ + step) % lanes.size();
+    Path& lane = lanes[at];
+    const bool dialling = lane.rival != nullptr || (lane.current != nullptr && !lane.is_up());
+    if (lane.gone || &lane == kept || !is_of(kind, lane) || dialling || now < lane.retry_at)
+      continue;
+    next_lane_ = static_cast<std::uint8_t>(at + 1);
+    OriginChannel* const channel = dialer_.dial(lane, now);
+    (lane.current == nullptr ? lane.current : lane.rival) = channel;
+    return channel;
+  }
+  return nullptr;
+}
+
+}  // namespace stile::protocol

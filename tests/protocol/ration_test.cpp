@@ -1,0 +1,87 @@
+// An endpoint whose node, or whose peer, is short of descriptors.
+#include "network_rig.hpp"
+
+namespace stile::protocol {
+namespace {
+
+class Rationed : public testing::Test, public NetworkRig {
+ protected:
+  [[nodiscard]] std::size_t connections() const { return from.origin.usage().connections; }
+  /// Keeps work waiting, and returns the most connections that it had at once.
+  std::size_t most_connections_in(Duration time) {
+    std::size_t most = 0;
+    for (const Instant until = from.now + time; from.now < until && !from.origin.failure();) {
+      stream(1ms);
+      most = std::max(most, connections());
+    }
+    return most;
+  }
+  void keep_to_one_lane() {
+    from.origin.set_ration({.one_lane = true, .while_unheard = 1});
+    stream(200ms);
+    ASSERT_EQ(connections(), 1U);
+  }
+  void expect_all_to_arrive() {
+    drain();
+    EXPECT_FALSE(from.origin.failure());
+    EXPECT_EQ(to.counter(), handoffs);
+  }
+};
+
+TEST_F(Rationed, ATrainKeepsToOneLaneWhileItsTargetIsCrowdedAndSendsNothingTwice) {
+  stream(100ms);
+  to.target.set_crowded(true);
+  stream(200ms);
+  EXPECT_EQ(most_connections_in(1s), 1U);
+  EXPECT_TRUE(to.target.keeps_to_one_lane());
+
+  to.target.set_crowded(false);
+  stream(200ms);
+  EXPECT_EQ(connections(), 3U);
+  expect_all_to_arrive();
+  EXPECT_EQ(counters().reissued_bytes, 0U);
+}
+
+TEST_F(Rationed, WithOneConnectionItFindsWhicheverLaneIsLeft) {
+  keep_to_one_lane();
+  for (const unsigned left : {2, 1, 0, 3, 2}) {
+    for (unsigned lane = 0; lane < links.size(); ++lane) links[lane].stalled = lane != left;
+    const std::uint64_t before = sent_bytes(left);
+    // On the fallback it has a second, with which it looks for the fabric.
+    EXPECT_LE(most_connections_in(3s), 2U);
+    EXPECT_GT(sent_bytes(left), before + kBlockBytes) << left;
+  }
+  EXPECT_EQ(connections(), 1U);
+  expect_all_to_arrive();
+}
+
+TEST_F(Rationed, WithOneConnectionItOutlivesAShortOutageAndStillMeetsItsDeadline) {
+  keep_to_one_lane();
+  from.challenged = false;
+  for (Link& link : links) link.stalled = true;
+  EXPECT_EQ(most_connections_in(1500ms), 1U);
+  from.challenged = true;
+  for (Link& link : links) link.stalled = false;
+  expect_all_to_arrive();
+
+  for (Link& link : links) link.stalled = true;
+  const Instant began = from.now;
+  EXPECT_EQ(most_connections_in(3s), 1U);
+  EXPECT_EQ(from.origin.failure().value().code, Errc::peer_failed);
+  EXPECT_GE(from.now - began, kPeerDeadline);
+  EXPECT_LE(from.now - began, kPeerDeadline + kLapse);
+}
+
+TEST_F(Rationed, ATrainThatYieldsItsConnectionsGoesOn) {
+  for (int turn = 0; turn < 5; ++turn) {
+    stream(100ms);
+    ASSERT_NE(from.origin.usage().served_since, kNever);
+    from.origin.yield(from.now);
+    from.run();
+    EXPECT_EQ(connections(), 0U);
+  }
+  expect_all_to_arrive();
+}
+
+}  // namespace
+}  // namespace stile::protocol
