@@ -17,6 +17,7 @@ Task::Next Connection::run(std::uint32_t events) {
   }
   if (link_) link_->service();
   const Turn turn = take_turn(events);
+  if (!turn.over && !link_) return {};
 
   if (!turn.over && !link_->failure()) {
     Next next{.again = turn.again,

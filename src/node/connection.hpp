@@ -37,7 +37,7 @@ class Connection : public Task {
 
   explicit Connection(Context& context) : context_(context) {}
 
-  /// Moves what bytes it can. If there is no link yet, it makes one or ends.
+  /// Moves what bytes it can. If there is no link yet, it makes one, ends, or waits to be woken.
   virtual Turn take_turn(std::uint32_t events) = 0;
   /// Called once, when the link has failed, memory has run out or a turn has said that it
   /// is over. Even if it throws, it has let go of everything.

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <memory>
+#include <mutex>
+#include <utility>
 #include <vector>
 
 #include "node/outbound.hpp"
@@ -26,11 +28,14 @@ constexpr std::size_t kOneIn = 8;
 /// While a ration is being kept to, a sweep only looks whether it is still needed.
 constexpr Duration kReviewInterval = 100ms;
 
-// In thirty-seconds of the process's limit. The last four are the application's and the threads'.
+// In thirty-seconds of the process's limit. What is left is the application's and the threads'.
 constexpr std::size_t kBudgetParts = 24;
-/// Beyond the budget. Our own dials get further, or a crowd of peers would keep them out.
+// How far each may go beyond the budget. Accepting goes further than dialling, or two full nodes
+// would spend their last descriptors on dials that neither could accept.
+constexpr std::size_t kDiallingParts = 2;
 constexpr std::size_t kAcceptingParts = 3;
-constexpr std::size_t kDiallingParts = 4;
+constexpr std::size_t kStrangersParts = 4;
+constexpr std::size_t kDiallingBesideStrangersParts = 5;
 /// Endpoints that hear nothing are sure of one part in so many of the budget.
 constexpr std::size_t kUnheardOneIn = 4;
 
@@ -48,6 +53,10 @@ std::size_t descriptor_limit() {
 
 std::size_t less(std::size_t count, std::size_t taken) {
   return count - std::min(count, taken);
+}
+
+std::size_t less_a_part(std::size_t count) {
+  return count - count / kOneIn;
 }
 
 }  // namespace
@@ -77,8 +86,7 @@ class ConnectionCap::Census {
   }
   /// To an endpoint that has work, that is a lost lane, and it dials again.
   void end_turns(std::size_t wanted) {
-    close(wanted, &Usage::served_since, now_ - kTurn,
-          [this](const auto& end) { this->end_turn(end); });
+    close(wanted, &Usage::served_since, now_ - kTurn, [](const auto& end) { end_turn(end); });
   }
 
   // Of the ends that are not unheard.
@@ -97,7 +105,7 @@ class ConnectionCap::Census {
     std::shared_ptr<Session> session{};
   };
 
-  void end_turn(const Outbound::Access& origin) const { origin->yield(now_); }
+  static void end_turn(const Outbound::Access& origin) { origin->yield(clock_now()); }
   static void end_turn(const Session::Access& target) { target->abandon(); }
 
   void add(End end) {
@@ -154,21 +162,97 @@ std::size_t ConnectionCap::budget_and(std::size_t parts) const {
   return budget() + limit_.load(std::memory_order_relaxed) * parts / 32;
 }
 
+void ConnectionCap::stranger_went() {
+  --strangers_;
+  serve_waiting();
+}
+
 void ConnectionCap::opened() {
-  const std::size_t before = open_.fetch_add(1, std::memory_order_relaxed);
+  const std::size_t before = open_++;
   if (before == max_connections_ || before == budget()) wake();
 }
 
-bool ConnectionCap::may_dial(bool long_shot) {
+void ConnectionCap::closed() {
+  --open_;
+  serve_waiting();
+}
+
+bool ConnectionCap::has_some_to_spare() const {
+  return waiting_ == 0 && count() < less_a_part(budget());
+}
+
+bool ConnectionCap::has_room_to_dial(bool long_shot) const {
   // Long shots stop short of the budget, so that nobody else loses a connection for them.
-  const std::size_t all = budget();
-  if (long_shot && count() >= all - all / kOneIn &&
-      long_shots_.load(std::memory_order_relaxed) >= all / kUnheardOneIn) {
+  if (long_shot && count() >= less_a_part(budget()) && long_shots_ >= budget() / kUnheardOneIn) {
     return false;
   }
-  if (count() < budget_and(kDiallingParts)) return true;
-  wake();
-  return false;
+  return count() < budget_and(kDiallingParts) &&
+         count() + strangers_ < budget_and(kDiallingBesideStrangersParts);
+}
+
+bool ConnectionCap::claim(Claim& claim, Task& task, bool long_shot) {
+  if (claim.state_ != Claim::State::none) return claim.state_ == Claim::State::granted;
+  claim.long_shot_ = long_shot;
+  if (waiting_ == 0 && has_room_to_dial(long_shot)) {
+    grant(claim);
+    return true;
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    std::list<Claim*>& line = lines_[long_shot ? 1 : 0];
+    claim.place_ = line.insert(line.end(), &claim);
+    claim.task_ = &task;
+    claim.state_ = Claim::State::waiting;
+    if (waiting_++ == 0) wake();
+  }
+  serve_waiting();
+  return claim.state_ == Claim::State::granted;
+}
+
+void ConnectionCap::grant(Claim& claim) {
+  opened();
+  if (claim.long_shot_) ++long_shots_;
+  claim.state_ = Claim::State::granted;
+}
+
+void ConnectionCap::serve_waiting() {
+  if (waiting_ == 0) return;
+  const std::lock_guard lock(mutex_);
+  for (int passed_over = 0; passed_over < 2;) {
+    const bool long_shot = std::exchange(long_shot_is_next_, !long_shot_is_next_);
+    std::list<Claim*>& line = lines_[long_shot ? 1 : 0];
+    if (line.empty() || !has_room_to_dial(long_shot)) {
+      ++passed_over;
+      continue;
+    }
+    passed_over = 0;
+    Claim& claim = *line.front();
+    line.pop_front();
+    --waiting_;
+    grant(claim);
+    claim.task_->wake();
+  }
+}
+
+void ConnectionCap::answered(Claim& claim) {
+  if (!std::exchange(claim.long_shot_, false)) return;
+  --long_shots_;
+  serve_waiting();
+}
+
+void ConnectionCap::release(Claim& claim) {
+  // Whoever grants a claim that has waited uses it, and its task, until letting go of the lock.
+  if (claim.task_ != nullptr) {
+    const std::lock_guard lock(mutex_);
+    if (claim.state_ == Claim::State::waiting) {
+      lines_[claim.long_shot_ ? 1 : 0].erase(claim.place_);
+      --waiting_;
+      claim.state_ = Claim::State::none;
+    }
+  }
+  if (claim.state_.exchange(Claim::State::none) != Claim::State::granted) return;
+  answered(claim);
+  closed();
 }
 
 bool ConnectionCap::may_accept() {
@@ -178,7 +262,10 @@ bool ConnectionCap::may_accept() {
 }
 
 std::size_t ConnectionCap::places_for_strangers(Instant now) const {
-  const std::size_t places = std::min(max_strangers_, less(budget_and(kDiallingParts), count()));
+  // Dials that wait come first, as far as they can go.
+  const std::size_t members =
+      std::max(count(), std::min(count() + waiting_, budget_and(kDiallingParts)));
+  const std::size_t places = std::min(max_strangers_, less(budget_and(kStrangersParts), members));
   return now < left_for_strangers_until_.load() ? std::min(places, left_for_strangers_.load())
                                                 : places;
 }
@@ -203,7 +290,8 @@ Task::Next ConnectionCap::run(std::uint32_t /*events*/) {
   } else {
     starved = false;  // The limit has been lowered, and nothing that we closed could be reopened.
   }
-  const bool over = starved || count() > std::min(max_connections_, budget());
+  serve_waiting();
+  const bool over = starved || waiting_ > 0 || count() > std::min(max_connections_, budget());
   if (!over && ration() == protocol::Ration{}) return {};
 
   sweep(starved, now);
@@ -235,7 +323,7 @@ void ConnectionCap::sweep(bool starved, Instant now) {
   const std::size_t open =
       less(std::min(census.connections + census.unheard_connections, count()), given_back);
   const std::size_t cap = std::min(max_connections_, budget());
-  std::size_t excess = open > cap ? open - (cap - cap / kOneIn) : 0;
+  std::size_t excess = open > cap ? open - less_a_part(cap) : 0;
   if (starved && given_back == 0) excess = std::max(excess, (open + kOneIn - 1) / kOneIn);
   const std::size_t closed = census.close_idle(excess);
 
@@ -247,11 +335,12 @@ void ConnectionCap::sweep(bool starved, Instant now) {
   }
   const bool was_crowded = next.one_lane;
   next.one_lane = now < crowded_at_ + protocol::kStableAfter ||
-                  (was_crowded && census.demand + for_unheard > all - all / kOneIn);
+                  (was_crowded && census.demand + for_unheard > less_a_part(all));
   ration_.store(next, std::memory_order_relaxed);
 
   // If it is the application that has taken the descriptors, it would take ours too.
-  const bool full = stuck ? open >= limit_ / 2 : count() >= budget_and(kAcceptingParts);
+  const bool full = stuck ? open >= limit_ / 2
+                          : count() >= budget_and(waiting_ > 0 ? kDiallingParts : kAcceptingParts);
   if (was_crowded && full) {
     census.end_turns(less(census.established, closed + (stuck ? open - excess : budget())));
   }

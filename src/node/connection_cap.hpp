@@ -5,7 +5,7 @@
 //   2. the dials of endpoints that hear nothing;
 //   3. connections that are idle, those unused for longest first;
 //   4. all but one lane of each endpoint, ours and our peers';
-//   5. connections in use, which take turns.
+//   5. connections in use, which take turns. Dials wait in line for theirs, here or in a backlog.
 //
 // `max_connections` brings about only the third, so that a setting is never why work waits.
 //
@@ -14,9 +14,12 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstddef>
+#include <list>
 
+#include "node/mutex.hpp"
 #include "node/roster.hpp"
 #include "node/threads/task.hpp"
 #include "protocol/usage.hpp"
@@ -25,26 +28,42 @@ namespace stile::node {
 
 class ConnectionCap final : public Task {
  public:
+  /// One dial's claim to a descriptor. It must be released before it is destroyed, unless the
+  /// threads have stopped.
+  class Claim {
+    friend class ConnectionCap;
+    enum class State : std::uint8_t { none, waiting, granted };
+
+    std::list<Claim*>::iterator place_;  // While it waits.
+    Task* task_ = nullptr;
+    std::atomic<State> state_{State::none};
+    bool long_shot_ = false;  // Until it is answered.
+  };
+
   /// Zero takes the cap from the process's limit on descriptors.
   ConnectionCap(Roster& roster, std::size_t max_connections);
 
   // From any task, with no lock held.
-  void opened();
-  void closed() { open_.fetch_sub(1, std::memory_order_relaxed); }
-  /// These two count dials that are long shots, as in OriginChannel, until they are answered.
-  void long_shot_began() { long_shots_.fetch_add(1, std::memory_order_relaxed); }
-  void long_shot_ended() { long_shots_.fetch_sub(1, std::memory_order_relaxed); }
-  /// And these, accepted connections until they have said hello.
-  void stranger_came() { strangers_.fetch_add(1, std::memory_order_relaxed); }
-  void stranger_went() { strangers_.fetch_sub(1, std::memory_order_relaxed); }
-  /// If not, room is being made.
-  [[nodiscard]] bool may_dial(bool long_shot);
+  /// For accepted connections, which are strangers until they have said hello.
   [[nodiscard]] bool may_accept();
+  void stranger_came() { ++strangers_; }
+  void stranger_went();
+  void opened();
+  void closed();
+
+  /// False if it has to wait. The task is then woken in its turn, and asks again.
+  /// `long_shot` is as in OriginChannel.
+  [[nodiscard]] bool claim(Claim& claim, Task& task, bool long_shot);
+  void answered(Claim& claim);
+  void release(Claim& claim);
+  /// Whether a dial that its endpoint can do without would keep nobody waiting.
+  [[nodiscard]] bool has_some_to_spare() const;
+
   /// A socket could not be made or accepted. If that was for want of a descriptor,
   /// some are freed, whatever the cap.
   void socket_failed();
 
-  [[nodiscard]] std::size_t count() const { return open_.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::size_t count() const { return open_; }
   /// How many more could be opened before some are closed.
   [[nodiscard]] std::size_t room() const {
     return max_connections_ - std::min(max_connections_, count());
@@ -62,6 +81,9 @@ class ConnectionCap final : public Task {
   [[nodiscard]] std::size_t budget() const;
   /// The same, with so many thirty-seconds of the process's limit added.
   [[nodiscard]] std::size_t budget_and(std::size_t parts) const;
+  [[nodiscard]] bool has_room_to_dial(bool long_shot) const;
+  void grant(Claim& claim);
+  void serve_waiting();
   void sweep(bool starved, Instant now);
 
   Roster& roster_;
@@ -72,6 +94,12 @@ class ConnectionCap final : public Task {
   std::atomic<std::size_t> long_shots_{0};
   std::atomic<std::size_t> strangers_{0};
   std::atomic<protocol::Ration> ration_{};
+
+  // Dials that wait, oldest first: the usual ones, and the long shots. The two lines alternate.
+  Mutex mutex_;
+  std::array<std::list<Claim*>, 2> lines_;
+  bool long_shot_is_next_ = false;
+  std::atomic<std::size_t> waiting_{0};
 
   // The application may leave less than the budget, which shows only when a socket fails.
   std::atomic<bool> starved_{false};

@@ -23,6 +23,25 @@ std::uint32_t route_of(const ports::Departure& departure, const SocketAddress& t
 
 }  // namespace
 
+OutboundConnection::Step OutboundConnection::claim_descriptor() {
+  ConnectionCap& cap = *context_.cap;
+  using Need = protocol::OriginChannel::Need;
+  Need need{};
+  {
+    const auto origin = access();
+    if (channel_.is_closed()) return Step::closed;
+    need = channel_.need;
+  }
+  if (need == Need::optional && !channel_.queued && !cap.has_some_to_spare()) return Step::closed;
+  const bool granted = cap.claim(claim_, *this, need == Need::long_shot);
+  if (granted == channel_.queued) {
+    const auto origin = access();
+    channel_.set_queued(!granted, clock_now());
+    if (!channel_.is_extra()) origin.note_lane_error(channel_.lane, granted ? "" : kNoDescriptor);
+  }
+  return granted ? Step::all : Step::nothing;
+}
+
 bool OutboundConnection::dial() {
   const auto own = context_.ports.states();
   lanes::Sought sought;
@@ -53,10 +72,6 @@ bool OutboundConnection::dial() {
   }
   if (is_cut_off()) return false;
   if (channel_.spare && !context_.redials.admit(clock_now())) return false;
-  if (!context_.cap->may_dial(channel_.long_shot)) {
-    if (!channel_.is_extra()) access().note_lane_error(channel_.lane, kNoDescriptor);
-    return false;
-  }
   // Nothing is lost if an extra stream is deaf.
   if (departure.on_trial && !channel_.is_extra()) {
     on_trial_ = has_a_sure_sibling(*own, own->ports[path.lane]) &&
@@ -76,9 +91,6 @@ bool OutboundConnection::dial() {
   socket->abort_on_close(true);
   link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.editions.current(),
                 context_.faults, path, sought);
-  context_.cap->opened();
-  long_shot_ = channel_.long_shot;
-  if (long_shot_) context_.cap->long_shot_began();
   link_->service();
   return true;
 }
@@ -96,7 +108,7 @@ bool OutboundConnection::has_a_sure_sibling(const PortStates& own, const ports::
 
 // Only now may it be known which of whose lanes this is.
 void OutboundConnection::meet(const lanes::Answerer& answerer) {
-  if (std::exchange(long_shot_, false)) context_.cap->long_shot_ended();
+  context_.cap->answered(claim_);
   lanes::Path path = link_->stream().path();
   {
     const auto origin = access();
@@ -117,7 +129,9 @@ bool OutboundConnection::has_moved(const Outbound::Access& origin) const {
 Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
   Turn turn;
   if (!link_) {
-    if (!dial()) return {.over = true};
+    const Step claimed = claim_descriptor();
+    if (claimed == Step::nothing) return turn;
+    if (claimed == Step::closed || !dial()) return {.over = true};
     set_lane(link_->stream().path().lane);
     turn.move = channel_.is_extra() ? Move::out : Move::home;
   }
@@ -205,8 +219,7 @@ void OutboundConnection::land_replies() {
 }
 
 void OutboundConnection::detach() {
-  if (link_) context_.cap->closed();
-  if (long_shot_) context_.cap->long_shot_ended();
+  context_.cap->release(claim_);
   if (link_ && link_->damaged()) {
     report_damage({.lane = link_->stream().path().lane, .peer = link_->peer_name()});
   }

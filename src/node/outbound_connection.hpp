@@ -27,6 +27,7 @@ class OutboundConnection final : public Connection {
   void detach() override;
   void trim() override;
 
+  [[nodiscard]] Step claim_descriptor();
   [[nodiscard]] bool dial();
   [[nodiscard]] bool has_a_sure_sibling(const PortStates& own, const ports::Port& port);
   void meet(const lanes::Answerer& answerer);
@@ -40,11 +41,11 @@ class OutboundConnection final : public Connection {
 
   const std::shared_ptr<Outbound> endpoint_;
   protocol::OriginChannel& channel_;
+  ConnectionCap::Claim claim_;
   SocketAddress dialled_;
-  bool moved_ = false;      // Its lane now runs between other ports, so its end is no failure.
-  bool on_trial_ = false;   // It is bound to a card that its answers may not come in by.
-  bool long_shot_ = false;  // It counts as one, until the peer has answered.
-  bool woken_ = false;      // By our own call into the protocol.
+  bool moved_ = false;     // Its lane now runs between other ports, so its end is no failure.
+  bool on_trial_ = false;  // It is bound to a card that its answers may not come in by.
+  bool woken_ = false;     // By our own call into the protocol.
   bool blocked_ = false;
   bool sound_ = false;  // The protocol needs no read of it that finds nothing.
 };

@@ -202,13 +202,13 @@ void Origin::disconnect() {
   if (idle()) hang_up_all();
 }
 
-// The timer dials again, which leaves the descriptors to others for a moment.
+// It dials again after a moment, or it would take back the descriptors that it has freed.
 void Origin::yield(Instant now) {
   if (!queue_.waiting()) return disconnect();
   for (const auto& channel : paths_.channels()) {
     if (!channel->is_closed()) paths_.hang_up(*channel);
   }
-  for (Path& lane : paths_.lanes()) lane.retry_at = now + kSlowestTick;
+  for (Path& lane : paths_.lanes()) lane.retry_at = now + kShortestBackoff;
 }
 
 Usage Origin::usage() const {
@@ -216,7 +216,7 @@ Usage Origin::usage() const {
   if (queue_.waiting()) usage.unheard_from = rationer_.unheard_from(answered_at_);
   usage.lanes = std::ranges::count(paths_.lanes(), false, &Path::fallback);
   for (const auto& channel : paths_.channels()) {
-    usage.connections += channel->is_closed() ? 0 : 1;
+    usage.connections += channel->is_closed() || channel->queued ? 0 : 1;
     if (!channel->is_up()) continue;
     ++usage.established;
     const Instant up_at = channel->dialled_at + channel->handshake;

@@ -34,8 +34,8 @@ struct Flight {
   [[nodiscard]] Direction direction() const { return pulls() ? Direction::in : Direction::out; }
 };
 
-/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `long_shot` and
-/// `copies`, and own `route` and `driver`. The rest is the protocol's.
+/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `need` and `copies`,
+/// and own `route`, `queued` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -54,6 +54,13 @@ struct OriginChannel {
     silent,     ///< It has lost its work, and gets none until it answers a probe.
   };
 
+  /// What its dial is worth to a node that is short of descriptors.
+  enum class Need : std::uint8_t {
+    usual,
+    long_shot,  ///< The peer has been asked before, and has not answered.
+    optional,   ///< Another lane has the work.
+  };
+
   /// A bulk put of the frame being written.
   struct Payload {
     Sequence sequence{};
@@ -64,9 +71,10 @@ struct OriginChannel {
   std::uint8_t stream = 0;  ///< Zero for the lane's own. Extra ones are numbered across all lanes.
   Generation generation{};
   State state = State::dialling;
-  bool spare = false;      ///< Its lane has failed and another works, so dialling it can wait.
-  bool urgent = false;     ///< No lane has been heard from lately, so the deadline may hang on it.
-  bool long_shot = false;  ///< It is one of the dials that take turns, for want of descriptors.
+  bool spare = false;   ///< Its lane has failed and another works, so dialling it can wait.
+  bool urgent = false;  ///< No lane has been heard from lately, so the deadline may hang on it.
+  Need need = Need::usual;
+  bool queued = false;  ///< Its dial waits for a descriptor.
   /// The same for connections that are known to cross the same links. Zero if nothing is known.
   std::uint32_t route = 0;
   void* driver = nullptr;
@@ -117,6 +125,12 @@ struct OriginChannel {
   bool reissuing = false;        ///< They have been sent before.
 
   bool wakeup_queued = false;
+
+  /// Time in the queue is not the peer's doing.
+  void set_queued(bool waits, Instant now) {
+    queued = waits;
+    dialled_at = now;
+  }
 
   [[nodiscard]] bool is_extra() const { return stream != 0; }
   [[nodiscard]] bool is_up() const { return state == State::up; }

@@ -6,6 +6,8 @@
 namespace stile::protocol {
 namespace {
 
+using Need = OriginChannel::Need;
+
 /// Time for a peer at the longest round trip to speak on a new connection.
 constexpr Duration kTurn = 5 * kLongestRtt / 2;
 
@@ -19,6 +21,7 @@ bool is_promising(const Path& lane, Instant now) {
 
 /// Each step of a handshake earns another, and a longer one if the peer has proved slow.
 Instant end_of_turn(const OriginChannel& channel) {
+  if (channel.queued) return kNever;
   if (channel.answered) return channel.heard_at + kTurn;
   if (channel.greeted_at == kNever) return channel.dialled_at + kTurn;
   const Instant step_at = std::max(channel.greeted_at, channel.heard_at);
@@ -31,13 +34,12 @@ Instant end_of_turn(const OriginChannel& channel) {
 template <typename Test>
 Path* Rationer::best_lane(Kind kind, const Test& test) const {
   const std::span<Path> lanes = paths_.lanes();
-  const auto fabric = std::max<std::size_t>(std::ranges::count(lanes, false, &Path::fallback), 1);
   const auto demerits = [&](const Path& lane) {
     return std::tuple(!is_of(kind, lane), lane.poor_spells == 2);
   };
   Path* best = nullptr;
   for (std::size_t step = 0; step < lanes.size(); ++step) {
-    Path& lane = lanes[(seed_ % fabric + step) % lanes.size()];
+    Path& lane = lanes[(preferred_lane() + step) % lanes.size()];
     if (lane.gone || !test(lane)) continue;
     if (best == nullptr || demerits(lane) < demerits(*best)) best = &lane;
   }
@@ -55,23 +57,42 @@ bool Rationer::tend(Instant now, Instant waiting_since) {
   if (heard == nullptr && now >= unheard_from(waiting_since)) {
     const std::size_t most = own_.while_unheard;
     if (most == 0 || most >= 2 * paths_.lanes().size()) return false;
-    // The peer may only be slow, so one connection waits for it if there is another to try with.
-    take_turns(most, most > 1 ? best_lane(kind, std::mem_fn(&Path::is_up)) : nullptr, Kind::any,
-               now);
+    take_turns(most, worth_keeping(most, kind), Kind::any, now);
   } else if (!keeps_to_one_lane()) {
     return false;
   } else if (heard == nullptr) {
     const bool trying = std::ranges::any_of(paths_.lanes(), [](const Path& lane) {
       return lane.current != nullptr && !lane.current->is_silent();
     });
-    if (!trying) dial_next(nullptr, kind, now);
+    const bool on_fallback = last_heard_ && paths_[*last_heard_].fallback;
+    if (!trying) {
+      next_lane_ = last_heard_ ? raw(*last_heard_) : preferred_lane();
+      dial_next(on_fallback ? Kind::any : kind, now);
+    }
   } else {
     paths_.keep_to(heard->current->lane);
-    next_lane_ = is_of(kind, *heard) ? raw(heard->current->lane) : next_lane_;
-    is_of(kind, *heard) ? keep_to(*heard, now) : take_turns(2, heard, kind, now);
+    if (last_heard_ != heard->current->lane) next_lane_ = raw(heard->current->lane) + 1;
+    last_heard_ = heard->current->lane;
+    is_of(kind, *heard) ? keep_to(*heard, now) : take_turns(2, heard->current, kind, now);
   }
   dialer_.choose_carriers(now);
   return true;
+}
+
+std::size_t Rationer::preferred_lane() const {
+  return seed_ %
+         std::max<std::size_t>(std::ranges::count(paths_.lanes(), false, &Path::fallback), 1);
+}
+
+// A dial must not lose its place in the line for a descriptor. And the peer may only be slow, so
+// one connection waits for it if there is another to try with.
+const OriginChannel* Rationer::worth_keeping(std::size_t most, Kind kind) const {
+  const Path* up = most > 1 ? best_lane(kind, std::mem_fn(&Path::is_up)) : nullptr;
+  if (up != nullptr) return up->current;
+  for (const auto& channel : paths_.channels()) {
+    if (channel->queued && !channel->is_closed() && !channel->is_extra()) return channel.get();
+  }
+  return nullptr;
 }
 
 // The others go once their work is done. One that would be a better choice is asked first.
@@ -89,10 +110,9 @@ void Rationer::keep_to(const Path& lane, Instant now) {
   }
 }
 
-void Rationer::take_turns(std::size_t most, const Path* kept, Kind kind, Instant now) {
-  const OriginChannel* const kept_channel = kept != nullptr ? kept->current : nullptr;
+void Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind kind, Instant now) {
   const auto takes_turns = [&](const auto& channel) {
-    return !channel->is_closed() && !channel->is_extra() && channel.get() != kept_channel;
+    return !channel->is_closed() && !channel->is_extra() && channel.get() != kept;
   };
   std::size_t count = kept != nullptr ? 1 : 0;
   for (const auto& channel : paths_.channels()) count += takes_turns(channel) ? 1 : 0;
@@ -110,26 +130,22 @@ void Rationer::take_turns(std::size_t most, const Path* kept, Kind kind, Instant
     }
   }
   for (; count < most; ++count) {
-    OriginChannel* const channel = dial_next(kind == Kind::any ? nullptr : kept, kind, now);
+    OriginChannel* const channel = dial_next(kind, now);
     if (channel == nullptr) break;
-    channel->long_shot = true;
+    // The fabric can wait while the fallback has the work, but not the other way round.
+    channel->need = kind == Kind::fabric ? Need::optional : Need::long_shot;
   }
 }
 
 // The next lane that has no dial under way, and is not resting after a failure.
-OriginChannel* Rationer::dial_next(const Path* kept, Kind kind, Instant now) {
+OriginChannel* Rationer::dial_next(Kind kind, Instant now) {
   const std::span<Path> lanes = paths_.lanes();
-  if (next_lane_ == UINT8_MAX) {
-    const Path* first = best_lane(kind, [](const Path& /*lane*/) { return true; });
-    next_lane_ = static_cast<std::uint8_t>(first - lanes.data());
-  }
   for (std::size_t step = 0; step < lanes.size(); ++step) {
     const std::size_t at = (next_lane_ + step) % lanes.size();
     Path& lane = lanes[at];
     const bool dialling = lane.rival != nullptr || (lane.current != nullptr && !lane.is_up());
-    if (lane.gone || &lane == kept || !is_of(kind, lane) || dialling || now < lane.retry_at)
-      continue;
-    next_lane_ = static_cast<std::uint8_t>(at + 1);
+    if (lane.gone || !is_of(kind, lane) || dialling || now < lane.retry_at) continue;
+    next_lane_ = at + 1;
     OriginChannel* const channel = dialer_.dial(lane, now);
     (lane.current == nullptr ? lane.current : lane.rival) = channel;
     return channel;

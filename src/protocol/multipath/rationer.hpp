@@ -39,14 +39,17 @@ class Rationer {
   }
   template <typename Test>
   [[nodiscard]] Path* best_lane(Kind kind, const Test& test) const;
+  [[nodiscard]] std::size_t preferred_lane() const;
+  [[nodiscard]] const OriginChannel* worth_keeping(std::size_t most, Kind kind) const;
   void keep_to(const Path& lane, Instant now);
-  void take_turns(std::size_t most, const Path* kept, Kind kind, Instant now);
-  OriginChannel* dial_next(const Path* kept, Kind kind, Instant now);
+  void take_turns(std::size_t most, const OriginChannel* kept, Kind kind, Instant now);
+  OriginChannel* dial_next(Kind kind, Instant now);
 
   PathSet& paths_;
   Dialer& dialer_;
+  std::size_t next_lane_ = 0;  // To be dialled.
+  std::optional<LaneId> last_heard_;
   const std::uint8_t seed_;
-  std::uint8_t next_lane_ = UINT8_MAX;  // To be dialled. At first, the one that it prefers.
   Ration own_;
   bool target_crowded_ = false;
   bool given_up_ = false;
