@@ -43,11 +43,11 @@ std::byte* StagingArea::take_slot() {
   while (first_free_ < kSlots && taken_[first_free_]) ++first_free_;
   if (first_free_ == kSlots || pages_->bytes().empty() || releasing_) return nullptr;
 
-  if (resident_slots_ == 0) set_timer(clock_now() + kKeepFor);
+  if (resident_.none()) set_timer(clock_now() + kKeepFor);
   const std::size_t slot = first_free_++;
   taken_.set(slot);
-  used_slots_ = std::max(used_slots_, slot + 1);
-  resident_slots_ = std::max(resident_slots_, used_slots_);
+  used_.set(slot);
+  resident_.set(slot);
   return &pages_->bytes()[slot * kSlotBytes];
 }
 
@@ -59,20 +59,33 @@ void StagingArea::return_slot(std::byte* slot) {
 }
 
 Task::Next StagingArea::run(std::uint32_t /*events*/) {
-  constexpr std::size_t kSlotsPerPage = kHugePageBytes / kSlotBytes;
   std::unique_lock lock(mutex_);
-  const std::size_t kept_pages = (used_slots_ + kSlotsPerPage - 1) / kSlotsPerPage;
-  if (resident_slots_ > kept_pages * kSlotsPerPage) {
+  // The last huge page in use stays whole, or every change in the load would split one.
+  Slots kept = used_;
+  std::size_t end = kSlots;
+  while (end > 0 && !used_[end - 1]) --end;
+  for (; end % kSlotsPerPage != 0; ++end) kept.set(end);
+
+  if (const Slots unused = resident_ & ~kept; unused.any()) {
     // It can take milliseconds. Whoever needs a slot meanwhile makes do with the heap.
     releasing_ = true;
     lock.unlock();
-    pages_->release_from(kept_pages * kHugePageBytes);
+    release_all_but(kept);
     lock.lock();
     releasing_ = false;
+    resident_ &= kept;
   }
-  resident_slots_ = used_slots_;
-  while (used_slots_ > 0 && !taken_[used_slots_ - 1]) --used_slots_;
-  return {.at = resident_slots_ > 0 ? clock_now() + kKeepFor : kNever};
+  used_ = taken_;
+  return {.at = resident_.any() ? clock_now() + kKeepFor : kNever};
+}
+
+void StagingArea::release_all_but(const Slots& kept) const {
+  for (std::size_t begin = 0; begin < kSlots; ++begin) {
+    std::size_t end = begin;
+    while (end < kSlots && !kept[end]) ++end;
+    if (end > begin) pages_->release(begin * kSlotBytes, (end - begin) * kSlotBytes);
+    begin = end;
+  }
 }
 
 }  // namespace stile::node

@@ -59,6 +59,8 @@ class StagingArea final : public Task {
   static constexpr std::size_t kBytes = 256 << 20;
   static constexpr std::size_t kSlotBytes = protocol::wire::kMaxPieceBytes;
   static constexpr std::size_t kSlots = kBytes / kSlotBytes;
+  static constexpr std::size_t kSlotsPerPage = kHugePageBytes / kSlotBytes;
+  using Slots = std::bitset<kSlots>;
 
   struct ByAddress {
     bool operator()(const SocketAddress& a, const SocketAddress& b) const {
@@ -66,16 +68,18 @@ class StagingArea final : public Task {
     }
   };
 
+  void release_all_but(const Slots& kept) const;
+
   std::atomic<std::size_t> borrowed_bytes_{0};  // The sum of the accounts.
 
   Mutex mutex_;
   std::map<SocketAddress, Account, ByAddress> accounts_;  // Of the peers that have a share.
   std::optional<Pages> pages_;
-  // The lowest free slot is taken first, so what is not needed is at the end.
-  std::bitset<kSlots> taken_;
+  // The lowest free slot is taken first, so what is not needed is mostly at the end.
+  Slots taken_;
+  Slots used_;  // Since the last run.
+  Slots resident_;
   std::size_t first_free_ = 0;  // None before this one is.
-  std::size_t used_slots_ = 0;  // Lately.
-  std::size_t resident_slots_ = 0;
   bool releasing_ = false;
 };
 

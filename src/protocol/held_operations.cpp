@@ -19,8 +19,18 @@ std::size_t payload_bytes(const wire::Arrival& arrival) {
   return arrival.descriptor.opcode == wire::Opcode::put ? arrival.descriptor.length : 0;
 }
 
+/// A slot is as large as a whole piece, and all of it is resident.
+bool deserves_a_slot(std::size_t bytes) {
+  return bytes >= wire::kMaxPieceBytes - wire::kMaxPieceBytes / 8;
+}
+
 std::size_t cost_bytes(const wire::Arrival& arrival) {
-  return sizeof(Held) + kNodeBytes + payload_bytes(arrival);
+  const std::size_t bytes = payload_bytes(arrival);
+  return sizeof(Held) + kNodeBytes + (deserves_a_slot(bytes) ? wire::kMaxPieceBytes : bytes);
+}
+
+std::size_t heap_cost_bytes(const wire::Arrival& arrival) {
+  return deserves_a_slot(payload_bytes(arrival)) ? 0 : cost_bytes(arrival);
 }
 
 }  // namespace
@@ -34,6 +44,8 @@ std::optional<Held> HeldOperations::reserve(const wire::Arrival& arrival) {
     borrowed_bytes_ += loan;
   }
   used_bytes_ = needed;
+  heap_bytes_ += heap_cost_bytes(arrival);
+  most_heap_bytes_ = std::max(most_heap_bytes_, heap_bytes_);
 
   Held held{.arrival = arrival};
   try {
@@ -47,7 +59,7 @@ std::optional<Held> HeldOperations::reserve(const wire::Arrival& arrival) {
 }
 
 HeldOperations::Payload HeldOperations::allocate(std::size_t bytes) {
-  std::byte* const slot = bytes >= wire::kMaxPieceBytes / 4 ? budget_.take_slot() : nullptr;
+  std::byte* const slot = deserves_a_slot(bytes) ? budget_.take_slot() : nullptr;
   return slot != nullptr ? Payload(slot, {&budget_}) : Payload(new std::byte[bytes], {nullptr});
 }
 
@@ -71,6 +83,7 @@ void HeldOperations::hold(Held held) {
 
 void HeldOperations::release(const Held& held) {
   used_bytes_ -= cost_bytes(held.arrival);
+  heap_bytes_ -= heap_cost_bytes(held.arrival);
   if (used_bytes_ == 0 || borrowed_bytes_ - used_bytes_ > 4 * kSmallestLoanBytes) {
     budget_.repay(std::exchange(borrowed_bytes_, used_bytes_) - used_bytes_);
   }

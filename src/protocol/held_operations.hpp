@@ -60,6 +60,8 @@ class HeldOperations {
   [[nodiscard]] std::size_t size() const { return leaders_.size() + followers_.size(); }
   /// Something is held, or room is reserved for it.
   [[nodiscard]] bool in_use() const { return borrowed_bytes_ > 0; }
+  /// The most that it has had at once, apart from what belongs in slots.
+  [[nodiscard]] std::size_t most_heap_bytes() const { return most_heap_bytes_; }
 
  private:
   using Line = std::map<Sequence, Held>;
@@ -73,6 +75,8 @@ class HeldOperations {
   StagingBudget& budget_;
   std::size_t limit_bytes_;
   std::size_t used_bytes_ = 0;
+  std::size_t heap_bytes_ = 0;
+  std::size_t most_heap_bytes_ = 0;
   std::size_t borrowed_bytes_ = 0;
 
   // Within each line barriers rise with the numbers, so only its first need be looked at.

@@ -20,9 +20,8 @@ Pages::~Pages() {
   if (!mapping_.empty()) ::munmap(mapping_.data(), mapping_.size());
 }
 
-void Pages::release_from(std::size_t offset) const {
-  const MutableBytes rest = bytes_.subspan(offset);
-  ::madvise(rest.data(), rest.size(), MADV_DONTNEED);
+void Pages::release(std::size_t offset, std::size_t size_bytes) const {
+  ::madvise(&bytes_[offset], size_bytes, MADV_DONTNEED);
 }
 
 }  // namespace stile

@@ -19,8 +19,8 @@ class Pages {
   ~Pages();
 
   [[nodiscard]] MutableBytes bytes() const { return bytes_; }
-  /// Gives the kernel back all from `offset` on, which is a multiple of kHugePageBytes.
-  void release_from(std::size_t offset) const;
+  /// Gives the kernel back these bytes, which are whole pages.
+  void release(std::size_t offset, std::size_t size_bytes) const;
 
  private:
   MutableBytes mapping_;

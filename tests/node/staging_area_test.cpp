@@ -71,5 +71,16 @@ TEST_F(Staging, PagesGoBackOnceUnusedButNeverFromUnderASlot) {
   EXPECT_FALSE(is_resident(slots[0]));
 }
 
+TEST_F(Staging, ASlotInUseDoesNotKeepThePagesBelowIt) {
+  std::vector<std::byte*> slots;
+  for (int at = 0; at < 100; ++at) slots.push_back(take_and_fill(at));
+  for (int at = 0; at < 99; ++at) area.return_slot(slots[at]);
+  area.run(0);
+  area.run(0);
+  EXPECT_FALSE(is_resident(slots[0]));
+  EXPECT_FALSE(is_resident(slots[95]));
+  EXPECT_EQ(slots[99][0], std::byte{99});
+}
+
 }  // namespace
 }  // namespace stile::node

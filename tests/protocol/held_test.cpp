@@ -166,5 +166,25 @@ TEST(Rejection, CostsNothingForWhatItDoesNotDiscard) {
   EXPECT_LT(cost_of_rejections(50'000), 30 * cost_of_rejections(1));
 }
 
+TEST(HeldPuts, TakeNoMoreMemoryThanTheLimitWhateverTheirSize) {
+  struct Slots final : StagingBudget {
+    bool borrow(std::size_t /*bytes*/) override { return true; }
+    void repay(std::size_t /*bytes*/) override {}
+    std::byte* take_slot() override { return &any; }
+    std::byte any{};
+  } slots;
+  constexpr std::size_t kLimitBytes = 4 << 20;
+  for (const std::uint32_t kibibytes : {4, 16, 33, 57, 63, 64}) {
+    HeldOperations held(slots, kLimitBytes);
+    const wire::Arrival put{.descriptor = {.length = kibibytes << 10U}};
+    std::size_t taken_bytes = 0;
+    while (const auto room = held.reserve(put)) {
+      taken_bytes += room->payload.get() == &slots.any ? wire::kMaxPieceBytes : kibibytes << 10U;
+    }
+    EXPECT_LE(taken_bytes, kLimitBytes) << kibibytes;
+    EXPECT_GE(taken_bytes, kLimitBytes / 10 * 9) << kibibytes;
+  }
+}
+
 }  // namespace
 }  // namespace stile::protocol
