@@ -54,7 +54,7 @@ Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
     if (channel_ == nullptr) {
       return {.interest = {.readable = true, .until = accepted_at_ + kHelloTimeout}};
     }
-    if (channel_->hello.stream != 0) return {.again = true, .move = Move::out};
+    wants_a_thread_ = channel_->hello.stream != 0;
   }
   if (must_bring_news()) return {.over = true};
 
@@ -69,6 +69,8 @@ Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
     turn.again = got == Step::all || woken_;
     if (!turn.again || turn.bulk_bytes > 0 || clock_now() >= until) break;
   }
+  // Not at its hello, or streams that bring nothing would start threads, which stay.
+  if (turn.bulk_bytes > 0 && std::exchange(wants_a_thread_, false)) turn.move = Move::out;
   // A channel that is not reading would never find the end of its stream.
   const bool reading = got != Step::unwanted;
   const bool hung_up = (events & (EPOLLHUP | EPOLLRDHUP | EPOLLERR)) != 0;

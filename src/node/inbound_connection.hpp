@@ -60,9 +60,10 @@ class InboundConnection final : public Connection {
 
   std::shared_ptr<Session> session_;
   protocol::TargetChannel* channel_ = nullptr;
-  bool admitted_ = false;       // The session took its hello.
-  bool bringing_news_ = false;  // We hang up only to be dialled again.
-  bool woken_ = false;          // By our own call into the protocol.
+  bool admitted_ = false;        // The session took its hello.
+  bool bringing_news_ = false;   // We hang up only to be dialled again.
+  bool wants_a_thread_ = false;  // It is an extra stream, and still on the home of its lane.
+  bool woken_ = false;           // By our own call into the protocol.
   bool blocked_ = false;
   // These are the channel's, as they were when we last had the lock.
   bool owes_ = false;

@@ -37,5 +37,20 @@ TEST_F(GreedyForStreams, IsRefusedASixteenth) {
   EXPECT_TRUE(victim.snapshot().origins.empty());
 }
 
+TEST(ExtraStreams, ThatBringNoWorkStartNoThreads) {
+  const Node target = Node::start({.io_threads = 64}).value();
+  std::vector<RawPeer> streams(100);
+  for (RawPeer& stream : streams) {
+    stream.connect(target.address().lanes[0].socket);
+    ASSERT_TRUE(stream.shake_hands({}));
+  }
+  for (RawPeer& stream : streams) {
+    protocol::wire::Hello hello = new_hello();
+    hello.stream = 1;
+    ASSERT_TRUE(stream.say_hello(hello));
+  }
+  EXPECT_LE(target.snapshot().io_threads_started, 3U) << "one for each fabric lane";
+}
+
 }  // namespace
 }  // namespace stile::test
