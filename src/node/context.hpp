@@ -1,6 +1,7 @@
 // What all the tasks of one node share. Handles keep it alive after the node has gone.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "lanes/fault_table.hpp"
@@ -35,6 +36,8 @@ struct Context {
   LaneNews news;
   RedialPace redials;
   Roster roster;
+  /// Endpoints that have been closed, and whose tasks have yet to finish.
+  std::atomic<std::size_t> closing_endpoints{0};
   Scheduler scheduler;
   std::shared_ptr<ConnectionCap> cap;
 };

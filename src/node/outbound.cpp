@@ -19,6 +19,10 @@ using Lending = protocol::Origin::Lending;
 /// On a busy node each turn is a long wait, so a flood must not need many.
 constexpr int kMostPagesPerTurn = 16;
 
+/// Beyond so many, close() waits for the I/O threads to catch up, unless they seem to be stuck.
+constexpr std::size_t kMostClosingEndpoints = 256;
+constexpr std::chrono::milliseconds kLongestWaitToBeFreed{100};
+
 protocol::EndpointId random_id() {
   protocol::EndpointId id{};
   randombytes_buf(&id, sizeof id);
@@ -65,7 +69,11 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
   Instant until = kNever;
   for (int pages = 1;; ++pages) {
     const Access origin(*this);
-    if (closed_) return {.finished = true};
+    if (closed_ && origin->has_channels()) return {};
+    if (closed_) {
+      if (std::exchange(closing_, false)) --context_->closing_endpoints;
+      return {.finished = true};
+    }
     const Instant now = clock_now();
     const bool more = ingest(now);
     until = std::min(until, now + kLongTurn);
@@ -208,6 +216,7 @@ Outbound::Access::~Access() {
   // No lane or timer is left to collect what is accepted before the error sticks.
   const bool resumable = !outbound_.commands_.empty() && origin.idle();
   if (resumable || (outbound_.attending_ && origin.failure())) outbound_.wake(&signals);
+  if (outbound_.closing_ && !origin.has_channels()) outbound_.wake(&signals);
   outbound_.publish_outcomes();
   // The caller's doorbell is only sure to exist until close() has returned.
   const bool completed = std::exchange(outbound_.completed_, false);
@@ -312,7 +321,10 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
 // False while a thread is using one of the caller's buffers.
 bool Outbound::wind_up() {
   const Access origin(*this);
-  if (!std::exchange(closed_, true)) wake();
+  if (!std::exchange(closed_, true)) {
+    closing_ = true;
+    ++context_->closing_endpoints;
+  }
   while (ingest(clock_now())) continue;
   origin->cancel();
   return origin->idle() && commands_.empty() && announcing_.load(std::memory_order_acquire) == 0;
@@ -329,6 +341,11 @@ void Outbound::close() noexcept {
     }
   }
   context_->roster.remove(*this);
+  // Only the I/O threads can free it, and callers can open and close endpoints faster than that.
+  const Instant until = clock_now() + kLongestWaitToBeFreed;
+  while (context_->closing_endpoints > kMostClosingEndpoints && clock_now() < until) {
+    std::this_thread::sleep_for(std::chrono::microseconds(100));
+  }
 }
 
 Counters Outbound::counters() const {

@@ -132,6 +132,7 @@ class Origin {
   }
   /// Everything has completed.
   [[nodiscard]] bool idle() const { return queue_.empty(); }
+  [[nodiscard]] bool has_channels() const { return !paths_.channels().empty(); }
   /// Closes an idle endpoint's connections. They come back with the next work.
   void disconnect();
   /// Closes them even if it has work, so that another endpoint may have a turn.

@@ -2,6 +2,9 @@
 #include "node/outbound.hpp"
 
 #include <gtest/gtest.h>
+#include <sodium.h>
+
+#include <thread>
 
 namespace stile::node {
 namespace {
@@ -42,6 +45,35 @@ TEST_F(AFailedFlood, IsUrgentUntilAllOfItHasItsOutcome) {
   ASSERT_LT(endpoint_->counters().operations, kAdds);
   while (endpoint_->submissions().size() > 0) endpoint_->run(0);
   EXPECT_EQ(endpoint_->run(0).line, std::nullopt);
+}
+
+TEST(ClosedEndpoints, DoNotPileUpBehindAThreadThatIsSlowerThanItsCallers) {
+  // It keeps the node's one thread for a good while at a time.
+  struct Hog final : Task {
+    Next run(std::uint32_t /*events*/) override {
+      std::this_thread::sleep_for(std::chrono::milliseconds(30));
+      return {.again = true};
+    }
+  };
+  ASSERT_GE(sodium_init(), 0);
+  const auto context = std::make_shared<Context>();
+  context->cap = std::make_shared<ConnectionCap>(context->roster, 0);
+  context->scheduler.adopt(std::make_shared<Hog>());
+  ASSERT_TRUE(context->scheduler.start({}, 1, {}));
+  const auto completions = std::make_shared<Completions>(nullptr);
+
+  std::vector<std::weak_ptr<Outbound>> closed;
+  std::size_t most = 0;
+  for (int count = 0; count < 2000; ++count) {
+    const auto endpoint =
+        Outbound::open(context, PeerLanes(*Address::parse("127.0.0.1:1")), completions);
+    endpoint->close();
+    closed.push_back(endpoint);
+    std::erase_if(closed, [](const auto& each) { return each.expired(); });
+    most = std::max(most, closed.size());
+  }
+  context->scheduler.stop();
+  EXPECT_LE(most, 400U);
 }
 
 }  // namespace
