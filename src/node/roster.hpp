@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <unordered_map>
@@ -54,7 +55,8 @@ class Roster {
   mutable std::mutex mutex_;
   std::unordered_map<const Outbound*, Member> endpoints_;
   std::uint64_t last_endpoint_ = 0;
-  std::unordered_map<protocol::EndpointId, std::shared_ptr<Session>> sessions_;
+  // Peers choose the ids, and could choose ones that collide in a hash table.
+  std::map<protocol::EndpointId, std::shared_ptr<Session>> sessions_;
   protocol::SessionId last_session_ = protocol::SessionId::unknown;
   Snapshot departed_;  // The totals of the endpoints and sessions that are no more.
 };

@@ -23,6 +23,7 @@ class Sweeper final : public Task {
   const Duration linger_;
   // Peers decide how many sessions there are and how large, so a sweep may take many turns.
   std::vector<protocol::EndpointId> unswept_;
+  std::size_t freed_bytes_ = 0;  // Since the heap was last trimmed.
   Instant next_sweep_{};
 };
 

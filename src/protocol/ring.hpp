@@ -22,6 +22,7 @@ class Ring {
   [[nodiscard]] std::uint64_t head() const { return head_; }
   [[nodiscard]] std::uint64_t tail() const { return tail_; }
   [[nodiscard]] std::size_t size() const { return tail_ - head_; }
+  [[nodiscard]] std::size_t capacity() const { return capacity_; }
   [[nodiscard]] bool empty() const { return head_ == tail_; }
 
   T& operator[](std::uint64_t number) { return items_[number & (capacity_ - 1)]; }

@@ -191,6 +191,12 @@ void Target::trim(TargetChannel& channel) {
   channel.next = 0;
 }
 
+std::size_t Target::remembered_bytes() const {
+  constexpr std::size_t kBytesPerRange = 64;
+  return sizeof *this + results_.capacity() * sizeof(wire::Fetched) +
+         (applied_.ranges().size() + flushes_.ranges().size()) * kBytesPerRange;
+}
+
 void Target::describe(OriginSnapshot& snapshot) const {
   snapshot.connections = channels_.size();
   snapshot.held_operations = held_.size();

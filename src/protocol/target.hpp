@@ -115,6 +115,12 @@ class Target {
 
   [[nodiscard]] bool has_channels() const { return !channels_.empty(); }
   [[nodiscard]] const Counters& counters() const { return counters_; }
+  /// Roughly what it keeps on the heap, channels apart.
+  [[nodiscard]] std::size_t remembered_bytes() const;
+  /// With what it has taken there and freed already.
+  [[nodiscard]] std::size_t most_heap_bytes() const {
+    return remembered_bytes() + held_.most_heap_bytes();
+  }
   void describe(OriginSnapshot& snapshot) const;
 
  private:

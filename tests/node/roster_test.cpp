@@ -1,12 +1,14 @@
 // The roster and its sweeper, run by hand on a node that has no threads.
 #include <gtest/gtest.h>
 
+#include <ctime>
 #include <thread>
 
 #include "node/session.hpp"
 #include "node/sweeper.hpp"
 #include "support/checks.hpp"
 #include "support/forged_frames.hpp"
+#include "support/heap.hpp"
 
 namespace stile::node {
 namespace {
@@ -18,6 +20,7 @@ class Sessions : public testing::Test {
   Sessions() {
     context.scheduler.stop();  // So that it queues nothing.
     context.staging = std::make_shared<StagingArea>();
+    context.regions->add(*region);
   }
 
   std::shared_ptr<Session> session(std::uint64_t endpoint) {
@@ -40,7 +43,31 @@ class Sessions : public testing::Test {
     return channel;
   }
 
+  /// A connection has brought every other operation of a window, and has gone.
+  void leave_gaps(Session& session) const {
+    ByteQueue frames;
+    for (std::uint16_t distance = 1; distance < UINT16_MAX; distance += 2) {
+      const wire::Descriptor put{.barrier_distance = distance, .key = region->key};
+      test::append_bundle(frames, {Sequence::first + distance, Sequence::first}, std::array{put});
+    }
+    const Session::Access target(session);
+    TargetChannel& channel = target->handle_hello(
+        {.start = Sequence::first, .era = Era{1}, .generation = Generation{1}});
+    target->end_write(channel, target->begin_write(channel, {}).size());
+    for (Bytes rest = frames.bytes(); !rest.empty();) {
+      const MutableBytes into = target->begin_read(channel, {}).front();
+      const std::size_t count = std::min(into.size(), rest.size());
+      std::ranges::copy(rest.first(count), into.begin());
+      target->end_read(channel, count, {});
+      rest = rest.subspan(count);
+    }
+    target->handle_closed(channel, {});
+  }
+
   Context context;
+  std::array<std::byte, 8> memory{};
+  std::shared_ptr<Registration> region = std::make_shared<Registration>(
+      context.regions, RegionView{.memory = memory, .rights = Rights::all}, nullptr);
   Roster& roster = context.roster;
 };
 
@@ -102,6 +129,34 @@ TEST_F(Sessions, ARunBeforeItsTimeIsNoSweep) {
   const Instant due = sweeper.run(0).at;
   EXPECT_EQ(sweeper.run(0).at, due);
   EXPECT_TRUE(channel.is_open());
+}
+
+TEST_F(Sessions, IdsThatAreChosenToCollideCostNoMoreThanOthers) {
+  // One of the sizes that a hash table of libstdc++'s has, while it holds over half as many.
+  constexpr std::uint64_t kBuckets = 42'043;
+  const auto cpu_time_with_ids_of = [&](std::uint64_t step) {
+    const std::clock_t before = std::clock();
+    for (std::uint64_t at = 1; at < kBuckets; ++at) session(at * step);
+    Sweeper sweeper(roster, Duration::zero());
+    while (sweeper.run(0).again) continue;
+    return std::clock() - before;
+  };
+  const std::clock_t usual = cpu_time_with_ids_of(1);
+  EXPECT_LT(cpu_time_with_ids_of(kBuckets), 8 * usual + CLOCKS_PER_SEC / 10);
+}
+
+TEST_F(Sessions, WhatTheyTookGoesBackToTheSystemOnceTheyAreForgotten) {
+  const std::int64_t before = test::resident_bytes();
+  std::vector<std::unique_ptr<std::array<char, 2000>>> of_others;
+  for (std::uint64_t endpoint = 0; endpoint < 32; ++endpoint) {
+    leave_gaps(*session(endpoint));
+    of_others.push_back(std::make_unique<std::array<char, 2000>>());
+  }
+  const std::int64_t taken = test::resident_bytes() - before;
+  Sweeper sweeper(roster, Duration::zero());
+  while (sweeper.run(0).again) continue;
+  EXPECT_TRUE(roster.origins().empty());
+  EXPECT_TRUE(test::heap_is_a_sanitizers() || test::resident_bytes() - before < taken / 3);
 }
 
 }  // namespace
