@@ -35,6 +35,7 @@ struct Context {
   lanes::FaultTable faults;
   LaneNews news;
   RedialPace redials;
+  std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
   Roster roster;
   /// Endpoints that have been closed, and whose tasks have yet to finish.
   std::atomic<std::size_t> closing_endpoints{0};

@@ -35,7 +35,7 @@ struct Flight {
 };
 
 /// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `need` and `copies`,
-/// and own `route`, `queued` and `driver`. The rest is the protocol's.
+/// and own `takes_get_parts`, `route`, `queued` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -75,6 +75,7 @@ struct OriginChannel {
   bool urgent = false;  ///< No lane has been heard from lately, so the deadline may hang on it.
   Need need = Need::usual;
   bool queued = false;  ///< Its dial waits for a descriptor.
+  bool takes_get_parts = true;  ///< Not so if the target is of an older version.
   /// The same for connections that are known to cross the same links. Zero if nothing is known.
   std::uint32_t route = 0;
   void* driver = nullptr;
