@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "node/outbound.hpp"
-#include "node/sweeper.hpp"
 #include "values/cores.hpp"
 #include "values/text.hpp"
 
@@ -130,7 +129,8 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   auto keeper = PortKeeper::start(context, agent->directory, config);
   if (!keeper) return tl::unexpected(keeper.error());
   agent->keeper_ = std::move(*keeper);
-  scheduler.adopt(std::make_shared<Sweeper>(context.roster));
+  context.sweeper = std::make_shared<Sweeper>(context.roster);
+  scheduler.adopt(context.sweeper);
   if (auto started = start_threads(context, config); !started)
     return tl::unexpected(started.error());
   return agent;

@@ -13,6 +13,7 @@
 #include "node/region_table.hpp"
 #include "node/roster.hpp"
 #include "node/staging_area.hpp"
+#include "node/sweeper.hpp"
 #include "node/threads/scheduler.hpp"
 #include "protocol/tuning.hpp"
 
@@ -41,6 +42,7 @@ struct Context {
   std::atomic<std::size_t> closing_endpoints{0};
   Scheduler scheduler;
   std::shared_ptr<ConnectionCap> cap;
+  std::shared_ptr<Sweeper> sweeper;
 };
 
 }  // namespace stile::node

@@ -116,6 +116,7 @@ void InboundConnection::attach(const protocol::wire::Hello& hello) {
   const Session::Access target(*session_);
   channel_ = &target->handle_hello(hello);
   channel_->driver = this;
+  target.count_if_departed();
   channel_->handshake = clock_now() - accepted_at_;
   // Less would only blur the order in which peers have been idle.
   channel_->round_trip = std::chrono::floor<Centiseconds>(link_->stream().socket().round_trip());
@@ -240,8 +241,10 @@ void InboundConnection::detach() {
     STILE_CHECK(!channel_->reading || ran_out_of_memory());
     target->handle_closed(*std::exchange(channel_, nullptr), now);
     target.note_hangup(now);
+    target.count_if_departed();
   }
   session_.reset();
+  context_.sweeper->handle_departure();
   context_.cap->closed();
 }
 

@@ -64,6 +64,11 @@ std::vector<std::shared_ptr<Session>> Roster::sessions() const {
   return all;
 }
 
+std::vector<std::pair<protocol::EndpointId, std::shared_ptr<Session>>> Roster::entries() const {
+  const std::lock_guard lock(mutex_);
+  return {sessions_.begin(), sessions_.end()};
+}
+
 std::vector<protocol::EndpointId> Roster::origins() const {
   const std::lock_guard lock(mutex_);
   std::vector<protocol::EndpointId> all;

@@ -2,6 +2,7 @@
 // and go, never on the way of an operation.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -34,6 +35,9 @@ class Roster {
   [[nodiscard]] std::shared_ptr<Session> session(Context& context, protocol::EndpointId endpoint,
                                                  const SocketAddress& peer);
   [[nodiscard]] std::vector<std::shared_ptr<Session>> sessions() const;
+  /// The same, each with the endpoint that it is with.
+  [[nodiscard]] std::vector<std::pair<protocol::EndpointId, std::shared_ptr<Session>>> entries()
+      const;
   /// The endpoints that the sessions are with.
   [[nodiscard]] std::vector<protocol::EndpointId> origins() const;
   /// Forgets the session if it has had no connection since `before`. It is returned either
@@ -41,6 +45,9 @@ class Roster {
   [[nodiscard]] std::shared_ptr<Session> forget_if_gone(protocol::EndpointId endpoint,
                                                         Instant before);
   void clear();
+
+  /// What the sessions that have no connection remember, together. They keep it up to date.
+  [[nodiscard]] std::atomic<std::size_t>& departed_bytes() { return departed_bytes_; }
 
   /// For what happens outside any endpoint or session.
   void count(std::uint64_t Counters::*counter);
@@ -52,6 +59,7 @@ class Roster {
     std::uint64_t id = 0;
   };
 
+  std::atomic<std::size_t> departed_bytes_{0};
   mutable std::mutex mutex_;
   std::unordered_map<const Outbound*, Member> endpoints_;
   std::uint64_t last_endpoint_ = 0;

@@ -34,6 +34,12 @@ Session::Access::~Access() {
   if (signalled != nullptr) signalled->unpin(true);
 }
 
+void Session::Access::count_if_departed() const {
+  const protocol::Target& target = session_.target_;
+  const std::size_t bytes = target.has_channels() ? 0 : sizeof session_ + target.remembered_bytes();
+  session_.context_.roster.departed_bytes() += bytes - session_.departed_bytes_.exchange(bytes);
+}
+
 std::size_t Session::unread_bytes(const protocol::TargetChannel& channel) {
   return static_cast<const InboundConnection*>(channel.driver)->unread_bytes();
 }

@@ -33,6 +33,8 @@ class Session final : private protocol::Sockets {
     void note_hangup(Instant at) const {
       session_.last_hangup_ = std::max(session_.last_hangup_, at);
     }
+    /// After a connection has come or gone.
+    void count_if_departed() const;
     /// The origin has been told this edition of our address, or will be. False if that is no news.
     bool note_told(const lanes::Credentials& edition) const {
       return std::exchange(session_.told_, &edition) != &edition;
@@ -46,7 +48,10 @@ class Session final : private protocol::Sockets {
   };
 
   Session(Context& context, protocol::SessionId id, const SocketAddress& peer);
+  ~Session() { context_.roster.departed_bytes() -= departed_bytes_; }
 
+  /// Zero while it has a connection.
+  [[nodiscard]] std::size_t departed_bytes() const { return departed_bytes_; }
   [[nodiscard]] Instant last_hangup() const;
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] OriginSnapshot describe() const;
@@ -62,6 +67,7 @@ class Session final : private protocol::Sockets {
   StagingArea::Share staging_;
   protocol::Target target_;
   InboundHealth health_;
+  std::atomic<std::size_t> departed_bytes_{0};
   Instant last_hangup_{};
   const lanes::Credentials* told_ = nullptr;
 };

@@ -2,6 +2,10 @@
 
 #include <malloc.h>
 
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
 #include "node/session.hpp"
 
 namespace stile::node {
@@ -26,19 +30,24 @@ void trim_heap() {
 
 Task::Next Sweeper::run(std::uint32_t /*events*/) {
   const Instant now = clock_now();
+  if (surplus_.empty() && roster_.departed_bytes() > most_departed_bytes_) choose_surplus(now);
+  while (!surplus_.empty()) {
+    let_go(roster_.forget_if_gone(surplus_.back(), kNever));
+    surplus_.pop_back();
+    if (surplus_.empty()) surplus_.shrink_to_fit();
+    if (surplus_.empty() || clock_now() >= now + kLongTurn) return {.again = true};
+  }
+
   // Two sweeps close together would take any origin that waits at a fence for stuck.
   if (now < next_sweep_) return {.at = next_sweep_};
   if (unswept_.empty()) unswept_ = roster_.origins();
 
   while (!unswept_.empty()) {
-    if (const auto session = roster_.forget_if_gone(unswept_.back(), now - linger_)) {
-      const Session::Access target(*session);
-      if (target->evict_if_stuck()) target.note_hangup(now + kBenefitOfDoubt);
-      if (session.use_count() == 1) freed_bytes_ += target->most_heap_bytes();
-    }
-    if (freed_bytes_ >= kWorthTrimmingBytes) {
-      freed_bytes_ = 0;
-      trim_heap();
+    if (auto session = roster_.forget_if_gone(unswept_.back(), now - linger_)) {
+      if (const Session::Access target(*session); target->evict_if_stuck()) {
+        target.note_hangup(now + kBenefitOfDoubt);
+      }
+      let_go(std::move(session));
     }
     unswept_.pop_back();
     if (!unswept_.empty() && clock_now() >= now + kLongTurn) return {.again = true};
@@ -46,6 +55,38 @@ Task::Next Sweeper::run(std::uint32_t /*events*/) {
   unswept_.shrink_to_fit();
   next_sweep_ = clock_now() + linger_ / 4;
   return {.at = next_sweep_};
+}
+
+// An origin that has only lost its lanes is back within its deadline. So first go those that left
+// before that, the oldest first, and then the largest. A quarter of the room is cleared at a time.
+void Sweeper::choose_surplus(Instant now) {
+  struct Departed {
+    Instant left_at;
+    std::size_t bytes;
+    protocol::EndpointId endpoint;
+  };
+  std::vector<Departed> all;
+  std::size_t bytes = 0;
+  for (const auto& [endpoint, session] : roster_.entries()) {
+    const Instant left_at = std::min(session->last_hangup(), now - 2 * protocol::kPeerDeadline);
+    all.push_back({left_at, session->departed_bytes(), endpoint});
+    bytes += all.back().bytes;
+  }
+  std::ranges::sort(all, [](const Departed& a, const Departed& b) {
+    return std::tie(a.left_at, b.bytes) < std::tie(b.left_at, a.bytes);
+  });
+  for (auto next = all.begin(); bytes > most_departed_bytes_ / 4 * 3; bytes -= next++->bytes) {
+    if (next->bytes > 0) surplus_.push_back(next->endpoint);
+  }
+}
+
+void Sweeper::let_go(std::shared_ptr<Session> session) {
+  if (session.use_count() != 1) return;
+  freed_bytes_ += Session::Access(*session)->most_heap_bytes();
+  session.reset();
+  if (freed_bytes_ < kWorthTrimmingBytes) return;
+  freed_bytes_ = 0;
+  trim_heap();
 }
 
 }  // namespace stile::node

@@ -26,7 +26,8 @@ bool deserves_a_slot(std::size_t bytes) {
 
 std::size_t cost_bytes(const wire::Arrival& arrival) {
   const std::size_t bytes = payload_bytes(arrival);
-  return sizeof(Held) + kNodeBytes + (deserves_a_slot(bytes) ? wire::kMaxPieceBytes : bytes);
+  // The seventh is for the rest of a slot, or for the gaps that the heap leaves between blocks.
+  return sizeof(Held) + kNodeBytes + std::min(bytes + bytes / 7, wire::kMaxPieceBytes);
 }
 
 std::size_t heap_cost_bytes(const wire::Arrival& arrival) {

@@ -193,7 +193,7 @@ void Target::trim(TargetChannel& channel) {
 
 std::size_t Target::remembered_bytes() const {
   constexpr std::size_t kBytesPerRange = 64;
-  return sizeof *this + results_.capacity() * sizeof(wire::Fetched) +
+  return results_.capacity() * sizeof(wire::Fetched) +
          (applied_.ranges().size() + flushes_.ranges().size()) * kBytesPerRange;
 }
 

@@ -119,7 +119,7 @@ class Target {
   [[nodiscard]] std::size_t remembered_bytes() const;
   /// With what it has taken there and freed already.
   [[nodiscard]] std::size_t most_heap_bytes() const {
-    return remembered_bytes() + held_.most_heap_bytes();
+    return sizeof *this + remembered_bytes() + held_.most_heap_bytes();
   }
   void describe(OriginSnapshot& snapshot) const;
 

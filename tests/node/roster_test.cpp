@@ -1,5 +1,5 @@
 // The roster and its sweeper, run by hand on a node that has no threads.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <ctime>
 #include <thread>
@@ -157,6 +157,27 @@ TEST_F(Sessions, WhatTheyTookGoesBackToTheSystemOnceTheyAreForgotten) {
   while (sweeper.run(0).again) continue;
   EXPECT_TRUE(roster.origins().empty());
   EXPECT_TRUE(test::heap_is_a_sanitizers() || test::resident_bytes() - before < taken / 3);
+}
+
+TEST_F(Sessions, ThoseThatHaveGoneKeepNoMoreThanTheirBoundAndOneThatMayBeBackGoesLast) {
+  constexpr std::size_t kMostBytes = 16 << 20;
+  const auto leave = [&](std::uint64_t endpoint, Duration ago) {
+    const Session::Access target(*session(endpoint));
+    target.note_hangup(clock_now() - ago);
+    target.count_if_departed();
+  };
+  Sweeper sweeper(roster, std::chrono::hours(1), kMostBytes);
+  leave(0, -10min);  // It was hung up on, and may only be stopped.
+  leave(1, 10s);
+  const std::int64_t before = test::heap_bytes();
+  for (std::uint64_t endpoint = 2; endpoint < 14; ++endpoint) {
+    leave_gaps(*session(endpoint));
+    leave(endpoint, 0s);
+    while (sweeper.run(0).again) continue;
+    ASSERT_LE(test::heap_bytes() - before, std::int64_t{kMostBytes});
+  }
+  EXPECT_THAT(roster.origins(), testing::Contains(EndpointId{0}));
+  EXPECT_THAT(roster.origins(), testing::Not(testing::Contains(EndpointId{1})));
 }
 
 }  // namespace

@@ -182,7 +182,7 @@ TEST(HeldPuts, TakeNoMoreMemoryThanTheLimitWhateverTheirSize) {
       taken_bytes += room->payload.get() == &slots.any ? wire::kMaxPieceBytes : kibibytes << 10U;
     }
     EXPECT_LE(taken_bytes, kLimitBytes) << kibibytes;
-    EXPECT_GE(taken_bytes, kLimitBytes / 10 * 9) << kibibytes;
+    EXPECT_GE(taken_bytes, kLimitBytes / 10 * 8) << kibibytes;
   }
 }
 
