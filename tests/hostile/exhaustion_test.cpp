@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "hostile/victim.hpp"
+#include "lanes/socket.hpp"
 #include "support/descriptors.hpp"
 
 namespace stile::test {
@@ -136,6 +137,19 @@ TEST_F(FewDescriptors, RunningOutIsAnErrorThatSparesOldPeersAndPasses) {
   EXPECT_TRUE(waiting.shake_hands(key));
   ASSERT_THAT(newcomer.reset(), Succeeds());
   expect_handoffs_work(newcomer);
+}
+
+class Flood : protected DescriptorLimit<256>, public Victim {};
+
+TEST_F(Flood, FromOneAddressPushesOutNobodyFromAnother) {
+  const SocketAddress elsewhere = SocketAddress::resolve("127.0.0.2:0").value();
+  const lanes::Socket distant = lanes::Socket::dial(elsewhere, port()).value();
+  ASSERT_TRUE(eventually([&] { return distant.unread_bytes() > 0; }));
+  std::deque<RawPeer> crowd;
+  while (crowd.size() < 40) crowd.emplace_back(port());  // A lane has room for 32.
+  crowd.front().receive_to_end();
+  EXPECT_EQ(distant.discard().error, 0);
+  EXPECT_EQ(distant.discard().error, 0) << "it was hung up on";
 }
 
 class Greedy : public Victim {

@@ -1,0 +1,26 @@
+# With 1,024 descriptors a node served about 340 busy peers, and failed the rest
+
+**Status:** fixed.
+
+**Found by** independent testing of faults under load.
+
+**How it showed.** 400 endpoints did an add every 10 ms. About 340 were served, and the others gave `peer_failed` for as
+long as those stayed busy. An origin with 350 busy endpoints did the same to itself.
+
+**Cause.** Each endpoint held three connections though its adds kept to one, and the only way to make room was to close
+an endpoint that was idle on all of them.
+
+**Fix.** The node has one budget ([scale.md](../../docs/scale.md#too-few-descriptors)). When closing the idle is not
+enough, every endpoint from or to it keeps to one lane; the origin hangs up the others, since a target that did would
+only be dialled again. Beyond one descriptor a peer, connections take turns. Dials wait in line: when they were refused
+and tried again, some lost that lottery for two seconds. Accepting goes further than dialling: the other way round, two
+full nodes spent their last descriptors on dials that neither could accept.
+
+**Cost.** While a node is short, an endpoint has one lane's bandwidth, and takes 200 ms to leave a silent lane.
+Connections in use may now be closed, which loses nothing. With 511 busy peers each way and turns being taken, an outage
+of 1.4 s on a crowded machine still failed some. Wire version 5 has a flag in acks and one in bundles, which version 4
+ignores.
+
+**Test.** `HasBusyPeersKeepToOneLaneUntilThereIsRoomAgain`, `ServesMoreBusyPeersThanItHasDescriptors` and their twins
+for the origin, in tests/tools/descriptor_budget_test.cpp, which fail without the fix. `Rationed.*` in
+tests/protocol/ration_test.cpp has the policy.

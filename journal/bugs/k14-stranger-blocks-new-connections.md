@@ -1,0 +1,22 @@
+# A stranger who kept the backlog full failed every new endpoint
+
+**Status:** fixed in part: a flood can still keep out a member that shares its address, or is lost among many, and
+cannot answer within some milliseconds; so can one that comes faster than a thread can accept.
+
+**Found by** independent testing of the node's security bounds.
+
+**How it showed.** One process kept 3,600 silent connections on each lane of an agent with 1,024 descriptors. Every new
+endpoint gave `peer_failed`.
+
+**Cause.** Each stranger was spared for 100 ms, so the kernel's backlog drained at 1,280 a second, and a member waited
+in it for 3 s.
+
+**Fix.** Once over three in four of those accepted are being turned away, each gets only as long as lets the backlog
+pass in 400 ms. A crowd of real peers does not set that off, since they get through. Addresses with few places are
+passed over, so a distant member is not hurried for another's flood. The port has to speak first, so nothing tells a
+member from a stranger at the same address but how soon it answers.
+
+**Cost.** A flood takes more CPU time, since it is turned away faster.
+
+**Test.** `FloodTimed.SilentStrangersWhoFillTheBacklogKeepNoMemberOut` in tests/tools/descriptor_budget_test.cpp, which
+fails without the fix. `Flood.*` in tests/hostile/exhaustion_test.cpp has the other address.
