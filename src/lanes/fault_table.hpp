@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <forward_list>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -21,15 +22,16 @@ struct Path {
 class FaultTable {
  public:
   struct Effect {
-    std::uint64_t fault = 0;  ///< Which one; 0 for none.
+    std::uint64_t fault = 0;  ///< Which one.
     std::uint64_t after_bytes = 0;
     FaultAction action{};
     bool both_ways = false;
   };
   struct Effects {
     bool killed = false;
-    Effect sent;
-    Effect received;
+    // Every stall and drop: which comes first depends on what each has let pass.
+    std::forward_list<Effect> sent;
+    std::forward_list<Effect> received;
     Instant changes_at = kNever;
   };
 

@@ -39,6 +39,7 @@ std::string_view noun(protocol::wire::Opcode opcode) {
 std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, PeerLanes peer,
                                          std::shared_ptr<Completions> completions) {
   const Status valid = peer.given().validate();
+  if (valid) peer.guess(context->address_book, *context->ports.states());
   const std::vector<bool> fallbacks = valid ? peer.fallbacks() : std::vector{false};
 
   auto outbound = std::make_shared<Outbound>(std::move(context), std::move(peer), fallbacks,
@@ -141,6 +142,7 @@ bool Outbound::ingest(Instant now) {
   }
   if (issued) {
     origin_.handle_issued(now);
+    health_.note_work(now);
     trim_at_ = trim_time(now);
   }
   // With a backlog, new requests would only join it. The lanes collect them as
@@ -279,12 +281,18 @@ std::string_view Outbound::lane_error(std::size_t lane) const {
   return (starved_lanes_ >> lane & 1U) != 0 ? kOutOfMemory : std::string_view();
 }
 
-void Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
+bool Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
+                                     const SocketAddress& dialled,
                                      const lanes::Answerer& answerer) const {
-  // One that has been given up may tell of a process that is no more.
-  if (channel.is_closed()) return;
-  auto layout = outbound_.peer_.hear(channel.lane, answerer);
-  if (!layout) return;
+  // One that has been given up may tell of a process that is no more. One whose lane has moved may
+  // tell of another node, and is about to be closed.
+  if (channel.is_closed() || outbound_.peer_.socket(channel.lane) != dialled) return true;
+  if (const Status vetted = outbound_.peer_.vet(dialled, answerer); !vetted) {
+    note_lane_error(channel.lane, vetted.error().message());
+    return false;
+  }
+  auto layout = outbound_.peer_.hear(dialled, answerer, outbound_.context_->address_book);
+  if (!layout) return true;
   // All the room first, so that the three agree on the lanes even if memory runs out.
   const std::vector<bool> fallbacks = layout->fallbacks();
   outbound_.health_.grow(fallbacks.size());
@@ -292,6 +300,7 @@ void Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
   outbound_.peer_.adopt(std::move(*layout));
   outbound_.origin_.handle_lanes(fallbacks, clock_now());
   pair(*outbound_.context_->ports.states());
+  return true;
 }
 
 // In this order, so that whoever sees a completion also finds its error, and the
@@ -374,6 +383,7 @@ EndpointSnapshot Outbound::describe() const {
   snapshot.peer = peer_.address();
   origin_.describe(snapshot);
   snapshot.queued_operations += submissions_.size() + commands_.size() - taken_;
+  health_.describe(snapshot, clock_now());
   std::vector<ports::Partner> expected;
   if (!partners_.knows(snapshot.lanes.size() - 1)) expected = pairing(*context_->ports.states());
   for (std::size_t at = 0; at < snapshot.lanes.size(); ++at) {

@@ -142,8 +142,11 @@ struct Ack {
   std::uint8_t answers_probe = 0;
   /// How many more threads it could give this origin. Below zero, it is short of cores.
   std::int8_t spare_threads = 0;
-  std::uint8_t crowded = 0;  ///< It is short of descriptors: the origin is to keep to one lane.
-  std::uint8_t unused[3]{};
+  /// It is short of descriptors: the origin is to keep to one lane.
+  std::uint32_t crowded : 8 = 0;
+  /// From `rejected` on, the first operation that may have changed memory: one more than how far
+  /// on it is, or zero if there is none. Always zero before version 5.
+  std::uint32_t first_written : 24 = 0;
   Room room{};
 };
 

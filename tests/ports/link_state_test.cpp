@@ -196,6 +196,104 @@ TEST_F(Ports, AnInterfaceThatIsRenumberedListensOnItsNewAddress) {
   await_puts_by({"eth2"});
 }
 
+TEST_F(Ports, TwoCardsThatExchangeTheirAddressesBothComeBack) {
+  for (const Machine* machine : {&*a, &*b}) keep_arp_to_each_card(*machine);
+  start_target("%eth0:7000,%eth1:7000");
+  for (const Machine* machine : {&*a, &*b}) {
+    for (const char* card : {"eth0", "eth1"}) machine->ip(fmt::format("address flush {}", card));
+  }
+  a->ip("address add 10.0.1.1/24 dev eth0");
+  a->ip("address add 10.0.0.1/24 dev eth1");
+  // So that it finds both changes at one look.
+  target->program.stop();
+  b->ip("address add 10.0.1.2/24 dev eth0");
+  b->ip("address add 10.0.0.2/24 dev eth1");
+  target->program.signal(SIGCONT);
+
+  await_announcement("10.0.1.2:7000,10.0.0.2:7000");
+  start_origin("%eth0:7000,%eth1:7000");
+  await_puts_by({"eth0", "eth1"});
+  await_gets_by({"eth0", "eth1"});
+  EXPECT_THAT(target->program.err(), testing::Not(HasSubstr("cannot listen")));
+}
+
+TEST_F(Ports, AnAddressThatMovesToAnotherLanesCardIsThatLanesUntilItMovesBack) {
+  start_target("%eth0:7000,%eth1:7000,%eth2:7000");
+  const auto move = [&](const char* from, const char* to) {
+    for (const auto& [machine, address] : {std::pair{&*a, "10.0.0.1/24"}, {&*b, "10.0.0.2/24"}}) {
+      for (const char* card : {from, to}) machine->ip(fmt::format("address flush {}", card));
+      machine->ip(fmt::format("address add {} dev {}", address, to));
+    }
+  };
+  move("eth0", "eth2");
+  await_announcement("10.0.0.2:7000,10.0.1.2:7000");
+  await_target_log("lane 2: port_up (10.0.0.2:7000 on eth2)");
+  EXPECT_THAT(ask_target({"status"}), HasSubstr("eth0 has no address"));
+  start_origin("10.0.0.1:7000,10.0.1.1:7000");
+  await_puts_by({"eth1", "eth2"});
+
+  move("eth2", "eth0");
+  await_puts_by({"eth0", "eth1"});
+}
+
+TEST_F(Ports, ALinkLocalAddressIsTakenOnlyByALaneThatAsksForIt) {
+  a->ip("address add 169.254.7.9/16 scope link dev eth1");
+  const Node node = a->inside([] {
+    return must(
+        Node::start(config_of("%eth1:1,0.0.0.0/0%eth1:2,169.254.7.9:3,169.254.0.0/16%eth1:4")));
+  });
+  EXPECT_EQ(node.address().to_string(), "10.0.1.1:1,10.0.1.1:2,169.254.7.9:3,169.254.7.9:4");
+}
+
+TEST_F(Ports, AnIpv6AddressThatAnotherMachineHasIsNotOurs) {
+  a->ip("address flush dev eth1");
+  a->ip("address add fd00:1::1/64 dev eth1 nodad");
+  b->ip("address add fd00:1::2/64 dev eth1 nodad");
+  a->set("ipv6/conf/eth1/dad_transmits", 100);  // One question might be lost.
+  a->ip("address add fd00:1::2/64 dev eth1");
+  await("the kernel to find the duplicate",
+        [&] { return a->ip("address show dev eth1").find("dadfailed") != std::string::npos; });
+  const Node node =
+      a->inside([] { return must(Node::start(config_of("%eth1:7000,[fd00:1::2]:7001"))); });
+  EXPECT_EQ(node.address().lanes.at(0).socket.to_string(), "[fd00:1::1]:7000");
+  EXPECT_FALSE(node.snapshot().ports.at(1).up);
+}
+
+TEST_F(Ports, AnIpv6AddressIsDownUntilTheKernelHasCheckedIt) {
+  b->ip("address flush dev eth1");
+  b->ip("address add fd00:1::2/64 dev eth1 nodad");
+  await("the first address to be usable",
+        [&] { return b->ip("address show dev eth1 scope global tentative").empty(); });
+  b->set("ipv6/conf/eth1/dad_transmits", 200);  // A second each.
+  b->ip("address add fd00:1::3/64 dev eth1");
+  start_target("%eth1:7000,[fd00:1::3]:7001");
+  EXPECT_EQ(target->address.to_string(), "[fd00:1::2]:7000,[fd00:1::3]:7001");
+  await_target_log("lane 1: port_down ([fd00:1::3] is still tentative on eth1)");
+
+  b->ip("address delete fd00:1::3/64 dev eth1");
+  b->ip("address delete fd00:1::2/64 dev eth1");
+  b->set("ipv6/conf/eth1/dad_transmits", 1);
+  b->ip("address add fd00:1::3/64 dev eth1");
+  await_target_log("lane 1: port_up ([fd00:1::3]:7001 on eth1)");
+}
+
+TEST_F(Ports, ALostAddressIsNoticedWhereAnyAddressMayBeBound) {
+  b->set("ipv4/ip_nonlocal_bind", 1);
+  b->set("ipv6/ip_nonlocal_bind", 1);
+  b->ip("address add fd00:2::2/64 dev eth2 nodad");
+  b->ip("-6 route add default dev eth0");
+  b->ip("route add default dev eth0");
+  b->ip("address add fd00::2/64 dev eth0 nodad");
+  b->ip("route add local 10.9.0.0/24 dev lo");
+  start_target("10.0.1.2:7000,[fd00:2::2]:7000,10.9.0.7:7000");
+  b->ip("address flush dev eth1");
+  b->ip("address flush dev eth2");
+  await_target_log("lane 0: port_down (this machine has no address 10.0.1.2)");
+  await_target_log("lane 1: port_down (this machine has no address [fd00:2::2])");
+  EXPECT_THAT(target->program.err(), testing::Not(HasSubstr("lane 2: port_down")))
+      << "a local route makes it ours";
+}
+
 TEST_F(Ports, AnIdleReceiverWhoseCableIsPulledShowsItAndSaysSo) {
   start_target(kLanesOfB);
   start_origin(kLanesOfA);
@@ -227,8 +325,9 @@ TEST_F(Ports, ASenderWhoseCableIsPulledDialsNobodyOnItUntilItIsBack) {
   await_puts_by({"mgmt"});
   endpoint = origin->connect(target->address);
   await_puts_by({"mgmt"});
-  // With nothing else to dial, the kernel's count is of this lane alone.
-  endpoint = origin->connect(must(Address::parse("10.0.1.2:7000")));
+  // With nothing else to dial, the kernel's count is of this lane alone. Given it only once,
+  // the endpoint would use the peer's other lane, which its node knows of.
+  endpoint = origin->connect(must(Address::parse("10.0.1.2:7000,10.0.1.2:7000")));
   const std::uint64_t dialled = a->connections_dialled();
   EXPECT_EQ(put(), Errc::peer_failed);
   EXPECT_THAT(endpoint->error()->message(), HasSubstr("our own port is down"));

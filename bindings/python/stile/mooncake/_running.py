@@ -1,0 +1,126 @@
+"""What an engine has once it is initialized, and how that ends."""
+
+from __future__ import annotations
+
+import logging
+import mmap
+import operator
+import os
+import time
+from collections.abc import Sequence
+
+from .. import InvalidArgument, Node, _core, _waiting, _work
+from . import _search, _setup
+from ._peer import Peer
+
+log = logging.getLogger("stile.mooncake")
+
+# A copy of a peer's table is dropped when it has gone unused for once or twice as long as this.
+_COPY_LIFE_S = 20
+# The rest of what is known of a name is small, and guards against restarts and late bytes. It is
+# forgotten only when there are so many names, and this one has gone unused for so long.
+_MANY_NAMES, _NAME_LIFE_S = 1024, 3600
+
+
+class NotRegistered(InvalidArgument):
+    """No registered buffer starts at the address."""
+
+
+class Overlap(InvalidArgument):
+    """Some of the memory is registered already."""
+
+
+class Running(_work.Work):
+    """Any thread may use it. Only the engine refers to it, so it ends when that is dropped."""
+
+    def __init__(self, local_hostname: str, metadata_server: str):
+        self._registry = _setup.open_registry(metadata_server)
+        self.node: Node = _setup.start_node(local_hostname)
+        self.batches: dict[int, _core.Transfer] = {}
+        self._reported: set[int] = set()
+        self._peers: dict[str, Peer] = {}
+        self._allocated: dict[int, _core.Memory] = {}
+        self._pid = os.getpid()
+        if self._registry is not None:
+            self.node.publish(_search.OWN_NAME, local_hostname)  # Before the table can be seen.
+        self.core = _core.Engine(self.node._core, _COPY_LIFE_S)
+        super().__init__(self.node)
+        if self._registry is not None:
+            self.core.claim(self._registry._core, self.node._core, local_hostname)
+
+    def __del__(self) -> None:
+        """The caller may free registered memory as soon as it has dropped the engine."""
+        if hasattr(self, "core"):  # Unless __init__ raised.
+            try:
+                if _work.is_exiting():
+                    self.finish()
+            finally:
+                self.abandon()
+                self.node.close()
+
+    def peer(self, name: str) -> Peer:
+        now = time.monotonic()
+        if (peer := self._peers.get(name)) is None:
+            if len(self._peers) >= _MANY_NAMES:
+                for other, known in self._peers.copy().items():
+                    if now - known.used_at > _NAME_LIFE_S:
+                        self._peers.pop(other, None)
+            peer = self._peers.setdefault(name, Peer(self.node, self.core, name, self._registry))
+        peer.used_at = now
+        return peer
+
+    def register(self, addresses: Sequence[int], sizes: Sequence[int]) -> None:
+        """All of them, or none."""
+        addresses, sizes = list(map(operator.index, addresses)), list(map(operator.index, sizes))
+        if not self.core.register(self.node._core, addresses, sizes):
+            raise Overlap("the memory overlaps another buffer")
+
+    def unregister(self, addresses: Sequence[int]) -> None:
+        """All that are registered. Afterwards neither peers nor our own transfers use them."""
+        # A number that is no address stands for 0, where no buffer starts either.
+        starts = [at if 0 <= at < 1 << 64 else 0 for at in map(operator.index, addresses)]
+        if (stranger := self.core.unregister(starts)) is not None:
+            raise NotRegistered(f"no registered buffer starts at {stranger:#x}")
+
+    def allocate(self, size_bytes: int) -> int:
+        """Maps zeroed memory, and registers it."""
+        try:
+            memory = _core.Memory.of_buffer(mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE))
+        except (OSError, OverflowError) as error:
+            raise InvalidArgument(f"cannot allocate {size_bytes} bytes: {error}") from error
+        address = memory.address
+        self._allocated[address] = memory  # First: it must never be registered and not mapped.
+        try:
+            if not self.core.register(self.node._core, [address], [size_bytes]):
+                raise Overlap(f"the memory at {address:#x} was freed while registered")
+        except InvalidArgument:
+            del self._allocated[address]
+            raise
+        return address
+
+    def free(self, address: int) -> None:
+        """Unregisters what `allocate()` returned, if the caller has not, and then unmaps it."""
+        if address not in self._allocated:
+            raise NotRegistered(f"no managed buffer starts at {address:#x}")
+        self.core.unregister([address])
+        self._allocated.pop(address, None)
+
+    def finish(self) -> None:
+        for transfer in self.core.unfinished():
+            _waiting.block(transfer.wait, None)
+
+    def report(self) -> None:
+        if os.getpid() != self._pid:  # The transfers are the parent's.
+            return
+        batches = self.batches.copy().items()
+        errors = {at: it.error() for at, it in batches if at not in self._reported}
+        failures = {batch_id: error for batch_id, error in errors.items() if error is not None}
+        if failures:
+            self._reported.update(failures)
+            first = next(iter(failures.values()))
+            line = "%d transfer(s) failed, and nobody took their status: %s: %s"
+            log.error(line, len(failures), first.code, str(first))
+
+    def abandon(self) -> None:
+        self.core.close()
+        self.report()
