@@ -27,8 +27,10 @@ class OutboundConnection final : public Connection {
   void detach() override;
   void trim() override;
 
+  [[nodiscard]] bool is_held_back();
   [[nodiscard]] Step claim_descriptor();
   [[nodiscard]] bool dial();
+  void knock_at_fallbacks();
   [[nodiscard]] bool has_a_sure_sibling(const PortStates& own, const ports::Port& port);
   [[nodiscard]] bool meet(const lanes::Answerer& answerer);
   [[nodiscard]] bool has_moved(const Outbound::Access& origin) const;
@@ -47,7 +49,8 @@ class OutboundConnection final : public Connection {
   bool on_trial_ = false;  // It is bound to a card that its answers may not come in by.
   bool woken_ = false;     // By our own call into the protocol.
   bool blocked_ = false;
-  bool sound_ = false;  // The protocol needs no read of it that finds nothing.
+  bool connecting_ = false;  // The protocol is to be told when TCP has connected.
+  bool sound_ = false;       // The protocol needs no read of it that finds nothing.
 };
 
 }  // namespace stile::node

@@ -16,6 +16,10 @@ using namespace std::chrono_literals;
 
 /// Promise 6.
 inline constexpr Duration kPeerDeadline = 2s;
+/// An answer that is older than this on arrival has been held up, and the rest of its age counts.
+inline constexpr Duration kLongestWayBack = 200ms;
+/// The most that a handshake in which the peer has spoken is waited for, beyond the deadline.
+inline constexpr Duration kLongestOvertime = 250ms;
 /// Probes can pass where data cannot, as on a path with a broken MTU.
 inline constexpr Duration kProgressDeadline = 30s;
 /// A target remembers an endpoint for at least this long after it last had a connection of it.
@@ -77,6 +81,10 @@ inline constexpr int kTimeoutsPerRival = 16;
 /// whose timers run late gives it this many times that delay before it dials
 /// another, or its dialling would feed the overload that made them late.
 inline constexpr int kLagsPerDial = 32;
+/// After so many connections have been replaced in mid-piece with no progress, TCP is left to
+/// recover, for as long as four retransmissions take.
+inline constexpr int kFruitlessReplacements = 3;
+inline constexpr Duration kLongestTcpRecovery = 4s;
 /// Timers are this late on an idle machine too.
 inline constexpr Duration kUsualLag = 1ms;
 /// A lane that keeps failing waits between attempts, doubling from the one to the other.

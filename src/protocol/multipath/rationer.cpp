@@ -73,6 +73,7 @@ bool Rationer::tend(Instant now, Instant waiting_since) {
     paths_.keep_to(heard->current->lane);
     if (last_heard_ != heard->current->lane) next_lane_ = raw(heard->current->lane) + 1;
     last_heard_ = heard->current->lane;
+    fabric_dials_ = 0;
     is_of(kind, *heard) ? keep_to(*heard, now) : take_turns(2, heard->current, kind, now);
   }
   dialer_.choose_carriers(now);
@@ -130,11 +131,25 @@ void Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind kind
     }
   }
   for (; count < most; ++count) {
-    OriginChannel* const channel = dial_next(kind, now);
+    OriginChannel* const channel = kind == Kind::any ? dial_either(now) : dial_next(kind, now);
     if (channel == nullptr) break;
     // The fabric can wait while the fallback has the work, but not the other way round.
     channel->need = kind == Kind::fabric ? Need::optional : Need::long_shot;
   }
+}
+
+// Every third dial is a fallback's, so that it is reached in time however wide the fabric is.
+OriginChannel* Rationer::dial_either(Instant now) {
+  OriginChannel* channel = fabric_dials_ < 2 ? dial_next(Kind::fabric, now) : nullptr;
+  if (channel != nullptr) {
+    ++fabric_dials_;
+    return channel;
+  }
+  const std::size_t next_of_fabric = next_lane_;
+  channel = dial_next(Kind::fallback, now);
+  next_lane_ = next_of_fabric;
+  fabric_dials_ = 0;
+  return channel != nullptr ? channel : dial_next(Kind::fabric, now);
 }
 
 // The next lane that has no dial under way, and is not resting after a failure.

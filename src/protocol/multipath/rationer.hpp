@@ -43,6 +43,7 @@ class Rationer {
   [[nodiscard]] const OriginChannel* worth_keeping(std::size_t most, Kind kind) const;
   void keep_to(const Path& lane, Instant now);
   void take_turns(std::size_t most, const OriginChannel* kept, Kind kind, Instant now);
+  OriginChannel* dial_either(Instant now);
   OriginChannel* dial_next(Kind kind, Instant now);
 
   PathSet& paths_;
@@ -50,6 +51,7 @@ class Rationer {
   std::size_t next_lane_ = 0;  // To be dialled.
   std::optional<LaneId> last_heard_;
   const std::uint8_t seed_;
+  std::uint8_t fabric_dials_ = 0;  // In a row.
   Ration own_;
   bool target_crowded_ = false;
   bool given_up_ = false;
