@@ -8,6 +8,8 @@
 namespace stile::node {
 namespace {
 
+constexpr std::string_view kNoDescriptor = "this node has no descriptor to spare; raise its limit";
+
 // On loopback there are no links, and the address may be a relay's.
 std::uint32_t route_of(const ports::Departure& departure, const SocketAddress& to) {
   if (to.is_loopback()) return 0;
@@ -30,6 +32,25 @@ std::size_t burst_bytes(protocol::Rate rate, unsigned trains) {
 }
 
 }  // namespace
+
+OutboundConnection::Step OutboundConnection::claim_descriptor() {
+  ConnectionCap& cap = *context_.cap;
+  using Need = protocol::OriginChannel::Need;
+  Need need{};
+  {
+    const auto origin = access();
+    if (channel_.is_closed()) return Step::closed;
+    need = channel_.need;
+  }
+  if (need == Need::optional && !channel_.queued && !cap.has_some_to_spare()) return Step::closed;
+  const bool granted = cap.claim(claim_, *this, need == Need::long_shot);
+  if (granted == channel_.queued) {
+    const auto origin = access();
+    channel_.set_queued(!granted, clock_now());
+    if (!channel_.is_extra()) origin.note_lane_error(channel_.lane, granted ? "" : kNoDescriptor);
+  }
+  return granted ? Step::all : Step::nothing;
+}
 
 bool OutboundConnection::dial() {
   const auto own = context_.ports.states();
@@ -81,7 +102,6 @@ bool OutboundConnection::dial() {
   socket->abort_on_close(true);
   link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.editions.current(),
                 context_.faults, path, sought);
-  context_.cap->opened();
   link_->service();
   return true;
 }
@@ -130,6 +150,7 @@ bool OutboundConnection::has_a_sure_sibling(const PortStates& own, const ports::
 
 // Only now may it be known which of whose lanes this is. False if it is not the peer's.
 bool OutboundConnection::meet(const lanes::Answerer& answerer) {
+  context_.cap->answered(claim_);
   lanes::Path path = link_->stream().path();
   {
     const auto origin = access();
@@ -151,9 +172,11 @@ bool OutboundConnection::has_moved(const Outbound::Access& origin) const {
 
 Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
   Turn turn;
-  if (!link_ && is_held_back()) return turn;
+  if (!link_ && !channel_.queued && is_held_back()) return turn;
   if (!link_) {
-    if (!dial()) return {.over = true};
+    const Step claimed = claim_descriptor();
+    if (claimed == Step::nothing) return turn;
+    if (claimed == Step::closed || !dial()) return {.over = true};
     set_lane(link_->stream().path().lane);
     turn.move = channel_.is_extra() ? Move::out : Move::home;
   }
@@ -258,7 +281,7 @@ void OutboundConnection::land_replies() {
 }
 
 void OutboundConnection::detach() {
-  if (link_) context_.cap->closed();
+  context_.cap->release(claim_);
   if (link_ && link_->damaged()) {
     report_damage({.lane = link_->stream().path().lane, .peer = link_->peer_name()});
   }

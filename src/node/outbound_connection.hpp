@@ -28,6 +28,7 @@ class OutboundConnection final : public Connection {
   void trim() override;
 
   [[nodiscard]] bool is_held_back();
+  [[nodiscard]] Step claim_descriptor();
   [[nodiscard]] bool dial();
   void knock_at_fallbacks();
   [[nodiscard]] bool has_a_sure_sibling(const PortStates& own, const ports::Port& port);
@@ -42,6 +43,7 @@ class OutboundConnection final : public Connection {
 
   const std::shared_ptr<Outbound> endpoint_;
   protocol::OriginChannel& channel_;
+  ConnectionCap::Claim claim_;
   SocketAddress dialled_;
   bool moved_ = false;     // Its lane now runs between other ports, so its end is no failure.
   bool on_trial_ = false;  // It is bound to a card that its answers may not come in by.

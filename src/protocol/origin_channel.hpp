@@ -35,8 +35,8 @@ struct Flight {
   [[nodiscard]] Direction direction() const { return pulls() ? Direction::in : Direction::out; }
 };
 
-/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `is_rival` and
-/// `copies`, and own `takes_get_parts`, `own_wait`, `route` and `driver`. The rest is the
+/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `need`, `is_rival` and
+/// `copies`, and own `takes_get_parts`, `own_wait`, `route`, `queued` and `driver`. The rest is the
 /// protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
@@ -56,6 +56,13 @@ struct OriginChannel {
     silent,     ///< It has lost its work, and gets none until it answers a probe.
   };
 
+  /// What its dial is worth to a node that is short of descriptors.
+  enum class Need : std::uint8_t {
+    usual,
+    long_shot,  ///< The peer has been asked before, and has not answered.
+    optional,   ///< Another lane has the work.
+  };
+
   /// A bulk put of the frame being written.
   struct Payload {
     Sequence sequence{};
@@ -68,6 +75,8 @@ struct OriginChannel {
   State state = State::dialling;
   bool spare = false;   ///< Its lane has failed and another works, so dialling it can wait.
   bool urgent = false;  ///< No lane has been heard from lately, so the deadline may hang on it.
+  Need need = Need::usual;
+  bool queued = false;          ///< Its dial waits for a descriptor.
   bool takes_get_parts = true;  ///< Not so if the target is of an older version.
   bool is_rival = false;        ///< When it was dialled. It is then timed step by step.
   bool awaits_thread = false;   ///< A driver that cannot dial it at once sets this.
@@ -127,6 +136,12 @@ struct OriginChannel {
   std::uint8_t lone_bytes = 0;  ///< While it holds back, so many of `output` may go all the same.
 
   bool wakeup_queued = false;
+
+  /// Time in the queue is not the peer's doing.
+  void set_queued(bool waits, Instant now) {
+    queued = waits;
+    dialled_at = now;
+  }
 
   [[nodiscard]] bool is_extra() const { return stream != 0; }
   [[nodiscard]] bool is_up() const { return state == State::up; }
