@@ -74,6 +74,7 @@ class Ledger {
     bool applied = false;
     /// What a fetch found, or the hash of each reading of a get that was in order.
     std::vector<std::uint64_t> results;
+    bool key_was_current = false;  // When it was issued.
   };
 
   /// From one reset to the next.

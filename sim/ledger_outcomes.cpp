@@ -126,7 +126,7 @@ Errc Ledger::judge_rejected_call(std::size_t index, Errc code) const {
         hash({piece.request.local, opcode == Opcode::get ? piece.request.length : 0});
     changed |= piece.written_bytes > 0 || (opcode == Opcode::get && piece.request.length > 8 &&
                                            std::ranges::count(piece.results, held) > 0);
-    in_doubt |= (opcode == Opcode::put || opcode == Opcode::get) &&
+    in_doubt |= (opcode == Opcode::put || opcode == Opcode::get) && piece.key_was_current &&
                 refusal(world_.scenario, piece.request) == Errc::ok;
   }
   STILE_RARE_IF(changed, "outcome: a call is rejected part of the way through");

@@ -10,4 +10,4 @@
 
 **Fix.** The same. The 30 s count from when work left, and not from when its answer was read, since an answer too may have waited out the pause.
 
-**Test.** `OriginWelcome.AnAcknowledgementThatWaitedOutOurPauseDoesNotShowThatWeAreStillKnown` in tests/protocol/origin_frames_test.cpp, which fails without the fix.
+**Test.** `LongIdle.AnAcknowledgementThatWaitedOutOurPauseDoesNotShowThatWeAreStillKnown` in tests/protocol/origin_frames_test.cpp, which fails without the fix.

@@ -20,10 +20,7 @@ bool Registration::pin() {
 }
 
 void Registration::unpin(bool signalled) {
-  if (signalled) {
-    doorbell_.ring();
-    table_->ring_overlapping(*this);
-  }
+  if (signalled) doorbell_.ring();
   --pins_;
 }
 
@@ -94,27 +91,34 @@ void RegionTable::listen(Registration& region) {
   region.listens_ = true;
 }
 
-// The atomic comes before this look at `enlisted_`, and a waiter is counted there before it looks
-// at the word. So one of the two sees the other.
-void RegionTable::ring_overlapping(Registration& region) {
-  if (region.alone_at_ == enlisted_) return;
-  const std::uintptr_t begin = Place()(region).second;
-  const std::uintptr_t end = begin + region.memory.size();
-  bool alone = true;
-  const std::lock_guard lock(mutex_);
+template <typename Test>
+bool RegionTable::any_listener_in(Bytes memory, const Test& test) {
+  const auto begin = reinterpret_cast<std::uintptr_t>(memory.data());
   for (auto at = listeners_.begin(); at != listeners_.end();) {
     const unsigned bits = Place()(*at).first;
-    const std::uintptr_t reach = (std::uintptr_t{2} << (bits - 1)) - 1;
-    const auto last = listeners_.lower_bound({bits, end});
+    const std::uintptr_t reach = 2 * std::bit_floor(at->memory.size()) - 1;
+    const auto last = listeners_.lower_bound({bits, begin + memory.size()});
     for (at = listeners_.lower_bound({bits, begin - std::min(begin, reach)}); at != last; ++at) {
-      const bool overlaps = Place()(*at).second + at->memory.size() > begin;
-      if (!overlaps || &at->doorbell_ == &region.doorbell_) continue;
-      at->doorbell_.ring();
-      alone = false;
+      if (Place()(*at).second + at->memory.size() > begin && test(*at)) return true;
     }
     at = listeners_.lower_bound({bits + 1, 0});
   }
-  if (alone) region.alone_at_ = enlisted_.load();
+  return false;
+}
+
+// The atomic comes before this look at `enlisted_`, and a waiter is counted there before it looks
+// at the word. So one of the two sees the other.
+void RegionTable::ring_others(Registration& region, const std::byte* word) {
+  if (region.alone_at_ == enlisted_) return;
+  const std::lock_guard lock(mutex_);
+  if (!any_listener_in(region.memory, [&](const Registration& each) { return &each != &region; })) {
+    region.alone_at_ = enlisted_.load();
+    return;
+  }
+  any_listener_in({word, sizeof(std::uint32_t)}, [&](const Registration& each) {
+    if (&each.doorbell_ != &region.doorbell_) each.doorbell_.ring();
+    return false;
+  });
 }
 
 std::shared_ptr<Registration> RegionTable::find(RegionKey key) const {
@@ -145,6 +149,11 @@ void SessionRegions::unpin(protocol::RegionView& region, bool signalled) {
   } else {
     registration.unpin(signalled && signalled_ != &registration);
   }
+}
+
+void SessionRegions::changed(protocol::RegionView& region, const std::byte* word) {
+  auto& registration = static_cast<Registration&>(region);
+  registration.table().ring_others(registration, word);
 }
 
 }  // namespace stile::node

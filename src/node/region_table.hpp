@@ -72,8 +72,9 @@ class RegionTable {
   // that have a caller's doorbell, or have been waited on, are *listeners*, and hear of it.
   /// Before a waiter's first look at its counter.
   void listen(Registration& region);
-  /// After an atomic. It takes the lock only if there may be such a listener.
-  void ring_overlapping(Registration& region);
+  /// After an atomic by `region`, rings the other listeners that hold its word. It takes the lock
+  /// only if one may overlap the region.
+  void ring_others(Registration& region, const std::byte* word);
 
   [[nodiscard]] std::shared_ptr<Registration> find(RegionKey key) const;
 
@@ -89,6 +90,9 @@ class RegionTable {
   };
 
   void enlist(Registration& region);
+  /// Asks of each listener that overlaps `memory`, until the answer is yes.
+  template <typename Test>
+  bool any_listener_in(Bytes memory, const Test& test);
 
   // Not a shared one, whose readers could keep a revocation waiting for as long as they overlap.
   mutable std::mutex mutex_;
@@ -109,6 +113,7 @@ class SessionRegions final : public protocol::Regions {
 
   protocol::RegionView* pin(RegionKey key) override;
   void unpin(protocol::RegionView& region, bool signalled) override;
+  void changed(protocol::RegionView& region, const std::byte* word) override;
 
   /// A region whose doorbell is to be rung, still pinned, or null. Waking the application takes
   /// so long that the caller does it once the other lanes are on their way.

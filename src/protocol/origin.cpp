@@ -77,6 +77,24 @@ void Origin::leave_session() {
   era_ = successor(era_);
   era_start_ = unsent_;
   session_ = SessionId::unknown;
+  session_in_doubt_ = false;
+}
+
+// Connections that look up may have been hung up on unheard, and work that left by one could not be
+// sent again to a target that has forgotten us. So nothing leaves before a new question is
+// answered.
+void Origin::doubt_session(Instant now) {
+  if (session_ == SessionId::unknown) return;
+  STILE_RARE("origin: doubts an old session");
+  session_in_doubt_ = true;
+  known_at_ = now;
+  paths_.probe_all(now);
+}
+
+void Origin::confirm_session(Instant asked_at) {
+  if (asked_at < known_at_) return;
+  known_at_ = asked_at;
+  session_in_doubt_ = false;
 }
 
 // It takes no memory.
@@ -105,9 +123,7 @@ void Origin::handle_issued(Instant now) {
   fence_timer_.start(now);
   fence_timer_.stop_below(queue_.floor(), now);
   if (queue_.waiting() && deadline_ == kNever) {
-    // Connections that look up may have been hung up on unheard. Work that left by one could not
-    // be sent again to a target that has forgotten us.
-    if (session_ != SessionId::unknown && now - known_at_ >= kSessionTrusted) leave_session();
+    if (now - known_at_ >= tuning_.session_trusted) doubt_session(now);
     progress_at_ = now;
     clock_.restart(now);
     pace_ = Rate(0);

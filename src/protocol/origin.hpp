@@ -169,6 +169,8 @@ class Origin {
   // origin.cpp: the session and its deadlines.
   void begin_era();
   void leave_session();
+  void doubt_session(Instant now);
+  void confirm_session(Instant asked_at);
   void fail(const Failure& failure, Errc rest);
   void hang_up_all();
   void tend_lanes(Instant now);
@@ -243,6 +245,7 @@ class Origin {
   Instant known_at_{};  // Once all is settled: the target had the session then, or later.
   Sequence era_start_ = Sequence::first;
   Era era_ = Era::none;
+  bool session_in_doubt_ = false;  // Since `known_at_`. All that has ever left is settled.
   Errc rejection_ = Errc::ok;
   Sequence rejected_ = Sequence::none;  // It fails once all before it are settled.
   std::optional<Failure> failure_;

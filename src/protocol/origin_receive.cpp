@@ -118,6 +118,12 @@ bool Origin::handle_frame(OriginChannel& channel, const wire::Frame& frame, Inst
 bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   const auto welcome = wire::exactly<wire::Welcome>(body);
   if (!welcome || welcome->verdict > wire::Verdict::welcome_alone) return false;
+  if (welcome->verdict == wire::Verdict::stranger && session_in_doubt_ &&
+      welcome->incarnation == incarnation_) {
+    leave_session();
+    tend_lanes(now);
+    return true;
+  }
   // Lanes that were dialled together may have been welcomed by different processes.
   if (welcome->verdict == wire::Verdict::stranger ||
       (incarnation_ != Incarnation::unknown && incarnation_ != welcome->incarnation) ||
@@ -128,7 +134,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   }
   incarnation_ = welcome->incarnation;
   session_ = welcome->session;
-  known_at_ = std::max(known_at_, channel.greeted_at);
+  confirm_session(channel.greeted_at);
   room_.opening_bytes = welcome->opening_bytes;
   queue_.acknowledge_reset();
   rationer_.set_given_up(false);
@@ -185,6 +191,7 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
   if (!wire::take(body, report.clock) || report.clock < Duration::zero()) return false;
   std::memcpy(entries.data(), body.data(), body.size());
   const Instant probed_at = report.answers_probe ? channel.probe_composed_at : kNever;
+  if (report.answers_probe) confirm_session(probed_at);
   clock_.handle_report(report.clock, probed_at, channel.own_wait, now);
   detector_.handle_report(report, channel, now);
   if (report.answers_probe) dialer_.choose_carriers(now);

@@ -49,6 +49,7 @@ void Origin::head_for(const Operation& next) {
 
 // The operations to send next: the oldest orphans, or else what the window allows.
 Range Origin::next_run() {
+  if (session_in_doubt_) return {};
   SequenceSet& orphans = paths_.orphans();
   orphans.erase_below(queue_.floor());
   while (!orphans.empty()) {

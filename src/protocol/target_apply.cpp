@@ -85,7 +85,7 @@ void Target::apply(TargetChannel& channel, const Arrival& arrival) {
   if (arrival.descriptor.opcode == Opcode::put) {
     std::copy_n(arrival.data, arrival.descriptor.length, at);
   } else {
-    const std::uint64_t old = apply_atomic(arrival, at);
+    const std::uint64_t old = channel.pins.apply_atomic(arrival, at);
     if (arrival.descriptor.opcode == Opcode::fetch) results_.push({arrival.sequence, old});
   }
   STILE_TOUCHED(arrival.sequence, at, arrival.descriptor.length);

@@ -90,9 +90,11 @@ void PinnedRegions::release() {
   for (std::size_t at = 0; at < count; ++at) regions_.unpin(*pins_[at], signalled_[at]);
 }
 
-std::uint64_t apply_atomic(const wire::Arrival& atomic, std::byte* word) {
-  return atomic.descriptor.length == 4 ? apply<std::uint32_t>(atomic, word)
-                                       : apply<std::uint64_t>(atomic, word);
+std::uint64_t PinnedRegions::apply_atomic(const wire::Arrival& atomic, std::byte* word) {
+  const std::uint64_t old = atomic.descriptor.length == 4 ? apply<std::uint32_t>(atomic, word)
+                                                          : apply<std::uint64_t>(atomic, word);
+  regions_.changed(*pins_[index_of(atomic.descriptor.key)], word);
+  return old;
 }
 
 }  // namespace stile::protocol

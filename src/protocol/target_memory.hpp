@@ -25,6 +25,8 @@ class Regions {
   [[nodiscard]] virtual RegionView* pin(RegionKey key) = 0;
   /// `signalled` says that an atomic was applied under this pin.
   virtual void unpin(RegionView& region, bool signalled) = 0;
+  /// Under a pin, an atomic has just been applied to this word.
+  virtual void changed(RegionView& /*region*/, const std::byte* /*word*/) {}
 
  protected:
   ~Regions() = default;
@@ -47,6 +49,8 @@ class PinnedRegions {
   /// this releases the earlier pins.
   [[nodiscard]] Resolved resolve(const wire::Arrival& arrival);
   [[nodiscard]] bool has_room_for(RegionKey key) const;
+  /// Applies an atomic to the word that has just been resolved, and returns what was there.
+  std::uint64_t apply_atomic(const wire::Arrival& atomic, std::byte* word);
   void release();
 
  private:
@@ -59,8 +63,5 @@ class PinnedRegions {
   std::array<bool, kMostPins> signalled_{};
   std::uint32_t count_ = 0;
 };
-
-/// Applies an atomic to its resolved word, and returns what was there.
-std::uint64_t apply_atomic(const wire::Arrival& atomic, std::byte* word);
 
 }  // namespace stile::protocol

@@ -24,8 +24,6 @@ inline constexpr Duration kLongestOvertime = 250ms;
 inline constexpr Duration kProgressDeadline = 30s;
 /// A target remembers an endpoint for at least this long after it last had a connection of it.
 inline constexpr Duration kSessionKept = 40s;
-/// So an origin relies on that for no longer than this, which leaves it time to get through.
-inline constexpr Duration kSessionTrusted = 30s;
 /// Whatever is running stirs within this time. A timer that is later means that we were stopped,
 /// and work that waits for longer may need a failover.
 inline constexpr Duration kLapse = 100ms;
@@ -95,6 +93,10 @@ struct Tuning {
   Duration probe_after = 1ms;
   /// The least that a path is waited for, beyond its round trip.
   Duration reissue_after = 700us;
+
+  /// An origin that has sent no work for so long asks whether it is still known. What is left of
+  /// kSessionKept is time to get through.
+  Duration session_trusted = 30s;
 
   /// Operations leave before their flush is over, and the target holds them to
   /// their barrier. Otherwise they wait in the endpoint's queue.

@@ -108,7 +108,8 @@ TEST_P(LongBatch, FailsBecauseOfItsOneBadPageWhereverThatIs) {
     // Only if it is the first can the others all be stopped, as a rejection would say that they
     // were.
     const Errc outcome = next().code;
-    EXPECT_TRUE(outcome == Errc::cancelled || (stray == 0 && outcome == Errc::out_of_bounds))
+    EXPECT_TRUE(outcome == Errc::cancelled ||
+                (outcome == Errc::out_of_bounds && untouched(destination())))
         << stray;
     EXPECT_EQ(endpoint.error().value().code(), Errc::out_of_bounds) << stray;
     must(endpoint.reset());

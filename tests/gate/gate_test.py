@@ -121,19 +121,19 @@ def test_the_run_ends_with_what_was_skipped_or_not_judged_and_why(gate):
 @pytest.mark.parametrize(
     ("script", "status", "listed"),
     [
-        ("echo BROKEN: lost; exit 1", 0, "Expected to fail:\n  bug: still fails. BROKEN: lost\n"),
-        ("echo held", 0, "Expected to fail:\n  bug: did not show this time. held\n"),
-        ("echo HARNESS: too slow; exit 2", 0, "Not judged:\n  bug: HARNESS: too slow\n"),
-        ("echo Traceback; exit 1", 1, "FAILED bug"),
-        ("exit 2", 1, "FAILED bug"),
-        ("no-such-program", 1, "FAILED bug"),
+        ("echo BROKEN: lost; exit 1", 0, "Expected to fail:\n  known.a: still fails. BROKEN: lost\n"),
+        ("echo held", 0, "Expected to fail:\n  known.a: did not show this time. held\n"),
+        ("echo HARNESS: too slow; exit 2", 0, "Not judged:\n  known.a: HARNESS: too slow\n"),
+        ("echo Traceback; exit 1", 1, "FAILED known.a"),
+        ("exit 2", 1, "FAILED known.a"),
+        ("no-such-program", 1, "FAILED known.a"),
     ],
 )
 def test_an_open_bug_is_listed_and_fails_the_run_only_if_its_test_is_broken(
     gate, script, status, listed
 ):
     wrapper = Path(__file__).parent.parent / "known" / "expect_failure.py"
-    test = shell("bug", f"{sys.executable} -B {wrapper} sh -c '{script}'", "LABELS known")
+    test = shell("known.a", f"{sys.executable} -B {wrapper} sh -c '{script}'", "LABELS known")
     done = gate({"build": [test]}, "--strict")
     assert done.returncode == status
     assert listed in done.stdout
@@ -145,6 +145,7 @@ def test_an_open_bug_is_listed_and_fails_the_run_only_if_its_test_is_broken(
         ("history.Any", "Not judged: a noisy host", 0),
         ("history.Any", "Skipped: no root", 1),
         ("history.Any", "", 1),
+        ("history.Any", "Known issue: still fails.", 1),
         (f"{FORK} (tsan)", "Skipped: TSan allows no new thread after a fork", 0),
         (f"{FORK} (tsan)", "Skipped: no root", 1),
         (FORK, "Skipped: TSan allows no new thread after a fork", 1),

@@ -37,7 +37,8 @@ class Outcome:
         return NOT_JUDGED.findall(self.output) if self.status is Status.SKIPPED else []
 
     def known_issues(self):
-        return KNOWN_ISSUE.findall(self.output) if self.status is Status.SKIPPED else []
+        may_fail = self.name.startswith("known.") and self.status is Status.SKIPPED
+        return KNOWN_ISSUE.findall(self.output) if may_fail else []
 
     def skips(self):
         if self.status is Status.FAILED:

@@ -102,6 +102,21 @@ TEST_F(Overlapping, ADoorbellRingsForAnAddByAnotherRegionUntilItsOwnIsRevoked) {
   EXPECT_EQ(doorbell.rings(), seen);
 }
 
+// A pool may have a slot for each of many thousands of requests.
+TEST_F(Overlapping, AnAddByThePoolRingsOnlyTheSlotThatHoldsItsWord) {
+  Doorbell of_other_slot;
+  const Region whole = must(target.register_region(pool()));
+  const Region slot = must(target.register_region(pool().first(kAt), Rights::all, &doorbell));
+  const Region other =
+      must(target.register_region(pool().subspan(kAt), Rights::all, &of_other_slot));
+  const std::uint32_t seen = doorbell.rings();
+  const std::uint32_t seen_of_other = of_other_slot.rings();
+  add_by(whole, kAt - 8);
+  add_by(whole, kAt - 8);
+  EXPECT_NE(doorbell.rings(), seen);
+  EXPECT_EQ(of_other_slot.rings(), seen_of_other);
+}
+
 TEST_F(Overlapping, ARegionThatOnlyTouchesAnotherDoesNotRingItsDoorbell) {
   const Region before = must(target.register_region(pool().first(kAt), Rights::all, &doorbell));
   const Region after =

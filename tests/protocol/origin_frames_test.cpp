@@ -86,34 +86,61 @@ TEST_F(OriginWelcome, AnEndpointThatLostItsLanesWhileIdleBeginsANewEraAndNamesNo
   EXPECT_EQ(hello.incarnation, kIncarnation);
 }
 
-// The target may have hung up on them all, unheard, and forgotten the session since.
-TEST_F(OriginWelcome, SoDoesOneThatHasLongBeenIdleThoughItsLanesLookUp) {
-  tell(0, forge::welcome());
+// The target may have hung up on every lane, unheard, and forgotten the session since.
+class LongIdle : public testing::Test, public OriginRig {
+ protected:
+  LongIdle() {
+    connect();
+    add(1);
+    send();
+    take_sent();
+  }
+  void issue_more() {
+    add(2);
+    send();
+  }
+};
+
+TEST_F(LongIdle, WorkWaitsForAProbeAndThenTakesTheOldConnections) {
   tell(0, forge::ack(2_s));
-  OriginEnd& old = lane(0);
-  old.take();
   now += 35s;
-  add(2);
-  send();
-  EXPECT_TRUE(old.is_closed());
-  EXPECT_THAT(old.take().bundles, IsEmpty());
+  issue_more();
+  EXPECT_THAT(take_sent(), IsEmpty());
+  tell(1, forge::report(2_s, {0, 0, 0}));
+  EXPECT_THAT(take_sent(), ElementsAre(2));
+  EXPECT_THAT(ends, SizeIs(3));
+}
+
+TEST_F(LongIdle, AnOriginThatHasBeenForgottenBeginsANewEraAndFailsNothing) {
+  tell(0, forge::ack(2_s));
+  now += 1min;
+  issue_more();
+  kill(lane(0));
+  tell(0, forge::welcome(Verdict::stranger));
   const wire::Hello hello = lane(0).take().hellos.at(0);
   EXPECT_EQ(hello.start, 2_s);
   EXPECT_EQ(hello.session, SessionId::unknown);
   EXPECT_EQ(hello.incarnation, kIncarnation);
   tell(0, forge::welcome());
-  EXPECT_THAT(lane(0).take().sequences(), ElementsAre(2));
+  tell(0, forge::ack(3_s));
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::ok, Errc::ok));
 }
 
-TEST_F(OriginWelcome, AnAcknowledgementThatWaitedOutOurPauseDoesNotShowThatWeAreStillKnown) {
-  tell(0, forge::welcome());
+TEST_F(LongIdle, AnotherProcessIsStillARestart) {
+  tell(0, forge::ack(2_s));
+  now += 1min;
+  issue_more();
+  kill(lane(0));
+  const wire::Welcome other{.incarnation = Incarnation{99}, .verdict = Verdict::stranger};
+  tell(0, forge::frame(wire::FrameType::welcome, bytes_of(other)));
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::ok, Errc::peer_restarted));
+}
+
+TEST_F(LongIdle, AnAcknowledgementThatWaitedOutOurPauseDoesNotShowThatWeAreStillKnown) {
   now += 1min;
   tell(0, forge::ack(2_s));
-  lane(0).take();
-  add(2);
-  send();
-  EXPECT_THAT(lane(0).take().hellos,
-              ElementsAre(testing::Field(&wire::Hello::session, SessionId::unknown)));
+  issue_more();
+  EXPECT_THAT(take_sent(), IsEmpty());
 }
 
 TEST_F(OriginWelcome, AnEndpointThatIsUsedNowAndThenKeepsItsEra) {
