@@ -26,9 +26,14 @@ tl::unexpected<Error> no_answer_in_time(const EndpointSnapshot& endpoint) {
   return fail(Errc::peer_failed, message);
 }
 
-Result<std::string> read_directory(const std::shared_ptr<node::Context>& context, PeerLanes peer,
-                                   std::size_t offset, std::size_t size_bytes,
-                                   const values::Patience& patience = {}) {
+struct Answer {
+  std::string text;
+  PeerLanes peer;  ///< As it was by then.
+};
+
+Result<Answer> read_directory(const std::shared_ptr<node::Context>& context, PeerLanes peer,
+                              std::size_t offset, std::size_t size_bytes,
+                              const values::Patience& patience = {}) {
   std::string text(size_bytes, '\0');
   const auto queue = std::make_shared<node::Completions>(nullptr);
   const auto outbound = node::Outbound::open(context, std::move(peer), queue);
@@ -43,9 +48,19 @@ Result<std::string> read_directory(const std::shared_ptr<node::Context>& context
   if (issued && queue->wait({&done, 1}, patience.left()) == 0) {
     return no_answer_in_time(outbound->describe());
   }
-  if (issued && done.ok()) return text;
+  if (issued && done.ok()) return Answer{std::move(text), node::Outbound::Access(*outbound).peer()};
   if (patience.stop.stop_requested()) return values::Patience::stopped();
   return tl::unexpected(issued ? endpoint.error().value_or(Error(done.code)) : issued.error());
+}
+
+Result<Answer> ask_for_address(const std::shared_ptr<node::Context>& context, PeerLanes peer,
+                               const values::Patience& patience = {}) {
+  return read_directory(context, std::move(peer), Directory::kBytes, Directory::kAddressBytes,
+                        patience);
+}
+
+Result<Address> address_in(const Answer& answer) {
+  return Address::parse(std::string_view(answer.text).substr(0, answer.text.find('\0')));
 }
 
 Result<Address> parse_ports(std::string_view host_ports) {
@@ -68,10 +83,7 @@ Result<Address> parse_ports(std::string_view host_ports) {
 
 Result<Address> node::read_address(const std::shared_ptr<Context>& context, PeerLanes peer,
                                    const values::Patience& patience) {
-  const auto text = read_directory(context, std::move(peer), Directory::kBytes,
-                                   Directory::kAddressBytes, patience);
-  if (!text) return tl::unexpected(text.error());
-  return Address::parse(std::string_view(*text).substr(0, text->find('\0')));
+  return ask_for_address(context, std::move(peer), patience).and_then(address_in);
 }
 
 Result<Address> Node::resolve(std::string_view host_port) {
@@ -79,7 +91,11 @@ Result<Address> Node::resolve(std::string_view host_port) {
   const auto ports = parse_ports(host_port);
   if (!ports) return tl::unexpected(ports.error());
   const auto ask = [&] {
-    return node::read_address(agent_->context, PeerLanes(*ports, PeerLanes::Purpose::address));
+    return ask_for_address(agent_->context, PeerLanes(*ports, PeerLanes::Purpose::address))
+        .and_then([](const Answer& answer) {
+          return address_in(answer).map(
+              [&](const Address& told) { return answer.peer.within_reach(told); });
+        });
   };
   const auto address = ask();
   // Its successor will do as well.
@@ -90,7 +106,7 @@ Result<Publications> Node::published(const Address& peer) {
   if (agent_.inherited()) return Birth::refusal();
   return read_directory(agent_->context, PeerLanes(peer, PeerLanes::Purpose::question), 0,
                         Directory::kBytes)
-      .map(Directory::parse);
+      .map([](const Answer& answer) { return Directory::parse(answer.text); });
 }
 
 Result<std::string> Node::lookup(const Address& peer, std::string_view name) {

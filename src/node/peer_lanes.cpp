@@ -76,6 +76,11 @@ void PeerLanes::guess(const AddressBook& book, const PortStates& own) {
   }
 }
 
+Address PeerLanes::within_reach(Address told) const {
+  if (!first().is_loopback()) std::erase_if(told.lanes, is_loopback);
+  return met_directly_ && told.validate() ? told : given_;
+}
+
 const SocketAddress& PeerLanes::socket(LaneId lane) const {
   return lane == LaneId{0} ? layout_.anchor : address().lanes[number(lane)].socket;
 }
@@ -136,6 +141,7 @@ std::optional<Layout> PeerLanes::hear(const SocketAddress& dialled, const lanes:
 
   // Its lanes would go round the relay, or be out of reach, or lead to this machine.
   if (answerer.recognition == Recognition::translated) return std::nullopt;
+  met_directly_ = true;
   if (!first().is_loopback() && std::ranges::any_of(told.lanes, is_loopback)) return std::nullopt;
   if (has(told, dialled)) book.note(dialled, told);
   if (!follows_) return std::nullopt;

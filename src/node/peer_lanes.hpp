@@ -57,6 +57,10 @@ class PeerLanes {
   [[nodiscard]] const Address& address() const { return layout_.address; }
   [[nodiscard]] const SocketAddress& name() const { return address().lanes.front().socket; }
 
+  /// What this node can dial of the address that the peer has told: none of it if the peer has only
+  /// been reached through relays, and no loopback lane of another machine. Failing that, given().
+  [[nodiscard]] Address within_reach(Address told) const;
+
   /// The lane's place in address(), and the lane at a place.
   [[nodiscard]] unsigned number(protocol::LaneId lane) const { return layout_.trade(raw(lane)); }
   [[nodiscard]] protocol::LaneId lane(unsigned number) const {
@@ -84,7 +88,8 @@ class PeerLanes {
   const lanes::NameDigest claim_;
   bool follows_;
   bool guessing_ = false;  // No handshake has yet borne the layout out.
-  SocketAddress alias_;    // Who last answered at the anchor, if that is not its own.
+  bool met_directly_ = false;
+  SocketAddress alias_;  // Who last answered at the anchor, if that is not its own.
   // The last relay that led to a node with nothing to show that it is the peer, and that node.
   SocketAddress relay_;
   SocketAddress behind_relay_;

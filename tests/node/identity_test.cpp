@@ -146,6 +146,13 @@ TEST_F(Identity, ARelayThatLeadsToAnotherNodeAnswersNoQuestionWhileTheFirstLaneI
   EXPECT_THAT(origin.resolve(address.to_string()), FailsWith(Errc::peer_failed, "relay"));
 }
 
+TEST_F(Identity, ResolveKeepsToARelayBehindWhichThePeersLanesMayMeanAnotherNode) {
+  const Node peer = start("peer", config_for(old));
+  for (const Address& given : {forwarded({{old.lanes[0]}}, {0}), forwarded(old, {0, 1, 2, 3})}) {
+    EXPECT_EQ(must(origin.resolve(given.to_string())), given);
+  }
+}
+
 TEST_F(Identity, BehindRelaysTwoLanesDoForAQuestionWithoutTheFirstAndOneForWork) {
   Node peer = start("peer", config_for(old));
   const Address address = forwarded(old, {0, 1, 2, 3});

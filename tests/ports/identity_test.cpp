@@ -114,6 +114,13 @@ TEST_F(Addresses, ARoutedFallbackThatIsGivenAloneNeedsNoFabricPort) {
   EXPECT_EQ(must(asker.lookup(endpoint->peer(), "who")), "peer");
 }
 
+TEST_F(Addresses, ResolveLeavesOutTheLoopbackLanesOfAnotherMachine) {
+  peer = start(*b, "127.0.0.1:7000,%eth0:7000,%eth1:7000,+127.0.0.4:7000");
+  EXPECT_EQ(must(origin->resolve("10.0.1.2:7000")).to_string(), "10.0.0.2:7000,10.0.1.2:7000");
+  peer = start(*b, "127.0.0.1:7001,+%mgmt:7001");
+  EXPECT_EQ(must(origin->resolve("192.168.0.2:7001")).to_string(), "192.168.0.2:7001");
+}
+
 /// Two machines that have copies of one file.
 class SharedLane : public Addresses {
  protected:
