@@ -6,6 +6,10 @@ add_test(NAME examples.HandoffDeliversTheWholeBlock COMMAND handoff)
 add_test(NAME examples.TheReadmeShowsHandoffAsItIs
   COMMAND ${CMAKE_COMMAND} -DDOCUMENT=${PROJECT_SOURCE_DIR}/README.md
           -DEXAMPLE=${CMAKE_CURRENT_SOURCE_DIR}/handoff.cpp -P ${CMAKE_CURRENT_SOURCE_DIR}/check_copy.cmake)
+add_test(NAME examples.TheFragmentsAboutDiscoveryCompile
+  COMMAND ${CMAKE_COMMAND} -DDOCUMENT=${PROJECT_SOURCE_DIR}/docs/discovery.md -DCOMPILER=${CMAKE_CXX_COMPILER}
+          -DINCLUDE=${PROJECT_SOURCE_DIR}/include -DSCRATCH=${CMAKE_CURRENT_BINARY_DIR}/fragments.cpp
+          -P ${CMAKE_CURRENT_SOURCE_DIR}/check_fragments.cmake)
 
 if(TARGET stile_c)
   add_executable(handoff_c handoff.c)

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by** reading the registry's code, and shown by the test below.
+**Found by** independent testing of names in etcd.
 
 **How it showed.** The claim went on renewing its lease and reporting success, so the name led to a dead
 address, and no other node could have it.

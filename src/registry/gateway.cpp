@@ -22,6 +22,18 @@ bool uses_tls(const RegistryConfig& config) {
   return !config.ca_file.empty() || !config.cert_file.empty();
 }
 
+/// libcurl reads the files for each new connection, by when the program may be in another
+/// directory. Links are kept, so that certificates can be replaced.
+RegistryConfig with_absolute_paths(RegistryConfig config) {
+  for (std::filesystem::path* file : {&config.ca_file, &config.cert_file, &config.key_file}) {
+    if (file->empty()) continue;
+    std::error_code error;
+    if (auto absolute = std::filesystem::absolute(*file, error); !error)
+      *file = std::move(absolute);
+  }
+  return config;
+}
+
 Result<std::string> url_of(std::string_view endpoint, bool tls) {
   const auto bad = [endpoint](std::string_view reason) {
     return fail(Errc::invalid_argument,
@@ -120,7 +132,7 @@ Status Gateway::validate(const RegistryConfig& config) {
   return {};
 }
 
-Gateway::Gateway(RegistryConfig config) : config_(std::move(config)) {
+Gateway::Gateway(RegistryConfig config) : config_(with_absolute_paths(std::move(config))) {
   for (const std::string& endpoint : config_.endpoints) {
     urls_.push_back(url_of(endpoint, uses_tls(config_)).value());
   }
@@ -134,10 +146,13 @@ Result<json> Gateway::post(std::string_view path, const json& request, const Pat
   for (std::size_t turn = 0; turn < urls_.size(); ++turn) {
     const std::size_t at = (first + turn) % urls_.size();
     if (patience.stop.stop_requested()) break;
-    const auto share = std::chrono::duration_cast<std::chrono::milliseconds>(
-        patience.left() / static_cast<int>(urls_.size() - turn));
-    auto reply = post_to(session.get(), fmt::format("{}{}", urls_[at], path), body,
-                         std::min(config_.timeout, share), patience.stop);
+    const auto untried = static_cast<int>(urls_.size() - turn);
+    auto share = patience.left() / untried;
+    if (untried > 1) share = std::min(share, patience.failover / std::ssize(urls_));
+    const auto timeout =
+        std::min(config_.timeout, std::chrono::floor<std::chrono::milliseconds>(share));
+    auto reply =
+        post_to(session.get(), fmt::format("{}{}", urls_[at], path), body, timeout, patience.stop);
     if (reply) {
       preferred_ = at;
       if (pool_.inherited()) return reply;
@@ -165,6 +180,10 @@ Gateway::Session Gateway::take_session() {
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, &collect);
   curl_easy_setopt(curl, CURLOPT_XFERINFOFUNCTION, &is_stopped);
   curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
+#if CURL_AT_LEAST_VERSION(7, 87, 0)
+  // A thread that is waiting for a name server is left to end by itself, and not waited for.
+  curl_easy_setopt(curl, CURLOPT_QUICK_EXIT, 1L);
+#endif
   // On one port etcd tells gRPC from JSON by the version of HTTP, among other things.
   curl_easy_setopt(curl, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
   // An http_proxy in the environment is for the world outside the cluster.

@@ -73,7 +73,9 @@ Status Tenure::begin(Node& node, const Patience& patience) {
   return established;
 }
 
-Status Tenure::renew(const Patience& patience) {
+Status Tenure::renew(Patience patience) {
+  // A member that hangs must not use up the lease.
+  patience.failover = std::chrono::milliseconds(length_) * 3 / 4;
   if (lease_ != LeaseId::none) {
     const auto renewed = etcd_->renew(lease_, patience);
     if (!renewed) return tl::unexpected(renewed.error());

@@ -37,7 +37,7 @@ class Tenure {
   [[nodiscard]] Status begin(Node& node, const Patience& patience = {});
   /// Keeps the name, or takes it again if it is vacant. It never ousts one who came later:
   /// two nodes that cannot reach each other would take turns for ever.
-  [[nodiscard]] Status renew(const Patience& patience = {});
+  [[nodiscard]] Status renew(Patience patience = {});
   /// Waits for etcd no longer than one request may take.
   void end();
 

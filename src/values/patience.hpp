@@ -16,6 +16,8 @@ struct Patience {
 
   std::stop_token stop{};
   Clock::time_point until = Clock::time_point::max();
+  /// Where there are several servers to try, the last is to have its turn within this time.
+  Clock::duration failover = Clock::duration::max();
 
   [[nodiscard]] Clock::duration left() const {
     return std::max(until - Clock::now(), Clock::duration::zero());

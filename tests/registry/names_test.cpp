@@ -336,5 +336,17 @@ TEST(RegistryOverTls, EachEndNeedsTheOthersCertificate) {
               FailsWith(Errc::system, "certificate"));
 }
 
+TEST(RegistryOverTls, RelativePathsOutlastAChangeOfDirectory) {
+  const EtcdServer etcd({.tls = true});
+  RegistryConfig config = etcd.config();
+  const std::filesystem::path home = std::filesystem::current_path();
+  std::filesystem::current_path(config.ca_file.parent_path());
+  for (auto* file : {&config.ca_file, &config.cert_file, &config.key_file})
+    *file = file->filename();
+  const auto registry = Registry::open(config);
+  std::filesystem::current_path(home);
+  EXPECT_THAT(must(registry).list(), Succeeds());
+}
+
 }  // namespace
 }  // namespace stile::test

@@ -1,11 +1,13 @@
 // What happens to names and to traffic while etcd is away, and when it returns.
 #include <gmock/gmock.h>
 
+#include <atomic>
 #include <future>
 
 #include "lanes/socket.hpp"
 #include "registry/etcd.hpp"
 #include "registry/etcd_server.hpp"
+#include "support/forwarder.hpp"
 #include "support/handoffs.hpp"
 #include "support/pair.hpp"
 #include "support/result_matchers.hpp"
@@ -129,6 +131,30 @@ TEST(OutageOfOneMember, AnElectionDoesNotPassForADeadHoldersRenewal) {
   });
   etcd.change_leader();
   EXPECT_THAT(claim.get(), Succeeds());
+}
+
+TEST(OutageOfOneMemberTimed, ALeaseThatIsShorterThanTheTimeoutOutlastsAMemberThatHangs) {
+  EtcdServer etcd;
+  std::atomic<bool> hung = false;
+  const Forwarder member(must(SocketAddress::parse(etcd.endpoint())),
+                         [&](const Forwarder::Passage&) { hung.wait(true); });
+  RegistryConfig config = etcd.config();
+  config.endpoints = {member.front().to_string(), etcd.endpoint()};
+  config.lease = 4s;
+  Node node = must(Node::start({}));
+  const NameClaim claim = must(must(Registry::open(config)).claim(node, "a"));
+  registry::Etcd by_hand(etcd.config());
+  const registry::Revision written = must(by_hand.get("/stile/a")).value().revision;
+
+  hung = true;
+  const registry::LeaseId longer = must(by_hand.grant(6s));
+  await("a longer lease to expire", [&] {
+    std::this_thread::sleep_for(50ms);
+    return must(by_hand.age(longer)).left < 0s;
+  });
+  EXPECT_EQ(must(by_hand.get("/stile/a")).value_or(registry::Entry{}).revision, written);
+  hung = false;
+  hung.notify_all();
 }
 
 /// Members that take connections and never answer.
