@@ -89,12 +89,15 @@ Service<NameClaim> claim(const Owned<Registry>& self, OwnedNode& owner, const st
 
 std::pair<Owned<Stream>, std::string> connect(const Owned<Registry>& self, OwnedNode& owner,
                                               const std::string& name, double seconds) {
-  Owned<Stream> stream("endpoint", [&](const CompletionQueue& completions) {
-    auto call = [&, node = owner.lend()](const Registry& registry) {
-      return registry.connect(*node, name, from_seconds(seconds), completions);
-    };
-    return interruptibly(self, std::move(call), owner.closing());
-  });
+  Owned<Stream> stream(
+      "endpoint",
+      [&](const CompletionQueue& completions) {
+        auto call = [&, node = owner.lend()](const Registry& registry) {
+          return registry.connect(*node, name, from_seconds(seconds), completions);
+        };
+        return interruptibly(self, std::move(call), owner.closing());
+      },
+      owner.bell().share());
   std::string peer = stream->peer().to_string();
   return {std::move(stream), std::move(peer)};
 }
