@@ -228,9 +228,10 @@ Scenario Scenario::draw(Weather weather, Random& random) {
     draw_faults(scenario, random);
   }
   if (scenario.weather == Weather::stormy && random.one_in(8)) plan_blackout(scenario, random);
-  // No run idles for as long as a session is really trusted.
-  if (scenario.weather == Weather::stormy && random.one_in(8)) {
-    scenario.tuning.session_trusted = random.spread(100us, 100ms);
+  // No run idles for as long as a session is really trusted. This draws nothing, so that the other
+  // seeds are as they were.
+  if (scenario.weather == Weather::stormy && scenario.requests % 8 == 0) {
+    scenario.tuning.session_trusted = scenario.tuning.probe_after;
   }
   return scenario;
 }
