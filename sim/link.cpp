@@ -32,7 +32,8 @@ std::optional<Link::Passage> Link::admit(std::size_t bytes, bool droppable) {
     const Duration queue = links.queue * (handicap.bloated ? handicap.slowdown : 1);
     // Real packets do not keep perfect time. A sender that did would take each place in a full
     // queue as it came free, and lock all others out (Floyd and Jacobson's phase effect).
-    const Duration jitter(world_.random.between(0, (ends - starts).count()));
+    const bool exact = world_.scenario.weather == Weather::lockstep;
+    const Duration jitter(exact ? 0 : world_.random.between(0, (ends - starts).count()));
     const bool full = ends + jitter - now > queue + time_for(kBurstBytes, rate);
     STILE_RARE_IF(full, "network: a queue overflows");
     if (full || world_.random.one_in(handicap.loss_odds) || world_.random.one_in(links.loss_odds)) {

@@ -208,7 +208,9 @@ Scenario Scenario::draw(Weather weather, Random& random) {
   scenario.weather = weather;
   if (weather == Weather::congested) plan_congestion(scenario, random);
   if (weather == Weather::uneven) plan_uneven_lanes(scenario, random);
-  if (weather == Weather::unruly) plan_unruly_senders(scenario, random);
+  if (weather == Weather::convoy) plan_convoy(scenario, random);
+  if (weather == Weather::unruly || weather == Weather::lockstep)
+    plan_unruly_senders(scenario, random);
   if (weather == Weather::gridlock) plan_gridlock(scenario, random);
   if (weather == Weather::port || weather == Weather::rails) plan_lane_faults(scenario, random);
   if (weather == Weather::pull) plan_pulls(scenario, random);

@@ -35,11 +35,14 @@ enum class Weather : std::uint8_t {
   port,   ///< Lanes stall, go silent and are killed behind one link that is half full.
   rails,  ///< The same, with a link for each lane.
   pull,   ///< Gets fill a link, and nothing goes wrong.
+  // These two are only run if they are asked for.
+  convoy,    ///< Sixteen long trains come one after another to a full link.
+  lockstep,  ///< Unruly, with packets that keep perfect time.
 };
 
-inline constexpr auto kWeatherNames =
-    std::to_array<std::string_view>({"calm", "slow", "stormy", "deaf", "congested", "uneven",
-                                     "unruly", "gridlock", "port", "rails", "pull"});
+inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
+    {"calm", "slow", "stormy", "deaf", "congested", "uneven", "unruly", "gridlock", "port", "rails",
+     "pull", "convoy", "lockstep"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
@@ -127,7 +130,8 @@ struct Scenario {
     return weather == Weather::stormy || weather == Weather::deaf || weather == Weather::gridlock;
   }
   [[nodiscard]] bool has_faults() const {
-    return is_stormy() || weather == Weather::slow || weather == Weather::unruly;
+    return is_stormy() || weather == Weather::slow || weather == Weather::unruly ||
+           weather == Weather::lockstep;
   }
   [[nodiscard]] bool has_slow_threads() const {
     return has_faults() || (short_delay_odds != 0 && tuning.reissue_after < 2 * kLongestShortDelay);

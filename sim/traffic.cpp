@@ -112,6 +112,19 @@ void plan_unruly_senders(Scenario& scenario, Random& random) {
   size_buffers(scenario);
 }
 
+void plan_convoy(Scenario& scenario, Random& random) {
+  Links& links = draw_links(scenario, random);
+  scenario.origins = 16;
+  scenario.hosts = random.pick<std::size_t>({1, scenario.origins});
+  scenario.routes.fill(1);
+  links.target_bytes_per_second = links.origin_bytes_per_second = from_mbit(300);
+  const Duration lead(3 * kBlockBytes * (1s / 1ns) / links.target_bytes_per_second);
+  for (std::size_t origin = 0; origin < scenario.origins; ++origin) {
+    scenario.trains.push_back({.origin = origin, .due = lead * origin, .blocks = 16});
+  }
+  size_buffers(scenario);
+}
+
 void plan_uneven_lanes(Scenario& scenario, Random& random) {
   Links& links = draw_links(scenario, random);
   scenario.hosts = scenario.origins = 1;

@@ -76,6 +76,8 @@ struct LaneFault {
 void plan_congestion(Scenario& scenario, Random& random);
 /// The same, behind several origins that have a long train each. Any sender may stall.
 void plan_unruly_senders(Scenario& scenario, Random& random);
+/// Sixteen origins, each three blocks later than the last, send sixteen blocks over one link.
+void plan_convoy(Scenario& scenario, Random& random);
 /// One origin sends flat out over a link for each lane, of which one has a handicap.
 void plan_uneven_lanes(Scenario& scenario, Random& random);
 /// One node's part in `stile-bench scenario fleet`: short trains at random times, and lane faults.
