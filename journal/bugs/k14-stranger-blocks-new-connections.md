@@ -11,8 +11,9 @@ endpoint gave `peer_failed`.
 **Cause.** Each stranger was spared for 100 ms, so the kernel's backlog drained at 1,280 a second, and a member waited
 in it for 3 s.
 
-**Fix.** Once over three in four of those accepted are being turned away, each gets only as long as lets the backlog
-pass in 400 ms. A crowd of real peers does not set that off, since they get through. Addresses with few places are
+**Fix.** Once over 32 are being turned away for each that says hello, each gets only as long as lets the backlog
+pass in 400 ms. A crowd of real peers does not set that off, since some get
+through (at three to one it did, and half of 4,095 that dialled at once failed). Addresses with few places are
 passed over, so a distant member is not hurried for another's flood. The port has to speak first, so nothing tells a
 member from a stranger at the same address but how soon it answers.
 

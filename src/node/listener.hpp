@@ -38,7 +38,7 @@ class Listener final : public Task {
   bool dialled_ = false;
   std::atomic<bool> retired_{false};
   std::vector<std::weak_ptr<InboundConnection>> strangers_;  // Oldest first.
-  std::size_t futility_ = 0;  // It rises while most of those accepted have to be turned away.
+  std::size_t futility_ = 0;  // It rises while nearly all accepted have to be turned away.
 };
 
 }  // namespace stile::node
