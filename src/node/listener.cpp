@@ -71,7 +71,8 @@ Task::Next Listener::accept_some() {
       const Duration chance = fair_chance(most);
       const bool flood = chance < kFairChance;
       turn_away_oldest(strangers_.size() - most + (flood ? most : (most + 7) / 8), chance, most);
-      return {.at = now + (flood ? kShortestChance : kRetryAfter)};
+      // Real peers leave their places in well under a millisecond, and there may be few.
+      return {.at = now + (flood || futility_ == 0 ? kShortestChance : kRetryAfter)};
     }
     if (!cap.may_accept()) return {.at = now + kRetryAfter};
     if (auto socket = socket_.accept()) {
