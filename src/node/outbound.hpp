@@ -149,7 +149,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   bool failure_published_ = false;
   bool completed_ = false;  // Since the lock was taken.
   bool closed_ = false;
-  bool closing_ = false;             // It counts in Context::closing_endpoints.
+  bool closing_ = false;  // It counts in Context::closing_endpoints.
   bool among_trains_ = false;
   std::uint16_t starved_lanes_ = 0;  // A bit for each whose error there was no memory to note.
   std::atomic<std::uint16_t> announcing_{0};  // Threads that are about to ring the doorbell.
