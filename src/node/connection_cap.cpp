@@ -301,6 +301,7 @@ Task::Next ConnectionCap::run(std::uint32_t /*events*/) {
 
 void ConnectionCap::sweep(bool starved, Instant now) {
   if (starved) {
+    left_for_strangers_until_ = Instant{};  // The room that is made is for handshakes.
     left_for_members_ = count();
     left_for_members_until_ = now + kMembersRetryAfter;
   }
@@ -324,13 +325,17 @@ void ConnectionCap::sweep(bool starved, Instant now) {
       less(std::min(census.connections + census.unheard_connections, count()), given_back);
   const std::size_t cap = std::min(max_connections_, budget());
   std::size_t excess = open > cap ? open - less_a_part(cap) : 0;
+  // A crowd that refills the room at once needs more of it for its handshakes.
+  const bool thronged = open > budget() && now < std::exchange(over_at_, now) + kReviewInterval;
+  if (thronged) excess = open - cap / 2;
   if (starved && given_back == 0) excess = std::max(excess, (open + kOneIn - 1) / kOneIn);
   const std::size_t closed = census.close_idle(excess);
 
   // It ends only once all could have all their lanes again, or it would soon begin anew.
   const bool stuck = starved && excess > 0 && closed == 0;
   const std::size_t for_unheard = std::min(census.unheard_connections, all / kUnheardOneIn);
-  if (stuck || less(std::min(census.connections, count()), closed) + for_unheard > budget()) {
+  if (stuck || thronged ||
+      less(std::min(census.connections, count()), closed) + for_unheard > budget()) {
     crowded_at_ = now;
   }
   const bool was_crowded = next.one_lane;

@@ -108,6 +108,7 @@ class ConnectionCap final : public Task {
   std::size_t left_for_members_ = 0;
   Instant left_for_members_until_{};
 
+  Instant over_at_{};     // When it was last over the budget.
   Instant crowded_at_{};  // When closing the idle was last not enough.
   Instant next_sweep_{};
 };

@@ -20,6 +20,7 @@ class InboundConnection final : public Connection {
 
   /// From any thread. It has not yet shown the key and said hello.
   [[nodiscard]] bool is_stranger() const { return stranger_; }
+  [[nodiscard]] bool has_said_hello() const { return said_hello_; }
   [[nodiscard]] Instant accepted_at() const { return accepted_at_; }
   [[nodiscard]] const SocketAddress& remote() const { return remote_; }
   /// From any thread. Makes a stranger hang up when it next runs. False if it has been told before.
@@ -56,6 +57,7 @@ class InboundConnection final : public Connection {
   const lanes::Credentials* edition_;  // Of our address: the last that its origin is known to have.
   std::unique_ptr<HelloFrame> hello_ = std::make_unique<HelloFrame>();  // Until it has come.
   std::atomic<bool> stranger_{true};
+  std::atomic<bool> said_hello_{false};
   std::atomic<bool> turned_away_{false};
 
   std::shared_ptr<Session> session_;

@@ -24,11 +24,16 @@ constexpr Duration kFairChance = 100ms;
 /// In a flood the backlog is kept moving, so that a real peer is at its head within this time.
 constexpr Duration kLongestQueue = 400ms;
 constexpr Duration kShortestChance = 1ms;
-/// It is a flood once more than three in four are turned away, for long enough.
-constexpr std::size_t kFutilityOfTurningAway = 4;
-constexpr std::size_t kFutilityOfAccepting = 3;
+/// It is a flood once so many have been turned away, and twice as many as there are places. Each
+/// that gets through makes up for a good many: to hurry a crowd of slow peers would fail them all.
+constexpr std::size_t kFloodBegins = 128;
+constexpr std::size_t kTurnedAwayPerHello = 32;
 /// An address with no more places than this is not the flood's: an endpoint has two a lane.
 constexpr std::size_t kFewPlaces = 4;
+
+std::size_t flood_level(std::size_t places) {
+  return std::max(kFloodBegins, 2 * places);
+}
 
 }  // namespace
 
@@ -66,12 +71,12 @@ Task::Next Listener::accept_some() {
       const Duration chance = fair_chance(most);
       const bool flood = chance < kFairChance;
       turn_away_oldest(strangers_.size() - most + (flood ? most : (most + 7) / 8), chance, most);
-      return {.at = now + (flood ? kShortestChance : kRetryAfter)};
+      // Real peers leave their places in well under a millisecond, and there may be few.
+      return {.at = now + (flood || futility_ == 0 ? kShortestChance : kRetryAfter)};
     }
     if (!cap.may_accept()) return {.at = now + kRetryAfter};
     if (auto socket = socket_.accept()) {
       auto connection = std::make_shared<InboundConnection>(context_, std::move(*socket), lane_);
-      futility_ -= std::min(futility_, kFutilityOfAccepting);
       if (!connection->challenge()) continue;
       strangers_.push_back(connection);
       cap.stranger_came();
@@ -95,16 +100,20 @@ std::size_t Listener::places(Instant now) const {
 }
 
 Duration Listener::fair_chance(std::size_t places) const {
-  if (futility_ < 2 * places) return kFairChance;
+  if (futility_ < flood_level(places)) return kFairChance;
   const auto queued = static_cast<Duration::rep>(std::max<std::size_t>(socket_.backlog(), 1));
   return std::clamp(kLongestQueue * static_cast<Duration::rep>(places) / queued, kShortestChance,
                     kFairChance);
 }
 
 void Listener::forget_acquaintances() {
-  std::erase_if(strangers_, [](const auto& each) {
+  std::erase_if(strangers_, [&](const auto& each) {
     const auto connection = each.lock();
-    return !connection || !connection->is_stranger();
+    if (connection && connection->is_stranger()) return false;
+    if (connection && connection->has_said_hello()) {
+      futility_ -= std::min(futility_, kTurnedAwayPerHello);
+    }
+    return true;
   });
 }
 
@@ -130,7 +139,7 @@ void Listener::turn_away_oldest(std::size_t count, Duration chance, std::size_t 
     --count;
     if (!connection->turn_away()) continue;
     connection->wake();
-    futility_ = std::min(futility_ + kFutilityOfTurningAway, 8 * places);
+    futility_ = std::min(futility_ + 1, 2 * flood_level(places));
   }
 }
 

@@ -46,14 +46,25 @@ Path* Rationer::best_lane(Kind kind, const Test& test) const {
   return best;
 }
 
+const Path* Rationer::heard_lane(Kind kind, Instant now) const {
+  return best_lane(
+      kind, [&](const Path& lane) { return is_promising(lane, now) && lane.current->answered; });
+}
+
+// Otherwise each of a crowd that has one operation to make would go on dialling all its lanes.
+void Rationer::handle_idle(Instant now) {
+  if (!keeps_to_one_lane()) return;
+  const Path* heard = heard_lane(Kind::fabric, now);
+  if (heard != nullptr && !heard->fallback) keep_to(*heard, now);
+}
+
 bool Rationer::tend(Instant now, Instant waiting_since) {
   paths_.keep_to(std::nullopt);
   if (!keeps_to_one_lane() && own_.while_unheard == 0) return false;
 
   dialer_.judge_fabric(now, waiting_since);
   const Kind kind = dialer_.distrusts_fabric(now) ? Kind::fallback : Kind::fabric;
-  const Path* heard = best_lane(
-      kind, [&](const Path& lane) { return is_promising(lane, now) && lane.current->answered; });
+  const Path* heard = heard_lane(kind, now);
   if (heard == nullptr && now >= unheard_from(waiting_since)) {
     const std::size_t most = own_.while_unheard;
     if (most == 0 || most >= 2 * paths_.lanes().size()) return false;

@@ -25,6 +25,8 @@ class Rationer {
 
   /// As Dialer::tend(). False if it leaves that to the Dialer.
   [[nodiscard]] bool tend(Instant now, Instant waiting_since);
+  /// An answer has come, and no work waits.
+  void handle_idle(Instant now);
 
   [[nodiscard]] bool keeps_to_one_lane() const { return own_.one_lane || target_crowded_; }
   [[nodiscard]] Instant unheard_from(Instant quiet_since) const {
@@ -39,6 +41,7 @@ class Rationer {
   }
   template <typename Test>
   [[nodiscard]] Path* best_lane(Kind kind, const Test& test) const;
+  [[nodiscard]] const Path* heard_lane(Kind kind, Instant now) const;
   [[nodiscard]] std::size_t preferred_lane() const;
   [[nodiscard]] const OriginChannel* worth_keeping(std::size_t most, Kind kind) const;
   void keep_to(const Path& lane, Instant now);
