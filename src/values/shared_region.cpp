@@ -4,7 +4,6 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <pwd.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -13,6 +12,7 @@
 #include <optional>
 
 #include "values/file.hpp"
+#include "values/planted_files.hpp"
 
 namespace stile {
 namespace {
@@ -64,49 +64,6 @@ bool is_at(const File& file, const std::filesystem::path& path) {
 
 std::filesystem::path directory_of(const std::filesystem::path& path) {
   return path.has_parent_path() ? path.parent_path() : ".";
-}
-
-/// The user that the packaged agent runs as.
-bool is_the_service(uid_t user) {
-  passwd entry{};
-  passwd* found = nullptr;
-  std::array<char, 4096> strings{};
-  return ::getpwnam_r("stile", &entry, strings.data(), strings.size(), &found) == 0 &&
-         found != nullptr && found->pw_uid == user;
-}
-
-/// Where anybody can make a file, as in /dev/shm, its name says nothing of who did.
-Status check_owner(const std::filesystem::path& path, uid_t owner) {
-  if (owner == ::geteuid() || owner == 0) return {};
-  struct stat directory {};
-  if (::stat(directory_of(path).c_str(), &directory) != 0) return cannot("open", path);
-  if ((directory.st_mode & S_IWOTH) == 0 || owner == directory.st_uid || is_the_service(owner)) {
-    return {};
-  }
-  return refuse(Errc::access_denied, path,
-                fmt::format("belongs to user {}, and any user could have put it there; run as that "
-                            "user, or keep the region in a directory that others cannot write to",
-                            owner));
-}
-
-/// Follows symbolic links by hand, since they can be planted too.
-Result<File> open_unless_planted(std::filesystem::path path) {
-  constexpr int kMostLinks = 40;
-  for (int links = 0; links <= kMostLinks; ++links) {
-    File file(::open(path.c_str(), kOpenFlags | O_NOFOLLOW));
-    if (!file && errno != ELOOP) return cannot("open", path);
-    struct stat status {};
-    if ((file ? ::fstat(file.get(), &status) : ::lstat(path.c_str(), &status)) != 0) {
-      return cannot("open", path);
-    }
-    if (auto owned = check_owner(path, status.st_uid); !owned) return tl::unexpected(owned.error());
-    if (file) return file;
-    std::error_code error;
-    const std::filesystem::path next = std::filesystem::read_symlink(path, error);
-    if (error) return cannot("open", path, error.value());
-    path = directory_of(path) / next;
-  }
-  return cannot("open", path, ELOOP);
 }
 
 /// Asked first, because the kernel's own answer is SIGXFSZ.
@@ -223,7 +180,7 @@ Result<SharedRegion> SharedRegion::open(const std::filesystem::path& path) {
   values::plug_standard_descriptors();
   auto mapping = std::make_unique<Mapping>();
   mapping->path = path;
-  Result<File> file = open_unless_planted(path);
+  Result<File> file = values::open_unless_planted(path, kOpenFlags);
   if (!file) return tl::unexpected(file.error());
   mapping->file = std::move(*file);
   struct stat status {};

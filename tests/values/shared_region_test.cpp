@@ -1,5 +1,6 @@
 #include "stile/shared_region.hpp"
 
+#include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
@@ -14,6 +15,7 @@
 
 #include "support/result_matchers.hpp"
 #include "support/scratch_directory.hpp"
+#include "values/file.hpp"
 
 namespace stile::test {
 namespace {
@@ -205,6 +207,40 @@ TEST_F(SharedRegions, AreNotBelievedIfAnotherUserMayHavePlantedThem) {
   EXPECT_THAT(SharedRegion::open(link), FailsWith(Errc::access_denied, "belongs to user 65534"));
   ASSERT_EQ(::chmod(directory.path().c_str(), 0755), 0);
   EXPECT_THAT(SharedRegion::open(path), Succeeds());
+}
+
+TEST_F(SharedRegions, AreNotBelievedIfAnotherUserMayHavePlantedADirectoryOnTheWay) {
+  constexpr uid_t kNobody = 65534;
+  const ScratchDirectory own;
+  std::filesystem::create_directories(directory / "outer/inner");
+  std::filesystem::create_directory_symlink(own.path(), directory / "link");
+  const auto planted = SharedRegion::create(directory / "outer/inner/region", 8).value();
+  const auto ours = SharedRegion::create(directory / "outer/ours", 8).value();
+  const auto elsewhere = SharedRegion::create(own / "region", 8).value();
+  ASSERT_EQ(::chmod(directory.path().c_str(), 01777), 0);
+  const std::array names = {"outer/inner/region", "outer/../outer//inner/./region", "link/region"};
+  for (const char* name : names) EXPECT_THAT(SharedRegion::open(directory / name), Succeeds());
+
+  for (const char* name : {"outer", "outer/inner", "outer/inner/region", "link"}) {
+    // Only root can give a file away.
+    if (::lchown((directory / name).c_str(), kNobody, kNobody) != 0) return;
+  }
+  for (const char* name : names) {
+    EXPECT_THAT(SharedRegion::open(directory / name),
+                FailsWith(Errc::access_denied, "belongs to user 65534"));
+  }
+  EXPECT_THAT(SharedRegion::open(directory / "outer/ours"), Succeeds());
+  ASSERT_EQ(::chmod(directory.path().c_str(), 0755), 0);
+  for (const char* name : names) EXPECT_THAT(SharedRegion::open(directory / name), Succeeds());
+}
+
+TEST_F(SharedRegions, ThatHaveLostTheirNameAreOpenedByADescriptor) {
+  const auto region = SharedRegion::create(path, 8).value();
+  const values::File file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  std::filesystem::remove(path);
+  for (const std::string descriptors : {"/proc/self/fd/", "/dev/fd/"}) {
+    EXPECT_THAT(SharedRegion::open(descriptors + std::to_string(file.get())), Succeeds());
+  }
 }
 
 }  // namespace
