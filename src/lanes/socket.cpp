@@ -14,6 +14,7 @@
 #include <cstring>
 #include <system_error>
 
+#include "lanes/ports/host.hpp"
 #include "lanes/slices.hpp"
 #include "values/check.hpp"
 
@@ -156,7 +157,8 @@ tl::unexpected<Error> system_failure(const std::string& attempt) {
 }
 
 // With ip_nonlocal_bind any address may be bound, so routing is asked too, which sends nothing.
-// IPv4 has no route from an address that is not ours. IPv6 has, but never chooses it as a source.
+// IPv4 has no route from an address that is not ours. IPv6 has, but chooses as a source only
+// what an interface has, so its local routes are looked up.
 bool is_local(const SocketAddress& address) {
   if (!Socket::listen({.ip = address.ip})) return false;
   const SystemAddress from = to_system({.ip = address.ip});
@@ -167,7 +169,9 @@ bool is_local(const SocketAddress& address) {
   if (probe.fd() < 0 || (address.is_ipv4() && ::bind(probe.fd(), &from.any, from.size) != 0)) {
     return true;
   }
-  return ::connect(probe.fd(), &to.any, to.size) == 0 && probe.local_address().ip == address.ip;
+  if (::connect(probe.fd(), &to.any, to.size) != 0) return false;
+  return probe.local_address().ip == address.ip ||
+         (!address.is_ipv4() && ports::has_local_ipv6_route(address));
 }
 
 Result<Socket> Socket::listen(const SocketAddress& address) {

@@ -294,6 +294,15 @@ TEST_F(Ports, ALostAddressIsNoticedWhereAnyAddressMayBeBound) {
       << "a local route makes it ours";
 }
 
+TEST_F(Ports, AnIpv6AddressIsOursByALocalRouteButNotByThatOfATransparentProxy) {
+  b->set("ipv6/ip_nonlocal_bind", 1);
+  b->ip("-6 route add local fd00:9::/64 dev lo");
+  b->ip("-6 route add local default dev lo table 100");
+  start_target("10.0.1.2:7000,[fd00:9::5]:7000,[fd00:8::5]:7000");
+  await_target_log("lane 2: port_down (this machine has no address [fd00:8::5])");
+  EXPECT_THAT(target->program.err(), testing::Not(HasSubstr("lane 1: port_down")));
+}
+
 TEST_F(Ports, AnIdleReceiverWhoseCableIsPulledShowsItAndSaysSo) {
   start_target(kLanesOfB);
   start_origin(kLanesOfA);

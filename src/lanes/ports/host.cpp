@@ -5,6 +5,7 @@
 #include <linux/netlink.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
+#include <net/route.h>
 #include <netinet/in.h>
 #include <netpacket/packet.h>
 
@@ -163,6 +164,20 @@ bool Host::has(const SocketAddress& address) const {
     return std::ranges::any_of(interface.addresses, is_it) &&
            std::ranges::none_of(interface.tentative, is_it);
   });
+}
+
+// The file has the routes of every table. A local route for all addresses is a transparent
+// proxy's, and applies only to packets that a firewall has marked.
+bool has_local_ipv6_route(const SocketAddress& address) {
+  bool found = false;
+  for_each_row("ipv6_route", 10, [&](const std::vector<std::string>& words) {
+    const auto to = parse_ipv6(words[0]);
+    const unsigned bits = values::parse_digits<unsigned>(words[1], 16).value_or(0);
+    const unsigned flags = values::parse_digits<unsigned>(words[8], 16).value_or(0);
+    if (!to || bits == 0 || bits > 128 || (flags & RTF_LOCAL) == 0) return;
+    found |= Subnet{*to, bits}.holds(address);
+  });
+  return found;
 }
 
 Result<HostChanges> HostChanges::open() {

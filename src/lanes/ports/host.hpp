@@ -48,6 +48,9 @@ struct Host {
   friend bool operator==(const Host&, const Host&) = default;
 };
 
+/// Whether a route gives the address to this machine, as `ip -6 route add local` does.
+[[nodiscard]] bool has_local_ipv6_route(const SocketAddress& address);
+
 /// A netlink socket that becomes readable when a link, an address or a route changes. The
 /// messages are not read for what they say, so it does not matter if some are lost.
 class HostChanges {
