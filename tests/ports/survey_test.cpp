@@ -74,6 +74,27 @@ TEST_F(Survey, ALaneKeepsItsCardWhenAnEarlierOneAppears) {
               testing::ElementsAre("10.0.0.2", "10.0.0.1"));
 }
 
+TEST_F(Survey, ALaneNamedByASubnetDoesNotFollowItsAddressToALaneThatNamesTheCard) {
+  add_card("eth0", "10.0.1.2/24");
+  add_card("eth1", "10.0.2.2/24");
+  look({"%eth0:1", "10.0.0.0/16:1"});
+  std::swap(host.interfaces[0].addresses, host.interfaces[1].addresses);
+  EXPECT_THAT(look({"%eth0:1", "10.0.0.0/16:1"}), testing::ElementsAre("10.0.2.2", "10.0.1.2"));
+}
+
+TEST_F(Survey, AnInterfaceKeepsItsAddressWhicheverCheckForDuplicatesEndsFirst) {
+  Interface& card = add_card("eth0", "[fd00::1]/64");
+  card.addresses.push_back(subnet("[fd99::1]/64"));
+  EXPECT_EQ(look({"%eth0:1"})[0], "[fd00::1]");
+  card.tentative = {card.addresses[0]};
+  EXPECT_EQ(look({"%eth0:1"})[0], "[fd00::1] is still tentative on eth0");
+
+  ports.clear();  // A node that starts now.
+  EXPECT_EQ(look({"%eth0:1"})[0], "[fd99::1]");
+  card.tentative.clear();
+  EXPECT_EQ(look({"%eth0:1"})[0], "[fd99::1]");
+}
+
 TEST_F(Survey, AnInterfaceMovesToIpv4WhenThatComesAndNeverBack) {
   auto& addresses = add_card("eth0", "[fd00::1]/64").addresses;
   EXPECT_EQ(look({"%eth0:1"})[0], "[fd00::1]");

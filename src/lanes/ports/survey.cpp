@@ -90,8 +90,8 @@ void settle_on_no_card(Port& port, const PortName& name, const Host& host) {
   }
 }
 
-/// Lanes that are named by a subnet alone each take a card of their own in it. They choose
-/// last, but keep the address that they had.
+/// A lane keeps the address that it had while its name can mean that. Lanes that are named by a
+/// subnet alone choose last, even so, and each take a card of their own in it.
 void choose_places(std::span<const PortName> names, const Host& host, bool starting,
                    std::vector<Port>& ports) {
   const auto had = [&](std::size_t lane, const Place& place) {
@@ -117,10 +117,18 @@ void choose_places(std::span<const PortName> names, const Host& host, bool start
     return names[lane].subnet && names[lane].interface.empty();
   };
   const auto is_kept = [&](std::size_t lane, const Place& place) {
-    return names[lane].subnet && had(lane, place);
+    if (by_subnet_alone(lane) || !had(lane, place)) return false;
+    const Place first = places_for(names[lane], host).front();
+    return first.subnet.member.is_ipv4() == place.subnet.member.is_ipv4();
   };
   const auto is_exact = [&](std::size_t lane, const Place& place) {
     return !by_subnet_alone(lane) && is_best_family(lane, place);
+  };
+  const auto is_left_to_it = [&](std::size_t lane, const Place& place) {
+    const auto has_taken_it = [&](const Port& other) {
+      return !other.interface.empty() && other.address->ip == place.subnet.member.ip;
+    };
+    return by_subnet_alone(lane) && had(lane, place) && std::ranges::none_of(ports, has_taken_it);
   };
   const auto is_free = [&](std::size_t lane, const Place& place) {
     return by_subnet_alone(lane) &&
@@ -128,6 +136,7 @@ void choose_places(std::span<const PortName> names, const Host& host, bool start
   };
   place_all(is_kept);
   place_all(is_exact);
+  place_all(is_left_to_it);
   place_all(is_free);
 }
 
