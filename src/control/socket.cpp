@@ -155,6 +155,10 @@ Result<std::string> receive_line(const File& socket, const std::filesystem::path
   return line;
 }
 
+std::size_t find_end_of_line(std::string_view received) {
+  return received.find('\n');
+}
+
 }  // namespace
 
 Result<std::string> ask(const std::filesystem::path& socket, std::string_view request,
@@ -172,7 +176,7 @@ Result<std::unique_ptr<Listener>> Listener::start(const std::filesystem::path& s
   auto listener = std::make_unique<Listener>(socket);
   if (auto listening = listener->listen(); !listening) return tl::unexpected(listening.error());
   auto server = values::RequestServer::start(listener->socket_.get(),
-                                             {.ending = "\n",
+                                             {.find_ending = find_end_of_line,
                                               .max_request_bytes = kMaxRequestBytes,
                                               .max_clients = kMaxClients,
                                               .patience = kPatience,

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <prometheus/text_serializer.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "lanes/socket.hpp"
@@ -14,8 +15,18 @@ namespace stile {
 namespace operations {
 namespace {
 
+/// HTTP lets empty lines come before a request, and a line end without a carriage return.
+std::size_t find_start(std::string_view received) {
+  return received.find_first_not_of("\r\n");
+}
+
+std::size_t find_end_of_head(std::string_view received) {
+  const std::size_t start = find_start(received);
+  return std::min(received.find("\n\r\n", start), received.find("\n\n", start));
+}
+
 /// Anyone may connect. A request is its head alone: a body is never waited for.
-constexpr values::RequestServer::Rules kRules{.ending = "\r\n\r\n",
+constexpr values::RequestServer::Rules kRules{.find_ending = find_end_of_head,
                                               .max_request_bytes = 16 << 10,
                                               .max_clients = 24,
                                               .patience = std::chrono::seconds(2)};
@@ -28,7 +39,8 @@ std::string head(std::string_view status, std::size_t body_bytes = 0) {
 }
 
 std::string answer(const Node& node, std::string_view request) {
-  const std::string_view line = request.substr(0, request.find('\r'));
+  request.remove_prefix(find_start(request));
+  const std::string_view line = request.substr(0, request.find_first_of("\r\n"));
   const std::size_t space = line.find(' ');
   if (space == std::string_view::npos) return head("400 Bad Request");
   const std::string_view method = line.substr(0, space);

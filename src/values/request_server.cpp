@@ -1,6 +1,8 @@
 #include "values/request_server.hpp"
 
 #include <fmt/core.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 
@@ -14,7 +16,19 @@
 namespace stile::values {
 namespace {
 
-constexpr int kTickMilliseconds = 100;
+using std::chrono::milliseconds;
+
+constexpr milliseconds kTick{100};
+constexpr milliseconds kTimeToAsk{50};
+
+/// How long a connection, on which we have sent nothing, has waited to be accepted. If that did not
+/// count toward its time to ask, a flood would come faster than it was accepted.
+milliseconds time_queued(const File& client) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(client.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return milliseconds(info.tcpi_last_data_sent);
+}
 
 /// Not merely its sending side, which a client may close once it has asked.
 bool has_hung_up(const File& client) {
@@ -60,21 +74,29 @@ void RequestServer::run() {
         return true;  // It may ask again.
       }
     });
-    accept_one();
+    if (time_until_room() == Clock::duration::zero()) accept_one();
   }
 }
 
 bool RequestServer::wait_for_work() {
   watched_.assign({{.fd = stop_.get(), .events = POLLIN}});
-  // With no descriptors left the socket stays readable, and watching it would spin.
-  if (!accept_failed_) watched_.push_back({.fd = listening_, .events = POLLIN});
+  const auto until_room = std::chrono::ceil<milliseconds>(time_until_room());
+  const bool full = until_room > milliseconds::zero();
+  // With no room or no descriptors the socket stays readable, and watching it would spin.
+  if (!accept_failed_ && !full) watched_.push_back({.fd = listening_, .events = POLLIN});
   for (const Client& client : clients_) {
     const short events = client.reply.empty() ? POLLIN : POLLOUT;
     watched_.push_back({.fd = client.socket.get(), .events = events});
   }
   const bool idle = clients_.empty() && !accept_failed_;
-  ::poll(watched_.data(), watched_.size(), idle ? -1 : kTickMilliseconds);
+  const milliseconds timeout = full ? until_room : kTick;
+  ::poll(watched_.data(), watched_.size(), idle ? -1 : static_cast<int>(timeout.count()));
   return watched_.front().revents == 0;
+}
+
+RequestServer::Clock::duration RequestServer::time_until_room() const {
+  if (clients_.size() < rules_.max_clients) return {};
+  return std::max(clients_.front().safe_until - Clock::now(), Clock::duration::zero());
 }
 
 void RequestServer::accept_one() {
@@ -84,7 +106,9 @@ void RequestServer::accept_one() {
   if (!socket || (rules_.admits != nullptr && !rules_.admits(socket))) return;
   // Making room, where a refusal would let a few stuck clients shut out the operator.
   if (clients_.size() == rules_.max_clients) clients_.erase(clients_.begin());
-  clients_.push_back({std::move(socket), Clock::now() + rules_.patience});
+  const auto now = Clock::now();
+  const auto safe_until = now - time_queued(socket) + kTimeToAsk;
+  clients_.push_back({std::move(socket), now + rules_.patience, safe_until});
 }
 
 bool RequestServer::serve(Client& client) {
@@ -96,7 +120,7 @@ bool RequestServer::serve(Client& client) {
         ::recv(client.socket.get(), buffer.data(), std::min(room, buffer.size()), 0);
     if (count <= 0) return count < 0 && errno == EAGAIN;
     client.request.append(buffer.data(), count);
-    const std::size_t end = client.request.find(rules_.ending);
+    const std::size_t end = rules_.find_ending(client.request);
     if (end == std::string::npos) continue;
     // It has given up, perhaps while this process was stopped, and has reported a failure.
     if (has_hung_up(client.socket)) return false;

@@ -24,9 +24,10 @@ class RequestServer {
   using Answer = std::function<std::string(std::string_view request)>;
 
   struct Rules {
-    std::string_view ending;  ///< Of a request. Whatever follows is never looked at.
+    /// Where a request's ending starts, or npos if it has not come. The rest is never looked at.
+    std::size_t (*find_ending)(std::string_view received) = nullptr;
     std::size_t max_request_bytes = 0;
-    std::size_t max_clients = 0;                   ///< One more takes the place of the oldest.
+    std::size_t max_clients = 0;                   ///< The oldest makes way once it has had 50 ms.
     std::chrono::seconds patience{};               ///< For a whole connection, however it is spent.
     bool (*admits)(const File& client) = nullptr;  ///< Everybody, if null.
   };
@@ -47,6 +48,7 @@ class RequestServer {
   struct Client {
     File socket;
     Clock::time_point deadline;
+    Clock::time_point safe_until;  ///< From being hung up on to make room.
     std::string request{};
     std::string reply{};
     std::size_t sent_bytes = 0;
@@ -54,6 +56,7 @@ class RequestServer {
 
   void run();
   [[nodiscard]] bool wait_for_work();
+  [[nodiscard]] Clock::duration time_until_room() const;
   void accept_one();
   /// False once there is nothing more to do for the client.
   [[nodiscard]] bool serve(Client& client);

@@ -184,6 +184,24 @@ TEST_F(Metrics, AreAllThatTheirServerServes) {
   EXPECT_THAT(exchange(server, "\xff\r\n\r\n"), StartsWith("HTTP/1.1 400"));
 }
 
+TEST_F(Metrics, AreServedToARequestWithBareLineFeedsOrEmptyLinesBeforeIt) {
+  for (const char* request : {"GET /metrics HTTP/1.0\n\n", "GET /metrics\nHost: x\n\r\n",
+                              "\r\n\r\nGET /metrics HTTP/1.1\r\n\r\n"}) {
+    EXPECT_THAT(exchange(server, request), StartsWith("HTTP/1.1 200")) << request;
+  }
+}
+
+TEST_F(Metrics, GiveAClientTimeToAskHoweverManyComeAfterIt) {
+  const auto start = Clock::now();
+  std::vector<lanes::Socket> mute;
+  while (mute.size() < 32) mute.push_back(must(lanes::Socket::dial({}, server.address())));
+  await("the first to be hung up on", [&] {
+    char byte = 0;
+    return ::recv(mute.front().fd(), &byte, 1, 0) == 0;
+  });
+  EXPECT_GE(Clock::now() - start, 30ms);
+}
+
 TEST_F(Metrics, HangUpOnClientsThatNeverFinishAndAreServedMeanwhile) {
   std::vector<lanes::Socket> slow;
   for (const std::string_view rest : {"Content-Length: 1000000000\r\n\r\n", "Endless: ",
