@@ -10,6 +10,7 @@
 #include <cstring>
 #include <ctime>
 #include <future>
+#include <new>
 #include <system_error>
 
 #include "agent_log.hpp"
@@ -133,9 +134,13 @@ int serve(const sigset_t& signals, AnnounceFile& file, const Text& text) {
     } else if (signal > 0) {
       return signal;
     }
-    const Status written = file.update(text());
-    if (!written && !failing) spdlog::warn("{}; will go on trying", written.error().message());
-    failing = !written;
+    try {
+      const Status written = file.update(text());
+      if (!written && !failing) spdlog::warn("{}; will go on trying", written.error().message());
+      failing = !written;
+    } catch (const std::bad_alloc&) {
+      continue;  // The node outlasts a shortage of memory, and the next look is soon.
+    }
   }
 }
 
@@ -184,7 +189,8 @@ Status run_agent(const AgentSettings& settings) {
   std::signal(SIGXFSZ, SIG_IGN);  // The log may outgrow `ulimit -f`.
   raise_descriptor_limit();
   Status done = run_until(signals, settings);
-  // Its files are gone, and printing the reason may block.
+  // Its files are gone, and printing the reason may block, so the signals to stop must work.
+  std::signal(SIGHUP, SIG_IGN);
   if (!done) ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
   return done;
 }

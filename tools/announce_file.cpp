@@ -2,27 +2,55 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdio>
 #include <cstdlib>
 #include <fstream>
-#include <string_view>
+#include <string>
 #include <system_error>
 
 namespace stile::tools {
 namespace {
 
-/// Nothing, an empty file, or an earlier announcement. A slip must not cost the cluster key.
-bool may_be_replaced(const std::filesystem::path& path) {
+constexpr off_t kMaxAnnouncementBytes = 1024;
+
+/// It may be the announcement of an agent that another user ran, or it may be worth keeping.
+Status set_aside(const std::filesystem::path& path) {
+  std::string aside = path.native() + ".unreadable-XXXXXX";
+  const int placeholder = ::mkostemp(aside.data(), O_CLOEXEC);
+  const bool moved = placeholder >= 0 && std::rename(path.c_str(), aside.c_str()) == 0;
+  const std::error_code error(errno, std::generic_category());
+  if (placeholder >= 0) {
+    ::close(placeholder);
+    if (!moved) ::unlink(aside.c_str());
+  }
+  if (!moved) {
+    return fail(Errc::system, fmt::format("{} can be neither read nor moved aside: {}",
+                                          path.native(), error.message()));
+  }
+  spdlog::warn("{} cannot be read, and has been moved to {}", path.native(), aside);
+  return {};
+}
+
+/// Only an earlier announcement may be written over, or what a loss of power leaves of one: an
+/// empty file, or zeros. A slip must not cost the cluster key.
+Status make_way(const std::filesystem::path& path) {
   struct stat status {};
-  if (::stat(path.c_str(), &status) != 0) return true;
-  if (!S_ISREG(status.st_mode)) return false;
-  constexpr std::string_view kStart = "address=";
-  std::string start(kStart.size(), '\0');
-  std::ifstream(path).read(start.data(), std::ssize(start));
-  return status.st_size == 0 || start == kStart;
+  if (::stat(path.c_str(), &status) != 0) return {};
+  if (S_ISREG(status.st_mode) && status.st_size <= kMaxAnnouncementBytes) {
+    std::string text(status.st_size, '\0');
+    if (!text.empty() && !std::ifstream(path).read(text.data(), std::ssize(text))) {
+      return set_aside(path);
+    }
+    if (text.starts_with("address=") || text.find_first_not_of('\0') == std::string::npos)
+      return {};
+  }
+  return fail(Errc::invalid_argument,
+              fmt::format("{} exists and is not an announcement; remove it or choose another path",
+                          path.native()));
 }
 
 }  // namespace
@@ -43,11 +71,8 @@ bool AnnounceFile::is_ours() const {
 Status AnnounceFile::update(const std::string& text) {
   if (path_.empty() || text == text_) return {};
   if (descriptor_ >= 0 && !is_ours() && ::access(path_.c_str(), F_OK) == 0) return {};
-  if (descriptor_ < 0 && !may_be_replaced(path_)) {
-    return fail(
-        Errc::invalid_argument,
-        fmt::format("{} exists and is not an announcement; remove it or choose another path",
-                    path_.native()));
+  if (descriptor_ < 0) {
+    if (auto clear = make_way(path_); !clear) return clear;
   }
   return replace(text);
 }

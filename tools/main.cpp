@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <cstdio>
 #include <map>
-#include <sstream>
 #include <system_error>
 
+#include "address_forms.hpp"
 #include "agent.hpp"
 #include "agent_settings.hpp"
 #include "etcd_settings.hpp"
@@ -230,23 +230,11 @@ Status check_fault(const FaultFlags& flags) {
   return fail(Errc::invalid_argument, "clear ends every fault; it takes no peer, lane or time");
 }
 
-/// Only its form: a host that cannot be found is a failure, and no fault of the command line.
-Status check_peer(const std::string& peer) {
-  std::istringstream lanes(peer + ',');
-  for (std::string lane; std::getline(lanes, lane, ',');) {
-    const std::size_t colon = lane.find_last_not_of("0123456789");
-    const bool has_port =
-        colon != std::string::npos && lane[colon] == ':' && lane.find_last_not_of('0') != colon;
-    if (has_port) continue;
-    return fail(Errc::invalid_argument,
-                fmt::format("bad address \"{}\": expected HOST:PORT, with a port above 0", peer));
-  }
-  return {};
-}
-
 /// What is wrong with a command line that the parser has let through.
 Status check_usage(std::string_view command, const Flags& flags) {
-  if (command == "agent") return check_settings(flags.agent.agent);
+  if (command == "agent") {
+    return check_settings(flags.agent.agent).and_then([&] { return check_addresses(flags.agent); });
+  }
   if (command == "fault") return check_fault(flags.fault);
   if (command == "ping") return check_peer(flags.peer);
   if (command != "show") return {};

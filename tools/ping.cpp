@@ -83,7 +83,8 @@ Status check_who_answers(Node& node, Address peer, const SocketAddress& to) {
       return fail(Errc::peer_failed, "the peer no longer has this port");
     }
     const LaneSnapshot& lane = state.lanes.at(found - state.peer.lanes.begin());
-    if (lane.state == LaneState::up) return {};
+    // The welcome is the proof. Beside much faster lanes, one that works may well count as silent.
+    if (works(lane.state) || lane.state == LaneState::silent) return {};
     if (!failed && Clock::now() < until) continue;
     return fail(Errc::peer_failed, lane.last_error.empty() ? kTimedOut : lane.last_error);
   }

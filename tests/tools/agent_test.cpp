@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -117,6 +118,52 @@ TEST_F(Agent, DoesNotAnnounceItselfOverAFileOfAnotherKind) {
   const std::string before = directory.read("key");
   EXPECT_THAT(refused({"--announce-file", key}), Complained(1, "is not an announcement"));
   EXPECT_EQ(directory.read("key"), before);
+}
+
+TEST_F(Agent, AnnouncesItselfOverTheZerosThatALossOfPowerLeft) {
+  const std::string ready = directory.write("ready", std::string(100, '\0'));
+  const RunningAgent agent(agent_in(directory, {"--announce-file", ready}));
+  EXPECT_THAT(directory.read("ready"), testing::HasSubstr(agent.handle.to_string()));
+}
+
+TEST_F(Agent, SetsAsideAnAnnouncementThatItCannotRead) {
+  const ScratchDirectory own;
+  const std::string ready = own.write("ready", "address=127.0.0.1:1\n");
+  std::filesystem::permissions(ready, perms::none);
+  Arguments command = agent_in(directory, {"--announce-file", ready});
+  command.insert(command.begin(), STILE_COMMAND);
+  if (::geteuid() == 0) {
+    command.insert(command.begin(), {"setpriv", "--inh-caps=-all", "--bounding-set=-all"});
+  }
+  RunningAgent agent(command, "/usr/bin/env");
+  EXPECT_THAT(own.read("ready"), testing::HasSubstr(agent.handle.to_string()));
+  agent.program.signal(SIGTERM);
+  const std::string log = agent.program.finish().err;
+  ASSERT_FALSE(std::filesystem::is_empty(own.path()));
+  const auto aside = *std::filesystem::directory_iterator(own.path());
+  EXPECT_EQ(aside.file_size(), 20U);
+  EXPECT_THAT(log, testing::HasSubstr(aside.path().native()));
+}
+
+TEST_F(Agent, SaysWhyItCannotStartThoughASighupIsPending) {
+  Arguments command = agent_in(directory, {"--announce-file", make_key("key")});
+  command.insert(command.begin(), {"--block-signal=HUP", "bash", "-c",
+                                   R"(kill -HUP $$; exec "$0" "$@")", STILE_COMMAND});
+  EXPECT_THAT(Program("/usr/bin/env", command).finish(), Complained(1, "is not an announcement"));
+}
+
+TEST_F(Agent, TakesAMalformedAddressForBadUsage) {
+  for (const char* flag : {"--listen", "--advertise", "--host", "--metrics"}) {
+    for (const char* text : {":80", "localhost:65536", "10.0.1:80", "::1", "localhost:http"}) {
+      EXPECT_THAT(refused({flag, text}), Complained(2, "bad address")) << flag << ' ' << text;
+    }
+  }
+  for (const char* text : {"localhost", "%eth0", "%:80", "10.0.0.0/33:80", "10.0/8:80"}) {
+    EXPECT_THAT(refused({"--listen", text}), Complained(2, "bad address")) << text;
+  }
+  EXPECT_THAT(refused({"--metrics", "65536"}), Complained(2, "bad address"));
+  EXPECT_THAT(refused({"--listen", "[fd00:7::]/64%nowhere:0", "--insecure"}),
+              Complained(1, "no interface"));
 }
 
 TEST_F(Agent, StartsAgainOverWhatAKilledOneLeft) {

@@ -2,11 +2,13 @@
 #include <fmt/core.h>
 
 #include <csignal>
+#include <deque>
 
 #include "lanes/handshake.hpp"
 #include "lanes/socket.hpp"
 #include "stile/control.hpp"
 #include "support/checks.hpp"
+#include "support/forwarder.hpp"
 #include "support/running_agent.hpp"
 
 namespace stile::test {
@@ -123,6 +125,22 @@ TEST_F(Ping, FailsALaneAtWhichAnotherNodeAnswers) {
               AllOf(works(0), works(1), works(2), ContainsRegex("lane 3 .* failed +another node")));
 }
 
+using PingTimed = Ping;
+
+TEST_F(PingTimed, PassesLanesThatAreMuchSlowerThanTheFirst) {
+  const auto delay = [](const Forwarder::Passage& passage) {
+    if (!passage.outward) std::this_thread::sleep_for(std::chrono::milliseconds(150));
+  };
+  std::deque<Forwarder> relays;
+  Address relayed = agent.address;
+  for (LaneAddress& lane : std::span(relayed.lanes).subspan(1)) {
+    lane.socket = relays.emplace_back(lane.socket, delay).front();
+  }
+  const Outcome outcome = run_stile({"ping", "-n", "1", relayed.to_string()});
+  EXPECT_THAT(outcome, ExitedCleanly());
+  EXPECT_THAT(outcome.out, Not(HasSubstr("failed")));
+}
+
 TEST_F(Ping, PaysNoHeedToTheCoresInTheFile) {
   const auto file = directory.write("agent.toml", R"(
     [[lane]]
@@ -139,6 +157,8 @@ TEST_F(Ping, IsToldWhatIsWrongWithItsArguments) {
   EXPECT_THAT(run_stile({"ping", "-n", "0", lane(0)}), Complained(2, "--count"));
   EXPECT_THAT(run_stile({"ping", "127.0.0.1"}), Complained(2, "127.0.0.1"));
   EXPECT_THAT(run_stile({"ping", "127.0.0.1:0"}), Complained(2, "port"));
+  EXPECT_THAT(run_stile({"ping", "127.0.0.1:65536"}), Complained(2, "port"));
+  EXPECT_THAT(run_stile({"ping", ":80"}), Complained(2, "HOST:PORT"));
 }
 
 TEST(AgentLog, HasTheLevelThatItIsGiven) {

@@ -1,0 +1,18 @@
+// Whether the addresses on a command line are well formed. No name is looked up: a host that cannot
+// be found is a failure, and no fault of the command line.
+#pragma once
+
+#include <string>
+
+#include "agent_settings.hpp"
+#include "stile/error.hpp"
+
+namespace stile::tools {
+
+/// A whole address, or one HOST:PORT of it.
+[[nodiscard]] Status check_peer(const std::string& peer);
+
+/// Those of --listen, --advertise, --host and --metrics.
+[[nodiscard]] Status check_addresses(const AgentFlags& flags);
+
+}  // namespace stile::tools
