@@ -53,8 +53,13 @@ class Socket {
   /// the connection leaves by it, and hears nothing that comes in by another.
   [[nodiscard]] static Result<Socket> dial(const std::optional<SocketAddress>& from,
                                            const SocketAddress& to, const std::string& device = {});
+  /// Sends an empty datagram, so that the kernel finds the next hop's link address. It may fail.
+  static void knock(const std::optional<SocketAddress>& from, const SocketAddress& to,
+                    const std::string& device);
   /// The next connection, or the errno that says why there is none.
   [[nodiscard]] tl::expected<Socket, int> accept() const;
+  /// How many are waiting to be accepted.
+  [[nodiscard]] std::size_t backlog() const;
 
   /// Each moves at most `limit` bytes, to or from at most kMaxSlices places.
   [[nodiscard]] Transfer read(std::span<const MutableBytes> into,
@@ -66,6 +71,8 @@ class Socket {
   /// Reads what has arrived and throws it away.
   [[nodiscard]] Transfer discard() const;
   [[nodiscard]] std::size_t unread_bytes() const;
+  /// As TCP has measured it.
+  [[nodiscard]] std::chrono::microseconds round_trip() const;
 
   /// It is not readable before it has so many bytes, or has ended. A read still takes what there
   /// is.

@@ -27,6 +27,7 @@ class Connection : public Task {
     bool over = false;   ///< Nothing more is wanted of the link.
     bool again = false;  ///< It stopped only to be fair.
     bool moved_bytes = false;
+    bool must_knock = false;  ///< At the peer's fallbacks, once no lock is held.
     lanes::Interest interest{};
     // As in Task::Next.
     Move move = Move::stay;
@@ -37,7 +38,7 @@ class Connection : public Task {
 
   explicit Connection(Context& context) : context_(context) {}
 
-  /// Moves what bytes it can. If there is no link yet, it makes one or ends.
+  /// Moves what bytes it can. If there is no link yet, it makes one, ends, or waits to be woken.
   virtual Turn take_turn(std::uint32_t events) = 0;
   /// Called once, when the link has failed, memory has run out or a turn has said that it
   /// is over. Even if it throws, it has let go of everything.

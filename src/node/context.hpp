@@ -13,8 +13,10 @@
 #include "node/port_table.hpp"
 #include "node/redial_pace.hpp"
 #include "node/region_table.hpp"
+#include "node/rival_pace.hpp"
 #include "node/roster.hpp"
 #include "node/staging_area.hpp"
+#include "node/sweeper.hpp"
 #include "node/threads/scheduler.hpp"
 #include "protocol/tuning.hpp"
 
@@ -40,10 +42,14 @@ struct Context {
   lanes::FaultTable faults;
   LaneNews news;
   RedialPace redials;
+  RivalPace rivals;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
   Roster roster;
+  /// Endpoints that have been closed, and whose tasks have yet to finish.
+  std::atomic<std::size_t> closing_endpoints{0};
   Scheduler scheduler;
   std::shared_ptr<ConnectionCap> cap;
+  std::shared_ptr<Sweeper> sweeper;
 };
 
 }  // namespace stile::node

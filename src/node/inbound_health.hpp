@@ -29,6 +29,10 @@ class InboundHealth {
     heard_at_ = now;
     if (now >= judge_at_) judge(now);
   }
+  /// The origin means to go on without them.
+  void excuse_closed_lanes() {
+    for (Lane& lane : lanes_) lane.lost_at = kNever;
+  }
   /// `by_us` if the protocol had closed it: it was replaced, or idle for too long.
   void note_closed(unsigned lane, const protocol::wire::Hello& hello, bool by_us, Instant now);
   /// For a connection that is certainly not ending by the origin's wish.

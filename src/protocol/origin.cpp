@@ -14,6 +14,7 @@ Origin::Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& 
       queue_(tuning.piece_bytes, counters_),
       paths_(fallbacks),
       dialer_(paths_, counters_, raw(id)),
+      rationer_(paths_, dialer_, raw(id)),
       id_(id) {
   STILE_CHECK(tuning.piece_bytes <= wire::kMaxPieceBytes);
   STILE_CHECK(tuning.window_operations <= wire::kWindowOperations);
@@ -76,6 +77,24 @@ void Origin::leave_session() {
   era_ = successor(era_);
   era_start_ = unsent_;
   session_ = SessionId::unknown;
+  session_in_doubt_ = false;
+}
+
+// Connections that look up may have been hung up on unheard, and work that left by one could not be
+// sent again to a target that has forgotten us. So nothing leaves before a new question is
+// answered.
+void Origin::doubt_session(Instant now) {
+  if (session_ == SessionId::unknown) return;
+  STILE_RARE("origin: doubts an old session");
+  session_in_doubt_ = true;
+  known_at_ = now;
+  paths_.probe_all(now);
+}
+
+void Origin::confirm_session(Instant asked_at) {
+  if (asked_at < known_at_) return;
+  known_at_ = asked_at;
+  session_in_doubt_ = false;
 }
 
 // It takes no memory.
@@ -85,6 +104,7 @@ void Origin::hang_up_all() {
   streams_.set_backlog(false, {});
   dialer_.forget_failures();
   detector_.forget_clock();
+  clock_.forget_target();
 }
 
 // The one way in which an era ends badly. Hanging up matters: a lane may be half
@@ -93,6 +113,7 @@ void Origin::fail(const Failure& failure, Errc rest) {
   failure_ = failure;
   fence_timer_.abandon();
   if (rest == Errc::peer_failed || rest == Errc::peer_restarted) ++counters_.peer_failures;
+  if (rest == Errc::peer_failed) rationer_.set_given_up(true);
   queue_.fail(failure.code, rest);
   hang_up_all();
   deadline_ = kNever;
@@ -102,10 +123,9 @@ void Origin::handle_issued(Instant now) {
   fence_timer_.start(now);
   fence_timer_.stop_below(queue_.floor(), now);
   if (queue_.waiting() && deadline_ == kNever) {
-    // Connections that look up may have been hung up on unheard. Work that left by one could not
-    // be sent again to a target that has forgotten us.
-    if (session_ != SessionId::unknown && now - known_at_ >= kSessionTrusted) leave_session();
-    progress_at_ = answered_at_ = now;
+    if (now - known_at_ >= tuning_.session_trusted) doubt_session(now);
+    progress_at_ = now;
+    clock_.restart(now);
     pace_ = Rate(0);
     detector_.handle_progress();
     tend_lanes(now);
@@ -145,26 +165,53 @@ void Origin::handle_timeout(Instant now, Duration worked,
   if (away > kLapse || starved) {
     // We were not listening, which is not the peer's fault.
     STILE_RARE("origin: was itself paused");
-    answered_at_ = std::min(now, answered_at_ + away);
+    clock_.excuse(away, now);
     progress_at_ = std::min(now, progress_at_ + away);
   }
+  excuse_delay_in_asking(now);
   // On a busy node the timer, and a rival's handshake, overtake the task that would read an answer.
+  bool unread = false;
   for (const auto& channel : paths_.channels()) {
     if (has_unread_bytes == nullptr || !channel->is_up()) continue;
     const Instant quiet_since =
-        std::min(answered_at_, std::max(channel->probe_wanted_at, channel->heard_at));
-    if (now - quiet_since >= kLapse && has_unread_bytes(*channel)) handle_activity(*channel, now);
+        std::min(clock_.since(), std::max(channel->probe_wanted_at, channel->heard_at));
+    if (now - quiet_since < kLapse || !has_unread_bytes(*channel)) continue;
+    handle_activity(*channel, now);
+    unread = true;
   }
-  if (now - answered_at_ >= kPeerDeadline || now - progress_at_ >= kProgressDeadline) {
-    STILE_RARE_IF(now - answered_at_ < kPeerDeadline, "origin: answers but no progress");
+  const bool unanswered = now >= clock_.expires_at() && !unread;
+  if (unanswered || now - progress_at_ >= kProgressDeadline) {
+    STILE_RARE_IF(!unanswered, "origin: answers but no progress");
     fail({.code = Errc::peer_failed}, Errc::peer_failed);
   } else {
-    dialer_.observe_timer(late, answered_at_ + kPeerDeadline - now);
+    STILE_RARE_IF(now >= clock_.due_at(), "origin: a handshake is waited for");
+    dialer_.observe_timer(late, clock_.due_at() - now);
     if (now - progress_at_ >= detector_.probe_timeout()) paths_.probe_all(now);
     tend_lanes(now);
     set_deadline(now);
   }
   follow_up();
+}
+
+void Origin::handle_dialling(OriginChannel& channel, Instant now) {
+  if (queue_.waiting()) excuse_delay_in_asking(now);
+  channel.awaits_thread = false;
+  if (std::ranges::none_of(paths_.lanes(), &Path::works)) clock_.handle_asked();
+}
+
+// While a lane that works has been asked nothing, or none works and none has been dialled, the
+// silence is of our own making.
+void Origin::excuse_delay_in_asking(Instant now) {
+  if (!clock_.is_yet_to_ask() || now - clock_.since() <= kLapse) return;
+  const auto is_asked = [](const Path& path) {
+    return path.works() && (path.current->blocked || path.current->owed_since() != kNever);
+  };
+  const bool is_ours = std::ranges::any_of(paths_.lanes(), &Path::works)
+                           ? std::ranges::none_of(paths_.all(), is_asked)
+                           : std::ranges::any_of(paths_.channels(), &OriginChannel::awaits_thread);
+  if (!is_ours) return clock_.handle_asked();
+  STILE_RARE("origin: is itself slow to ask");
+  clock_.excuse_delay_in_asking(now);
 }
 
 void Origin::tend_lanes(Instant now) {
@@ -173,6 +220,7 @@ void Origin::tend_lanes(Instant now) {
     streams_.close_all();
   }
   if (detector_.needs_report(now)) paths_.probe_all(now);
+  if (rationer_.tend(now, progress_at_)) return;
   dialer_.tend(now, progress_at_, detector_.probe_timeout());
 }
 
@@ -182,7 +230,9 @@ void Origin::set_deadline(Instant now) {
   // The longer nothing has moved, the less a millisecond matters.
   const Duration wait =
       stuck_for < timeout ? timeout - stuck_for : std::max(tuning_.probe_after, stuck_for / 4);
-  deadline_ = std::min(now + std::min(wait, kSlowestTick), answered_at_ + kPeerDeadline);
+  deadline_ = now + std::min(wait, kSlowestTick);
+  // If it has expired, there are bytes to be read first.
+  if (clock_.expires_at() > now) deadline_ = std::min(deadline_, clock_.expires_at());
 }
 
 void Origin::follow_up(OriginChannel* running) {
@@ -209,9 +259,27 @@ void Origin::disconnect() {
   if (idle()) hang_up_all();
 }
 
+// It dials again after a moment, or it would take back the descriptors that it has freed.
+void Origin::yield(Instant now) {
+  if (!queue_.waiting()) return disconnect();
+  for (const auto& channel : paths_.channels()) {
+    if (!channel->is_closed()) paths_.hang_up(*channel);
+  }
+  for (Path& lane : paths_.lanes()) lane.retry_at = now + kShortestBackoff;
+}
+
 Usage Origin::usage() const {
-  Usage usage{.used_at = idle() ? answered_at_ : kNever};
-  for (const auto& channel : paths_.channels()) usage.connections += channel->is_closed() ? 0 : 1;
+  Usage usage{.used_at = idle() ? clock_.since() : kNever};
+  if (queue_.waiting()) usage.unheard_from = rationer_.unheard_from(clock_.since());
+  usage.lanes = std::ranges::count(paths_.lanes(), false, &Path::fallback);
+  for (const auto& channel : paths_.channels()) {
+    usage.connections += channel->is_closed() || channel->queued ? 0 : 1;
+    if (!channel->is_up()) continue;
+    ++usage.established;
+    const Instant up_at = channel->dialled_at + channel->handshake;
+    if (channel->answered && progress_at_ > up_at)
+      usage.served_since = std::min(usage.served_since, up_at);
+  }
   return usage;
 }
 

@@ -9,6 +9,7 @@
 #include "protocol/byte_queue.hpp"
 #include "protocol/copy.hpp"
 #include "protocol/ids.hpp"
+#include "protocol/peer_clock.hpp"
 #include "protocol/ring.hpp"
 #include "stile/snapshot.hpp"
 #include "values/time.hpp"
@@ -34,8 +35,9 @@ struct Flight {
   [[nodiscard]] Direction direction() const { return pulls() ? Direction::in : Direction::out; }
 };
 
-/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent` and `copies`, and own
-/// `takes_get_parts`, `route` and `driver`. The rest is the protocol's.
+/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `need`, `is_rival` and
+/// `copies`, and own `takes_get_parts`, `own_wait`, `route`, `queued` and `driver`. The rest is the
+/// protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -54,6 +56,13 @@ struct OriginChannel {
     silent,     ///< It has lost its work, and gets none until it answers a probe.
   };
 
+  /// What its dial is worth to a node that is short of descriptors.
+  enum class Need : std::uint8_t {
+    usual,
+    long_shot,  ///< The peer has been asked before, and has not answered.
+    optional,   ///< Another lane has the work.
+  };
+
   /// A bulk put of the frame being written.
   struct Payload {
     Sequence sequence{};
@@ -66,16 +75,23 @@ struct OriginChannel {
   State state = State::dialling;
   bool spare = false;   ///< Its lane has failed and another works, so dialling it can wait.
   bool urgent = false;  ///< No lane has been heard from lately, so the deadline may hang on it.
+  Need need = Need::usual;
+  bool queued = false;          ///< Its dial waits for a descriptor.
   bool takes_get_parts = true;  ///< Not so if the target is of an older version.
+  bool is_rival = false;        ///< When it was dialled. It is then timed step by step.
+  bool awaits_thread = false;   ///< A driver that cannot dial it at once sets this.
   /// The same for connections that are known to cross the same links. Zero if nothing is known.
   std::uint32_t route = 0;
+  /// For so long, what the peer has said may have waited for our thread.
+  std::chrono::duration<std::uint32_t, std::milli> own_wait{};
   void* driver = nullptr;
 
   // Health.
   Instant dialled_at{};
   Instant greeted_at = kNever;
   Duration handshake{};  ///< From dialling to the welcome.
-  Instant heard_at{};
+  Instant heard_at{};    ///< At first, when TCP connected, if the driver has said.
+  PeerClock::Arrivals arrivals;
   Instant advanced_at{};        ///< When the target last had bytes from it, or sent it a reply.
   Instant drained_at{};         ///< When its socket, having been full, last took more.
   Instant kept_pace_at{};       ///< Until when its deliveries have kept up with its siblings'.
@@ -89,8 +105,9 @@ struct OriginChannel {
   bool slow = false;             ///< It has long had far less than its share.
 
   // Work.
-  bool invited = false;  ///< It may take from the queue until it finds nothing there.
-  bool blocked = false;  ///< Its socket is full.
+  bool invited = false;     ///< It may take from the queue until it finds nothing there.
+  bool blocked = false;     ///< Its socket is full.
+  bool holds_back = false;  ///< It has taken a bundle, which waits until its probe is answered.
   Ring<Flight> flights;
   std::size_t flight_bytes = 0;
   std::size_t reply_bytes = 0;    ///< Of its flights.
@@ -116,7 +133,15 @@ struct OriginChannel {
   bool lending = false;          ///< The driver need not copy the payloads, the last of the slices.
   bool reissuing = false;        ///< They have been sent before.
 
+  std::uint8_t lone_bytes = 0;  ///< While it holds back, so many of `output` may go all the same.
+
   bool wakeup_queued = false;
+
+  /// Time in the queue is not the peer's doing.
+  void set_queued(bool waits, Instant now) {
+    queued = waits;
+    dialled_at = now;
+  }
 
   [[nodiscard]] bool is_extra() const { return stream != 0; }
   [[nodiscard]] bool is_up() const { return state == State::up; }

@@ -49,6 +49,7 @@ void Origin::head_for(const Operation& next) {
 
 // The operations to send next: the oldest orphans, or else what the window allows.
 Range Origin::next_run() {
+  if (session_in_doubt_) return {};
   SequenceSet& orphans = paths_.orphans();
   orphans.erase_below(queue_.floor());
   while (!orphans.empty()) {
@@ -114,7 +115,7 @@ std::size_t Origin::flight_bytes() const {
 // Extra streams are for as long as blocks queue up. Once the caller is the limit, they would only
 // keep more threads awake.
 void Origin::follow_backlog(Instant now) {
-  const std::uint64_t bytes = unsent_bytes_ + flight_bytes();
+  const std::uint64_t bytes = rationer_.keeps_to_one_lane() ? 0 : unsent_bytes_ + flight_bytes();
   const std::size_t block_bytes = tuning_.opening_bytes + tuning_.piece_bytes;
   if (has_backlog() && bytes > 2 * block_bytes) streams_.set_backlog(true, now);
   if (bytes <= block_bytes || !queue_.waiting()) streams_.set_backlog(false, now);
@@ -153,13 +154,14 @@ void Origin::invite_lanes(OriginChannel* running) {
 }
 
 bool Origin::has_more_to_write(const OriginChannel& channel) const {
-  return channel.invited || channel.owes_probe();
+  return !channel.holds_back && (channel.invited || channel.owes_probe());
 }
 
 std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) {
   channel.slices.clear();
   if (channel.is_suspect()) channel.standing = OriginChannel::Standing::rewritten;
   if (channel.is_closed()) return {};
+  if (channel.is_up() && queue_.waiting()) excuse_delay_in_asking(now);
   if (!channel.in_mid_frame()) compose(channel, now);
   // Round trips are timed from here. After the write the thread may have been kept
   // from its clock until the answer was back, and the shortest is never forgotten.
@@ -168,6 +170,11 @@ std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) 
     channel.flights.back().composed_at = std::min(channel.flights.back().composed_at, now);
   }
 
+  if (channel.holds_back) {
+    if (channel.lone_bytes > 0)
+      channel.slices.push_back(channel.output.bytes().first(channel.lone_bytes));
+    return channel.slices;
+  }
   if (!channel.output.empty()) channel.slices.push_back(channel.output.bytes());
   for (auto at = channel.payloads.head(); at != channel.payloads.tail(); ++at) {
     const auto& [sequence, unsent] = channel.payloads[at];
@@ -190,12 +197,15 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
     channel.drained_at = now;
     channel.clear_suspicion();
   }
+  if (channel.is_up()) clock_.handle_asked();
   if (channel.is_up() && count > 0) {
     channel.written_bytes += count;
     channel.written_at = now;
   }
   const std::size_t of_output = std::min(count, channel.output.size());
   channel.output.consume(of_output);
+  channel.lone_bytes -=
+      static_cast<std::uint8_t>(std::min<std::size_t>(of_output, channel.lone_bytes));
   for (count -= of_output; count > 0;) {
     Bytes& unsent = channel.payloads.front().unsent;
     const std::size_t taken = std::min(count, unsent.size());
@@ -203,13 +213,13 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
     count -= taken;
     if (unsent.empty()) channel.payloads.pop();
   }
-  channel.blocked = channel.in_mid_frame();
+  channel.blocked = channel.holds_back ? channel.lone_bytes > 0 : channel.in_mid_frame();
 
   // Stamped now and not when composed: until the socket has been offered the
   // bytes, any delay is ours and not the lane's.
   if (channel.probe_composed_at != kNever)
     channel.probe_sent_at = std::min(channel.probe_sent_at, now);
-  if (!channel.flights.empty()) {
+  if (!channel.flights.empty() && !channel.holds_back) {
     Flight& flight = channel.flights.back();
     flight.sent_at = std::min(flight.sent_at, now);
     if (!channel.blocked) flight.written_at = std::min(flight.written_at, now);
@@ -218,7 +228,7 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
 }
 
 void Origin::compose(OriginChannel& channel, Instant now) {
-  if (channel.state == OriginChannel::State::dialling) compose_hello(channel);
+  if (channel.state == OriginChannel::State::dialling) compose_hello(channel, now);
   if (!channel.is_up()) return;
   if (channel.owes_probe()) {
     channel.probe_composed_at = now;
@@ -226,7 +236,19 @@ void Origin::compose(OriginChannel& channel, Instant now) {
     ++counters_.control_frames;
   }
   const bool invited = channel.invited;
+  const std::size_t probe_bytes = channel.output.size();
   if (invited) compose_bundle(channel, now);
+  // The deadline may hang on this connection's first answer. A full queue lets small packets in and
+  // drops large ones, and TCP would make one packet of the probe and puts, or its answer and
+  // replies.
+  if (!channel.answered && channel.probe_composed_at != kNever &&
+      channel.output.size() > probe_bytes && channel.flights.back().bytes > wire::kMaxInlineBytes &&
+      now - clock_.since() >= kLongestDoubt) {
+    STILE_RARE("origin: a first probe goes alone");
+    channel.holds_back = true;
+    channel.lone_bytes = static_cast<std::uint8_t>(probe_bytes);
+    channel.lending = false;
+  }
   channel.composed_bytes = channel.written_bytes + channel.bytes_to_write();
   // What is left may be for another lane to take.
   if (invited && (stripe_.lend || streams_.carry() || !striper().are_even())) {
@@ -234,7 +256,8 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   }
 }
 
-void Origin::compose_hello(OriginChannel& channel) {
+void Origin::compose_hello(OriginChannel& channel, Instant now) {
+  clock_.handle_opening(now - channel.dialled_at, channel.own_wait, now);
   const OriginChannel* other = paths_.other(channel);
   wire::append_frame(channel.output, wire::FrameType::hello,
                      wire::Hello{.endpoint = id_,
@@ -283,7 +306,7 @@ Origin::Stripe Origin::plan_stripe(Range run) const {
 PathSet::Mask Origin::able_to_take(Sequence next) const {
   const PathSet::Mask able =
       paths_.carriers_that([&](const Path& each) { return may_leave(next, *each.current); });
-  if (next < unsent_) return paths_.least_lately_hedged(able, progress_at_);
+  if (next < unsent_) return paths_.least_lately_tried(able, progress_at_);
   const PathSet::Mask needed = able & ~striper().redundant(paths_[last_lane_]);
   return needed.any() ? needed : able;
 }
@@ -419,6 +442,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
       frame_at,
       wire::Header{.type = wire::FrameType::bundle,
                    .flush = flush,
+                   .one_lane = rationer_.keeps_to_one_lane(),
                    .count = static_cast<std::uint16_t>(flight.range.size()),
                    .body_bytes = static_cast<std::uint32_t>(frame_bytes - sizeof(wire::Header))});
   launch(channel, flight, payload_bytes);

@@ -43,7 +43,9 @@ struct Header {
   FrameType type{};
   /// In a bundle: acknowledge as soon as everything up to my end is applied.
   bool flush : 1 = false;
-  std::uint8_t unused : 7 = 0;
+  /// In a bundle: I keep to one lane for want of descriptors, so the others have not failed.
+  bool one_lane : 1 = false;
+  std::uint8_t unused : 6 = 0;
   /// Descriptors in a bundle, ranges in an ack.
   std::uint16_t count = 0;
   /// What follows, apart from a bundle's bulk payloads.
@@ -140,9 +142,11 @@ struct Ack {
   std::uint8_t answers_probe = 0;
   /// How many more threads it could give this origin. Below zero, it is short of cores.
   std::int8_t spare_threads = 0;
+  /// It is short of descriptors: the origin is to keep to one lane.
+  std::uint32_t crowded : 8 = 0;
   /// From `rejected` on, the first operation that may have changed memory: one more than how far
   /// on it is, or zero if there is none. Always zero before version 5.
-  std::uint32_t first_written = 0;
+  std::uint32_t first_written : 24 = 0;
   Room room{};
 };
 
