@@ -1,6 +1,7 @@
 // Between libfabric's tables of C functions and the classes behind them.
 #pragma once
 
+#include <pthread.h>
 #include <rdma/fabric.h>
 #include <rdma/fi_errno.h>
 
@@ -26,9 +27,15 @@ struct Unsupported {
 };
 inline constexpr Unsupported kUnsupported;
 
-/// No exception may reach C. Only a want of memory, or of a thread, raises one here.
+/// No exception may reach C. Only a want of memory, or of a thread, raises one here. Nor may the
+/// caller's thread be cancelled on the way, which would end the process.
 template <typename Body>
 auto guard(Body body) noexcept -> decltype(body()) {
+  const struct Uncancellable {
+    Uncancellable() { ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before); }
+    ~Uncancellable() { ::pthread_setcancelstate(before, nullptr); }
+    int before = PTHREAD_CANCEL_ENABLE;
+  } uncancellable;
   try {
     return body();
   } catch (const std::exception&) {

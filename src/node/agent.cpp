@@ -11,6 +11,7 @@
 #include "node/sweeper.hpp"
 #include "values/cores.hpp"
 #include "values/text.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile::node {
 namespace {
@@ -138,6 +139,7 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
 }
 
 Agent::~Agent() {
+  const values::Uncancellable uncancellable;
   context->stopping.request_stop();
   keeper_.reset();
   // Closing an endpoint may have to wait for a thread to finish a write.

@@ -8,6 +8,7 @@
 
 #include "lanes/socket.hpp"
 #include "node/threads/task.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace node {
@@ -57,6 +58,7 @@ void Completions::size_changed(bool was_empty) {
   if (was_empty == queue_.empty()) return;
   empty_.store(queue_.empty());
   if (!event_) return;
+  const values::Uncancellable uncancellable;
   eventfd_t value = 1;
   was_empty ? eventfd_write(event_.get(), value) : eventfd_read(event_.get(), &value);
 }

@@ -4,6 +4,8 @@
 #include <new>
 #include <utility>
 
+#include "values/uncancellable.hpp"
+
 namespace stile::node {
 namespace {
 
@@ -100,6 +102,7 @@ LaneWatch::LaneWatch(std::shared_ptr<node::LaneSubscription> subscription)
     : subscription_(std::move(subscription)) {}
 
 LaneWatch::Batch LaneWatch::wait(std::chrono::nanoseconds timeout) const {
+  const values::Uncancellable uncancellable;
   return subscription_.inherited() ? Batch() : subscription_->take(timeout);
 }
 

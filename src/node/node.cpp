@@ -7,6 +7,7 @@
 #include "node/agent.hpp"
 #include "node/outbound.hpp"
 #include "values/file.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace {
@@ -30,6 +31,7 @@ Status check_protection(const values::MemoryMap& map, Bytes memory, Rights right
 }  // namespace
 
 Result<Node> Node::start(const Config& config) {
+  const values::Uncancellable uncancellable;
   values::plug_standard_descriptors();
   auto agent = node::Agent::start(config);
   if (!agent) return tl::unexpected(agent.error());
@@ -47,6 +49,7 @@ const Address& Node::address() const {
 
 Result<Region> Node::register_region(std::span<std::byte> memory, Rights rights, Doorbell* doorbell,
                                      std::uint64_t first_offset) {
+  const values::Uncancellable uncancellable;
   if (agent_.inherited()) return Birth::refusal();
   if (memory.data() == nullptr || memory.empty()) {
     return fail(Errc::invalid_argument, "a region needs at least one byte of memory");

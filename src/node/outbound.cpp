@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "node/outbound_connection.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile::node {
 namespace {
@@ -20,6 +21,7 @@ using Lending = protocol::Origin::Lending;
 constexpr int kMostPagesPerTurn = 16;
 
 protocol::EndpointId random_id() {
+  const values::Uncancellable uncancellable;
   protocol::EndpointId id{};
   randombytes_buf(&id, sizeof id);
   return id;
@@ -336,6 +338,7 @@ bool Outbound::wind_up() {
 }
 
 void Outbound::close() noexcept {
+  const values::Uncancellable uncancellable;
   submissions_.close(Error(Errc::closed));
   for (;; std::this_thread::sleep_for(std::chrono::microseconds(10))) {
     try {

@@ -6,6 +6,8 @@
 #include <bit>
 #include <thread>
 
+#include "values/uncancellable.hpp"
+
 namespace stile::node {
 
 void Registration::announce_revocation() {
@@ -30,6 +32,7 @@ void Registration::unpin(bool signalled) {
 // A pin lasts for one non-blocking system call or until a sleeper has woken, never across a
 // wait for bytes.
 void Registration::await_unpinned() const {
+  const values::Uncancellable uncancellable;
   while (pins_ != 0) {
     std::this_thread::sleep_for(std::chrono::microseconds(10));
   }

@@ -12,6 +12,7 @@
 #include "operations/lane_lines.hpp"
 #include "stile/node.hpp"
 #include "values/signals_blocked.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace operations {
@@ -64,6 +65,7 @@ class LogWriter {
   LogWriter(const LogWriter&) = delete;
   LogWriter& operator=(const LogWriter&) = delete;
   ~LogWriter() {
+    const values::Uncancellable uncancellable;
     stop_by_ = std::chrono::steady_clock::now() + kLastLines;
     watch_.close();
     thread_.join();

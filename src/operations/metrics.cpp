@@ -9,6 +9,7 @@
 #include "operations/metric_families.hpp"
 #include "stile/node.hpp"
 #include "values/request_server.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace operations {
@@ -52,6 +53,7 @@ class Exporter {
 }  // namespace operations
 
 Result<MetricsServer> MetricsServer::start(const Node& node, std::string_view listen) {
+  const values::Uncancellable uncancellable;
   const bool port_alone = listen.find_first_not_of("0123456789") == std::string_view::npos;
   const auto address =
       SocketAddress::resolve(fmt::format("{}{}", port_alone ? "127.0.0.1:" : "", listen));

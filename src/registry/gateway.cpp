@@ -8,6 +8,7 @@
 
 #include "values/file.hpp"
 #include "values/text.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile::registry {
 namespace {
@@ -128,6 +129,7 @@ Gateway::Gateway(RegistryConfig config) : config_(std::move(config)) {
 
 Result<JsonValue> Gateway::post(std::string_view path, const JsonText& request,
                                 const Patience& patience) {
+  const values::Uncancellable uncancellable;
   Session session = take_session();
   const std::string& body = request.text();
   const std::size_t first = preferred_;
@@ -152,6 +154,11 @@ Result<JsonValue> Gateway::post(std::string_view path, const JsonText& request,
   return fail(Errc::system, "cannot use etcd: " + failures);
 }
 
+void Gateway::Cleanup::operator()(CURL* session) const {
+  const values::Uncancellable uncancellable;
+  curl_easy_cleanup(session);
+}
+
 Gateway::Session Gateway::take_session() {
   if (!pool_.inherited()) {
     if (const std::lock_guard lock(pool_->mutex); !pool_->idle.empty()) {
@@ -160,7 +167,7 @@ Gateway::Session Gateway::take_session() {
       return session;
     }
   }
-  Session session(curl_easy_init(), &curl_easy_cleanup);
+  Session session(curl_easy_init());
   CURL* const curl = session.get();
   if (curl == nullptr) throw std::bad_alloc();
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, &collect);

@@ -33,8 +33,11 @@ class Gateway {
   [[nodiscard]] std::chrono::milliseconds timeout() const { return config_.timeout; }
 
  private:
+  struct Cleanup {
+    void operator()(CURL* session) const;
+  };
   /// One request at a time, over connections that it keeps open.
-  using Session = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
+  using Session = std::unique_ptr<CURL, Cleanup>;
 
   struct Pool {
     std::mutex mutex;

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "values/signals_blocked.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace registry {
@@ -48,6 +49,7 @@ Status Keeper::status() const {
 }
 
 void Keeper::stop() {
+  const values::Uncancellable uncancellable;
   std::call_once(stopped_, [this] {
     stop_.request_stop();
     thread_.join();

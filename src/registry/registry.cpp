@@ -8,6 +8,7 @@
 #include "registry/keeper.hpp"
 #include "values/file.hpp"
 #include "values/text.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace {
@@ -40,6 +41,7 @@ Status check_word(std::string_view what, std::string_view word) {
 template <typename Try>
 auto keep_trying(const registry::Etcd& etcd, const std::stop_token& stop, nanoseconds timeout,
                  Try attempt) {
+  const values::Uncancellable uncancellable;
   using Clock = Patience::Clock;
   constexpr nanoseconds kAsGoodAsForever = std::chrono::years(50);
   const auto deadline = Clock::now() + std::clamp(timeout, 0ns, kAsGoodAsForever);
@@ -73,6 +75,7 @@ Result<Address> address_in(const Entry& entry) {
 }  // namespace
 
 Result<Registry> Registry::open(const RegistryConfig& config) {
+  const values::Uncancellable uncancellable;
   if (config.lease < kShortestLease || config.lease > kLongestLease) {
     return fail(Errc::invalid_argument, "a lease must last from two seconds to a day");
   }
@@ -97,6 +100,7 @@ Result<std::string> Registry::key_of(std::string_view name) const {
 
 Result<NameClaim> Registry::claim(Node& node, std::string_view name,
                                   NameClaim::OnChange on_change) const {
+  const values::Uncancellable uncancellable;
   if (node.agent_.inherited()) return Birth::refusal();
   const auto key = key_of(name);
   if (!key) return tl::unexpected(key.error());

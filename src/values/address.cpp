@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "values/text.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace {
@@ -99,6 +100,7 @@ Result<SocketAddress> SocketAddress::parse(std::string_view text) {
 }
 
 Result<SocketAddress> SocketAddress::resolve(std::string_view text) {
+  const values::Uncancellable uncancellable;
   const auto parts = split(text);
   if (!parts) return tl::unexpected(parts.error());
   // The resolver would read a mistyped "10.0.1" as 10.0.0.1.

@@ -7,6 +7,7 @@
 
 #include "stile/config.hpp"
 #include "values/file.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace {
@@ -17,6 +18,7 @@ constexpr std::size_t kMaxFileBytes = 256;
 }  // namespace
 
 ClusterKey ClusterKey::generate() {
+  const values::Uncancellable uncancellable;
   // It fails only if the system has no randomness, and a guessable key is worse than none.
   if (::sodium_init() < 0) std::abort();
   ClusterKey key;
@@ -25,6 +27,7 @@ ClusterKey ClusterKey::generate() {
 }
 
 Result<ClusterKey> ClusterKey::load(const std::filesystem::path& file) {
+  const values::Uncancellable uncancellable;
   auto text = values::read_small_file(file, kMaxFileBytes);
   if (!text) return tl::unexpected(text.error());
 
@@ -43,6 +46,7 @@ Result<ClusterKey> ClusterKey::load(const std::filesystem::path& file) {
 }
 
 Status ClusterKey::save(const std::filesystem::path& file) const {
+  const values::Uncancellable uncancellable;
   const values::File out(
       ::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!out) return values::cannot("create", file);

@@ -6,9 +6,12 @@
 
 #include <system_error>
 
+#include "values/uncancellable.hpp"
+
 namespace stile::values {
 
 void plug_standard_descriptors() {
+  const Uncancellable uncancellable;
   for (int standard = 0; standard <= STDERR_FILENO; ++standard) {
     if (::fcntl(standard, F_GETFD) >= 0) continue;
     const int plug = ::open("/dev/null", O_PATH | O_CLOEXEC);
@@ -18,6 +21,7 @@ void plug_standard_descriptors() {
 
 File::File(int descriptor) : descriptor_(descriptor) {
   if (descriptor < 0 || descriptor > STDERR_FILENO) return;
+  const Uncancellable uncancellable;
   descriptor_ = ::fcntl(descriptor, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
   const int error_number = errno;
   ::close(descriptor);
@@ -26,6 +30,7 @@ File::File(int descriptor) : descriptor_(descriptor) {
 
 File::~File() {
   if (!*this) return;
+  const Uncancellable uncancellable;
   std::optional<ForkHeldOff> hold;
   if (owner_) set_close_on_fork(hold.emplace(), descriptor_, false);
   ::close(descriptor_);
@@ -38,6 +43,7 @@ tl::unexpected<Error> cannot(std::string_view action, const std::filesystem::pat
 }
 
 Result<std::string> read_small_file(const std::filesystem::path& path, std::size_t max_bytes) {
+  const Uncancellable uncancellable;
   const File file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
   struct stat status {};
   if (!file || ::fstat(file.get(), &status) != 0) return cannot("open", path);

@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "values/signals_blocked.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile::values {
 namespace {
@@ -47,6 +48,7 @@ RequestServer::RequestServer(int listening, File stop, const Rules& rules, Answe
 }
 
 RequestServer::~RequestServer() {
+  const Uncancellable uncancellable;
   ::eventfd_write(stop_.get(), 1);
   thread_.join();
 }

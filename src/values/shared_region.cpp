@@ -13,6 +13,7 @@
 #include <optional>
 
 #include "values/file.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace {
@@ -188,6 +189,7 @@ struct SharedRegion::Mapping {
 
 Result<SharedRegion> SharedRegion::create(const std::filesystem::path& path,
                                           std::uint64_t size_bytes) {
+  const values::Uncancellable uncancellable;
   if (size_bytes == 0 || size_bytes > kMaxSizeBytes) {
     return fail(Errc::invalid_argument,
                 fmt::format("a shared region must have 1 to {} bytes", kMaxSizeBytes));
@@ -220,6 +222,7 @@ Result<SharedRegion> SharedRegion::create(const std::filesystem::path& path,
 }
 
 Result<SharedRegion> SharedRegion::open(const std::filesystem::path& path) {
+  const values::Uncancellable uncancellable;
   values::plug_standard_descriptors();
   auto mapping = std::make_unique<Mapping>();
   mapping->path = path;

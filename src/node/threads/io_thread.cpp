@@ -20,6 +20,7 @@
 #include "values/check.hpp"
 #include "values/signals_blocked.hpp"
 #include "values/spin.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile::node {
 namespace {
@@ -92,6 +93,7 @@ void IoThread::deliver(Task& task, Signals* signals) {
 }
 
 void IoThread::signal() const {
+  const values::Uncancellable uncancellable;
   eventfd_write(bell_.get(), 1);
 }
 
