@@ -3,14 +3,18 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <bit>
 #include <cstdint>
+#include <mutex>
 #include <thread>
 
 #include "stile/process_local.hpp"
 #include "values/check.hpp"
+#include "values/time.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace {
@@ -22,29 +26,54 @@ std::atomic<unsigned> forks{0};
 // a readers' and writers' lock, but pthread's cannot be released by the child.
 std::atomic<unsigned> forking{0};
 std::atomic<unsigned> holds{0};
+/// Holds that a fork has kept waiting. They go ahead of the next one.
+std::atomic<unsigned> waiting{0};
+
+// A fork also has the allocator's locks and the address space's, and leaves every page to be
+// faulted in again. So forks that come back to back leave a node part of the time, however short
+// of fair those locks are.
+constexpr int kForkTimePerPause = 4;
+constexpr Duration kLongestPause = std::chrono::milliseconds(100);
+std::mutex one_at_a_time;  // From before a fork to after it. It guards these two.
+Instant fork_began;
+Instant pause_ends;
 
 // A bit for each descriptor that Linux allows by default. Marking one needs no memory, and so
 // cannot fail. A child keeps any beyond these.
 constexpr unsigned kWordBits = 64;
 std::array<std::atomic<std::uint64_t>, (1U << 20U) / kWordBits> marks{};
+std::atomic<unsigned> marked{0};
 
 void await_zero(const std::atomic<unsigned>& count) {
+  const values::Uncancellable uncancellable;
   while (count != 0) std::this_thread::sleep_for(std::chrono::microseconds(10));
 }
 
 void before_fork() {
-  ++forking;
+  const values::Uncancellable uncancellable;
+  one_at_a_time.lock();
+  if (marked != 0) std::this_thread::sleep_until(pause_ends);
+  await_zero(waiting);
+  forking = 1;
   await_zero(holds);
+  fork_began = std::chrono::steady_clock::now();
 }
 
 void in_parent() {
-  --forking;
+  const Instant now = std::chrono::steady_clock::now();
+  pause_ends = now + std::min((now - fork_began) / kForkTimePerPause, kLongestPause);
+  forking = 0;
+  one_at_a_time.unlock();
 }
 
 void in_child() {
+  const values::Uncancellable uncancellable;
   ++forks;
   forking = 0;
   holds = 0;
+  waiting = 0;
+  marked = 0;
+  one_at_a_time.unlock();
   for (unsigned word = 0; word < marks.size(); ++word) {
     while (const std::uint64_t bits = marks[word]) {
       ::close(static_cast<int>(word * kWordBits) + std::countr_zero(bits));
@@ -74,10 +103,14 @@ tl::unexpected<Error> Birth::refusal() {
 namespace values {
 
 ForkHeldOff::ForkHeldOff() {
-  for (++holds; forking != 0; ++holds) {
+  ++holds;
+  if (forking == 0) return;
+  ++waiting;
+  for (; forking != 0; ++holds) {
     --holds;
     await_zero(forking);
   }
+  --waiting;
 }
 
 ForkHeldOff::~ForkHeldOff() {
@@ -89,6 +122,7 @@ void set_close_on_fork(const ForkHeldOff& /*hold*/, int descriptor, bool close) 
   if (number / kWordBits >= marks.size()) return;
   const std::uint64_t bit = std::uint64_t{1} << number % kWordBits;
   close ? marks[number / kWordBits] |= bit : marks[number / kWordBits] &= ~bit;
+  close ? ++marked : --marked;
 }
 
 }  // namespace values

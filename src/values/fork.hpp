@@ -5,7 +5,8 @@
 namespace stile::values {
 
 /// No fork() happens while one lives, so that a child's descriptors agree with the marks below.
-/// It is for the length of a system call, and a thread may have only one.
+/// It is for the length of a system call, and a thread may have only one. It waits for the
+/// fork that is under way, and not for those that follow.
 class ForkHeldOff {
  public:
   ForkHeldOff();

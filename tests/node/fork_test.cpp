@@ -1,6 +1,9 @@
 // A forked child has a copy of every object, and must do its parent no harm with them.
+#include "values/fork.hpp"
+
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <future>
 
 #include "stile/control.hpp"
@@ -178,6 +181,32 @@ TEST_F(Fork, AChildThatLivesOnHoldsNoConnectionOpen) {
   // What is left is the test's own line to the target.
   EXPECT_TRUE(ForkedChild::at_rest([&] { EXPECT_LE(sockets(), before + 1); }).succeeds());
   EXPECT_EQ(pair.flush(), Errc::ok);
+}
+
+// An I/O thread needs such a hold to accept, dial or hang up, and serves nobody while it waits.
+TEST(ForksBackToBack, LetWhoeverWaitsOpenOrCloseADescriptorInBetween) {
+  constexpr int kForkers = 4;
+  const std::vector<std::byte> slow_to_fork = pattern(32 * kMiB, 1);
+  std::atomic<int> forks = 0;
+  std::vector<int> waited_for;
+  {
+    std::array<std::jthread, kForkers> forkers;
+    for (std::jthread& forker : forkers) {
+      forker = std::jthread([&](const std::stop_token& stop) {
+        std::deque<ForkedChild> children;
+        for (; !stop.stop_requested() && forks < 1000; ++forks) children.emplace_back([] {});
+      });
+    }
+    while (waited_for.size() < 11) {
+      const int seen = forks;
+      await("the forks go on", [&] { return forks > seen + kForkers || forks >= 1000; });
+      const int before = forks;
+      const values::ForkHeldOff hold;
+      waited_for.push_back(before < 1000 ? forks - before : before);
+    }
+  }
+  std::ranges::sort(waited_for);
+  EXPECT_LE(waited_for[waited_for.size() / 2], kForkers);
 }
 
 }  // namespace
