@@ -19,6 +19,9 @@ using Lending = protocol::Origin::Lending;
 
 /// On a busy node each turn is a long wait, so a flood must not need many.
 constexpr int kMostPagesPerTurn = 16;
+/// A failure walks all that the origin has, and growing its queue copies it. So the rest of a long
+/// batch stays in its pages.
+constexpr std::uint64_t kWindowsTakenIn = 2;
 
 protocol::EndpointId random_id() {
   const values::Uncancellable uncancellable;
@@ -122,9 +125,13 @@ bool Outbound::start_lanes() noexcept {
 // True if more is waiting, which the endpoint's task will come back for.
 bool Outbound::ingest(Instant now) {
   const bool resumed = !commands_.empty();
+  // A reset cancels all that is ahead of it, and must not wait for that to be sent.
+  if (is_full() && submissions_.resets() != resets_) origin_.cancel();
+  held_back_ = is_full();
+  if (held_back_) return false;
   bool more = !resumed && submissions_.take(commands_);
   if (more) wake();
-  while (taken_ < commands_.size() && take(commands_[taken_])) ++taken_;
+  for (; taken_ < commands_.size() && take(commands_[taken_]); ++taken_) ++taken_ever_;
   const bool issued = taken_ > 0;
   if (taken_ == commands_.size()) {
     commands_.clear();
@@ -143,6 +150,11 @@ bool Outbound::ingest(Instant now) {
   attending_ = origin_.has_backlog();
   if (attending_) submissions_.attend();
   return more;
+}
+
+bool Outbound::is_full() const {
+  return commands_.empty() && !origin_.failure() &&
+         taken_ever_ - origin_.retired() >= kWindowsTakenIn * context_->tuning.window_operations;
 }
 
 // False if it has to wait. If this throws, the command is taken again once the origin
@@ -220,6 +232,7 @@ Outbound::Access::~Access() {
   // No lane or timer is left to collect what is accepted before the error sticks.
   const bool resumable = !outbound_.commands_.empty() && origin.idle();
   if (resumable || (outbound_.attending_ && origin.failure())) outbound_.wake(&signals);
+  if (outbound_.held_back_ && !outbound_.is_full()) outbound_.wake(&signals);
   outbound_.publish_outcomes();
   // The caller's doorbell is only sure to exist until close() has returned.
   const bool completed = std::exchange(outbound_.completed_, false);
@@ -328,13 +341,18 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
   return Error(failure.code);
 }
 
-// False while a thread is using one of the caller's buffers.
+// False while a thread is using one of the caller's buffers, and between the parts of a backlog:
+// I/O threads that are waiting for the lock serve nobody else.
 bool Outbound::wind_up() {
   const Access origin(*this);
   if (!std::exchange(closed_, true)) wake();
-  while (ingest(clock_now())) continue;
-  origin->cancel();
-  return origin->idle() && commands_.empty() && announcing_.load(std::memory_order_acquire) == 0;
+  bool more = true;
+  for (int pages = 0; more && pages < kMostPagesPerTurn; ++pages) {
+    more = ingest(clock_now()) || held_back_;
+    origin->cancel();
+  }
+  return !more && origin->idle() && commands_.empty() &&
+         announcing_.load(std::memory_order_acquire) == 0;
 }
 
 void Outbound::close() noexcept {

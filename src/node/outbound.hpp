@@ -112,6 +112,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
 
   // With the lock held.
   bool ingest(Instant now);
+  [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool take(Command& command);
   void refuse(const Command& command);
   void keep_time(Instant now);
@@ -134,9 +135,11 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   // then those from `taken_` on have yet to be given to it.
   std::vector<Command> commands_;
   std::size_t taken_ = 0;
+  std::uint64_t taken_ever_ = 0;
   Partners partners_;
   OutboundHealth health_;
   bool attending_ = false;  // Lanes look at the submissions, and nobody is woken for them.
+  bool held_back_ = false;  // The origin was full, and nobody is woken for submissions either.
   bool failure_published_ = false;
   bool completed_ = false;  // Since the lock was taken.
   bool closed_ = false;

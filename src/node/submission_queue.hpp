@@ -70,6 +70,12 @@ class SubmissionQueue {
 
   void set_retired(std::uint64_t total) { retired_.store(total, std::memory_order_relaxed); }
 
+  /// How many have been accepted, ever.
+  [[nodiscard]] std::uint64_t resets() const {
+    const std::lock_guard lock(mutex_);
+    return resets_;
+  }
+
   /// Makes the error stick, unless the caller has reset the endpoint since.
   void set_error(const Error& error, std::uint64_t resets_seen) {
     const std::lock_guard lock(mutex_);
@@ -169,7 +175,8 @@ class SubmissionQueue {
       first.fence_first = true;
     }
     if (attended_ && first.kind == Command::Kind::request) return false;
-    return !std::exchange(announced_, true);
+    // A reader that has all that it can hold leaves the rest, but not a reset.
+    return !std::exchange(announced_, true) || first.kind == Command::Kind::reset;
   }
 
   const std::size_t depth_;

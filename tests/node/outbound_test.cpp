@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/heap.hpp"
+
 namespace stile::node {
 namespace {
 
@@ -41,6 +43,59 @@ TEST_F(AFailedFlood, IsUrgentUntilAllOfItHasItsOutcome) {
   ASSERT_LT(endpoint_->counters().operations, kAdds);
   while (endpoint_->submissions().size() > 0) endpoint_->run(0);
   EXPECT_EQ(endpoint_->run(0).line, std::nullopt);
+}
+
+/// Its peer never answers, since no thread dials it.
+class AVeryLongBatch : public testing::Test {
+ protected:
+  static constexpr std::size_t kAdds = 600'000;
+
+  void SetUp() override {
+    context_->queue_depth = 1;
+    endpoint_ = std::make_shared<Outbound>(context_, PeerLanes(*Address::parse("127.0.0.1:1")),
+                                           std::vector{false}, completions_);
+    context_->scheduler.adopt(endpoint_);
+    ASSERT_TRUE(endpoint_->submit(Command::Kind::request, true, kAdds, [](std::size_t at) {
+      return protocol::Request{.opcode = protocol::wire::Opcode::atomic,
+                               .tagged = at + 1 == kAdds,
+                               .batch_continues = at + 1 < kAdds,
+                               .length = 8};
+    }));
+  }
+  void TearDown() override { context_->scheduler.stop(); }
+
+  [[nodiscard]] std::optional<Errc> outcome() const {
+    Completion completion;
+    return completions_->poll({&completion, 1}) == 1 ? std::optional(completion.code)
+                                                     : std::nullopt;
+  }
+
+  std::shared_ptr<Context> context_ = std::make_shared<Context>();
+  std::shared_ptr<Completions> completions_ = std::make_shared<Completions>(nullptr);
+  std::shared_ptr<Outbound> endpoint_;
+};
+
+// A failure walks all that the origin has, and growing its queue copies it, under the lock.
+TEST_F(AVeryLongBatch, IsGivenToTheOriginOnlyTwoWindowsAhead) {
+  for (int turn = 0; turn < 600; ++turn) endpoint_->run(0);
+  EXPECT_GE(endpoint_->submissions().size(), kAdds - 2 * context_->tuning.window_operations);
+}
+
+TEST_F(AVeryLongBatch, DoesNotKeepAResetWaiting) {
+  for (int turn = 0; turn < 600; ++turn) endpoint_->run(0);
+  ASSERT_TRUE(endpoint_->submit(Command::Kind::reset, false, 1,
+                                [](std::size_t) { return protocol::Request{}; }));
+  for (int turn = 0; turn < 600; ++turn) endpoint_->run(0);
+  EXPECT_EQ(outcome(), Errc::cancelled);
+  EXPECT_FALSE(endpoint_->submissions().error());
+}
+
+TEST_F(AVeryLongBatch, IsCancelledByCloseWithoutBeingQueuedFirst) {
+  const std::int64_t before = test::heap_bytes();
+  endpoint_->close();
+  EXPECT_EQ(outcome(), Errc::cancelled);
+  EXPECT_EQ(endpoint_->counters().operations, kAdds);
+  EXPECT_LT(test::heap_bytes() - before, -std::int64_t{kAdds * sizeof(Command) / 2});
 }
 
 }  // namespace
