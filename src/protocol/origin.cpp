@@ -168,6 +168,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
 }
 
 void Origin::tend_lanes(Instant now) {
+  ++questions_;  // Heartbeats come by the clock, while work waits.
   if (now - progress_at_ >= kTcpRecovery) {
     STILE_RARE_IF(streams_.carry(), "streams: the work stands still");
     streams_.close_all();

@@ -197,6 +197,7 @@ class Origin {
   void launch(OriginChannel& channel, const Flight& flight, std::size_t payload_bytes);
 
   // origin_receive.cpp: what the target says. False means a malformed frame.
+  [[nodiscard]] bool is_called_for(OriginChannel& channel) const;
   void take_frames(OriginChannel& channel, Instant now);
   [[nodiscard]] bool handle_frame(OriginChannel& channel, const wire::Frame& frame, Instant now);
   [[nodiscard]] bool handle_welcome(OriginChannel& channel, Bytes body, Instant now);
@@ -234,6 +235,7 @@ class Origin {
   // Sending.
   Sequence unsent_ = Sequence::first;  // Nothing from here on has ever left.
   std::uint64_t unsent_bytes_ = 0;
+  std::uint64_t questions_ = 0;      // Hellos, probes, copies of operations and ticks, ever.
   std::size_t unflushed_bytes_ = 0;  // Sent since we last asked for an acknowledgement.
   wire::Room room_;                  // As the target last had it.
   Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.

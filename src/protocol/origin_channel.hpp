@@ -111,10 +111,14 @@ struct OriginChannel {
   /// While a write or a copy is under way, the oldest operation whose buffer it uses.
   Sequence in_use = Sequence::none;
   ByteQueue input;
-  std::vector<Copy> copies;      ///< Under way, from replies in `input`.
-  std::uint32_t read_bytes = 0;  ///< How much the last read asked for.
-  bool lending = false;          ///< The driver need not copy the payloads, the last of the slices.
-  bool reissuing = false;        ///< They have been sent before.
+  std::vector<Copy> copies;       ///< Under way, from replies in `input`.
+  std::uint32_t read_bytes = 0;   ///< How much the last read asked for.
+  std::uint8_t reports_read = 0;  ///< In that read, and not asked for.
+  /// How many more the target may send. It starts with some for what was asked before the hello.
+  std::uint64_t frames_due = 256;
+  std::uint64_t questions_seen = 0;
+  bool lending = false;    ///< The driver need not copy the payloads, the last of the slices.
+  bool reissuing = false;  ///< They have been sent before.
 
   bool wakeup_queued = false;
 

@@ -15,6 +15,12 @@ using Standing = OriginChannel::Standing;
 // Acknowledgements are small. The buffer grows only while reads fill it.
 constexpr std::uint32_t kSmallestRead = 256;
 constexpr std::uint32_t kLargestRead = 256 << 10;
+/// A report is dear to judge by, and one that was not asked for can be done without.
+constexpr std::uint8_t kReportsPerRead = 8;
+/// An operation or a probe may be answered by a reply, results and an acknowledgement. One is
+/// spare.
+constexpr std::uint64_t kFramesPerQuestion = 4;
+constexpr std::uint64_t kMostFramesDue = kFramesPerQuestion * wire::kWindowOperations;
 
 }  // namespace
 
@@ -47,6 +53,7 @@ void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
   if (count == channel.read_bytes)
     channel.read_bytes = std::min(4 * channel.read_bytes, kLargestRead);
   channel.input.commit(count);
+  channel.reports_read = 0;
   const bool replies =
       channel.reply_bytes > 0 ||
       wire::peek_frame(channel.input.bytes()).header.type == wire::FrameType::reply;
@@ -77,6 +84,16 @@ void Origin::end_copy(OriginChannel& channel, Instant now) {
   take_frames(channel, now);
 }
 
+// A target speaks only of what it is sent, though by any lane. One that could go on regardless
+// would keep the node's threads from its other peers.
+bool Origin::is_called_for(OriginChannel& channel) const {
+  const std::uint64_t asked = questions_ - std::exchange(channel.questions_seen, questions_);
+  channel.frames_due = std::min(channel.frames_due + kFramesPerQuestion * asked, kMostFramesDue);
+  if (channel.frames_due == 0) return false;
+  --channel.frames_due;
+  return true;
+}
+
 void Origin::take_frames(OriginChannel& channel, Instant now) {
   while (!channel.is_closed()) {
     const wire::Frame frame = wire::peek_frame(channel.input.bytes());
@@ -103,6 +120,7 @@ bool Origin::handle_frame(OriginChannel& channel, const wire::Frame& frame, Inst
            frame.header.type == wire::FrameType::welcome &&
            handle_welcome(channel, frame.body, now);
   }
+  if (!is_called_for(channel)) return false;
   switch (frame.header.type) {
     case wire::FrameType::ack:
       return handle_ack(channel, frame, now);
@@ -172,6 +190,10 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
     queue_.mark_begun(written);
   }
   if (ack.lanes == 0) return true;
+  if (ack.answers_probe == 0) {
+    if (channel.reports_read == kReportsPerRead) return true;
+    ++channel.reports_read;
+  }
 
   // Lanes are judged only on what is still unacknowledged after this.
   settle(now);

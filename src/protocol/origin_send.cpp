@@ -223,6 +223,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   if (channel.owes_probe()) {
     channel.probe_composed_at = now;
     wire::append_frame(channel.output, wire::FrameType::probe, wire::Probe{queue_.floor()});
+    ++questions_;
     ++counters_.control_frames;
   }
   const bool invited = channel.invited;
@@ -246,6 +247,7 @@ void Origin::compose_hello(OriginChannel& channel) {
                                  .keep = other != nullptr ? other->generation : Generation::none,
                                  .lane = channel.lane,
                                  .stream = channel.stream});
+  channel.questions_seen = questions_++;
   channel.state = OriginChannel::State::greeting;
   ++counters_.control_frames;
 }
@@ -457,6 +459,7 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence, bool op
 
 void Origin::launch(OriginChannel& channel, const Flight& flight, std::size_t payload_bytes) {
   channel.flights.push(flight);
+  questions_ += flight.range.size();
   channel.flight_bytes += flight.bytes;
   channel.reply_bytes += flight.reply_bytes;
   paths_[channel.lane].sent_bytes += payload_bytes;

@@ -169,6 +169,29 @@ TEST_F(OriginAck, ACurrentOneCompletesWhatIsBelowItsFloorWhicheverLaneBringsIt) 
   EXPECT_THAT(succeeded(), ElementsAre(1, 2));
 }
 
+TEST_F(OriginAck, AFloodThatNothingAskedForEndsItsConnectionWhateverItsFrames) {
+  unsigned on_lane = 0;
+  for (const Buffer& frame :
+       {forge::ack(1_s), forge::frame(FrameType::results, {}), forge::reply(1_s, {})}) {
+    const OriginEnd& end = lane(on_lane);
+    for (int count = 0; count < 1000 && !end.is_closed(); ++count) tell(lane(on_lane), frame);
+    EXPECT_TRUE(end.is_closed()) << on_lane;
+    ++on_lane;
+  }
+  EXPECT_THAT(outcomes(), IsEmpty());
+}
+
+TEST_F(OriginAck, OneForEveryOperationMayComeAtOnceByALaneThatCarriedNone) {
+  Buffer acks;
+  for (std::uint64_t tag = 4; tag < 5000; ++tag) {
+    add(tag);
+    send();
+    acks = std::move(acks) + forge::ack(Sequence{tag});
+  }
+  tell(0, forge::ack(5000_s));
+  EXPECT_FALSE(refuses(acks));
+}
+
 TEST_F(OriginAck, ADuplicateOrAnOldOneChangesNothing) {
   EXPECT_FALSE(refuses(forge::ack(3_s) + forge::ack(3_s) + forge::ack(2_s)));
   EXPECT_THAT(succeeded(), ElementsAre(1, 2));
