@@ -23,6 +23,7 @@ Task::Next Connection::run(std::uint32_t events) {
               .move = turn.move,
               .in_step = turn.in_step,
               .in_handshake = turn.in_handshake,
+              .batch = turn.bytes >= kBatchBytes,
               .bulk_bytes = turn.bulk_bytes};
     if (turn.again) return next;
     const lanes::Interest interest = link_->interest(turn.interest);

@@ -23,10 +23,14 @@ class Connection : public Task {
   /// A copy that takes about as long as waking a thread. It is bulk work, and ends the run.
   static constexpr std::size_t kLongCopyBytes = 96 << 10;
 
+  /// About 256 small operations.
+  static constexpr std::size_t kBatchBytes = 8 << 10;
+
   struct Turn {
     bool over = false;   ///< Nothing more is wanted of the link.
     bool again = false;  ///< It stopped only to be fair.
     bool moved_bytes = false;
+    std::size_t bytes = 0;  ///< Read and written.
     lanes::Interest interest{};
     // As in Task::Next.
     Move move = Move::stay;

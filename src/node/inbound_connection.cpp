@@ -144,6 +144,7 @@ InboundConnection::Step InboundConnection::read(Turn& turn) {
   if (slices.empty()) return Step::unwanted;
   const std::size_t wanted = total_size(slices);
   const std::size_t count = link_->read(slices);
+  turn.bytes += count;
   if (wanted >= kLongCopyBytes) turn.bulk_bytes += count;
   const Instant now = clock_now();
 
@@ -194,6 +195,7 @@ bool InboundConnection::write(Turn& turn) {
   blocked_ = false;
   if (from.empty()) return true;
   const std::size_t count = link_->write({&from, 1});
+  turn.bytes += count;
   blocked_ = count < from.size();
   access()->end_write(*channel_, count);
   return true;

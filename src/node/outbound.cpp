@@ -22,6 +22,7 @@ constexpr int kMostPagesPerTurn = 16;
 /// A failure walks all that the origin has, and growing its queue copies it. So the rest of a long
 /// batch stays in its pages.
 constexpr std::uint64_t kWindowsTakenIn = 2;
+constexpr std::uint64_t kBatchCommands = 256;
 
 protocol::EndpointId random_id() {
   const values::Uncancellable uncancellable;
@@ -74,11 +75,14 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
 
 Task::Next Outbound::run(std::uint32_t /*events*/) {
   Instant until = kNever;
+  std::uint64_t taken = 0;
   for (int pages = 1;; ++pages) {
     const Access origin(*this);
     if (closed_) return {.finished = true};
     const Instant now = clock_now();
+    const std::uint64_t before = taken_ever_;
     const bool more = ingest(now);
+    taken += taken_ever_ - before;
     until = std::min(until, now + kLongTurn);
     // A failure's deadline is not met until the last of what it cancels has been told.
     const bool untold = more && origin->failure();
@@ -86,10 +90,12 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
 
     keep_time(now);
     set_overdue(origin->is_overdue(now));
-    if (untold || origin->is_in_doubt(now)) return {.line = Line::urgent, .at = timer_};
-    if (attending_) return {.line = Line::bulk, .at = timer_};
+    const bool batch = taken >= kBatchCommands;
+    if (untold || origin->is_in_doubt(now))
+      return {.batch = batch, .line = Line::urgent, .at = timer_};
+    if (attending_) return {.batch = batch, .line = Line::bulk, .at = timer_};
     // Small work keeps to one lane, and on that lane's thread it needs one wakeup and not two.
-    return {.join = last_woken_, .at = timer_};
+    return {.batch = batch, .join = last_woken_, .at = timer_};
   }
 }
 

@@ -169,6 +169,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
   const lanes::Handling handling{.lendable = channel_.lending ? channel_.payloads.size() : 0,
                                  .snapshot = channel_.reissuing};
   const std::size_t count = link_->write(slices, handling);
+  turn.bytes += count;
   if (offered >= kLongCopyBytes) turn.bulk_bytes += count;
   blocked_ = count < offered;
   const Instant now = clock_now();
@@ -188,6 +189,7 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn) {
     pulling = channel_.reply_bytes >= kLongCopyBytes;
   }
   const std::size_t count = link_->read({&into, 1});
+  turn.bytes += count;
   if (pulling) turn.bulk_bytes += count;
   const Instant now = clock_now();
   {

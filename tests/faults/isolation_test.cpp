@@ -1,4 +1,7 @@
 // One peer's trouble is not another's.
+#include <algorithm>
+#include <atomic>
+
 #include "support/handoffs.hpp"
 #include "support/pair.hpp"
 
@@ -91,6 +94,41 @@ TEST_F(TargetIsolation, AnOriginStuckInMidFrameDoesNotDelayAnotherOrigin) {
   EXPECT_TRUE(nothing_completed());
   origin.clear_faults();
   EXPECT_EQ(next().code, Errc::ok);
+}
+
+TEST(IsolationTimed, ALoneAddDoesNotWaitItsTurnAmongEndpointsThatSendBatchesOfSmallPuts) {
+  constexpr std::size_t kCrowd = 200;
+  const PeerProcess busy;
+  const PeerProcess quiet;
+  const std::vector<std::byte> bytes = pattern(16, 1);
+  const std::vector<Put> batch(4096, Put{bytes, busy.at(kSlot)});
+  Node origin = must(Node::start({.io_threads = 1}));
+  const CompletionQueue batches;
+  std::vector<Endpoint> crowd;
+  for (std::size_t at = 0; at < kCrowd; ++at) {
+    crowd.push_back(origin.connect(busy.address(), batches));
+    for (int depth = 0; depth < 2; ++depth) must(crowd.back().put(batch, Tag{at}));
+  }
+  std::atomic<std::size_t> done = 0;
+  const std::jthread feeder([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++done) {
+      const std::uint64_t at = next_completion(batches).tag;
+      EXPECT_TRUE(crowd.at(at).put(batch, Tag{at}));
+    }
+  });
+
+  Endpoint light = origin.connect(quiet.address());
+  std::vector<std::size_t> overtaken_by;
+  while (overtaken_by.size() < 21) {
+    const std::size_t seen = std::max(done.load(), 4 * kCrowd);
+    await("the crowd goes on", [&] { return done > seen + kCrowd / 4; });
+    const std::size_t before = done;
+    must(light.add(quiet.at(kCounter), 1, Tag{}));
+    ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
+    overtaken_by.push_back(done - before);
+  }
+  std::ranges::sort(overtaken_by);
+  EXPECT_LT(overtaken_by[overtaken_by.size() / 2], kCrowd / 4);
 }
 
 }  // namespace

@@ -65,6 +65,25 @@ TEST(ReadyQueue, LightSmallWorkPassesABacklog) {
   }
 }
 
+TEST(ReadyQueue, LightSmallWorkPassesBatchesAndLeavesThemHalfTheTime) {
+  std::deque<Work> batches(400, Work(small));
+  Work light(small);
+  ReadyQueue queue;
+  for (Work& batch : batches) {
+    batch.note_run(true);
+    queue.push(batch, small);
+  }
+  queue.push(light, small);
+  int light_runs = 0;
+  for (int run = 0; run < 1100; ++run) {
+    Queued& next = queue.pop();
+    light_runs += &next == &light ? 1 : 0;
+    queue.charge(small, &next == &light ? 20us : 200us);
+    queue.push(next, small);
+  }
+  EXPECT_NEAR(light_runs, 1000, 10);
+}
+
 TEST(ReadyQueue, TimeThatOneClassHadToItselfIsNotHeldAgainstItForLong) {
   Lines queue;
   queue.charge(small, 1h);

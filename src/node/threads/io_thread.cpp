@@ -173,6 +173,7 @@ void IoThread::run(Task& task) {
   if (--task.runs_in_line_ == 0) task.join(Line::small);
   if (next.line) task.join(*next.line);
   task.in_handshake_ = next.in_handshake;
+  task.note_run(next.batch);
   if (task.has_lane()) in_bulk_ = task.line_ == Line::bulk;
   if (next.finished) return finish(task);
   if (next.in_step) in_step_until_ = worked_at_ + kAwaitStep;

@@ -7,6 +7,9 @@
 //
 // A few tasks are served at once, but a crowd must not outvote the blocks. So the
 // shares of urgent and small work shrink as they lengthen.
+//
+// Small work is not all alike: a run may be of one operation or of thousands. So tasks that have
+// lately had batches wait apart, and the two kinds halve that line's share.
 #pragma once
 
 #include <algorithm>
@@ -39,25 +42,35 @@ class Queued : public boost::intrusive::slist_base_hook<> {
   [[nodiscard]] bool is_queued() const { return is_linked(); }
   /// It has copied so much.
   void spend(std::size_t bytes) { spent_bytes_ += static_cast<std::uint32_t>(bytes); }
+  /// It has had a run, of hundreds of small operations or not.
+  void note_run(bool batch) {
+    runs_as_batch_ = batch ? kRunsCountedAsBatch : runs_as_batch_ - (runs_as_batch_ > 0 ? 1 : 0);
+  }
 
  private:
   friend class ReadyQueue;
 
+  /// The short runs between its long ones, for acknowledgements and timers, are part of that work.
+  static constexpr std::uint32_t kRunsCountedAsBatch = 32;
+
   std::uint32_t spent_bytes_ = 0;  // Beyond the turns that it has had.
+  std::uint32_t runs_as_batch_ = 0;
 };
 
 class ReadyQueue {
  public:
   [[nodiscard]] bool empty() const { return size() == 0; }
   [[nodiscard]] std::size_t size() const {
-    return lines_[0].size() + lines_[1].size() + lines_[2].size() + lines_[3].size();
+    return lines_[0].size() + lines_[1].size() + lines_[2].size() + lines_[3].size() +
+           batches_.size();
   }
   void clear() {
     for (auto& line : lines_) line.clear();
+    batches_.clear();
   }
 
-  void push(Queued& item, Line line) { items(line).push_back(item); }
-  void push_first(Queued& item, Line line) { items(line).push_front(item); }
+  void push(Queued& item, Line line) { place(item, line).push_back(item); }
+  void push_first(Queued& item, Line line) { place(item, line).push_front(item); }
   /// For one that has just run, and has more to do. If it is copying, it keeps its place to the end
   /// of its turn. The other lines may still come first.
   void push_again(Queued& item, Line line, std::size_t bulk_bytes) {
@@ -67,7 +80,9 @@ class ReadyQueue {
 
   Queued& pop() {
     const Line line = next_line();
-    for (Items& waiting = items(line);;) {
+    in_batch_ = line == Line::small && !batches_.empty() &&
+                (items(line).empty() || light_.owed < Duration::zero());
+    for (Items& waiting = in_batch_ ? batches_ : items(line);;) {
       Queued& item = waiting.front();
       waiting.pop_front();
       if (line != Line::bulk || item.spent_bytes_ < kTurnBytes) return item;
@@ -84,6 +99,7 @@ class ReadyQueue {
     overdue_.add(line == Line::overdue ? -time : time * kOverdueTimesTheRest);
     if (line == Line::overdue) return;
     small_.add(line == Line::small ? -time : time / odds(Line::small, kSmallOdds));
+    if (line == Line::small) light_.add(in_batch_ ? time : -time);
   }
 
  private:
@@ -115,20 +131,26 @@ class ReadyQueue {
   };
 
   Items& items(Line line) { return lines_[static_cast<std::size_t>(line)]; }
+  Items& place(const Queued& item, Line line) {
+    return line == Line::small && item.runs_as_batch_ > 0 ? batches_ : items(line);
+  }
+  std::size_t length(Line line) {
+    return items(line).size() + (line == Line::small ? batches_.size() : 0);
+  }
   int odds(Line line, const Odds& range) {
     return static_cast<int>(
-        std::clamp(items(line).size() / range.tasks_per_step, range.least, range.most));
+        std::clamp(length(line) / range.tasks_per_step, range.least, range.most));
   }
   /// The first that is owed time, or else the last that has anything to do.
   Line next_line() {
     const auto is_owed = [&](Line line, const Credit& credit) {
-      return !items(line).empty() && credit.owed >= Duration::zero();
+      return length(line) > 0 && credit.owed >= Duration::zero();
     };
     if (is_owed(Line::urgent, urgent_)) return Line::urgent;
     if (is_owed(Line::overdue, overdue_)) return Line::overdue;
     if (is_owed(Line::small, small_)) return Line::small;
     for (const Line line : {Line::bulk, Line::small, Line::overdue}) {
-      if (!items(line).empty()) return line;
+      if (length(line) > 0) return line;
     }
     return Line::urgent;
   }
@@ -137,6 +159,9 @@ class ReadyQueue {
   Credit urgent_;
   Credit overdue_;
   Credit small_;
+  Items batches_;          // The rest of the small line.
+  Credit light_;           // What those owe to it.
+  bool in_batch_ = false;  // The last to be popped was one of them.
 };
 
 }  // namespace stile::node

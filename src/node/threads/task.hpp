@@ -47,6 +47,7 @@ class Task : public Queued {
     /// It is part way through a handshake. If it is overdue too, the peer's next word goes to the
     /// front of that line, or in a crowd every handshake would be given up half done.
     bool in_handshake = false;
+    bool batch = false;          ///< It has dealt with hundreds of small operations.
     std::optional<Line> line{};  ///< Where its next run belongs, if it knows better.
     std::size_t bulk_bytes = 0;  ///< What it has copied, if that was much.
     IoThread* join = nullptr;    ///< The thread that its work goes on in.
