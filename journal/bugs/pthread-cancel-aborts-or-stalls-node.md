@@ -11,7 +11,8 @@ unwound, and other endpoints then had no outcome for up to 10 s.
 tells others to do so, so the wakeup was lost. The C boundary, and every destructor, turns the unwinding into an abort.
 
 **Fix.** `values::Uncancellable` holds cancellation off wherever an application's thread reads, writes, opens, closes, sleeps or joins. The C
-interface makes no such call of its own; the libfabric provider holds it off in its `guard`. A request stays pending.
+interface makes no such call of its own; the libfabric provider holds it off in its `guard`. A request stays pending,
+until the start of the next `CompletionQueue::wait` if the program has no such point of its own. So a loop that only sends and waits still ends.
 
 **Cost.** Two atomic instructions beside each such system call. `LaneWatch::wait` and a `Registry`'s waits can no longer be cancelled.
 

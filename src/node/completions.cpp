@@ -1,5 +1,6 @@
 #include "node/completions.hpp"
 
+#include <pthread.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -95,6 +96,8 @@ std::size_t CompletionQueue::poll(std::span<Completion> out) const {
 
 std::size_t CompletionQueue::wait(std::span<Completion> out,
                                   std::chrono::nanoseconds timeout) const {
+  // Here nothing has been taken, and a thread that only sends and waits has no other such point.
+  if (timeout.count() > 0) ::pthread_testcancel();
   return queue_.inherited() ? 0 : queue_->wait(out, timeout);
 }
 

@@ -1,5 +1,5 @@
-// No call into Stile is a cancellation point. Most system calls are, and a thread that was unwound
-// from one would take with it a wakeup that it owes, or end the process from a destructor.
+// Most system calls are cancellation points. An application's thread that was unwound from one of
+// ours would take with it a wakeup that it owes, or end the process from a destructor.
 #pragma once
 
 #include <pthread.h>

@@ -1,4 +1,4 @@
-// No call is a cancellation point: a request to cancel the caller's thread stays pending.
+// A request to cancel the caller's thread stays pending, until it waits for a completion.
 #include <pthread.h>
 
 #include "stile/control.hpp"
@@ -29,12 +29,22 @@ TEST_F(Cancellation, SparesAThreadThatIssuesAndTakesCompletions) {
   EXPECT_TRUE(survives([&] {
     for (int round = 0; round < 20; ++round) {
       must(endpoint.add(target.at(kCounter), 1, Tag{}));
-      EXPECT_EQ(next().code, Errc::ok);
-      EXPECT_FALSE(origin.completions().wait(1ms));  // Time for the I/O threads to fall asleep.
+      // The first pause is also time for the I/O threads to fall asleep.
+      std::optional<Completion> done;
+      for (Doorbell never; !done; done = origin.completions().wait(0s)) never.wait(0, 1ms);
+      EXPECT_EQ(done->code, Errc::ok);
     }
   }));
   EXPECT_EQ(flush(), Errc::ok);
   EXPECT_EQ(target.counter(kCounter), 20U);
+}
+
+TEST_F(Cancellation, EndsAThreadAsItBeginsToWaitAndLosesNoCompletion) {
+  EXPECT_FALSE(survives([&] {
+    must(endpoint.add(target.at(kCounter), 1, Tag{7}));
+    (void)origin.completions().wait(kPatience);
+  }));
+  EXPECT_EQ(next().tag, 7U);
 }
 
 TEST_F(Cancellation, SparesAThreadThatMakesUsesAndDestroysOneOfEverything) {

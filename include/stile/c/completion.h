@@ -30,6 +30,7 @@ void stile_queue_free(stile_queue* queue);
 size_t stile_queue_poll(const stile_queue* queue, stile_completion* completions, size_t capacity);
 
 /// As stile_queue_poll(), but sleeps while there is nothing. 0 means that the time ran out.
+/// With a timeout above zero, its start is a cancellation point: the only one in Stile.
 size_t stile_queue_wait(const stile_queue* queue, stile_completion* completions, size_t capacity,
                         int64_t timeout_ns);
 
