@@ -9,7 +9,8 @@ namespace stile::node {
 
 Task::Next Connection::run(std::uint32_t events) {
   if (detached_) return linger(events);
-  if (ran_out_of_memory_) return hang_up();
+  if (ran_out_of_memory_ || hanging_up_) return hang_up();
+  resume();
   if (link_ && is_cut_off()) {
     // Nothing can leave, so the kernel need not keep trying.
     link_->stream().socket().abort_on_close(true);
@@ -51,8 +52,13 @@ Task::Next Connection::handle_no_memory() noexcept {
 }
 
 Task::Next Connection::hang_up() {
-  detached_ = true;
-  detach();
+  hanging_up_ = detached_ = true;
+  try {
+    detach();
+  } catch (const HeldUp&) {
+    detached_ = false;
+    throw;
+  }
   return linger(0);
 }
 

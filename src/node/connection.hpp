@@ -43,8 +43,10 @@ class Connection : public Task {
 
   /// Moves what bytes it can. If there is no link yet, it makes one or ends.
   virtual Turn take_turn(std::uint32_t events) = 0;
+  /// Ahead of each run: finishes what the last was held up in the middle of.
+  virtual void resume() {}
   /// Called once, when the link has failed, memory has run out or a turn has said that it
-  /// is over. Even if it throws, it has let go of everything.
+  /// is over. Even if it throws, it has let go of everything. But after HeldUp it is called again.
   virtual void detach() = 0;
   virtual void trim() = 0;
 
@@ -68,6 +70,7 @@ class Connection : public Task {
   Next linger(std::uint32_t events);
 
   Instant trim_at_ = kNever;
+  bool hanging_up_ = false;
   bool detached_ = false;
   bool ran_out_of_memory_ = false;
 };

@@ -85,7 +85,7 @@ Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
 // False if there will never be one.
 bool InboundConnection::receive_hello() {
   const MutableBytes missing = std::span(hello_->bytes).subspan(hello_->received_bytes);
-  hello_->received_bytes += link_->read({&missing, 1});
+  if (!missing.empty()) hello_->received_bytes += link_->read({&missing, 1});
   if (hello_->received_bytes < hello_->bytes.size()) {
     const Error* failure = link_->failure();
     // A dialler that changes its mind, as they often do, has not been refused. Nor has one
@@ -94,8 +94,10 @@ bool InboundConnection::receive_hello() {
     if (!failure && !turned_away_ && clock_now() < accepted_at_ + kHelloTimeout) return true;
     refuse(failure ? failure->message() : "it did not finish its handshake in time");
   } else if (const auto hello = protocol::wire::decode_hello(hello_->bytes)) {
-    hello_.reset();
+    // It has been held up for longer than its dialler waits.
+    if (session_ && clock_now() >= accepted_at_ + kHelloTimeout) return false;
     attach(*hello);
+    hello_.reset();
     context_.cap->opened();
     return true;
   } else {
@@ -123,8 +125,8 @@ bool InboundConnection::must_bring_news() {
   const lanes::Credentials& current = context_.editions.current();
   if (edition_ == &current || channel_->hello.stream != 0 || link_->unread_bytes() == 0)
     return false;
-  edition_ = &current;
   bringing_news_ = access().note_told(current);
+  edition_ = &current;
   return bringing_news_;
 }
 
@@ -148,15 +150,32 @@ InboundConnection::Step InboundConnection::read(Turn& turn) {
   if (wanted >= kLongCopyBytes) turn.bulk_bytes += count;
   const Instant now = clock_now();
 
+  untold_ = Untold::read;
+  untold_bytes_ = static_cast<std::uint32_t>(count);
   const auto target = access();
-  if (link_->take_activity()) protocol::Target::handle_activity(*channel_, now);
-  target->end_read(*channel_, count, now);
-  target.health().note_received(lane_, count, now);
-  note_channel(target);
+  end_read(target, now);
   turn.in_step |= turn.bulk_bytes > 0 && target->is_in_step();
   if (channel_->is_waiting()) return Step::unwanted;
   if (count == 0) return Step::nothing;
   return count == wanted ? Step::all : Step::some;
+}
+
+void InboundConnection::resume() {
+  if (untold_ == Untold::nothing) return;
+  const auto target = access();
+  const Untold untold = std::exchange(untold_, Untold::nothing);
+  if (untold == Untold::read) end_read(target, clock_now());
+  if (untold == Untold::copy) target->end_copy(*channel_);
+  if (untold == Untold::write) target->end_write(*channel_, untold_bytes_);
+}
+
+void InboundConnection::end_read(const Session::Access& target, Instant now) {
+  const std::size_t count = untold_bytes_;
+  untold_ = Untold::nothing;
+  if (link_->take_activity()) protocol::Target::handle_activity(*channel_, now);
+  target->end_read(*channel_, count, now);
+  target.health().note_received(lane_, count, now);
+  note_channel(target);
 }
 
 void InboundConnection::note_channel(const Session::Access& target) {
@@ -176,7 +195,8 @@ bool InboundConnection::fill_replies() {
     if (ahead < copies.size()) lanes::prefetch(copies[ahead].from);
     std::copy(copies[at].from.begin(), copies[at].from.end(), copies[at].to);
   }
-  access()->end_copy(*channel_);
+  untold_ = Untold::copy;
+  resume();
   return true;
 }
 
@@ -197,17 +217,20 @@ bool InboundConnection::write(Turn& turn) {
   const std::size_t count = link_->write({&from, 1});
   turn.bytes += count;
   blocked_ = count < from.size();
-  access()->end_write(*channel_, count);
+  untold_ = Untold::write;
+  untold_bytes_ = static_cast<std::uint32_t>(count);
+  resume();
   return true;
 }
 
 void InboundConnection::detach() {
   stranger_ = false;
-  if (link_->damaged()) {
+  if (link_->damaged() && !end_counted_) {
     const bool known = link_->admitted();
     report_damage({.lane = lane_, .inbound = true, .peer = known ? link_->peer_name() : remote_});
   }
-  if (link_->loan_spoilt()) context_.roster.count(&Counters::seals_broken);
+  if (link_->loan_spoilt() && !end_counted_) context_.roster.count(&Counters::seals_broken);
+  end_counted_ = true;
   if (channel_ == nullptr) {
     if (ran_out_of_memory()) refuse(kOutOfMemory);
     return;

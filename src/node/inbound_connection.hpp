@@ -33,7 +33,11 @@ class InboundConnection final : public Connection {
   };
   enum class Step : std::uint8_t { nothing, some, all, unwanted };
 
+  /// What has been done without the lock, and the protocol has yet to be told of.
+  enum class Untold : std::uint8_t { nothing, read, copy, write };
+
   Turn take_turn(std::uint32_t events) override;
+  void resume() override;
   void detach() override;
   void trim() override;
 
@@ -42,6 +46,7 @@ class InboundConnection final : public Connection {
   [[nodiscard]] bool must_bring_news();
   void refuse(std::string_view reason);
   [[nodiscard]] Step read(Turn& turn);
+  void end_read(const Session::Access& target, Instant now);
   void note_channel(const Session::Access& target);
   [[nodiscard]] bool fill_replies();
   [[nodiscard]] bool write(Turn& turn);
@@ -62,6 +67,9 @@ class InboundConnection final : public Connection {
   bool bringing_news_ = false;  // We hang up only to be dialled again.
   bool woken_ = false;          // By our own call into the protocol.
   bool blocked_ = false;
+  bool end_counted_ = false;
+  Untold untold_ = Untold::nothing;
+  std::uint32_t untold_bytes_ = 0;
   // These are the channel's, as they were when we last had the lock.
   bool owes_ = false;
   std::uint32_t parked_bytes_ = 0;

@@ -22,6 +22,14 @@ class Mutex {
     looks_held_.store(true, std::memory_order_relaxed);
     return true;
   }
+  /// False if it is still held after so long.
+  [[nodiscard]] bool try_lock_for(std::chrono::nanoseconds time) {
+    if (try_lock() || spin()) return true;
+    // By the steady clock it would be a call that ThreadSanitizer does not know.
+    if (!mutex_.try_lock_until(std::chrono::system_clock::now() + time)) return false;
+    looks_held_.store(true, std::memory_order_relaxed);
+    return true;
+  }
   void unlock() {
     looks_held_.store(false, std::memory_order_relaxed);
     mutex_.unlock();
@@ -30,17 +38,21 @@ class Mutex {
  private:
   static constexpr std::chrono::microseconds kSpinFor{50};
 
-  void wait() {
+  bool spin() {
     const auto until = std::chrono::steady_clock::now() + kSpinFor;
     while (std::chrono::steady_clock::now() < until) {
       values::spin_politely();
-      if (try_lock()) return;
+      if (try_lock()) return true;
     }
+    return false;
+  }
+  void wait() {
+    if (spin()) return;
     mutex_.lock();
     looks_held_.store(true, std::memory_order_relaxed);
   }
 
-  std::mutex mutex_;
+  std::timed_mutex mutex_;
   std::atomic<bool> looks_held_{false};  // So that waiters only read, and leave the holder be.
 };
 

@@ -3,6 +3,12 @@
 #include "node/inbound_connection.hpp"
 
 namespace stile::node {
+namespace {
+
+/// Many times what any work under the lock takes, unless it has met a page that is slow to come.
+constexpr std::chrono::milliseconds kLongestWait{20};
+
+}  // namespace
 
 Session::Session(Context& context, protocol::SessionId id, const SocketAddress& peer)
     : context_(context),
@@ -15,7 +21,12 @@ Session::Session(Context& context, protocol::SessionId id, const SocketAddress& 
 
 Session::Access::Access(Session& session, const protocol::TargetChannel* running, bool* woken)
     : session_(session), running_(running), woken_(woken) {
-  session_.mutex_.lock();
+  if (session_.mutex_.try_lock()) return;
+  // One wait is enough to find out that this holder is stuck.
+  const std::uint32_t turn = session_.turn_.load(std::memory_order_relaxed);
+  if (session_.stuck_turn_ != turn && session_.mutex_.try_lock_for(kLongestWait)) return;
+  session_.stuck_turn_ = turn;
+  throw HeldUp();
 }
 
 Session::Access::~Access() {
@@ -29,6 +40,8 @@ Session::Access::~Access() {
     }
   }
   Registration* const signalled = session_.regions_.take_signalled();
+  session_.turn_.store(session_.turn_.load(std::memory_order_relaxed) + 1,
+                       std::memory_order_relaxed);
   session_.mutex_.unlock();
   signals.send();
   if (signalled != nullptr) signalled->unpin(true);
@@ -36,6 +49,10 @@ Session::Access::~Access() {
 
 std::size_t Session::unread_bytes(const protocol::TargetChannel& channel) {
   return static_cast<const InboundConnection*>(channel.driver)->unread_bytes();
+}
+
+bool Session::is_neglected(const protocol::TargetChannel& channel) {
+  return static_cast<const InboundConnection*>(channel.driver)->thread()->is_stuck(clock_now());
 }
 
 Instant Session::last_hangup() const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "node/context.hpp"
@@ -17,6 +18,8 @@ class Session final : private protocol::Sockets {
  public:
   /// The Target, locked. Letting go of it wakes the channels that it has asked for.
   /// Letting go by an exception closes them all.
+  /// Small operations are applied under the lock, so a slow page can keep it for any time. Rather
+  /// than wait for that, taking it throws HeldUp.
   class Access {
    public:
     /// `running` is the channel whose task this is, which needs no waking: it is
@@ -53,11 +56,14 @@ class Session final : private protocol::Sockets {
 
  private:
   std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
+  bool is_neglected(const protocol::TargetChannel& channel) override;
 
   Context& context_;
   const protocol::SessionId id_;
   const SocketAddress peer_;
   mutable Mutex mutex_;
+  std::atomic<std::uint32_t> turn_{1};  // Changes whenever an Access ends.
+  std::atomic<std::uint32_t> stuck_turn_{0};
   SessionRegions regions_;
   StagingArea::Share staging_;
   protocol::Target target_;

@@ -32,6 +32,8 @@ class Sockets {
  public:
   /// A count may be a little too high, but is zero only if a read would find nothing.
   [[nodiscard]] virtual std::size_t unread_bytes(const TargetChannel& channel) = 0;
+  /// Its driver stands still, so the origin had better send its work by another lane.
+  [[nodiscard]] virtual bool is_neglected(const TargetChannel& /*channel*/) { return false; }
 
  protected:
   ~Sockets() = default;

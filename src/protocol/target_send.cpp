@@ -121,7 +121,8 @@ std::uint32_t Target::first_written() const {
 
 // The socket of a channel that is being read is left alone: asking would wait for the copy.
 wire::LaneReport Target::report_on(TargetChannel& channel, Instant now) {
-  const bool stuck = channel.wait == Wait::memory || channel.wait == Wait::output;
+  const bool stuck = channel.wait == Wait::memory || channel.wait == Wait::output ||
+                     host_.sockets.is_neglected(channel);
   const std::size_t unread = channel.reading || stuck ? 0 : host_.sockets.unread_bytes(channel);
   const std::uint64_t arrived = channel.read_bytes + unread;
   if (arrived > std::max(std::exchange(channel.seen_bytes, arrived), channel.read_bytes))
@@ -145,6 +146,7 @@ wire::LaneReport Target::report_on(TargetChannel& channel, Instant now) {
 // taken for silent: that is the way out.
 bool Target::is_busy(const TargetChannel& channel) const {
   if (!channel.is_open() || channel.wait == Wait::memory) return false;
+  if (!channel.reading && host_.sockets.is_neglected(channel)) return false;
   if (channel.is_about_to_answer()) return true;
   if (channel.wait == Wait::output) return false;
   return channel.reading || channel.is_waiting() || held_.next_ready(applied_.floor()) != nullptr ||

@@ -33,6 +33,9 @@ constexpr Duration kSleepCost = std::chrono::microseconds(75);
 /// A few blocks' time.
 constexpr Duration kAwaitStep = std::chrono::microseconds(400);
 constexpr std::chrono::milliseconds kSurveyEvery{1};
+/// No run takes so long by its own work, and seldom for want of a core.
+constexpr std::chrono::milliseconds kStuckAfter{250};
+constexpr std::chrono::milliseconds kRetryHeldUpAfter{5};
 constexpr float kAnyLoad = std::numeric_limits<float>::max();
 
 Duration thread_cpu_time() {
@@ -95,6 +98,10 @@ void IoThread::deliver(Task& task, Signals* signals) {
 void IoThread::signal() const {
   const values::Uncancellable uncancellable;
   eventfd_write(bell_.get(), 1);
+}
+
+bool IoThread::is_stuck(Instant now) const {
+  return running_since_.load(std::memory_order_relaxed) <= now - kStuckAfter;
 }
 
 void IoThread::work() {
@@ -162,7 +169,9 @@ void IoThread::run(Task& task) {
     core_wait_.look(began);
     survey_ = scheduler_.survey(began);
   }
+  running_since_.store(began, std::memory_order_relaxed);
   const Task::Next next = call(task);
+  running_since_.store(kNever, std::memory_order_relaxed);
   worked_at_ = clock_now();
 
   // A large copy is bulk work, wherever it queued. But overdue tasks pay for all that they do, or
@@ -221,6 +230,8 @@ Task::Next IoThread::call(Task& task) {
   } catch (const std::bad_alloc&) {
     scheduler_.count_allocation_failure();
     return task.handle_no_memory();
+  } catch (const HeldUp&) {
+    return {.at = clock_now() + kRetryHeldUpAfter};
   }
 }
 

@@ -42,6 +42,8 @@ class IoThread {
   /// From any thread that has set the task's kPosted.
   void deliver(Task& task, Signals* signals);
   void signal() const;
+  /// From any thread. It has long been in one run, so its other tasks get nowhere.
+  [[nodiscard]] bool is_stuck(Instant now) const;
 
   // On the thread itself.
   [[nodiscard]] int epoll() const { return epoll_.get(); }
@@ -98,6 +100,7 @@ class IoThread {
   alignas(64) Load load_;
   CoreWait core_wait_;
   std::atomic<std::size_t> waiting_tasks_{0};
+  std::atomic<Instant> running_since_{kNever};
 
   alignas(64) ReadyQueue ready_;
   std::size_t ready_with_lanes_ = 0;

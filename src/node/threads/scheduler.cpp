@@ -146,7 +146,7 @@ IoThread* Scheduler::find_room(unsigned lane, Line line, float load, Instant now
   IoThread* best = nullptr;
   float least = load;
   for (const auto& thread : threads()) {
-    if (!thread->has_started() || !is_open(*thread)) continue;
+    if (!thread->has_started() || !is_open(*thread) || thread->is_stuck(now)) continue;
     if (const float its = thread->load_.at(now); its < least) {
       least = its;
       best = thread.get();

@@ -5,6 +5,7 @@
 #include <boost/intrusive/list_hook.hpp>
 #include <boost/intrusive/set_hook.hpp>
 #include <cstdint>
+#include <exception>
 #include <memory>
 #include <optional>
 
@@ -26,6 +27,10 @@ inline Instant trim_time(Instant now) {
   using Quarters = std::chrono::duration<std::int64_t, std::ratio<1, 4>>;
   return std::chrono::floor<Quarters>(now) + std::chrono::seconds(1);
 }
+
+/// Ends a run that would have had to wait for a thread that stands still, as in a slow page fault.
+/// The task is run again soon, and must be able to go on from there.
+struct HeldUp : std::exception {};
 
 /// It belongs to one thread at a time, never blocks, and must put up with being run for no reason.
 /// It carries all the links that the threads keep it by, so none of this can run out of memory.
