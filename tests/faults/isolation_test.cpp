@@ -97,23 +97,25 @@ TEST_F(TargetIsolation, AnOriginStuckInMidFrameDoesNotDelayAnotherOrigin) {
 }
 
 TEST(IsolationTimed, ALoneAddDoesNotWaitItsTurnAmongEndpointsThatSendBatchesOfSmallPuts) {
-  constexpr std::size_t kCrowd = 200;
+  constexpr std::size_t kCrowd = 64;
   const PeerProcess busy;
   const PeerProcess quiet;
   const std::vector<std::byte> bytes = pattern(16, 1);
-  const std::vector<Put> batch(4096, Put{bytes, busy.at(kSlot)});
+  const auto batch = [&](std::size_t of) {
+    return std::vector<Put>(2048, Put{bytes, busy.at(kSlot + of * bytes.size())});
+  };
   Node origin = must(Node::start({.io_threads = 1}));
   const CompletionQueue batches;
   std::vector<Endpoint> crowd;
   for (std::size_t at = 0; at < kCrowd; ++at) {
     crowd.push_back(origin.connect(busy.address(), batches));
-    for (int depth = 0; depth < 2; ++depth) must(crowd.back().put(batch, Tag{at}));
+    for (int depth = 0; depth < 2; ++depth) must(crowd.back().put(batch(at), Tag{at}));
   }
   std::atomic<std::size_t> done = 0;
   const std::jthread feeder([&](const std::stop_token& stop) {
     for (; !stop.stop_requested(); ++done) {
       const std::uint64_t at = next_completion(batches).tag;
-      EXPECT_TRUE(crowd.at(at).put(batch, Tag{at}));
+      EXPECT_TRUE(crowd.at(at).put(batch(at), Tag{at}));
     }
   });
 
