@@ -30,7 +30,8 @@ class Connection : public Task {
     bool over = false;   ///< Nothing more is wanted of the link.
     bool again = false;  ///< It stopped only to be fair.
     bool moved_bytes = false;
-    std::size_t bytes = 0;  ///< Read and written.
+    bool must_knock = false;  ///< At the peer's fallbacks, once no lock is held.
+    std::size_t bytes = 0;    ///< Read and written.
     lanes::Interest interest{};
     // As in Task::Next.
     Move move = Move::stay;
@@ -41,7 +42,7 @@ class Connection : public Task {
 
   explicit Connection(Context& context) : context_(context) {}
 
-  /// Moves what bytes it can. If there is no link yet, it makes one or ends.
+  /// Moves what bytes it can. If there is no link yet, it makes one, ends, or waits to be woken.
   virtual Turn take_turn(std::uint32_t events) = 0;
   /// Ahead of each run: finishes what the last was held up in the middle of.
   virtual void resume() {}

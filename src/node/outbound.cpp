@@ -24,6 +24,10 @@ constexpr int kMostPagesPerTurn = 16;
 constexpr std::uint64_t kWindowsTakenIn = 2;
 constexpr std::uint64_t kBatchCommands = 256;
 
+/// Beyond so many, close() waits for the I/O threads to catch up, unless they seem to be stuck.
+constexpr std::size_t kMostClosingEndpoints = 256;
+constexpr std::chrono::milliseconds kLongestWaitToBeFreed{100};
+
 protocol::EndpointId random_id() {
   const values::Uncancellable uncancellable;
   protocol::EndpointId id{};
@@ -78,7 +82,11 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
   std::uint64_t taken = 0;
   for (int pages = 1;; ++pages) {
     const Access origin(*this);
-    if (closed_) return {.finished = true};
+    if (closed_ && origin->has_channels()) return {};
+    if (closed_) {
+      if (std::exchange(closing_, false)) --context_->closing_endpoints;
+      return {.finished = true};
+    }
     const Instant now = clock_now();
     const std::uint64_t before = taken_ever_;
     const bool more = ingest(now);
@@ -130,6 +138,7 @@ bool Outbound::start_lanes() noexcept {
 
 // True if more is waiting, which the endpoint's task will come back for.
 bool Outbound::ingest(Instant now) {
+  origin_.set_ration(context_->cap->ration());
   const bool resumed = !commands_.empty();
   // A reset cancels all that is ahead of it, and must not wait for that to be sent.
   if (is_full() && submissions_.resets() != resets_) origin_.cancel();
@@ -239,6 +248,7 @@ Outbound::Access::~Access() {
   const bool resumable = !outbound_.commands_.empty() && origin.idle();
   if (resumable || (outbound_.attending_ && origin.failure())) outbound_.wake(&signals);
   if (outbound_.held_back_ && !outbound_.is_full()) outbound_.wake(&signals);
+  if (outbound_.closing_ && !origin.has_channels()) outbound_.wake(&signals);
   outbound_.publish_outcomes();
   // The caller's doorbell is only sure to exist until close() has returned.
   const bool completed = std::exchange(outbound_.completed_, false);
@@ -270,6 +280,7 @@ void Outbound::Access::wake(protocol::OriginChannel& channel, Signals& signals) 
     outbound_.context_->scheduler.adopt(connection, channel.urgent ? Line::urgent : usual,
                                         &signals);
     channel.driver = connection.get();
+    channel.awaits_thread = true;
   }
 }
 
@@ -303,15 +314,27 @@ bool Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
     return false;
   }
   auto layout = outbound_.peer_.hear(dialled, answerer, outbound_.context_->address_book);
-  if (!layout) return true;
-  // All the room first, so that the three agree on the lanes even if memory runs out.
-  const std::vector<bool> fallbacks = layout->fallbacks();
-  outbound_.health_.grow(fallbacks.size());
-  outbound_.origin_.reserve_lanes(fallbacks.size());
-  outbound_.peer_.adopt(std::move(*layout));
-  outbound_.origin_.handle_lanes(fallbacks, clock_now());
-  pair(*outbound_.context_->ports.states());
+  if (layout) outbound_.adopt(std::move(*layout), *this);
   return true;
+}
+
+void Outbound::adopt(Layout layout, const Access& origin) {
+  // All the room first, so that the three agree on the lanes even if memory runs out.
+  const std::vector<bool> fallbacks = layout.fallbacks();
+  health_.grow(fallbacks.size());
+  origin_.reserve_lanes(fallbacks.size());
+  peer_.adopt(std::move(layout));
+  origin_.handle_lanes(fallbacks, clock_now());
+  origin.pair(*context_->ports.states());
+}
+
+Status Outbound::redirect(const Address& peer) {
+  Layout layout{peer, 0, peer.lanes.front().socket};
+  const Access origin(*this);
+  if (closed_) return fail(Errc::closed);
+  peer_.follow();
+  adopt(std::move(layout), origin);
+  return {};
 }
 
 // In this order, so that whoever sees a completion also finds its error, and the
@@ -351,7 +374,10 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
 // I/O threads that are waiting for the lock serve nobody else.
 bool Outbound::wind_up() {
   const Access origin(*this);
-  if (!std::exchange(closed_, true)) wake();
+  if (!std::exchange(closed_, true)) {
+    closing_ = true;
+    ++context_->closing_endpoints;
+  }
   bool more = true;
   for (int pages = 0; more && pages < kMostPagesPerTurn; ++pages) {
     more = ingest(clock_now()) || held_back_;
@@ -373,6 +399,11 @@ void Outbound::close() noexcept {
     }
   }
   context_->roster.remove(*this);
+  // Only the I/O threads can free it, and callers can open and close endpoints faster than that.
+  const Instant until = clock_now() + kLongestWaitToBeFreed;
+  while (context_->closing_endpoints > kMostClosingEndpoints && clock_now() < until) {
+    std::this_thread::sleep_for(std::chrono::microseconds(100));
+  }
 }
 
 Counters Outbound::counters() const {

@@ -24,9 +24,11 @@
 #include "protocol/multipath/dialer.hpp"
 #include "protocol/multipath/extra_streams.hpp"
 #include "protocol/multipath/loss_detector.hpp"
+#include "protocol/multipath/rationer.hpp"
 #include "protocol/multipath/slow_lane_alarm.hpp"
 #include "protocol/multipath/striper.hpp"
 #include "protocol/origin_channel.hpp"
+#include "protocol/peer_clock.hpp"
 #include "protocol/tuning.hpp"
 #include "protocol/usage.hpp"
 #include "protocol/wire.hpp"
@@ -61,6 +63,11 @@ class Origin {
   /// In place of issue() or flush(), once it has failed and is idle. Returns the outcome.
   [[nodiscard]] Errc pass_over(const Request* request) { return queue_.pass_over(request); }
   void handle_issued(Instant now);
+
+  /// A new channel that `awaits_thread` has had its turn.
+  void handle_dialling(OriginChannel& channel, Instant now);
+  /// TCP has connected. It need only be said of a rival.
+  static void handle_connected(OriginChannel& channel, Instant now) { channel.heard_at = now; }
 
   /// What to write next, or nothing. If something, end_write() must follow, with
   /// how much the socket took. Having been given less than all, the driver asks
@@ -103,6 +110,8 @@ class Origin {
   [[nodiscard]] std::vector<Completion>& completions() { return completions_; }
   /// Requests, flushes and resets that have completed, ever.
   [[nodiscard]] std::uint64_t retired() const { return queue_.retired(); }
+  /// All before it has been applied, or has failed. Progress is a rise in this.
+  [[nodiscard]] Sequence floor() const { return queue_.floor(); }
   [[nodiscard]] const std::optional<Failure>& failure() const { return failure_; }
 
   /// More waits to be sent than a lane takes at once.
@@ -123,7 +132,7 @@ class Origin {
   /// Work waits, and there is no lane or no answer. The timer then decides when to dial
   /// again, and its lateness has to show how long the handshakes are being kept waiting.
   [[nodiscard]] bool is_in_doubt(Instant now) const {
-    return queue_.waiting() && (now - answered_at_ >= kLapse || !paths_.any_up());
+    return queue_.waiting() && (now - clock_.since() >= kLapse || !paths_.any_up());
   }
   /// Work has waited so long that what comes next may be a failover.
   [[nodiscard]] bool is_overdue(Instant now) const {
@@ -135,9 +144,14 @@ class Origin {
   }
   /// Everything has completed.
   [[nodiscard]] bool idle() const { return queue_.empty(); }
+  [[nodiscard]] bool has_channels() const { return !paths_.channels().empty(); }
   /// Closes an idle endpoint's connections. They come back with the next work.
   void disconnect();
+  /// Closes them even if it has work, so that another endpoint may have a turn.
+  void yield(Instant now);
   [[nodiscard]] Usage usage() const;
+  /// It takes effect when the lanes are next tended, which is soon while work waits.
+  void set_ration(Ration ration) { rationer_.set_ration(ration); }
   /// Frees buffers that are empty and, if idle, closes the connections that only
   /// doubt had opened. A channel's buffers must not be between begin and end.
   void trim();
@@ -158,6 +172,7 @@ class Origin {
   void fail(const Failure& failure, Errc rest);
   void hang_up_all();
   void tend_lanes(Instant now);
+  void excuse_delay_in_asking(Instant now);
   void follow_up(OriginChannel* running = nullptr);
   void make_room_for_completion(bool tagged);
   void retire();
@@ -191,7 +206,7 @@ class Origin {
   [[nodiscard]] std::size_t flight_bytes() const;
   void follow_backlog(Instant now);
   void compose(OriginChannel& channel, Instant now);
-  void compose_hello(OriginChannel& channel);
+  void compose_hello(OriginChannel& channel, Instant now);
   void compose_bundle(OriginChannel& channel, Instant now);
   void append_operation(OriginChannel& channel, Sequence sequence, bool opens_bundle);
   void launch(OriginChannel& channel, const Flight& flight, std::size_t payload_bytes);
@@ -214,6 +229,7 @@ class Origin {
   EndpointQueue queue_;
   PathSet paths_;
   Dialer dialer_;
+  Rationer rationer_;
   LossDetector detector_{paths_, tuning_};
   ExtraStreams streams_{paths_, tuning_, counters_};
   SlowLaneAlarm alarm_;
@@ -241,13 +257,12 @@ class Origin {
   Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.
   Stripe stripe_;                    // The block that the lanes are sharing out.
   Rate pace_{0};                     // At which work has been settling since it began to wait.
-  Direction way_ = Direction::out;   // Of the next block to leave, or else the last.
+  [[no_unique_address]] PeerClock clock_;
+  Direction way_ = Direction::out;  // Of the next block to leave, or else the last.
   LaneId last_lane_{};
   Lending lending_ = Lending::none;
 
-  // Both start when work begins to wait.
-  Instant progress_at_{};
-  Instant answered_at_{};
+  Instant progress_at_{};    // Or when work began to wait.
   Duration usually_away_{};  // When our timer was due.
   Instant deadline_ = kNever;
 };

@@ -2,6 +2,9 @@
 #include "node/outbound.hpp"
 
 #include <gtest/gtest.h>
+#include <sodium.h>
+
+#include <thread>
 
 #include "support/heap.hpp"
 
@@ -15,6 +18,7 @@ class AFailedFlood : public testing::Test {
   void SetUp() override {
     context_->queue_depth = kAdds;
     context_->scheduler.stop();  // So that it queues nothing.
+    context_->cap = std::make_shared<ConnectionCap>(context_->roster, 0);
     endpoint_ = std::make_shared<Outbound>(context_, PeerLanes(*Address::parse("127.0.0.1:1")),
                                            std::vector{false}, completions_);
     // Once it has failed it dials nobody, and refuses nothing that came before it said so.
@@ -52,6 +56,7 @@ class AVeryLongBatch : public testing::Test {
 
   void SetUp() override {
     context_->queue_depth = 1;
+    context_->cap = std::make_shared<ConnectionCap>(context_->roster, 0);
     endpoint_ = std::make_shared<Outbound>(context_, PeerLanes(*Address::parse("127.0.0.1:1")),
                                            std::vector{false}, completions_);
     context_->scheduler.adopt(endpoint_);
@@ -96,6 +101,35 @@ TEST_F(AVeryLongBatch, IsCancelledByCloseWithoutBeingQueuedFirst) {
   EXPECT_EQ(outcome(), Errc::cancelled);
   EXPECT_EQ(endpoint_->counters().operations, kAdds);
   EXPECT_LT(test::heap_bytes() - before, -std::int64_t{kAdds * sizeof(Command) / 2});
+}
+
+TEST(ClosedEndpoints, DoNotPileUpBehindAThreadThatIsSlowerThanItsCallers) {
+  // It keeps the node's one thread for a good while at a time.
+  struct Hog final : Task {
+    Next run(std::uint32_t /*events*/) override {
+      std::this_thread::sleep_for(std::chrono::milliseconds(30));
+      return {.again = true};
+    }
+  };
+  ASSERT_GE(sodium_init(), 0);
+  const auto context = std::make_shared<Context>();
+  context->cap = std::make_shared<ConnectionCap>(context->roster, 0);
+  context->scheduler.adopt(std::make_shared<Hog>());
+  ASSERT_TRUE(context->scheduler.start({}, 1, {}));
+  const auto completions = std::make_shared<Completions>(nullptr);
+
+  std::vector<std::weak_ptr<Outbound>> closed;
+  std::size_t most = 0;
+  for (int count = 0; count < 2000; ++count) {
+    const auto endpoint =
+        Outbound::open(context, PeerLanes(*Address::parse("127.0.0.1:1")), completions);
+    endpoint->close();
+    closed.push_back(endpoint);
+    std::erase_if(closed, [](const auto& each) { return each.expired(); });
+    most = std::max(most, closed.size());
+  }
+  context->scheduler.stop();
+  EXPECT_LE(most, 400U);
 }
 
 }  // namespace
