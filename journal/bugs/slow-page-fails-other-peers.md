@@ -14,7 +14,7 @@ that it has yet to tell the protocol of. The connections of a thread that has be
 The other peer now waits 0.25 s, once. The fault and chaos suites also passed with `HeldUp` thrown at random, at one access in 16.
 
 **What is left.** One page stops a node of one thread, and puts to slow pages by every lane stop any. The node's own endpoints stall if their task is on the
-stuck thread. The sweeper and the cap on connections put off their sweeps until the page comes. A cure would be for a watchdog to hand a stuck thread's tasks to a new thread,
+stuck thread. `snapshot()` waits for the page. A cure would be for a watchdog to hand a stuck thread's tasks to a new thread,
 but a run uses its thread's epoll set and timers with no lock. That was not attempted.
 
 **Test.** `ASlowPage.FailsNoPeerButTheOneThatWritesToIt` in tests/faults/slow_page_test.cpp, which fails without the fix. tests/known/slow-page-stops-the-only-thread shows what is left.

@@ -71,8 +71,12 @@ class ConnectionCap::Census {
       add({.usage = usage, .endpoint = endpoint});
     }
     for (const auto& session : roster.sessions()) {
-      const Usage usage = Session::Access(*session)->usage();
-      add({.usage = usage, .session = session});
+      try {
+        const Usage usage = Session::Access(*session)->usage();
+        add({.usage = usage, .session = session});
+      } catch (const HeldUp&) {
+        // Nothing of it could be closed.
+      }
     }
   }
 

@@ -44,8 +44,11 @@ Task::Next Sweeper::run(std::uint32_t /*events*/) {
 
   while (!unswept_.empty()) {
     if (auto session = roster_.forget_if_gone(unswept_.back(), now - linger_)) {
-      if (const Session::Access target(*session); target->evict_if_stuck()) {
-        target.note_hangup(now + kBenefitOfDoubt);
+      try {
+        const Session::Access target(*session);
+        if (target->evict_if_stuck()) target.note_hangup(now + kBenefitOfDoubt);
+      } catch (const HeldUp&) {
+        // The others need not wait for it.
       }
       let_go(std::move(session));
     }
@@ -68,6 +71,7 @@ void Sweeper::choose_surplus(Instant now) {
   std::vector<Departed> all;
   std::size_t bytes = 0;
   for (const auto& [endpoint, session] : roster_.entries()) {
+    if (session->departed_bytes() == 0) continue;  // Its lock may be held for long.
     const Instant left_at = std::min(session->last_hangup(), now - 2 * protocol::kPeerDeadline);
     all.push_back({left_at, session->departed_bytes(), endpoint});
     bytes += all.back().bytes;
