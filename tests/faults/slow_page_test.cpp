@@ -9,7 +9,8 @@
 namespace stile::test {
 namespace {
 
-/// Once it is closed, a thread that touches it stands still until it is opened.
+/// Once it is closed, a thread that touches it stands still until it is opened. Not for
+/// atomics, which ThreadSanitizer does under a lock of its own.
 class SlowPage {
  public:
   SlowPage() {
@@ -108,7 +109,7 @@ TEST_F(ASlowPage, InTheMiddleOfATrainOnlyDelaysIt) {
     const std::vector<std::byte> block = pattern(kBlockBytes, round);
     page_.close();
     must(endpoint.put(std::span(block).first(kBlockBytes / 2), quick_.handle().at(kSlot)));
-    must(endpoint.add(slow_.handle().at(0), 1));
+    must(endpoint.put(std::span(block).first(8), slow_.handle().at(0)));
     must(endpoint.put(std::span(block).subspan(kBlockBytes / 2),
                       quick_.handle().at(kSlot + kBlockBytes / 2)));
     endpoint.fence();
@@ -118,7 +119,7 @@ TEST_F(ASlowPage, InTheMiddleOfATrainOnlyDelaysIt) {
     page_.open();
     EXPECT_EQ(next_completion(others_.completions()).code, Errc::ok);
     EXPECT_TRUE(same(back, block));
-    EXPECT_EQ(read_counter(*reinterpret_cast<const std::uint64_t*>(page_.bytes().data())), round);
+    EXPECT_TRUE(same(page_.bytes().first(8), std::span(block).first(8)));
   }
 }
 
