@@ -111,6 +111,7 @@ bool InboundConnection::receive_hello() {
 }
 
 void InboundConnection::attach(const protocol::wire::Hello& hello) {
+  said_hello_ = true;
   end_as_stranger();
   // No successor may come to turn it out, if its origin gives it up and the news is lost.
   if (hello.stream != 0) link_->stream().socket().keep_alive_after(std::chrono::seconds(5));

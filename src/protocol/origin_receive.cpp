@@ -112,6 +112,7 @@ void Origin::take_frames(OriginChannel& channel, Instant now) {
   if (!channel.copies.empty()) return;
   settle(now);
   follow_up(&channel);
+  if (!queue_.waiting()) rationer_.handle_idle(now);
 }
 
 bool Origin::handle_frame(OriginChannel& channel, const wire::Frame& frame, Instant now) {
