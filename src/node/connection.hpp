@@ -23,11 +23,15 @@ class Connection : public Task {
   /// A copy that takes about as long as waking a thread. It is bulk work, and ends the run.
   static constexpr std::size_t kLongCopyBytes = 96 << 10;
 
+  /// About 256 small operations.
+  static constexpr std::size_t kBatchBytes = 8 << 10;
+
   struct Turn {
     bool over = false;   ///< Nothing more is wanted of the link.
     bool again = false;  ///< It stopped only to be fair.
     bool moved_bytes = false;
     bool must_knock = false;  ///< At the peer's fallbacks, once no lock is held.
+    std::size_t bytes = 0;    ///< Read and written.
     lanes::Interest interest{};
     // As in Task::Next.
     Move move = Move::stay;
@@ -40,8 +44,10 @@ class Connection : public Task {
 
   /// Moves what bytes it can. If there is no link yet, it makes one, ends, or waits to be woken.
   virtual Turn take_turn(std::uint32_t events) = 0;
+  /// Ahead of each run: finishes what the last was held up in the middle of.
+  virtual void resume() {}
   /// Called once, when the link has failed, memory has run out or a turn has said that it
-  /// is over. Even if it throws, it has let go of everything.
+  /// is over. Even if it throws, it has let go of everything. But after HeldUp it is called again.
   virtual void detach() = 0;
   virtual void trim() = 0;
 
@@ -65,6 +71,7 @@ class Connection : public Task {
   Next linger(std::uint32_t events);
 
   Instant trim_at_ = kNever;
+  bool hanging_up_ = false;
   bool detached_ = false;
   bool ran_out_of_memory_ = false;
 };

@@ -215,6 +215,7 @@ void Origin::excuse_delay_in_asking(Instant now) {
 }
 
 void Origin::tend_lanes(Instant now) {
+  ++questions_;  // Heartbeats come by the clock, while work waits.
   if (now - progress_at_ >= kTcpRecovery) {
     STILE_RARE_IF(streams_.carry(), "streams: the work stands still");
     streams_.close_all();

@@ -13,6 +13,7 @@
 
 #include "values/file.hpp"
 #include "values/planted_files.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace {
@@ -145,6 +146,7 @@ struct SharedRegion::Mapping {
 
 Result<SharedRegion> SharedRegion::create(const std::filesystem::path& path,
                                           std::uint64_t size_bytes) {
+  const values::Uncancellable uncancellable;
   if (size_bytes == 0 || size_bytes > kMaxSizeBytes) {
     return fail(Errc::invalid_argument,
                 fmt::format("a shared region must have 1 to {} bytes", kMaxSizeBytes));
@@ -177,6 +179,7 @@ Result<SharedRegion> SharedRegion::create(const std::filesystem::path& path,
 }
 
 Result<SharedRegion> SharedRegion::open(const std::filesystem::path& path) {
+  const values::Uncancellable uncancellable;
   values::plug_standard_descriptors();
   auto mapping = std::make_unique<Mapping>();
   mapping->path = path;

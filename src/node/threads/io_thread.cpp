@@ -20,6 +20,7 @@
 #include "values/check.hpp"
 #include "values/signals_blocked.hpp"
 #include "values/spin.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile::node {
 namespace {
@@ -32,6 +33,9 @@ constexpr Duration kSleepCost = std::chrono::microseconds(75);
 /// A few blocks' time.
 constexpr Duration kAwaitStep = std::chrono::microseconds(400);
 constexpr std::chrono::milliseconds kSurveyEvery{1};
+/// No run takes so long by its own work, and seldom for want of a core.
+constexpr std::chrono::milliseconds kStuckAfter{250};
+constexpr std::chrono::milliseconds kRetryHeldUpAfter{5};
 constexpr float kAnyLoad = std::numeric_limits<float>::max();
 
 Duration thread_cpu_time() {
@@ -92,7 +96,12 @@ void IoThread::deliver(Task& task, Signals* signals) {
 }
 
 void IoThread::signal() const {
+  const values::Uncancellable uncancellable;
   eventfd_write(bell_.get(), 1);
+}
+
+bool IoThread::is_stuck(Instant now) const {
+  return running_since_.load(std::memory_order_relaxed) <= now - kStuckAfter;
 }
 
 void IoThread::work() {
@@ -161,7 +170,9 @@ void IoThread::run(Task& task) {
     core_wait_.look(began);
     survey_ = scheduler_.survey(began);
   }
+  running_since_.store(began, std::memory_order_relaxed);
   const Task::Next next = call(task);
+  running_since_.store(kNever, std::memory_order_relaxed);
   worked_at_ = clock_now();
 
   // A large copy is bulk work, wherever it queued. But overdue tasks pay for all that they do, or
@@ -172,6 +183,7 @@ void IoThread::run(Task& task) {
   if (--task.runs_in_line_ == 0) task.join(Line::small);
   if (next.line) task.join(*next.line);
   task.in_handshake_ = next.in_handshake;
+  task.note_run(next.batch);
   if (task.has_lane()) in_bulk_ = task.line_ == Line::bulk;
   if (next.finished) return finish(task);
   if (next.in_step) in_step_until_ = worked_at_ + kAwaitStep;
@@ -220,6 +232,8 @@ Task::Next IoThread::call(Task& task) {
   } catch (const std::bad_alloc&) {
     scheduler_.count_allocation_failure();
     return task.handle_no_memory();
+  } catch (const HeldUp&) {
+    return {.at = clock_now() + kRetryHeldUpAfter};
   }
 }
 
