@@ -8,7 +8,7 @@
 
 **Cause.** The region table's lock preferred readers, and they never all left.
 
-**Fix.** It is a plain mutex. One that prefers writers would let a loop of registrations hold up the I/O threads in the same way.
+**Fix.** It is a plain mutex, for which I/O threads first queue among themselves. One that prefers writers would let a loop of registrations hold up the I/O threads in the same way.
 
 **Cost.** I/O threads take turns at a hash lookup, when a peer uses more than the two keys that its session remembers.
 

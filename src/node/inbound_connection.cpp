@@ -120,7 +120,8 @@ void InboundConnection::attach(const protocol::wire::Hello& hello) {
   channel_ = &target->handle_hello(hello);
   channel_->driver = this;
   target.count_if_departed();
-  channel_->handshake = clock_now() - accepted_at_;
+  channel_->handshake =
+      std::chrono::ceil<protocol::TargetChannel::Span>(clock_now() - accepted_at_);
   // Less would only blur the order in which peers have been idle.
   channel_->round_trip = std::chrono::floor<Centiseconds>(link_->stream().socket().round_trip());
   admitted_ = !channel_->is_closed() && channel_->state != protocol::TargetChannel::State::refused;

@@ -113,6 +113,7 @@ bool RegionTable::any_listener_in(Bytes memory, const Test& test) {
 // at the word. So one of the two sees the other.
 void RegionTable::ring_others(Registration& region, const std::byte* word) {
   if (region.alone_at_ == enlisted_) return;
+  const std::lock_guard turn(io_turn_);
   const std::lock_guard lock(mutex_);
   if (!any_listener_in(region.memory, [&](const Registration& each) { return &each != &region; })) {
     region.alone_at_ = enlisted_.load();
@@ -125,6 +126,7 @@ void RegionTable::ring_others(Registration& region, const std::byte* word) {
 }
 
 std::shared_ptr<Registration> RegionTable::find(RegionKey key) const {
+  const std::lock_guard turn(io_turn_);
   const std::lock_guard lock(mutex_);
   const auto found = regions_.find(key);
   return found == regions_.end() ? nullptr : found->second->shared_from_this();

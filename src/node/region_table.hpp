@@ -96,6 +96,8 @@ class RegionTable {
 
   // Not a shared one, whose readers could keep a revocation waiting for as long as they overlap.
   mutable std::mutex mutex_;
+  // I/O threads take this first, so that an application's thread has to get past only one of them.
+  mutable std::mutex io_turn_;
   std::unordered_map<RegionKey, Registration*> regions_;
   boost::intrusive::multiset<
       Registration, boost::intrusive::key_of_value<Place>,

@@ -254,7 +254,7 @@ class Origin {
   // Sending.
   Sequence unsent_ = Sequence::first;  // Nothing from here on has ever left.
   std::uint64_t unsent_bytes_ = 0;
-  std::uint64_t questions_ = 0;      // Hellos, probes, copies of operations and ticks, ever.
+  std::uint32_t questions_ = 0;      // Hellos, probes, copies of operations and ticks. It wraps.
   std::size_t unflushed_bytes_ = 0;  // Sent since we last asked for an acknowledgement.
   wire::Room room_;                  // As the target last had it.
   Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.

@@ -108,6 +108,7 @@ struct OriginChannel {
   bool invited = false;     ///< It may take from the queue until it finds nothing there.
   bool blocked = false;     ///< Its socket is full.
   bool holds_back = false;  ///< It has taken a bundle, which waits until its probe is answered.
+  bool wakeup_queued = false;
   Ring<Flight> flights;
   std::size_t flight_bytes = 0;
   std::size_t reply_bytes = 0;    ///< Of its flights.
@@ -122,24 +123,21 @@ struct OriginChannel {
   Instant written_at{};
 
   // Bytes.
-  ByteQueue output;        ///< Goes before the payloads.
-  Ring<Payload> payloads;  ///< Of the last frame in `output`.
+  [[no_unique_address]] ByteQueue output;  ///< Goes before the payloads.
+  bool lending = false;         ///< The driver need not copy the payloads, the last of the slices.
+  bool reissuing = false;       ///< They have been sent before.
+  std::uint8_t lone_bytes = 0;  ///< While it holds back, so many of `output` may go all the same.
+  std::uint8_t reports_read = 0;  ///< In the last read, and not asked for.
+  Ring<Payload> payloads;         ///< Of the last frame in `output`.
   std::vector<Bytes> slices;
   /// While a write or a copy is under way, the oldest operation whose buffer it uses.
   Sequence in_use = Sequence::none;
-  ByteQueue input;
-  std::vector<Copy> copies;       ///< Under way, from replies in `input`.
-  std::uint32_t read_bytes = 0;   ///< How much the last read asked for.
-  std::uint8_t reports_read = 0;  ///< In that read, and not asked for.
+  [[no_unique_address]] ByteQueue input;
+  std::uint32_t read_bytes = 0;  ///< How much the last read asked for.
+  std::vector<Copy> copies;      ///< Under way, from replies in `input`.
   /// How many more the target may send. It starts with some for what was asked before the hello.
-  std::uint64_t frames_due = 256;
-  std::uint64_t questions_seen = 0;
-  bool lending = false;    ///< The driver need not copy the payloads, the last of the slices.
-  bool reissuing = false;  ///< They have been sent before.
-
-  std::uint8_t lone_bytes = 0;  ///< While it holds back, so many of `output` may go all the same.
-
-  bool wakeup_queued = false;
+  std::uint32_t frames_due = 256;
+  std::uint32_t questions_seen = 0;
 
   /// Time in the queue is not the peer's doing.
   void set_queued(bool waits, Instant now) {

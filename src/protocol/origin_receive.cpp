@@ -87,8 +87,9 @@ void Origin::end_copy(OriginChannel& channel, Instant now) {
 // A target speaks only of what it is sent, though by any lane. One that could go on regardless
 // would keep the node's threads from its other peers.
 bool Origin::is_called_for(OriginChannel& channel) const {
-  const std::uint64_t asked = questions_ - std::exchange(channel.questions_seen, questions_);
-  channel.frames_due = std::min(channel.frames_due + kFramesPerQuestion * asked, kMostFramesDue);
+  const std::uint32_t asked = questions_ - std::exchange(channel.questions_seen, questions_);
+  channel.frames_due = static_cast<std::uint32_t>(
+      std::min(channel.frames_due + kFramesPerQuestion * asked, kMostFramesDue));
   if (channel.frames_due == 0) return false;
   --channel.frames_due;
   return true;

@@ -483,7 +483,7 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence, bool op
 
 void Origin::launch(OriginChannel& channel, const Flight& flight, std::size_t payload_bytes) {
   channel.flights.push(flight);
-  questions_ += flight.range.size();
+  questions_ += static_cast<std::uint32_t>(flight.range.size());
   channel.flight_bytes += flight.bytes;
   channel.reply_bytes += flight.reply_bytes;
   paths_[channel.lane].sent_bytes += payload_bytes;

@@ -45,15 +45,15 @@ struct TargetChannel {
     Sequence oldest_copy = Sequence::none;
   };
 
+  using Span = std::chrono::duration<std::uint32_t, std::micro>;
+
   TargetChannel(const wire::Hello& greeting, Regions& regions) : hello(greeting), pins(regions) {}
 
   const wire::Hello hello;
   void* driver = nullptr;
-  Duration handshake{};   ///< From accepting it to its hello: a round trip, and any pause.
-  Duration round_trip{};  ///< As the system has it, which knows nothing of relays.
+  Span handshake{};   ///< From accepting it to its hello: a round trip, and any pause.
+  Span round_trip{};  ///< As the system has it, which knows nothing of relays.
   Instant welcomed_at{};
-  State state = State::greeted;
-  Wait wait = Wait::none;
 
   // The bundle being received.
   ByteQueue table;  ///< Its body, which inline puts point into.
@@ -69,10 +69,10 @@ struct TargetChannel {
 
   // The read under way.
   ByteQueue input;
-  std::size_t lookahead_bytes = 0;
   std::vector<MutableBytes> slices;
-  std::size_t payload_slices = 0;  ///< Those before the one that fills `input`.
-  Range writing;                   ///< The puts whose places in memory it has been given.
+  std::uint32_t lookahead_bytes = 0;
+  std::uint32_t payload_slices = 0;  ///< Those before the one that fills `input`.
+  Range writing;                     ///< The puts whose places in memory it has been given.
   PinnedRegions pins;
   Instant delivered_at{};
   Instant bundle_opened_at{};
@@ -81,6 +81,8 @@ struct TargetChannel {
   /// If not zero, so many more are sure to come, and the driver need not wake for fewer. It
   /// still reads once in a kHeartbeat.
   std::uint32_t awaited_bytes = 0;
+  State state = State::greeted;
+  Wait wait = Wait::none;
   bool reading = false;
   bool copying = false;  ///< Between begin_copy() and end_copy().
 

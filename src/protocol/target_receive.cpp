@@ -47,7 +47,7 @@ void Target::reconsider_parking(TargetChannel& channel) {
 
 void Target::plan_read(TargetChannel& channel) {
   channel.payload_slices = 0;
-  std::size_t lookahead_bytes = std::max(channel.lookahead_bytes, kShortLookahead);
+  std::size_t lookahead_bytes = std::max<std::size_t>(channel.lookahead_bytes, kShortLookahead);
 
   if (channel.in_bundle()) {
     const auto rest = std::span(channel.arrivals).subspan(channel.next);
@@ -73,7 +73,7 @@ void Target::plan_read(TargetChannel& channel) {
       follow_up(channel);
       lookahead_bytes = kLongLookahead;
     }
-    channel.payload_slices = count;
+    channel.payload_slices = static_cast<std::uint32_t>(count);
   }
   channel.slices.push_back(channel.input.room(lookahead_bytes));
 }
@@ -101,7 +101,7 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
   }
   channel.input.commit(count);
   if (count == channel.slices.back().size()) {
-    channel.lookahead_bytes = std::min(8 * count, kLongLookahead);
+    channel.lookahead_bytes = static_cast<std::uint32_t>(std::min(8 * count, kLongLookahead));
   }
   advance(channel, now);
   const bool trickles = came_short && channel.in_bundle() && !channel.is_waiting() &&
@@ -196,7 +196,8 @@ bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame, Insta
   const auto put = std::ranges::find_if(channel.arrivals, &Arrival::is_bulk);
   if (put != channel.arrivals.end()) {
     fenced_ = put->barrier > bundle->confirmed;
-    channel.lookahead_bytes = std::max(kShortLookahead, frame.size() + frame.size() / 2);
+    channel.lookahead_bytes =
+        static_cast<std::uint32_t>(std::max(kShortLookahead, frame.size() + frame.size() / 2));
   }
   return true;
 }
