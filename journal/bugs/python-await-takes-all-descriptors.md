@@ -13,7 +13,8 @@ went on.
 descriptor for the node, and only while a task waits. If there is none to be had, the task looks every millisecond and does not
 raise.
 
-**Cost.** Each time the loop is woken it looks at every task that waits on that node, not only at one endpoint's.
+**Cost.** Each time the loop is woken it looks at every endpoint of that node that is awaited, and
+[at first at every task](python-await-stuck-peer-slows-others.md).
 
 **Test.** `test_tasks_that_await_many_endpoints_share_one_descriptor` in bindings/python/tests/waiting_test.py and
 `test_a_task_awaits_its_operation_though_there_is_no_descriptor_left` in exhaustion_test.py, which fail without the fix.

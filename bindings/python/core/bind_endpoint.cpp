@@ -82,7 +82,9 @@ void bind_unfinished_work(py::class_<Self>& endpoint) {
 }  // namespace
 
 void bind_endpoint(py::module_& module) {
-  py::class_<Outcome, SharedOutcome>(module, "Outcome").def(py::init<>());
+  py::class_<Outcome, SharedOutcome>(module, "Outcome")
+      .def(py::init<>())
+      .def("number", [](const Outcome& self) { return self.number; });
 
   py::class_<Self> endpoint(module, "Endpoint");
   bind_unfinished_work(endpoint);

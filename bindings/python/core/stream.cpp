@@ -27,7 +27,7 @@ void Stream::issue(Pending pending, const Call& call) {
     pending_.pop_back();  // The caller's batch still holds the memory.
     throw;
   }
-  ++issued_;
+  queued.outcome->number = issued_++;
   queued.outcome->resets = resets_;
 }
 

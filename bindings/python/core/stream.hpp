@@ -22,6 +22,7 @@ struct Outcome {
   bool done = false;
   std::uint64_t value = 0;
   std::optional<Error> error;
+  std::uint64_t number = 0;  ///< Of operations that the endpoint had accepted before it.
   std::uint64_t resets = 0;  ///< Up to this operation, and including it.
 };
 

@@ -61,8 +61,9 @@ class Operation:
 
     def __await__(self) -> Generator[Any, None, int]:
         if not self.done():
-            self._endpoint._core.ring_bell()
-            yield from _waiting.suspend(self._endpoint._bell, self.done).__await__()
+            endpoint, number = self._endpoint, self._outcome.number()
+            endpoint._core.ring_bell()
+            yield from _waiting.suspend(endpoint._bell, self.done, id(endpoint), number).__await__()
         return self.wait()
 
 

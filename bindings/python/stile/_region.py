@@ -40,7 +40,8 @@ class _Counters(Closing):
 
     async def until(self, offset: int, value: int) -> int:
         """As `wait_until()`, for asyncio. Use `asyncio.timeout()` to set a limit."""
-        await _waiting.suspend(self._open_bell(), lambda: self.counter(offset) >= value)
+        bell, line = self._open_bell(), (id(self), offset)
+        await _waiting.suspend(bell, lambda: self.counter(offset) >= value, line, value)
         return self.counter(offset)
 
     def _open_bell(self) -> Bell:

@@ -3,11 +3,14 @@
 from __future__ import annotations
 
 import asyncio
+import bisect
 import contextlib
+import itertools
 import math
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
+from typing import NamedTuple
 
 from . import _core
 from ._errors import InvalidArgument
@@ -31,8 +34,12 @@ def block(wait: Callable[[float], bool], timeout: float | None) -> bool:
     return True
 
 
-async def suspend(bell: _core.Bell, ready: Callable[[], bool]) -> None:
-    """Returns once `ready()`, which is asked whenever `bell` rings. It may raise."""
+async def suspend(bell: _core.Bell, ready: Callable[[], bool], line: Hashable, rank: int) -> None:
+    """Returns once `ready()`, which is asked when `bell` rings. It may raise.
+
+    Of the tasks in one `line`, none may become ready before one of a lower `rank`. So only the
+    first of each line is asked, and those behind it cost nothing.
+    """
     if ready():
         return
     loop = asyncio.get_running_loop()
@@ -43,22 +50,32 @@ async def suspend(bell: _core.Bell, ready: Callable[[], bool]) -> None:
             await asyncio.sleep(_POLL_S)
             if ready():
                 return
-    woken = loop.create_future()
-    watch.waiting[woken] = ready
+    waiter = _Waiter(rank, next(_arrivals), loop.create_future(), ready)
+    waiters = watch.lines.setdefault(line, [])
+    bisect.insort(waiters, waiter)
     try:
         if not ready():  # The news may have come before the watch began.
-            await woken
+            await waiter.woken
     finally:
-        del watch.waiting[woken]
-        if not watch.waiting:
+        del waiters[bisect.bisect_left(waiters, waiter)]
+        if not waiters:
+            del watch.lines[line]
+        if not watch.lines:
             _watches.pop((loop, bell)).close()
+
+
+class _Waiter(NamedTuple):
+    rank: int
+    arrival: int  # Unique, so a comparison goes no further.
+    woken: asyncio.Future[None]
+    ready: Callable[[], bool]
 
 
 class _Watch:
     """The tasks of one event loop that wait on one bell. They share one descriptor."""
 
     def __init__(self, loop: asyncio.AbstractEventLoop, bell: _core.Bell):
-        self.waiting: dict[asyncio.Future[None], Callable[[], bool]] = {}
+        self.lines: dict[Hashable, list[_Waiter]] = {}
         with contextlib.ExitStack() as undo:
             self._alarm = _core.new_alarm()
             undo.callback(os.close, self._alarm)
@@ -71,12 +88,17 @@ class _Watch:
     def _look(self) -> None:
         with contextlib.suppress(BlockingIOError):
             os.read(self._alarm, 8)
-        for woken, ready in list(self.waiting.items()):
-            try:
-                if not woken.done() and ready():
+        for waiters in list(self.lines.values()):
+            for _, _, woken, ready in waiters:
+                if woken.done():
+                    continue
+                try:
+                    if not ready():
+                        break
                     woken.set_result(None)
-            except Exception as error:
-                woken.set_exception(error)
+                except Exception as error:
+                    woken.set_exception(error)
 
 
+_arrivals = itertools.count()
 _watches: dict[tuple[asyncio.AbstractEventLoop, _core.Bell], _Watch] = {}

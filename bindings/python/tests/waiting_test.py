@@ -4,6 +4,7 @@ import asyncio
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 import stile
@@ -163,6 +164,47 @@ def test_cancelling_one_task_leaves_the_operation_and_its_other_waiters(pair):
         assert await other == 0
         assert pair.region.counter(0) == 1
 
+    run(main())
+
+
+def test_tasks_that_wait_for_what_is_stuck_are_not_asked_whenever_another_is_woken(pair):
+    async def main(other):
+        pair.target.inject(Fault.STALL)
+        stuck = [await begun(pair.peer.add(pair.at(0), 1)) for _ in range(500)]
+        inbox = pair.origin.register(bytearray(8))
+        stuck += [await begun(inbox.until(0, value)) for value in range(1, 501)]
+        sound, before = pair.origin.connect(other.address), done.call_count + counter.call_count
+        for _ in range(20):
+            await sound.ping()
+        assert done.call_count + counter.call_count - before < len(stuck)
+        for task in stuck:
+            task.cancel()
+        await asyncio.gather(*stuck, return_exceptions=True)
+        pair.peer.close()
+
+    def counted(kind, method):
+        return mock.patch.object(kind, method, autospec=True, side_effect=getattr(kind, method))
+
+    with counted(stile.Operation, "done") as done, counted(stile.Region, "counter") as counter:
+        with stile.Node() as other:
+            run(main(other))
+
+
+def test_a_task_is_woken_though_one_that_waits_for_more_began_before_it(pair):
+    async def main():
+        far, near = [await begun(pair.region.until(0, value)) for value in (2, 1)]
+        await pair.peer.add(pair.at(0), 1)
+        assert await near == 1 and not far.done()
+
+        pair.origin.inject(Fault.STALL, direction=stile.Direction.SENT, after_bytes=30_000)
+        first = pair.peer.add(pair.at(0), 1)
+        pair.peer.fence()
+        tasks = [asyncio.ensure_future(it) for it in (pair.peer.put(big, pair.at(8)), first)]
+        assert await tasks[1] == 0 and await far == 2
+        pair.origin.clear_faults()
+        await tasks[0]
+
+    big = bytes(3 << 20)
     run(main())
 
 
