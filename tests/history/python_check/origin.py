@@ -138,6 +138,8 @@ class EngineOrigin(Origin):
             assert self._engine.register_memory(buffer.ctypes.data, buffer.nbytes) == 0
 
     def greet(self):
+        if self.window:
+            self.burst()  # As a request does that has not heard of the restart.
         since_ns = time.monotonic_ns()
         answered = self._engine.send_probe(self._name) == 0
         self.client.record("probe", target=self.target, since_ns=since_ns, answered=answered)

@@ -128,10 +128,13 @@ def nothing_succeeds_on_what_was_shut_or_dead(run):
                 yield each
 
 
-def nothing_reaches_a_successor_before_a_probe(run):
-    """The engine cannot refuse an address at which it has never seen a buffer."""
+def _meant_for_the_dead(run, transfers):
+    """Those that began after their target had died, and before its successor was probed.
+
+    The engine cannot refuse an address at which it has never seen a buffer.
+    """
     probes = [record for record in run.records["probe"] if record.answered]
-    for each in (each for each in run.finished if each.ok and not each.plain):
+    for each in (each for each in transfers if not each.plain):
         begin, end = each.begin, run.window_of(each).life.end
         if begin.at_ns < end.at_ns:
             continue
@@ -148,15 +151,19 @@ def nothing_reaches_a_successor_before_a_probe(run):
             yield each
 
 
+def nothing_reaches_a_successor_before_a_probe(run):
+    yield from _meant_for_the_dead(run, (each for each in run.finished if each.ok))
+
+
 def a_reads_buffer_is_left_alone_afterwards(run):
     yield from (each for each in run.transfers.values() if each.begin.buffer_untouched is False)
 
 
-def _was_cut_off(run, transfer):
-    unreachable = run.timeline.maybe_unreachable(transfer.life, transfer.begin.target)
+def _was_cut_off(run, life, target, start_ns, end_ns):
+    unreachable = run.timeline.maybe_unreachable(life, target)
     return any(
         unreachable.within(at_ns - PEER_TIMEOUT_NS, at_ns) >= PEER_TIMEOUT_NS - DISCOVERY_NS
-        for at_ns in range(transfer.finish.at_ns, transfer.begin.at_ns - LATENESS_NS, -10 * MS)
+        for at_ns in range(end_ns, start_ns - LATENESS_NS, -10 * MS)
     )
 
 
@@ -176,13 +183,42 @@ def reason_for_failing(run, transfer):
         if each.ok
     ):
         return "the first since a restart"
-    if code in ("failed", "peer_failed") and _was_cut_off(run, transfer):
+    link = transfer.life, transfer.begin.target
+    if code in ("failed", "peer_failed") and _was_cut_off(run, *link, transfer.begin.at_ns, at_ns):
         return "two seconds without a lane"
     return None
 
 
 def nothing_fails_without_a_reason(run):
     yield from (each for each in run.finished if not (each.ok or reason_for_failing(run, each)))
+
+
+def reason_for_failed_probe(run, probe):
+    if not any(
+        life.start.at_ns < probe.since_ns and probe.at_ns < life.end.since_ns
+        for life in run.timeline.lives_of(probe.target)
+    ):
+        return "the target died"
+    if _was_cut_off(run, run.lives[probe.life], probe.target, probe.since_ns, probe.at_ns):
+        return "two seconds without a lane"
+    return None
+
+
+def no_probe_fails_without_a_reason(run):
+    for probe in run.records["probe"]:
+        if not (probe.answered or reason_for_failed_probe(run, probe)):
+            yield probe
+
+
+def a_probe_ends_in_time(run):
+    """By the limits of a transfer: whatever happens, and while its peer is surely absent."""
+    for probe in run.records["probe"]:
+        life, call = run.lives[probe.life], (probe.since_ns, probe.at_ns)
+        absent = run.timeline.surely_unreachable(life.node, probe.target).clip(*call)
+        if run.running_ns(life, *call) > HANG_NS or any(
+            run.running_ns(life, *span) > 2 * PEER_TIMEOUT_NS + LATENESS_NS for span in absent
+        ):
+            yield probe
 
 
 def nothing_hangs(run):
@@ -229,6 +265,8 @@ RULES = (
     nothing_reaches_a_successor_before_a_probe,
     a_reads_buffer_is_left_alone_afterwards,
     nothing_fails_without_a_reason,
+    no_probe_fails_without_a_reason,
+    a_probe_ends_in_time,
     nothing_hangs,
     a_call_to_an_absent_peer_ends_in_time,
     shutting_does_not_wait_for_the_network,
@@ -248,6 +286,16 @@ def exercised(run):
             counts[f"{api}: cut short by the shutting of its window"] += 1
         if each.ok and run.may_mean_the_next_window(each):
             counts[f"{api}: began as late as the next registration, and was not judged"] += 1
+    counts["engine: probe answered"] = sum(probe.answered for probe in run.records["probe"])
+    for probe in (probe for probe in run.records["probe"] if not probe.answered):
+        counts[f"engine: probe failed: {reason_for_failed_probe(run, probe)}"] += 1
+    counts["engine: meant for a dead process, and under way while its successor ran"] = sum(
+        any(
+            run.window_of(each).life.end.at_ns < life.start.at_ns < each.finish.at_ns
+            for life in run.timeline.lives_of(each.begin.target)
+        )
+        for each in _meant_for_the_dead(run, run.finished)
+    )
     for is_a in ("signalled", "after_shut", "look", "fault"):
         counts[f"records: {is_a}"] = len(run.records[is_a])
     for api, what in (("plain", "handoff"), ("engine", "write")):

@@ -38,6 +38,11 @@ def _forgeries(run):
     just_before = dict.fromkeys(("at_ns", "since_ns"), latest.begin.at_ns - 1)
     yield rule, run.window_of(latest).life.end, just_before
 
+    answered = (probe for probe in run.records["probe"] if probe.answered)
+    probe = next(probe for probe in answered if not rules.reason_for_failed_probe(run, probe))
+    yield rules.no_probe_fails_without_a_reason, probe, {"answered": False}
+    yield rules.a_probe_ends_in_time, probe, {"since_ns": probe.at_ns - 60 * SECOND}
+
     death = next(fault for fault in run.records["fault"] if fault.name == "very_long_death")
     for plain in (True, False):
         each = next(e for e in run.finished if e.plain == plain and e.begin.target == death.node)
