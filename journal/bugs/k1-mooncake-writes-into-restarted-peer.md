@@ -16,7 +16,8 @@ restarts. What no engine can tell remains: a caller that probes and then goes on
 saw in the old table; and an address that a living owner registers again. In each the call is the very same as a sound one.
 
 **Cost.** A caller that never probes can no longer use a restarted peer's memory where the old one's was. Before, it failed
-once. The log says what to call.
+once. The log says what to call. With large caches that is
+[common, and grows with each restart](mooncake-restarts-lock-out-living-peer.md).
 
 **Test.** `test_a_dead_processs_addresses_are_refused_until_a_probe` in bindings/python/tests/mooncake_test.py, which fails
 without the fix. The Python history has a rule for it, and its clients now probe each new process.

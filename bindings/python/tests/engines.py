@@ -1,8 +1,10 @@
 """Mooncake engines for the tests, in this process and in others."""
 
 import threading
+from unittest import mock
 
 import numpy as np
+from stile import Node
 from stile.mooncake import TransferEngine
 from support import MIB, noise
 
@@ -50,11 +52,19 @@ class Worker:
         threading.Thread(target=churn, daemon=True).start()
 
 
+class Older(Worker):
+    """Like an engine of the last release, it does not publish its name."""
+
+    def __init__(self, *arguments):
+        with mock.patch.object(Node, "publish"):
+            super().__init__(*arguments)
+
+
 class Far:
     """A Worker in another process."""
 
-    def __init__(self, spawn, *arguments):
-        self.process = spawn(Worker, *arguments)
+    def __init__(self, spawn, *arguments, kind=Worker):
+        self.process = spawn(kind, *arguments)
         self.name, self.base = self.process.describe()
         self.read = self.process.read
 

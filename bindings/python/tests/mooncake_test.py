@@ -15,10 +15,12 @@ from unittest import mock
 import numpy as np
 import pytest
 import stile
-from engines import PAGE, SIZE, Far, Near, Worker, outstanding
+from engines import PAGE, SIZE, Far, Near, Older, Worker, outstanding
 from stile import Fault
-from stile.mooncake import TransferEngine, TransferOpcode
-from support import MIB, eventually, noise, private_host, run_program
+from stile.mooncake import TransferEngine, TransferOpcode, _peer, _search
+from support import MIB, PATIENCE_S, eventually, noise, private_host, run_program
+
+GRACE_S = 0.5  # For so long into its call, a transfer may be meant for a new registration.
 
 
 def test_every_form_of_write_and_read_moves_its_bytes(near, far):
@@ -202,13 +204,22 @@ def test_unregistering_stops_a_transfer_in_mid_frame_and_fails_no_other(near, fa
     assert near.status(doomed) == near.engine.transfer_check_status(others[0]) == -1
 
 
-def test_a_transfer_never_goes_on_into_a_later_registration(near, far):
+@pytest.mark.parametrize("arrives_bytes", [0, 30_000])
+def test_a_transfer_never_goes_on_into_a_later_registration(near, far, arrives_bytes):
     assert near.write(far.register()) == 0
-    near.node.inject(Fault.STALL, direction=stile.Direction.SENT, after_bytes=30_000)
-    late = near.submit(far, PAGE, 8 * MIB)
-    eventually(lambda: any(far.read(PAGE, PAGE)))
+    bind = _peer.Peer.bind
+
+    def bind_and_stall(peer, request):
+        transfer = bind(peer, request)
+        near.node.inject(Fault.STALL, direction=stile.Direction.SENT, after_bytes=arrives_bytes)
+        return transfer
+
+    with mock.patch.object(_peer.Peer, "bind", bind_and_stall):
+        late = near.submit(far, PAGE, 8 * MIB)
+    eventually(lambda: not arrives_bytes or any(far.read(PAGE, PAGE)))
     far.unregister()
     before = far.register().read()
+    assert arrives_bytes or before[PAGE:] == bytes(SIZE - PAGE)
     near.node.clear_faults()
     assert near.status(late) == -1
     assert far.read() == before
@@ -229,12 +240,47 @@ def held_up(near, call, *arguments):
 def test_a_transfer_that_has_sent_nothing_yet_never_begins_on_a_later_registration(near, far):
     assert near.write(far.register()) == 0
     with held_up(near, near.write, far, PAGE, 8 * MIB) as code:
-        time.sleep(1.2)  # Well beyond the half second in which it might be meant for the new one.
+        time.sleep(GRACE_S)
         far.unregister()
         before = far.register().read()
     assert code.result() == -1
     assert far.read() == before
     assert near.write(far, 16 * MIB) == 0
+
+
+def test_a_sender_that_is_paused_for_long_never_takes_a_later_registration(near, far):
+    assert near.engine.send_probe(far.register().name) == 0
+    bind = _peer.Peer.bind
+
+    def pause_and_bind(peer, request):
+        time.sleep(GRACE_S)
+        far.unregister()
+        far.register()
+        time.sleep(6.6)  # The peer tells ages up to 6.3 s.
+        return bind(peer, request)
+
+    with mock.patch.object(_peer.Peer, "bind", pause_and_bind):
+        assert near.write(far) == -1
+    assert far.read(0, PAGE) == bytes(PAGE)
+    assert near.write(far) == 0
+
+
+def test_a_path_that_delays_every_question_never_leads_to_a_later_registration(near, far):
+    assert near.engine.send_probe(far.register().name) == 0
+    process = near.engine._running().peer(far.name)._process
+    core, asked = process._engine, itertools.count()
+
+    def ask_late(*question):
+        time.sleep(GRACE_S)
+        if next(asked) == 0:
+            far.unregister()
+            far.register()
+        return core.ask(*question)
+
+    with mock.patch.object(process, "_engine", mock.Mock(wraps=core, ask=ask_late)):
+        assert near.write(far) == -1
+    assert far.read(0, PAGE) == bytes(PAGE)
+    assert near.write(far) == 0
 
 
 def test_a_transfer_that_waits_for_a_slow_peer_never_takes_a_later_buffer_of_ours(near, far):
@@ -417,6 +463,15 @@ def test_a_dead_processs_addresses_are_refused_until_a_probe(near, caplog, ackno
     assert near.write(peer, MIB) == 0
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/mooncake-restarts-lock-out-living-peer.md")
+def test_a_successors_memory_is_usable_without_a_probe_where_it_overlaps_the_dead_ones(near):
+    peer = Worker(private_host())
+    assert peer.engine.register_memory(peer.base, 2 * MIB) == near.write(peer) == 0
+    restart(peer)
+    assert peer.engine.register_memory(peer.base + MIB, 2 * MIB) == 0
+    assert near.write(peer, MIB) == 0 or near.write(peer, MIB) == 0
+
+
 def test_a_dropped_engine_stops_at_once_though_its_transfers_have_failed(near, spawn):
     dropped, dead = Near(), Far(spawn, private_host()).register()
     assert near.write(dropped) == dropped.write(dead) == 0
@@ -515,15 +570,35 @@ def test_with_etcd_a_peer_goes_by_its_own_name_even_after_a_restart(spawn, etcd)
         far.process.kill()
 
 
-def test_with_etcd_a_dead_peers_name_does_not_lead_to_whoever_has_its_port(spawn, etcd):
+@pytest.mark.parametrize("other", ["in etcd", "not in etcd", "older"])
+def test_with_etcd_a_dead_peers_name_does_not_lead_to_whoever_has_its_port(spawn, etcd, other):
     near, name = Near("127.0.0.1", etcd), private_host()
     dead = Far(spawn, name, etcd)
     dead.process.kill()
-    squatter = Far(spawn, dead.name, etcd).register()
+    server = "P2PHANDSHAKE" if other == "not in etcd" else etcd
+    squatter = Far(spawn, dead.name, server, kind=Older if other == "older" else Worker).register()
     assert squatter.name == dead.name
     squatter.name = name
     assert near.write(squatter) == near.engine.send_probe(name) == -1
     assert squatter.read() == bytes(SIZE)
+
+
+def test_with_etcd_an_engine_that_publishes_no_name_is_reached_by_its_own(spawn, etcd):
+    near, name = Near("127.0.0.1", etcd), private_host()
+    far = Far(spawn, name, etcd, kind=Older).register()
+    far.name = name
+    assert near.write(far) == 0
+
+
+def test_a_search_that_waits_for_the_one_before_it_begins_when_that_ends():
+    answer = threading.Event()
+    with mock.patch.object(_search, "_EVERY_S", 2 * PATIENCE_S):
+        first = _search.Search(answer.wait, None)
+        second = _search.Search(answer.wait, first)
+        time.sleep(0.1)
+        assert second.can_be_shared()
+        answer.set()
+        eventually(lambda: second.finished)
 
 
 def test_a_peer_that_has_lost_its_name_sends_those_who_know_it_to_its_successor(spawn, etcd):

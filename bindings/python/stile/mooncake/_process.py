@@ -13,8 +13,8 @@ from ._search import Found
 
 # A transfer may be meant for a registration that is made this long after it was asked for.
 _GRACE_S = 0.5
-# How often a peer is asked how old a registration is. One that was paused is slow to say.
-_AGE_TRIES, _AGE_PAUSE_S = 10, 0.05
+# A peer that was paused understates ages until it has caught up, so it is asked again for a while.
+_CATCH_UP_S, _AGE_PAUSE_S = 0.5, 0.05
 _FIRST_READ_BYTES = 128 * _core.ROW_BYTES
 _AGES = struct.Struct(f"<{_core.AGES_BYTES // 4}I")
 
@@ -71,24 +71,28 @@ class Process:
             copy = self.read_table(asked_edition)
             transfer = _core.Transfer(self.link, copy, *request[:4])
         if copy.read_at > request.began_at + _GRACE_S and not self._is_old_enough(copy, request):
-            raise NotFound("the peer was slow to answer, and registered that memory meanwhile")
+            raise NotFound("the call was held up, and that memory may have been registered since")
         return transfer
 
     def _is_old_enough(self, copy: _core.TableCopy, request: Request) -> bool:
+        """True only if one answer proves it, however long that or its question was held up.
+
+        Whatever was k steps old when the peer answered was made at least k steps before the answer
+        arrived. So k is counted from the end of the grace up to the arrival, and rounded up.
+        """
         if self.table.size_bytes < _core.AGES_AT + _core.AGES_BYTES:  # An older engine.
             return False
-        was_old = False
-        for _ in range(_AGE_TRIES):
-            asked_at = time.monotonic()
+        give_up_at = math.inf
+        while time.monotonic() < give_up_at:
             asked = self._engine.ask(self.link, _core.AGES_AT, _core.AGES_BYTES)
             counts = _AGES.unpack(_answer(asked))
-            steps = math.ceil((asked_at - request.began_at - _GRACE_S) / _core.AGE_STEP_S)
-            young = counts[min(steps, len(counts) - 1)], counts[0]
-            is_old = not copy.uses_serials(request.remote, request.sizes, *young)
-            # An answer that was itself held up makes everything look older, but not the next one.
-            if is_old and (was_old or time.monotonic() - asked_at < _core.AGE_STEP_S):
+            arrived_at = time.monotonic()
+            steps = math.ceil((arrived_at - request.began_at - _GRACE_S) / _core.AGE_STEP_S)
+            if steps >= len(counts):  # The peer does not remember so far back.
+                return False
+            if not copy.uses_serials(request.remote, request.sizes, counts[steps], counts[0]):
                 return True
-            was_old = is_old
+            give_up_at = min(give_up_at, arrived_at + _CATCH_UP_S)
             time.sleep(_AGE_PAUSE_S)
         return False
 

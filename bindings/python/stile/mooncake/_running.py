@@ -41,8 +41,8 @@ class Running(_work.Work):
         self._peers: dict[str, Peer] = {}
         self._allocated: dict[int, _core.Memory] = {}
         self._pid = os.getpid()
-        if self._registry is not None:
-            self.node.publish(_search.OWN_NAME, local_hostname)  # Before the table can be seen.
+        name = _search.NOT_IN_ETCD if self._registry is None else local_hostname
+        self.node.publish(_search.OWN_NAME, name)  # Before the table can be seen.
         self.core = _core.Engine(self.node._core, _COPY_LIFE_S)
         super().__init__(self.node)
         if self._registry is not None:

@@ -10,9 +10,10 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
-from .. import Address, Node, NotFound, PeerFailed, RegionHandle, Registry, _core
+from .. import Address, Node, NotFound, PeerFailed, PeerRestarted, RegionHandle, Registry, _core
 
-OWN_NAME = "mooncake.name"  # What an engine that is in etcd publishes its name as.
+OWN_NAME = "mooncake.name"  # What an engine publishes its name in etcd as.
+NOT_IN_ETCD = "an engine that is not in etcd"  # A name has no spaces.
 
 # While searches go unanswered, this is how often another begins.
 _EVERY_S = 0.1
@@ -27,17 +28,33 @@ def look(node: Node, registry: Registry | None, name: str) -> Found:
     address = node.resolve(name) if registry is None else registry.find(name)
     published = node.published(address)
     # A name outlives its engine by a lease, and another may have come by the ports.
-    if registry is not None and (other := published.get(OWN_NAME, name)) != name:
-        raise PeerFailed(f"peer {name} has gone, and {other} has its port {address.lanes[0]}")
+    if registry is not None and (other := published.get(OWN_NAME)) != name:
+        if other is not None or not _has_claimed(node, registry, name, address, published):
+            other = other or "another node"
+            raise PeerFailed(f"peer {name} has gone, and {other} has its port {address.lanes[0]}")
     if _core.TABLE_NAME not in published:
         raise NotFound(f"peer {name} is not a Mooncake engine")
     return Found(address, RegionHandle.parse(published[_core.TABLE_NAME]))
 
 
+def _has_claimed(
+    node: Node, registry: Registry, name: str, address: Address, published: dict[str, str]
+) -> bool:
+    """For an older engine, which publishes no name: the handshake must vouch for it."""
+    try:
+        with registry.connect(node, name) as claimant:
+            answered_at = claimant.peer
+    except PeerRestarted:
+        return False
+    # The table's key is the same before and after, so it was this process that answered.
+    table = _core.TABLE_NAME
+    return answered_at == address and node.published(address).get(table) == published.get(table)
+
+
 class Search:
     """Callers share one until it begins. What it finds is then no older than their calls.
 
-    It has no lock, for one caller to overtake another at, or for a finalizer to find held.
+    Callers take no lock, for one to overtake another at, or for a finalizer to find held.
     """
 
     def __init__(self, ask: Callable[[], Found], previous: Search | None):
@@ -46,6 +63,8 @@ class Search:
         self._found: Found | None = None
         self._error = Exception()
         self._thread: int | None = None
+        self._under_way = _thread.allocate_lock()  # Only the next search's thread waits for it.
+        self._under_way.acquire()
         with contextlib.suppress(RuntimeError):
             if not sys.is_finalizing():
                 self._thread = _thread.start_new_thread(self._run, (ask, previous))
@@ -66,10 +85,11 @@ class Search:
         try:
             if previous is not None and not previous.finished:
                 waited_s = time.monotonic() - (previous.began_at or time.monotonic())
-                time.sleep(max(_EVERY_S - waited_s, 0))
+                previous._under_way.acquire(timeout=max(_EVERY_S - waited_s, 0))
             self.began_at = time.monotonic()
             self._found = ask()
         except Exception as error:
             self._error = error.with_traceback(None)
         finally:
             self.finished = True
+            self._under_way.release()

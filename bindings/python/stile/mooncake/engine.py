@@ -349,8 +349,9 @@ def _bind(
     sizes: Sequence[int],
     opcode: int,
 ) -> _core.Transfer:
+    began_at = time.monotonic()
     write = TransferOpcode(opcode) is TransferOpcode.Write
-    request = Request(write, list(local), list(remote), list(sizes), time.monotonic())
+    request = Request(write, list(local), list(remote), list(sizes), began_at)
     return running.peer(expect(str, name)).bind(request)
 
 
