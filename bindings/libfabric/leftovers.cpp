@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <new>
 
-#include "name.hpp"
 #include "peer.hpp"
 
 namespace stile::fabric {
 
-void Leftovers::keep(Endpoint& endpoint) {
-  Leftover& leftover = leftovers_.emplace_back(*this, std::move(endpoint));
+void Leftovers::keep(Endpoint& endpoint, const Spellings& spellings) {
+  Address address = endpoint.peer();
+  Leftover& leftover =
+      leftovers_.emplace_back(*this, spellings, std::move(address), std::move(endpoint));
   try {
     leftover.reset();
   } catch (...) {
@@ -20,24 +21,32 @@ void Leftovers::keep(Endpoint& endpoint) {
   ++edition_;
 }
 
-bool Leftovers::any_for(const Address& address) const {
-  return std::ranges::any_of(leftovers_, [&](const Leftover& leftover) {
-    return are_one_node(leftover.endpoint.peer(), address);
-  });
+bool Leftovers::any_for(const Peer& peer) const {
+  return std::ranges::any_of(leftovers_,
+                             [&](const Leftover& leftover) { return leftover.holds_up(peer); });
 }
 
-// A reset that is under way is not good enough: the peer's work is owed its own two seconds.
+// A reset that is under way may be about to fail, so it is not good enough. Those who wait for it
+// are put off only because the node has just answered.
 void Leftovers::settle_for(Peer& peer) {
   for (Leftover& leftover : leftovers_) {
-    if (!are_one_node(leftover.endpoint.peer(), peer.address())) continue;
-    if (leftover.waiting.contains(&peer)) continue;
+    if (!leftover.holds_up(peer) || leftover.waiting.contains(&peer)) continue;
+    Address address = peer.address();
+    leftover.freed.reserve(leftover.freed.size() + 1);
+    if (!leftover.endpoint.readdress(address)) throw std::bad_alloc();
     leftover.reset();
+    leftover.address = std::move(address);
     leftover.waiting.insert(&peer);
   }
 }
 
 void Leftovers::forget(Peer& peer) {
   for (Leftover& leftover : leftovers_) leftover.waiting.erase(&peer);
+}
+
+bool Leftovers::Leftover::holds_up(const Peer& peer) const {
+  return spellings.match(peer.spellings()) &&
+         std::ranges::find(freed, peer.address()) == freed.end();
 }
 
 void Leftovers::Leftover::reset() {
@@ -55,7 +64,11 @@ void Leftovers::Leftover::complete(const Completion& completion) noexcept {
     for (Peer* peer : peers) peer->give_up(error);
     return;
   }
-  owner.leftovers_.remove_if([self = this](const Leftover& other) { return &other == self; });
+  if (has_lane(address, name)) {
+    owner.leftovers_.remove_if([self = this](const Leftover& other) { return &other == self; });
+  } else {
+    freed.push_back(std::move(address));  // There is room.
+  }
   for (Peer* peer : peers) peer->advance();
 }
 

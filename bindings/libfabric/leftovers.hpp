@@ -3,13 +3,18 @@
 // A write that failed or was cancelled can lie in the target's sockets for any time. Only a reset
 // of its own endpoint, once the target has answered it, rules that out. A new endpoint does not.
 // So the old one is kept until then, and meanwhile the domain sends its node nothing else.
+//
+// The old address may be of no use by then. So the reset is tried again for each Peer that has work
+// for the node, once the node has answered that Peer, and by that Peer's address.
 #pragma once
 
 #include <cstdint>
 #include <list>
 #include <set>
+#include <vector>
 
 #include "progress.hpp"
+#include "spellings.hpp"
 #include "stile/endpoint.hpp"
 
 namespace stile::fabric {
@@ -22,24 +27,37 @@ class Leftovers {
   explicit Leftovers(Progress& progress) : progress_(progress) {}
 
   /// Takes the endpoint and resets it. If this throws, it has done neither.
-  void keep(Endpoint& endpoint);
+  void keep(Endpoint& endpoint, const Spellings& spellings);
 
   /// Changes when one is added.
   [[nodiscard]] std::uint64_t edition() const { return edition_; }
-  [[nodiscard]] bool any_for(const Address& address) const;
+  [[nodiscard]] bool any_for(const Peer& peer) const;
 
-  /// Tries those for the peer's node again. It hears of each, by advance() or give_up().
+  /// Tries those that hold the peer up, unless it awaits them already. It hears of each, by
+  /// advance() or give_up().
   void settle_for(Peer& peer);
   void forget(Peer& peer);
 
  private:
   struct Leftover final : Recipient {
-    Leftover(Leftovers& all, Endpoint&& kept) : owner(all), endpoint(std::move(kept)) {}
+    Leftover(Leftovers& all, Spellings known, Address last, Endpoint&& kept)
+        : owner(all),
+          spellings(std::move(known)),
+          address(std::move(last)),
+          name(address.lanes.front().socket),
+          endpoint(std::move(kept)) {}
 
+    [[nodiscard]] bool holds_up(const Peer& peer) const;
     void reset();
     void complete(const Completion& completion) noexcept override;
 
     Leftovers& owner;
+    const Spellings spellings;
+    Address address;           ///< What the last reset went by.
+    const SocketAddress name;  ///< The first lane that its work went by.
+    /// Whoever answers by an address that lacks `name` may be a neighbour, on one of the node's old
+    /// ports. That answer frees only the address that it came by.
+    std::vector<Address> freed;
     Endpoint endpoint;
     std::size_t resets = 0;  ///< Outstanding. Each cancels the one before it.
     std::set<Peer*> waiting;

@@ -19,12 +19,6 @@ std::size_t ip_bytes(bool ipv4) {
   return ipv4 ? 4 : 16;
 }
 
-bool covers(const Address& whole, const Address& part) {
-  return std::ranges::all_of(part.lanes, [&](const LaneAddress& lane) {
-    return std::ranges::find(whole.lanes, lane.socket, &LaneAddress::socket) != whole.lanes.end();
-  });
-}
-
 }  // namespace
 
 std::optional<Name> to_name(const Address& address) {
@@ -57,10 +51,6 @@ std::optional<Address> from_name(const void* name) {
   }
   if (!address.validate()) return std::nullopt;
   return address;
-}
-
-bool are_one_node(const Address& a, const Address& b) {
-  return covers(a, b) || covers(b, a);
 }
 
 int copy_out(const void* bytes, std::size_t count, void* into, std::size_t* room) {

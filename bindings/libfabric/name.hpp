@@ -20,9 +20,6 @@ using Name = std::array<std::uint8_t, FI_NAME_MAX>;
 /// Reads one Name. Gives only addresses that are valid.
 [[nodiscard]] std::optional<Address> from_name(const void* name);
 
-/// Whether one has every lane of the other, in any order. Then they lead to the same node.
-[[nodiscard]] bool are_one_node(const Address& a, const Address& b);
-
 /// libfabric's way to return bytes: as many as fit, and in `*room` how many there are.
 int copy_out(const void* bytes, std::size_t count, void* into, std::size_t* room);
 

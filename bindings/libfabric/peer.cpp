@@ -2,6 +2,7 @@
 
 #include <new>
 #include <string>
+#include <utility>
 
 #include "info.hpp"
 
@@ -13,7 +14,7 @@ bool is_rejection(Errc code) {
          code == Errc::access_denied;
 }
 
-/// For a part that was rejected although the checks had passed: its region has just been closed.
+/// For an operation whose region was closed under it.
 Error partly_applied(const Error& rejection) noexcept {
   try {
     return {Errc::cancelled,
@@ -46,8 +47,23 @@ Peer::Peer(Domain& domain, const Address& address, const Audience& audience)
     : progress_(domain.progress()),
       leftovers_(domain.leftovers()),
       audience_(&audience),
-      address_(address),
       endpoint_(domain.node().connect(address, progress_.completions())) {}
+
+void Peer::add_spelling(const Address& address) {
+  spellings_.add(address);
+  cleared_edition_ = 0;
+}
+
+// Lanes are only added, until a failure casts doubt on them: the node may have come back with
+// fewer, and would then not answer to the wider address.
+void Peer::go_by(const Address& address) {
+  const Address& present = endpoint_.peer();
+  if (address == present) return;
+  const bool afresh = owes_reset_ && operations_.empty();
+  if (!afresh && covers(present, address)) return;
+  cleared_edition_ = 0;
+  if (!endpoint_.readdress(afresh ? address : widen(present, address))) throw std::bad_alloc();
+}
 
 bool Peer::has_room() const {
   return operations_.size() < kMaxOperations && progress_.has_room(parts_);
@@ -93,19 +109,20 @@ bool Peer::awaits_reads(const Operation& operation) const {
 
 bool Peer::awaits_leftovers() {
   if (cleared_edition_ == leftovers_.edition()) return false;
-  if (leftovers_.any_for(address_)) return true;
+  if (leftovers_.any_for(*this)) return true;
   cleared_edition_ = leftovers_.edition();
   return false;
 }
 
 void Peer::advance() noexcept {
-  for (; released_ < operations_.size(); ++released_) {
+  for (; released_ < operations_.size() && ping_ != Ping::sent; ++released_) {
     Operation& operation = operations_[released_];
     try {
       if (!stuck_ && !issue(operation)) break;
     } catch (const std::bad_alloc&) {
       stick(Error(Errc::origin_failed));
     }
+    if (std::exchange(ping_, Ping::none) == Ping::answered) leftovers_.forget(*this);
     reading_ += operation.reads() ? 1 : 0;
     if (operation.held) {
       held_fences_ -= operation.fenced ? 1 : 0;
@@ -118,12 +135,23 @@ void Peer::advance() noexcept {
 /// False if it must go on waiting.
 bool Peer::issue(Operation& operation) {
   if (awaits_reads(operation)) return false;
-  if (awaits_leftovers()) {
+  const bool barred = awaits_leftovers();
+  if (barred && ping_ == Ping::answered) {
     leftovers_.settle_for(*this);
     return false;
   }
   Status status = owes_reset_ ? endpoint_.reset() : Status();
   if (status) owes_reset_ = false;
+  // A ping changes nothing, so it need not wait. If the node is away, it fails just when the
+  // operation would have, whoever else is waiting.
+  if (status && barred) {
+    status = endpoint_.ping(scout_.tag());
+    if (status) {
+      progress_.expect_completion();
+      ping_ = Ping::sent;
+      return false;
+    }
+  }
   if (operation.fenced) endpoint_.fence();
   while (status && operation.issued < operation.size()) {
     if (operation.issued > 0 && operation.issued == operation.checks.size()) endpoint_.fence();
@@ -147,6 +175,12 @@ void Peer::give_up(const Error& error) noexcept {
   advance();
 }
 
+void Peer::Scout::complete(const Completion& completion) noexcept {
+  peer.ping_ = completion.ok() ? Ping::answered : Ping::none;
+  if (!completion.ok()) peer.stick(peer.explain(completion.code));
+  peer.advance();
+}
+
 void Peer::complete(const Completion& completion) noexcept {
   Operation& operation = operations_.front();
   std::optional<Error>& error = operation.outcome.front().error;
@@ -155,10 +189,14 @@ void Peer::complete(const Completion& completion) noexcept {
   if (completion.ok()) {
     operation[at].store_result(completion.value);
   } else if (!error) {
-    error = explain(completion.code);
+    // Stile cancels a long part that was rejected half way, and sticks with the rejection.
+    const bool cut_short = completion.code == Errc::cancelled && !stuck_;
+    error =
+        cut_short ? endpoint_error().value_or(Error(Errc::cancelled)) : explain(completion.code);
     stick(*error);
     const bool one_of_several = !operation.checks.empty() && at >= operation.checks.size();
-    if (one_of_several && is_rejection(completion.code)) error = partly_applied(*error);
+    if ((cut_short || one_of_several) && is_rejection(error->code()))
+      error = partly_applied(*error);
   }
   report();
   advance();
@@ -186,17 +224,25 @@ void Peer::report() {
 
 void Peer::retire() {
   progress_.collect();
-  if (in_doubt_ || released_ > 0) leftovers_.keep(endpoint_);
+  if (in_doubt_ || released_ > 0) {
+    leftovers_.keep(endpoint_, spellings_);
+  } else if (ping_ == Ping::sent) {
+    endpoint_.close();
+  }
   leftovers_.forget(*this);
   retired_ = true;
   stick(Error(Errc::cancelled));
   advance();
-  // The reset has cancelled them, for which Stile does not need the network.
+  // The reset or the close has cancelled them, for which Stile does not need the network.
   progress_.collect_until([this] { return operations_.empty(); });
 }
 
+std::optional<Error> Peer::endpoint_error() const {
+  return retired_ ? std::nullopt : endpoint_.error();
+}
+
 Error Peer::explain(Errc code) const {
-  const std::optional<Error> stuck = retired_ ? std::nullopt : endpoint_.error();
+  const std::optional<Error> stuck = endpoint_error();
   return stuck && stuck->code() == code ? *stuck : Error(code);
 }
 

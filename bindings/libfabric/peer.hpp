@@ -13,6 +13,7 @@
 #include "counter.hpp"
 #include "cq.hpp"
 #include "operation.hpp"
+#include "spellings.hpp"
 #include "stile/endpoint.hpp"
 
 namespace stile::fabric {
@@ -33,7 +34,13 @@ class Peer final : public Recipient {
  public:
   Peer(Domain& domain, const Address& address, const Audience& audience);
 
-  [[nodiscard]] const Address& address() const { return address_; }
+  /// What it goes by now.
+  [[nodiscard]] const Address& address() const { return endpoint_.peer(); }
+  [[nodiscard]] const Spellings& spellings() const { return spellings_; }
+  void add_spelling(const Address& address);
+  /// For the operation that is about to be accepted: takes up the lanes of its address.
+  void go_by(const Address& address);
+
   [[nodiscard]] std::size_t outstanding() const { return operations_.size(); }
   [[nodiscard]] bool has_room() const;
   /// Whether an operation has been reported as failed, since the last reset.
@@ -57,18 +64,30 @@ class Peer final : public Recipient {
   void complete(const Completion& completion) noexcept override;
 
  private:
+  /// Hears the answer to the ping that goes ahead of the Leftovers' resets.
+  struct Scout final : Recipient {
+    explicit Scout(Peer& sender) : peer(sender) {}
+    using Recipient::tag;
+    void complete(const Completion& completion) noexcept override;
+
+    Peer& peer;
+  };
+  enum class Ping : std::uint8_t { none, sent, answered };
+
   [[nodiscard]] bool awaits_reads(const Operation& operation) const;
   [[nodiscard]] bool awaits_leftovers();
   [[nodiscard]] bool issue(Operation& operation);
   void stick(const Error& error);
   void report();
   [[nodiscard]] Error explain(Errc code) const;
+  [[nodiscard]] std::optional<Error> endpoint_error() const;
 
   Progress& progress_;
   Leftovers& leftovers_;
   const Audience* audience_;
-  const Address address_;
+  Spellings spellings_;
   Endpoint endpoint_;
+  Scout scout_{*this};
 
   std::deque<Operation> operations_;
   std::size_t released_ = 0;  // So many at the front are not held.
@@ -78,6 +97,7 @@ class Peer final : public Recipient {
   std::uint64_t cleared_edition_ = 0;  // Of the leftovers, when none was for this node.
 
   std::optional<Error> stuck_;  // For whatever has not been issued.
+  Ping ping_ = Ping::none;      // For the first operation that is held.
   bool failed_ = false;
   bool owes_reset_ = false;
   bool in_doubt_ = false;  // A part has failed, and none has succeeded since.

@@ -5,6 +5,7 @@
 #include <rdma/fi_tagged.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "atomics.hpp"
 #include "rma.hpp"
@@ -144,14 +145,19 @@ tl::expected<Peer*, int> RdmEndpoint::admit(const Request& request) {
     return tl::unexpected(-FI_EOPNOTSUPP);
   }
   if (!unseen_failures_.empty() && !audience_.has_unread_error()) unseen_failures_.clear();
-  Peer* const peer = find(request.peer);
-  if (peer == nullptr) return tl::unexpected(-FI_EINVAL);
+  const Address* const address = vector_->find(request.peer);
+  if (address == nullptr) return tl::unexpected(-FI_EINVAL);
+  if (request.peer >= by_index_.size()) by_index_.resize(request.peer + 1);
+  std::shared_ptr<Peer>& peer = by_index_[request.peer];
+  if (!peer) peer = find_or_make(*address);
+  if (!peer) return tl::unexpected(-FI_EAGAIN);
 
   if (!peer->has_room()) domain_->progress().collect();
   if (!peer->has_room() || (audience_.queue && !audience_.queue->has_room())) {
     return tl::unexpected(-FI_EAGAIN);
   }
-  return peer;
+  peer->go_by(*address);
+  return peer.get();
 }
 
 Operation RdmEndpoint::operation_for(const Request& request) const {
@@ -162,30 +168,50 @@ Operation RdmEndpoint::operation_for(const Request& request) const {
           .injected = (request.flags & FI_INJECT) != 0};
 }
 
-Peer* RdmEndpoint::find(fi_addr_t index) {
-  if (index < by_index_.size() && by_index_[index]) return by_index_[index].get();
-  const Address* address = vector_->find(index);
-  if (address == nullptr) return nullptr;
-  by_index_.resize(std::max(by_index_.size(), index + 1));
-  by_index_[index] = find_or_make(*address);
-  return by_index_[index].get();
+/// Null if it must wait. An address may show that several peers are one node. No fence can order
+/// the work of two of Stile's endpoints, so all but one must first have finished theirs.
+std::shared_ptr<Peer> RdmEndpoint::find_or_make(const Address& address) {
+  std::vector<std::shared_ptr<Peer>> known = find_all(address);
+  if (known.empty()) known.push_back(std::make_shared<Peer>(*domain_, address, audience_));
+  if (known.size() > 1) {
+    domain_->progress().collect();
+    std::ranges::sort(known, std::greater(), &Peer::outstanding);
+    if (known[1]->outstanding() > 0) return nullptr;
+  }
+  for (std::size_t at = 1; at < known.size(); ++at) merge(known[at], known.front());
+  add_spelling(known.front(), address);
+  return known.front();
 }
 
-std::shared_ptr<Peer> RdmEndpoint::find_or_make(const Address& address) {
+std::vector<std::shared_ptr<Peer>> RdmEndpoint::find_all(const Address& address) const {
+  std::vector<std::shared_ptr<Peer>> found;
   for (const auto& [socket, fallback] : address.lanes) {
     for (auto [at, end] = by_lane_.equal_range({socket.ip, socket.port}); at != end; ++at) {
-      std::shared_ptr<Peer> known = at->second.lock();
-      if (known && are_one_node(known->address(), address)) return known;
+      std::shared_ptr<Peer> peer = at->second.lock();
+      if (!peer || std::ranges::find(found, peer) != found.end()) continue;
+      if (peer->spellings().match(address)) found.push_back(std::move(peer));
     }
   }
-  auto peer = std::make_shared<Peer>(*domain_, address, audience_);
+  return found;
+}
+
+void RdmEndpoint::add_spelling(const std::shared_ptr<Peer>& peer, const Address& address) {
+  if (peer->spellings().has(address)) return;
   for (const auto& [socket, fallback] : address.lanes) {
     by_lane_.emplace(LaneKey{socket.ip, socket.port}, peer);
   }
+  peer->add_spelling(address);
   // Removing a peer and inserting it again must not let a signal pass an error either.
-  const auto is_this_node = [&](const Address& other) { return are_one_node(other, address); };
+  const auto is_this_node = [&](const Spellings& other) { return other.match(address); };
   if (std::ranges::any_of(unseen_failures_, is_this_node)) peer->inherit_failure();
-  return peer;
+}
+
+/// If this throws, no index has changed hands.
+void RdmEndpoint::merge(const std::shared_ptr<Peer>& other, const std::shared_ptr<Peer>& into) {
+  for (const Address& address : other->spellings()) add_spelling(into, address);
+  other->retire();
+  if (other->failed()) into->inherit_failure();
+  std::ranges::replace(by_index_, other, into);
 }
 
 void RdmEndpoint::forget(fi_addr_t index) {
@@ -197,19 +223,21 @@ void RdmEndpoint::forget(fi_addr_t index) {
 /// Empties an index. If this throws, it has not.
 void RdmEndpoint::retire(std::shared_ptr<Peer>& peer) {
   if (peer.use_count() != 1) return peer.reset();
-  Address address = peer->address();
+  Spellings spellings = peer->spellings();
   if (unseen_failures_.size() == unseen_failures_.capacity()) {
     unseen_failures_.reserve(2 * unseen_failures_.size() + 1);
   }
   peer->retire();
   const bool unseen = peer->failed() && audience_.has_unread_error();
   peer.reset();
-  for (const auto& [socket, fallback] : address.lanes) {
-    for (auto [at, end] = by_lane_.equal_range({socket.ip, socket.port}); at != end;) {
-      at = at->second.expired() ? by_lane_.erase(at) : std::next(at);
+  for (const Address& address : spellings) {
+    for (const auto& [socket, fallback] : address.lanes) {
+      for (auto [at, end] = by_lane_.equal_range({socket.ip, socket.port}); at != end;) {
+        at = at->second.expired() ? by_lane_.erase(at) : std::next(at);
+      }
     }
   }
-  if (unseen) unseen_failures_.push_back(std::move(address));
+  if (unseen) unseen_failures_.push_back(std::move(spellings));
 }
 
 }  // namespace stile::fabric

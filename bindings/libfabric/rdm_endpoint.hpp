@@ -66,8 +66,10 @@ class RdmEndpoint final : public Object<RdmEndpoint, fid_ep, FI_CLASS_EP> {
   int get_name(void* into, std::size_t* room);
   tl::expected<Peer*, int> admit(const Request& request);
   [[nodiscard]] Operation operation_for(const Request& request) const;
-  Peer* find(fi_addr_t index);
   std::shared_ptr<Peer> find_or_make(const Address& address);
+  [[nodiscard]] std::vector<std::shared_ptr<Peer>> find_all(const Address& address) const;
+  void add_spelling(const std::shared_ptr<Peer>& peer, const Address& address);
+  void merge(const std::shared_ptr<Peer>& other, const std::shared_ptr<Peer>& into);
   void retire(std::shared_ptr<Peer>& peer);
 
   Use<Domain> domain_;
@@ -82,9 +84,9 @@ class RdmEndpoint final : public Object<RdmEndpoint, fid_ep, FI_CLASS_EP> {
   // Two indices may lead to one node, and a fence must order what went through either.
   std::vector<std::shared_ptr<Peer>> by_index_;
   using LaneKey = std::pair<decltype(SocketAddress::ip), std::uint16_t>;
-  std::multimap<LaneKey, std::weak_ptr<Peer>> by_lane_;
+  std::multimap<LaneKey, std::weak_ptr<Peer>> by_lane_;  // Each lane of each spelling.
   // Peers that had failed when they were removed, while an error is still unread.
-  std::vector<Address> unseen_failures_;
+  std::vector<Spellings> unseen_failures_;
 };
 
 }  // namespace stile::fabric

@@ -16,8 +16,7 @@ target has answered that, operations on that node are held, on every endpoint of
 not answer. A peer that is inserted again while an error is unread starts out failed.
 
 **Cost.** One handshake more before the first new operation. An idle endpoint is kept for each such peer that never
-returns. The reset goes by the old address: while none of its lanes works, an address that includes them, or is included
-in them, fails too.
+returns. At first the reset went by the old address, which [could bar a living peer](fabric-leftover-bars-successor-for-good.md).
 
 **Test.** `Recovery.AWriteThatFailedDoesNotLandOnOneMadeAfterItsPeerWasInsertedAgain`,
 `.AWriteThatARemovalCancelledDoesNotLandOnALaterOne`, `.AWriteOfAClosedEndpointDoesNotLandOnOneOfItsSuccessor` and

@@ -13,7 +13,7 @@ lanes. With a lane stalled, the counter announced a torn block.
 neither includes the other, nothing tells before a handshake that they are one node: ranks on one host differ only by
 port too. Asking in `fi_av_insertsvc` would make it wait for peers that have not started.
 
-**Cost.** The spelling that is used first chooses the lanes for both.
+**Cost.** The spelling that was used first chose the lanes for both, [until that was mended](fabric-narrow-spelling-takes-whole-name.md).
 
 **Test.** `Fence.ItOrdersWhatWentThroughAnotherSpellingOfThePeersAddress` in tests/libfabric/fence_test.cpp, which fails
 without the fix.

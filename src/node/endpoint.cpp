@@ -126,6 +126,11 @@ Status Endpoint::reset(OptionalTag tag) {
   return submit(outbound_, Kind::reset, {}, tag);
 }
 
+Status Endpoint::readdress(const Address& peer) {
+  if (outbound_.inherited()) return Birth::refusal();
+  return outbound_->readdress(peer);
+}
+
 std::optional<Error> Endpoint::error() const {
   if (outbound_.inherited()) return Birth::refusal().value();
   return outbound_->submissions().error();

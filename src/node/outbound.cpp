@@ -293,6 +293,25 @@ bool Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
   return true;
 }
 
+// To the protocol it is as when a handshake tells of other lanes. A connection to a socket that is
+// no longer its lane's closes before it writes again.
+Status Outbound::readdress(const Address& address) {
+  if (Status valid = address.validate(); !valid) return valid;
+  const auto own = context_->ports.states();
+  const Access origin(*this);
+  if (closed_) return fail(Errc::closed);
+  PeerLanes peer = peer_.afresh(address);
+  peer.guess(context_->address_book, *own);
+  const std::vector<bool> fallbacks = peer.fallbacks();
+  health_.grow(fallbacks.size());
+  origin_.reserve_lanes(fallbacks.size());
+  peer_ = std::move(peer);
+  lane_errors_.clear();
+  origin_.handle_lanes(fallbacks, clock_now());
+  origin.pair(*own);
+  return {};
+}
+
 // In this order, so that whoever sees a completion also finds its error, and the
 // room that it has made in the queue.
 void Outbound::publish_outcomes() noexcept {

@@ -87,6 +87,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   }
 
   [[nodiscard]] SubmissionQueue& submissions() { return submissions_; }
+  [[nodiscard]] Status readdress(const Address& address);
   void close() noexcept;
 
   [[nodiscard]] const Address& peer() const { return peer_.given(); }

@@ -47,11 +47,16 @@ class PeerLanes {
   /// With a `claim`, only a node that has claimed that name will do.
   explicit PeerLanes(Address given, Purpose purpose = Purpose::work, lanes::NameDigest claim = {});
 
+  /// For the same purpose and claim, with nothing learnt.
+  [[nodiscard]] PeerLanes afresh(const Address& given) const {
+    return PeerLanes(given, purpose_, claim_);
+  }
+
   /// Before the first dial. To one lane that was given alone, adds other ways to the node that has
   /// it: the lanes that it last told of, or the same lane from our other ports.
   void guess(const AddressBook& book, const PortStates& own);
 
-  /// Never changes. It is what says who the peer is.
+  /// No handshake changes it. It is what says who the peer is.
   [[nodiscard]] const Address& given() const { return given_; }
   /// The lanes that are in use: as given or guessed, until the peer has said otherwise.
   [[nodiscard]] const Address& address() const { return layout_.address; }
@@ -79,9 +84,9 @@ class PeerLanes {
   [[nodiscard]] std::optional<Layout> lay_out(bool at_anchor,
                                               const lanes::Answerer& answerer) const;
 
-  const Address given_;
-  const Purpose purpose_;
-  const lanes::NameDigest claim_;
+  Address given_;
+  Purpose purpose_;
+  lanes::NameDigest claim_;
   bool follows_;
   bool guessing_ = false;  // No handshake has yet borne the layout out.
   SocketAddress alias_;    // Who last answered at the anchor, if that is not its own.

@@ -183,6 +183,26 @@ TEST_F(Errors, ACallOfManyPartsWhoseRegionIsClosedHalfWayIsNotSaidToBeRejected) 
   EXPECT_THAT(port.next().error, testing::AnyOf(FI_ECANCELED, FI_EHOSTUNREACH));
 }
 
+TEST_F(Errors, APlainWriteWhoseRegionIsClosedUnderItNamesTheRejection) {
+  std::vector<std::byte> memory(data.size());
+  Node node = must(Node::start({}));
+  Region region = must(node.register_region(memory));
+  const std::string address = node.address().to_string();
+  ASSERT_EQ(fi_av_insertsvc(port.addresses.get(), address.c_str(), nullptr, &peer, 0, nullptr), 1);
+  must(node.inject({.direction = FaultDirection::received, .after_bytes = 160 * kKiB}));
+  ok(fi_write(port.ep(), data.data(), data.size(), nullptr, peer, 0,
+              static_cast<std::uint64_t>(region.handle().key), nullptr));
+  ok(write(few, 0));
+  await("a part has landed", [&] { return node.snapshot().counters.applied_bytes > 0; });
+  region.revoke();
+  node.clear_faults();
+  const Entry entry = port.next();
+  if (entry.error == FI_EHOSTUNREACH) return;  // The stall has outlasted the deadline.
+  EXPECT_EQ(entry.error, FI_ECANCELED);
+  EXPECT_THAT(entry.message, testing::HasSubstr("rejected a put"));
+  EXPECT_THAT(port.next().message, testing::Not(testing::HasSubstr("rejected a put")));
+}
+
 TEST_F(Errors, AnOperationOfNoBytesSucceedsOnlyIfThePeerAnswers) {
   ASSERT_EQ(port.outcome(fi_read(port.ep(), nullptr, 0, nullptr, peer, 0, 0, nullptr)), 0);
   target.kill();

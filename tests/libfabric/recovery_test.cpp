@@ -4,6 +4,7 @@
 #include <csignal>
 #include <future>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "libfabric/support/target.hpp"
 
@@ -45,6 +46,69 @@ class Recovery : public testing::Test, protected Link {
     ok(fi_ep_bind(port.ep(), &port.addresses->fid, 0));
     ok(fi_ep_bind(port.ep(), &port.queue->fid, FI_TRANSMIT));
     ok(fi_enable(port.ep()));
+  }
+
+  [[nodiscard]] Address selection(std::initializer_list<unsigned> lanes) const {
+    Address some;
+    for (const unsigned lane : lanes) some.lanes.push_back(target.address().lanes[lane]);
+    return some;
+  }
+
+  [[nodiscard]] fi_addr_t insert(const Address& address) const {
+    fi_addr_t index = FI_ADDR_NOTAVAIL;
+    ok(fi_av_insertsvc(port.addresses.get(), address.to_string().c_str(), nullptr, &index, 0,
+                       nullptr));
+    return index;
+  }
+
+  /// Strands a write that went by two lanes alone, and takes those down. Gives that index.
+  fi_addr_t fail_by_two_lanes() {
+    const fi_addr_t narrow = insert(selection({0, 1}));
+    const fi_addr_t whole = std::exchange(peer, narrow);
+    EXPECT_EQ(port.outcome(write(few, 0)), 0);
+    for (const unsigned lane : {0, 1}) {
+      must(target.control().inject(
+          {.lane = lane, .direction = FaultDirection::received, .after_bytes = 8 * kKiB}));
+    }
+    ok(write(ConstBytes(data).first(kOldBytes), 0));
+    for (const unsigned lane : {0, 1}) must(target.control().inject({.lane = lane}));
+    // The first may have got through.
+    ok(write(few, 0));
+    const int first = port.next().error;
+    EXPECT_EQ(port.next().error, FI_EHOSTUNREACH) << first;
+    ok(fi_enable(port.ep()));
+    peer = whole;
+    return narrow;
+  }
+
+  void come_back_without_the_first_lane(bool removed) {
+    ASSERT_EQ(port.outcome(add_one(0, 0)), 0);
+    target.kill();
+    ASSERT_EQ(port.outcome(add_one(0, 0)), FI_EHOSTUNREACH);
+    if (removed) ok(fi_av_remove(port.addresses.get(), &peer, 1, 0));
+    target.restart(selection({1, 2, 3}));
+    peer = port.insert(target.name);
+    ok(fi_enable(port.ep()));
+    EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
+    EXPECT_EQ(target.word(0), 2U);
+  }
+
+  /// Fails a write by `failing`, and with its entry unread, signals by `signalling`.
+  void expect_one_peer(fi_addr_t failing, fi_addr_t signalling) {
+    peer = failing;
+    ok(write(few, Target::kBytes));
+    ASSERT_EQ(fi_cntr_wait(port.writes.get(), UINT64_MAX, kPatienceMs), -FI_EAVAIL);
+    peer = signalling;
+    ok(add_one(0, FI_FENCE));
+    EXPECT_EQ(port.next().error, FI_EACCES);
+    EXPECT_EQ(port.next().error, FI_ECANCELED);
+    EXPECT_EQ(target.word(0), 0U);
+    ok(fi_enable(port.ep()));
+    EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
+  }
+
+  void use(fi_addr_t index) const {
+    ASSERT_EQ(port.outcome(fi_read(port.ep(), nullptr, 0, nullptr, index, 0, 0, nullptr)), 0);
   }
 
   void expect_that_a_new_write_stays() {
@@ -105,6 +169,118 @@ TEST_F(Recovery, InsertingAPeerAgainDoesNotLetASignalPassAnUnreadError) {
   EXPECT_EQ(target.word(0), 0U);
   ok(fi_enable(port.ep()));
   EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
+}
+
+TEST_F(Recovery, APeerThatComesBackWithoutItsFirstLaneIsReachedInPlaceOfItsOldAddress) {
+  come_back_without_the_first_lane(true);
+}
+
+TEST_F(Recovery, APeerThatComesBackWithoutItsFirstLaneIsReachedBesideItsOldAddress) {
+  come_back_without_the_first_lane(false);
+}
+
+TEST_F(Recovery, ANeighbourOnOneOfAPeersOldPortsDoesNotAnswerForItsLateWrite) {
+  const Target neighbour;
+  const Address taken{{neighbour.address().lanes[1]}};
+  Address stale = target.address();
+  stale.lanes.push_back(taken.lanes.front());
+  const fi_addr_t whole = std::exchange(peer, insert(stale));
+  strand_a_write();
+  target.process().stop();
+  ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
+  ok(fi_av_remove(port.addresses.get(), &peer, 1, 0));
+  use(insert(taken));
+  target.process().signal(SIGCONT);
+  peer = whole;
+  expect_that_a_new_write_stays();
+}
+
+TEST_F(Recovery, AWholeNameWorksBesideASelectionWhoseLanesAreDown) {
+  fail_by_two_lanes();
+  expect_that_a_new_write_stays();
+}
+
+TEST_F(Recovery, AWholeNameWorksInPlaceOfASelectionWhoseLanesAreDown) {
+  fi_addr_t narrow = fail_by_two_lanes();
+  ok(fi_av_remove(port.addresses.get(), &narrow, 1, 0));
+  expect_that_a_new_write_stays();
+}
+
+TEST_F(Recovery, AWholeNameBringsItsLanesToWorkThatIsOutstandingByASelection) {
+  const fi_addr_t whole = std::exchange(peer, insert(selection({0, 1})));
+  use(peer);
+  for (const unsigned lane : {0, 1}) must(target.control().inject({.lane = lane}));
+  ok(add_one(0, 0));
+  peer = whole;
+  ok(add_one(0, FI_FENCE));
+  EXPECT_EQ(port.next().error, 0);
+  EXPECT_EQ(port.next().error, 0);
+  EXPECT_EQ(target.word(0), 2U);
+}
+
+TEST_F(Recovery, AWholeNameIsOnePeerWithOneOfItsLanesThoughAnotherWasUsedFirst) {
+  use(insert(selection({0})));
+  expect_one_peer(peer, insert(selection({1})));
+}
+
+TEST_F(Recovery, AWholeNameMakesOnePeerOfTwoOfItsLanesThatWereUsedApart) {
+  const fi_addr_t second = insert(selection({1}));
+  use(insert(selection({0})));
+  use(second);
+  expect_one_peer(second, peer);
+}
+
+TEST_F(Recovery, AWholeNameWaitsForOneOfTwoBusySelectionsBeforeItJoinsThem) {
+  const fi_addr_t whole = peer;
+  target.process().stop();
+  for (const unsigned lane : {0, 1}) {
+    peer = insert(selection({lane}));
+    ok(add_one(0, 0));
+  }
+  peer = whole;
+  EXPECT_EQ(add_one(8, FI_FENCE), -FI_EAGAIN);
+  target.process().signal(SIGCONT);
+  await("it is accepted", [&] { return add_one(8, FI_FENCE) == 0; });
+  await("it has landed", [&] { return read_counter(target.word(8)) == 1; });
+  EXPECT_EQ(read_counter(target.word(0)), 2U);
+}
+
+using RecoveryTimed = Recovery;
+
+TEST_F(RecoveryTimed, EachEndpointWaitsItsOwnTwoSecondsForAPeerThatWasInsertedAgain) {
+  using Clock = std::chrono::steady_clock;
+  using namespace std::chrono_literals;
+  std::array<Owned<fid_ep>, 3> endpoints;
+  for (Owned<fid_ep>& ep : endpoints) {
+    ep = port.open_endpoint();
+    ok(fi_ep_bind(ep.get(), &port.addresses->fid, 0));
+    ok(fi_ep_bind(ep.get(), &port.queue->fid, FI_TRANSMIT));
+    ok(fi_enable(ep.get()));
+  }
+  const auto post = [&](std::size_t by) {
+    ok(fi_write(endpoints[by].get(), few.data(), 8, nullptr, peer, 0, target.key, context(by)));
+  };
+  target.kill();
+  // Two endpoints leave work in doubt.
+  post(0);
+  post(1);
+  for (int i = 0; i < 2; ++i) ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
+  reinsert();
+
+  std::array<Clock::time_point, 3> posted;
+  const auto next_takes_two_seconds = [&](std::size_t by) {
+    const Entry entry = port.next();
+    EXPECT_EQ(entry.error, FI_EHOSTUNREACH);
+    EXPECT_EQ(entry.context, context(by));
+    EXPECT_GT(Clock::now() - posted[by], 1900ms);
+    EXPECT_LT(Clock::now() - posted[by], 3s);
+  };
+  for (std::size_t by = 0; by < posted.size(); ++by) {
+    std::this_thread::sleep_for(by == 0 ? 0ms : 700ms);
+    posted[by] = Clock::now();
+    post(by);
+  }
+  for (std::size_t by = 0; by < posted.size(); ++by) next_takes_two_seconds(by);
 }
 
 TEST_F(Recovery, EnablingWhileThePeerIsStillAwayLeavesNoErrorBehind) {

@@ -59,6 +59,33 @@ TEST_P(GivenOneLane, LosingItFailsNothingNotEvenAfterAReset) {
   EXPECT_EQ(ping(), Errc::ok);
 }
 
+TEST_P(GivenOneLane, IfItIsDownAnotherAddressTakesOverWhatIsOutstanding) {
+  target.inject({.action = FaultAction::drop, .lane = GetParam()});
+  must(endpoint.add(target.at(kSlot), 1));
+  EXPECT_EQ(endpoint.readdress({}).error().code(), Errc::invalid_argument);
+  must(endpoint.readdress(target.address()));
+  EXPECT_EQ(endpoint.peer(), target.address());
+  endpoint.fence();
+  must(endpoint.fetch_add(target.at(kSlot), 1, Tag{}));
+  const Completion fetched = next();
+  EXPECT_EQ(fetched.code, Errc::ok);
+  EXPECT_EQ(fetched.value, 1U);
+  endpoint.close();
+  EXPECT_EQ(endpoint.readdress(target.address()).error().code(), Errc::closed);
+}
+
+TEST_P(GivenOneLane, ReaddressingItBackAndForthInMidWorkTearsNothing) {
+  const Address& whole = target.address();
+  const std::array<Address, 3> addresses = {whole, Address{{whole.lanes[2], whole.lanes[1]}},
+                                            only(whole, GetParam())};
+  Handoffs handoffs(endpoint, origin.completions(), target, {});
+  for (unsigned round = 0; round < 24; ++round) {
+    handoffs.send(2);
+    must(endpoint.readdress(addresses[round % addresses.size()]));
+  }
+  EXPECT_EQ(handoffs.finish(), 0U);
+}
+
 TEST_P(GivenOneLane, AFaultThatNamesThePeerAndTheLaneStrikesTheFirstConnection) {
   for (unsigned at = 0; at < 4; ++at) {
     if (at != GetParam()) target.inject({.action = FaultAction::drop, .lane = at});

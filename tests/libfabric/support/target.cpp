@@ -23,9 +23,9 @@ Target::~Target() {
   munmap(memory.data(), memory.size());
 }
 
-void Target::restart() {
+void Target::restart(const Address& lanes) {
   kill();
-  start(address_);
+  start(lanes);
 }
 
 void Target::start(const Address& lanes) {

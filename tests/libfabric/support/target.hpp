@@ -34,7 +34,9 @@ class Target {
   [[nodiscard]] Program& process() { return *process_; }
   void kill() { process_.reset(); }
   /// A new process with the same name and memory, and new keys.
-  void restart();
+  void restart() { restart(address_); }
+  void restart(const Address& lanes);
+  [[nodiscard]] const Address& address() const { return address_; }
 
   Bytes memory;
   Name name{};
