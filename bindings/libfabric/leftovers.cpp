@@ -7,10 +7,9 @@
 
 namespace stile::fabric {
 
-void Leftovers::keep(Endpoint& endpoint, const Spellings& spellings) {
-  Address address = endpoint.peer();
+void Leftovers::keep(Endpoint& endpoint, const Peer& peer) {
   Leftover& leftover =
-      leftovers_.emplace_back(*this, spellings, std::move(address), std::move(endpoint));
+      leftovers_.emplace_back(*this, peer.spellings(), peer.address(), std::move(endpoint));
   try {
     leftover.reset();
   } catch (...) {
@@ -33,7 +32,7 @@ void Leftovers::settle_for(Peer& peer) {
     if (!leftover.holds_up(peer) || leftover.waiting.contains(&peer)) continue;
     Address address = peer.address();
     leftover.freed.reserve(leftover.freed.size() + 1);
-    if (!leftover.endpoint.readdress(address)) throw std::bad_alloc();
+    if (!leftover.endpoint.redirect(address)) throw std::bad_alloc();
     leftover.reset();
     leftover.address = std::move(address);
     leftover.waiting.insert(&peer);

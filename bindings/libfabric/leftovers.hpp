@@ -26,8 +26,8 @@ class Leftovers {
  public:
   explicit Leftovers(Progress& progress) : progress_(progress) {}
 
-  /// Takes the endpoint and resets it. If this throws, it has done neither.
-  void keep(Endpoint& endpoint, const Spellings& spellings);
+  /// Takes the peer's endpoint and resets it. If this throws, it has done neither.
+  void keep(Endpoint& endpoint, const Peer& peer);
 
   /// Changes when one is added.
   [[nodiscard]] std::uint64_t edition() const { return edition_; }

@@ -47,6 +47,7 @@ Peer::Peer(Domain& domain, const Address& address, const Audience& audience)
     : progress_(domain.progress()),
       leftovers_(domain.leftovers()),
       audience_(&audience),
+      address_(address),
       endpoint_(domain.node().connect(address, progress_.completions())) {}
 
 void Peer::add_spelling(const Address& address) {
@@ -57,12 +58,13 @@ void Peer::add_spelling(const Address& address) {
 // Lanes are only added, until a failure casts doubt on them: the node may have come back with
 // fewer, and would then not answer to the wider address.
 void Peer::go_by(const Address& address) {
-  const Address& present = endpoint_.peer();
-  if (address == present) return;
+  if (address == address_) return;
   const bool afresh = owes_reset_ && operations_.empty();
-  if (!afresh && covers(present, address)) return;
+  if (!afresh && covers(address_, address)) return;
+  Address next = afresh ? address : widen(address_, address);
+  if (!endpoint_.redirect(next)) throw std::bad_alloc();
+  address_ = std::move(next);
   cleared_edition_ = 0;
-  if (!endpoint_.readdress(afresh ? address : widen(present, address))) throw std::bad_alloc();
 }
 
 bool Peer::has_room() const {
@@ -225,7 +227,7 @@ void Peer::report() {
 void Peer::retire() {
   progress_.collect();
   if (in_doubt_ || released_ > 0) {
-    leftovers_.keep(endpoint_, spellings_);
+    leftovers_.keep(endpoint_, *this);
   } else if (ping_ == Ping::sent) {
     endpoint_.close();
   }

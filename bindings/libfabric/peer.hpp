@@ -35,7 +35,7 @@ class Peer final : public Recipient {
   Peer(Domain& domain, const Address& address, const Audience& audience);
 
   /// What it goes by now.
-  [[nodiscard]] const Address& address() const { return endpoint_.peer(); }
+  [[nodiscard]] const Address& address() const { return address_; }
   [[nodiscard]] const Spellings& spellings() const { return spellings_; }
   void add_spelling(const Address& address);
   /// For the operation that is about to be accepted: takes up the lanes of its address.
@@ -86,6 +86,7 @@ class Peer final : public Recipient {
   Leftovers& leftovers_;
   const Audience* audience_;
   Spellings spellings_;
+  Address address_;
   Endpoint endpoint_;
   Scout scout_{*this};
 

@@ -11,12 +11,12 @@ the place of the old. Every write gave `FI_EHOSTUNREACH`, until the domain was c
 reset went by the old address, to which the node rightly no longer answered. With the old address left in the vector, the new one
 shared its endpoint, with the same result.
 
-**Fix.** Only a reset of the old endpoint ends the doubt, but it need not go by the old address. The core has a new call,
-`Endpoint::readdress()`, and the reset goes by the address of whoever is waiting. If that lacks the old first lane, a neighbour could
+**Fix.** Only a reset of the old endpoint ends the doubt, but it need not go by the old address. With
+`Endpoint::redirect()`, the reset goes by the address of whoever is waiting. If that lacks the old first lane, a neighbour could
 be answering, so the answer frees that address alone and the leftover is kept. A shared endpoint takes the address of the first
 operation after `fi_enable`.
 
-**Cost.** One more public call. Nothing changes on the wire.
+**Cost.** `redirect()` took only a whole address. It now takes any, by the rules of `connect()`. Nothing changes on the wire.
 
 **Test.** `Recovery.APeerThatComesBackWithoutItsFirstLaneIsReachedInPlaceOfItsOldAddress` and `...BesideItsOldAddress` in
 tests/libfabric/recovery_test.cpp, which fail without the fix. The call's own are in tests/node/learning_test.cpp.

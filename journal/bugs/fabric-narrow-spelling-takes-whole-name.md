@@ -10,7 +10,7 @@
 **Cause.** An endpoint's address was fixed. The whole name shared the selection's endpoint, or waited for that endpoint's reset.
 A new endpoint would have reached the node, but would not have ruled out the old one's late bytes.
 
-**Fix.** `Endpoint::readdress()`. An operation whose address has lanes that the endpoint lacks adds them, also for the work that is
+**Fix.** `Endpoint::redirect()`. An operation whose address has lanes that the endpoint lacks adds them, also for the work that is
 outstanding. A leftover's reset [goes by the address of whoever is waiting](fabric-leftover-bars-successor-for-good.md).
 
 **Cost.** Each operation compares its address with the endpoint's.

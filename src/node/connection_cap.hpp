@@ -1,47 +1,114 @@
-// Keeps a node's connections under their cap, by closing those of the endpoints
-// and origins that have gone unused for longest.
+// The node's one budget of descriptors, which its connections and its strangers share with the
+// application (docs/scale.md). When it runs short, they give way in this order:
 //
-// It counts connections as they come and go, and asks who is idle only when there
-// are too many, so an operation pays nothing for it. A connection that is in use is
-// neither closed nor refused: the cap may be exceeded for as long as all are.
+//   1. strangers, who have only what the members leave (see Listener);
+//   2. the dials of endpoints that hear nothing;
+//   3. connections that are idle, those unused for longest first;
+//   4. all but one lane of each endpoint, ours and our peers';
+//   5. connections in use, which take turns. Dials wait in line for theirs, here or in a backlog.
+//
+// `max_connections` brings about only the third, so that a setting is never why work waits.
+//
+// It counts connections as they come and go, and asks who has them only when there are too many,
+// so an operation pays nothing for it.
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstddef>
+#include <list>
 
+#include "node/mutex.hpp"
 #include "node/roster.hpp"
 #include "node/threads/task.hpp"
+#include "protocol/usage.hpp"
 
 namespace stile::node {
 
 class ConnectionCap final : public Task {
  public:
+  /// One dial's claim to a descriptor. It must be released before it is destroyed, unless the
+  /// threads have stopped.
+  class Claim {
+    friend class ConnectionCap;
+    enum class State : std::uint8_t { none, waiting, granted };
+
+    std::list<Claim*>::iterator place_;  // While it waits.
+    Task* task_ = nullptr;
+    std::atomic<State> state_{State::none};
+    bool long_shot_ = false;  // Until it is answered.
+  };
+
   /// Zero takes the cap from the process's limit on descriptors.
   ConnectionCap(Roster& roster, std::size_t max_connections);
 
   // From any task, with no lock held.
+  /// For accepted connections, which are strangers until they have said hello.
+  [[nodiscard]] bool may_accept();
+  void stranger_came() { ++strangers_; }
+  void stranger_went();
   void opened();
-  void closed() { open_.fetch_sub(1, std::memory_order_relaxed); }
+  void closed();
+
+  /// False if it has to wait. The task is then woken in its turn, and asks again.
+  /// `long_shot` is as in OriginChannel.
+  [[nodiscard]] bool claim(Claim& claim, Task& task, bool long_shot);
+  void answered(Claim& claim);
+  void release(Claim& claim);
+  /// Whether a dial that its endpoint can do without would keep nobody waiting.
+  [[nodiscard]] bool has_some_to_spare() const;
+
   /// A socket could not be made or accepted. If that was for want of a descriptor,
   /// some are freed, whatever the cap.
   void socket_failed();
 
-  [[nodiscard]] std::size_t count() const { return open_.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::size_t count() const { return open_; }
   /// How many more could be opened before some are closed.
   [[nodiscard]] std::size_t room() const {
     return max_connections_ - std::min(max_connections_, count());
   }
+  /// For all the lanes together.
+  [[nodiscard]] std::size_t places_for_strangers(Instant now) const;
+  [[nodiscard]] protocol::Ration ration() const { return ration_.load(std::memory_order_relaxed); }
 
   Next run(std::uint32_t events) override;
 
  private:
-  void close_idle(std::size_t keep, Instant unused_since);
+  class Census;
+
+  /// What connections may have before they are rationed.
+  [[nodiscard]] std::size_t budget() const;
+  /// The same, with so many thirty-seconds of the process's limit added.
+  [[nodiscard]] std::size_t budget_and(std::size_t parts) const;
+  [[nodiscard]] bool has_room_to_dial(bool long_shot) const;
+  void grant(Claim& claim);
+  void serve_waiting();
+  void sweep(bool starved, Instant now);
 
   Roster& roster_;
+  std::atomic<std::size_t> limit_;  // The process's, as of the last run.
   const std::size_t max_connections_;
+  const std::size_t max_strangers_;
   std::atomic<std::size_t> open_{0};
+  std::atomic<std::size_t> long_shots_{0};
+  std::atomic<std::size_t> strangers_{0};
+  std::atomic<protocol::Ration> ration_{};
+
+  // Dials that wait, oldest first: the usual ones, and the long shots. The two lines alternate.
+  Mutex mutex_;
+  std::array<std::list<Claim*>, 2> lines_;
+  bool long_shot_is_next_ = false;
+  std::atomic<std::size_t> waiting_{0};
+
+  // The application may leave less than the budget, which shows only when a socket fails.
   std::atomic<bool> starved_{false};
+  std::atomic<std::size_t> left_for_strangers_{0};
+  std::atomic<Instant> left_for_strangers_until_{};
+  std::size_t left_for_members_ = 0;
+  Instant left_for_members_until_{};
+
+  Instant crowded_at_{};  // When closing the idle was last not enough.
   Instant next_sweep_{};
 };
 

@@ -126,9 +126,9 @@ Status Endpoint::reset(OptionalTag tag) {
   return submit(outbound_, Kind::reset, {}, tag);
 }
 
-Status Endpoint::readdress(const Address& peer) {
+Status Endpoint::redirect(const Address& peer) {
   if (outbound_.inherited()) return Birth::refusal();
-  return outbound_->readdress(peer);
+  return peer.validate().and_then([&] { return outbound_->redirect(peer); });
 }
 
 std::optional<Error> Endpoint::error() const {

@@ -8,6 +8,8 @@
 namespace stile::node {
 namespace {
 
+constexpr std::string_view kNoDescriptor = "this node has no descriptor to spare; raise its limit";
+
 // On loopback there are no links, and the address may be a relay's.
 std::uint32_t route_of(const ports::Departure& departure, const SocketAddress& to) {
   if (to.is_loopback()) return 0;
@@ -31,6 +33,25 @@ std::size_t burst_bytes(protocol::Rate rate, unsigned trains) {
 
 }  // namespace
 
+OutboundConnection::Step OutboundConnection::claim_descriptor() {
+  ConnectionCap& cap = *context_.cap;
+  using Need = protocol::OriginChannel::Need;
+  Need need{};
+  {
+    const auto origin = access();
+    if (channel_.is_closed()) return Step::closed;
+    need = channel_.need;
+  }
+  if (need == Need::optional && !channel_.queued && !cap.has_some_to_spare()) return Step::closed;
+  const bool granted = cap.claim(claim_, *this, need == Need::long_shot);
+  if (granted == channel_.queued) {
+    const auto origin = access();
+    channel_.set_queued(!granted, clock_now());
+    if (!channel_.is_extra()) origin.note_lane_error(channel_.lane, granted ? "" : kNoDescriptor);
+  }
+  return granted ? Step::all : Step::nothing;
+}
+
 bool OutboundConnection::dial() {
   const auto own = context_.ports.states();
   lanes::Sought sought;
@@ -40,6 +61,7 @@ bool OutboundConnection::dial() {
     const auto origin = access();
     if (channel_.is_closed()) return false;
     sought = origin.peer().sought(channel_.lane);
+    connecting_ = channel_.is_rival;
     origin.pair(*own);
     const ports::Partner partner = origin.partner(channel_.lane);
     if (!partner) {
@@ -80,9 +102,39 @@ bool OutboundConnection::dial() {
   socket->abort_on_close(true);
   link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.editions.current(),
                 context_.faults, path, sought);
-  context_.cap->opened();
   link_->service();
   return true;
+}
+
+// It then waits to be replaced.
+bool OutboundConnection::is_held_back() {
+  const auto origin = access();
+  if (channel_.is_closed()) return false;
+  const Instant now = clock_now();
+  if (channel_.awaits_thread) origin->handle_dialling(channel_, now);
+  return channel_.is_rival && !context_.rivals.admit(origin.peer().socket(channel_.lane), now);
+}
+
+// A fallback is dialled only in an outage, and the kernel asks for an unknown neighbour only once a
+// second. So it is made known beforehand, and again before the kernel would forget it.
+void OutboundConnection::knock_at_fallbacks() {
+  const auto own = context_.ports.states();
+  std::vector<std::pair<ports::Departure, SocketAddress>> doors;
+  {
+    const auto origin = access();
+    const std::vector<bool> fallbacks = origin.peer().fallbacks();
+    for (std::size_t at = 0; at < fallbacks.size(); ++at) {
+      const protocol::LaneId lane{static_cast<std::uint8_t>(at)};
+      const SocketAddress& to = origin.peer().socket(lane);
+      const ports::Partner partner = origin.partner(lane);
+      if (!fallbacks[at] || to.is_loopback() || !partner) continue;
+      const bool has_port = *partner < own->ports.size();
+      doors.emplace_back(
+          has_port ? ports::depart(own->ports[*partner], own->host, to) : ports::Departure(), to);
+    }
+  }
+  for (const auto& [departure, to] : doors)
+    lanes::Socket::knock(departure.from, to, departure.device);
 }
 
 // One ARP packet can deafen every connection that is on trial, so they must not be all there are.
@@ -98,6 +150,7 @@ bool OutboundConnection::has_a_sure_sibling(const PortStates& own, const ports::
 
 // Only now may it be known which of whose lanes this is. False if it is not the peer's.
 bool OutboundConnection::meet(const lanes::Answerer& answerer) {
+  context_.cap->answered(claim_);
   lanes::Path path = link_->stream().path();
   {
     const auto origin = access();
@@ -119,10 +172,18 @@ bool OutboundConnection::has_moved(const Outbound::Access& origin) const {
 
 Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
   Turn turn;
+  if (!link_ && !channel_.queued && is_held_back()) return turn;
   if (!link_) {
-    if (!dial()) return {.over = true};
+    const Step claimed = claim_descriptor();
+    if (claimed == Step::nothing) return turn;
+    if (claimed == Step::closed || !dial()) return {.over = true};
     set_lane(link_->stream().path().lane);
     turn.move = channel_.is_extra() ? Move::out : Move::home;
+  }
+  if (connecting_ && (events != 0 || link_->may_write())) {
+    connecting_ = false;
+    const auto origin = access();
+    protocol::Origin::handle_connected(channel_, clock_now());
   }
   if (const auto answerer = link_->take_answerer(); answerer && !meet(*answerer)) {
     return {.over = true};
@@ -139,7 +200,8 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
     turn.again = wrote == Step::all || got == Step::all || woken_;
     if (!turn.again || turn.bulk_bytes > 0 || clock_now() >= until) break;
   }
-  turn.interest = {.readable = true, .writable = blocked_};
+  if (turn.must_knock) knock_at_fallbacks();
+  turn.interest = {.readable = true, .writable = blocked_ || connecting_};
   return turn;
 }
 
@@ -154,7 +216,11 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
     if (channel_.is_closed()) return Step::closed;
     moved_ = has_moved(origin);
     if (moved_) return Step::closed;
-    if (link_->may_write()) slices = origin->begin_write(channel_, clock_now());
+    const Instant now = clock_now();
+    channel_.own_wait = waited(now);
+    if (link_->may_write() && channel_.state == protocol::OriginChannel::State::dialling)
+      context_.rivals.heard(dialled_);
+    if (link_->may_write()) slices = origin->begin_write(channel_, now);
     if (channel_.route != 0) {
       link_->limit_bursts(
           burst_bytes(origin->rate(channel_), context_.trains.load(std::memory_order_relaxed)));
@@ -174,6 +240,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
   const Instant now = clock_now();
   const auto origin = access();
   origin->end_write(channel_, count, now);
+  turn.must_knock |= channel_.is_up() && channel_.route != 0 && origin.is_time_to_knock(now);
   set_overdue(origin->is_overdue(now));
   return !blocked_ && origin->has_more_to_write(channel_) ? Step::all : Step::some;
 }
@@ -214,7 +281,7 @@ void OutboundConnection::land_replies() {
 }
 
 void OutboundConnection::detach() {
-  if (link_) context_.cap->closed();
+  context_.cap->release(claim_);
   if (link_ && link_->damaged()) {
     report_damage({.lane = link_->stream().path().lane, .peer = link_->peer_name()});
   }

@@ -51,11 +51,11 @@ std::vector<bool> Layout::fallbacks() const {
 }
 
 PeerLanes::PeerLanes(Address given, Purpose purpose, lanes::NameDigest claim)
-    : given_(std::move(given)),
+    : original_(std::move(given)),
       purpose_(purpose),
       claim_(claim),
       follows_(is_lone() && purpose != Purpose::address),
-      layout_{given_, 0, given_.lanes.empty() ? SocketAddress() : first()} {}
+      layout_{original_, 0, original_.lanes.empty() ? SocketAddress() : first()} {}
 
 void PeerLanes::guess(const AddressBook& book, const PortStates& own) {
   if (!is_lone() || own.ports.empty()) return;
@@ -76,6 +76,20 @@ void PeerLanes::guess(const AddressBook& book, const PortStates& own) {
   }
 }
 
+void PeerLanes::adopt(PeerLanes&& fresh) {
+  redirected_ = Address(fresh.given());
+  follows_ = fresh.follows_;
+  guessing_ = fresh.guessing_;
+  met_directly_ = false;
+  alias_ = relay_ = behind_relay_ = {};
+  layout_ = std::move(fresh.layout_);
+}
+
+Address PeerLanes::within_reach(Address told) const {
+  if (!first().is_loopback()) std::erase_if(told.lanes, is_loopback);
+  return met_directly_ && told.validate() ? told : given();
+}
+
 const SocketAddress& PeerLanes::socket(LaneId lane) const {
   return lane == LaneId{0} ? layout_.anchor : address().lanes[number(lane)].socket;
 }
@@ -83,7 +97,7 @@ const SocketAddress& PeerLanes::socket(LaneId lane) const {
 lanes::Sought PeerLanes::sought(LaneId lane) const {
   lanes::Sought sought{.dialled = socket(lane), .alias = alias_, .claim = claim_};
   if (!follows_ || guessing_) {
-    sought.address = given_;
+    sought.address = given();
   } else if (is_lone() && lane == LaneId{0}) {
     sought.address.lanes = {{layout_.anchor}};
   } else {
@@ -109,7 +123,8 @@ Status PeerLanes::vet(const SocketAddress& dialled, const lanes::Answerer& answe
   }
   if (purpose_ == Purpose::work || answerer.recognition != Recognition::translated ||
       answerer.has_claim || name == alias_ ||
-      std::ranges::any_of(given_.lanes, [&](const auto& lane) { return has(told, lane.socket); })) {
+      std::ranges::any_of(given().lanes,
+                          [&](const auto& lane) { return has(told, lane.socket); })) {
     return {};
   }
   // One relay may lead astray. Two that lead to the same node are believed.
@@ -132,10 +147,11 @@ std::optional<Layout> PeerLanes::hear(const SocketAddress& dialled, const lanes:
     const bool is_own = answerer.recognition == Recognition::advertised;
     alias_ = is_own ? SocketAddress() : told.lanes.front().socket;
   }
-  follows_ |= purpose_ != Purpose::address && (told == given_ || answerer.outgrown);
+  follows_ |= purpose_ != Purpose::address && (told == given() || answerer.outgrown);
 
   // Its lanes would go round the relay, or be out of reach, or lead to this machine.
   if (answerer.recognition == Recognition::translated) return std::nullopt;
+  met_directly_ = true;
   if (!first().is_loopback() && std::ranges::any_of(told.lanes, is_loopback)) return std::nullopt;
   if (has(told, dialled)) book.note(dialled, told);
   if (!follows_) return std::nullopt;

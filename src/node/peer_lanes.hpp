@@ -35,7 +35,7 @@ struct Layout {
   [[nodiscard]] std::vector<bool> fallbacks() const;
 };
 
-/// Under the endpoint's lock, except given().
+/// Under the endpoint's lock, except original().
 class PeerLanes {
  public:
   enum class Purpose : std::uint8_t {
@@ -56,11 +56,19 @@ class PeerLanes {
   /// it: the lanes that it last told of, or the same lane from our other ports.
   void guess(const AddressBook& book, const PortStates& own);
 
-  /// No handshake changes it. It is what says who the peer is.
-  [[nodiscard]] const Address& given() const { return given_; }
+  /// What it was made with. Never changes.
+  [[nodiscard]] const Address& original() const { return original_; }
+  /// That, or what it was last redirected to. It is what says who the peer is.
+  [[nodiscard]] const Address& given() const {
+    return redirected_.lanes.empty() ? original_ : redirected_;
+  }
   /// The lanes that are in use: as given or guessed, until the peer has said otherwise.
   [[nodiscard]] const Address& address() const { return layout_.address; }
   [[nodiscard]] const SocketAddress& name() const { return address().lanes.front().socket; }
+
+  /// What this node can dial of the address that the peer has told: none of it if the peer has only
+  /// been reached through relays, and no loopback lane of another machine. Failing that, given().
+  [[nodiscard]] Address within_reach(Address told) const;
 
   /// The lane's place in address(), and the lane at a place.
   [[nodiscard]] unsigned number(protocol::LaneId lane) const { return layout_.trade(raw(lane)); }
@@ -77,19 +85,23 @@ class PeerLanes {
   [[nodiscard]] std::optional<Layout> hear(const SocketAddress& dialled,
                                            const lanes::Answerer& answerer, AddressBook& book);
   void adopt(Layout&& layout) noexcept { layout_ = std::move(layout); }
+  /// Of what afresh() gave. If this throws, nothing has changed.
+  void adopt(PeerLanes&& fresh);
 
  private:
-  [[nodiscard]] const SocketAddress& first() const { return given_.lanes.front().socket; }
-  [[nodiscard]] bool is_lone() const { return given_.lanes.size() == 1; }
+  [[nodiscard]] const SocketAddress& first() const { return given().lanes.front().socket; }
+  [[nodiscard]] bool is_lone() const { return given().lanes.size() == 1; }
   [[nodiscard]] std::optional<Layout> lay_out(bool at_anchor,
                                               const lanes::Answerer& answerer) const;
 
-  Address given_;
-  Purpose purpose_;
-  lanes::NameDigest claim_;
+  const Address original_;
+  Address redirected_;  // Mostly empty, which keeps idle endpoints small.
+  const Purpose purpose_;
+  const lanes::NameDigest claim_;
   bool follows_;
   bool guessing_ = false;  // No handshake has yet borne the layout out.
-  SocketAddress alias_;    // Who last answered at the anchor, if that is not its own.
+  bool met_directly_ = false;
+  SocketAddress alias_;  // Who last answered at the anchor, if that is not its own.
   // The last relay that led to a node with nothing to show that it is the peer, and that node.
   SocketAddress relay_;
   SocketAddress behind_relay_;

@@ -34,6 +34,20 @@ TEST_P(GivenOneLane, ItLearnsThemAllWithTheirKindsAndStripesOverTheFabric) {
   use_lanes();
 }
 
+TEST_P(GivenOneLane, RedirectedItDialsTheNewAddressAndNoLongerTheOld) {
+  ASSERT_EQ(ping(), Errc::ok);
+  const Node moved = must(Node::start({}));
+  must(endpoint.redirect(moved.address()));
+  must(endpoint.reset(Tag{}));
+  ASSERT_EQ(next().code, Errc::ok);
+  ASSERT_EQ(ping(), Errc::ok);
+  EXPECT_EQ(state().peer, moved.address());
+  EXPECT_THAT(moved.snapshot().origins, SizeIs(1));
+  EXPECT_EQ(endpoint.redirect({}).error().code(), Errc::invalid_argument);
+  endpoint.close();
+  EXPECT_EQ(endpoint.redirect(moved.address()).error().code(), Errc::closed);
+}
+
 TEST_P(GivenOneLane, TheFirstWorkGoesOverItAndIsCountedUnderItsRealNumber) {
   const LaneWatch watch = origin.watch_lanes(/*routine=*/true);
   for (unsigned at = 0; at < 4; ++at) {
@@ -62,26 +76,23 @@ TEST_P(GivenOneLane, LosingItFailsNothingNotEvenAfterAReset) {
 TEST_P(GivenOneLane, IfItIsDownAnotherAddressTakesOverWhatIsOutstanding) {
   target.inject({.action = FaultAction::drop, .lane = GetParam()});
   must(endpoint.add(target.at(kSlot), 1));
-  EXPECT_EQ(endpoint.readdress({}).error().code(), Errc::invalid_argument);
-  must(endpoint.readdress(target.address()));
-  EXPECT_EQ(endpoint.peer(), target.address());
+  must(endpoint.redirect(target.address()));
+  EXPECT_EQ(endpoint.peer(), only(target.address(), GetParam()));
   endpoint.fence();
   must(endpoint.fetch_add(target.at(kSlot), 1, Tag{}));
   const Completion fetched = next();
   EXPECT_EQ(fetched.code, Errc::ok);
   EXPECT_EQ(fetched.value, 1U);
-  endpoint.close();
-  EXPECT_EQ(endpoint.readdress(target.address()).error().code(), Errc::closed);
 }
 
-TEST_P(GivenOneLane, ReaddressingItBackAndForthInMidWorkTearsNothing) {
+TEST_P(GivenOneLane, RedirectingItBackAndForthInMidWorkTearsNothing) {
   const Address& whole = target.address();
   const std::array<Address, 3> addresses = {whole, Address{{whole.lanes[2], whole.lanes[1]}},
                                             only(whole, GetParam())};
   Handoffs handoffs(endpoint, origin.completions(), target, {});
   for (unsigned round = 0; round < 24; ++round) {
     handoffs.send(2);
-    must(endpoint.readdress(addresses[round % addresses.size()]));
+    must(endpoint.redirect(addresses[round % addresses.size()]));
   }
   EXPECT_EQ(handoffs.finish(), 0U);
 }

@@ -26,6 +26,8 @@ class Dialer {
   void observe_timer(Duration late, Duration left);
 
   void handle_welcome(OriginChannel& channel, wire::Verdict verdict, Instant now);
+  /// A flight that had not been sent before has been settled.
+  void handle_delivered(const OriginChannel& channel, const Flight& flight);
   /// Gives the connection up as failed.
   void lose(OriginChannel& channel, Instant now);
   /// After a lane has fallen silent, or has answered.
@@ -37,12 +39,17 @@ class Dialer {
   /// that are half made, and a fallback that is not needed.
   void hang_up_leftovers();
 
+  // For the Rationer, while it tends the lanes instead.
+  /// The caller makes it the lane's current connection, or its rival.
+  [[nodiscard]] OriginChannel* dial(Path& lane, Instant now);
+  void judge_fabric(Instant now, Instant waiting_since);
+  [[nodiscard]] bool distrusts_fabric(Instant now) const { return now < fabric_distrusted_until_; }
+
  private:
   void tend_lane(Path& lane, Instant now);
   [[nodiscard]] bool is_time_for_a_rival(const Path& lane, Instant now) const;
   [[nodiscard]] Duration longest_timeout() const;
 
-  [[nodiscard]] OriginChannel* dial(Path& lane, Instant now);
   /// True if one of them was up.
   bool release_fallbacks();
   [[nodiscard]] bool fabric_works() const;
@@ -55,6 +62,7 @@ class Dialer {
   Duration excused_{};
   Instant fallback_needed_at_{};
   Instant fabric_distrusted_until_{};
+  bool fabric_on_probation_ = false;  // It has delivered nothing large since it was distrusted.
   bool last_chance_ = false;
   bool led_by_fallback_ = false;  // A connection made for the work has turned out to be one.
 };

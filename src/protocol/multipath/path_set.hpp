@@ -9,6 +9,7 @@
 #include <bitset>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -26,16 +27,16 @@ struct Path {
   RttEstimator rtt{};
   std::array<RateEstimator, 2> rates{};
   std::uint64_t sent_bytes = 0;
-  Instant hedged_at{};
+  Instant retry_at{};      ///< When the Dialer may dial it again.
+  Instant lost_work_at{};  ///< By a hedge, or with its connection.
   bool fallback = false;
   /// The peer no longer has this lane, or this extra stream is no longer wanted.
   bool gone = false;
 
   // The Dialer's.
   bool lost_connection = false;
-  unsigned failures = 0;                     ///< In a row, without a stable spell.
+  std::uint8_t failures = 0;                 ///< In a row, without a stable spell.
   Generation generation = Generation::none;  ///< The last one dialled.
-  Instant retry_at{};
 
   // The SlowLaneAlarm's.
   std::uint8_t poor_spells = 0;  ///< In a row, in which it was worth little of most blocks.
@@ -103,9 +104,12 @@ class PathSet {
   // Carriers: the paths that may take work.
   void use_fallback(bool carries) { fallback_carries_ = carries; }
   void use_extra_streams(bool carry) { extra_streams_carry_ = carry; }
+  /// For as long as that lane works, no other carries.
+  void keep_to(std::optional<LaneId> lane) { only_lane_ = lane; }
   [[nodiscard]] bool fallback_carries() const { return fallback_carries_; }
   [[nodiscard]] bool carries(const Path& path) const {
     if (!path.works()) return false;
+    if (only_lane_ && (*this)[*only_lane_].works()) return &path == &(*this)[*only_lane_];
     if (!path.current->is_extra()) return !path.fallback || fallback_carries_;
     return extra_streams_carry_ && !path.gone && carries((*this)[path.current->lane]);
   }
@@ -123,8 +127,8 @@ class PathSet {
   [[nodiscard]] std::size_t carrying_lanes() const {
     return std::ranges::count_if(lanes(), [&](const Path& lane) { return carries(lane); });
   }
-  /// Those of `able` that have not been hedged `since` then, or else the one that was first.
-  [[nodiscard]] Mask least_lately_hedged(const Mask& able, Instant since) const;
+  /// Those of `able` that have lost no work `since` then, or else the one that was first.
+  [[nodiscard]] Mask least_lately_tried(const Mask& able, Instant since) const;
 
   void observe_rtt(Path& path, Duration sample);
   /// The shortest ever seen on any path, or zero.
@@ -137,6 +141,7 @@ class PathSet {
   SequenceSet orphans_;
   Duration min_rtt_ = Duration::max();
   std::uint8_t lane_count_ = 0;
+  std::optional<LaneId> only_lane_;
   bool fallback_carries_ = false;
   bool extra_streams_carry_ = false;
 };
