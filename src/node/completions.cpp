@@ -1,5 +1,6 @@
 #include "node/completions.hpp"
 
+#include <pthread.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 
 #include "lanes/socket.hpp"
 #include "node/threads/task.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace node {
@@ -57,6 +59,7 @@ void Completions::size_changed(bool was_empty) {
   if (was_empty == queue_.empty()) return;
   empty_.store(queue_.empty());
   if (!event_) return;
+  const values::Uncancellable uncancellable;
   eventfd_t value = 1;
   was_empty ? eventfd_write(event_.get(), value) : eventfd_read(event_.get(), &value);
 }
@@ -93,6 +96,8 @@ std::size_t CompletionQueue::poll(std::span<Completion> out) const {
 
 std::size_t CompletionQueue::wait(std::span<Completion> out,
                                   std::chrono::nanoseconds timeout) const {
+  // Here nothing has been taken, and a thread that only sends and waits has no other such point.
+  if (timeout.count() > 0) ::pthread_testcancel();
   return queue_.inherited() ? 0 : queue_->wait(out, timeout);
 }
 

@@ -20,6 +20,7 @@ class InboundConnection final : public Connection {
 
   /// From any thread. It has not yet shown the key and said hello.
   [[nodiscard]] bool is_stranger() const { return stranger_; }
+  [[nodiscard]] bool has_said_hello() const { return said_hello_; }
   [[nodiscard]] Instant accepted_at() const { return accepted_at_; }
   [[nodiscard]] const SocketAddress& remote() const { return remote_; }
   /// From any thread. Makes a stranger hang up when it next runs. False if it has been told before.
@@ -34,7 +35,11 @@ class InboundConnection final : public Connection {
   };
   enum class Step : std::uint8_t { nothing, some, all, unwanted };
 
+  /// What has been done without the lock, and the protocol has yet to be told of.
+  enum class Untold : std::uint8_t { nothing, read, copy, write };
+
   Turn take_turn(std::uint32_t events) override;
+  void resume() override;
   void detach() override;
   void trim() override;
 
@@ -44,6 +49,7 @@ class InboundConnection final : public Connection {
   [[nodiscard]] bool must_bring_news();
   void refuse(std::string_view reason);
   [[nodiscard]] Step read(Turn& turn);
+  void end_read(const Session::Access& target, Instant now);
   void note_channel(const Session::Access& target);
   [[nodiscard]] bool fill_replies();
   [[nodiscard]] bool write(Turn& turn);
@@ -56,6 +62,7 @@ class InboundConnection final : public Connection {
   const lanes::Credentials* edition_;  // Of our address: the last that its origin is known to have.
   std::unique_ptr<HelloFrame> hello_ = std::make_unique<HelloFrame>();  // Until it has come.
   std::atomic<bool> stranger_{true};
+  std::atomic<bool> said_hello_{false};
   std::atomic<bool> turned_away_{false};
 
   std::shared_ptr<Session> session_;
@@ -65,6 +72,9 @@ class InboundConnection final : public Connection {
   bool wants_a_thread_ = false;  // It is an extra stream, and still on the home of its lane.
   bool woken_ = false;           // By our own call into the protocol.
   bool blocked_ = false;
+  bool end_counted_ = false;
+  Untold untold_ = Untold::nothing;
+  std::uint32_t untold_bytes_ = 0;
   // These are the channel's, as they were when we last had the lock.
   bool owes_ = false;
   std::uint32_t parked_bytes_ = 0;

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "node/outbound_connection.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile::node {
 namespace {
@@ -18,12 +19,17 @@ using Lending = protocol::Origin::Lending;
 
 /// On a busy node each turn is a long wait, so a flood must not need many.
 constexpr int kMostPagesPerTurn = 16;
+/// A failure walks all that the origin has, and growing its queue copies it. So the rest of a long
+/// batch stays in its pages.
+constexpr std::uint64_t kWindowsTakenIn = 2;
+constexpr std::uint64_t kBatchCommands = 256;
 
 /// Beyond so many, close() waits for the I/O threads to catch up, unless they seem to be stuck.
 constexpr std::size_t kMostClosingEndpoints = 256;
 constexpr std::chrono::milliseconds kLongestWaitToBeFreed{100};
 
 protocol::EndpointId random_id() {
+  const values::Uncancellable uncancellable;
   protocol::EndpointId id{};
   randombytes_buf(&id, sizeof id);
   return id;
@@ -73,6 +79,7 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
 
 Task::Next Outbound::run(std::uint32_t /*events*/) {
   Instant until = kNever;
+  std::uint64_t taken = 0;
   for (int pages = 1;; ++pages) {
     const Access origin(*this);
     if (closed_ && origin->has_channels()) return {};
@@ -81,7 +88,9 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
       return {.finished = true};
     }
     const Instant now = clock_now();
+    const std::uint64_t before = taken_ever_;
     const bool more = ingest(now);
+    taken += taken_ever_ - before;
     until = std::min(until, now + kLongTurn);
     // A failure's deadline is not met until the last of what it cancels has been told.
     const bool untold = more && origin->failure();
@@ -89,10 +98,12 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
 
     keep_time(now);
     set_overdue(origin->is_overdue(now));
-    if (untold || origin->is_in_doubt(now)) return {.line = Line::urgent, .at = timer_};
-    if (attending_) return {.line = Line::bulk, .at = timer_};
+    const bool batch = taken >= kBatchCommands;
+    if (untold || origin->is_in_doubt(now))
+      return {.batch = batch, .line = Line::urgent, .at = timer_};
+    if (attending_) return {.batch = batch, .line = Line::bulk, .at = timer_};
     // Small work keeps to one lane, and on that lane's thread it needs one wakeup and not two.
-    return {.join = last_woken_, .at = timer_};
+    return {.batch = batch, .join = last_woken_, .at = timer_};
   }
 }
 
@@ -129,9 +140,13 @@ bool Outbound::start_lanes() noexcept {
 bool Outbound::ingest(Instant now) {
   origin_.set_ration(context_->cap->ration());
   const bool resumed = !commands_.empty();
+  // A reset cancels all that is ahead of it, and must not wait for that to be sent.
+  if (is_full() && submissions_.resets() != resets_) origin_.cancel();
+  held_back_ = is_full();
+  if (held_back_) return false;
   bool more = !resumed && submissions_.take(commands_);
   if (more) wake();
-  while (taken_ < commands_.size() && take(commands_[taken_])) ++taken_;
+  for (; taken_ < commands_.size() && take(commands_[taken_]); ++taken_) ++taken_ever_;
   const bool issued = taken_ > 0;
   if (taken_ == commands_.size()) {
     commands_.clear();
@@ -150,6 +165,11 @@ bool Outbound::ingest(Instant now) {
   attending_ = origin_.has_backlog();
   if (attending_) submissions_.attend();
   return more;
+}
+
+bool Outbound::is_full() const {
+  return commands_.empty() && !origin_.failure() &&
+         taken_ever_ - origin_.retired() >= kWindowsTakenIn * context_->tuning.window_operations;
 }
 
 // False if it has to wait. If this throws, the command is taken again once the origin
@@ -227,6 +247,7 @@ Outbound::Access::~Access() {
   // No lane or timer is left to collect what is accepted before the error sticks.
   const bool resumable = !outbound_.commands_.empty() && origin.idle();
   if (resumable || (outbound_.attending_ && origin.failure())) outbound_.wake(&signals);
+  if (outbound_.held_back_ && !outbound_.is_full()) outbound_.wake(&signals);
   if (outbound_.closing_ && !origin.has_channels()) outbound_.wake(&signals);
   outbound_.publish_outcomes();
   // The caller's doorbell is only sure to exist until close() has returned.
@@ -354,19 +375,25 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
   return Error(failure.code);
 }
 
-// False while a thread is using one of the caller's buffers.
+// False while a thread is using one of the caller's buffers, and between the parts of a backlog:
+// I/O threads that are waiting for the lock serve nobody else.
 bool Outbound::wind_up() {
   const Access origin(*this);
   if (!std::exchange(closed_, true)) {
     closing_ = true;
     ++context_->closing_endpoints;
   }
-  while (ingest(clock_now())) continue;
-  origin->cancel();
-  return origin->idle() && commands_.empty() && announcing_.load(std::memory_order_acquire) == 0;
+  bool more = true;
+  for (int pages = 0; more && pages < kMostPagesPerTurn; ++pages) {
+    more = ingest(clock_now()) || held_back_;
+    origin->cancel();
+  }
+  return !more && origin->idle() && commands_.empty() &&
+         announcing_.load(std::memory_order_acquire) == 0;
 }
 
 void Outbound::close() noexcept {
+  const values::Uncancellable uncancellable;
   submissions_.close(Error(Errc::closed));
   for (;; std::this_thread::sleep_for(std::chrono::microseconds(10))) {
     try {

@@ -5,6 +5,7 @@
 #include <boost/intrusive/list_hook.hpp>
 #include <boost/intrusive/set_hook.hpp>
 #include <cstdint>
+#include <exception>
 #include <memory>
 #include <optional>
 
@@ -27,6 +28,10 @@ inline Instant trim_time(Instant now) {
   return std::chrono::floor<Quarters>(now) + std::chrono::seconds(1);
 }
 
+/// Ends a run that would have had to wait for a thread that stands still, as in a slow page fault.
+/// The task is run again soon, and must be able to go on from there.
+struct HeldUp : std::exception {};
+
 /// It belongs to one thread at a time, never blocks, and must put up with being run for no reason.
 /// It carries all the links that the threads keep it by, so none of this can run out of memory.
 class Task : public Queued {
@@ -47,6 +52,7 @@ class Task : public Queued {
     /// It is part way through a handshake. If it is overdue too, the peer's next word goes to the
     /// front of that line, or in a crowd every handshake would be given up half done.
     bool in_handshake = false;
+    bool batch = false;          ///< It has dealt with hundreds of small operations.
     std::optional<Line> line{};  ///< Where its next run belongs, if it knows better.
     std::size_t bulk_bytes = 0;  ///< What it has copied, if that was much.
     IoThread* join = nullptr;    ///< The thread that its work goes on in.
