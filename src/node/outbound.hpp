@@ -97,7 +97,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] Status redirect(const Address& peer);
   void close() noexcept;
 
-  [[nodiscard]] const Address& peer() const { return peer_.given(); }
+  [[nodiscard]] const Address& peer() const { return peer_.original(); }
   [[nodiscard]] Context& context() const { return *context_; }
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] EndpointSnapshot describe() const;
@@ -124,7 +124,9 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] bool take(Command& command);
   void refuse(const Command& command);
   void keep_time(Instant now);
-  void adopt(Layout layout, const Access& origin);
+  /// Takes a Layout, or a whole PeerLanes.
+  template <typename Lanes>
+  void adopt(Lanes lanes, const Access& origin);
   void publish_outcomes() noexcept;
   [[nodiscard]] std::string_view lane_error(std::size_t lane) const;
   [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const noexcept;
