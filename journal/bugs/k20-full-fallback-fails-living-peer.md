@@ -1,6 +1,6 @@
 # When the fabric failed under load, senders got `peer_failed` in hundreds though the fallback worked
 
-**Status:** fixed in part: if such an overload lasts, about one endpoint in a hundred finishes no piece in 30 s, and fails for that.
+**Status:** fixed in part: the 270 failures are now none, or in some runs one. And if such an overload lasts, about one endpoint in a hundred finishes no piece in 30 s, and fails for that.
 
 **Found by** independent testing of the core on congested links.
 
@@ -8,7 +8,8 @@
 
 **Cause.** A new connection proves itself by answering a probe. That left in one write with the reissued puts, and so in a full-sized packet. A queue that is full by bytes drops those, and lets small ones in.
 
-**Fix.** After 200 ms of silence a new connection's probe goes alone. It takes its bundle at once, so that no mute sibling does, but holds it back until the probe is answered, unless it is small.
+**Fix.** After 200 ms of silence the probe of a rival that has won goes alone. It takes its bundle at once, so that no mute sibling does, but holds it back until the probe is answered, unless it is small.
+Holding up a lane's first connection too cost a saturated node another round of its queue in every failover, and its history failed.
 Giving the probe a write of its own was enough for these puts, but [not for gets](k20-gets-fail-on-full-fallback.md).
 
 **What is left.** 400 connections have less than a packet each of that queue, so TCP times out several times in a piece, and a connection that is replaced loses its part of one. In 50 s, 3 endpoints

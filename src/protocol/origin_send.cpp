@@ -239,8 +239,8 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   if (invited) compose_bundle(channel, now);
   // The deadline may hang on this connection's first answer. A full queue lets small packets in and
   // drops large ones, and TCP would make one packet of the probe and puts, or its answer and
-  // replies.
-  if (!channel.answered && channel.probe_composed_at != kNever &&
+  // replies. A lane's first connection is not held up, since on a busy node each wait is long.
+  if (channel.is_rival && !channel.answered && channel.probe_composed_at != kNever &&
       channel.output.size() > probe_bytes && channel.flights.back().bytes > wire::kMaxInlineBytes &&
       now - clock_.since() >= kLongestDoubt) {
     STILE_RARE("origin: a first probe goes alone");
