@@ -70,10 +70,10 @@ class Connection : public Task {
   Next hang_up();
   Next linger(std::uint32_t events);
 
-  Instant trim_at_ = kNever;
   bool hanging_up_ = false;
   bool detached_ = false;
   bool ran_out_of_memory_ = false;
+  Instant trim_at_ = kNever;
 };
 
 }  // namespace stile::node

@@ -30,8 +30,8 @@ protocol::wire::Room room_for_each(std::size_t waiting, std::size_t connected) {
 
 InboundConnection::InboundConnection(Context& context, lanes::Socket socket, unsigned lane)
     : Connection(context),
-      lane_(lane),
       accepted_at_(clock_now()),
+      lane_(lane),
       remote_(socket.remote_address()),
       edition_(&context.editions.current()) {
   link_.emplace(lanes::Handshake::Role::acceptor, std::move(socket), *edition_, context.faults,

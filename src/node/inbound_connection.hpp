@@ -55,18 +55,18 @@ class InboundConnection final : public Connection {
   [[nodiscard]] bool write(Turn& turn);
   [[nodiscard]] Session::Access access() { return Session::Access(*session_, channel_, &woken_); }
 
-  const unsigned lane_;
   const Instant accepted_at_;
+  const unsigned lane_;
   /// Asked for at once: a dialler that is refused resets, and then its socket has no peer.
   const SocketAddress remote_;
-  const lanes::Credentials* edition_;  // Of our address: the last that its origin is known to have.
-  std::unique_ptr<HelloFrame> hello_ = std::make_unique<HelloFrame>();  // Until it has come.
   std::atomic<bool> stranger_{true};
   std::atomic<bool> said_hello_{false};
-  std::atomic<bool> turned_away_{false};
+  const lanes::Credentials* edition_;  // Of our address: the last that its origin is known to have.
+  std::unique_ptr<HelloFrame> hello_ = std::make_unique<HelloFrame>();  // Until it has come.
 
   std::shared_ptr<Session> session_;
   protocol::TargetChannel* channel_ = nullptr;
+  std::atomic<bool> turned_away_{false};
   bool admitted_ = false;        // The session took its hello.
   bool bringing_news_ = false;   // We hang up only to be dialled again.
   bool wants_a_thread_ = false;  // It is an extra stream, and still on the home of its lane.

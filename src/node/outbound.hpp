@@ -134,9 +134,10 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
 
   const std::shared_ptr<Context> context_;
   const std::shared_ptr<Completions> completions_;
-  // These two are under the lock. They fill what the queue's alignment would waste.
+  // These three are under the lock. They fill what the queue's alignment would waste.
   std::vector<std::string> lane_errors_;  // By LaneId, up to the last that has had one.
   std::uint64_t resets_ = 0;
+  Instant trim_at_ = kNever;
   SubmissionQueue submissions_;
 
   alignas(64) mutable Mutex mutex_;
@@ -161,7 +162,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   std::uint16_t knocked_in_ = 0;              // Which half minute of the clock, plus one.
   IoThread* last_woken_ = nullptr;  // The thread of a lane that has been given something to do.
   Instant timer_ = kNever;
-  Instant trim_at_ = kNever;
 };
 
 }  // namespace stile::node

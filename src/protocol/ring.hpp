@@ -60,7 +60,7 @@ class Ring {
 
   // It may be megabytes, so the new half is left untouched until it is needed.
   void grow() {
-    const std::size_t capacity = std::max<std::size_t>(8, 2 * capacity_);
+    const std::size_t capacity = std::max<std::size_t>(4, 2 * capacity_);
     // NOLINTNEXTLINE(bugprone-sizeof-expression): some rings do hold pointers.
     std::unique_ptr<T[], Free> larger(static_cast<T*>(::operator new(capacity * sizeof(T))));
     for (auto number = head_; number != tail_;) {
