@@ -6,7 +6,7 @@
 
 #include <algorithm>
 #include <atomic>
-#include <ranges>
+#include <span>
 #include <thread>
 
 #include "lanes/socket.hpp"
@@ -241,7 +241,7 @@ TEST_F(TargetShortOfDescriptors, ClosesNoMembersConnectionForStrangers) {
   const auto connections = [&] {
     std::ptrdiff_t count = 0;
     for (const EndpointSnapshot& endpoint : node.snapshot().endpoints) {
-      count += std::ranges::count(endpoint.lanes | std::views::take(3), LaneState::up,
+      count += std::ranges::count(std::span(endpoint.lanes).first(3), LaneState::up,
                                   &LaneSnapshot::state);
     }
     return count;
