@@ -318,22 +318,27 @@ bool Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
   return true;
 }
 
-void Outbound::adopt(Layout layout, const Access& origin) {
+template <typename Lanes>
+void Outbound::adopt(Lanes lanes, const Access& origin) {
   // All the room first, so that the three agree on the lanes even if memory runs out.
-  const std::vector<bool> fallbacks = layout.fallbacks();
+  const std::vector<bool> fallbacks = lanes.fallbacks();
   health_.grow(fallbacks.size());
   origin_.reserve_lanes(fallbacks.size());
-  peer_.adopt(std::move(layout));
+  peer_.adopt(std::move(lanes));
   origin_.handle_lanes(fallbacks, clock_now());
   origin.pair(*context_->ports.states());
 }
 
+// To the protocol it is as when a handshake tells of other lanes. A connection to a socket that is
+// no longer its lane's closes before it writes again.
 Status Outbound::redirect(const Address& peer) {
-  Layout layout{peer, 0, peer.lanes.front().socket};
+  const auto own = context_->ports.states();
   const Access origin(*this);
   if (closed_) return fail(Errc::closed);
-  peer_.follow();
-  adopt(std::move(layout), origin);
+  PeerLanes lanes = peer_.afresh(peer);
+  lanes.guess(context_->address_book, *own);
+  adopt(std::move(lanes), origin);
+  lane_errors_.clear();
   return {};
 }
 

@@ -35,7 +35,7 @@ struct Layout {
   [[nodiscard]] std::vector<bool> fallbacks() const;
 };
 
-/// Under the endpoint's lock, except given().
+/// Under the endpoint's lock, except original().
 class PeerLanes {
  public:
   enum class Purpose : std::uint8_t {
@@ -47,12 +47,21 @@ class PeerLanes {
   /// With a `claim`, only a node that has claimed that name will do.
   explicit PeerLanes(Address given, Purpose purpose = Purpose::work, lanes::NameDigest claim = {});
 
+  /// For the same purpose and claim, with nothing learnt.
+  [[nodiscard]] PeerLanes afresh(const Address& given) const {
+    return PeerLanes(given, purpose_, claim_);
+  }
+
   /// Before the first dial. To one lane that was given alone, adds other ways to the node that has
   /// it: the lanes that it last told of, or the same lane from our other ports.
   void guess(const AddressBook& book, const PortStates& own);
 
-  /// Never changes. It is what says who the peer is.
-  [[nodiscard]] const Address& given() const { return given_; }
+  /// What it was made with. Never changes.
+  [[nodiscard]] const Address& original() const { return original_; }
+  /// That, or what it was last redirected to. It is what says who the peer is.
+  [[nodiscard]] const Address& given() const {
+    return redirected_.lanes.empty() ? original_ : redirected_;
+  }
   /// The lanes that are in use: as given or guessed, until the peer has said otherwise.
   [[nodiscard]] const Address& address() const { return layout_.address; }
   [[nodiscard]] const SocketAddress& name() const { return address().lanes.front().socket; }
@@ -75,20 +84,18 @@ class PeerLanes {
   /// Of one that has been vetted. Gives the layout to adopt, if it is new.
   [[nodiscard]] std::optional<Layout> hear(const SocketAddress& dialled,
                                            const lanes::Answerer& answerer, AddressBook& book);
-  /// The layout that is adopted next is the peer's whole address, whatever was given.
-  void follow() noexcept {
-    follows_ = true;
-    guessing_ = false;
-  }
   void adopt(Layout&& layout) noexcept { layout_ = std::move(layout); }
+  /// Of what afresh() gave. If this throws, nothing has changed.
+  void adopt(PeerLanes&& fresh);
 
  private:
-  [[nodiscard]] const SocketAddress& first() const { return given_.lanes.front().socket; }
-  [[nodiscard]] bool is_lone() const { return given_.lanes.size() == 1; }
+  [[nodiscard]] const SocketAddress& first() const { return given().lanes.front().socket; }
+  [[nodiscard]] bool is_lone() const { return given().lanes.size() == 1; }
   [[nodiscard]] std::optional<Layout> lay_out(bool at_anchor,
                                               const lanes::Answerer& answerer) const;
 
-  const Address given_;
+  const Address original_;
+  Address redirected_;  // Mostly empty, which keeps idle endpoints small.
   const Purpose purpose_;
   const lanes::NameDigest claim_;
   bool follows_;
