@@ -50,8 +50,8 @@ class Lane:
     """Where one lane listens: "host:port", "%interface:port" or "subnet/bits:port".
 
     Port 0 picks a free one. `advertise` is what peers should dial, if not that. A `fallback`
-    carries data only while no other lane works. `cores`, such as "0-7,16-23", are those that may
-    move its bytes; by default, those of its card's NUMA node.
+    carries data only while no other lane is known to deliver it. `cores`, such as "0-7,16-23", are
+    those that may move its bytes; by default, those of its card's NUMA node.
     """
 
     listen: str

@@ -157,7 +157,8 @@ class Endpoint(Closing):
 
         COMPARE_SWAP stores `operand` if the word equals `expected`. Negative numbers are taken in
         two's complement. With `fetch`, the operation yields the old word, unsigned. With `release`
-        it is applied only after everything before it, but unlike a fence holds back nothing later.
+        it is applied only after everything before it. Unlike a fence it imposes no order on what
+        follows, though that can wait behind it.
         """
         if bits not in (32, 64):
             raise InvalidArgument(f"a word has 32 or 64 bits, not {bits!r}")

@@ -89,13 +89,13 @@ class OutcomeUnknown(Error):
 
 
 class Cancelled(OutcomeUnknown):
-    """The endpoint was reset or closed, or an earlier operation was refused, meanwhile."""
+    """The endpoint was reset or closed, or an earlier operation or part of this one failed."""
 
     code = "cancelled"
 
 
 class PeerFailed(OutcomeUnknown):
-    """No lane has worked for two seconds. It sticks until `reset()`.
+    """No lane has worked for two seconds, or only probes for thirty. It sticks until `reset()`.
 
     What was outstanding may have been applied all the same, so read a counter before
     repeating an add to it.
@@ -105,7 +105,7 @@ class PeerFailed(OutcomeUnknown):
 
 
 class PeerRestarted(OutcomeUnknown):
-    """Another process has the peer's address now. Get fresh handles, then `reset()`."""
+    """The peer is a new process, or has forgotten us. Get fresh handles, then `reset()`."""
 
     code = "peer_restarted"
 

@@ -92,16 +92,17 @@ class Node(Closing):
     def resolve(self, host_port: str) -> Address:
         """Learns all of a peer's lanes from the "host:port" of any one. The host may be a name.
 
-        This waits for the network, two seconds at most.
+        This waits for the network. A peer that does not answer raises `PeerFailed` after two
+        seconds, counted as for any operation. The time to look up a host's name comes on top.
         """
         return Address(self._core.resolve(expect(str, host_port)))
 
     def published(self, peer: Address | str) -> dict[str, str]:
-        """All that a peer has published. This waits for the network, two seconds at most."""
+        """All that a peer has published. This waits for the network, as `resolve` does."""
         return self._core.published(to_address(peer).text)
 
     def lookup(self, peer: Address | str, name: str) -> str:
-        """Asks a peer what it has published. This waits for the network, two seconds at most."""
+        """Asks a peer what it has published. This waits for the network, as `resolve` does."""
         return self._core.lookup(to_address(peer).text, expect(str, name))
 
     def inject(

@@ -19,7 +19,7 @@ typedef struct stile_socket_address {
 
 typedef struct stile_lane_address {
   stile_socket_address socket;
-  bool fallback;  ///< Carries data only while no fabric lane works.
+  bool fallback;  ///< Carries data only while no fabric lane is known to deliver it.
 } stile_lane_address;
 
 typedef struct stile_address {

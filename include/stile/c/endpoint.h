@@ -22,7 +22,7 @@
 //
 // Buffers must be host memory, readable for a put and writable for a get. As with
 // memcpy(), nothing checks that: a GPU pointer, or memory that is unmapped too soon,
-// can end the process. Slow page faults hold up the whole node; see stile_region.
+// can end the process. Slow page faults can hold up the whole node; see stile_region.
 #pragma once
 
 #include "stile/c/completion.h"
@@ -82,7 +82,7 @@ enum {
   /// Return the old value in the completion. Needs a tag.
   STILE_FETCH = 2,
   /// Apply it only after everything issued before it, and never if any of that fails.
-  /// Unlike a fence it imposes no order on what follows.
+  /// Unlike a fence it imposes no order on what follows, though that can wait behind it.
   STILE_RELEASE = 4,
 };
 

@@ -31,16 +31,16 @@ enum {
   STILE_NOT_FOUND = 4,         ///< There is nothing under that name.
   STILE_SYSTEM = 5,            ///< The operating system said no.
 
-  // The target rejected this operation. The error sticks to the endpoint.
+  // The target rejected this operation, and none of it was applied. The error sticks.
   STILE_BAD_KEY = 6,        ///< No such region: never registered, or revoked.
   STILE_OUT_OF_BOUNDS = 7,  ///< The range is not inside the region.
   STILE_MISALIGNED = 8,     ///< An atomic's word is not aligned to its size.
   STILE_ACCESS_DENIED = 9,  ///< The region's rights do not allow it.
 
   // The operation was applied at most once; whether it was is unknown. These stick too.
-  STILE_CANCELLED = 10,       ///< An earlier one failed, or the endpoint was reset or closed.
-  STILE_PEER_FAILED = 11,     ///< No lane has worked for two seconds.
-  STILE_PEER_RESTARTED = 12,  ///< The peer's address belongs to a process that does not know us.
+  STILE_CANCELLED = 10,       ///< An earlier one or a part of it failed, or a reset or close came.
+  STILE_PEER_FAILED = 11,     ///< No lane has worked for 2 s, or only probes have for 30.
+  STILE_PEER_RESTARTED = 12,  ///< The process at the peer's address is new, or has forgotten us.
   STILE_ORIGIN_FAILED = 13,   ///< This node ran out of memory while working for the endpoint.
 
   // What C++ says in other ways. No completion carries these.
