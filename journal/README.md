@@ -1,7 +1,7 @@
 # The journal
 
 Each entry is one decision: the problem, the options with their numbers, and what failed. It tells of
-the code as it was then; [docs/](../docs) tells of the code as it is.
+the code as it was then; [docs/](../docs) tells of the code as it is. [bugs/](bugs/README.md) has an entry for each bug that independent testing found, open or fixed.
 
 | | |
 |---|---|

@@ -1,6 +1,6 @@
 # A siege without turns
 
-**This is not decided, and `./dev history --congested` fails because of it.** The short run in the gate has no siege. No answer was wrong in any run.
+**This is [an open bug](bugs/k17-siege-steps-take-over-three-seconds.md), and `./dev history --congested` fails because of it.** The short run in the gate has no siege. No answer was wrong in any run.
 
 **The problem.** In the [siege](../tests/history/README.md#on-congested-links), 96 endpoints send to one node for 45 s, over links of 410 or 600 Mbit/s in all. It was written so that holds would outlast 30 s.
 Turns let a few trains run and held the others, and the check did not count holds. Now all of them are on the link at once, and each gets about a hundredth of it.
@@ -28,11 +28,16 @@ One siege each, of the node with the slow lane.
 None is a cure, since none changes the arithmetic. 96 pieces are four times what the queues hold.
 
 We also tried judging it otherwise: a step's even share of the link does not count toward the 8 s, and gets are besieged by the way that their replies go. One seed of two then passed.
-In the other, a flood of atomics and a queue of small gets took 8.1 and 8.4 s, which would have needed a further excuse. The independent check had warned that excuses would hide a real loss, so the test is as it was.
+In the other, a flood of atomics and a queue of small gets took 8.1 and 8.4 s, which would have needed a further excuse. The independent check had warned that excuses would hide a real loss, so we added neither.
 
-That run also had a `peer_failed` after 2.4 s, where 2.3 are allowed. Only the origin's own packets were being dropped, and the endpoint had a get open, so a reply may still have been arriving. We have not shown that.
+The test is not as it was with turns, though. When they went, the 3 s rule was changed to excuse every train into a besieged node, where it had excused only one that was held.
+Without that excuse the siege's own blocks, with a median of 3.1 to 5.0 s, would break it too.
+
+That run also had a `peer_failed` after 2.4 s, where 2.3 are allowed. Only the origin's own packets were being dropped, and the endpoint had a get open, so a reply may still have been arriving. That was [shown later, and fixed](bugs/k18-one-way-cut-fails-late.md).
 
 ## The choice
+
+These were the two that we saw then. The limits have been kept: the bug's entry says what to try next.
 
 - **Accept it.** TCP shares a link so, and nobody waits 44 s any more. The siege's limits then go with the turns that they tested.
 - **Let fewer trains onto a link.** A limit for each peer, at the sender, would be far simpler than turns, and should pass. But it would do nothing for 96 nodes with one train each, which is the real case. Only the target can bound that, and that is turns again.

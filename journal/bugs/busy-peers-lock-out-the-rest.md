@@ -1,6 +1,6 @@
 # With 1,024 descriptors a node served about 340 busy peers, and failed the rest
 
-**Status:** fixed.
+**Status:** fixed in part: with 511 busy peers each way, an outage of 1.4 s can still fail some.
 
 **Found by** independent testing of faults under load.
 
@@ -24,3 +24,4 @@ ignores.
 **Test.** `HasBusyPeersKeepToOneLaneUntilThereIsRoomAgain`, `ServesMoreBusyPeersThanItHasDescriptors` and their twins
 for the origin, in tests/tools/descriptor_budget_test.cpp, which fail without the fix. `Rationed.*` in
 tests/protocol/ration_test.cpp has the policy.
+What is left is shown by tests/known/few-descriptors-outlast-an-outage, which is expected to fail.

@@ -16,3 +16,4 @@ late.
 **Cost.** During such an outage each request leaves a thread behind, for as long as the resolver takes.
 
 **Test.** `SilentResolver.DoesNotHoldARequestBeyondItsTimeout` in tests/registry, which fails without the fix.
+What is left is shown by tests/known/resolve-waits-for-a-silent-name-server, which is expected to fail.

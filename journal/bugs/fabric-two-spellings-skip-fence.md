@@ -17,3 +17,4 @@ port too. Asking in `fi_av_insertsvc` would make it wait for peers that have not
 
 **Test.** `Fence.ItOrdersWhatWentThroughAnotherSpellingOfThePeersAddress` in tests/libfabric/fence_test.cpp, which fails
 without the fix.
+`Fence.KnownIssueItDoesNotOrderTwoSelectionsOfAPeersLanes` there shows what is left, as an expected failure.

@@ -18,3 +18,4 @@ no connection may get `peer_restarted`.
 
 **Test.** `Sessions.ThoseThatHaveGoneKeepNoMoreThanTheirBoundAndOneThatMayBeBackGoesLast` in tests/node/roster_test.cpp,
 which fails without the fix.
+`Hoarding.KnownIssueAMemberWithManyNamesTakesMoreThanHalfOfTheRoom` in tests/hostile shows what is left, as an expected failure.

@@ -21,3 +21,4 @@ member from a stranger at the same address but how soon it answers.
 
 **Test.** `FloodTimed.SilentStrangersWhoFillTheBacklogKeepNoMemberOut` in tests/tools/descriptor_budget_test.cpp, which
 fails without the fix. `Flood.*` in tests/hostile/exhaustion_test.cpp has the other address.
+What is left is shown by tests/known/flood-keeps-out-a-distant-member, which is expected to fail.

@@ -20,3 +20,4 @@ The cure is for the target to share its link, as in [the siege](../a-siege-witho
 **A test that was changed.** `Stuck.ARivalThatWinsLateSendsAProbeAheadOfItsWork` expected the bundle with the probe. It now expects it with the answer.
 
 **Test.** `NewConnection.SendsNoPutsUntilItsProbeIsAnswered` in tests/protocol/recovery_test.cpp, which fails without the fix.
+What is left is shown by tests/known/full-fallback-fails-living-peer, which is expected to fail.

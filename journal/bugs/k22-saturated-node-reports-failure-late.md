@@ -11,3 +11,5 @@
 **What was tried.** The dials are now [paced](k19-saturated-node-fails-after-short-outage.md), and timers at the deadline are on time. The first two waits remain.
 An endpoint that has not asked cannot know when its peer fell silent. To count from the arrival of its last answer, as the kernel has it, fails living peers after an outage of little over a second, which is worse.
 A cure needs the endpoints of one peer to share what they hear, or a queue whose rounds are short under any load.
+
+**Test.** tests/known/saturated-node-reports-failure-late, which is expected to fail.

@@ -1,6 +1,6 @@
 # A stuck connection on a long lane was never replaced, so a living peer failed though its fallback worked
 
-**Status:** fixed.
+**Status:** fixed in part: beyond a round trip of 300 ms it may still happen. At 400 ms it did not, and at 450 ms it did.
 
 **Found by** independent testing of the core over long paths.
 
@@ -14,3 +14,4 @@ It is also at least a quarter more than the lane's own shortest round trip, up t
 **Cost.** A rival's connection may wake its thread once more.
 
 **Test.** `LongLane.AStuckFallbackIsReplacedBesideAShortFabric`, `SoIsOneOfAQuarterOfASecond` and `AFallbackThatHasNeverBeenMeasuredIsFoundAfterAnOutage` in tests/protocol/recovery_test.cpp, which fail without the fix.
+What is left is shown by tests/known/long-lane-is-never-replaced, which is expected to fail.

@@ -20,3 +20,4 @@ etcd.
 
 **Test.** `test_a_peer_that_has_lost_its_name_sends_those_who_know_it_to_its_successor` in
 bindings/python/tests/mooncake_test.py, which fails without the fix.
+What is left is shown by tests/known/mooncake-name-stays-with-ousted-process, which is expected to fail.

@@ -20,3 +20,4 @@ what to do.
 
 **Test.** `SharedRegions.AreNotBelievedIfAnotherUserMayHavePlantedThem` in tests/values/shared_region_test.cpp, which
 fails without the fix. Its second half needs root, to give the file away.
+What is left is shown by tests/known/squatter-keeps-the-agent-from-starting, which is expected to fail.

@@ -14,3 +14,4 @@ A process without privileges cannot make the kernel ask sooner, so [ports.md](..
 **Cost.** That datagram, and an entry in the kernel's table of neighbours for each peer's fallback.
 
 **Test.** `Rails.TheFallbacksNeighbourIsKnownBeforeItIsEverDialled` in tests/ports/wiring_test.cpp, which fails without the fix.
+What is left is shown by tests/known/unknown-neighbour-outlasts-an-outage, which is expected to fail.

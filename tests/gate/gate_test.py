@@ -139,6 +139,14 @@ def test_an_open_bug_is_listed_and_fails_the_run_only_if_its_test_is_broken(
     assert listed in done.stdout
 
 
+def test_a_known_issue_in_a_suite_is_listed_as_expected_to_fail_only_if_it_passes(gate):
+    tests = [shell("a.KnownIssueShows", "true"), shell("a.KnownIssueIsBroken", "false")]
+    done = gate({"build": [*tests, shell("a.Sound", "true")]}, "--strict")
+    assert done.returncode == 1
+    assert "FAILED a.KnownIssueIsBroken" in done.stdout
+    assert "Expected to fail:\n  a.KnownIssueShows: still fails.\nSkipped" in done.stdout
+
+
 @pytest.mark.parametrize(
     ("name", "output", "status"),
     [

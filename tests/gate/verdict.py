@@ -37,6 +37,8 @@ class Outcome:
         return NOT_JUDGED.findall(self.output) if self.status is Status.SKIPPED else []
 
     def known_issues(self):
+        if "KnownIssue" in self.name and self.status is Status.PASSED:
+            return ["still fails."]  # Such a test passes only if it sees the bug.
         may_fail = self.name.startswith("known.") and self.status is Status.SKIPPED
         return KNOWN_ISSUE.findall(self.output) if may_fail else []
 

@@ -1,4 +1,6 @@
 // A member that sends what can never be applied, since operation 1 never comes.
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "hostile/victim.hpp"
@@ -88,6 +90,22 @@ TEST_F(Hoarding, AMemberWithManyEndpointsLeavesHalfOfTheRoomToOthers) {
     honest.clear_faults();
     return victim.snapshot().counters.staged_bytes > staged_for_hog;
   }));
+}
+
+// Expected to fail, for as long as members share one key and can claim any name.
+TEST_F(Hoarding, KnownIssueAMemberWithManyNamesTakesMoreThanHalfOfTheRoom) {
+  constexpr std::size_t kPieces = 640;
+  constexpr std::size_t kPiecesInHalf = (128 << 20) / (64 << 10);
+  const ByteQueue hoard = early(put(64 << 10), kPieces);
+  std::deque<RawPeer> endpoints;
+  for (SocketAddress name = port(); endpoints.size() < 4;) {
+    name.port = static_cast<std::uint16_t>(endpoints.size() + 1);
+    RawPeer& peer = endpoints.emplace_back(port());
+    ASSERT_TRUE(peer.shake_hands(key, {{{name}}}) && peer.say_hello());
+    peer.send(hoard.bytes());
+    settle(peer);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(held(), kPiecesInHalf), "held");
 }
 
 }  // namespace

@@ -105,8 +105,8 @@ std::vector<std::byte> RawPeer::receive_to_end() {
   return said;
 }
 
-bool RawPeer::shake_hands(const ClusterKey& key) {
-  const lanes::Credentials credentials{.key = key};
+bool RawPeer::shake_hands(const ClusterKey& key, const Address& name) {
+  const lanes::Credentials credentials{.key = key, .identity = {.address = name}};
   lanes::Handshake handshake(lanes::Handshake::Role::dialler, credentials);
   while (!handshake.admitted()) {
     const MutableBytes into = handshake.input();

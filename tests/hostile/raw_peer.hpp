@@ -46,8 +46,8 @@ class RawPeer {
   /// All that the other end says until it hangs up.
   std::vector<std::byte> receive_to_end();
 
-  /// Plays the dialler's part honestly. True if admitted.
-  [[nodiscard]] bool shake_hands(const ClusterKey& key);
+  /// Plays the dialler's part honestly, but for the name that it may claim. True if admitted.
+  [[nodiscard]] bool shake_hands(const ClusterKey& key, const Address& name = {});
   /// By default, begins a new endpoint's session. True if welcomed.
   [[nodiscard]] bool say_hello(const protocol::wire::Hello& hello = new_hello());
   /// Skips to the next acknowledgement, unless the other end hangs up.

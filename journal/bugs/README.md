@@ -1,0 +1,202 @@
+# Bugs
+
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 5 are open, 13 fixed in part and 134 fixed.
+The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
+
+## Open
+
+- [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
+- [With 96 trains into one node, blocks and the node's own gets wait 5 to 10 s](k17-siege-steps-take-over-three-seconds.md)
+- [On a saturated node `peer_failed` takes up to 4 s](k22-saturated-node-reports-failure-late.md)
+- [Whoever has one of a peer's old ports can make a put complete without landing](member-joins-anothers-session.md)
+- [On a full link an endpoint's work can stand still for over a second, with no fault](work-stands-still-on-a-full-link.md)
+
+## Fixed in part
+
+The title is of the whole bug. The entry's first lines say what is left.
+
+- [With 1,024 descriptors a node served about 340 busy peers, and failed the rest](busy-peers-lock-out-the-rest.md)
+- [While the name server was silent, a request to etcd took the resolver's whole time](dns-outage-overruns-etcd-timeout.md)
+- [`FI_FENCE` did not order what went through another spelling of the same peer](fabric-two-spellings-skip-fence.md)
+- [A member could leave any number of endpoints behind, each with megabytes](k12-endpoints-without-bound.md)
+- [A stranger who kept the backlog full failed every new endpoint](k14-stranger-blocks-new-connections.md)
+- [`lookup` returned another node's value](k2-wrong-node-answers.md)
+- [When the fabric failed under load, senders got `peer_failed` in hundreds though the fallback worked](k20-full-fallback-fails-living-peer.md)
+- [A stuck connection on a long lane was never replaced, so a living peer failed though its fallback worked](k23-long-lane-never-replaced.md)
+- [A new endpoint given one dead port failed, though its node was using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
+- [After a hung Mooncake peer had been replaced, transfers to its name went on reaching it](mooncake-name-stays-with-ousted-process.md)
+- [Local programs believed a region that another user had planted at the agent's path](planted-region-is-believed.md)
+- [One put into a page that was slow to fault in failed peers that used other regions](slow-page-fails-other-peers.md)
+- [An outage of 1.2 s failed an endpoint, if what came back was a fallback that it had never used](unused-fallback-waits-for-arp.md)
+
+## Fixed
+
+### Operations, errors and memory
+
+- [A loop of connect, put and close grew its process by 700 MB a second](closed-endpoints-pile-up.md)
+- [What a member's endpoints had taken stayed resident after they were forgotten](departed-endpoints-memory-stays-resident.md)
+- [A `connect` that ran out of memory at its last step leaked the endpoint](failed-connect-leaks-its-endpoint.md)
+- [What a caller wrote into its buffer after the completion could leave by a stalled lane](k15-buffer-read-after-completion.md)
+- [Once the main thread had left, read-only memory could be registered for writing](read-only-memory-accepted-after-main-exits.md)
+- [A bundle that was refused for an early get had already been applied in part](refused-bundle-is-partly-applied.md)
+- [A long get that was rejected with `out_of_bounds` had overwritten its buffer](rejected-get-overwrites-buffer.md)
+- [A put that had written megabytes reported `bad_key`, which means "not applied"](revoked-put-lands-and-says-bad-key.md)
+
+### Deadlines and failover
+
+- [While the fabric passed only small packets, gets stood still for over 3 s, again and again](broken-mtu-stops-gets-over-3s.md)
+- [After 30 s of idleness an endpoint hung up its working lanes](idle-endpoint-drops-working-lanes.md)
+- [An idle endpoint got `peer_restarted` from a living peer, a minute after a flap](idle-endpoint-peer-restarted-after-flap.md)
+- [After a one-way cut on a full link, gets failed up to 3.8 s after their last progress](k18-one-way-cut-fails-late.md)
+- [A saturated node failed a third of its endpoints in an outage of 1.5 s](k19-saturated-node-fails-after-short-outage.md)
+- [When the fabric failed, endpoints that pulled got `peer_failed` though the fallback worked](k20-gets-fail-on-full-fallback.md)
+- [An idle origin that was paused for a minute got `peer_restarted` from a target at its connection cap](paused-idle-origin-peer-restarted.md)
+- [A put went round fabric lanes that kept ending, and failed without the sound fallback ever being given it](reissue-circles-fabric-never-fallback.md)
+- [With a round trip of 90 ms, an outage of 1.6 s failed most endpoints of an idle node](short-outage-fails-on-90ms-path.md)
+- [Old answers that a dead target's kernel retransmitted started the two seconds again](stale-answer-delays-peer-failed.md)
+
+### One peer holding up another
+
+- [A process that forked children one after another stopped serving its peers](forks-freeze-parents-node.md)
+- [A late train could get under a quarter of its share of its node's link](late-train-starves-on-its-own-link.md)
+- [A lone add took 0.3 s when the node's backlog for another peer was of small puts](light-peer-waits-behind-small-puts.md)
+- [Closing an endpoint that had a very long batch froze the node for its other peers](long-batch-freezes-node.md)
+- [Cancelling a thread that sends aborted a C program, and stalled the node in C++](pthread-cancel-aborts-or-stalls-node.md)
+
+### Descriptors
+
+- [A target over its cap hung up on a distant peer before its first operation could arrive](connection-cap-starves-distant-peer.md)
+- [Out of descriptors, a node with under eight connections closed none of the idle ones](few-idle-connections-never-make-room.md)
+- [Endpoints to a dark host took all the sender's descriptors, and a healthy peer was failed](stuck-endpoints-take-all-descriptors.md)
+
+### Security and bounds
+
+- [Held puts of 16 KiB took four times the memory that they were charged for](held-puts-take-four-times-their-bound.md)
+- [A member that sent wrong keys could delay `revoke()` by seconds](k10-member-delays-revocation.md)
+- [Overlapping snapshots kept `revoke()` waiting](k10-snapshots-hold-up-revoke.md)
+- [Endpoint ids that collide kept a core busy, and the sweeper from its deadlines](k12-colliding-endpoint-ids-stall-the-sweeper.md)
+- [Hellos alone started I/O threads, which stay for good](k13-hellos-start-threads.md)
+- [One lying target slowed an origin's work with every other peer a thousandfold](lying-target-slows-other-peers.md)
+- [A target that announced fewer lanes made the origin read past its list of them](origin-reads-past-its-lane-list.md)
+- [Another user could still pass off a forged region, by making its directory first](planted-directory-passes-off-a-region.md)
+- [Strangers with no key made a node close its members' connections](strangers-close-established-connections.md)
+- [On lanes bound to their cards, strangers got all of a node's descriptors](strangers-take-every-descriptor-on-two-cards.md)
+
+### Cards and addresses
+
+- [A card that was set down and up moved its lane to its other IPv6 address, and back](bounced-card-takes-its-other-ipv6-address.md)
+- [A lane took an IPv6 address that the kernel had refused as a duplicate](duplicate-ipv6-address-is-taken-for-ours.md)
+- [A routed fallback that was given alone was dialled only from a fabric port](given-fallback-dialled-from-fabric-port.md)
+- [A lane that was named by interface took a link-local IPv4 address, not the card's real one](interface-lane-takes-link-local.md)
+- [An IPv6 address that was the machine's by a local route was refused](ipv6-address-by-local-route-is-refused.md)
+- [With `ip_nonlocal_bind`, a port that had lost its address was shown as up](nonlocal-bind-hides-lost-address.md)
+- [Two cards that exchanged addresses left a lane down, if the other was named by subnet](swap-with-a-subnet-lane-leaves-one-down.md)
+- [When an address moved from one lane's card to another's, both lanes stayed down](swapped-addresses-take-both-lanes-down.md)
+
+### Names, etcd and who answers
+
+- [A `NameClaim` kept the name of a node that had been destroyed](claim-outlives-its-node.md)
+- [While etcd hung, `Registry::connect` overran its timeout by two seconds for each member](connect-overruns-when-etcd-hangs.md)
+- [An election in etcd passed for a dead node's renewal](election-revives-dead-holder.md)
+- [Certificates that were named by relative paths were lost after `chdir`](etcd-certificates-lost-after-chdir.md)
+- [A `publish` that ran out of memory took effect later](failed-publish-appears-later.md)
+- [A forked child could claim a name with its parent's node](forked-child-takes-parents-name.md)
+- [A node on another machine took a living node's name, if one lane was spelt the same](live-name-stolen-by-shared-lane.md)
+- [A dead node's name led to another node that had its ports](name-leads-to-another-node.md)
+- [With a short lease, one hung member of etcd made living nodes lose their names](one-hung-etcd-member-expires-short-lease.md)
+- [An endpoint that was given one port could not reach its peer after a restart without that card](one-port-endpoint-refused-after-restart.md)
+- [A node whose first card was renumbered refused its peers on all its other lanes](renumbered-first-lane-refuses-peers.md)
+- [A renumbered node took its name back from the living successor that had its old address](renumbered-node-ousts-its-successor.md)
+- [Keys that were copied back into etcd without their leases never expired](restored-name-has-no-lease.md)
+- [After etcd was restored from a backup, a node was kept out of its name for a whole lease](restored-snapshot-hides-live-node.md)
+- [An agent that was waiting for a dead node's name ignored SIGTERM](stop-ignored-while-claiming.md)
+
+### The agent and its region
+
+- [A stopping agent removed its successor's region and announce file](agent-removes-successors-region.md)
+- [The announce file missed an address that came without a carrier, or while a write failed](announce-file-stays-stale.md)
+- [An agent whose log was not read lost its name, could not clear a fault, and ignored SIGTERM](blocked-log-wedges-agent.md)
+- [A program with standard error closed wrote its log over the shared region](closed-stderr-overwrites-region.md)
+- [SIGHUP killed `stile agent` without a word, and left its files](k6-agent-dies-on-sighup.md)
+- [An agent that was killed as it made its region left a file that no successor would replace](kill-at-start-locks-successor-out.md)
+- [A process that was killed as it rang a shared doorbell left its sleepers deaf](killed-ringer-deafens-doorbell.md)
+- [`wait_until` slept for ever if the add came by another registration of the same memory](overlapping-region-waiter-never-wakes.md)
+- [An atomic by a pool's key rang the doorbell of every slot](pool-atomic-rings-every-slot.md)
+- [Of two agents that started together, one could replace the other's living control socket](racing-agents-share-a-control-socket.md)
+- [`connect` by name reached a restarted agent before it had published its region](restarted-agent-answers-before-its-region.md)
+- [If etcd was away for five seconds when the service started, the agent stayed down](service-gives-up-after-five-starts.md)
+- [Seven slips in the fixes to the agent and its commands](slips-in-the-agents-fixes.md)
+- [A put that was under way when the agent got SIGTERM was "rejected", and had overwritten megabytes](stopping-agent-rejects-half-applied-put.md)
+- [A killed agent's announce file kept out a successor that could not read it](unreadable-announcement-locks-successor-out.md)
+
+### Alerts, metrics and commands
+
+- [`stile show`, `status` and `ping` exited 0 when their output could not be written](commands-exit-0-on-full-disk.md)
+- [A control client in a program that takes periodic signals never gave up on a stopped node](control-client-hangs-under-signals.md)
+- [After `peer_failed`, status, top and the metrics showed a dead peer's lanes as `idle`](dead-peers-lanes-shown-idle.md)
+- [The first example in docs/discovery.md did not compile](discovery-example-does-not-compile.md)
+- [A rejection before the first scrape fired no alert](early-rejection-fires-no-alert.md)
+- [`stile fault` reported failure, and the fault then struck and lasted](failed-fault-strikes-later.md)
+- [One `stile status` ended an agent that was short of memory](k5-status-request-ends-agent-short-of-memory.md)
+- [A stall was not in force while a drop with `--after-bytes` was waiting to begin](later-fault-lifts-a-stall.md)
+- [Four connections that sent a byte a second stopped a node's metrics](metrics-held-by-four-slow-clients.md)
+- [One flap fired `StilePortDown`, if the work ended before the lane was back](one-flap-fires-port-down.md)
+- [One flap fired `StileLaneFlapping`, if the node then lost most of its peers](one-flap-then-drain-fires-flapping.md)
+- [A node with no fallback showed its peer's as lane 4, which `stile fault` refused](peers-fallback-lane-cannot-be-faulted.md)
+- [`stile ping` called a dead peer's lane ok when a neighbour had that port](ping-ok-for-a-neighbours-port.md)
+- [`stile ping --config` refused a file whose lanes had their own cores](ping-refuses-config-with-cores.md)
+- [Asked through a tunnel, `resolve`, `stile show` and `stile ping` answered for a local node](tunnel-shows-the-local-node.md)
+- [The ABI changed, and the library's name did not](upgrade-changes-abi-silently.md)
+
+### Python
+
+- [In Python, an add that was applied raised BadKey, which means that it was not](python-applied-add-raises-rejected.md)
+- [await kept a descriptor for every endpoint, and failed beyond about 250 peers](python-await-takes-all-descriptors.md)
+- [A multiprocessing child silently lost work that one of its threads had issued](python-child-thread-work-lost-at-exit.md)
+- [Work that Node.close() had cancelled was never reported if its endpoint was closed afterwards](python-close-hides-cancelled-work.md)
+- [A Python node that was closed while another thread started a service on it went on listening](python-closed-node-lives-on.md)
+- [A daemon thread that was getting a stile.Error aborted the interpreter's normal exit](python-daemon-thread-aborts-exit.md)
+- [After one MemoryError, each operation of a Python endpoint got the next one's result](python-memoryerror-shifts-results.md)
+- [A NumPy array that held Python objects was accepted if it also had a timestamp](python-object-array-accepted.md)
+- [`with endpoint` ended normally for work that had failed, once the main thread had ended](python-with-endpoint-hides-failure.md)
+
+### Mooncake
+
+- [Mooncake transfers meant for a dead process returned 0, into its successor's memory](k1-mooncake-writes-into-restarted-peer.md)
+- [With its first lane down, a Mooncake peer was never found again after a failure](k27-one-dead-lane-fails-first-contact.md)
+- [batch_unregister_memory with one unknown address left every buffer open to peers](k3-mooncake-batch-unregister-keeps-all.md)
+- [One transfer to a dead Mooncake peer took 2.5 s to fail, or 4.5 s if the peer was looked for](mooncake-dead-peer-takes-longer.md)
+- [With many threads sending to a dead Mooncake peer, one call could take 10 to 20 s](mooncake-dead-peer-threads-overtaken.md)
+- [When a Mooncake peer exited, each outstanding batch id took its own two seconds to fail](mooncake-dead-peer-two-seconds-per-batch.md)
+- [A Mooncake engine kept for ever what it knew of every peer that had gone](mooncake-dead-peers-never-freed.md)
+- [After one failed transfer, a dropped Mooncake engine went on letting peers write to its memory](mooncake-dropped-engine-keeps-serving.md)
+- [The interpreter's exit cancelled a Mooncake write that a thread had submitted](mooncake-exit-cancels-transfers.md)
+- [A Mooncake engine deadlocked when a buffer's finalizer unregistered it](mooncake-finalizer-deadlock.md)
+- [After Ctrl-C in a transfer, the Mooncake engine wrote to a buffer that had been unregistered](mooncake-interrupt-uses-freed-buffer.md)
+- [After an interrupted get_batch_transfer_status, asking again gave -1 for batches that had succeeded](mooncake-interrupted-status-says-failed.md)
+- [After Ctrl-C in batch_unregister_memory, a buffer stayed open to peers](mooncake-interrupted-unregister-stays-open.md)
+- [The bytes of an interrupted Mooncake write landed on those of a later write that returned 0](mooncake-interrupted-write-lands-on-later.md)
+- [By its name in etcd, a dead Mooncake engine's transfers reached another that had its port](mooncake-name-leads-to-another-engine.md)
+- [While etcd was away, a Mooncake peer that had failed once stayed unreachable](mooncake-needs-etcd-to-reach-known-peer.md)
+- [One request's cancellation failed another's sound Mooncake transfer](mooncake-neighbour-fails-sound-transfer.md)
+- [Taking the status of a dead process's batches failed transfers to its living successor](mooncake-old-process-verdict-fails-live-peer.md)
+- [A member's table of buffers could make a Mooncake sender raise, or take all of its memory](mooncake-peer-table-is-trusted.md)
+- [A Mooncake peer that got a new address was never reached again by the engines that knew it](mooncake-renumbered-peer-lost-for-good.md)
+- [The first transfer to a restarted Mooncake peer failed if another thread was still looking for the old process](mooncake-search-fails-successors-transfer.md)
+- [A Mooncake peer's pause of 0.8 s failed a sound transfer, and let part of a bad one land](mooncake-short-pause-uses-stale-keys.md)
+- [With one Mooncake peer under two names, a failed write's bytes landed on a later write that returned 0](mooncake-two-names-late-bytes.md)
+- [A Mooncake transfer that waited for a slow peer used the next request's local buffer](mooncake-waiting-transfer-takes-next-buffer.md)
+
+### libfabric and MPI
+
+- [`fi_cq_signal` woke one thread, however often it was called](fabric-cq-signal-wakes-one-thread.md)
+- [An operation of no bytes reported success from a dead peer](fabric-empty-op-succeeds-on-dead-peer.md)
+- [`fi_enable` returned 0, and the next write to a living peer failed at once](fabric-enable-leaves-failed-reset-stuck.md)
+- [An operation with `FI_FENCE` sent what its buffer held before the fetch ahead of it](fabric-fenced-op-sends-stale-buffer.md)
+- [Running out of memory in a call of the libfabric provider ended the process](fabric-out-of-memory-ends-process.md)
+- [`fi_cq_readerr` wrote to freed memory when an entry was used twice](fabric-readerr-writes-freed-memory.md)
+- [After a peer was removed and inserted again, a failed write landed on later, confirmed ones](fabric-reinserted-peer-old-write-lands.md)
+- [A vectored write or an atomic of several words was rejected, yet applied in part](fabric-rejected-call-partly-applied.md)
+- [`fi_cntr_seterr` wiped a failure that the application had never seen](fabric-seterr-hides-lost-write.md)
+- [One stuck peer took all of a domain's room](fabric-stuck-peer-takes-domain.md)
+- [A region with `FI_REMOTE_WRITE` alone could be read by fetching atomics](fabric-write-only-region-is-read.md)
