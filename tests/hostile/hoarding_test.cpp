@@ -94,16 +94,23 @@ TEST_F(Hoarding, AMemberWithManyEndpointsLeavesHalfOfTheRoomToOthers) {
 
 // Expected to fail, for as long as members share one key and can claim any name.
 TEST_F(Hoarding, KnownIssueAMemberWithManyNamesTakesMoreThanHalfOfTheRoom) {
-  constexpr std::size_t kPieces = 640;
   constexpr std::size_t kPiecesInHalf = (128 << 20) / (64 << 10);
-  const ByteQueue hoard = early(put(64 << 10), kPieces);
   std::deque<RawPeer> endpoints;
   for (SocketAddress name = port(); endpoints.size() < 4;) {
     name.port = static_cast<std::uint16_t>(endpoints.size() + 1);
     RawPeer& peer = endpoints.emplace_back(port());
     ASSERT_TRUE(peer.shake_hands(key, {{{name}}}) && peer.say_hello());
-    peer.send(hoard.bytes());
-    settle(peer);
+  }
+  // Each round adds 1 MiB, and moves the floor, so that a slow machine has nobody hung up on.
+  const std::vector pieces(16, put(64 << 10));
+  for (std::uint64_t round = 0; round < 40; ++round) {
+    ByteQueue frames;
+    append_bundle(frames, {Sequence::first + round, Sequence::first}, std::array{put(0)}, false);
+    append_bundle(frames, {Sequence{100 + 16 * round}, Sequence::first}, pieces, false);
+    for (RawPeer& peer : endpoints) {
+      peer.send(frames.bytes());
+      settle(peer);
+    }
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(held(), kPiecesInHalf), "held");
 }
