@@ -97,7 +97,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] Status redirect(const Address& peer);
   void close() noexcept;
 
-  [[nodiscard]] const Address& peer() const { return peer_.given(); }
+  [[nodiscard]] const Address& peer() const { return peer_.original(); }
   [[nodiscard]] Context& context() const { return *context_; }
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] EndpointSnapshot describe() const;
@@ -124,7 +124,9 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] bool take(Command& command);
   void refuse(const Command& command);
   void keep_time(Instant now);
-  void adopt(Layout layout, const Access& origin);
+  /// Takes a Layout, or a whole PeerLanes.
+  template <typename Lanes>
+  void adopt(Lanes lanes, const Access& origin);
   void publish_outcomes() noexcept;
   [[nodiscard]] std::string_view lane_error(std::size_t lane) const;
   [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const noexcept;
@@ -132,9 +134,10 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
 
   const std::shared_ptr<Context> context_;
   const std::shared_ptr<Completions> completions_;
-  // These two are under the lock. They fill what the queue's alignment would waste.
+  // These three are under the lock. They fill what the queue's alignment would waste.
   std::vector<std::string> lane_errors_;  // By LaneId, up to the last that has had one.
   std::uint64_t resets_ = 0;
+  Instant trim_at_ = kNever;
   SubmissionQueue submissions_;
 
   alignas(64) mutable Mutex mutex_;
@@ -159,7 +162,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   std::uint16_t knocked_in_ = 0;              // Which half minute of the clock, plus one.
   IoThread* last_woken_ = nullptr;  // The thread of a lane that has been given something to do.
   Instant timer_ = kNever;
-  Instant trim_at_ = kNever;
 };
 
 }  // namespace stile::node
