@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 5 are open, 13 fixed in part and 134 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 5 are open, 14 fixed in part and 138 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -15,6 +15,7 @@ The README's [known issues](../../README.md#known-issues) ranks what is left. Ea
 
 The title is of the whole bug. The entry's first lines say what is left.
 
+- [While the fabric passed only small packets, gets stood still for over 3 s, again and again](broken-mtu-stops-gets-over-3s.md)
 - [With 1,024 descriptors a node served about 340 busy peers, and failed the rest](busy-peers-lock-out-the-rest.md)
 - [While the name server was silent, a request to etcd took the resolver's whole time](dns-outage-overruns-etcd-timeout.md)
 - [`FI_FENCE` did not order what went through another spelling of the same peer](fabric-two-spellings-skip-fence.md)
@@ -44,7 +45,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Deadlines and failover
 
-- [While the fabric passed only small packets, gets stood still for over 3 s, again and again](broken-mtu-stops-gets-over-3s.md)
 - [After 30 s of idleness an endpoint hung up its working lanes](idle-endpoint-drops-working-lanes.md)
 - [An idle endpoint got `peer_restarted` from a living peer, a minute after a flap](idle-endpoint-peer-restarted-after-flap.md)
 - [After a one-way cut on a full link, gets failed up to 3.8 s after their last progress](k18-one-way-cut-fails-late.md)
@@ -190,13 +190,18 @@ The title is of the whole bug. The entry's first lines say what is left.
 ### libfabric and MPI
 
 - [`fi_cq_signal` woke one thread, however often it was called](fabric-cq-signal-wakes-one-thread.md)
+- [A long read or write whose region was closed under it did not say why it was cancelled](fabric-cut-short-write-hides-rejection.md)
 - [An operation of no bytes reported success from a dead peer](fabric-empty-op-succeeds-on-dead-peer.md)
 - [`fi_enable` returned 0, and the next write to a living peer failed at once](fabric-enable-leaves-failed-reset-stuck.md)
 - [An operation with `FI_FENCE` sent what its buffer held before the fetch ahead of it](fabric-fenced-op-sends-stale-buffer.md)
+- [A peer that came back without its first lane could never be reached again](fabric-leftover-bars-successor-for-good.md)
+- [Each further endpoint that wrote to a dead, reinserted peer put off the failure of all the others](fabric-leftover-reset-restarts-deadline.md)
+- [Once a selection of a peer's lanes had been used, its whole address failed with those lanes](fabric-narrow-spelling-takes-whole-name.md)
 - [Running out of memory in a call of the libfabric provider ended the process](fabric-out-of-memory-ends-process.md)
 - [`fi_cq_readerr` wrote to freed memory when an entry was used twice](fabric-readerr-writes-freed-memory.md)
 - [After a peer was removed and inserted again, a failed write landed on later, confirmed ones](fabric-reinserted-peer-old-write-lands.md)
 - [A vectored write or an atomic of several words was rejected, yet applied in part](fabric-rejected-call-partly-applied.md)
 - [`fi_cntr_seterr` wiped a failure that the application had never seen](fabric-seterr-hides-lost-write.md)
 - [One stuck peer took all of a domain's room](fabric-stuck-peer-takes-domain.md)
+- [`FI_FENCE` did not order a whole name and one of its lanes, if another of its lanes was used first](fabric-third-spelling-skips-fence.md)
 - [A region with `FI_REMOTE_WRITE` alone could be read by fetching atomics](fabric-write-only-region-is-read.md)

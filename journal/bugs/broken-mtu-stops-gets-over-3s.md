@@ -16,3 +16,4 @@ brings the fallback in at once (`Dialer::judge_fabric`).
 **Cost.** A fabric so congested that all its lanes lose work, with no progress for 750 ms, now shares the work with the fallback for 2 s.
 
 **Test.** `FalseFabric.WhichLosesLargePacketsHoldsTheWorkUpOnceAndNotForLong` in tests/protocol/recovery_test.cpp, which fails without the fix. `HasAllTheWorkBackOnceItIsMended` guards the other side.
+What is left is shown, in about half of its runs, by tests/known/broken-mtu-stops-gets, which is expected to fail.

@@ -14,4 +14,4 @@ meanwhile, so nothing completes. In lockstep a full queue can lock one sender ou
 Behind it is the cause of [the siege](k17-siege-steps-take-over-three-seconds.md): nothing shares a link among its endpoints.
 
 **Test.** tests/known/work-stands-still-on-a-full-link, which is expected to fail. It runs convoy seeds 6, 323, 376, 423 and 822, and lockstep seeds 677, 1046 and 2650.
-A change to the protocol may move the failures to other seeds, so only a run of thousands can show a cure.
+Changes to the protocol move the failures to other seeds, as one already has for 677, so only a run of thousands can show a cure.
