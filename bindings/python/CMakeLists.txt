@@ -58,7 +58,7 @@ if(STILE_BUILD_TESTS)
     cmake_path(GET test STEM name)
     string(REGEX REPLACE _test$ "" name python.${name})
     add_test(NAME ${name}
-      COMMAND ${interpreter} -m pytest -q -rfEs -p no:cacheprovider ${selection} ${test})
+      COMMAND ${interpreter} -m pytest -q -rfEsx -p no:cacheprovider ${selection} ${test})
     set_tests_properties(${name} PROPERTIES TIMEOUT 1200 ENVIRONMENT "${environment}")
     if(name MATCHES _timed$)
       set_tests_properties(${name} PROPERTIES LABELS timed PROCESSORS 2)

@@ -19,4 +19,3 @@ the given port has never answered this node, there is nothing that can be truste
 **Test.** `Learning.ALaneThatIsOutLeadsToTheOthersOfAPeerThatTheNodeHasMet` in tests/node, which fails without
 the fix. `Ports.ASenderWhoseCableIsPulledDialsNobodyOnItUntilItIsBack` relied on the failure to count one
 lane's dials. It now gives that lane twice, which keeps to it, and checks the same.
-What is left is shown by tests/known/first-contact-by-a-dead-port, which is expected to fail.

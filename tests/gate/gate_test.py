@@ -147,6 +147,12 @@ def test_a_known_issue_in_a_suite_is_listed_as_expected_to_fail_only_if_it_passe
     assert "Expected to fail:\n  a.KnownIssueShows: still fails.\nSkipped" in done.stdout
 
 
+def test_so_is_one_that_pytest_expects_to_fail(gate):
+    done = gate({"build": [shell("a", "echo 'XFAIL a_test.py::test_lost - why'")]}, "--strict")
+    assert done.returncode == 0
+    assert "Expected to fail:\n  a: still fails. test_lost\n" in done.stdout
+
+
 @pytest.mark.parametrize(
     ("name", "output", "status"),
     [

@@ -17,6 +17,7 @@ LINES_OF_A_FAILURE = 15
 NOT_JUDGED = re.compile(r"^Not judged: (.*)", re.MULTILINE)
 # As tests/known/expect_failure.py says it.
 KNOWN_ISSUE = re.compile(r"^Known issue: (.*)", re.MULTILINE)
+PYTEST_XFAIL = re.compile(r"^XFAIL \S*::(\S+)", re.MULTILINE)
 # As a script says it, GoogleTest, and pytest, which skips parts of a test that passes.
 SKIPPED = re.compile(r"^(?:Skipped: |.*:\d+: Skipped\n|SKIPPED \[\d+\] \S+ )(.*)", re.MULTILINE)
 
@@ -39,6 +40,8 @@ class Outcome:
     def known_issues(self):
         if "KnownIssue" in self.name and self.status is Status.PASSED:
             return ["still fails."]  # Such a test passes only if it sees the bug.
+        if self.status is Status.PASSED:
+            return [f"still fails. {test}" for test in PYTEST_XFAIL.findall(self.output)]
         may_fail = self.name.startswith("known.") and self.status is Status.SKIPPED
         return KNOWN_ISSUE.findall(self.output) if may_fail else []
 
