@@ -1,21 +1,19 @@
-# A new endpoint given one dead port failed, though its node was using the peer's other lanes
+# A new endpoint given one dead port fails, though its node is using the peer's other lanes
 
-**Status:** fixed in part: a true first contact by one dead port still fails, and cannot do otherwise.
+**Status:** open. A fix was made and undone.
 
 **Found by** independent testing of discovery.
 
 **How it showed.** Its first add gave `peer_failed`, while an older endpoint that had been given the same port
 went on working.
 
-**Cause.** What a handshake told was kept in that endpoint alone.
+**Cause.** What a handshake tells is kept in that endpoint alone.
 
-**Fix.** The node keeps the address that it was last told at each port (`AddressBook`). An endpoint or
-question that is given that port starts with all those lanes, and takes only a node that still has the port. A
-peer is believed only about ports at which it has answered, or it could draw another node's work to itself. If
-the given port has never answered this node, there is nothing that can be trusted to lead to the others.
+**What was tried.** The node kept the address that it was last told at each port, and started a new endpoint or
+question with all those lanes. That [gave the wrong node as a success](moved-address-leads-to-its-old-machine.md)
+once the address had moved to another machine, which is worse. A port that is silent may be a dead lane of the
+old peer, or have a new owner who has yet to answer, and the old peer may not know which. An application that
+means the old peer can say so: `resolve` once and keep the whole address, or connect by name.
 
-**Cost.** About 200 bytes for each port dialled, and 32,768 ports at most.
-
-**Test.** `Learning.ALaneThatIsOutLeadsToTheOthersOfAPeerThatTheNodeHasMet` in tests/node, which fails without
-the fix. `Ports.ASenderWhoseCableIsPulledDialsNobodyOnItUntilItIsBack` relied on the failure to count one
-lane's dials. It now gives that lane twice, which keeps to it, and checks the same.
+**Test.** `Learning.KnownIssueALaneThatIsOutDoesNotLeadToTheOthersOfAPeerThatTheNodeHasMet` in tests/node is
+expected to fail. It replaces the test of the fix.

@@ -6,7 +6,6 @@
 #include <stop_token>
 
 #include "lanes/fault_table.hpp"
-#include "node/address_book.hpp"
 #include "node/connection_cap.hpp"
 #include "node/editions.hpp"
 #include "node/lane_news.hpp"
@@ -34,7 +33,6 @@ struct Context {
 
   std::stop_source stopping;  ///< Requested as the node begins to stop.
   lanes::ClaimedNames claimed;
-  AddressBook address_book;
   Editions editions;
   PortTable ports;
   std::shared_ptr<RegionTable> regions = std::make_shared<RegionTable>();

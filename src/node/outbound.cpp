@@ -45,7 +45,7 @@ std::string_view noun(protocol::wire::Opcode opcode) {
 std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, PeerLanes peer,
                                          std::shared_ptr<Completions> completions) {
   const Status valid = peer.given().validate();
-  if (valid) peer.guess(context->address_book, *context->ports.states());
+  if (valid) peer.guess(*context->ports.states());
   const std::vector<bool> fallbacks = valid ? peer.fallbacks() : std::vector{false};
 
   auto outbound = std::make_shared<Outbound>(std::move(context), std::move(peer), fallbacks,
@@ -313,7 +313,7 @@ bool Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
     note_lane_error(channel.lane, vetted.error().message());
     return false;
   }
-  auto layout = outbound_.peer_.hear(dialled, answerer, outbound_.context_->address_book);
+  auto layout = outbound_.peer_.hear(dialled, answerer);
   if (layout) outbound_.adopt(std::move(*layout), *this);
   return true;
 }

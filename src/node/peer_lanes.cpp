@@ -57,21 +57,10 @@ PeerLanes::PeerLanes(Address given, Purpose purpose, lanes::NameDigest claim)
       follows_(is_lone() && purpose != Purpose::address),
       layout_{given_, 0, given_.lanes.empty() ? SocketAddress() : first()} {}
 
-void PeerLanes::guess(const AddressBook& book, const PortStates& own) {
+void PeerLanes::guess(const PortStates& own) {
   if (!is_lone() || own.ports.empty()) return;
   guessing_ = true;
-  const std::optional<Address> known = book.find(first());
-  const unsigned place = known ? place_of(first(), *known) : 0;
-  if (purpose_ == Purpose::address) {
-    layout_.address = from_every_port(own, first());
-    std::vector<LaneAddress>& ways = layout_.address.lanes;
-    for (std::size_t at = 0; known && at < known->lanes.size() && ways.size() < kMaxLanes; ++at) {
-      if (at != place) ways.push_back(known->lanes[at]);
-    }
-  } else if (known && ports::pair_lanes(own.ports, *known)[place]) {
-    // The rest may be out of date, so the lane that was given has to be one that is dialled.
-    layout_ = {*known, place, first()};
-  } else if (is_routed(own, first())) {
+  if (purpose_ == Purpose::address || is_routed(own, first())) {
     layout_.address = from_every_port(own, first());
   }
 }
@@ -107,11 +96,6 @@ Status PeerLanes::vet(const SocketAddress& dialled, const lanes::Answerer& answe
   if (dialled == layout_.anchor) return {};
   const Address& told = answerer.address;
   const SocketAddress name = told.lanes.empty() ? dialled : told.lanes.front().socket;
-  // It once had that lane, but whoever has it now is the one that is meant.
-  if (guessing_ && !has(told, first())) {
-    return fail(Errc::not_found, fmt::format("{} answers at this port, and no longer has {}",
-                                             name.to_string(), first().to_string()));
-  }
   if (purpose_ == Purpose::work || answerer.recognition != Recognition::translated ||
       answerer.has_claim || name == alias_ ||
       std::ranges::any_of(given_.lanes, [&](const auto& lane) { return has(told, lane.socket); })) {
@@ -126,8 +110,8 @@ Status PeerLanes::vet(const SocketAddress& dialled, const lanes::Answerer& answe
                           name.to_string()));
 }
 
-std::optional<Layout> PeerLanes::hear(const SocketAddress& dialled, const lanes::Answerer& answerer,
-                                      AddressBook& book) {
+std::optional<Layout> PeerLanes::hear(const SocketAddress& dialled,
+                                      const lanes::Answerer& answerer) {
   const Address& told = answerer.address;
   if (!told.validate()) return std::nullopt;
   // With only its first lane behind a relay, a peer looks like a neighbour on the others.
@@ -143,7 +127,6 @@ std::optional<Layout> PeerLanes::hear(const SocketAddress& dialled, const lanes:
   if (answerer.recognition == Recognition::translated) return std::nullopt;
   met_directly_ = true;
   if (!first().is_loopback() && std::ranges::any_of(told.lanes, is_loopback)) return std::nullopt;
-  if (has(told, dialled)) book.note(dialled, told);
   if (!follows_) return std::nullopt;
   guessing_ = false;
   return told == address() ? std::nullopt : lay_out(at_anchor, answerer);

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "lanes/handshake.hpp"
-#include "node/address_book.hpp"
 #include "node/port_table.hpp"
 #include "protocol/ids.hpp"
 #include "stile/address.hpp"
@@ -47,9 +46,10 @@ class PeerLanes {
   /// With a `claim`, only a node that has claimed that name will do.
   explicit PeerLanes(Address given, Purpose purpose = Purpose::work, lanes::NameDigest claim = {});
 
-  /// Before the first dial. To one lane that was given alone, adds other ways to the node that has
-  /// it: the lanes that it last told of, or the same lane from our other ports.
-  void guess(const AddressBook& book, const PortStates& own);
+  /// Before the first dial. One lane that was given alone may be tried from each of our ports.
+  /// It is never tried by way of other lanes that its node is known to have had: only an answer
+  /// at that socket shows whose it is now.
+  void guess(const PortStates& own);
 
   /// Never changes. It is what says who the peer is.
   [[nodiscard]] const Address& given() const { return given_; }
@@ -74,7 +74,7 @@ class PeerLanes {
   [[nodiscard]] Status vet(const SocketAddress& dialled, const lanes::Answerer& answerer);
   /// Of one that has been vetted. Gives the layout to adopt, if it is new.
   [[nodiscard]] std::optional<Layout> hear(const SocketAddress& dialled,
-                                           const lanes::Answerer& answerer, AddressBook& book);
+                                           const lanes::Answerer& answerer);
   /// The layout that is adopted next is the peer's whole address, whatever was given.
   void follow() noexcept {
     follows_ = true;

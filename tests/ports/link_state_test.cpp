@@ -334,9 +334,8 @@ TEST_F(Ports, ASenderWhoseCableIsPulledDialsNobodyOnItUntilItIsBack) {
   await_puts_by({"mgmt"});
   endpoint = origin->connect(target->address);
   await_puts_by({"mgmt"});
-  // With nothing else to dial, the kernel's count is of this lane alone. Given it only once,
-  // the endpoint would use the peer's other lane, which its node knows of.
-  endpoint = origin->connect(must(Address::parse("10.0.1.2:7000,10.0.1.2:7000")));
+  // With nothing else to dial, the kernel's count is of this lane alone.
+  endpoint = origin->connect(must(Address::parse("10.0.1.2:7000")));
   const std::uint64_t dialled = a->connections_dialled();
   EXPECT_EQ(put(), Errc::peer_failed);
   EXPECT_THAT(endpoint->error()->message(), HasSubstr("our own port is down"));

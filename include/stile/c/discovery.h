@@ -8,8 +8,8 @@
 STILE_BEGIN_C
 
 /// Learns a peer's whole address from the "host:port" of any one lane. The host may be
-/// a name. That lane must be up, unless this node has been answered there before. Given
-/// several of one node's, joined by commas, one must be. Free the address with stile_text_free().
+/// a name. That lane must be up. Given several of one node's, joined by commas, one must be.
+/// Free the address with stile_text_free().
 stile_status stile_node_resolve(stile_node* node, const char* host_port, char** address);
 
 /// One thing that a peer has published. Free the value with stile_text_free().
