@@ -18,7 +18,9 @@ in every handshake, and a node that lacks it hangs up. A claimant asks a holder 
 
 **Cost.** Wire version 5, in bytes that were unused. Version 4 is still spoken, and such a node is checked by
 its ports alone. A name whose ports another node has now fails after two seconds with `peer_failed`, not at
-once with `peer_restarted`.
+once with `peer_restarted`. So does a peer that has restarted and not yet called `claim`. A key with a lease that
+was written by hand, or by another program, no longer connects, since its node has not claimed the name: leave
+out the lease, or connect to what `find` gives.
 
 **Test.** `PortsThatChangeHands.*` and `RegisteredAgent.ShowDoesNotTakeAnotherNodeOnItsPortsForIt` in
 tests/registry, and Python's `test_a_name_does_not_lead_to_another_node_on_its_ports`, fail without the fix.

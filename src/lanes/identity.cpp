@@ -51,9 +51,14 @@ void ClaimedNames::add(const NameDigest& name) {
   names_.insert(name);
 }
 
+void ClaimedNames::set_pending(const NameDigest& name) {
+  const std::lock_guard lock(mutex_);
+  pending_ = name;
+}
+
 bool ClaimedNames::has(const NameDigest& name) const {
   const std::lock_guard lock(mutex_);
-  return names_.contains(name);
+  return names_.contains(name) || (name != kNoName && name == pending_);
 }
 
 bool has(const Address& node, const SocketAddress& socket) {

@@ -28,11 +28,15 @@ inline constexpr NameDigest kNoName{};
 class ClaimedNames {
  public:
   void add(const NameDigest& name);
+  /// The name of the node's last claim, if etcd did not answer that, or else kNoName. It counts as
+  /// claimed until it is replaced.
+  void set_pending(const NameDigest& name);
   [[nodiscard]] bool has(const NameDigest& name) const;
 
  private:
   mutable std::mutex mutex_;
   std::set<NameDigest> names_;
+  NameDigest pending_ = kNoName;
 };
 
 /// What a node knows of itself.

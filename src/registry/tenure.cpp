@@ -36,7 +36,11 @@ bool has_replaced(const node::Context& node, const Address& holder) {
   std::set<decltype(SocketAddress::ip)> shared_hosts;
   for (const LaneAddress& lane : holder.lanes) {
     const auto takes_it = [&](const SocketAddress& at) {
-      return at.port == lane.socket.port && (at.ip == lane.socket.ip || at.is_wildcard());
+      if (at.port != lane.socket.port) return false;
+      if (!at.is_wildcard()) return at.ip == lane.socket.ip;
+      // IPv6's wildcard may take in IPv4 too. A node that advertises the socket says that it does.
+      return at.is_ipv4() == lane.socket.is_ipv4() ||
+             (!at.is_ipv4() && lanes::has(self.address, lane.socket));
     };
     if (!is_here(lane) || std::ranges::none_of(self.listening, takes_it)) continue;
     shares = true;
@@ -69,7 +73,12 @@ Tenure::Tenure(std::shared_ptr<Etcd> etcd, std::string key, std::function<Addres
 Status Tenure::begin(Node& node, const Patience& patience) {
   node_ = node.agent_->context;
   Status established = establish(patience);
-  if (!established) end();
+  if (established) return established;
+  end();
+  // So that those who knew its predecessor need not wait for etcd.
+  if (established.error().code() == Errc::system) {
+    node_->claimed.set_pending(lanes::digest_of(key_));
+  }
   return established;
 }
 
@@ -97,6 +106,8 @@ Status Tenure::establish(const Patience& patience) {
   for (int race = 0; race < kMaxRaces; ++race) {
     const auto found = etcd_->get(key_, patience);
     if (!found) return tl::unexpected(found.error());
+    // Before the holder is asked, since that may lead to this node.
+    if (revision_ == Revision::never) node_->claimed.set_pending(lanes::kNoName);
     const Entry holder = found->value_or(Entry{});
     if (lease_ != LeaseId::none && holder.lease == lease_ && holder.value == value) {
       held_ = value;

@@ -74,6 +74,40 @@ TEST_F(Addresses, ANewEndpointGivenAPortThatAPeerHasLostDoesNotReachThatPeer) {
   EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
 }
 
+/// The address of the peer's fallback goes to the origin's machine, and the peer goes on running.
+class MovedAddress : public Addresses {
+ protected:
+  static constexpr auto kMoved = "192.168.0.2:7001";
+
+  void SetUp() override {
+    Addresses::SetUp();
+    if (IsSkipped()) return;
+    peer = start(*b, fmt::format("%eth0:7001,%eth1:7001,+{}", kMoved));
+    must(peer->publish("who", "old"));
+    ASSERT_EQ(who(), "old");
+  }
+  std::string who() { return must(origin->lookup(must(Address::parse(kMoved)), "who")); }
+  void expect_its_new_owner_to_be_reached() {
+    a->ip("address add 192.168.0.2/32 dev mgmt");
+    Node owner = start(*a, fmt::format("%eth0:7002,+{}", kMoved));
+    must(owner.publish("who", "new"));
+    endpoint = connect(kMoved);
+    EXPECT_EQ(reach(*endpoint), Errc::ok);
+    EXPECT_EQ(origin->snapshot().endpoints.at(0).peer, owner.address());
+    EXPECT_EQ(who(), "new");
+  }
+};
+
+TEST_F(MovedAddress, DoesNotLeadToTheMachineThatGaveItUp) {
+  b->ip("address flush dev mgmt");
+  expect_its_new_owner_to_be_reached();
+}
+
+TEST_F(MovedAddress, DoesNotLeadToAMachineThatIsCutOffAndBelievesThatItStillHasIt) {
+  network->break_switch(3);
+  expect_its_new_owner_to_be_reached();
+}
+
 TEST_F(Addresses, AnEndpointGivenOneLaneReachesAPeerThatRestartsWithoutThatCard) {
   peer = start(*b, kByInterface);
   endpoint = connect("10.0.0.2:7000");
@@ -147,6 +181,19 @@ TEST_F(SharedLane, OnABridgeThatEveryMachineHasDoesNotTakeALivingNodesName) {
   network->plug(*a, "docker0", 4, "172.17.0.1/16");
   network->plug(*b, "docker0", 5, "172.17.0.1/16");
   expect_the_holder_keeps_its_name("%eth0:7001,+%docker0:7001");
+}
+
+TEST_F(Addresses, ListeningOnEveryIpv4AddressDoesNotTakeTheNameOfALivingNodeOnIpv6) {
+  const EtcdServer etcd;
+  const Registry registry = must(Registry::open(etcd.config()));
+  a->ip("address add fd00::1/64 dev eth0 nodad");
+  Node holder = start(*a, "[fd00::1]:7001");
+  Config config = config_of("0.0.0.0:7001");
+  config.lanes.at(0).advertise = "10.0.0.1:7001";
+  Node rival = a->inside([&] { return must(Node::start(config)); });
+  const NameClaim claim = must(registry.claim(holder, "decode"));
+  EXPECT_THAT(registry.claim(rival, "decode"), FailsWith(Errc::access_denied, "is held by"));
+  EXPECT_EQ(must(registry.find("decode")), holder.address());
 }
 
 }  // namespace

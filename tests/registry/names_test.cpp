@@ -270,6 +270,32 @@ TEST_F(PortsThatChangeHands, AnEndpointThatWasConnectedByNameReachesOnlyANodeOfT
   EXPECT_EQ(outcome(endpoint.reset(Tag{})), Errc::ok);
 }
 
+TEST_F(PortsThatChangeHands, WhileEtcdIsDownAResetReachesANodeWhoseLastClaimWasOfThatName) {
+  Endpoint endpoint = must(registry_.connect(node_, "decode-1"));
+  kill_the_holder();
+  etcd_.kill();
+  Node successor = must(Node::start(config_for(address_)));
+  ASSERT_THAT(registry_.claim(successor, "decode-1"), FailsWith(Errc::system, "etcd"));
+  EXPECT_EQ(outcome(endpoint.reset(Tag{})), Errc::ok);
+
+  ASSERT_THAT(registry_.claim(successor, "decode-2"), FailsWith(Errc::system, "etcd"));
+  EXPECT_EQ(outcome(endpoint.reset(Tag{})), Errc::peer_failed);
+}
+
+TEST_F(PortsThatChangeHands, ANodeStopsAnsweringToANameOnceItsClaimIsRefused) {
+  Endpoint endpoint = must(registry_.connect(node_, "decode-1"));
+  claim_.release();
+  holder_.reset();
+  const NameClaim moved = must(registry_.claim(other_, "decode-1"));
+  etcd_.kill();
+  Node rival = must(Node::start(config_for(address_)));
+  ASSERT_THAT(registry_.claim(rival, "decode-1"), FailsWith(Errc::system, "etcd"));
+  etcd_.restart();
+  await("the holder to be back", [&] { return registry_.find("decode-1") == other_.address(); });
+  ASSERT_THAT(registry_.claim(rival, "decode-1"), FailsWith(Errc::access_denied, "is held by"));
+  EXPECT_EQ(outcome(endpoint.reset(Tag{})), Errc::peer_failed);
+}
+
 class RestoredBackup : public Names {
  protected:
   /// The backup has the entry of a predecessor, who stopped before the node began.
