@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "lanes/handshake.hpp"
-#include "node/address_book.hpp"
 #include "node/port_table.hpp"
 #include "protocol/ids.hpp"
 #include "stile/address.hpp"
@@ -52,9 +51,10 @@ class PeerLanes {
     return PeerLanes(given, purpose_, claim_);
   }
 
-  /// Before the first dial. To one lane that was given alone, adds other ways to the node that has
-  /// it: the lanes that it last told of, or the same lane from our other ports.
-  void guess(const AddressBook& book, const PortStates& own);
+  /// Before the first dial. One lane that was given alone may be tried from each of our ports.
+  /// It is never tried by way of other lanes that its node is known to have had: only an answer
+  /// at that socket shows whose it is now.
+  void guess(const PortStates& own);
 
   /// What it was made with. Never changes.
   [[nodiscard]] const Address& original() const { return original_; }
@@ -83,7 +83,7 @@ class PeerLanes {
   [[nodiscard]] Status vet(const SocketAddress& dialled, const lanes::Answerer& answerer);
   /// Of one that has been vetted. Gives the layout to adopt, if it is new.
   [[nodiscard]] std::optional<Layout> hear(const SocketAddress& dialled,
-                                           const lanes::Answerer& answerer, AddressBook& book);
+                                           const lanes::Answerer& answerer);
   void adopt(Layout&& layout) noexcept { layout_ = std::move(layout); }
   /// Of what afresh() gave. If this throws, nothing has changed.
   void adopt(PeerLanes&& fresh);
