@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 5 are open, 14 fixed in part and 138 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 9 are open, 14 fixed in part and 146 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -8,7 +8,11 @@ The README's [known issues](../../README.md#known-issues) ranks what is left. Ea
 - [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
 - [With 96 trains into one node, blocks and the node's own gets wait 5 to 10 s](k17-siege-steps-take-over-three-seconds.md)
 - [On a saturated node `peer_failed` takes up to 4 s](k22-saturated-node-reports-failure-late.md)
+- [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
 - [Whoever has one of a peer's old ports can make a put complete without landing](member-joins-anothers-session.md)
+- [After restarts under one name, a Mooncake sender that never probes is refused a living peer's memory](mooncake-restarts-lock-out-living-peer.md)
+- [A lane that comes back with time for a handshake is missed, the more so with many endpoints or a long path](paced-rivals-miss-a-returning-lane.md)
+- [With 511 endpoints and 1,024 descriptors, an outage of 1.4 s fails most of them if one lane comes back first](rationed-lanes-miss-a-short-outage.md)
 - [On a full link an endpoint's work can stand still for over a second, with no fault](work-stands-still-on-a-full-link.md)
 
 ## Fixed in part
@@ -24,9 +28,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [`lookup` returned another node's value](k2-wrong-node-answers.md)
 - [When the fabric failed under load, senders got `peer_failed` in hundreds though the fallback worked](k20-full-fallback-fails-living-peer.md)
 - [A stuck connection on a long lane was never replaced, so a living peer failed though its fallback worked](k23-long-lane-never-replaced.md)
-- [A new endpoint given one dead port failed, though its node was using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
 - [After a hung Mooncake peer had been replaced, transfers to its name went on reaching it](mooncake-name-stays-with-ousted-process.md)
 - [Local programs believed a region that another user had planted at the agent's path](planted-region-is-believed.md)
+- [With a round trip of 90 ms, an outage of 1.6 s failed most endpoints of an idle node](short-outage-fails-on-90ms-path.md)
 - [One put into a page that was slow to fault in failed peers that used other regions](slow-page-fails-other-peers.md)
 - [An outage of 1.2 s failed an endpoint, if what came back was a fallback that it had never used](unused-fallback-waits-for-arp.md)
 
@@ -52,7 +56,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [When the fabric failed, endpoints that pulled got `peer_failed` though the fallback worked](k20-gets-fail-on-full-fallback.md)
 - [An idle origin that was paused for a minute got `peer_restarted` from a target at its connection cap](paused-idle-origin-peer-restarted.md)
 - [A put went round fabric lanes that kept ending, and failed without the sound fallback ever being given it](reissue-circles-fabric-never-fallback.md)
-- [With a round trip of 90 ms, an outage of 1.6 s failed most endpoints of an idle node](short-outage-fails-on-90ms-path.md)
 - [Old answers that a dead target's kernel retransmitted started the two seconds again](stale-answer-delays-peer-failed.md)
 
 ### One peer holding up another
@@ -102,7 +105,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A `publish` that ran out of memory took effect later](failed-publish-appears-later.md)
 - [A forked child could claim a name with its parent's node](forked-child-takes-parents-name.md)
 - [A node on another machine took a living node's name, if one lane was spelt the same](live-name-stolen-by-shared-lane.md)
+- [After an address had moved to another machine, it still led to the machine that had lost it](moved-address-leads-to-its-old-machine.md)
 - [A dead node's name led to another node that had its ports](name-leads-to-another-node.md)
+- [While etcd was down, an endpoint that was connected by name could not reach its restarted peer](named-endpoint-needs-etcd-after-restart.md)
 - [With a short lease, one hung member of etcd made living nodes lose their names](one-hung-etcd-member-expires-short-lease.md)
 - [An endpoint that was given one port could not reach its peer after a restart without that card](one-port-endpoint-refused-after-restart.md)
 - [A node whose first card was renumbered refused its peers on all its other lanes](renumbered-first-lane-refuses-peers.md)
@@ -110,6 +115,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Keys that were copied back into etcd without their leases never expired](restored-name-has-no-lease.md)
 - [After etcd was restored from a backup, a node was kept out of its name for a whole lease](restored-snapshot-hides-live-node.md)
 - [An agent that was waiting for a dead node's name ignored SIGTERM](stop-ignored-while-claiming.md)
+- [A node that listened on `0.0.0.0` took the name of a living node on its machine's IPv6 address](wildcard-takes-living-ipv6-nodes-name.md)
 
 ### The agent and its region
 
@@ -143,6 +149,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [One flap fired `StilePortDown`, if the work ended before the lane was back](one-flap-fires-port-down.md)
 - [One flap fired `StileLaneFlapping`, if the node then lost most of its peers](one-flap-then-drain-fires-flapping.md)
 - [A node with no fallback showed its peer's as lane 4, which `stile fault` refused](peers-fallback-lane-cannot-be-faulted.md)
+- [`stile ping` said "no answer" of a long lane that had just answered every ping](ping-fails-a-long-working-lane.md)
 - [`stile ping` called a dead peer's lane ok when a neighbour had that port](ping-ok-for-a-neighbours-port.md)
 - [`stile ping --config` refused a file whose lanes had their own cores](ping-refuses-config-with-cores.md)
 - [Asked through a tunnel, `resolve`, `stile show` and `stile ping` answered for a local node](tunnel-shows-the-local-node.md)
@@ -151,6 +158,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 ### Python
 
 - [In Python, an add that was applied raised BadKey, which means that it was not](python-applied-add-raises-rejected.md)
+- [Tasks that awaited a stuck peer slowed every await on that node](python-await-stuck-peer-slows-others.md)
 - [await kept a descriptor for every endpoint, and failed beyond about 250 peers](python-await-takes-all-descriptors.md)
 - [A multiprocessing child silently lost work that one of its threads had issued](python-child-thread-work-lost-at-exit.md)
 - [Work that Node.close() had cancelled was never reported if its endpoint was closed afterwards](python-close-hides-cancelled-work.md)
@@ -165,6 +173,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Mooncake transfers meant for a dead process returned 0, into its successor's memory](k1-mooncake-writes-into-restarted-peer.md)
 - [With its first lane down, a Mooncake peer was never found again after a failure](k27-one-dead-lane-fails-first-contact.md)
 - [batch_unregister_memory with one unknown address left every buffer open to peers](k3-mooncake-batch-unregister-keeps-all.md)
+- [When threads probed one sound Mooncake peer, many calls slept for 100 ms](mooncake-concurrent-probes-wait-100ms.md)
 - [One transfer to a dead Mooncake peer took 2.5 s to fail, or 4.5 s if the peer was looked for](mooncake-dead-peer-takes-longer.md)
 - [With many threads sending to a dead Mooncake peer, one call could take 10 to 20 s](mooncake-dead-peer-threads-overtaken.md)
 - [When a Mooncake peer exited, each outstanding batch id took its own two seconds to fail](mooncake-dead-peer-two-seconds-per-batch.md)
@@ -176,7 +185,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After an interrupted get_batch_transfer_status, asking again gave -1 for batches that had succeeded](mooncake-interrupted-status-says-failed.md)
 - [After Ctrl-C in batch_unregister_memory, a buffer stayed open to peers](mooncake-interrupted-unregister-stays-open.md)
 - [The bytes of an interrupted Mooncake write landed on those of a later write that returned 0](mooncake-interrupted-write-lands-on-later.md)
+- [A Mooncake write whose sender was paused for over 7 s landed in a later registration](mooncake-long-pause-takes-later-registration.md)
 - [By its name in etcd, a dead Mooncake engine's transfers reached another that had its port](mooncake-name-leads-to-another-engine.md)
+- [A dead Mooncake engine's name in etcd still led to another on its port, if that published no name](mooncake-name-leads-to-nameless-engine.md)
 - [While etcd was away, a Mooncake peer that had failed once stayed unreachable](mooncake-needs-etcd-to-reach-known-peer.md)
 - [One request's cancellation failed another's sound Mooncake transfer](mooncake-neighbour-fails-sound-transfer.md)
 - [Taking the status of a dead process's batches failed transfers to its living successor](mooncake-old-process-verdict-fails-live-peer.md)
@@ -184,6 +195,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A Mooncake peer that got a new address was never reached again by the engines that knew it](mooncake-renumbered-peer-lost-for-good.md)
 - [The first transfer to a restarted Mooncake peer failed if another thread was still looking for the old process](mooncake-search-fails-successors-transfer.md)
 - [A Mooncake peer's pause of 0.8 s failed a sound transfer, and let part of a bad one land](mooncake-short-pause-uses-stale-keys.md)
+- [On a slow path, a Mooncake write landed in a registration made well after its half second](mooncake-slow-path-takes-later-registration.md)
 - [With one Mooncake peer under two names, a failed write's bytes landed on a later write that returned 0](mooncake-two-names-late-bytes.md)
 - [A Mooncake transfer that waited for a slow peer used the next request's local buffer](mooncake-waiting-transfer-takes-next-buffer.md)
 

@@ -15,7 +15,8 @@ the budget. Their lanes take turns with that share (`Rationer`). Their dials sto
 line of their own. The slowest healthy add is now 8 ms.
 
 **Cost.** With hundreds of endpoints unheard at once, each tries one lane every 250 ms, where it tried four every 150.
-So an outage of over 1.7 s may fail them.
+So if only one lane comes back, an outage of 1.2 s may fail some, and one of 1.4 s most. That is
+[an open bug](rationed-lanes-miss-a-short-outage.md).
 
 **Test.** `LeavesSomeToHealthyPeersAndTheApplicationWhileOthersAreStuck` in tests/tools/descriptor_budget_test.cpp,
 which fails without the fix.

@@ -14,6 +14,7 @@ if ! "${apart[@]}" mount -t tmpfs rig scratch; then
   exit 2
 fi
 cc -O2 -I"$rig/../../../include" "$rig/node.c" -o node -L"$build" -Wl,-rpath,"$build" -lstile -pthread || exit 3
+cc -O2 "$rig/cable.c" -o cable -pthread || exit 3
 
 unset STILE_CONFIG http_proxy https_proxy all_proxy HTTP_PROXY HTTPS_PROXY ALL_PROXY
 PYTHONPATH=$rig:$build/python "${apart[@]}" \
