@@ -10,7 +10,7 @@
 with a shortest of 9 µs and 91 packets in flight on a connection, and the later ones, which had only ever met a full queue, with 10 ms and 4 packets.
 
 **Fix.** While a node has several trains, those on slow lanes write in records (`MSG_EOR`) of about what the link drains in 125 µs, and at least six packets.
-So no connection has long bursts. The protocol is unchanged. FIGURES
+So no connection has long bursts. The protocol is unchanged. On a busy machine, the figure that must stay under 320 was then 43 to 184.
 
 Letting each train use all three of its connections was tried first. It cured the case with 5 ms of buffer, but made that with 50 ms fail every time (422 to 519), since the oldest train gained most.
 

@@ -61,7 +61,7 @@ bool OutboundConnection::dial() {
     const auto origin = access();
     if (channel_.is_closed()) return false;
     sought = origin.peer().sought(channel_.lane);
-    connecting_ = channel_.is_rival;
+    connecting_ = channel_.is_timed();
     origin.pair(*own);
     const ports::Partner partner = origin.partner(channel_.lane);
     if (!partner) {

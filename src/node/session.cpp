@@ -57,7 +57,9 @@ std::size_t Session::unread_bytes(const protocol::TargetChannel& channel) {
   return static_cast<const InboundConnection*>(channel.driver)->unread_bytes();
 }
 
+// Not the one whose get holds the thread up. That get would hold up any other thread too.
 bool Session::is_neglected(const protocol::TargetChannel& channel) {
+  if (channel.copying) return false;
   return static_cast<const InboundConnection*>(channel.driver)->thread()->is_stuck(clock_now());
 }
 

@@ -66,7 +66,7 @@ class Origin {
 
   /// A new channel that `awaits_thread` has had its turn.
   void handle_dialling(OriginChannel& channel, Instant now);
-  /// TCP has connected. It need only be said of a rival.
+  /// TCP has connected. It need only be said of a channel that is_timed().
   static void handle_connected(OriginChannel& channel, Instant now) { channel.heard_at = now; }
 
   /// What to write next, or nothing. If something, end_write() must follow, with

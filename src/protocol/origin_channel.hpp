@@ -147,6 +147,8 @@ struct OriginChannel {
 
   [[nodiscard]] bool is_extra() const { return stream != 0; }
   [[nodiscard]] bool is_up() const { return state == State::up; }
+  /// It is hung up if a step of its handshake is late: a rival, or one that takes a turn.
+  [[nodiscard]] bool is_timed() const { return is_rival || need != Need::usual; }
   [[nodiscard]] bool is_closed() const { return state == State::closed; }
   [[nodiscard]] bool in_mid_frame() const { return !output.empty() || !payloads.empty(); }
   /// What operators are told of it while it is up.

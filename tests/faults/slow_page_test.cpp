@@ -68,6 +68,7 @@ class ASlowPage : public testing::Test {
   SlowPage page_;
   const std::vector<std::byte> block_ = pattern(kBlockBytes, 1);
   std::vector<std::byte> memory_ = std::vector<std::byte>(kSlot + kBlockBytes);
+  std::vector<std::byte> word_ = std::vector<std::byte>(8);
   Node target_ = must(Node::start({.io_threads = 3}));
   Region slow_ = must(target_.register_region(page_.bytes()));
   Region quick_ = must(target_.register_region(memory_));
@@ -98,6 +99,26 @@ TEST_F(ASlowPage, FailsNoPeerButTheOneThatWritesToIt) {
   page_.open();
   must(stuck.reset());
   must(stuck.put(std::span(block_).first(8), slow_.handle().at(0), Tag{}));
+  EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
+}
+
+// If its lane were called quiet, the get would be sent again by each of the others.
+TEST_F(ASlowPage, ThatIsReadTakesOneThreadAndFailsNobody) {
+  Endpoint established = others_.connect(target_.address());
+  await("every lane has its thread", [&] {
+    EXPECT_EQ(hand_off(established), Errc::ok);
+    return target_.snapshot().io_threads_started == 3;
+  });
+
+  page_.close();
+  Endpoint reader = unlucky_.connect(target_.address());
+  must(reader.get(word_, slow_.handle().at(0), Tag{}));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  for (const auto until = std::chrono::steady_clock::now() + 3s;
+       std::chrono::steady_clock::now() < until;) {
+    ASSERT_EQ(hand_off(established), Errc::ok);
+  }
+  page_.open();
   EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
 }
 

@@ -70,6 +70,29 @@ TEST(LongLane, SoIsOneOfAQuarterOfASecond) {
   EXPECT_TRUE(network.recovers());
 }
 
+constexpr Ration kOneConnection{.one_lane = true, .while_unheard = 1};
+
+TEST(LongLane, IsReachedOnARation) {
+  for (const Duration round_trip : {140ms, 200ms, 300ms}) {
+    LongLanes network(round_trip, round_trip);
+    network.from.origin.set_ration(kOneConnection);
+    ASSERT_TRUE(network.recovers());
+    network.stall_connections();
+    EXPECT_TRUE(network.recovers()) << round_trip / 1ms;
+  }
+}
+
+TEST(LongLane, AFallbackIsReachedOnARationBesideAShortFabric) {
+  for (const Duration round_trip : {140ms, 200ms}) {
+    LongLanes network(200us, round_trip);
+    network.from.origin.set_ration(kOneConnection);
+    ASSERT_TRUE(network.recovers());
+    network.cut({0, 1, 2});
+    network.stall_connections();
+    EXPECT_TRUE(network.recovers()) << round_trip / 1ms;
+  }
+}
+
 TEST(LongLane, AFallbackThatHasNeverBeenMeasuredIsFoundAfterAnOutage) {
   for (Duration outage = 1100ms; outage <= 1600ms; outage += 50ms) {
     LongLanes network(200us, 95ms);

@@ -10,6 +10,8 @@ using Need = OriginChannel::Need;
 
 /// Time for a peer at the longest round trip to speak on a new connection.
 constexpr Duration kTurn = 5 * kLongestRtt / 2;
+/// A peer that has never been met may be further off.
+constexpr Duration kFirstTurn = 3 * kTurn / 2;
 
 /// It has left no question unanswered for long.
 bool is_promising(const Path& lane, Instant now) {
@@ -19,13 +21,16 @@ bool is_promising(const Path& lane, Instant now) {
          now - kLongestDoubt;
 }
 
-/// Each step of a handshake earns another, and a longer one if the peer has proved slow.
-Instant end_of_turn(const OriginChannel& channel) {
+/// Each step of a handshake, from TCP's connecting on, earns another turn, and a longer one if the
+/// peer has proved slow. No turn is shorter than the lane's round trip.
+Instant end_of_turn(const OriginChannel& channel, const Path& lane, bool met) {
   if (channel.queued) return kNever;
-  if (channel.answered) return channel.heard_at + kTurn;
-  if (channel.greeted_at == kNever) return channel.dialled_at + kTurn;
-  const Instant step_at = std::max(channel.greeted_at, channel.heard_at);
-  return step_at + std::max(kTurn, 2 * (step_at - channel.dialled_at));
+  const Duration trip = std::min(lane.rtt.least_ever(), kLongestTimeout) * 5 / 4;
+  const Duration turn = std::max(met ? kTurn : kFirstTurn, trip);
+  if (channel.answered) return channel.heard_at + turn;
+  const Instant greeted_at = channel.greeted_at == kNever ? channel.dialled_at : channel.greeted_at;
+  const Instant step_at = std::max(greeted_at, channel.heard_at);
+  return step_at + std::max(turn, 2 * (step_at - channel.dialled_at));
 }
 
 }  // namespace
@@ -133,7 +138,8 @@ void Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind kind
   for (const auto& channel : paths_.channels()) {
     if (!takes_turns(channel)) continue;
     Path& lane = paths_[*channel];
-    if (count > most || !is_of(kind, lane) || now >= end_of_turn(*channel)) {
+    const Instant until = end_of_turn(*channel, lane, paths_.min_rtt() > 0ns);
+    if (count > most || !is_of(kind, lane) || now >= until) {
       lane.lost_connection |= channel->is_up();
       paths_.hang_up(*channel);
       --count;
