@@ -44,10 +44,12 @@ bool Audience::has_unread_error() const {
 }
 
 Peer::Peer(Domain& domain, const Address& address, const Audience& audience)
-    : progress_(domain.progress()),
+    : node_(domain.node()),
+      progress_(domain.progress()),
       leftovers_(domain.leftovers()),
       audience_(&audience),
       address_(address),
+      given_(address),
       endpoint_(domain.node().connect(address, progress_.completions())) {}
 
 void Peer::add_spelling(const Address& address) {
@@ -58,13 +60,29 @@ void Peer::add_spelling(const Address& address) {
 // Lanes are only added, until a failure casts doubt on them: the node may have come back with
 // fewer, and would then not answer to the wider address.
 void Peer::go_by(const Address& address) {
-  if (address == address_) return;
   const bool afresh = owes_reset_ && operations_.empty();
-  if (!afresh && covers(address_, address)) return;
+  if (!afresh && (address == address_ || covers(address_, address))) return;
   Address next = afresh ? address : widen(address_, address);
-  if (!endpoint_.redirect(next)) throw std::bad_alloc();
+  if (next != given_ && (afresh || !has_learnt_more_than(next))) {
+    Address given = next;
+    if (!endpoint_.redirect(given)) throw std::bad_alloc();
+    given_ = std::move(given);
+  }
   address_ = std::move(next);
   cleared_edition_ = 0;
+}
+
+// From a lone lane Stile learns the others, but it keeps to a selection, so a redirect would lose
+// lanes. A snapshot does not say which endpoint is this one: none may still have that lane alone.
+bool Peer::has_learnt_more_than(const Address& address) const {
+  if (given_.lanes.size() != 1) return false;
+  const Snapshot snapshot = node_.snapshot();
+  bool more = false;
+  for (const EndpointSnapshot& endpoint : snapshot.endpoints) {
+    if (covers(given_, endpoint.peer)) return false;
+    more |= covers(endpoint.peer, address) && !covers(address, endpoint.peer);
+  }
+  return more;
 }
 
 bool Peer::has_room() const {

@@ -15,6 +15,7 @@
 #include "operation.hpp"
 #include "spellings.hpp"
 #include "stile/endpoint.hpp"
+#include "stile/node.hpp"
 
 namespace stile::fabric {
 
@@ -74,6 +75,7 @@ class Peer final : public Recipient {
   };
   enum class Ping : std::uint8_t { none, sent, answered };
 
+  [[nodiscard]] bool has_learnt_more_than(const Address& address) const;
   [[nodiscard]] bool awaits_reads(const Operation& operation) const;
   [[nodiscard]] bool awaits_leftovers();
   [[nodiscard]] bool issue(Operation& operation);
@@ -82,11 +84,13 @@ class Peer final : public Recipient {
   [[nodiscard]] Error explain(Errc code) const;
   [[nodiscard]] std::optional<Error> endpoint_error() const;
 
+  const Node& node_;
   Progress& progress_;
   Leftovers& leftovers_;
   const Audience* audience_;
   Spellings spellings_;
   Address address_;
+  Address given_;  // To the endpoint: that, or a lone lane from which it has learnt more.
   Endpoint endpoint_;
   Scout scout_{*this};
 

@@ -11,7 +11,8 @@
 A new endpoint would have reached the node, but would not have ruled out the old one's late bytes.
 
 **Fix.** `Endpoint::redirect()`. An operation whose address has lanes that the endpoint lacks adds them, also for the work that is
-outstanding. A leftover's reset [goes by the address of whoever is waiting](fabric-leftover-bars-successor-for-good.md).
+outstanding. At first that [could take away lanes that had been learnt](fabric-selection-takes-a-lone-lanes-others.md).
+A leftover's reset [goes by the address of whoever is waiting](fabric-leftover-bars-successor-for-good.md).
 
 **Cost.** Each operation compares its address with the endpoint's.
 

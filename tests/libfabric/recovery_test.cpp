@@ -218,6 +218,37 @@ TEST_F(Recovery, AWholeNameBringsItsLanesToWorkThatIsOutstandingByASelection) {
   EXPECT_EQ(target.word(0), 2U);
 }
 
+TEST_F(Recovery, SelectionsDoNotTakeAwayTheLanesThatWereLearntFromALoneOne) {
+  peer = insert(selection({0}));
+  use(peer);
+  use(insert(selection({0, 1})));
+  use(insert(selection({0, 1, 2})));
+  for (const unsigned lane : {0, 1, 2}) must(target.control().inject({.lane = lane}));
+  EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
+  ok(write(few, Target::kBytes));
+  ASSERT_NE(port.next().error, 0);
+  ok(fi_enable(port.ep()));
+  EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
+  EXPECT_EQ(target.word(0), 2U);
+}
+
+TEST_F(Recovery, ASelectionBringsItsLanesToALoneOneThatIsDownThoughAnotherEndpointHasThemAll) {
+  const Owned<fid_ep> other = port.open_endpoint();
+  ok(fi_ep_bind(other.get(), &port.addresses->fid, 0));
+  ok(fi_ep_bind(other.get(), &port.queue->fid, FI_TRANSMIT));
+  ok(fi_enable(other.get()));
+  ASSERT_EQ(port.outcome(fi_read(other.get(), nullptr, 0, nullptr, peer, 0, 0, nullptr)), 0);
+  must(target.control().inject({.lane = 0}));
+  const fi_addr_t two = insert(selection({0, 1}));
+  peer = insert(selection({0}));
+  ok(add_one(0, 0));
+  peer = two;
+  ok(add_one(0, FI_FENCE));
+  EXPECT_EQ(port.next().error, 0);
+  EXPECT_EQ(port.next().error, 0);
+  EXPECT_EQ(target.word(0), 2U);
+}
+
 TEST_F(Recovery, AWholeNameIsOnePeerWithOneOfItsLanesThoughAnotherWasUsedFirst) {
   use(insert(selection({0})));
   expect_one_peer(peer, insert(selection({1})));
