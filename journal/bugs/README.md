@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 9 are open, 14 fixed in part and 146 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 9 are open, 14 fixed in part and 149 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -42,6 +42,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [What a member's endpoints had taken stayed resident after they were forgotten](departed-endpoints-memory-stays-resident.md)
 - [A `connect` that ran out of memory at its last step leaked the endpoint](failed-connect-leaks-its-endpoint.md)
 - [What a caller wrote into its buffer after the completion could leave by a stalled lane](k15-buffer-read-after-completion.md)
+- [A node that was short of descriptors never reached a peer that was over 125 ms away](rationed-dials-never-reach-far-peer.md)
 - [Once the main thread had left, read-only memory could be registered for writing](read-only-memory-accepted-after-main-exits.md)
 - [A bundle that was refused for an early get had already been applied in part](refused-bundle-is-partly-applied.md)
 - [A long get that was rejected with `out_of_bounds` had overwritten its buffer](rejected-get-overwrites-buffer.md)
@@ -64,6 +65,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A late train could get under a quarter of its share of its node's link](late-train-starves-on-its-own-link.md)
 - [A lone add took 0.3 s when the node's backlog for another peer was of small puts](light-peer-waits-behind-small-puts.md)
 - [Closing an endpoint that had a very long batch froze the node for its other peers](long-batch-freezes-node.md)
+- [One get from a slow page stopped every thread of its target](one-get-of-a-slow-page-stops-every-thread.md)
 - [Cancelling a thread that sends aborted a C program, and stalled the node in C++](pthread-cancel-aborts-or-stalls-node.md)
 
 ### Descriptors
@@ -213,6 +215,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [`fi_cq_readerr` wrote to freed memory when an entry was used twice](fabric-readerr-writes-freed-memory.md)
 - [After a peer was removed and inserted again, a failed write landed on later, confirmed ones](fabric-reinserted-peer-old-write-lands.md)
 - [A vectored write or an atomic of several words was rejected, yet applied in part](fabric-rejected-call-partly-applied.md)
+- [One write by a selection of a peer's lanes took away those that had been learnt from a lone one](fabric-selection-takes-a-lone-lanes-others.md)
 - [`fi_cntr_seterr` wiped a failure that the application had never seen](fabric-seterr-hides-lost-write.md)
 - [One stuck peer took all of a domain's room](fabric-stuck-peer-takes-domain.md)
 - [`FI_FENCE` did not order a whole name and one of its lanes, if another of its lanes was used first](fabric-third-spelling-skips-fence.md)

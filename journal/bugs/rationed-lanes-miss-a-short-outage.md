@@ -12,6 +12,7 @@ The code before [descriptors were rationed](stuck-endpoints-take-all-descriptors
 **Cause.** From reading: each of those endpoints has one connection while it hears nothing, and `Rationer::take_turns` gives each
 dial 250 ms, however short the lane is known to be. Every third turn is the fallback's. So a given fabric lane is tried every 1.1 s.
 With eight fabric lanes it would be every 3 s, which is beyond the deadline with no outage at all. That has not been run.
+And a lane that has never been used, to a peer that has been met, [must connect within its 250 ms](rationed-dials-never-reach-far-peer.md), however long it is.
 
 **Fix.** None has been tried yet. A turn in which TCP has not connected could end after a few of that lane's round trips, or endpoints to one
 port could share what they hear. Until then, raise the limit on descriptors.
