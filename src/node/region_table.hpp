@@ -79,7 +79,7 @@ class RegionTable {
   [[nodiscard]] std::shared_ptr<Registration> find(RegionKey key) const;
 
   /// Of the application's.
-  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] std::size_t size() const { return size_.load(std::memory_order_relaxed); }
 
  private:
   /// By the bits of its size, and then by its start. So a search for overlaps need look no further
