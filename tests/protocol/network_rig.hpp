@@ -31,6 +31,11 @@ class NetworkRig {
 
   /// The fabric lanes are up, over links with this delay.
   explicit NetworkRig(Duration delay = {}, const Tuning& tuning = miniature());
+  struct Unmet {};
+  /// No lane has been dialled.
+  NetworkRig(Unmet, Duration delay) : from(miniature()), to(miniature()) {
+    for (Link& link : links) link.delay = delay;
+  }
 
   void advance(Duration time);
   /// Advances until the origin is idle, or for ten seconds. Returns how long that took.

@@ -13,6 +13,7 @@ class LongLanes : public NetworkRig {
     links[kFallback].delay = fallback_rtt / 2;
     from.challenged = false;
   }
+  LongLanes(Unmet unmet, Duration rtt) : NetworkRig(unmet, rtt / 2) { from.challenged = false; }
 
   /// Keeps one add going.
   void work(Duration time) {
@@ -91,6 +92,29 @@ TEST(LongLane, AFallbackIsReachedOnARationBesideAShortFabric) {
     network.stall_connections();
     EXPECT_TRUE(network.recovers()) << round_trip / 1ms;
   }
+}
+
+TEST(LongLane, AllowingForOneDoesNotMakeAFirstContactOnARationMissItsOnlyLane) {
+  for (Duration outage = 200ms; outage <= 700ms; outage += 100ms) {
+    for (const unsigned lane : {0, 1, 2, 3}) {
+      LongLanes network(NetworkRig::Unmet{}, 200us);
+      network.from.origin.set_ration(kOneConnection);
+      network.cut({0, 1, 2, 3});
+      network.work(outage);
+      network.cut({lane}, false);
+      EXPECT_TRUE(network.recovers()) << outage / 1ms << " ms, lane " << lane;
+    }
+  }
+}
+
+// See journal/bugs/rationed-dials-never-reach-far-peer.md.
+TEST(LongLane, KnownIssueAFirstContactOnARationFailsBeyondAQuarterOfASecond) {
+  LongLanes network(NetworkRig::Unmet{}, 300ms);
+  network.from.origin.set_ration(kOneConnection);
+  EXPECT_FALSE(network.recovers());
+  network.from.origin.reset({});
+  network.from.send();
+  EXPECT_TRUE(network.recovers());
 }
 
 TEST(LongLane, AFallbackThatHasNeverBeenMeasuredIsFoundAfterAnOutage) {

@@ -10,8 +10,9 @@ using Need = OriginChannel::Need;
 
 /// Time for a peer at the longest round trip to speak on a new connection.
 constexpr Duration kTurn = 5 * kLongestRtt / 2;
-/// A peer that has never been met may be further off.
-constexpr Duration kFirstTurn = 3 * kTurn / 2;
+/// For a peer that has been given up without ever being met, and may be further off. Not before
+/// that, since longer turns make it later that a lane is tried again.
+constexpr Duration kLongTurn = 3 * kTurn / 2;
 
 /// It has left no question unanswered for long.
 bool is_promising(const Path& lane, Instant now) {
@@ -23,10 +24,10 @@ bool is_promising(const Path& lane, Instant now) {
 
 /// Each step of a handshake, from TCP's connecting on, earns another turn, and a longer one if the
 /// peer has proved slow. No turn is shorter than the lane's round trip.
-Instant end_of_turn(const OriginChannel& channel, const Path& lane, bool met) {
+Instant end_of_turn(const OriginChannel& channel, const Path& lane, Duration least) {
   if (channel.queued) return kNever;
   const Duration trip = std::min(lane.rtt.least_ever(), kLongestTimeout) * 5 / 4;
-  const Duration turn = std::max(met ? kTurn : kFirstTurn, trip);
+  const Duration turn = std::max(least, trip);
   if (channel.answered) return channel.heard_at + turn;
   const Instant greeted_at = channel.greeted_at == kNever ? channel.dialled_at : channel.greeted_at;
   const Instant step_at = std::max(greeted_at, channel.heard_at);
@@ -134,12 +135,12 @@ void Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind kind
   std::size_t count = kept != nullptr ? 1 : 0;
   for (const auto& channel : paths_.channels()) count += takes_turns(channel) ? 1 : 0;
 
+  const Duration turn = given_up_ && paths_.min_rtt() == 0ns ? kLongTurn : kTurn;
   // They are in the order of dialling, so it is the oldest that are too many.
   for (const auto& channel : paths_.channels()) {
     if (!takes_turns(channel)) continue;
     Path& lane = paths_[*channel];
-    const Instant until = end_of_turn(*channel, lane, paths_.min_rtt() > 0ns);
-    if (count > most || !is_of(kind, lane) || now >= until) {
+    if (count > most || !is_of(kind, lane) || now >= end_of_turn(*channel, lane, turn)) {
       lane.lost_connection |= channel->is_up();
       paths_.hang_up(*channel);
       --count;
