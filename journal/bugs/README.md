@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 9 are open, 14 fixed in part and 149 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 9 are open, 15 fixed in part and 149 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -30,6 +30,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A stuck connection on a long lane was never replaced, so a living peer failed though its fallback worked](k23-long-lane-never-replaced.md)
 - [After a hung Mooncake peer had been replaced, transfers to its name went on reaching it](mooncake-name-stays-with-ousted-process.md)
 - [Local programs believed a region that another user had planted at the agent's path](planted-region-is-believed.md)
+- [A node that was short of descriptors never reached a peer that was over 125 ms away](rationed-dials-never-reach-far-peer.md)
 - [With a round trip of 90 ms, an outage of 1.6 s failed most endpoints of an idle node](short-outage-fails-on-90ms-path.md)
 - [One put into a page that was slow to fault in failed peers that used other regions](slow-page-fails-other-peers.md)
 - [An outage of 1.2 s failed an endpoint, if what came back was a fallback that it had never used](unused-fallback-waits-for-arp.md)
@@ -42,7 +43,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [What a member's endpoints had taken stayed resident after they were forgotten](departed-endpoints-memory-stays-resident.md)
 - [A `connect` that ran out of memory at its last step leaked the endpoint](failed-connect-leaks-its-endpoint.md)
 - [What a caller wrote into its buffer after the completion could leave by a stalled lane](k15-buffer-read-after-completion.md)
-- [A node that was short of descriptors never reached a peer that was over 125 ms away](rationed-dials-never-reach-far-peer.md)
 - [Once the main thread had left, read-only memory could be registered for writing](read-only-memory-accepted-after-main-exits.md)
 - [A bundle that was refused for an early get had already been applied in part](refused-bundle-is-partly-applied.md)
 - [A long get that was rejected with `out_of_bounds` had overwritten its buffer](rejected-get-overwrites-buffer.md)
@@ -55,6 +55,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After a one-way cut on a full link, gets failed up to 3.8 s after their last progress](k18-one-way-cut-fails-late.md)
 - [A saturated node failed a third of its endpoints in an outage of 1.5 s](k19-saturated-node-fails-after-short-outage.md)
 - [When the fabric failed, endpoints that pulled got `peer_failed` though the fallback worked](k20-gets-fail-on-full-fallback.md)
+- [On a ration, a first contact missed the only lane that worked](longer-first-turns-miss-the-only-lane.md)
 - [An idle origin that was paused for a minute got `peer_restarted` from a target at its connection cap](paused-idle-origin-peer-restarted.md)
 - [A put went round fabric lanes that kept ending, and failed without the sound fallback ever being given it](reissue-circles-fabric-never-fallback.md)
 - [Old answers that a dead target's kernel retransmitted started the two seconds again](stale-answer-delays-peer-failed.md)

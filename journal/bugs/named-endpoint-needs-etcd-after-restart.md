@@ -15,7 +15,7 @@ answers a claim of that node's, or it claims another name, so one that is refuse
 is not taken for the first.
 
 **Cost.** While etcd is away nobody can refuse a claim. So a node that has a dead node's ports and has asked for
-its name answers to it, even if the name has gone elsewhere. A node that wants several names answers only to the
+its name answers to it, even if the name has gone elsewhere, and goes on doing so until it claims again. A node that wants several names answers only to the
 last until etcd is back.
 
 **Test.** `PortsThatChangeHands.WhileEtcdIsDownAResetReachesANodeWhoseLastClaimWasOfThatName` in tests/registry,

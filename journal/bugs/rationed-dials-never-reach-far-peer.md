@@ -1,6 +1,6 @@
 # A node that was short of descriptors never reached a peer that was over 125 ms away
 
-**Status:** fixed. It came with [the budget of descriptors](stuck-endpoints-take-all-descriptors.md), and was never released.
+**Status:** fixed in part: beyond 250 ms a first contact still fails. It came with [the budget of descriptors](stuck-endpoints-take-all-descriptors.md).
 
 **Found by** independent testing of that budget.
 
@@ -8,9 +8,10 @@
 
 **Cause.** On a ration, lanes take turns, and a dial that had not said hello after 250 ms was hung up. That takes two round trips. It is the mistake of [k23](k23-long-lane-never-replaced.md) again.
 
-**Fix.** TCP's connecting earns another turn, no turn is shorter than its lane's round trip, and a peer that has never been met gets 375 ms to connect in. All 150 are now served, at 200 ms and at 300.
-A lane that has never been used, to a peer that has been met, must still connect in 250 ms: see [what else turns miss](rationed-lanes-miss-a-short-outage.md).
+**Fix.** TCP's connecting earns another turn, and no turn is shorter than its lane's round trip. All 150 are now served at 200 ms.
 
-**Cost.** On a ration, each dead lane of a new peer takes 125 ms longer to pass over.
+**What is left.** A lane that has never been measured must connect in 250 ms. At 300 ms each endpoint fails once, and is served after its reset, since a peer that was given up unmet gets 375 ms.
+Giving that from the start [made other first contacts fail](longer-first-turns-miss-the-only-lane.md). So long a fallback beside a short fabric is never reached on a ration.
 
-**Test.** `LongLane.IsReachedOnARation` and `LongLane.AFallbackIsReachedOnARationBesideAShortFabric` in tests/protocol/recovery_test.cpp, which fail without the fix. The simulator sets no ration.
+**Test.** `LongLane.IsReachedOnARation` and `LongLane.AFallbackIsReachedOnARationBesideAShortFabric` in tests/protocol/recovery_test.cpp, which fail without the fix.
+`LongLane.KnownIssueAFirstContactOnARationFailsBeyondAQuarterOfASecond` shows what is left. The simulator sets no ration.

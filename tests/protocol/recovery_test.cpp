@@ -95,7 +95,7 @@ TEST(LongLane, AFallbackIsReachedOnARationBesideAShortFabric) {
 }
 
 TEST(LongLane, AllowingForOneDoesNotMakeAFirstContactOnARationMissItsOnlyLane) {
-  for (Duration outage = 200ms; outage <= 700ms; outage += 100ms) {
+  for (Duration outage = 200ms; outage <= 900ms; outage += 100ms) {
     for (const unsigned lane : {0, 1, 2, 3}) {
       LongLanes network(NetworkRig::Unmet{}, 200us);
       network.from.origin.set_ration(kOneConnection);
