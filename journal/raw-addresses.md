@@ -25,12 +25,12 @@ tell the two apart, and a stalled transfer of 8 MiB went on into memory that had
 | Option | Why not, or why |
 |---|---|
 | Never change keys, and never ask | The first transfer to every reused address would fail |
-| Compare the times of registration and submission | Safety would rest on two machines' clocks |
+| Compare the times of registration and submission, by the two machines' clocks | Safety would rest on their agreeing |
 | The target tells its writers | It would have to know and reach them, and wait for the dead ones |
 | **Ask before each transfer, and never change keys after** | Chosen. It costs a round trip, for 8 bytes |
 
 The question can be delayed just as the bytes can, but its caller is then still in the call that begins the transfer, and has sent nothing.
-If the answer is slow, it also asks [how old the registrations are](bugs/mooncake-short-pause-uses-stale-keys.md). After a restart, the old process's addresses are
+If it has had to read the table, it also [compares the times](bugs/mooncake-takes-registration-after-call.md) of the registrations with that of the call. After a restart, the old process's addresses are
 [refused until a probe](bugs/k1-mooncake-writes-into-restarted-peer.md).
 
 **Who does the work.** At first the callers did, in Python, under a lock for the buffers and one for each name. But a signal handler can raise, and a finalizer can

@@ -10,18 +10,13 @@ range that had been unregistered before it began put its other bytes in the peer
 **Cause.** After half a second with no answer about the table, a transfer went ahead with the keys that it had, since a later
 answer might name a registration that was made after the call began.
 
-**Fix.** It waits for the answer. If the table was read more than half a second after the call began, it asks how old the
-registrations are, and fails if one that it needs is younger than that. The peer keeps those ages behind its table
-(core/mooncake/ages.hpp), so each side uses only its own clock. They go back 6.3 s, and
-[beyond that the transfer fails](mooncake-long-pause-takes-later-registration.md).
+**Fix.** It waits for the answer, and then [compares the times](mooncake-takes-registration-after-call.md) of the registrations
+that it needs with that of the call.
 
-**Cost.** Submitting to a silent peer waits up to two seconds, not half a second, and then gives no batch id. The table's region
-is 256 bytes longer, which older engines ignore; a slow answer from one of those fails the transfer if its table had to be read.
-For 6.4 s after a registration, the engine's thread wakes 20 times a second.
+**Cost.** Submitting to a silent peer waits up to two seconds, not half a second, and then gives no batch id.
 
 **Test.** `test_a_short_pause_neither_fails_a_sound_transfer_nor_lets_a_bad_one_by` in
 bindings/python/tests/mooncake_timed_test.py, which fails without the fix. Two older tests needed a submission to return while
 the peer could not answer. In `test_a_frozen_peer_fails_only_its_own_transfers_and_works_again_later` the peer now freezes after
 it. In `test_a_transfer_never_goes_on_into_a_later_registration` the stall now begins once the keys are known, before the first
-byte is sent. `test_a_transfer_that_has_sent_nothing_yet_never_begins_on_a_later_registration` stalls the question itself, and
-waits just the promised half second.
+byte is sent. `test_a_transfer_that_has_sent_nothing_yet_never_begins_on_a_later_registration` stalls the question itself.

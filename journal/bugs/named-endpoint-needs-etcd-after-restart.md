@@ -11,11 +11,11 @@
 after two requests to etcd had succeeded.
 
 **Fix.** A node also answers to the name of its last claim, if that failed with `system`. This ends when etcd
-answers a claim of that node's, or it claims another name, so one that is refused, or moves on to a second name,
+[is back](failed-claim-answers-to-name-for-good.md), or it claims another name, so one that is refused, or moves on to a second name,
 is not taken for the first.
 
 **Cost.** While etcd is away nobody can refuse a claim. So a node that has a dead node's ports and has asked for
-its name answers to it, even if the name has gone elsewhere, and goes on doing so until it claims again. A node that wants several names answers only to the
+its name answers to it, even if the name has gone elsewhere. A node that wants several names answers only to the
 last until etcd is back.
 
 **Test.** `PortsThatChangeHands.WhileEtcdIsDownAResetReachesANodeWhoseLastClaimWasOfThatName` in tests/registry,

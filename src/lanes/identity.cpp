@@ -48,7 +48,13 @@ NameDigest digest_of(std::string_view name) {
 
 void ClaimedNames::add(const NameDigest& name) {
   const std::lock_guard lock(mutex_);
-  names_.insert(name);
+  ++names_[name];
+}
+
+void ClaimedNames::remove(const NameDigest& name) {
+  const std::lock_guard lock(mutex_);
+  const auto found = names_.find(name);
+  if (found != names_.end() && --found->second == 0) names_.erase(found);
 }
 
 void ClaimedNames::set_pending(const NameDigest& name) {

@@ -7,8 +7,8 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <mutex>
-#include <set>
 #include <string_view>
 #include <vector>
 
@@ -23,11 +23,13 @@ inline constexpr NameDigest kNoName{};
 /// kNoName if it is empty, and never otherwise.
 [[nodiscard]] NameDigest digest_of(std::string_view name);
 
-/// The names that a node has claimed. None is ever dropped: a node that has lost a name still
-/// serves the endpoints that found it by that. Any thread may use it.
+/// The names that a node has claimed. None that it has held is ever dropped: a node that has lost a
+/// name still serves the endpoints that found it by that. Any thread may use it.
 class ClaimedNames {
  public:
   void add(const NameDigest& name);
+  /// Undoes one add(), for a claim that has come to nothing.
+  void remove(const NameDigest& name);
   /// The name of the node's last claim, if etcd did not answer that, or else kNoName. It counts as
   /// claimed until it is replaced.
   void set_pending(const NameDigest& name);
@@ -35,7 +37,7 @@ class ClaimedNames {
 
  private:
   mutable std::mutex mutex_;
-  std::set<NameDigest> names_;
+  std::map<NameDigest, std::uint64_t> names_;  // With the number of claims.
   NameDigest pending_ = kNoName;
 };
 

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
+#include <thread>
 
 #include "node/context.hpp"
 #include "node/directory.hpp"
@@ -25,6 +27,9 @@ class Agent {
   Directory directory{context->regions};
   const CompletionQueue completions;
   const values::MemoryMap memory_map;
+  /// The registry's, after a claim that etcd did not answer. It ends with the node.
+  std::jthread etcd_watcher;
+  std::mutex etcd_watcher_mutex;
 
  private:
   std::unique_ptr<PortKeeper> keeper_;

@@ -6,6 +6,7 @@
 #include <bit>
 #include <thread>
 
+#include "values/boot_time.hpp"
 #include "values/uncancellable.hpp"
 
 namespace stile::node {
@@ -159,6 +160,10 @@ void SessionRegions::unpin(protocol::RegionView& region, bool signalled) {
 void SessionRegions::changed(protocol::RegionView& region, const std::byte* word) {
   auto& registration = static_cast<Registration&>(region);
   registration.table().ring_others(registration, word);
+}
+
+std::optional<std::int64_t> SessionRegions::read_clock() {
+  return values::boot_time().count();
 }
 
 }  // namespace stile::node

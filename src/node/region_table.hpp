@@ -59,6 +59,7 @@ class RegionTable {
  public:
   /// Keys below this are never drawn, and are left for the node's own use.
   static constexpr std::uint64_t kReservedKeys = 16;
+  static_assert(protocol::raw(kNodeClock.key) < kReservedKeys);
 
   /// Gives the region a key of its own.
   void add(Registration& region);
@@ -116,6 +117,7 @@ class SessionRegions final : public protocol::Regions {
   protocol::RegionView* pin(RegionKey key) override;
   void unpin(protocol::RegionView& region, bool signalled) override;
   void changed(protocol::RegionView& region, const std::byte* word) override;
+  std::optional<std::int64_t> read_clock() override;
 
   /// A region whose doorbell is to be rung, still pinned, or null. Waking the application takes
   /// so long that the caller does it once the other lanes are on their way.

@@ -46,7 +46,7 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
   if (index == count_) {
     if (count_ == pins_.size()) release();
     RegionView* region = regions_.pin(operation.key);
-    if (region == nullptr) return {.error = Errc::bad_key};
+    if (region == nullptr) return resolve_without_region(operation);
     index = count_++;
     pins_[index] = region;
     signalled_[index] = false;
@@ -73,6 +73,15 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
     signalled_[index] = true;
   }
   return {.at = at};
+}
+
+PinnedRegions::Resolved PinnedRegions::resolve_without_region(const wire::Descriptor& operation) {
+  const bool asks_the_time = operation.opcode == Opcode::get && operation.key == kNodeClock.key &&
+                             operation.offset == 0 && operation.length == sizeof clock_;
+  const auto now = asks_the_time ? regions_.read_clock() : std::nullopt;
+  if (!now) return {.error = Errc::bad_key};
+  clock_ = *now;
+  return {.at = reinterpret_cast<std::byte*>(&clock_)};
 }
 
 std::size_t PinnedRegions::index_of(RegionKey key) const {

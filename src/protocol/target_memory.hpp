@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstddef>
+#include <optional>
 
 #include "protocol/byte_queue.hpp"
 #include "protocol/wire.hpp"
@@ -27,6 +28,8 @@ class Regions {
   virtual void unpin(RegionView& region, bool signalled) = 0;
   /// Under a pin, an atomic has just been applied to this word.
   virtual void changed(RegionView& /*region*/, const std::byte* /*word*/) {}
+  /// What a get of kNodeClock gives now, if there is such a clock.
+  [[nodiscard]] virtual std::optional<std::int64_t> read_clock() { return std::nullopt; }
 
  protected:
   ~Regions() = default;
@@ -57,11 +60,13 @@ class PinnedRegions {
   static constexpr std::size_t kMostPins = 4;
 
   [[nodiscard]] std::size_t index_of(RegionKey key) const;
+  [[nodiscard]] Resolved resolve_without_region(const wire::Descriptor& operation);
 
   Regions& regions_;
   std::array<RegionView*, kMostPins> pins_{};
   std::array<bool, kMostPins> signalled_{};
   std::uint32_t count_ = 0;
+  std::int64_t clock_ = 0;  // The last reading, from which a reply is copied.
 };
 
 }  // namespace stile::protocol

@@ -48,6 +48,18 @@ Status Keeper::status() const {
   return status_;
 }
 
+void Keeper::watch_renewals(NameClaim::OnRenewal on_renewal) {
+  const std::lock_guard lock(mutex_);
+  on_renewal_ = std::move(on_renewal);
+  if (on_renewal_) on_renewal_(safe_until_);
+}
+
+void Keeper::tell(std::chrono::nanoseconds safe_until) {
+  const std::lock_guard lock(mutex_);
+  safe_until_ = safe_until;
+  if (on_renewal_) on_renewal_(safe_until);
+}
+
 void Keeper::stop() {
   const values::Uncancellable uncancellable;
   std::call_once(stopped_, [this] {
@@ -64,11 +76,13 @@ void Keeper::run() {
     patience.sleep(tenure_.renewal_interval());
     const Status renewed = unless_out_of_memory([&] { return tenure_.renew(patience); });
     if (stop_.stop_requested()) break;
+    tell(tenure_.safe_until());
     std::unique_lock lock(mutex_);
     const bool changed = code_of(std::exchange(status_, renewed)) != code_of(renewed);
     lock.unlock();
     if (changed && on_change_) on_change_(renewed);
   }
+  tell({});
   std::ignore = unless_out_of_memory([&] {
     tenure_.end();
     return Status();
@@ -85,6 +99,10 @@ NameClaim::~NameClaim() = default;
 Status NameClaim::status() const {
   if (keeper_.inherited()) return Birth::refusal();
   return keeper_.usable() ? keeper_->status() : fail(Errc::closed, "the claim has been moved");
+}
+
+void NameClaim::watch_renewals(OnRenewal on_renewal) {
+  if (keeper_.usable()) keeper_->watch_renewals(std::move(on_renewal));
 }
 
 void NameClaim::release() {

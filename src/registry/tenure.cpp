@@ -4,9 +4,12 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
 #include "node/agent.hpp"
 #include "node/discovery.hpp"
+#include "values/boot_time.hpp"
+#include "values/signals_blocked.hpp"
 #include "values/text.hpp"
 
 namespace stile::registry {
@@ -75,24 +78,52 @@ Status Tenure::begin(Node& node, const Patience& patience) {
   Status established = establish(patience);
   if (established) return established;
   end();
-  // So that those who knew its predecessor need not wait for etcd.
-  if (established.error().code() == Errc::system) {
-    node_->claimed.set_pending(lanes::digest_of(key_));
-  }
+  if (established.error().code() == Errc::system) answer_until_etcd_does(*node.agent_);
+  // It may have lost the race to write, and never have had the name.
+  if (std::exchange(answers_to_it_, false)) node_->claimed.remove(lanes::digest_of(key_));
   return established;
+}
+
+// So that those who knew its predecessor need not wait for etcd. Once that is back it may give the
+// name to another, and the program may never claim again. So a thread watches for its return.
+void Tenure::answer_until_etcd_does(node::Agent& agent) {
+  const auto watch = [etcd = etcd_, key = key_, interval = renewal_interval(),
+                      &claimed = node_->claimed](const std::stop_token& stop) {
+    const Patience patience{stop};
+    for (patience.sleep(interval); !stop.stop_requested(); patience.sleep(interval)) {
+      try {
+        if (etcd->get(key, patience)) return claimed.set_pending(lanes::kNoName);
+      } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): it tries again.
+      }
+    }
+  };
+  const std::lock_guard lock(agent.etcd_watcher_mutex);
+  agent.etcd_watcher = {};
+  node_->claimed.set_pending(lanes::kNoName);
+  try {
+    const values::SignalsBlocked blocked;
+    agent.etcd_watcher = std::jthread(watch);
+  } catch (const std::system_error&) {
+    return;
+  }
+  node_->claimed.set_pending(lanes::digest_of(key_));
 }
 
 Status Tenure::renew(Patience patience) {
   // A member that hangs must not use up the lease.
   patience.failover = std::chrono::milliseconds(length_) * 3 / 4;
   if (lease_ != LeaseId::none) {
+    const auto asked_at = values::boot_time();
     const auto renewed = etcd_->renew(lease_, patience);
     if (!renewed) return tl::unexpected(renewed.error());
-    if (!*renewed) lease_ = LeaseId::none;
+    if (*renewed) {
+      renewed_at_ = asked_at;
+    } else {
+      lease_ = LeaseId::none;
+      safe_until_ = {};
+    }
   }
-  // Whoever ousts us revokes our lease. Only a key changed by hand needs looking for.
-  const bool current = held_ == address_().to_string();
-  if (lease_ != LeaseId::none && current && ++renewals_ % kRenewalsPerLease != 0) return {};
+  // The lease lives on if its key is deleted by hand, and then anyone may take the name.
   return establish(patience);
 }
 
@@ -110,12 +141,12 @@ Status Tenure::establish(const Patience& patience) {
     if (revision_ == Revision::never) node_->claimed.set_pending(lanes::kNoName);
     const Entry holder = found->value_or(Entry{});
     if (lease_ != LeaseId::none && holder.lease == lease_ && holder.value == value) {
-      held_ = value;
+      safe_until_ = renewed_at_ + kRenewalsToMiss * renewal_interval();
       revision_ = holder.revision;
       ousted_ = false;
       return {};
     }
-    held_.clear();
+    safe_until_ = {};
     if (found->has_value() && std::ranges::count(granted_, holder.lease) == 0) {
       etcd_->revoke(std::exchange(lease_, LeaseId::none), patience);
       const bool has_held = revision_ != Revision::never;
@@ -130,13 +161,15 @@ Status Tenure::establish(const Patience& patience) {
 // It writes nothing if the entry has changed meanwhile.
 Status Tenure::write_over(const Entry& holder, const std::string& value, const Patience& patience) {
   if (lease_ == LeaseId::none) {
+    renewed_at_ = values::boot_time();
     const auto lease = etcd_->grant(length_, patience);
     if (!lease) return tl::unexpected(lease.error());
     if (granted_.size() == kLeasesRemembered) granted_.erase(granted_.begin());
     lease_ = granted_.emplace_back(*lease);
   }
   // First, so that whoever finds the entry is answered.
-  node_->claimed.add(lanes::digest_of(key_));
+  if (!answers_to_it_) node_->claimed.add(lanes::digest_of(key_));
+  answers_to_it_ = true;
   const auto written = etcd_->put_if_unchanged({key_, value, lease_, holder.revision}, patience);
   if (!written) return tl::unexpected(written.error());
   if (*written && holder.lease != lease_) etcd_->revoke(holder.lease, patience);
@@ -189,7 +222,7 @@ Status Tenure::confirm_silent(const Entry& holder, const Address& address,
 
 // Etcd tells what is left of a lease in whole seconds, so each verdict has a second's margin.
 bool Tenure::is_unrenewed(const LeaseAge& age) {
-  return age.left < 0s || age.granted - age.left > 2 * interval_of(age.granted) + 1s;
+  return age.left < 0s || age.granted - age.left > kRenewalsToMiss * interval_of(age.granted) + 1s;
 }
 
 // Watches the lease until it has missed two renewals, or had two. An election looks like one, and

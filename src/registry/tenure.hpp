@@ -44,14 +44,20 @@ class Tenure {
   /// Once it has begun.
   [[nodiscard]] std::stop_token node_stopping() const { return node_->stopping.get_token(); }
   [[nodiscard]] std::chrono::milliseconds renewal_interval() const { return interval_of(length_); }
+  /// By values::boot_time(). No claimant can have found the lease unrenewed before then.
+  [[nodiscard]] std::chrono::nanoseconds safe_until() const { return safe_until_; }
 
  private:
+  /// A holder is not taken for dead before it has missed so many.
+  static constexpr int kRenewalsToMiss = 2;
+
   [[nodiscard]] static std::chrono::milliseconds interval_of(std::chrono::milliseconds length) {
     return length / kRenewalsPerLease;
   }
 
   [[nodiscard]] static bool is_unrenewed(const LeaseAge& age);
 
+  void answer_until_etcd_does(node::Agent& agent);
   [[nodiscard]] Status establish(const Patience& patience);
   [[nodiscard]] Status write_over(const Entry& holder, const std::string& value,
                                   const Patience& patience);
@@ -71,10 +77,12 @@ class Tenure {
   // An entry is ours if its lease is, since another node's may read the same. These are the last
   // few, which a backup of etcd may bring back.
   std::vector<LeaseId> granted_;
-  std::string held_;                     // Our entry's value, or empty if that is in doubt.
   Revision revision_ = Revision::never;  // Of our entry, when it was last seen.
   bool ousted_ = false;                  // A later holder has been seen since.
-  unsigned renewals_ = 0;
+  bool answers_to_it_ = false;           // The node counts it among its claimed names.
+  std::chrono::nanoseconds
+      renewed_at_{};  // When the last renewal or grant that worked was asked for.
+  std::chrono::nanoseconds safe_until_{};
 };
 
 }  // namespace stile::registry

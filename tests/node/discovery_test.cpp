@@ -3,6 +3,7 @@
 
 #include "support/pair.hpp"
 #include "support/result_matchers.hpp"
+#include "values/boot_time.hpp"
 
 namespace stile::test {
 namespace {
@@ -23,6 +24,28 @@ TEST_F(Discovery, AnyOneLaneTellsThemAll) {
   }
   EXPECT_FALSE(asker_.completions().wait(0s));
   EXPECT_THAT(asker_.snapshot().endpoints, testing::IsEmpty());
+}
+
+TEST_F(Discovery, ANodeReadsItsClockAsItAnswersAndLetsNothingElseBeDoneThere) {
+  Endpoint endpoint = asker_.connect(owner_.address());
+  std::array<std::int64_t, 2> words{};
+  const auto bytes = std::as_writable_bytes(std::span(words));
+  const auto outcome = [&](const Status& issued) {
+    must(issued);
+    const Errc code = next_completion(asker_.completions()).code;
+    must(endpoint.reset(Tag{}));
+    EXPECT_EQ(next_completion(asker_.completions()).code, Errc::ok);
+    return code;
+  };
+  EXPECT_EQ(outcome(endpoint.get(bytes, kNodeClock, Tag{})), Errc::bad_key);
+  EXPECT_EQ(outcome(endpoint.get(bytes.first(8), kNodeClock + 1, Tag{})), Errc::bad_key);
+  EXPECT_EQ(outcome(endpoint.put(bytes.first(8), kNodeClock, Tag{})), Errc::bad_key);
+  for (int turn = 0; turn < 2; ++turn) {
+    const std::int64_t before = values::boot_time().count();
+    EXPECT_EQ(outcome(endpoint.get(bytes.first(8), kNodeClock, Tag{})), Errc::ok);
+    EXPECT_GE(words[0], before);
+    EXPECT_LE(words[0], values::boot_time().count());
+  }
 }
 
 TEST_F(Discovery, TheHostMayBeAName) {

@@ -9,6 +9,7 @@
 #include "support/forked_child.hpp"
 #include "support/pair.hpp"
 #include "support/result_matchers.hpp"
+#include "values/boot_time.hpp"
 
 namespace stile::test {
 namespace {
@@ -229,6 +230,21 @@ TEST_F(Names, AnEntryWithTheSameTextAndAnothersLeaseIsNeitherOverwrittenNorRevok
   EXPECT_EQ(must(registry_.find("a")).to_string(), ours.value);
 }
 
+TEST_F(Names, ANameIsSafeForTwoRenewalsAndNoLongerOnceAnotherHasItsKey) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure tenure(
+      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
+  must(tenure.begin(node_));
+  const auto before = values::boot_time();
+  must(tenure.renew());
+  EXPECT_GE(tenure.safe_until(), before + 12min);
+  EXPECT_LE(tenure.safe_until(), values::boot_time() + 12min);
+
+  put_by_hand("/stile/a", other_.address().to_string(), must(by_hand_.grant(1h)));
+  EXPECT_EQ(code_of(tenure.renew()), Errc::access_denied);  // Though its own lease lived on.
+  EXPECT_EQ(tenure.safe_until(), 0s);
+}
+
 class PortsThatChangeHands : public Names {
  protected:
   /// As if it had been killed: its name stays in etcd.
@@ -294,6 +310,22 @@ TEST_F(PortsThatChangeHands, ANodeStopsAnsweringToANameOnceItsClaimIsRefused) {
   await("the holder to be back", [&] { return registry_.find("decode-1") == other_.address(); });
   ASSERT_THAT(registry_.claim(rival, "decode-1"), FailsWith(Errc::access_denied, "is held by"));
   EXPECT_EQ(outcome(endpoint.reset(Tag{})), Errc::peer_failed);
+}
+
+TEST_F(PortsThatChangeHands, ANodeThatNeverClaimsAgainStopsAnsweringToANameOnceEtcdIsBack) {
+  Endpoint endpoint = must(registry_.connect(node_, "decode-1"));
+  kill_the_holder();
+  etcd_.kill();
+  Node rival = must(Node::start(config_for(address_)));
+  ASSERT_THAT(registry_.claim(rival, "decode-1"), FailsWith(Errc::system, "etcd"));
+  etcd_.restart();
+  put_by_hand("/stile/decode-1", other_.address().to_string(), must(by_hand_.grant(1h)));
+  await("the rival to refuse the name", [&] {
+    std::this_thread::sleep_for(20ms);
+    must(rival.inject({.action = FaultAction::kill}));  // Only a handshake asks for the name.
+    rival.clear_faults();
+    return outcome(endpoint.reset(Tag{})) == Errc::peer_failed;
+  });
 }
 
 class RestoredBackup : public Names {

@@ -19,8 +19,7 @@ using Kind = Transfer::Kind;
 constexpr auto kLongestSleep = 50ms;
 
 struct Engine {
-  Engine(Node& node, std::chrono::nanoseconds copy_life)
-      : buffers(node), courier(buffers.table().ages(), copy_life) {}
+  Engine(Node& node, std::chrono::nanoseconds copy_life) : buffers(node), courier(copy_life) {}
 
   Buffers buffers;
   Courier courier;
@@ -82,21 +81,22 @@ void carry(const Self& self, const SharedTransfer& transfer, std::uint32_t seria
 
 bool register_all(const Self& self, const OwnedNode& node, const Numbers& addresses,
                   const Numbers& sizes_bytes) {
-  const bool added = self->buffers.add(*node.node(), addresses, sizes_bytes);
-  if (self->buffers.table().ages().take_news()) self->courier.wake();
-  return added;
+  return self->buffers.add(*node.node(), addresses, sizes_bytes);
 }
 
-/// Peers that know this process ask it, and not etcd. So it must say when it has lost the name.
+/// Peers that know this process ask it, and not etcd. So it must say when it has lost the name,
+/// and, since it may be stopped or cut off by then, from when on it may have.
 void claim(const Self& self, const Owned<Registry>& registry, OwnedNode& owner,
            const std::string& name) {
   const std::shared_ptr<Engine> engine = share_of(self);
-  const auto on_change = [&table = engine->buffers.table()](const Status& status) {
+  Table& table = engine->buffers.table();
+  const auto on_change = [&table](const Status& status) {
     if (status || status.error().code() == Errc::access_denied) table.set_ousted(!status);
   };
   const Registry& names = *registry;
   engine->claim =
       must(owner.unlocked([&](Node& node) { return names.claim(node, name, on_change); }));
+  engine->claim->watch_renewals([&table](auto until) { table.set_name_safe_until(until); });
 }
 
 void shut_down(Self& self) {
@@ -143,11 +143,21 @@ SharedTransfer make_transfer(const std::shared_ptr<Link>& link, Kind kind) {
   return transfer;
 }
 
-SharedTransfer ask(const Self& self, const std::shared_ptr<Link>& link, std::uint64_t offset,
-                   std::size_t size_bytes) {
+/// A key, an offset and a number of bytes.
+using Part = std::tuple<std::uint64_t, std::uint64_t, std::size_t>;
+
+/// The answer has the parts one after another.
+SharedTransfer ask(const Self& self, const std::shared_ptr<Link>& link,
+                   const std::vector<Part>& parts) {
   SharedTransfer question = make_transfer(link, Kind::question);
-  question->answer.resize(size_bytes);
-  question->batch.pieces.push_back({question->answer, {link->table(), offset}});
+  std::size_t answer_bytes = 0;
+  for (const auto& [key, offset, size_bytes] : parts) answer_bytes += size_bytes;
+  question->answer.resize(answer_bytes);
+  std::span<std::byte> rest = question->answer;
+  for (const auto& [key, offset, size_bytes] : parts) {
+    question->batch.pieces.push_back({rest.first(size_bytes), {RegionKey{key}, offset}});
+    rest = rest.subspan(size_bytes);
+  }
   self->courier.submit(question);
   return question;
 }
@@ -160,9 +170,10 @@ const std::vector<std::byte>& answer_or_throw(const Transfer& transfer) {
 
 void bind_peers(py::module_& module) {
   module.attr("TABLE_NAME") = kTableName;
-  module.attr("AGES_AT") = kAgesAt;
-  module.attr("AGES_BYTES") = kAgesBytes;
-  module.attr("AGE_STEP_S") = std::chrono::duration<double>(Ages::kStep).count();
+  module.attr("TABLE_BYTES") = kTableBytes;
+  module.attr("TIMES_NAME") = kTimesName;
+  module.attr("TIME_BYTES") = kTimeBytes;
+  module.attr("CLOCK_KEY") = static_cast<std::uint64_t>(kNodeClock.key);
   module.attr("OUSTED") = kOusted;
   module.attr("EDITION_BYTES") = kEditionBytes;
   module.attr("ROW_BYTES") = kRowBytes;
@@ -188,11 +199,10 @@ void bind_peers(py::module_& module) {
       .def_property_readonly("edition",
                              [](const TableCopy& self) { return py::bytes(self.edition); })
       .def_readwrite("read_at", &TableCopy::read_at)
-      .def("uses_serials",
-           [](const TableCopy& self, const Numbers& addresses, const Numbers& sizes_bytes,
-              std::uint32_t first, std::uint32_t end) {
-             return self.buffers().uses_serials(addresses, sizes_bytes, first, end);
-           })
+      .def_property_readonly("rows", &TableCopy::rows)
+      .def("set_times",
+           [](TableCopy& self, const Transfer& asked) { self.set_times(answer_or_throw(asked)); })
+      .def("newest_among", &TableCopy::newest_among)
       .def("add_rows", [](TableCopy& self,
                           const Transfer& asked) { return self.add_rows(answer_or_throw(asked)); })
       .def("oldest_address", &TableCopy::oldest_address);

@@ -1,5 +1,7 @@
 """Mooncake engines for the tests, in this process and in others."""
 
+import contextlib
+import socket
 import threading
 from unittest import mock
 
@@ -50,6 +52,43 @@ class Worker:
                 assert self.engine.unregister_memory(self.base + SIZE - PAGE) == 0
 
         threading.Thread(target=churn, daemon=True).start()
+
+
+class Relay:
+    """One client's own way to a server, until it is cut. From then on it is silent."""
+
+    def __init__(self, server):
+        host, _, port = server.rpartition(":")
+        self._server, self._is_cut = (host, int(port)), False
+        self._sockets = [socket.create_server(("127.0.0.1", 0))]
+        self.address = f"127.0.0.1:{self._sockets[0].getsockname()[1]}"
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def cut(self):
+        self._is_cut = True
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for each in self._sockets:
+            with contextlib.suppress(OSError):
+                each.shutdown(socket.SHUT_RDWR)
+            each.close()
+
+    def _accept(self):
+        with contextlib.suppress(OSError):
+            while True:
+                ends = self._sockets[0].accept()[0], socket.create_connection(self._server)
+                self._sockets += ends
+                for way in (ends, ends[::-1]):
+                    threading.Thread(target=self._pass, args=way, daemon=True).start()
+
+    def _pass(self, source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                if not self._is_cut:
+                    sink.sendall(data)
 
 
 class Older(Worker):

@@ -15,12 +15,11 @@ from unittest import mock
 import numpy as np
 import pytest
 import stile
-from engines import PAGE, SIZE, Far, Near, Older, Worker, outstanding
+from engines import PAGE, SIZE, Far, Near, Older, Relay, Worker, outstanding
 from stile import Fault
-from stile.mooncake import TransferEngine, TransferOpcode, _peer, _search
+from stile.mooncake import TransferEngine, TransferOpcode, _clock, _peer, _search
 from support import MIB, PATIENCE_S, eventually, noise, private_host, run_program
 
-GRACE_S = 0.5  # For so long into its call, a transfer may be meant for a new registration.
 
 
 def test_every_form_of_write_and_read_moves_its_bytes(near, far):
@@ -237,10 +236,18 @@ def held_up(near, call, *arguments):
         near.node.clear_faults()
 
 
+def unknowable_s(near, far):
+    """More than a message takes to reach the peer, and than clocks may drift during a test."""
+    began = time.monotonic()
+    assert near.engine.send_probe(far.name) == 0
+    return time.monotonic() - began + 0.02
+
+
 def test_a_transfer_that_has_sent_nothing_yet_never_begins_on_a_later_registration(near, far):
     assert near.write(far.register()) == 0
+    margin_s = unknowable_s(near, far)
     with held_up(near, near.write, far, PAGE, 8 * MIB) as code:
-        time.sleep(GRACE_S)
+        time.sleep(margin_s)
         far.unregister()
         before = far.register().read()
     assert code.result() == -1
@@ -248,39 +255,94 @@ def test_a_transfer_that_has_sent_nothing_yet_never_begins_on_a_later_registrati
     assert near.write(far, 16 * MIB) == 0
 
 
-def test_a_sender_that_is_paused_for_long_never_takes_a_later_registration(near, far):
-    assert near.engine.send_probe(far.register().name) == 0
+@contextlib.contextmanager
+def at_the_start_of_the_call(action):
     bind = _peer.Peer.bind
 
-    def pause_and_bind(peer, request):
-        time.sleep(GRACE_S)
-        far.unregister()
-        far.register()
-        time.sleep(6.6)  # The peer tells ages up to 6.3 s.
+    def act_and_bind(peer, request):
+        action()
         return bind(peer, request)
 
-    with mock.patch.object(_peer.Peer, "bind", pause_and_bind):
+    with mock.patch.object(_peer.Peer, "bind", act_and_bind):
+        yield
+
+
+@pytest.mark.parametrize("pause_s", [0, 6.6])
+def test_a_sender_that_is_paused_never_takes_a_later_registration(near, far, pause_s):
+    assert near.write(far.register(), PAGE) == 0
+    margin_s = unknowable_s(near, far)
+
+    def register_again():
+        time.sleep(margin_s)
+        far.unregister()
+        far.register()
+        time.sleep(pause_s)
+
+    with at_the_start_of_the_call(register_again):
         assert near.write(far) == -1
     assert far.read(0, PAGE) == bytes(PAGE)
     assert near.write(far) == 0
 
 
-def test_a_path_that_delays_every_question_never_leads_to_a_later_registration(near, far):
-    assert near.engine.send_probe(far.register().name) == 0
+def test_a_sender_that_is_paused_takes_a_registration_from_just_before_its_call(near, far):
+    with at_the_start_of_the_call(lambda: time.sleep(7)):
+        assert near.write(far.register()) == 0
+
+
+def test_a_sender_whose_machine_is_suspended_never_takes_a_later_registration(near, far):
+    """The steady clock does not count the time."""
+    assert near.write(far.register(), PAGE) == 0
+    margin_s, steady, lost_s = unknowable_s(near, far), time.monotonic, []
+
+    def suspend():
+        began = steady()
+        time.sleep(margin_s + 0.5)
+        far.unregister()
+        far.register()
+        lost_s.append(steady() - began)
+
+    with mock.patch.object(time, "monotonic", lambda: steady() - sum(lost_s)):
+        with at_the_start_of_the_call(suspend):
+            assert near.write(far) == -1
+    assert far.read(0, PAGE) == bytes(PAGE)
+
+
+@pytest.mark.parametrize("ahead_s", [-1000, 1000])
+def test_the_rule_does_not_need_two_clocks_to_agree(near, far, ahead_s):
+    now = _clock.now
+    with mock.patch.object(_clock, "now", lambda: now() + ahead_s):
+        test_a_sender_that_is_paused_never_takes_a_later_registration(near, far, 0)
+
+
+def write_over_a_slow_path(near, far, delay_s, margin_s):
+    """Every question is delayed, and the memory is registered again soon after the call begins."""
     process = near.engine._running().peer(far.name)._process
     core, asked = process._engine, itertools.count()
 
     def ask_late(*question):
-        time.sleep(GRACE_S)
         if next(asked) == 0:
+            time.sleep(margin_s)
             far.unregister()
             far.register()
+        time.sleep(delay_s)
         return core.ask(*question)
 
     with mock.patch.object(process, "_engine", mock.Mock(wraps=core, ask=ask_late)):
-        assert near.write(far) == -1
+        return near.write(far)
+
+
+def test_a_path_that_delays_every_question_never_leads_to_a_later_registration(near, far):
+    assert near.write(far.register(), PAGE) == 0
+    assert write_over_a_slow_path(near, far, 0.5, unknowable_s(near, far)) == -1
     assert far.read(0, PAGE) == bytes(PAGE)
     assert near.write(far) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/mooncake-takes-registration-after-call.md")
+def test_a_registration_is_refused_though_it_follows_the_call_sooner_than_a_message_can(near, far):
+    assert near.write(far.register(), PAGE) == 0
+    near.engine._running().peer(far.name)._process._clock = None  # The path was never faster.
+    assert write_over_a_slow_path(near, far, 0.4, 0) == -1
 
 
 def test_a_transfer_that_waits_for_a_slow_peer_never_takes_a_later_buffer_of_ours(near, far):
@@ -613,6 +675,66 @@ def test_a_peer_that_has_lost_its_name_sends_those_who_know_it_to_its_successor(
     eventually(lambda: near.write(old) == -1)
     assert near.engine.send_probe(name) == near.write(new) == 0
     assert new.read(0, PAGE) == near.read(0, PAGE)
+
+
+def known_by_name(near, spawn, etcd):
+    name = private_host()
+    far = Far(spawn, name, etcd).register()
+    far.name = name
+    assert near.write(far, PAGE) == 0
+    return far
+
+
+def successor_of(old, spawn, etcd):
+    new = Far(spawn, old.name, etcd).register()
+    new.name = old.name
+    return new
+
+
+@pytest.mark.parametrize("call_begins", ["before it wakes", "after"])
+def test_a_peer_that_wakes_to_have_lost_its_name_gets_nothing(spawn, etcd, call_begins):
+    near = Near("127.0.0.1", etcd)
+    with Relay(etcd) as its_way:  # Or it might learn of its loss in time.
+        old = known_by_name(near, spawn, its_way.address)
+        old.process.freeze()
+        its_way.cut()
+        new = successor_of(old, spawn, etcd)
+        with ThreadPoolExecutor(1) as thread:
+            if call_begins == "after":
+                old.process.thaw()
+            code = thread.submit(near.write, old)
+            eventually(lambda: code.done() or outstanding(near.node))
+            old.process.thaw()
+        assert code.result() == -1
+        assert old.read(0, PAGE) == bytes(PAGE)
+    assert near.write(new) == 0 or near.engine.send_probe(new.name) == near.write(new) == 0
+    assert new.read(0, PAGE) == near.read(0, PAGE)
+
+
+def test_a_peer_that_alone_is_cut_off_from_etcd_is_used_until_it_has_a_successor(spawn, etcd):
+    near = Near("127.0.0.1", etcd)
+    with Relay(etcd) as its_way:
+        old = known_by_name(near, spawn, its_way.address)
+        its_way.cut()
+        while old.name in stile.Registry([etcd]).list():
+            assert near.write(old, PAGE) == 0
+            time.sleep(0.1)
+        assert near.write(old, PAGE) == 0
+        new = successor_of(old, spawn, etcd)
+        new.process.freeze()  # That it cannot be reached is no reason to go back.
+        assert near.write(old) == -1
+        new.process.thaw()
+        assert near.write(old) == -1
+        assert old.read(0, PAGE) == bytes(PAGE)
+
+
+def test_a_peer_whose_clock_has_stood_still_is_not_believed_about_its_name(spawn, etcd):
+    near, now = Near("127.0.0.1", etcd), _clock.now
+    far = known_by_name(near, spawn, etcd)
+    with mock.patch.object(_clock, "now", lambda: now() + 100):
+        process = near.engine._running().peer(far.name)._process
+        assert not process.hear(process.ask_edition()).safe
+        eventually(lambda: process.hear(process.ask_edition()).safe)  # At its next renewal.
 
 
 def test_what_is_known_of_a_peer_that_goes_unused_is_let_go(far):

@@ -131,3 +131,18 @@ def test_no_transfer_to_a_known_peer_waits_out_an_etcd_that_hangs(spawn, etcd_se
         calls = list(threads.map(lambda _: timed(near.write, far), range(4)))
     etcd_server.process.send_signal(signal.SIGCONT)
     assert all(code == 0 and took_s < VERDICT_S / 2 for code, took_s in calls)
+
+
+def test_while_etcd_hangs_for_both_ends_only_one_transfer_waits_for_it(spawn, etcd_server):
+    near, name = Near("127.0.0.1", etcd_server.address), private_host()
+    far = Far(spawn, name, etcd_server.address).register()
+    far.name = name
+    assert near.write(far) == 0
+    etcd_server.process.send_signal(signal.SIGSTOP)
+    calls, end = [], time.monotonic() + 4 * VERDICT_S
+    while time.monotonic() < end:
+        calls.append(timed(near.write, far))
+    etcd_server.process.send_signal(signal.SIGCONT)
+    assert {code for code, _ in calls} == {0}
+    waits_s = [took_s for _, took_s in calls if took_s > LATENESS_S]
+    assert len(waits_s) <= 1 and sum(waits_s) < VERDICT_S / 2

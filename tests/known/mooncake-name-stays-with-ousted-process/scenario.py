@@ -1,6 +1,6 @@
-"""A Mooncake peer alone is cut off from etcd. Its lease ends, and a successor takes its name.
+"""A Mooncake peer and its sender are cut off from etcd. A successor takes the peer's name.
 
-In the control the sender probes the name before it writes.
+In the control the peer alone is cut off.
 """
 
 import ctypes
@@ -64,15 +64,13 @@ subprocess.Popen(
 registry = stile.Registry([ETCD])
 until(lambda: not registry.list())
 old(OLD_PEERS_ETCD)
-sender = start_engine("127.0.0.1", ETCD)
+sender = start_engine("127.0.0.1", ETCD if CONTROL else OLD_PEERS_ETCD)
 assert sender.transfer_sync_write(NAME, CACHE, CACHE, BYTES) == 0
 
 chain = "chain c { type filter hook input priority 0; tcp dport 2381 drop; };"
 sh("nft -f -", stdin=f"table ip cut {{ {chain} }}\n")
 until(lambda: NAME not in registry.list())
 new(ETCD)
-if CONTROL:
-    sender.send_probe(NAME)
 ctypes.memset(CACHE, 7, BYTES)
 code = sender.transfer_sync_write(NAME, CACHE, CACHE, BYTES)
 verdict(

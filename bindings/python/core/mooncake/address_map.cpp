@@ -54,17 +54,15 @@ std::set<std::uint64_t> AddressMap::holders(std::span<const Put> pieces) const {
   return starts;
 }
 
-bool AddressMap::uses_serials(const Numbers& addresses, const Numbers& sizes_bytes,
-                              std::uint32_t first, std::uint32_t end) const {
+void AddressMap::visit(const Numbers& addresses, const Numbers& sizes_bytes,
+                       const std::function<void(const Buffer&)>& each) const {
   require_equal_lengths(addresses, addresses, sizes_bytes);
-  bool found = false;
   for (std::size_t at = 0; at < addresses.size(); ++at) {
     walk(addresses[at], sizes_bytes[at],
          [&](RemoteAddress inside, std::uint64_t done, std::uint64_t /*step*/) {
-           found |= has_serial(addresses[at] + done - inside.offset, first, end);
+           each(buffers_.at(addresses[at] + done - inside.offset));
          });
   }
-  return found;
 }
 
 Batch AddressMap::translate(const Numbers& local, const Numbers& remote,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -15,7 +16,8 @@ class AddressMap {
   struct Buffer {
     std::uint64_t size_bytes;
     RegionKey key;
-    std::uint32_t serial;  ///< The order of registration. It wraps around.
+    std::uint32_t serial;   ///< The order of registration. It wraps around.
+    std::uint32_t row = 0;  ///< In a peer's table.
   };
 
   void insert(std::uint64_t address, Buffer buffer) { buffers_.insert_or_assign(address, buffer); }
@@ -32,9 +34,9 @@ class AddressMap {
   [[nodiscard]] bool has_serial(std::uint64_t start, std::uint32_t first, std::uint32_t end) const {
     return buffers_.at(start).serial - first < end - first;
   }
-  /// The same, of any buffer that these ranges cross.
-  [[nodiscard]] bool uses_serials(const Numbers& addresses, const Numbers& sizes_bytes,
-                                  std::uint32_t first, std::uint32_t end) const;
+  /// Calls `each` for the buffers that these ranges cross.
+  void visit(const Numbers& addresses, const Numbers& sizes_bytes,
+             const std::function<void(const Buffer&)>& each) const;
 
   /// Pairs local addresses, which the caller answers for, with those of this map. A range that
   /// runs on into the next buffer is cut there. Throws not_found if one byte lies in none.

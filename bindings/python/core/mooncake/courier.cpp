@@ -7,8 +7,8 @@
 
 namespace stile::python {
 
-Courier::Courier(Ages& ages, std::chrono::nanoseconds copy_life)
-    : ages_(ages), copy_life_(copy_life), thread_(start_thread([this] { run(); })) {}
+Courier::Courier(std::chrono::nanoseconds copy_life)
+    : copy_life_(copy_life), thread_(start_thread([this] { run(); })) {}
 
 std::shared_ptr<Link> Courier::link(Node& node, const Address& address, RegionKey table) {
   const std::lock_guard lock(mutex_);
@@ -32,7 +32,7 @@ void Courier::keep_copy(Link& link, std::shared_ptr<TableCopy> copy) {
   link.copy_was_used = true;
   if (drop_at_ != Clock::time_point::max()) return;
   drop_at_ = Clock::now() + copy_life_;
-  wake();
+  mailbox_->doorbell.ring();
 }
 
 std::shared_ptr<TableCopy> Courier::kept_copy(Link& link) const {
@@ -93,12 +93,12 @@ void Courier::run() {
   for (;;) {
     const std::uint32_t seen = mailbox_->doorbell.rings();
     const Clock::time_point now = Clock::now();
-    Clock::time_point next = ages_.refresh(now);
+    Clock::time_point next;
     {
       const std::lock_guard lock(mutex_);
       if (closed_) return;
       drop_unused_copies(now);
-      next = std::min(next, drop_at_);
+      next = drop_at_;
       if (deliver_some()) continue;
     }
     const bool is_idle = next == Clock::time_point::max();

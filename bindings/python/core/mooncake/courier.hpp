@@ -14,8 +14,8 @@ namespace stile::python {
 
 class Courier {
  public:
-  /// It also keeps the `ages` up to date. A copy of a table lasts one or two `copy_life`s unused.
-  Courier(Ages& ages, std::chrono::nanoseconds copy_life);
+  /// A copy of a table lasts one or two `copy_life`s unused.
+  explicit Courier(std::chrono::nanoseconds copy_life);
   Courier(const Courier&) = delete;
   Courier& operator=(const Courier&) = delete;
   ~Courier() { close(); }
@@ -26,8 +26,6 @@ class Courier {
   /// In place of any older one.
   void keep_copy(Link& link, std::shared_ptr<TableCopy> copy);
   [[nodiscard]] std::shared_ptr<TableCopy> kept_copy(Link& link) const;
-  /// Has the thread look again at what is due.
-  void wake() const { mailbox_->doorbell.ring(); }
 
   /// If it throws, nothing was sent.
   void submit(const SharedTransfer& transfer);
@@ -39,13 +37,12 @@ class Courier {
   void close() noexcept;
 
  private:
-  using Clock = Ages::Clock;
+  using Clock = std::chrono::steady_clock;
 
   void run();
   bool deliver_some() noexcept;
   void drop_unused_copies(Clock::time_point now) noexcept;
 
-  Ages& ages_;
   const std::chrono::nanoseconds copy_life_;
   const std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   mutable std::mutex mutex_;

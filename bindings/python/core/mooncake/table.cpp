@@ -8,6 +8,7 @@
 #include <atomic>
 #include <bit>
 #include <cstring>
+#include <ctime>
 
 #include "failure.hpp"
 
@@ -46,9 +47,18 @@ std::uint32_t checksum_of(const Row& row) {
   return ~sum;
 }
 
+constexpr std::size_t kMappedBytes = kTableBytes + kTimesBytes;
+
+/// As kNodeClock has it.
+std::int64_t boot_time_ns() {
+  timespec now{};
+  ::clock_gettime(CLOCK_BOOTTIME, &now);
+  return now.tv_sec * std::nano::den + now.tv_nsec;
+}
+
 std::byte* map_zeros() {
   void* memory =
-      ::mmap(nullptr, kTableBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+      ::mmap(nullptr, kMappedBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) throw Failure(Errc::system, "cannot map the table of buffers");
   return static_cast<std::byte*>(memory);
 }
@@ -56,14 +66,14 @@ std::byte* map_zeros() {
 }  // namespace
 
 void Table::Unmap::operator()(std::byte* memory) const {
-  ::munmap(memory, kTableBytes);
+  ::munmap(memory, kMappedBytes);
 }
 
 Table::Table(Node& node)
     : memory_(map_zeros()),
       region_(must(node.register_region({memory_.get(), kTableBytes}, Rights::read))),
-      ages_(std::span<std::uint32_t, Ages::kWords>(
-          reinterpret_cast<std::uint32_t*>(memory_.get() + kAgesAt), Ages::kWords)) {
+      times_(must(node.register_region({memory_.get() + kTableBytes, kTimesBytes}, Rights::read))) {
+  must(node.publish(kTimesName, times_.handle().to_string()));  // Before the table can be seen.
   must(node.publish(kTableName, region_.handle().to_string()));
 }
 
@@ -73,6 +83,14 @@ std::byte* Table::at(std::uint32_t row) const {
 
 std::atomic_ref<std::uint64_t> Table::edition() const {
   return std::atomic_ref(*reinterpret_cast<std::uint64_t*>(memory_.get()));
+}
+
+std::atomic_ref<std::int64_t> Table::time(std::size_t index) const {
+  return std::atomic_ref(reinterpret_cast<std::int64_t*>(memory_.get() + kTableBytes)[index]);
+}
+
+void Table::set_name_safe_until(std::chrono::nanoseconds time) noexcept {
+  this->time(0).store(time.count());
 }
 
 void Table::set_ousted(bool ousted) noexcept {
@@ -94,7 +112,7 @@ std::uint32_t Table::add(std::uint64_t address, const RegionHandle& handle) noex
   vacated_.pop_back();
   Row row{address, handle.size_bytes, handle.key, serial_++};
   row.checksum = checksum_of(row);
-  ages_.note(serial_);
+  time(1 + place).store(boot_time_ns());
   std::memcpy(at(place), &row, sizeof row);
   return place;
 }
@@ -111,13 +129,28 @@ bool TableCopy::add_rows(std::span<const std::byte> rows) {
     Row row;
     std::memcpy(&row, rows.data(), sizeof row);
     if (row == Row{}) return false;
+    const std::uint32_t place = rows_++;
     if (row.checksum != checksum_of(row)) continue;
-    buffers_.insert(row.address, {row.size_bytes, row.key, row.serial});
+    buffers_.insert(row.address, {row.size_bytes, row.key, row.serial, place});
     if (oldest_address_ && oldest_serial_ <= row.serial) continue;
     oldest_address_ = row.address;
     oldest_serial_ = row.serial;
   }
   return true;
+}
+
+void TableCopy::set_times(std::span<const std::byte> times) {
+  times_.resize(times.size() / kTimeBytes);
+  std::ranges::copy(times.first(times_.size() * kTimeBytes),
+                    std::as_writable_bytes(std::span(times_)).begin());
+}
+
+std::int64_t TableCopy::newest_among(const Numbers& addresses, const Numbers& sizes_bytes) const {
+  std::int64_t newest = 0;
+  buffers_.visit(addresses, sizes_bytes, [&](const AddressMap::Buffer& buffer) {
+    newest = std::max(newest, times_.at(buffer.row));
+  });
+  return newest;
 }
 
 }  // namespace stile::python

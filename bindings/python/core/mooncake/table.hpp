@@ -5,17 +5,20 @@
 // it is read fails its checksum and is left out, which is right: it was coming or going anyway.
 //
 // Before the rows comes the edition, a count of removals. While it stays the same, every row that
-// a reader has is still right. After the rows come their ages.
+// a reader has is still right.
+//
+// A second region has times, by the node's clock: until when no other process can have this one's
+// name, and then when each row was filled. A row's time is written before the row.
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "address_map.hpp"
-#include "ages.hpp"
 #include "stile/node.hpp"
 
 namespace stile::python {
@@ -24,9 +27,10 @@ inline constexpr std::string_view kTableName = "mooncake.buffers.2";
 inline constexpr std::size_t kEditionBytes = 8;
 inline constexpr std::size_t kRowBytes = 32;
 inline constexpr std::size_t kMaxRows = 1 << 20;  // Pages that are never touched take no memory.
-inline constexpr std::size_t kAgesAt = kEditionBytes + kMaxRows * kRowBytes;
-inline constexpr std::size_t kAgesBytes = Ages::kWords * sizeof(std::uint32_t);
-inline constexpr std::size_t kTableBytes = kAgesAt + kAgesBytes;
+inline constexpr std::size_t kTableBytes = kEditionBytes + kMaxRows * kRowBytes;
+inline constexpr std::string_view kTimesName = "mooncake.times";
+inline constexpr std::size_t kTimeBytes = sizeof(std::int64_t);
+inline constexpr std::size_t kTimesBytes = (1 + kMaxRows) * kTimeBytes;
 /// A bit of the edition: another process has taken this one's name.
 inline constexpr std::uint64_t kOusted = std::uint64_t{1} << 63;
 
@@ -46,7 +50,7 @@ class Table {
 
   // For any thread.
   void set_ousted(bool ousted) noexcept;
-  [[nodiscard]] Ages& ages() { return ages_; }
+  void set_name_safe_until(std::chrono::nanoseconds time) noexcept;
 
  private:
   struct Unmap {
@@ -55,10 +59,11 @@ class Table {
 
   [[nodiscard]] std::byte* at(std::uint32_t row) const;
   [[nodiscard]] std::atomic_ref<std::uint64_t> edition() const;
+  [[nodiscard]] std::atomic_ref<std::int64_t> time(std::size_t index) const;
 
   std::unique_ptr<std::byte, Unmap> memory_;
   Region region_;
-  Ages ages_;
+  Region times_;
   std::uint32_t serial_ = 0;
   std::uint32_t rows_ever_used_ = 0;
   std::vector<std::uint32_t> vacated_;  // A heap, with the lowest row on top.
@@ -70,16 +75,24 @@ class TableCopy {
   explicit TableCopy(std::string its_edition) : edition(std::move(its_edition)) {}
 
   const std::string edition;  ///< As it was before the first row was read.
-  double read_at = 0;         ///< When the last was, by Python's clock.
+  double read_at = 0;         ///< When the last was, by our own clock.
 
   /// False if the table ends among them.
   bool add_rows(std::span<const std::byte> rows);
+  [[nodiscard]] std::uint32_t rows() const { return rows_; }
+  /// Those of all its rows, read after them.
+  void set_times(std::span<const std::byte> times);
+  /// When the newest was registered of the buffers that these ranges cross, by the peer's clock.
+  [[nodiscard]] std::int64_t newest_among(const Numbers& addresses,
+                                          const Numbers& sizes_bytes) const;
 
   [[nodiscard]] const AddressMap& buffers() const { return buffers_; }
   [[nodiscard]] std::optional<std::uint64_t> oldest_address() const { return oldest_address_; }
 
  private:
   AddressMap buffers_;
+  std::uint32_t rows_ = 0;
+  std::vector<std::int64_t> times_;
   std::optional<std::uint64_t> oldest_address_;
   std::uint32_t oldest_serial_ = 0;
 };

@@ -18,32 +18,30 @@ from .. import (
     NotFound,
     PeerFailed,
     PeerRestarted,
-    Registry,
     Rejected,
     _core,
     _waiting,
 )
 from . import _search
-from ._process import Process, Request
+from ._etcd import PATIENCE_S, Etcd
+from ._process import Process, Question, Request
 
 # A process that has not answered by now may have gone, so its name is looked up as well.
 _SLOW_S = 1
-# For so long, the process that had a name is not preferred to whichever has it now.
-_NAME_TIMEOUT_S = 0.5
-_SHORTEST_PAUSE_S, _LONGEST_PAUSE_S = 0.0002, 0.02
 
 
 class Peer:
     """Whichever process has a name. Any thread may use it."""
 
-    def __init__(self, node: Node, engine: _core.Engine, name: str, registry: Registry | None):
+    def __init__(self, node: Node, engine: _core.Engine, name: str, etcd: Etcd | None):
         self.used_at = time.monotonic()
         self._node = node
         self._engine = engine
         self._name = name
-        self._look = functools.partial(_search.look, node, registry, name)
+        self._etcd = etcd
+        self._look = functools.partial(_search.look, node, etcd.registry if etcd else None, name)
         self._process: Process | None = None
-        self._search: _search.Search | None = None
+        self._search: _search.Search[_search.Found] | None = None
 
     def bind(self, request: Request) -> _core.Transfer:
         """Waits until it knows the keys: for one round trip, if nothing has changed."""
@@ -72,17 +70,17 @@ class Peer:
     def _bind(self, known: Process | None, request: Request) -> tuple[Process, _core.Transfer]:
         if known is None or known.link.is_lost():
             process = self._reach(known)
-        elif not _waiting.block((asked := known.ask_edition()).wait, _SLOW_S):
+        elif not _waiting.block((asked := known.ask_edition()).transfer.wait, _SLOW_S):
             process = self._reach(known, asked, only_known=known.had(request))
         else:
-            if _has_its_name(asked):
+            if self._has_its_name(known, asked):
                 with contextlib.suppress(NotFound, Rejected, PeerRestarted, Cancelled):
                     return known, known.bind(asked, request)
             process = self._reach(known)  # An address that it lacks may be a successor's.
         return process, process.bind(process.ask_edition(), request)
 
     def _reach(
-        self, known: Process | None, slow: _core.Transfer | None = None, only_known: bool = False
+        self, known: Process | None, slow: Question | None = None, only_known: bool = False
     ) -> Process:
         """Tries the name and the known process side by side.
 
@@ -95,21 +93,42 @@ class Peer:
             search = self._search = _search.Search(self._look, search)
         asked = slow or (known.ask_edition() if known else None)
 
-        patient_until = time.monotonic() + (0 if slow else _NAME_TIMEOUT_S)
-        pause_s = _SHORTEST_PAUSE_S
-        while not search.finished:
-            if known and asked and time.monotonic() >= patient_until and _has_its_name(asked):
+        # For so long, the process that had the name is not preferred to whichever has it now.
+        patient_until = time.monotonic() + (0 if slow else PATIENCE_S)
+        has_its_name = None
+        for pause_s in _search.pauses():
+            if search.finished:
+                break
+            if known and asked and has_its_name is None and asked.transfer.wait(0):
+                has_its_name = self._has_its_name(known, asked)
+            if known and has_its_name and time.monotonic() >= patient_until:
                 return known
-            if only_known and asked and isinstance(asked.error(), PeerFailed):
-                asked.result()
+            if only_known and asked and isinstance(asked.transfer.error(), PeerFailed):
+                asked.transfer.result()
             time.sleep(pause_s)
-            pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
         try:
             return self._adopt(search.result(), search.began_at or 0)
         except Error:
-            if known and asked and _waiting.block(asked.wait, None) and _has_its_name(asked):
+            if known and asked and has_its_name is None:
+                _waiting.block(asked.transfer.wait, None)
+                has_its_name = self._has_its_name(known, asked)
+            if known and has_its_name:
                 return known
             raise
+
+    def _has_its_name(self, process: Process, asked: Question) -> bool:
+        """Once the question is done: whether it answered, and nobody knows of a successor.
+
+        A process that has been stopped, or cut off from etcd, cannot know of one. But it does know
+        until when there can be none. After that, we ask etcd.
+        """
+        if asked.transfer.error() or (answer := process.hear(asked)).ousted:
+            return False
+        if answer.safe or self._etcd is None:
+            process.replaced = False
+        elif (holder := self._etcd.holder(self._name)) is not None:
+            process.replaced = holder != process.address
+        return not process.replaced
 
     def _adopt(self, found: _search.Found, found_at: float) -> Process:
         """The process that has the name, by this search or by a later one."""
@@ -119,6 +138,7 @@ class Peer:
                 return last
             link = self._engine.link(self._node._core, found.address.text, found.table.key)
             if last is not None and last.table == found.table:
+                last.address, last.replaced = found.address, False
                 return last
             process = Process(self._engine, link, found, found_at)
             if last is not None:
@@ -128,10 +148,3 @@ class Peer:
             if self._process is last:
                 self._process = process
                 return process
-
-
-def _has_its_name(asked_edition: _core.Transfer) -> bool:
-    """Whether the process has answered, and does not know of another that has taken its name."""
-    if not asked_edition.wait(0) or asked_edition.error():
-        return False
-    return not int.from_bytes(asked_edition.result(), "little") & _core.OUSTED

@@ -3,20 +3,19 @@
 from __future__ import annotations
 
 import contextlib
-import math
 import struct
-import time
 from typing import NamedTuple
 
 from .. import NotFound, _core, _waiting
+from . import _clock
 from ._search import Found
 
-# A transfer may be meant for a registration that is made this long after it was asked for.
-_GRACE_S = 0.5
-# A peer that was paused understates ages until it has caught up, so it is asked again for a while.
-_CATCH_UP_S, _AGE_PAUSE_S = 0.5, 0.05
+# A registration that cannot be told from the call's own moment is taken to be meant, after so many
+# more readings of the peer's clock, and unless it may be later than the call by more than this.
+_MORE_READINGS, _MOST_DOUBT_S = 2, 0.5
 _FIRST_READ_BYTES = 128 * _core.ROW_BYTES
-_AGES = struct.Struct(f"<{_core.AGES_BYTES // 4}I")
+_CLOCK_AND_SAFE_UNTIL = struct.Struct("<qq")
+_NANOSECOND = 1e-9
 
 
 class Request(NamedTuple):
@@ -24,7 +23,20 @@ class Request(NamedTuple):
     local: list[int]
     remote: list[int]
     sizes: list[int]
-    began_at: float
+    began_at: float  # By _clock.now().
+
+
+class Question(NamedTuple):
+    """For the table's edition, the peer's clock, and until when its name is safe."""
+
+    transfer: _core.Transfer
+    asked_at: float
+
+
+class Answer(NamedTuple):
+    edition: bytes
+    ousted: bool  # It knows that another process has its name.
+    safe: bool  # No other could have had its name when it answered.
 
 
 class Process:
@@ -33,70 +45,91 @@ class Process:
     def __init__(self, engine: _core.Engine, link: _core.Link, found: Found, found_at: float):
         self.link = link
         self.table = found.table
+        self.address = found.address
         self.found_at = found_at
         self.ever_registered = link.ever_registered
         # What those before it had. Callers may still mean them, until one has heard of the restart.
         self.inherited: _core.Ranges | None = None
+        self.replaced = False  # When etcd last gave its name an address, that was another.
         self._engine = engine
+        self._times = found.times
+        self._clock: _clock.PeerClock | None = None
+        self._doubted_until: int | None = None
 
-    def ask_edition(self) -> _core.Transfer:
-        return self._engine.ask(self.link, 0, _core.EDITION_BYTES)
+    def ask_edition(self) -> Question:
+        parts = [(self.table.key, 0, _core.EDITION_BYTES)]
+        if self._times is not None:
+            parts += [(key, 0, _core.TIME_BYTES) for key in (_core.CLOCK_KEY, self._times.key)]
+        asked_at = _clock.now()
+        return Question(self._engine.ask(self.link, parts), asked_at)
+
+    def hear(self, question: Question) -> Answer:
+        """Waits for the answer, and learns from it what it can of the peer's clock."""
+        answer = _finished(question.transfer).result()
+        edition = answer[: _core.EDITION_BYTES]
+        ousted = bool(int.from_bytes(edition, "little") & _core.OUSTED)
+        if self._times is None:
+            return Answer(edition, ousted, safe=False)
+        reading, safe_until = _CLOCK_AND_SAFE_UNTIL.unpack_from(answer, _core.EDITION_BYTES)
+        new = _clock.PeerClock.read(question.asked_at, reading * _NANOSECOND, _clock.now())
+        if (better := (self._clock or new).improved_by(new)) is None:
+            self._doubted_until = safe_until  # It may have been paused, clock and all.
+        self._clock = better or new
+        return Answer(edition, ousted, reading < safe_until != self._doubted_until)
 
     def had(self, request: Request) -> bool:
         """Whether the request names any address that this process has been seen to register."""
         return self.ever_registered.first_among(request.remote, request.sizes) is not None
 
-    def read_table(self, asked_edition: _core.Transfer) -> _core.TableCopy:
+    def read_table(self, question: Question) -> _core.TableCopy:
         """It has every buffer that was registered throughout the call."""
-        copy = _core.TableCopy(_answer(asked_edition))
+        copy = _core.TableCopy(self.hear(question).edition)
         start, size_bytes, more = _core.EDITION_BYTES, _FIRST_READ_BYTES, True
-        while more and (size_bytes := min(size_bytes, _core.AGES_AT - start)):
-            rows = self._engine.ask(self.link, start, size_bytes)
-            _waiting.block(rows.wait, None)
-            more = copy.add_rows(rows)
+        while more and (size_bytes := min(size_bytes, _core.TABLE_BYTES - start)):
+            more = copy.add_rows(self._read(self.table.key, start, size_bytes))
             start, size_bytes = start + size_bytes, 4 * size_bytes
-        copy.read_at = time.monotonic()
+        copy.read_at = _clock.now()
+        if self._times is not None and copy.rows:
+            size_bytes = copy.rows * _core.TIME_BYTES
+            copy.set_times(self._read(self._times.key, _core.TIME_BYTES, size_bytes))
         self.ever_registered.add_table(copy)
         self._engine.keep_copy(self.link, copy)
         return copy
 
-    def bind(self, asked_edition: _core.Transfer, request: Request) -> _core.Transfer:
+    def bind(self, question: Question, request: Request) -> _core.Transfer:
         """Raises NotFound unless every remote byte is registered, and was when the call began."""
-        edition, transfer = _answer(asked_edition), None
+        edition, transfer = self.hear(question).edition, None
         copy = self._engine.kept_copy(self.link)
         if copy is not None and copy.edition == edition:
             with contextlib.suppress(NotFound):
                 transfer = _core.Transfer(self.link, copy, *request[:4])
         if copy is None or transfer is None:
-            copy = self.read_table(asked_edition)
+            copy = self.read_table(question)
             transfer = _core.Transfer(self.link, copy, *request[:4])
-        if copy.read_at > request.began_at + _GRACE_S and not self._is_old_enough(copy, request):
-            raise NotFound("the call was held up, and that memory may have been registered since")
+        if copy.read_at > request.began_at and not self._is_old_enough(copy, request):
+            raise NotFound("that memory was registered after the call began, or may have been")
         return transfer
 
     def _is_old_enough(self, copy: _core.TableCopy, request: Request) -> bool:
-        """True only if one answer proves it, however long that or its question was held up.
+        """False if any round trip shows that a buffer was registered after the call began.
 
-        Whatever was k steps old when the peer answered was made at least k steps before the answer
-        arrived. So k is counted from the end of the grace up to the arrival, and rounded up.
+        None can show it of one that was registered sooner after the call than a message takes to
+        get there. It might as well have been registered just before, with the clocks set otherwise.
         """
-        if self.table.size_bytes < _core.AGES_AT + _core.AGES_BYTES:  # An older engine.
-            return False
-        give_up_at = math.inf
-        while time.monotonic() < give_up_at:
-            asked = self._engine.ask(self.link, _core.AGES_AT, _core.AGES_BYTES)
-            counts = _AGES.unpack(_answer(asked))
-            arrived_at = time.monotonic()
-            steps = math.ceil((arrived_at - request.began_at - _GRACE_S) / _core.AGE_STEP_S)
-            if steps >= len(counts):  # The peer does not remember so far back.
-                return False
-            if not copy.uses_serials(request.remote, request.sizes, counts[steps], counts[0]):
-                return True
-            give_up_at = min(give_up_at, arrived_at + _CATCH_UP_S)
-            time.sleep(_AGE_PAUSE_S)
-        return False
+        if self._clock is None:  # An older engine.
+            return copy.read_at <= request.began_at + _MOST_DOUBT_S
+        made_at = copy.newest_among(request.remote, request.sizes) * _NANOSECOND
+        least, most = (bound.at(request.began_at) for bound in self._clock)
+        for _ in range(_MORE_READINGS):
+            if least < made_at <= most:
+                self.hear(self.ask_edition())
+                least, most = (bound.at(request.began_at) for bound in self._clock)
+        return made_at <= min(most, least + _MOST_DOUBT_S)
+
+    def _read(self, key: int, offset: int, size_bytes: int) -> _core.Transfer:
+        return _finished(self._engine.ask(self.link, [(key, offset, size_bytes)]))
 
 
-def _answer(question: _core.Transfer) -> bytes:
-    _waiting.block(question.wait, None)
-    return question.result()
+def _finished(transfer: _core.Transfer) -> _core.Transfer:
+    _waiting.block(transfer.wait, None)
+    return transfer

@@ -11,6 +11,7 @@ from collections.abc import Sequence
 
 from .. import InvalidArgument, Node, _core, _waiting, _work
 from . import _search, _setup
+from ._etcd import Etcd
 from ._peer import Peer
 
 log = logging.getLogger("stile.mooncake")
@@ -35,6 +36,7 @@ class Running(_work.Work):
 
     def __init__(self, local_hostname: str, metadata_server: str):
         self._registry = _setup.open_registry(metadata_server)
+        self._etcd = None if self._registry is None else Etcd(self._registry)
         self.node: Node = _setup.start_node(local_hostname)
         self.batches: dict[int, _core.Transfer] = {}
         self._reported: set[int] = set()
@@ -65,7 +67,7 @@ class Running(_work.Work):
                 for other, known in self._peers.copy().items():
                     if now - known.used_at > _NAME_LIFE_S:
                         self._peers.pop(other, None)
-            peer = self._peers.setdefault(name, Peer(self.node, self.core, name, self._registry))
+            peer = self._peers.setdefault(name, Peer(self.node, self.core, name, self._etcd))
         peer.used_at = now
         return peer
 

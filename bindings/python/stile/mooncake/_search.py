@@ -7,8 +7,8 @@ import contextlib
 import copy
 import sys
 import time
-from collections.abc import Callable
-from typing import NamedTuple
+from collections.abc import Callable, Iterator
+from typing import Generic, NamedTuple, TypeVar
 
 from .. import Address, Node, NotFound, PeerFailed, PeerRestarted, RegionHandle, Registry, _core
 
@@ -17,11 +17,15 @@ NOT_IN_ETCD = "an engine that is not in etcd"  # A name has no spaces.
 
 # While searches go unanswered, this is how often another begins.
 _EVERY_S = 0.1
+_SHORTEST_PAUSE_S, _LONGEST_PAUSE_S = 0.0002, 0.02
+
+_Result = TypeVar("_Result")
 
 
 class Found(NamedTuple):
     address: Address
     table: RegionHandle
+    times: RegionHandle | None  # An older engine has none.
 
 
 def look(node: Node, registry: Registry | None, name: str) -> Found:
@@ -34,7 +38,8 @@ def look(node: Node, registry: Registry | None, name: str) -> Found:
             raise PeerFailed(f"peer {name} has gone, and {other} has its port {address.lanes[0]}")
     if _core.TABLE_NAME not in published:
         raise NotFound(f"peer {name} is not a Mooncake engine")
-    return Found(address, RegionHandle.parse(published[_core.TABLE_NAME]))
+    table, times = RegionHandle.parse(published[_core.TABLE_NAME]), published.get(_core.TIMES_NAME)
+    return Found(address, table, RegionHandle.parse(times) if times else None)
 
 
 def _has_claimed(
@@ -51,17 +56,26 @@ def _has_claimed(
     return answered_at == address and node.published(address).get(table) == published.get(table)
 
 
-class Search:
+def pauses() -> Iterator[float]:
+    """How long to sleep between looks at a search."""
+    pause_s = _SHORTEST_PAUSE_S
+    while True:
+        yield pause_s
+        pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
+
+
+class Search(Generic[_Result]):
     """Callers share one until it begins. What it finds is then no older than their calls.
 
     Callers take no lock, for one to overtake another at, or for a finalizer to find held.
     """
 
-    def __init__(self, ask: Callable[[], Found], previous: Search | None):
+    def __init__(self, ask: Callable[[], _Result], previous: Search[_Result] | None):
         self.began_at: float | None = None
         self.finished = False
-        self._found: Found | None = None
-        self._error = Exception()
+        self.ended_at = 0.0
+        self.error = Exception()
+        self._found: _Result | None = None
         self._thread: int | None = None
         self._under_way = _thread.allocate_lock()  # Only the next search's thread waits for it.
         self._under_way.acquire()
@@ -75,13 +89,13 @@ class Search:
         # The collector can run a finalizer, and so a transfer, on the search's own thread.
         return self.began_at is None and self._thread != _thread.get_ident()
 
-    def result(self) -> Found:
+    def result(self) -> _Result:
         """Once it has finished."""
         if self._found is None:
-            raise copy.copy(self._error)  # The traceback of one caller must not keep another.
+            raise copy.copy(self.error)  # The traceback of one caller must not keep another.
         return self._found
 
-    def _run(self, ask: Callable[[], Found], previous: Search | None) -> None:
+    def _run(self, ask: Callable[[], _Result], previous: Search[_Result] | None) -> None:
         try:
             if previous is not None and not previous.finished:
                 waited_s = time.monotonic() - (previous.began_at or time.monotonic())
@@ -89,7 +103,8 @@ class Search:
             self.began_at = time.monotonic()
             self._found = ask()
         except Exception as error:
-            self._error = error.with_traceback(None)
+            self.error = error.with_traceback(None)
         finally:
+            self.ended_at = time.monotonic()
             self.finished = True
             self._under_way.release()

@@ -5,12 +5,12 @@ from __future__ import annotations
 import enum
 import functools
 import itertools
-import time
 from collections.abc import Callable, Sequence
 from typing import ParamSpec
 
 from .. import Closed, Error, InvalidArgument, NotFound, NotHostMemory, _core, _waiting
 from .._values import expect
+from . import _clock
 from ._process import Request
 from ._running import NotRegistered, Overlap, Running, log
 
@@ -349,7 +349,7 @@ def _bind(
     sizes: Sequence[int],
     opcode: int,
 ) -> _core.Transfer:
-    began_at = time.monotonic()
+    began_at = _clock.now()
     write = TransferOpcode(opcode) is TransferOpcode.Write
     request = Request(write, list(local), list(remote), list(sizes), began_at)
     return running.peer(expect(str, name)).bind(request)
