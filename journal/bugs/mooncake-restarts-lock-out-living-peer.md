@@ -1,6 +1,6 @@
 # After restarts under one name, a Mooncake sender that never probes is refused a living peer's memory
 
-**Status:** open. No cure was found that does not bring back wrong answers.
+**Status:** fixed in part: managed buffers now seldom overlap. For memory that the caller places, no cure is possible that does not bring back wrong answers.
 
 **Found by** independent testing of the reworked Mooncake engine.
 
@@ -10,17 +10,24 @@ addresses. After a dozen restarts most of the cache was refused, however often i
 **Cause.** It is the price of [refusing a dead process's addresses](k1-mooncake-writes-into-restarted-peer.md). The refused
 ranges are those of every process since the last probe, so they grow.
 
-**Fix.** None. A write that is meant for the dead process and one that is meant for the living one are the same call, with the
-same arguments, so whatever lets the second through lets the first through. These were weighed:
+**Fix.** An engine now places its managed buffers one after another from a random address in 48 TiB. Two caches of 64 GiB then overlap one
+time in 400, not one in eight; within one process, or with no randomisation, it was every time.
 
-| Option | Why not |
+**Why the rest cannot be fixed.** Take two runs. In both, a process registers address *a*, is written to and dies; its successor registers *a*;
+and the caller writes to *a*. In the first, that write is the next layer of a request to the dead process, and must fail. In the second the
+caller has had *a* from the successor, by its own channel, and the write should work. Every call to either engine, every message and
+every time is the same in both. So an engine does the same in both, and one of them is wrong. Failing is the lesser wrong.
+
+| Tried, on paper | Why not |
 |---|---|
-| Undo that fix, or fail only once | Writes give 0 and overwrite another request's memory, which is worse than a failure that is logged |
-| Let the ranges lapse after some minutes | Nothing bounds how long a caller keeps a peer's addresses. One that keeps them for the session would then write into the successor |
-| Remember only the last process | The same, after two restarts in quick succession |
+| Fail only once, let ranges lapse, or remember only the last process | Several requests may be under way, and nothing bounds how long a caller keeps an address |
+| Let a write to a new address count as a probe | It speaks for one request. Those of other threads may still be meant for the dead process |
+| Let it speak for its own batch | An address that the sender never saw registered may still have been the dead process's |
+| Compare the buffers' bounds | The caller names bytes, not buffers |
+| Have the successor move | It is given memory that is already placed |
 
-Only the caller knows which process it means, and `send_probe` is how it says so. The README and docs/mooncake.md now say that
-this call must be added. A peer that takes a new name when it restarts, as with a chosen port, needs none.
+Only the caller knows which process it means, and `send_probe` is how it says so. A peer that takes a new name when it restarts, as with a chosen port, needs none.
 
-**Test.** `test_a_successors_memory_is_usable_without_a_probe_where_it_overlaps_the_dead_ones` in
-bindings/python/tests/mooncake_test.py, which is expected to fail.
+**Test.** In bindings/python/tests/mooncake_test.py, `test_a_successors_managed_buffers_are_usable_without_a_probe` fails without the fix.
+`test_a_successors_memory_is_usable_without_a_probe_where_it_overlaps_the_dead_ones` is expected to fail. It is the second run above, and
+`test_a_dead_processs_addresses_are_refused_until_a_probe` is the first.

@@ -1,6 +1,7 @@
 #include "memory.hpp"
 
 #include <fmt/core.h>
+#include <sys/mman.h>
 
 #include "failure.hpp"
 #include "interpreter.hpp"
@@ -85,6 +86,16 @@ Memory Memory::of_tensor(PyObject* capsule) {
       Py_NewRef(capsule), [](PyObject* held) { park_if_exiting([held] { Py_DECREF(held); }); });
   const auto size_bits = static_cast<std::size_t>(elements) * tensor.type_bits * tensor.type_lanes;
   return {{tensor.data + tensor.offset_bytes, (size_bits + 7) / 8}, false, owner};
+}
+
+Memory Memory::mapped(std::uintptr_t hint, std::size_t size_bytes) {
+  void* const start = ::mmap(at(hint, 0).bytes.data(), size_bytes, PROT_READ | PROT_WRITE,
+                             MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (start == MAP_FAILED) {
+    throw Failure(Errc::invalid_argument, fmt::format("cannot allocate {} bytes", size_bytes));
+  }
+  const auto unmap = [size_bytes](void* mapping) { ::munmap(mapping, size_bytes); };
+  return {{static_cast<std::byte*>(start), size_bytes}, false, std::shared_ptr<void>(start, unmap)};
 }
 
 Memory Memory::at(std::uintptr_t address, std::size_t size_bytes) {

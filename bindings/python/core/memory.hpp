@@ -20,6 +20,8 @@ struct Memory {
   [[nodiscard]] static Memory of_buffer(PyObject* object);
   /// From what `__dlpack__()` returned for a tensor in host memory.
   [[nodiscard]] static Memory of_tensor(PyObject* capsule);
+  /// New, and zeroed. It is at `hint` if that is free.
+  [[nodiscard]] static Memory mapped(std::uintptr_t hint, std::size_t size_bytes);
   /// The caller answers for it.
   [[nodiscard]] static Memory at(std::uintptr_t address, std::size_t size_bytes);
 

@@ -534,6 +534,14 @@ def test_a_successors_memory_is_usable_without_a_probe_where_it_overlaps_the_dea
     assert near.write(peer, MIB) == 0 or near.write(peer, MIB) == 0
 
 
+def test_a_successors_managed_buffers_are_usable_without_a_probe(near):
+    peer = Worker(private_host())
+    for _ in range(10):  # The kernel would give each the address of the last.
+        peer.base = peer.engine.allocate_managed_buffer(PAGE)
+        assert near.write(peer) == 0
+        restart(peer)
+
+
 def test_a_dropped_engine_stops_at_once_though_its_transfers_have_failed(near, spawn):
     dropped, dead = Near(), Far(spawn, private_host()).register()
     assert near.write(dropped) == dropped.write(dead) == 0

@@ -21,6 +21,10 @@ _COPY_LIFE_S = 20
 # The rest of what is known of a name is small, and guards against restarts and late bytes. It is
 # forgotten only when there are so many names, and this one has gone unused for so long.
 _MANY_NAMES, _NAME_LIFE_S = 1024, 3600
+# Senders refuse addresses that a dead process of this name had. So managed buffers follow one
+# another from a random place in these 48 TiB, which the kernel leaves alone. Its own choice is
+# within 1 TiB, or always the same.
+_MANAGED_FROM, _MANAGED_BYTES = 32 << 40, 48 << 40
 
 
 class NotRegistered(InvalidArgument):
@@ -42,6 +46,7 @@ class Running(_work.Work):
         self._reported: set[int] = set()
         self._peers: dict[str, Peer] = {}
         self._allocated: dict[int, _core.Memory] = {}
+        self._next_page = int.from_bytes(os.urandom(8))
         self._pid = os.getpid()
         name = _search.NOT_IN_ETCD if self._registry is None else local_hostname
         self.node.publish(_search.OWN_NAME, name)  # Before the table can be seen.
@@ -86,10 +91,11 @@ class Running(_work.Work):
 
     def allocate(self, size_bytes: int) -> int:
         """Maps zeroed memory, and registers it."""
-        try:
-            memory = _core.Memory.of_buffer(mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE))
-        except (OSError, OverflowError) as error:
-            raise InvalidArgument(f"cannot allocate {size_bytes} bytes: {error}") from error
+        if not 0 < operator.index(size_bytes) < 1 << 63:
+            raise InvalidArgument(f"cannot allocate {size_bytes} bytes")
+        hint = _MANAGED_FROM + self._next_page * mmap.PAGESIZE % _MANAGED_BYTES
+        memory = _core.Memory.mapped(hint, size_bytes)
+        self._next_page += -(-operator.index(size_bytes) // mmap.PAGESIZE)
         address = memory.address
         self._allocated[address] = memory  # First: it must never be registered and not mapped.
         try:
