@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <system_error>
 
-#include "values/signals_blocked.hpp"
+#include "values/thread.hpp"
 
 namespace stile::node {
 namespace {
@@ -50,8 +50,7 @@ Result<std::unique_ptr<PortKeeper>> PortKeeper::start(Context& context, Director
   keeper->stop_signal_ = values::File(::eventfd(0, EFD_CLOEXEC));
   if (!keeper->stop_signal_) return lanes::system_failure("follow the ports");
   try {
-    const values::SignalsBlocked blocked;
-    keeper->thread_ = std::thread(&PortKeeper::follow, keeper.get());
+    keeper->thread_ = values::start_thread([self = keeper.get()] { self->follow(); });
   } catch (const std::system_error& error) {
     return fail(Errc::system, fmt::format("cannot follow the ports: {}", error.what()));
   }

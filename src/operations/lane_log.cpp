@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <poll.h>
+#include <spdlog/details/os.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -11,7 +12,7 @@
 
 #include "operations/lane_lines.hpp"
 #include "stile/node.hpp"
-#include "values/signals_blocked.hpp"
+#include "values/thread.hpp"
 #include "values/uncancellable.hpp"
 
 namespace stile {
@@ -61,7 +62,10 @@ class LogWriter {
       : watch_(std::move(watch)),
         lines_(options.level, options.lines_per_period, options.period),
         sink_(options.sink ? std::move(options.sink) : default_sink(stop_by_)),
-        thread_([this] { run(); }) {}
+        thread_(values::start_thread([this] {
+          std::ignore = spdlog::details::os::thread_id();  // It has thread-local storage too.
+          run();
+        })) {}
   LogWriter(const LogWriter&) = delete;
   LogWriter& operator=(const LogWriter&) = delete;
   ~LogWriter() {
@@ -119,7 +123,6 @@ Result<LaneLog> LaneLog::start(Node& node, LaneLogOptions options) {
   }
   LaneWatch watch = node.watch_lanes(/*routine=*/options.level == LogLevel::debug);
   try {
-    const values::SignalsBlocked blocked;
     return LaneLog(std::make_unique<operations::LogWriter>(std::move(watch), std::move(options)));
   } catch (const std::system_error& error) {
     return fail(Errc::system, fmt::format("cannot start the log's thread: {}", error.what()));

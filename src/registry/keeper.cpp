@@ -5,7 +5,7 @@
 #include <new>
 #include <tuple>
 
-#include "values/signals_blocked.hpp"
+#include "values/thread.hpp"
 #include "values/uncancellable.hpp"
 
 namespace stile {
@@ -33,8 +33,7 @@ Keeper::Keeper(Tenure tenure, NameClaim::OnChange on_change)
       on_change_(std::move(on_change)),
       node_stopping_(tenure_.node_stopping()),
       if_the_node_stops_(node_stopping_, [this] { stop_.request_stop(); }) {
-  const values::SignalsBlocked blocked;
-  thread_ = std::thread([this] { run(); });
+  thread_ = values::start_thread([this] { run(); });
 }
 
 Keeper::~Keeper() {

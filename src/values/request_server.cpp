@@ -11,7 +11,7 @@
 #include <new>
 #include <system_error>
 
-#include "values/signals_blocked.hpp"
+#include "values/thread.hpp"
 #include "values/uncancellable.hpp"
 
 namespace stile::values {
@@ -57,8 +57,7 @@ RequestServer::RequestServer(int listening, File stop, const Rules& rules, Answe
     : listening_(listening), stop_(std::move(stop)), rules_(rules), answer_(std::move(answer)) {
   clients_.reserve(rules.max_clients);
   watched_.reserve(rules.max_clients + 2);
-  const SignalsBlocked blocked;
-  thread_ = std::thread([this] { run(); });
+  thread_ = start_thread([this] { run(); });
 }
 
 RequestServer::~RequestServer() {

@@ -1,5 +1,6 @@
 """Running out of memory, and of descriptors."""
 
+import pytest
 from support import PATIENCE_S, run_program
 
 
@@ -50,5 +51,67 @@ def test_a_task_awaits_its_operation_though_there_is_no_descriptor_left():
             assert await peer.fetch_add(word, 1) == 7
 
         asyncio.run(main())
+        """
+    )
+
+
+# Once another library has used the C++ runtime's thread-local storage, that stays dynamic.
+USE_THE_RUNTIME = "import ctypes; getattr(ctypes.CDLL('libstdc++.so.6'), '__cxa_get_globals')()"
+
+
+@pytest.mark.parametrize("first", ["", USE_THE_RUNTIME], ids=["plain", "after another library"])
+@pytest.mark.parametrize("start", ["stile.Node()", "peer.add(word, 1).wait(0.02)"])
+def test_the_process_lives_if_memory_ends_just_as_an_io_thread_starts(first, start):
+    run_program(
+        f"""
+        {first}
+        import contextlib, os, resource, stile
+        page, stack = resource.getpagesize(), resource.getrlimit(resource.RLIMIT_STACK)[0]
+        stack = 2 << 20 if stack == resource.RLIM_INFINITY else stack
+
+        def start_with(spare_bytes):
+            node = stile.Node(stile.Config(io_threads=3))
+            peer, word = node.connect(node.address), node.register(bytearray(8)).handle.at(0)
+            with open("/proc/self/statm") as sizes:
+                used = int(sizes.read().split()[0]) * page
+            resource.setrlimit(resource.RLIMIT_AS, (used + spare_bytes,) * 2)
+            with contextlib.suppress(MemoryError, stile.Error):
+                {start}
+            os._exit(0)
+
+        for beyond in range(0, 5 << 20, 1 << 20):  # Whatever is set aside, within reason.
+            for pages in range(12):
+                if os.fork() == 0:
+                    start_with(stack + beyond + pages * page)
+                assert os.wait()[1] == 0
+        """
+    )
+
+
+JOURNAL = "journal/bugs/new-thread-without-memory-ends-python.md"
+OPEN = pytest.mark.xfail(strict=True, reason=JOURNAL)
+
+
+@pytest.mark.parametrize("first", ["", pytest.param(USE_THE_RUNTIME, marks=OPEN, id="late")])
+def test_a_threads_first_error_is_raised_though_there_is_no_memory_left(first):
+    run_program(
+        f"""
+        {first}
+        import contextlib, ctypes, os, resource, threading, stile
+        malloc = ctypes.CDLL(None).malloc
+        malloc.restype = ctypes.c_void_p
+
+        def fail():
+            resource.setrlimit(resource.RLIMIT_AS, (0, 0))
+            for size in range(1 << 10, 0, -8):
+                with contextlib.suppress(MemoryError):
+                    while malloc(size):
+                        pass
+            try:
+                stile.Address("no address")
+            except (MemoryError, stile.InvalidArgument):
+                os._exit(0)
+
+        threading.Thread(target=fail).start()
         """
     )

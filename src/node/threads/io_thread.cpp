@@ -18,8 +18,8 @@
 #include "lanes/socket.hpp"
 #include "node/threads/scheduler.hpp"
 #include "values/check.hpp"
-#include "values/signals_blocked.hpp"
 #include "values/spin.hpp"
+#include "values/thread.hpp"
 #include "values/uncancellable.hpp"
 
 namespace stile::node {
@@ -65,8 +65,7 @@ Status IoThread::start() {
   };
   trade();
   try {
-    const values::SignalsBlocked blocked;
-    thread_ = std::thread(&IoThread::work, this);
+    thread_ = values::start_thread([this] { work(); });
   } catch (const std::bad_alloc&) {
     trade();
     throw;
@@ -107,8 +106,6 @@ bool IoThread::is_stuck(Instant now) const {
 void IoThread::work() {
   pthread_setname_np(pthread_self(), "stile-io");
   if (!cores_.empty()) cores_.confine_this_thread();
-  // In a library that was loaded late, as by Python, a thread's first exception takes memory.
-  std::ignore = std::current_exception();
   const lanes::Scratch::Shared scratch;
   scheduler_.note_running();
   while (!scheduler_.is_stopping()) {
