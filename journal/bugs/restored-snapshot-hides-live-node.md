@@ -10,7 +10,7 @@ led to a dead address until that ran out.
 **Cause.** A renewal took any other holder for a living successor.
 
 **Fix.** An entry whose revision is not above that of our own last one cannot be a successor's in the same
-history. It is judged as at a first claim: by its ports, or by both witnesses. A later entry is still left
-alone, so two nodes cannot take turns.
+history. It is judged as at a first claim: by its ports, or by both witnesses. A later entry
+[takes more](restore-after-empty-etcd-hides-live-node.md).
 
 **Test.** `RestoredBackup.*` in tests/registry, which fail without the fix.

@@ -81,9 +81,13 @@ Result<Address> parse_ports(std::string_view host_ports) {
 
 }  // namespace
 
-Result<Address> node::read_address(const std::shared_ptr<Context>& context, PeerLanes peer,
-                                   const values::Patience& patience) {
-  return ask_for_address(context, std::move(peer), patience).and_then(address_in);
+Result<node::ToldAddress> node::read_address(const std::shared_ptr<Context>& context,
+                                             PeerLanes peer, const values::Patience& patience) {
+  return ask_for_address(context, std::move(peer), patience).and_then([](const Answer& answer) {
+    return address_in(answer).map([&](const Address& told) {
+      return ToldAddress{told, answer.peer.is_outgrown()};
+    });
+  });
 }
 
 Result<Address> Node::resolve(std::string_view host_port) {
@@ -104,7 +108,9 @@ Result<Address> Node::resolve(std::string_view host_port) {
 
 Result<Publications> Node::published(const Address& peer) {
   if (agent_.inherited()) return Birth::refusal();
-  return read_directory(agent_->context, PeerLanes(peer, PeerLanes::Purpose::question), 0,
+  // Another node may have come by a port of this address, even while the named one lives.
+  const lanes::NameDigest claim = agent_->context->roster.name_sought_at(peer);
+  return read_directory(agent_->context, PeerLanes(peer, PeerLanes::Purpose::question, claim), 0,
                         Directory::kBytes)
       .map([](const Answer& answer) { return Directory::parse(answer.text); });
 }

@@ -9,8 +9,14 @@
 
 namespace stile::node {
 
-/// The peer's whole address. The node may stop meanwhile, or have stopped.
-[[nodiscard]] Result<Address> read_address(const std::shared_ptr<Context>& context, PeerLanes peer,
-                                           const values::Patience& patience = {});
+struct ToldAddress {
+  Address address;        ///< The peer's whole address.
+  bool outgrown = false;  ///< The one that it was sought by was its own earlier in this run.
+};
+
+/// The node may stop meanwhile, or have stopped.
+[[nodiscard]] Result<ToldAddress> read_address(const std::shared_ptr<Context>& context,
+                                               PeerLanes peer,
+                                               const values::Patience& patience = {});
 
 }  // namespace stile::node

@@ -131,6 +131,7 @@ std::optional<Layout> PeerLanes::hear(const SocketAddress& dialled,
     const bool is_own = answerer.recognition == Recognition::advertised;
     alias_ = is_own ? SocketAddress() : told.lanes.front().socket;
   }
+  outgrown_ |= answerer.outgrown;
   follows_ |= purpose_ != Purpose::address && (told == given() || answerer.outgrown);
 
   // Its lanes would go round the relay, or be out of reach, or lead to this machine.

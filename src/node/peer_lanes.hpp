@@ -34,7 +34,7 @@ struct Layout {
   [[nodiscard]] std::vector<bool> fallbacks() const;
 };
 
-/// Under the endpoint's lock, except original().
+/// Under the endpoint's lock, except original() and claim().
 class PeerLanes {
  public:
   enum class Purpose : std::uint8_t {
@@ -56,9 +56,10 @@ class PeerLanes {
   /// at that socket shows whose it is now.
   void guess(const PortStates& own);
 
-  /// What it was made with. Never changes.
+  /// What it was made with. These never change.
   [[nodiscard]] const Address& original() const { return original_; }
-  /// That, or what it was last redirected to. It is what says who the peer is.
+  [[nodiscard]] const lanes::NameDigest& claim() const { return claim_; }
+  /// The original, or what it was last redirected to. It is what says who the peer is.
   [[nodiscard]] const Address& given() const {
     return redirected_.lanes.empty() ? original_ : redirected_;
   }
@@ -69,6 +70,9 @@ class PeerLanes {
   /// What this node can dial of the address that the peer has told: none of it if the peer has only
   /// been reached through relays, and no loopback lane of another machine. Failing that, given().
   [[nodiscard]] Address within_reach(Address told) const;
+
+  /// Whether the node that answered has said that given() was once the whole of its address.
+  [[nodiscard]] bool is_outgrown() const { return outgrown_; }
 
   /// The lane's place in address(), and the lane at a place.
   [[nodiscard]] unsigned number(protocol::LaneId lane) const { return layout_.trade(raw(lane)); }
@@ -101,6 +105,7 @@ class PeerLanes {
   bool follows_;
   bool guessing_ = false;  // No handshake has yet borne the layout out.
   bool met_directly_ = false;
+  bool outgrown_ = false;
   SocketAddress alias_;  // Who last answered at the anchor, if that is not its own.
   // The last relay that led to a node with nothing to show that it is the peer, and that node.
   SocketAddress relay_;

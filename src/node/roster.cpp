@@ -46,6 +46,16 @@ std::vector<std::shared_ptr<Outbound>> Roster::endpoints() const {
   return all;
 }
 
+lanes::NameDigest Roster::name_sought_at(const Address& peer) const {
+  const std::lock_guard lock(mutex_);
+  const Member* newest = nullptr;
+  for (const auto& [endpoint, member] : endpoints_) {
+    if (endpoint->claim() == lanes::kNoName || endpoint->peer() != peer) continue;
+    if (newest == nullptr || member.id > newest->id) newest = &member;
+  }
+  return newest != nullptr ? newest->endpoint->claim() : lanes::kNoName;
+}
+
 std::shared_ptr<Session> Roster::session(Context& context, protocol::EndpointId endpoint,
                                          const SocketAddress& peer) {
   const std::lock_guard lock(mutex_);

@@ -10,6 +10,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "lanes/identity.hpp"
 #include "protocol/ids.hpp"
 #include "stile/snapshot.hpp"
 #include "values/time.hpp"
@@ -29,6 +30,8 @@ class Roster {
   void remove(const Outbound& endpoint);
   [[nodiscard]] std::shared_ptr<Outbound> any_endpoint() const;
   [[nodiscard]] std::vector<std::shared_ptr<Outbound>> endpoints() const;
+  /// The name of the newest open endpoint that a name led to just this address, or kNoName.
+  [[nodiscard]] lanes::NameDigest name_sought_at(const Address& peer) const;
 
   /// The session with this endpoint of a peer's, which is begun if there is none.
   /// It is not forgotten while anyone else refers to it.

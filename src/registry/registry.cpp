@@ -143,7 +143,7 @@ Result<Endpoint> Registry::connect(Node& node, std::string_view name, nanosecond
     const auto address = entry.and_then(address_in);
     if (!address) return tl::unexpected(address.error());
     const std::string_view claim = registry::claim_of(*entry);
-    const Status answer = registry::answers(node.agent_->context, *address, claim, patience);
+    const auto answer = registry::answers(node.agent_->context, *address, claim, patience);
     if (answer) return node.connect_to_claimant(*address, completions, claim);
     return fail(answer.error().code(),
                 fmt::format("{} is registered, but {}", name, answer.error().message()));

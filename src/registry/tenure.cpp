@@ -9,8 +9,8 @@
 #include "node/agent.hpp"
 #include "node/discovery.hpp"
 #include "values/boot_time.hpp"
-#include "values/signals_blocked.hpp"
 #include "values/text.hpp"
+#include "values/thread.hpp"
 
 namespace stile::registry {
 namespace {
@@ -55,18 +55,19 @@ bool has_replaced(const node::Context& node, const Address& holder) {
 
 }  // namespace
 
-Status answers(const std::shared_ptr<node::Context>& asker, const Address& address,
-               std::string_view claim, const Patience& patience) {
+Result<Address> answers(const std::shared_ptr<node::Context>& asker, const Address& address,
+                        std::string_view claim, const Patience& patience) {
   const lanes::NameDigest digest = lanes::digest_of(claim);
   const auto found = node::read_address(
       asker, node::PeerLanes(address, node::PeerLanes::Purpose::address, digest), patience);
   if (!found) return tl::unexpected(found.error());
-  // That is all there is to go by without a claim, or with a node too old to check one. It may
-  // have gained a lane since it last wrote its address.
-  const auto is_there = [&](const LaneAddress& lane) { return lanes::has(*found, lane.socket); };
-  if (std::ranges::all_of(address.lanes, is_there)) return {};
+  // It may have gained a lane, or had a card renumbered, since it could last write its address.
+  const auto is_there = [&](const LaneAddress& lane) {
+    return lanes::has(found->address, lane.socket);
+  };
+  if (found->outgrown || std::ranges::all_of(address.lanes, is_there)) return found->address;
   return fail(Errc::peer_restarted, fmt::format("a port of {} now belongs to {}",
-                                                address.to_string(), found->to_string()));
+                                                address.to_string(), found->address.to_string()));
 }
 
 Tenure::Tenure(std::shared_ptr<Etcd> etcd, std::string key, std::function<Address()> address,
@@ -101,8 +102,7 @@ void Tenure::answer_until_etcd_does(node::Agent& agent) {
   agent.etcd_watcher = {};
   node_->claimed.set_pending(lanes::kNoName);
   try {
-    const values::SignalsBlocked blocked;
-    agent.etcd_watcher = std::jthread(watch);
+    agent.etcd_watcher = values::start_thread<std::jthread>(watch);
   } catch (const std::system_error&) {
     return;
   }
@@ -189,7 +189,8 @@ Status Tenure::confirm_dead(const Entry& holder, const Patience& patience) {
 
 // For a node that has had the name. Etcd may have been put back from a copy, which has our own
 // entry without its lease, or one from before ours. But after a loss of its data, a living
-// successor's looks as old, so that one takes the same witnesses, without the wait.
+// successor's looks as old, so that one takes the same witnesses, without the wait. And if etcd
+// ran empty before it was put back, a dead predecessor's looks later than ours.
 Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
   const auto address = Address::parse(holder.value);
   if (!address) return held_by(holder, "which is no node; use another prefix");
@@ -197,27 +198,38 @@ Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
     if (has_replaced(*node_, *address) || (!ousted_ && *address == address_())) return {};
     return held_by(holder, "with no lease; delete the key");
   }
-  if (holder.revision > revision_) {
-    ousted_ = true;
-    return held_by(holder, "which took it while this node was out of touch");
-  }
-  if (has_replaced(*node_, *address)) return {};
+  const bool is_later = holder.revision > revision_;
+  const std::string_view who = is_later ? "which took it while this node was out of touch"
+                                        : "since etcd lost its newer data";
+  ousted_ |= is_later;
+  if (holder.lease == successor_) return held_by(holder, who);
+  // Two machines may spell all their addresses alike, and each seem to have replaced the other.
+  if (!is_later && has_replaced(*node_, *address)) return {};
+  const auto asked_at = values::boot_time();
   const auto age = etcd_->age(holder.lease, patience);
   if (!age) return tl::unexpected(age.error());
-  if (!is_unrenewed(*age)) return held_by(holder, "since etcd lost its newer data");
+  if (std::exchange(rival_, holder.lease) != holder.lease) rival_since_ = values::boot_time();
+  if (!is_unrenewed(*age)) {
+    // By now it would look unrenewed, if it were.
+    if (is_later && asked_at - rival_since_ > kRenewalsToMiss * interval_of(age->granted) + 2s) {
+      successor_ = holder.lease;
+    }
+    return held_by(holder, who);
+  }
   return confirm_silent(holder, *address, patience);
 }
 
 Status Tenure::confirm_silent(const Entry& holder, const Address& address,
                               const Patience& patience) {
-  Status answer = answers(node_, address, claim_of(holder), patience);
+  const auto answer = answers(node_, address, claim_of(holder), patience);
   if (answer) {
     // Through what it advertises, a node that has had the name may reach itself.
-    const bool by_us = address == address_() && node_->claimed.has(lanes::digest_of(key_));
+    const bool by_us = *answer == address_() && node_->claimed.has(lanes::digest_of(key_));
     return by_us ? Status() : held_by(holder, "which is alive");
   }
   const Errc code = answer.error().code();
-  return code == Errc::peer_failed || code == Errc::peer_restarted ? Status() : answer;
+  if (code == Errc::peer_failed || code == Errc::peer_restarted) return {};
+  return tl::unexpected(answer.error());
 }
 
 // Etcd tells what is left of a lease in whole seconds, so each verdict has a second's margin.

@@ -19,10 +19,11 @@ namespace stile::registry {
   return entry.lease == LeaseId::none ? std::string_view() : entry.key;
 }
 
-/// Whether a node that has made that claim has every lane of the address now. A dead one takes
-/// two seconds.
-[[nodiscard]] Status answers(const std::shared_ptr<node::Context>& asker, const Address& address,
-                             std::string_view claim, const Patience& patience);
+/// Whether a node that has made that claim has every lane of the address now, or had just those
+/// earlier in its run. Gives its address. A dead one takes two seconds.
+[[nodiscard]] Result<Address> answers(const std::shared_ptr<node::Context>& asker,
+                                      const Address& address, std::string_view claim,
+                                      const Patience& patience);
 
 class Tenure {
  public:
@@ -35,8 +36,8 @@ class Tenure {
 
   /// Takes the name if it is vacant or its holder is dead.
   [[nodiscard]] Status begin(Node& node, const Patience& patience = {});
-  /// Keeps the name, or takes it again if it is vacant. It never ousts one who came later:
-  /// two nodes that cannot reach each other would take turns for ever.
+  /// Keeps the name, or takes it again if it is vacant. It never ousts one who came later and
+  /// has been seen to live: two nodes that cannot reach each other would take turns for ever.
   [[nodiscard]] Status renew(Patience patience = {});
   /// Waits for etcd no longer than one request may take.
   void end();
@@ -77,9 +78,12 @@ class Tenure {
   // An entry is ours if its lease is, since another node's may read the same. These are the last
   // few, which a backup of etcd may bring back.
   std::vector<LeaseId> granted_;
-  Revision revision_ = Revision::never;  // Of our entry, when it was last seen.
-  bool ousted_ = false;                  // A later holder has been seen since.
-  bool answers_to_it_ = false;           // The node counts it among its claimed names.
+  Revision revision_ = Revision::never;     // Of our entry, when it was last seen.
+  bool ousted_ = false;                     // A later holder has been seen since.
+  LeaseId rival_ = LeaseId::none;           // That of the last other holder seen,
+  std::chrono::nanoseconds rival_since_{};  // and since when.
+  LeaseId successor_ = LeaseId::none;       // That of a later holder that has renewed it since.
+  bool answers_to_it_ = false;              // The node counts it among its claimed names.
   std::chrono::nanoseconds
       renewed_at_{};  // When the last renewal or grant that worked was asked for.
   std::chrono::nanoseconds safe_until_{};

@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "registry/etcd.hpp"
 #include "registry/etcd_server.hpp"
 #include "support/pair.hpp"
 #include "two_machines.hpp"
@@ -181,6 +182,19 @@ TEST_F(SharedLane, OnABridgeThatEveryMachineHasDoesNotTakeALivingNodesName) {
   network->plug(*a, "docker0", 4, "172.17.0.1/16");
   network->plug(*b, "docker0", 5, "172.17.0.1/16");
   expect_the_holder_keeps_its_name("%eth0:7001,+%docker0:7001");
+}
+
+TEST_F(Addresses, ANodeThatWasRenumberedAndCannotTellEtcdStillAnswersToItsName) {
+  const EtcdServer etcd;
+  const Registry registry = must(Registry::open(etcd.config()));
+  peer = start(*b, kByInterface);
+  must(registry.claim(*peer, "decode")).release();
+  registry::Etcd by_hand(etcd.config());
+  must(by_hand.put_if_unchanged(
+      {"/stile/decode", peer->address().to_string(), must(by_hand.grant(1h))}));
+  renumber(1, "10.0.1.77");
+  ASSERT_THAT(registry.connect(*origin, "decode"), Succeeds());
+  EXPECT_THAT(registry.claim(*origin, "decode"), FailsWith(Errc::access_denied, "is alive"));
 }
 
 TEST_F(Addresses, ListeningOnEveryIpv4AddressDoesNotTakeTheNameOfALivingNodeOnIpv6) {

@@ -286,6 +286,22 @@ TEST_F(PortsThatChangeHands, AnEndpointThatWasConnectedByNameReachesOnlyANodeOfT
   EXPECT_EQ(outcome(endpoint.reset(Tag{})), Errc::ok);
 }
 
+TEST_F(PortsThatChangeHands, AQuestionToTheAddressOfANamedEndpointIsPutOnlyToANodeOfThatName) {
+  Endpoint endpoint = must(registry_.connect(node_, "decode-1"));
+  kill_the_holder();
+  Node newcomer = must(Node::start(config_for(address_)));
+  must(newcomer.publish("cache", "another's"));
+  EXPECT_THAT(node_.lookup(endpoint.peer(), "cache"), FailsWith(Errc::peer_failed, "another node"));
+  EXPECT_EQ(must(other_.lookup(address_, "cache")), "another's");
+
+  const NameClaim claim = must(registry_.claim(newcomer, "decode-2"));
+  Endpoint newer = must(registry_.connect(node_, "decode-2"));
+  EXPECT_EQ(must(node_.lookup(newer.peer(), "cache")), "another's");
+  newer.close();
+  endpoint.close();
+  EXPECT_EQ(must(node_.lookup(address_, "cache")), "another's");
+}
+
 TEST_F(PortsThatChangeHands, WhileEtcdIsDownAResetReachesANodeWhoseLastClaimWasOfThatName) {
   Endpoint endpoint = must(registry_.connect(node_, "decode-1"));
   kill_the_holder();
@@ -359,6 +375,46 @@ TEST_F(RestoredBackup, ANodeTakesItsNameBackFromAPredecessorElsewhereBeforeItsLe
   const Address dead = must(Node::start(config_for(private_lanes(4)))).address();
   restore_over(dead, 40s);
   EXPECT_LT(Clock::now() - restored_at_, 35s);
+}
+
+TEST_F(RestoredBackup, ANodeTakesItsNameBackAlsoIfEtcdRanEmptyInBetween) {
+  const Address dead = must(Node::start(config_for(private_lanes(4)))).address();
+  const registry::LeaseId old = must(by_hand_.grant(40s));
+  for (int write = 0; write < 5; ++write) put_by_hand("/stile/mine", dead.to_string(), old);
+  etcd_.back_up();
+  etcd_.kill();
+  etcd_.lose_data();
+  etcd_.restart();
+  const NameClaim claim = must(registry_.claim(node_, "mine"));  // With a lower revision.
+  etcd_.restore();
+  restored_at_ = Clock::now();
+  await("the node to have its name again", [&] {
+    std::this_thread::sleep_for(20ms);
+    return registry_.find("mine") == node_.address();
+  });
+  EXPECT_LT(Clock::now() - restored_at_, 35s);
+}
+
+TEST_F(Names, ANodeThatHasSeenItsSuccessorLiveLeavesItTheNameThroughAPause) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure tenure(
+      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
+  must(tenure.begin(node_));
+  const Address silent = must(Node::start(config_for(private_lanes(4)))).address();
+  const registry::LeaseId lease = must(by_hand_.grant(20s));
+  put_by_hand("/stile/a", silent.to_string(), lease);
+  const auto renew_both = [&] {
+    ASSERT_TRUE(must(by_hand_.renew(lease)));
+    EXPECT_EQ(code_of(tenure.renew()), Errc::access_denied);
+  };
+  renew_both();
+  std::this_thread::sleep_for(6100ms);  // Two renewals, and two seconds.
+  renew_both();
+  await("the successor to miss its renewals", [&] {
+    std::this_thread::sleep_for(100ms);
+    return must(by_hand_.age(lease)).left < 14s;
+  });
+  EXPECT_EQ(code_of(tenure.renew()), Errc::access_denied);
 }
 
 TEST(RegistrySettings, ThoseThatMakeNoSenseAreRefusedBeforeAnybodyIsAsked) {
