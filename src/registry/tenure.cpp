@@ -22,35 +22,45 @@ constexpr int kMaxRaces = 8;
 constexpr auto kLeasePoll = 100ms;
 constexpr std::size_t kLeasesRemembered = 16;
 
+bool is_here(const node::Context& node, const SocketAddress& socket) {
+  const auto own = node.ports.states();
+  return socket.is_loopback() || own->host.has(socket) ||
+         std::ranges::any_of(own->ports, [&](const ports::Port& port) {
+           return port.is_up() && port.address && port.address->ip == socket.ip;
+         });
+}
+
+bool listens_at(const node::Context& node, const SocketAddress& socket) {
+  const lanes::Identity& self = node.editions.current().identity;
+  const auto takes_it = [&](const SocketAddress& at) {
+    if (at.port != socket.port) return false;
+    if (!at.is_wildcard()) return at.ip == socket.ip;
+    // IPv6's wildcard may take in IPv4 too. A node that advertises the socket says that it does.
+    return at.is_ipv4() == socket.is_ipv4() || (!at.is_ipv4() && lanes::has(self.address, socket));
+  };
+  return is_here(node, socket) && std::ranges::any_of(self.listening, takes_it);
+}
+
 /// Whether the node has a socket that the holder had, so that the holder is dead. To have one
 /// that is spelt the same proves nothing: every machine has loopback, many have the same private
-/// bridge, and a node may advertise, or wait for, an address that is another machine's.
-bool has_replaced(const node::Context& node, const Address& holder) {
-  const auto own = node.ports.states();
-  const lanes::Identity& self = node.editions.current().identity;
-  const auto is_here = [&](const LaneAddress& lane) {
-    const SocketAddress& socket = lane.socket;
-    return socket.is_loopback() || own->host.has(socket) ||
-           std::ranges::any_of(own->ports, [&](const ports::Port& port) {
-             return port.is_up() && port.address && port.address->ip == socket.ip;
-           });
-  };
+/// bridge, and a node may advertise, or wait for, an address that is another machine's. Nor does
+/// one that the holder had only by way of a relay or NAT.
+bool shares_a_socket(const node::Context& node, const Address& holder, const Address& relayed) {
   bool shares = false;
   std::set<decltype(SocketAddress::ip)> shared_hosts;
   for (const LaneAddress& lane : holder.lanes) {
-    const auto takes_it = [&](const SocketAddress& at) {
-      if (at.port != lane.socket.port) return false;
-      if (!at.is_wildcard()) return at.ip == lane.socket.ip;
-      // IPv6's wildcard may take in IPv4 too. A node that advertises the socket says that it does.
-      return at.is_ipv4() == lane.socket.is_ipv4() ||
-             (!at.is_ipv4() && lanes::has(self.address, lane.socket));
-    };
-    if (!is_here(lane) || std::ranges::none_of(self.listening, takes_it)) continue;
+    if (!listens_at(node, lane.socket) || lanes::has(relayed, lane.socket)) continue;
     shares = true;
     if (!lane.socket.is_loopback()) shared_hosts.insert(lane.socket.ip);
   }
   // It was on this machine if all its hosts are here, or, since a card may be missing, two are.
-  return shares && (std::ranges::all_of(holder.lanes, is_here) || shared_hosts.size() >= 2);
+  const auto is_ours = [&](const LaneAddress& lane) { return is_here(node, lane.socket); };
+  return shares && (std::ranges::all_of(holder.lanes, is_ours) || shared_hosts.size() >= 2);
+}
+
+/// Beside an entry, the lanes that its node advertises and does not listen on. No name has a space.
+std::string relayed_key(const std::string& key, LeaseId lease) {
+  return fmt::format("{} relayed {:x}", key, static_cast<std::uint64_t>(lease));
 }
 
 }  // namespace
@@ -144,14 +154,25 @@ Status Tenure::establish(const Patience& patience) {
       safe_until_ = renewed_at_ + kRenewalsToMiss * renewal_interval();
       revision_ = holder.revision;
       ousted_ = false;
+      chances_ = 0;
       return {};
     }
     safe_until_ = {};
-    if (found->has_value() && std::ranges::count(granted_, holder.lease) == 0) {
+    const bool is_ours = std::ranges::count(granted_, holder.lease) > 0;
+    if (found->has_value() && !is_ours) {
       etcd_->revoke(std::exchange(lease_, LeaseId::none), patience);
       const bool has_held = revision_ != Revision::never;
       Status may = has_held ? confirm_outdated(holder, patience) : confirm_dead(holder, patience);
-      if (!may) return may;
+      if (!may) {
+        chances_ = 0;
+        return may;
+      }
+    }
+    // Etcd may have lost the successor's entry. That one is given a lease's time to write it again.
+    if (ousted_ && ++chances_ <= kRenewalsPerLease) {
+      if (is_ours) etcd_->revoke(holder.lease, patience);
+      return fail(Errc::access_denied,
+                  fmt::format("{} in etcd is left for the node that took it from this one", key_));
     }
     if (Status written = write_over(holder, value, patience); !written) return written;
   }
@@ -167,6 +188,7 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
     if (granted_.size() == kLeasesRemembered) granted_.erase(granted_.begin());
     lease_ = granted_.emplace_back(*lease);
   }
+  if (Status noted = note_relayed_lanes(patience); !noted) return noted;
   // First, so that whoever finds the entry is answered.
   if (!answers_to_it_) node_->claimed.add(lanes::digest_of(key_));
   answers_to_it_ = true;
@@ -176,12 +198,36 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
   return {};
 }
 
+Status Tenure::note_relayed_lanes(const Patience& patience) {
+  Address relayed;
+  for (const LaneAddress& lane : node_->address().lanes) {
+    if (!listens_at(*node_, lane.socket)) relayed.lanes.push_back({lane.socket});
+  }
+  if (relayed.lanes.empty()) return {};
+  const std::string key = relayed_key(key_, lease_);
+  return etcd_->get(key, patience)
+      .and_then([&](const std::optional<Entry>& last) {
+        const Revision revision = last ? last->revision : Revision::never;
+        return etcd_->put_if_unchanged({key, relayed.to_string(), lease_, revision}, patience);
+      })
+      .map([](bool /*written*/) {});
+}
+
+// False if etcd does not say, since the witnesses will then do.
+bool Tenure::has_replaced(const Entry& holder, const Address& address, const Patience& patience) {
+  if (!shares_a_socket(*node_, address, {})) return false;
+  const auto noted = etcd_->get(relayed_key(key_, holder.lease), patience);
+  if (!noted || !noted->has_value()) return noted.has_value();
+  const auto relayed = Address::parse((*noted)->value);
+  return relayed && shares_a_socket(*node_, address, *relayed);
+}
+
 // It takes two witnesses. A holder that is only cut off from us still renews its
 // lease, and one that is only cut off from etcd still answers.
 Status Tenure::confirm_dead(const Entry& holder, const Patience& patience) {
   const auto address = Address::parse(holder.value);
   if (!address) return held_by(holder, "which is no node; use another prefix");
-  if (has_replaced(*node_, *address)) return {};
+  if (has_replaced(holder, *address, patience)) return {};
   if (Status silent = confirm_silent(holder, *address, patience); !silent) return silent;
   if (holder.lease == LeaseId::none) return held_by(holder, "with no lease; delete the key");
   return confirm_unrenewed(holder, patience);
@@ -195,7 +241,7 @@ Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
   const auto address = Address::parse(holder.value);
   if (!address) return held_by(holder, "which is no node; use another prefix");
   if (holder.lease == LeaseId::none) {
-    if (has_replaced(*node_, *address) || (!ousted_ && *address == address_())) return {};
+    if (has_replaced(holder, *address, patience) || (!ousted_ && *address == address_())) return {};
     return held_by(holder, "with no lease; delete the key");
   }
   const bool is_later = holder.revision > revision_;
@@ -204,7 +250,7 @@ Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
   ousted_ |= is_later;
   if (holder.lease == successor_) return held_by(holder, who);
   // Two machines may spell all their addresses alike, and each seem to have replaced the other.
-  if (!is_later && has_replaced(*node_, *address)) return {};
+  if (!is_later && has_replaced(holder, *address, patience)) return {};
   const auto asked_at = values::boot_time();
   const auto age = etcd_->age(holder.lease, patience);
   if (!age) return tl::unexpected(age.error());
@@ -216,7 +262,9 @@ Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
     }
     return held_by(holder, who);
   }
-  return confirm_silent(holder, *address, patience);
+  Status silent = confirm_silent(holder, *address, patience);
+  if (silent && is_later) ousted_ = false;
+  return silent;
 }
 
 Status Tenure::confirm_silent(const Entry& holder, const Address& address,

@@ -62,6 +62,9 @@ class Tenure {
   [[nodiscard]] Status establish(const Patience& patience);
   [[nodiscard]] Status write_over(const Entry& holder, const std::string& value,
                                   const Patience& patience);
+  [[nodiscard]] Status note_relayed_lanes(const Patience& patience);
+  [[nodiscard]] bool has_replaced(const Entry& holder, const Address& address,
+                                  const Patience& patience);
   [[nodiscard]] Status confirm_dead(const Entry& holder, const Patience& patience);
   [[nodiscard]] Status confirm_outdated(const Entry& holder, const Patience& patience);
   [[nodiscard]] Status confirm_silent(const Entry& holder, const Address& address,
@@ -80,6 +83,7 @@ class Tenure {
   std::vector<LeaseId> granted_;
   Revision revision_ = Revision::never;     // Of our entry, when it was last seen.
   bool ousted_ = false;                     // A later holder has been seen since.
+  int chances_ = 0;                         // To take the name again, that it has let go by since.
   LeaseId rival_ = LeaseId::none;           // That of the last other holder seen,
   std::chrono::nanoseconds rival_since_{};  // and since when.
   LeaseId successor_ = LeaseId::none;       // That of a later holder that has renewed it since.

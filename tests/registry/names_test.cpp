@@ -395,6 +395,43 @@ TEST_F(RestoredBackup, ANodeTakesItsNameBackAlsoIfEtcdRanEmptyInBetween) {
   EXPECT_LT(Clock::now() - restored_at_, 35s);
 }
 
+TEST_F(RestoredBackup, ANodeThatHadLostItsNameLeavesItToItsSuccessor) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure ousted(
+      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
+  registry::Tenure successor(
+      etcd, "/stile/a", [&] { return other_.address(); }, 1h);
+  must(ousted.begin(node_));
+  etcd_.back_up();
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  must(successor.begin(other_));
+  ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+
+  for (const bool is_empty : {false, true}) {
+    if (is_empty) {
+      etcd_.kill();
+      etcd_.lose_data();
+      etcd_.restart();
+    } else {
+      etcd_.restore();
+    }
+    EXPECT_EQ(code_of(ousted.renew()), Errc::access_denied);
+    EXPECT_THAT(successor.renew(), Succeeds());
+    EXPECT_EQ(must(registry_.find("a")), other_.address());
+  }
+}
+
+TEST_F(Names, ListeningOnTheSocketThatALivingNodeAdvertisesDoesNotTakeItsName) {
+  const Address lanes = private_lanes(2);
+  Config config = config_for(Address{{lanes.lanes[0]}});
+  config.lanes.at(0).advertise = lanes.lanes[1].socket.to_string();
+  Node holder = must(Node::start(config));
+  const NameClaim claim = must(registry_.claim(holder, "mine"));
+  Node rival = must(Node::start(config_for(holder.address())));
+  EXPECT_THAT(registry_.claim(rival, "mine"), FailsWith(Errc::access_denied, "renews its lease"));
+  EXPECT_THAT(must(registry_.list()), ElementsAre(Key("mine")));
+}
+
 TEST_F(Names, ANodeThatHasSeenItsSuccessorLiveLeavesItTheNameThroughAPause) {
   const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
   registry::Tenure tenure(
