@@ -38,6 +38,11 @@ foreach(module IN LISTS modules)
 endforeach()
 
 if(STILE_BUILD_TESTS)
+  # For tests/exhaustion_test.py and the Python history.
+  add_library(stile-shortage MODULE tests/shortage.cpp)
+  set_target_properties(stile-shortage PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+  add_dependencies(stile_python stile-shortage)
+
   file(GLOB tests CONFIGURE_DEPENDS tests/*_test.py)
   set(interpreter ${Python_EXECUTABLE})
   set(environment PYTHONPATH=${PROJECT_BINARY_DIR}/python PYTHONDONTWRITEBYTECODE=1)

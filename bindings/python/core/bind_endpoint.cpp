@@ -83,7 +83,7 @@ void bind_unfinished_work(py::class_<Self>& endpoint) {
 
 void bind_endpoint(py::module_& module) {
   py::class_<Outcome, SharedOutcome>(module, "Outcome")
-      .def(py::init<>())
+      .def(py::init([] { return std::make_shared<Outcome>(); }))
       .def("number", [](const Outcome& self) { return self.number; });
 
   py::class_<Self> endpoint(module, "Endpoint");

@@ -180,7 +180,9 @@ void bind_peers(py::module_& module) {
 
   py::class_<Link, std::shared_ptr<Link>>(module, "Link")
       .def("is_lost", &Link::is_lost)
-      .def_readonly("ever_registered", &Link::ever_registered);
+      .def_property_readonly("ever_registered", [](const std::shared_ptr<Link>& self) {
+        return std::shared_ptr<Ranges>(self, &self->ever_registered);
+      });
 
   py::class_<Transfer, SharedTransfer>(module, "Transfer")
       .def(py::init([](const std::shared_ptr<Link>& link, const TableCopy& table, bool write,
@@ -189,13 +191,19 @@ void bind_peers(py::module_& module) {
         transfer->batch = table.buffers().translate(local, remote, sizes_bytes);
         return transfer;
       }))
-      .def("wait", [](Transfer& self, double seconds) { return wait(self, from_seconds(seconds)); })
+      .def("wait",
+           [](Transfer& self, double seconds) {
+             if (!wait(self, from_seconds(seconds))) return false;
+             self.holders.clear();  // Now, and not between taking its status and returning that.
+             return true;
+           })
       .def("error",
            [](const Transfer& self) { return self.done ? to_exception(self.error) : py::none(); })
       .def("result", [](const Transfer& self) { return to_bytes(answer_or_throw(self)); });
 
   py::class_<TableCopy, std::shared_ptr<TableCopy>>(module, "TableCopy")
-      .def(py::init<std::string>())
+      .def(py::init(
+          [](std::string edition) { return std::make_shared<TableCopy>(std::move(edition)); }))
       .def_property_readonly("edition",
                              [](const TableCopy& self) { return py::bytes(self.edition); })
       .def_readwrite("read_at", &TableCopy::read_at)
@@ -207,8 +215,8 @@ void bind_peers(py::module_& module) {
                           const Transfer& asked) { return self.add_rows(answer_or_throw(asked)); })
       .def("oldest_address", &TableCopy::oldest_address);
 
-  py::class_<Ranges>(module, "Ranges")
-      .def(py::init<>())
+  py::class_<Ranges, std::shared_ptr<Ranges>>(module, "Ranges")
+      .def(py::init([] { return std::make_shared<Ranges>(); }))
       .def("add_table", [](Ranges& self, const TableCopy& table) { self.add(table.buffers()); })
       .def("add_ranges", [](Ranges& self, const Ranges& others) { self.add(others); })
       .def("first_among", &Ranges::first_among);

@@ -1,4 +1,5 @@
 #include <array>
+#include <map>
 
 #include "bindings.hpp"
 
@@ -27,6 +28,47 @@ py::object made_by(const Make& make) {
   return py::reinterpret_steal<py::object>(made);
 }
 
+/// pybind11 lists every object by its address, and crashes if it has no memory to. Nothing here
+/// needs to find an object again, so none is listed: it is told that each is already.
+///
+/// For the same reason a class that a shared_ptr holds is made by a function that returns one.
+void list_no_instances(const py::module_& module) {
+  using py::detail::instance;
+  using py::detail::type_info;
+  static auto& initializers = *new std::map<const type_info*, void (*)(instance*, const void*)>;
+  for (const auto& [name, value] : py::dict(module.attr("__dict__"))) {
+    if (PyType_Check(value.ptr()) == 0) continue;
+    type_info* const type = py::detail::get_type_info(reinterpret_cast<PyTypeObject*>(value.ptr()));
+    if (type == nullptr || !initializers.emplace(type, type->init_instance).second) continue;
+    type->init_instance = [](instance* self, const void* holder) {
+      py::detail::value_and_holder slot = self->get_value_and_holder();
+      slot.set_instance_registered(true);
+      initializers.at(py::detail::get_type_info(Py_TYPE(self)))(self, holder);
+      slot.set_instance_registered(false);
+    };
+  }
+}
+
+/// A `__del__` that calls `_finalize()`, and again if that raises. One that is written in Python
+/// can have a signal handler raise at its first step, and then never runs.
+py::object make_finalizer() {
+  static PyMethodDef definition{
+      "__del__",
+      [](PyObject* /*module*/, PyObject* self) {
+        constexpr int kMostTries = 16;
+        PyObject* result = nullptr;
+        for (int tries = 1;; ++tries) {
+          park_if_exiting([&] { result = PyObject_CallMethod(self, "_finalize", nullptr); });
+          if (result != nullptr || tries == kMostTries) return result;
+          auto* const where = reinterpret_cast<PyObject*>(Py_TYPE(self));
+          park_if_exiting([&] { tries == 1 ? PyErr_WriteUnraisable(where) : PyErr_Clear(); });
+        }
+      },
+      METH_O, nullptr};
+  const py::object function = made_by([] { return PyCFunction_New(&definition, nullptr); });
+  return made_by([&] { return PyInstanceMethod_New(function.ptr()); });
+}
+
 }  // namespace
 
 py::str to_text(std::string_view bytes) {
@@ -46,6 +88,7 @@ PYBIND11_MODULE(_core, module) {
   using namespace stile::python;
   module.attr("VERSION") = STILE_VERSION;
 
+  module.attr("finalizer") = make_finalizer();
   module.def("set_error_classes", &set_error_classes);
   py::register_local_exception_translator([](std::exception_ptr thrown) {
     try {
@@ -62,4 +105,5 @@ PYBIND11_MODULE(_core, module) {
   bind_regions(module);
   bind_services(module);
   bind_mooncake(module);
+  list_no_instances(module);
 }

@@ -20,6 +20,7 @@ CLOCK_KEY: int
 OUSTED: int
 EDITION_BYTES: int
 ROW_BYTES: int
+finalizer: Any
 
 def set_error_classes(by_code: dict[str, Any], otherwise: type[Error], /) -> None: ...
 def normal_address(text: str, /) -> str: ...

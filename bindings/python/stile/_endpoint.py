@@ -216,7 +216,9 @@ class Endpoint(Closing):
         finally:
             self._work.abandon()
 
-    def __del__(self) -> None:
+    __del__ = _core.finalizer
+
+    def _finalize(self) -> None:
         if hasattr(self, "_work"):  # Unless __init__ raised.
             self._work.drop()
 

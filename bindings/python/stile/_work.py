@@ -11,6 +11,7 @@ from __future__ import annotations
 
 import _thread
 import abc
+import contextlib
 import functools
 import logging
 import os
@@ -59,10 +60,19 @@ class EndpointWork(Work):
             _waiting.block(functools.partial(self.core.wait, last), None)
 
     def report(self) -> None:
-        if loss := self.core.loss_to_log():
-            count, code, message = loss
+        taken: list[tuple[int, str, str]] = []
+        try:
+            taken.extend(iter(self.core.loss_to_log, None))  # No signal handler runs in between.
+            self._log(taken)
+        except BaseException:
+            self._log(taken)
+            raise
+
+    def _log(self, losses: list[tuple[int, str, str]]) -> None:
+        for count, code, message in losses:
             line = "%d operation(s) to %s failed, and nobody waited for them: %s: %s"
             _log.error(line, count, self._peer, code, message)
+        losses.clear()
 
     def abandon(self) -> None:
         self.core.close()
@@ -70,7 +80,7 @@ class EndpointWork(Work):
             self.report()
 
     def drop(self) -> None:
-        """Nobody can wait for it any more."""
+        """Nobody can wait for it any more. If this is interrupted, it may be called again."""
         self.dropped = True
         if self.core.is_settled():
             return
@@ -81,16 +91,14 @@ class EndpointWork(Work):
             return
         # The collector clears weak references to whatever it finalizes.
         _orphans[id(self)] = _everything[id(self)] = self
-        if _tending.acquire(blocking=False):
-            try:
+        if not _tending.locked():  # The thread takes it, since we may be interrupted anywhere.
+            with contextlib.suppress(RuntimeError):  # The work waits for the next try, or the exit.
                 _thread.start_new_thread(_tend, ())
-            except RuntimeError:  # The work goes on, and waits for the next try or for the exit.
-                _tending.release()
 
 
 _everything: weakref.WeakValueDictionary[int, Work] = weakref.WeakValueDictionary()
 _orphans: dict[int, EndpointWork] = {}
-_tending = _thread.allocate_lock()  # Held while the thread exists.
+_tending = _thread.allocate_lock()  # Held by the one thread that tends them.
 _sweeping = _thread.allocate_lock()  # Held while it may have a failure in hand, not yet logged.
 _exiting = False
 
@@ -119,15 +127,13 @@ def at_exit() -> None:
 
 
 def _tend() -> None:
-    while True:
+    # An orphan that came just before the release found the lock held, and started no thread.
+    while _orphans and _tending.acquire(blocking=False):
         try:
             while _orphans:
                 _sweep()
         finally:
             _tending.release()
-        # An orphan that came just now found the lock held, and started no thread.
-        if not (_orphans and _tending.acquire(blocking=False)):
-            return
 
 
 def _sweep() -> None:

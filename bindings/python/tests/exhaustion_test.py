@@ -1,6 +1,9 @@
 """Running out of memory, and of descriptors."""
 
+from pathlib import Path
+
 import pytest
+import stile
 from support import PATIENCE_S, run_program
 
 
@@ -115,3 +118,41 @@ def test_a_threads_first_error_is_raised_though_there_is_no_memory_left(first):
         threading.Thread(target=fail).start()
         """
     )
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "stile.Node().close()",
+        "node.register(bytearray(8)).revoke()",
+        "node.connect(node.address).put_pages(bytes(8), word, [0], [0], 8).wait()",
+        "node.connect(node.address).get(bytearray(80), word).wait()",
+        "peer.fetch_add(word, 1).wait(), peer.reset().wait()",
+        "engine.transfer_sync_write(name, buffer, buffer, 8)",
+        "engine.get_batch_transfer_status([engine.transfer_submit_write(name, buffer, buffer, 8)])",
+        "engine.transfer_sync_read(name, buffer, 8, 8)",
+    ],
+)
+def test_whichever_allocation_of_a_call_fails_the_process_lives(call, monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", str(Path(stile.__file__).parents[2] / "libstile-shortage.so"))
+    output = run_program(
+        f"""
+        import contextlib, ctypes, itertools, logging, sys, stile, stile.mooncake
+        logging.disable()
+        sys.unraisablehook = id  # A finalizer may meet the failure, and is run again.
+        fail_allocation = ctypes.PyDLL(None).fail_allocation
+        node = stile.Node()
+        word = node.register(bytearray(8)).handle.at(0)
+        for nth in itertools.count(1):
+            peer, engine = node.connect(node.address), stile.mooncake.TransferEngine()
+            engine.initialize("127.0.0.1", "P2PHANDSHAKE", "tcp", "")
+            name, buffer = f"127.0.0.1:{{engine.get_rpc_port()}}", engine.allocate_managed_buffer(8)
+            with contextlib.suppress(MemoryError, stile.Error):
+                fail_allocation(nth)
+                {call}
+            if fail_allocation(0):
+                break
+        print(nth)
+        """
+    )
+    assert int(output) > 10

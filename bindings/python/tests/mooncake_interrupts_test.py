@@ -1,7 +1,6 @@
 """Signal handlers and finalizers, which can raise, or call the engine, in the middle of a call."""
 
 import contextlib
-import itertools
 import signal
 import sys
 import threading
@@ -10,15 +9,7 @@ import pytest
 import stile
 from engines import PAGE, SIZE, Near, outstanding
 from stile import Fault
-from support import MIB, PATIENCE_S, eventually
-
-
-class Interrupt(Exception):
-    """Not a KeyboardInterrupt: a handler may raise anything."""
-
-
-def interrupt(*_):
-    raise Interrupt
+from support import MIB, PATIENCE_S, Interrupt, at_every_step, eventually, interrupt
 
 
 @contextlib.contextmanager
@@ -49,30 +40,6 @@ def is_in(function):
         return bool(frame)
 
     return condition
-
-
-def at_every_step(call, intrude):
-    """Makes the call again and again, yielding after each, and intrudes one step later each time.
-
-    The steps are where Python runs signal handlers: as a function begins, and after one in C.
-    """
-    for step in itertools.count():
-        steps = itertools.count()
-
-        def count(_, event, argument):
-            if event in ("call", "c_return") and argument is not sys.setprofile:
-                if next(steps) == step:
-                    intrude()
-
-        with contextlib.suppress(Interrupt):
-            try:
-                sys.setprofile(count)
-                call()
-            finally:
-                sys.setprofile(None)
-        yield
-        if next(steps) <= step:
-            return
 
 
 def test_an_interrupted_write_ends_there_and_never_lands_on_a_later_one(near, far):
@@ -148,6 +115,37 @@ def test_the_status_of_batches_may_be_asked_again_after_an_interrupt(near, far):
         near.status(first, second)
     near.node.clear_faults()
     assert near.status(first, second) == 0
+
+
+@pytest.mark.parametrize("call", ["get_batch_transfer_status", "transfer_check_status"])
+def test_wherever_taking_a_status_is_interrupted_it_may_be_asked_again(near, far, call):
+    batch_ids, codes = [near.submit(far.register())], []
+    argument = (lambda: batch_ids[0]) if call == "transfer_check_status" else batch_ids.copy
+    take = getattr(near.engine, call)
+
+    def take_once():
+        code = take(argument())
+        sys.setprofile(None)
+        codes.append(code)
+
+    assert near.write(far) == 0
+    for _ in at_every_step(take_once, interrupt, returns_too=True):
+        assert (codes.pop() if codes else take(argument())) == (call == "transfer_check_status")
+        batch_ids[0] = near.submit(far)
+        eventually(lambda: not near.engine._running().core.unfinished())
+
+
+def test_wherever_submitting_is_interrupted_no_batch_is_left_without_its_id(near, far):
+    assert near.write(far.register()) == 0
+    one, batch_ids = (far.name, near.base, far.base, PAGE), []
+
+    def submit():
+        batch_id = near.engine.transfer_submit_write(*one)
+        sys.setprofile(None)
+        batch_ids.append(batch_id)
+
+    for _ in at_every_step(submit, interrupt, returns_too=True):
+        assert list(near.engine._running().batches) == batch_ids
 
 
 def test_a_finalizer_may_make_any_call_in_the_middle_of_any_other(far):

@@ -1,5 +1,7 @@
 """What the tests share: patience, other processes, and programs run to their end."""
 
+import contextlib
+import itertools
 import multiprocessing
 import os
 import random
@@ -55,6 +57,42 @@ def run_program(source, stderr=""):
 def unheard(code):
     """A pattern for the line that reports operations which failed with `code`, unseen."""
     return rf"\d+ operation\(s\) to \S+ failed, and nobody waited for them: {code}: .*\n"
+
+
+class Interrupt(Exception):
+    """Not a KeyboardInterrupt: a handler may raise anything."""
+
+
+def interrupt(*_):
+    raise Interrupt
+
+
+def at_every_step(call, intrude, returns_too=False):
+    """Makes the call again and again, yielding after each, and intrudes one step later each time.
+
+    The steps are where Python runs signal handlers: as a function begins, and after one in C.
+    With `returns_too`, also as one in Python returns to the package, which it does for some calls.
+    """
+    for step in itertools.count():
+        steps = itertools.count()
+
+        def count(frame, event, argument):
+            if event == "return":
+                is_a_step = returns_too and frame.f_back.f_globals["__name__"].startswith("stile")
+            else:
+                is_a_step = event in ("call", "c_return") and argument is not sys.setprofile
+            if is_a_step and next(steps) == step:
+                intrude()
+
+        with contextlib.suppress(Interrupt):
+            try:
+                sys.setprofile(count)
+                call()
+            finally:
+                sys.setprofile(None)
+        yield
+        if next(steps) <= step:
+            return
 
 
 class Remote:

@@ -3,11 +3,21 @@
 import asyncio
 import gc
 import weakref
+from unittest import mock
 
 import numpy as np
 import pytest
 import stile
-from support import MIB, PATIENCE_S, eventually, noise, run_program, unheard
+from support import (
+    MIB,
+    PATIENCE_S,
+    at_every_step,
+    eventually,
+    interrupt,
+    noise,
+    run_program,
+    unheard,
+)
 
 COUNTER = 2 * MIB
 NOWHERE = stile.RemoteAddress(12345, 0)
@@ -309,3 +319,42 @@ def test_a_forked_child_tends_its_own_orphans_and_not_its_parents(pair):
         """
     )
     assert pair.region.counter(COUNTER) == 1
+
+
+# Pytest would keep what a finalizer raises, and with it the object.
+forgetting_what_finalizers_raise = mock.patch("sys.unraisablehook", lambda _: None)
+
+
+@forgetting_what_finalizers_raise
+def test_wherever_dropping_an_endpoint_is_interrupted_its_work_goes_on_and_it_is_freed(pair):
+    endpoints, held = len(pair.origin.snapshot().endpoints), []
+
+    def hand_off_slowly():
+        pair.origin.inject(stile.Fault.STALL)
+        held.append(pair.origin.connect(pair.target.address))
+        hand_off(held[0], pair.at, bytes(8))
+
+    hand_off_slowly()
+    for count, _ in enumerate(at_every_step(held.clear, interrupt), 1):
+        pair.origin.clear_faults()
+        assert pair.region.wait_until(COUNTER, count, PATIENCE_S) == count
+        eventually(lambda: len(pair.origin.snapshot().endpoints) == endpoints)
+        hand_off_slowly()
+    pair.origin.clear_faults()
+    held.pop().flush().wait()
+
+
+@forgetting_what_finalizers_raise
+def test_wherever_dropping_an_endpoint_is_interrupted_its_failure_is_logged(pair, caplog):
+    held = []
+
+    def fail():
+        caplog.clear()
+        held.append(pair.origin.connect(pair.target.address))
+        eventually(held[0].add(NOWHERE, 1).done)
+
+    fail()
+    for _ in at_every_step(held.clear, interrupt):
+        assert "nobody waited" in caplog.text
+        fail()
+    held.clear()

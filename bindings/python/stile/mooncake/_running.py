@@ -55,7 +55,9 @@ class Running(_work.Work):
         if self._registry is not None:
             self.core.claim(self._registry._core, self.node._core, local_hostname)
 
-    def __del__(self) -> None:
+    __del__ = _core.finalizer
+
+    def _finalize(self) -> None:
         """The caller may free registered memory as soon as it has dropped the engine."""
         if hasattr(self, "core"):  # Unless __init__ raised.
             try:
@@ -124,10 +126,10 @@ class Running(_work.Work):
         errors = {at: it.error() for at, it in batches if at not in self._reported}
         failures = {batch_id: error for batch_id, error in errors.items() if error is not None}
         if failures:
-            self._reported.update(failures)
             first = next(iter(failures.values()))
             line = "%d transfer(s) failed, and nobody took their status: %s: %s"
             log.error(line, len(failures), first.code, str(first))
+            self._reported.update(failures)  # Only now, in case of an interrupt.
 
     def abandon(self) -> None:
         self.core.close()

@@ -6,7 +6,7 @@ import enum
 import functools
 import itertools
 from collections.abc import Callable, Sequence
-from typing import ParamSpec
+from typing import NamedTuple, ParamSpec
 
 from .. import Closed, Error, InvalidArgument, NotFound, NotHostMemory, _core, _waiting
 from .._values import expect
@@ -27,14 +27,33 @@ class TransferOpcode(enum.IntEnum):
     Write = 1
 
 
-def _on_error(code: int) -> Callable[[Callable[_Arguments, int]], Callable[_Arguments, int]]:
-    """A call that fails logs the reason, and returns `code` unless a more exact one exists."""
+class _LastStep(NamedTuple):
+    """What a call leaves to `_on_error`, if its caller must not lose the result to an interrupt."""
 
-    def decorate(call: Callable[_Arguments, int]) -> Callable[_Arguments, int]:
+    take: Callable[[], int]
+    undo: Callable[[], object]
+
+
+def _on_error(
+    code: int,
+) -> Callable[[Callable[_Arguments, int | _LastStep]], Callable[_Arguments, int]]:
+    """A call that fails logs the reason, and returns `code` unless a more exact one exists.
+
+    A signal handler can raise whenever a call returns. So only the outermost frame can be sure
+    to undo what its caller will not hear of, and a call that has a last step must be outermost.
+    """
+
+    def decorate(call: Callable[_Arguments, int | _LastStep]) -> Callable[_Arguments, int]:
         @functools.wraps(call)
         def coded(*arguments: _Arguments.args, **keywords: _Arguments.kwargs) -> int:
             try:
-                return call(*arguments, **keywords)
+                if not isinstance(step := call(*arguments, **keywords), _LastStep):
+                    return step
+                try:
+                    return step.take()
+                except BaseException:
+                    step.undo()
+                    raise
             except Error as error:
                 log.error("%s failed: %s", call.__name__.lstrip("_"), str(error))
                 return code and _CODES.get(type(error), code)
@@ -248,6 +267,7 @@ class TransferEngine:
 
     # Transfers that return a batch id, or 0 if they could not start.
 
+    @_on_error(0)
     def transfer_submit_write(
         self,
         target_hostname: str,
@@ -255,11 +275,12 @@ class TransferEngine:
         peer_buffer_address: int,
         length: int,
         transport_hint: str = "",
-    ) -> int:
+    ) -> _LastStep:
         """Starts to write `length` bytes from `buffer` to the peer."""
         one = [buffer], [peer_buffer_address], [length]
-        return self.batch_transfer_async_write(target_hostname, *one)
+        return self._submit(target_hostname, *one, TransferOpcode.Write)
 
+    @_on_error(0)
     def batch_transfer_async_write(
         self,
         target_hostname: str,
@@ -267,11 +288,12 @@ class TransferEngine:
         peer_buffer_addresses: Sequence[int],
         lengths: Sequence[int],
         transport_hint: str = "",
-    ) -> int:
+    ) -> _LastStep:
         """Starts to write many ranges."""
         ranges = buffers, peer_buffer_addresses, lengths
-        return self.batch_transfer_async(target_hostname, *ranges, TransferOpcode.Write)
+        return self._submit(target_hostname, *ranges, TransferOpcode.Write)
 
+    @_on_error(0)
     def batch_transfer_async_read(
         self,
         target_hostname: str,
@@ -279,10 +301,10 @@ class TransferEngine:
         peer_buffer_addresses: Sequence[int],
         lengths: Sequence[int],
         transport_hint: str = "",
-    ) -> int:
+    ) -> _LastStep:
         """Starts to read many ranges."""
         ranges = buffers, peer_buffer_addresses, lengths
-        return self.batch_transfer_async(target_hostname, *ranges, TransferOpcode.Read)
+        return self._submit(target_hostname, *ranges, TransferOpcode.Read)
 
     @_on_error(0)
     def batch_transfer_async(
@@ -293,45 +315,61 @@ class TransferEngine:
         lengths: Sequence[int],
         opcode: int,
         transport_hint: str = "",
-    ) -> int:
+    ) -> _LastStep:
         """Starts to write or read many ranges, as `opcode` says."""
-        running = self._running()
-        serial = running.core.next_serial()
-        transfer = _bind(running, target_hostname, buffers, peer_buffer_addresses, lengths, opcode)
-        batch_id = next(self._batch_ids)
-        try:
-            running.batches[batch_id] = transfer
-            running.core.submit(transfer, serial)
-        except BaseException:  # Without its id, the caller could never wait for it.
-            running.core.cancel(transfer)
-            running.batches.pop(batch_id, None)
-            raise
-        return batch_id
+        return self._submit(target_hostname, buffers, peer_buffer_addresses, lengths, opcode)
 
     @_on_error(-1)
-    def get_batch_transfer_status(self, batch_ids: Sequence[int]) -> int:
+    def get_batch_transfer_status(self, batch_ids: Sequence[int]) -> _LastStep:
         """Waits for all of them, and forgets them. 0 if every one succeeded, else -1.
 
         If it is interrupted they go on, none is forgotten, and the caller may ask again.
         """
+        return self._take_status(batch_ids, success=0)
+
+    @_on_error(-1)
+    def transfer_check_status(self, batch_id: int) -> int | _LastStep:
+        """0 while it is under way. Then, once, 1 if it succeeded or -1 if it failed."""
+        transfer = self._running().batches.get(batch_id)
+        if transfer is not None and not transfer.wait(0):
+            return 0
+        return self._take_status([batch_id], success=1)
+
+    def _submit(
+        self,
+        name: str,
+        local: Sequence[int],
+        remote: Sequence[int],
+        sizes: Sequence[int],
+        opcode: int,
+    ) -> _LastStep:
+        running = self._running()
+        serial = running.core.next_serial()
+        transfer = _bind(running, name, local, remote, sizes, opcode)
+        batch_id = next(self._batch_ids)
+
+        def submit() -> int:
+            running.batches[batch_id] = transfer
+            running.core.submit(transfer, serial)
+            return batch_id
+
+        def cancel() -> None:  # Without its id, the caller could never wait for it.
+            running.core.cancel(transfer)
+            running.batches.pop(batch_id, None)
+
+        return _LastStep(submit, cancel)
+
+    def _take_status(self, batch_ids: Sequence[int], success: int) -> _LastStep:
         batches = self._running().batches
         wanted = dict.fromkeys(batch_ids)
         known = {at: transfer for at in wanted if (transfer := batches.get(at)) is not None}
         for transfer in known.values():
             _waiting.block(transfer.wait, None)
-        try:
-            return min([_status(at, batches.pop(at, None)) for at in wanted], default=0)
-        except BaseException:
-            batches.update(known)
-            raise
 
-    @_on_error(-1)
-    def transfer_check_status(self, batch_id: int) -> int:
-        """0 while it is under way. Then, once, 1 if it succeeded or -1 if it failed."""
-        transfer = self._running().batches.get(batch_id)
-        if transfer is not None and not transfer.wait(0):
-            return 0
-        return self.get_batch_transfer_status([batch_id]) or 1
+        def take() -> int:
+            return min([_status(at, batches.pop(at, None)) for at in wanted], default=0) or success
+
+        return _LastStep(take, lambda: batches.update(known))
 
     def _running(self) -> Running:
         if self._state is None:
