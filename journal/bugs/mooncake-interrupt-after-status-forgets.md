@@ -5,7 +5,7 @@
 **Found by** independent testing of the Mooncake engine.
 
 **How it showed.** A signal handler raised at a random moment of a call on 64 finished batches. Nine times in ten, asking again
-gave -1, though every byte had arrived. An interrupt at the end of a submission lost the id of a transfer that went on.
+gave -1, though every byte had arrived. [A submission](mooncake-interrupted-submit-goes-on.md) had the same fault.
 
 **Cause.** The `except` that [puts the ids back](mooncake-interrupted-status-says-failed.md) was not in the outermost frame. Freeing the
 transfers took most of the call's time, and a signal that came meanwhile was raised in the wrapper around it.

@@ -11,12 +11,13 @@ from __future__ import annotations
 
 import _thread
 import abc
-import contextlib
 import functools
 import logging
 import os
 import sys
+import time
 import weakref
+from collections.abc import Callable
 
 from . import _core, _waiting
 
@@ -24,6 +25,8 @@ _log = logging.getLogger("stile")
 
 # How long an orphan that is done can wait behind one that is not.
 _SWEEP_EVERY_S = 0.01
+# How long an exit waits for a thread to begin.
+_LONGEST_START_S = 5
 
 
 class Work(abc.ABC):
@@ -92,14 +95,14 @@ class EndpointWork(Work):
         # The collector clears weak references to whatever it finalizes.
         _orphans[id(self)] = _everything[id(self)] = self
         if not _tending.locked():  # The thread takes it, since we may be interrupted anywhere.
-            with contextlib.suppress(RuntimeError):  # The work waits for the next try, or the exit.
-                _thread.start_new_thread(_tend, ())
+            start_thread(_tend)  # Failing that, the work waits for the next try, or the exit.
 
 
 _everything: weakref.WeakValueDictionary[int, Work] = weakref.WeakValueDictionary()
 _orphans: dict[int, EndpointWork] = {}
 _tending = _thread.allocate_lock()  # Held by the one thread that tends them.
 _sweeping = _thread.allocate_lock()  # Held while it may have a failure in hand, not yet logged.
+_starting: set[object] = set()  # One for each thread that may exist and has not yet run.
 _exiting = False
 
 
@@ -115,6 +118,29 @@ def is_exiting() -> bool:
     return _exiting or sys.is_finalizing()
 
 
+def start_thread(call: Callable[[], None]) -> int | None:
+    """Gives its id, or None if it cannot start one or the process is exiting.
+
+    A thread that first runs once the interpreter is finalizing crashes it.
+    """
+    token, started = object(), None
+
+    def run() -> None:
+        _starting.discard(token)
+        call()
+
+    try:
+        _starting.add(token)  # First, so that an exit either is seen here or sees this.
+        if not is_exiting():
+            started = _thread.start_new_thread(run, ())
+    except RuntimeError:
+        pass
+    finally:
+        if started is None:
+            _starting.discard(token)
+    return started
+
+
 def at_exit() -> None:
     """Waits for all work, and reports what failed. Other exit handlers may yet make more."""
     global _exiting
@@ -124,6 +150,9 @@ def at_exit() -> None:
         work.report()
     with _sweeping:
         pass
+    give_up_at = time.monotonic() + _LONGEST_START_S
+    while _starting and time.monotonic() < give_up_at:
+        time.sleep(0.001)
 
 
 def _tend() -> None:
@@ -153,6 +182,7 @@ def _forget_the_parents() -> None:
     _exiting = False
     _tending, _sweeping = _thread.allocate_lock(), _thread.allocate_lock()
     _orphans.clear()
+    _starting.clear()
 
 
 os.register_at_fork(after_in_child=_forget_the_parents)

@@ -782,6 +782,35 @@ def test_a_fork_and_an_exit_with_a_transfer_in_flight_are_clean():
     assert "fork()" in output
 
 
+def test_no_thread_of_a_daemons_probes_is_yet_to_begin_as_the_interpreter_ends(far):
+    output = run_program(
+        f"""
+        import _thread, atexit, logging, threading, time
+        logging.disable()
+        start, unbegun, probing = _thread.start_new_thread, set(), threading.Event()
+        atexit.register(lambda: time.sleep(0.05) or print(len(unbegun)))  # It runs last.
+
+        def start_slowly(call, arguments):
+            unbegun.add(call)
+            probing.set()
+            return start(lambda: (time.sleep(0.3), unbegun.remove(call), call(*arguments)), ())
+
+        _thread.start_new_thread = start_slowly
+        from stile.mooncake import TransferEngine
+        engine = TransferEngine()
+        engine.initialize("127.0.0.1", "P2PHANDSHAKE", "tcp", "")
+
+        def probe():
+            while engine.send_probe("{far.name}") == 0:
+                pass
+
+        threading.Thread(target=probe, daemon=True).start()
+        probing.wait()
+        """
+    )
+    assert output == "0\n"
+
+
 def submitter(far):
     return f"""
         import multiprocessing, threading

@@ -3,14 +3,23 @@
 from __future__ import annotations
 
 import _thread
-import contextlib
 import copy
-import sys
+import functools
 import time
 from collections.abc import Callable, Iterator
 from typing import Generic, NamedTuple, TypeVar
 
-from .. import Address, Node, NotFound, PeerFailed, PeerRestarted, RegionHandle, Registry, _core
+from .. import (
+    Address,
+    Node,
+    NotFound,
+    PeerFailed,
+    PeerRestarted,
+    RegionHandle,
+    Registry,
+    _core,
+    _work,
+)
 
 OWN_NAME = "mooncake.name"  # What an engine publishes its name in etcd as.
 NOT_IN_ETCD = "an engine that is not in etcd"  # A name has no spaces.
@@ -79,9 +88,7 @@ class Search(Generic[_Result]):
         self._thread: int | None = None
         self._under_way = _thread.allocate_lock()  # Only the next search's thread waits for it.
         self._under_way.acquire()
-        with contextlib.suppress(RuntimeError):
-            if not sys.is_finalizing():
-                self._thread = _thread.start_new_thread(self._run, (ask, previous))
+        self._thread = _work.start_thread(functools.partial(self._run, ask, previous))
         if self._thread is None:
             self._run(ask, None)
 
