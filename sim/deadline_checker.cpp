@@ -10,6 +10,8 @@ constexpr Duration kDeadline = 2s;
 constexpr Duration kProgressDeadline = 30s;
 /// A process cannot tell a shorter pause from a late timer.
 constexpr Duration kUnnoticedPause = 120ms;
+/// So much of the origin's own delay in asking is counted all the same.
+constexpr Duration kTimeToAsk = 100ms;
 /// A lane that is sound for this long must have been dialled, welcomed and heard from.
 constexpr Duration kTimeToFindALane = 600ms;
 /// An endpoint that is used to long waits takes up to 600 ms to dial its fallback, and
@@ -19,6 +21,8 @@ constexpr Duration kTimeToFailOver = 1s;
 constexpr Duration kLongestTimeToAnswer = 250ms;
 /// Bytes that are older than this when they are read are old news.
 constexpr Duration kLongestWayBack = 300ms;
+/// What the origin may allow for two clocks to drift apart, as one part in so many.
+constexpr int kDrift = 16;
 /// A handshake that is under way at the deadline may be waited for.
 constexpr Duration kLongestOvertime = 250ms;
 /// A lane that passes only small packets answers probes, and is trusted for this long.
@@ -55,35 +59,59 @@ void DeadlineChecker::told_of(std::size_t lanes) {
   }
 }
 
+void DeadlineChecker::starts_afresh() {
+  compared_at_ = kNever;
+  datable_ = false;
+}
+
 void DeadlineChecker::work_began_to_wait() {
   answered_at_ = clock_.now();
   not_before_ = clock_.now() + kDeadline;
   perhaps_answered();
 }
 
-void DeadlineChecker::asked() {
-  excuse_delay_in_asking();
+void DeadlineChecker::asked(Duration waited) {
+  if (!asked_) dialled(waited);
   asked_ = true;
 }
 
-void DeadlineChecker::excuse_delay_in_asking() {
-  if (!asked_) not_after_ = std::max(not_after_, clock_.now() + kDeadline);
+// Only a thread that was kept from running is an excuse. Not to have wanted to ask is none.
+void DeadlineChecker::dialled(Duration waited) {
+  if (asked_) return;
+  const Instant latest = clock_.now() - kTimeToAsk + kDeadline;
+  not_after_ = std::max(not_after_, std::min(not_after_ + waited, latest));
 }
 
 void DeadlineChecker::heard(const Arrival& arrival) {
   if (is_unasked(arrival.at) && !arrival.progress) return;
+  const bool answers_probe = arrival.probed_at != kNever;
+  // The first answer of all cannot be dated. If something has come since its question, it may well
+  // be older than that, and must not put the deadline off.
+  if (answers_probe) compare_clocks(arrival);
+  datable_ |= answers_probe && !arrival.progress && arrival.probed_at >= answered_at_;
   answered_at_ = std::max(answered_at_, arrival.at);
   // The least that they prove.
   Instant heard_us_at = arrival.progress ? arrival.at : arrival.earlier_at;
-  if (arrival.probed_at != kNever) heard_us_at = std::max(heard_us_at, arrival.probed_at);
+  if (answers_probe)
+    heard_us_at = std::max(heard_us_at, datable_ ? arrival.answered_at : arrival.probed_at);
   not_before_ = std::max(not_before_, heard_us_at + kDeadline);
 
-  // And the most. The origin may have no way to tell the age of an answer to a recent probe.
-  const Instant latest = std::max(arrival.written_at, arrival.earlier_at) + kLongestWayBack;
-  const bool recent_probe =
-      arrival.probed_at != kNever && arrival.probed_at + kDeadline + kLongestWayBack >= not_before_;
-  if (arrival.progress || recent_probe || latest >= arrival.at) return perhaps_answered();
+  // And the most.
+  const Instant latest =
+      std::max(arrival.written_at + uncertainty(), arrival.earlier_at) + kLongestWayBack;
+  if (arrival.progress || latest >= arrival.at) return perhaps_answered();
   not_after_ = std::max(not_after_, latest + kDeadline);
+}
+
+// Nobody could date what the target writes better than by the promptest answer so far.
+void DeadlineChecker::compare_clocks(const Arrival& arrival) {
+  const Duration delay = arrival.at - arrival.answered_at;
+  uncertainty_ = datable_ ? std::min(delay, uncertainty()) : std::max(delay, uncertainty());
+  compared_at_ = clock_.now();
+}
+
+Duration DeadlineChecker::uncertainty() const {
+  return compared_at_ == kNever ? 0ns : uncertainty_ + (clock_.now() - compared_at_) / kDrift;
 }
 
 // A target that has gone deaf may still have much to answer, but it does so without a pause.

@@ -16,15 +16,20 @@ class DeadlineChecker {
   /// The origin now knows the target's first so many lanes, and no others.
   void told_of(std::size_t lanes);
 
+  /// The origin has hung up altogether, so the next to answer may be another machine.
+  void starts_afresh();
   void work_began_to_wait();
-  /// A connection that is up has been offered bytes.
-  void asked();
+  /// A connection that is up has been offered bytes, which `waited` for its thread.
+  void asked(Duration waited);
+  /// A connection is being opened, which `waited` for its thread.
+  void dialled(Duration waited);
   /// Bytes came on a connection that had been welcomed. Times are by the origin's clock.
   struct Arrival {
     Instant at;
     Instant written_at;
-    Instant earlier_at;  ///< When it last brought any, before this burst.
-    Instant probed_at;   ///< If they answer a probe, and else never.
+    Instant earlier_at;   ///< When it last brought any, before this burst.
+    Instant probed_at;    ///< If they answer a probe, and else never.
+    Instant answered_at;  ///< When the target wrote that answer.
     bool progress = false;
   };
   void heard(const Arrival& arrival);
@@ -45,7 +50,8 @@ class DeadlineChecker {
 
  private:
   [[nodiscard]] bool is_unasked(Instant at) const;
-  void excuse_delay_in_asking();
+  void compare_clocks(const Arrival& arrival);
+  [[nodiscard]] Duration uncertainty() const;
   [[nodiscard]] Duration longest_sound_spell(std::size_t lane, Instant since) const;
 
   World& world_;
@@ -56,6 +62,9 @@ class DeadlineChecker {
   Instant not_before_{};
   Instant not_after_{};
   Instant greeted_at_{};
+  Instant compared_at_ = kNever;  // When an answer last let the two clocks be compared,
+  Duration uncertainty_{};        // and how far out that may be.
+  bool datable_ = false;
   bool asked_ = false;
 };
 

@@ -47,7 +47,6 @@ protocol::Request Ledger::issue(protocol::Request request) {
     piece.request.local += done;
     if (transfer) piece.request.operand = request.length - done - piece.request.length;
     piece.request.at.offset += std::min(done, UINT64_MAX - request.at.offset);
-    piece.key_was_current = keys_.is_current(request.at.key);
     pieces_.push_back(std::move(piece));
   }
   constexpr std::array kNouns = {"put", "get", "atomic", "fetch"};

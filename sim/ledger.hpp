@@ -32,6 +32,8 @@ class Ledger {
   // ledger_memory.cpp: what the target does.
   /// `bytes` of `memory` were just read or written, reputedly for this piece.
   void touched(Memory& memory, protocol::Sequence sequence, Bytes bytes);
+  /// A read is about to bring whatever has arrived of these straight to their places.
+  void exposed(protocol::Range puts);
 
   // ledger_outcomes.cpp: what the origin says.
   void failed(const protocol::Origin::Failure& failure);
@@ -39,7 +41,7 @@ class Ledger {
   /// The origin's socket is reading these.
   void sending(Bytes bytes);
   /// Part of a get's reply is being copied to the caller's buffer.
-  void landing();
+  void landing(protocol::Sequence get);
   void check_returned_buffers();
 
   /// The target has crashed, or has forgotten this endpoint.
@@ -74,7 +76,8 @@ class Ledger {
     bool applied = false;
     /// What a fetch found, or the hash of each reading of a get that was in order.
     std::vector<std::uint64_t> results;
-    bool key_was_current = false;  // When it was issued.
+    bool exposed = false;  // A read has been aimed at a put's place in the region.
+    bool landed = false;   // Some of a get's reply is in the caller's buffer.
   };
 
   /// From one reset to the next.

@@ -66,6 +66,10 @@ void Ledger::touched(Memory& memory, protocol::Sequence sequence, Bytes bytes) {
   }
 }
 
+void Ledger::exposed(protocol::Range puts) {
+  for (auto put = puts.begin; put < puts.end; ++put) pieces_.at(protocol::raw(put)).exposed = true;
+}
+
 bool Ledger::check_allowed(Memory& memory, std::size_t number) {
   if (!world_.require(number >= stretches_.front().first && number < pieces_.size(),
                       Checker::integrity, "#{} touched memory, and was never issued", number)) {

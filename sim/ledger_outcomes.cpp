@@ -111,8 +111,8 @@ void Ledger::check_error(std::size_t index, Errc code) {
   if (code == Errc::peer_failed) note_doubt(index);
 }
 
-// A rejection must mean that no part of the call changed memory. The origin may fear that one did
-// only if the key has gone under a put, or if there were other parts that were sound.
+// A rejection must mean that no part of the call changed memory, and `cancelled` that one did. The
+// target cannot know which, only while a read is aimed at a put's place and has brought nothing.
 Errc Ledger::judge_rejected_call(std::size_t index, Errc code) const {
   const Stretch& stretch = stretches_[calls_[index].stretch];
   std::size_t begin = first_piece(index);
@@ -121,13 +121,8 @@ Errc Ledger::judge_rejected_call(std::size_t index, Errc code) const {
   bool in_doubt = false;
   for (std::size_t number = stretch.rejected; number < calls_[index].pieces_end; ++number) {
     const Piece& piece = pieces_[number];
-    const Opcode opcode = piece.request.opcode;
-    const std::uint64_t held =
-        hash({piece.request.local, opcode == Opcode::get ? piece.request.length : 0});
-    changed |= piece.written_bytes > 0 || (opcode == Opcode::get && piece.request.length > 8 &&
-                                           std::ranges::count(piece.results, held) > 0);
-    in_doubt |= (opcode == Opcode::put || opcode == Opcode::get) && piece.key_was_current &&
-                refusal(world_.scenario, piece.request) == Errc::ok;
+    changed |= piece.written_bytes > 0 || piece.landed;
+    in_doubt |= piece.exposed;
   }
   STILE_RARE_IF(changed, "outcome: a call is rejected part of the way through");
   return changed || (in_doubt && code == Errc::cancelled) ? Errc::cancelled : stretch.failure;
@@ -157,7 +152,8 @@ void Ledger::sending(Bytes bytes) {
 }
 
 // Over links, a large get is on its way for seconds after the target has read the last of it.
-void Ledger::landing() {
+void Ledger::landing(protocol::Sequence get) {
+  pieces_.at(protocol::raw(get)).landed = true;
   if (world_.scenario.links) world_.progress_at = moved_at_ = world_.now();
 }
 

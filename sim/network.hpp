@@ -48,6 +48,9 @@ class Socket final : public Actor, Flow::Ends {
   void read(MutableBytes into);
   /// When the peer wrote the last byte that has been read here.
   [[nodiscard]] Instant last_read_written_at() const { return last_read_written_at_; }
+  /// The target has just put together its answer to a probe.
+  void note_answer() { peer_.answer_written_at_ = world_.now(); }
+  [[nodiscard]] Instant answer_written_at() const { return answer_written_at_; }
   /// What we have written may still arrive, or not; and the peer may never hear of it.
   void close();
   /// All that this end has to say is that it does not know the origin.
@@ -107,6 +110,7 @@ class Socket final : public Actor, Flow::Ends {
   std::uint64_t consumed_ = 0;
   protocol::Ring<Write> writes_;  // Only towards the origin, and not yet read to their ends.
   Instant last_read_written_at_{};
+  Instant answer_written_at_{};
   std::unique_ptr<Flow> flow_;
   protocol::Ring<Packet> packets_;
   Instant stalled_until_{};

@@ -51,6 +51,12 @@ class OriginNode::Outbound final : public Task {
            (far_end_ != nullptr && far_end_->due() != kNever);
   }
 
+  /// The protocol has something for it to do.
+  void call() {
+    called_at_ = std::min(called_at_, node_.clock_.now());
+    wake();
+  }
+
   bool trim_wanted = false;
 
  private:
@@ -64,6 +70,7 @@ class OriginNode::Outbound final : public Task {
         origin_.set_spare_threads(world_.spare_threads());
         if (channel_.state == protocol::OriginChannel::State::dialling)
           node_.deadline_checker_.greeted();
+        const Instant called_at = std::min(std::exchange(called_at_, kNever), node_.clock_.now());
         const bool composed =
             node_.attempt([&] { slices = origin_.begin_write(channel_, node_.clock_.now()); });
         must_read = !channel_.is_up() || channel_.is_suspect();
@@ -77,6 +84,7 @@ class OriginNode::Outbound final : public Task {
           if (link_runs_out()) break;
           const Instant returned_at = node_.clock_.now();
           co_await preemption();
+          if (channel_.is_up()) node_.deadline_checker_.asked(node_.clock_.now() - called_at);
           end_write(write.moved_bytes(), returned_at);
           again = write.complete() && origin_.has_more_to_write(channel_);
         }
@@ -131,6 +139,8 @@ class OriginNode::Outbound final : public Task {
 
   void dial() {
     trace("dials");
+    node_.deadline_checker_.dialled(node_.clock_.now() - called_at_);
+    origin_.handle_dialling(channel_, node_.clock_.now());
     channel_.route = world_.scenario.routes.at(node_.network_lane(raw(channel_.lane)));
     socket_ = &node_.network_.dial(node_.machine_.index, node_.network_lane(raw(channel_.lane)),
                                    [this](Socket& end) { far_end_ = node_.accept_(end, node_); });
@@ -160,7 +170,6 @@ class OriginNode::Outbound final : public Task {
     } else {
       trace("has written {}", count);
     }
-    if (channel_.is_up()) node_.deadline_checker_.asked();
     node_.attempt([&] { origin_.end_write(channel_, count, returned_at); });
     node_.follow_up();
   }
@@ -184,7 +193,7 @@ class OriginNode::Outbound final : public Task {
   }
 
   void land(Transfer<Bytes>& landing, const protocol::Copy& copy) {
-    node_.ledger.landing();
+    node_.ledger.landing(copy.get);
     landing.advance(world_.random, SIZE_MAX, [&](Bytes part, std::size_t /*slice*/) {
       std::copy(part.begin(), part.end(), copy.to + (part.data() - copy.from.data()));
     });
@@ -204,6 +213,7 @@ class OriginNode::Outbound final : public Task {
            .written_at = node_.clock_.at(socket_->last_read_written_at()),
            .earlier_at = earlier_burst_at_,
            .probed_at = channel_.probe_composed_at == kNever ? probed_at : kNever,
+           .answered_at = node_.clock_.at(socket_->answer_written_at()),
            .progress = progress});
     }
     if (channel_.is_silent() && !was_silent) trace("is silenced");
@@ -242,6 +252,7 @@ class OriginNode::Outbound final : public Task {
   protocol::OriginChannel& channel_;
   Socket* socket_ = nullptr;
   const Task* far_end_ = nullptr;
+  Instant called_at_ = kNever;
   Instant burst_at_{};
   Instant earlier_burst_at_{};
   bool greeted_ = false;
@@ -291,6 +302,7 @@ void OriginNode::fence() {
 
 void OriginNode::reset(bool tagged) {
   const OptionalTag tag = ledger.reset(tagged);
+  deadline_checker_.starts_afresh();
   if (!attempt([&] { origin_.reset(tag); })) origin_.flush(tag);
 }
 
@@ -309,6 +321,7 @@ void OriginNode::submit() {
 }
 
 void OriginNode::disconnect() {
+  if (origin_.idle()) deadline_checker_.starts_afresh();
   origin_.disconnect();
   follow_up();
 }
@@ -386,9 +399,10 @@ void OriginNode::follow_up() {
     if (channel->driver == nullptr) {
       channel->driver =
           connections_.emplace_back(std::make_unique<Outbound>(*this, *channel)).get();
+      channel->awaits_thread = true;
       ++open_connections_;
     }
-    static_cast<Outbound*>(channel->driver)->wake();
+    static_cast<Outbound*>(channel->driver)->call();
   }
   timer_->wake_by(clock_.when(origin_.deadline()));
   const std::uint64_t calls = ledger.calls() - origin_.retired();

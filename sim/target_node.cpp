@@ -74,8 +74,10 @@ class TargetNode::Inbound final : public Task, Witness {
       }
       target().set_spare_threads(world_.spare_threads());
       Bytes output;
+      const bool owed_report = channel_->report_due;
       if (channel_->has_something_to_say())
         attempt([&] { output = target().begin_write(*channel_, node_.clock_.now()); });
+      if (owed_report && !channel_->report_due) socket.note_answer();
       pass_on_wakeups();
       if (channel_->is_closed()) break;
       Transfer<Bytes> write({&output, 1});
@@ -136,6 +138,7 @@ class TargetNode::Inbound final : public Task, Witness {
     std::span<const MutableBytes> slices;
     attempt([&] { slices = target().begin_read(*channel_, node_.clock_.now()); });
     if (!slices.empty()) ++node_.calls_under_way_;
+    if (!slices.empty()) ledger_.exposed(channel_->writing);
     if (channel_->is_waiting()) trace("waits, for reason {}", raw(channel_->wait));
     pass_on_wakeups();
     return slices;

@@ -211,7 +211,7 @@ void Origin::excuse_delay_in_asking(Instant now) {
                            : std::ranges::any_of(paths_.channels(), &OriginChannel::awaits_thread);
   if (!is_ours) return clock_.handle_asked();
   STILE_RARE("origin: is itself slow to ask");
-  clock_.excuse_delay_in_asking(now);
+  clock_.excuse_delay_in_asking(detector_.probe_timeout(), now);
 }
 
 void Origin::tend_lanes(Instant now) {

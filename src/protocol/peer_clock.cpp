@@ -23,7 +23,7 @@ void PeerClock::handle_report(Duration target_clock, Instant probed_at, Duration
           std::min(now, reported_at_ + elapsed + std::chrono::abs(elapsed) / kDriftAllowance);
     }
     if (answers_probe) written_at = std::max(written_at, std::min(probed_at, now));
-  } else if (!answers_probe || probed_at + own_wait + kLongestWayBack < since_) {
+  } else if (!answers_probe || probed_at + own_wait + kLongestWayBack < heard_us_at_) {
     return;  // Nothing tells its age, and it answers no question of this silence.
   }
   STILE_RARE_IF(written_at + kLongestWayBack < now, "origin: an old answer comes late");

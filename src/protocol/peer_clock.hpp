@@ -24,7 +24,7 @@ class PeerClock {
 
   /// Work begins to wait, or has made progress.
   void restart(Instant now) {
-    since_ = std::max(since_, now);
+    heard_us_at_ = since_ = std::max(since_, now);
     asked_ = opening_excused_ = false;
   }
   /// Bytes of any kind, on a connection that has been welcomed. To a sender that hears nothing TCP
@@ -41,7 +41,10 @@ class PeerClock {
 
   /// Since the last answer, nothing has been asked: it all waits for our own thread.
   [[nodiscard]] bool is_yet_to_ask() const { return !asked_; }
-  void excuse_delay_in_asking(Instant now) { since_ = std::max(since_, now - kLapse); }
+  /// `chosen` is how long we would have waited before asking in any case.
+  void excuse_delay_in_asking(Duration chosen, Instant now) {
+    since_ = std::max(since_, now - std::max(chosen, kLapse));
+  }
   void handle_asked() { asked_ = true; }
   /// We were stopped or starved for so long.
   void excuse(Duration away, Instant now) { since_ = std::min(now, since_ + away); }
@@ -63,10 +66,12 @@ class PeerClock {
  private:
   void handle_proof(Instant heard_us_at, Instant now) {
     if (heard_us_at + kLongestWayBack >= now) return restart(now);
+    heard_us_at_ = std::max(heard_us_at_, heard_us_at);
     since_ = std::max(since_, heard_us_at + kLongestWayBack);
   }
 
-  Instant since_{};
+  Instant heard_us_at_{};
+  Instant since_{};  // The same, put off by the way back and by our own delays.
   Instant expected_by_{};
   // The last report: what the target's clock said, and at the latest, ours.
   Duration target_clock_{};

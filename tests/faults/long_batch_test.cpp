@@ -109,13 +109,20 @@ TEST_P(LongBatch, FailsBecauseOfItsOneBadPageWhereverThatIs) {
     // were.
     const Errc outcome = next().code;
     EXPECT_TRUE(outcome == Errc::cancelled ||
-                (outcome == Errc::out_of_bounds && untouched(destination())))
+                (stray == 0 && outcome == Errc::out_of_bounds && untouched(destination())))
         << stray;
     EXPECT_EQ(endpoint.error().value().code(), Errc::out_of_bounds) << stray;
     must(endpoint.reset());
     ASSERT_EQ(flush(), Errc::ok);
     EXPECT_EQ(target.counter(kCounter), 0U);
   }
+}
+
+TEST_P(LongBatch, IsRejectedIfNoPageOfItCouldBeApplied) {
+  target.revoke(target.at(kSlot).key);
+  must(issue(Tag{}));
+  EXPECT_EQ(next().code, Errc::bad_key);
+  EXPECT_TRUE(untouched(destination()));
 }
 
 TEST_P(LongBatch, HasOneErrorIfTheTargetDiesHalfWay) {

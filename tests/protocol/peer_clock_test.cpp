@@ -89,6 +89,23 @@ TEST_F(Silence, AndByASlowTargetThatAnswersEachProbeInTime) {
   EXPECT_EQ(fails_after(), answered + 2s);
 }
 
+TEST_F(Silence, AndByTheFirstAnswerOfAllThoughWeWereStoppedSinceItsProbe) {
+  now += 1s;
+  advance(1500ms);
+  tell(first(), answer(2500ms));
+  const Duration answered = now - began;
+  EXPECT_GE(fails_after(), answered + 2s);
+}
+
+TEST_F(Silence, AndByTheFirstAnswerOfAllThoughOtherBytesCameJustAfterItsProbeLeft) {
+  advance(150ms);
+  tell(first(), forge::ack(1_s));
+  advance(1500ms);
+  tell(first(), answer(1660ms));
+  const Duration answered = now - began;
+  EXPECT_GE(fails_after(), answered + 2s);
+}
+
 TEST_F(Silence, AndByBytesThatKeepComing) {
   for (const Duration gap : {20ms, 900ms}) {
     for (const Instant until = now + 5s; now < until;) {
@@ -161,6 +178,29 @@ TEST_F(OwnDelay, IsNoExcuseWhileAnEarlierQuestionIsUnanswered) {
   send();
   add(2);
   EXPECT_EQ(fails_after_waiting_to_write(700ms), 1300ms);
+}
+
+TEST(TheWaitBeforeAProbe, IsOurOwnChoiceAndSoIsCounted) {
+  Tuning tuning = small_pieces();
+  tuning.probe_after = 190ms;
+  OriginRig rig(tuning);
+  rig.connect();
+  rig.challenged = false;
+  rig.add(1);
+  rig.add(2);
+  rig.send();
+  rig.advance(1ms);
+  // The first is applied and the second has arrived, so no lane owes anything.
+  std::vector<wire::LaneReport> lanes;
+  for (const OriginEnd& end : rig.ends) {
+    lanes.push_back({.arrived_bytes = end.channel->written_bytes,
+                     .generation = end.channel->generation,
+                     .lane = end.channel->lane});
+  }
+  rig.tell(0, forge::ack_with(2_s, {.clock = 1h, .lanes = lanes}));
+  const Instant progress = rig.now;
+  while (!rig.origin.failure()) rig.advance(kStep);
+  EXPECT_LE(rig.now - progress, 2s + kStep);
 }
 
 TEST(OwnDelayInDialling, IsNotHeldAgainstThePeerEitherButOnlyOnce) {
