@@ -202,6 +202,10 @@ Result<Socket> Socket::listen_also_on(const std::string& device) const {
   });
 }
 
+void Socket::stop_listening() const {
+  if (descriptor_) ::shutdown(fd(), SHUT_RDWR);
+}
+
 Result<Socket> Socket::duplicate() const {
   auto descriptor = values::File::closed_on_fork([&] { return ::fcntl(fd(), F_DUPFD_CLOEXEC, 0); });
   if (!descriptor) return system_failure("duplicate a socket");

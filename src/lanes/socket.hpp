@@ -47,6 +47,8 @@ class Socket {
   /// A second listener on this one's address. It takes the connections that come in by
   /// `device`, and they answer by it. Any others still come to this one.
   [[nodiscard]] Result<Socket> listen_also_on(const std::string& device) const;
+  /// Frees a listener's port at once. Closing does not, while a new child process has a copy.
+  void stop_listening() const;
   /// Another descriptor for the same socket.
   [[nodiscard]] Result<Socket> duplicate() const;
   /// Returns before the connection is made; a read tells how that went. With a `device`,

@@ -40,6 +40,10 @@ std::size_t flood_level(std::size_t places) {
 Listener::Listener(Context& context, lanes::Socket socket, unsigned lane, std::size_t lane_count)
     : context_(context), socket_(std::move(socket)), lane_(lane), lane_count_(lane_count) {}
 
+Listener::~Listener() {
+  if (!handed_over_) socket_.stop_listening();
+}
+
 void Listener::retire() {
   retired_ = true;
   wake();

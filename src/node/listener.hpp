@@ -14,12 +14,15 @@ namespace stile::node {
 class Listener final : public Task {
  public:
   Listener(Context& context, lanes::Socket socket, unsigned lane, std::size_t lane_count);
+  ~Listener() override;
 
   [[nodiscard]] const lanes::Socket& socket() const { return socket_; }
   /// From any thread. So many listeners, with this one, share the lane's places for strangers.
   void share_lane_among(unsigned listeners) { listeners_ = listeners; }
   /// From any thread, once it has been adopted. The connections that it has accepted go on.
   void retire();
+  /// Another listener has a duplicate of its socket, which must go on listening.
+  void hand_over() { handed_over_ = true; }
 
   Next run(std::uint32_t events) override;
 
@@ -37,6 +40,7 @@ class Listener final : public Task {
   std::atomic<unsigned> listeners_{1};
   bool dialled_ = false;
   std::atomic<bool> retired_{false};
+  std::atomic<bool> handed_over_{false};
   std::vector<std::weak_ptr<InboundConnection>> strangers_;  // Oldest first.
   std::size_t futility_ = 0;  // It rises while nearly all accepted have to be turned away.
 };

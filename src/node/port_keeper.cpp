@@ -114,7 +114,7 @@ Status PortKeeper::open(const Config& config) {
 Status PortKeeper::listen(unsigned lane, Port& port) {
   if (!port.address) return {};
   Lane& own = lanes_[lane];
-  // The address that it last had has gone to another lane.
+  // The address that it last had has gone to another card.
   if (!own.listener && port.interface.empty() && !names_[lane].address) return {};
   if (!own.listener || own.listener->socket().local_address().ip != port.address->ip) {
     // Loopback's address will not come later, as ::1 will not on a machine without IPv6.
@@ -122,7 +122,8 @@ Status PortKeeper::listen(unsigned lane, Port& port) {
     auto socket =
         is_on_a_card(names_[lane]) ? lanes::Socket::listen_ahead(at) : lanes::Socket::listen(at);
     if (!socket) return tl::unexpected(socket.error());
-    names_[lane].tcp_port = socket->local_address().port;
+    own.at = socket->local_address();
+    names_[lane].tcp_port = own.at->port;
     retire(own.bound);
     add_listener(own.listener, std::move(*socket), lane);
   }
@@ -159,13 +160,30 @@ void PortKeeper::hand_over_listeners(const std::vector<Port>& ports) {
     auto socket = giver.listener->socket().duplicate();
     if (!socket) continue;
     handed[to] = std::move(*socket);
+    giver.listener->hand_over();
+    giver.at.reset();
     retire(giver.bound);
     retire(giver.listener);
   }
   for (unsigned lane = 0; lane < ports.size(); ++lane) {
     if (!handed[lane]) continue;
     retire(lanes_[lane].bound);
+    lanes_[lane].at = handed[lane]->local_address();
     add_listener(lanes_[lane].listener, std::move(*handed[lane]), lane);
+  }
+}
+
+// An address that has gone to a card of no lane of ours may be wanted by another process.
+void PortKeeper::give_up_moved_addresses(const std::vector<Port>& ports, const ports::Host& host) {
+  for (unsigned lane = 0; lane < ports.size(); ++lane) {
+    Lane& own = lanes_[lane];
+    if (!own.listener || !own.at || names_[lane].address || !host.has(*own.at)) continue;
+    const auto is_there = [&](const Port& port) {
+      return !port.interface.empty() && port.address == own.at;
+    };
+    if (std::ranges::any_of(ports, is_there)) continue;
+    retire(own.bound);
+    retire(own.listener);
   }
 }
 
@@ -206,14 +224,14 @@ void PortKeeper::issue_address() {
   std::vector<std::optional<Editions::Lane>> lanes(lanes_.size());
   std::vector<std::uint16_t> awaited_ports;
   for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
-    if (!lanes_[lane].listener) {
+    const std::optional<SocketAddress>& listening = lanes_[lane].at;
+    if (!listening) {
       awaited_ports.push_back(names_[lane].tcp_port);
       continue;
     }
-    const SocketAddress listening = lanes_[lane].listener->socket().local_address();
-    SocketAddress advertised = names_[lane].advertise.value_or(listening);
-    if (advertised.port == 0) advertised.port = listening.port;
-    lanes[lane] = {{advertised, names_[lane].fallback}, listening};
+    SocketAddress advertised = names_[lane].advertise.value_or(*listening);
+    if (advertised.port == 0) advertised.port = listening->port;
+    lanes[lane] = {{advertised, names_[lane].fallback}, *listening};
   }
   context_.editions.issue(lanes, std::move(awaited_ports));
   directory_.publish_address(context_.address());
@@ -245,6 +263,7 @@ bool PortKeeper::refresh() {
   std::vector<Port> ports = ports::survey(names_, *host, last->ports, lanes::is_local);
 
   hand_over_listeners(ports);
+  give_up_moved_addresses(ports, *host);
   bool settled = changes_ || std::ranges::all_of(ports, &Port::is_up);
   for (unsigned lane = 0; lane < ports.size(); ++lane) {
     if (const Status listening = listen(lane, ports[lane]); !listening) {

@@ -31,7 +31,8 @@ class PortKeeper {
 
  private:
   struct Lane {
-    // Stays while the port is down, and so keeps its number, unless another lane gets its address.
+    std::optional<SocketAddress> at;  // Where it last listened, unless another lane now does.
+    // Stays while the port is down, and so keeps its number, unless another card gets its address.
     std::shared_ptr<Listener> listener;
     std::shared_ptr<Listener> bound;  // For what comes in by the lane's own card.
     unsigned bound_index = 0;         // That card's.
@@ -42,6 +43,7 @@ class PortKeeper {
   [[nodiscard]] Status open(const Config& config);
   [[nodiscard]] Status listen(unsigned lane, ports::Port& port);
   void hand_over_listeners(const std::vector<ports::Port>& ports);
+  void give_up_moved_addresses(const std::vector<ports::Port>& ports, const ports::Host& host);
   void add_listener(std::shared_ptr<Listener>& slot, lanes::Socket socket, unsigned lane);
   void retire(std::shared_ptr<Listener>& slot);
   void publish(ports::Host host, std::vector<ports::Port> ports);

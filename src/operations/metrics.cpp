@@ -57,6 +57,11 @@ std::string answer(const Node& node, std::string_view request) {
 
 class Exporter {
  public:
+  ~Exporter() {
+    server.reset();
+    listening.stop_listening();
+  }
+
   lanes::Socket listening;
   SocketAddress address;
   std::unique_ptr<values::RequestServer> server;

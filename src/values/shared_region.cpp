@@ -46,6 +46,13 @@ bool take_lock(const File& file) {
   return ::fcntl(file.get(), F_OFD_SETLK, &lock) == 0;
 }
 
+// Closing is not enough while a new child process has a copy of the descriptor.
+void release_lock(const File& file) {
+  auto lock = kWholeFile;
+  lock.l_type = F_UNLCK;
+  ::fcntl(file.get(), F_OFD_SETLK, &lock);
+}
+
 bool locked_by_another(const File& file) {
   auto lock = kWholeFile;
   return ::fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
@@ -109,7 +116,9 @@ struct SharedRegion::Mapping {
 
   ~Mapping() {
     if (!bytes.empty()) ::munmap(bytes.data(), bytes.size());
-    if (lock && is_at(lock, path)) ::unlink(path.c_str());
+    if (!lock) return;
+    if (is_at(lock, path)) ::unlink(path.c_str());
+    release_lock(lock);
   }
 
   // The file gets its name only when it is locked and labelled. So wherever its creator dies,

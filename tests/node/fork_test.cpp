@@ -2,6 +2,9 @@
 #include "values/fork.hpp"
 
 #include <gmock/gmock.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <future>
@@ -161,6 +164,31 @@ TEST_F(Fork, AChildThatLivesOnHoldsNeitherPortsNorRegions) {
   all_.reset();
   EXPECT_TRUE(opened.abandoned());
   EXPECT_THAT(Node::start(config), Succeeds());
+}
+
+// So is a child of fork() until it has had a turn, and one of posix_spawn() until it reaches exec.
+TEST_F(Fork, NorDoesOneThatStillHasEveryDescriptor) {
+  Config config;
+  config.lanes.clear();
+  for (const LaneAddress& lane : all_->target.address().lanes) {
+    config.lanes.push_back({.listen = lane.socket.to_string(), .fallback = lane.fallback});
+  }
+  const std::string metrics = all_->metrics.address().to_string();
+  const SharedRegion opened = must(SharedRegion::open(directory_ / "region"));
+  const auto child = static_cast<pid_t>(::syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0));
+  ASSERT_GE(child, 0);
+  if (child == 0) {
+    ::syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+    for (;;) ::syscall(SYS_ppoll, nullptr, 0, nullptr, nullptr, 0);
+  }
+
+  all_.reset();
+  EXPECT_TRUE(opened.abandoned());
+  EXPECT_THAT(Node::start(config), Succeeds());
+  const Node other = must(Node::start({}));
+  EXPECT_THAT(MetricsServer::start(other, metrics), Succeeds());
+  ::kill(child, SIGKILL);
+  ::waitpid(child, nullptr, 0);
 }
 
 TEST_F(Fork, AChildThatLivesOnHoldsNoConnectionOpen) {

@@ -217,6 +217,21 @@ TEST_F(Ports, TwoCardsThatExchangeTheirAddressesBothComeBack) {
   EXPECT_THAT(target->program.err(), testing::Not(HasSubstr("cannot listen")));
 }
 
+TEST_F(Ports, SoDoTheCardsOfTwoNodesOnOneMachine) {
+  const auto start_on = [&](const char* lane) {
+    return b->inside([&] { return must(Node::start(config_of(lane))); });
+  };
+  const Node first = start_on("%eth0:7000");
+  const Node second = start_on("%eth1:7000");
+  for (const char* card : {"eth0", "eth1"}) b->ip(fmt::format("address flush {}", card));
+  b->ip("address add 10.0.1.2/24 dev eth0");
+  b->ip("address add 10.0.0.2/24 dev eth1");
+  await("each node to listen where its card now is", [&] {
+    return first.address().to_string() == "10.0.1.2:7000" &&
+           second.address().to_string() == "10.0.0.2:7000";
+  });
+}
+
 TEST_F(Ports, AnAddressThatMovesToAnotherLanesCardIsThatLanesUntilItMovesBack) {
   start_target("%eth0:7000,%eth1:7000,%eth2:7000");
   const auto move = [&](const char* from, const char* to) {

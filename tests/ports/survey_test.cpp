@@ -65,6 +65,17 @@ TEST_F(Survey, LanesNamedByOneSubnetTakeACardEachAfterThoseNamedMoreExactly) {
               testing::ElementsAre("10.0.0.1", "10.0.0.2", "10.0.0.3", HasSubstr("no other card")));
 }
 
+TEST_F(Survey, AnAddressThatTwoCardsListIsTakenFromTheOneThatWorks) {
+  add_card("eth0", "10.0.0.1/24");
+  EXPECT_THAT(look({"10.0.0.1:1", "%eth0:2"}), testing::ElementsAre("10.0.0.1", "10.0.0.1"));
+  host.interfaces[0].enabled = false;
+  add_card("eth1", "10.0.0.1/24");
+  EXPECT_THAT(look({"10.0.0.1:1", "%eth0:2"}),
+              testing::ElementsAre("10.0.0.1", "eth0 is set down"));
+  host.interfaces[1].carrier = false;
+  EXPECT_THAT(look({"10.0.0.1:1", "%eth0:2"}), testing::Each("eth0 is set down"));
+}
+
 TEST_F(Survey, ALaneKeepsItsCardWhenAnEarlierOneAppears) {
   add_card("eth0", "10.0.0.1/24").addresses.clear();
   add_card("eth1", "10.0.0.2/24");

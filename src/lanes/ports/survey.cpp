@@ -15,6 +15,7 @@ struct Place {
   const Interface* interface = nullptr;
   Subnet subnet;
 
+  [[nodiscard]] bool is_live() const { return interface->enabled && interface->carrier; }
   [[nodiscard]] bool is_tentative() const {
     return std::ranges::count(interface->tentative, subnet) > 0;
   }
@@ -37,6 +38,13 @@ std::vector<Place> places_for(const PortName& name, const Host& host) {
       if (could_mean(name, own.member)) places.push_back({&interface, own});
     }
   }
+  // A card that is down still lists its addresses, though another may have been given one of them.
+  const std::vector<Place> listed = places;
+  std::erase_if(places, [&](const Place& place) {
+    return !place.is_live() && std::ranges::any_of(listed, [&](const Place& other) {
+      return other.is_live() && other.subnet.member.ip == place.subnet.member.ip;
+    });
+  });
   std::stable_partition(places.begin(), places.end(), std::not_fn(&Place::is_tentative));
   std::stable_partition(places.begin(), places.end(),
                         [](const Place& at) { return at.subnet.member.is_ipv4(); });
