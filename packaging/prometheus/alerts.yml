@@ -81,11 +81,13 @@ groups:
           summary: "Over a tenth of what {{ $labels.instance }} sends takes the fallback"
 
       - alert: StileLaneFlapping
-        # A port that flaps goes down once for each peer that it had at the time.
+        # A port that flaps goes down once for each peer that it had at the time, and for each
+        # endpoint that was made meanwhile. So it must also have done so in several minutes.
         expr: |
           sum without (event, kind) (increase(stile_lane_changes_total{event="down"}[15m]))
             > ignoring (lane) group_left
               15 * clamp_min(max_over_time(stile_endpoints[15m]) + max_over_time(stile_origins[15m]), 1)
+          and changes(sum without (event, kind) (stile_lane_changes_total{event="down"})[15m:1m]) > 3
         for: 5m
         labels: {severity: warning}
         annotations:

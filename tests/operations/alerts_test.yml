@@ -272,3 +272,13 @@ tests:
     alert_rule_test:
       - {eval_time: 14m, alertname: StileLaneFlapping}
       - {eval_time: 17m, alertname: StileLaneFlapping}
+
+  - name: nor at a node that makes an endpoint for each request
+    interval: 15s
+    input_series:
+      - {series: 'stile_endpoints{instance="a"}', values: '1x100'}
+      - {series: 'stile_origins{instance="a"}', values: '0x100'}
+      - {series: 'stile_lane_changes_total{instance="a", lane="2", kind="fabric", event="down"}', values: '0x12 30 70x86'}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: StileLaneFlapping}
+      - {eval_time: 16m, alertname: StileLaneFlapping}
