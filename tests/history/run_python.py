@@ -12,7 +12,7 @@ from pathlib import Path
 import checker
 from checker.verdict import SKIPPED
 from driver.cluster import Cluster
-from driver.episodes import Episodes
+from driver.episodes import MORTAL, Episodes
 from driver.network import NODES, Network, Unavailable
 from python_check import verdict
 from run import FULL_LOAD_CORES
@@ -21,7 +21,14 @@ from run import FULL_LOAD_CORES
 class PythonEpisodes(Episodes):
     def deck(self):
         """One death outlasts the four seconds that the engine may take to report it."""
-        return [*super().deck(), lambda: self._kill("very_long_death", 10_000)]
+        return [*super().deck(), lambda: self._kill("very_long_death", 10_000), *[self._exit] * 3]
+
+    def _exit(self):
+        victim, before = self._random.choice(MORTAL), time.monotonic_ns()
+        self._cluster.dismiss(victim)
+        self._cluster.start(victim)
+        self._cluster.await_work(victim)
+        self._note("exit", victim, [], [before, time.monotonic_ns()])
 
 
 def parse_arguments():
@@ -66,7 +73,9 @@ def record(options):
     cores = len(os.sched_getaffinity(0))
     slowdown = max(1, FULL_LOAD_CORES / cores)
     print(f"On {cores} cores, with a slowdown of {slowdown:g}", flush=True)
-    command = [sys.executable, "-B", "-m", "python_check.client", f"--seed={options.seed}"]
+    shortage = (options.modules / "../libstile-shortage.so").resolve(strict=True)
+    command = ["env", f"LD_PRELOAD={shortage}", sys.executable, "-B", "-m", "python_check.client"]
+    command += [f"--seed={options.seed}"]
     command += [f"--slowdown={slowdown}"] + ["--control"] * options.control
     cluster = Cluster(command, scratch)
     try:

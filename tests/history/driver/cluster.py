@@ -123,6 +123,10 @@ class Cluster:
     def kill(self, node):
         self._end(node, signal.SIGKILL, "killed")
 
+    def dismiss(self, node):
+        """For a Python client, which then exits with work outstanding."""
+        self._end(node, signal.SIGUSR1, "dismissed")
+
     def all_alive(self):
         return all(process.poll() is None for _, process in self._running.values())
 

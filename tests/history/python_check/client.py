@@ -1,7 +1,7 @@
 """One node: a Mooncake engine and a plain Node, each an origin and a target for every other node.
 
 It works until the first SIGTERM, then finishes what it has issued, and goes on serving its peers
-until the second.
+until the second. At SIGUSR1 it exits at once, and each origin leaves a last burst outstanding.
 """
 
 import argparse
@@ -26,6 +26,7 @@ from .window import KINDS
 
 ENGINE_PORT = 7001
 PR_SET_PDEATHSIG = 1
+SIGNALS = {signal.SIGTERM, signal.SIGUSR1}
 TICK_NS, SHORTEST_GAP_NS = 25_000_000, 15_000_000
 
 
@@ -33,6 +34,7 @@ class Client:
     def __init__(self, options):
         self.options = options
         self.draining = threading.Event()
+        self.dismissed = False
         self._serials = itertools.count(1)
         flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
         self._history = os.open(options.directory / f"life-{options.life}.jsonl", flags, 0o644)
@@ -104,9 +106,9 @@ def start(functions, stop):
     return threads
 
 
-def set_on_signal(*events):
+def set_on_signal(client, *events):
     for event in events:
-        signal.sigwait({signal.SIGTERM})
+        client.dismissed = client.dismissed or signal.sigwait(SIGNALS) == signal.SIGUSR1
         event.set()
 
 
@@ -122,7 +124,7 @@ def keep_failing(endpoint):
 
 def main():
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)  # The load ends with the driver.
-    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})
+    signal.pthread_sigmask(signal.SIG_BLOCK, SIGNALS)
     logging.basicConfig(format="%(relativeCreated)d ms: %(message)s")
     client, closing = Client(parse_arguments()), threading.Event()
     peers = set(range(len(client.options.addresses))) - {client.options.node}
@@ -132,14 +134,17 @@ def main():
         return [(plain if kind == "plain" else engine)(client, to, kind).run for to, kind in pairs]
 
     start([client.watch_for_gaps, *workers(PlainTarget, EngineTarget)], closing)
-    threading.Thread(target=set_on_signal, args=(client.draining, closing)).start()
+    threading.Thread(target=set_on_signal, args=(client, client.draining, closing)).start()
     closed = client.node.connect(client.node.address)
     threading.Thread(target=keep_failing, args=(closed,), daemon=True).start()
 
-    # Signal handlers run only in the main thread, so that is one of the engine's origins.
-    own, *others = workers(PlainOrigin, EngineOrigin)
+    # Signal handlers run only in the main thread, so that is an origin: of either kind, by turns.
+    others = workers(PlainOrigin, EngineOrigin)
+    own = others.pop(-(client.options.life % 2))
     origins = start(others, client.draining)
     own(client.draining)
+    if client.dismissed:
+        return
     for thread in origins:
         thread.join()
     print("drained", flush=True)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import signal
 import threading
 import time
@@ -11,6 +12,8 @@ import numpy as np
 import stile
 
 from . import window as w
+
+fail_allocation = ctypes.PyDLL(None).fail_allocation  # The driver has preloaded it.
 
 
 @dataclass
@@ -69,6 +72,30 @@ class Origin:
                         break
                     time.sleep(self.dice.uniform(0, 0.04) * self.client.options.slowdown)
             time.sleep(0.002)
+        if self.client.dismissed and self.window and self.is_open():
+            if threading.current_thread() is not threading.main_thread():
+                threading.main_thread().join()
+            self.leave_work()
+
+    def short_of_memory(self, function, *arguments, **options):
+        """Now and then one allocation fails in the call."""
+        if self.dice.randrange(20) or self.client.dismissed:
+            return function(*arguments, **options)
+        since_ns = time.monotonic_ns()
+        fail_allocation(self.dice.randint(1, self.dice.choice([8, 60])))
+        try:
+            return function(*arguments, **options)
+        finally:
+            if fail_allocation(0) == 0:
+                link = {"target": self.target, "plain": self.kind == "plain"}
+                self.client.record("shortage", since_ns=since_ns, **link)
+
+    def until_there_is_memory(self, function, *arguments, **options):
+        """A call that raises MemoryError has issued nothing, and a wait has stopped nothing."""
+        try:
+            return self.short_of_memory(function, *arguments, **options)
+        except MemoryError:
+            return function(*arguments, **options)
 
     def _claim(self):
         file = self.client.file(self.target, self.client.options.node, self.kind)
@@ -159,6 +186,8 @@ class EngineOrigin(Origin):
             call = [self._engine.batch_transfer_sync, *self._arguments(transfer, buffer)]
             if threading.current_thread() is threading.main_thread() and self.dice.randrange(2):
                 call = [interrupted_after, self.dice.uniform(1e-5, 2e-3), *call]
+            else:
+                call = [self._or_failure, -1, *call]
             status = transfer.call(*call)
             self._end(number, transfer, status == 0, buffer, interrupted=status is None)
         else:
@@ -169,8 +198,8 @@ class EngineOrigin(Origin):
         withdrawn, transfers = self.dice.randrange(30) == 0, {}
         for number in self.dice.sample(slots, self.dice.randint(1, len(slots))):
             transfer = self._begin(number, reading, how="async", withdrawn=withdrawn)
-            call = self._engine.batch_transfer_async
-            transfer.handle = transfer.call(call, *self._arguments(transfer, buffer))
+            call = self._or_failure, 0, self._engine.batch_transfer_async
+            transfer.handle = transfer.call(*call, *self._arguments(transfer, buffer))
             transfer.begun_ns, transfers[number] = time.monotonic_ns(), transfer
         if withdrawn:
             assert transfer.call(self._engine.unregister_memory, buffer.ctypes.data) == 0
@@ -181,11 +210,24 @@ class EngineOrigin(Origin):
             ok = transfer.handle and transfer.call(self._succeeds, transfer.handle)
             self._end(number, transfer, ok, buffer)
 
+    def leave_work(self):
+        for number in range(w.SLOTS):
+            transfer = self._begin(number, reading=False, how="async", left=True)
+            if self._engine.batch_transfer_async(*self._arguments(transfer, self.source)):
+                self.client.record("left", stamp=transfer.stamp)
+
+    def _or_failure(self, code, *call):
+        try:
+            return self.short_of_memory(*call)
+        except MemoryError:
+            return code
+
     def _succeeds(self, batch_id):
         if self.client.options.control and self.dice.randrange(20) == 0:
             return True
         if self.dice.randrange(2):
-            return self._engine.get_batch_transfer_status([batch_id]) == 0
+            status = self._engine.get_batch_transfer_status
+            return self.until_there_is_memory(status, [batch_id]) == 0
         while (status := self._engine.transfer_check_status(batch_id)) == 0:
             time.sleep(0.0005)
         return status == 1
@@ -219,7 +261,7 @@ class PlainOrigin(Origin):
         self._loop = asyncio.new_event_loop()
 
     def start_afresh(self):
-        self._sent = 0
+        self._sent, self._is_sound = 0, True
         self._data = stile.RemoteAddress(int(self.memory.notices[w.DATA_KEY]), 0)
         self._counter = stile.RemoteAddress(int(self.memory.notices[w.COUNTER_KEY]), 0)
 
@@ -234,14 +276,22 @@ class PlainOrigin(Origin):
         codes.append(self._finish(last, self.sink))
         if set(codes) == {"ok"}:
             return True
+        self._is_sound = False
         while self._finish(self._issue(self.begin("reset"), "reset"), None) != "ok":
             if self.client.draining.is_set():
                 break
         return False
 
-    def _hand_off(self):
+    def leave_work(self):
+        free = w.SLOTS - (self._sent - int(self.memory.notices[w.CONSUMED]))
+        for _ in range(free if self._is_sound else 0):
+            transfer = self._hand_off(left=True)
+            if not isinstance(transfer.handle, stile.Error):
+                self.client.record("left", stamp=transfer.stamp)
+
+    def _hand_off(self, **details):
         number, self._sent = self._sent, self._sent + 1
-        transfer = self.begin("handoff", [w.slot(number)], number=number)
+        transfer = self.begin("handoff", [w.slot(number)], number=number, **details)
         self.memory.notices[w.STAMPS + number % w.SLOTS] = transfer.stamp
         if self.dice.randrange(2):
             w.paint(self.source, transfer.stamp, w.slot(number))
@@ -264,7 +314,8 @@ class PlainOrigin(Origin):
 
     def _issue(self, transfer, method, *arguments, **options):
         try:
-            transfer.handle = transfer.call(getattr(self._peer, method), *arguments, **options)
+            call = self.until_there_is_memory, getattr(self._peer, method)
+            transfer.handle = transfer.call(*call, *arguments, **options)
         except (stile.Rejected, stile.OutcomeUnknown) as refusal:
             transfer.handle = refusal
         return transfer
@@ -287,8 +338,13 @@ class PlainOrigin(Origin):
         async def awaited():
             return await operation
 
-        by_asyncio = self.dice.randrange(2)
-        return self._loop.run_until_complete(awaited()) if by_asyncio else operation.wait()
+        if threading.current_thread() is threading.main_thread() and self.dice.randrange(2):
+            with contextlib.suppress(stile.Error):  # It is raised again below.
+                if not interrupted_after(self.dice.uniform(1e-5, 2e-3), lambda: [operation.wait()]):
+                    self.client.record("interrupted_wait")
+        if self.dice.randrange(2):
+            return self._loop.run_until_complete(awaited())
+        return self.until_there_is_memory(operation.wait)
 
 
 def _in_bytes(parts):

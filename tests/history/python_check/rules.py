@@ -167,6 +167,20 @@ def _was_cut_off(run, life, target, start_ns, end_ns):
     )
 
 
+def _met_a_shortage(run, transfer):
+    """One under an endpoint's lock fails all of its work. A plain endpoint's error then sticks."""
+    begin, since_ns = transfer.begin, transfer.begin.at_ns
+    if transfer.plain:
+        ended = (each.finish.at_ns for each in run.neighbours(transfer) if each.ok)
+        since_ns = min(since_ns, max((at for at in ended if at < begin.at_ns), default=0))
+    return any(
+        (each.life, each.target, each.plain) == (begin.life, begin.target, transfer.plain)
+        and since_ns < each.at_ns
+        and each.since_ns < transfer.finish.at_ns
+        for each in run.records["shortage"]
+    )
+
+
 def reason_for_failing(run, transfer):
     window, code, at_ns = run.window_of(transfer), transfer.finish.code, transfer.finish.at_ns
     if code == "interrupted":
@@ -183,6 +197,8 @@ def reason_for_failing(run, transfer):
         if each.ok
     ):
         return "the first since a restart"
+    if code in ("failed", "origin_failed") and _met_a_shortage(run, transfer):
+        return "an allocation failed"
     link = transfer.life, transfer.begin.target
     if code in ("failed", "peer_failed") and _was_cut_off(run, *link, transfer.begin.at_ns, at_ns):
         return "two seconds without a lane"
@@ -227,7 +243,7 @@ def nothing_hangs(run):
         call = each.finish.call if each.finish else (each.begin.at_ns, end.since_ns)
         # A burst is up to four submissions, and a status for each.
         limit_ns = HANG_NS if each.finish else 2 * HANG_NS
-        abandoned = not each.finish and end.intent != "killed"
+        abandoned = not each.finish and end.intent != "killed" and not each.begin.left
         if abandoned or run.running_ns(each.life, *call) > limit_ns:
             yield each
 
@@ -246,6 +262,23 @@ def shutting_does_not_wait_for_the_network(run):
     for record in run.records["shut"]:
         if run.running_ns(run.lives[record.life], record.since_ns, record.at_ns) > SHUTTING_NS:
             yield record
+
+
+def left_at_an_exit(run):
+    """Accepted work that nobody waited for, with the look that ended its window after the exit."""
+    looks = {look.window: look for look in sorted(run.records["look"], key=lambda r: r.at_ns)}
+    for each in (run.transfers[record.stamp] for record in run.records["left"]):
+        window, look = run.window_of(each), looks.get(each.begin.window)
+        outlasted = each.life.end.at_ns < window.shutting_ns < window.life.end.since_ns
+        if outlasted and look and look.at_ns > window.shutting_ns:
+            yield each, look
+
+
+def work_that_is_left_at_an_exit_arrives(run):
+    for each, look in left_at_an_exit(run):
+        exiting = each.life, each.begin.target, each.begin.at_ns, each.life.end.at_ns
+        if each.begin.stamp not in look.stamps and not _was_cut_off(run, *exiting):
+            yield each
 
 
 def no_node_crashes(run):
@@ -270,6 +303,7 @@ RULES = (
     nothing_hangs,
     a_call_to_an_absent_peer_ends_in_time,
     shutting_does_not_wait_for_the_network,
+    work_that_is_left_at_an_exit_arrives,
     no_node_crashes,
 )
 
@@ -296,8 +330,13 @@ def exercised(run):
         )
         for each in _meant_for_the_dead(run, run.finished)
     )
-    for is_a in ("signalled", "after_shut", "look", "fault"):
+    for is_a in ("signalled", "after_shut", "look", "fault", "interrupted_wait"):
         counts[f"records: {is_a}"] = len(run.records[is_a])
+    for each, look in left_at_an_exit(run):
+        api = "plain" if each.plain else "engine"
+        counts[f"{api}: left at an exit, and found"] += each.begin.stamp in look.stamps
+    for record in run.records["shortage"]:
+        counts[f"{'plain' if record.plain else 'engine'}: an allocation failed in a call"] += 1
     for api, what in (("plain", "handoff"), ("engine", "write")):
         for needed in (
             f"{what} succeeded, and was looked at",
@@ -305,6 +344,8 @@ def exercised(run):
             "cut short by the shutting of its window",
             "failed: two seconds without a lane",
             "failed: the target died",
+            "left at an exit, and found",
+            "an allocation failed in a call",
         ):
             counts[f"{api}: {needed}"] += 0
     counts["engine: failed: a signal handler raised"] += 0

@@ -23,6 +23,11 @@ def _forgeries(run):
     yield rules.each_signal_is_added_once, handoff.finish, {"value": handoff.begin.number + 1}
     yield rules.a_reads_buffer_is_left_alone_afterwards, handoff.begin, {"buffer_untouched": False}
     yield rules.no_node_crashes, handoff.life.end, {"status": -11}
+    for _, look in rules.left_at_an_exit(run):  # Some were not cut off.
+        with mock.patch.object(look, "stamps", []):
+            if any(True for _ in rules.work_that_is_left_at_an_exit_arrives(run)):
+                break
+    yield rules.work_that_is_left_at_an_exit_arrives, look, {"stamps": []}
 
     # Whatever else went wrong, some transfer was far from it all.
     for plain, code in ((True, "peer_failed"), (False, "failed")):
