@@ -5,6 +5,7 @@ from __future__ import annotations
 import atexit
 import contextlib
 import enum
+import threading
 import weakref
 
 from . import _config, _core, _exit, _snapshot, _work
@@ -52,6 +53,9 @@ class Node(Closing):
         self._bell = _core.Bell(self._core)
         self._dependents: set[Closing] = set()
         _nodes.add(self)
+        if _closing_thread not in (None, threading.get_ident()):  # Or the exit might never end.
+            self.close()
+            raise Closed("the interpreter is exiting")
 
     @property
     def address(self) -> Address:
@@ -175,11 +179,14 @@ def _close_all(members: set[Closing] | weakref.WeakSet[Closing]) -> None:
 
 @atexit.register
 def _at_exit() -> None:
+    global _closing_thread
     try:
         _work.at_exit()
     finally:
+        _closing_thread = threading.get_ident()
         _close_all(_nodes)  # Peers must stop writing before the interpreter starts to free memory.
 
 
 _nodes: weakref.WeakSet[Closing] = weakref.WeakSet()
+_closing_thread: int | None = None  # Once the exit closes the nodes, no other may start one.
 _exit.after_threads(_work.at_exit)  # A child of multiprocessing ends without atexit.

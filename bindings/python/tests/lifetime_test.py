@@ -255,3 +255,30 @@ def test_a_forked_child_is_told_can_start_afresh_and_leaves_the_parent_unharmed(
         """
     )
     assert output == "5 ['control', 'shared']\n"
+
+
+def test_an_exit_ends_though_a_daemon_starts_a_node_for_each_that_is_closed():
+    output = run_program(
+        """
+        import contextlib, queue, threading, stile
+        wanted, nodes = queue.SimpleQueue(), []
+
+        class Hydra(stile.Node):
+            def close(self):
+                super().close()
+                if threading.current_thread() is threading.main_thread() and len(nodes) < 20:
+                    print("closed")
+                    wanted.put(tried := threading.Event())
+                    tried.wait()
+
+        def start_nodes():
+            while tried := wanted.get():
+                with contextlib.suppress(stile.Closed):
+                    nodes.append(Hydra())
+                tried.set()
+
+        nodes.append(Hydra())
+        threading.Thread(target=start_nodes, daemon=True).start()
+        """
+    )
+    assert output == "closed\n"

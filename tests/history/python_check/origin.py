@@ -14,6 +14,7 @@ import stile
 from . import window as w
 
 fail_allocation = ctypes.PyDLL(None).fail_allocation  # The driver has preloaded it.
+_kept = []  # To the end, since dropping an engine, or its buffers, would stop its transfers.
 
 
 @dataclass
@@ -75,6 +76,7 @@ class Origin:
         if self.client.dismissed and self.window and self.is_open():
             if threading.current_thread() is not threading.main_thread():
                 threading.main_thread().join()
+            _kept.append(self)
             self.leave_work()
 
     def short_of_memory(self, function, *arguments, **options):
