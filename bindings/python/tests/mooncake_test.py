@@ -542,6 +542,32 @@ def test_a_successors_managed_buffers_are_usable_without_a_probe(near):
         restart(peer)
 
 
+def test_addresses_that_are_learnt_just_as_their_process_is_replaced_are_refused_too(near):
+    peer = Worker(private_host())
+    assert near.engine.send_probe(peer.name) == peer.engine.register_memory(peer.base, PAGE) == 0
+    process = near.engine._running().peer(peer.name)._process
+    read = process._read
+
+    def read_and_be_overtaken(key, *part):
+        answer = read(key, *part)
+        if key != process.table.key:  # The times come last.
+            restart(peer)
+            assert peer.engine.register_memory(peer.base, SIZE) == near.write(peer, MIB) == 0
+        return answer
+
+    with mock.patch.object(process, "_read", read_and_be_overtaken):
+        assert near.write(peer) == -1
+    assert near.write(peer) == -1
+    assert not peer.pool[:PAGE].any()
+
+
+def test_a_dropped_engine_stops_at_once_though_another_thread_is_listing_all_work():
+    dropped = Worker()
+    listed = stile._work.of(None)
+    dropped.engine = None
+    assert listed and dropped.node.closed
+
+
 def test_a_dropped_engine_stops_at_once_though_its_transfers_have_failed(near, spawn):
     dropped, dead = Near(), Far(spawn, private_host()).register()
     assert near.write(dropped) == dropped.write(dead) == 0

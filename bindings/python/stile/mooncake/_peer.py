@@ -47,11 +47,11 @@ class Peer:
         """Waits until it knows the keys: for one round trip, if nothing has changed."""
         known = self._process
         # Taken first: a probe that another thread makes meanwhile does not speak for this call.
-        forbidden = [known.inherited] if known else []
+        forbidden = known.inherited if known else ()
         process, transfer = self._bind(known, request)
         if process is not known:
-            forbidden += [process.inherited, known.ever_registered if known else None]
-        for ranges in filter(None, forbidden):
+            forbidden += process.inherited + ((known.ever_registered,) if known else ())
+        for ranges in forbidden:
             if (address := ranges.first_among(request.remote, request.sizes)) is not None:
                 raise PeerRestarted(
                     f"peer {self._name} has restarted, and address {address:#x} may be meant for "
@@ -64,7 +64,7 @@ class Peer:
         """Asks what is registered now. From here on, addresses mean the process that answered."""
         process = self._reach(self._process)
         copy = process.read_table(process.ask_edition())
-        process.inherited = None
+        process.inherited = ()
         return copy
 
     def _bind(self, known: Process | None, request: Request) -> tuple[Process, _core.Transfer]:
@@ -142,9 +142,11 @@ class Peer:
                 return last
             process = Process(self._engine, link, found, found_at)
             if last is not None:
-                process.inherited = inherited = _core.Ranges()
-                for ranges in filter(None, (last.inherited, last.ever_registered)):
-                    inherited.add_ranges(ranges)
+                older = _core.Ranges()
+                for ranges in last.inherited:
+                    older.add_ranges(ranges)
+                # Not a copy, since another thread may be just about to add to it.
+                process.inherited = older, last.ever_registered
             if self._process is last:
                 self._process = process
                 return process

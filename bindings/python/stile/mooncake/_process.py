@@ -49,7 +49,7 @@ class Process:
         self.found_at = found_at
         self.ever_registered = link.ever_registered
         # What those before it had. Callers may still mean them, until one has heard of the restart.
-        self.inherited: _core.Ranges | None = None
+        self.inherited: tuple[_core.Ranges, ...] = ()
         self.replaced = False  # When etcd last gave its name an address, that was another.
         self._engine = engine
         self._times = found.times

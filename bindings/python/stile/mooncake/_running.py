@@ -36,7 +36,7 @@ class Overlap(InvalidArgument):
 
 
 class Running(_work.Work):
-    """Any thread may use it. Only the engine refers to it, so it ends when that is dropped."""
+    """Any thread may use it. The engine stops it as it is dropped."""
 
     def __init__(self, local_hostname: str, metadata_server: str):
         self._registry = _setup.open_registry(metadata_server)
@@ -58,6 +58,9 @@ class Running(_work.Work):
     __del__ = _core.finalizer
 
     def _finalize(self) -> None:
+        self.stop()
+
+    def stop(self) -> None:
         """The caller may free registered memory as soon as it has dropped the engine."""
         if hasattr(self, "core"):  # Unless __init__ raised.
             try:

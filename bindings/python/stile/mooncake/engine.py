@@ -78,6 +78,13 @@ class TransferEngine:
         self._state: Running | None = None
         self._batch_ids = itertools.count(1)
 
+    __del__ = _core.finalizer
+
+    def _finalize(self) -> None:
+        # Not left to the state's own end: another thread may be holding that, as it lists all work.
+        if (state := getattr(self, "_state", None)) is not None:
+            state.stop()
+
     @_on_error(-1)
     def initialize(
         self, local_hostname: str, metadata_server: str, protocol: str, device_name: str | None
