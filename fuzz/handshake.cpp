@@ -58,7 +58,7 @@ struct Pair {
              End(Handshake::Role::acceptor, of_acceptor)} {}
 
   void carry_the_rest() {
-    for (std::size_t turn = 0; turn < 6; ++turn) {
+    for (std::size_t turn = 0; turn < 10; ++turn) {
       ends[turn % 2].deliver(ends[turn % 2].next_of(ends[1 - turn % 2].sent));
     }
   }
@@ -80,7 +80,7 @@ void forge(Input& input, End& end, const End& sender) {
 }
 
 lanes::Versions draw_versions(Input& input) {
-  const auto lowest = static_cast<std::uint16_t>(2 + input.below(3));
+  const auto lowest = static_cast<std::uint16_t>(4 + input.below(3));
   return {lowest, static_cast<std::uint16_t>(lowest + input.below(3))};
 }
 
@@ -116,8 +116,10 @@ void run(Input input) {
 
   const bool same_key = !input.one_in(8);
   const lanes::Credentials of_dialler{.key = (same_key ? member : outsider).key,
-                                      .versions = draw_versions(input)};
-  const lanes::Credentials of_acceptor{.key = member.key, .versions = draw_versions(input)};
+                                      .versions = draw_versions(input),
+                                      .pair = outsider.pair};
+  const lanes::Credentials of_acceptor{
+      .key = member.key, .versions = draw_versions(input), .pair = member.pair};
   Pair now(of_dialler, of_acceptor);
   while (!input.empty()) meddle(input, now, earlier);
   now.carry_the_rest();
@@ -125,8 +127,7 @@ void run(Input input) {
   const auto& [dialler, acceptor] = now.ends;
   if (acceptor.handshake.admitted()) {
     STILE_CHECK(same_key && acceptor.read == dialler.sent);
-    STILE_CHECK(std::equal(acceptor.sent.begin(),
-                           acceptor.sent.begin() + sizeof(Handshake::Opening),
+    STILE_CHECK(std::equal(acceptor.sent.begin(), acceptor.sent.end() - sizeof(Handshake::Verdict),
                            dialler.read.begin()));
     const std::uint16_t version = acceptor.handshake.version();
     STILE_CHECK(version == dialler.handshake.version());

@@ -30,7 +30,7 @@ cost a system call for every 8 KiB on such links.
 
 ## Formats and behaviour
 
-- The wire is at version 5, and still speaks 4. The library's soname is 0.2, so programs must be linked again.
+- The wire is at version 6, and still speaks 4 and 5. The library's soname is 0.2, so programs must be linked again.
 - `zero_copy` defaults to never.
 - A call or batch of which a part was applied completes with `cancelled` when another part is rejected. The endpoint's error names the rejection.
 - A Mooncake engine refuses the addresses of a peer's dead process until `send_probe`.

@@ -4,22 +4,26 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstddef>
 #include <functional>
 #include <numeric>
 
-#include "lanes/seal.hpp"
 #include "values/check.hpp"
 
 namespace stile::lanes {
 namespace {
 
-// Different labels, so that neither end's proof can be played back as the other's.
+// Different labels, so that no MAC can be played back as another.
 constexpr char kDiallerLabel = 'D';
 constexpr char kAcceptorLabel = 'A';
+constexpr char kVoucherLabel = 'V';
+constexpr char kSecretLabel = 'S';
+constexpr char kSealsLabel = 'K';
 
 constexpr Handshake::Magic kMagicOfVersion1 = {'S', 'T', 'I', 'L', 'E', '\n', 1, 0};
 constexpr std::uint16_t kFirstVersionWithClaims = 5;
+constexpr std::uint16_t kFirstVersionWithShares = 6;
 
 template <typename Message>
 MutableBytes room_for(Message& message) {
@@ -36,9 +40,9 @@ std::uint64_t checksum_of(const Message& message) {
   return checksum(bytes_of(message).first(offsetof(Message, checksum)));
 }
 
-Handshake::Mac sign(const ClusterKey& key, std::initializer_list<Bytes> parts) {
+Handshake::Mac sign(const std::array<std::uint8_t, 32>& key, std::initializer_list<Bytes> parts) {
   crypto_auth_hmacsha256_state state;
-  crypto_auth_hmacsha256_init(&state, key.bytes.data(), key.bytes.size());
+  crypto_auth_hmacsha256_init(&state, key.data(), key.size());
   for (const Bytes part : parts) {
     crypto_auth_hmacsha256_update(&state, reinterpret_cast<const unsigned char*>(part.data()),
                                   part.size());
@@ -102,11 +106,20 @@ tl::unexpected<Error> wrong_key() {
 }  // namespace
 
 Handshake::Handshake(Role role, const Credentials& credentials, const Setting& setting)
-    : credentials_(credentials), role_(role), local_(setting.local), lane_(setting.lane) {
+    : credentials_(credentials),
+      role_(role),
+      local_(setting.local),
+      lane_(setting.lane),
+      secret_(credentials.key.bytes) {
   Opening& ours = role == Role::dialler ? reply_.opening : challenge_;
   ours.versions = credentials.versions;
   randombytes_buf(ours.nonce.data(), ours.nonce.size());
+  if (role == Role::dialler && ours.versions.highest >= kFirstVersionWithShares) {
+    ours.voucher = voucher();
+  }
   ours.checksum = checksum_of(ours);
+  // The dialler does not wait to be spoken to, so the acceptor's share costs no round trip.
+  output_ = bytes_of(ours);
 
   if (role == Role::dialler) {
     reply_.response = {.name = credentials.identity.name(),
@@ -116,7 +129,6 @@ Handshake::Handshake(Role role, const Credentials& credentials, const Setting& s
                        .claim = setting.sought.claim};
     input_ = room_for(challenge_);
   } else {
-    output_ = bytes_of(challenge_);
     input_ = room_for(reply_.opening);
   }
 }
@@ -126,6 +138,8 @@ Status Handshake::received(std::size_t count) {
   Status status;
   if (step_ == Step::opening) {
     status = handle_opening();
+  } else if (step_ == Step::share && input_.empty()) {
+    status = handle_share();
   } else if (step_ == Step::response && input_.empty()) {
     status = handle_response();
   } else if (step_ == Step::verdict && input_.empty()) {
@@ -152,19 +166,22 @@ Status Handshake::handle_opening() {
 
   const std::uint16_t highest = std::min(ours.highest, theirs.versions.highest);
   if (highest < std::max(ours.lowest, theirs.versions.lowest)) {
-    // So that the acceptor can name both ranges too.
-    if (role_ == Role::dialler) output_ = bytes_of(reply_.opening);
     return no_common_version(theirs.versions, ours);
   }
   version_ = highest;
 
-  if (role_ == Role::dialler) {
-    if (version_ < kFirstVersionWithClaims) reply_.response.claim = {};
-    reply_.response.mac = response_mac();
-    reply_.response.checksum = checksum_of(reply_.response);
-    output_ = bytes_of(reply_);
-    input_ = room_for(verdict_);
-    step_ = Step::verdict;
+  if (version_ >= kFirstVersionWithShares) {
+    Share& share = role_ == Role::dialler ? reply_.share : offer_;
+    share.key = credentials_.pair->public_key();
+    share.checksum = checksum_of(share);
+    if (role_ == Role::acceptor) {
+      vouched_for_ = sodium_memcmp(theirs.voucher.data(), voucher().data(), sizeof(Voucher)) == 0;
+      output_ = bytes_of(share);
+    }
+    input_ = room_for(role_ == Role::dialler ? offer_ : reply_.share);
+    step_ = Step::share;
+  } else if (role_ == Role::dialler) {
+    respond();
   } else {
     input_ = room_for(reply_.response);
     step_ = Step::response;
@@ -172,12 +189,38 @@ Status Handshake::handle_opening() {
   return {};
 }
 
+Status Handshake::handle_share() {
+  if (their_share().checksum != checksum_of(their_share())) return fail_as_damaged();
+  if (role_ == Role::acceptor) {
+    input_ = room_for(reply_.response);
+    step_ = Step::response;
+    return {};
+  }
+  if (!agree_on_secret()) return wrong_key();
+  respond();
+  return {};
+}
+
+void Handshake::respond() {
+  if (version_ < kFirstVersionWithClaims) reply_.response.claim = {};
+  reply_.response.mac = response_mac();
+  reply_.response.checksum = checksum_of(reply_.response);
+  derive_seal_keys();
+  output_ = bytes_of(reply_).subspan(version_ < kFirstVersionWithShares ? offsetof(Reply, response)
+                                                                        : offsetof(Reply, share));
+  input_ = room_for(verdict_);
+  step_ = Step::verdict;
+}
+
 Status Handshake::handle_response() {
   const Response& response = reply_.response;
   if (response.checksum != checksum_of(response)) return fail_as_damaged();
 
-  const bool has_key = same(response.mac, response_mac());
+  // Agreeing is dear, so it is not done for whoever asks.
+  const bool has_secret = version_ < kFirstVersionWithShares || (vouched_for_ && agree_on_secret());
+  const bool has_key = has_secret && same(response.mac, response_mac());
   if (has_key) {
+    derive_seal_keys();
     verdict_ = judge(response);
     verdict_.mac = verdict_mac();
   }
@@ -235,21 +278,46 @@ tl::unexpected<Error> Handshake::fail_as_damaged() {
 }
 
 Answerer Handshake::answerer() const {
-  return {unpack(verdict_.address), verdict_.lane, verdict_.recognition, verdict_.outgrown != 0,
-          reply_.response.claim != kNoName};
+  return {
+      unpack(verdict_.address),         verdict_.lane, verdict_.recognition, verdict_.outgrown != 0,
+      reply_.response.claim != kNoName, peer_key()};
+}
+
+// HKDF's first step, with the cluster key for its salt. Both nonces make it this connection's
+// alone.
+bool Handshake::agree_on_secret() {
+  const auto agreed = credentials_.pair->agree(their_share().key);
+  if (!agreed) return false;
+  secret_ = sign(credentials_.key.bytes,
+                 {bytes_of(kSecretLabel), bytes_of(challenge_), bytes_of(reply_.opening),
+                  bytes_of(offer_), bytes_of(reply_.share), bytes_of(*agreed)});
+  return true;
+}
+
+// Without a cluster key anybody may pose as the peer, so signing would cost much and gain little.
+void Handshake::derive_seal_keys() {
+  if (version_ < kFirstVersionWithShares || credentials_.key.bytes == ClusterKey().bytes) return;
+  seal_keys_ = std::bit_cast<SealKeys>(
+      sign(secret_, {bytes_of(kSealsLabel), bytes_of(reply_.response.mac)}));
+  if (role_ == Role::acceptor) std::swap(seal_keys_->sending, seal_keys_->receiving);
+}
+
+Handshake::Voucher Handshake::voucher() const {
+  const Mac mac =
+      sign(credentials_.key.bytes, {bytes_of(kVoucherLabel), bytes_of(reply_.opening.nonce)});
+  return {mac[0], mac[1], mac[2], mac[3]};
 }
 
 // Both openings are under it, so whoever narrows a range to force a downgrade is found out.
 Handshake::Mac Handshake::response_mac() const {
-  return sign(credentials_.key,
-              {bytes_of(kDiallerLabel), bytes_of(challenge_), bytes_of(reply_.opening),
-               bytes_of(reply_.response).first(offsetof(Response, mac))});
+  return sign(secret_, {bytes_of(kDiallerLabel), bytes_of(challenge_), bytes_of(reply_.opening),
+                        bytes_of(reply_.response).first(offsetof(Response, mac))});
 }
 
 // The response's MAC stands for everything before it.
 Handshake::Mac Handshake::verdict_mac() const {
-  return sign(credentials_.key, {bytes_of(kAcceptorLabel), bytes_of(reply_.response.mac),
-                                 bytes_of(verdict_).first(offsetof(Verdict, mac))});
+  return sign(secret_, {bytes_of(kAcceptorLabel), bytes_of(reply_.response.mac),
+                        bytes_of(verdict_).first(offsetof(Verdict, mac))});
 }
 
 }  // namespace stile::lanes

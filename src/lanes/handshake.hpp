@@ -2,10 +2,15 @@
 // they have the cluster key, and make sure that the right node has answered. It only
 // turns bytes into bytes; a Link moves them.
 //
-//     acceptor -> dialler   Opening    the versions that it speaks, a nonce
-//     dialler -> acceptor   Opening    the same
+//     both ways, at once    Opening    the versions that it speaks, a nonce
+//     acceptor -> dialler   Share      its public key (since version 6)
+//     dialler -> acceptor   Share      the same
 //                           Response   its name, whom it wants, a MAC over all so far
 //     acceptor -> dialler   Verdict    its address, whether it is that node, a MAC
+//
+// The MACs, and the keys that sign what follows, come from the connection's *secret*. That takes
+// the cluster key and one of the two private keys, so not even a member that carries the bytes has
+// it.
 //
 // The dialler may send behind its response without waiting for the verdict. That is why
 // the acceptor is the judge: the wrong node reads none of it.
@@ -16,9 +21,14 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
+#include <optional>
 #include <type_traits>
+#include <utility>
 
 #include "lanes/identity.hpp"
+#include "lanes/key_pair.hpp"
+#include "lanes/seal.hpp"
 #include "stile/address.hpp"
 #include "stile/config.hpp"
 #include "stile/error.hpp"
@@ -30,7 +40,7 @@ namespace stile::lanes {
 /// The defaults are what this build speaks; docs/protocol.md says how to add one.
 struct Versions {
   std::uint16_t lowest = 4;
-  std::uint16_t highest = 5;
+  std::uint16_t highest = 6;
 };
 
 struct Credentials {
@@ -39,6 +49,7 @@ struct Credentials {
   Versions versions;
   const Credentials* earlier = nullptr;  ///< With an address that the node had before, and so on.
   const ClaimedNames* claimed = nullptr;
+  std::shared_ptr<const KeyPair> pair = std::make_shared<KeyPair>();
 };
 
 /// What a dialler learns of the node that admitted it.
@@ -48,6 +59,7 @@ struct Answerer {
   Recognition recognition{};
   bool outgrown = false;   ///< The address that was sought was once the whole of its own.
   bool has_claim = false;  ///< A name was sought, and it has claimed that.
+  PublicKey key{};         ///< It has proved that this is its own. Zeros before version 6.
 };
 
 class Handshake {
@@ -63,14 +75,21 @@ class Handshake {
 
   using Nonce = std::array<std::uint8_t, 16>;
   using Mac = std::array<std::uint8_t, 32>;
+  using Voucher = std::array<std::uint8_t, 4>;
   using Magic = std::array<char, 8>;
 
   /// The same in every version, for ever.
   struct Opening {
     Magic magic = {'S', 'T', 'I', 'L', 'E', '\n', 2, 0};  ///< Version 1 had its number here.
     Versions versions;
-    std::array<std::uint8_t, 4> unused{};
+    /// A dialler's, since version 6: a short MAC of its nonce. It can be replayed, so it admits
+    /// nobody, but it says at once who is worth the acceptor's time.
+    Voucher voucher{};
     Nonce nonce{};
+    std::uint64_t checksum = 0;
+  };
+  struct Share {
+    PublicKey key{};
     std::uint64_t checksum = 0;
   };
   struct Lanes {
@@ -100,11 +119,18 @@ class Handshake {
   /// All that a dialler says.
   struct Reply {
     Opening opening;
+    Share share;  ///< Left out before version 6.
     Response response;
   };
-  static_assert(sizeof(Opening) == 40 && sizeof(Response) == 392 && sizeof(Verdict) == 336);
+  static_assert(sizeof(Opening) == 40 && sizeof(Share) == 40 && sizeof(Response) == 392 &&
+                sizeof(Verdict) == 336);
   static_assert(std::has_unique_object_representations_v<Reply> &&
                 std::has_unique_object_representations_v<Verdict>);
+
+  struct SealKeys {
+    SealKey sending;
+    SealKey receiving;
+  };
 
   /// The credentials must outlive it.
   Handshake(Role role, const Credentials& credentials, const Setting& setting);
@@ -131,19 +157,34 @@ class Handshake {
   /// The highest that both ends speak. Zero until the other's opening is in.
   [[nodiscard]] std::uint16_t version() const { return version_; }
 
+  /// Once, by the time that it may send. There are none without a cluster key, or before version 6.
+  [[nodiscard]] std::optional<SealKeys> take_seal_keys() { return std::exchange(seal_keys_, {}); }
+  /// Once admitted: the other end has proved that this is its own. Zeros before version 6.
+  [[nodiscard]] const PublicKey& peer_key() const { return their_share().key; }
+
+  /// For an acceptor: the dialler's opening was made by someone who has the cluster key.
+  [[nodiscard]] bool vouched_for() const { return vouched_for_; }
   /// For an acceptor, once admitted.
   [[nodiscard]] const SocketAddress& dialler_name() const { return reply_.response.name; }
   /// For a dialler, once admitted.
   [[nodiscard]] Answerer answerer() const;
 
  private:
-  enum class Step : std::uint8_t { opening, response, verdict, done, failed };  // Awaited.
+  enum class Step : std::uint8_t { opening, share, response, verdict, done, failed };  // Awaited.
 
   [[nodiscard]] Status handle_opening();
+  [[nodiscard]] Status handle_share();
+  void respond();
   [[nodiscard]] Status handle_response();
   [[nodiscard]] Verdict judge(const Response& response) const;
   [[nodiscard]] Status handle_verdict();
   [[nodiscard]] tl::unexpected<Error> fail_as_damaged();
+  [[nodiscard]] const Share& their_share() const {
+    return role_ == Role::dialler ? offer_ : reply_.share;
+  }
+  [[nodiscard]] bool agree_on_secret();
+  void derive_seal_keys();
+  [[nodiscard]] Voucher voucher() const;
   [[nodiscard]] Mac response_mac() const;
   [[nodiscard]] Mac verdict_mac() const;
 
@@ -151,12 +192,16 @@ class Handshake {
   const Role role_;
   Step step_ = Step::opening;
   bool damaged_ = false;
+  bool vouched_for_ = false;
   std::uint16_t version_ = 0;
   const SocketAddress local_;
   const unsigned lane_;
-  Opening challenge_;  // The acceptor's.
+  Opening challenge_;  // The acceptor's,
+  Share offer_;        // and its share.
   Reply reply_;
   Verdict verdict_;
+  Mac secret_;  // Before version 6, the cluster key.
+  std::optional<SealKeys> seal_keys_;
   Bytes output_;
   MutableBytes input_;
 };

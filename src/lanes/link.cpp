@@ -18,7 +18,8 @@ void Link::service() {
   checked({.error = stream_.service()});
   if (!handshake_) return;
   shake_hands();
-  if (handshake_->admitted() && handshake_->output().empty()) handshake_.reset();
+  if (handshake_->admitted() && handshake_->output().empty() && !keeps_dialler_key_)
+    handshake_.reset();
 }
 
 void Link::shake_hands() {
@@ -32,6 +33,10 @@ void Link::shake_hands() {
 
     const Status status = handshake_->received(count);
     version_ = handshake_->version();
+    if (const auto keys = handshake_->take_seal_keys()) {
+      sealer_.set_key(keys->sending);
+      unsealer_.set_key(keys->receiving);
+    }
     if (!status) {
       write_handshake();
       failure_ = std::make_unique<Error>(status.error());

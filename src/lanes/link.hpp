@@ -71,6 +71,9 @@ class Link {
   [[nodiscard]] SocketAddress peer_name() const {
     return stream_.path().peer.value_or(SocketAddress{});
   }
+  /// For an acceptor, likewise, and until it has been forgotten, which saves an idle link memory.
+  [[nodiscard]] const PublicKey& dialler_key() const { return handshake_->peer_key(); }
+  void forget_dialler_key() { keeps_dialler_key_ = false; }
   /// The one that the two ends agreed on, from when the link may be written.
   [[nodiscard]] std::uint16_t version() const { return version_; }
   /// For a dialler, once: who admitted it.
@@ -85,6 +88,7 @@ class Link {
   [[nodiscard]] bool may_send() const { return !handshake_ || handshake_->may_send(); }
 
   Handshake::Role role_;
+  bool keeps_dialler_key_ = role_ == Handshake::Role::acceptor;
   std::uint16_t version_ = 0;
   std::uint32_t wakes_for_bytes_ = 1;
   FaultySocket stream_;

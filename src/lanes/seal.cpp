@@ -1,5 +1,6 @@
 #include "lanes/seal.hpp"
 
+#include <nettle/umac.h>
 #include <xxhash.h>
 
 #if defined(__x86_64__)
@@ -12,14 +13,50 @@ std::uint64_t checksum(Bytes chunk) {
   return XXH3_64bits(chunk.data(), chunk.size());
 }
 
-Seal Seal::of(Bytes chunk, std::uint64_t number, std::uint8_t flags, std::uint8_t padding_bytes) {
-  Seal seal{lanes::checksum(chunk), static_cast<std::uint16_t>(chunk.size()), flags, padding_bytes};
+std::uint32_t Seal::own_check(std::uint64_t number) const {
+  return static_cast<std::uint32_t>(XXH3_64bits_withSeed(this, offsetof(Seal, check), number));
+}
+
+struct Signet::Key {
+  SealKey bytes{};
+  std::unique_ptr<umac64_ctx> expanded{};  // 2.5 KiB, so not kept while idle.
+};
+
+void Signet::Deleter::operator()(Key* key) const {
+  delete key;
+}
+
+void Signet::set_key(const SealKey& key) {
+  key_.reset(new Key{key});
+}
+
+Seal Signet::seal(Bytes chunk, std::uint64_t number, std::uint8_t flags,
+                  std::uint8_t padding_bytes) {
+  Seal seal{0, static_cast<std::uint16_t>(chunk.size()), flags, padding_bytes};
+  seal.checksum = sum(seal, chunk, number);
   seal.check = seal.own_check(number);
   return seal;
 }
 
-std::uint32_t Seal::own_check(std::uint64_t number) const {
-  return static_cast<std::uint32_t>(XXH3_64bits_withSeed(this, offsetof(Seal, check), number));
+std::uint64_t Signet::sum(const Seal& seal, Bytes chunk, std::uint64_t number) {
+  if (!key_) return checksum(chunk);
+  auto& [bytes, expanded] = *key_;
+  if (!expanded) {
+    expanded = std::make_unique<umac64_ctx>();
+    umac64_set_key(expanded.get(), bytes.data());
+  }
+  // The nonce ties the tag to the chunk's place in the stream, and to the rest of its seal.
+  const std::array<std::uint64_t, 2> nonce = {number,
+                                              std::uint64_t{seal.flags} << 8U | seal.padding_bytes};
+  umac64_set_nonce(expanded.get(), sizeof nonce, reinterpret_cast<const std::uint8_t*>(&nonce));
+  umac64_update(expanded.get(), chunk.size(), reinterpret_cast<const std::uint8_t*>(chunk.data()));
+  std::uint64_t tag = 0;
+  umac64_digest(expanded.get(), sizeof tag, reinterpret_cast<std::uint8_t*>(&tag));
+  return tag;
+}
+
+void Signet::trim() {
+  if (key_) key_->expanded.reset();
 }
 
 }  // namespace stile::lanes

@@ -86,13 +86,13 @@ Sealer::Step Sealer::copy(FaultySocket& socket, Cursor from, std::size_t bytes, 
       if (room.empty()) room = scratch_.of_this_thread();
       // Behind its seal, so that a series of such runs is one slice to the kernel.
       run.chunk = pack(from, bytes - sealed_bytes, room.subspan(sizeof(Seal)));
-      run.seal = Seal::of(run.chunk, seals_ + count);
+      run.seal = signet_.seal(run.chunk, seals_ + count);
       std::memcpy(room.data(), &run.seal, sizeof(Seal));
       list.push(room.first(sizeof(Seal) + run.chunk.size()));
       room = room.subspan(sizeof(Seal) + run.chunk.size());
     } else {
       run.chunk = from.take(kMaxChunkBytes);
-      run.seal = Seal::of(run.chunk, seals_ + count);
+      run.seal = signet_.seal(run.chunk, seals_ + count);
       list.push(bytes_of(run.seal));
       list.push(run.chunk);
     }
@@ -114,7 +114,7 @@ Sealer::Step Sealer::copy(FaultySocket& socket, Cursor from, std::size_t bytes, 
     // Even if none of it left: the next try then sums nothing until the socket has room.
     owe(bytes_of(seal).subspan(of_seal));
     owe(chunk.subspan(of_chunk));
-    owed_caller_bytes_ = chunk.size() - of_chunk;
+    owed_caller_bytes_ = static_cast<std::uint32_t>(chunk.size() - of_chunk);
     break;
   }
   return step;
@@ -126,8 +126,9 @@ Sealer::Step Sealer::pay(FaultySocket& socket, std::size_t offered_bytes) {
       socket.write({&owed, 1}, owed_caller_bytes_ < offered_bytes ? Sending::more : Sending::copy);
   position_ += sent.bytes;
   owed_.erase(owed_.begin(), owed_.begin() + static_cast<std::ptrdiff_t>(sent.bytes));
-  const std::size_t taken = owed_caller_bytes_ - std::min(owed_caller_bytes_, owed_.size());
-  owed_caller_bytes_ -= taken;
+  const std::size_t taken =
+      owed_caller_bytes_ - std::min<std::size_t>(owed_caller_bytes_, owed_.size());
+  owed_caller_bytes_ -= static_cast<std::uint32_t>(taken);
   return {taken, owed_.empty(), sent.error};
 }
 
@@ -139,11 +140,12 @@ void Sealer::begin_loan(Cursor from, std::size_t bytes) {
   Cursor chunks(pages.slices());
   for (bool last = false; !last;) {
     const Bytes chunk = chunks.take(kMaxChunkBytes);
-    loan_bytes_ += chunk.size();
+    loan_bytes_ += static_cast<std::uint32_t>(chunk.size());
     const std::size_t seal_bytes = owed_.size() + sizeof(Seal);
     last = loan_bytes_ == pages.bytes() || seal_bytes == kMaxChunksPerRun * sizeof(Seal);
     const std::uint8_t padding = last ? (address - position_ - seal_bytes) % kCacheLineBytes : 0;
-    owe(bytes_of(Seal::of(chunk, seals_++, Seal::kLent | (last ? 0 : Seal::kMoreFollow), padding)));
+    owe(bytes_of(
+        signet_.seal(chunk, seals_++, Seal::kLent | (last ? 0 : Seal::kMoreFollow), padding)));
     owed_.resize(owed_.size() + padding);
   }
 }
@@ -153,7 +155,7 @@ Sealer::Step Sealer::lend(FaultySocket& socket, Cursor from) {
   pages.push(from, loan_bytes_);
   const Transfer sent = socket.write(pages.slices(), Sending::lend);
   position_ += sent.bytes;
-  loan_bytes_ -= sent.bytes;
+  loan_bytes_ -= static_cast<std::uint32_t>(sent.bytes);
   return {sent.bytes, sent.bytes == pages.bytes(), sent.error};
 }
 

@@ -20,6 +20,9 @@ struct Handling {
 
 class Sealer {
  public:
+  /// Before the first write.
+  void set_key(const SealKey& key) { signet_.set_key(key); }
+
   /// As FaultySocket::write. As many bytes as were not taken must be offered again. If they
   /// are not the same ones, either may arrive; only a loan's seal breaks.
   [[nodiscard]] Transfer write(FaultySocket& socket, std::span<const Bytes> from,
@@ -29,6 +32,7 @@ class Sealer {
   void trim() {
     owed_.shrink_to_fit();
     scratch_.trim();
+    signet_.trim();
   }
 
  private:
@@ -49,13 +53,14 @@ class Sealer {
   void owe(Bytes bytes) { owed_.insert(owed_.end(), bytes.begin(), bytes.end()); }
 
   Scratch scratch_;
+  Signet signet_;
   std::uint64_t seals_ = 0;   // That have begun to leave, or are owed.
   std::size_t position_ = 0;  // In the stream.
 
   // What the stream must go on with, in this order.
-  std::vector<std::byte> owed_;        // The rest of a run that was cut short, or a loan's seals.
-  std::size_t owed_caller_bytes_ = 0;  // So many of those, the last, stand for the caller's next.
-  std::size_t loan_bytes_ = 0;
+  std::vector<std::byte> owed_;          // The rest of a run that was cut short, or a loan's seals.
+  std::uint32_t owed_caller_bytes_ = 0;  // So many of those, the last, stand for the caller's next.
+  std::uint32_t loan_bytes_ = 0;
 };
 
 }  // namespace stile::lanes

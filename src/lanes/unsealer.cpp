@@ -31,7 +31,7 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
         std::memcpy(to.data(), held.data(), to.size());
       }
       held = held.subspan(to.size());
-      open_bytes_ -= to.size();
+      open_bytes_ -= static_cast<std::uint32_t>(to.size());
       result.bytes += to.size();
     } else if (error_ != 0 || drained || reads == kMostReadsPerCall) {
       break;
@@ -95,7 +95,8 @@ bool Unsealer::open_chunk(Bytes& held) {
   }
   const Seal seal = run_[next_chunk_];
   if (held.size() < seal.chunk_bytes) return false;
-  if (checksum(held.first(seal.chunk_bytes)) != seal.checksum) {
+  const std::uint64_t number = seals_taken_ - run_.size() + next_chunk_;
+  if (!signet_.matches(seal, held.first(seal.chunk_bytes), number)) {
     error_ = (seal.flags & Seal::kLent) != 0 ? kLoanSpoilt : kDamaged;
     return false;
   }
@@ -148,6 +149,7 @@ Transfer Unsealer::receive(FaultySocket& socket, Bytes& held, std::size_t bytes)
 
 void Unsealer::trim() {
   scratch_.trim();
+  signet_.trim();
   if (!uses_shelf()) shelf_.reset();
   kept_.shrink_to_fit();
   run_.shrink_to_fit();

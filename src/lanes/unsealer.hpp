@@ -21,6 +21,9 @@ class Unsealer {
   /// Lent pages do not match their seal: they were damaged, or their owner has changed them.
   static constexpr int kLoanSpoilt = ESTALE;
 
+  /// Before the first read.
+  void set_key(const SealKey& key) { signet_.set_key(key); }
+
   /// As FaultySocket::read. The last slice is for bytes that the caller will look at; the others
   /// are written past the caches. After a short read, nothing more can be had until the socket
   /// is readable.
@@ -55,14 +58,15 @@ class Unsealer {
   [[nodiscard]] Transfer receive(FaultySocket& socket, Bytes& held, std::size_t bytes);
 
   Scratch scratch_;
+  Signet signet_;
   std::vector<std::byte> kept_;   // What is held between reads: two chunks or so at most.
   std::unique_ptr<Shelf> shelf_;  // In its place, if it has read ahead.
   std::size_t position_ = 0;      // In the stream, of what the socket gives next.
   std::uint64_t seals_taken_ = 0;
 
   std::vector<Seal> run_;
-  std::size_t next_chunk_ = 0;
-  std::size_t open_bytes_ = 0;  // At the front of what is held: checked, and not yet passed on.
+  std::uint32_t next_chunk_ = 0;
+  std::uint32_t open_bytes_ = 0;  // At the front of what is held: checked, and not yet passed on.
 
   int error_ = 0;
   bool active_ = false;

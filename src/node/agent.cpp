@@ -119,9 +119,8 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   context.tuning.streams = config.streams;
   context.zero_copy = config.zero_copy;
   context.queue_depth = config.queue_depth;
-  while (context.incarnation == protocol::Incarnation::unknown) {
-    randombytes_buf(&context.incarnation, sizeof context.incarnation);
-  }
+  context.incarnation =
+      protocol::Incarnation{lanes::fingerprint(context.editions.common.pair->public_key())};
 
   Scheduler& scheduler = context.scheduler;
   context.cap = std::make_shared<ConnectionCap>(context.roster, config.max_connections);

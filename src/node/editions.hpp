@@ -33,7 +33,7 @@ class Editions {
   void issue(std::span<const std::optional<Lane>> lanes, std::vector<std::uint16_t> awaited_ports);
 
  private:
-  std::forward_list<lanes::Credentials> all_{lanes::Credentials{}};
+  std::forward_list<lanes::Credentials> all_{common};
   std::atomic<const lanes::Credentials*> current_{&all_.front()};
   /// The newest whose address was new. It and those after it know of every address so far.
   std::forward_list<lanes::Credentials>::const_iterator last_novel_ = all_.begin();

@@ -102,6 +102,7 @@ bool InboundConnection::receive_hello() {
     if (session_ && clock_now() >= accepted_at_ + kHelloTimeout) return false;
     attach(*hello);
     hello_.reset();
+    link_->forget_dialler_key();
     context_.cap->opened();
     return true;
   } else {
@@ -115,7 +116,8 @@ void InboundConnection::attach(const protocol::wire::Hello& hello) {
   end_as_stranger();
   // No successor may come to turn it out, if its origin gives it up and the news is lost.
   if (hello.stream != 0) link_->stream().socket().keep_alive_after(std::chrono::seconds(5));
-  session_ = context_.roster.session(context_, hello.endpoint, link_->peer_name());
+  session_ =
+      context_.roster.session(context_, {hello.endpoint, link_->dialler_key()}, link_->peer_name());
   const Session::Access target(*session_);
   channel_ = &target->handle_hello(hello);
   channel_->driver = this;

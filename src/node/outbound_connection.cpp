@@ -152,11 +152,13 @@ bool OutboundConnection::has_a_sure_sibling(const PortStates& own, const ports::
 bool OutboundConnection::meet(const lanes::Answerer& answerer) {
   context_.cap->answered(claim_);
   lanes::Path path = link_->stream().path();
+  const protocol::Incarnation proved{lanes::fingerprint(answerer.key)};
   {
     const auto origin = access();
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
     if (!origin.note_answerer(channel_, dialled_, answerer)) return false;
     channel_.takes_get_parts = link_->version() >= protocol::wire::kGetPartVersion;
+    channel_.proved = proved;
     path = {origin.partner(channel_.lane).value_or(path.lane), origin.peer().name()};
   }
   link_->identify(path);

@@ -46,7 +46,7 @@ std::vector<std::shared_ptr<Outbound>> Roster::endpoints() const {
   return all;
 }
 
-std::shared_ptr<Session> Roster::session(Context& context, protocol::EndpointId endpoint,
+std::shared_ptr<Session> Roster::session(Context& context, OriginId endpoint,
                                          const SocketAddress& peer) {
   const std::lock_guard lock(mutex_);
   if (const auto found = sessions_.find(endpoint); found != sessions_.end()) return found->second;
@@ -64,20 +64,20 @@ std::vector<std::shared_ptr<Session>> Roster::sessions() const {
   return all;
 }
 
-std::vector<std::pair<protocol::EndpointId, std::shared_ptr<Session>>> Roster::entries() const {
+std::vector<std::pair<OriginId, std::shared_ptr<Session>>> Roster::entries() const {
   const std::lock_guard lock(mutex_);
   return {sessions_.begin(), sessions_.end()};
 }
 
-std::vector<protocol::EndpointId> Roster::origins() const {
+std::vector<OriginId> Roster::origins() const {
   const std::lock_guard lock(mutex_);
-  std::vector<protocol::EndpointId> all;
+  std::vector<OriginId> all;
   all.reserve(sessions_.size());
   for (const auto& [endpoint, session] : sessions_) all.push_back(endpoint);
   return all;
 }
 
-std::shared_ptr<Session> Roster::forget_if_gone(protocol::EndpointId endpoint, Instant before) {
+std::shared_ptr<Session> Roster::forget_if_gone(OriginId endpoint, Instant before) {
   const std::lock_guard lock(mutex_);
   const auto found = sessions_.find(endpoint);
   if (found == sessions_.end()) return nullptr;

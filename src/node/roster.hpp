@@ -10,6 +10,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "lanes/key_pair.hpp"
 #include "protocol/ids.hpp"
 #include "stile/snapshot.hpp"
 #include "values/time.hpp"
@@ -19,6 +20,15 @@ namespace stile::node {
 struct Context;
 class Outbound;
 class Session;
+
+/// Whose a session is. An endpoint's id is no secret, so it counts only together with the key that
+/// its node has proved to be its own.
+struct OriginId {
+  protocol::EndpointId endpoint{};
+  lanes::PublicKey node{};
+
+  friend auto operator<=>(const OriginId&, const OriginId&) = default;
+};
 
 class Roster {
  public:
@@ -32,18 +42,16 @@ class Roster {
 
   /// The session with this endpoint of a peer's, which is begun if there is none.
   /// It is not forgotten while anyone else refers to it.
-  [[nodiscard]] std::shared_ptr<Session> session(Context& context, protocol::EndpointId endpoint,
+  [[nodiscard]] std::shared_ptr<Session> session(Context& context, OriginId endpoint,
                                                  const SocketAddress& peer);
   [[nodiscard]] std::vector<std::shared_ptr<Session>> sessions() const;
   /// The same, each with the endpoint that it is with.
-  [[nodiscard]] std::vector<std::pair<protocol::EndpointId, std::shared_ptr<Session>>> entries()
-      const;
+  [[nodiscard]] std::vector<std::pair<OriginId, std::shared_ptr<Session>>> entries() const;
   /// The endpoints that the sessions are with.
-  [[nodiscard]] std::vector<protocol::EndpointId> origins() const;
+  [[nodiscard]] std::vector<OriginId> origins() const;
   /// Forgets the session if it has had no connection since `before`. It is returned either
   /// way, so that freeing it, which can take milliseconds, is not done under the lock.
-  [[nodiscard]] std::shared_ptr<Session> forget_if_gone(protocol::EndpointId endpoint,
-                                                        Instant before);
+  [[nodiscard]] std::shared_ptr<Session> forget_if_gone(OriginId endpoint, Instant before);
   void clear();
 
   /// What the sessions that have no connection remember, together. They keep it up to date.
@@ -64,7 +72,7 @@ class Roster {
   std::unordered_map<const Outbound*, Member> endpoints_;
   std::uint64_t last_endpoint_ = 0;
   // Peers choose the ids, and could choose ones that collide in a hash table.
-  std::map<protocol::EndpointId, std::shared_ptr<Session>> sessions_;
+  std::map<OriginId, std::shared_ptr<Session>> sessions_;
   protocol::SessionId last_session_ = protocol::SessionId::unknown;
   Snapshot departed_;  // The totals of the endpoints and sessions that are no more.
 };

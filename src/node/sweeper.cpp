@@ -66,7 +66,7 @@ void Sweeper::choose_surplus(Instant now) {
   struct Departed {
     Instant left_at;
     std::size_t bytes;
-    protocol::EndpointId endpoint;
+    OriginId endpoint;
   };
   std::vector<Departed> all;
   std::size_t bytes = 0;

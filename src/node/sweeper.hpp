@@ -36,8 +36,8 @@ class Sweeper final : public Task {
   const std::size_t most_departed_bytes_;
   const Duration linger_;
   // Peers decide how many sessions there are and how large, so a sweep may take many turns.
-  std::vector<protocol::EndpointId> unswept_;
-  std::vector<protocol::EndpointId> surplus_;
+  std::vector<OriginId> unswept_;
+  std::vector<OriginId> surplus_;
   std::size_t freed_bytes_ = 0;  // Since the heap was last trimmed.
   Instant next_sweep_{};
 };

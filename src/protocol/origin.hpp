@@ -242,6 +242,7 @@ class Origin {
   // The session.
   const EndpointId id_;
   Incarnation incarnation_ = Incarnation::unknown;
+  Incarnation proved_ = Incarnation::unknown;  // As the channel that told it had it.
   SessionId session_ = SessionId::unknown;
   Instant known_at_{};  // Once all is settled: the target had the session then, or later.
   Sequence era_start_ = Sequence::first;

@@ -36,8 +36,8 @@ struct Flight {
 };
 
 /// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `need`, `is_rival` and
-/// `copies`, and own `takes_get_parts`, `own_wait`, `route`, `queued` and `driver`. The rest is the
-/// protocol's.
+/// `copies`, and own `takes_get_parts`, `proved`, `own_wait`, `route`, `queued` and `driver`. The
+/// rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -85,6 +85,7 @@ struct OriginChannel {
   /// For so long, what the peer has said may have waited for our thread.
   std::chrono::duration<std::uint32_t, std::milli> own_wait{};
   void* driver = nullptr;
+  Incarnation proved{};  ///< The one that its handshake has proved, if its version can.
 
   // Health.
   Instant dialled_at{};

@@ -138,21 +138,25 @@ bool Origin::handle_frame(OriginChannel& channel, const wire::Frame& frame, Inst
 bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   const auto welcome = wire::exactly<wire::Welcome>(body);
   if (!welcome || welcome->verdict > wire::Verdict::welcome_alone) return false;
-  if (welcome->verdict == wire::Verdict::stranger && session_in_doubt_ &&
-      welcome->incarnation == incarnation_) {
+  if (channel.proved != Incarnation::unknown && channel.proved != welcome->incarnation)
+    return false;
+  // A process proves who it is always or never, so it is not one that pleads an old version.
+  const bool is_same = welcome->incarnation == incarnation_ && channel.proved == proved_;
+  if (welcome->verdict == wire::Verdict::stranger && session_in_doubt_ && is_same) {
     leave_session();
     tend_lanes(now);
     return true;
   }
   // Lanes that were dialled together may have been welcomed by different processes.
   if (welcome->verdict == wire::Verdict::stranger ||
-      (incarnation_ != Incarnation::unknown && incarnation_ != welcome->incarnation) ||
+      (incarnation_ != Incarnation::unknown && !is_same) ||
       (session_ != SessionId::unknown && session_ != welcome->session)) {
     STILE_RARE_IF(welcome->verdict != wire::Verdict::stranger, "origin: welcomes disagree");
     fail({.code = Errc::peer_restarted}, Errc::peer_restarted);
     return true;
   }
   incarnation_ = welcome->incarnation;
+  proved_ = channel.proved;
   session_ = welcome->session;
   confirm_session(channel.greeted_at);
   room_.opening_bytes = welcome->opening_bytes;

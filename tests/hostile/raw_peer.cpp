@@ -30,16 +30,16 @@ void RawPeer::queue(Bytes& bytes) {
   const Bytes chunk = bytes.first(std::min(bytes.size(), lanes::kMaxChunkBytes));
   bytes = bytes.subspan(chunk.size());
   if (sealing_) {
-    unsent_.append(SealedRun({chunk}));
-  } else {
-    unsent_.bytes.insert(unsent_.bytes.end(), chunk.begin(), chunk.end());
+    const lanes::Seal seal = sending_.seal(chunk, seals_sent_++);
+    std::ranges::copy(bytes_of(seal), std::back_inserter(unsent_));
   }
+  unsent_.insert(unsent_.end(), chunk.begin(), chunk.end());
 }
 
 void RawPeer::send(Bytes bytes) {
   recording_.insert(recording_.end(), bytes.begin(), bytes.end());
   while (!bytes.empty()) queue(bytes);
-  const std::vector<std::byte> wire = std::exchange(unsent_.bytes, {});
+  const std::vector<std::byte> wire = std::exchange(unsent_, {});
   ::send(socket_.get(), wire.data(), wire.size(), MSG_NOSIGNAL);
 }
 
@@ -52,7 +52,7 @@ void RawPeer::send_sealed(Bytes bytes) {
 std::size_t RawPeer::send_until_stuck(Bytes bytes) {
   // That a peer has stopped reading is not an event. Giving up early only makes an attack milder.
   constexpr int kStuckAfterMilliseconds = 500;
-  std::vector<std::byte>& wire = unsent_.bytes;
+  std::vector<std::byte>& wire = unsent_;
   Bytes rest = bytes;
   pollfd writable{.fd = socket_.get(), .events = POLLOUT};
   while ((!rest.empty() || !wire.empty()) && ::poll(&writable, 1, kStuckAfterMilliseconds) > 0) {
@@ -76,7 +76,7 @@ bool RawPeer::receive(MutableBytes into) {
     if (!receive_bare(std::as_writable_bytes(std::span(&seal, 1)))) return false;
     std::vector<std::byte> chunk(seal.chunk_bytes);
     if (!receive_bare(chunk)) return false;
-    STILE_CHECK(seal.flags == 0 && seal.checksum == lanes::checksum(chunk));
+    STILE_CHECK(seal.flags == 0 && receiving_.matches(seal, chunk, seals_received_++));
     unsealed_.insert(unsealed_.end(), chunk.begin(), chunk.end());
   }
   std::copy_n(unsealed_.begin(), into.size(), into.begin());
@@ -105,14 +105,26 @@ std::vector<std::byte> RawPeer::receive_to_end() {
   return said;
 }
 
-bool RawPeer::shake_hands(const ClusterKey& key, const Address& name) {
-  const lanes::Credentials credentials{.key = key, .identity = {.address = name}};
-  lanes::Handshake handshake(lanes::Handshake::Role::dialler, credentials);
-  while (!handshake.admitted()) {
-    const MutableBytes into = handshake.input();
-    if (!receive(into) || !handshake.received(into.size())) return false;
+bool RawPeer::shake_hands(const ClusterKey& key, const Address& name, lanes::Versions versions) {
+  // One for all, so that connections can be of one endpoint.
+  static const auto pair = std::make_shared<lanes::KeyPair>();
+  return shake_hands(
+      lanes::Handshake::Role::dialler,
+      {.key = key, .identity = {.address = name}, .versions = versions, .pair = pair});
+}
+
+bool RawPeer::shake_hands(lanes::Handshake::Role role, const lanes::Credentials& credentials) {
+  lanes::Handshake handshake(role, credentials);
+  while (true) {
     send(handshake.output());
     handshake.wrote(handshake.output().size());
+    if (handshake.admitted()) break;
+    const MutableBytes into = handshake.input();
+    if (!receive(into) || !handshake.received(into.size())) return false;
+  }
+  if (const auto keys = handshake.take_seal_keys()) {
+    sending_.set_key(keys->sending);
+    receiving_.set_key(keys->receiving);
   }
   sealing_ = true;
   return true;

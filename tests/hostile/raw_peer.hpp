@@ -8,7 +8,6 @@
 
 #include "lanes/handshake.hpp"
 #include "protocol/wire.hpp"
-#include "support/sealed_runs.hpp"
 #include "values/file.hpp"
 
 namespace stile::test {
@@ -47,17 +46,22 @@ class RawPeer {
   std::vector<std::byte> receive_to_end();
 
   /// Plays the dialler's part honestly, but for the name that it may claim. True if admitted.
-  [[nodiscard]] bool shake_hands(const ClusterKey& key, const Address& name = {});
+  [[nodiscard]] bool shake_hands(const ClusterKey& key, const Address& name = {},
+                                 lanes::Versions versions = {});
+  /// Plays either part.
+  [[nodiscard]] bool shake_hands(lanes::Handshake::Role role,
+                                 const lanes::Credentials& credentials);
   /// By default, begins a new endpoint's session. True if welcomed.
   [[nodiscard]] bool say_hello(const protocol::wire::Hello& hello = new_hello());
   /// Skips to the next acknowledgement, unless the other end hangs up.
   [[nodiscard]] std::optional<protocol::wire::Ack> receive_ack();
+  /// The same for any type, and gives its body.
+  [[nodiscard]] std::optional<std::vector<std::byte>> receive_frame(protocol::wire::FrameType type);
 
   /// Everything that send() was given, as an eavesdropper has it.
   [[nodiscard]] Bytes recording() const { return recording_; }
 
  private:
-  [[nodiscard]] std::optional<std::vector<std::byte>> receive_frame(protocol::wire::FrameType type);
   [[nodiscard]] bool receive_bare(MutableBytes into);
   /// Takes a chunk's worth off `bytes`, to be sent.
   void queue(Bytes& bytes);
@@ -65,7 +69,11 @@ class RawPeer {
   values::File socket_;
   std::vector<std::byte> recording_;
   bool sealing_ = false;
-  SealedStream unsent_;
+  lanes::Signet sending_;
+  lanes::Signet receiving_;
+  std::uint64_t seals_sent_ = 0;
+  std::uint64_t seals_received_ = 0;
+  std::vector<std::byte> unsent_;
   std::deque<std::byte> unsealed_;
 };
 

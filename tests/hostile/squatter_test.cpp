@@ -1,5 +1,7 @@
 // Somebody else has one of the ports at which an origin expects its peer.
 #include <gtest/gtest-spi.h>
+#include <poll.h>
+#include <sys/socket.h>
 
 #include <cstring>
 #include <map>
@@ -15,10 +17,81 @@ namespace stile::test {
 namespace {
 
 using namespace protocol;
-using Squatter = Victim;
 
-// Expected to fail, for as long as what crosses a lane is not signed. See docs/security.md.
-TEST_F(Squatter, KnownIssueWhoeverHasReadAHelloCanTakeThePlaceOfItsEndpointsNextOperation) {
+class Squatter : public Victim {
+ protected:
+  void TearDown() override {}  // Forgeries count as damage.
+
+  Errc outcome() { return honest.completions().wait(kPatience).value().code; }
+
+  Errc put_marker(Endpoint& endpoint) {
+    must(endpoint.put(bytes_of(kMarker), bait.handle().at(0), Tag{}));
+    return outcome();
+  }
+
+  bool has_landed() {
+    bait.revoke();
+    return std::memcmp(bait_memory.data(), &kMarker, sizeof kMarker) == 0;
+  }
+
+  /// Changes the marker in the first chunk that has it, and mends that chunk's seal.
+  Forwarder::Tamper forge_marker(bool outward) {
+    return [this, outward](const Forwarder::Passage& passage) {
+      const auto marker = std::ranges::search(passage.bytes, bytes_of(kMarker));
+      if (passage.outward != outward || marker.empty() || forged.exchange(true)) return;
+      marker.front() = {};
+      lanes::Seal seal;
+      for (MutableBytes rest = passage.bytes; rest.data() < marker.data();
+           rest = rest.subspan(sizeof seal + seal.chunk_bytes)) {
+        std::memcpy(&seal, rest.data(), sizeof seal);
+        std::uint64_t number = 0;
+        while (seal.check != seal.own_check(number)) ++number;
+        seal = lanes::Signet().seal(rest.subspan(sizeof seal, seal.chunk_bytes), number);
+        std::memcpy(rest.data(), &seal, sizeof seal);
+      }
+    };
+  }
+
+  /// A member at `old_port` that says it is whoever the origin expects, and has applied everything.
+  std::jthread pose(lanes::Versions versions) {
+    return std::jthread([this, versions](const std::stop_token& stop) {
+      const lanes::Credentials member{.key = key, .versions = versions};
+      const Incarnation own{lanes::fingerprint(member.pair->public_key())};
+      for (pollfd waiting{.fd = old_port.fd(), .events = POLLIN}; !stop.stop_requested();) {
+        if (::poll(&waiting, 1, 10) <= 0) continue;
+        RawPeer origin(values::File(::accept(old_port.fd(), nullptr, nullptr)));
+        if (origin.shake_hands(lanes::Handshake::Role::acceptor, member)) lie_to(origin, own);
+      }
+    });
+  }
+
+  static constexpr std::uint64_t kMarker = 0x1122'3344'5566'7788;
+  std::atomic<bool> forged{false};
+  const lanes::Socket old_port =
+      must(lanes::Socket::listen(must(SocketAddress::parse("127.0.0.1:0"))));
+
+ private:
+  static void lie_to(RawPeer& origin, Incarnation own) {
+    const auto body = origin.receive_frame(wire::FrameType::hello);
+    if (!body) return;
+    const auto hello = wire::exactly<wire::Hello>(*body).value();
+    ByteQueue frames;
+    wire::append_frame(
+        frames, wire::FrameType::welcome,
+        wire::Welcome{hello.incarnation == Incarnation::unknown ? own : hello.incarnation,
+                      std::max(hello.session, SessionId{1})});
+    origin.send(frames.bytes());
+    while (const auto bundle = origin.receive_frame(wire::FrameType::bundle)) {
+      const auto head = wire::exactly<wire::Bundle>(Bytes(*bundle).first(sizeof(wire::Bundle)));
+      frames = {};
+      wire::append_frame(frames, wire::FrameType::ack,
+                         wire::Ack{.floor = head.value().first + 1, .rejected = Sequence::none});
+      origin.send(frames.bytes());
+    }
+  }
+};
+
+TEST_F(Squatter, AMemberThatRepeatsAHelloDoesNotJoinItsSession) {
   constexpr std::size_t kHelloAt =
       sizeof(lanes::Handshake::Reply) + sizeof(lanes::Seal) + sizeof(wire::Header);
   std::mutex mutex;
@@ -30,7 +103,7 @@ TEST_F(Squatter, KnownIssueWhoeverHasReadAHelloCanTakeThePlaceOfItsEndpointsNext
   });
   Endpoint endpoint = honest.connect({{{squatter.front()}}});
   must(endpoint.ping(Tag{}));
-  ASSERT_TRUE(honest.completions().wait(kPatience).value().ok());
+  ASSERT_EQ(outcome(), Errc::ok);
 
   wire::Hello hello;
   for (const std::lock_guard lock(mutex); const auto& each : said) {
@@ -38,19 +111,67 @@ TEST_F(Squatter, KnownIssueWhoeverHasReadAHelloCanTakeThePlaceOfItsEndpointsNext
     if (bytes.size() >= kHelloAt + sizeof hello)
       std::memcpy(&hello, &bytes[kHelloAt], sizeof hello);
   }
-  hello.lane = LaneId{9};
-  RawPeer member(port());
-  ASSERT_TRUE(member.shake_hands(key) && member.say_hello(hello));
-  const wire::Descriptor nothing{.opcode = wire::Opcode::get, .key = node::Directory::kKey};
-  ByteQueue frames;
-  append_bundle(frames, {hello.start + 1, hello.start}, std::array{nothing});
-  member.send(frames.bytes());
-  ASSERT_TRUE(member.receive_ack());
+  ASSERT_EQ(hello.start, Sequence::first);
+  std::deque<RawPeer> members;
+  for (const lanes::Versions versions : {lanes::Versions(), lanes::Versions{4, 5}}) {
+    hello.lane = LaneId{static_cast<std::uint8_t>(versions.highest)};
+    hello.incarnation = Incarnation::unknown;
+    hello.session = SessionId::unknown;
+    RawPeer& member = members.emplace_back(port());
+    ASSERT_TRUE(member.shake_hands(key, {}, versions) && member.say_hello(hello));
+    // It takes up the number of the origin's next operation.
+    const wire::Descriptor nothing{
+        .opcode = wire::Opcode::get, .barrier_distance = 1, .key = node::Directory::kKey};
+    ByteQueue frames;
+    append_bundle(frames, {hello.start + 1, hello.start}, std::array{nothing});
+    member.send(frames.bytes());
+    ASSERT_TRUE(member.receive_frame(wire::FrameType::reply));
+  }
 
-  const std::array<std::byte, 8> ones = {std::byte{1}};
-  must(endpoint.put(ones, bait.handle().at(0), Tag{}));
-  const bool ok = honest.completions().wait(kPatience).value().ok();
-  const bool lost = ok && changed_bytes() == 0;
+  EXPECT_EQ(put_marker(endpoint), Errc::ok);
+  EXPECT_TRUE(has_landed());
+}
+
+TEST_F(Squatter, APutThatARelayChangesIsSentAgain) {
+  const Forwarder relay(port(), forge_marker(true));
+  Endpoint endpoint = honest.connect({{{relay.front()}}});
+  EXPECT_EQ(put_marker(endpoint), Errc::ok);
+  ASSERT_TRUE(forged && has_landed());
+  await("it to be counted", [&] { return victim.snapshot().counters.damaged_connections == 1; });
+}
+
+TEST_F(Squatter, AnAnswerThatARelayChangesIsAskedForAgain) {
+  const Forwarder relay(port(), forge_marker(false));
+  Endpoint endpoint = honest.connect({{{relay.front()}}});
+  ASSERT_EQ(put_marker(endpoint), Errc::ok);
+  std::uint64_t value = 0;
+  must(endpoint.get(std::as_writable_bytes(std::span(&value, 1)), bait.handle().at(0), Tag{}));
+  EXPECT_EQ(outcome(), Errc::ok);
+  EXPECT_TRUE(forged);
+  EXPECT_EQ(value, kMarker);
+}
+
+TEST_F(Squatter, AMemberOfAnyVersionCannotPassForAPeerThatTheEndpointHasMet) {
+  for (const lanes::Versions versions : {lanes::Versions(), lanes::Versions{4, 5}}) {
+    victim.clear_faults();
+    std::jthread impostor;
+    Endpoint endpoint = honest.connect({{{port()}, {old_port.local_address(), true}}});
+    must(endpoint.ping(Tag{}));
+    ASSERT_EQ(outcome(), Errc::ok);
+
+    must(victim.inject({.action = FaultAction::stall}));
+    must(victim.inject({.action = FaultAction::kill}));
+    impostor = pose(versions);
+    EXPECT_THAT(put_marker(endpoint), testing::AnyOf(Errc::peer_failed, Errc::peer_restarted));
+  }
+}
+
+// Expected to fail, for as long as neither an address nor a handle says who its node is.
+TEST_F(Squatter, KnownIssueAMemberThatAnswersFirstPassesForThePeer) {
+  const std::jthread impostor = pose({});
+  must(victim.inject({.action = FaultAction::stall}));
+  Endpoint endpoint = honest.connect({{{port()}, {old_port.local_address()}}});
+  const bool lost = put_marker(endpoint) == Errc::ok && !has_landed();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lost), "lost");
 }
 

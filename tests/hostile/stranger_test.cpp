@@ -13,6 +13,10 @@ using namespace protocol;
 using lanes::Handshake;
 using testing::HasSubstr;
 
+Handshake::Share any_share() {
+  return checksummed(Handshake::Share{.key = lanes::KeyPair().public_key()});
+}
+
 class Stranger : public Victim {
  protected:
   /// What would change the bait, if it got through.
@@ -99,7 +103,7 @@ TEST_F(Stranger, OfAnotherVersionIsToldOursAndTurnedAway) {
   peer.send_sealed(hello_and_put().bytes());
   EXPECT_THAT(peer.receive_to_end(), testing::IsEmpty());
   EXPECT_THAT(watch.wait(std::chrono::minutes(1)).changes.at(0).reason,
-              HasSubstr("versions 998 to 999, and this node versions 4 to 5"));
+              HasSubstr("versions 998 to 999, and this node versions 4 to 6"));
   expect_no_access(1);
 }
 
@@ -107,15 +111,17 @@ TEST_F(Stranger, IsHungUpOnIfItStopsHalfWay) {
   RawPeer silent(port());
   RawPeer halting(port());
   halting.send(bytes_of(checksummed(Handshake::Opening{})));
+  halting.send(bytes_of(any_share()));
   halting.send(bytes_of(Handshake::Response{}).first(sizeof(Handshake::Response) - 1));
   EXPECT_EQ(silent.receive_to_end().size(), sizeof(Handshake::Opening));
-  EXPECT_EQ(halting.receive_to_end().size(), sizeof(Handshake::Opening));
+  EXPECT_EQ(halting.receive_to_end().size(), sizeof(Handshake::Opening) + sizeof(Handshake::Share));
   expect_no_access(2);
 }
 
 TEST_F(Stranger, PosingAsATargetIsSentNoOperation) {
   ByteQueue greeting;
   greeting.append(bytes_of(checksummed(Handshake::Opening{})));
+  greeting.append(bytes_of(any_share()));
   greeting.append(
       bytes_of(checksummed(Handshake::Verdict{.recognition = lanes::Recognition::advertised})));
   wire::append_frame(greeting, wire::FrameType::welcome,
@@ -130,7 +136,7 @@ TEST_F(Stranger, OfAnotherVersionIsNamedInTheDiallersError) {
   const auto [error, most_bytes] =
       dial_impostor(bytes_of(checksummed(Handshake::Opening{.versions = {999, 999}})));
   EXPECT_THAT(std::string(error.message()),
-              HasSubstr("version 999, and this node versions 4 to 5"));
+              HasSubstr("version 999, and this node versions 4 to 6"));
   EXPECT_EQ(most_bytes, sizeof(Handshake::Opening));
 }
 
@@ -139,8 +145,8 @@ constexpr std::array<char, 24> kOfVersion1 = {'S', 'T', 'I', 'L', 'E', '\n', 1, 
 
 TEST_F(Stranger, OfVersion1IsNamedInTheDiallersError) {
   const auto [error, most_bytes] = dial_impostor(bytes_of(kOfVersion1));
-  EXPECT_THAT(std::string(error.message()), HasSubstr("version 1, and this node versions 4 to 5"));
-  EXPECT_EQ(most_bytes, 0U);
+  EXPECT_THAT(std::string(error.message()), HasSubstr("version 1, and this node versions 4 to 6"));
+  EXPECT_LE(most_bytes, sizeof(Handshake::Opening));
 }
 
 TEST_F(Stranger, OfVersion1FindsANewerVersionWhereItLooksForOne) {

@@ -4,6 +4,7 @@
 
 #include <cstring>
 #include <functional>
+#include <set>
 
 #include "lanes/link.hpp"
 #include "support/checks.hpp"
@@ -45,9 +46,10 @@ class InMemory : public Handshakes {
                                      .lane = 2};
     dialler.reset(new End{{Role::dialler, of_dialler, setting}});
     acceptor.reset(new End{{Role::acceptor, of_acceptor, setting}});
+    collect(Role::acceptor, *acceptor, meddle);
     for (int round = 0; round < 2; ++round) {
-      carry(Role::acceptor, *acceptor, *dialler, meddle);
       carry(Role::dialler, *dialler, *acceptor, meddle);
+      carry(Role::acceptor, *acceptor, *dialler, meddle);
     }
   }
 
@@ -56,12 +58,16 @@ class InMemory : public Handshakes {
   std::unique_ptr<End> acceptor;
 
  private:
-  static void carry(Role sender, End& from, End& to, const Meddler& meddle) {
+  static void collect(Role sender, End& from, const Meddler& meddle) {
     const Bytes output = from.handshake.output();
     const std::size_t fresh = from.sent.size();
     from.sent.insert(from.sent.end(), output.begin(), output.end());
     from.handshake.wrote(output.size());
     if (!output.empty()) meddle(sender, from.sent, fresh);
+  }
+
+  static void carry(Role sender, End& from, End& to, const Meddler& meddle) {
+    collect(sender, from, meddle);
     while (to.read_bytes < from.sent.size() && !to.handshake.input().empty()) {
       to.handshake.input()[0] = from.sent[to.read_bytes++];
       if (const Status status = to.handshake.received(1); !status) {
@@ -108,7 +114,7 @@ TEST_F(InMemory, ADiallerWithoutTheKeyIsToldNoLaneAndIsNotTakenForDamage) {
     EXPECT_THAT(end->error, HasSubstr("cluster key"));
     EXPECT_FALSE(end->handshake.damaged());
   }
-  const Bytes verdict = Bytes(acceptor->sent).subspan(sizeof(Handshake::Opening));
+  const Bytes verdict = Bytes(acceptor->sent).last(sizeof(Handshake::Verdict));
   EXPECT_THAT(verdict.first(offsetof(Handshake::Verdict, checksum)), testing::Each(std::byte{0}));
 }
 
@@ -130,23 +136,22 @@ TEST_F(InMemory, EveryFlippedBitIsFoundToBeDamageByTheEndThatReadsIt) {
 }
 
 TEST_F(InMemory, NobodyCanForceADowngrade) {
-  of_dialler.versions = of_acceptor.versions = {2, 3};
   shake([](Role, MutableBytes sent, std::size_t fresh) {
     if (fresh != 0) return;
     Handshake::Opening opening;
     std::memcpy(&opening, sent.data(), sizeof opening);
-    opening.versions.highest = 2;
+    opening.versions.highest = 5;
     opening = test::checksummed(opening);
     std::memcpy(sent.data(), &opening, sizeof opening);
   });
-  ASSERT_EQ(dialler->handshake.version(), 2);
-  ASSERT_EQ(acceptor->handshake.version(), 2);
+  ASSERT_EQ(dialler->handshake.version(), 5);
+  ASSERT_EQ(acceptor->handshake.version(), 5);
   EXPECT_FALSE(dialler->handshake.admitted() || acceptor->handshake.admitted());
 }
 
 TEST_F(InMemory, NobodyCanChangeTheLanesThatTheDiallerLearns) {
   shake([](Role sender, MutableBytes sent, std::size_t fresh) {
-    if (sender != Role::acceptor || fresh == 0) return;
+    if (sender != Role::acceptor || sent.size() - fresh != sizeof(Handshake::Verdict)) return;
     Handshake::Verdict verdict;
     std::memcpy(&verdict, &sent[fresh], sizeof verdict);
     ++verdict.address.sockets[1].port;
@@ -155,6 +160,41 @@ TEST_F(InMemory, NobodyCanChangeTheLanesThatTheDiallerLearns) {
   });
   EXPECT_TRUE(acceptor->handshake.admitted());
   EXPECT_FALSE(dialler->handshake.admitted());
+}
+
+TEST_F(InMemory, EachEndLearnsTheOthersKeyAndNobodyCanPutAnotherInItsPlace) {
+  shake();
+  EXPECT_EQ(dialler->handshake.peer_key(), of_acceptor.pair->public_key());
+  EXPECT_EQ(acceptor->handshake.peer_key(), of_dialler.pair->public_key());
+
+  // With zeros, anybody would know what the two agree on.
+  for (const PublicKey& other : {KeyPair().public_key(), PublicKey()}) {
+    for (const Role victim : {Role::dialler, Role::acceptor}) {
+      shake([&](Role sender, MutableBytes sent, std::size_t fresh) {
+        if (sender != victim || fresh != sizeof(Handshake::Opening)) return;
+        const auto share = test::checksummed(Handshake::Share{.key = other});
+        std::memcpy(&sent[fresh], &share, sizeof share);
+      });
+      EXPECT_FALSE(dialler->handshake.admitted() || acceptor->handshake.admitted());
+    }
+  }
+}
+
+TEST_F(InMemory, EachDirectionOfEachConnectionHasItsOwnKeyForSeals) {
+  std::set<SealKey> keys;
+  for (int count = 0; count < 2; ++count) {
+    shake();
+    const Handshake::SealKeys ours = dialler->handshake.take_seal_keys().value();
+    const Handshake::SealKeys theirs = acceptor->handshake.take_seal_keys().value();
+    EXPECT_EQ(theirs.receiving, ours.sending);
+    EXPECT_EQ(theirs.sending, ours.receiving);
+    keys.insert({ours.sending, ours.receiving});
+  }
+  EXPECT_EQ(keys.size(), 4U);
+
+  of_dialler.versions = {4, 5};
+  shake();
+  EXPECT_FALSE(dialler->handshake.take_seal_keys() || acceptor->handshake.take_seal_keys());
 }
 
 class OverSockets : public Handshakes {
@@ -197,6 +237,8 @@ class OverSockets : public Handshakes {
 
 TEST_F(OverSockets, OldAndNewNodesUseTheHighestVersionThatTheyShareWhicheverDials) {
   expect_agreement({}, {}, Versions().highest);
+  expect_agreement({}, {4, 4}, 4);
+  expect_agreement({}, {4, 5}, 5);
   expect_agreement({2, 2}, {2, 3}, 2);
   expect_agreement({2, 3}, {2, 3}, 3);
   expect_agreement({2, 3}, {3, 4}, 3);

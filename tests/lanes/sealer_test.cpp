@@ -54,6 +54,15 @@ TEST(Sealer, FramesArriveWholeHoweverTheyAreSliced) {
   }
 }
 
+TEST(Sealer, FramesArriveWholeUnderAKey) {
+  for (const bool tiny : {false, true}) {
+    SealedPair pair(tiny ? std::optional(9000) : std::nullopt);
+    pair.sealer.set_key({1});
+    pair.unsealer.set_key({1});
+    expect_random_frames_to_arrive(pair, 4 << 20);
+  }
+}
+
 TEST(Sealer, FramesArriveWholeThroughTinySockets) {
   for (const int socket_bytes : {4000, 9000, 30'000}) {
     SCOPED_TRACE(socket_bytes);

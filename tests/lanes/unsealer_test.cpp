@@ -141,7 +141,8 @@ TEST_F(Unsealing, NothingOfAMalformedRunIsPassedOn) {
          run.seals.insert(run.seals.begin(), kMaxChunksPerRun - 2, Seal(run.seals[0]));
        }},
       {"too much padding", [](SealedRun& run) { run.seals[2].padding_bytes = kCacheLineBytes; }},
-      {"an empty chunk", [](SealedRun& run) { run.seals[1] = Seal::of({}, 0, Seal::kMoreFollow); }},
+      {"an empty chunk",
+       [](SealedRun& run) { run.seals[1] = Signet().seal({}, 0, Seal::kMoreFollow); }},
       {"a long chunk", [](SealedRun& run) { run.seals[1].chunk_bytes = kMaxChunkBytes + 1; }}};
   for (const auto& [name, spoil] : faults) {
     SealedRun malformed = small_run();

@@ -24,7 +24,7 @@ class Sessions : public testing::Test {
   }
 
   std::shared_ptr<Session> session(std::uint64_t endpoint) {
-    return roster.session(context, EndpointId{endpoint}, {});
+    return roster.session(context, OriginId{EndpointId{endpoint}}, {});
   }
 
   /// A connection that has brought operation 2, and will never bring the first.
@@ -92,7 +92,7 @@ TEST_F(Sessions, ACrowdThatHasGoneIsForgottenOverSeveralTurnsAndOneInUseIsNot) {
   ASSERT_TRUE(sweeper.run(0).again);
   EXPECT_GT(roster.origins().size(), 1U);
   while (sweeper.run(0).again) continue;
-  EXPECT_EQ(roster.origins(), std::vector{EndpointId{0}});
+  EXPECT_EQ(roster.origins(), std::vector{OriginId{EndpointId{0}}});
 }
 
 TEST_F(Sessions, OneThatIsStuckFromOneSweepToTheNextIsHungUpOn) {
@@ -119,7 +119,7 @@ TEST_F(Sessions, OneThatWasHungUpOnIsRememberedForLongerThanOneThatLeft) {
   lose_connection_after(2, 1);
   lose_connection_after(0, 2);
   while (sweeper.run(0).again) continue;
-  EXPECT_EQ(roster.origins(), std::vector{EndpointId{1}});
+  EXPECT_EQ(roster.origins(), std::vector{OriginId{EndpointId{1}}});
 }
 
 TEST_F(Sessions, ARunBeforeItsTimeIsNoSweep) {
@@ -176,8 +176,8 @@ TEST_F(Sessions, ThoseThatHaveGoneKeepNoMoreThanTheirBoundAndOneThatMayBeBackGoe
     while (sweeper.run(0).again) continue;
     ASSERT_LE(test::heap_bytes() - before, std::int64_t{kMostBytes});
   }
-  EXPECT_THAT(roster.origins(), testing::Contains(EndpointId{0}));
-  EXPECT_THAT(roster.origins(), testing::Not(testing::Contains(EndpointId{1})));
+  EXPECT_THAT(roster.origins(), testing::Contains(OriginId{EndpointId{0}}));
+  EXPECT_THAT(roster.origins(), testing::Not(testing::Contains(OriginId{EndpointId{1}})));
 }
 
 }  // namespace

@@ -14,8 +14,8 @@ struct SealedRun {
     for (const stile::Bytes chunk : chunks) {
       const bool last = seals.size() + 1 == chunks.size();
       const int flags = (last ? 0 : lanes::Seal::kMoreFollow) | (lent ? lanes::Seal::kLent : 0);
-      seals.push_back(
-          lanes::Seal::of(chunk, 0, static_cast<std::uint8_t>(flags), last ? padding_bytes : 0));
+      seals.push_back(lanes::Signet().seal(chunk, 0, static_cast<std::uint8_t>(flags),
+                                           last ? padding_bytes : 0));
       contents.insert(contents.end(), chunk.begin(), chunk.end());
     }
   }
