@@ -9,7 +9,7 @@ namespace stile::fabric {
 
 void Leftovers::keep(Endpoint& endpoint, const Peer& peer) {
   Leftover& leftover =
-      leftovers_.emplace_back(*this, peer.spellings(), peer.address(), std::move(endpoint));
+      leftovers_.emplace_back(*this, peer.name(), peer.address(), std::move(endpoint));
   try {
     leftover.reset();
   } catch (...) {
@@ -35,6 +35,7 @@ void Leftovers::settle_for(Peer& peer) {
     if (!leftover.endpoint.redirect(address)) throw std::bad_alloc();
     leftover.reset();
     leftover.address = std::move(address);
+    leftover.asks_its_own_node = has_lane(peer.name(), leftover.name);
     leftover.waiting.insert(&peer);
   }
 }
@@ -44,8 +45,7 @@ void Leftovers::forget(Peer& peer) {
 }
 
 bool Leftovers::Leftover::holds_up(const Peer& peer) const {
-  return spellings.match(peer.spellings()) &&
-         std::ranges::find(freed, peer.address()) == freed.end();
+  return same_node(node, peer.name()) && std::ranges::find(freed, peer.address()) == freed.end();
 }
 
 void Leftovers::Leftover::reset() {
@@ -63,7 +63,7 @@ void Leftovers::Leftover::complete(const Completion& completion) noexcept {
     for (Peer* peer : peers) peer->give_up(error);
     return;
   }
-  if (has_lane(address, name)) {
+  if (asks_its_own_node || has_lane(address, name)) {
     owner.leftovers_.remove_if([self = this](const Leftover& other) { return &other == self; });
   } else {
     freed.push_back(std::move(address));  // There is room.

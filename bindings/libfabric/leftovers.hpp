@@ -40,9 +40,9 @@ class Leftovers {
 
  private:
   struct Leftover final : Recipient {
-    Leftover(Leftovers& all, Spellings known, Address last, Endpoint&& kept)
+    Leftover(Leftovers& all, Address known, Address last, Endpoint&& kept)
         : owner(all),
-          spellings(std::move(known)),
+          node(std::move(known)),
           address(std::move(last)),
           name(address.lanes.front().socket),
           endpoint(std::move(kept)) {}
@@ -52,11 +52,12 @@ class Leftovers {
     void complete(const Completion& completion) noexcept override;
 
     Leftovers& owner;
-    const Spellings spellings;
-    Address address;           ///< What the last reset went by.
-    const SocketAddress name;  ///< The first lane that its work went by.
-    /// Whoever answers by an address that lacks `name` may be a neighbour, on one of the node's old
-    /// ports. That answer frees only the address that it came by.
+    const Address node;              ///< Its Peer's name.
+    Address address;                 ///< What the last reset went by.
+    const SocketAddress name;        ///< The first lane that its work went by.
+    bool asks_its_own_node = false;  ///< The node at `address` has said that it has `name`.
+    /// Otherwise, whoever answers by an address that lacks `name` may be a neighbour, on one of the
+    /// node's old ports. That answer frees only the address that it came by.
     std::vector<Address> freed;
     Endpoint endpoint;
     std::size_t resets = 0;  ///< Outstanding. Each cancels the one before it.

@@ -44,6 +44,8 @@ struct Operation {
   std::vector<Part> checks{};
   std::vector<Part> parts{};
 
+  std::uint64_t number = 0;  ///< How many its libfabric endpoint had accepted before it.
+
   // Its Peer's. Checks count as parts here.
   std::size_t issued = 0;
   std::size_t completed = 0;

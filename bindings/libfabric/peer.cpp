@@ -1,10 +1,12 @@
 #include "peer.hpp"
 
+#include <algorithm>
 #include <new>
 #include <string>
 #include <utility>
 
 #include "info.hpp"
+#include "peer_table.hpp"
 
 namespace stile::fabric {
 namespace {
@@ -43,27 +45,26 @@ bool Audience::has_unread_error() const {
   return (reads && reads->has_unread_error()) || (writes && writes->has_unread_error());
 }
 
-Peer::Peer(Domain& domain, const Address& address, const Audience& audience)
-    : node_(domain.node()),
+Peer::Peer(Domain& domain, PeerTable& table, const Address& address, const Audience& audience)
+    : table_(table),
       progress_(domain.progress()),
       leftovers_(domain.leftovers()),
       audience_(&audience),
+      name_(address),
       address_(address),
       given_(address),
       endpoint_(domain.node().connect(address, progress_.completions())) {}
 
-void Peer::add_spelling(const Address& address) {
-  spellings_.add(address);
+void Peer::set_name(Address name) noexcept {
+  name_ = std::move(name);
   cleared_edition_ = 0;
 }
 
-// Lanes are only added, until a failure casts doubt on them: the node may have come back with
-// fewer, and would then not answer to the wider address.
+// Lanes are only added. After a failure the table starts afresh.
 void Peer::go_by(const Address& address) {
-  const bool afresh = owes_reset_ && operations_.empty();
-  if (!afresh && (address == address_ || covers(address_, address))) return;
-  Address next = afresh ? address : widen(address_, address);
-  if (next != given_ && (afresh || !has_learnt_more_than(next))) {
+  if (address == address_ || covers(address_, address)) return;
+  Address next = widen(address_, address);
+  if (!has_learnt_more_than(next)) {
     Address given = next;
     if (!endpoint_.redirect(given)) throw std::bad_alloc();
     given_ = std::move(given);
@@ -73,16 +74,14 @@ void Peer::go_by(const Address& address) {
 }
 
 // From a lone lane Stile learns the others, but it keeps to a selection, so a redirect would lose
-// lanes. A snapshot does not say which endpoint is this one: none may still have that lane alone.
+// lanes.
 bool Peer::has_learnt_more_than(const Address& address) const {
-  if (given_.lanes.size() != 1) return false;
-  const Snapshot snapshot = node_.snapshot();
-  bool more = false;
-  for (const EndpointSnapshot& endpoint : snapshot.endpoints) {
-    if (covers(given_, endpoint.peer)) return false;
-    more |= covers(endpoint.peer, address) && !covers(address, endpoint.peer);
-  }
-  return more;
+  return given_.lanes.size() == 1 && told_ && covers(name_, address) && !covers(address, name_);
+}
+
+std::optional<std::uint64_t> Peer::first_held() const {
+  if (released_ == operations_.size()) return std::nullopt;
+  return operations_[released_].number;
 }
 
 bool Peer::has_room() const {
@@ -97,6 +96,9 @@ void Peer::inherit_failure() {
 // Stile's reset waits for the next operation. By itself it could fail, if the peer is still
 // away, and that error would stick with no entry to tell of it.
 void Peer::reset() {
+  address_ = given_;
+  stranger_ = true;
+  told_ = false;
   stuck_.reset();
   failed_ = false;
   owes_reset_ = true;
@@ -105,12 +107,8 @@ void Peer::reset() {
 void Peer::accept(Operation&& operation) {
   // Even an operation of no bytes succeeds only if the peer answers.
   if (operation.parts.empty()) operation.parts.push_back({.kind = Part::Kind::ping});
-  // Only behind a fence can an operand be the result of something that has yet to complete.
-  if (operation.injected || (!operation.fenced && held_fences_ == 0)) {
-    for (Part& part : operation.parts) part.load_operands();
-  }
-  operation.held =
-      !stuck_ && (released_ < operations_.size() || awaits_reads(operation) || awaits_leftovers());
+  operation.held = !stuck_ && (stranger_ || released_ < operations_.size() ||
+                               awaits_reads(operation) || awaits_leftovers());
   if (operation.held) progress_.start_thread();
 
   const Operation& accepted = operations_.emplace_back(std::move(operation));
@@ -121,6 +119,30 @@ void Peer::accept(Operation&& operation) {
     progress_.hold();
   }
   advance();
+}
+
+void Peer::absorb(Peer& other) {
+  go_by(other.address_);
+  std::size_t own = operations_.size();
+  std::size_t at = own + other.operations_.size();
+  operations_.resize(at);
+  try {
+    other.hang_up();
+  } catch (...) {
+    operations_.resize(own);
+    throw;
+  }
+  while (!other.operations_.empty()) {
+    if (own > released_ && operations_[own - 1].number > other.operations_.back().number) {
+      operations_[--at] = std::move(operations_[--own]);
+    } else {
+      operations_[--at] = std::move(other.operations_.back());
+      other.operations_.pop_back();
+    }
+  }
+  parts_ += std::exchange(other.parts_, 0);
+  held_fences_ += std::exchange(other.held_fences_, 0);
+  if (other.stuck_) inherit_failure();
 }
 
 bool Peer::awaits_reads(const Operation& operation) const {
@@ -135,14 +157,14 @@ bool Peer::awaits_leftovers() {
 }
 
 void Peer::advance() noexcept {
-  for (; released_ < operations_.size() && ping_ != Ping::sent; ++released_) {
+  for (; released_ < operations_.size() && question_ != Question::sent; ++released_) {
     Operation& operation = operations_[released_];
     try {
       if (!stuck_ && !issue(operation)) break;
     } catch (const std::bad_alloc&) {
       stick(Error(Errc::origin_failed));
     }
-    if (std::exchange(ping_, Ping::none) == Ping::answered) leftovers_.forget(*this);
+    if (std::exchange(question_, Question::none) == Question::answered) leftovers_.forget(*this);
     reading_ += operation.reads() ? 1 : 0;
     if (operation.held) {
       held_fences_ -= operation.fenced ? 1 : 0;
@@ -155,20 +177,21 @@ void Peer::advance() noexcept {
 /// False if it must go on waiting.
 bool Peer::issue(Operation& operation) {
   if (awaits_reads(operation)) return false;
-  const bool barred = awaits_leftovers();
-  if (barred && ping_ == Ping::answered) {
+  const bool barred = stranger_ || awaits_leftovers();
+  if (barred && question_ == Question::answered) {
     leftovers_.settle_for(*this);
     return false;
   }
   Status status = owes_reset_ ? endpoint_.reset() : Status();
   if (status) owes_reset_ = false;
-  // A ping changes nothing, so it need not wait. If the node is away, it fails just when the
+  // A question changes nothing, so it need not wait. If the node is away, it fails just when the
   // operation would have, whoever else is waiting.
   if (status && barred) {
-    status = endpoint_.ping(scout_.tag());
+    scout_.answer = std::make_unique<std::array<char, Endpoint::kAddressBytes>>();
+    status = endpoint_.get_address(*scout_.answer, scout_.tag());
     if (status) {
       progress_.expect_completion();
-      ping_ = Ping::sent;
+      question_ = Question::sent;
       return false;
     }
   }
@@ -196,9 +219,26 @@ void Peer::give_up(const Error& error) noexcept {
 }
 
 void Peer::Scout::complete(const Completion& completion) noexcept {
-  peer.ping_ = completion.ok() ? Ping::answered : Ping::none;
-  if (!completion.ok()) peer.stick(peer.explain(completion.code));
+  const auto text = std::move(answer);
+  peer.question_ = completion.ok() ? Question::answered : Question::none;
+  try {
+    if (!completion.ok()) {
+      peer.stick(peer.explain(completion.code));
+    } else if (peer.stranger_ && !peer.retired_ && peer.audience_ != nullptr) {
+      peer.meet({text->data(), text->size()});
+    }
+  } catch (const std::bad_alloc&) {
+    peer.stick(Error(Errc::origin_failed));
+  }
   peer.advance();
+}
+
+void Peer::meet(std::string_view answer) {
+  const std::optional<Address> told = told_address(answer, address_);
+  const Address name = told.value_or(name_);
+  stranger_ = false;
+  told_ = told.has_value();
+  table_.introduce(*this, name);
 }
 
 void Peer::complete(const Completion& completion) noexcept {
@@ -242,15 +282,23 @@ void Peer::report() {
   }
 }
 
-void Peer::retire() {
-  progress_.collect();
-  if (in_doubt_ || released_ > 0) {
+void Peer::abandon() {
+  audience_ = nullptr;
+  stick(Error(Errc::cancelled));
+}
+
+void Peer::hang_up() {
+  if (in_doubt_ || is_busy()) {
     leftovers_.keep(endpoint_, *this);
-  } else if (ping_ == Ping::sent) {
+  } else {
     endpoint_.close();
   }
   leftovers_.forget(*this);
   retired_ = true;
+}
+
+void Peer::retire() {
+  hang_up();
   stick(Error(Errc::cancelled));
   advance();
   // The reset or the close has cancelled them, for which Stile does not need the network.

@@ -3,11 +3,14 @@
 //
 // Parts complete in the order of issue, so a tag need only name the peer: the part is the one at
 // the front. An operation is issued as it is accepted, unless it must be held: behind a fence
-// until the reads ahead of it have filled their buffers, or until the node has no Leftovers.
+// until the reads ahead of it have filled their buffers, until the node has said
+// who it is (see PeerTable), or until it has no Leftovers.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <deque>
+#include <memory>
 #include <optional>
 
 #include "counter.hpp"
@@ -18,6 +21,8 @@
 #include "stile/node.hpp"
 
 namespace stile::fabric {
+
+class PeerTable;
 
 /// Where an endpoint's outcomes go. Any of them may be missing.
 struct Audience {
@@ -31,16 +36,31 @@ struct Audience {
 };
 
 /// All of it needs the domain's lock. It must be retired before it is destroyed.
-class Peer final : public Recipient {
+class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
  public:
-  Peer(Domain& domain, const Address& address, const Audience& audience);
+  Peer(Domain& domain, PeerTable& table, const Address& address, const Audience& audience);
 
+  /// All the lanes that its node is known to have. A stranger's is just an address.
+  [[nodiscard]] const Address& name() const { return name_; }
+  void set_name(Address name) noexcept;
   /// What it goes by now.
   [[nodiscard]] const Address& address() const { return address_; }
-  [[nodiscard]] const Spellings& spellings() const { return spellings_; }
-  void add_spelling(const Address& address);
+  /// What its endpoint was last given: that, or a lone lane from which it has learnt more.
+  [[nodiscard]] const Address& given() const { return given_; }
   /// For the operation that is about to be accepted: takes up the lanes of its address.
   void go_by(const Address& address);
+
+  /// Its node has not answered since it was made or reset.
+  [[nodiscard]] bool is_stranger() const { return stranger_; }
+  /// It has been reset, and has had nothing to do since.
+  [[nodiscard]] bool is_resting() const { return owes_reset_ && !stuck_ && operations_.empty(); }
+  /// It has issued something that has yet to be reported.
+  [[nodiscard]] bool is_busy() const { return released_ > 0; }
+  [[nodiscard]] bool is_asking() const { return question_ == Question::sent; }
+  [[nodiscard]] bool is_retired() const { return retired_; }
+  [[nodiscard]] bool holds_a_fence() const { return held_fences_ > 0; }
+  /// That operation's number.
+  [[nodiscard]] std::optional<std::uint64_t> first_held() const;
 
   [[nodiscard]] std::size_t outstanding() const { return operations_.size(); }
   [[nodiscard]] bool has_room() const;
@@ -55,8 +75,13 @@ class Peer final : public Recipient {
   void accept(Operation&& operation);
   /// Cancels what is outstanding and frees its buffers. If this throws, it has not begun.
   void retire();
-  /// The audience hears no more.
-  void silence() { audience_ = nullptr; }
+  /// The audience hears no more, and nothing more is issued.
+  void abandon();
+  /// Takes over the lanes, the failure and the operations of one that is not busy, and hangs that
+  /// up. If this throws, it has taken only the lanes. Call advance() afterwards.
+  void absorb(Peer& other);
+  /// Retires one that has nothing outstanding, without waiting. It must be kept while it is asking.
+  void hang_up();
 
   /// Issues what need wait no longer, and reports what has ended.
   void advance() noexcept;
@@ -65,17 +90,20 @@ class Peer final : public Recipient {
   void complete(const Completion& completion) noexcept override;
 
  private:
-  /// Hears the answer to the ping that goes ahead of the Leftovers' resets.
+  /// Hears the node's address, which a stranger asks for, and a Peer ahead of the Leftovers'
+  /// resets.
   struct Scout final : Recipient {
     explicit Scout(Peer& sender) : peer(sender) {}
     using Recipient::tag;
     void complete(const Completion& completion) noexcept override;
 
     Peer& peer;
+    std::unique_ptr<std::array<char, Endpoint::kAddressBytes>> answer;
   };
-  enum class Ping : std::uint8_t { none, sent, answered };
+  enum class Question : std::uint8_t { none, sent, answered };
 
   [[nodiscard]] bool has_learnt_more_than(const Address& address) const;
+  void meet(std::string_view answer);
   [[nodiscard]] bool awaits_reads(const Operation& operation) const;
   [[nodiscard]] bool awaits_leftovers();
   [[nodiscard]] bool issue(Operation& operation);
@@ -84,13 +112,13 @@ class Peer final : public Recipient {
   [[nodiscard]] Error explain(Errc code) const;
   [[nodiscard]] std::optional<Error> endpoint_error() const;
 
-  const Node& node_;
+  PeerTable& table_;
   Progress& progress_;
   Leftovers& leftovers_;
   const Audience* audience_;
-  Spellings spellings_;
+  Address name_;
   Address address_;
-  Address given_;  // To the endpoint: that, or a lone lane from which it has learnt more.
+  Address given_;
   Endpoint endpoint_;
   Scout scout_{*this};
 
@@ -101,8 +129,10 @@ class Peer final : public Recipient {
   std::size_t parts_ = 0;
   std::uint64_t cleared_edition_ = 0;  // Of the leftovers, when none was for this node.
 
-  std::optional<Error> stuck_;  // For whatever has not been issued.
-  Ping ping_ = Ping::none;      // For the first operation that is held.
+  std::optional<Error> stuck_;          // For whatever has not been issued.
+  Question question_ = Question::none;  // For the first operation that is held.
+  bool stranger_ = true;
+  bool told_ = false;  // The node has told its name.
   bool failed_ = false;
   bool owes_reset_ = false;
   bool in_doubt_ = false;  // A part has failed, and none has succeeded since.

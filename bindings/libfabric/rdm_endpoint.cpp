@@ -4,9 +4,6 @@
 #include <rdma/fi_collective.h>
 #include <rdma/fi_tagged.h>
 
-#include <algorithm>
-#include <functional>
-
 #include "atomics.hpp"
 #include "rma.hpp"
 
@@ -47,11 +44,7 @@ RdmEndpoint::RdmEndpoint(Domain& domain, const fi_info& info)
 // libfabric has what is outstanding dropped in silence.
 void RdmEndpoint::wind_up() {
   const auto held = domain_->progress().lock();
-  domain_->progress().collect();
-  for (std::shared_ptr<Peer>& peer : by_index_) {
-    if (peer) peer->silence();
-  }
-  for (std::shared_ptr<Peer>& peer : by_index_) retire(peer);
+  peers_.wind_up();
   if (vector_) vector_->detach(*this);
 }
 
@@ -108,30 +101,15 @@ int RdmEndpoint::bind_counter(Counter& counter, std::uint64_t flags) {
 int RdmEndpoint::control(int command, void* /*argument*/) {
   if (command != FI_ENABLE) return -FI_ENOSYS;
   const auto held = domain_->progress().lock();
-  return enabled_ ? recover() : enable();
+  if (!enabled_) return enable();
+  // Enabling again is how libfabric goes on after an error, and reset() is how Stile does.
+  return peers_.recover() ? FI_SUCCESS : -FI_EAVAIL;
 }
 
 int RdmEndpoint::enable() {
   if (initiates_ && !vector_) return -FI_ENOAV;
   if (initiates_ && !audience_.queue && !audience_.reads && !audience_.writes) return -FI_ENOCQ;
   enabled_ = true;
-  return FI_SUCCESS;
-}
-
-// Enabling again is how libfabric goes on after an error, and reset() is how Stile does. An
-// error sticks so that no signal can follow a loss that the application has not seen. So
-// every error must have been read, and a peer whose failure is still on its way stays stuck.
-int RdmEndpoint::recover() {
-  const auto has_more_errors = [](const std::shared_ptr<Peer>& peer) {
-    return peer && peer->failed() && peer->outstanding() > 0;
-  };
-  if (audience_.has_unread_error() || std::ranges::any_of(by_index_, has_more_errors)) {
-    return -FI_EAVAIL;
-  }
-  unseen_failures_.clear();
-  for (const std::shared_ptr<Peer>& peer : by_index_) {
-    if (peer && peer->failed()) peer->reset();
-  }
   return FI_SUCCESS;
 }
 
@@ -144,20 +122,18 @@ tl::expected<Peer*, int> RdmEndpoint::admit(const Request& request) {
   if (!initiates_ || !within(request.flags, kOperationFlags | kSilent)) {
     return tl::unexpected(-FI_EOPNOTSUPP);
   }
-  if (!unseen_failures_.empty() && !audience_.has_unread_error()) unseen_failures_.clear();
   const Address* const address = vector_->find(request.peer);
   if (address == nullptr) return tl::unexpected(-FI_EINVAL);
-  if (request.peer >= by_index_.size()) by_index_.resize(request.peer + 1);
-  std::shared_ptr<Peer>& peer = by_index_[request.peer];
-  if (!peer) peer = find_or_make(*address);
-  if (!peer) return tl::unexpected(-FI_EAGAIN);
-
-  if (!peer->has_room()) domain_->progress().collect();
-  if (!peer->has_room() || (audience_.queue && !audience_.queue->has_room())) {
+  Peer* peer = peers_.find(request.peer, *address);
+  if (peer != nullptr && !peer->has_room()) {
+    domain_->progress().collect();
+    peer = peers_.find(request.peer, *address);
+  }
+  if (peer == nullptr || !peer->has_room() || (audience_.queue && !audience_.queue->has_room())) {
     return tl::unexpected(-FI_EAGAIN);
   }
   peer->go_by(*address);
-  return peer.get();
+  return peer;
 }
 
 Operation RdmEndpoint::operation_for(const Request& request) const {
@@ -166,78 +142,6 @@ Operation RdmEndpoint::operation_for(const Request& request) const {
   return {.outcome = {Outcome{request.context, request.kind, announce}},
           .fenced = (request.flags & FI_FENCE) != 0,
           .injected = (request.flags & FI_INJECT) != 0};
-}
-
-/// Null if it must wait. An address may show that several peers are one node. No fence can order
-/// the work of two of Stile's endpoints, so all but one must first have finished theirs.
-std::shared_ptr<Peer> RdmEndpoint::find_or_make(const Address& address) {
-  std::vector<std::shared_ptr<Peer>> known = find_all(address);
-  if (known.empty()) known.push_back(std::make_shared<Peer>(*domain_, address, audience_));
-  if (known.size() > 1) {
-    domain_->progress().collect();
-    std::ranges::sort(known, std::greater(), &Peer::outstanding);
-    if (known[1]->outstanding() > 0) return nullptr;
-  }
-  for (std::size_t at = 1; at < known.size(); ++at) merge(known[at], known.front());
-  add_spelling(known.front(), address);
-  return known.front();
-}
-
-std::vector<std::shared_ptr<Peer>> RdmEndpoint::find_all(const Address& address) const {
-  std::vector<std::shared_ptr<Peer>> found;
-  for (const auto& [socket, fallback] : address.lanes) {
-    for (auto [at, end] = by_lane_.equal_range({socket.ip, socket.port}); at != end; ++at) {
-      std::shared_ptr<Peer> peer = at->second.lock();
-      if (!peer || std::ranges::find(found, peer) != found.end()) continue;
-      if (peer->spellings().match(address)) found.push_back(std::move(peer));
-    }
-  }
-  return found;
-}
-
-void RdmEndpoint::add_spelling(const std::shared_ptr<Peer>& peer, const Address& address) {
-  if (peer->spellings().has(address)) return;
-  for (const auto& [socket, fallback] : address.lanes) {
-    by_lane_.emplace(LaneKey{socket.ip, socket.port}, peer);
-  }
-  peer->add_spelling(address);
-  // Removing a peer and inserting it again must not let a signal pass an error either.
-  const auto is_this_node = [&](const Spellings& other) { return other.match(address); };
-  if (std::ranges::any_of(unseen_failures_, is_this_node)) peer->inherit_failure();
-}
-
-/// If this throws, no index has changed hands.
-void RdmEndpoint::merge(const std::shared_ptr<Peer>& other, const std::shared_ptr<Peer>& into) {
-  for (const Address& address : other->spellings()) add_spelling(into, address);
-  other->retire();
-  if (other->failed()) into->inherit_failure();
-  std::ranges::replace(by_index_, other, into);
-}
-
-void RdmEndpoint::forget(fi_addr_t index) {
-  if (index >= by_index_.size()) return;
-  if (!audience_.has_unread_error()) unseen_failures_.clear();
-  retire(by_index_[index]);
-}
-
-/// Empties an index. If this throws, it has not.
-void RdmEndpoint::retire(std::shared_ptr<Peer>& peer) {
-  if (peer.use_count() != 1) return peer.reset();
-  Spellings spellings = peer->spellings();
-  if (unseen_failures_.size() == unseen_failures_.capacity()) {
-    unseen_failures_.reserve(2 * unseen_failures_.size() + 1);
-  }
-  peer->retire();
-  const bool unseen = peer->failed() && audience_.has_unread_error();
-  peer.reset();
-  for (const Address& address : spellings) {
-    for (const auto& [socket, fallback] : address.lanes) {
-      for (auto [at, end] = by_lane_.equal_range({socket.ip, socket.port}); at != end;) {
-        at = at->second.expired() ? by_lane_.erase(at) : std::next(at);
-      }
-    }
-  }
-  if (unseen) unseen_failures_.push_back(std::move(spellings));
 }
 
 }  // namespace stile::fabric

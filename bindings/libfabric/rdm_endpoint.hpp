@@ -3,14 +3,11 @@
 
 #include <rdma/fi_endpoint.h>
 
-#include <map>
-#include <memory>
 #include <utility>
-#include <vector>
 
 #include "address_vector.hpp"
 #include "info.hpp"
-#include "peer.hpp"
+#include "peer_table.hpp"
 
 namespace stile::fabric {
 
@@ -45,13 +42,13 @@ class RdmEndpoint final : public Object<RdmEndpoint, fid_ep, FI_CLASS_EP> {
       if (!peer) return peer.error();
       Operation operation = operation_for(request);
       add_parts(operation);
-      (*peer)->accept(std::move(operation));
+      peers_.post(**peer, std::move(operation));
       return FI_SUCCESS;
     });
   }
 
   /// The vector is about to lose this address. Needs the domain's lock.
-  void forget(fi_addr_t index);
+  void forget(fi_addr_t index) { peers_.forget(index); }
 
   int bind(fid_t other, std::uint64_t flags);
   int control(int command, void* argument);
@@ -62,15 +59,9 @@ class RdmEndpoint final : public Object<RdmEndpoint, fid_ep, FI_CLASS_EP> {
   int bind_queue(Cq& queue, std::uint64_t flags);
   int bind_counter(Counter& counter, std::uint64_t flags);
   int enable();
-  int recover();
   int get_name(void* into, std::size_t* room);
   tl::expected<Peer*, int> admit(const Request& request);
   [[nodiscard]] Operation operation_for(const Request& request) const;
-  std::shared_ptr<Peer> find_or_make(const Address& address);
-  [[nodiscard]] std::vector<std::shared_ptr<Peer>> find_all(const Address& address) const;
-  void add_spelling(const std::shared_ptr<Peer>& peer, const Address& address);
-  void merge(const std::shared_ptr<Peer>& other, const std::shared_ptr<Peer>& into);
-  void retire(std::shared_ptr<Peer>& peer);
 
   Use<Domain> domain_;
   Use<AddressVector> vector_;
@@ -80,13 +71,7 @@ class RdmEndpoint final : public Object<RdmEndpoint, fid_ep, FI_CLASS_EP> {
   bool initiates_;
   bool selective_ = false;
   bool enabled_ = false;
-
-  // Two indices may lead to one node, and a fence must order what went through either.
-  std::vector<std::shared_ptr<Peer>> by_index_;
-  using LaneKey = std::pair<decltype(SocketAddress::ip), std::uint16_t>;
-  std::multimap<LaneKey, std::weak_ptr<Peer>> by_lane_;  // Each lane of each spelling.
-  // Peers that had failed when they were removed, while an error is still unread.
-  std::vector<Spellings> unseen_failures_;
+  PeerTable peers_{*domain_, audience_};
 };
 
 }  // namespace stile::fabric

@@ -22,17 +22,23 @@ Address widen(const Address& present, const Address& next) {
   return both.validate() ? both : next;
 }
 
-bool Spellings::has(const Address& address) const {
-  return std::ranges::find(all_, address) != all_.end();
+bool nested(const Address& one, const Address& other) {
+  return covers(one, other) || covers(other, one);
 }
 
-bool Spellings::match(const Address& address) const {
-  return std::ranges::any_of(
-      all_, [&](const Address& own) { return covers(own, address) || covers(address, own); });
+bool same_node(const Address& one, const Address& other) {
+  return one.lanes.front().socket == other.lanes.front().socket || nested(one, other);
 }
 
-bool Spellings::match(const Spellings& others) const {
-  return std::ranges::any_of(others.all_, [&](const Address& other) { return match(other); });
+std::optional<Address> told_address(std::string_view text, const Address& dialled) {
+  Result<Address> told = Address::parse(text.substr(0, text.find('\0')));
+  if (!told) return std::nullopt;
+  if (!dialled.lanes.front().socket.is_loopback()) {
+    std::erase_if(told->lanes, [](const LaneAddress& lane) { return lane.socket.is_loopback(); });
+  }
+  const auto is_its_own = [&](const LaneAddress& lane) { return has_lane(*told, lane.socket); };
+  if (std::ranges::none_of(dialled.lanes, is_its_own)) return std::nullopt;
+  return std::move(*told);
 }
 
 }  // namespace stile::fabric

@@ -1,10 +1,8 @@
-// Which addresses lead to one node, as far as can be told without asking it.
-//
-// Two do if one has every lane of the other, in any order. One lane in common is not enough: a
-// neighbour may have come by one of a node's old ports.
+// How the addresses of one node are related.
 #pragma once
 
-#include <vector>
+#include <optional>
+#include <string_view>
 
 #include "stile/address.hpp"
 
@@ -12,23 +10,16 @@ namespace stile::fabric {
 
 [[nodiscard]] bool has_lane(const Address& address, const SocketAddress& socket);
 [[nodiscard]] bool covers(const Address& whole, const Address& part);
+/// Whether one has every lane of the other, in any order.
+[[nodiscard]] bool nested(const Address& one, const Address& other);
+/// Whether they are nested, or have one first lane. Any other lane in common is not enough: a
+/// neighbour may have come by one of a node's old ports.
+[[nodiscard]] bool same_node(const Address& one, const Address& other);
 /// An address with the lanes of both, or `next` if they are too many.
 [[nodiscard]] Address widen(const Address& present, const Address& next);
 
-/// The addresses by which one node has been used.
-class Spellings {
- public:
-  [[nodiscard]] bool has(const Address& address) const;
-  void add(const Address& address) { all_.push_back(address); }
-
-  [[nodiscard]] bool match(const Address& address) const;
-  [[nodiscard]] bool match(const Spellings& others) const;
-
-  [[nodiscard]] auto begin() const { return all_.begin(); }
-  [[nodiscard]] auto end() const { return all_.end(); }
-
- private:
-  std::vector<Address> all_;
-};
+/// What a node that was dialled by `dialled` says its lanes are, if that means anything here.
+/// Behind relays, or on other machines' loopback, two nodes may well say the same.
+[[nodiscard]] std::optional<Address> told_address(std::string_view text, const Address& dialled);
 
 }  // namespace stile::fabric

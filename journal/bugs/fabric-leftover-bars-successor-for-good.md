@@ -12,9 +12,9 @@ reset went by the old address, to which the node rightly no longer answered. Wit
 shared its endpoint, with the same result.
 
 **Fix.** Only a reset of the old endpoint ends the doubt, but it need not go by the old address. With
-`Endpoint::redirect()`, the reset goes by the address of whoever is waiting. If that lacks the old first lane, a neighbour could
-be answering, so the answer frees that address alone and the leftover is kept. A shared endpoint takes the address of the first
-operation after `fi_enable`.
+`Endpoint::redirect()`, the reset goes by the address of whoever is waiting. If that node lacks the old first lane, a neighbour could
+be answering, so the answer frees that address alone and the leftover is kept. A shared endpoint becomes a leftover too, if the first
+operation after `fi_enable` is by another address.
 
 **Cost.** `redirect()` took only a whole address. It now takes any, by the rules of `connect()`. Nothing changes on the wire.
 

@@ -10,7 +10,7 @@
 By reading, the reverse was possible too: a `Peer` that one leftover had failed still waited for a second, whose failure could
 then end its next operation early.
 
-**Fix.** A `Peer` that is held up first pings the node through its own endpoint. That changes nothing, so it need not wait, and it
+**Fix.** A `Peer` that is held up first asks the node for its address, through its own endpoint. That changes nothing, so it need not wait, and it
 fails just when the operation would have. Only after an answer is the old endpoint reset. A `Peer` leaves every
 leftover's list as soon as its operation is held no longer.
 

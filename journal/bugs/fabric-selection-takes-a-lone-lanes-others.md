@@ -11,11 +11,7 @@ first index gave `FI_EHOSTUNREACH`, though the other two worked.
 **Cause.** The provider took two lanes for more than one, and redirected the endpoint. But an endpoint learns the others from
 a lone lane, and keeps to a selection.
 
-**Fix.** An endpoint that was given a lone lane is not redirected if the node's snapshot shows that it has learnt more than
-the new address has. A snapshot does not say which endpoint is which, so that counts only if no endpoint of the domain still
-has that lane alone. Otherwise the selection is kept to, as before: its lanes may be the only way to the peer.
-
-**Cost.** One snapshot each time that a peer which goes by a lone lane is used by an address with new lanes.
+**Fix.** An endpoint that was given a lone lane is not redirected if its node has told of more lanes than the new address has.
 
 **Test.** `Recovery.SelectionsDoNotTakeAwayTheLanesThatWereLearntFromALoneOne` in tests/libfabric/recovery_test.cpp, which fails
 without the fix. `.ASelectionBringsItsLanesToALoneOneThatIsDownThoughAnotherEndpointHasThemAll` shows that a redirect that is

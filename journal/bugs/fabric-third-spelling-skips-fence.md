@@ -9,13 +9,9 @@ by the whole name and a fenced add by lane 1 tore in about half of all rounds, a
 
 **Cause.** A `Peer` was known only by the address that had made it. So were its leftover and its unread failure.
 
-**Fix.** All three keep every spelling that has been used, and any of them may match. An address that matches several
-`Peer`s merges them. One endpoint is kept, and takes over the others' indices and failures; theirs become leftovers if in doubt.
-
-**Cost.** No fence can order two of Stile's endpoints, so the merging call gives `-FI_EAGAIN` while two have work outstanding.
-A spelling is kept for as long as its `Peer`. If a neighbour comes by all of its ports meanwhile, the two nodes are taken
-for one, and operations fail, until every index of both has been removed.
+**Fix.** All three go by [the address that the node itself tells](fabric-two-spellings-skip-fence.md). At first they kept every spelling
+that had been used, and then [a neighbour on an old port stayed merged](fabric-neighbour-stays-merged.md).
 
 **Test.** `Recovery.AWholeNameIsOnePeerWithOneOfItsLanesThoughAnotherWasUsedFirst`,
-`.AWholeNameMakesOnePeerOfTwoOfItsLanesThatWereUsedApart` and `.AWholeNameWaitsForOneOfTwoBusySelectionsBeforeItJoinsThem` in
-tests/libfabric/recovery_test.cpp, which fail without the fix.
+`.AWholeNameMakesOnePeerOfTwoOfItsLanesThatWereUsedApart` and `.AWholeNameJoinsTwoBusySelectionsAndIsFencedBehindBoth` in
+tests/libfabric/recovery_test.cpp. The last used to expect `-FI_EAGAIN` of the joining call, which no longer has to wait.

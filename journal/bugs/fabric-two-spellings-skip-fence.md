@@ -1,20 +1,26 @@
 # `FI_FENCE` did not order what went through another spelling of the same peer
 
-**Status:** fixed in part: two selections of a node's lanes, of which neither includes the other, are still two peers.
+**Status:** fixed in part: a relay that a node does not advertise is still another peer than the node's own lanes.
 
 **Found by** independent testing of the libfabric provider.
 
-**How it showed.** A block was written through a node's whole name, and the fenced add through an index with one of its
-lanes. With a lane stalled, the counter announced a torn block.
+**How it showed.** A block was written through one index, and the fenced add through another with other lanes of the same
+node. The counter announced a torn block, or one that had failed.
 
-**Cause.** Peers were matched by the text of their address, so each spelling had a `stile::Endpoint` of its own.
+**Cause.** Peers were matched by the text of their addresses, which need have no lane in common.
 
-**Fix.** Two addresses share an endpoint if one has every lane of the other, in any order. For two selections of which
-neither includes the other, nothing tells before a handshake that they are one node: ranks on one host differ only by
-port too. Asking in `fi_av_insertsvc` would make it wait for peers that have not started.
+**Fix.** A `Peer` begins as a stranger: it holds its operations, and asks its node for its address (`Endpoint::get_address`,
+a new call). The answer is its one name, in place of a list of spellings. Every `Peer` that the name matches is absorbed, with
+what it holds in the order of posting and with its failure. A fence waits for no other node, since its own node's answer tells
+which strangers are that node. After a failure and `fi_enable` the name is asked for again.
 
-**Cost.** The spelling that was used first chose the lanes for both, [until that was mended](fabric-narrow-spelling-takes-whole-name.md).
+A relay is in no such answer. While the relay's own question is open, its node cannot be told from a dead third one, so ordering it
+would make fences wait for dead peers. Nor does its answer settle it: nodes behind different NATs may advertise the same address.
 
-**Test.** `Fence.ItOrdersWhatWentThroughAnotherSpellingOfThePeersAddress` in tests/libfabric/fence_test.cpp, which fails
-without the fix.
-`Fence.KnownIssueItDoesNotOrderTwoSelectionsOfAPeersLanes` there shows what is left, as an expected failure.
+**Cost.** One round trip before the first operation on a peer, and after each failure. Every domain that issues operations now has its thread.
+
+**Test.** `Recovery.TwoSelectionsWithNoLaneInCommonAreOnePeer`, `.WhatSelectionsPostBeforeTheirNodeHasAnsweredIsAppliedInTheOrderOfPosting`,
+`.ASignalThatAwaitsItsNodeDoesNotPassAFailureThatIsClearedMeanwhile` and
+`.AnAddressFromBeforeARestartIsOnePeerWithTheNewOne` in tests/libfabric/recovery_test.cpp, which fail without the fix.
+`.KnownIssueARelayIsAnotherPeerThanTheNodeBehindIt` there shows what is left, as an expected failure.
+Two tests in error_test.cpp wait for the first applied byte of a write, and now count from after the get of the address.

@@ -122,6 +122,11 @@ Status Endpoint::ping(Tag tag) {
   return get({}, {node::Directory::kKey}, tag);
 }
 
+Status Endpoint::get_address(std::span<char, kAddressBytes> into, Tag tag) {
+  static_assert(kAddressBytes == node::Directory::kAddressBytes);
+  return get(std::as_writable_bytes(into), {node::Directory::kKey, node::Directory::kBytes}, tag);
+}
+
 Status Endpoint::reset(OptionalTag tag) {
   return submit(outbound_, Kind::reset, {}, tag);
 }

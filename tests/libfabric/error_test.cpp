@@ -165,6 +165,11 @@ TEST_F(Errors, ACallOfManyPartsThatIsRejectedHasChangedNothing) {
   EXPECT_TRUE(untouched(target.memory));
 }
 
+/// The first thing that it applies is the provider's get of its address.
+bool has_applied_data(const Node& node) {
+  return node.snapshot().counters.applied_bytes > Endpoint::kAddressBytes;
+}
+
 TEST_F(Errors, ACallOfManyPartsWhoseRegionIsClosedHalfWayIsNotSaidToBeRejected) {
   std::vector<std::byte> memory(data.size());
   Node node = must(Node::start({}));
@@ -176,7 +181,7 @@ TEST_F(Errors, ACallOfManyPartsWhoseRegionIsClosedHalfWayIsNotSaidToBeRejected) 
   const std::array<iovec, 2> local = {{{bytes, kKiB}, {bytes + kKiB, data.size() - kKiB}}};
   ok(fi_writev(port.ep(), local.data(), nullptr, 2, peer, 0,
                static_cast<std::uint64_t>(region.handle().key), nullptr));
-  await("a part has landed", [&] { return node.snapshot().counters.applied_bytes > 0; });
+  await("a part has landed", [&] { return has_applied_data(node); });
   region.revoke();
   node.clear_faults();
   // The stall may have outlasted the deadline. That says "outcome unknown" too.
@@ -193,7 +198,7 @@ TEST_F(Errors, APlainWriteWhoseRegionIsClosedUnderItNamesTheRejection) {
   ok(fi_write(port.ep(), data.data(), data.size(), nullptr, peer, 0,
               static_cast<std::uint64_t>(region.handle().key), nullptr));
   ok(write(few, 0));
-  await("a part has landed", [&] { return node.snapshot().counters.applied_bytes > 0; });
+  await("a part has landed", [&] { return has_applied_data(node); });
   region.revoke();
   node.clear_faults();
   const Entry entry = port.next();

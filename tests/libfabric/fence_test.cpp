@@ -1,5 +1,4 @@
 // FI_FENCE while lanes stall and die, and the same without it to show that the check can fail.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -100,26 +99,6 @@ TEST(Fence, AFencedReadSeesTheWriteBeforeIt) {
 
 TEST(Fence, ItOrdersWhatWentThroughAnotherSpellingOfThePeersAddress) {
   EXPECT_FALSE(a_block_tears({.signal_by_alias = true, .short_alias = true}));
-}
-
-// Expected to fail: before a handshake, nothing says that the two are one node.
-TEST(Fence, KnownIssueItDoesNotOrderTwoSelectionsOfAPeersLanes) {
-  Link link;
-  const auto only_lane = [&](std::size_t lane) {
-    constexpr std::size_t kLaneBytes = 7;
-    Name name{};
-    std::copy_n(&link.target.name[lane * kLaneBytes], kLaneBytes, name.begin());
-    return link.port.insert(name);
-  };
-  const fi_addr_t writer = only_lane(0);
-  link.peer = only_lane(1);
-  const std::uint64_t wrong_key = link.target.key + 1;
-  ok(fi_write(link.port.ep(), link.few.data(), 8, nullptr, writer, kSlot, wrong_key, nullptr));
-  ok(link.add_one(kCounter, FI_FENCE));
-  const int errors = (link.port.next().error != 0) + (link.port.next().error != 0);
-  EXPECT_GE(errors, 1);
-  const bool announced = read_counter(link.target.word(kCounter)) != 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(announced), "announced");
 }
 
 TEST(Fence, WhatIsBehindItSendsWhatWasFetchedOrReadAheadOfItAndNeedsNoFurtherCall) {

@@ -1,4 +1,5 @@
 // Going on after a peer has been away: by fi_enable, by its address vector, or by a new endpoint.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <csignal>
@@ -7,6 +8,7 @@
 #include <thread>
 
 #include "libfabric/support/target.hpp"
+#include "support/forwarder.hpp"
 
 namespace stile::test {
 namespace {
@@ -261,7 +263,7 @@ TEST_F(Recovery, AWholeNameMakesOnePeerOfTwoOfItsLanesThatWereUsedApart) {
   expect_one_peer(second, peer);
 }
 
-TEST_F(Recovery, AWholeNameWaitsForOneOfTwoBusySelectionsBeforeItJoinsThem) {
+TEST_F(Recovery, AWholeNameJoinsTwoBusySelectionsAndIsFencedBehindBoth) {
   const fi_addr_t whole = peer;
   target.process().stop();
   for (const unsigned lane : {0, 1}) {
@@ -269,11 +271,127 @@ TEST_F(Recovery, AWholeNameWaitsForOneOfTwoBusySelectionsBeforeItJoinsThem) {
     ok(add_one(0, 0));
   }
   peer = whole;
-  EXPECT_EQ(add_one(8, FI_FENCE), -FI_EAGAIN);
+  ok(add_one(8, FI_FENCE));
   target.process().signal(SIGCONT);
-  await("it is accepted", [&] { return add_one(8, FI_FENCE) == 0; });
   await("it has landed", [&] { return read_counter(target.word(8)) == 1; });
   EXPECT_EQ(read_counter(target.word(0)), 2U);
+}
+
+TEST_F(Recovery, TwoSelectionsWithNoLaneInCommonAreOnePeer) {
+  expect_one_peer(insert(selection({0})), insert(selection({1})));
+  reopen();
+  ok(fi_av_remove(port.addresses.get(), &peer, 1, 0));
+  const fi_addr_t writer = insert(selection({0, 1}));
+  peer = writer;
+  ok(write(few, Target::kBytes));
+  peer = insert(selection({2, 3}));
+  ok(add_one(8, FI_FENCE));
+  EXPECT_EQ(port.next().error, FI_EACCES);
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  EXPECT_EQ(target.word(8), 0U);
+}
+
+TEST_F(Recovery, WhatSelectionsPostBeforeTheirNodeHasAnsweredIsAppliedInTheOrderOfPosting) {
+  const std::array indices{insert(selection({0})), insert(selection({1})), insert(selection({2}))};
+  must(target.control().inject({.lane = 0}));
+  std::array<std::uint64_t, 30> fetched{};
+  const std::uint64_t one = 1;
+  target.process().stop();
+  for (std::size_t n = 0; n < fetched.size(); ++n) {
+    const fi_ioc operand{const_cast<std::uint64_t*>(&one), 1};
+    fi_ioc result{&fetched[n], 1};
+    const fi_rma_ioc remote{0, 1, target.key};
+    const fi_msg_atomic adding{&operand, nullptr,   1,      indices[n % 3], &remote,
+                               1,        FI_UINT64, FI_SUM, context(n),     0};
+    ok(fi_fetch_atomicmsg(port.ep(), &adding, &result, nullptr, 1, FI_FENCE));
+  }
+  target.process().signal(SIGCONT);
+  for (std::size_t n = 0; n < fetched.size(); ++n) {
+    const Entry entry = port.next();
+    EXPECT_EQ(entry.error, 0);
+    EXPECT_EQ(entry.context, context(n));
+  }
+  for (std::size_t n = 0; n < fetched.size(); ++n) EXPECT_EQ(fetched[n], n);
+}
+
+TEST_F(Recovery, ASignalThatAwaitsItsNodeDoesNotPassAFailureThatIsClearedMeanwhile) {
+  const fi_addr_t signaller = insert(selection({1}));
+  fi_addr_t writer = peer = insert(selection({0}));
+  target.process().stop();
+  ok(write(few, 8));
+  peer = signaller;
+  ok(add_one(0, FI_FENCE));
+  ok(fi_av_remove(port.addresses.get(), &writer, 1, 0));
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  ok(fi_enable(port.ep()));
+  target.process().signal(SIGCONT);
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
+TEST_F(Recovery, AWriteByOneSelectionDoesNotLandOnALaterOneByAnother) {
+  fail_by_two_lanes();
+  peer = insert(selection({2, 3}));
+  expect_that_a_new_write_stays();
+}
+
+TEST_F(Recovery, AFenceDoesNotWaitForAnotherPeerThatHasNeverAnswered) {
+  Target silent;
+  silent.process().stop();
+  ok(fi_write(port.ep(), few.data(), 8, nullptr, insert({{silent.address().lanes[0]}}), 0,
+              silent.key, context(1)));
+  peer = insert(selection({1}));
+  ok(add_one(0, FI_FENCE, context(2)));
+  const Entry entry = port.next();
+  EXPECT_EQ(entry.error, 0);
+  EXPECT_EQ(entry.context, context(2));
+}
+
+TEST_F(Recovery, AnAddressFromBeforeARestartIsOnePeerWithTheNewOne) {
+  const fi_addr_t stale = peer;
+  Address lanes = target.address();
+  for (std::size_t lane = 1; lane < lanes.lanes.size(); ++lane) lanes.lanes[lane].socket.port = 0;
+  use(stale);
+  target.kill();
+  target.restart(lanes);
+  const fi_addr_t fresh = port.insert(target.name);
+  use(fresh);
+  expect_one_peer(stale, fresh);
+}
+
+TEST_F(Recovery, ANeighbourThatHasTakenAPortIsAnotherPeerAfterAFailure) {
+  Target neighbour;
+  const fi_addr_t stale = peer;
+  const Address taken = selection({2});
+  const fi_addr_t moved = insert(taken);
+  use(stale);
+  use(moved);
+  target.kill();
+  target.restart(selection({0, 1}));
+  neighbour.kill();
+  neighbour.restart({{taken.lanes[0], neighbour.address().lanes[1]}});
+  ASSERT_NE(port.outcome(add_one(0, 0)), 0);
+  ok(fi_enable(port.ep()));
+  for (int round = 0; round < 2; ++round) {
+    ok(add_one(0, 0));
+    ok(fi_write(port.ep(), few.data(), 8, nullptr, moved, 0, neighbour.key, nullptr));
+    EXPECT_EQ(port.next().error, 0);
+    EXPECT_EQ(port.next().error, 0);
+  }
+  EXPECT_EQ(target.word(0), 2U);
+}
+
+// Expected to fail: the node cannot say that the relay leads to it.
+TEST_F(Recovery, KnownIssueARelayIsAnotherPeerThanTheNodeBehindIt) {
+  const Forwarder relay(target.address().lanes[0].socket);
+  const fi_addr_t whole = std::exchange(peer, insert({{{relay.front()}}}));
+  ok(write(few, Target::kBytes));
+  ASSERT_EQ(fi_cntr_wait(port.writes.get(), 1, kPatienceMs), -FI_EAVAIL);
+  peer = whole;
+  ok(add_one(0, FI_FENCE));
+  EXPECT_EQ(port.next().error, FI_EACCES);
+  const int error = port.next().error;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, FI_ECANCELED), "error");
 }
 
 using RecoveryTimed = Recovery;
