@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
 #include "node/agent.hpp"
 #include "node/discovery.hpp"
+#include "values/boot_time.hpp"
 #include "values/text.hpp"
+#include "values/thread.hpp"
 
 namespace stile::registry {
 namespace {
@@ -52,18 +55,19 @@ bool has_replaced(const node::Context& node, const Address& holder) {
 
 }  // namespace
 
-Status answers(const std::shared_ptr<node::Context>& asker, const Address& address,
-               std::string_view claim, const Patience& patience) {
+Result<Address> answers(const std::shared_ptr<node::Context>& asker, const Address& address,
+                        std::string_view claim, const Patience& patience) {
   const lanes::NameDigest digest = lanes::digest_of(claim);
   const auto found = node::read_address(
       asker, node::PeerLanes(address, node::PeerLanes::Purpose::address, digest), patience);
   if (!found) return tl::unexpected(found.error());
-  // That is all there is to go by without a claim, or with a node too old to check one. It may
-  // have gained a lane since it last wrote its address.
-  const auto is_there = [&](const LaneAddress& lane) { return lanes::has(*found, lane.socket); };
-  if (std::ranges::all_of(address.lanes, is_there)) return {};
+  // It may have gained a lane, or had a card renumbered, since it could last write its address.
+  const auto is_there = [&](const LaneAddress& lane) {
+    return lanes::has(found->address, lane.socket);
+  };
+  if (found->outgrown || std::ranges::all_of(address.lanes, is_there)) return found->address;
   return fail(Errc::peer_restarted, fmt::format("a port of {} now belongs to {}",
-                                                address.to_string(), found->to_string()));
+                                                address.to_string(), found->address.to_string()));
 }
 
 Tenure::Tenure(std::shared_ptr<Etcd> etcd, std::string key, std::function<Address()> address,
@@ -75,24 +79,51 @@ Status Tenure::begin(Node& node, const Patience& patience) {
   Status established = establish(patience);
   if (established) return established;
   end();
-  // So that those who knew its predecessor need not wait for etcd.
-  if (established.error().code() == Errc::system) {
-    node_->claimed.set_pending(lanes::digest_of(key_));
-  }
+  if (established.error().code() == Errc::system) answer_until_etcd_does(*node.agent_);
+  // It may have lost the race to write, and never have had the name.
+  if (std::exchange(answers_to_it_, false)) node_->claimed.remove(lanes::digest_of(key_));
   return established;
+}
+
+// So that those who knew its predecessor need not wait for etcd. Once that is back it may give the
+// name to another, and the program may never claim again. So a thread watches for its return.
+void Tenure::answer_until_etcd_does(node::Agent& agent) {
+  const auto watch = [etcd = etcd_, key = key_, interval = renewal_interval(),
+                      &claimed = node_->claimed](const std::stop_token& stop) {
+    const Patience patience{stop};
+    for (patience.sleep(interval); !stop.stop_requested(); patience.sleep(interval)) {
+      try {
+        if (etcd->get(key, patience)) return claimed.set_pending(lanes::kNoName);
+      } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): it tries again.
+      }
+    }
+  };
+  const std::lock_guard lock(agent.etcd_watcher_mutex);
+  agent.etcd_watcher = {};
+  node_->claimed.set_pending(lanes::kNoName);
+  try {
+    agent.etcd_watcher = values::start_thread<std::jthread>(watch);
+  } catch (const std::system_error&) {
+    return;
+  }
+  node_->claimed.set_pending(lanes::digest_of(key_));
 }
 
 Status Tenure::renew(Patience patience) {
   // A member that hangs must not use up the lease.
   patience.failover = std::chrono::milliseconds(length_) * 3 / 4;
   if (lease_ != LeaseId::none) {
+    const auto asked_at = values::boot_time();
     const auto renewed = etcd_->renew(lease_, patience);
     if (!renewed) return tl::unexpected(renewed.error());
-    if (!*renewed) lease_ = LeaseId::none;
+    if (*renewed) {
+      renewed_at_ = asked_at;
+    } else {
+      lease_ = LeaseId::none;
+      safe_until_ = {};
+    }
   }
-  // Whoever ousts us revokes our lease. Only a key changed by hand needs looking for.
-  const bool current = held_ == address_().to_string();
-  if (lease_ != LeaseId::none && current && ++renewals_ % kRenewalsPerLease != 0) return {};
+  // The lease lives on if its key is deleted by hand, and then anyone may take the name.
   return establish(patience);
 }
 
@@ -110,12 +141,12 @@ Status Tenure::establish(const Patience& patience) {
     if (revision_ == Revision::never) node_->claimed.set_pending(lanes::kNoName);
     const Entry holder = found->value_or(Entry{});
     if (lease_ != LeaseId::none && holder.lease == lease_ && holder.value == value) {
-      held_ = value;
+      safe_until_ = renewed_at_ + kRenewalsToMiss * renewal_interval();
       revision_ = holder.revision;
       ousted_ = false;
       return {};
     }
-    held_.clear();
+    safe_until_ = {};
     if (found->has_value() && std::ranges::count(granted_, holder.lease) == 0) {
       etcd_->revoke(std::exchange(lease_, LeaseId::none), patience);
       const bool has_held = revision_ != Revision::never;
@@ -130,13 +161,15 @@ Status Tenure::establish(const Patience& patience) {
 // It writes nothing if the entry has changed meanwhile.
 Status Tenure::write_over(const Entry& holder, const std::string& value, const Patience& patience) {
   if (lease_ == LeaseId::none) {
+    renewed_at_ = values::boot_time();
     const auto lease = etcd_->grant(length_, patience);
     if (!lease) return tl::unexpected(lease.error());
     if (granted_.size() == kLeasesRemembered) granted_.erase(granted_.begin());
     lease_ = granted_.emplace_back(*lease);
   }
   // First, so that whoever finds the entry is answered.
-  node_->claimed.add(lanes::digest_of(key_));
+  if (!answers_to_it_) node_->claimed.add(lanes::digest_of(key_));
+  answers_to_it_ = true;
   const auto written = etcd_->put_if_unchanged({key_, value, lease_, holder.revision}, patience);
   if (!written) return tl::unexpected(written.error());
   if (*written && holder.lease != lease_) etcd_->revoke(holder.lease, patience);
@@ -156,7 +189,8 @@ Status Tenure::confirm_dead(const Entry& holder, const Patience& patience) {
 
 // For a node that has had the name. Etcd may have been put back from a copy, which has our own
 // entry without its lease, or one from before ours. But after a loss of its data, a living
-// successor's looks as old, so that one takes the same witnesses, without the wait.
+// successor's looks as old, so that one takes the same witnesses, without the wait. And if etcd
+// ran empty before it was put back, a dead predecessor's looks later than ours.
 Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
   const auto address = Address::parse(holder.value);
   if (!address) return held_by(holder, "which is no node; use another prefix");
@@ -164,32 +198,43 @@ Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
     if (has_replaced(*node_, *address) || (!ousted_ && *address == address_())) return {};
     return held_by(holder, "with no lease; delete the key");
   }
-  if (holder.revision > revision_) {
-    ousted_ = true;
-    return held_by(holder, "which took it while this node was out of touch");
-  }
-  if (has_replaced(*node_, *address)) return {};
+  const bool is_later = holder.revision > revision_;
+  const std::string_view who = is_later ? "which took it while this node was out of touch"
+                                        : "since etcd lost its newer data";
+  ousted_ |= is_later;
+  if (holder.lease == successor_) return held_by(holder, who);
+  // Two machines may spell all their addresses alike, and each seem to have replaced the other.
+  if (!is_later && has_replaced(*node_, *address)) return {};
+  const auto asked_at = values::boot_time();
   const auto age = etcd_->age(holder.lease, patience);
   if (!age) return tl::unexpected(age.error());
-  if (!is_unrenewed(*age)) return held_by(holder, "since etcd lost its newer data");
+  if (std::exchange(rival_, holder.lease) != holder.lease) rival_since_ = values::boot_time();
+  if (!is_unrenewed(*age)) {
+    // By now it would look unrenewed, if it were.
+    if (is_later && asked_at - rival_since_ > kRenewalsToMiss * interval_of(age->granted) + 2s) {
+      successor_ = holder.lease;
+    }
+    return held_by(holder, who);
+  }
   return confirm_silent(holder, *address, patience);
 }
 
 Status Tenure::confirm_silent(const Entry& holder, const Address& address,
                               const Patience& patience) {
-  Status answer = answers(node_, address, claim_of(holder), patience);
+  const auto answer = answers(node_, address, claim_of(holder), patience);
   if (answer) {
     // Through what it advertises, a node that has had the name may reach itself.
-    const bool by_us = address == address_() && node_->claimed.has(lanes::digest_of(key_));
+    const bool by_us = *answer == address_() && node_->claimed.has(lanes::digest_of(key_));
     return by_us ? Status() : held_by(holder, "which is alive");
   }
   const Errc code = answer.error().code();
-  return code == Errc::peer_failed || code == Errc::peer_restarted ? Status() : answer;
+  if (code == Errc::peer_failed || code == Errc::peer_restarted) return {};
+  return tl::unexpected(answer.error());
 }
 
 // Etcd tells what is left of a lease in whole seconds, so each verdict has a second's margin.
 bool Tenure::is_unrenewed(const LeaseAge& age) {
-  return age.left < 0s || age.granted - age.left > 2 * interval_of(age.granted) + 1s;
+  return age.left < 0s || age.granted - age.left > kRenewalsToMiss * interval_of(age.granted) + 1s;
 }
 
 // Watches the lease until it has missed two renewals, or had two. An election looks like one, and
