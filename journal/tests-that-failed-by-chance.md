@@ -26,7 +26,7 @@ Seven tests at a time on five cores, often with a compiler beside them, in rando
 
 No byte was wrong and no operation failed. Each is a policy that rests on time. We take it that a train whose thread waits for a core looks stalled, and that
 a lossy lane is not slow beside siblings that the processor holds back, but we did not trace them. That matters most for the 0.23: under real loss,
-an alert on `slow` may come and go, and the simulated lane, which only pauses, does not show it.
+an alert on `slow` [did come and go](bugs/slow-lane-alert-comes-and-goes.md), and the simulated lane, which only pauses, does not show it.
 
 ## What moved
 

@@ -61,9 +61,10 @@ groups:
 
       - alert: StileLaneSlow
         # Toward most peers, or one bad port would be an alert on every node that sends to it.
+        # A lane that loses packets is up or silent for moments, which must not end the alert.
         expr: |
-          sum without (state, direction) (stile_lanes{kind="fabric", direction="out", state="slow"})
-            > sum without (state, direction) (stile_lanes{kind="fabric", direction="out", state="up"})
+          sum without (state, direction) (avg_over_time(stile_lanes{kind="fabric", direction="out", state="slow"}[2m]))
+            > sum without (state, direction) (avg_over_time(stile_lanes{kind="fabric", direction="out", state="up"}[2m]))
           unless ignoring (lane, kind)
             rate(stile_operations_total[4m]) + rate(stile_applied_operations_total[4m]) == 0
         for: 5m

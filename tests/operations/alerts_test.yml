@@ -108,6 +108,19 @@ tests:
           - exp_labels: {instance: a, severity: warning, lane: "1", kind: fabric}
             exp_annotations: {summary: "Lane 1 of a is too slow to be of use toward most peers"}
 
+  - name: a lane that loses packets is one alert, though now and then a scrape finds it up or silent
+    interval: 15s
+    input_series:
+      - {series: 'stile_lanes{instance="a", lane="1", kind="fabric", direction="out", state="slow"}', values: '1x15 0 1x14 0 1x14 0 1x14 0 1x14'}
+      - {series: 'stile_lanes{instance="a", lane="1", kind="fabric", direction="out", state="up"}', values: '0x15 0 0x14 1 0x14 0 0x14 1 0x14'}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: StileLaneSlow
+        exp_alerts: &lossy
+          - exp_labels: {instance: a, severity: warning, lane: "1", kind: fabric}
+            exp_annotations: {summary: "Lane 1 of a is too slow to be of use toward most peers"}
+      - {eval_time: 16m, alertname: StileLaneSlow, exp_alerts: *lossy}
+
   - name: a trickle on the fallback is usual
     interval: 1m
     input_series:
