@@ -1,7 +1,7 @@
 # Local programs believed a region that another user had planted at the agent's path
 
-**Status:** fixed in part: a forgery is refused, but a user who takes the name first still keeps the agent from
-starting, unless its region is in a directory of its own.
+**Status:** fixed in part: a forgery is refused, and the packaged agent's names cannot be taken. An agent that is run by
+hand can still be kept from starting, unless its files are in a directory of its own.
 
 **Found by** independent testing of the agent.
 
@@ -11,13 +11,15 @@ program of root's opened it, and used the block. The agent could not start.
 **Cause.** `SharedRegion::open` looked at neither the file's owner nor a symbolic link's.
 
 **Fix.** In a directory that anybody can write to, the file and each link to it must belong to the caller, root, the
-directory's owner or the user `stile`. The mode would not do, since the planter chooses it and root ignores it. The
-packaged path stays: moving it would cut off the local programs of those who upgrade, and a user who can take the name
-can take the agent's ports as well.
+directory's owner or the user `stile`. The mode would not do, since the planter chooses it and root ignores it.
+The package has the region in `/run/stile`, which systemd makes for the agent alone.
+
+The defaults of an agent that is run by hand stay in `/dev/shm`. Local programs must be able to tell the name, so another user can
+too, and only root could remove that user's file. `/run/user/UID` would do, but exists only while that user is logged in.
 
 **Cost.** Root can no longer open an ordinary user's region that lies directly in `/dev/shm` or `/tmp`. The error says
-what to do.
+what to do. A new installation's region has another path, and less room; an edited `agent.toml` keeps the old one.
 
 **Test.** `SharedRegions.AreNotBelievedIfAnotherUserMayHavePlantedThem` in tests/values/shared_region_test.cpp, which
-fails without the fix. Its second half needs root, to give the file away.
+fails without the fix. Its second half needs root, to give the file away. tests/install/package.sh checks the package's paths.
 What is left is shown by tests/known/squatter-keeps-the-agent-from-starting, which is expected to fail.

@@ -47,9 +47,14 @@ if grep stile <<<"$complaints"; then fail "systemd does not like the unit"; fi
 # By default systemd gives up for good after five starts, which is five seconds without etcd.
 has '^StartLimitIntervalSec=0$' "$(sed -n '/^\[Unit\]/,/^\[Service\]/p' "$unit")"
 
+# In a directory that is open to all, another user could take a name first.
+has '^RuntimeDirectory=stile$' "$(<"$unit")"
+if grep '= "/' root/etc/stile/agent.toml | grep -v '= "/run/stile/'; then
+  fail "the agent has a file outside its own directory"
+fi
+
 # The unit's own command line and the sample configuration, moved to free ports and to here.
-sed -i -e 's/:7000"/:0"/' -e "s|\"/dev/shm/|\"$scratch/|" -e "s|\"/run/stile/|\"$scratch/|" \
-  root/etc/stile/agent.toml
+sed -i -e 's/:7000"/:0"/' -e "s|\"/run/stile/|\"$scratch/|" root/etc/stile/agent.toml
 read -ra command < <(sed -n '/^ExecStart=/{s/^[^=]*=/ /; s| /| root/|gp}' "$unit")
 has cluster.key "$(timeout 60 "${command[@]}" 2>&1)"
 root/usr/bin/stile keygen root/etc/stile/cluster.key

@@ -8,7 +8,7 @@ import sys
 
 from rig import BUILD, CONTROL, give_up, sh, verdict
 
-PATH = "/dev/shm/stile.region"  # As in the package's agent.toml.
+PATH = "/dev/shm/stile-0.region"  # Root's default.
 SQUAT = """
 import fcntl, os, signal, sys
 os.setgid(65534)
