@@ -5,6 +5,7 @@
 
 #include "node/context.hpp"
 #include "node/directory.hpp"
+#include "node/host_lookups.hpp"
 #include "node/port_keeper.hpp"
 #include "stile/completion.hpp"
 #include "stile/config.hpp"
@@ -23,6 +24,7 @@ class Agent {
 
   const std::shared_ptr<Context> context = std::make_shared<Context>();
   Directory directory{context->regions};
+  HostLookups hosts;
   const CompletionQueue completions;
   const values::MemoryMap memory_map;
 

@@ -63,12 +63,13 @@ Result<Address> address_in(const Answer& answer) {
   return Address::parse(std::string_view(answer.text).substr(0, answer.text.find('\0')));
 }
 
-Result<Address> parse_ports(std::string_view host_ports) {
+Result<Address> parse_ports(node::HostLookups& hosts, std::string_view host_ports) {
+  const auto until = std::chrono::steady_clock::now() + node::HostLookups::kLongestWait;
   Address ports;
   for (bool more = true; more && ports.lanes.size() <= kMaxLanes;) {
     const std::size_t comma = host_ports.find(',');
     const std::string_view lane = host_ports.substr(0, comma);
-    const auto socket = SocketAddress::resolve(lane.substr(lane.starts_with('+') ? 1 : 0));
+    const auto socket = hosts.resolve(lane.substr(lane.starts_with('+') ? 1 : 0), until);
     if (!socket) return tl::unexpected(socket.error());
     ports.lanes.push_back({*socket, lane.starts_with('+')});
     more = comma != std::string_view::npos;
@@ -88,7 +89,7 @@ Result<Address> node::read_address(const std::shared_ptr<Context>& context, Peer
 
 Result<Address> Node::resolve(std::string_view host_port) {
   if (agent_.inherited()) return Birth::refusal();
-  const auto ports = parse_ports(host_port);
+  const auto ports = parse_ports(agent_->hosts, host_port);
   if (!ports) return tl::unexpected(ports.error());
   const auto ask = [&] {
     return ask_for_address(agent_->context, PeerLanes(*ports, PeerLanes::Purpose::address))
