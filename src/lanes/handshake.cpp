@@ -73,7 +73,7 @@ Address unpack(const Handshake::Lanes& packed) {
 template <typename Matches>
 bool once_had(const Credentials& node, const Matches& matches) {
   for (const Credentials* old = node.earlier; old != nullptr; old = old->earlier) {
-    if (matches(old->identity.address)) return true;
+    if (matches(old->identity)) return true;
   }
   return false;
 }
@@ -206,14 +206,14 @@ Handshake::Verdict Handshake::judge(const Response& response) const {
   const bool lacks_claim = version_ >= kFirstVersionWithClaims && sought.claim != kNoName &&
                            (claimed == nullptr || !claimed->has(sought.claim));
   const bool named_before =
-      once_had(credentials_, [&](const Address& old) { return names(sought.address, old); });
-  return {
-      .address = pack(self.address),
-      .lane = static_cast<std::uint8_t>(self.place_of(lane_)),
-      .recognition =
-          lacks_claim ? Recognition::someone_else : recognise(self, local_, sought, named_before),
-      .outgrown = once_had(credentials_, [&](const Address& old) { return old == sought.address; }),
-      .lacks_claim = lacks_claim};
+      once_had(credentials_, [&](const Identity& old) { return was_sought(old, sought); });
+  return {.address = pack(self.address),
+          .lane = static_cast<std::uint8_t>(self.place_of(lane_)),
+          .recognition = lacks_claim ? Recognition::someone_else
+                                     : recognise(self, local_, sought, named_before),
+          .outgrown = once_had(credentials_,
+                               [&](const Identity& old) { return old.address == sought.address; }),
+          .lacks_claim = lacks_claim};
 }
 
 Status Handshake::handle_verdict() {

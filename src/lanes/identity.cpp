@@ -73,6 +73,11 @@ bool names(const Address& address, const Address& node) {
                              [&](const LaneAddress& lane) { return has(node, lane.socket); });
 }
 
+bool was_sought(const Identity& old, const Sought& sought) {
+  return names(sought.address, old.address) ||
+         (has(old.address, sought.dialled) && is_left_of(old, sought.address));
+}
+
 Recognition recognise(const Identity& self, const SocketAddress& local, const Sought& sought,
                       bool named_before) {
   const bool advertised = has(self.address, sought.dialled);

@@ -80,8 +80,12 @@ enum class Recognition : std::uint8_t {
 /// other ports, and the node that has every one of its lanes.
 [[nodiscard]] bool names(const Address& address, const Address& node);
 
-/// `local` is the acceptor's end of the connection. `named_before` says that the address which is
-/// sought names one that the node had earlier in this run.
+/// Whether a node that has had this identity in its present run answered to that then, even if only
+/// for want of a card.
+[[nodiscard]] bool was_sought(const Identity& old, const Sought& sought);
+
+/// `local` is the acceptor's end of the connection. `named_before` says that it was_sought()
+/// earlier.
 [[nodiscard]] Recognition recognise(const Identity& self, const SocketAddress& local,
                                     const Sought& sought, bool named_before);
 

@@ -135,11 +135,14 @@ void InboundConnection::end_as_stranger() {
 
 // Only a handshake tells an origin of a lane that has come, and sound connections last for ever.
 // So one of them is ended: one that has just been given work, which its origin dials again at once.
+// A fallback is dialled again only while the fabric is in doubt, so ending that is not enough.
 bool InboundConnection::must_bring_news() {
   const lanes::Credentials& current = context_.editions.current();
   if (edition_ == &current || channel_->hello.stream != 0 || link_->unread_bytes() == 0)
     return false;
-  bringing_news_ = access().note_told(current);
+  const lanes::Identity& self = edition_->identity;
+  const bool fallback = self.address.lanes[self.place_of(lane_)].fallback;
+  bringing_news_ = fallback ? !access().was_told(current) : access().note_told(current);
   edition_ = &current;
   return bringing_news_;
 }

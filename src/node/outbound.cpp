@@ -309,11 +309,21 @@ bool Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
   // One that has been given up may tell of a process that is no more. One whose lane has moved may
   // tell of another node, and is about to be closed.
   if (channel.is_closed() || outbound_.peer_.socket(channel.lane) != dialled) return true;
-  if (const Status vetted = outbound_.peer_.vet(dialled, answerer); !vetted) {
+  PeerLanes& peer = outbound_.peer_;
+  Instant heard_at{};  // By another socket.
+  for (unsigned at = 0; at < peer.address().lanes.size(); ++at) {
+    const protocol::LaneId lane = peer.lane(at);
+    if (!peer.is_its_own(lane) || peer.socket(lane) == dialled) continue;
+    heard_at = std::max(heard_at, outbound_.origin_.heard_at(lane));
+  }
+  const Status vetted = peer.vet(dialled, answerer).and_then([&] {
+    return peer.vet_successor(dialled, answerer, heard_at, clock_now());
+  });
+  if (!vetted) {
     note_lane_error(channel.lane, vetted.error().message());
     return false;
   }
-  auto layout = outbound_.peer_.hear(dialled, answerer);
+  auto layout = peer.hear(channel.lane, answerer);
   if (layout) outbound_.adopt(std::move(*layout), *this);
   return true;
 }
@@ -347,6 +357,7 @@ Status Outbound::redirect(const Address& peer) {
 void Outbound::publish_outcomes() noexcept {
   if (origin_.failure() && !std::exchange(failure_published_, true)) {
     health_.note_failure(origin_.failure()->code);
+    if (origin_.failure()->code == Errc::peer_failed) peer_.note_peer_failed();
     if (!closed_) submissions_.set_error(explain(*origin_.failure()), resets_);
   }
   submissions_.set_retired(origin_.retired());

@@ -13,6 +13,9 @@ using lanes::has;
 using lanes::Recognition;
 using protocol::LaneId;
 
+/// What a process has written may be read for so long after it has died.
+constexpr Duration kLastWords = std::chrono::milliseconds(250);
+
 bool is_loopback(const LaneAddress& lane) {
   return lane.socket.is_loopback();
 }
@@ -70,6 +73,8 @@ void PeerLanes::adopt(PeerLanes&& fresh) {
   follows_ = fresh.follows_;
   guessing_ = fresh.guessing_;
   met_directly_ = false;
+  own_lanes_ = 0;
+  forget_neighbour();
   alias_ = relay_ = behind_relay_ = {};
   layout_ = std::move(fresh.layout_);
 }
@@ -120,15 +125,39 @@ Status PeerLanes::vet(const SocketAddress& dialled, const lanes::Answerer& answe
                           name.to_string()));
 }
 
-std::optional<Layout> PeerLanes::hear(const SocketAddress& dialled,
-                                      const lanes::Answerer& answerer) {
+Status PeerLanes::vet_successor(const SocketAddress& dialled, const lanes::Answerer& answerer,
+                                Instant heard_at, Instant now) {
+  const auto is_in_common = [&](const LaneAddress& lane) {
+    return lane.socket != dialled && has(answerer.address, lane.socket);
+  };
+  if (dialled != layout_.anchor || answerer.recognition == Recognition::translated ||
+      answerer.outgrown || answerer.has_claim ||
+      std::ranges::any_of(address().lanes, is_in_common)) {
+    return {};
+  }
+  has_neighbour_ |= refused_at_ != kNever && heard_at > refused_at_ + kLastWords;
+  if (!has_neighbour_) {
+    if (heard_at == Instant{}) return {};
+    // Connections that look up are given a moment to show whether they are.
+    if (refused_at_ == kNever || now - refused_at_ > 4 * kLastWords) refused_at_ = now;
+    if (now - std::max(heard_at, refused_at_) > kLastWords) return {};
+  }
+  return fail(Errc::not_found,
+              "another node answers at this port, while the peer lives at its others");
+}
+
+std::optional<Layout> PeerLanes::hear(LaneId lane, const lanes::Answerer& answerer) {
+  const SocketAddress dialled = socket(lane);
+  const unsigned bit = 1U << raw(lane);
+  const bool is_own = answerer.recognition == Recognition::advertised;
+  own_lanes_ = static_cast<std::uint16_t>(is_own ? own_lanes_ | bit : own_lanes_ & ~bit);
   const Address& told = answerer.address;
   if (!told.validate()) return std::nullopt;
   // With only its first lane behind a relay, a peer looks like a neighbour on the others.
   // So whoever is behind the first is taken at those too.
   const bool at_anchor = dialled == layout_.anchor;
   if (at_anchor) {
-    const bool is_own = answerer.recognition == Recognition::advertised;
+    forget_neighbour();
     alias_ = is_own ? SocketAddress() : told.lanes.front().socket;
   }
   follows_ |= purpose_ != Purpose::address && (told == given() || answerer.outgrown);

@@ -12,6 +12,7 @@
 #include "node/port_table.hpp"
 #include "protocol/ids.hpp"
 #include "stile/address.hpp"
+#include "values/time.hpp"
 
 namespace stile::node {
 
@@ -81,9 +82,19 @@ class PeerLanes {
 
   /// A node has admitted a connection. Says why it is not to be taken for the peer, if it is not.
   [[nodiscard]] Status vet(const SocketAddress& dialled, const lanes::Answerer& answerer);
+  /// The same for one that has only the peer's first lane. It may be the peer's successor, but not
+  /// while the peer lives. `heard_at` is when that last spoke on a connection that is still up, of
+  /// a lane that is_its_own(). Zero if there is none.
+  [[nodiscard]] Status vet_successor(const SocketAddress& dialled, const lanes::Answerer& answerer,
+                                     Instant heard_at, Instant now);
+  /// Whether whoever last answered on that lane advertises its socket.
+  [[nodiscard]] bool is_its_own(protocol::LaneId lane) const {
+    return (own_lanes_ >> raw(lane) & 1U) != 0;
+  }
+  /// Whoever has its first lane may be its successor again.
+  void note_peer_failed() { forget_neighbour(); }
   /// Of one that has been vetted. Gives the layout to adopt, if it is new.
-  [[nodiscard]] std::optional<Layout> hear(const SocketAddress& dialled,
-                                           const lanes::Answerer& answerer);
+  [[nodiscard]] std::optional<Layout> hear(protocol::LaneId lane, const lanes::Answerer& answerer);
   void adopt(Layout&& layout) noexcept { layout_ = std::move(layout); }
   /// Of what afresh() gave. If this throws, nothing has changed.
   void adopt(PeerLanes&& fresh);
@@ -93,6 +104,10 @@ class PeerLanes {
   [[nodiscard]] bool is_lone() const { return given().lanes.size() == 1; }
   [[nodiscard]] std::optional<Layout> lay_out(bool at_anchor,
                                               const lanes::Answerer& answerer) const;
+  void forget_neighbour() {
+    refused_at_ = kNever;
+    has_neighbour_ = false;
+  }
 
   const Address original_;
   Address redirected_;  // Mostly empty, which keeps idle endpoints small.
@@ -101,10 +116,13 @@ class PeerLanes {
   bool follows_;
   bool guessing_ = false;  // No handshake has yet borne the layout out.
   bool met_directly_ = false;
-  SocketAddress alias_;  // Who last answered at the anchor, if that is not its own.
+  bool has_neighbour_ = false;   // The peer has spoken well after `refused_at_`.
+  std::uint16_t own_lanes_ = 0;  // A bit for each LaneId.
+  SocketAddress alias_;          // Who last answered at the anchor, if that is not its own.
   // The last relay that led to a node with nothing to show that it is the peer, and that node.
   SocketAddress relay_;
   SocketAddress behind_relay_;
+  Instant refused_at_ = kNever;  // When a would-be successor was first turned away.
   Layout layout_;
 };
 

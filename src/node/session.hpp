@@ -42,6 +42,9 @@ class Session final : private protocol::Sockets {
     bool note_told(const lanes::Credentials& edition) const {
       return std::exchange(session_.told_, &edition) != &edition;
     }
+    [[nodiscard]] bool was_told(const lanes::Credentials& edition) const {
+      return session_.told_ == &edition;
+    }
 
    private:
     Session& session_;

@@ -144,6 +144,8 @@ class Origin {
   }
   /// Everything has completed.
   [[nodiscard]] bool idle() const { return queue_.empty(); }
+  /// When a connection of that lane that is still up last brought anything. Otherwise zero.
+  [[nodiscard]] Instant heard_at(LaneId lane) const;
   [[nodiscard]] bool has_channels() const { return !paths_.channels().empty(); }
   /// Closes an idle endpoint's connections. They come back with the next work.
   void disconnect();

@@ -37,6 +37,11 @@ class Addresses : public TwoMachines {
     must(by.reset(Tag{}));
     return next_completion(origin->completions()).code;
   }
+  Errc ping() {
+    const Status issued = endpoint->ping(Tag{});
+    return issued ? next_completion(origin->completions()).code : issued.error().code();
+  }
+  [[nodiscard]] EndpointSnapshot state() const { return origin->snapshot().endpoints.at(0); }
 
   std::optional<Node> peer;
 };
@@ -116,6 +121,100 @@ TEST_F(Addresses, AnEndpointGivenOneLaneReachesAPeerThatRestartsWithoutThatCard)
   b->ip("address flush dev eth0");
   peer = start(*b, kByInterface);
   EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(Addresses, APeerThatRestartedWithoutACardIsFollowedWhenThatGetsAnotherAddress) {
+  peer = start(*b, kByInterface);
+  std::array endpoints = {origin->connect(peer->address()), connect("10.0.0.2:7000")};
+  for (Endpoint& each : endpoints) ASSERT_EQ(reach(each), Errc::ok);
+  peer.reset();
+  b->ip("address flush dev eth0");
+  peer = start(*b, kByInterface);
+  for (Endpoint& each : endpoints) ASSERT_EQ(reach(each), Errc::ok);
+  b->ip("address add 10.0.0.9/24 dev eth0");
+  await("the late lane", [&] { return peer->address().lanes.size() == 4; });
+  for (Endpoint& each : endpoints) ASSERT_EQ(reach(each), Errc::ok);
+  for (const EndpointSnapshot& each : origin->snapshot().endpoints) {
+    EXPECT_EQ(each.peer, peer->address());
+  }
+}
+
+using AddressesTimed = Addresses;
+
+TEST_F(AddressesTimed, ANewAddressReachesAnEndpointThoughItsFallbackIsHungUpFirst) {
+  b->ip("address flush dev eth1");
+  peer = start(*b, "%eth0:7000,%eth1:7000,+%mgmt:7000");
+  endpoint = origin->connect(peer->address());
+  ASSERT_EQ(ping(), Errc::ok);
+  await("the fabric is up", [&] { return ping() != Errc::ok || works(state().lanes[0].state); });
+  must(origin->inject({.lane = 0}));
+  ASSERT_EQ(ping(), Errc::ok);
+  // No handshake brings the news by chance.
+  a->run(
+      "nft 'add table ip f; add chain ip f out { type filter hook output priority 0; };"
+      " add rule ip f out tcp flags syn drop'");
+  b->ip("address add 10.0.1.2/24 dev eth1");
+  await("the late lane", [&] { return peer->address().lanes.size() == 3; });
+  must(endpoint->ping(Tag{}));
+  await("the fallback is hung up", [&] { return state().lanes[1].streams == 0; });
+  origin->clear_faults();
+  await("the fabric lane has answered, or is hung up too",
+        [&] { return state().unacknowledged_operations == 0 || state().lanes[0].streams == 0; });
+  a->run("nft 'flush chain ip f out; add rule ip f out oifname mgmt drop'");
+  ASSERT_EQ(next_completion(origin->completions()).code, Errc::ok);
+  await("it has learnt", [&] { return ping() != Errc::ok || state().peer == peer->address(); });
+  EXPECT_EQ(state().peer, peer->address());
+}
+
+/// The peer's first address goes to the origin's machine, and to a node there.
+class TakenFirstLane : public Addresses {
+ protected:
+  void take_it_from_under(const std::string& given) {
+    peer = start(*b, "%eth0:7001,%eth1:7001,%eth2:7001");
+    endpoint = given.empty() ? origin->connect(peer->address()) : connect(given);
+    ASSERT_EQ(ping(), Errc::ok);
+    await("lane 1 is up", [&] { return ping() != Errc::ok || works(state().lanes[1].state); });
+    b->ip("address flush dev eth0");
+    a->ip("address add 10.0.0.2/32 dev eth0");
+    neighbour = start(*a, "10.0.0.2:7001,%eth1:7001");
+    must(origin->inject({.action = FaultAction::kill, .lane = 0, .duration = 0us}));
+  }
+  /// Works until the lane has been refused so often.
+  void expect_refusals(unsigned count) {
+    const auto generation = [&] { return state().lanes[0].generation; };
+    const auto first = generation();
+    await("the lane is refused", [&] {
+      return ping() != Errc::ok || (generation() > first + count &&
+                                    state().lanes[0].last_error.starts_with("another node"));
+    });
+    EXPECT_FALSE(endpoint->error());
+    EXPECT_EQ(state().peer, peer->address());
+  }
+
+  std::optional<Node> neighbour;
+};
+using TakenFirstLaneTimed = TakenFirstLane;
+
+TEST_F(TakenFirstLaneTimed, DoesNotTakeAnEndpointFromAPeerThatStillAnswers) {
+  take_it_from_under("");
+  expect_refusals(2);
+}
+
+TEST_F(TakenFirstLaneTimed, DoesNotTakeOneThatWasGivenThatLaneAlone) {
+  take_it_from_under("10.0.0.2:7001");
+  expect_refusals(2);
+}
+
+TEST_F(TakenFirstLaneTimed, StaysRefusedAcrossResetsUntilThePeerHasFailed) {
+  take_it_from_under("");
+  for (const auto until = Clock::now() + 1500ms; Clock::now() < until && !HasFailure();)
+    expect_refusals(1);
+  for (int round = 0; round < 10; ++round) ASSERT_EQ(reach(*endpoint), Errc::ok);
+  EXPECT_EQ(state().peer, peer->address());
+  peer.reset();
+  EXPECT_EQ(ping(), Errc::peer_failed);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  EXPECT_EQ(state().peer, neighbour->address());
 }
 
 TEST_F(Addresses, AnAddressThatLacksOneCardNamesAPeerThatRestartsWithoutAnother) {
