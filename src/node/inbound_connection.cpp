@@ -102,6 +102,7 @@ bool InboundConnection::receive_hello() {
     if (session_ && clock_now() >= accepted_at_ + kHelloTimeout) return false;
     attach(*hello);
     hello_.reset();
+    link_->forget_dialler_key();
     context_.cap->opened();
     return true;
   } else {
@@ -115,7 +116,8 @@ void InboundConnection::attach(const protocol::wire::Hello& hello) {
   end_as_stranger();
   // No successor may come to turn it out, if its origin gives it up and the news is lost.
   if (hello.stream != 0) link_->stream().socket().keep_alive_after(std::chrono::seconds(5));
-  session_ = context_.roster.session(context_, hello.endpoint, link_->peer_name());
+  session_ =
+      context_.roster.session(context_, {hello.endpoint, link_->dialler_key()}, link_->peer_name());
   const Session::Access target(*session_);
   channel_ = &target->handle_hello(hello);
   channel_->driver = this;
@@ -135,11 +137,14 @@ void InboundConnection::end_as_stranger() {
 
 // Only a handshake tells an origin of a lane that has come, and sound connections last for ever.
 // So one of them is ended: one that has just been given work, which its origin dials again at once.
+// A fallback is dialled again only while the fabric is in doubt, so ending that is not enough.
 bool InboundConnection::must_bring_news() {
   const lanes::Credentials& current = context_.editions.current();
   if (edition_ == &current || channel_->hello.stream != 0 || link_->unread_bytes() == 0)
     return false;
-  bringing_news_ = access().note_told(current);
+  const lanes::Identity& self = edition_->identity;
+  const bool fallback = self.address.lanes[self.place_of(lane_)].fallback;
+  bringing_news_ = fallback ? !access().was_told(current) : access().note_told(current);
   edition_ = &current;
   return bringing_news_;
 }
