@@ -10,9 +10,9 @@ earlier backup. The first wrote its entry again, and the successor was refused f
 **Cause.** An entry with one of a node's old leases was taken for its own, even after it had seen a successor. If etcd came back
 empty, the two raced for the name.
 
-**Fix.** A node that has seen a successor lets ten chances to write go by, which is a lease's time. It revokes its own old entry, so
-the successor finds the name vacant at its next renewal. One that had not yet seen the successor cannot know of it, and still races.
+**Fix.** A node that has seen a successor lets ten chances to write go by, which is a lease's time, or five if it has not yet seen that one renew. It revokes its own old entry, so
+the successor finds the name vacant at its next renewal. One that had not yet [seen the successor](restore-gives-name-to-node-ousted-in-empty-etcd.md) cannot know of it, and still races.
 
-**Cost.** When a successor stops, the node that it had ousted gets the name back a lease's time later, not at once.
+**Cost.** When a successor stops, the node that it had ousted gets the name back up to a lease's time later, not at once.
 
 **Test.** `RestoredBackup.ANodeThatHadLostItsNameLeavesItToItsSuccessor` in tests/registry, which fails without the fix.

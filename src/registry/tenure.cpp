@@ -154,6 +154,7 @@ Status Tenure::establish(const Patience& patience) {
       safe_until_ = renewed_at_ + kRenewalsToMiss * renewal_interval();
       revision_ = holder.revision;
       ousted_ = false;
+      successor_ = LeaseId::none;
       chances_ = 0;
       return {};
     }
@@ -169,7 +170,8 @@ Status Tenure::establish(const Patience& patience) {
       }
     }
     // Etcd may have lost the successor's entry. That one is given a lease's time to write it again.
-    if (ousted_ && ++chances_ <= kRenewalsPerLease) {
+    // Half of that if it was never seen to live: it may have been a predecessor, put back.
+    if (ousted_ && ++chances_ <= kRenewalsPerLease / (successor_ == LeaseId::none ? 2 : 1)) {
       if (is_ours) etcd_->revoke(holder.lease, patience);
       return fail(Errc::access_denied,
                   fmt::format("{} in etcd is left for the node that took it from this one", key_));
@@ -256,14 +258,15 @@ Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
   if (!age) return tl::unexpected(age.error());
   if (std::exchange(rival_, holder.lease) != holder.lease) rival_since_ = values::boot_time();
   if (!is_unrenewed(*age)) {
-    // By now it would look unrenewed, if it were.
-    if (is_later && asked_at - rival_since_ > kRenewalsToMiss * interval_of(age->granted) + 2s) {
+    // By now it would look unrenewed, if it were. So it lives, whatever its revision.
+    if (asked_at - rival_since_ > kRenewalsToMiss * interval_of(age->granted) + 2s) {
       successor_ = holder.lease;
+      ousted_ = true;
     }
     return held_by(holder, who);
   }
   Status silent = confirm_silent(holder, *address, patience);
-  if (silent && is_later) ousted_ = false;
+  if (silent && is_later && successor_ == LeaseId::none) ousted_ = false;
   return silent;
 }
 

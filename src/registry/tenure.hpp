@@ -86,7 +86,7 @@ class Tenure {
   int chances_ = 0;                         // To take the name again, that it has let go by since.
   LeaseId rival_ = LeaseId::none;           // That of the last other holder seen,
   std::chrono::nanoseconds rival_since_{};  // and since when.
-  LeaseId successor_ = LeaseId::none;       // That of a later holder that has renewed it since.
+  LeaseId successor_ = LeaseId::none;       // That of another holder that has renewed it since.
   bool answers_to_it_ = false;              // The node counts it among its claimed names.
   std::chrono::nanoseconds
       renewed_at_{};  // When the last renewal or grant that worked was asked for.

@@ -421,6 +421,31 @@ TEST_F(RestoredBackup, ANodeThatHadLostItsNameLeavesItToItsSuccessor) {
   }
 }
 
+TEST_F(RestoredBackup, ANodeThatHadLostItsNameInAnEmptiedEtcdLeavesItToItsSuccessorToo) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure ousted(
+      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
+  registry::Tenure successor(
+      etcd, "/stile/a", [&] { return other_.address(); }, 20s);
+  for (int write = 0; write < 5; ++write) put_by_hand("/other", "");
+  must(ousted.begin(node_));
+  etcd_.back_up();
+  etcd_.kill();
+  etcd_.lose_data();
+  etcd_.restart();
+  must(successor.begin(other_));
+  ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+  std::this_thread::sleep_for(6100ms);  // Two renewals, and two seconds.
+  must(successor.renew());
+  ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+
+  etcd_.restore();
+  ASSERT_EQ(code_of(successor.renew()), Errc::access_denied);  // So each has seen the other.
+  do {
+    ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+  } while (!successor.renew());
+}
+
 TEST_F(Names, ListeningOnTheSocketThatALivingNodeAdvertisesDoesNotTakeItsName) {
   const Address lanes = private_lanes(2);
   Config config = config_for(Address{{lanes.lanes[0]}});
