@@ -10,7 +10,7 @@ addresses. After a dozen restarts most of the cache was refused, however often i
 **Cause.** It is the price of [refusing a dead process's addresses](k1-mooncake-writes-into-restarted-peer.md). The refused
 ranges are those of every process since the last probe, so they grow.
 
-**Fix.** An engine now places its managed buffers one after another from a random address in 48 TiB. Two caches of 64 GiB then overlap one
+**Fix.** An engine now places its managed buffers [close together](managed-buffers-sweep-the-address-space.md), from a random address in 48 TiB. Two caches of 64 GiB then overlap one
 time in 400, not one in eight; within one process, or with no randomisation, it was every time.
 
 **Why the rest cannot be fixed.** Take two runs. In both, a process registers address *a*, is written to and dies; its successor registers *a*;

@@ -5,6 +5,7 @@ import ctypes
 import gc
 import itertools
 import mmap
+import random
 import struct
 import threading
 import time
@@ -540,6 +541,17 @@ def test_a_successors_managed_buffers_are_usable_without_a_probe(near):
         peer.base = peer.engine.allocate_managed_buffer(PAGE)
         assert near.write(peer) == 0
         restart(peer)
+
+
+def test_managed_buffers_that_come_and_go_keep_to_one_stretch(near):
+    dice, held, seen = random.Random(1), [], []
+    for _ in range(2000):
+        held.append(near.engine.allocate_managed_buffer(dice.randint(1, MIB)))
+        seen.append(held[-1])
+        if len(held) == 4:
+            assert near.engine.free_managed_buffer(held.pop(dice.randrange(4)), 0) == 0
+    # Where hints are not heeded, the kernel's choices may be far apart.
+    assert max(seen) - min(seen) < 16 * MIB or not all(32 << 40 <= at < 84 << 40 for at in seen)
 
 
 def test_addresses_that_are_learnt_just_as_their_process_is_replaced_are_refused_too(near):

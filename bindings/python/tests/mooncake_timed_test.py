@@ -5,10 +5,11 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 import stile
-from engines import PAGE, SIZE, Far, Near
+from engines import PAGE, SIZE, Far, Near, Relay
 from stile import Fault
 from support import MIB, eventually, private_host
 
@@ -146,3 +147,30 @@ def test_while_etcd_hangs_for_both_ends_only_one_transfer_waits_for_it(spawn, et
     assert {code for code, _ in calls} == {0}
     waits_s = [took_s for _, took_s in calls if took_s > LATENESS_S]
     assert len(waits_s) <= 1 and sum(waits_s) < VERDICT_S / 2
+
+
+def test_one_member_of_etcd_that_hangs_does_not_keep_a_sender_with_an_ousted_peer(spawn, etcd):
+    with Relay(etcd) as member, Relay(etcd) as its_way:
+        near, name = Near("127.0.0.1", f"{member.address},{etcd}"), private_host()
+        old = Far(spawn, name, its_way.address).register()
+        old.name = name
+        assert near.write(old, PAGE) == 0
+        old.process.freeze()
+        its_way.cut()
+        Far(spawn, name, etcd)
+        member.cut()
+        old.process.thaw()
+        assert near.write(old) == -1
+        assert old.read(0, PAGE) == bytes(PAGE)
+
+
+def test_an_etcd_that_hangs_fails_no_transfer_to_an_engine_that_tells_no_times(spawn, etcd_server):
+    near, name = Near("127.0.0.1", etcd_server.address), private_host()
+    far = Far(spawn, name, etcd_server.address)
+    far.name = name
+    with mock.patch.object(stile._core, "TIMES_NAME", "as if it were of an earlier release"):
+        assert near.write(far.register(0, PAGE)) == 0
+        etcd_server.process.send_signal(signal.SIGSTOP)
+        code = near.write(far.register(PAGE, PAGE), PAGE)
+    etcd_server.process.send_signal(signal.SIGCONT)
+    assert code == 0

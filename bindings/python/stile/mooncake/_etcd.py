@@ -4,44 +4,55 @@ from __future__ import annotations
 
 import functools
 import time
+from collections.abc import Sequence
 
 from .. import Address, Error, Registry, SystemFailure
 from ._search import Search, pauses
 
 PATIENCE_S = 0.5
+# A registry gives a member that hangs two seconds. So after this long, each is asked by itself.
+_ASK_ALL_AFTER_S = 0.1
 
 
 class Etcd:
     """Any thread may use it. Once etcd has kept one caller waiting, others do not wait for it."""
 
-    def __init__(self, registry: Registry):
-        self.registry = registry
-        self._overdue: Search[Address] | None = None
+    def __init__(self, members: Sequence[str]):
+        self.registry = Registry(members)
+        self._members = [Registry([member]) for member in members if len(members) > 1]
+        self._overdue: list[Search[Address]] = []
 
     def holder(self, name: str) -> Address | None:
         """None if nobody has the name, or etcd does not say in time."""
-        find = functools.partial(self.registry.find, name)
-        if (overdue := self._overdue) is not None:
-            if not overdue.finished:
+        if (overdue := self._overdue) and not any(map(_was_answered, overdue)):
+            if not all(search.finished for search in overdue):
                 return None
-            if _has_just_failed(overdue):
-                self._overdue = Search(find, None)
+            if time.monotonic() < max(search.ended_at for search in overdue) + PATIENCE_S:
+                self._overdue = _ask(self._members or [self.registry], name)
                 return None
-        search, waited_s = Search(find, None), 0.0
+        searches, others, waited_s = _ask([self.registry], name), self._members, 0.0
         for pause_s in pauses():  # Only these count, since we may be stopped meanwhile ourselves.
-            if search.finished:
+            are_over = all(search.finished for search in searches)
+            for search in filter(_was_answered, searches):
+                try:
+                    return search.result()
+                except Error:
+                    return None
+            if are_over:
                 break
             if waited_s >= PATIENCE_S:
-                self._overdue = search
-                return None
+                self._overdue = searches[1:] or searches
+                break
+            if waited_s >= _ASK_ALL_AFTER_S:
+                searches, others = searches + _ask(others, name), []
             time.sleep(pause_s)
             waited_s += pause_s
-        try:
-            return search.result()
-        except Error:
-            return None
+        return None
 
 
-def _has_just_failed(search: Search[Address]) -> bool:
-    is_recent = time.monotonic() < search.ended_at + PATIENCE_S
-    return is_recent and isinstance(search.error, SystemFailure)
+def _ask(registries: Sequence[Registry], name: str) -> list[Search[Address]]:
+    return [Search(functools.partial(registry.find, name), None) for registry in registries]
+
+
+def _was_answered(search: Search[Address]) -> bool:
+    return search.finished and not isinstance(search.error, SystemFailure)

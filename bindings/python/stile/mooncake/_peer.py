@@ -69,18 +69,22 @@ class Peer:
 
     def _bind(self, known: Process | None, request: Request) -> tuple[Process, _core.Transfer]:
         if known is None or known.link.is_lost():
-            process = self._reach(known)
+            process = self._reach(known, request)
         elif not _waiting.block((asked := known.ask_edition()).transfer.wait, _SLOW_S):
-            process = self._reach(known, asked, only_known=known.had(request))
+            process = self._reach(known, request, asked, only_known=known.had(request))
         else:
-            if self._has_its_name(known, asked):
+            if self._has_its_name(known, asked, request):
                 with contextlib.suppress(NotFound, Rejected, PeerRestarted, Cancelled):
                     return known, known.bind(asked, request)
-            process = self._reach(known)  # An address that it lacks may be a successor's.
+            process = self._reach(known, request)  # An address that it lacks may be a successor's.
         return process, process.bind(process.ask_edition(), request)
 
     def _reach(
-        self, known: Process | None, slow: Question | None = None, only_known: bool = False
+        self,
+        known: Process | None,
+        request: Request | None = None,
+        slow: Question | None = None,
+        only_known: bool = False,
     ) -> Process:
         """Tries the name and the known process side by side.
 
@@ -100,7 +104,7 @@ class Peer:
             if search.finished:
                 break
             if known and asked and has_its_name is None and asked.transfer.wait(0):
-                has_its_name = self._has_its_name(known, asked)
+                has_its_name = self._has_its_name(known, asked, request)
             if known and has_its_name and time.monotonic() >= patient_until:
                 return known
             if only_known and asked and isinstance(asked.transfer.error(), PeerFailed):
@@ -111,12 +115,12 @@ class Peer:
         except Error:
             if known and asked and has_its_name is None:
                 _waiting.block(asked.transfer.wait, None)
-                has_its_name = self._has_its_name(known, asked)
+                has_its_name = self._has_its_name(known, asked, request)
             if known and has_its_name:
                 return known
             raise
 
-    def _has_its_name(self, process: Process, asked: Question) -> bool:
+    def _has_its_name(self, process: Process, asked: Question, request: Request | None) -> bool:
         """Once the question is done: whether it answered, and nobody knows of a successor.
 
         A process that has been stopped, or cut off from etcd, cannot know of one. But it does know
@@ -126,7 +130,10 @@ class Peer:
             return False
         if answer.safe or self._etcd is None:
             process.replaced = False
-        elif (holder := self._etcd.holder(self._name)) is not None:
+            return True
+        if request is not None:
+            process.hurry(asked, request)
+        if (holder := self._etcd.holder(self._name)) is not None:
             process.replaced = holder != process.address
         return not process.replaced
 

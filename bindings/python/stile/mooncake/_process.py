@@ -6,7 +6,7 @@ import contextlib
 import struct
 from typing import NamedTuple
 
-from .. import NotFound, _core, _waiting
+from .. import Error, NotFound, _core, _waiting
 from . import _clock
 from ._search import Found
 
@@ -76,6 +76,12 @@ class Process:
             self._doubted_until = safe_until  # It may have been paused, clock and all.
         self._clock = better or new
         return Answer(edition, ousted, reading < safe_until != self._doubted_until)
+
+    def hurry(self, question: Question, request: Request) -> None:
+        """Before a wait: an older engine's table counts only if it is read early in the call."""
+        if self._times is None:
+            with contextlib.suppress(Error):
+                self.bind(question, request)
 
     def had(self, request: Request) -> bool:
         """Whether the request names any address that this process has been seen to register."""

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import logging
-import mmap
 import operator
 import os
 import time
@@ -11,8 +10,8 @@ from collections.abc import Sequence
 
 from .. import InvalidArgument, Node, _core, _waiting, _work
 from . import _search, _setup
-from ._etcd import Etcd
 from ._peer import Peer
+from ._places import Places
 
 log = logging.getLogger("stile.mooncake")
 
@@ -21,10 +20,6 @@ _COPY_LIFE_S = 20
 # The rest of what is known of a name is small, and guards against restarts and late bytes. It is
 # forgotten only when there are so many names, and this one has gone unused for so long.
 _MANY_NAMES, _NAME_LIFE_S = 1024, 3600
-# Senders refuse addresses that a dead process of this name had. So managed buffers follow one
-# another from a random place in these 48 TiB, which the kernel leaves alone. Its own choice is
-# within 1 TiB, or always the same.
-_MANAGED_FROM, _MANAGED_BYTES = 32 << 40, 48 << 40
 
 
 class NotRegistered(InvalidArgument):
@@ -39,21 +34,20 @@ class Running(_work.Work):
     """Any thread may use it. The engine stops it as it is dropped."""
 
     def __init__(self, local_hostname: str, metadata_server: str):
-        self._registry = _setup.open_registry(metadata_server)
-        self._etcd = None if self._registry is None else Etcd(self._registry)
+        self._etcd = _setup.open_etcd(metadata_server)
         self.node: Node = _setup.start_node(local_hostname)
         self.batches: dict[int, _core.Transfer] = {}
         self._reported: set[int] = set()
         self._peers: dict[str, Peer] = {}
-        self._allocated: dict[int, _core.Memory] = {}
-        self._next_page = int.from_bytes(os.urandom(8))
+        self._allocated: dict[int, tuple[_core.Memory, int]] = {}
+        self._places = Places()
         self._pid = os.getpid()
-        name = _search.NOT_IN_ETCD if self._registry is None else local_hostname
+        name = _search.NOT_IN_ETCD if self._etcd is None else local_hostname
         self.node.publish(_search.OWN_NAME, name)  # Before the table can be seen.
         self.core = _core.Engine(self.node._core, _COPY_LIFE_S)
         super().__init__(self.node)
-        if self._registry is not None:
-            self.core.claim(self._registry._core, self.node._core, local_hostname)
+        if self._etcd is not None:
+            self.core.claim(self._etcd.registry._core, self.node._core, local_hostname)
 
     __del__ = _core.finalizer
 
@@ -96,13 +90,16 @@ class Running(_work.Work):
 
     def allocate(self, size_bytes: int) -> int:
         """Maps zeroed memory, and registers it."""
-        if not 0 < operator.index(size_bytes) < 1 << 63:
+        if not 0 < (size_bytes := operator.index(size_bytes)) < 1 << 63:
             raise InvalidArgument(f"cannot allocate {size_bytes} bytes")
-        hint = _MANAGED_FROM + self._next_page * mmap.PAGESIZE % _MANAGED_BYTES
-        memory = _core.Memory.mapped(hint, size_bytes)
-        self._next_page += -(-operator.index(size_bytes) // mmap.PAGESIZE)
+        place = self._places.take(size_bytes)
+        try:
+            memory = _core.Memory.mapped(place, size_bytes)
+        except InvalidArgument:
+            self._places.give_back(place, size_bytes)
+            raise
         address = memory.address
-        self._allocated[address] = memory  # First: it must never be registered and not mapped.
+        self._allocated[address] = memory, size_bytes  # First, so that it stays while registered.
         try:
             if not self.core.register(self.node._core, [address], [size_bytes]):
                 raise Overlap(f"the memory at {address:#x} was freed while registered")
@@ -116,7 +113,8 @@ class Running(_work.Work):
         if address not in self._allocated:
             raise NotRegistered(f"no managed buffer starts at {address:#x}")
         self.core.unregister([address])
-        self._allocated.pop(address, None)
+        if size_bytes := self._allocated.pop(address, (None, 0))[1]:
+            self._places.give_back(address, size_bytes)
 
     def finish(self) -> None:
         for transfer in self.core.unfinished():

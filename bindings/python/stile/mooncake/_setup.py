@@ -3,7 +3,8 @@
 import dataclasses
 import os
 
-from .. import Config, InvalidArgument, Node, Registry, SystemFailure
+from .. import Config, InvalidArgument, Node, SystemFailure
+from ._etcd import Etcd
 
 _NO_METADATA_SERVER = "P2PHANDSHAKE"
 # Mooncake's callers know of no full queue. A place in it costs nothing until it is used.
@@ -30,7 +31,7 @@ def start_node(local_hostname: str) -> Node:
         return on(f"{host}:0")
 
 
-def open_registry(metadata_server: str) -> Registry | None:
+def open_etcd(metadata_server: str) -> Etcd | None:
     if metadata_server == _NO_METADATA_SERVER:
         return None
     scheme, _, members = metadata_server.rpartition("://")
@@ -39,7 +40,7 @@ def open_registry(metadata_server: str) -> Registry | None:
             f"the metadata server must be {_NO_METADATA_SERVER} or etcd://HOST:PORT, "
             f"not {metadata_server}"
         )
-    return Registry(members.replace(";", ",").split(","))
+    return Etcd(members.replace(";", ",").split(","))
 
 
 def _split(name: str) -> tuple[str, str]:
