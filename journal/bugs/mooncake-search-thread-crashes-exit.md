@@ -12,7 +12,7 @@ that has been freed.
 **Fix.** The package starts no thread once its exit hook has begun, and the hook waits until those that were started have run. A search is
 then made on its caller's thread. The thread that tends dropped endpoints is started in the same way.
 
-**Cost.** During an exit, a transfer that must look a name up can wait out an etcd that hangs.
+**Cost.** During an exit, a probe, or a transfer to a peer that has fallen silent, can wait out an etcd that hangs. [Other transfers](exit-handler-waits-for-etcd-each-transfer.md) do not.
 
 **Test.** `test_no_thread_of_a_daemons_probes_is_yet_to_begin_as_the_interpreter_ends` in bindings/python/tests/mooncake_test.py,
 which fails without the fix.

@@ -463,6 +463,7 @@ TEST_F(Names, ANodeThatHasSeenItsSuccessorLiveLeavesItTheNameThroughAPause) {
       etcd, "/stile/a", [&] { return node_.address(); }, 1h);
   must(tenure.begin(node_));
   const Address silent = must(Node::start(config_for(private_lanes(4)))).address();
+  const registry::LeaseId unrenewed = must(by_hand_.grant(60s));
   const registry::LeaseId lease = must(by_hand_.grant(20s));
   put_by_hand("/stile/a", silent.to_string(), lease);
   const auto renew_both = [&] {
@@ -474,8 +475,12 @@ TEST_F(Names, ANodeThatHasSeenItsSuccessorLiveLeavesItTheNameThroughAPause) {
   renew_both();
   await("the successor to miss its renewals", [&] {
     std::this_thread::sleep_for(100ms);
-    return must(by_hand_.age(lease)).left < 14s;
+    return must(by_hand_.age(lease)).left < 14s && must(by_hand_.age(unrenewed)).left < 46s;
   });
+  EXPECT_EQ(code_of(tenure.renew()), Errc::access_denied);
+
+  // Nor does it race the successor for a dead holder's entry that a backup has brought back.
+  put_by_hand("/stile/a", silent.to_string(), unrenewed);
   EXPECT_EQ(code_of(tenure.renew()), Errc::access_denied);
 }
 

@@ -11,7 +11,7 @@ import pytest
 import stile
 from engines import PAGE, SIZE, Far, Near, Relay
 from stile import Fault
-from support import MIB, eventually, private_host
+from support import MIB, eventually, private_host, run_program
 
 VERDICT_S = 2
 LATENESS_S = 0.4
@@ -174,3 +174,28 @@ def test_an_etcd_that_hangs_fails_no_transfer_to_an_engine_that_tells_no_times(s
         code = near.write(far.register(PAGE, PAGE), PAGE)
     etcd_server.process.send_signal(signal.SIGCONT)
     assert code == 0
+
+
+def test_an_exit_handlers_transfers_do_not_each_wait_for_an_etcd_that_hangs(spawn, etcd_server):
+    name = private_host()
+    far = Far(spawn, name, etcd_server.address).register()
+    output = run_program(
+        f"""
+        import atexit, os, signal, time
+        from stile.mooncake import TransferEngine
+        engine = TransferEngine()
+        engine.initialize("127.0.0.1", "{etcd_server.address}", "tcp", "")
+        one = "{name}", engine.allocate_managed_buffer(8), {far.base}, 8
+        assert engine.transfer_sync_write(*one) == 0
+        os.kill({etcd_server.process.pid}, signal.SIGSTOP)
+        time.sleep({VERDICT_S})  # By then the peer cannot be sure of its name.
+
+        @atexit.register
+        def write():
+            began = time.monotonic()
+            assert not any(engine.transfer_sync_write(*one) for _ in range(3))
+            print(time.monotonic() - began)
+        """
+    )
+    etcd_server.process.send_signal(signal.SIGCONT)
+    assert float(output) < VERDICT_S / 2

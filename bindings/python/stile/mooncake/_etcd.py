@@ -6,12 +6,14 @@ import functools
 import time
 from collections.abc import Sequence
 
-from .. import Address, Error, Registry, SystemFailure
+from .. import Address, Error, Registry, SystemFailure, _work
 from ._search import Search, pauses
 
 PATIENCE_S = 0.5
 # A registry gives a member that hangs two seconds. So after this long, each is asked by itself.
 _ASK_ALL_AFTER_S = 0.1
+# During an exit, etcd is not asked again for so long once it has kept a caller waiting.
+_REST_S = 2
 
 
 class Etcd:
@@ -21,9 +23,13 @@ class Etcd:
         self.registry = Registry(members)
         self._members = [Registry([member]) for member in members if len(members) > 1]
         self._overdue: list[Search[Address]] = []
+        self._hasty = Registry(members, timeout=PATIENCE_S / len(members))
+        self._rest_until = 0.0
 
     def holder(self, name: str) -> Address | None:
         """None if nobody has the name, or etcd does not say in time."""
+        if _work.is_exiting():
+            return self._holder_with_no_thread(name)
         if (overdue := self._overdue) and not any(map(_was_answered, overdue)):
             if not all(search.finished for search in overdue):
                 return None
@@ -48,6 +54,16 @@ class Etcd:
             time.sleep(pause_s)
             waited_s += pause_s
         return None
+
+    def _holder_with_no_thread(self, name: str) -> Address | None:
+        if (began_at := time.monotonic()) < self._rest_until:
+            return None
+        try:
+            return self._hasty.find(name)
+        except Error:
+            if (now := time.monotonic()) > began_at + PATIENCE_S / 2:
+                self._rest_until = now + _REST_S
+            return None
 
 
 def _ask(registries: Sequence[Registry], name: str) -> list[Search[Address]]:
