@@ -53,6 +53,7 @@ class SlowLane : public ShapedNetwork, public testing::WithParamInterface<Ailmen
     far_.emplace(host_on_rails());
     target_ = &start_process(*far_);
     for (unsigned lane = 0; lane < 3; ++lane) make_sound(lane);
+    if (GetParam().longer > 0ms) longer = std::max(GetParam().longer, 2 * time_for_a_block());
   }
 
   void begin() { train = &start_train(*origin, *target_, Train::kEndless); }
@@ -68,8 +69,8 @@ class SlowLane : public ShapedNetwork, public testing::WithParamInterface<Ailmen
                       "add rule ip lossy in iifname eth{} numgen random mod 100 < {} drop'",
                       kBadLane, ailment.loss_percent));
     }
-    if (ailment.longer > 0ms) {
-      detour_.emplace(*network, kBadLane, kFarSwitch, ailment.longer);
+    if (longer > 0ms) {
+      detour_.emplace(*network, kBadLane, kFarSwitch, longer);
       replug(kFarSwitch);
     }
   }
@@ -130,8 +131,18 @@ class SlowLane : public ShapedNetwork, public testing::WithParamInterface<Ailmen
 
   Node* origin = nullptr;
   Train* train = nullptr;
+  /// The ailment's, or more on a machine so busy that sound lanes take as long. There a lane that
+  /// is only that much longer is not slow, and rightly keeps its work.
+  std::chrono::milliseconds longer{};
 
  private:
+  [[nodiscard]] std::chrono::milliseconds time_for_a_block() {
+    const Train& trial = start_train(start_node(host_on_rails()), *target_, Train::kSlots);
+    const auto began = Clock::now();
+    trial.finish();
+    return std::chrono::duration_cast<std::chrono::milliseconds>(Clock::now() - began) /
+           static_cast<int>(Train::kSlots);
+  }
   [[nodiscard]] std::string switch_port(unsigned lane) const {
     return fmt::format("{}-eth{}", far_->machine.name, lane);
   }
