@@ -181,6 +181,13 @@ void PortKeeper::give_up_moved_addresses(const std::vector<Port>& ports, const p
       return !port.interface.empty() && port.address == own.at;
     };
     if (std::ranges::any_of(ports, is_there)) continue;
+    // A node must have an address. So its last is kept, unless it is on its way to a new one.
+    const auto has_address = [](const Lane& any) { return any.at.has_value(); };
+    if (std::ranges::count_if(lanes_, has_address) > 1) {
+      own.at.reset();
+    } else if (ports[lane].interface.empty()) {
+      continue;
+    }
     retire(own.bound);
     retire(own.listener);
   }

@@ -31,7 +31,7 @@ class PortKeeper {
 
  private:
   struct Lane {
-    std::optional<SocketAddress> at;  // Where it last listened, unless another lane now does.
+    std::optional<SocketAddress> at;  // What the node's address has of it.
     // Stays while the port is down, and so keeps its number, unless another card gets its address.
     std::shared_ptr<Listener> listener;
     std::shared_ptr<Listener> bound;  // For what comes in by the lane's own card.
