@@ -1,7 +1,7 @@
 # A member could leave any number of endpoints behind, each with megabytes
 
-**Status:** fixed in part: a member that claims many names can still take all the room for held operations, which slows
-the fences of others. Members cannot be told apart, so nothing can stop that.
+**Status:** fixed in part: a member that claims many names can still take all the room for held operations that its address may have, which slows
+the fences of others at that address. With several addresses it can take nearly all.
 
 **Found by** reading the code, and then independent testing of the security bounds.
 
@@ -9,13 +9,15 @@ the fences of others. Members cannot be told apart, so nothing can stop that.
 
 **Cause.** A session is kept for 40 to 50 s after its last connection, whatever it holds and however many there are.
 
-**Fix.** Sessions with no connection may have 512 MiB in all. Beyond that the sweeper forgets a quarter: first those
-that left over 4 s ago, oldest first, and then the largest. Refusing new endpoints instead would fail an honest loop of
-connect, put and close. A session with a connection is bounded by the descriptors.
+**Fix.** Sessions with no connection may have 512 MiB in all. Beyond that the sweeper [forgets a quarter](surplus-forgets-an-honest-session.md). Refusing new
+endpoints instead would fail an honest loop of connect, put and close. A session with a connection is bounded by the descriptors.
+All that come from one source address may hold no more than three times the room that they leave.
 
-**Cost.** While a member keeps the node at that bound, an origin that is stopped for over 4 s with work outstanding and
-no connection may get `peer_restarted`.
+**What is left.** A hundred names at one address may be a hundred honest processes, and a key pair costs no more than a name. So any share that is
+kept for a newcomer can be claimed by the member, as a newcomer. Only an identity that someone has to grant would end that.
 
-**Test.** `Sessions.ThoseThatHaveGoneKeepNoMoreThanTheirBoundAndOneThatMayBeBackGoesLast` in tests/node/roster_test.cpp,
-which fails without the fix.
+**Cost.** Honest peers on one host share 192 MiB for held operations, and not 256.
+
+**Test.** `Sessions.ThoseThatHaveGoneKeepNoMoreThanTheirBoundAndOneThatMayBeBackGoesLast` in tests/node/roster_test.cpp and
+`Staging.AHostLeavesAQuarterToOthersHoweverManyNamesItClaims` in tests/node/staging_area_test.cpp, which fail without the fix.
 `Hoarding.KnownIssueAMemberWithManyNamesTakesMoreThanHalfOfTheRoom` in tests/hostile shows what is left, as an expected failure.

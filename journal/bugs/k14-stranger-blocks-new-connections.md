@@ -1,7 +1,7 @@
 # A stranger who kept the backlog full failed every new endpoint
 
-**Status:** fixed in part: a flood can still keep out a member that shares its address, or is lost among many, and
-cannot answer within some milliseconds; so can one that comes faster than a thread can accept.
+**Status:** fixed in part: a flood that replays a member's opening can still keep out a distant member that shares its address, or is
+lost among many. So can any that comes faster than a thread can accept.
 
 **Found by** independent testing of the node's security bounds.
 
@@ -14,11 +14,14 @@ in it for 3 s.
 **Fix.** Once over 32 are being turned away for each that says hello, each gets only as long as lets the backlog
 pass in 400 ms. A crowd of real peers does not set that off, since some get
 through (at three to one it did, and half of 4,095 that dialled at once failed). Addresses with few places are
-passed over, so a distant member is not hurried for another's flood. The port has to speak first, so nothing tells a
-member from a stranger at the same address but how soon it answers.
+passed over, so a distant member is not hurried for another's flood. Nor is one whose opening has a voucher, a
+short MAC under the cluster key. A dialler sends that as soon as it has connected, so it is there before its turn in the backlog comes.
+
+**What is left.** A first message cannot answer a challenge, so whoever has seen one can repeat it. Only clocks that agree could make it
+expire, and nodes need none. Until the answer to the target's nonce is back, a round trip later, the copy and the member are alike.
 
 **Cost.** A flood takes more CPU time, since it is turned away faster.
 
 **Test.** `FloodTimed.SilentStrangersWhoFillTheBacklogKeepNoMemberOut` in tests/tools/descriptor_budget_test.cpp, which
-fails without the fix. `Flood.*` in tests/hostile/exhaustion_test.cpp has the other address.
+fails without the fix. `Flood.*` in tests/hostile/exhaustion_test.cpp has the other address, and the voucher.
 What is left is shown by tests/known/flood-keeps-out-a-distant-member, which is expected to fail.

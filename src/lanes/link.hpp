@@ -55,6 +55,8 @@ class Link {
   [[nodiscard]] bool may_read() const { return !failure_ && admitted(); }
   [[nodiscard]] bool may_write() const { return !failure_ && may_send(); }
   [[nodiscard]] bool admitted() const { return !handshake_ || handshake_->admitted(); }
+  /// As the Handshake's, until it is admitted.
+  [[nodiscard]] bool vouched_for() const { return handshake_ && handshake_->vouched_for(); }
   [[nodiscard]] const Error* failure() const { return failure_.get(); }
   /// The failure is that bytes changed on their way.
   [[nodiscard]] bool damaged() const {

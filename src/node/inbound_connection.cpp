@@ -45,6 +45,7 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
 
 bool InboundConnection::challenge() {
   link_->service();
+  vouched_for_ = link_->vouched_for();
   return !link_->failure() || link_->failure()->code() != Errc::system;
 }
 
@@ -88,6 +89,7 @@ Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
 
 // False if there will never be one.
 bool InboundConnection::receive_hello() {
+  vouched_for_ = link_->vouched_for();
   const MutableBytes missing = std::span(hello_->bytes).subspan(hello_->received_bytes);
   if (!missing.empty()) hello_->received_bytes += link_->read({&missing, 1});
   if (hello_->received_bytes < hello_->bytes.size()) {
@@ -116,8 +118,8 @@ void InboundConnection::attach(const protocol::wire::Hello& hello) {
   end_as_stranger();
   // No successor may come to turn it out, if its origin gives it up and the news is lost.
   if (hello.stream != 0) link_->stream().socket().keep_alive_after(std::chrono::seconds(5));
-  session_ =
-      context_.roster.session(context_, {hello.endpoint, link_->dialler_key()}, link_->peer_name());
+  session_ = context_.roster.session(context_, {hello.endpoint, link_->dialler_key()},
+                                     link_->peer_name(), remote_);
   const Session::Access target(*session_);
   channel_ = &target->handle_hello(hello);
   channel_->driver = this;

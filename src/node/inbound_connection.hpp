@@ -20,6 +20,7 @@ class InboundConnection final : public Connection {
 
   /// From any thread. It has not yet shown the key and said hello.
   [[nodiscard]] bool is_stranger() const { return stranger_; }
+  [[nodiscard]] bool is_vouched_for() const { return vouched_for_; }
   [[nodiscard]] bool has_said_hello() const { return said_hello_; }
   [[nodiscard]] Instant accepted_at() const { return accepted_at_; }
   [[nodiscard]] const SocketAddress& remote() const { return remote_; }
@@ -61,6 +62,7 @@ class InboundConnection final : public Connection {
   const SocketAddress remote_;
   std::atomic<bool> stranger_{true};
   std::atomic<bool> said_hello_{false};
+  std::atomic<bool> vouched_for_{false};
   const lanes::Credentials* edition_;  // Of our address: the last that its origin is known to have.
   std::unique_ptr<HelloFrame> hello_ = std::make_unique<HelloFrame>();  // Until it has come.
 

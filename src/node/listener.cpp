@@ -117,7 +117,9 @@ void Listener::forget_acquaintances() {
   });
 }
 
-// Up to half of the places are safe for those whose address has few, however far away they are.
+// However far away they are, a quarter of the places are safe for those whose opening shows the
+// key, and half for those whose address has few. An opening can be replayed, so neither takes the
+// other's.
 void Listener::turn_away_oldest(std::size_t count, Duration chance, std::size_t places) {
   const Instant now = clock_now();
   const auto oldest = strangers_.empty() ? nullptr : strangers_.front().lock();
@@ -128,10 +130,15 @@ void Listener::turn_away_oldest(std::size_t count, Duration chance, std::size_t 
     if (const auto connection = each.lock()) ++places_of[connection->remote().ip];
   }
   std::size_t safe_places = places > 2 * kFewPlaces ? places / 2 : 0;
+  std::size_t vouched_places = safe_places / 2;
   for (const auto& each : strangers_) {
     const auto connection = each.lock();
     if (!connection || !connection->is_stranger()) continue;
     if (count == 0 || now - connection->accepted_at() < chance) return;
+    if (vouched_places > 0 && connection->is_vouched_for()) {
+      --vouched_places;
+      continue;
+    }
     if (safe_places > 0 && places_of[connection->remote().ip] <= kFewPlaces) {
       --safe_places;
       continue;

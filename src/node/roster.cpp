@@ -47,11 +47,11 @@ std::vector<std::shared_ptr<Outbound>> Roster::endpoints() const {
 }
 
 std::shared_ptr<Session> Roster::session(Context& context, OriginId endpoint,
-                                         const SocketAddress& peer) {
+                                         const SocketAddress& peer, const SocketAddress& source) {
   const std::lock_guard lock(mutex_);
   if (const auto found = sessions_.find(endpoint); found != sessions_.end()) return found->second;
   last_session_ = protocol::successor(last_session_);
-  auto session = std::make_shared<Session>(context, last_session_, peer);
+  auto session = std::make_shared<Session>(context, last_session_, peer, source);
   sessions_.emplace(endpoint, session);
   return session;
 }

@@ -41,9 +41,11 @@ class Roster {
   [[nodiscard]] std::vector<std::shared_ptr<Outbound>> endpoints() const;
 
   /// The session with this endpoint of a peer's, which is begun if there is none.
+  /// `peer` is the name that it claims, and `source` where its first connection came from.
   /// It is not forgotten while anyone else refers to it.
   [[nodiscard]] std::shared_ptr<Session> session(Context& context, OriginId endpoint,
-                                                 const SocketAddress& peer);
+                                                 const SocketAddress& peer,
+                                                 const SocketAddress& source = {});
   [[nodiscard]] std::vector<std::shared_ptr<Session>> sessions() const;
   /// The same, each with the endpoint that it is with.
   [[nodiscard]] std::vector<std::pair<OriginId, std::shared_ptr<Session>>> entries() const;

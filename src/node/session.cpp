@@ -8,14 +8,18 @@ namespace {
 /// Many times what any work under the lock takes, unless it has met a page that is slow to come.
 constexpr std::chrono::milliseconds kLongestWait{20};
 
+/// What a session's lanes take, and its entries in the node's tables.
+constexpr std::size_t kEntriesBytes = 1 << 10;
+
 }  // namespace
 
-Session::Session(Context& context, protocol::SessionId id, const SocketAddress& peer)
+Session::Session(Context& context, protocol::SessionId id, const SocketAddress& peer,
+                 const SocketAddress& source)
     : context_(context),
       id_(id),
       peer_(peer),
       regions_(*context.regions),
-      staging_(*context.staging, peer),
+      staging_(*context.staging, peer, source.ip),
       target_({context.incarnation, regions_, staging_, *this}, id, context.tuning),
       health_(context.news, context.ports.states()->ports, peer) {}
 
@@ -49,7 +53,8 @@ Session::Access::~Access() {
 
 void Session::Access::count_if_departed() const {
   const protocol::Target& target = session_.target_;
-  const std::size_t bytes = target.has_channels() ? 0 : sizeof session_ + target.remembered_bytes();
+  const std::size_t bytes =
+      target.has_channels() ? 0 : sizeof session_ + kEntriesBytes + target.remembered_bytes();
   session_.context_.roster.departed_bytes() += bytes - session_.departed_bytes_.exchange(bytes);
 }
 

@@ -50,11 +50,13 @@ class Session final : private protocol::Sockets {
     Unwinding unwinding_;
   };
 
-  Session(Context& context, protocol::SessionId id, const SocketAddress& peer);
+  Session(Context& context, protocol::SessionId id, const SocketAddress& peer,
+          const SocketAddress& source);
   ~Session() { context_.roster.departed_bytes() -= departed_bytes_; }
 
   /// Zero while it has a connection.
   [[nodiscard]] std::size_t departed_bytes() const { return departed_bytes_; }
+  [[nodiscard]] const StagingArea::Host& source() const { return staging_.host(); }
   [[nodiscard]] Instant last_hangup() const;
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] OriginSnapshot describe() const;

@@ -8,32 +8,42 @@ namespace stile::node {
 namespace {
 
 constexpr std::chrono::seconds kKeepFor{1};
+/// More than a peer may, since honest peers share hosts too.
+constexpr std::size_t kTakenByHostPerLeft = 3;
 
 }  // namespace
 
-StagingArea::Share::Share(StagingArea& area, const SocketAddress& peer) : area_(area), peer_(peer) {
+StagingArea::Share::Share(StagingArea& area, const SocketAddress& peer, const Host& host)
+    : area_(area) {
   const std::lock_guard lock(area_.mutex_);
-  account_ = &area_.accounts_[peer_];
-  ++account_->shares;
+  // If memory runs out in between, an empty account is left, which does no harm.
+  of_peer_ = area_.accounts_.try_emplace(peer).first;
+  of_host_ = area_.hosts_.try_emplace(host).first;
+  ++of_peer_->second.shares;
+  ++of_host_->second.shares;
 }
 
 StagingArea::Share::~Share() {
   const std::lock_guard lock(area_.mutex_);
-  if (--account_->shares == 0) area_.accounts_.erase(peer_);
+  if (--of_peer_->second.shares == 0) area_.accounts_.erase(of_peer_);
+  if (--of_host_->second.shares == 0) area_.hosts_.erase(of_host_);
 }
 
 bool StagingArea::Share::borrow(std::size_t bytes) {
-  const std::size_t by_peer =
-      account_->borrowed_bytes.fetch_add(bytes, std::memory_order_relaxed) + bytes;
-  const std::size_t by_all =
-      area_.borrowed_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes;
-  if (by_all + by_peer <= kBytes) return true;
+  const auto add_to = [&](std::atomic<std::size_t>& sum) {
+    return sum.fetch_add(bytes, std::memory_order_relaxed) + bytes;
+  };
+  const std::size_t by_peer = add_to(of_peer_->second.borrowed_bytes);
+  const std::size_t by_host = add_to(of_host_->second.borrowed_bytes);
+  const std::size_t by_all = add_to(area_.borrowed_bytes_);
+  if (by_all + std::max(by_peer, by_host / kTakenByHostPerLeft) <= kBytes) return true;
   repay(bytes);
   return false;
 }
 
 void StagingArea::Share::repay(std::size_t bytes) {
-  account_->borrowed_bytes.fetch_sub(bytes, std::memory_order_relaxed);
+  of_peer_->second.borrowed_bytes.fetch_sub(bytes, std::memory_order_relaxed);
+  of_host_->second.borrowed_bytes.fetch_sub(bytes, std::memory_order_relaxed);
   area_.borrowed_bytes_.fetch_sub(bytes, std::memory_order_relaxed);
 }
 

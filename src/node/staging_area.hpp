@@ -5,7 +5,8 @@
 //
 // A peer, over all its endpoints, may take no more than it leaves free. So one that takes
 // all it can gets half, and the others still find room. (This is the "dynamic threshold"
-// by which a switch shares its buffer among ports.)
+// by which a switch shares its buffer among ports.) Names are free for the claiming, so all that
+// come from one host may take no more than three times what they leave.
 #pragma once
 
 #include <atomic>
@@ -28,15 +29,24 @@ class StagingArea final : public Task {
     std::atomic<std::size_t> borrowed_bytes{0};
     std::size_t shares = 0;
   };
+  struct ByAddress {
+    bool operator()(const SocketAddress& a, const SocketAddress& b) const {
+      return std::tie(a.port, a.ip) < std::tie(b.port, b.ip);
+    }
+  };
 
  public:
-  /// One session's way to its peer's account.
+  using Host = decltype(SocketAddress::ip);
+
+  /// One session's way to the accounts of its peer, and of the host that it came from.
   class Share final : public protocol::StagingBudget {
    public:
-    Share(StagingArea& area, const SocketAddress& peer);
+    Share(StagingArea& area, const SocketAddress& peer, const Host& host = {});
     Share(const Share&) = delete;
     Share& operator=(const Share&) = delete;
     ~Share();
+
+    [[nodiscard]] const Host& host() const { return of_host_->first; }
 
     bool borrow(std::size_t bytes) override;
     void repay(std::size_t bytes) override;
@@ -45,8 +55,8 @@ class StagingArea final : public Task {
 
    private:
     StagingArea& area_;
-    const SocketAddress peer_;
-    Account* account_;
+    std::map<SocketAddress, Account, ByAddress>::iterator of_peer_;
+    std::map<Host, Account>::iterator of_host_;
   };
 
   [[nodiscard]] std::byte* take_slot();
@@ -62,18 +72,13 @@ class StagingArea final : public Task {
   static constexpr std::size_t kSlotsPerPage = kHugePageBytes / kSlotBytes;
   using Slots = std::bitset<kSlots>;
 
-  struct ByAddress {
-    bool operator()(const SocketAddress& a, const SocketAddress& b) const {
-      return std::tie(a.port, a.ip) < std::tie(b.port, b.ip);
-    }
-  };
-
   void release_all_but(const Slots& kept) const;
 
   std::atomic<std::size_t> borrowed_bytes_{0};  // The sum of the accounts.
 
   Mutex mutex_;
-  std::map<SocketAddress, Account, ByAddress> accounts_;  // Of the peers that have a share.
+  std::map<SocketAddress, Account, ByAddress> accounts_;  // Of the peers that have a share,
+  std::map<Host, Account> hosts_;                         // and of their hosts.
   std::optional<Pages> pages_;
   // The lowest free slot is taken first, so what is not needed is mostly at the end.
   Slots taken_;

@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <map>
 #include <tuple>
 #include <utility>
 
@@ -60,27 +61,41 @@ Task::Next Sweeper::run(std::uint32_t /*events*/) {
   return {.at = next_sweep_};
 }
 
-// An origin that has only lost its lanes is back within its deadline. So first go those that left
-// before that, the oldest first, and then the largest. A quarter of the room is cleared at a time.
+// Whoever has left the most behind is the one to lose it: each session is charged with itself and
+// all of its node's that deserve more to stay, and then likewise among its host's.
+//
+// An origin that has only lost its lanes is back within its deadline. So of one node's, first go
+// those that left before that, the oldest first, and then the largest. A quarter of the room is
+// cleared at a time.
 void Sweeper::choose_surplus(Instant now) {
   struct Departed {
     Instant left_at;
     std::size_t bytes;
-    OriginId endpoint;
+    OriginId origin;
+    StagingArea::Host host;
+    std::size_t charge = 0;
   };
   std::vector<Departed> all;
   std::size_t bytes = 0;
-  for (const auto& [endpoint, session] : roster_.entries()) {
-    if (session->departed_bytes() == 0) continue;  // Its lock may be held for long.
+  for (const auto& [origin, session] : roster_.entries()) {
+    const std::size_t own_bytes = session->departed_bytes();
+    if (own_bytes == 0) continue;  // Its lock may be held for long.
     const Instant left_at = std::min(session->last_hangup(), now - 2 * protocol::kPeerDeadline);
-    all.push_back({left_at, session->departed_bytes(), endpoint});
-    bytes += all.back().bytes;
+    all.push_back({left_at, own_bytes, origin, session->source()});
+    bytes += own_bytes;
   }
+  const auto charge_by = [&](auto owner_of) {
+    std::map<decltype(owner_of(all.front())), std::size_t> totals;
+    for (Departed& each : all) each.charge = totals[owner_of(each)] += each.bytes;
+    std::ranges::sort(all, {}, &Departed::charge);
+  };
   std::ranges::sort(all, [](const Departed& a, const Departed& b) {
-    return std::tie(a.left_at, b.bytes) < std::tie(b.left_at, a.bytes);
+    return std::tie(b.left_at, a.bytes) < std::tie(a.left_at, b.bytes);
   });
-  for (auto next = all.begin(); bytes > most_departed_bytes_ / 4 * 3; bytes -= next++->bytes) {
-    if (next->bytes > 0) surplus_.push_back(next->endpoint);
+  charge_by([](const Departed& each) { return std::pair(each.host, each.origin.node); });
+  charge_by([](const Departed& each) { return each.host; });
+  for (auto next = all.rbegin(); bytes > most_departed_bytes_ / 4 * 3; bytes -= next++->bytes) {
+    surplus_.push_back(next->origin);
   }
 }
 

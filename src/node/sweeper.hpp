@@ -1,8 +1,8 @@
 // Frees what the node remembers of origins that have long been gone, and what it holds
 // for those that have stood still since the last sweep.
 //
-// A member can leave any number of endpoints behind. If they come to too much, some are forgotten
-// before their time. That is as safe, but an origin with work outstanding then fails.
+// A member can leave any number of endpoints behind. If they come to too much, some of its own are
+// forgotten before their time. That is as safe, but an origin with work outstanding then fails.
 #pragma once
 
 #include <vector>

@@ -196,8 +196,10 @@ void Target::trim(TargetChannel& channel) {
 
 std::size_t Target::remembered_bytes() const {
   constexpr std::size_t kBytesPerRange = 64;
-  return results_.capacity() * sizeof(wire::Fetched) +
-         (applied_.ranges().size() + flushes_.ranges().size()) * kBytesPerRange;
+  const std::size_t ranges =
+      applied_.ranges().size() + flushes_.ranges().size() + (begun_ ? begun_->ranges().size() : 0);
+  return results_.capacity() * sizeof(wire::Fetched) + ranges * kBytesPerRange +
+         (channels_.capacity() + wakeups_.capacity()) * sizeof(void*);
 }
 
 void Target::describe(OriginSnapshot& snapshot) const {

@@ -152,6 +152,25 @@ TEST_F(Flood, FromOneAddressPushesOutNobodyFromAnother) {
   EXPECT_EQ(distant.discard().error, 0) << "it was hung up on";
 }
 
+TEST_F(Flood, PushesOutNoMemberAtItsOwnAddressWhoseOpeningHasCome) {
+  const lanes::Credentials member{.key = key};
+  const lanes::Credentials outsider{.key = ClusterKey::generate()};
+  const auto open = [&](RawPeer& peer, const lanes::Credentials& credentials) {
+    peer.send(lanes::Handshake(lanes::Handshake::Role::dialler, credentials).output());
+    std::array<std::byte, sizeof(lanes::Handshake::Opening) + sizeof(lanes::Handshake::Share)> said;
+    EXPECT_TRUE(peer.receive(said));
+  };
+  RawPeer distant(port());
+  open(distant, member);
+  RawPeer keyless(port());
+  open(keyless, outsider);
+  std::deque<RawPeer> crowd;
+  while (crowd.size() < 40) crowd.emplace_back(port());  // A lane has room for 32.
+  keyless.receive_to_end();
+  crowd.front().receive_to_end();
+  EXPECT_FALSE(distant.was_hung_up_on());
+}
+
 class Greedy : public Victim {
  protected:
   /// A window's worth of one operation, starting at `first`.

@@ -20,10 +20,15 @@ RawPeer::RawPeer() : socket_(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
   ::setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
 }
 
-void RawPeer::connect(const SocketAddress& to) {
-  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(to.port)};
-  std::ranges::copy(std::span(to.ip).last<4>(), reinterpret_cast<std::uint8_t*>(&address.sin_addr));
-  STILE_CHECK(::connect(socket_.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0);
+void RawPeer::connect(const SocketAddress& to, const std::optional<SocketAddress>& from) {
+  const auto call = [&](auto function, const SocketAddress& at) {
+    sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(at.port)};
+    std::ranges::copy(std::span(at.ip).last(4), reinterpret_cast<std::uint8_t*>(&address.sin_addr));
+    STILE_CHECK(function(socket_.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) ==
+                0);
+  };
+  if (from) call(::bind, *from);
+  call(::connect, to);
 }
 
 void RawPeer::queue(Bytes& bytes) {
@@ -37,10 +42,16 @@ void RawPeer::queue(Bytes& bytes) {
 }
 
 void RawPeer::send(Bytes bytes) {
-  recording_.insert(recording_.end(), bytes.begin(), bytes.end());
+  if (!sealing_) recording_.insert(recording_.end(), bytes.begin(), bytes.end());
   while (!bytes.empty()) queue(bytes);
   const std::vector<std::byte> wire = std::exchange(unsent_, {});
   ::send(socket_.get(), wire.data(), wire.size(), MSG_NOSIGNAL);
+}
+
+void RawPeer::send_all_but_a_byte(Bytes bytes) {
+  while (!bytes.empty()) queue(bytes);
+  ::send(socket_.get(), unsent_.data(), unsent_.size() - 1, MSG_NOSIGNAL);
+  unsent_ = std::vector{unsent_.back()};
 }
 
 void RawPeer::send_sealed(Bytes bytes) {

@@ -26,10 +26,12 @@ class RawPeer {
   RawPeer();
   explicit RawPeer(const SocketAddress& to) : RawPeer() { connect(to); }
   explicit RawPeer(values::File accepted) : socket_(std::move(accepted)) {}
-  void connect(const SocketAddress& to);
+  void connect(const SocketAddress& to, const std::optional<SocketAddress>& from = {});
 
   /// Ignores a hang-up; the next receive finds it.
   void send(Bytes bytes);
+  /// Leaves the other end in the middle of a chunk.
+  void send_all_but_a_byte(Bytes bytes);
   /// Seals them even without a handshake, as a target that had let it in would expect.
   void send_sealed(Bytes bytes);
   /// Sends without reading until the other end has taken nothing for a while,
@@ -58,7 +60,7 @@ class RawPeer {
   /// The same for any type, and gives its body.
   [[nodiscard]] std::optional<std::vector<std::byte>> receive_frame(protocol::wire::FrameType type);
 
-  /// Everything that send() was given, as an eavesdropper has it.
+  /// Its side of the handshake, as an eavesdropper has it.
   [[nodiscard]] Bytes recording() const { return recording_; }
 
  private:

@@ -180,5 +180,41 @@ TEST_F(Sessions, ThoseThatHaveGoneKeepNoMoreThanTheirBoundAndOneThatMayBeBackGoe
   EXPECT_THAT(roster.origins(), testing::Not(testing::Contains(OriginId{EndpointId{1}})));
 }
 
+TEST_F(Sessions, TheSmallestAreChargedAllThatTheyTake) {
+  const std::int64_t before = test::heap_bytes();
+  for (std::uint8_t count = 0; count < 250; ++count) {
+    const Session::Access target(
+        *roster.session(context, {EndpointId{count}}, {.port = count}, {.ip = {count}}));
+    target->handle_closed(
+        target->handle_hello(
+            {.start = Sequence::first, .era = Era{1}, .generation = Generation{1}}),
+        {});
+    target.count_if_departed();
+  }
+  EXPECT_LE(test::heap_bytes() - before, static_cast<std::int64_t>(roster.departed_bytes()));
+}
+
+// An idle origin goes on trusting its session for 30 s, and may not know that it has no connection.
+TEST_F(Sessions, AMemberThatLeavesTooMuchBehindCostsNoOtherNodeItsOwn) {
+  const auto leave = [&](const OriginId& origin, std::uint8_t host, Duration ago) {
+    const Session::Access target(*roster.session(context, origin, {}, {.ip = {host}}));
+    target.note_hangup(clock_now() - ago);
+    target.count_if_departed();
+  };
+  const OriginId neighbour{.node = {0, 0, 1}};
+  const OriginId distant{.node = {0, 0, 2}};
+  leave(neighbour, 1, 20s);
+  leave(distant, 2, 20s);
+  Sweeper sweeper(roster, std::chrono::hours(1), 100 * sizeof(Session));
+  for (const bool changes_its_key : {false, true}) {
+    for (std::uint8_t count = 0; count < 250; ++count) {
+      leave({EndpointId{count}, {1, changes_its_key ? count : std::uint8_t{0}}}, 1, 0s);
+      while (sweeper.run(0).again) continue;
+    }
+    EXPECT_LE(roster.origins().size(), 100U);
+    EXPECT_THAT(roster.origins(), testing::Contains(changes_its_key ? distant : neighbour));
+  }
+}
+
 }  // namespace
 }  // namespace stile::node

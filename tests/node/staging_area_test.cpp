@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <cstring>
+#include <deque>
 #include <set>
 
 namespace stile::node {
@@ -50,6 +51,17 @@ TEST_F(Staging, APeerTakesNoMoreThanItLeavesHoweverManyEndpointsItHas) {
 
   hog.repay(128 << 20);
   EXPECT_EQ(take_all(same_hog), 96U);
+}
+
+TEST_F(Staging, AHostLeavesAQuarterToOthersHoweverManyNamesItClaims) {
+  std::deque<StagingArea::Share> names;
+  std::size_t mebibytes = 0;
+  for (std::uint16_t port = 1; port <= 100; ++port) {
+    names.emplace_back(area, SocketAddress{.port = port}, StagingArea::Host{1});
+    while (names.back().borrow(1 << 20)) ++mebibytes;
+  }
+  EXPECT_EQ(mebibytes, 192U);
+  EXPECT_TRUE(StagingArea::Share(area, {}, {2}).borrow(32 << 20));
 }
 
 TEST_F(Staging, PagesGoBackOnceUnusedButNeverFromUnderASlot) {

@@ -1,10 +1,13 @@
-"""A stranger keeps 3,600 silent connections on each lane of an agent with 1,024 descriptors.
+"""A stranger keeps 3,600 connections on each lane of an agent with 1,024 descriptors.
+
+On each it replays an opening that a member once sent to a port of the stranger's.
 
 A member makes first contact from the same address, as behind one NAT, over a round trip of 60 ms.
 In the control there is no stranger.
 """
 
 import asyncio
+import contextlib
 import multiprocessing
 import resource
 import select
@@ -17,7 +20,7 @@ import stile
 from rig import BUILD, CONTROL, sh, verdict
 
 
-def flood(lanes):
+def flood(lanes, opening):
     poller, open_ones = select.epoll(), {}
 
     def dial(lane):
@@ -25,12 +28,17 @@ def flood(lanes):
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         sock.connect_ex(lane)
         open_ones[sock.fileno()] = sock, lane
-        poller.register(sock, select.EPOLLRDHUP)
+        poller.register(sock, select.EPOLLOUT)
 
     for lane in lanes * 3600:
         dial(lane)
     while True:
-        for fd, _ in poller.poll():
+        for fd, events in poller.poll():
+            if events == select.EPOLLOUT:
+                with contextlib.suppress(OSError):
+                    open_ones[fd][0].send(opening)
+                poller.modify(fd, select.EPOLLRDHUP)
+                continue
             sock, lane = open_ones.pop(fd)
             sock.close()
             dial(lane)
@@ -63,8 +71,13 @@ lanes = [("127.0.0.1", int(lane.rpartition(":")[2])) for lane in said["address"]
 listeners = [socket.create_server(("127.0.0.1", 0)) for _ in lanes]
 for pair in zip(listeners, lanes):
     multiprocessing.Process(target=lambda: asyncio.run(relay(*pair))).start()
+with socket.create_server(("127.0.0.1", 0)) as old_port:
+    ping = [f"{BUILD}/stile", "ping", "--key-file", "key", "%s:%d" % old_port.getsockname()]
+    subprocess.Popen(ping, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    with old_port.accept()[0] as dialler:
+        overheard = dialler.recv(40, socket.MSG_WAITALL)
 if not CONTROL:
-    multiprocessing.Process(target=flood, args=[lanes]).start()
+    multiprocessing.Process(target=flood, args=[lanes, overheard]).start()
 sleep(3)
 
 node = stile.Node(stile.Config(key=stile.ClusterKey.load("key")))

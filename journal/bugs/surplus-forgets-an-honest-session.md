@@ -1,0 +1,15 @@
+# A member that left too much behind had the sessions of honest nodes forgotten first
+
+**Status:** fixed in part: a member that makes up keys by the hundred thousand can still do it to a node that shares its address, or to
+any if it has as many addresses. [Nothing tells it from a crowd](k12-endpoints-without-bound.md).
+
+**Found by** reading the code.
+
+**How it showed.** With departed endpoints at their bound, an honest session that had lost its connections 20 s before was the first
+to go. An origin that has not heard of that loss trusts its session for 30 s, so its next work would get `peer_restarted` from a living peer.
+
+**Cause.** The sweeper took the oldest, whoever had caused the shortage.
+
+**Fix.** It takes from the source address that has left the most, and there from the node that has, by its public key. Only among one node's sessions does age count.
+
+**Test.** `Sessions.AMemberThatLeavesTooMuchBehindCostsNoOtherNodeItsOwn` in tests/node/roster_test.cpp, which fails without the fix.
