@@ -1,6 +1,6 @@
 # A member that left too much behind had the sessions of honest nodes forgotten first
 
-**Status:** fixed in part: a member that makes up keys by the hundred thousand can still do it to a node that shares its address, or to
+**Status:** fixed in part: a member that makes up keys by the hundred thousand can still do it to an idle node that shares its address, or to
 any if it has as many addresses. [Nothing tells it from a crowd](k12-endpoints-without-bound.md).
 
 **Found by** reading the code.

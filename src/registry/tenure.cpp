@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
 #include "node/agent.hpp"
 #include "node/discovery.hpp"
+#include "values/boot_time.hpp"
 #include "values/text.hpp"
+#include "values/thread.hpp"
 
 namespace stile::registry {
 namespace {
@@ -19,51 +22,62 @@ constexpr int kMaxRaces = 8;
 constexpr auto kLeasePoll = 100ms;
 constexpr std::size_t kLeasesRemembered = 16;
 
+bool is_here(const node::Context& node, const SocketAddress& socket) {
+  const auto own = node.ports.states();
+  return socket.is_loopback() || own->host.has(socket) ||
+         std::ranges::any_of(own->ports, [&](const ports::Port& port) {
+           return port.is_up() && port.address && port.address->ip == socket.ip;
+         });
+}
+
+bool listens_at(const node::Context& node, const SocketAddress& socket) {
+  const lanes::Identity& self = node.editions.current().identity;
+  const auto takes_it = [&](const SocketAddress& at) {
+    if (at.port != socket.port) return false;
+    if (!at.is_wildcard()) return at.ip == socket.ip;
+    // IPv6's wildcard may take in IPv4 too. A node that advertises the socket says that it does.
+    return at.is_ipv4() == socket.is_ipv4() || (!at.is_ipv4() && lanes::has(self.address, socket));
+  };
+  return is_here(node, socket) && std::ranges::any_of(self.listening, takes_it);
+}
+
 /// Whether the node has a socket that the holder had, so that the holder is dead. To have one
 /// that is spelt the same proves nothing: every machine has loopback, many have the same private
-/// bridge, and a node may advertise, or wait for, an address that is another machine's.
-bool has_replaced(const node::Context& node, const Address& holder) {
-  const auto own = node.ports.states();
-  const lanes::Identity& self = node.editions.current().identity;
-  const auto is_here = [&](const LaneAddress& lane) {
-    const SocketAddress& socket = lane.socket;
-    return socket.is_loopback() || own->host.has(socket) ||
-           std::ranges::any_of(own->ports, [&](const ports::Port& port) {
-             return port.is_up() && port.address && port.address->ip == socket.ip;
-           });
-  };
+/// bridge, and a node may advertise, or wait for, an address that is another machine's. Nor does
+/// one that the holder had only by way of a relay or NAT.
+bool shares_a_socket(const node::Context& node, const Address& holder, const Address& relayed) {
   bool shares = false;
   std::set<decltype(SocketAddress::ip)> shared_hosts;
   for (const LaneAddress& lane : holder.lanes) {
-    const auto takes_it = [&](const SocketAddress& at) {
-      if (at.port != lane.socket.port) return false;
-      if (!at.is_wildcard()) return at.ip == lane.socket.ip;
-      // IPv6's wildcard may take in IPv4 too. A node that advertises the socket says that it does.
-      return at.is_ipv4() == lane.socket.is_ipv4() ||
-             (!at.is_ipv4() && lanes::has(self.address, lane.socket));
-    };
-    if (!is_here(lane) || std::ranges::none_of(self.listening, takes_it)) continue;
+    if (!listens_at(node, lane.socket) || lanes::has(relayed, lane.socket)) continue;
     shares = true;
     if (!lane.socket.is_loopback()) shared_hosts.insert(lane.socket.ip);
   }
   // It was on this machine if all its hosts are here, or, since a card may be missing, two are.
-  return shares && (std::ranges::all_of(holder.lanes, is_here) || shared_hosts.size() >= 2);
+  const auto is_ours = [&](const LaneAddress& lane) { return is_here(node, lane.socket); };
+  return shares && (std::ranges::all_of(holder.lanes, is_ours) || shared_hosts.size() >= 2);
+}
+
+/// Beside an entry, the lanes that its node advertises and does not listen on. No name has a space.
+std::string relayed_key(const std::string& key, LeaseId lease) {
+  return fmt::format("{} relayed {:x}", key, static_cast<std::uint64_t>(lease));
 }
 
 }  // namespace
 
-Status answers(const std::shared_ptr<node::Context>& asker, const Address& address,
-               std::string_view claim, const Patience& patience) {
+Result<Address> answers(const std::shared_ptr<node::Context>& asker, const Address& address,
+                        std::string_view claim, const Patience& patience) {
   const lanes::NameDigest digest = lanes::digest_of(claim);
   const auto found = node::read_address(
       asker, node::PeerLanes(address, node::PeerLanes::Purpose::address, digest), patience);
   if (!found) return tl::unexpected(found.error());
-  // That is all there is to go by without a claim, or with a node too old to check one. It may
-  // have gained a lane since it last wrote its address.
-  const auto is_there = [&](const LaneAddress& lane) { return lanes::has(*found, lane.socket); };
-  if (std::ranges::all_of(address.lanes, is_there)) return {};
+  // It may have gained a lane, or had a card renumbered, since it could last write its address.
+  const auto is_there = [&](const LaneAddress& lane) {
+    return lanes::has(found->address, lane.socket);
+  };
+  if (found->outgrown || std::ranges::all_of(address.lanes, is_there)) return found->address;
   return fail(Errc::peer_restarted, fmt::format("a port of {} now belongs to {}",
-                                                address.to_string(), found->to_string()));
+                                                address.to_string(), found->address.to_string()));
 }
 
 Tenure::Tenure(std::shared_ptr<Etcd> etcd, std::string key, std::function<Address()> address,
@@ -75,24 +89,51 @@ Status Tenure::begin(Node& node, const Patience& patience) {
   Status established = establish(patience);
   if (established) return established;
   end();
-  // So that those who knew its predecessor need not wait for etcd.
-  if (established.error().code() == Errc::system) {
-    node_->claimed.set_pending(lanes::digest_of(key_));
-  }
+  if (established.error().code() == Errc::system) answer_until_etcd_does(*node.agent_);
+  // It may have lost the race to write, and never have had the name.
+  if (std::exchange(answers_to_it_, false)) node_->claimed.remove(lanes::digest_of(key_));
   return established;
+}
+
+// So that those who knew its predecessor need not wait for etcd. Once that is back it may give the
+// name to another, and the program may never claim again. So a thread watches for its return.
+void Tenure::answer_until_etcd_does(node::Agent& agent) {
+  const auto watch = [etcd = etcd_, key = key_, interval = renewal_interval(),
+                      &claimed = node_->claimed](const std::stop_token& stop) {
+    const Patience patience{stop};
+    for (patience.sleep(interval); !stop.stop_requested(); patience.sleep(interval)) {
+      try {
+        if (etcd->get(key, patience)) return claimed.set_pending(lanes::kNoName);
+      } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): it tries again.
+      }
+    }
+  };
+  const std::lock_guard lock(agent.etcd_watcher_mutex);
+  agent.etcd_watcher = {};
+  node_->claimed.set_pending(lanes::kNoName);
+  try {
+    agent.etcd_watcher = values::start_thread<std::jthread>(watch);
+  } catch (const std::system_error&) {
+    return;
+  }
+  node_->claimed.set_pending(lanes::digest_of(key_));
 }
 
 Status Tenure::renew(Patience patience) {
   // A member that hangs must not use up the lease.
   patience.failover = std::chrono::milliseconds(length_) * 3 / 4;
   if (lease_ != LeaseId::none) {
+    const auto asked_at = values::boot_time();
     const auto renewed = etcd_->renew(lease_, patience);
     if (!renewed) return tl::unexpected(renewed.error());
-    if (!*renewed) lease_ = LeaseId::none;
+    if (*renewed) {
+      renewed_at_ = asked_at;
+    } else {
+      lease_ = LeaseId::none;
+      safe_until_ = {};
+    }
   }
-  // Whoever ousts us revokes our lease. Only a key changed by hand needs looking for.
-  const bool current = held_ == address_().to_string();
-  if (lease_ != LeaseId::none && current && ++renewals_ % kRenewalsPerLease != 0) return {};
+  // The lease lives on if its key is deleted by hand, and then anyone may take the name.
   return establish(patience);
 }
 
@@ -110,17 +151,28 @@ Status Tenure::establish(const Patience& patience) {
     if (revision_ == Revision::never) node_->claimed.set_pending(lanes::kNoName);
     const Entry holder = found->value_or(Entry{});
     if (lease_ != LeaseId::none && holder.lease == lease_ && holder.value == value) {
-      held_ = value;
+      safe_until_ = renewed_at_ + kRenewalsToMiss * renewal_interval();
       revision_ = holder.revision;
       ousted_ = false;
+      chances_ = 0;
       return {};
     }
-    held_.clear();
-    if (found->has_value() && std::ranges::count(granted_, holder.lease) == 0) {
+    safe_until_ = {};
+    const bool is_ours = std::ranges::count(granted_, holder.lease) > 0;
+    if (found->has_value() && !is_ours) {
       etcd_->revoke(std::exchange(lease_, LeaseId::none), patience);
       const bool has_held = revision_ != Revision::never;
       Status may = has_held ? confirm_outdated(holder, patience) : confirm_dead(holder, patience);
-      if (!may) return may;
+      if (!may) {
+        chances_ = 0;
+        return may;
+      }
+    }
+    // Etcd may have lost the successor's entry. That one is given a lease's time to write it again.
+    if (ousted_ && ++chances_ <= kRenewalsPerLease) {
+      if (is_ours) etcd_->revoke(holder.lease, patience);
+      return fail(Errc::access_denied,
+                  fmt::format("{} in etcd is left for the node that took it from this one", key_));
     }
     if (Status written = write_over(holder, value, patience); !written) return written;
   }
@@ -130,17 +182,44 @@ Status Tenure::establish(const Patience& patience) {
 // It writes nothing if the entry has changed meanwhile.
 Status Tenure::write_over(const Entry& holder, const std::string& value, const Patience& patience) {
   if (lease_ == LeaseId::none) {
+    renewed_at_ = values::boot_time();
     const auto lease = etcd_->grant(length_, patience);
     if (!lease) return tl::unexpected(lease.error());
     if (granted_.size() == kLeasesRemembered) granted_.erase(granted_.begin());
     lease_ = granted_.emplace_back(*lease);
   }
+  if (Status noted = note_relayed_lanes(patience); !noted) return noted;
   // First, so that whoever finds the entry is answered.
-  node_->claimed.add(lanes::digest_of(key_));
+  if (!answers_to_it_) node_->claimed.add(lanes::digest_of(key_));
+  answers_to_it_ = true;
   const auto written = etcd_->put_if_unchanged({key_, value, lease_, holder.revision}, patience);
   if (!written) return tl::unexpected(written.error());
   if (*written && holder.lease != lease_) etcd_->revoke(holder.lease, patience);
   return {};
+}
+
+Status Tenure::note_relayed_lanes(const Patience& patience) {
+  Address relayed;
+  for (const LaneAddress& lane : node_->address().lanes) {
+    if (!listens_at(*node_, lane.socket)) relayed.lanes.push_back({lane.socket});
+  }
+  if (relayed.lanes.empty()) return {};
+  const std::string key = relayed_key(key_, lease_);
+  return etcd_->get(key, patience)
+      .and_then([&](const std::optional<Entry>& last) {
+        const Revision revision = last ? last->revision : Revision::never;
+        return etcd_->put_if_unchanged({key, relayed.to_string(), lease_, revision}, patience);
+      })
+      .map([](bool /*written*/) {});
+}
+
+// False if etcd does not say, since the witnesses will then do.
+bool Tenure::has_replaced(const Entry& holder, const Address& address, const Patience& patience) {
+  if (!shares_a_socket(*node_, address, {})) return false;
+  const auto noted = etcd_->get(relayed_key(key_, holder.lease), patience);
+  if (!noted || !noted->has_value()) return noted.has_value();
+  const auto relayed = Address::parse((*noted)->value);
+  return relayed && shares_a_socket(*node_, address, *relayed);
 }
 
 // It takes two witnesses. A holder that is only cut off from us still renews its
@@ -148,7 +227,7 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
 Status Tenure::confirm_dead(const Entry& holder, const Patience& patience) {
   const auto address = Address::parse(holder.value);
   if (!address) return held_by(holder, "which is no node; use another prefix");
-  if (has_replaced(*node_, *address)) return {};
+  if (has_replaced(holder, *address, patience)) return {};
   if (Status silent = confirm_silent(holder, *address, patience); !silent) return silent;
   if (holder.lease == LeaseId::none) return held_by(holder, "with no lease; delete the key");
   return confirm_unrenewed(holder, patience);
@@ -156,40 +235,54 @@ Status Tenure::confirm_dead(const Entry& holder, const Patience& patience) {
 
 // For a node that has had the name. Etcd may have been put back from a copy, which has our own
 // entry without its lease, or one from before ours. But after a loss of its data, a living
-// successor's looks as old, so that one takes the same witnesses, without the wait.
+// successor's looks as old, so that one takes the same witnesses, without the wait. And if etcd
+// ran empty before it was put back, a dead predecessor's looks later than ours.
 Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
   const auto address = Address::parse(holder.value);
   if (!address) return held_by(holder, "which is no node; use another prefix");
   if (holder.lease == LeaseId::none) {
-    if (has_replaced(*node_, *address) || (!ousted_ && *address == address_())) return {};
+    if (has_replaced(holder, *address, patience) || (!ousted_ && *address == address_())) return {};
     return held_by(holder, "with no lease; delete the key");
   }
-  if (holder.revision > revision_) {
-    ousted_ = true;
-    return held_by(holder, "which took it while this node was out of touch");
-  }
-  if (has_replaced(*node_, *address)) return {};
+  const bool is_later = holder.revision > revision_;
+  const std::string_view who = is_later ? "which took it while this node was out of touch"
+                                        : "since etcd lost its newer data";
+  ousted_ |= is_later;
+  if (holder.lease == successor_) return held_by(holder, who);
+  // Two machines may spell all their addresses alike, and each seem to have replaced the other.
+  if (!is_later && has_replaced(holder, *address, patience)) return {};
+  const auto asked_at = values::boot_time();
   const auto age = etcd_->age(holder.lease, patience);
   if (!age) return tl::unexpected(age.error());
-  if (!is_unrenewed(*age)) return held_by(holder, "since etcd lost its newer data");
-  return confirm_silent(holder, *address, patience);
+  if (std::exchange(rival_, holder.lease) != holder.lease) rival_since_ = values::boot_time();
+  if (!is_unrenewed(*age)) {
+    // By now it would look unrenewed, if it were.
+    if (is_later && asked_at - rival_since_ > kRenewalsToMiss * interval_of(age->granted) + 2s) {
+      successor_ = holder.lease;
+    }
+    return held_by(holder, who);
+  }
+  Status silent = confirm_silent(holder, *address, patience);
+  if (silent && is_later) ousted_ = false;
+  return silent;
 }
 
 Status Tenure::confirm_silent(const Entry& holder, const Address& address,
                               const Patience& patience) {
-  Status answer = answers(node_, address, claim_of(holder), patience);
+  const auto answer = answers(node_, address, claim_of(holder), patience);
   if (answer) {
     // Through what it advertises, a node that has had the name may reach itself.
-    const bool by_us = address == address_() && node_->claimed.has(lanes::digest_of(key_));
+    const bool by_us = *answer == address_() && node_->claimed.has(lanes::digest_of(key_));
     return by_us ? Status() : held_by(holder, "which is alive");
   }
   const Errc code = answer.error().code();
-  return code == Errc::peer_failed || code == Errc::peer_restarted ? Status() : answer;
+  if (code == Errc::peer_failed || code == Errc::peer_restarted) return {};
+  return tl::unexpected(answer.error());
 }
 
 // Etcd tells what is left of a lease in whole seconds, so each verdict has a second's margin.
 bool Tenure::is_unrenewed(const LeaseAge& age) {
-  return age.left < 0s || age.granted - age.left > 2 * interval_of(age.granted) + 1s;
+  return age.left < 0s || age.granted - age.left > kRenewalsToMiss * interval_of(age.granted) + 1s;
 }
 
 // Watches the lease until it has missed two renewals, or had two. An election looks like one, and

@@ -9,6 +9,7 @@
 #include "support/forked_child.hpp"
 #include "support/pair.hpp"
 #include "support/result_matchers.hpp"
+#include "values/boot_time.hpp"
 
 namespace stile::test {
 namespace {
@@ -229,6 +230,21 @@ TEST_F(Names, AnEntryWithTheSameTextAndAnothersLeaseIsNeitherOverwrittenNorRevok
   EXPECT_EQ(must(registry_.find("a")).to_string(), ours.value);
 }
 
+TEST_F(Names, ANameIsSafeForTwoRenewalsAndNoLongerOnceAnotherHasItsKey) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure tenure(
+      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
+  must(tenure.begin(node_));
+  const auto before = values::boot_time();
+  must(tenure.renew());
+  EXPECT_GE(tenure.safe_until(), before + 12min);
+  EXPECT_LE(tenure.safe_until(), values::boot_time() + 12min);
+
+  put_by_hand("/stile/a", other_.address().to_string(), must(by_hand_.grant(1h)));
+  EXPECT_EQ(code_of(tenure.renew()), Errc::access_denied);  // Though its own lease lived on.
+  EXPECT_EQ(tenure.safe_until(), 0s);
+}
+
 class PortsThatChangeHands : public Names {
  protected:
   /// As if it had been killed: its name stays in etcd.
@@ -270,6 +286,22 @@ TEST_F(PortsThatChangeHands, AnEndpointThatWasConnectedByNameReachesOnlyANodeOfT
   EXPECT_EQ(outcome(endpoint.reset(Tag{})), Errc::ok);
 }
 
+TEST_F(PortsThatChangeHands, AQuestionToTheAddressOfANamedEndpointIsPutOnlyToANodeOfThatName) {
+  Endpoint endpoint = must(registry_.connect(node_, "decode-1"));
+  kill_the_holder();
+  Node newcomer = must(Node::start(config_for(address_)));
+  must(newcomer.publish("cache", "another's"));
+  EXPECT_THAT(node_.lookup(endpoint.peer(), "cache"), FailsWith(Errc::peer_failed, "another node"));
+  EXPECT_EQ(must(other_.lookup(address_, "cache")), "another's");
+
+  const NameClaim claim = must(registry_.claim(newcomer, "decode-2"));
+  Endpoint newer = must(registry_.connect(node_, "decode-2"));
+  EXPECT_EQ(must(node_.lookup(newer.peer(), "cache")), "another's");
+  newer.close();
+  endpoint.close();
+  EXPECT_EQ(must(node_.lookup(address_, "cache")), "another's");
+}
+
 TEST_F(PortsThatChangeHands, WhileEtcdIsDownAResetReachesANodeWhoseLastClaimWasOfThatName) {
   Endpoint endpoint = must(registry_.connect(node_, "decode-1"));
   kill_the_holder();
@@ -294,6 +326,22 @@ TEST_F(PortsThatChangeHands, ANodeStopsAnsweringToANameOnceItsClaimIsRefused) {
   await("the holder to be back", [&] { return registry_.find("decode-1") == other_.address(); });
   ASSERT_THAT(registry_.claim(rival, "decode-1"), FailsWith(Errc::access_denied, "is held by"));
   EXPECT_EQ(outcome(endpoint.reset(Tag{})), Errc::peer_failed);
+}
+
+TEST_F(PortsThatChangeHands, ANodeThatNeverClaimsAgainStopsAnsweringToANameOnceEtcdIsBack) {
+  Endpoint endpoint = must(registry_.connect(node_, "decode-1"));
+  kill_the_holder();
+  etcd_.kill();
+  Node rival = must(Node::start(config_for(address_)));
+  ASSERT_THAT(registry_.claim(rival, "decode-1"), FailsWith(Errc::system, "etcd"));
+  etcd_.restart();
+  put_by_hand("/stile/decode-1", other_.address().to_string(), must(by_hand_.grant(1h)));
+  await("the rival to refuse the name", [&] {
+    std::this_thread::sleep_for(20ms);
+    must(rival.inject({.action = FaultAction::kill}));  // Only a handshake asks for the name.
+    rival.clear_faults();
+    return outcome(endpoint.reset(Tag{})) == Errc::peer_failed;
+  });
 }
 
 class RestoredBackup : public Names {
@@ -327,6 +375,83 @@ TEST_F(RestoredBackup, ANodeTakesItsNameBackFromAPredecessorElsewhereBeforeItsLe
   const Address dead = must(Node::start(config_for(private_lanes(4)))).address();
   restore_over(dead, 40s);
   EXPECT_LT(Clock::now() - restored_at_, 35s);
+}
+
+TEST_F(RestoredBackup, ANodeTakesItsNameBackAlsoIfEtcdRanEmptyInBetween) {
+  const Address dead = must(Node::start(config_for(private_lanes(4)))).address();
+  const registry::LeaseId old = must(by_hand_.grant(40s));
+  for (int write = 0; write < 5; ++write) put_by_hand("/stile/mine", dead.to_string(), old);
+  etcd_.back_up();
+  etcd_.kill();
+  etcd_.lose_data();
+  etcd_.restart();
+  const NameClaim claim = must(registry_.claim(node_, "mine"));  // With a lower revision.
+  etcd_.restore();
+  restored_at_ = Clock::now();
+  await("the node to have its name again", [&] {
+    std::this_thread::sleep_for(20ms);
+    return registry_.find("mine") == node_.address();
+  });
+  EXPECT_LT(Clock::now() - restored_at_, 35s);
+}
+
+TEST_F(RestoredBackup, ANodeThatHadLostItsNameLeavesItToItsSuccessor) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure ousted(
+      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
+  registry::Tenure successor(
+      etcd, "/stile/a", [&] { return other_.address(); }, 1h);
+  must(ousted.begin(node_));
+  etcd_.back_up();
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  must(successor.begin(other_));
+  ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+
+  for (const bool is_empty : {false, true}) {
+    if (is_empty) {
+      etcd_.kill();
+      etcd_.lose_data();
+      etcd_.restart();
+    } else {
+      etcd_.restore();
+    }
+    EXPECT_EQ(code_of(ousted.renew()), Errc::access_denied);
+    EXPECT_THAT(successor.renew(), Succeeds());
+    EXPECT_EQ(must(registry_.find("a")), other_.address());
+  }
+}
+
+TEST_F(Names, ListeningOnTheSocketThatALivingNodeAdvertisesDoesNotTakeItsName) {
+  const Address lanes = private_lanes(2);
+  Config config = config_for(Address{{lanes.lanes[0]}});
+  config.lanes.at(0).advertise = lanes.lanes[1].socket.to_string();
+  Node holder = must(Node::start(config));
+  const NameClaim claim = must(registry_.claim(holder, "mine"));
+  Node rival = must(Node::start(config_for(holder.address())));
+  EXPECT_THAT(registry_.claim(rival, "mine"), FailsWith(Errc::access_denied, "renews its lease"));
+  EXPECT_THAT(must(registry_.list()), ElementsAre(Key("mine")));
+}
+
+TEST_F(Names, ANodeThatHasSeenItsSuccessorLiveLeavesItTheNameThroughAPause) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure tenure(
+      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
+  must(tenure.begin(node_));
+  const Address silent = must(Node::start(config_for(private_lanes(4)))).address();
+  const registry::LeaseId lease = must(by_hand_.grant(20s));
+  put_by_hand("/stile/a", silent.to_string(), lease);
+  const auto renew_both = [&] {
+    ASSERT_TRUE(must(by_hand_.renew(lease)));
+    EXPECT_EQ(code_of(tenure.renew()), Errc::access_denied);
+  };
+  renew_both();
+  std::this_thread::sleep_for(6100ms);  // Two renewals, and two seconds.
+  renew_both();
+  await("the successor to miss its renewals", [&] {
+    std::this_thread::sleep_for(100ms);
+    return must(by_hand_.age(lease)).left < 14s;
+  });
+  EXPECT_EQ(code_of(tenure.renew()), Errc::access_denied);
 }
 
 TEST(RegistrySettings, ThoseThatMakeNoSenseAreRefusedBeforeAnybodyIsAsked) {

@@ -11,6 +11,7 @@ from collections.abc import Sequence
 
 from .. import InvalidArgument, Node, _core, _waiting, _work
 from . import _search, _setup
+from ._etcd import Etcd
 from ._peer import Peer
 
 log = logging.getLogger("stile.mooncake")
@@ -20,6 +21,10 @@ _COPY_LIFE_S = 20
 # The rest of what is known of a name is small, and guards against restarts and late bytes. It is
 # forgotten only when there are so many names, and this one has gone unused for so long.
 _MANY_NAMES, _NAME_LIFE_S = 1024, 3600
+# Senders refuse addresses that a dead process of this name had. So managed buffers follow one
+# another from a random place in these 48 TiB, which the kernel leaves alone. Its own choice is
+# within 1 TiB, or always the same.
+_MANAGED_FROM, _MANAGED_BYTES = 32 << 40, 48 << 40
 
 
 class NotRegistered(InvalidArgument):
@@ -35,11 +40,13 @@ class Running(_work.Work):
 
     def __init__(self, local_hostname: str, metadata_server: str):
         self._registry = _setup.open_registry(metadata_server)
+        self._etcd = None if self._registry is None else Etcd(self._registry)
         self.node: Node = _setup.start_node(local_hostname)
         self.batches: dict[int, _core.Transfer] = {}
         self._reported: set[int] = set()
         self._peers: dict[str, Peer] = {}
         self._allocated: dict[int, _core.Memory] = {}
+        self._next_page = int.from_bytes(os.urandom(8))
         self._pid = os.getpid()
         name = _search.NOT_IN_ETCD if self._registry is None else local_hostname
         self.node.publish(_search.OWN_NAME, name)  # Before the table can be seen.
@@ -48,7 +55,9 @@ class Running(_work.Work):
         if self._registry is not None:
             self.core.claim(self._registry._core, self.node._core, local_hostname)
 
-    def __del__(self) -> None:
+    __del__ = _core.finalizer
+
+    def _finalize(self) -> None:
         """The caller may free registered memory as soon as it has dropped the engine."""
         if hasattr(self, "core"):  # Unless __init__ raised.
             try:
@@ -65,7 +74,7 @@ class Running(_work.Work):
                 for other, known in self._peers.copy().items():
                     if now - known.used_at > _NAME_LIFE_S:
                         self._peers.pop(other, None)
-            peer = self._peers.setdefault(name, Peer(self.node, self.core, name, self._registry))
+            peer = self._peers.setdefault(name, Peer(self.node, self.core, name, self._etcd))
         peer.used_at = now
         return peer
 
@@ -84,10 +93,11 @@ class Running(_work.Work):
 
     def allocate(self, size_bytes: int) -> int:
         """Maps zeroed memory, and registers it."""
-        try:
-            memory = _core.Memory.of_buffer(mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE))
-        except (OSError, OverflowError) as error:
-            raise InvalidArgument(f"cannot allocate {size_bytes} bytes: {error}") from error
+        if not 0 < operator.index(size_bytes) < 1 << 63:
+            raise InvalidArgument(f"cannot allocate {size_bytes} bytes")
+        hint = _MANAGED_FROM + self._next_page * mmap.PAGESIZE % _MANAGED_BYTES
+        memory = _core.Memory.mapped(hint, size_bytes)
+        self._next_page += -(-operator.index(size_bytes) // mmap.PAGESIZE)
         address = memory.address
         self._allocated[address] = memory  # First: it must never be registered and not mapped.
         try:
@@ -116,10 +126,10 @@ class Running(_work.Work):
         errors = {at: it.error() for at, it in batches if at not in self._reported}
         failures = {batch_id: error for batch_id, error in errors.items() if error is not None}
         if failures:
-            self._reported.update(failures)
             first = next(iter(failures.values()))
             line = "%d transfer(s) failed, and nobody took their status: %s: %s"
             log.error(line, len(failures), first.code, str(first))
+            self._reported.update(failures)  # Only now, in case of an interrupt.
 
     def abandon(self) -> None:
         self.core.close()
