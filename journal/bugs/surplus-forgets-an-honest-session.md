@@ -11,5 +11,6 @@ to go. An origin that has not heard of that loss trusts its session for 30 s, so
 **Cause.** The sweeper took the oldest, whoever had caused the shortage.
 
 **Fix.** It takes from the source address that has left the most, and there from the node that has, by its public key. Only among one node's sessions does age count.
+A node may also get there honestly, by some 5,000 short-lived endpoints a second. It has hung those up itself, so sessions with a connection that ended in any other way go last.
 
-**Test.** `Sessions.AMemberThatLeavesTooMuchBehindCostsNoOtherNodeItsOwn` in tests/node/roster_test.cpp, which fails without the fix.
+**Test.** `Sessions.AMemberThatLeavesTooMuchBehindCostsNoOtherNodeItsOwn` and `ANodeThatOpensAndClosesEndpointsLosesNoneThatItMayStillTrust` in tests/node/roster_test.cpp, which fail without the fix.

@@ -84,6 +84,7 @@ std::size_t Link::checked(Transfer transfer) {
   } else if (transfer.error == Unsealer::kLoanSpoilt) {
     failure_ = std::make_unique<Error>(Errc::invalid_argument, std::string(kLoanSpoilt));
   } else if (transfer.error != 0 && !failure_) {
+    was_hung_up_on_ = transfer.error == ECONNRESET;
     failure_ =
         std::make_unique<Error>(Errc::system, std::generic_category().message(transfer.error));
   }

@@ -58,6 +58,8 @@ class Link {
   /// As the Handshake's, until it is admitted.
   [[nodiscard]] bool vouched_for() const { return handshake_ && handshake_->vouched_for(); }
   [[nodiscard]] const Error* failure() const { return failure_.get(); }
+  /// The failure is that the other end closed it.
+  [[nodiscard]] bool was_hung_up_on() const { return was_hung_up_on_; }
   /// The failure is that bytes changed on their way.
   [[nodiscard]] bool damaged() const {
     return (handshake_ && handshake_->damaged()) || unsealer_.error() == Unsealer::kDamaged;
@@ -90,7 +92,8 @@ class Link {
   [[nodiscard]] bool may_send() const { return !handshake_ || handshake_->may_send(); }
 
   Handshake::Role role_;
-  bool keeps_dialler_key_ = role_ == Handshake::Role::acceptor;
+  bool was_hung_up_on_ : 1 = false;
+  bool keeps_dialler_key_ : 1 = role_ == Handshake::Role::acceptor;
   std::uint16_t version_ = 0;
   std::uint32_t wakes_for_bytes_ = 1;
   FaultySocket stream_;

@@ -275,6 +275,7 @@ void InboundConnection::detach() {
     STILE_CHECK(!channel_->reading || ran_out_of_memory());
     target->handle_closed(*std::exchange(channel_, nullptr), now);
     target.note_hangup(now);
+    if (admitted_ && !link_->was_hung_up_on()) target.note_unheard_hangup();
     target.count_if_departed();
   }
   session_.reset();

@@ -28,6 +28,7 @@ struct OriginId {
   protocol::EndpointId endpoint{};
   lanes::PublicKey node{};
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): it takes the 0 that `<=>` compares with for a pointer.
   friend auto operator<=>(const OriginId&, const OriginId&) = default;
 };
 

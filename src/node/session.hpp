@@ -36,6 +36,8 @@ class Session final : private protocol::Sockets {
     void note_hangup(Instant at) const {
       session_.last_hangup_ = std::max(session_.last_hangup_, at);
     }
+    /// A connection has ended, and not by its origin, which may think that it is still up.
+    void note_unheard_hangup() const { session_.may_be_trusted_ = true; }
     /// After a connection has come or gone.
     void count_if_departed() const;
     /// The origin has been told this edition of our address, or will be. False if that is no news.
@@ -60,6 +62,7 @@ class Session final : private protocol::Sockets {
   /// Zero while it has a connection.
   [[nodiscard]] std::size_t departed_bytes() const { return departed_bytes_; }
   [[nodiscard]] const StagingArea::Host& source() const { return staging_.host(); }
+  [[nodiscard]] bool may_be_trusted() const { return may_be_trusted_; }
   [[nodiscard]] Instant last_hangup() const;
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] OriginSnapshot describe() const;
@@ -79,6 +82,7 @@ class Session final : private protocol::Sockets {
   protocol::Target target_;
   InboundHealth health_;
   std::atomic<std::size_t> departed_bytes_{0};
+  std::atomic<bool> may_be_trusted_{false};
   Instant last_hangup_{};
   const lanes::Credentials* told_ = nullptr;
 };

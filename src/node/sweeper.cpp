@@ -65,8 +65,8 @@ Task::Next Sweeper::run(std::uint32_t /*events*/) {
 // all of its node's that deserve more to stay, and then likewise among its host's.
 //
 // An origin that has only lost its lanes is back within its deadline. So of one node's, first go
-// those that left before that, the oldest first, and then the largest. A quarter of the room is
-// cleared at a time.
+// those that left before that, the oldest first, and then the largest. Last go those whose origin
+// may be idle, and not know that it has left. A quarter of the room is cleared at a time.
 void Sweeper::choose_surplus(Instant now) {
   struct Departed {
     Instant left_at;
@@ -80,7 +80,9 @@ void Sweeper::choose_surplus(Instant now) {
   for (const auto& [origin, session] : roster_.entries()) {
     const std::size_t own_bytes = session->departed_bytes();
     if (own_bytes == 0) continue;  // Its lock may be held for long.
-    const Instant left_at = std::min(session->last_hangup(), now - 2 * protocol::kPeerDeadline);
+    const Instant left_at = session->may_be_trusted() ? now
+                                                      : std::min(session->last_hangup(),
+                                                                 now - 2 * protocol::kPeerDeadline);
     all.push_back({left_at, own_bytes, origin, session->source()});
     bytes += own_bytes;
   }

@@ -216,5 +216,19 @@ TEST_F(Sessions, AMemberThatLeavesTooMuchBehindCostsNoOtherNodeItsOwn) {
   }
 }
 
+TEST_F(Sessions, ANodeThatOpensAndClosesEndpointsLosesNoneThatItMayStillTrust) {
+  Sweeper sweeper(roster, std::chrono::hours(1), 100 * sizeof(Session));
+  for (std::uint64_t endpoint = 0; endpoint < 250; ++endpoint) {
+    {
+      const Session::Access target(*session(endpoint));
+      target.note_hangup(clock_now() - (endpoint == 0 ? 20s : 0s));
+      if (endpoint == 0) target.note_unheard_hangup();
+      target.count_if_departed();
+    }
+    while (sweeper.run(0).again) continue;
+  }
+  EXPECT_THAT(roster.origins(), testing::Contains(OriginId{EndpointId{0}}));
+}
+
 }  // namespace
 }  // namespace stile::node
