@@ -37,11 +37,12 @@ class Squatter : public Victim {
   /// Changes the marker in the first chunk that has it, and mends that chunk's seal.
   Forwarder::Tamper forge_marker(bool outward) {
     return [this, outward](const Forwarder::Passage& passage) {
-      const auto marker = std::ranges::search(passage.bytes, bytes_of(kMarker));
-      if (passage.outward != outward || marker.empty() || forged.exchange(true)) return;
-      marker.front() = {};
+      auto* const marker = static_cast<std::byte*>(
+          ::memmem(passage.bytes.data(), passage.bytes.size(), &kMarker, sizeof kMarker));
+      if (passage.outward != outward || marker == nullptr || forged.exchange(true)) return;
+      *marker = {};
       lanes::Seal seal;
-      for (MutableBytes rest = passage.bytes; rest.data() < marker.data();
+      for (MutableBytes rest = passage.bytes; rest.data() < marker;
            rest = rest.subspan(sizeof seal + seal.chunk_bytes)) {
         std::memcpy(&seal, rest.data(), sizeof seal);
         std::uint64_t number = 0;
