@@ -8,6 +8,7 @@
 #include <new>
 #include <thread>
 
+#include "node/directory.hpp"
 #include "node/outbound_connection.hpp"
 #include "values/uncancellable.hpp"
 
@@ -27,6 +28,9 @@ constexpr std::uint64_t kBatchCommands = 256;
 /// Beyond so many, close() waits for the I/O threads to catch up, unless they seem to be stuck.
 constexpr std::size_t kMostClosingEndpoints = 256;
 constexpr std::chrono::milliseconds kLongestWaitToBeFreed{100};
+
+/// Time for the given lane's owner to answer the kernel's second ARP request, and then to spare.
+constexpr std::chrono::milliseconds kBorrowAfter{1250};
 
 protocol::EndpointId random_id() {
   const values::Uncancellable uncancellable;
@@ -78,6 +82,7 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
 }
 
 Task::Next Outbound::run(std::uint32_t /*events*/) {
+  if (std::exchange(wants_loan_, false)) borrow_lanes();
   Instant until = kNever;
   std::uint64_t taken = 0;
   for (int pages = 1;; ++pages) {
@@ -97,6 +102,7 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
     if (more && pages < kMostPagesPerTurn && (untold || now < until)) continue;
 
     keep_time(now);
+    wants_loan_ = loan_ == Loan::possible && origin->stuck_for(now) >= kBorrowAfter;
     set_overdue(origin->is_overdue(now));
     const bool batch = taken >= kBatchCommands;
     if (untold || origin->is_in_doubt(now))
@@ -105,6 +111,32 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
     // Small work keeps to one lane, and on that lane's thread it needs one wakeup and not two.
     return {.batch = batch, .join = last_woken_, .at = timer_};
   }
+}
+
+// A silent port may be a dead lane of a peer that another endpoint knows, or have a new owner.
+// Nothing tells which but a key, since that is good at one node alone. So the other's lanes are
+// tried only if the first operation has one, and are kept only if it succeeds.
+void Outbound::borrow_lanes() {
+  const SocketAddress& given = peer().lanes.front().socket;
+  std::optional<Layout> layout;
+  try {
+    for (const auto& other : context_->roster.endpoints()) {
+      if (!layout && lanes::has(other->peer(), given)) layout = other->lend_lanes(given);
+    }
+  } catch (const std::bad_alloc&) {
+    context_->scheduler.count_allocation_failure();
+  }
+  const Access origin(*this);
+  if (loan_ != Loan::possible) return;
+  loan_ = Loan::none;
+  if (!layout || closed_ || origin->failure() || !peer_.may_borrow()) return;
+  loan_ = Loan::taken;
+  adopt(std::move(*layout));
+}
+
+std::optional<Layout> Outbound::lend_lanes(const SocketAddress& socket) const {
+  const std::lock_guard lock(mutex_);
+  return origin_.failure() || loan_ == Loan::taken ? std::nullopt : peer_.lend(socket);
 }
 
 void Outbound::keep_time(Instant now) {
@@ -178,7 +210,13 @@ bool Outbound::take(Command& command) {
   const Request& request = command.request;
   const OptionalTag tag = request.tagged ? OptionalTag(Tag{request.tag}) : std::nullopt;
   if (command.fence_first) origin_.fence();
+  if (taken_ever_ == 0 && command.kind == Command::Kind::request &&
+      request.at.key != Directory::kKey && peer_.given() == peer() && peer_.may_borrow()) {
+    loan_ = Loan::possible;
+  }
   if (command.kind == Command::Kind::reset) {
+    if (loan_ == Loan::taken) start_afresh(peer_.given());
+    loan_ = Loan::none;
     command.kind = Command::Kind::flush;  // All that is left of a reset that fails.
     ++resets_;
     failure_published_ = false;
@@ -324,31 +362,35 @@ bool Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
     return false;
   }
   auto layout = peer.hear(channel.lane, answerer);
-  if (layout) outbound_.adopt(std::move(*layout), *this);
+  if (layout) outbound_.adopt(std::move(*layout));
   return true;
 }
 
 template <typename Lanes>
-void Outbound::adopt(Lanes lanes, const Access& origin) {
+void Outbound::adopt(Lanes lanes) {
   // All the room first, so that the three agree on the lanes even if memory runs out.
   const std::vector<bool> fallbacks = lanes.fallbacks();
   health_.grow(fallbacks.size());
   origin_.reserve_lanes(fallbacks.size());
   peer_.adopt(std::move(lanes));
   origin_.handle_lanes(fallbacks, clock_now());
-  origin.pair(*context_->ports.states());
+  partners_.update(pairing(*context_->ports.states()), origin_);
+}
+
+void Outbound::start_afresh(const Address& peer) {
+  PeerLanes lanes = peer_.afresh(peer);
+  lanes.guess(*context_->ports.states());
+  adopt(std::move(lanes));
+  lane_errors_.clear();
+  loan_ = Loan::none;
 }
 
 // To the protocol it is as when a handshake tells of other lanes. A connection to a socket that is
 // no longer its lane's closes before it writes again.
 Status Outbound::redirect(const Address& peer) {
-  const auto own = context_->ports.states();
   const Access origin(*this);
   if (closed_) return fail(Errc::closed);
-  PeerLanes lanes = peer_.afresh(peer);
-  lanes.guess(*own);
-  adopt(std::move(lanes), origin);
-  lane_errors_.clear();
+  start_afresh(peer);
   return {};
 }
 
@@ -360,6 +402,7 @@ void Outbound::publish_outcomes() noexcept {
     if (origin_.failure()->code == Errc::peer_failed) peer_.note_peer_failed();
     if (!closed_) submissions_.set_error(explain(*origin_.failure()), resets_);
   }
+  if (!origin_.failure() && origin_.retired() > 0) loan_ = Loan::none;
   submissions_.set_retired(origin_.retired());
   std::vector<Completion>& completions = origin_.completions();
   if (completions.empty()) return;

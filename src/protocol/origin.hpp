@@ -93,6 +93,10 @@ class Origin {
   /// After this, handle_lanes() takes up to so many even if it runs out of memory.
   void reserve_lanes(std::size_t count) { paths_.reserve(count); }
 
+  /// Ahead of handle_closed(): the dial never left this machine.
+  void handle_unsent_dial(Instant now) {
+    if (queue_.waiting()) clock_.handle_unsent_dial(now);
+  }
   /// The connection is gone, by our wish or not, and perhaps between a begin_ call and
   /// its end_ call. The channel is freed, even if this throws.
   void handle_closed(OriginChannel& channel, Instant now);
@@ -137,6 +141,10 @@ class Origin {
   /// Work has waited so long that what comes next may be a failover.
   [[nodiscard]] bool is_overdue(Instant now) const {
     return queue_.waiting() && now - progress_at_ >= kLapse;
+  }
+  /// For how long work has waited with no progress.
+  [[nodiscard]] Duration stuck_for(Instant now) const {
+    return queue_.waiting() ? now - progress_at_ : Duration::zero();
   }
   /// Small requests, and pieces that have been cut from large ones, that have yet to leave.
   [[nodiscard]] std::uint64_t unsent_pieces() const {

@@ -185,8 +185,41 @@ TEST_F(Learning, AChoiceOfSeveralLanesIsKeptTo) {
   }
 }
 
-// Expected to fail. This cannot be told from an address that has moved to a machine which has yet
-// to answer, and that must not lead to the machine that had it.
+/// An endpoint is using the peer, and a new one is given a lane that is out.
+class LearningTimed : public Learning {
+ protected:
+  LearningTimed() {
+    endpoint = origin.connect(given);
+    EXPECT_EQ(ping(), Errc::ok);
+    older = std::exchange(endpoint, origin.connect(given));
+    must(peer->inject({.action = FaultAction::drop, .lane = 1}));
+  }
+  Errc add(RemoteAddress at) {
+    must(endpoint->add(at, 1, Tag{}));
+    return next_completion(origin.completions()).code;
+  }
+
+  std::uint64_t word = 0;
+  const Region region = must(peer->register_region(std::as_writable_bytes(std::span(&word, 1))));
+  const Address given = only(peer->address(), 1);
+  std::optional<Endpoint> older;
+};
+
+TEST_F(LearningTimed, WorkWithThePeersHandleTakesTheLanesThatAnotherEndpointHasLearnt) {
+  EXPECT_EQ(add({region.handle().key, 0}), Errc::ok);
+  EXPECT_EQ(read_counter(word), 1U);
+  must(endpoint->reset());
+  EXPECT_EQ(ping(), Errc::ok);
+}
+
+TEST_F(LearningTimed, WorkWithAnotherNodesHandleDoesNotLeaveItsEndpointWithThePeer) {
+  EXPECT_NE(add({RegionKey{12345}, 0}), Errc::ok);
+  must(endpoint->reset());
+  EXPECT_EQ(ping(), Errc::peer_failed);
+}
+
+// Expected to fail: any node could answer a ping. This cannot be told from an address that has
+// moved to a machine which has yet to answer, and that must not lead to the machine that had it.
 TEST_F(Learning, KnownIssueALaneThatIsOutDoesNotLeadToTheOthersOfAPeerThatTheNodeHasMet) {
   const Address given = only(peer->address(), 1);
   endpoint = origin.connect(given);
