@@ -165,6 +165,7 @@ std::optional<Layout> PeerLanes::hear(LaneId lane, const lanes::Answerer& answer
     forget_neighbour();
     alias_ = is_own ? SocketAddress() : told.lanes.front().socket;
   }
+  outgrown_ |= answerer.outgrown;
   follows_ |= purpose_ != Purpose::address && (told == given() || answerer.outgrown);
 
   // Its lanes would go round the relay, or be out of reach, or lead to this machine.

@@ -15,7 +15,9 @@ import functools
 import logging
 import os
 import sys
+import time
 import weakref
+from collections.abc import Callable
 
 from . import _core, _waiting
 
@@ -23,6 +25,8 @@ _log = logging.getLogger("stile")
 
 # How long an orphan that is done can wait behind one that is not.
 _SWEEP_EVERY_S = 0.01
+# How long an exit waits for a thread to begin.
+_LONGEST_START_S = 5
 
 
 class Work(abc.ABC):
@@ -59,10 +63,19 @@ class EndpointWork(Work):
             _waiting.block(functools.partial(self.core.wait, last), None)
 
     def report(self) -> None:
-        if loss := self.core.loss_to_log():
-            count, code, message = loss
+        taken: list[tuple[int, str, str]] = []
+        try:
+            taken.extend(iter(self.core.loss_to_log, None))  # No signal handler runs in between.
+            self._log(taken)
+        except BaseException:
+            self._log(taken)
+            raise
+
+    def _log(self, losses: list[tuple[int, str, str]]) -> None:
+        for count, code, message in losses:
             line = "%d operation(s) to %s failed, and nobody waited for them: %s: %s"
             _log.error(line, count, self._peer, code, message)
+        losses.clear()
 
     def abandon(self) -> None:
         self.core.close()
@@ -70,7 +83,7 @@ class EndpointWork(Work):
             self.report()
 
     def drop(self) -> None:
-        """Nobody can wait for it any more."""
+        """Nobody can wait for it any more. If this is interrupted, it may be called again."""
         self.dropped = True
         if self.core.is_settled():
             return
@@ -81,17 +94,15 @@ class EndpointWork(Work):
             return
         # The collector clears weak references to whatever it finalizes.
         _orphans[id(self)] = _everything[id(self)] = self
-        if _tending.acquire(blocking=False):
-            try:
-                _thread.start_new_thread(_tend, ())
-            except RuntimeError:  # The work goes on, and waits for the next try or for the exit.
-                _tending.release()
+        if not _tending.locked():  # The thread takes it, since we may be interrupted anywhere.
+            start_thread(_tend)  # Failing that, the work waits for the next try, or the exit.
 
 
 _everything: weakref.WeakValueDictionary[int, Work] = weakref.WeakValueDictionary()
 _orphans: dict[int, EndpointWork] = {}
-_tending = _thread.allocate_lock()  # Held while the thread exists.
+_tending = _thread.allocate_lock()  # Held by the one thread that tends them.
 _sweeping = _thread.allocate_lock()  # Held while it may have a failure in hand, not yet logged.
+_starting: set[object] = set()  # One for each thread that may exist and has not yet run.
 _exiting = False
 
 
@@ -107,6 +118,29 @@ def is_exiting() -> bool:
     return _exiting or sys.is_finalizing()
 
 
+def start_thread(call: Callable[[], None]) -> int | None:
+    """Gives its id, or None if it cannot start one or the process is exiting.
+
+    A thread that first runs once the interpreter is finalizing crashes it.
+    """
+    token, started = object(), None
+
+    def run() -> None:
+        _starting.discard(token)
+        call()
+
+    try:
+        _starting.add(token)  # First, so that an exit either is seen here or sees this.
+        if not is_exiting():
+            started = _thread.start_new_thread(run, ())
+    except RuntimeError:
+        pass
+    finally:
+        if started is None:
+            _starting.discard(token)
+    return started
+
+
 def at_exit() -> None:
     """Waits for all work, and reports what failed. Other exit handlers may yet make more."""
     global _exiting
@@ -116,18 +150,19 @@ def at_exit() -> None:
         work.report()
     with _sweeping:
         pass
+    give_up_at = time.monotonic() + _LONGEST_START_S
+    while _starting and time.monotonic() < give_up_at:
+        time.sleep(0.001)
 
 
 def _tend() -> None:
-    while True:
+    # An orphan that came just before the release found the lock held, and started no thread.
+    while _orphans and _tending.acquire(blocking=False):
         try:
             while _orphans:
                 _sweep()
         finally:
             _tending.release()
-        # An orphan that came just now found the lock held, and started no thread.
-        if not (_orphans and _tending.acquire(blocking=False)):
-            return
 
 
 def _sweep() -> None:
@@ -147,6 +182,7 @@ def _forget_the_parents() -> None:
     _exiting = False
     _tending, _sweeping = _thread.allocate_lock(), _thread.allocate_lock()
     _orphans.clear()
+    _starting.clear()
 
 
 os.register_at_fork(after_in_child=_forget_the_parents)
