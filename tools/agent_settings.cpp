@@ -200,8 +200,10 @@ std::filesystem::path default_region_file() {
 }
 
 Status check_settings(const std::vector<AgentSetting>& settings) {
-  AgentSettings unused;
-  return apply_flags({.agent = settings}, unused);
+  AgentSettings alone;
+  return apply_flags({.agent = settings}, alone).and_then([&] {
+    return check_etcd_forms(alone.etcd, alone.node_name);
+  });
 }
 
 Result<AgentSettings> settle(const AgentFlags& flags) {

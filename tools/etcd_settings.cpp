@@ -48,4 +48,25 @@ Status apply_etcd_setting(const std::string& key, const std::string& value,
   return {};
 }
 
+// The registry is the judge. Once stopped, it asks etcd nothing.
+Status check_etcd_forms(const RegistryConfig& config, std::string_view name) {
+  if (config.endpoints.empty() && name.empty() && config.prefix == RegistryConfig().prefix &&
+      config.lease == RegistryConfig().lease) {
+    return {};
+  }
+  RegistryConfig forms;
+  forms.endpoints = config.endpoints;
+  forms.prefix = config.prefix;
+  forms.lease = config.lease;
+  if (forms.endpoints.empty()) forms.endpoints = {"localhost:2379"};  // The file may have them.
+  const auto registry = Registry::open(forms);
+  std::stop_source stop;
+  stop.request_stop();
+  const auto found = registry.and_then([&](const Registry& opened) {
+    return opened.stopped_by(stop.get_token()).find(name.empty() ? "any" : name);
+  });
+  if (found || found.error().code() != Errc::invalid_argument) return {};
+  return tl::unexpected(found.error());
+}
+
 }  // namespace stile::tools

@@ -30,4 +30,7 @@ inline constexpr std::array kEtcdKeys = {
                                         const std::filesystem::path& directory,
                                         RegistryConfig& config);
 
+/// What is malformed among the members, prefix, lease and name. Any of them may be missing.
+[[nodiscard]] Status check_etcd_forms(const RegistryConfig& config, std::string_view name);
+
 }  // namespace stile::tools

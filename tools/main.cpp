@@ -238,7 +238,11 @@ Status check_usage(std::string_view command, const Flags& flags) {
   if (command == "fault") return check_fault(flags.fault);
   if (command == "ping") return check_peer(flags.peer);
   if (command != "show") return {};
-  if (!flags.show.etcd.empty()) return check_settings(flags.show.etcd);
+  if (!flags.show.etcd.empty()) {
+    return check_settings(flags.show.etcd).and_then([&] {
+      return check_etcd_forms({}, flags.show.peer);
+    });
+  }
   if (flags.show.peer.empty()) return fail(Errc::invalid_argument, "give a HOST:PORT, or --etcd");
   return check_peer(flags.show.peer);
 }

@@ -18,7 +18,8 @@ The defaults of an agent that is run by hand stay in `/dev/shm`. Local programs 
 too, and only root could remove that user's file. `/run/user/UID` would do, but exists only while that user is logged in.
 
 **Cost.** Root can no longer open an ordinary user's region that lies directly in `/dev/shm` or `/tmp`. The error says
-what to do. A new installation's region has another path, and less room; an edited `agent.toml` keeps the old one.
+what to do. A new installation's region has another path, and less room; an upgrade keeps the old one. For that,
+`agent.toml` is no longer a conffile, which dpkg replaces unless it has been edited: the first installation copies a sample.
 
 **Test.** `SharedRegions.AreNotBelievedIfAnotherUserMayHavePlantedThem` in tests/values/shared_region_test.cpp, which
 fails without the fix. Its second half needs root, to give the file away. tests/install/package.sh checks the package's paths.

@@ -2,7 +2,8 @@
 # package. Those have fixed places, so no other installation gets them.
 set(only_here COMPONENT debian EXCLUDE_FROM_ALL)
 install(FILES stile-agent.service DESTINATION /lib/systemd/system ${only_here})
-install(FILES agent.toml DESTINATION /etc/stile ${only_here})
+# No conffile, which dpkg would replace if it had not been edited. postinst copies it to /etc/stile.
+install(FILES agent.toml DESTINATION share/stile ${only_here})
 if(TARGET stile_python)
   install(TARGETS stile_python DESTINATION lib/python3/dist-packages/stile ${only_here})
   install(DIRECTORY ${PROJECT_SOURCE_DIR}/bindings/python/stile DESTINATION lib/python3/dist-packages
@@ -36,7 +37,7 @@ set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, libexpected-dev")
 get_target_property(soversion stile_shared SOVERSION)
 file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/shlibs "libstile ${soversion} stile (>= ${PROJECT_VERSION})\n")
 
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA conffiles postinst postrm prerm triggers)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA postinst postrm prerm triggers)
 list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
 list(APPEND CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_BINARY_DIR}/shlibs)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

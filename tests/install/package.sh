@@ -28,9 +28,24 @@ for package in 'libc6 \(>=' 'libstdc\+\+6 \(>=' libsodium libexpected-dev adduse
   has "(^|, )$package" "$depends"
 done
 has "^libstile ${VERSION%.*} stile" "$(<root/DEBIAN/shlibs)"
-has '^/etc/stile/agent.toml$' "$(<root/DEBIAN/conffiles)"
 [[ -x root/DEBIAN/postinst && -x root/DEBIAN/prerm && -x root/DEBIAN/postrm ]] ||
   fail "a script cannot be run"
+
+# dpkg leaves alone a file that the package does not have. So only the scripts can touch agent.toml.
+if grep ' \./etc/' <<<"$listing"; then fail "an upgrade could replace those"; fi
+mkdir stubs
+for tool in adduser py3compile systemctl; do ln -s /bin/true "stubs/$tool"; done
+script() { DPKG_ROOT=$PWD/root PATH=$PWD/stubs:$PATH "root/DEBIAN/$1" "${@:2}"; }
+mkdir -p root/etc/stile
+echo '# as it was' >root/etc/stile/agent.toml
+script postrm upgrade "$VERSION"
+script postinst configure 0.1.0
+script postrm remove
+script postinst configure ''
+has '^# as it was$' "$(<root/etc/stile/agent.toml)"
+script postrm purge
+script postinst configure ''
+cmp root/usr/share/stile/agent.toml root/etc/stile/agent.toml
 
 if built libstile-fi.so; then
   [[ -f root/$libdir/libfabric/libstile-fi.so ]] || fail "there is no provider for libfabric"

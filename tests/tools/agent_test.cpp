@@ -166,6 +166,14 @@ TEST_F(Agent, TakesAMalformedAddressForBadUsage) {
               Complained(1, "no interface"));
 }
 
+TEST_F(Agent, TakesMalformedFlagsForEtcdForBadUsage) {
+  EXPECT_THAT(refused({"--etcd", "a b", "--node-name", "a"}), Complained(2, "a b"));
+  EXPECT_THAT(refused({"--etcd", "localhost:1", "--node-name", "a b"}), Complained(2, "bad name"));
+  EXPECT_THAT(refused({"--etcd", "localhost:1", "--node-name", "a", "--etcd-lease-s", "1"}),
+              Complained(2, "lease"));
+  EXPECT_THAT(run_stile({"show", "--etcd", "localhost:1", "a b"}), Complained(2, "bad name"));
+}
+
 TEST_F(Agent, StartsAgainOverWhatAKilledOneLeft) {
   RunningAgent first(agent_in(directory));
   first.program.signal(SIGKILL);
