@@ -146,6 +146,7 @@ Agent::~Agent() {
   context->scheduler.stop();
   context->roster.clear();
   context->regions->clear();
+  etcd_watcher = {};  // Here, since joining it is a point of cancellation.
 }
 
 }  // namespace stile::node
