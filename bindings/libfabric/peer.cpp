@@ -100,7 +100,7 @@ void Peer::reset() {
   stranger_ = true;
   told_ = false;
   stuck_.reset();
-  failed_ = false;
+  failed_ = a_part_has_failed_ = false;
   owes_reset_ = true;
 }
 
@@ -250,7 +250,8 @@ void Peer::complete(const Completion& completion) noexcept {
     operation[at].store_result(completion.value);
   } else if (!error) {
     // Stile cancels a long part that was rejected half way, and sticks with the rejection.
-    const bool cut_short = completion.code == Errc::cancelled && !stuck_;
+    const bool cut_short =
+        !std::exchange(a_part_has_failed_, true) && completion.code == Errc::cancelled;
     error =
         cut_short ? endpoint_error().value_or(Error(Errc::cancelled)) : explain(completion.code);
     stick(*error);

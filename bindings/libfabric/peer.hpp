@@ -134,6 +134,7 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   bool stranger_ = true;
   bool told_ = false;  // The node has told its name.
   bool failed_ = false;
+  bool a_part_has_failed_ = false;  // Since the last reset. A call may have met the error sooner.
   bool owes_reset_ = false;
   bool in_doubt_ = false;  // A part has failed, and none has succeeded since.
   bool retired_ = false;

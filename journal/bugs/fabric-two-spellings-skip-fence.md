@@ -23,4 +23,3 @@ would make fences wait for dead peers. Nor does its answer settle it: nodes behi
 `.ASignalThatAwaitsItsNodeDoesNotPassAFailureThatIsClearedMeanwhile` and
 `.AnAddressFromBeforeARestartIsOnePeerWithTheNewOne` in tests/libfabric/recovery_test.cpp, which fail without the fix.
 `.KnownIssueARelayIsAnotherPeerThanTheNodeBehindIt` there shows what is left, as an expected failure.
-Two tests in error_test.cpp wait for the first applied byte of a write, and now count from after the get of the address.

@@ -165,11 +165,6 @@ TEST_F(Errors, ACallOfManyPartsThatIsRejectedHasChangedNothing) {
   EXPECT_TRUE(untouched(target.memory));
 }
 
-/// The first thing that it applies is the provider's get of its address.
-bool has_applied_data(const Node& node) {
-  return node.snapshot().counters.applied_bytes > Endpoint::kAddressBytes;
-}
-
 TEST_F(Errors, ACallOfManyPartsWhoseRegionIsClosedHalfWayIsNotSaidToBeRejected) {
   std::vector<std::byte> memory(data.size());
   Node node = must(Node::start({}));
@@ -181,7 +176,7 @@ TEST_F(Errors, ACallOfManyPartsWhoseRegionIsClosedHalfWayIsNotSaidToBeRejected) 
   const std::array<iovec, 2> local = {{{bytes, kKiB}, {bytes + kKiB, data.size() - kKiB}}};
   ok(fi_writev(port.ep(), local.data(), nullptr, 2, peer, 0,
                static_cast<std::uint64_t>(region.handle().key), nullptr));
-  await("a part has landed", [&] { return has_applied_data(node); });
+  await("a part has landed", [&] { return node.snapshot().counters.applied_bytes > 0; });
   region.revoke();
   node.clear_faults();
   // The stall may have outlasted the deadline. That says "outcome unknown" too.
@@ -198,12 +193,32 @@ TEST_F(Errors, APlainWriteWhoseRegionIsClosedUnderItNamesTheRejection) {
   ok(fi_write(port.ep(), data.data(), data.size(), nullptr, peer, 0,
               static_cast<std::uint64_t>(region.handle().key), nullptr));
   ok(write(few, 0));
-  await("a part has landed", [&] { return has_applied_data(node); });
+  await("a part has landed", [&] { return node.snapshot().counters.applied_bytes > 0; });
   region.revoke();
   node.clear_faults();
   const Entry entry = port.next();
   if (entry.error == FI_EHOSTUNREACH) return;  // The stall has outlasted the deadline.
   EXPECT_EQ(entry.error, FI_ECANCELED);
+  EXPECT_THAT(entry.message, testing::HasSubstr("rejected a put"));
+  EXPECT_THAT(port.next().message, testing::Not(testing::HasSubstr("rejected a put")));
+}
+
+TEST_F(Errors, TheRejectionIsNamedThoughAnotherCallMeetsItFirst) {
+  std::vector<std::byte> memory(data.size());
+  Node node = must(Node::start({}));
+  Region region = must(node.register_region(memory));
+  const std::string address = node.address().to_string();
+  ASSERT_EQ(fi_av_insertsvc(port.addresses.get(), address.c_str(), nullptr, &peer, 0, nullptr), 1);
+  must(node.inject({.direction = FaultDirection::received, .after_bytes = 160 * kKiB}));
+  ok(fi_write(port.ep(), data.data(), data.size(), nullptr, peer, 0,
+              static_cast<std::uint64_t>(region.handle().key), nullptr));
+  await("a part has landed", [&] { return node.snapshot().counters.applied_bytes > 0; });
+  region.revoke();
+  node.clear_faults();
+  await("the origin has hung up", [&] { return node.snapshot().origins.at(0).connections == 0; });
+  ok(write(few, 0));
+  const Entry entry = port.next();
+  if (entry.error == FI_EHOSTUNREACH) return;  // The stall has outlasted the deadline.
   EXPECT_THAT(entry.message, testing::HasSubstr("rejected a put"));
   EXPECT_THAT(port.next().message, testing::Not(testing::HasSubstr("rejected a put")));
 }
