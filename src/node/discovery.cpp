@@ -64,17 +64,19 @@ Result<Address> address_in(const Answer& answer) {
 }
 
 Result<Address> parse_ports(node::HostLookups& hosts, std::string_view host_ports) {
-  const auto until = std::chrono::steady_clock::now() + node::HostLookups::kLongestWait;
   Address ports;
+  std::vector<std::string_view> texts;
   for (bool more = true; more && ports.lanes.size() <= kMaxLanes;) {
     const std::size_t comma = host_ports.find(',');
     const std::string_view lane = host_ports.substr(0, comma);
-    const auto socket = hosts.resolve(lane.substr(lane.starts_with('+') ? 1 : 0), until);
-    if (!socket) return tl::unexpected(socket.error());
-    ports.lanes.push_back({*socket, lane.starts_with('+')});
+    texts.push_back(lane.substr(lane.starts_with('+') ? 1 : 0));
+    ports.lanes.push_back({{}, lane.starts_with('+')});
     more = comma != std::string_view::npos;
     if (more) host_ports.remove_prefix(comma + 1);
   }
+  const auto sockets = hosts.resolve(texts);
+  if (!sockets) return tl::unexpected(sockets.error());
+  for (std::size_t at = 0; at < texts.size(); ++at) ports.lanes[at].socket = (*sockets)[at];
   if (std::ranges::all_of(ports.lanes, &LaneAddress::fallback))
     ports.lanes.front().fallback = false;
   return ports;

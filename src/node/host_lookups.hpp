@@ -9,8 +9,10 @@
 #include <future>
 #include <map>
 #include <mutex>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "stile/address.hpp"
 
@@ -19,11 +21,8 @@ namespace stile::node {
 /// Any thread may use it.
 class HostLookups {
  public:
-  static constexpr std::chrono::seconds kLongestWait{2};
-
-  /// As SocketAddress::resolve, but `peer_failed` if there is no answer by then.
-  [[nodiscard]] Result<SocketAddress> resolve(std::string_view text,
-                                              std::chrono::steady_clock::time_point until);
+  /// As SocketAddress::resolve of each, but `peer_failed` if a name has no answer in two seconds.
+  [[nodiscard]] Result<std::vector<SocketAddress>> resolve(std::span<const std::string_view> texts);
 
  private:
   struct Answer {
@@ -31,8 +30,14 @@ class HostLookups {
     std::chrono::steady_clock::time_point at;
   };
 
+  using Lookup = std::shared_future<Answer>;
+
+  /// Joins the one for that host, if there is one.
+  [[nodiscard]] Result<Lookup> begin(std::string_view host, std::string_view text);
+  void take(std::string_view host);
+
   std::mutex mutex_;
-  std::map<std::string, std::shared_future<Answer>, std::less<>> untaken_;
+  std::map<std::string, Lookup, std::less<>> untaken_;  // By host.
 };
 
 }  // namespace stile::node
