@@ -1,20 +1,21 @@
 # One put into a page that was slow to fault in failed peers that used other regions
 
-**Status:** fixed in part: peers still fail if every lane's thread waits for a page, and nothing has changed for an origin's own buffers.
+**Status:** fixed.
 
 **Found by** independent testing of the core.
 
 **How it showed.** A page took 3 s to fault in. One peer put 8 bytes there, and another, which used another region, got `peer_failed`, though the target had four threads.
 
-**Cause.** Small operations are applied under the session's lock. The stuck origin probed and dialled on every lane, and each lane's thread then waited for that lock.
-Besides, a target reported a lane with unread bytes as busy however long its thread had stood still, so no origin would have left that lane.
+**Cause.** A thread that waited for a page served nobody. Small operations are applied under the session's lock, so the stuck origin's probes and dials then stopped every other lane's thread too.
 
-**Fix.** `Session::Access` waits 20 ms, and then throws `HeldUp`, which ends the run; the task tries again every 5 ms. A connection remembers a read, copy or write
-that it has yet to tell the protocol of. The connections of a thread that has been in one run for 250 ms are not reported as busy, and no work moves there for load.
-The other peer now waits 0.25 s, once. The fault and chaos suites also passed with `HeldUp` thrown at random, at one access in 16.
+**Fix.** `Session::Access` waits 20 ms, and then throws `HeldUp`, which ends the run; the task tries again every 5 ms. That left nodes of one thread, slow pages on every thread, and an origin's own buffers.
+For those a watchdog starts a [stand-in](../../docs/threads.md#a-blocked-run), which takes over all that the blocked thread had but the one task. Nothing is done about that task, so its pins and locks hold as before,
+and a completion, a reset or `revoke()` still waits for it. Not to touch a page that is absent would need a system call for each copy, and it could still be evicted in between.
 
-**What is left.** One page stops a node of one thread, and puts to slow pages by every lane stop any. The node's own endpoints stall if their task is on the
-stuck thread. `snapshot()` waits for the page. A cure would be for a watchdog to hand a stuck thread's tasks to a new thread,
-but a run uses its thread's epoll set and timers with no lock. That was not attempted.
+A sweep for descriptors that met `HeldUp` while closing was cut short, and forgot that descriptors had run out. It now goes on. That takes a page which is met within the sweep, and has no test.
 
-**Test.** `ASlowPage.FailsNoPeerButTheOneThatWritesToIt` in tests/faults/slow_page_test.cpp, which fails without the fix. tests/known/slow-page-stops-the-only-thread shows what is left.
+**Cost.** One more thread in each node, which wakes 40 times a second unless the node is idle, and two atomic instructions in each run. Each blocked run has a thread beyond `io_threads`. There is a bound of 256 on those.
+The endpoint whose small put or atomic meets the page still fails after 2 s, and `snapshot()` waits for that page.
+
+**Test.** `ASlowPage.FailsNoPeerButTheOneThatWritesToIt` and `ASlowPageOnTheOnlyThread.*` in tests/faults/slow_page_test.cpp, and `Scheduling.ARunThatBlocks*` in tests/node/scheduler_test.cpp, which fail without the fix.
+`ASlowPage.ThatAGetAndItsTwinRead*` shows that a second copy of a blocked get lets nothing past its fence or a revocation.

@@ -70,7 +70,7 @@ void Connection::report_damage(LaneChange where) const {
 }
 
 std::int8_t Connection::spare_threads() const {
-  const Survey& survey = thread()->survey();
+  const Survey survey = IoThread::survey();
   if (survey.starved) return -1;
   return static_cast<std::int8_t>(
       std::min<std::size_t>({survey.free_threads, context_.cap->room(), INT8_MAX}));

@@ -140,8 +140,12 @@ class ConnectionCap::Census {
     std::size_t closed = 0;
     for (const End& end : ends_) {
       if (closed >= wanted || time_of(end) > before) break;
-      closed += end.endpoint ? close_one(Outbound::Access(*end.endpoint))
-                             : close_one(Session::Access(*end.session));
+      try {
+        closed += end.endpoint ? close_one(Outbound::Access(*end.endpoint))
+                               : close_one(Session::Access(*end.session));
+      } catch (const HeldUp&) {
+        // It has met a slow page since we looked. The rest of the sweep must not be lost for that.
+      }
     }
     return closed;
   }

@@ -222,7 +222,7 @@ bool InboundConnection::write(Turn& turn) {
   Bytes from;
   {
     const auto target = access();
-    target->set_room(room_for_each(thread()->survey().waiting_tasks, context_.cap->count()));
+    target->set_room(room_for_each(IoThread::survey().waiting_tasks, context_.cap->count()));
     target->set_spare_threads(spare_threads());
     target->set_crowded(context_.cap->ration().one_lane);
     from = target->begin_write(*channel_, clock_now());

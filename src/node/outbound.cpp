@@ -109,7 +109,7 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
 
 void Outbound::keep_time(Instant now) {
   if (now >= origin_.deadline()) {
-    origin_.handle_timeout(now, thread()->worked_since(origin_.deadline()),
+    origin_.handle_timeout(now, IoThread::worked_since(origin_.deadline()),
                            OutboundConnection::has_unread_bytes);
   }
   if (now >= trim_at_) {

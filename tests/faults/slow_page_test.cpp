@@ -1,4 +1,4 @@
-// A page that is slow to fault in takes one of the target's threads, and no more.
+// A page that is slow to fault in holds up the work that touches it, and no other.
 #include <sys/mman.h>
 
 #include <atomic>
@@ -28,8 +28,11 @@ class SlowPage {
     ::sigaction(SIGSEGV, &before_, nullptr);
   }
 
-  [[nodiscard]] Bytes bytes() const { return {static_cast<std::byte*>(start_), kBytes}; }
+  [[nodiscard]] std::span<std::byte> bytes() const {
+    return {static_cast<std::byte*>(start_), kBytes};
+  }
   [[nodiscard]] static bool is_awaited() { return waiting_ > 0; }
+  [[nodiscard]] static int waiting() { return waiting_; }
   void close() const {
     waiting_ = 0;
     closed_ = true;
@@ -52,6 +55,7 @@ class SlowPage {
 
 class ASlowPage : public testing::Test {
  protected:
+  explicit ASlowPage(unsigned threads = 3) : target_(must(Node::start({.io_threads = threads}))) {}
   void TearDown() override { page_.open(); }
 
   /// A block, which takes every lane, and the add that announces it.
@@ -69,7 +73,7 @@ class ASlowPage : public testing::Test {
   const std::vector<std::byte> block_ = pattern(kBlockBytes, 1);
   std::vector<std::byte> memory_ = std::vector<std::byte>(kSlot + kBlockBytes);
   std::vector<std::byte> word_ = std::vector<std::byte>(8);
-  Node target_ = must(Node::start({.io_threads = 3}));
+  Node target_;
   Region slow_ = must(target_.register_region(page_.bytes()));
   Region quick_ = must(target_.register_region(memory_));
   Node unlucky_ = must(Node::start({}));
@@ -133,15 +137,124 @@ TEST_F(ASlowPage, InTheMiddleOfATrainOnlyDelaysIt) {
     must(endpoint.put(std::span(block).first(8), slow_.handle().at(0)));
     must(endpoint.put(std::span(block).subspan(kBlockBytes / 2),
                       quick_.handle().at(kSlot + kBlockBytes / 2)));
+    must(endpoint.add(quick_.handle().at(kCounter), 1));
     endpoint.fence();
+    must(endpoint.add(quick_.handle().at(kCounter), 1000));
     must(endpoint.get(back, quick_.handle().at(kSlot), Tag{}));
     await("a thread waits for the page", SlowPage::is_awaited);
     EXPECT_FALSE(others_.completions().wait(60ms));
+    EXPECT_EQ(handoffs() / 1000, round - 1);
     page_.open();
     EXPECT_EQ(next_completion(others_.completions()).code, Errc::ok);
+    EXPECT_EQ(handoffs(), round * 1001);
     EXPECT_TRUE(same(back, block));
     EXPECT_TRUE(same(page_.bytes().first(8), std::span(block).first(8)));
   }
+}
+
+// The page is read by a second lane while the first still waits for it.
+TEST_F(ASlowPage, ThatAGetAndItsTwinReadKeepsBackWhatIsFencedAndARevocation) {
+  Endpoint reader = unlucky_.connect(target_.address());
+  must(reader.put(block_, quick_.handle().at(kSlot), Tag{}));
+  ASSERT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
+  std::ranges::fill(page_.bytes(), std::byte{7});
+  page_.close();
+  must(reader.get(word_, slow_.handle().at(0), Tag{}));
+  reader.fence();
+  must(reader.add(quick_.handle().at(kCounter), 1, Tag{}));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  await("so does the twin", [&] {
+    if (SlowPage::waiting() > 1) return true;
+    must(unlucky_.inject({.action = FaultAction::kill, .duration = 0us}));
+    std::this_thread::sleep_for(200ms);
+    return false;
+  });
+
+  std::atomic<bool> revoked = false;
+  std::jthread revoker([&] {
+    slow_.revoke();
+    revoked = true;
+  });
+  EXPECT_FALSE(unlucky_.completions().wait(200ms));
+  EXPECT_FALSE(revoked);
+  EXPECT_EQ(handoffs(), 0);
+  page_.open();
+  revoker.join();
+  // A later twin may have been rejected.
+  const bool read = next_completion(unlucky_.completions()).ok();
+  EXPECT_EQ(next_completion(unlucky_.completions()).ok(), read);
+  EXPECT_EQ(handoffs(), read ? 1 : 0);
+  EXPECT_EQ(word_[0], std::byte(read ? 7 : 0));
+}
+
+class ASlowPageOnTheOnlyThread : public ASlowPage {
+ protected:
+  ASlowPageOnTheOnlyThread() : ASlowPage(1) {}
+
+  /// For longer than a peer may be silent.
+  void keep_handing_off(Endpoint& endpoint) {
+    const std::uint64_t before = handoffs();
+    std::uint64_t sent = 0;
+    for (const auto until = Clock::now() + 2500ms; Clock::now() < until; ++sent) {
+      ASSERT_EQ(hand_off(endpoint), Errc::ok);
+    }
+    EXPECT_EQ(handoffs(), before + sent);
+  }
+};
+
+TEST_F(ASlowPageOnTheOnlyThread, FailsNoOtherPeerThoughACrowdWritesToIt) {
+  constexpr int kCrowd = 24;
+  Endpoint established = others_.connect(target_.address());
+  ASSERT_EQ(hand_off(established), Errc::ok);
+  page_.close();
+  std::vector<Endpoint> crowd;
+  for (int count = 0; count < kCrowd; ++count) {
+    crowd.push_back(unlucky_.connect(target_.address()));
+    must(crowd.back().put(std::span(block_).first(8), slow_.handle().at(8 * count)));
+  }
+  await("a thread waits for the page", SlowPage::is_awaited);
+  keep_handing_off(established);
+  Endpoint fresh = others_.connect(target_.address());
+  EXPECT_EQ(hand_off(fresh), Errc::ok);
+
+  page_.open();
+  for (Endpoint& each : crowd) {
+    must(each.reset(Tag{}));
+    EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
+  }
+}
+
+// Here the node with the page is the origin. A small put is read under the endpoint's lock.
+TEST_F(ASlowPageOnTheOnlyThread, ThatIsAnOriginsOwnBufferOnlyDelaysTheEndpointsThatUseIt) {
+  std::vector<std::byte> theirs = pattern(3 * 4096, 2);
+  const std::vector<std::byte> original = theirs;
+  const Region region = must(unlucky_.register_region(theirs));
+  Endpoint established = others_.connect(target_.address());
+  Endpoint small = target_.connect(unlucky_.address());
+  Endpoint large = target_.connect(unlucky_.address());
+  Endpoint reader = target_.connect(unlucky_.address());
+  Endpoint own = target_.connect(others_.address());
+  const auto source = page_.bytes().first(3000);
+  std::ranges::fill(source, std::byte{7});
+
+  page_.close();
+  must(small.put(source.first(8), region.handle().at(0), Tag{}));
+  must(large.put(source, region.handle().at(4096), Tag{}));
+  must(reader.get(page_.bytes().last(8), region.handle().at(8192), Tag{}));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  keep_handing_off(established);
+  ASSERT_FALSE(HasFailure());
+  must(own.ping(Tag{1}));
+  const Completion pinged = next_completion(target_.completions());
+  EXPECT_TRUE(pinged.ok() && pinged.tag == 1);
+
+  page_.open();
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(next_completion(target_.completions()).code, Errc::ok);
+  }
+  EXPECT_TRUE(same(std::span(theirs).first(8), source.first(8)));
+  EXPECT_TRUE(same(std::span(theirs).subspan(4096, source.size()), source));
+  EXPECT_TRUE(same(page_.bytes().last(8), std::span(original).subspan(8192, 8)));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
+#include <climits>
 #include <deque>
 #include <random>
 #include <set>
@@ -211,6 +212,76 @@ TEST_F(Scheduling, AWakeThatComesJustAsTheThreadFallsAsleepIsNotLost) {
     for (const auto at = Clock::now() + delay_ns % 600 * 1ns; Clock::now() < at;) continue;
     run_once();
   }
+}
+
+/// Each run sleeps until it is let go.
+struct Sleeper final : node::Task {
+  Next run(std::uint32_t /*events*/) override {
+    EXPECT_FALSE(std::exchange(running, true));
+    const int number = ++runs;
+    while (let_go < number) std::this_thread::sleep_for(200us);
+    running = false;
+    return {.finished = number == last_run};
+  }
+
+  std::atomic<int> runs = 0;
+  std::atomic<int> let_go = 0;
+  int last_run = 0;
+  bool running = false;  // Not atomic, so that TSan sees two runs which nothing orders.
+};
+
+TEST_F(Scheduling, ARunThatBlocksHoldsUpNoOtherTaskAndIsNotOverlappedByItsNext) {
+  start(1, 1);
+  Worker& worker = adopt(0);
+  std::vector<std::shared_ptr<Sleeper>> sleepers(20);
+  for (auto& each : sleepers) {
+    each = std::make_shared<Sleeper>();
+    each->last_run = 2;
+    scheduler_.adopt(each);
+  }
+  const auto all_are_in = [&](int run) {
+    await("all are blocked", [&] {
+      return std::ranges::all_of(sleepers, [&](const auto& each) { return each->runs == run; });
+    });
+    scheduler_.wake_all();
+    for (const auto& each : sleepers) each->set_timer(clock_now());
+    for (int count = 0; count < 2; ++count) {
+      const int before = worker.runs;
+      worker.set_timer(clock_now() + 1ms);
+      await("the other's timer fires", [&] { return worker.runs > before; });
+    }
+  };
+  for (int run = 1; run <= 2; ++run) {
+    EXPECT_NO_THROW(all_are_in(run));
+    for (const auto& each : sleepers) each->let_go = HasFailure() ? 2 : run;
+  }
+  for (const auto& each : sleepers) {
+    await("it is let go", [&] { return each.use_count() == 1; });
+    EXPECT_EQ(each->runs, 2);
+  }
+}
+
+// While one is blocked the watchdog is quick, so here runs often end just as a stand-in comes.
+TEST_F(Scheduling, ARunThatEndsAsItsStandInComesLosesNoWake) {
+  struct Napper final : node::Task {
+    Next run(std::uint32_t /*events*/) override {
+      std::this_thread::sleep_for(1ms + 1us * (random() % 2000));
+      return {.finished = ++runs == 100, .again = true};
+    }
+    std::minstd_rand random;
+    int runs = 0;
+  };
+  start(1, 1);
+  const auto sleeper = std::make_shared<Sleeper>();
+  scheduler_.adopt(sleeper);
+  std::vector<std::shared_ptr<Napper>> nappers(4);
+  for (auto& each : nappers) scheduler_.adopt(each = std::make_shared<Napper>());
+  for (const auto& each : nappers) {
+    EXPECT_NO_THROW(await("it has finished", [&] { return each.use_count() == 1; }));
+    if (HasFailure()) break;
+    EXPECT_EQ(each->runs, 100);
+  }
+  sleeper->let_go = INT_MAX;
 }
 
 /// Answers each question that it is asked, and wanders from thread to thread.

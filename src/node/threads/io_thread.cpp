@@ -1,15 +1,19 @@
 #include "node/threads/io_thread.hpp"
 
+#include <fcntl.h>
+#include <fmt/format.h>
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <exception>
 #include <limits>
 #include <new>
 #include <span>
+#include <string_view>
 #include <system_error>
 #include <tuple>
 #include <utility>
@@ -17,6 +21,7 @@
 #include "lanes/scratch.hpp"
 #include "lanes/socket.hpp"
 #include "node/threads/scheduler.hpp"
+#include "node/threads/work_log.hpp"
 #include "values/check.hpp"
 #include "values/signals_blocked.hpp"
 #include "values/spin.hpp"
@@ -37,6 +42,13 @@ constexpr std::chrono::milliseconds kSurveyEvery{1};
 constexpr std::chrono::milliseconds kStuckAfter{250};
 constexpr std::chrono::milliseconds kRetryHeldUpAfter{5};
 constexpr float kAnyLoad = std::numeric_limits<float>::max();
+
+/// What a run may ask of its thread. It is on that one's stack, where no stand-in changes it.
+struct Figures {
+  Survey survey;
+  WorkLog work_log;
+};
+thread_local Figures* figures = nullptr;
 
 Duration thread_cpu_time() {
   timespec clock{};
@@ -80,7 +92,6 @@ Status IoThread::start() {
 
 void IoThread::join() {
   if (!thread_.joinable()) return;
-  signal();
   thread_.join();
   ready_.clear();
   timers_.clear();
@@ -104,12 +115,44 @@ bool IoThread::is_stuck(Instant now) const {
   return running_since_.load(std::memory_order_relaxed) <= now - kStuckAfter;
 }
 
+Survey IoThread::survey() {
+  return figures != nullptr ? figures->survey : Survey();
+}
+
+Duration IoThread::worked_since(Instant then) {
+  return figures != nullptr ? figures->work_log.since(then) : Duration();
+}
+
+bool IoThread::is_runnable() const {
+  std::array<char, 64> path{};
+  fmt::format_to_n(path.data(), path.size() - 1, "/proc/self/task/{}/stat", system_id_.load());
+  const values::File file(::open(path.data(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 64> text{};
+  if (!file || ::read(file.get(), text.data(), text.size() - 1) <= 0) return false;
+  // "4711 (stile-io) R 1 ...".
+  return std::string_view(text.data()).find(") R ") != std::string_view::npos;
+}
+
+void IoThread::stand_in(std::uint64_t turn) {
+  if (!turn_.compare_exchange_strong(turn, turn + 1)) {
+    return scheduler_.watchdog_.note_surplus_gone();
+  }
+  running_->away_ = true;
+  running_since_.store(kNever, std::memory_order_relaxed);
+  worked_at_ = clock_now();
+  core_wait_.restart();
+  work();
+}
+
 void IoThread::work() {
+  system_id_ = ::gettid();
   pthread_setname_np(pthread_self(), "stile-io");
   if (!cores_.empty()) cores_.confine_this_thread();
   // In a library that was loaded late, as by Python, a thread's first exception takes memory.
   std::ignore = std::current_exception();
   const lanes::Scratch::Shared scratch;
+  Figures own;
+  figures = &own;
   scheduler_.note_running();
   while (!scheduler_.is_stopping()) {
     take_mail();
@@ -119,8 +162,11 @@ void IoThread::work() {
     }
     // Here, so that a steady supply of mail does not keep it from its sockets and timers.
     if (worked_at_ - polled_at_ >= kPollEvery) poll(false);
-    run(pop());
+    if (run(pop())) continue;
+    scheduler_.watchdog_.note_surplus_gone();
+    break;
   }
+  figures = nullptr;
 }
 
 void IoThread::take_mail() {
@@ -137,14 +183,20 @@ void IoThread::take_mail() {
     } else if (task.finished_) {
       scheduler_.forget(task);
     } else {
-      if ((task.mail_.exchange(0) & Task::kRun) != 0) make_ready(task);
+      const std::uint8_t mail = task.mail_.exchange(0);
+      if ((mail & Task::kBack) != 0) task.away_ = false;
+      if ((mail & Task::kLast) != 0) {
+        finish(task);
+        continue;
+      }
+      if ((mail & Task::kRun) != 0) make_ready(task);
       if (task.wanted_at_.load() != kNever) add_timer(task, task.wanted_at_.exchange(kNever));
     }
   }
 }
 
 void IoThread::make_ready(Task& task) {
-  if (task.is_queued()) return;
+  if (task.away_ || task.is_queued()) return;
   task.queued_at_ = Task::stamp(std::max(polled_at_, worked_at_));
   if (task.overdue_.load(std::memory_order_relaxed)) task.join(Line::overdue);
   const bool first = task.line_ == Line::overdue && task.in_handshake_ && task.events_ != 0;
@@ -158,21 +210,24 @@ Task& IoThread::pop() {
   return task;
 }
 
-void IoThread::run(Task& task) {
+bool IoThread::run(Task& task) {
   const Instant began = clock_now();
-  if (task.has_lane() && hand_over(task, roomier_place(task, began))) return;
+  if (task.has_lane() && hand_over(task, roomier_place(task, began))) return true;
 
   load_.set(ready_with_lanes_ + (task.has_lane() ? 1 : 0), began);
   waiting_tasks_.store(ready_.size(), std::memory_order_relaxed);
-  if (work_log_.wants_reading(began)) work_log_.note(began, thread_cpu_time());
+  if (figures->work_log.wants_reading(began)) figures->work_log.note(began, thread_cpu_time());
   if (began - surveyed_at_ >= kSurveyEvery) {
     surveyed_at_ = began;
     core_wait_.look(began);
-    survey_ = scheduler_.survey(began);
+    figures->survey = scheduler_.survey(began);
   }
-  running_since_.store(began, std::memory_order_relaxed);
-  const Task::Next next = call(task);
-  running_since_.store(kNever, std::memory_order_relaxed);
+  const std::optional<Task::Next> next = call(task, began);
+  if (next) requeue(task, *next, began);
+  return next.has_value();
+}
+
+void IoThread::requeue(Task& task, const Task::Next& next, Instant began) {
   worked_at_ = clock_now();
 
   // A large copy is bulk work, wherever it queued. But overdue tasks pay for all that they do, or
@@ -210,7 +265,10 @@ IoThread* IoThread::wanted_place(const Task& task, const Task::Next& next) {
 // caches. Where several keep each other waiting, whichever is next goes.
 IoThread* IoThread::roomier_place(Task& task, Instant now) {
   // Its home may not have been started when it was adopted.
-  if (!std::exchange(task.has_run_, true)) return scheduler_.home(task.lane_);
+  if (!task.has_run_) {
+    task.has_run_ = true;
+    return scheduler_.home(task.lane_);
+  }
   Instant& crowded_out_at = crowded_out_at_[task.line_ == Line::bulk ? 1 : 0];
   if (ready_with_lanes_ == 0 || now - crowded_out_at < kSurveyEvery) return nullptr;
   const float load = load_.at(now);
@@ -224,17 +282,31 @@ IoThread* IoThread::roomier_place(Task& task, Instant now) {
   return roomier;
 }
 
-Task::Next IoThread::call(Task& task) {
+std::optional<Task::Next> IoThread::call(Task& task, Instant now) {
   const std::uint32_t events = std::exchange(task.events_, 0);
   if (events != 0) task.watched_ = 0;
+  running_ = &task;
+  running_since_.store(now, std::memory_order_relaxed);
+  std::uint64_t turn = ++turn_;
+  scheduler_.watchdog_.note_run();
+
+  Task::Next next;
   try {
-    return task.run(events);
+    next = task.run(events);
   } catch (const std::bad_alloc&) {
     scheduler_.count_allocation_failure();
-    return task.handle_no_memory();
+    next = task.handle_no_memory();
   } catch (const HeldUp&) {
-    return {.at = clock_now() + kRetryHeldUpAfter};
+    next = {.at = clock_now() + kRetryHeldUpAfter};
   }
+
+  if (!turn_.compare_exchange_strong(turn, turn + 1)) {
+    // Whatever else it has asked for, it will ask for again.
+    task.post(Task::kBack | (next.finished ? Task::kLast : Task::kRun), nullptr);
+    return std::nullopt;
+  }
+  running_since_.store(kNever, std::memory_order_relaxed);
+  return next;
 }
 
 void IoThread::finish(Task& task) {
@@ -261,7 +333,7 @@ bool IoThread::hand_over(Task& task, IoThread* to) {
 // for it. None of this if another thread could use the core.
 Instant IoThread::stay_awake_until() const {
   const Instant polling = worked_at_ + scheduler_.busy_poll();
-  if (survey_.starved) return polling;
+  if (survey().starved) return polling;
   const Duration expected = usual_wait_ < kSleepCost && !in_bulk_ ? 2 * kSleepCost : Duration();
   return std::max({polling, in_step_until_, worked_at_ + expected});
 }

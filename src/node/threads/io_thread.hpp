@@ -2,16 +2,21 @@
 //
 // Other threads reach it only by its inbox, which takes no lock. All else here is its own, but
 // for the figures that it publishes, which are only ever used as estimates.
+//
+// A run touches none of that but the epoll set. So while one is blocked, a stand-in may take the
+// place of the system's thread, for good. That one ends when its run does.
 #pragma once
+
+#include <sys/types.h>
 
 #include <array>
 #include <atomic>
 #include <boost/intrusive/set.hpp>
+#include <optional>
 #include <thread>
 
 #include "node/threads/load.hpp"
 #include "node/threads/task.hpp"
-#include "node/threads/work_log.hpp"
 #include "stile/error.hpp"
 #include "values/cores.hpp"
 #include "values/file.hpp"
@@ -36,20 +41,30 @@ class IoThread {
   /// If it fails, it may be tried again.
   [[nodiscard]] Status start();
   [[nodiscard]] bool has_started() const { return started_.load(std::memory_order_acquire); }
-  /// Once the scheduler is stopping. Its tasks are left as they are, in no list of the thread's.
+  /// Once it has been signalled to stop, and its stand-ins have ended. Its tasks are left as they
+  /// are, in no list of the thread's.
   void join();
 
   /// From any thread that has set the task's kPosted.
   void deliver(Task& task, Signals* signals);
   void signal() const;
-  /// From any thread. It has long been in one run, so its other tasks get nowhere.
+  /// From any thread. It has long been in one run with no stand-in, so its other tasks get nowhere.
   [[nodiscard]] bool is_stuck(Instant now) const;
 
-  // On the thread itself.
+  // For the watchdog.
+  /// It rises as each run begins and ends.
+  [[nodiscard]] std::uint64_t turn() const { return turn_.load(); }
+  [[nodiscard]] static bool is_a_run(std::uint64_t turn) { return turn % 2 == 1; }
+  /// It is on a core, or waits for one. False if the system does not say.
+  [[nodiscard]] bool is_runnable() const;
+  /// Takes over on the calling thread, unless that run is over.
+  void stand_in(std::uint64_t turn);
+
+  // From a task's run.
   [[nodiscard]] int epoll() const { return epoll_.get(); }
-  [[nodiscard]] const Survey& survey() const { return survey_; }
+  [[nodiscard]] static Survey survey();
   /// For how long it has computed since `then`, at least.
-  [[nodiscard]] Duration worked_since(Instant then) const { return work_log_.since(then); }
+  [[nodiscard]] static Duration worked_since(Instant then);
 
  private:
   friend class Scheduler;
@@ -67,8 +82,10 @@ class IoThread {
   void take_mail();
   void make_ready(Task& task);
   [[nodiscard]] Task& pop();
-  void run(Task& task);
-  [[nodiscard]] Task::Next call(Task& task);
+  /// False if a stand-in has taken over meanwhile.
+  [[nodiscard]] bool run(Task& task);
+  [[nodiscard]] std::optional<Task::Next> call(Task& task, Instant now);
+  void requeue(Task& task, const Task::Next& next, Instant began);
   void finish(Task& task);
   [[nodiscard]] IoThread* wanted_place(const Task& task, const Task::Next& next);
   [[nodiscard]] IoThread* roomier_place(Task& task, Instant now);
@@ -101,8 +118,12 @@ class IoThread {
   CoreWait core_wait_;
   std::atomic<std::size_t> waiting_tasks_{0};
   std::atomic<Instant> running_since_{kNever};
+  // Whoever raises it from a run has all that follows: that run's thread, or a stand-in.
+  std::atomic<std::uint64_t> turn_{0};
+  std::atomic<pid_t> system_id_{0};
 
   alignas(64) ReadyQueue ready_;
+  Task* running_ = nullptr;
   std::size_t ready_with_lanes_ = 0;
   Timers timers_;
   Instant clock_set_for_ = kNever;
@@ -114,8 +135,6 @@ class IoThread {
   // When it last found no thread with room: for other work, and for bulk.
   std::array<Instant, 2> crowded_out_at_{};
   bool in_bulk_ = false;  // The last connection that it ran.
-  Survey survey_;
-  WorkLog work_log_;
 };
 
 /// Wakes threads once its owner has let go of a lock, which they would otherwise wake to wait for.

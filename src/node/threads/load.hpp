@@ -46,6 +46,8 @@ class CoreWait {
  public:
   /// On the thread itself, as often as it likes.
   void look(Instant now);
+  /// The next look is by another thread.
+  void restart() { ran_ = waited_ = Duration(); }
   /// From any thread. Zero if the system does not say.
   [[nodiscard]] float share() const { return share_.load(std::memory_order_relaxed); }
 

@@ -41,6 +41,7 @@ Status Scheduler::start(std::span<const Lane> lanes, unsigned most_threads, Dura
     most_threads_ = most_threads;
     busy_poll_ = busy_poll;
     assign_homes(lanes);
+    if (Status started = watchdog_.start(); !started) return started;
     if (Status started = threads_.front()->start(); !started) return started;
   }
   running_.wait(false);
@@ -89,6 +90,10 @@ void Scheduler::stop() {
   std::unique_lock lock(mutex_);
   stopping_ = true;
   lock.unlock();
+  for (const auto& thread : threads()) {
+    if (thread->has_started()) thread->signal();
+  }
+  watchdog_.stop();
   for (const auto& thread : threads()) thread->join();
   for (lock.lock(); !tasks_.empty(); lock.lock()) {
     Task& task = tasks_.front();

@@ -16,6 +16,7 @@
 #include "node/mutex.hpp"
 #include "node/threads/io_thread.hpp"
 #include "node/threads/task.hpp"
+#include "node/threads/watchdog.hpp"
 #include "stile/address.hpp"
 #include "stile/error.hpp"
 #include "values/cores.hpp"
@@ -56,6 +57,7 @@ class Scheduler {
 
  private:
   friend class IoThread;
+  friend class Watchdog;
 
   // For the I/O threads. Only they start others, which so inherit the node's namespaces, priority
   // and cores, and not those of whoever happened to call.
@@ -92,6 +94,7 @@ class Scheduler {
   std::atomic<bool> running_{false};
   std::atomic<bool> stopping_{false};  // Set under the lock. No task or thread comes after.
   std::atomic<std::uint64_t> allocation_failures_{0};
+  Watchdog watchdog_{*this};
 
   Mutex mutex_;
   Instant start_failed_at_ = Instant::min();

@@ -32,8 +32,9 @@ inline Instant trim_time(Instant now) {
 /// The task is run again soon, and must be able to go on from there.
 struct HeldUp : std::exception {};
 
-/// It belongs to one thread at a time, never blocks, and must put up with being run for no reason.
-/// It carries all the links that the threads keep it by, so none of this can run out of memory.
+/// It belongs to one thread at a time, never waits for the network, and must put up with being run
+/// for no reason. It carries all the links that the threads keep it by, so none of this can run out
+/// of memory.
 class Task : public Queued {
  public:
   /// Only for one that has a lane.
@@ -100,6 +101,8 @@ class Task : public Queued {
   // The bits of `mail_`.
   static constexpr std::uint8_t kPosted = 1;
   static constexpr std::uint8_t kRun = 2;
+  static constexpr std::uint8_t kBack = 4;  // The run that it was away in is over,
+  static constexpr std::uint8_t kLast = 8;  // and it has finished.
 
   void post(std::uint8_t mail, Signals* signals);
   void join(Line line, std::uint8_t runs = 1);
@@ -122,9 +125,12 @@ class Task : public Queued {
   std::atomic<bool> overdue_{false};
 
   // Its own thread's.
-  bool finished_ = false;
-  bool has_run_ = false;
-  bool in_handshake_ = false;
+  bool finished_ : 1 = false;
+  bool has_run_ : 1 = false;
+  bool in_handshake_ : 1 = false;
+  // It is in a run on a thread that has been relieved. Until it is back, that thread has its lane,
+  // its watch and `queued_at_`, and it is not run again.
+  bool away_ : 1 = false;
   std::uint8_t lane_ = kNoLane;
   Line line_ = Line::small;
   std::uint8_t runs_in_line_ = 0;  // After so many more, it is small work again.

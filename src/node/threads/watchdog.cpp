@@ -1,0 +1,131 @@
+#include "node/threads/watchdog.hpp"
+
+#include <pthread.h>
+
+#include <array>
+#include <exception>
+#include <new>
+#include <string>
+#include <system_error>
+#include <tuple>
+
+#include "node/threads/scheduler.hpp"
+#include "values/signals_blocked.hpp"
+
+namespace stile::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTick = 25ms;
+/// Longer than a wait for a lock whose holder has lost its core.
+constexpr Duration kPatience = 75ms;
+/// Where one run is blocked a crowd may follow, and each must not cost the others that long.
+constexpr Duration kHurriedTick = 1ms;
+/// Light traffic is spared the cost of waking it.
+constexpr Duration kDormantAfter = 250ms;
+constexpr unsigned kMostBlockedRuns = 256;
+constexpr Duration kRetryStartAfter = 200ms;
+
+}  // namespace
+
+Status Watchdog::start() try {
+  const values::SignalsBlocked blocked;
+  thread_ = std::thread(&Watchdog::watch, this);
+  return {};
+} catch (const std::system_error& error) {
+  return fail(Errc::system, std::string("cannot start a thread: ") + error.what());
+}
+
+void Watchdog::stop() {
+  if (!thread_.joinable()) return;
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  alarm_.notify_one();
+  thread_.join();
+  for (StandIn& each : stand_ins_) each.thread.join();
+  stand_ins_.clear();
+}
+
+void Watchdog::rouse() {
+  {
+    const std::lock_guard lock(mutex_);
+    dormant_ = false;
+  }
+  alarm_.notify_one();
+}
+
+void Watchdog::watch() {
+  pthread_setname_np(pthread_self(), "stile-watchdog");
+  std::ignore = std::current_exception();  // As for an I/O thread.
+  std::array<Sighting, Scheduler::kMaxThreads> sightings{};
+  for (Duration quiet_for{};;) {
+    const bool hurried = surplus_ > 0;
+    const Duration tick = hurried ? kHurriedTick : kTick;
+    if (quiet_for >= kDormantAfter) dormant_ = true;
+    if (look(sightings, tick, hurried ? tick : kPatience)) {
+      dormant_ = false;
+      quiet_for = {};
+    }
+    quiet_for += tick;
+    std::erase_if(stand_ins_, [](StandIn& each) {
+      if (!each.ended) return false;
+      each.thread.join();
+      return true;
+    });
+
+    std::unique_lock lock(mutex_);
+    if (dormant_) {
+      alarm_.wait(lock, [&] { return stopping_ || !dormant_; });
+    } else {
+      alarm_.wait_for(lock, surplus_ > 0 ? kHurriedTick : kTick, [&] { return stopping_; });
+    }
+    if (stopping_) return;
+  }
+}
+
+bool Watchdog::look(std::span<Sighting> sightings, Duration tick, Duration patience) {
+  bool active = false;
+  const auto threads = scheduler_.threads();
+  for (std::size_t at = 0; at < threads.size(); ++at) {
+    IoThread& thread = *threads[at];
+    Sighting& seen = sightings[at];
+    const std::uint64_t turn = thread.turn();
+    active |= turn != seen.turn || IoThread::is_a_run(turn);
+    if (turn != seen.turn) {
+      seen = {.turn = turn};
+    } else if (IoThread::is_a_run(turn) && !seen.relieved) {
+      seen.unchanged_for += tick;
+      // One that only lacks a core would be joined in the queue by its stand-in.
+      seen.relieved = seen.unchanged_for >= patience && surplus_ < kMostBlockedRuns &&
+                      !thread.is_runnable() && relieve(thread, turn);
+    }
+  }
+  return active;
+}
+
+bool Watchdog::relieve(IoThread& thread, std::uint64_t turn) noexcept {
+  const Instant now = clock_now();
+  if (now < start_failed_at_ + kRetryStartAfter) return false;
+  ++surplus_;
+  try {
+    std::list<StandIn> one(1);
+    one.front().thread = std::thread([&thread, turn, &ended = one.front().ended] {
+      thread.stand_in(turn);
+      ended = true;
+    });
+    stand_ins_.splice(stand_ins_.end(), one);
+    return true;
+  } catch (const std::bad_alloc&) {
+    scheduler_.count_allocation_failure();
+  } catch (const std::system_error&) {
+    // The node makes do.
+  }
+  --surplus_;
+  start_failed_at_ = now;
+  return false;
+}
+
+}  // namespace stile::node
