@@ -23,8 +23,8 @@
 #include "node/threads/scheduler.hpp"
 #include "node/threads/work_log.hpp"
 #include "values/check.hpp"
-#include "values/signals_blocked.hpp"
 #include "values/spin.hpp"
+#include "values/thread.hpp"
 #include "values/uncancellable.hpp"
 
 namespace stile::node {
@@ -77,8 +77,7 @@ Status IoThread::start() {
   };
   trade();
   try {
-    const values::SignalsBlocked blocked;
-    thread_ = std::thread(&IoThread::work, this);
+    thread_ = values::start_thread([this] { work(); });
   } catch (const std::bad_alloc&) {
     trade();
     throw;
@@ -148,8 +147,6 @@ void IoThread::work() {
   system_id_ = ::gettid();
   pthread_setname_np(pthread_self(), "stile-io");
   if (!cores_.empty()) cores_.confine_this_thread();
-  // In a library that was loaded late, as by Python, a thread's first exception takes memory.
-  std::ignore = std::current_exception();
   const lanes::Scratch::Shared scratch;
   Figures own;
   figures = &own;
