@@ -141,7 +141,7 @@ std::optional<Layout> Outbound::lend_lanes(const SocketAddress& socket) const {
 
 void Outbound::keep_time(Instant now) {
   if (now >= origin_.deadline()) {
-    origin_.handle_timeout(now, thread()->worked_since(origin_.deadline()),
+    origin_.handle_timeout(now, IoThread::worked_since(origin_.deadline()),
                            OutboundConnection::has_unread_bytes);
   }
   if (now >= trim_at_) {
