@@ -48,6 +48,8 @@ if(NOT STILE_SANITIZE)
   add_weather_test(ThePromisesHoldUnderFaultsAndCongestion gridlock 600)
   add_weather_test(ALaneFaultBehindOneLinkCostsLittleMoreThanAnAbsentLane port 150)
   add_weather_test(ALaneFaultOnRailsCostsLittleMoreThanAnAbsentLane rails 150)
+  add_weather_test(ThePromisesHoldOnARationOfDescriptors rationed 20000)
+  add_weather_test(ALaneThatComesBackInTimeIsFound eclipse 20000)
   add_weather_test(GetsTakeLittleLongerThanAFullLinkNeeds pull 300)
 endif()
 

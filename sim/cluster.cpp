@@ -25,6 +25,7 @@ Task* Cluster::accept(Socket& socket, OriginNode& origin) {
 
 void Cluster::strike(Fault fault) {
   if (fault == Fault::desertion) return desert(origins[random_.below(origins.size())]);
+  if (fault == Fault::eclipse) return eclipse();
   const Duration longest = world_.scenario.longest_fault;
   const Duration span = random_.spread(random_.one_in(2) ? longest / 4 : 100us, longest);
   OriginNode& origin = origins[random_.below(origins.size())];
@@ -112,6 +113,16 @@ void Cluster::impair_lanes(Fault fault, Duration span) {
     if (deaf_sides == 0) extend(world_.narrow_until);
     if ((deaf_sides & 1U) != 0) extend(condition.deaf_until[0]);
     if ((deaf_sides & 2U) != 0) extend(condition.deaf_until[1]);
+  }
+}
+
+void Cluster::eclipse() {
+  if (!world_.impairments.empty() && world_.now() < world_.impairments.back().until) return;
+  const std::size_t first = random_.below(world_.scenario.lanes());
+  const Duration soon = 2050ms - random_.spread(30ms, 1500ms);
+  fail_port(first, soon);
+  for (std::size_t lane = 0; lane < world_.scenario.lanes(); ++lane) {
+    if (lane != first) fail_port(lane, 4s);
   }
 }
 

@@ -30,6 +30,7 @@ class Cluster {
  private:
   Task* accept(Socket& socket, OriginNode& origin);
   void impair_lanes(Fault fault, Duration span);
+  void eclipse();
   void deafen_target(Duration span);
   void crash(Duration down);
   void revoke();

@@ -24,12 +24,52 @@ constexpr Duration kLongestOvertime = 250ms;
 /// A lane that passes only small packets answers probes, and is trusted for this long.
 constexpr Duration kTimeToDistrust = 2s;
 
+/// What a timer's precision adds to the two round trips that a lane needs when it comes back.
+constexpr Duration kMoment = 10ms;
+
+/// On a ration, one lane may have the only connection for so long,
+constexpr Duration kLongestTurn = 500ms;
+/// one that has connected for so long at each step,
+constexpr Duration kTurn = 250ms;
+/// and another for only so long, if nothing says that it needs more.
+constexpr Duration kShortestTurn = 4ms;
+
+/// With the most jitter.
+Duration round_trip(const Scenario& scenario, std::size_t lane) {
+  return scenario.latencies[lane] * 5 / 2;
+}
+
+// On a long lane, it is what is left of the handshake. Slow threads can make a lane seem long.
+Duration longest_overtime(const Scenario& scenario) {
+  if (!scenario.has_full_handshakes()) return kLongestOvertime;
+  return std::max(kLongestOvertime,
+                  4 * (std::ranges::max(scenario.latencies) * 5 / 2 + scenario.longest_delay));
+}
+
+// Lanes that pass only handshakes may each have had one before.
+Duration wait_for_a_turn(const World& world, Instant since) {
+  const Scenario& scenario = world.scenario;
+  if (scenario.ration.while_unheard == 0) return 0ns;
+  return kLongestTurn + (world.narrow_until > since ? kTurn * std::ssize(scenario.fallbacks) : 0ms);
+}
+
+// With fewer connections than lanes, each has to wait while the others are tried.
+Duration time_to_come_back(const Scenario& scenario, std::size_t lane) {
+  Duration time = 2 * round_trip(scenario, lane) + kMoment;
+  if (scenario.ration.while_unheard == 0) return time;
+  for (std::size_t each = 0; each < scenario.lanes(); ++each)
+    time += round_trip(scenario, each) * 5 / 4 + kMoment;
+  return time;
+}
+
 Duration longest_standstill(const World& world, Instant moved_at) {
   const Scenario& scenario = world.scenario;
   // What is staged, or inline in a table that is still arriving, touches no memory.
   const Duration unseen = scenario.time_to_send_a_table() +
                           scenario.round_trips(scenario.buffer_bytes / scenario.socket_bytes);
-  return kTimeToFailOver + unseen + (world.narrow_until > moved_at ? kTimeToDistrust : 0s);
+  const Duration handshake = scenario.round_trips(scenario.weather == Weather::eclipse ? 5 : 0);
+  return kTimeToFailOver + unseen + handshake + wait_for_a_turn(world, moved_at) +
+         (world.narrow_until > moved_at ? kTimeToDistrust : 0s);
 }
 
 // The link has time meanwhile to carry four blocks for every sender.
@@ -45,7 +85,8 @@ Duration longest_wait_for_the_link(const Scenario& scenario) {
 DeadlineChecker::DeadlineChecker(World& world, const LocalClock& clock)
     : world_(world),
       clock_(clock),
-      known_since_(world.scenario.lanes(), world.scenario.given_lane ? kNever : Instant()) {
+      known_since_(world.scenario.lanes(), world.scenario.given_lane ? kNever : Instant()),
+      measured_since_(world.scenario.lanes(), kNever) {
   known_since_[world.scenario.given_lane.value_or(0)] = Instant();
 }
 
@@ -110,10 +151,10 @@ void DeadlineChecker::paused(Duration span) {
 
 void DeadlineChecker::still_waiting(Duration late) {
   not_after_ += late;
-  const bool in_handshake = clock_.now() <= greeted_at_ + kLongestOvertime;
-  world_.require(clock_.now() <= not_after_ + (in_handshake ? kLongestOvertime : 0ms),
-                 Checker::deadline, "peer_failed is {} ms overdue",
-                 (clock_.now() - not_after_) / 1ms);
+  const Duration overtime = longest_overtime(world_.scenario);
+  const bool in_handshake = clock_.now() <= greeted_at_ + overtime;
+  world_.require(clock_.now() <= not_after_ + (in_handshake ? overtime : 0ms), Checker::deadline,
+                 "peer_failed is {} ms overdue", (clock_.now() - not_after_) / 1ms);
 }
 
 void DeadlineChecker::peer_failed(Instant last_progress) {
@@ -122,8 +163,12 @@ void DeadlineChecker::peer_failed(Instant last_progress) {
   world_.require(now >= not_before_ || now - clock_.at(last_progress) >= kProgressDeadline,
                  Checker::deadline, "peer_failed came {} ms early", (not_before_ - now) / 1ms);
   for (std::size_t lane = 0; lane < world_.scenario.lanes(); ++lane) {
-    const Duration spell = longest_sound_spell(lane, world_.now() - kDeadline);
-    world_.require(spell < kTimeToFindALane, Checker::deadline,
+    const bool eclipse = world_.scenario.weather == Weather::eclipse;
+    const Duration needed =
+        eclipse ? time_to_come_back(world_.scenario, lane)
+                : kTimeToFindALane + wait_for_a_turn(world_, world_.now() - kDeadline);
+    const Duration spell = longest_sound_spell(lane, world_.now() - (eclipse ? needed : kDeadline));
+    world_.require(spell < needed, Checker::deadline,
                    "peer_failed, though lane {} was sound for {} ms of the last 2 s", lane,
                    spell / 1ms);
   }
@@ -150,9 +195,24 @@ void DeadlineChecker::waiting_for_the_link(Instant moved_at) {
                  "an origin has waited {} ms for its share of the link", waited / 1ms);
 }
 
+void DeadlineChecker::welcomed(std::size_t lane) {
+  measured_since_[lane] = std::min(measured_since_[lane], world_.now());
+}
+
+// On a ration, a lane that is longer than it seems is found only if it has one of the few long
+// turns (docs/scale.md).
+Instant DeadlineChecker::findable_since(std::size_t lane) const {
+  const Scenario& scenario = world_.scenario;
+  const Duration trip = round_trip(scenario, lane);
+  if (scenario.ration.while_unheard == 0 || trip <= kShortestTurn) return known_since_[lane];
+  const bool shortest = trip <= std::ranges::min(scenario.latencies) * 5 / 2 + kShortestTurn;
+  return std::max(known_since_[lane],
+                  shortest ? std::ranges::min(measured_since_) : measured_since_[lane]);
+}
+
 Duration DeadlineChecker::longest_sound_spell(std::size_t lane, Instant since) const {
-  if (known_since_[lane] == kNever) return {};
-  Instant sound_from = std::max(since, known_since_[lane]);
+  if (findable_since(lane) == kNever) return {};
+  Instant sound_from = std::max(since, findable_since(lane));
   Duration longest{};
   for (const Impairment& impairment : world_.impairments) {
     if ((impairment.lanes >> lane & 1U) == 0) continue;

@@ -32,6 +32,7 @@ class DeadlineChecker {
   void perhaps_answered();
   /// The target has spoken in a handshake.
   void greeted();
+  void welcomed(std::size_t lane);
   /// The origin's process is being stopped for this long.
   void paused(Duration span);
 
@@ -46,11 +47,13 @@ class DeadlineChecker {
  private:
   [[nodiscard]] bool is_unasked(Instant at) const;
   void excuse_delay_in_asking();
+  [[nodiscard]] Instant findable_since(std::size_t lane) const;
   [[nodiscard]] Duration longest_sound_spell(std::size_t lane, Instant since) const;
 
   World& world_;
   const LocalClock& clock_;
   std::vector<Instant> known_since_;  // For each lane.
+  std::vector<Instant> measured_since_;
   // By the origin's clock.
   Instant answered_at_{};
   Instant not_before_{};

@@ -59,6 +59,14 @@ class OriginNode::Outbound final : public Task {
     while (!channel_.is_closed() && !socket_->exhausted()) {
       bool again = false;
       bool must_read = false;
+      if (world_.scenario.has_full_handshakes() && socket_->established() && !greeted_) {
+        greeted_ = true;
+        if (channel_.is_timed()) note_connected();
+        const Instant spoken_at = world_.now() + 2 * world_.scenario.latencies[socket_->lane()];
+        while (world_.now() < spoken_at && !channel_.is_closed() && !socket_->hung_up())
+          co_await sleep(spoken_at);
+        if (channel_.is_closed() || socket_->hung_up()) break;
+      }
       if (socket_->established()) {
         std::span<const Bytes> slices;
         origin_.set_spare_threads(world_.spare_threads());
@@ -137,6 +145,12 @@ class OriginNode::Outbound final : public Task {
     socket_->watch(*this);
   }
 
+  void note_connected() {
+    trace("has connected");
+    node_.deadline_checker_.greeted();
+    origin_.handle_connected(channel_, node_.clock_.now());
+  }
+
   bool link_runs_out() {
     if (!node_.shortage_.strikes()) return false;
     STILE_RARE("origin: memory runs out in mid-write");
@@ -206,10 +220,13 @@ class OriginNode::Outbound final : public Task {
            .probed_at = channel_.probe_composed_at == kNever ? probed_at : kNever,
            .progress = progress});
     }
+    if (channel_.is_up()) node_.deadline_checker_.welcomed(socket_->lane());
     if (channel_.is_silent() && !was_silent) trace("is silenced");
     if (channel_.is_closed() && !was_closed && !origin_.failure()) {
       // An extra stream is closed as soon as it is spent or silent.
-      world_.require(!was_up || channel_.is_extra(), Checker::spurious,
+      // So is a lane that a ration does not cover, once the work is done.
+      const bool spare = world_.scenario.ration.one_lane && origin_.deadline() == kNever;
+      world_.require(!was_up || channel_.is_extra() || spare, Checker::spurious,
                      "the origin hung up on a connection for what it read there");
       node_.deadline_checker_.perhaps_answered();
     }
@@ -269,6 +286,7 @@ OriginNode::OriginNode(World& world, Machine& machine, Network& network, const K
   // It changes how lanes share a block. Seals themselves are below the protocol.
   using Lending = protocol::Origin::Lending;
   origin_.set_lending(world.random.pick({Lending::none, Lending::trains, Lending::all}));
+  origin_.set_ration(world.scenario.ration);
 }
 
 OriginNode::~OriginNode() = default;

@@ -163,6 +163,33 @@ void plan_deafness(Scenario& scenario, Random& random) {
   scenario.strike_odds = static_cast<unsigned>(random.spread(8, 1000));
 }
 
+protocol::Ration draw_ration(Random& random) {
+  return {.one_lane = !random.one_in(4),
+          .while_unheard = random.pick<std::uint8_t>({0, 1, 1, 2, 5})};
+}
+
+// Nothing else goes wrong, so that the time which a lane needs can be judged closely.
+void plan_eclipse(Scenario& scenario, Random& random) {
+  const std::size_t lanes = random.pick<std::size_t>({1, 2, 4, 4, 9, kMaxLanes});
+  const Duration fabric = random.pick<Duration>({50us, 1ms, 15ms, 45ms, 125ms});
+  scenario.fallbacks.assign(lanes, false);
+  scenario.latencies.assign(lanes, fabric);
+  if (lanes > 1 && !random.one_in(4)) {
+    scenario.fallbacks.back() = true;
+    scenario.latencies.back() = random.spread(fabric, 125ms);
+  }
+  if (random.one_in(3)) scenario.ration = draw_ration(random);
+  scenario.given_lane.reset();
+  scenario.requests = std::min<std::size_t>(scenario.requests, 40);
+  scenario.socket_bytes = 1 << 20;
+  scenario.tuning = {};
+  scenario.budget_bytes = 256 << 20;
+  scenario.rooms = false;
+  scenario.faults = {Fault::eclipse};
+  scenario.strikes = random.spread(1, 3);
+  scenario.strike_odds = static_cast<unsigned>(random.spread(8, 300));
+}
+
 // A run over links has a hundred times the steps, and faults are counted in those.
 void plan_gridlock(Scenario& scenario, Random& random) {
   plan_congestion(scenario, random);
@@ -226,10 +253,14 @@ Scenario Scenario::draw(Weather weather, Random& random) {
   draw_streams(scenario, has_backlog, random);
   if (weather == Weather::deaf) {
     plan_deafness(scenario, random);
+  } else if (weather == Weather::eclipse) {
+    plan_eclipse(scenario, random);
   } else {
     draw_faults(scenario, random);
   }
-  if (scenario.weather == Weather::stormy && random.one_in(8)) plan_blackout(scenario, random);
+  if (weather == Weather::rationed) scenario.ration = draw_ration(random);
+  if ((weather == Weather::stormy || weather == Weather::rationed) && random.one_in(8))
+    plan_blackout(scenario, random);
   // No run idles for as long as a session is really trusted. This draws nothing, so that the other
   // seeds are as they were.
   if (scenario.weather == Weather::stormy && scenario.requests % 8 == 0) {
@@ -280,7 +311,7 @@ std::string Scenario::to_string() const {
       "pieces of {}, cut {} ahead, bundles of {}, window of {} bytes and {} operations\n"
       "held {}, budget {}, unsent replies {}; probe after {}, reissue after {}\n"
       "send ahead: {}, parking for {}, rooms: {}, opening {}\n"
-      "given {}; {} spare threads, rounds of {}{}",
+      "given {}; {} spare threads, rounds of {}; one lane: {}, {} connections while unheard{}",
       kWeatherNames.at(protocol::raw(weather)), origins, hosts, requests,
       fmt::join(std::vector<int>(fallbacks.begin(), fallbacks.end()), " "),
       fmt::join(latencies, " "), socket_bytes, tuning.piece_bytes, tuning.cut_ahead_pieces,
@@ -288,7 +319,8 @@ std::string Scenario::to_string() const {
       budget_bytes, tuning.unsent_reply_bytes, tuning.probe_after, tuning.reissue_after,
       tuning.send_ahead, tuning.park_for, rooms, tuning.opening_bytes,
       given_lane ? fmt::format("lane {}", *given_lane) : "every lane", spare_threads,
-      tuning.round_bytes, links ? describe(*links, trains) : "");
+      tuning.round_bytes, ration.one_lane, ration.while_unheard,
+      links ? describe(*links, trains) : "");
 }
 
 }  // namespace stile::sim

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/tuning.hpp"
+#include "protocol/usage.hpp"
 #include "sim/random.hpp"
 #include "sim/traffic.hpp"
 #include "stile/endpoint.hpp"
@@ -38,11 +39,14 @@ enum class Weather : std::uint8_t {
   // These two are only run if they are asked for.
   convoy,    ///< Sixteen long trains come one after another to a full link.
   lockstep,  ///< Unruly, with packets that keep perfect time.
+  // So are these two, which have no links. A handshake has its full length in them.
+  rationed,  ///< Stormy, and the origins are short of descriptors.
+  eclipse,  ///< Every lane goes dark, and one is back near the deadline. They may be long, or many.
 };
 
 inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
     {"calm", "slow", "stormy", "deaf", "congested", "uneven", "unruly", "gridlock", "port", "rails",
-     "pull", "convoy", "lockstep"});
+     "pull", "convoy", "lockstep", "rationed", "eclipse"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
@@ -62,6 +66,8 @@ enum class Fault : std::uint8_t {
   sever,     ///< One connection is reset by the target's kernel.
   // Only in unruly weather.
   desertion,  ///< A sender stalls or freezes in the middle of a train.
+  // Only in an eclipse.
+  eclipse,
 };
 
 /// A field named `_odds` is the N of "one time in N", and zero for never.
@@ -83,6 +89,7 @@ struct Scenario {
   std::optional<std::size_t> given_lane;
   std::size_t socket_bytes = 0;  ///< With links, the receiver's buffer alone.
   std::optional<Links> links;
+  protocol::Ration ration;      ///< Each origin's.
   std::vector<Rights> regions;  ///< The first allows everything.
   std::size_t region_bytes = 0;
 
@@ -127,7 +134,12 @@ struct Scenario {
   [[nodiscard]] static Scenario port_failure(std::size_t nodes, Random& random);
   [[nodiscard]] std::size_t lanes() const { return fallbacks.size(); }
   [[nodiscard]] bool is_stormy() const {
-    return weather == Weather::stormy || weather == Weather::deaf || weather == Weather::gridlock;
+    return weather == Weather::stormy || weather == Weather::deaf || weather == Weather::gridlock ||
+           has_full_handshakes();
+  }
+  /// The target speaks a round trip after TCP has connected. Otherwise that step is left out.
+  [[nodiscard]] bool has_full_handshakes() const {
+    return weather == Weather::rationed || weather == Weather::eclipse;
   }
   [[nodiscard]] bool has_faults() const {
     return is_stormy() || weather == Weather::slow || weather == Weather::unruly ||

@@ -117,7 +117,8 @@ class ConnectionCap::Census {
     if (usage.unheard_from <= now_) {
       ++unheard;
       unheard_connections += usage.connections;
-      unheard_demand += 2 * (usage.lanes + 1);  // With rivals, and a fallback.
+      // With rivals and a fallback, and perhaps with scouts.
+      unheard_demand += std::max(2 * (usage.lanes + 1), usage.connections);
       return;
     }
     connections += usage.connections;

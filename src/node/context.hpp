@@ -12,8 +12,8 @@
 #include "node/port_table.hpp"
 #include "node/redial_pace.hpp"
 #include "node/region_table.hpp"
-#include "node/rival_pace.hpp"
 #include "node/roster.hpp"
+#include "node/silent_ports.hpp"
 #include "node/staging_area.hpp"
 #include "node/sweeper.hpp"
 #include "node/threads/scheduler.hpp"
@@ -40,7 +40,7 @@ struct Context {
   lanes::FaultTable faults;
   LaneNews news;
   RedialPace redials;
-  RivalPace rivals;
+  SilentPorts silent_ports;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
   Roster roster;
   /// Endpoints that have been closed, and whose tasks have yet to finish.

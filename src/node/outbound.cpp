@@ -109,6 +109,10 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
 
 void Outbound::keep_time(Instant now) {
   if (now >= origin_.deadline()) {
+    for (std::uint8_t at = 0; origin_.is_in_doubt(now) && at < peer_.address().lanes.size(); ++at) {
+      const protocol::LaneId lane{at};
+      origin_.handle_news(lane, context_->silent_ports.news_of(peer_.socket(lane)), now);
+    }
     origin_.handle_timeout(now, thread()->worked_since(origin_.deadline()),
                            OutboundConnection::has_unread_bytes);
   }

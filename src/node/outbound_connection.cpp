@@ -1,5 +1,7 @@
 #include "node/outbound_connection.hpp"
 
+#include <sys/epoll.h>
+
 #include <utility>
 
 #include "lanes/streaming_copier.hpp"
@@ -106,13 +108,23 @@ bool OutboundConnection::dial() {
   return true;
 }
 
-// It then waits to be replaced.
+// It then waits to be replaced, or for news of its port.
 bool OutboundConnection::is_held_back() {
   const auto origin = access();
   if (channel_.is_closed()) return false;
   const Instant now = clock_now();
   if (channel_.awaits_thread) origin->handle_dialling(channel_, now);
-  return channel_.is_rival && !context_.rivals.admit(origin.peer().socket(channel_.lane), now);
+  if (!channel_.is_rival && channel_.need != protocol::OriginChannel::Need::long_shot) return false;
+  const bool admitted = context_.silent_ports.admit(origin.peer().socket(channel_.lane), now);
+  if (std::exchange(channel_.held_back, !admitted) && admitted) channel_.dialled_at = now;
+  return !admitted;
+}
+
+void OutboundConnection::note_connected() {
+  const auto origin = access();
+  const Instant now = clock_now();
+  origin->handle_connected(channel_, now);
+  context_.silent_ports.connected(dialled_, now - channel_.dialled_at, now);
 }
 
 // A fallback is dialled only in an outage, and the kernel asks for an unknown neighbour only once a
@@ -182,8 +194,7 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
   }
   if (connecting_ && (events != 0 || link_->may_write())) {
     connecting_ = false;
-    const auto origin = access();
-    protocol::Origin::handle_connected(channel_, clock_now());
+    if ((events & (EPOLLERR | EPOLLHUP)) == 0 && !link_->failure()) note_connected();
   }
   if (const auto answerer = link_->take_answerer(); answerer && !meet(*answerer)) {
     return {.over = true};
@@ -219,7 +230,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
     const Instant now = clock_now();
     channel_.own_wait = waited(now);
     if (link_->may_write() && channel_.state == protocol::OriginChannel::State::dialling)
-      context_.rivals.heard(dialled_);
+      context_.silent_ports.heard(dialled_, now - channel_.dialled_at, now);
     if (link_->may_write()) slices = origin->begin_write(channel_, now);
     if (channel_.route != 0) {
       link_->limit_bursts(

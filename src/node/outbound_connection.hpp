@@ -28,6 +28,7 @@ class OutboundConnection final : public Connection {
   void trim() override;
 
   [[nodiscard]] bool is_held_back();
+  void note_connected();
   [[nodiscard]] Step claim_descriptor();
   [[nodiscard]] bool dial();
   void knock_at_fallbacks();

@@ -128,8 +128,8 @@ void Origin::handle_issued(Instant now) {
     clock_.restart(now);
     pace_ = Rate(0);
     detector_.handle_progress();
-    tend_lanes(now);
     set_deadline(now);
+    tend_lanes(now);
   }
   follow_backlog(now);
   follow_up();
@@ -166,6 +166,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
     // We were not listening, which is not the peer's fault.
     STILE_RARE("origin: was itself paused");
     clock_.excuse(away, now);
+    scouts().excuse(away, now);
     progress_at_ = std::min(now, progress_at_ + away);
   }
   excuse_delay_in_asking(now);
@@ -187,8 +188,8 @@ void Origin::handle_timeout(Instant now, Duration worked,
     STILE_RARE_IF(now >= clock_.due_at(), "origin: a handshake is waited for");
     dialer_.observe_timer(late, clock_.due_at() - now);
     if (now - progress_at_ >= detector_.probe_timeout()) paths_.probe_all(now);
-    tend_lanes(now);
     set_deadline(now);
+    tend_lanes(now, late);
   }
   follow_up();
 }
@@ -196,6 +197,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
 void Origin::handle_dialling(OriginChannel& channel, Instant now) {
   if (queue_.waiting()) excuse_delay_in_asking(now);
   channel.awaits_thread = false;
+  if (channel.turn == OriginChannel::Turn::glance) channel.dialled_at = now;
   if (std::ranges::none_of(paths_.lanes(), &Path::works)) clock_.handle_asked();
 }
 
@@ -214,15 +216,22 @@ void Origin::excuse_delay_in_asking(Instant now) {
   clock_.excuse_delay_in_asking(now);
 }
 
-void Origin::tend_lanes(Instant now) {
+void Origin::tend_lanes(Instant now, Duration late) {
   ++questions_;  // Heartbeats come by the clock, while work waits.
   if (now - progress_at_ >= kTcpRecovery) {
     STILE_RARE_IF(streams_.carry(), "streams: the work stands still");
     streams_.close_all();
   }
   if (detector_.needs_report(now)) paths_.probe_all(now);
-  if (rationer_.tend(now, progress_at_)) return;
-  dialer_.tend(now, progress_at_, detector_.probe_timeout());
+  std::optional<Instant> next = rationer_.tend(
+      {.now = now, .waiting_since = progress_at_, .due_at = clock_.due_at(), .late = late});
+  if (!next) {
+    dialer_.tend(now, progress_at_, detector_.probe_timeout());
+    next = scouts().send(now);
+  }
+  scouts().recall(now);
+  // There is no timer before handle_issued().
+  if (deadline_ != kNever) deadline_ = std::min(deadline_, *next);
 }
 
 void Origin::set_deadline(Instant now) {

@@ -25,6 +25,7 @@
 #include "protocol/multipath/extra_streams.hpp"
 #include "protocol/multipath/loss_detector.hpp"
 #include "protocol/multipath/rationer.hpp"
+#include "protocol/multipath/scouts.hpp"
 #include "protocol/multipath/slow_lane_alarm.hpp"
 #include "protocol/multipath/striper.hpp"
 #include "protocol/origin_channel.hpp"
@@ -67,7 +68,13 @@ class Origin {
   /// A new channel that `awaits_thread` has had its turn.
   void handle_dialling(OriginChannel& channel, Instant now);
   /// TCP has connected. It need only be said of a channel that is_timed().
-  static void handle_connected(OriginChannel& channel, Instant now) { channel.heard_at = now; }
+  void handle_connected(OriginChannel& channel, Instant now) {
+    scouts().handle_connected(channel, now);
+  }
+  /// For each lane, just before handle_timeout(), while it is_in_doubt().
+  void handle_news(LaneId lane, const PortNews& news, Instant now) {
+    scouts().handle_news(lane, news, now);
+  }
 
   /// What to write next, or nothing. If something, end_write() must follow, with
   /// how much the socket took. Having been given less than all, the driver asks
@@ -173,7 +180,8 @@ class Origin {
   void confirm_session(Instant asked_at);
   void fail(const Failure& failure, Errc rest);
   void hang_up_all();
-  void tend_lanes(Instant now);
+  [[nodiscard]] Scouts scouts() { return {paths_, dialer_, clock_}; }
+  void tend_lanes(Instant now, Duration late = {});
   void excuse_delay_in_asking(Instant now);
   void follow_up(OriginChannel* running = nullptr);
   void make_room_for_completion(bool tagged);

@@ -36,8 +36,8 @@ struct Flight {
 };
 
 /// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `need`, `is_rival` and
-/// `copies`, and own `takes_get_parts`, `own_wait`, `route`, `queued` and `driver`. The rest is the
-/// protocol's.
+/// `copies`, and own `takes_get_parts`, `own_wait`, `route`, `queued`, `held_back` and `driver`.
+/// The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -63,6 +63,14 @@ struct OriginChannel {
     optional,   ///< Another lane has the work.
   };
 
+  /// How long TCP is given to connect, where lanes take turns.
+  enum class Turn : std::uint8_t {
+    none,
+    glance,     ///< Its lane's round trip.
+    full,       ///< Enough for a lane that is longer than was thought.
+    promising,  ///< The same, and it does not give way: its port has just answered another dial.
+  };
+
   /// A bulk put of the frame being written.
   struct Payload {
     Sequence sequence{};
@@ -76,7 +84,10 @@ struct OriginChannel {
   bool spare = false;   ///< Its lane has failed and another works, so dialling it can wait.
   bool urgent = false;  ///< No lane has been heard from lately, so the deadline may hang on it.
   Need need = Need::usual;
-  bool queued = false;          ///< Its dial waits for a descriptor.
+  Turn turn = Turn::none;
+  bool returning = false;  ///< Its lane has shown the first sign of life in a silence.
+  bool held_back = false;  ///< Its dial has not left, since enough others are trying that port.
+  bool queued = false;     ///< Its dial waits for a descriptor.
   bool takes_get_parts = true;  ///< Not so if the target is of an older version.
   bool is_rival = false;        ///< When it was dialled. It is then timed step by step.
   bool awaits_thread = false;   ///< A driver that cannot dial it at once sets this.
@@ -148,7 +159,23 @@ struct OriginChannel {
   [[nodiscard]] bool is_extra() const { return stream != 0; }
   [[nodiscard]] bool is_up() const { return state == State::up; }
   /// It is hung up if a step of its handshake is late: a rival, or one that takes a turn.
-  [[nodiscard]] bool is_timed() const { return is_rival || need != Need::usual; }
+  [[nodiscard]] bool is_timed() const {
+    return is_rival || need != Need::usual || turn != Turn::none;
+  }
+  /// As far as the driver has said.
+  [[nodiscard]] bool has_connected() const {
+    return state != State::dialling || heard_at != Instant{};
+  }
+  /// When it was dialled, connected or said hello. Each step is a round trip from the next.
+  [[nodiscard]] Instant last_step() const {
+    return state != State::dialling ? greeted_at : std::max(dialled_at, heard_at);
+  }
+  /// Since when it has left a hello or a probe unanswered, or never. Until the socket has been
+  /// offered the probe, or is full, the delay is our own.
+  [[nodiscard]] Instant mute_since() const {
+    if (!is_up()) return dialled_at;
+    return std::max({blocked ? probe_wanted_at : probe_sent_at, heard_at, advanced_at});
+  }
   [[nodiscard]] bool is_closed() const { return state == State::closed; }
   [[nodiscard]] bool in_mid_frame() const { return !output.empty() || !payloads.empty(); }
   /// What operators are told of it while it is up.

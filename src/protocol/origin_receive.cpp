@@ -219,7 +219,8 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
   clock_.handle_report(report.clock, probed_at, channel.own_wait, now);
   detector_.handle_report(report, channel, now);
   if (report.answers_probe) dialer_.choose_carriers(now);
-  begin_trials(paths_, tuning_, Direction::out, now);
+  // A trial begins with a probe. On long lanes, the next would be due when that is answered.
+  if (queue_.waiting() || !report.answers_probe) begin_trials(paths_, tuning_, Direction::out, now);
   return true;
 }
 

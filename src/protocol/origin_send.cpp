@@ -258,7 +258,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
 }
 
 void Origin::compose_hello(OriginChannel& channel, Instant now) {
-  clock_.handle_opening(now - channel.dialled_at, channel.own_wait, now);
+  if (!scouts().handle_opening(channel, now)) return;
   const OriginChannel* other = paths_.other(channel);
   wire::append_frame(channel.output, wire::FrameType::hello,
                      wire::Hello{.endpoint = id_,

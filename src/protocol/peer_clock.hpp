@@ -45,10 +45,13 @@ class PeerClock {
   void handle_asked() { asked_ = true; }
   /// We were stopped or starved for so long.
   void excuse(Duration away, Instant now) { since_ = std::min(now, since_ + away); }
-  /// The peer has spoken in a handshake, so long after the dial. That is no answer, since a path
-  /// can pass handshakes and nothing else. But one may follow in about as long again.
-  void handle_opening(Duration took, Duration own_wait, Instant now) {
-    expected_by_ = std::max(expected_by_, now + std::min(2 * took, kLongestOvertime));
+  /// A handshake is no answer, since a path can pass handshakes and nothing else. But one may
+  /// follow `by` then, and is waited for, for at most `overtime` from now or from the deadline.
+  void wait_for_handshake(Instant by, Duration overtime, Instant now) {
+    expected_by_ = std::max(expected_by_, std::min(by, std::min(now, due_at()) + overtime));
+  }
+  /// The peer has spoken in a handshake.
+  void handle_opening(Duration own_wait, Instant now) {
     if (own_wait > kLapse && !std::exchange(opening_excused_, true)) excuse(own_wait - kLapse, now);
   }
 
@@ -56,9 +59,7 @@ class PeerClock {
   /// When the two seconds are over.
   [[nodiscard]] Instant due_at() const { return since_ + kPeerDeadline; }
   /// When the peer has failed.
-  [[nodiscard]] Instant expires_at() const {
-    return std::clamp(expected_by_, due_at(), due_at() + kLongestOvertime);
-  }
+  [[nodiscard]] Instant expires_at() const { return std::max(expected_by_, due_at()); }
 
  private:
   void handle_proof(Instant heard_us_at, Instant now) {

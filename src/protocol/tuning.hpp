@@ -18,8 +18,9 @@ using namespace std::chrono_literals;
 inline constexpr Duration kPeerDeadline = 2s;
 /// An answer that is older than this on arrival has been held up, and the rest of its age counts.
 inline constexpr Duration kLongestWayBack = 200ms;
-/// The most that a handshake in which the peer has spoken is waited for, beyond the deadline.
-inline constexpr Duration kLongestOvertime = 250ms;
+/// The most that a handshake in which the peer has spoken is waited for, beyond the deadline,
+/// unless the round trips that are left of it take longer.
+inline constexpr Duration kUsualOvertime = 250ms;
 /// Probes can pass where data cannot, as on a path with a broken MTU.
 inline constexpr Duration kProgressDeadline = 30s;
 /// A target remembers an endpoint for at least this long after it last had a connection of it.
@@ -69,6 +70,8 @@ inline constexpr Duration kLongestQueueTime = 100ms;
 /// A peer that says nothing is asked again this often, by a rival connection. TCP's own back-off
 /// would turn an outage of 1.5 s into a failure.
 inline constexpr Duration kAskAgain = 150ms;
+/// TCP is given so long to connect over a lane that has never been measured.
+inline constexpr Duration kLongestDial = 500ms;
 /// The fallback is dialled once the fabric has been quiet for so many probe timeouts.
 inline constexpr int kTimeoutsPerDoubt = 3;
 /// TCP's handshake, ours, the welcome, and one to spare.

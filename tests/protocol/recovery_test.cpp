@@ -33,9 +33,17 @@ class LongLanes : public NetworkRig {
   void cut(std::initializer_list<unsigned> lanes, bool is_cut = true) {
     for (const unsigned index : lanes) links.at(index).stalled = is_cut;
   }
-  [[nodiscard]] bool recovers() {
+  /// Every lane goes dark, and this one is back so long before the deadline.
+  void lose_all_until(unsigned lane, Duration left) {
+    drain();
+    stall_connections();
+    cut({0, 1, 2, 3});
+    work(kPeerDeadline - left);
+    cut({lane}, false);
+  }
+  [[nodiscard]] bool recovers(Duration within = 3s) {
     const std::uint64_t before = to.counter();
-    work(3s);
+    work(within);
     return !from.origin.failure() && to.counter() > before + 1;
   }
 
@@ -48,7 +56,7 @@ class LongLanes : public NetworkRig {
       end.stalled |= link.stalled;
       const Duration age = from.now - end.channel->dialled_at;
       if (end.stalled || age < 2 * link.delay) continue;
-      if (end.channel->heard_at == Instant{}) Origin::handle_connected(*end.channel, from.now);
+      if (end.channel->heard_at == Instant{}) from.origin.handle_connected(*end.channel, from.now);
       end.challenged = age >= 4 * link.delay;
       if (end.challenged) from.run(&end);
     }
@@ -69,6 +77,15 @@ TEST(LongLane, SoIsOneOfAQuarterOfASecond) {
   ASSERT_TRUE(network.recovers());
   network.stall_connections();
   EXPECT_TRUE(network.recovers());
+}
+
+TEST(LongLane, AndOnesThatAreLongerStill) {
+  for (const Duration round_trip : {450ms, 600ms}) {
+    LongLanes network(round_trip, round_trip);
+    ASSERT_TRUE(network.recovers());
+    network.stall_connections();
+    EXPECT_TRUE(network.recovers(5s)) << round_trip / 1ms;
+  }
 }
 
 constexpr Ration kOneConnection{.one_lane = true, .while_unheard = 1};
@@ -107,14 +124,23 @@ TEST(LongLane, AllowingForOneDoesNotMakeAFirstContactOnARationMissItsOnlyLane) {
   }
 }
 
-// See journal/bugs/rationed-dials-never-reach-far-peer.md.
-TEST(LongLane, KnownIssueAFirstContactOnARationFailsBeyondAQuarterOfASecond) {
-  LongLanes network(NetworkRig::Unmet{}, 300ms);
-  network.from.origin.set_ration(kOneConnection);
-  EXPECT_FALSE(network.recovers());
-  network.from.origin.reset({});
-  network.from.send();
-  EXPECT_TRUE(network.recovers());
+TEST(LongLane, AFirstContactOnARationReachesAFarPeer) {
+  for (const Duration round_trip : {300ms, 450ms}) {
+    LongLanes network(NetworkRig::Unmet{}, round_trip);
+    network.from.origin.set_ration(kOneConnection);
+    EXPECT_TRUE(network.recovers()) << round_trip / 1ms;
+  }
+}
+
+TEST(LongLane, AndAFarFallbackThatHasNeverBeenUsed) {
+  for (const Duration round_trip : {300ms, 400ms}) {
+    LongLanes network(200us, round_trip);
+    network.from.origin.set_ration(kOneConnection);
+    ASSERT_TRUE(network.recovers());
+    network.cut({0, 1, 2});
+    network.stall_connections();
+    EXPECT_TRUE(network.recovers()) << round_trip / 1ms;
+  }
 }
 
 TEST(LongLane, AFallbackThatHasNeverBeenMeasuredIsFoundAfterAnOutage) {
@@ -136,6 +162,70 @@ TEST(LongLane, AnOutageIsOutlivedIfItLeavesTimeForADialAndTwoRoundTrips) {
     network.work(outage);
     network.cut({0, 1, 2, 3}, false);
     EXPECT_TRUE(network.recovers()) << outage / 1ms;
+  }
+}
+
+/// What a timer's precision adds to the two round trips that promise 6 excuses.
+constexpr Duration kMoment = 10ms;
+
+TEST(ReturningLane, NeedsOnlyTwoRoundTrips) {
+  for (const Duration round_trip : std::array<Duration, 5>{200us, 20ms, 90ms, 160ms, 250ms}) {
+    for (const Duration spare : {0ms, 40ms, 110ms}) {
+      LongLanes network(round_trip, round_trip);
+      network.lose_all_until(1, 2 * round_trip + kMoment + spare);
+      EXPECT_TRUE(network.recovers()) << round_trip / 1ms << " ms, and " << spare / 1ms;
+    }
+  }
+}
+
+TEST(ReturningLane, SoDoesAFallbackThatHasNeverBeenUsed) {
+  for (const Duration round_trip : std::array<Duration, 5>{200us, 5ms, 30ms, 90ms, 200ms}) {
+    for (const Duration spare : {0ms, 40ms, 110ms}) {
+      LongLanes network(200us, round_trip);
+      network.lose_all_until(kFallback, 2 * round_trip + kMoment + spare);
+      EXPECT_TRUE(network.recovers()) << round_trip / 1ms << " ms, and " << spare / 1ms;
+    }
+  }
+}
+
+TEST(ReturningLane, IsFoundWithOneConnectionIfThereIsTimeToTryEachLane) {
+  for (const unsigned lane : {0, 1, 2, 3}) {
+    for (const Duration left : {30ms, 200ms, 600ms}) {
+      LongLanes network(200us, 200us);
+      network.from.origin.set_ration(kOneConnection);
+      network.work(100ms);
+      network.lose_all_until(lane, left);
+      EXPECT_TRUE(network.recovers()) << "lane " << lane << ", " << left / 1ms << " ms";
+    }
+  }
+}
+
+TEST(WideFabric, HasEveryLaneTriedAgainAndAgainOnARation) {
+  OriginRig rig;
+  rig.origin.reset({});
+  rig.send();
+  rig.advance(200us);
+  rig.tell(0, forge::welcome());
+  rig.challenged = false;
+  rig.origin.handle_lanes(std::vector<bool>(kMaxLanes), rig.now);
+  rig.origin.set_ration(kOneConnection);
+  rig.add(1);
+  rig.send();
+  while (!rig.origin.failure()) rig.advance(1ms);
+  for (unsigned lane = 0; lane < kMaxLanes; ++lane) EXPECT_GE(rig.dials(lane), 3U) << lane;
+}
+
+TEST(LongLane, ADeadPeerIsReportedAtTwoSecondsExactly) {
+  for (const Ration ration : {Ration{}, kOneConnection}) {
+    for (const Duration round_trip : std::array<Duration, 3>{200us, 90ms, 450ms}) {
+      LongLanes network(round_trip, round_trip);
+      network.from.origin.set_ration(ration);
+      network.stall_connections();
+      network.cut({0, 1, 2, 3});
+      const Instant began = network.from.now;
+      network.work(3s);
+      EXPECT_EQ(network.from.now - began, kPeerDeadline);
+    }
   }
 }
 

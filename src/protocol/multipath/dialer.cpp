@@ -9,25 +9,11 @@ namespace {
 
 using State = OriginChannel::State;
 
-/// Since when the channel has left a hello or a probe unanswered, or never. Until the socket has
-/// been offered the probe, or is full, the delay is our own.
-Instant mute_since(const OriginChannel& channel) {
-  if (!channel.is_up()) return channel.dialled_at;
-  const Instant asked_at = channel.blocked ? channel.probe_wanted_at : channel.probe_sent_at;
-  return std::max({asked_at, channel.heard_at, channel.advanced_at});
-}
-
-/// When it was dialled, connected or said hello. Each step is a round trip from the next.
-Instant last_step(const OriginChannel& rival) {
-  if (rival.state != State::dialling) return rival.greeted_at;
-  return std::max(rival.dialled_at, rival.heard_at);
-}
-
 /// Behind queues, which make round trips long, TCP is most likely about to retransmit. A lane whose
 /// work has moved is not missed, and may have a third try, which takes as long as the first two.
 Instant may_recover_until(const Path& lane, Duration rtt, Instant now) {
   if (!lane.is_up()) return {};
-  return std::min(now, mute_since(*lane.current)) +
+  return std::min(now, lane.current->mute_since()) +
          std::min(kTimeoutsPerRival * rtt, lane.works() ? kTcpRecovery : 2 * kTcpRecovery);
 }
 
@@ -43,7 +29,7 @@ Instant quiet_since(const OriginChannel& channel, Instant waiting_since) {
 bool has_overtaken(const OriginChannel& rival, const OriginChannel& current, Instant now) {
   if (rival.state != State::greeting) return false;
   if (current.state == State::dialling) return true;
-  return (current.is_up() ? mute_since(current) : current.greeted_at) <= now - kPeerDeadline / 2;
+  return (current.is_up() ? current.mute_since() : current.greeted_at) <= now - kPeerDeadline / 2;
 }
 
 }  // namespace
@@ -59,6 +45,9 @@ void Dialer::reshape(const std::vector<bool>& fallbacks, Instant now) {
   for (Path& lane : paths_.lanes()) {
     STILE_RARE_IF(lane.gone && lane.current != nullptr, "lanes: a lane in use is gone");
     while (lane.gone && lane.current != nullptr) paths_.hang_up(*lane.current);
+  }
+  for (const auto& channel : paths_.channels()) {
+    if (paths_.is_scout(*channel) && paths_[channel->lane].gone) paths_.hang_up(*channel);
   }
   STILE_RARE_IF(led_by_fallback_, "lanes: the lane given is a fallback");
   choose_carriers(now);
@@ -126,9 +115,10 @@ void Dialer::tend_lane(Path& lane, Instant now) {
   if (lane.rival != nullptr && has_overtaken(*lane.rival, *lane.current, now)) {
     lane.lost_connection |= lane.is_up();
     paths_.hang_up(*lane.current);
-  } else if (lane.rival != nullptr) {
+  } else if (lane.rival != nullptr && lane.rival->state != State::dialling) {
     paths_.hang_up(*lane.rival);
   }
+  // One that has not said hello goes on as a scout.
   lane.rival = dial(lane, now);
 }
 
@@ -141,7 +131,7 @@ Duration Dialer::longest_timeout() const {
 }
 
 bool Dialer::is_time_for_a_rival(const Path& lane, Instant now) const {
-  const Instant since = mute_since(*lane.current);
+  const Instant since = lane.current->mute_since();
   if (since == kNever) return false;
   const bool heard = hears_the_peer(now);
   // It is to lose its work first, or each new connection might take that, and lose it as well.
@@ -163,9 +153,12 @@ bool Dialer::is_time_for_a_rival(const Path& lane, Instant now) const {
   // Rivals that were replaced in mid-handshake would never win. A peer that has not been met may
   // be behind any queue.
   const Duration queued = std::max(handshake, timeout == 0ns ? kLongestTimeout : timeout);
-  const Duration trip = std::min(lane.rtt.least_ever(), kLongestTimeout) * 5 / 4;
-  return now - std::max(since, last_step(*lane.rival)) >=
-         std::max({pause, trip, last_chance_ ? 0ns : queued});
+  const OriginChannel& rival = *lane.rival;
+  const Duration trip = rival.state == State::dialling ? 0ns : rival.last_step() - rival.dialled_at;
+  const Duration welcome =
+      with_margin(lane.is_measured() ? std::min(trip, lane.rtt.least_ever()) : trip / 2);
+  return now - std::max(since, rival.last_step()) >=
+         std::max({pause, welcome, last_chance_ ? 0ns : queued});
 }
 
 // The last few dials before the deadline go out however slow either end seems to be.
@@ -180,6 +173,9 @@ OriginChannel* Dialer::dial(Path& lane, Instant now) {
   OriginChannel& channel = paths_.add_channel(id, lane.generation, now);
   channel.spare = !lane.fallback && lane.failures > 0 && lane.current == nullptr && fabric_works();
   channel.is_rival = lane.current != nullptr;
+  channel.returning = std::exchange(lane.beckons, false);
+  if (channel.returning) lane.reached_at = now;
+  lane.dialled_at = now;
   channel.urgent = !hears_the_peer(now);
   return &channel;
 }
@@ -200,7 +196,7 @@ void Dialer::handle_welcome(OriginChannel& channel, wire::Verdict verdict, Insta
     // The old connection's bytes may be in the same queues that the handshake has met.
     const Duration rtt = std::max(longest_timeout(), channel.handshake);
     const Instant until = may_recover_until(path, rtt, now);
-    if (now < until && (hears_the_peer(now) || mute_since(*path.current) > channel.dialled_at)) {
+    if (now < until && (hears_the_peer(now) || path.current->mute_since() > channel.dialled_at)) {
       STILE_RARE("lanes: a rival is too early");
       path.retry_at = std::min(now + kAskAgain, until);
       paths_.hang_up(channel);
@@ -222,7 +218,7 @@ void Dialer::handle_welcome(OriginChannel& channel, wire::Verdict verdict, Insta
 
 void Dialer::lose(OriginChannel& channel, Instant now) {
   if (channel.is_closed()) return;
-  if (channel.is_extra()) return paths_.hang_up(channel);
+  if (channel.is_extra() || paths_.is_scout(channel)) return paths_.hang_up(channel);
   Path& lane = paths_[channel];
   if (!channel.flights.empty()) lane.lost_work_at = now;
   if (channel.is_up()) {
@@ -258,11 +254,15 @@ void Dialer::forget_failures() {
   for (Path& lane : paths_.lanes()) {
     lane.failures = 0;
     lane.retry_at = {};
+    lane.beckons = false;
   }
   led_by_fallback_ = last_chance_ = fabric_on_probation_ = false;
 }
 
 void Dialer::hang_up_leftovers() {
+  for (const auto& channel : paths_.channels()) {
+    if (paths_.is_scout(*channel)) paths_.hang_up(*channel);
+  }
   for (Path& lane : paths_.lanes()) {
     if (lane.rival != nullptr) paths_.hang_up(*lane.rival);
     if (lane.current != nullptr && !lane.is_up()) paths_.hang_up(*lane.current);

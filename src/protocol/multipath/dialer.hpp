@@ -39,8 +39,8 @@ class Dialer {
   /// that are half made, and a fallback that is not needed.
   void hang_up_leftovers();
 
-  // For the Rationer, while it tends the lanes instead.
-  /// The caller makes it the lane's current connection, or its rival.
+  // For the Scouts, and for the Rationer while it tends the lanes instead.
+  /// It is a scout, unless the caller makes it the lane's current connection or its rival.
   [[nodiscard]] OriginChannel* dial(Path& lane, Instant now);
   void judge_fabric(Instant now, Instant waiting_since);
   [[nodiscard]] bool distrusts_fabric(Instant now) const { return now < fabric_distrusted_until_; }

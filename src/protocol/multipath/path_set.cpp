@@ -27,8 +27,8 @@ OriginChannel& PathSet::add_channel(LaneId lane, Generation generation, Instant 
 
 void PathSet::hang_up(OriginChannel& channel) {
   Path& path = (*this)[channel];
-  if (&channel == path.current) path.current = path.rival;
-  path.rival = nullptr;
+  if (&channel == path.current) path.current = std::exchange(path.rival, nullptr);
+  if (&channel == path.rival) path.rival = nullptr;
   channel.state = OriginChannel::State::closed;
   wake(channel);
   orphan_flights(channel);
@@ -65,6 +65,11 @@ std::unique_ptr<OriginChannel> PathSet::forget(OriginChannel& channel) {
 const OriginChannel* PathSet::other(const OriginChannel& channel) const {
   const Path& path = (*this)[channel];
   return &channel == path.current ? path.rival : path.current;
+}
+
+bool PathSet::is_scout(const OriginChannel& channel) const {
+  const Path& path = (*this)[channel];
+  return !channel.is_closed() && &channel != path.current && &channel != path.rival;
 }
 
 bool PathSet::any_up() const {

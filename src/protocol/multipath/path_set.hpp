@@ -29,13 +29,17 @@ struct Path {
   std::uint64_t sent_bytes = 0;
   Instant retry_at{};      ///< When the Dialer may dial it again.
   Instant lost_work_at{};  ///< By a hedge, or with its connection.
+  Instant dialled_at{};    ///< The last time.
+  Instant reached_at{};    ///< When a dial last got through to its port, ours or not.
+  Duration connects_in = Duration::max();  ///< The least that TCP has been seen to take.
   bool fallback = false;
   /// The peer no longer has this lane, or this extra stream is no longer wanted.
   bool gone = false;
 
   // The Dialer's.
   bool lost_connection = false;
-  std::uint8_t failures = 0;                 ///< In a row, without a stable spell.
+  bool beckons = false;       ///< Its port has come back, and no dial of ours is on its way there.
+  std::uint8_t failures = 0;  ///< In a row, without a stable spell.
   Generation generation = Generation::none;  ///< The last one dialled.
 
   // The SlowLaneAlarm's.
@@ -45,6 +49,7 @@ struct Path {
 
   RateEstimator& operator[](Direction way) { return rates[raw(way)]; }
   const RateEstimator& operator[](Direction way) const { return rates[raw(way)]; }
+  [[nodiscard]] bool is_measured() const { return rtt.least_ever() > 0ns; }
   [[nodiscard]] bool is_up() const { return current != nullptr && current->is_up(); }
   [[nodiscard]] bool works() const { return is_up() && !current->is_silent(); }
 };
@@ -91,6 +96,8 @@ class PathSet {
   }
   /// The other connection on this channel's lane, if any.
   [[nodiscard]] const OriginChannel* other(const OriginChannel& channel) const;
+  /// See Scouts.
+  [[nodiscard]] bool is_scout(const OriginChannel& channel) const;
   [[nodiscard]] bool any_up() const;
   void wake(OriginChannel& channel);
   [[nodiscard]] OriginChannel* poll_wakeup();

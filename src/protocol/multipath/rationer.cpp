@@ -2,17 +2,18 @@
 
 #include <functional>
 #include <tuple>
+#include <utility>
 
 namespace stile::protocol {
 namespace {
 
 using Need = OriginChannel::Need;
+using Turn = OriginChannel::Turn;
 
 /// Time for a peer at the longest round trip to speak on a new connection.
 constexpr Duration kTurn = 5 * kLongestRtt / 2;
-/// For a peer that has been given up without ever being met, and may be further off. Not before
-/// that, since longer turns make it later that a lane is tried again.
-constexpr Duration kLongTurn = 3 * kTurn / 2;
+/// What a glance has beyond its lane's round trip.
+constexpr Duration kShortestTurn = 4ms;
 
 /// It has left no question unanswered for long.
 bool is_promising(const Path& lane, Instant now) {
@@ -22,16 +23,15 @@ bool is_promising(const Path& lane, Instant now) {
          now - kLongestDoubt;
 }
 
-/// Each step of a handshake, from TCP's connecting on, earns another turn, and a longer one if the
-/// peer has proved slow. No turn is shorter than the lane's round trip.
-Instant end_of_turn(const OriginChannel& channel, const Path& lane, Duration least) {
-  if (channel.queued) return kNever;
-  const Duration trip = std::min(lane.rtt.least_ever(), kLongestTimeout) * 5 / 4;
-  const Duration turn = std::max(least, trip);
-  if (channel.answered) return channel.heard_at + turn;
-  const Instant greeted_at = channel.greeted_at == kNever ? channel.dialled_at : channel.greeted_at;
-  const Instant step_at = std::max(greeted_at, channel.heard_at);
-  return step_at + std::max(turn, 2 * (step_at - channel.dialled_at));
+/// Or the longest there is, if nothing is known. An answer may have waited for the target.
+Duration time_to_connect(const Path& lane) {
+  return std::min(lane.connects_in, lane.is_measured() ? lane.rtt.least_ever() : Duration::max());
+}
+
+/// It has no dial under way, and is not resting after a failure.
+bool may_dial(const Path& lane, Instant now) {
+  const bool dialling = lane.rival != nullptr || (lane.current != nullptr && !lane.is_up());
+  return !lane.gone && !dialling && now >= lane.retry_at;
 }
 
 }  // namespace
@@ -64,37 +64,44 @@ void Rationer::handle_idle(Instant now) {
   if (heard != nullptr && !heard->fallback) keep_to(*heard, now);
 }
 
-bool Rationer::tend(Instant now, Instant waiting_since) {
+std::optional<Instant> Rationer::tend(const Times& times) {
+  const Instant now = times.now;
   paths_.keep_to(std::nullopt);
-  if (!keeps_to_one_lane() && own_.while_unheard == 0) return false;
+  if (!keeps_to_one_lane() && own_.while_unheard == 0) return std::nullopt;
 
-  dialer_.judge_fabric(now, waiting_since);
+  dialer_.judge_fabric(now, times.waiting_since);
   const Kind kind = dialer_.distrusts_fabric(now) ? Kind::fallback : Kind::fabric;
   const Path* heard = heard_lane(kind, now);
-  if (heard == nullptr && now >= unheard_from(waiting_since)) {
+  Instant next = kNever;
+  if (heard == nullptr && now >= unheard_from(times.waiting_since)) {
     const std::size_t most = own_.while_unheard;
-    if (most == 0 || most >= 2 * paths_.lanes().size()) return false;
-    take_turns(most, worth_keeping(most, kind), Kind::any, now);
+    if (most == 0 || most >= 2 * paths_.lanes().size()) return std::nullopt;
+    next = take_turns(most, worth_keeping(most, kind), Kind::any, times);
   } else if (!keeps_to_one_lane()) {
-    return false;
+    return std::nullopt;
   } else if (heard == nullptr) {
     const bool trying = std::ranges::any_of(paths_.lanes(), [](const Path& lane) {
       return lane.current != nullptr && !lane.current->is_silent();
     });
     const bool on_fallback = last_heard_ && paths_[*last_heard_].fallback;
     if (!trying) {
-      next_lane_ = last_heard_ ? raw(*last_heard_) : preferred_lane();
-      dial_next(on_fallback ? Kind::any : kind, now);
+      turns_.fabric = last_heard_ ? raw(*last_heard_) : preferred_lane();
+      dial_next(on_fallback ? Kind::any : kind, turns_.fabric, now);
+      begin_round(turns_.fabric);
     }
   } else {
     paths_.keep_to(heard->current->lane);
-    if (last_heard_ != heard->current->lane) next_lane_ = raw(heard->current->lane) + 1;
+    if (last_heard_ != heard->current->lane) turns_.fabric = raw(heard->current->lane) + 1;
     last_heard_ = heard->current->lane;
-    fabric_dials_ = 0;
-    is_of(kind, *heard) ? keep_to(*heard, now) : take_turns(2, heard->current, kind, now);
+    begin_round(raw(*last_heard_) + 1);
+    if (is_of(kind, *heard)) {
+      keep_to(*heard, now);
+    } else {
+      next = take_turns(2, heard->current, kind, times);
+    }
   }
   dialer_.choose_carriers(now);
-  return true;
+  return next;
 }
 
 std::size_t Rationer::preferred_lane() const {
@@ -128,19 +135,67 @@ void Rationer::keep_to(const Path& lane, Instant now) {
   }
 }
 
-void Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind kind, Instant now) {
+// A lane that has never been reached is taken for as short as the shortest that has.
+Duration Rationer::glance_time(const Path& lane) const {
+  Duration trip = time_to_connect(lane);
+  if (trip == Duration::max()) {
+    for (const Path& each : paths_.lanes()) trip = std::min(trip, time_to_connect(each));
+  }
+  if (trip == Duration::max()) trip = kShortestTurn;
+  return std::min(with_margin(std::max(trip, lane.rtt.smoothed())), kTcpRecovery) + kShortestTurn;
+}
+
+// From then on there are only glances, and time for two rounds of them.
+Instant Rationer::last_rounds_from(Instant due_at) const {
+  Duration round{};
+  for (const Path& lane : paths_.lanes()) round += lane.gone ? 0ns : glance_time(lane);
+  return due_at - std::min(2 * round, kTcpRecovery);
+}
+
+// Each step of a handshake, from TCP's connecting on, earns another turn, and a longer one if the
+// peer has proved slow. No turn is shorter than the lane's round trip.
+Instant Rationer::end_of_turn(const OriginChannel& channel, Kind kind, const Times& times) const {
+  if (channel.queued) return kNever;
+  const Path& lane = paths_[channel];
+  const Duration turn = std::max(kTurn, std::min(with_margin(lane.rtt.least_ever()), kTcpRecovery));
+  if (channel.answered) return channel.heard_at + turn;
+  if (channel.has_connected()) {
+    const Instant step_at = std::max(channel.last_step(), channel.heard_at);
+    return step_at + std::clamp(2 * (step_at - channel.dialled_at), turn, kTcpRecovery);
+  }
+  // Word that it has connected waits for our thread, as our timer has.
+  const Instant glanced_at = channel.dialled_at + glance_time(lane) + 2 * times.late;
+  if (channel.turn == Turn::glance)
+    return channel.awaits_thread ? channel.dialled_at + turn : glanced_at;
+  // A lane that is far off would leave no time for the rest, unless its turn comes early.
+  const Duration early = paths_.min_rtt() > 0ns ? kTcpRecovery : kLongestDial;
+  const bool is_early =
+      given_up_ || kind != Kind::any || channel.dialled_at < times.due_at - kPeerDeadline + early;
+  const Instant end = channel.dialled_at + (is_early && !lane.is_measured() ? kLongestDial : turn);
+  if (kind != Kind::any || (channel.turn == Turn::promising && !channel.held_back)) return end;
+  return std::min(end, std::max(glanced_at, last_rounds_from(times.due_at)));
+}
+
+Instant Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind kind,
+                             const Times& times) {
+  const Instant now = times.now;
   const auto takes_turns = [&](const auto& channel) {
     return !channel->is_closed() && !channel->is_extra() && channel.get() != kept;
   };
-  std::size_t count = kept != nullptr ? 1 : 0;
+  if (kind == Kind::any) make_way();
+  std::size_t count = kept != nullptr && !kept->is_closed() ? 1 : 0;
   for (const auto& channel : paths_.channels()) count += takes_turns(channel) ? 1 : 0;
 
-  const Duration turn = given_up_ && paths_.min_rtt() == 0ns ? kLongTurn : kTurn;
   // They are in the order of dialling, so it is the oldest that are too many.
   for (const auto& channel : paths_.channels()) {
     if (!takes_turns(channel)) continue;
     Path& lane = paths_[*channel];
-    if (count > most || !is_of(kind, lane) || now >= end_of_turn(*channel, lane, turn)) {
+    if (count > most || !is_of(kind, lane) || now >= end_of_turn(*channel, kind, times)) {
+      // Lanes that connect and lead nowhere must not keep the fallback from its turns.
+      if (channel->turn == Turn::glance && channel->has_connected()) {
+        fabric_turns_ = lane.fallback ? 0 : std::min(fabric_turns_ + 1, 2);
+        fallback_is_next_ = fabric_turns_ == 2;
+      }
       lane.lost_connection |= channel->is_up();
       paths_.hang_up(*channel);
       --count;
@@ -149,41 +204,82 @@ void Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind kind
     }
   }
   for (; count < most; ++count) {
-    OriginChannel* const channel = kind == Kind::any ? dial_either(now) : dial_next(kind, now);
+    OriginChannel* const channel =
+        kind == Kind::any ? dial_any(times) : dial_next(kind, turns_.fabric, now);
     if (channel == nullptr) break;
     // The fabric can wait while the fallback has the work, but not the other way round.
     channel->need = kind == Kind::fabric ? Need::optional : Need::long_shot;
   }
+  Instant next = kNever;
+  for (const auto& channel : paths_.channels()) {
+    if (!takes_turns(channel)) continue;
+    // Its turn may begin later than it was made.
+    const Instant end = channel->awaits_thread ? now + glance_time(paths_[*channel])
+                                               : end_of_turn(*channel, kind, times);
+    next = std::min(next, std::max(end, now + kUsualLag));
+  }
+  return next;
 }
 
-// Every third dial is a fallback's, so that it is reached in time however wide the fabric is.
-OriginChannel* Rationer::dial_either(Instant now) {
-  OriginChannel* channel = fabric_dials_ < 2 ? dial_next(Kind::fabric, now) : nullptr;
-  if (channel != nullptr) {
-    ++fabric_dials_;
+// A lane whose port has come back takes the turn of those that nothing speaks for.
+void Rationer::make_way() {
+  if (std::ranges::none_of(paths_.lanes(), &Path::beckons)) return;
+  for (const auto& channel : paths_.channels()) {
+    if (!channel->has_connected() && channel->turn != Turn::promising) paths_.hang_up(*channel);
+  }
+}
+
+void Rationer::begin_round(std::size_t first_lane) {
+  glances_.fabric = static_cast<std::uint8_t>(first_lane);
+  glances_left_ = static_cast<std::uint8_t>(paths_.lanes().size());
+  fabric_turns_ = 2;
+  fallback_is_next_ = false;
+}
+
+// A round of glances, one for each lane and the fallbacks last, and then one full turn. Every third
+// of those is a fallback's, and so is the first, since it is the likeliest to be long.
+OriginChannel* Rationer::dial_any(const Times& times) {
+  const Instant now = times.now;
+  for (Path& lane : paths_.lanes()) {
+    if (lane.beckons && may_dial(lane, now)) return dial(lane, Turn::promising, now);
+  }
+  const auto lanes = static_cast<std::uint8_t>(paths_.lanes().size());
+  if (glances_left_ == 0 && now >= last_rounds_from(times.due_at)) glances_left_ = lanes;
+  if (!std::exchange(fallback_is_next_, false) && glances_left_ > 0) {
+    const bool fallback =
+        glances_left_-- <= std::ranges::count(paths_.lanes(), true, &Path::fallback);
+    OriginChannel* const channel = dial_either(fallback, glances_, now);
+    if (channel != nullptr) channel->turn = Turn::glance;
     return channel;
   }
-  const std::size_t next_of_fabric = next_lane_;
-  channel = dial_next(Kind::fallback, now);
-  next_lane_ = next_of_fabric;
-  fabric_dials_ = 0;
-  return channel != nullptr ? channel : dial_next(Kind::fabric, now);
+  if (glances_left_ == 0) glances_left_ = lanes;
+  const bool fallback = fabric_turns_ >= 2;
+  fabric_turns_ = fallback ? 0 : fabric_turns_ + 1;
+  return dial_either(fallback, turns_, now);
 }
 
-// The next lane that has no dial under way, and is not resting after a failure.
-OriginChannel* Rationer::dial_next(Kind kind, Instant now) {
+OriginChannel* Rationer::dial_either(bool fallback, Rota& rota, Instant now) {
+  OriginChannel* channel = fallback ? dial_next(Kind::fallback, rota.fallback, now) : nullptr;
+  if (channel == nullptr) channel = dial_next(Kind::fabric, rota.fabric, now);
+  return channel != nullptr ? channel : dial_next(Kind::fallback, rota.fallback, now);
+}
+
+OriginChannel* Rationer::dial_next(Kind kind, std::uint8_t& next, Instant now) {
   const std::span<Path> lanes = paths_.lanes();
   for (std::size_t step = 0; step < lanes.size(); ++step) {
-    const std::size_t at = (next_lane_ + step) % lanes.size();
-    Path& lane = lanes[at];
-    const bool dialling = lane.rival != nullptr || (lane.current != nullptr && !lane.is_up());
-    if (lane.gone || !is_of(kind, lane) || dialling || now < lane.retry_at) continue;
-    next_lane_ = at + 1;
-    OriginChannel* const channel = dialer_.dial(lane, now);
-    (lane.current == nullptr ? lane.current : lane.rival) = channel;
-    return channel;
+    const std::size_t at = (next + step) % lanes.size();
+    if (!is_of(kind, lanes[at]) || !may_dial(lanes[at], now)) continue;
+    next = static_cast<std::uint8_t>(at + 1);
+    return dial(lanes[at], Turn::full, now);
   }
   return nullptr;
+}
+
+OriginChannel* Rationer::dial(Path& lane, Turn turn, Instant now) {
+  OriginChannel* const channel = dialer_.dial(lane, now);
+  (lane.current == nullptr ? lane.current : lane.rival) = channel;
+  channel->turn = turn;
+  return channel;
 }
 
 }  // namespace stile::protocol

@@ -4,6 +4,9 @@
 // hears nothing. On a ration it keeps to one lane that answers, and if none does, its lanes take
 // turns with the few connections that it is allowed. That costs bandwidth, and makes a failover
 // take kLongestDoubt or more.
+//
+// Most turns are glances, which last a round trip, so that every lane is tried often however many
+// there are. Between rounds of them one lane has a full turn, in case it is longer than it seems.
 #pragma once
 
 #include "protocol/multipath/dialer.hpp"
@@ -23,8 +26,14 @@ class Rationer {
   /// From a peer_failed until the next welcome, new work gets no benefit of the doubt.
   void set_given_up(bool given_up) { given_up_ = given_up; }
 
-  /// As Dialer::tend(). False if it leaves that to the Dialer.
-  [[nodiscard]] bool tend(Instant now, Instant waiting_since);
+  struct Times {
+    Instant now;
+    Instant waiting_since;
+    Instant due_at;  ///< When the two seconds are over.
+    Duration late;   ///< Our timer.
+  };
+  /// As Dialer::tend(). Returns when the next turn ends, or nothing if it leaves all to the Dialer.
+  [[nodiscard]] std::optional<Instant> tend(const Times& times);
   /// An answer has come, and no work waits.
   void handle_idle(Instant now);
 
@@ -35,6 +44,11 @@ class Rationer {
 
  private:
   enum class Kind : std::uint8_t { fabric, fallback, any };
+  /// Where to look for the next lane of each kind.
+  struct Rota {
+    std::uint8_t fabric = 0;
+    std::uint8_t fallback = 0;
+  };
 
   [[nodiscard]] static bool is_of(Kind kind, const Path& lane) {
     return kind == Kind::any || lane.fallback == (kind == Kind::fallback);
@@ -45,16 +59,27 @@ class Rationer {
   [[nodiscard]] std::size_t preferred_lane() const;
   [[nodiscard]] const OriginChannel* worth_keeping(std::size_t most, Kind kind) const;
   void keep_to(const Path& lane, Instant now);
-  void take_turns(std::size_t most, const OriginChannel* kept, Kind kind, Instant now);
-  OriginChannel* dial_either(Instant now);
-  OriginChannel* dial_next(Kind kind, Instant now);
+  [[nodiscard]] Duration glance_time(const Path& lane) const;
+  [[nodiscard]] Instant last_rounds_from(Instant due_at) const;
+  [[nodiscard]] Instant end_of_turn(const OriginChannel& channel, Kind kind,
+                                    const Times& times) const;
+  Instant take_turns(std::size_t most, const OriginChannel* kept, Kind kind, const Times& times);
+  void make_way();
+  void begin_round(std::size_t first_lane);
+  OriginChannel* dial_any(const Times& times);
+  OriginChannel* dial_either(bool fallback, Rota& rota, Instant now);
+  OriginChannel* dial_next(Kind kind, std::uint8_t& next, Instant now);
+  OriginChannel* dial(Path& lane, OriginChannel::Turn turn, Instant now);
 
   PathSet& paths_;
   Dialer& dialer_;
-  std::size_t next_lane_ = 0;  // To be dialled.
   std::optional<LaneId> last_heard_;
   const std::uint8_t seed_;
-  std::uint8_t fabric_dials_ = 0;  // In a row.
+  Rota glances_;
+  Rota turns_;
+  std::uint8_t glances_left_ = 0;  // In this round.
+  std::uint8_t fabric_turns_ = 2;  // Full ones, in a row.
+  bool fallback_is_next_ = false;
   Ration own_;
   bool target_crowded_ = false;
   bool given_up_ = false;

@@ -7,6 +7,11 @@
 
 namespace stile::protocol {
 
+/// How long to wait for what takes so long at best.
+[[nodiscard]] constexpr Duration with_margin(Duration least) {
+  return least * 5 / 4;
+}
+
 class RttEstimator {
  public:
   /// The shortest since forget_minimum(), or zero.

@@ -1,5 +1,5 @@
 // How many of a crowd's rivals are really dialled.
-#include "node/rival_pace.hpp"
+#include "node/silent_ports.hpp"
 
 #include <gtest/gtest.h>
 
@@ -19,7 +19,7 @@ class Rivals : public testing::Test {
     return admitted;
   }
 
-  RivalPace pace;
+  SilentPorts pace;
   Instant now = Instant{} + 1h;
   const SocketAddress silent = SocketAddress::parse("10.0.0.1:7000").value();
   const SocketAddress other = SocketAddress::parse("10.0.0.1:7001").value();
@@ -32,7 +32,7 @@ TEST_F(Rivals, ToAPortThatAnswersNoneAreFewButKeepComing) {
 
 TEST_F(Rivals, AllGoOnceThePortHasSpoken) {
   dial(silent, 20, 500ms);
-  pace.heard(silent);
+  pace.heard(silent, 1ms, now);
   EXPECT_EQ(dial(silent, 20, 100ms), 2000);
 }
 

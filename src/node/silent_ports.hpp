@@ -1,0 +1,81 @@
+// What a node knows of the ports that its endpoints have been dialling in vain.
+//
+// Each endpoint dials a silent lane afresh every 150 ms. With thousands of them that would take the
+// whole thread, and their deadlines would wait behind it. But a few dials tell as much as all. So
+// only a few go, and what one of them finds is news for every endpoint.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+
+#include "lanes/seal.hpp"
+#include "node/mutex.hpp"
+#include "protocol/multipath/port_news.hpp"
+#include "protocol/tuning.hpp"
+#include "stile/address.hpp"
+
+namespace stile::node {
+
+class SilentPorts {
+ public:
+  /// Whether a dial may go that follows others which were not answered.
+  [[nodiscard]] bool admit(const SocketAddress& to, Instant now) {
+    const std::lock_guard lock(mutex_);
+    Port& port = place_of(to);
+    if (port.address != to) port = {.address = to};
+    if (now - port.next_at > protocol::kStableAfter) port.unanswered_since = now;
+    if (port.next_at > now && now - port.unanswered_since >= protocol::kLapse) return false;
+    port.next_at = std::clamp(port.next_at, now - kBurst * kInterval, now) + kInterval;
+    return true;
+  }
+
+  /// TCP has connected, so long after the dial.
+  void connected(const SocketAddress& to, Duration took, Instant now) {
+    const std::lock_guard lock(mutex_);
+    Port& port = place_of(to);
+    if (port.address != to) return;
+    // The kernel of a process that is stopped goes on connecting.
+    if (now - port.news.connected_at > protocol::kLongestDoubt) port.next_at = {};
+    port.news.connected_at = now;
+    port.news.round_trip = took;
+  }
+
+  /// That port has spoken on a new connection, so long after the dial.
+  void heard(const SocketAddress& from, Duration took, Instant now) {
+    const std::lock_guard lock(mutex_);
+    Port& port = place_of(from);
+    if (port.address != from) return;
+    port.next_at = {};
+    port.news.spoke_at = now;
+    port.news.time_to_speak = took;
+  }
+
+  [[nodiscard]] protocol::PortNews news_of(const SocketAddress& address) {
+    const std::lock_guard lock(mutex_);
+    const Port& port = place_of(address);
+    return port.address == address ? port.news : protocol::PortNews{};
+  }
+
+ private:
+  static constexpr Duration kInterval = std::chrono::milliseconds(2);
+  static constexpr int kBurst = 32;
+
+  struct Port {
+    SocketAddress address;
+    Instant unanswered_since{};
+    Instant next_at{};
+    protocol::PortNews news{};
+  };
+
+  /// Ports that share a place are forgotten, and so go unlimited.
+  Port& place_of(const SocketAddress& address) {
+    const std::uint64_t hash = lanes::checksum(std::as_bytes(std::span(address.ip))) + address.port;
+    return ports_.at(hash % ports_.size());
+  }
+
+  Mutex mutex_;
+  std::array<Port, 256> ports_{};
+};
+
+}  // namespace stile::node
