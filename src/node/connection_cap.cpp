@@ -22,6 +22,8 @@ using protocol::Usage;
 constexpr Duration kIdleAfter = 5 * protocol::kSlowestTick / 2;
 /// A connection in use is kept at least so long, while others wait for its descriptor.
 constexpr Duration kTurn = 250ms;
+/// Or only so long, while one of those has been unheard, and its deadline may be near.
+constexpr Duration kShortTurn = 30ms;
 /// A sweep looks at every peer, so sweeps are spaced, and each frees one in eight.
 constexpr Duration kSweepInterval = 10ms;
 constexpr std::size_t kOneIn = 8;
@@ -90,7 +92,8 @@ class ConnectionCap::Census {
   }
   /// To an endpoint that has work, that is a lost lane, and it dials again.
   void end_turns(std::size_t wanted) {
-    close(wanted, &Usage::served_since, now_ - kTurn, [](const auto& end) { end_turn(end); });
+    const Duration turn = hurried_ ? kShortTurn : kTurn;
+    close(wanted, &Usage::served_since, now_ - turn, [](const auto& end) { end_turn(end); });
   }
 
   // Of the ends that are not unheard.
@@ -116,6 +119,7 @@ class ConnectionCap::Census {
     const Usage& usage = end.usage;
     if (usage.unheard_from <= now_) {
       ++unheard;
+      hurried_ |= usage.is_kept_waiting;
       unheard_connections += usage.connections;
       // With rivals and a fallback, and perhaps with scouts.
       unheard_demand += std::max(2 * (usage.lanes + 1), usage.connections);
@@ -149,6 +153,7 @@ class ConnectionCap::Census {
 
   const Instant now_;
   std::vector<End> ends_;
+  bool hurried_ = false;
 };
 
 ConnectionCap::ConnectionCap(Roster& roster, std::size_t max_connections)

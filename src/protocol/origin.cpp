@@ -166,7 +166,6 @@ void Origin::handle_timeout(Instant now, Duration worked,
     // We were not listening, which is not the peer's fault.
     STILE_RARE("origin: was itself paused");
     clock_.excuse(away, now);
-    scouts().excuse(away, now);
     progress_at_ = std::min(now, progress_at_ + away);
   }
   excuse_delay_in_asking(now);
@@ -284,6 +283,7 @@ Usage Origin::usage() const {
   usage.lanes = std::ranges::count(paths_.lanes(), false, &Path::fallback);
   for (const auto& channel : paths_.channels()) {
     usage.connections += channel->is_closed() || channel->queued ? 0 : 1;
+    usage.is_kept_waiting |= channel->queued && channel->turn == OriginChannel::Turn::promising;
     if (!channel->is_up()) continue;
     ++usage.established;
     const Instant up_at = channel->dialled_at + channel->handshake;

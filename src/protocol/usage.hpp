@@ -19,6 +19,8 @@ struct Usage {
   Instant served_since = kNever;
   /// While work waits: from when its peer counts as unheard, unless it answers first.
   Instant unheard_from = kNever;
+  /// Its peer's port has come back, and it has no descriptor to reach that with.
+  bool is_kept_waiting = false;
 };
 
 /// How many connections each endpoint may have. By default, as many as it has a use for.

@@ -161,7 +161,9 @@ Instant Rationer::end_of_turn(const OriginChannel& channel, Kind kind, const Tim
   if (channel.answered) return channel.heard_at + turn;
   if (channel.has_connected()) {
     const Instant step_at = std::max(channel.last_step(), channel.heard_at);
-    return step_at + std::clamp(2 * (step_at - channel.dialled_at), turn, kTcpRecovery);
+    const Duration took = step_at - channel.dialled_at;
+    const bool greeted = channel.greeted_at != kNever;
+    return step_at + std::clamp(greeted ? 2 * took : with_margin(took), turn, kTcpRecovery);
   }
   // Word that it has connected waits for our thread, as our timer has.
   const Instant glanced_at = channel.dialled_at + glance_time(lane) + 2 * times.late;
@@ -232,22 +234,25 @@ void Rationer::make_way() {
 void Rationer::begin_round(std::size_t first_lane) {
   glances_.fabric = static_cast<std::uint8_t>(first_lane);
   glances_left_ = static_cast<std::uint8_t>(paths_.lanes().size());
+  shift_ = 0;
   fabric_turns_ = 2;
   fallback_is_next_ = false;
 }
 
-// A round of glances, one for each lane and the fallbacks last, and then one full turn. Every third
-// of those is a fallback's, and so is the first, since it is the likeliest to be long.
+// A round of glances, one for each lane, and then one full turn. Every third of those is a
+// fallback's, and so is the first, since it is the likeliest to be long. In the first round the
+// fallbacks come last. After that their place varies, so that a crowd is always trying every port.
 OriginChannel* Rationer::dial_any(const Times& times) {
   const Instant now = times.now;
   for (Path& lane : paths_.lanes()) {
     if (lane.beckons && may_dial(lane, now)) return dial(lane, Turn::promising, now);
   }
   const auto lanes = static_cast<std::uint8_t>(paths_.lanes().size());
+  if (glances_left_ == 0) shift_ = seed_;
   if (glances_left_ == 0 && now >= last_rounds_from(times.due_at)) glances_left_ = lanes;
   if (!std::exchange(fallback_is_next_, false) && glances_left_ > 0) {
-    const bool fallback =
-        glances_left_-- <= std::ranges::count(paths_.lanes(), true, &Path::fallback);
+    const int place = (--glances_left_ + shift_) % lanes;
+    const bool fallback = place < std::ranges::count(paths_.lanes(), true, &Path::fallback);
     OriginChannel* const channel = dial_either(fallback, glances_, now);
     if (channel != nullptr) channel->turn = Turn::glance;
     return channel;

@@ -78,6 +78,7 @@ class Rationer {
   Rota glances_;
   Rota turns_;
   std::uint8_t glances_left_ = 0;  // In this round.
+  std::uint8_t shift_ = 0;         // Of the fallbacks' place in a round.
   std::uint8_t fabric_turns_ = 2;  // Full ones, in a row.
   bool fallback_is_next_ = false;
   Ration own_;

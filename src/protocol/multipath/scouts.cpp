@@ -60,17 +60,6 @@ void Scouts::recall(Instant now) {
   }
 }
 
-void Scouts::excuse(Duration away, Instant now) {
-  for (Path& lane : paths_.lanes()) {
-    if (lane.connects_in >= away) lane.connects_in = Duration::max();
-  }
-  for (const auto& channel : paths_.channels()) {
-    if (channel->is_up() || channel->dialled_at > now - away) continue;
-    const Instant latest = channel->has_connected() ? channel->last_step() : now;
-    if (latest >= now - away) channel->dialled_at = std::min(latest, channel->dialled_at + away);
-  }
-}
-
 // A lane that keeps passing handshakes and nothing else has not come back.
 bool Scouts::is_first_sign(const Path& lane, Instant now) const {
   return lane.reached_at <= std::max(clock_.since(), now - kStableAfter);
@@ -88,7 +77,6 @@ void Scouts::handle_connected(OriginChannel& channel, Instant now) {
   if (channel.state != State::dialling) return;
   Path& lane = paths_[channel.lane];
   channel.heard_at = now;
-  lane.connects_in = std::min(lane.connects_in, time_to_connect(channel));
   channel.returning |= is_first_sign(lane, now);
   // The kernel of a process that is stopped would have connected before.
   if (std::ranges::all_of(paths_.lanes(),
@@ -106,8 +94,9 @@ bool Scouts::handle_opening(OriginChannel& channel, Instant now) {
   // Either step may have been held up, and a relay connects at once however far off the target is.
   Duration trip{};
   if (channel.has_connected()) {
-    trip = lane.is_measured() ? round_trip(lane, now - channel.dialled_at)
-                              : std::min(time_to_connect(channel), now - channel.heard_at);
+    const Duration shorter = std::min(time_to_connect(channel), now - channel.heard_at);
+    lane.connects_in = std::min(lane.connects_in, shorter);
+    trip = lane.is_measured() ? round_trip(lane, now - channel.heard_at) : shorter;
   }
   const Duration took = std::max(now - channel.dialled_at, 2 * trip);
   // When a lane comes back, a crowd's handshakes all come at once.
@@ -153,8 +142,9 @@ void Scouts::handle_news(LaneId id, const PortNews& news, Instant now) {
       }
     }
     if (news.spoke_at <= clock_.since()) continue;
-    const Instant from =
-        channel->returning ? std::max(news.spoke_at, channel->dialled_at) + kLapse : news.spoke_at;
+    Instant from = news.spoke_at;
+    if (channel->returning) from = std::max(from, channel->dialled_at) + kLapse;
+    if (channel->queued && now - news.spoke_at < kUsualOvertime) from = now + kSlowestTick;
     wait_for(*channel, from + 3 * news.time_to_speak / 2, round_trip(lane, news.round_trip), now);
   }
   // A connection that may be about to answer is left to the Dialer.

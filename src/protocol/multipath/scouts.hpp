@@ -22,9 +22,6 @@ class Scouts {
   /// Hangs up those that have had their time.
   void recall(Instant now);
 
-  /// We were stopped or starved for so long, which is no part of any dial's round trip.
-  void excuse(Duration away, Instant now);
-
   // These are for every dial, scout or not.
   void handle_connected(OriginChannel& channel, Instant now);
   /// The target has spoken. False if the channel is not needed, and has been hung up.
