@@ -129,7 +129,8 @@ void DeadlineChecker::heard(const Arrival& arrival) {
   // The first answer of all cannot be dated. If something has come since its question, it may well
   // be older than that, and must not put the deadline off.
   if (answers_probe) compare_clocks(arrival);
-  datable_ |= answers_probe && !arrival.progress && arrival.probed_at >= answered_at_;
+  datable_ |= answers_probe && !arrival.progress &&
+              arrival.probed_at >= std::max(answered_at_, perhaps_answered_at_);
   answered_at_ = std::max(answered_at_, arrival.at);
   // The least that they prove.
   Instant heard_us_at = arrival.progress ? arrival.at : arrival.earlier_at;
@@ -162,6 +163,7 @@ bool DeadlineChecker::is_unasked(Instant at) const {
 }
 
 void DeadlineChecker::perhaps_answered() {
+  perhaps_answered_at_ = clock_.now();
   not_after_ = clock_.now() + kDeadline;
   asked_ = false;
 }
@@ -195,7 +197,8 @@ void DeadlineChecker::peer_failed(Instant last_progress) {
     const Duration needed =
         eclipse ? time_to_come_back(world_.scenario, lane)
                 : kTimeToFindALane + wait_for_a_turn(world_, world_.now() - kDeadline);
-    const Duration spell = longest_sound_spell(lane, world_.now() - (eclipse ? needed : kDeadline));
+    const Duration span = eclipse ? std::min(needed, kDeadline) : kDeadline;
+    const Duration spell = longest_sound_spell(lane, world_.now() - span);
     world_.require(spell < needed, Checker::deadline,
                    "peer_failed, though lane {} was sound for {} ms of the last 2 s", lane,
                    spell / 1ms);

@@ -62,6 +62,7 @@ class DeadlineChecker {
   std::vector<Instant> measured_since_;
   // By the origin's clock.
   Instant answered_at_{};
+  Instant perhaps_answered_at_{};
   Instant not_before_{};
   Instant not_after_{};
   Instant greeted_at_{};

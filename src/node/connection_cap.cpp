@@ -92,7 +92,7 @@ class ConnectionCap::Census {
   }
   /// To an endpoint that has work, that is a lost lane, and it dials again.
   void end_turns(std::size_t wanted) {
-    const Duration turn = hurried_ ? kShortTurn : kTurn;
+    const Duration turn = hurried ? kShortTurn : kTurn;
     close(wanted, &Usage::served_since, now_ - turn, [](const auto& end) { end_turn(end); });
   }
 
@@ -104,6 +104,7 @@ class ConnectionCap::Census {
   std::size_t unheard = 0;
   std::size_t unheard_connections = 0;
   std::size_t unheard_demand = 0;
+  bool hurried = false;  ///< One of them is kept waiting.
 
  private:
   struct End {
@@ -119,7 +120,7 @@ class ConnectionCap::Census {
     const Usage& usage = end.usage;
     if (usage.unheard_from <= now_) {
       ++unheard;
-      hurried_ |= usage.is_kept_waiting;
+      hurried |= usage.is_kept_waiting;
       unheard_connections += usage.connections;
       // With rivals and a fallback, and perhaps with scouts.
       unheard_demand += std::max(2 * (usage.lanes + 1), usage.connections);
@@ -153,7 +154,6 @@ class ConnectionCap::Census {
 
   const Instant now_;
   std::vector<End> ends_;
-  bool hurried_ = false;
 };
 
 ConnectionCap::ConnectionCap(Roster& roster, std::size_t max_connections)
@@ -357,7 +357,9 @@ void ConnectionCap::sweep(bool starved, Instant now) {
   const bool full = stuck ? open >= limit_ / 2
                           : count() >= budget_and(waiting_ > 0 ? kDiallingParts : kAcceptingParts);
   if (was_crowded && full) {
-    census.end_turns(less(census.established, closed + (stuck ? open - excess : budget())));
+    // Those whose turn ends dial again at once, and take most of the room that is made.
+    const std::size_t kept = census.hurried ? budget() / 2 : budget();
+    census.end_turns(less(census.established, closed + (stuck ? open - excess : kept)));
   }
 }
 

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <mutex>
+#include <utility>
 
 #include "lanes/seal.hpp"
 #include "node/mutex.hpp"
@@ -36,8 +37,9 @@ class SilentPorts {
     Port& port = place_of(to);
     if (port.address != to) return;
     // The kernel of a process that is stopped goes on connecting.
-    if (now - port.news.connected_at > protocol::kLongestDoubt) port.next_at = {};
-    port.news.connected_at = now;
+    if (now - std::exchange(port.connected_at, now) <= protocol::kLongestDoubt) return;
+    port.next_at = {};
+    port.news.back_at = now;
     port.news.round_trip = took;
   }
 
@@ -65,6 +67,7 @@ class SilentPorts {
     SocketAddress address;
     Instant unanswered_since{};
     Instant next_at{};
+    Instant connected_at{};
     protocol::PortNews news{};
   };
 

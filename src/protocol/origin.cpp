@@ -221,6 +221,8 @@ void Origin::tend_lanes(Instant now, Duration late) {
     STILE_RARE_IF(streams_.carry(), "streams: the work stands still");
     streams_.close_all();
   }
+  // No news comes of a peer that is heard.
+  if (!is_in_doubt(now)) scouts().forget_news();
   if (detector_.needs_report(now)) paths_.probe_all(now);
   std::optional<Instant> next = rationer_.tend(
       {.now = now, .waiting_since = progress_at_, .due_at = clock_.due_at(), .late = late});

@@ -85,9 +85,10 @@ struct OriginChannel {
   bool urgent = false;  ///< No lane has been heard from lately, so the deadline may hang on it.
   Need need = Need::usual;
   Turn turn = Turn::none;
-  bool returning = false;  ///< Its lane has shown the first sign of life in a silence.
-  bool held_back = false;  ///< Its dial has not left, since enough others are trying that port.
-  bool queued = false;     ///< Its dial waits for a descriptor.
+  bool returning = false;   ///< Its lane has shown the first sign of life in a silence.
+  bool in_backlog = false;  ///< It has connected, and the target is getting to earlier dials.
+  bool held_back = false;   ///< Its dial has not left, since enough others are trying that port.
+  bool queued = false;      ///< Its dial waits for a descriptor.
   bool takes_get_parts = true;  ///< Not so if the target is of an older version.
   bool is_rival = false;        ///< When it was dialled. It is then timed step by step.
   bool awaits_thread = false;   ///< A driver that cannot dial it at once sets this.

@@ -36,6 +36,23 @@ TEST_F(Rivals, AllGoOnceThePortHasSpoken) {
   EXPECT_EQ(dial(silent, 20, 100ms), 2000);
 }
 
+TEST_F(Rivals, OrOnceItConnectsAgainWhichIsNewsForAll) {
+  dial(silent, 20, 500ms);
+  pace.connected(silent, 1ms, now);
+  EXPECT_EQ(pace.news_of(silent).back_at, now);
+  EXPECT_EQ(pace.news_of(other).back_at, Instant{});
+  EXPECT_EQ(dial(silent, 20, 100ms), 2000);
+}
+
+TEST_F(Rivals, ButNotIfItKeepsConnectingAndSaysNothing) {
+  int admitted = 0;
+  for (int round = 0; round < 20; ++round) {
+    pace.connected(silent, 1ms, now);
+    admitted = dial(silent, 20, 50ms);
+  }
+  EXPECT_NEAR(admitted, 25, 1);
+}
+
 TEST_F(Rivals, ToAnotherPortAreNotHeldBack) {
   dial(silent, 20, 500ms);
   EXPECT_EQ(dial(other, 20, 100ms), 2000);

@@ -135,4 +135,8 @@ void Network::break_switch(unsigned number) const {
   ip(fmt::format("link set dev net{} down", number));
 }
 
+void Network::mend_switch(unsigned number) const {
+  ip(fmt::format("link set dev net{} up", number));
+}
+
 }  // namespace stile::test

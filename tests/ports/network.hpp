@@ -68,6 +68,7 @@ class Network : public Namespace {
   void restore_cable(const Machine& machine, const std::string& card) const;
   /// It forwards nothing, though every cable keeps its carrier.
   void break_switch(unsigned number) const;
+  void mend_switch(unsigned number) const;
 
  private:
   unsigned last_index_ = 100;

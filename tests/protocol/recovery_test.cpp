@@ -239,6 +239,81 @@ TEST(LongLane, HandshakesThatLeadToNothingPutTheDeadlineOffOnlyALittle) {
   EXPECT_LE(network.from.now - began, 2250ms + kStep);
 }
 
+/// Its own dials do not leave, since other endpoints of its node are trying the same ports.
+class OneOfACrowd : public testing::TestWithParam<Ration>, public OriginRig {
+ protected:
+  static constexpr Duration kRoundTrip = 90ms;
+  static constexpr unsigned kLane = 1;
+
+  OneOfACrowd() {
+    connect();
+    origin.set_ration(GetParam());
+    challenged = false;
+    add(1);
+    send();
+  }
+  void wait_until(Duration elapsed) {
+    while (now < began + elapsed && !origin.failure()) {
+      if (now + kStep >= origin.deadline()) origin.handle_news(LaneId{kLane}, news, now + kStep);
+      advance(kStep);
+    }
+  }
+  void another_connects() { news = {.back_at = now, .round_trip = 1ms}; }
+  void the_target_speaks_to_another(Duration after) {
+    news.spoke_at = now;
+    news.time_to_speak = after;
+  }
+
+  const Instant began = now;
+  PortNews news;
+};
+
+TEST_P(OneOfACrowd, DialsAtOnceWhenThePortHasComeBack) {
+  wait_until(1100ms);
+  const std::size_t before = dials(kLane);
+  another_connects();
+  wait_until(1100ms + kSlowestTick + kStep);
+  EXPECT_EQ(dials(kLane), before + 1);
+  EXPECT_TRUE(lane(kLane).channel->returning);
+}
+
+TEST_P(OneOfACrowd, FinishesItsHandshakeIfTheTargetHasSpokenToAnotherInTime) {
+  wait_until(2s - kRoundTrip - 1ms);
+  another_connects();
+  wait_until(2s - 1ms);
+  the_target_speaks_to_another(2 * kRoundTrip);
+  wait_until(2s + kRoundTrip + kSlowestTick);
+  EXPECT_FALSE(origin.failure());
+  wait_until(3s);
+  EXPECT_LE(now - began, 2250ms);
+}
+
+TEST_P(OneOfACrowd, ButNotIfOnlyItsKernelHasAnswered) {
+  wait_until(2s - kRoundTrip);
+  another_connects();
+  wait_until(3s);
+  EXPECT_EQ(now - began, 2s);
+}
+
+TEST_P(OneOfACrowd, KeepsItsPlaceInABacklogThatMoves) {
+  wait_until(1s);
+  another_connects();
+  wait_until(1s + kSlowestTick + kStep);
+  OriginEnd& waiting = lane(kLane);
+  origin.handle_connected(*waiting.channel, now);
+  for (Duration elapsed = 1050ms; elapsed < 1900ms; elapsed += 50ms) {
+    wait_until(elapsed);
+    the_target_speaks_to_another(elapsed - 1s);
+  }
+  EXPECT_FALSE(waiting.is_closed());
+  EXPECT_EQ(&lane(kLane), &waiting);
+}
+
+INSTANTIATE_TEST_SUITE_P(, OneOfACrowd, testing::Values(Ration{}, kOneConnection),
+                         [](const auto& each) {
+                           return each.param.one_lane ? "OnARation" : "Free";
+                         });
+
 /// A rival has just won, half a second into a silence.
 class NewConnection : public testing::Test, public OriginRig {
  protected:

@@ -28,20 +28,6 @@ Arguments agent_with(rlim_t descriptors, const ScratchDirectory& directory) {
   return arguments;
 }
 
-/// The limit of this process, and of a node that starts meanwhile.
-class Limit {
- public:
-  explicit Limit(rlim_t descriptors) {
-    ::getrlimit(RLIMIT_NOFILE, &before_);
-    const rlimit limit{descriptors, before_.rlim_max};
-    EXPECT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
-  }
-  ~Limit() { ::setrlimit(RLIMIT_NOFILE, &before_); }
-
- private:
-  rlimit before_{};
-};
-
 Node start_node() {
   return must(Node::start({}));
 }
@@ -127,7 +113,7 @@ class Limits : public testing::Test {
 
   ScratchDirectory directory;
   RunningAgent agent{agent_with(kAgents, directory), "/bin/sh"};
-  Limit limit{kOurs};
+  DescriptorLimit limit{kOurs};
   Node node = start_node();
   BusyPeers peers{node, agent};
 };

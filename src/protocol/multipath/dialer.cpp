@@ -132,7 +132,7 @@ Duration Dialer::longest_timeout() const {
 
 bool Dialer::is_time_for_a_rival(const Path& lane, Instant now) const {
   const Instant since = lane.current->mute_since();
-  if (since == kNever) return false;
+  if (since == kNever || paths_.waits_in_backlog(lane)) return false;
   const bool heard = hears_the_peer(now);
   // It is to lose its work first, or each new connection might take that, and lose it as well.
   if (heard && lane.works()) return false;
@@ -174,7 +174,6 @@ OriginChannel* Dialer::dial(Path& lane, Instant now) {
   channel.spare = !lane.fallback && lane.failures > 0 && lane.current == nullptr && fabric_works();
   channel.is_rival = lane.current != nullptr;
   channel.returning = std::exchange(lane.beckons, false);
-  if (channel.returning) lane.reached_at = now;
   lane.dialled_at = now;
   channel.urgent = !hears_the_peer(now);
   return &channel;
@@ -254,7 +253,6 @@ void Dialer::forget_failures() {
   for (Path& lane : paths_.lanes()) {
     lane.failures = 0;
     lane.retry_at = {};
-    lane.beckons = false;
   }
   led_by_fallback_ = last_chance_ = fabric_on_probation_ = false;
 }

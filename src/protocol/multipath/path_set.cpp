@@ -72,6 +72,12 @@ bool PathSet::is_scout(const OriginChannel& channel) const {
   return !channel.is_closed() && &channel != path.current && &channel != path.rival;
 }
 
+bool PathSet::waits_in_backlog(const Path& lane) const {
+  return std::ranges::any_of(channels_, [&](const auto& channel) {
+    return channel->in_backlog && !channel->is_closed() && &(*this)[*channel] == &lane;
+  });
+}
+
 bool PathSet::any_up() const {
   return std::ranges::any_of(lanes(), &Path::is_up);
 }

@@ -27,10 +27,10 @@ struct Path {
   RttEstimator rtt{};
   std::array<RateEstimator, 2> rates{};
   std::uint64_t sent_bytes = 0;
-  Instant retry_at{};      ///< When the Dialer may dial it again.
-  Instant lost_work_at{};  ///< By a hedge, or with its connection.
-  Instant dialled_at{};    ///< The last time.
-  Instant reached_at{};    ///< When a dial last got through to its port, ours or not.
+  Instant retry_at{};                      ///< When the Dialer may dial it again.
+  Instant lost_work_at{};                  ///< By a hedge, or with its connection.
+  Instant dialled_at{};                    ///< The last time.
+  Instant reached_at{};                    ///< When a dial last got through to its port.
   Duration connects_in = Duration::max();  ///< The least that TCP has been seen to take.
   bool fallback = false;
   /// The peer no longer has this lane, or this extra stream is no longer wanted.
@@ -98,6 +98,7 @@ class PathSet {
   [[nodiscard]] const OriginChannel* other(const OriginChannel& channel) const;
   /// See Scouts.
   [[nodiscard]] bool is_scout(const OriginChannel& channel) const;
+  [[nodiscard]] bool waits_in_backlog(const Path& lane) const;
   [[nodiscard]] bool any_up() const;
   void wake(OriginChannel& channel);
   [[nodiscard]] OriginChannel* poll_wakeup();

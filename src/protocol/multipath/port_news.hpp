@@ -6,9 +6,9 @@
 namespace stile::protocol {
 
 struct PortNews {
-  Instant connected_at{};  ///< When TCP last connected,
-  Duration round_trip{};   ///< and how long after the dial.
-  Instant spoke_at{};      ///< The same for the target's opening.
+  Instant back_at{};      ///< When TCP connected after a spell in which it had not,
+  Duration round_trip{};  ///< and how long after the dial.
+  Instant spoke_at{};     ///< When the target last spoke on a new connection, and likewise.
   Duration time_to_speak{};
 };
 

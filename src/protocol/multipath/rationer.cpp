@@ -15,12 +15,17 @@ constexpr Duration kTurn = 5 * kLongestRtt / 2;
 /// What a glance has beyond its lane's round trip.
 constexpr Duration kShortestTurn = 4ms;
 
+/// `least`, or what the lane's round trip needs.
+Duration time_for_a_trip(const Path& lane, Duration least) {
+  return std::clamp(with_margin(lane.rtt.least_ever()) + kSlowestTick, least, kTcpRecovery);
+}
+
 /// It has left no question unanswered for long.
 bool is_promising(const Path& lane, Instant now) {
   if (!lane.works()) return false;
   const OriginChannel& channel = *lane.current;
   return std::max({channel.probe_wanted_at, channel.heard_at, channel.advanced_at}) >
-         now - kLongestDoubt;
+         now - time_for_a_trip(lane, kLongestDoubt);
 }
 
 /// Or the longest there is, if nothing is known. An answer may have waited for the target.
@@ -155,10 +160,13 @@ Instant Rationer::last_rounds_from(Instant due_at) const {
 // Each step of a handshake, from TCP's connecting on, earns another turn, and a longer one if the
 // peer has proved slow. No turn is shorter than the lane's round trip.
 Instant Rationer::end_of_turn(const OriginChannel& channel, Kind kind, const Times& times) const {
-  if (channel.queued) return kNever;
+  if (channel.queued || channel.in_backlog) return kNever;
   const Path& lane = paths_[channel];
-  const Duration turn = std::max(kTurn, std::min(with_margin(lane.rtt.least_ever()), kTcpRecovery));
-  if (channel.answered) return channel.heard_at + turn;
+  const Duration turn = time_for_a_trip(lane, kTurn);
+  if (channel.answered) {
+    const Instant asked_at = std::min({channel.owed_since(), channel.probe_wanted_at, times.now});
+    return std::max(channel.heard_at, asked_at) + turn;
+  }
   if (channel.has_connected()) {
     const Instant step_at = std::max(channel.last_step(), channel.heard_at);
     const Duration took = step_at - channel.dialled_at;

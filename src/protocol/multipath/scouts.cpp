@@ -37,7 +37,7 @@ Instant Scouts::next_due(const Path& lane) const {
 Instant Scouts::send(Instant now) {
   Instant next = kNever;
   for (Path& lane : paths_.lanes()) {
-    if (lane.gone) continue;
+    if (lane.gone || paths_.waits_in_backlog(lane)) continue;
     if (lane.beckons || (now >= next_due(lane) && now < clock_.due_at())) {
       STILE_RARE("lanes: a scout is sent");
       OriginChannel& scout = *dialer_.dial(lane, now);
@@ -50,7 +50,7 @@ Instant Scouts::send(Instant now) {
 
 void Scouts::recall(Instant now) {
   for (const auto& channel : paths_.channels()) {
-    if (!paths_.is_scout(*channel)) continue;
+    if (!paths_.is_scout(*channel) || channel->in_backlog) continue;
     const Path& lane = paths_[*channel];
     const Duration trip = lane.is_measured() ? lane.rtt.least_ever() : kLongestDial;
     const Duration wait = std::min(with_margin(trip) + kSlowestTick, kTcpRecovery);
@@ -78,10 +78,12 @@ void Scouts::handle_connected(OriginChannel& channel, Instant now) {
   Path& lane = paths_[channel.lane];
   channel.heard_at = now;
   channel.returning |= is_first_sign(lane, now);
-  // The kernel of a process that is stopped would have connected before.
-  if (std::ranges::all_of(paths_.lanes(),
-                          [&](const Path& each) { return each.reached_at <= clock_.since(); })) {
-    const Duration trip = round_trip(lane, time_to_connect(channel));
+  // Nothing told the last moment of such a lane. The kernel of a process that is stopped would have
+  // connected before.
+  if (!lane.is_measured() && std::ranges::all_of(paths_.lanes(), [&](const Path& each) {
+        return each.reached_at <= clock_.since();
+      })) {
+    const Duration trip = time_to_connect(channel);
     clock_.wait_for_handshake(now + with_margin(trip) + kUsualLag, kUsualOvertime, now);
   }
   lane.reached_at = now;
@@ -90,6 +92,7 @@ void Scouts::handle_connected(OriginChannel& channel, Instant now) {
 bool Scouts::handle_opening(OriginChannel& channel, Instant now) {
   Path& lane = paths_[channel.lane];
   channel.returning |= is_first_sign(lane, now);
+  channel.in_backlog = false;
   lane.reached_at = now;
   // Either step may have been held up, and a relay connects at once however far off the target is.
   Duration trip{};
@@ -100,11 +103,16 @@ bool Scouts::handle_opening(OriginChannel& channel, Instant now) {
   }
   const Duration took = std::max(now - channel.dialled_at, 2 * trip);
   // When a lane comes back, a crowd's handshakes all come at once.
-  wait_for(channel, now + 3 * took / 2 + (channel.returning ? kLapse : kUsualLag), trip, now);
+  wait_for(channel, now + 3 * took / 2 + (channel.returning ? kUsualOvertime : kUsualLag), trip,
+           now);
   clock_.handle_opening(channel.own_wait, now);
   if (!paths_.is_scout(channel) || find_place(channel)) return true;
   paths_.hang_up(channel);
   return false;
+}
+
+void Scouts::handle_welcome(const OriginChannel& channel, Instant now) {
+  if (channel.returning) clock_.wait_for_handshake(now + kUsualOvertime, kUsualOvertime, now);
 }
 
 // It has had two round trips, in which what was asked before it left should have been answered.
@@ -123,28 +131,34 @@ bool Scouts::find_place(OriginChannel& scout) {
   return true;
 }
 
+void Scouts::forget_news() {
+  for (Path& lane : paths_.lanes()) lane.beckons = false;
+  for (const auto& channel : paths_.channels()) channel->in_backlog = false;
+}
+
 void Scouts::handle_news(LaneId id, const PortNews& news, Instant now) {
   Path& lane = paths_[id];
   lane.beckons = false;
+  for (const auto& channel : paths_.channels()) channel->in_backlog &= channel->lane != id;
   if (lane.gone || now - clock_.since() < kLongestDoubt) return;
-  const bool fresh = now - news.connected_at < kLapse;
+  const bool fresh = now - std::max(news.back_at, news.spoke_at) < kLapse;
   bool returns = fresh && is_first_sign(lane, now);
   for (const auto& channel : paths_.channels()) {
     if (channel->lane != id || channel->state != State::dialling || channel->is_extra()) continue;
     const bool has_left = !channel->held_back && !channel->queued;
-    const bool in_time = !has_left || channel->dialled_at >= news.connected_at - news.round_trip;
+    const bool in_time = !has_left || channel->dialled_at >= news.back_at - news.round_trip;
     if (fresh && (in_time || channel->has_connected())) {
       channel->turn = OriginChannel::Turn::promising;
       if (channel->held_back) paths_.wake(*channel);
-      if (std::exchange(returns, false)) {
-        channel->returning = true;
-        lane.reached_at = now;
-      }
+      channel->returning |= std::exchange(returns, false);
     }
+    // To dial again would be to go to the back of the line.
+    channel->in_backlog = channel->has_connected() && now - news.spoke_at < kLongestTimeout &&
+                          news.spoke_at > channel->heard_at &&
+                          news.spoke_at - news.time_to_speak < channel->dialled_at + kSlowestTick;
     if (news.spoke_at <= clock_.since()) continue;
     Instant from = news.spoke_at;
-    if (channel->returning) from = std::max(from, channel->dialled_at) + kLapse;
-    if (channel->queued && now - news.spoke_at < kUsualOvertime) from = now + kSlowestTick;
+    if (channel->returning) from = std::max(from, channel->dialled_at) + kUsualOvertime;
     wait_for(*channel, from + 3 * news.time_to_speak / 2, round_trip(lane, news.round_trip), now);
   }
   // A connection that may be about to answer is left to the Dialer.
