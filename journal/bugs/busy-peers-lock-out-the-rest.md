@@ -1,6 +1,6 @@
 # With 1,024 descriptors a node served about 340 busy peers, and failed the rest
 
-**Status:** fixed in part: with 511 busy peers each way, an outage of 1.4 s can still fail some.
+**Status:** fixed in part: with 511 busy peers each way, an outage that ends in the last 50 ms can still fail a few.
 
 **Found by** independent testing of faults under load.
 
@@ -16,12 +16,18 @@ only be dialled again. Beyond one descriptor a peer, connections take turns. Dia
 and tried again, some lost that lottery for two seconds. Accepting goes further than dialling: the other way round, two
 full nodes spent their last descriptors on dials that neither could accept.
 
+Outages of 1.4 s still failed some, for three reasons. Lanes were [tried too seldom](rationed-lanes-miss-a-short-outage.md). A dial that waited in the
+peer's backlog was hung up after 150 ms, and went to the back; it now stays while the backlog moves. And the node's own dials waited 250 ms for
+a descriptor; turns now last 30 ms while one waits for a port that has come back. Of 1,022 endpoints, none now fails after 1.4 s. With under 50 ms
+left a few may, since a thousand handshakes have to share 830 descriptors and the 250 ms for which they are waited for.
+
 **Cost.** While a node is short, an endpoint has one lane's bandwidth, and takes 200 ms to leave a silent lane.
-Connections in use may now be closed, which loses nothing. With 511 busy peers each way and turns being taken, an outage
-of 1.4 s on a crowded machine still failed some. Wire version 5 has a flag in acks and one in bundles, which version 4
+Connections in use may now be closed, which loses nothing.
+Wire version 5 has a flag in acks and one in bundles, which version 4
 ignores.
 
 **Test.** `HasBusyPeersKeepToOneLaneUntilThereIsRoomAgain`, `ServesMoreBusyPeersThanItHasDescriptors` and their twins
 for the origin, in tests/tools/descriptor_budget_test.cpp, which fail without the fix. `Rationed.*` in
 tests/protocol/ration_test.cpp has the policy.
+`OneOfACrowd.KeepsItsPlaceInABacklogThatMoves` is in tests/protocol/recovery_test.cpp.
 What is left is shown by tests/known/few-descriptors-outlast-an-outage, which is expected to fail.

@@ -1,6 +1,6 @@
 # A stuck connection on a long lane was never replaced, so a living peer failed though its fallback worked
 
-**Status:** fixed in part: beyond a round trip of 300 ms it may still happen. At 400 ms it did not, and at 450 ms it did.
+**Status:** fixed.
 
 **Found by** independent testing of the core over long paths.
 
@@ -8,10 +8,9 @@
 
 **Cause.** A rival had one interval to get from its dial to its hello, which takes two round trips. That interval came from the shortest lane, capped at 100 ms. So each rival was hung up in mid-handshake.
 
-**Fix.** The driver says when TCP has connected, and the interval starts again there. So each step needs only one round trip, and 150 ms will do for a lane that has never been measured.
-It is also at least a quarter more than the lane's own shortest round trip, up to 300 ms. That one is never forgotten, so no stall can lengthen it.
+**Fix.** A rival that is replaced before its hello is no longer hung up. It goes on as a [scout](../../docs/protocol.md#a-lane-that-comes-back), with a quarter more than its lane's round trip for each step, or 500 ms if that is unknown.
+It holds at 600 ms. Not far beyond that, the wait for a rival and the two round trips that it needs no longer fit in two seconds.
 
-**Cost.** A rival's connection may wake its thread once more.
+**Cost.** A rival's connection may wake its thread once more. A silent lane that is long, or has never been measured, has several dials under way.
 
-**Test.** `LongLane.AStuckFallbackIsReplacedBesideAShortFabric`, `SoIsOneOfAQuarterOfASecond` and `AFallbackThatHasNeverBeenMeasuredIsFoundAfterAnOutage` in tests/protocol/recovery_test.cpp, which fail without the fix.
-What is left is shown by tests/known/long-lane-is-never-replaced, which is expected to fail.
+**Test.** `LongLane.AStuckFallbackIsReplacedBesideAShortFabric`, `SoIsOneOfAQuarterOfASecond`, `AndOnesThatAreLongerStill` and `AFallbackThatHasNeverBeenMeasuredIsFoundAfterAnOutage` in tests/protocol/recovery_test.cpp, which fail without the fix.

@@ -8,8 +8,6 @@
 
 **Cause.** A peer that had never been met got turns of 375 ms, so a lane that was missed once was not tried again before the deadline.
 
-**Fix.** Turns grow only after such a peer has been given up.
-
-**Cost.** On a ration, the first contact with a peer that is over 250 ms away fails, and takes a reset.
+**Fix.** Only the first turn is long, and between full turns every lane has a [glance](rationed-lanes-miss-a-short-outage.md).
 
 **Test.** `LongLane.AllowingForOneDoesNotMakeAFirstContactOnARationMissItsOnlyLane` in tests/protocol/recovery_test.cpp, which fails without the fix.

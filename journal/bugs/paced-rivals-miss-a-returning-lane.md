@@ -1,6 +1,6 @@
 # A lane that comes back with time for a handshake is missed, the more so with many endpoints or a long path
 
-**Status:** open.
+**Status:** fixed. [With one descriptor](rationed-lanes-miss-a-short-outage.md) a lane may still need more.
 
 **Found by** independent testing of the fixes to deadlines and descriptors.
 
@@ -8,15 +8,15 @@
 About 600 of 1,600 chances ended in `peer_failed` with 0.35 to 0.47 s left, and in other runs a few with 0.57 s. Promise 6 excuses two round trips, or 0.18 s.
 With 20 endpoints none failed there. But some did at a round trip of 160 ms with 0.52 s left, and at 250 ms with 0.92 s.
 
-**Cause.** Three things add to the handshake. They are from reading, and the last has not been confirmed.
+**Cause.** A lane had one rival at a time, every 150 ms, and each was hung up for the next. On a long path the rest of the handshake did not fit in the 250 ms for which it was waited for.
+And a node let only 500 rivals a second go to a silent port, but told the endpoints that it had held back nothing of what those found.
 
-- A silent lane is dialled only every 150 ms, so even one endpoint needs up to 170 ms more than is promised.
-- Above a round trip of 120 ms, the rest of the handshake no longer fits in the 250 ms for which it is waited for, and dials are further apart. A lane needs five and a half round trips.
-- `RivalPace` admits 500 rivals a second to a port, which is 75 endpoints' worth. It is lifted only when the port has spoken, and a rival that was held back
-  is not woken then (`OutboundConnection::is_held_back`). So the other endpoints need up to 150 ms and four round trips.
+**Fix.** [Scouts](../../docs/protocol.md#a-lane-that-comes-back) are dials that hold no place, so none displaces another. They close in on the last moment at which one can succeed. Endpoints share news of a port, and dial as soon as it is back.
+A handshake is waited for as long as its lane's round trips need. With 400 endpoints at 90 ms, and a lane back 0.35 s before the cut was two seconds old, over 300 used to fail in each outage, and now none does.
 
-**Fix.** None has been tried yet. For the last, the pace could be lifted when TCP connects, and the rivals that were held back woken.
-For a while promise 6 itself allowed the 170 ms. That is Stile's own interval and no limit of the network, so it was taken out.
+**Cost.** A dead peer gets about three more dials on each lane, and six on one that has never been measured. It is still reported at 2 s. But on a path of over 60 ms that passes only handshakes,
+`peer_failed` may come later than 2.25 s, by up to four round trips from the 2 s. No less will do: an answer comes two round trips after the target has spoken, and three after TCP has connected.
+So a limit of 250 ms and a promise of two round trips cannot both hold on a long lane.
 
-**Test.** tests/known/paced-rivals-miss-a-returning-lane, which is expected to fail. It counts only failures with over 170 ms and two round trips left,
-so it shows the last cause. tests/known/returning-lane-needs-more-than-a-handshake, also expected to fail, has 20 endpoints on a long path, for the first two.
+**Test.** `ReturningLane.NeedsOnlyTwoRoundTrips` and `SoDoesAFallbackThatHasNeverBeenUsed` in tests/protocol/recovery_test.cpp fail without the fix. `OneOfACrowd.*` there, and `Rivals.*` in tests/node/silent_ports_test.cpp,
+use calls that came with it. `LongLane.ADeadPeerIsReportedAtTwoSecondsExactly` guards the other side. The simulator's `eclipse` weather judges the two round trips, and catches the planted bug `no-last-dial`.

@@ -1,6 +1,6 @@
 # A node that was short of descriptors never reached a peer that was over 125 ms away
 
-**Status:** fixed in part: beyond 250 ms a first contact still fails. It came with [the budget of descriptors](stuck-endpoints-take-all-descriptors.md).
+**Status:** fixed in part: a long lane that has never been used may still miss its turn. It came with [the budget of descriptors](stuck-endpoints-take-all-descriptors.md).
 
 **Found by** independent testing of that budget.
 
@@ -8,10 +8,13 @@
 
 **Cause.** On a ration, lanes take turns, and a dial that had not said hello after 250 ms was hung up. That takes two round trips. It is the mistake of [k23](k23-long-lane-never-replaced.md) again.
 
-**Fix.** TCP's connecting earns another turn, and no turn is shorter than its lane's round trip. All 150 are now served at 200 ms.
+**Fix.** TCP's connecting earns another turn, and no turn is shorter than its lane's round trip. A lane that has never been measured has 500 ms to connect, if its turn comes early in the silence, as a first dial's and a fallback's do.
+[Glances](rationed-lanes-miss-a-short-outage.md) find the short lanes meanwhile, so that no longer [makes other first contacts fail](longer-first-turns-miss-the-only-lane.md).
+The simulator then showed that a connection was given up after 200 ms without an answer, even if its round trip was longer. It now has its round trip.
 
-**What is left.** A lane that has never been measured must connect in 250 ms. At 300 ms each endpoint fails once, and is served after its reset, since a peer that was given up unmet gets 375 ms.
-Giving that from the start [made other first contacts fail](longer-first-turns-miss-the-only-lane.md). So long a fallback beside a short fabric is never reached on a ration.
+**What is left.** With one descriptor, two seconds hold only four to seven such turns. A lane that is longer than anything known of it is missed if it does not work during its own, unless another endpoint finds it.
 
-**Test.** `LongLane.IsReachedOnARation` and `LongLane.AFallbackIsReachedOnARationBesideAShortFabric` in tests/protocol/recovery_test.cpp, which fail without the fix.
-`LongLane.KnownIssueAFirstContactOnARationFailsBeyondAQuarterOfASecond` shows what is left. The simulator sets no ration.
+**Cost.** On a ration, a first contact whose first lane is dead takes 500 ms, where it took 250.
+
+**Test.** `LongLane.IsReachedOnARation`, `AFallbackIsReachedOnARationBesideAShortFabric`, `AFirstContactOnARationReachesAFarPeer` and `AndAFarFallbackThatHasNeverBeenUsed` in tests/protocol/recovery_test.cpp, which fail without the fix.
+`ReturningLane.KnownIssueWithOneConnectionALongFallbackThatIsNewMissesItsTurn` shows what is left.

@@ -1,6 +1,6 @@
 # With 511 endpoints and 1,024 descriptors, an outage of 1.4 s fails most of them if one lane comes back first
 
-**Status:** open.
+**Status:** fixed in part: an endpoint that is alone with its peer needs time to try each lane.
 
 **Found by** independent testing of the fixes to deadlines and descriptors.
 
@@ -9,13 +9,16 @@ In four such outages, 1,160 to 1,685 of 2,044 chances ended in `peer_failed`, in
 It begins at about 1.2 s. With all lanes back none failed at 1.53 s, and 200 endpoints held at 1.75 s.
 The code before [descriptors were rationed](stuck-endpoints-take-all-descriptors.md) failed as many.
 
-**Cause.** From reading: each of those endpoints has one connection while it hears nothing, and `Rationer::take_turns` gives each
-dial 250 ms, however short the lane is known to be. Every third turn is the fallback's. So a given fabric lane is tried every 1.1 s.
-With eight fabric lanes it would be every 3 s, which is beyond the deadline with no outage at all. That has not been run.
-And a lane that has never been used, to a peer that has been met, [must connect within its 250 ms](rationed-dials-never-reach-far-peer.md), however long it is.
+**Cause.** Each of those endpoints has one connection while it hears nothing, and each dial had 250 ms, however short its lane was known to be. Every third turn was the fallback's.
+So a given fabric lane was tried every 1.1 s, and on a wide fabric some were never tried at all.
 
-**Fix.** None has been tried yet. A turn in which TCP has not connected could end after a few of that lane's round trips, or endpoints to one
-port could share what they hear. Until then, raise the limit on descriptors.
-[Busy peers each way](busy-peers-lock-out-the-rest.md) also fail in such an outage, but even when all lanes come back.
+**Fix.** Most turns are now [glances](../../docs/scale.md#too-few-descriptors) of a round trip and 4 ms, and near the deadline all are. Endpoints [share what they find](paced-rivals-miss-a-returning-lane.md) at a port.
+None of the 511 now fails after 1.4 s, nor after 1.92 s.
 
-**Test.** tests/known/rationed-lanes-miss-a-short-outage, which is expected to fail.
+**What is left.** One descriptor tries one lane at a time, and a try takes a round trip. So an endpoint that gets no news needs a round of glances beyond what promise 6 excuses: about 20 ms with four short lanes, and 0.5 s at 90 ms.
+No schedule can do without that round. It would take a question that needs no descriptor, such as a datagram that the target answers.
+
+**Cost.** An endpoint on a ration dials some 20 times a second while it hears nothing, where it dialled 4 times. A node still sends a silent port only 500 dials a second.
+
+**Test.** `OutageTimed.IsOutlivedByEndpointsThatHaveOneDescriptorEach` in tests/ports/outage_test.cpp, and `ReturningLane.IsFoundWithOneConnectionIfThereIsTimeToTryEachLane` and `WideFabric.*` in tests/protocol/recovery_test.cpp,
+which fail without the fix. The simulator's `rationed` and `eclipse` weathers have rations. `ReturningLane.KnownIssueWithOneConnectionItNeedsMoreThanTwoRoundTrips` shows what is left.

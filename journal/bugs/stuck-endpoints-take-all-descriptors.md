@@ -14,9 +14,8 @@ healthy ones, and their next dials competed with thousands of hopeless ones.
 the budget. Their lanes take turns with that share (`Rationer`). Their dials stop short of the budget, and wait in a
 line of their own. The slowest healthy add is now 8 ms.
 
-**Cost.** With hundreds of endpoints unheard at once, each tries one lane every 250 ms, where it tried four every 150.
-So if only one lane comes back, an outage of 1.2 s may fail some, and one of 1.4 s most. That is
-[an open bug](rationed-lanes-miss-a-short-outage.md).
+**Cost.** With hundreds of endpoints unheard at once, each tries one lane at a time. So a lane that comes back
+[may need longer](rationed-lanes-miss-a-short-outage.md) to be found.
 
 **Test.** `LeavesSomeToHealthyPeersAndTheApplicationWhileOthersAreStuck` in tests/tools/descriptor_budget_test.cpp,
 which fails without the fix.

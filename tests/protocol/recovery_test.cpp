@@ -200,6 +200,26 @@ TEST(ReturningLane, IsFoundWithOneConnectionIfThereIsTimeToTryEachLane) {
   }
 }
 
+// See journal/bugs/rationed-lanes-miss-a-short-outage.md.
+TEST(ReturningLane, KnownIssueWithOneConnectionItNeedsMoreThanTwoRoundTrips) {
+  bool all_are_found = true;
+  for (const unsigned lane : {0, 1, 2}) {
+    LongLanes network(90ms, 90ms);
+    network.from.origin.set_ration(kOneConnection);
+    network.lose_all_until(lane, 2 * 90ms + kMoment);
+    all_are_found &= network.recovers();
+  }
+  EXPECT_FALSE(all_are_found);
+}
+
+// See journal/bugs/rationed-dials-never-reach-far-peer.md.
+TEST(ReturningLane, KnownIssueWithOneConnectionALongFallbackThatIsNewMissesItsTurn) {
+  LongLanes network(200us, 90ms);
+  network.from.origin.set_ration(kOneConnection);
+  network.lose_all_until(kFallback, 300ms);
+  EXPECT_FALSE(network.recovers());
+}
+
 TEST(WideFabric, HasEveryLaneTriedAgainAndAgainOnARation) {
   OriginRig rig;
   rig.origin.reset({});

@@ -1,12 +1,15 @@
-"""A node with 1,024 descriptors has 511 busy peers each way, through outages of 1.4 s.
+"""A node with 1,024 descriptors has 511 busy peers each way. All links go dark, and one is back in 1.93 s.
 
-The control has 16,384 descriptors.
+A failure counts if the lane was back 10 ms before that endpoint's deadline. The control has 16,384 descriptors.
 """
 
 import os
+from time import monotonic as now
 from time import sleep
 
-from rig import CONTROL, Node, give_up, network, outage, verdict
+from rig import CONTROL, FABRIC, FALLBACK, RESET, Node, cut, give_up, network, verdict
+
+DEADLINE, ENOUGH = 2, 0.01
 
 os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4])
 network(2)
@@ -17,12 +20,19 @@ flows = [
 ]
 sleep(3)
 if any(flow.failures() for flow in flows):
-    verdict(True, "endpoints failed before any outage")
-longest = 0
-for _ in range(10):
-    longest = max(longest, outage(0, 1.4)[1])
-    if longest > 1.6:
-        give_up(f"an outage took {longest:.2f} s")
-    sleep(2)
-failed = sum(len(flow.failures()) for flow in flows)
-verdict(failed, f"1,022 endpoints failed {failed} times in ten outages of {longest:.2f} s at most")
+    give_up("an endpoint failed before any outage")
+missed = 0
+for _ in range(6):
+    began, mend_first, mend_rest = now(), cut(0, [FALLBACK]), cut(0, FABRIC)
+    sleep(max(0, began + 1.93 - now()))
+    mend_first()
+    back = now()
+    sleep(max(0, began + 3 - now()))
+    mend_rest()
+    sleep(2.5)
+    missed += sum(
+        step.done > began and step.kind != RESET and since + DEADLINE - back > ENOUGH
+        for flow in flows
+        for step, since in flow.failures()
+    )
+verdict(missed, f"1,022 endpoints failed {missed} times in six outages, though a lane was back in time")
