@@ -72,6 +72,9 @@ void Rationer::handle_idle(Instant now) {
 std::optional<Instant> Rationer::tend(const Times& times) {
   const Instant now = times.now;
   paths_.keep_to(std::nullopt);
+  // A ration may begin in the middle of a silence.
+  if (!keeps_to_one_lane() && (own_.while_unheard == 0 || now < unheard_from(times.waiting_since)))
+    begin_round(seed_);
   if (!keeps_to_one_lane() && own_.while_unheard == 0) return std::nullopt;
 
   dialer_.judge_fabric(now, times.waiting_since);

@@ -111,10 +111,6 @@ bool Scouts::handle_opening(OriginChannel& channel, Instant now) {
   return false;
 }
 
-void Scouts::handle_welcome(const OriginChannel& channel, Instant now) {
-  if (channel.returning) clock_.wait_for_handshake(now + kUsualOvertime, kUsualOvertime, now);
-}
-
 // It has had two round trips, in which what was asked before it left should have been answered.
 bool Scouts::find_place(OriginChannel& scout) {
   Path& lane = paths_[scout];
@@ -161,8 +157,9 @@ void Scouts::handle_news(LaneId id, const PortNews& news, Instant now) {
     if (channel->returning) from = std::max(from, channel->dialled_at) + kUsualOvertime;
     wait_for(*channel, from + 3 * news.time_to_speak / 2, round_trip(lane, news.round_trip), now);
   }
-  // A connection that may be about to answer is left to the Dialer.
-  lane.beckons = returns && (!lane.is_up() || now - clock_.since() >= kTcpRecovery);
+  // A connection that the Dialer has not yet doubted may be about to answer.
+  const bool doubted = lane.current == nullptr || lane.rival != nullptr;
+  lane.beckons = returns && (doubted || now - clock_.since() >= kTcpRecovery);
   if (lane.beckons && news.spoke_at > now - kLapse)
     clock_.wait_for_handshake(now + kSlowestTick + 3 * news.time_to_speak / 2, kUsualOvertime, now);
 }

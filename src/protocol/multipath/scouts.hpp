@@ -26,7 +26,6 @@ class Scouts {
   void handle_connected(OriginChannel& channel, Instant now);
   /// The target has spoken. False if the channel is not needed, and has been hung up.
   [[nodiscard]] bool handle_opening(OriginChannel& channel, Instant now);
-  void handle_welcome(const OriginChannel& channel, Instant now);
   void handle_news(LaneId id, const PortNews& news, Instant now);
   void forget_news();
 
