@@ -48,7 +48,13 @@ NameDigest digest_of(std::string_view name) {
 
 void ClaimedNames::add(const NameDigest& name) {
   const std::lock_guard lock(mutex_);
-  names_.insert(name);
+  ++names_[name];
+}
+
+void ClaimedNames::remove(const NameDigest& name) {
+  const std::lock_guard lock(mutex_);
+  const auto found = names_.find(name);
+  if (found != names_.end() && --found->second == 0) names_.erase(found);
 }
 
 void ClaimedNames::set_pending(const NameDigest& name) {
@@ -71,6 +77,11 @@ bool names(const Address& address, const Address& node) {
   return address.lanes.front().socket == node.lanes.front().socket ||
          std::ranges::all_of(address.lanes,
                              [&](const LaneAddress& lane) { return has(node, lane.socket); });
+}
+
+bool was_sought(const Identity& old, const Sought& sought) {
+  return names(sought.address, old.address) ||
+         (has(old.address, sought.dialled) && is_left_of(old, sought.address));
 }
 
 Recognition recognise(const Identity& self, const SocketAddress& local, const Sought& sought,

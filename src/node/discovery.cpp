@@ -63,12 +63,13 @@ Result<Address> address_in(const Answer& answer) {
   return Address::parse(std::string_view(answer.text).substr(0, answer.text.find('\0')));
 }
 
-Result<Address> parse_ports(std::string_view host_ports) {
+Result<Address> parse_ports(node::HostLookups& hosts, std::string_view host_ports) {
+  const auto until = std::chrono::steady_clock::now() + node::HostLookups::kLongestWait;
   Address ports;
   for (bool more = true; more && ports.lanes.size() <= kMaxLanes;) {
     const std::size_t comma = host_ports.find(',');
     const std::string_view lane = host_ports.substr(0, comma);
-    const auto socket = SocketAddress::resolve(lane.substr(lane.starts_with('+') ? 1 : 0));
+    const auto socket = hosts.resolve(lane.substr(lane.starts_with('+') ? 1 : 0), until);
     if (!socket) return tl::unexpected(socket.error());
     ports.lanes.push_back({*socket, lane.starts_with('+')});
     more = comma != std::string_view::npos;
@@ -81,14 +82,18 @@ Result<Address> parse_ports(std::string_view host_ports) {
 
 }  // namespace
 
-Result<Address> node::read_address(const std::shared_ptr<Context>& context, PeerLanes peer,
-                                   const values::Patience& patience) {
-  return ask_for_address(context, std::move(peer), patience).and_then(address_in);
+Result<node::ToldAddress> node::read_address(const std::shared_ptr<Context>& context,
+                                             PeerLanes peer, const values::Patience& patience) {
+  return ask_for_address(context, std::move(peer), patience).and_then([](const Answer& answer) {
+    return address_in(answer).map([&](const Address& told) {
+      return ToldAddress{told, answer.peer.is_outgrown()};
+    });
+  });
 }
 
 Result<Address> Node::resolve(std::string_view host_port) {
   if (agent_.inherited()) return Birth::refusal();
-  const auto ports = parse_ports(host_port);
+  const auto ports = parse_ports(agent_->hosts, host_port);
   if (!ports) return tl::unexpected(ports.error());
   const auto ask = [&] {
     return ask_for_address(agent_->context, PeerLanes(*ports, PeerLanes::Purpose::address))
@@ -104,7 +109,9 @@ Result<Address> Node::resolve(std::string_view host_port) {
 
 Result<Publications> Node::published(const Address& peer) {
   if (agent_.inherited()) return Birth::refusal();
-  return read_directory(agent_->context, PeerLanes(peer, PeerLanes::Purpose::question), 0,
+  // Another node may have come by a port of this address, even while the named one lives.
+  const lanes::NameDigest claim = agent_->context->roster.name_sought_at(peer);
+  return read_directory(agent_->context, PeerLanes(peer, PeerLanes::Purpose::question, claim), 0,
                         Directory::kBytes)
       .map([](const Answer& answer) { return Directory::parse(answer.text); });
 }

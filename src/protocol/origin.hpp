@@ -151,6 +151,8 @@ class Origin {
   }
   /// Everything has completed.
   [[nodiscard]] bool idle() const { return queue_.empty(); }
+  /// When a connection of that lane that is still up last brought anything. Otherwise zero.
+  [[nodiscard]] Instant heard_at(LaneId lane) const;
   [[nodiscard]] bool has_channels() const { return !paths_.channels().empty(); }
   /// Closes an idle endpoint's connections. They come back with the next work.
   void disconnect();
@@ -250,6 +252,7 @@ class Origin {
   // The session.
   const EndpointId id_;
   Incarnation incarnation_ = Incarnation::unknown;
+  Incarnation proved_ = Incarnation::unknown;  // As the channel that told it had it.
   SessionId session_ = SessionId::unknown;
   Instant known_at_{};  // Once all is settled: the target had the session then, or later.
   Sequence era_start_ = Sequence::first;
