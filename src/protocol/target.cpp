@@ -171,7 +171,7 @@ Usage Target::usage() const {
     const Instant used_at = std::max(channel->delivered_at, channel->acknowledged_at) + wait;
     usage.used_at = std::max(usage.used_at, channel->is_open() ? used_at : kNever);
     // On a slow link, turns that were too short for a piece would get nothing done.
-    if (channel->read_bytes > (in_mid_frame ? tuning_.bundle_bytes : 0)) {
+    if (channel->read_bytes > 0 && (!in_mid_frame || applied_.floor() > channel->first_floor)) {
       usage.served_since = std::min(usage.served_since, channel->welcomed_at + trip);
     }
   }

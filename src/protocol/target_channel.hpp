@@ -75,6 +75,7 @@ struct TargetChannel {
   Range writing;                     ///< The puts whose places in memory it has been given.
   PinnedRegions pins;
   Instant delivered_at{};
+  Sequence first_floor{};  ///< The target's, at the welcome.
   Instant bundle_opened_at{};
   std::uint64_t read_bytes = 0;  ///< Since the hello.
   std::uint64_t seen_bytes = 0;  ///< The same, with those that a report has found waiting.
