@@ -67,7 +67,7 @@ class OriginNode::Outbound final : public Task {
       bool must_read = false;
       if (world_.scenario.has_full_handshakes() && socket_->established() && !greeted_) {
         greeted_ = true;
-        if (channel_.is_timed()) note_connected();
+        if (!channel_.is_extra()) note_connected();
         const Instant spoken_at = world_.now() + 2 * world_.scenario.latencies[socket_->lane()];
         while (world_.now() < spoken_at && !channel_.is_closed() && !socket_->hung_up())
           co_await sleep(spoken_at);

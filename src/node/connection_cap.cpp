@@ -271,6 +271,10 @@ bool ConnectionCap::may_accept() {
   return false;
 }
 
+void ConnectionCap::note_backlog(std::size_t count) {
+  if (count > backlog_) backlog_ = count;
+}
+
 std::size_t ConnectionCap::places_for_strangers(Instant now) const {
   // Dials that wait come first, as far as they can go.
   const std::size_t members =
@@ -356,9 +360,12 @@ void ConnectionCap::sweep(bool starved, Instant now) {
   // If it is the application that has taken the descriptors, it would take ours too.
   const bool full = stuck ? open >= limit_ / 2
                           : count() >= budget_and(waiting_ > 0 ? kDiallingParts : kAcceptingParts);
+  const std::size_t backlog = backlog_.exchange(0);
   if (was_crowded && full) {
     // Those whose turn ends dial again at once, and take most of the room that is made.
-    const std::size_t kept = census.hurried ? budget() / 2 : budget();
+    // And a long line moves only as fast as there are places for its handshakes.
+    const std::size_t waiting = census.hurried ? budget() : backlog;
+    const std::size_t kept = budget() - std::min(waiting, budget() / 2);
     census.end_turns(less(census.established, closed + (stuck ? open - excess : kept)));
   }
 }

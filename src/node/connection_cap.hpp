@@ -46,6 +46,8 @@ class ConnectionCap final : public Task {
   // From any task, with no lock held.
   /// For accepted connections, which are strangers until they have said hello.
   [[nodiscard]] bool may_accept();
+  /// About so many wait, and may not be accepted.
+  void note_backlog(std::size_t count);
   void stranger_came() { ++strangers_; }
   void stranger_went();
   void opened();
@@ -93,6 +95,7 @@ class ConnectionCap final : public Task {
   std::atomic<std::size_t> open_{0};
   std::atomic<std::size_t> long_shots_{0};
   std::atomic<std::size_t> strangers_{0};
+  std::atomic<std::size_t> backlog_{0};  // The most since the last sweep.
   std::atomic<protocol::Ration> ration_{};
 
   // Dials that wait, oldest first: the usual ones, and the long shots. The two lines alternate.

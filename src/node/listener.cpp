@@ -78,7 +78,10 @@ Task::Next Listener::accept_some() {
       // Real peers leave their places in well under a millisecond, and there may be few.
       return {.at = now + (flood || futility_ == 0 ? kShortestChance : kRetryAfter)};
     }
-    if (!cap.may_accept()) return {.at = now + kRetryAfter};
+    if (!cap.may_accept()) {
+      cap.note_backlog(socket_.backlog() * lane_count_);
+      return {.at = now + kRetryAfter};
+    }
     if (auto socket = socket_.accept()) {
       auto connection = std::make_shared<InboundConnection>(context_, std::move(*socket), lane_);
       if (!connection->challenge()) continue;

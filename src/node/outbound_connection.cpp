@@ -63,7 +63,7 @@ bool OutboundConnection::dial() {
     const auto origin = access();
     if (channel_.is_closed()) return false;
     sought = origin.peer().sought(channel_.lane);
-    connecting_ = channel_.is_timed();
+    connecting_ = !channel_.is_extra();
     origin.pair(*own);
     const ports::Partner partner = origin.partner(channel_.lane);
     if (!partner) {

@@ -51,6 +51,9 @@ class SilentPorts {
     port.next_at = {};
     port.news.spoke_at = now;
     port.news.time_to_speak = took;
+    // The dial may have been lost at first.
+    Duration& trip = port.news.round_trip;
+    if (took > trip) trip = std::min(trip, took - trip);
   }
 
   [[nodiscard]] protocol::PortNews news_of(const SocketAddress& address) {

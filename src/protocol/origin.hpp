@@ -67,7 +67,7 @@ class Origin {
 
   /// A new channel that `awaits_thread` has had its turn.
   void handle_dialling(OriginChannel& channel, Instant now);
-  /// TCP has connected. It need only be said of a channel that is_timed().
+  /// TCP has connected. It need not be said of an extra stream.
   void handle_connected(OriginChannel& channel, Instant now) {
     scouts().handle_connected(channel, now);
   }

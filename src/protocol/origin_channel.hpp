@@ -90,7 +90,7 @@ struct OriginChannel {
   bool held_back = false;   ///< Its dial has not left, since enough others are trying that port.
   bool queued = false;      ///< Its dial waits for a descriptor.
   bool takes_get_parts = true;  ///< Not so if the target is of an older version.
-  bool is_rival = false;        ///< When it was dialled. It is then timed step by step.
+  bool is_rival = false;        ///< When it was dialled.
   bool awaits_thread = false;   ///< A driver that cannot dial it at once sets this.
   /// The same for connections that are known to cross the same links. Zero if nothing is known.
   std::uint32_t route = 0;
@@ -160,10 +160,6 @@ struct OriginChannel {
 
   [[nodiscard]] bool is_extra() const { return stream != 0; }
   [[nodiscard]] bool is_up() const { return state == State::up; }
-  /// It is hung up if a step of its handshake is late: a rival, or one that takes a turn.
-  [[nodiscard]] bool is_timed() const {
-    return is_rival || need != Need::usual || turn != Turn::none;
-  }
   /// As far as the driver has said.
   [[nodiscard]] bool has_connected() const {
     return state != State::dialling || heard_at != Instant{};

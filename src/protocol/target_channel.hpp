@@ -76,6 +76,8 @@ struct TargetChannel {
   PinnedRegions pins;
   Instant delivered_at{};
   Sequence first_floor{};  ///< The target's, at the welcome.
+  /// What the origin had confirmed when it first asked here for a long reply.
+  Sequence pulled_from = Sequence::none;
   Instant bundle_opened_at{};
   std::uint64_t read_bytes = 0;  ///< Since the hello.
   std::uint64_t seen_bytes = 0;  ///< The same, with those that a report has found waiting.

@@ -83,5 +83,53 @@ TEST_F(Rationed, ATrainThatYieldsItsConnectionsGoesOn) {
   expect_all_to_arrive();
 }
 
+TEST_F(Rationed, ATargetMayEndATurnAsSoonAsOnePieceHasLanded) {
+  keep_to_one_lane();
+  drain();
+  from.origin.disconnect();
+  from.run();
+  set_rates(Rate(100'000));
+  hand_off();
+  const Sequence floor = from.origin.floor();
+  advance(10ms);
+  EXPECT_EQ(to.target.usage().served_since, kNever);
+  while (from.origin.floor() == floor) advance(kStep);
+  EXPECT_NE(to.target.usage().served_since, kNever);
+}
+
+TEST_F(Rationed, ButNotWhileTheRepliesToItsGetsAreStillOnTheirWay) {
+  keep_to_one_lane();
+  drain();
+  from.origin.disconnect();
+  from.run();
+  for (Link& link : links) link.back_rate = Rate(100'000);
+  const Sequence floor = from.origin.floor();
+  from.get(0, kBlockBytes, 1);
+  from.send();
+  advance(10ms);
+  EXPECT_EQ(to.target.usage().served_since, kNever);
+  while (from.origin.floor() == floor) advance(kStep);
+  for (const Instant until = from.now + 2s; to.target.usage().served_since == kNever;
+       advance(kStep))
+    ASSERT_LT(from.now, until);
+}
+
+TEST_F(Rationed, AnEndpointWaitsForACrowdedTargetWithOneConnection) {
+  to.target.set_crowded(true);
+  stream(200ms);
+  from.challenged = false;
+  hand_off();
+  for (std::size_t at = 0, count = from.ends.size(); at < count; ++at) {
+    if (!from.ends[at].is_closed()) from.kill(from.ends[at]);
+  }
+  advance(kSlowestTick);
+  ASSERT_EQ(connections(), 1U);
+  from.origin.handle_connected(*from.ends.back().channel, from.now);
+  EXPECT_EQ(most_connections_in(1s), 1U);
+  from.challenged = true;
+  from.run(&from.ends.back());
+  expect_all_to_arrive();
+}
+
 }  // namespace
 }  // namespace stile::protocol

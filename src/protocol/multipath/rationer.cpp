@@ -72,6 +72,7 @@ void Rationer::handle_idle(Instant now) {
 std::optional<Instant> Rationer::tend(const Times& times) {
   const Instant now = times.now;
   paths_.keep_to(std::nullopt);
+  if (waits_in_line(times)) return kNever;
   // A ration may begin in the middle of a silence.
   if (!keeps_to_one_lane() && (own_.while_unheard == 0 || now < unheard_from(times.waiting_since)))
     begin_round(seed_);
@@ -110,6 +111,29 @@ std::optional<Instant> Rationer::tend(const Times& times) {
   }
   dialer_.choose_carriers(now);
   return next;
+}
+
+// A target that is full takes those in its backlogs in turn. One place there is enough: each more
+// would take a descriptor when its turn came, and make everybody wait longer.
+bool Rationer::waits_in_line(const Times& times) {
+  const bool is_full = target_crowded_ && times.now < times.due_at - kTcpRecovery;
+  if (!is_full && std::ranges::none_of(paths_.channels(), &OriginChannel::in_backlog)) return false;
+  const auto place_on = [&](const Path& lane) -> const OriginChannel* {
+    for (const auto& channel : paths_.channels()) {
+      const bool waits = channel->state == OriginChannel::State::dialling &&
+                         (channel->in_backlog || (is_full && channel->has_connected()));
+      if (waits && &paths_[*channel] == &lane) return channel.get();
+    }
+    return nullptr;
+  };
+  const Path* lane = best_lane(Kind::fabric, place_on);
+  if (lane == nullptr || heard_lane(Kind::any, times.now) != nullptr) return false;
+  const OriginChannel* kept = place_on(*lane);
+  for (const auto& channel : paths_.channels()) {
+    if (channel.get() != kept && channel->state == OriginChannel::State::dialling)
+      paths_.hang_up(*channel);
+  }
+  return true;
 }
 
 std::size_t Rationer::preferred_lane() const {

@@ -56,6 +56,7 @@ class Rationer {
   template <typename Test>
   [[nodiscard]] Path* best_lane(Kind kind, const Test& test) const;
   [[nodiscard]] const Path* heard_lane(Kind kind, Instant now) const;
+  [[nodiscard]] bool waits_in_line(const Times& times);
   [[nodiscard]] std::size_t preferred_lane() const;
   [[nodiscard]] const OriginChannel* worth_keeping(std::size_t most, Kind kind) const;
   void keep_to(const Path& lane, Instant now);
