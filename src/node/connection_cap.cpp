@@ -22,6 +22,8 @@ using protocol::Usage;
 constexpr Duration kIdleAfter = 5 * protocol::kSlowestTick / 2;
 /// A connection in use is kept at least so long, while others wait for its descriptor.
 constexpr Duration kTurn = 250ms;
+/// Or only so long, while one of those has been unheard, and its deadline may be near.
+constexpr Duration kShortTurn = 30ms;
 /// A sweep looks at every peer, so sweeps are spaced, and each frees one in eight.
 constexpr Duration kSweepInterval = 10ms;
 constexpr std::size_t kOneIn = 8;
@@ -90,7 +92,8 @@ class ConnectionCap::Census {
   }
   /// To an endpoint that has work, that is a lost lane, and it dials again.
   void end_turns(std::size_t wanted) {
-    close(wanted, &Usage::served_since, now_ - kTurn, [](const auto& end) { end_turn(end); });
+    const Duration turn = hurried ? kShortTurn : kTurn;
+    close(wanted, &Usage::served_since, now_ - turn, [](const auto& end) { end_turn(end); });
   }
 
   // Of the ends that are not unheard.
@@ -101,6 +104,7 @@ class ConnectionCap::Census {
   std::size_t unheard = 0;
   std::size_t unheard_connections = 0;
   std::size_t unheard_demand = 0;
+  bool hurried = false;  ///< One of them is kept waiting.
 
  private:
   struct End {
@@ -116,8 +120,10 @@ class ConnectionCap::Census {
     const Usage& usage = end.usage;
     if (usage.unheard_from <= now_) {
       ++unheard;
+      hurried |= usage.is_kept_waiting;
       unheard_connections += usage.connections;
-      unheard_demand += 2 * (usage.lanes + 1);  // With rivals, and a fallback.
+      // With rivals and a fallback, and perhaps with scouts.
+      unheard_demand += std::max(2 * (usage.lanes + 1), usage.connections);
       return;
     }
     connections += usage.connections;
@@ -269,6 +275,10 @@ bool ConnectionCap::may_accept() {
   return false;
 }
 
+void ConnectionCap::note_backlog(std::size_t count) {
+  if (count > backlog_) backlog_ = count;
+}
+
 std::size_t ConnectionCap::places_for_strangers(Instant now) const {
   // Dials that wait come first, as far as they can go.
   const std::size_t members =
@@ -354,8 +364,13 @@ void ConnectionCap::sweep(bool starved, Instant now) {
   // If it is the application that has taken the descriptors, it would take ours too.
   const bool full = stuck ? open >= limit_ / 2
                           : count() >= budget_and(waiting_ > 0 ? kDiallingParts : kAcceptingParts);
+  const std::size_t backlog = backlog_.exchange(0);
   if (was_crowded && full) {
-    census.end_turns(less(census.established, closed + (stuck ? open - excess : budget())));
+    // Those whose turn ends dial again at once, and take most of the room that is made.
+    // And a long line moves only as fast as there are places for its handshakes.
+    const std::size_t waiting = census.hurried ? budget() : backlog;
+    const std::size_t kept = budget() - std::min(waiting, budget() / 2);
+    census.end_turns(less(census.established, closed + (stuck ? open - excess : kept)));
   }
 }
 
