@@ -164,8 +164,7 @@ void plan_deafness(Scenario& scenario, Random& random) {
 }
 
 // A run over links has a hundred times the steps, and faults are counted in those.
-void plan_gridlock(Scenario& scenario, Random& random) {
-  plan_congestion(scenario, random);
+void draw_faults_for_links(Scenario& scenario, Random& random) {
   draw_faults(scenario, random);
   for (unsigned* odds : {&scenario.strike_odds, &scenario.long_delay_odds, &scenario.ambush_odds,
                          &scenario.origin_shortage_odds, &scenario.target_shortage_odds}) {
@@ -206,12 +205,15 @@ Weather Scenario::draw_weather(Random& random) {
 Scenario Scenario::draw(Weather weather, Random& random) {
   Scenario scenario;
   scenario.weather = weather;
-  if (weather == Weather::congested) plan_congestion(scenario, random);
+  if (weather == Weather::congested || weather == Weather::gridlock)
+    plan_congestion(scenario, random);
   if (weather == Weather::uneven) plan_uneven_lanes(scenario, random);
   if (weather == Weather::convoy) plan_convoy(scenario, random);
   if (weather == Weather::unruly || weather == Weather::lockstep)
     plan_unruly_senders(scenario, random);
-  if (weather == Weather::gridlock) plan_gridlock(scenario, random);
+  if (weather == Weather::siege || weather == Weather::assault) plan_siege(scenario, random);
+  if (weather == Weather::gridlock || weather == Weather::assault)
+    draw_faults_for_links(scenario, random);
   if (weather == Weather::port || weather == Weather::rails) plan_lane_faults(scenario, random);
   if (weather == Weather::pull) plan_pulls(scenario, random);
   if (scenario.links) {

@@ -35,14 +35,16 @@ enum class Weather : std::uint8_t {
   port,   ///< Lanes stall, go silent and are killed behind one link that is half full.
   rails,  ///< The same, with a link for each lane.
   pull,   ///< Gets fill a link, and nothing goes wrong.
-  // These two are only run if they are asked for.
+  // The rest are only run if they are asked for.
   convoy,    ///< Sixteen long trains come one after another to a full link.
   lockstep,  ///< Unruly, with packets that keep perfect time.
+  siege,     ///< Far more trains come to one link than its queue has packets for.
+  assault,   ///< A siege, and stormy.
 };
 
 inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
     {"calm", "slow", "stormy", "deaf", "congested", "uneven", "unruly", "gridlock", "port", "rails",
-     "pull", "convoy", "lockstep"});
+     "pull", "convoy", "lockstep", "siege", "assault"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
@@ -127,7 +129,8 @@ struct Scenario {
   [[nodiscard]] static Scenario port_failure(std::size_t nodes, Random& random);
   [[nodiscard]] std::size_t lanes() const { return fallbacks.size(); }
   [[nodiscard]] bool is_stormy() const {
-    return weather == Weather::stormy || weather == Weather::deaf || weather == Weather::gridlock;
+    return weather == Weather::stormy || weather == Weather::deaf || weather == Weather::gridlock ||
+           weather == Weather::assault;
   }
   [[nodiscard]] bool has_faults() const {
     return is_stormy() || weather == Weather::slow || weather == Weather::unruly ||

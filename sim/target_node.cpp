@@ -363,4 +363,11 @@ std::size_t TargetNode::unread_bytes(const protocol::TargetChannel& channel) {
   return static_cast<const Inbound*>(channel.driver)->socket.unread_bytes();
 }
 
+protocol::Crowd* TargetNode::crowd(const protocol::TargetChannel& channel) {
+  const std::size_t lane = static_cast<const Inbound*>(channel.driver)->socket.lane();
+  const auto& routes = world_.scenario.routes;
+  if (routes.at(lane) == 0) return &crowds_.at(lane);
+  return &crowds_.at(std::ranges::find(routes, routes.at(lane)) - routes.begin());
+}
+
 }  // namespace stile::sim

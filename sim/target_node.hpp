@@ -46,6 +46,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets {
   bool borrow(std::size_t bytes) override;
   void repay(std::size_t bytes) override;
   std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
+  protocol::Crowd* crowd(const protocol::TargetChannel& channel) override;
   protocol::Target& session(std::size_t origin);
   /// What the driver owes a session after every call.
   void follow_up(std::size_t origin);
@@ -55,6 +56,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets {
   const LocalClock clock_;
   const protocol::Incarnation incarnation_;
   Shortage shortage_;
+  std::array<protocol::Crowd, kMaxLanes> crowds_;
   std::size_t borrowed_bytes_ = 0;
   unsigned calls_under_way_ = 0;
   protocol::SessionId last_session_{};

@@ -125,6 +125,15 @@ void plan_convoy(Scenario& scenario, Random& random) {
   size_buffers(scenario);
 }
 
+void plan_siege(Scenario& scenario, Random& random) {
+  draw_star(scenario, random, 64, 300);
+  for (std::size_t origin = 0; origin < scenario.origins; ++origin) {
+    scenario.trains.push_back({.origin = origin, .due = Duration(30ms) * origin, .blocks = 2});
+  }
+  scenario.hosts = scenario.origins;
+  size_buffers(scenario);
+}
+
 void plan_uneven_lanes(Scenario& scenario, Random& random) {
   Links& links = draw_links(scenario, random);
   scenario.hosts = scenario.origins = 1;

@@ -1,6 +1,7 @@
 // What all the tasks of one node share. Handles keep it alive after the node has gone.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 #include <stop_token>
@@ -17,6 +18,7 @@
 #include "node/staging_area.hpp"
 #include "node/sweeper.hpp"
 #include "node/threads/scheduler.hpp"
+#include "protocol/crowd.hpp"
 #include "protocol/tuning.hpp"
 
 namespace stile::node {
@@ -42,6 +44,7 @@ struct Context {
   RedialPace redials;
   RivalPace rivals;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
+  std::array<protocol::Crowd, kMaxLanes> crowds;
   Roster roster;
   /// Endpoints that have been closed, and whose tasks have yet to finish.
   std::atomic<std::size_t> closing_endpoints{0};

@@ -26,6 +26,15 @@ protocol::wire::Room room_for_each(std::size_t waiting, std::size_t connected) {
   return {.window_bytes = share_among(waiting), .opening_bytes = share_among(connected)};
 }
 
+std::uint8_t first_with_address_of(unsigned lane, std::span<const ports::Port> ports) {
+  for (unsigned at = 0; at < lane && lane < ports.size(); ++at) {
+    const std::optional<SocketAddress>& other = ports[at].address;
+    const std::optional<SocketAddress>& own = ports[lane].address;
+    if (other && own && other->ip == own->ip) return static_cast<std::uint8_t>(at);
+  }
+  return static_cast<std::uint8_t>(lane);
+}
+
 }  // namespace
 
 InboundConnection::InboundConnection(Context& context, lanes::Socket socket, unsigned lane)
@@ -41,6 +50,7 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
   if (lane < own->ports.size() && ports::crosses(own->ports[lane], own->host, remote_)) {
     spell_ = own->spell(lane);
   }
+  first_on_link_ = first_with_address_of(lane, own->ports);
 }
 
 bool InboundConnection::challenge() {

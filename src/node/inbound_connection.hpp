@@ -21,6 +21,7 @@ class InboundConnection final : public Connection {
   /// From any thread. It has not yet shown the key and said hello.
   [[nodiscard]] bool is_stranger() const { return stranger_; }
   [[nodiscard]] bool has_said_hello() const { return said_hello_; }
+  [[nodiscard]] protocol::Crowd& crowd() const { return context_.crowds.at(first_on_link_); }
   [[nodiscard]] Instant accepted_at() const { return accepted_at_; }
   [[nodiscard]] const SocketAddress& remote() const { return remote_; }
   /// From any thread. Makes a stranger hang up when it next runs. False if it has been told before.
@@ -72,6 +73,7 @@ class InboundConnection final : public Connection {
   bool wants_a_thread_ = false;  // It is an extra stream, and still on the home of its lane.
   bool woken_ = false;           // By our own call into the protocol.
   bool blocked_ = false;
+  std::uint8_t first_on_link_ = 0;  // Lanes that have one address have one link.
   bool end_counted_ = false;
   Untold untold_ = Untold::nothing;
   std::uint32_t untold_bytes_ = 0;

@@ -63,6 +63,10 @@ bool Session::is_neglected(const protocol::TargetChannel& channel) {
   return static_cast<const InboundConnection*>(channel.driver)->thread()->is_stuck(clock_now());
 }
 
+protocol::Crowd* Session::crowd(const protocol::TargetChannel& channel) {
+  return &static_cast<const InboundConnection*>(channel.driver)->crowd();
+}
+
 Instant Session::last_hangup() const {
   const std::lock_guard lock(mutex_);
   return last_hangup_;

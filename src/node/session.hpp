@@ -62,6 +62,7 @@ class Session final : private protocol::Sockets {
  private:
   std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
   bool is_neglected(const protocol::TargetChannel& channel) override;
+  protocol::Crowd* crowd(const protocol::TargetChannel& channel) override;
 
   Context& context_;
   const protocol::SessionId id_;

@@ -128,6 +128,7 @@ void Origin::handle_issued(Instant now) {
     clock_.restart(now);
     pace_ = Rate(0);
     detector_.handle_progress();
+    pace_lanes(now);
     tend_lanes(now);
     set_deadline(now);
   }
@@ -186,7 +187,11 @@ void Origin::handle_timeout(Instant now, Duration worked,
   } else {
     STILE_RARE_IF(now >= clock_.due_at(), "origin: a handshake is waited for");
     dialer_.observe_timer(late, clock_.due_at() - now);
-    if (now - progress_at_ >= detector_.probe_timeout()) paths_.probe_all(now);
+    pace_lanes(now);
+    if (is_resting() ? now - clock_.since() >= kLapse
+                     : now - stuck_since() >= detector_.probe_timeout()) {
+      paths_.probe_all(now);
+    }
     tend_lanes(now);
     set_deadline(now);
   }
@@ -216,22 +221,25 @@ void Origin::excuse_delay_in_asking(Instant now) {
 
 void Origin::tend_lanes(Instant now) {
   ++questions_;  // Heartbeats come by the clock, while work waits.
-  if (now - progress_at_ >= kTcpRecovery) {
+  if (now - stuck_since() >= kTcpRecovery) {
     STILE_RARE_IF(streams_.carry(), "streams: the work stands still");
     streams_.close_all();
   }
-  if (detector_.needs_report(now)) paths_.probe_all(now);
-  if (rationer_.tend(now, progress_at_)) return;
-  dialer_.tend(now, progress_at_, detector_.probe_timeout());
+  if (!is_resting() && detector_.needs_report(now)) paths_.probe_all(now);
+  if (rationer_.tend(now, stuck_since())) return;
+  dialer_.tend(now, stuck_since(), detector_.probe_timeout());
 }
 
 void Origin::set_deadline(Instant now) {
   const Duration timeout = detector_.probe_timeout();
-  const Duration stuck_for = now - progress_at_;
+  const Duration stuck_for = now - stuck_since();
   // The longer nothing has moved, the less a millisecond matters.
   const Duration wait =
       stuck_for < timeout ? timeout - stuck_for : std::max(tuning_.probe_after, stuck_for / 4);
-  deadline_ = now + std::min(wait, kSlowestTick);
+  deadline_ = now + (is_resting() ? kSlowestTick : std::min(wait, kSlowestTick));
+  for (const Path& path : paths_.all()) {
+    if (path.pacer.rests()) deadline_ = std::min(deadline_, now + path.pacer.rest_left());
+  }
   // If it has expired, there are bytes to be read first.
   if (clock_.expires_at() > now) deadline_ = std::min(deadline_, clock_.expires_at());
 }

@@ -136,7 +136,7 @@ class Origin {
   }
   /// Work has waited so long that what comes next may be a failover.
   [[nodiscard]] bool is_overdue(Instant now) const {
-    return queue_.waiting() && now - progress_at_ >= kLapse;
+    return queue_.waiting() && now - stuck_since() >= kLapse;
   }
   /// Small requests, and pieces that have been cut from large ones, that have yet to leave.
   [[nodiscard]] std::uint64_t unsent_pieces() const {
@@ -179,6 +179,8 @@ class Origin {
   void make_room_for_completion(bool tagged);
   void retire();
   void set_deadline(Instant now);
+  /// A rest that the target has asked for is no sign of trouble.
+  [[nodiscard]] Instant stuck_since() const { return std::max(progress_at_, rested_at_); }
 
   // origin_send.cpp: what may leave, on which lane.
   struct Stripe {
@@ -206,6 +208,8 @@ class Origin {
   [[nodiscard]] std::size_t window_room() const;
   [[nodiscard]] bool owes_flush() const;
   [[nodiscard]] std::size_t flight_bytes() const;
+  void pace_lanes(Instant now);
+  [[nodiscard]] bool is_resting() const;
   void follow_backlog(Instant now);
   void compose(OriginChannel& channel, Instant now);
   void compose_hello(OriginChannel& channel, Instant now);
@@ -266,6 +270,7 @@ class Origin {
   Lending lending_ = Lending::none;
 
   Instant progress_at_{};    // Or when work began to wait.
+  Instant rested_at_{};      // When it last had nothing in flight, and nothing unanswered.
   Duration usually_away_{};  // When our timer was due.
   Instant deadline_ = kNever;
 };

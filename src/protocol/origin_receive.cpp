@@ -112,6 +112,7 @@ void Origin::take_frames(OriginChannel& channel, Instant now) {
   }
   if (!channel.copies.empty()) return;
   settle(now);
+  pace_lanes(now);
   follow_up(&channel);
   if (!queue_.waiting()) rationer_.handle_idle(now);
 }
@@ -156,6 +157,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   session_ = welcome->session;
   confirm_session(channel.greeted_at);
   room_.opening_bytes = welcome->opening_bytes;
+  paths_[channel].pacer.set_rest(1ms * welcome->rest_ms);
   queue_.acknowledge_reset();
   rationer_.set_given_up(false);
   const bool busy = welcome->verdict == wire::Verdict::welcome_but_busy;

@@ -81,8 +81,13 @@ std::size_t Origin::window_bytes() const {
   // A busy target serves most whoever has most waiting, so there a low pace must not feed itself.
   // And lanes that share blocks need one in hand, or a lost packet on one would stop them all.
   // But a reissue waits behind all that they hold, so slow links hold less.
+  // Where one lane is slow, those that are only presumed fast may well be behind the same queue.
+  const bool queues =
+      paths_.carriers_that([&](const Path& each) { return each[way_].queues(); }).any();
+  Rate capacity = striper().capacity();
+  if (queues && pace_ > Rate(0)) capacity = std::min(capacity, pace_);
   const std::size_t least_bytes =
-      std::min(tuning_.opening_bytes, striper().capacity().bytes_in(kLongestQueueTime + loop));
+      std::min(tuning_.opening_bytes, capacity.bytes_in(kLongestQueueTime + loop));
   // Until the pace is known, the round trip must not be what limits it.
   const std::size_t bytes =
       pace_ > Rate(0) ? pace_.bytes_in(kQueueTime + loop)
@@ -110,6 +115,21 @@ std::size_t Origin::flight_bytes() const {
   std::size_t bytes = 0;
   for (const auto& channel : paths_.channels()) bytes += channel->flight_bytes;
   return bytes;
+}
+
+void Origin::pace_lanes(Instant now) {
+  bool unanswered = false;
+  for (Path& path : paths_.all()) {
+    const bool heard = path.works() && now - path.current->heard_at < kLongestTimeout;
+    path.pacer.update(path.is_sending(), heard, now);
+    unanswered |= path.pacer.rests() && path.current->probe_wanted_at != kNever;
+  }
+  if (is_resting() && !unanswered) rested_at_ = now;
+}
+
+bool Origin::is_resting() const {
+  return paths_.carriers_that([](const Path& path) { return path.pacer.rests(); }).any() &&
+         flight_bytes() == 0;
 }
 
 // Extra streams are for as long as blocks queue up. Once the caller is the limit, they would only
@@ -327,6 +347,9 @@ std::size_t Origin::allotment(const OriginChannel& channel, Sequence next,
 std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) const {
   const Path& lane = paths_[channel];
   std::size_t share = 2 * tuning_.bundle_bytes;
+  // All of a fabric's senders come to the fallback at once, before its target can know of a crowd.
+  const bool untried = lane.fallback && lane[way_].proven() == Rate(0);
+  if (way_ == Direction::out && (untried || lane.pacer.is_crowded())) return tuning_.piece_bytes;
   if (!stripe_.range.empty()) {
     const std::size_t shares = std::max<std::size_t>(stripe_.bytes / tuning_.bundle_bytes, 1);
     share = std::max(striper().share(lane, stripe_.bytes), (stripe_.bytes + shares - 1) / shares);
@@ -361,6 +384,11 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
     return takers & paths_.carriers_that([&](const Path& each) {
       return each.current->flight_bytes < least_bytes + tuning_.bundle_bytes &&
              (next < unsent_ || striper().headroom(each) > 0);
+    });
+  }
+  if (queue_[next].is_bulk()) {
+    takers &= ~paths_.carriers_that([&](const Path& each) {
+      return each.pacer.rests() || (each.pacer.is_crowded() && each.is_sending());
     });
   }
   // A share may be so quickly written that the first lane to wake would take them all, and
@@ -437,7 +465,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   }
   // What only the weak fence lets follow cannot leave by another lane, should this one get no more.
   awaited |= more() && !queue_[end].is_bulk() && queue_[end].barrier > queue_.floor();
-  const bool flush = awaited || !more() || owes_flush();
+  const bool flush = awaited || paths_[channel].pacer.is_crowded() || !more() || owes_flush();
   // A reissue's flush asks nothing about the later work that has left already.
   if (flush && !reissue) unflushed_bytes_ = 0;
   channel.output.overwrite(
@@ -487,6 +515,8 @@ void Origin::launch(OriginChannel& channel, const Flight& flight, std::size_t pa
   channel.flight_bytes += flight.bytes;
   channel.reply_bytes += flight.reply_bytes;
   paths_[channel.lane].sent_bytes += payload_bytes;
+  if (!channel.payloads.empty())
+    paths_[channel].pacer.handle_launched(payload_bytes, tuning_.piece_bytes);
   last_lane_ = channel.lane;
   if (flight.range.begin < unsent_) {
     paths_.orphans().erase_below(flight.range.end);

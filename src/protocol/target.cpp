@@ -28,7 +28,7 @@ TargetChannel& Target::handle_hello(const wire::Hello& hello) {
       (hello.session != SessionId::unknown && hello.session != session_)) {
     STILE_RARE("target: stranger refused");
     channel.state = State::refused;
-    compose_welcome(channel);
+    compose_welcome(channel, 0);
     return channel;
   }
   if (hello.era < era_ || is_outdated(hello)) {

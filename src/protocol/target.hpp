@@ -16,6 +16,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/crowd.hpp"
 #include "protocol/held_operations.hpp"
 #include "protocol/ring.hpp"
 #include "protocol/sequence_set.hpp"
@@ -34,6 +35,8 @@ class Sockets {
   [[nodiscard]] virtual std::size_t unread_bytes(const TargetChannel& channel) = 0;
   /// Its driver stands still, so the origin had better send its work by another lane.
   [[nodiscard]] virtual bool is_neglected(const TargetChannel& /*channel*/) { return false; }
+  /// Those who come in by the same link, if that is known.
+  [[nodiscard]] virtual Crowd* crowd(const TargetChannel& /*channel*/) { return nullptr; }
 
  protected:
   ~Sockets() = default;
@@ -147,6 +150,7 @@ class Target {
   [[nodiscard]] bool take_payload(TargetChannel& channel, const Arrival& put);
   void received(TargetChannel& channel, std::size_t count, bool written);
   void await_payload(TargetChannel& channel, Instant now);
+  void time_trickle(TargetChannel& channel, std::size_t count, bool ran_dry, Instant now);
   void plan_read(TargetChannel& channel);
   void refuse(TargetChannel& channel);
 
@@ -173,11 +177,12 @@ class Target {
   void begin_reply(TargetChannel& channel, const Arrival& get);
 
   // target_send.cpp: welcomes, results and acknowledgements.
-  void compose_welcome(TargetChannel& channel);
+  void compose_welcome(TargetChannel& channel, std::uint16_t rest_ms);
   void compose_results(TargetChannel& channel);
   void compose_ack(TargetChannel& channel, Instant now);
   [[nodiscard]] std::uint32_t first_written() const;
   [[nodiscard]] wire::LaneReport report_on(TargetChannel& channel, Instant now);
+  [[nodiscard]] std::uint16_t rest_ms(const TargetChannel& channel, Instant now) const;
   [[nodiscard]] bool is_busy(const TargetChannel& channel) const;
   [[nodiscard]] bool earlier_era_uses_regions() const;
 

@@ -9,6 +9,7 @@
 
 #include "protocol/byte_queue.hpp"
 #include "protocol/copy.hpp"
+#include "protocol/crowd.hpp"
 #include "protocol/held_operations.hpp"
 #include "protocol/ring.hpp"
 #include "protocol/target_memory.hpp"
@@ -76,6 +77,7 @@ struct TargetChannel {
   PinnedRegions pins;
   Instant delivered_at{};
   Instant bundle_opened_at{};
+  Crowd::Member member;
   std::uint64_t read_bytes = 0;  ///< Since the hello.
   std::uint64_t seen_bytes = 0;  ///< The same, with those that a report has found waiting.
   /// If not zero, so many more are sure to come, and the driver need not wake for fewer. It

@@ -107,6 +107,24 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
   const bool trickles = came_short && channel.in_bundle() && !channel.is_waiting() &&
                         now - channel.bundle_opened_at >= tuning_.reissue_after;
   if (trickles && read_bytes > 0) await_payload(channel, now);
+  if (channel.delivered_at == now) time_trickle(channel, read_bytes, trickles, now);
+}
+
+// Only a read that leaves a bundle unfinished, and finds less than a piece, shows that the wait was
+// for the network and not for us. A connection that brings nothing takes nothing of the link.
+void Target::time_trickle(TargetChannel& channel, std::size_t count, bool ran_dry, Instant now) {
+  Crowd* crowd = host_.sockets.crowd(channel);
+  if (crowd == nullptr) return;
+  crowd->observe_bytes(count, now);
+  Instant& from = channel.member.trickles_from;
+  const Duration piece_time = kTrickleTime + 2 * channel.round_trip;
+  if (!ran_dry || count >= tuning_.piece_bytes) {
+    from = now + piece_time;
+    return;
+  }
+  if (now > from) crowd->observe_trickle(channel.member, tuning_.piece_bytes, now);
+  const Duration earned = piece_time * count / tuning_.piece_bytes;
+  from = std::min(std::max(from, now) + earned, now + piece_time);
 }
 
 // The network is slow to bring this bundle. Waking for each packet would cost far more than

@@ -17,7 +17,7 @@ Bytes Target::begin_write(TargetChannel& channel, Instant now) {
   if (channel.is_closed()) return {};
   // The welcome acknowledges a reset, so nothing older may still be landing.
   if (channel.state == State::greeted && !earlier_era_uses_regions()) {
-    compose_welcome(channel);
+    compose_welcome(channel, rest_ms(channel, now));
     channel.state = State::open;
     channel.welcomed_at = channel.acknowledged_at = now;
     wake(channel);
@@ -45,9 +45,11 @@ bool Target::earlier_era_uses_regions() const {
   });
 }
 
-void Target::compose_welcome(TargetChannel& channel) {
-  wire::Welcome welcome{
-      .incarnation = host_.incarnation, .session = session_, .opening_bytes = room_.opening_bytes};
+void Target::compose_welcome(TargetChannel& channel, std::uint16_t rest_ms) {
+  wire::Welcome welcome{.incarnation = host_.incarnation,
+                        .session = session_,
+                        .rest_ms = rest_ms,
+                        .opening_bytes = room_.opening_bytes};
   const auto is_kept = [&](const auto& other) {
     return other->hello.lane == channel.hello.lane && other->hello.stream == 0 &&
            other->hello.generation == channel.hello.keep && !other->is_closed();
@@ -140,7 +142,13 @@ wire::LaneReport Target::report_on(TargetChannel& channel, Instant now) {
           .generation = channel.hello.generation,
           .lane = channel.hello.lane,
           .busy = busy,
-          .stream = channel.hello.stream};
+          .stream = channel.hello.stream,
+          .rest_ms = rest_ms(channel, now)};
+}
+
+std::uint16_t Target::rest_ms(const TargetChannel& channel, Instant now) const {
+  const Crowd* crowd = host_.sockets.crowd(channel);
+  return static_cast<std::uint16_t>(crowd != nullptr ? crowd->rest(now) / 1ms : 0);
 }
 
 // The lane has delivered bytes that we have yet to deal with, and we will. A

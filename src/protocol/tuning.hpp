@@ -64,6 +64,15 @@ inline constexpr Duration kQueueTime = 40ms;
 /// Links that need longer for a block are given less than one.
 inline constexpr Duration kLongestQueueTime = 100ms;
 
+// Crowds.
+
+/// A connection trickles while a piece takes longer than this, and two of its round trips.
+inline constexpr Duration kTrickleTime = 20ms;
+/// So many may trickle at once on a lane. They keep its link full, and TCP shares it well.
+inline constexpr int kMostTrickling = 16;
+/// Well within kProgressDeadline.
+inline constexpr Duration kLongestPieceRest = 8s;
+
 // Dialling.
 
 /// A peer that says nothing is asked again this often, by a rival connection. TCP's own back-off

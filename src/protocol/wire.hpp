@@ -82,7 +82,8 @@ struct Welcome {
   Incarnation incarnation{};
   SessionId session{};
   Verdict verdict{};
-  std::uint8_t unused[3]{};
+  std::uint8_t unused = 0;
+  std::uint16_t rest_ms = 0;        ///< As in LaneReport.
   std::uint32_t opening_bytes = 0;  ///< As in Room.
 };
 
@@ -158,7 +159,10 @@ struct LaneReport {
   LaneId lane{};
   std::uint8_t busy = 0;  ///< The target has yet to deal with what it has delivered.
   std::uint8_t stream = 0;
-  std::uint8_t unused[5]{};
+  std::uint8_t unused = 0;
+  /// After each piece, if its link is crowded. Always zero before version 6.
+  std::uint16_t rest_ms = 0;
+  std::uint8_t padding[2]{};
 };
 
 /// A lane has a connection, and perhaps a rival.

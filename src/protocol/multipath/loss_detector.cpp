@@ -233,6 +233,9 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
   }
   channel.arrived_bytes = std::max(channel.arrived_bytes, arrived);
   if (!channel.sends_in_vain()) credit(path, Direction::out, delivered, advanced_at);
+  // A path that goes far faster than the crowd is not behind the same queue.
+  const bool apart = path[Direction::out].proven().time_for(tuning_.piece_bytes) < kTrickleTime / 4;
+  path.pacer.set_rest(apart ? 0ms : 1ms * entry.rest_ms);
   if (entry.busy) make_up(channel, elapsed, reported_at_);
 
   RateEstimator& estimator = path[Direction::out];

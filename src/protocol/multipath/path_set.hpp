@@ -13,10 +13,12 @@
 #include <span>
 #include <vector>
 
+#include "protocol/multipath/pacer.hpp"
 #include "protocol/multipath/rate_estimator.hpp"
 #include "protocol/multipath/rtt_estimator.hpp"
 #include "protocol/origin_channel.hpp"
 #include "protocol/sequence_set.hpp"
+#include "protocol/wire.hpp"
 
 namespace stile::protocol {
 
@@ -26,6 +28,7 @@ struct Path {
   OriginChannel* rival = nullptr;  ///< Dialled while `current` is mute. The first to answer stays.
   RttEstimator rtt{};
   std::array<RateEstimator, 2> rates{};
+  Pacer pacer{};
   std::uint64_t sent_bytes = 0;
   Instant retry_at{};      ///< When the Dialer may dial it again.
   Instant lost_work_at{};  ///< By a hedge, or with its connection.
@@ -47,6 +50,10 @@ struct Path {
   const RateEstimator& operator[](Direction way) const { return rates[raw(way)]; }
   [[nodiscard]] bool is_up() const { return current != nullptr && current->is_up(); }
   [[nodiscard]] bool works() const { return is_up() && !current->is_silent(); }
+  /// More than a small put is on its way to the target.
+  [[nodiscard]] bool is_sending() const {
+    return is_up() && current->owed_bytes(Direction::out) > wire::kMaxInlineBytes;
+  }
 };
 
 class PathSet {

@@ -53,7 +53,8 @@ bool Striper::are_alike(const Path& a, const Path& b) const {
     return path[way_].is_measured() ? rate(path).time_for(path.current->owed_bytes(way_)) : 0ns;
   };
   return std::min(rate(a), rate(b)) * 4 >= std::max(rate(a), rate(b)) * 3 &&
-         detour(a) == detour(b) && std::chrono::abs(queue(a) - queue(b)) < tuning_.reissue_after;
+         detour(a) == detour(b) && rest(a) == rest(b) &&
+         std::chrono::abs(queue(a) - queue(b)) < tuning_.reissue_after;
 }
 
 bool Striper::are_even() const {
@@ -108,9 +109,9 @@ std::size_t Striper::headroom(const Path& path) const {
   return std::max(bytes, tuning_.opening_bytes / std::max<std::size_t>(fabric, 1));
 }
 
-// A round trip that is longer counts as the bytes that could be sent meanwhile.
+// A round trip that is longer, or a rest, counts as the bytes that could be sent meanwhile.
 std::uint64_t Striper::ahead_bytes(const Path& path) const {
-  return path.current->owed_bytes(way_) + rate(path).bytes_in(detour(path));
+  return path.current->owed_bytes(way_) + rate(path).bytes_in(detour(path) + rest(path));
 }
 
 std::size_t Striper::share(const Path& taker, std::size_t block_bytes) const {

@@ -32,6 +32,9 @@ class Striper {
 
  private:
   [[nodiscard]] Rate rate(const Path& path) const { return path[way_].rate(); }
+  [[nodiscard]] Duration rest(const Path& path) const {
+    return way_ == Direction::out ? path.pacer.rest_left() : 0ns;
+  }
   [[nodiscard]] bool are_alike(const Path& a, const Path& b) const;
   [[nodiscard]] std::uint64_t ahead_bytes(const Path& path) const;
 

@@ -1,0 +1,50 @@
+// The origin's half of protocol/crowd.hpp, for one path: a piece, a rest, and the next piece.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+
+#include "protocol/tuning.hpp"
+
+namespace stile::protocol {
+
+class Pacer {
+ public:
+  /// The target has named a rest.
+  [[nodiscard]] bool is_crowded() const { return rest_ms_ > 0; }
+  /// These two are as of the last call to update().
+  [[nodiscard]] bool rests() const { return rest_left_.count() > 0; }
+  [[nodiscard]] Duration rest_left() const { return rest_left_; }
+
+  void set_rest(Duration for_a_piece) {
+    rest_ms_ = static_cast<std::uint16_t>(std::min(for_a_piece, kLongestPieceRest) / 1ms);
+  }
+  /// Less than a piece earns less of a rest.
+  void handle_launched(std::size_t bytes, std::size_t piece_bytes) {
+    piece_part_ =
+        static_cast<std::uint8_t>(std::min(bytes, piece_bytes) * kWholePiece / piece_bytes);
+    sending_ = true;
+  }
+  /// `sending` says that what was launched has yet to arrive. A rest holds only while the target is
+  /// `heard`, so it never stands in the way of a failover.
+  void update(bool sending, bool heard, Instant now) {
+    if (sending_) sent_at_ = now;
+    sending_ &= sending;
+    const Instant until = sent_at_ + Duration(1ms) * rest_ms_ * piece_part_ / kWholePiece;
+    const bool rests = !sending_ && heard && now < until;
+    rest_left_ = std::chrono::ceil<Span>(rests ? until - now : 0ns);
+  }
+
+ private:
+  using Span = std::chrono::duration<std::uint32_t, std::micro>;
+  static constexpr int kWholePiece = 128;
+
+  Instant sent_at_{};
+  Span rest_left_{};
+  std::uint16_t rest_ms_ = 0;
+  std::uint8_t piece_part_ = 0;
+  bool sending_ = false;
+};
+
+}  // namespace stile::protocol

@@ -1,0 +1,133 @@
+// A target names a rest while its link is crowded, and origins keep to it.
+#include "protocol/crowd.hpp"
+
+#include "rigs.hpp"
+
+namespace stile::protocol {
+namespace {
+
+class CrowdOnALink : public testing::Test {
+ protected:
+  /// The link carries a piece every 5 ms, and the first so many members trickle all the while.
+  void trickle(std::size_t count, Duration time) {
+    for (const Instant until = now + time; now < until;) {
+      now += 5ms;
+      crowd.observe_bytes(kPieceBytes, now);
+      for (Crowd::Member& member : std::span(members).first(count)) {
+        member.trickles_from = now - 5ms;
+        crowd.observe_trickle(member, kPieceBytes, now);
+      }
+    }
+  }
+
+  Crowd crowd;
+  std::array<Crowd::Member, 400> members;
+  Instant now = Instant{} + 1h;
+};
+
+TEST_F(CrowdOnALink, AFewSlowSendersAreNone) {
+  trickle(kMostTrickling - 1, 10s);
+  EXPECT_LT(crowd.rest(now), 5ms);
+}
+
+TEST_F(CrowdOnALink, ItsRestGrowsNoFasterThanTimePassesAndEndsWithIt) {
+  trickle(400, 1s);
+  EXPECT_THAT(crowd.rest(now), testing::AllOf(testing::Gt(900ms), testing::Lt(1300ms)));
+  trickle(0, 1300ms);
+  EXPECT_EQ(crowd.rest(now), 0ns);
+}
+
+TEST_F(CrowdOnALink, ThoseWhoTrickleRegardlessLeaveOthersAnEvenShare) {
+  trickle(40, 60s);
+  EXPECT_THAT(crowd.rest(now), testing::AllOf(testing::Gt(190ms), testing::Le(201ms)));
+}
+
+/// Each lane has delivered one piece of a train, and has been told to rest for a second.
+class Resting : public testing::Test, public OriginRig {
+ protected:
+  Resting() {
+    origin.reset({});
+    send();
+    for (const unsigned index : {0, 1, 2}) {
+      const wire::Welcome welcome{
+          .incarnation = kIncarnation, .session = kSession, .rest_ms = 1000};
+      tell(index, forge::frame(wire::FrameType::welcome, bytes_of(welcome)));
+    }
+    for (int piece = 0; piece < 9; ++piece) put(0, 'a');
+    send();
+    EXPECT_THAT(take_sent(), ElementsAre(1, 2, 3));
+    advance(kTrickleTime);
+    floor = 4_s;
+    report(0);
+  }
+
+  void report(unsigned on_lane) {
+    std::vector<wire::LaneReport> lanes;
+    for (std::uint8_t index = 0; index < 3; ++index) {
+      lanes.push_back({.arrived_bytes = lane(index).channel->written_bytes,
+                       .generation = Generation{1},
+                       .lane = LaneId{index},
+                       .rest_ms = rest_ms});
+    }
+    const bool probed = lane(on_lane).channel->probe_composed_at != kNever;
+    tell(on_lane, forge::ack_with(floor, {now.time_since_epoch(), lanes, probed}));
+  }
+
+  /// Returns how many probes it has answered.
+  int answer_for(Duration time) {
+    int probes = 0;
+    for (const Instant until = now + time; now < until; advance(kStep)) {
+      for (const unsigned index : {0, 1, 2}) {
+        if (lane(index).channel->probe_composed_at == kNever) continue;
+        report(index);
+        ++probes;
+      }
+    }
+    return probes;
+  }
+
+  Sequence floor{};
+  std::uint16_t rest_ms = 1000;
+};
+
+TEST_F(Resting, ALaneTakesOnePieceAfterEachRest) {
+  answer_for(990ms);
+  EXPECT_THAT(take_sent(), IsEmpty());
+  answer_for(30ms);
+  EXPECT_THAT(take_sent(), ElementsAre(4, 5, 6));
+}
+
+TEST_F(Resting, IsNoTroubleSoItAsksSeldomAndDialsNothing) {
+  const std::size_t dialled = ends.size();
+  EXPECT_LE(answer_for(990ms), 3 * 11);
+  EXPECT_EQ(ends.size(), dialled);
+}
+
+TEST_F(Resting, EndsAsSoonAsTheCrowdHasGone) {
+  rest_ms = 0;
+  answer_for(kLapse + kSlowestTick);
+  EXPECT_THAT(take_sent(), SizeIs(6));
+}
+
+TEST_F(Resting, DoesNotHoldUpSmallWork) {
+  rest_ms = 0;
+  answer_for(kLapse + kSlowestTick);
+  take_sent();
+  rest_ms = 1000;
+  floor = 10_s;
+  report(0);
+  add(1);
+  send();
+  EXPECT_THAT(take_sent(), ElementsAre(10));
+}
+
+TEST_F(Resting, DoesNotPutOffTheDeadlineOfADeadPeer) {
+  rest_ms = 8000;
+  answer_for(500ms);
+  challenged = false;
+  advance(kPeerDeadline + kSlowestTick);
+  EXPECT_TRUE(origin.failure());
+}
+
+}  // namespace
+}  // namespace stile::protocol
