@@ -282,6 +282,7 @@ void Origin::settle(Instant now) {
   const bool progress = queue_.raise_floor();
   fence_timer_.stop_below(queue_.floor(), now);
   std::size_t settled_bytes = 0;
+  Instant sent_at = now;
   for (const auto& channel : paths_.channels()) {
     Ring<Flight>& flights = channel->flights;
     std::optional<Flight> newest;
@@ -291,6 +292,7 @@ void Origin::settle(Instant now) {
       channel->reply_bytes -= flight.reply_bytes;
       if (flight.range.end > rejected_) continue;
       settled_bytes += flight.bytes;
+      sent_at = std::min(sent_at, flight.composed_at);
       // A reissue may have been settled by an original that was given up too soon.
       if (!flight.reissue) newest = flight;
     }
@@ -300,7 +302,9 @@ void Origin::settle(Instant now) {
   }
   if (progress && now > progress_at_) {
     // Acknowledgements come in bursts, so the pace is taken over several windows.
-    const Duration wait = now - std::exchange(progress_at_, now);
+    Duration wait = now - std::exchange(progress_at_, now);
+    // The floor may have been creeping through the first flight for far longer.
+    if (pace_ == Rate(0)) wait = std::max(wait, now - sent_at);
     pace_ = pace_.followed_by(settled_bytes, wait, pace_ > Rate(0) ? 4 * kQueueTime : 0ns);
     streams_.observe_progress(settled_bytes, now);
     detector_.handle_progress();

@@ -388,7 +388,7 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
   }
   if (queue_[next].is_bulk()) {
     takers &= ~paths_.carriers_that([&](const Path& each) {
-      return each.pacer.rests() || (each.pacer.is_crowded() && each.is_sending());
+      return each.pacer.rests() || (each.pacer.is_crowded() && each.is_sending()) || striper().is_full(each);
     });
   }
   // A share may be so quickly written that the first lane to wake would take them all, and
