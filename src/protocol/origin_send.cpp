@@ -383,7 +383,7 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
     }
     return takers & paths_.carriers_that([&](const Path& each) {
       return each.current->flight_bytes < least_bytes + tuning_.bundle_bytes &&
-             (next < unsent_ || striper().headroom(each) > 0);
+             (next < unsent_ ? !striper().is_full(each) : striper().headroom(each) > 0);
     });
   }
   if (queue_[next].is_bulk()) {

@@ -25,7 +25,7 @@ class Striper {
                                       const PathSet::Mask& able) const;
   /// How much new work a carrier may take, whatever its rate is presumed to be.
   [[nodiscard]] std::size_t headroom(const Path& path) const;
-  /// It is slow, and has puts enough on their way.
+  /// It is slow, and owes enough.
   [[nodiscard]] bool is_full(const Path& path) const;
   /// The carriers that new work should keep off, since another crosses the same slow links.
   [[nodiscard]] PathSet::Mask redundant(const Path& used_last) const;
