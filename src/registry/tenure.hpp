@@ -19,10 +19,11 @@ namespace stile::registry {
   return entry.lease == LeaseId::none ? std::string_view() : entry.key;
 }
 
-/// Whether a node that has made that claim has every lane of the address now. A dead one takes
-/// two seconds.
-[[nodiscard]] Status answers(const std::shared_ptr<node::Context>& asker, const Address& address,
-                             std::string_view claim, const Patience& patience);
+/// Whether a node that has made that claim has every lane of the address now, or had just those
+/// earlier in its run. Gives its address. A dead one takes two seconds.
+[[nodiscard]] Result<Address> answers(const std::shared_ptr<node::Context>& asker,
+                                      const Address& address, std::string_view claim,
+                                      const Patience& patience);
 
 class Tenure {
  public:
@@ -35,8 +36,8 @@ class Tenure {
 
   /// Takes the name if it is vacant or its holder is dead.
   [[nodiscard]] Status begin(Node& node, const Patience& patience = {});
-  /// Keeps the name, or takes it again if it is vacant. It never ousts one who came later:
-  /// two nodes that cannot reach each other would take turns for ever.
+  /// Keeps the name, or takes it again if it is vacant. It never ousts one who came later and
+  /// has been seen to live: two nodes that cannot reach each other would take turns for ever.
   [[nodiscard]] Status renew(Patience patience = {});
   /// Waits for etcd no longer than one request may take.
   void end();
@@ -44,16 +45,25 @@ class Tenure {
   /// Once it has begun.
   [[nodiscard]] std::stop_token node_stopping() const { return node_->stopping.get_token(); }
   [[nodiscard]] std::chrono::milliseconds renewal_interval() const { return interval_of(length_); }
+  /// By values::boot_time(). No claimant can have found the lease unrenewed before then.
+  [[nodiscard]] std::chrono::nanoseconds safe_until() const { return safe_until_; }
 
  private:
+  /// A holder is not taken for dead before it has missed so many.
+  static constexpr int kRenewalsToMiss = 2;
+
   [[nodiscard]] static std::chrono::milliseconds interval_of(std::chrono::milliseconds length) {
     return length / kRenewalsPerLease;
   }
 
   [[nodiscard]] static bool is_unrenewed(const LeaseAge& age);
 
+  void answer_until_etcd_does(node::Agent& agent);
   [[nodiscard]] Status establish(const Patience& patience);
   [[nodiscard]] Status write_over(const Entry& holder, const std::string& value,
+                                  const Patience& patience);
+  [[nodiscard]] Status note_relayed_lanes(const Patience& patience);
+  [[nodiscard]] bool has_replaced(const Entry& holder, const Address& address,
                                   const Patience& patience);
   [[nodiscard]] Status confirm_dead(const Entry& holder, const Patience& patience);
   [[nodiscard]] Status confirm_outdated(const Entry& holder, const Patience& patience);
@@ -71,10 +81,16 @@ class Tenure {
   // An entry is ours if its lease is, since another node's may read the same. These are the last
   // few, which a backup of etcd may bring back.
   std::vector<LeaseId> granted_;
-  std::string held_;                     // Our entry's value, or empty if that is in doubt.
-  Revision revision_ = Revision::never;  // Of our entry, when it was last seen.
-  bool ousted_ = false;                  // A later holder has been seen since.
-  unsigned renewals_ = 0;
+  Revision revision_ = Revision::never;     // Of our entry, when it was last seen.
+  bool ousted_ = false;                     // A later holder has been seen since.
+  int chances_ = 0;                         // To take the name again, that it has let go by since.
+  LeaseId rival_ = LeaseId::none;           // That of the last other holder seen,
+  std::chrono::nanoseconds rival_since_{};  // and since when.
+  LeaseId successor_ = LeaseId::none;       // That of a later holder that has renewed it since.
+  bool answers_to_it_ = false;              // The node counts it among its claimed names.
+  std::chrono::nanoseconds
+      renewed_at_{};  // When the last renewal or grant that worked was asked for.
+  std::chrono::nanoseconds safe_until_{};
 };
 
 }  // namespace stile::registry
