@@ -463,9 +463,11 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
     unflushed_bytes_ += flight.bytes;
     known_at_ = now;
   }
+  // In a crowd, the next piece waits for news of this one.
+  awaited |= paths_[channel].pacer.is_crowded();
   // What only the weak fence lets follow cannot leave by another lane, should this one get no more.
   awaited |= more() && !queue_[end].is_bulk() && queue_[end].barrier > queue_.floor();
-  const bool flush = awaited || paths_[channel].pacer.is_crowded() || !more() || owes_flush();
+  const bool flush = awaited || !more() || owes_flush();
   // A reissue's flush asks nothing about the later work that has left already.
   if (flush && !reissue) unflushed_bytes_ = 0;
   channel.output.overwrite(
