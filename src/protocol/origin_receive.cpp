@@ -307,8 +307,8 @@ void Origin::settle(Instant now) {
   if (progress && now > progress_at_) {
     // Acknowledgements come in bursts, so the pace is taken over several windows.
     Duration wait = now - std::exchange(progress_at_, now);
-    // The floor may have been creeping through the first flight for far longer.
-    if (pace_ == Rate(0)) wait = std::max(wait, now - sent_at);
+    // On a slow link the floor has been creeping through the first flight for far longer.
+    if (pace_ == Rate(0) && now - sent_at > kQueueTime) wait = std::max(wait, now - sent_at);
     pace_ = pace_.followed_by(settled_bytes, wait, pace_ > Rate(0) ? 4 * kQueueTime : 0ns);
     streams_.observe_progress(settled_bytes, now);
     detector_.handle_progress();

@@ -387,8 +387,11 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
     });
   }
   if (queue_[next].is_bulk()) {
+    // New work waits only for an acknowledgement that has been asked for.
+    const bool may_wait = next < unsent_ || unflushed_bytes_ == 0;
     takers &= ~paths_.carriers_that([&](const Path& each) {
-      return each.pacer.rests() || (each.pacer.is_crowded() && each.is_sending()) || striper().is_full(each);
+      return each.pacer.rests() || (each.pacer.is_crowded() && each.is_sending()) ||
+             (may_wait && striper().is_full(each));
     });
   }
   // A share may be so quickly written that the first lane to wake would take them all, and
@@ -463,8 +466,8 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
     unflushed_bytes_ += flight.bytes;
     known_at_ = now;
   }
-  // In a crowd, the next piece waits for news of this one.
-  awaited |= paths_[channel].pacer.is_crowded();
+  // The lane's next bundle waits for news of this one.
+  awaited |= paths_[channel].pacer.is_crowded() || striper().is_full(paths_[channel], flight.bytes);
   // What only the weak fence lets follow cannot leave by another lane, should this one get no more.
   awaited |= more() && !queue_[end].is_bulk() && queue_[end].barrier > queue_.floor();
   const bool flush = awaited || !more() || owes_flush();

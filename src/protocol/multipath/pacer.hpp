@@ -32,7 +32,8 @@ class Pacer {
     if (sending_) sent_at_ = now;
     sending_ &= sending;
     const Instant until = sent_at_ + Duration(1ms) * rest_ms_ * piece_part_ / kWholePiece;
-    const bool rests = !sending_ && heard && now < until;
+    // One thread's `now` may be a little behind another's.
+    const bool rests = !sending_ && heard && std::max(now, sent_at_) < until;
     rest_left_ = std::chrono::ceil<Span>(rests ? until - now : 0ns);
   }
 

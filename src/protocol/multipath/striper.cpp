@@ -111,9 +111,10 @@ std::size_t Striper::headroom(const Path& path) const {
 
 // Its socket may take seconds' worth. But then the oldest piece, if it had to be sent again, would
 // wait behind them all, and so would copies that their originals had overtaken.
-bool Striper::is_full(const Path& path) const {
+bool Striper::is_full(const Path& path, std::size_t more_bytes) const {
   const std::size_t bytes = rate(path).bytes_in(kLongestQueueTime + path.rtt.minimum());
-  return path.current->owed_bytes(way_) >= std::max(tuning_.bundle_bytes, bytes) && path[way_].queues();
+  return path.current->owed_bytes(way_) + more_bytes >= std::max(tuning_.bundle_bytes, bytes) &&
+         path[way_].queues();
 }
 
 // A round trip that is longer, or a rest, counts as the bytes that could be sent meanwhile.

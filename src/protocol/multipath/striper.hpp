@@ -25,8 +25,8 @@ class Striper {
                                       const PathSet::Mask& able) const;
   /// How much new work a carrier may take, whatever its rate is presumed to be.
   [[nodiscard]] std::size_t headroom(const Path& path) const;
-  /// It is slow, and owes enough.
-  [[nodiscard]] bool is_full(const Path& path) const;
+  /// It is slow, and owes enough, or will with so many more.
+  [[nodiscard]] bool is_full(const Path& path, std::size_t more_bytes = 0) const;
   /// The carriers that new work should keep off, since another crosses the same slow links.
   [[nodiscard]] PathSet::Mask redundant(const Path& used_last) const;
   /// How much longer its round trip is than the best path's.
