@@ -46,9 +46,21 @@ if(NOT STILE_SANITIZE)
   add_weather_test(APoorLaneIsNoWorseThanADeadOne uneven 600)
   add_weather_test(NobodyStarvesBehindGreedyOrStalledSenders unruly 300)
   add_weather_test(ThePromisesHoldUnderFaultsAndCongestion gridlock 600)
+  add_weather_test(WorkNeverStandsStillInAConvoy convoy 500)
+  add_weather_test(NorWherePacketsKeepPerfectTime lockstep 200)
+  add_weather_test(ThePromisesHoldUnderFaultsOnACrowdedLink assault 150)
   add_weather_test(ALaneFaultBehindOneLinkCostsLittleMoreThanAnAbsentLane port 150)
   add_weather_test(ALaneFaultOnRailsCostsLittleMoreThanAnAbsentLane rails 150)
   add_weather_test(GetsTakeLittleLongerThanAFullLinkNeeds pull 300)
+
+  # Without rests, work stands still in a third of these seeds. With them it does in about one of
+  # 500, which is a known issue. Nothing else may go wrong.
+  add_test(NAME sim.ATargetSharesOutACrowdedLink COMMAND bash -c [[
+      said=$("$0" --weather siege --seeds 150 --threads 4 2>&1)
+      grep -E '^seed |seeds failed' <<<"$said"
+      grep -qE '^[0-3] of 150 seeds failed' <<<"$said" &&
+        ! grep -E '^(seed|FAILED) ' <<<"$said" | grep -qv 'the work stands still']] $<TARGET_FILE:stile-sim>)
+  set_tests_properties(sim.ATargetSharesOutACrowdedLink PROPERTIES PROCESSORS 4 TIMEOUT 600)
 endif()
 
 add_test(NAME sim.EveryPlantedBugStillApplies

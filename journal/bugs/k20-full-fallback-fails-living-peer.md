@@ -1,24 +1,25 @@
-# When the fabric failed under load, senders got `peer_failed` in hundreds though the fallback worked
+# When the fabric failed under load, senders got `peer_failed` though the fallback worked
 
-**Status:** fixed in part: the 270 failures are now none, or in some runs one. And if such an overload lasts, about one endpoint in a hundred finishes no piece in 30 s, and fails for that.
+**Status:** fixed.
 
 **Found by** independent testing of the core on congested links.
 
 **How it showed.** 400 endpoints sent blocks to a node whose fabric went dark, and left a fallback of 100 Mbit/s. There were about 270 failures in 12 s, while single adds on new endpoints all got through.
+With the first cause cured, 11 endpoints in a run of 50 s still finished no piece in 30 s, and failed for that.
 
 **Cause.** A new connection proves itself by answering a probe. That left in one write with the reissued puts, and so in a full-sized packet. A queue that is full by bytes drops those, and lets small ones in.
+And 400 connections have less than a packet each of that queue. So TCP timed out several times in a piece, and a connection that was replaced lost its part of one.
 
-**Fix.** After 200 ms of silence the probe of a rival that has won goes alone. It takes its bundle at once, so that no mute sibling does, but holds it back until the probe is answered, unless it is small.
-Holding up a lane's first connection too cost a saturated node another round of its queue in every failover, and its history failed.
-Giving the probe a write of its own was enough for these puts, but [not for gets](k20-gets-fail-on-full-fallback.md).
+**Fix.** After 200 ms of silence the probe of a rival that has won goes alone, and its bundle waits for the answer, unless it is small. [Gets need that too](k20-gets-fail-on-full-fallback.md).
+And the target [shares out a crowded link](../../docs/protocol.md#a-crowded-link): it names a rest after each piece, so that only some twenty connections send at once.
+The link stays about full, and drops 500 to 1,500 packets a second where it dropped 5,400. A fallback's first bundles are of one piece, since all come to it before its target can know of a crowd.
 
-**What is left.** 400 connections have less than a packet each of that queue, so TCP times out several times in a piece, and a connection that is replaced loses its part of one. In 50 s, 3 endpoints
-made no progress for 30 s. Leaving TCP 4 s to recover, once three replacements had been fruitless, helped no more than holding back did, and made seven simulator seeds in 100,000 stand still. It was taken out again.
-The cure is for the target to share its link, as in [the siege](../a-siege-without-turns.md).
+Leaving TCP 4 s to recover did not help. Nor did shortening the rest whenever the link's rate fell: lost packets lower that rate too, and so the overload came back.
 
-**Cost.** One more round trip for bulk work, in a failover that has already taken 200 ms.
+**Cost.** Two bytes of each welcome and report, in wire version 6; older origins ignore them. One more round trip for bulk work, in a failover that has already taken 200 ms.
+More than 16 senders that each get under about 25 Mbit/s for reasons of their own are taken for a crowd, and may lose up to half of their rate. That is reasoned, not measured.
 
 **A test that was changed.** `Stuck.ARivalThatWinsLateSendsAProbeAheadOfItsWork` expected the bundle with the probe. It now expects it with the answer.
 
-**Test.** `NewConnection.SendsNoPutsUntilItsProbeIsAnswered` in tests/protocol/recovery_test.cpp, which fails without the fix.
-What is left is shown by tests/known/full-fallback-fails-living-peer, which is expected to fail.
+**Test.** `NewConnection.SendsNoPutsUntilItsProbeIsAnswered` in tests/protocol/recovery_test.cpp, and `sim.ATargetSharesOutACrowdedLink`, in which a third of the seeds fail if no rest is named.
+tests/protocol/crowd_test.cpp has the rules one by one.

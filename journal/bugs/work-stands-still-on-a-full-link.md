@@ -1,17 +1,23 @@
-# On a full link an endpoint's work can stand still for over a second, with no fault
+# On a full link an endpoint's work could stand still for over a second, with no fault
 
-**Status:** open.
+**Status:** fixed in part: one seed in 3,000 of the simulator's `lockstep` weather still fails, and about one in 500 of the newer `siege`.
 
 **Found by** an independent audit of the tests, which put back two cases that the simulator had lost.
 
 **How it showed.** Only in the simulator so far, where work must move within a second while a lane is sound. It did not in 5 seeds of 1,000 of the `convoy` weather, which has sixteen trains
-on one link and had been deleted with turns. Nor did it in 3 seeds of 3,000 of `lockstep`, whose queues lack the jitter that had been added to hide this. No answer was wrong.
+on one link. Nor did it in 2 or 3 seeds of 3,000 of `lockstep`, whose queues have no jitter. No answer was wrong.
 
-**Cause.** Traced in convoy seed 6 alone. The oldest piece is hedged onto a fresh connection, which meets TCP's timeouts in the full queue. The one lane that is moving takes later pieces
-meanwhile, so nothing completes. In lockstep a full queue can lock one sender out.
+**Cause.** An endpoint that got 2 MB/s kept 2 MiB in flight, since its idle lanes were presumed fast. When the oldest piece was hedged, it went behind most of a second of later ones.
+A first pace that was far too high did the same, and reissues were held to no window at all.
 
-**Fix.** None, and no cure has been tried since the audit. That seed suggests sending the oldest piece by the lane that is delivering.
-Behind it is the cause of [the siege](k17-siege-steps-take-over-three-seconds.md): nothing shares a link among its endpoints.
+**Fix.** Once a lane has shown itself slow, the least window goes by the endpoint's pace. A slow lane takes no more than it will send in 100 ms, reissues included (`Striper::is_full`).
+A first pace is timed from when its flight left. No seed of 2,000 convoys then failed.
 
-**Test.** tests/known/work-stands-still-on-a-full-link, which is expected to fail. It runs convoy seeds 6, 323, 376, 423 and 822, and lockstep seeds 677, 1046 and 2650.
-Changes to the protocol move the failures to other seeds, as one already has for 677, so only a run of thousands can show a cure.
+Sending the oldest piece by the lane that is delivering was tried first, and changed nothing: 10 seeds of 300 stood still for 500 ms with it, and 11 without. That lane is the one with the queue.
+
+**What is left.** In lockstep seed 433 another machine's packets take each place in the queue as it comes free. For a second no full-sized packet of the victim's gets through, on any of seven connections.
+No choice of lane can help that. The winner would have to hold back, and nothing asks it to: its pieces arrive quickly, so the target sees no [crowd](../../docs/protocol.md#a-crowded-link).
+In siege seed 20 a train's first window leaves before any lane is known to be slow. When the crowd comes, the oldest piece waits for the one lane that is left to drain its part of that.
+
+**Test.** `sim.WorkNeverStandsStillInAConvoy`, in which four seeds fail without the fix. What is left is shown by tests/known/work-stands-still-on-a-full-link, which is expected to fail.
+Changes to the protocol move the failures to other seeds, so only a run of thousands can show a cure.
