@@ -20,7 +20,9 @@ class InboundConnection final : public Connection {
 
   /// From any thread. It has not yet shown the key and said hello.
   [[nodiscard]] bool is_stranger() const { return stranger_; }
+  [[nodiscard]] bool is_vouched_for() const { return vouched_for_; }
   [[nodiscard]] bool has_said_hello() const { return said_hello_; }
+  [[nodiscard]] protocol::Crowd& crowd() const { return context_.crowds.at(first_on_link_); }
   [[nodiscard]] Instant accepted_at() const { return accepted_at_; }
   [[nodiscard]] const SocketAddress& remote() const { return remote_; }
   /// From any thread. Makes a stranger hang up when it next runs. False if it has been told before.
@@ -61,6 +63,7 @@ class InboundConnection final : public Connection {
   const SocketAddress remote_;
   std::atomic<bool> stranger_{true};
   std::atomic<bool> said_hello_{false};
+  std::atomic<bool> vouched_for_{false};
   const lanes::Credentials* edition_;  // Of our address: the last that its origin is known to have.
   std::unique_ptr<HelloFrame> hello_ = std::make_unique<HelloFrame>();  // Until it has come.
 
@@ -72,6 +75,7 @@ class InboundConnection final : public Connection {
   bool wants_a_thread_ = false;  // It is an extra stream, and still on the home of its lane.
   bool woken_ = false;           // By our own call into the protocol.
   bool blocked_ = false;
+  std::uint8_t first_on_link_ = 0;  // Lanes that have one address have one link.
   bool end_counted_ = false;
   Untold untold_ = Untold::nothing;
   std::uint32_t untold_bytes_ = 0;

@@ -9,6 +9,7 @@
 
 #include "protocol/byte_queue.hpp"
 #include "protocol/copy.hpp"
+#include "protocol/crowd.hpp"
 #include "protocol/held_operations.hpp"
 #include "protocol/ring.hpp"
 #include "protocol/target_memory.hpp"
@@ -75,7 +76,11 @@ struct TargetChannel {
   Range writing;                     ///< The puts whose places in memory it has been given.
   PinnedRegions pins;
   Instant delivered_at{};
+  Sequence first_floor{};  ///< The target's, at the welcome.
+  /// What the origin had confirmed when it first asked here for a long reply.
+  Sequence pulled_from = Sequence::none;
   Instant bundle_opened_at{};
+  Crowd::Member member;
   std::uint64_t read_bytes = 0;  ///< Since the hello.
   std::uint64_t seen_bytes = 0;  ///< The same, with those that a report has found waiting.
   /// If not zero, so many more are sure to come, and the driver need not wake for fewer. It

@@ -25,6 +25,8 @@ class Striper {
                                       const PathSet::Mask& able) const;
   /// How much new work a carrier may take, whatever its rate is presumed to be.
   [[nodiscard]] std::size_t headroom(const Path& path) const;
+  /// It is slow, and owes enough, or will with so many more.
+  [[nodiscard]] bool is_full(const Path& path, std::size_t more_bytes = 0) const;
   /// The carriers that new work should keep off, since another crosses the same slow links.
   [[nodiscard]] PathSet::Mask redundant(const Path& used_last) const;
   /// How much longer its round trip is than the best path's.
@@ -32,6 +34,9 @@ class Striper {
 
  private:
   [[nodiscard]] Rate rate(const Path& path) const { return path[way_].rate(); }
+  [[nodiscard]] Duration rest(const Path& path) const {
+    return way_ == Direction::out ? path.pacer.rest_left() : 0ns;
+  }
   [[nodiscard]] bool are_alike(const Path& a, const Path& b) const;
   [[nodiscard]] std::uint64_t ahead_bytes(const Path& path) const;
 
