@@ -6,8 +6,8 @@
 #include <system_error>
 #include <thread>
 
-#include "values/signals_blocked.hpp"
 #include "values/text.hpp"
+#include "values/thread.hpp"
 #include "values/uncancellable.hpp"
 
 namespace stile::node {
@@ -88,8 +88,7 @@ Result<HostLookups::Lookup> HostLookups::begin(std::string_view host, std::strin
   });
   Lookup lookup = task.get_future().share();
   try {
-    const values::SignalsBlocked blocked;
-    std::thread(std::move(task)).detach();
+    values::start_thread(std::move(task)).detach();
   } catch (const std::system_error& error) {
     return fail(Errc::system, fmt::format("cannot start a thread: {}", error.what()));
   }

@@ -5,7 +5,9 @@
 // the C library ends the process. So that memory is set aside first, and claimed at once.
 #pragma once
 
+#include <atomic>
 #include <memory>
+#include <optional>
 #include <system_error>
 #include <thread>
 #include <utility>
@@ -15,22 +17,32 @@
 
 namespace stile::values {
 
-/// The new thread gives back `reserve`, and takes its storage out of that.
-void claim_thread_storage(std::unique_ptr<Pages> reserve) noexcept;
+class ThreadReserve {
+ public:
+  /// Throws std::system_error if there is not the memory.
+  ThreadReserve();
+
+  /// For the new thread, which gives it back and takes its storage out of that.
+  void claim() noexcept;
+  /// For its creator, which might otherwise take the memory first. It waits only under RLIMIT_AS.
+  void await_claim() noexcept;
+
+ private:
+  std::optional<Pages> pages_;
+  std::atomic<bool> claimed_{false};
+};
 
 /// It takes none of the application's signals. Throws as the constructor of `Thread` does.
 template <typename Thread = std::thread, typename Body>
 [[nodiscard]] Thread start_thread(Body body) {
-  constexpr std::size_t kReserveBytes = 1 << 20;  // The most by which malloc grows for a few bytes.
-  auto reserve = std::make_unique<Pages>(kReserveBytes, false);
-  if (reserve->bytes().empty()) {
-    throw std::system_error(std::make_error_code(std::errc::not_enough_memory));
-  }
+  const auto reserve = std::make_shared<ThreadReserve>();
   const SignalsBlocked blocked;
-  return Thread([reserve = std::move(reserve), body = std::move(body)](auto... stop) mutable {
-    claim_thread_storage(std::move(reserve));
+  Thread thread([reserve, body = std::move(body)](auto... stop) mutable {
+    reserve->claim();
     body(stop...);
   });
+  reserve->await_claim();
+  return thread;
 }
 
 }  // namespace stile::values

@@ -3,14 +3,12 @@
 #include <pthread.h>
 
 #include <array>
-#include <exception>
 #include <new>
 #include <string>
 #include <system_error>
-#include <tuple>
 
 #include "node/threads/scheduler.hpp"
-#include "values/signals_blocked.hpp"
+#include "values/thread.hpp"
 
 namespace stile::node {
 namespace {
@@ -30,8 +28,7 @@ constexpr Duration kRetryStartAfter = 200ms;
 }  // namespace
 
 Status Watchdog::start() try {
-  const values::SignalsBlocked blocked;
-  thread_ = std::thread(&Watchdog::watch, this);
+  thread_ = values::start_thread([this] { watch(); });
   return {};
 } catch (const std::system_error& error) {
   return fail(Errc::system, std::string("cannot start a thread: ") + error.what());
@@ -59,7 +56,6 @@ void Watchdog::rouse() {
 
 void Watchdog::watch() {
   pthread_setname_np(pthread_self(), "stile-watchdog");
-  std::ignore = std::current_exception();  // As for an I/O thread.
   std::array<Sighting, Scheduler::kMaxThreads> sightings{};
   for (Duration quiet_for{};;) {
     const bool hurried = surplus_ > 0;
@@ -112,7 +108,7 @@ bool Watchdog::relieve(IoThread& thread, std::uint64_t turn) noexcept {
   ++surplus_;
   try {
     std::list<StandIn> one(1);
-    one.front().thread = std::thread([&thread, turn, &ended = one.front().ended] {
+    one.front().thread = values::start_thread([&thread, turn, &ended = one.front().ended] {
       thread.stand_in(turn);
       ended = true;
     });
