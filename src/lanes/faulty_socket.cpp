@@ -70,10 +70,10 @@ int FaultySocket::service() {
     refresh();
   }
   if (killed_) return ECONNRESET;
-  if (!held_.empty() && !sent_.shut() && !sent_.severed) {
-    const Bytes all(held_);
-    held_ = held_.subspan(send({&all, 1}).bytes);
-    if (held_.empty()) store_.reset();
+  if (!held().empty() && !sent_.shut() && !sent_.severed) {
+    const Bytes all(held());
+    store_->held = store_->held.subspan(send({&all, 1}).bytes);
+    if (held().empty()) store_.reset();
   }
   return 0;
 }
@@ -93,7 +93,7 @@ Transfer FaultySocket::send(std::span<const Bytes> from, Sending how) {
 Transfer FaultySocket::write(std::span<const Bytes> from, Sending how) {
   if (const int error = service()) return {.error = error};
   Transfer sent;
-  if (!sent_.shut() && !sent_.severed && held_.empty()) sent = send(from, how);
+  if (!sent_.shut() && !sent_.severed && held().empty()) sent = send(from, how);
   if (sent_.shut() || sent_.severed) sent.bytes += absorb(from, sent.bytes);
   return sent;
 }
@@ -104,7 +104,7 @@ std::size_t FaultySocket::absorb(std::span<const Bytes> from, std::size_t skip) 
     const std::size_t skipped = std::min(skip, slice.size());
     skip -= skipped;
     slice = slice.subspan(skipped);
-    slice = slice.first(std::min(slice.size(), kPathCapacityBytes - held_.size() - lost_bytes_));
+    slice = slice.first(std::min(slice.size(), kPathCapacityBytes - held().size() - lost_bytes_));
     if (slice.empty()) continue;
     if (sent_.stalled() && !sent_.severed) {
       hold(slice, total_size(from) >= kPathCapacityBytes / 16);
@@ -117,13 +117,15 @@ std::size_t FaultySocket::absorb(std::span<const Bytes> from, std::size_t skip) 
   return absorbed;
 }
 
+FaultySocket::Store::Store(bool much) : pages(kPathCapacityBytes, much) {}
+
 void FaultySocket::hold(Bytes more, bool much) {
-  if (!store_) store_ = std::make_unique<Pages>(kPathCapacityBytes, much);
-  const MutableBytes room = store_->bytes();
+  if (!store_) store_ = std::make_unique<Store>(much);
+  const MutableBytes room = store_->pages.bytes();
   if (room.empty()) throw std::bad_alloc();
-  if (held_.data() != room.data()) std::copy(held_.begin(), held_.end(), room.begin());
-  std::copy(more.begin(), more.end(), &room[held_.size()]);
-  held_ = room.first(held_.size() + more.size());
+  if (held().data() != room.data()) std::ranges::copy(held(), room.begin());
+  std::copy(more.begin(), more.end(), &room[held().size()]);
+  store_->held = room.first(held().size() + more.size());
 }
 
 Transfer FaultySocket::read(std::span<const MutableBytes> into) {
@@ -153,13 +155,13 @@ void FaultySocket::sever(Direction& direction) {
 Interest FaultySocket::filter(Interest wanted) const {
   if (received_.stalled() || hangup_hidden_) wanted.readable = false;
   if (received_.shut()) wanted.hangup = false;
-  wanted.writable = !sent_.shut() && !sent_.severed && (wanted.writable || !held_.empty());
+  wanted.writable = !sent_.shut() && !sent_.severed && (wanted.writable || !held().empty());
   wanted.until = std::min(wanted.until, changes_at_);
   return wanted;
 }
 
 bool FaultySocket::must_linger() const {
-  return !killed_ && (sent_.shut() || (!held_.empty() && !sent_.severed));
+  return !killed_ && (sent_.shut() || (!held().empty() && !sent_.severed));
 }
 
 }  // namespace stile::lanes

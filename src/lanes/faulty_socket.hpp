@@ -69,6 +69,14 @@ class FaultySocket {
     void adopt(std::forward_list<FaultTable::Effect> current);
   };
 
+  struct Store {
+    explicit Store(bool much);
+
+    Pages pages;
+    MutableBytes held;
+  };
+
+  [[nodiscard]] MutableBytes held() const { return store_ ? store_->held : MutableBytes(); }
   void refresh();
   void sever(Direction& direction);
   [[nodiscard]] Transfer send(std::span<const Bytes> from, Sending how = Sending::copy);
@@ -84,8 +92,7 @@ class FaultySocket {
   Instant changes_at_ = kNever;
   Direction sent_;
   Direction received_;
-  std::unique_ptr<Pages> store_;  // Holding bytes is the network's work, and must cost us little.
-  MutableBytes held_;
+  std::unique_ptr<Store> store_;  // Holding bytes is the network's work, and must cost us little.
   std::size_t lost_bytes_ = 0;
   bool killed_ = false;
   bool hangup_hidden_ = false;

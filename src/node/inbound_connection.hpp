@@ -64,23 +64,23 @@ class InboundConnection final : public Connection {
   std::atomic<bool> stranger_{true};
   std::atomic<bool> said_hello_{false};
   std::atomic<bool> vouched_for_{false};
-  const lanes::Credentials* edition_;  // Of our address: the last that its origin is known to have.
-  std::unique_ptr<HelloFrame> hello_ = std::make_unique<HelloFrame>();  // Until it has come.
-
-  std::shared_ptr<Session> session_;
-  protocol::TargetChannel* channel_ = nullptr;
   std::atomic<bool> turned_away_{false};
   bool admitted_ = false;        // The session took its hello.
   bool bringing_news_ = false;   // We hang up only to be dialled again.
   bool wants_a_thread_ = false;  // It is an extra stream, and still on the home of its lane.
   bool woken_ = false;           // By our own call into the protocol.
   bool blocked_ = false;
-  std::uint8_t first_on_link_ = 0;  // Lanes that have one address have one link.
+  std::uint8_t first_on_link_ = 0;     // Lanes that have one address have one link.
+  const lanes::Credentials* edition_;  // Of our address: the last that its origin is known to have.
+  std::unique_ptr<HelloFrame> hello_ = std::make_unique<HelloFrame>();  // Until it has come.
+
+  std::shared_ptr<Session> session_;
+  protocol::TargetChannel* channel_ = nullptr;
   bool end_counted_ = false;
   Untold untold_ = Untold::nothing;
+  bool owes_ = false;  // The channel's, as it was when we last had the lock.
   std::uint32_t untold_bytes_ = 0;
-  // These are the channel's, as they were when we last had the lock.
-  bool owes_ = false;
+  // So are these.
   std::uint32_t parked_bytes_ = 0;
   std::uint32_t awaited_bytes_ = 0;
   Instant parked_until_ = kNever;

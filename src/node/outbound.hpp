@@ -138,11 +138,14 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
 
   const std::shared_ptr<Context> context_;
   const std::shared_ptr<Completions> completions_;
-  // These three are under the lock. They fill what the queue's alignment would waste.
+  Instant timer_ = kNever;  // Under the lock.
+  [[no_unique_address]] SubmissionQueue submissions_;
+  // These are under the lock. They fill the queue's last cache line, which I/O threads write.
   std::vector<std::string> lane_errors_;  // By LaneId, up to the last that has had one.
   std::uint64_t resets_ = 0;
   Instant trim_at_ = kNever;
-  SubmissionQueue submissions_;
+  std::uint64_t taken_ever_ = 0;
+  IoThread* last_woken_ = nullptr;  // The thread of a lane that has been given something to do.
 
   alignas(64) mutable Mutex mutex_;
   PeerLanes peer_;
@@ -151,7 +154,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   // then those from `taken_` on have yet to be given to it.
   std::vector<Command> commands_;
   std::size_t taken_ = 0;
-  std::uint64_t taken_ever_ = 0;
   Partners partners_;
   OutboundHealth health_;
   bool attending_ = false;  // Lanes look at the submissions, and nobody is woken for them.
@@ -167,8 +169,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   std::uint16_t starved_lanes_ = 0;  // A bit for each whose error there was no memory to note.
   std::atomic<std::uint16_t> announcing_{0};  // Threads that are about to ring the doorbell.
   std::uint16_t knocked_in_ = 0;              // Which half minute of the clock, plus one.
-  IoThread* last_woken_ = nullptr;  // The thread of a lane that has been given something to do.
-  Instant timer_ = kNever;
 };
 
 }  // namespace stile::node

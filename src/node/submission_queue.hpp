@@ -179,8 +179,8 @@ class SubmissionQueue {
     return !std::exchange(announced_, true) || first.kind == Command::Kind::reset;
   }
 
-  const std::size_t depth_;
   alignas(64) mutable Mutex mutex_;
+  const std::size_t depth_;
   std::vector<Command> commands_;
   std::list<std::vector<Command>> full_pages_;  // Older than those.
   std::uint64_t accepted_ = 0;

@@ -69,11 +69,12 @@ struct TargetChannel {
   Sequence gave_up_on{};
 
   // The read under way.
-  ByteQueue input;
-  std::vector<MutableBytes> slices;
+  [[no_unique_address]] ByteQueue input;
   std::uint32_t lookahead_bytes = 0;
+  std::vector<MutableBytes> slices;
   std::uint32_t payload_slices = 0;  ///< Those before the one that fills `input`.
-  Range writing;                     ///< The puts whose places in memory it has been given.
+  bool wakeup_queued = false;
+  Range writing;  ///< The puts whose places in memory it has been given.
   PinnedRegions pins;
   Instant delivered_at{};
   Sequence first_floor{};  ///< The target's, at the welcome.
@@ -91,16 +92,14 @@ struct TargetChannel {
   bool reading = false;
   bool copying = false;  ///< Between begin_copy() and end_copy().
 
-  bool wakeup_queued = false;
-
   // What it owes the origin.
+  [[no_unique_address]] ByteQueue output;
   bool blocked = false;  ///< Its socket is full.
   bool ack_due = false;
   /// The same for news that its own bytes did not cause, and which says nothing of its health.
   bool news_due = false;
   bool report_due = false;
   std::unique_ptr<Gets> gets;  ///< Apart, since most of a node's channels are idle.
-  ByteQueue output;
   Instant acknowledged_at{};
   std::uint64_t results_sent = 0;  ///< Its place in the target's log of results.
 

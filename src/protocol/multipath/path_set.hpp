@@ -30,11 +30,12 @@ struct Path {
   std::array<RateEstimator, 2> rates{};
   Pacer pacer{};
   std::uint64_t sent_bytes = 0;
-  Instant retry_at{};                      ///< When the Dialer may dial it again.
-  Instant lost_work_at{};                  ///< By a hedge, or with its connection.
-  Instant dialled_at{};                    ///< The last time.
-  Instant reached_at{};                    ///< When a dial last got through to its port.
-  Duration connects_in = Duration::max();  ///< The least that TCP has been seen to take.
+  Instant retry_at{};                        ///< When the Dialer may dial it again.
+  Instant lost_work_at{};                    ///< By a hedge, or with its connection.
+  Instant dialled_at{};                      ///< The last time.
+  Instant reached_at{};                      ///< When a dial last got through to its port.
+  Duration connects_in = Duration::max();    ///< The least that TCP has been seen to take.
+  Generation generation = Generation::none;  ///< The last one dialled.
   bool fallback = false;
   /// The peer no longer has this lane, or this extra stream is no longer wanted.
   bool gone = false;
@@ -43,7 +44,6 @@ struct Path {
   bool lost_connection = false;
   bool beckons = false;       ///< Its port has come back, and no dial of ours is on its way there.
   std::uint8_t failures = 0;  ///< In a row, without a stable spell.
-  Generation generation = Generation::none;  ///< The last one dialled.
 
   // The SlowLaneAlarm's.
   std::uint8_t poor_spells = 0;  ///< In a row, in which it was worth little of most blocks.
