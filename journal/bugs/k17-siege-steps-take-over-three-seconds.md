@@ -1,18 +1,27 @@
-# With 96 trains into one node, blocks and the node's own gets wait 5 to 10 s
+# With 96 trains into one node, blocks and the node's own gets waited 5 to 10 s
 
-**Status:** open.
+**Status:** fixed in part: the node's own gets are served in time, but blocks still take over 3 s, and `./dev history --congested` still fails for steps of over 8 s.
 
 **Found by** the long history check on congested links, and shown again by independent testing of the core.
 
 **How it showed.** 96 endpoints each kept two 2 MiB blocks going to a node whose links had 200 Mbit/s each, with no fault. About 4 blocks in 10 took over 3 s, and the longest 5 to 9 s.
-So did every one of that node's own gets of 3 MiB, at up to 10.5 s. With 8 trains the longest wait was 0.95 s. No answer was wrong, and bytes kept moving: a train that reported
-each 64 KiB waited 1.5 s at most, and a lone add 0.09 s. `./dev history --congested` fails for this.
+So did that node's own gets of 3 MiB, at up to 10.5 s. No answer was wrong, and bytes kept moving.
 
-**Cause.** Nothing limits how many trains are on a link. Each keeps at least 256 KiB in flight, and the room that a target grants goes by the connections that wait for its thread,
-not for its link. So TCP shares the link a hundred ways, and unevenly. An even share alone would take 2.7 s for a block.
+**Cause.** Nothing limited how many trains were on a link. So TCP shared it a hundred ways, and unevenly.
 
-**Fix.** None, and no cure has been tried since this testing. [Earlier attempts](../a-siege-without-turns.md), with smaller windows and fewer lanes, did not meet the limits.
-The next thing to try is for the target to share out its link, through the room that it already names to each origin. Where arithmetic shows that no schedule can meet a limit,
-that rule should give way to one as strict, in terms of an even share and of bytes that never stand still.
+**Fix.** The target [shares out its link](../../docs/protocol.md#a-crowded-link), by naming a rest after each piece. One run of each, on six cores; the history's siege was cut to 22 s.
 
-**Test.** tests/known/siege-steps-take-over-three-seconds, which is expected to fail.
+| Seconds | Before | After |
+|---|---|---|
+| The case above: a block, median and longest | 2.9 and 4.8 | 3.1 and 4.2 |
+| ...the node's longest get | 5.3 | 1.3 |
+| The history's siege of its slow node (410 Mbit/s): a block, median and longest | 4.0 to 4.9, and 8.0 | 5.9 to 6.7, and 8.4 |
+| ...the node's longest batch of gets | 8.9 | 2.98 |
+| ...steps that broke the rule of 3 s, and of 8 s | 8 and 7 | 0 and 9 |
+
+**Cost.** The node's gets do not rest, and take their bytes from the trains. And trains that rest seldom doubt the fabric, so they no longer spill onto the fallback. In that siege a quarter fewer blocks arrived.
+
+**What is left.** A perfectly even share takes 2.8 s for a block in the first case, and about 7 s for a batch of 3 MiB in the second. So a schedule that meets the limits exists, with 7% and 15% to spare,
+and the rules stay as they are. Rests are not that even, and cannot recall the first windows, which leave before there is a crowd. With 8 connections at a time in place of 16, gets were twice as fast and blocks a fifth slower.
+
+**Test.** `sim.ATargetSharesOutACrowdedLink`, which fails without the fix. What is left is shown by tests/known/siege-steps-take-over-three-seconds, which is expected to fail.
