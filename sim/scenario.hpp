@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/tuning.hpp"
+#include "protocol/usage.hpp"
 #include "sim/random.hpp"
 #include "sim/traffic.hpp"
 #include "stile/endpoint.hpp"
@@ -40,11 +41,14 @@ enum class Weather : std::uint8_t {
   lockstep,  ///< Unruly, with packets that keep perfect time.
   siege,     ///< Far more trains come to one link than its queue has packets for.
   assault,   ///< A siege, and stormy.
+  // These two have no links. A handshake has its full length in them.
+  rationed,  ///< Stormy, and the origins are short of descriptors.
+  eclipse,  ///< Every lane goes dark, and one is back near the deadline. They may be long, or many.
 };
 
 inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
     {"calm", "slow", "stormy", "deaf", "congested", "uneven", "unruly", "gridlock", "port", "rails",
-     "pull", "convoy", "lockstep", "siege", "assault"});
+     "pull", "convoy", "lockstep", "siege", "assault", "rationed", "eclipse"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
@@ -64,6 +68,8 @@ enum class Fault : std::uint8_t {
   sever,     ///< One connection is reset by the target's kernel.
   // Only in unruly weather.
   desertion,  ///< A sender stalls or freezes in the middle of a train.
+  // Only in an eclipse.
+  eclipse,
 };
 
 /// A field named `_odds` is the N of "one time in N", and zero for never.
@@ -85,6 +91,7 @@ struct Scenario {
   std::optional<std::size_t> given_lane;
   std::size_t socket_bytes = 0;  ///< With links, the receiver's buffer alone.
   std::optional<Links> links;
+  protocol::Ration ration;      ///< Each origin's.
   std::vector<Rights> regions;  ///< The first allows everything.
   std::size_t region_bytes = 0;
 
@@ -130,7 +137,11 @@ struct Scenario {
   [[nodiscard]] std::size_t lanes() const { return fallbacks.size(); }
   [[nodiscard]] bool is_stormy() const {
     return weather == Weather::stormy || weather == Weather::deaf || weather == Weather::gridlock ||
-           weather == Weather::assault;
+           weather == Weather::assault || has_full_handshakes();
+  }
+  /// The target speaks a round trip after TCP has connected. Otherwise that step is left out.
+  [[nodiscard]] bool has_full_handshakes() const {
+    return weather == Weather::rationed || weather == Weather::eclipse;
   }
   [[nodiscard]] bool has_faults() const {
     return is_stormy() || weather == Weather::slow || weather == Weather::unruly ||

@@ -13,8 +13,8 @@
 #include "node/port_table.hpp"
 #include "node/redial_pace.hpp"
 #include "node/region_table.hpp"
-#include "node/rival_pace.hpp"
 #include "node/roster.hpp"
+#include "node/silent_ports.hpp"
 #include "node/staging_area.hpp"
 #include "node/sweeper.hpp"
 #include "node/threads/scheduler.hpp"
@@ -42,7 +42,7 @@ struct Context {
   lanes::FaultTable faults;
   LaneNews news;
   RedialPace redials;
-  RivalPace rivals;
+  SilentPorts silent_ports;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
   std::array<protocol::Crowd, kMaxLanes> crowds;
   Roster roster;

@@ -25,6 +25,7 @@
 #include "protocol/multipath/extra_streams.hpp"
 #include "protocol/multipath/loss_detector.hpp"
 #include "protocol/multipath/rationer.hpp"
+#include "protocol/multipath/scouts.hpp"
 #include "protocol/multipath/slow_lane_alarm.hpp"
 #include "protocol/multipath/striper.hpp"
 #include "protocol/origin_channel.hpp"
@@ -66,8 +67,14 @@ class Origin {
 
   /// A new channel that `awaits_thread` has had its turn.
   void handle_dialling(OriginChannel& channel, Instant now);
-  /// TCP has connected. It need only be said of a channel that is_timed().
-  static void handle_connected(OriginChannel& channel, Instant now) { channel.heard_at = now; }
+  /// TCP has connected. It need not be said of an extra stream.
+  void handle_connected(OriginChannel& channel, Instant now) {
+    scouts().handle_connected(channel, now);
+  }
+  /// For each lane, just before handle_timeout(), while it is_in_doubt().
+  void handle_news(LaneId lane, const PortNews& news, Instant now) {
+    scouts().handle_news(lane, news, now);
+  }
 
   /// What to write next, or nothing. If something, end_write() must follow, with
   /// how much the socket took. Having been given less than all, the driver asks
@@ -93,6 +100,10 @@ class Origin {
   /// After this, handle_lanes() takes up to so many even if it runs out of memory.
   void reserve_lanes(std::size_t count) { paths_.reserve(count); }
 
+  /// Ahead of handle_closed(): the dial never left this machine.
+  void handle_unsent_dial(Instant now) {
+    if (queue_.waiting()) clock_.handle_unsent_dial(now);
+  }
   /// The connection is gone, by our wish or not, and perhaps between a begin_ call and
   /// its end_ call. The channel is freed, even if this throws.
   void handle_closed(OriginChannel& channel, Instant now);
@@ -138,6 +149,10 @@ class Origin {
   [[nodiscard]] bool is_overdue(Instant now) const {
     return queue_.waiting() && now - stuck_since() >= kLapse;
   }
+  /// For how long work has waited with no progress.
+  [[nodiscard]] Duration stuck_for(Instant now) const {
+    return queue_.waiting() ? now - progress_at_ : Duration::zero();
+  }
   /// Small requests, and pieces that have been cut from large ones, that have yet to leave.
   [[nodiscard]] std::uint64_t unsent_pieces() const {
     return std::max(queue_.cut_end(), unsent_) - unsent_;
@@ -175,7 +190,8 @@ class Origin {
   void confirm_session(Instant asked_at);
   void fail(const Failure& failure, Errc rest);
   void hang_up_all();
-  void tend_lanes(Instant now);
+  [[nodiscard]] Scouts scouts() { return {paths_, dialer_, clock_}; }
+  void tend_lanes(Instant now, Duration late = {});
   void excuse_delay_in_asking(Instant now);
   void follow_up(OriginChannel* running = nullptr);
   void make_room_for_completion(bool tagged);
