@@ -60,6 +60,9 @@ class Signet {
   /// Two different seals with one number must never both leave, or the key is weakened.
   [[nodiscard]] Seal seal(Bytes chunk, std::uint64_t number, std::uint8_t flags = 0,
                           std::uint8_t padding_bytes = 0);
+  [[nodiscard]] bool is_intact(const Seal& seal, std::uint64_t number) {
+    return check(seal, number) == seal.check;
+  }
   [[nodiscard]] bool matches(const Seal& seal, Bytes chunk, std::uint64_t number) {
     return sum(seal, chunk, number) == seal.checksum;
   }
@@ -73,6 +76,8 @@ class Signet {
   };
 
   [[nodiscard]] std::uint64_t sum(const Seal& seal, Bytes chunk, std::uint64_t number);
+  [[nodiscard]] std::uint32_t check(const Seal& seal, std::uint64_t number);
+  [[nodiscard]] std::uint64_t mac(Bytes message, const std::array<std::uint64_t, 2>& nonce);
 
   std::unique_ptr<Key, Deleter> key_;
 };

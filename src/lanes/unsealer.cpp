@@ -118,7 +118,7 @@ bool Unsealer::take_seal(Bytes& held) {
     return false;
   };
   // An endless stream of empty chunks would keep this thread for ever.
-  if (seal.check != seal.own_check(seals_taken_) || seal.chunk_bytes == 0 ||
+  if (!signet_.is_intact(seal, seals_taken_) || seal.chunk_bytes == 0 ||
       seal.chunk_bytes > kMaxChunkBytes || seal.padding_bytes >= kCacheLineBytes ||
       run_.size() == kMaxChunksPerRun) {
     return damaged();

@@ -286,7 +286,8 @@ void OutboundConnection::land_replies() {
 
 void OutboundConnection::detach() {
   context_.cap->release(claim_);
-  if (link_ && link_->damaged()) {
+  // A target lends nothing.
+  if (link_ && (link_->damaged() || link_->loan_spoilt())) {
     report_damage({.lane = link_->stream().path().lane, .peer = link_->peer_name()});
   }
   const Outbound::Access origin(*endpoint_);

@@ -66,5 +66,26 @@ TEST_F(Signed, NeitherAChunkNorItsSealCanBeChanged) {
   EXPECT_EQ(passed({longer}), 0U);
 }
 
+TEST_F(Signed, OnlyItsSenderCanExcuseAChunkAsLent) {
+  const auto error_of = [](Chunk chunk) {
+    SealedPair pair;
+    pair.unsealer.set_key(kKey);
+    chunk.bytes.back() ^= std::byte{1};
+    pair.send_raw(std::as_bytes(std::span(&chunk.seal, 1)));
+    pair.send_raw(chunk.bytes);
+    pair.finish();
+    return pair.error;
+  };
+  Chunk chunk = sealed(0);
+  chunk.seal.flags = Seal::kLent;
+  chunk.seal.check = chunk.seal.own_check(0);
+  EXPECT_EQ(error_of(chunk), Unsealer::kDamaged);
+
+  Signet sender;
+  sender.set_key(kKey);
+  chunk.seal = sender.seal(chunk.bytes, 0, Seal::kLent);
+  EXPECT_EQ(error_of(chunk), Unsealer::kLoanSpoilt);
+}
+
 }  // namespace
 }  // namespace stile::lanes
