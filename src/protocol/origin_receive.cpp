@@ -112,6 +112,7 @@ void Origin::take_frames(OriginChannel& channel, Instant now) {
   }
   if (!channel.copies.empty()) return;
   settle(now);
+  pace_lanes(now);
   follow_up(&channel);
   if (!queue_.waiting()) rationer_.handle_idle(now);
 }
@@ -160,6 +161,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   session_ = welcome->session;
   confirm_session(channel.greeted_at);
   room_.opening_bytes = welcome->opening_bytes;
+  paths_[channel].pacer.set_rest(1ms * welcome->rest_ms);
   queue_.acknowledge_reset();
   rationer_.set_given_up(false);
   const bool busy = welcome->verdict == wire::Verdict::welcome_but_busy;
@@ -223,7 +225,8 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
   clock_.handle_report(report.clock, probed_at, channel.own_wait, now);
   detector_.handle_report(report, channel, now);
   if (report.answers_probe) dialer_.choose_carriers(now);
-  begin_trials(paths_, tuning_, Direction::out, now);
+  // A trial begins with a probe. On long lanes, the next would be due when that is answered.
+  if (queue_.waiting() || !report.answers_probe) begin_trials(paths_, tuning_, Direction::out, now);
   return true;
 }
 
@@ -284,6 +287,7 @@ void Origin::settle(Instant now) {
   const bool progress = queue_.raise_floor();
   fence_timer_.stop_below(queue_.floor(), now);
   std::size_t settled_bytes = 0;
+  Instant sent_at = now;
   for (const auto& channel : paths_.channels()) {
     Ring<Flight>& flights = channel->flights;
     std::optional<Flight> newest;
@@ -293,6 +297,7 @@ void Origin::settle(Instant now) {
       channel->reply_bytes -= flight.reply_bytes;
       if (flight.range.end > rejected_) continue;
       settled_bytes += flight.bytes;
+      sent_at = std::min(sent_at, flight.composed_at);
       // A reissue may have been settled by an original that was given up too soon.
       if (!flight.reissue) newest = flight;
     }
@@ -302,7 +307,9 @@ void Origin::settle(Instant now) {
   }
   if (progress && now > progress_at_) {
     // Acknowledgements come in bursts, so the pace is taken over several windows.
-    const Duration wait = now - std::exchange(progress_at_, now);
+    Duration wait = now - std::exchange(progress_at_, now);
+    // On a slow link the floor has been creeping through the first flight for far longer.
+    if (pace_ == Rate(0) && now - sent_at > kQueueTime) wait = std::max(wait, now - sent_at);
     pace_ = pace_.followed_by(settled_bytes, wait, pace_ > Rate(0) ? 4 * kQueueTime : 0ns);
     streams_.observe_progress(settled_bytes, now);
     detector_.handle_progress();

@@ -33,9 +33,17 @@ class LongLanes : public NetworkRig {
   void cut(std::initializer_list<unsigned> lanes, bool is_cut = true) {
     for (const unsigned index : lanes) links.at(index).stalled = is_cut;
   }
-  [[nodiscard]] bool recovers() {
+  /// Every lane goes dark, and this one is back so long before the deadline.
+  void lose_all_until(unsigned lane, Duration left) {
+    drain();
+    stall_connections();
+    cut({0, 1, 2, 3});
+    work(kPeerDeadline - left);
+    cut({lane}, false);
+  }
+  [[nodiscard]] bool recovers(Duration within = 3s) {
     const std::uint64_t before = to.counter();
-    work(3s);
+    work(within);
     return !from.origin.failure() && to.counter() > before + 1;
   }
 
@@ -48,7 +56,7 @@ class LongLanes : public NetworkRig {
       end.stalled |= link.stalled;
       const Duration age = from.now - end.channel->dialled_at;
       if (end.stalled || age < 2 * link.delay) continue;
-      if (end.channel->heard_at == Instant{}) Origin::handle_connected(*end.channel, from.now);
+      if (end.channel->heard_at == Instant{}) from.origin.handle_connected(*end.channel, from.now);
       end.challenged = age >= 4 * link.delay;
       if (end.challenged) from.run(&end);
     }
@@ -69,6 +77,15 @@ TEST(LongLane, SoIsOneOfAQuarterOfASecond) {
   ASSERT_TRUE(network.recovers());
   network.stall_connections();
   EXPECT_TRUE(network.recovers());
+}
+
+TEST(LongLane, AndOnesThatAreLongerStill) {
+  for (const Duration round_trip : {450ms, 600ms}) {
+    LongLanes network(round_trip, round_trip);
+    ASSERT_TRUE(network.recovers());
+    network.stall_connections();
+    EXPECT_TRUE(network.recovers(5s)) << round_trip / 1ms;
+  }
 }
 
 constexpr Ration kOneConnection{.one_lane = true, .while_unheard = 1};
@@ -107,14 +124,23 @@ TEST(LongLane, AllowingForOneDoesNotMakeAFirstContactOnARationMissItsOnlyLane) {
   }
 }
 
-// See journal/bugs/rationed-dials-never-reach-far-peer.md.
-TEST(LongLane, KnownIssueAFirstContactOnARationFailsBeyondAQuarterOfASecond) {
-  LongLanes network(NetworkRig::Unmet{}, 300ms);
-  network.from.origin.set_ration(kOneConnection);
-  EXPECT_FALSE(network.recovers());
-  network.from.origin.reset({});
-  network.from.send();
-  EXPECT_TRUE(network.recovers());
+TEST(LongLane, AFirstContactOnARationReachesAFarPeer) {
+  for (const Duration round_trip : {300ms, 450ms}) {
+    LongLanes network(NetworkRig::Unmet{}, round_trip);
+    network.from.origin.set_ration(kOneConnection);
+    EXPECT_TRUE(network.recovers()) << round_trip / 1ms;
+  }
+}
+
+TEST(LongLane, AndAFarFallbackThatHasNeverBeenUsed) {
+  for (const Duration round_trip : {300ms, 400ms}) {
+    LongLanes network(200us, round_trip);
+    network.from.origin.set_ration(kOneConnection);
+    ASSERT_TRUE(network.recovers());
+    network.cut({0, 1, 2});
+    network.stall_connections();
+    EXPECT_TRUE(network.recovers()) << round_trip / 1ms;
+  }
 }
 
 TEST(LongLane, AFallbackThatHasNeverBeenMeasuredIsFoundAfterAnOutage) {
@@ -139,6 +165,90 @@ TEST(LongLane, AnOutageIsOutlivedIfItLeavesTimeForADialAndTwoRoundTrips) {
   }
 }
 
+/// What a timer's precision adds to the two round trips that promise 6 excuses.
+constexpr Duration kMoment = 10ms;
+
+TEST(ReturningLane, NeedsOnlyTwoRoundTrips) {
+  for (const Duration round_trip : std::array<Duration, 5>{200us, 20ms, 90ms, 160ms, 250ms}) {
+    for (const Duration spare : {0ms, 40ms, 110ms}) {
+      LongLanes network(round_trip, round_trip);
+      network.lose_all_until(1, 2 * round_trip + kMoment + spare);
+      EXPECT_TRUE(network.recovers()) << round_trip / 1ms << " ms, and " << spare / 1ms;
+    }
+  }
+}
+
+TEST(ReturningLane, SoDoesAFallbackThatHasNeverBeenUsed) {
+  for (const Duration round_trip : std::array<Duration, 5>{200us, 5ms, 30ms, 90ms, 200ms}) {
+    for (const Duration spare : {0ms, 40ms, 110ms}) {
+      LongLanes network(200us, round_trip);
+      network.lose_all_until(kFallback, 2 * round_trip + kMoment + spare);
+      EXPECT_TRUE(network.recovers()) << round_trip / 1ms << " ms, and " << spare / 1ms;
+    }
+  }
+}
+
+TEST(ReturningLane, IsFoundWithOneConnectionIfThereIsTimeToTryEachLane) {
+  for (const unsigned lane : {0, 1, 2, 3}) {
+    for (const Duration left : {30ms, 200ms, 600ms}) {
+      LongLanes network(200us, 200us);
+      network.from.origin.set_ration(kOneConnection);
+      network.work(100ms);
+      network.lose_all_until(lane, left);
+      EXPECT_TRUE(network.recovers()) << "lane " << lane << ", " << left / 1ms << " ms";
+    }
+  }
+}
+
+// See journal/bugs/rationed-lanes-miss-a-short-outage.md.
+TEST(ReturningLane, KnownIssueWithOneConnectionItNeedsMoreThanTwoRoundTrips) {
+  bool all_are_found = true;
+  for (const unsigned lane : {0, 1, 2}) {
+    LongLanes network(90ms, 90ms);
+    network.from.origin.set_ration(kOneConnection);
+    network.lose_all_until(lane, 2 * 90ms + kMoment);
+    all_are_found &= network.recovers();
+  }
+  EXPECT_FALSE(all_are_found);
+}
+
+// See journal/bugs/rationed-dials-never-reach-far-peer.md.
+TEST(ReturningLane, KnownIssueWithOneConnectionALongFallbackThatIsNewMissesItsTurn) {
+  LongLanes network(200us, 90ms);
+  network.from.origin.set_ration(kOneConnection);
+  network.lose_all_until(kFallback, 300ms);
+  EXPECT_FALSE(network.recovers());
+}
+
+TEST(WideFabric, HasEveryLaneTriedAgainAndAgainOnARation) {
+  OriginRig rig;
+  rig.origin.reset({});
+  rig.send();
+  rig.advance(200us);
+  rig.tell(0, forge::welcome());
+  rig.challenged = false;
+  rig.origin.handle_lanes(std::vector<bool>(kMaxLanes), rig.now);
+  rig.origin.set_ration(kOneConnection);
+  rig.add(1);
+  rig.send();
+  while (!rig.origin.failure()) rig.advance(1ms);
+  for (unsigned lane = 0; lane < kMaxLanes; ++lane) EXPECT_GE(rig.dials(lane), 3U) << lane;
+}
+
+TEST(LongLane, ADeadPeerIsReportedAtTwoSecondsExactly) {
+  for (const Ration ration : {Ration{}, kOneConnection}) {
+    for (const Duration round_trip : std::array<Duration, 3>{200us, 90ms, 450ms}) {
+      LongLanes network(round_trip, round_trip);
+      network.from.origin.set_ration(ration);
+      network.stall_connections();
+      network.cut({0, 1, 2, 3});
+      const Instant began = network.from.now;
+      network.work(3s);
+      EXPECT_EQ(network.from.now - began, kPeerDeadline);
+    }
+  }
+}
+
 TEST(LongLane, HandshakesThatLeadToNothingPutTheDeadlineOffOnlyALittle) {
   LongLanes network(90ms, 90ms);
   const Instant began = network.from.now;
@@ -148,6 +258,81 @@ TEST(LongLane, HandshakesThatLeadToNothingPutTheDeadlineOffOnlyALittle) {
   }
   EXPECT_LE(network.from.now - began, 2250ms + kStep);
 }
+
+/// Its own dials do not leave, since other endpoints of its node are trying the same ports.
+class OneOfACrowd : public testing::TestWithParam<Ration>, public OriginRig {
+ protected:
+  static constexpr Duration kRoundTrip = 90ms;
+  static constexpr unsigned kLane = 1;
+
+  OneOfACrowd() {
+    connect();
+    origin.set_ration(GetParam());
+    challenged = false;
+    add(1);
+    send();
+  }
+  void wait_until(Duration elapsed) {
+    while (now < began + elapsed && !origin.failure()) {
+      if (now + kStep >= origin.deadline()) origin.handle_news(LaneId{kLane}, news, now + kStep);
+      advance(kStep);
+    }
+  }
+  void another_connects() { news = {.back_at = now, .round_trip = 1ms}; }
+  void the_target_speaks_to_another(Duration after) {
+    news.spoke_at = now;
+    news.time_to_speak = after;
+  }
+
+  const Instant began = now;
+  PortNews news;
+};
+
+TEST_P(OneOfACrowd, DialsAtOnceWhenThePortHasComeBack) {
+  wait_until(1100ms);
+  const std::size_t before = dials(kLane);
+  another_connects();
+  wait_until(1100ms + kSlowestTick + kStep);
+  EXPECT_EQ(dials(kLane), before + 1);
+  EXPECT_TRUE(lane(kLane).channel->returning);
+}
+
+TEST_P(OneOfACrowd, FinishesItsHandshakeIfTheTargetHasSpokenToAnotherInTime) {
+  wait_until(2s - kRoundTrip - 1ms);
+  another_connects();
+  wait_until(2s - 1ms);
+  the_target_speaks_to_another(2 * kRoundTrip);
+  wait_until(2s + kRoundTrip + kSlowestTick);
+  EXPECT_FALSE(origin.failure());
+  wait_until(3s);
+  EXPECT_LE(now - began, 2250ms);
+}
+
+TEST_P(OneOfACrowd, ButNotIfOnlyItsKernelHasAnswered) {
+  wait_until(2s - kRoundTrip);
+  another_connects();
+  wait_until(3s);
+  EXPECT_EQ(now - began, 2s);
+}
+
+TEST_P(OneOfACrowd, KeepsItsPlaceInABacklogThatMoves) {
+  wait_until(1s);
+  another_connects();
+  wait_until(1s + kSlowestTick + kStep);
+  OriginEnd& waiting = lane(kLane);
+  origin.handle_connected(*waiting.channel, now);
+  for (Duration elapsed = 1050ms; elapsed < 1900ms; elapsed += 50ms) {
+    wait_until(elapsed);
+    the_target_speaks_to_another(elapsed - 1s);
+  }
+  EXPECT_FALSE(waiting.is_closed());
+  EXPECT_EQ(&lane(kLane), &waiting);
+}
+
+INSTANTIATE_TEST_SUITE_P(, OneOfACrowd, testing::Values(Ration{}, kOneConnection),
+                         [](const auto& each) {
+                           return each.param.one_lane ? "OnARation" : "Free";
+                         });
 
 /// A rival has just won, half a second into a silence.
 class NewConnection : public testing::Test, public OriginRig {

@@ -13,10 +13,12 @@
 #include <span>
 #include <vector>
 
+#include "protocol/multipath/pacer.hpp"
 #include "protocol/multipath/rate_estimator.hpp"
 #include "protocol/multipath/rtt_estimator.hpp"
 #include "protocol/origin_channel.hpp"
 #include "protocol/sequence_set.hpp"
+#include "protocol/wire.hpp"
 
 namespace stile::protocol {
 
@@ -26,16 +28,21 @@ struct Path {
   OriginChannel* rival = nullptr;  ///< Dialled while `current` is mute. The first to answer stays.
   RttEstimator rtt{};
   std::array<RateEstimator, 2> rates{};
+  Pacer pacer{};
   std::uint64_t sent_bytes = 0;
-  Instant retry_at{};      ///< When the Dialer may dial it again.
-  Instant lost_work_at{};  ///< By a hedge, or with its connection.
+  Instant retry_at{};                      ///< When the Dialer may dial it again.
+  Instant lost_work_at{};                  ///< By a hedge, or with its connection.
+  Instant dialled_at{};                    ///< The last time.
+  Instant reached_at{};                    ///< When a dial last got through to its port.
+  Duration connects_in = Duration::max();  ///< The least that TCP has been seen to take.
   bool fallback = false;
   /// The peer no longer has this lane, or this extra stream is no longer wanted.
   bool gone = false;
 
   // The Dialer's.
   bool lost_connection = false;
-  std::uint8_t failures = 0;                 ///< In a row, without a stable spell.
+  bool beckons = false;       ///< Its port has come back, and no dial of ours is on its way there.
+  std::uint8_t failures = 0;  ///< In a row, without a stable spell.
   Generation generation = Generation::none;  ///< The last one dialled.
 
   // The SlowLaneAlarm's.
@@ -45,8 +52,13 @@ struct Path {
 
   RateEstimator& operator[](Direction way) { return rates[raw(way)]; }
   const RateEstimator& operator[](Direction way) const { return rates[raw(way)]; }
+  [[nodiscard]] bool is_measured() const { return rtt.least_ever() > 0ns; }
   [[nodiscard]] bool is_up() const { return current != nullptr && current->is_up(); }
   [[nodiscard]] bool works() const { return is_up() && !current->is_silent(); }
+  /// More than a small put is on its way to the target.
+  [[nodiscard]] bool is_sending() const {
+    return is_up() && current->owed_bytes(Direction::out) > wire::kMaxInlineBytes;
+  }
 };
 
 class PathSet {
@@ -91,6 +103,9 @@ class PathSet {
   }
   /// The other connection on this channel's lane, if any.
   [[nodiscard]] const OriginChannel* other(const OriginChannel& channel) const;
+  /// See Scouts.
+  [[nodiscard]] bool is_scout(const OriginChannel& channel) const;
+  [[nodiscard]] bool waits_in_backlog(const Path& lane) const;
   [[nodiscard]] bool any_up() const;
   void wake(OriginChannel& channel);
   [[nodiscard]] OriginChannel* poll_wakeup();
