@@ -35,7 +35,8 @@ void Leftovers::settle_for(Peer& peer) {
     if (!leftover.endpoint.redirect(address)) throw std::bad_alloc();
     leftover.reset();
     leftover.address = std::move(address);
-    leftover.asks_its_own_node = has_lane(peer.name(), leftover.name);
+    leftover.asks_its_own_node =
+        leftover.node.is_run_of(peer.name()) || has_lane(peer.name().address, leftover.name);
     leftover.waiting.insert(&peer);
   }
 }

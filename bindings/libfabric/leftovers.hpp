@@ -40,7 +40,7 @@ class Leftovers {
 
  private:
   struct Leftover final : Recipient {
-    Leftover(Leftovers& all, Address known, Address last, Endpoint&& kept)
+    Leftover(Leftovers& all, NodeName known, Address last, Endpoint&& kept)
         : owner(all),
           node(std::move(known)),
           address(std::move(last)),
@@ -52,10 +52,10 @@ class Leftovers {
     void complete(const Completion& completion) noexcept override;
 
     Leftovers& owner;
-    const Address node;              ///< Its Peer's name.
+    const NodeName node;             ///< Its Peer's name.
     Address address;                 ///< What the last reset went by.
     const SocketAddress name;        ///< The first lane that its work went by.
-    bool asks_its_own_node = false;  ///< The node at `address` has said that it has `name`.
+    bool asks_its_own_node = false;  ///< The node at `address` is that one, or has `name`.
     /// Otherwise, whoever answers by an address that lacks `name` may be a neighbour, on one of the
     /// node's old ports. That answer frees only the address that it came by.
     std::vector<Address> freed;

@@ -50,20 +50,26 @@ Peer::Peer(Domain& domain, PeerTable& table, const Address& address, const Audie
       progress_(domain.progress()),
       leftovers_(domain.leftovers()),
       audience_(&audience),
-      name_(address),
+      name_{address},
       address_(address),
       given_(address),
       endpoint_(domain.node().connect(address, progress_.completions())) {}
 
-void Peer::set_name(Address name) noexcept {
+void Peer::set_name(NodeName name) noexcept {
   name_ = std::move(name);
   cleared_edition_ = 0;
 }
 
-// Lanes are only added. After a failure the table starts afresh.
+// Lanes are added, but not those of an old address that the node no longer has. One that has none
+// of its lanes is a relay's.
 void Peer::go_by(const Address& address) {
   if (address == address_ || covers(address_, address)) return;
-  Address next = widen(address_, address);
+  const bool is_told = told_ && !stranger_;
+  const Address own = is_told ? common(address, name_.address) : Address();
+  if (!own.lanes.empty() && covers(address_, own)) return;
+  Address next = is_told && covers(address, name_.address)
+                     ? address
+                     : widen(address_, own.validate() ? own : address);
   if (!has_learnt_more_than(next)) {
     Address given = next;
     if (!endpoint_.redirect(given)) throw std::bad_alloc();
@@ -76,7 +82,8 @@ void Peer::go_by(const Address& address) {
 // From a lone lane Stile learns the others, but it keeps to a selection, so a redirect would lose
 // lanes.
 bool Peer::has_learnt_more_than(const Address& address) const {
-  return given_.lanes.size() == 1 && told_ && covers(name_, address) && !covers(address, name_);
+  return given_.lanes.size() == 1 && told_ && !stranger_ && covers(name_.address, address) &&
+         !covers(address, name_.address);
 }
 
 std::optional<std::uint64_t> Peer::first_held() const {
@@ -98,17 +105,32 @@ void Peer::inherit_failure() {
 void Peer::reset() {
   address_ = given_;
   stranger_ = true;
-  told_ = false;
   stuck_.reset();
   failed_ = a_part_has_failed_ = false;
   owes_reset_ = true;
 }
 
+void Peer::ask_alone() {
+  asks_again_ = is_asking();
+  if (asks_again_) return;
+  if (endpoint_.reset()) std::ignore = ask();
+}
+
+Status Peer::ask() {
+  scout_.answer = std::make_unique<std::array<char, Endpoint::kAddressBytes>>();
+  return endpoint_.get_address(*scout_.answer, scout_.tag()).map([this] {
+    progress_.expect_completion();
+    question_ = Question::sent;
+    has_asked_ = true;
+  });
+}
+
 void Peer::accept(Operation&& operation) {
   // Even an operation of no bytes succeeds only if the peer answers.
   if (operation.parts.empty()) operation.parts.push_back({.kind = Part::Kind::ping});
-  operation.held = !stuck_ && (stranger_ || released_ < operations_.size() ||
-                               awaits_reads(operation) || awaits_leftovers());
+  operation.held =
+      !stuck_ && (stranger_ || released_ < operations_.size() || awaits_reads(operation) ||
+                  awaits_leftovers() || table_.awaits_lookalike(*this));
   if (operation.held) progress_.start_thread();
 
   const Operation& accepted = operations_.emplace_back(std::move(operation));
@@ -176,7 +198,7 @@ void Peer::advance() noexcept {
 
 /// False if it must go on waiting.
 bool Peer::issue(Operation& operation) {
-  if (awaits_reads(operation)) return false;
+  if (awaits_reads(operation) || table_.awaits_lookalike(*this)) return false;
   const bool barred = stranger_ || awaits_leftovers();
   if (barred && question_ == Question::answered) {
     leftovers_.settle_for(*this);
@@ -187,13 +209,8 @@ bool Peer::issue(Operation& operation) {
   // A question changes nothing, so it need not wait. If the node is away, it fails just when the
   // operation would have, whoever else is waiting.
   if (status && barred) {
-    scout_.answer = std::make_unique<std::array<char, Endpoint::kAddressBytes>>();
-    status = endpoint_.get_address(*scout_.answer, scout_.tag());
-    if (status) {
-      progress_.expect_completion();
-      question_ = Question::sent;
-      return false;
-    }
+    status = ask();
+    if (status) return false;
   }
   if (operation.fenced) endpoint_.fence();
   while (status && operation.issued < operation.size()) {
@@ -223,7 +240,11 @@ void Peer::Scout::complete(const Completion& completion) noexcept {
   peer.question_ = completion.ok() ? Question::answered : Question::none;
   try {
     if (!completion.ok()) {
-      peer.stick(peer.explain(completion.code));
+      if (!peer.is_resting()) {
+        peer.stick(peer.explain(completion.code));
+      } else if (peer.asks_again_ && !peer.retired_) {
+        peer.ask_alone();
+      }
     } else if (peer.stranger_ && !peer.retired_ && peer.audience_ != nullptr) {
       peer.meet({text->data(), text->size()});
     }
@@ -231,13 +252,13 @@ void Peer::Scout::complete(const Completion& completion) noexcept {
     peer.stick(Error(Errc::origin_failed));
   }
   peer.advance();
+  peer.table_.note_question_ended();
 }
 
 void Peer::meet(std::string_view answer) {
-  const std::optional<Address> told = told_address(answer, address_);
-  const Address name = told.value_or(name_);
-  stranger_ = false;
-  told_ = told.has_value();
+  told_ = told_address(answer, address_);
+  const NodeName name{told_.value_or(name_.address), told_incarnation(answer)};
+  stranger_ = owes_reset_ = false;
   table_.introduce(*this, name);
 }
 
@@ -303,7 +324,7 @@ void Peer::retire() {
   stick(Error(Errc::cancelled));
   advance();
   // The reset or the close has cancelled them, for which Stile does not need the network.
-  progress_.collect_until([this] { return operations_.empty(); });
+  progress_.collect_until([this] { return operations_.empty() && !is_asking(); });
 }
 
 std::optional<Error> Peer::endpoint_error() const {

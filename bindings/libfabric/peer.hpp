@@ -41,8 +41,10 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   Peer(Domain& domain, PeerTable& table, const Address& address, const Audience& audience);
 
   /// All the lanes that its node is known to have. A stranger's is just an address.
-  [[nodiscard]] const Address& name() const { return name_; }
-  void set_name(Address name) noexcept;
+  [[nodiscard]] const NodeName& name() const { return name_; }
+  void set_name(NodeName name) noexcept;
+  /// The lanes that its node last told of, if it was reached at one of them.
+  [[nodiscard]] const std::optional<Address>& told() const { return told_; }
   /// What it goes by now.
   [[nodiscard]] const Address& address() const { return address_; }
   /// What its endpoint was last given: that, or a lone lane from which it has learnt more.
@@ -57,6 +59,7 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   /// It has issued something that has yet to be reported.
   [[nodiscard]] bool is_busy() const { return released_ > 0; }
   [[nodiscard]] bool is_asking() const { return question_ == Question::sent; }
+  [[nodiscard]] bool has_asked() const { return has_asked_; }
   [[nodiscard]] bool is_retired() const { return retired_; }
   [[nodiscard]] bool holds_a_fence() const { return held_fences_ > 0; }
   /// That operation's number.
@@ -70,6 +73,8 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   void inherit_failure();
   /// Needs nothing to be outstanding.
   void reset();
+  /// One that is resting asks its node though it has no work. It rests on if nobody answers.
+  void ask_alone();
 
   /// If this throws, nothing was issued. Whatever else goes wrong is the operation's outcome.
   void accept(Operation&& operation);
@@ -103,6 +108,7 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   enum class Question : std::uint8_t { none, sent, answered };
 
   [[nodiscard]] bool has_learnt_more_than(const Address& address) const;
+  [[nodiscard]] Status ask();
   void meet(std::string_view answer);
   [[nodiscard]] bool awaits_reads(const Operation& operation) const;
   [[nodiscard]] bool awaits_leftovers();
@@ -116,7 +122,8 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   Progress& progress_;
   Leftovers& leftovers_;
   const Audience* audience_;
-  Address name_;
+  NodeName name_;
+  std::optional<Address> told_;
   Address address_;
   Address given_;
   Endpoint endpoint_;
@@ -132,9 +139,10 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   std::optional<Error> stuck_;          // For whatever has not been issued.
   Question question_ = Question::none;  // For the first operation that is held.
   bool stranger_ = true;
-  bool told_ = false;  // The node has told its name.
   bool failed_ = false;
   bool a_part_has_failed_ = false;  // Since the last reset. A call may have met the error sooner.
+  bool asks_again_ = false;         // Its question was under way already, and may be about to fail.
+  bool has_asked_ = false;
   bool owes_reset_ = false;
   bool in_doubt_ = false;  // A part has failed, and none has succeeded since.
   bool retired_ = false;

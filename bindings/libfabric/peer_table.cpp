@@ -12,7 +12,51 @@ Peer* PeerTable::find(fi_addr_t index, const Address& address) {
   if (index >= by_index_.size()) by_index_.resize(index + 1);
   if (by_index_[index] && by_index_[index]->is_resting()) renew(index, address);
   if (!by_index_[index]) by_index_[index] = find_or_make(address);
-  return by_index_[index].get();
+  Peer& peer = *by_index_[index];
+  if (peer.is_stranger() && peer.outstanding() == 0) ask_those_that_rest(address);
+  std::erase_if(lookalikes_, [](const auto& pair) {
+    const Shared stranger = pair.first.lock();
+    // One that has ended its question has let the other go on.
+    return !stranger || (!stranger->is_asking() && stranger->has_asked());
+  });
+  return &peer;
+}
+
+/// A lone lane may be down, while an endpoint from before the failure knows the node's others.
+void PeerTable::ask_those_that_rest(const Address& address) {
+  if (address.lanes.size() != 1) return;
+  for (const Shared& other : find_all(address)) {
+    if (other->is_resting() && other->told() && other->name().address != address)
+      other->ask_alone();
+  }
+}
+
+void PeerTable::note_lookalikes(const Shared& stranger) {
+  const Address& address = stranger->name().address;
+  for (const auto& [socket, fallback] : address.lanes) {
+    for (auto [at, end] = by_lane_.equal_range({socket.ip, socket.port}); at != end; ++at) {
+      Peer& known = *at->second;
+      if (known.is_stranger()) continue;
+      const Address& name = known.name().address;
+      const bool half = 2 * common(address, name).lanes.size() >= address.lanes.size();
+      if (!half && !covers(address, name)) continue;
+      lookalikes_.emplace_back(stranger, known.weak_from_this());
+    }
+  }
+}
+
+bool PeerTable::awaits_lookalike(const Peer& peer) const {
+  return std::ranges::any_of(lookalikes_, [&](const auto& pair) {
+    const Shared stranger = pair.first.lock();
+    return stranger && stranger->is_asking() && !stranger->is_retired() &&
+           pair.second.lock().get() == &peer;
+  });
+}
+
+void PeerTable::note_question_ended() noexcept {
+  for (const auto& pair : lookalikes_) {
+    if (const Shared known = pair.second.lock()) known->advance();
+  }
 }
 
 void PeerTable::post(Peer& peer, Operation&& operation) {
@@ -32,11 +76,18 @@ void PeerTable::post(Peer& peer, Operation&& operation) {
 }
 
 /// For the first operation after a reset. The endpoint goes on if it is by the address that it has,
-/// and so keeps the lanes that it has learnt. The other indices must find their node again.
+/// and so keeps the lanes that it has learnt. For another lone lane it is kept as a spare. The
+/// other indices must find their node again.
 void PeerTable::renew(fi_addr_t index, const Address& address) {
   const Shared peer = by_index_[index];
-  if (address != peer->given() || !find_joinable(address).empty()) return dismiss(peer, nullptr);
-  rename(*peer, address);
+  if (!find_joinable(address).empty()) return dismiss(peer, nullptr);
+  if (address != peer->given()) {
+    if (address.lanes.size() != 1 || !peer->told()) return dismiss(peer, nullptr);
+    spares_.push_back(peer);
+    std::ranges::replace(by_index_, peer, Shared());
+    return;
+  }
+  rename(*peer, {address});
   std::ranges::replace(by_index_, peer, Shared());
   by_index_[index] = peer;
 }
@@ -51,14 +102,17 @@ PeerTable::Shared PeerTable::find_or_make(const Address& address) {
   // One that has only its first lane in common may know the node from before a restart.
   if (chosen == found.end()) {
     chosen = std::ranges::find_if(
-        found, [&](const Shared& peer) { return nested(peer->name(), address); });
+        found, [&](const Shared& peer) { return nested(peer->name().address, address); });
   }
   const bool is_new = chosen == found.end();
   Shared into = is_new ? std::make_shared<Peer>(domain_, *this, address, audience_) : *chosen;
-  if (is_new || covers(address, into->name())) rename(*into, address);
+  if (is_new || covers(address, into->name().address)) {
+    rename(*into, {address, into->name().incarnation});
+  }
   try {
     for (const Shared& other : found) merge(other, into);
     if (!into->is_stranger()) gather(into);
+    if (is_new) note_lookalikes(into);
   } catch (...) {
     if (is_new && into.use_count() == 1) unlist(*into);
     into->advance();
@@ -68,17 +122,29 @@ PeerTable::Shared PeerTable::find_or_make(const Address& address) {
   return into;
 }
 
-// A Peer that is busy is known, and has not been joined by the stranger's address: that had none of
-// the lanes that its node had at the time.
-void PeerTable::introduce(Peer& stranger, const Address& name) {
-  const std::vector<Shared> found = find_all(name);
-  const auto busy = std::ranges::find_if(found, &Peer::is_busy);
+// One that is busy must be kept. Failing that, one that knows the node's lanes.
+void PeerTable::introduce(Peer& stranger, NodeName name) {
   const Shared self = stranger.shared_from_this();
-  const Shared into = busy == found.end() ? self : *busy;
+  const std::vector<Shared> found = find_all(name);
+  auto chosen = std::ranges::find_if(found, &Peer::is_busy);
+  if (chosen == found.end() && !self->told()) {
+    chosen = std::ranges::find_if(
+        found, [&](const Shared& peer) { return peer->told() && !peer->is_stranger(); });
+  }
+  const Shared into = chosen == found.end() ? self : *chosen;
+  if (!self->told() && into->told()) name.address = into->name().address;
+  // It has asked alone, and its indices are from before the failure.
+  if (self->outstanding() == 0) {
+    if (std::ranges::find(spares_, self) == spares_.end()) spares_.push_back(self);
+    std::ranges::replace(by_index_, self, Shared());
+  }
   try {
-    rename(*into, name);
+    rename(*into, std::move(name));
     merge(self, into);
     gather(into);
+    if (!self->is_retired() && std::ranges::find(by_index_, self) == by_index_.end()) {
+      dismiss(self, nullptr);
+    }
   } catch (const std::bad_alloc&) {
     into->give_up(Error(Errc::origin_failed));
     throw;
@@ -86,28 +152,46 @@ void PeerTable::introduce(Peer& stranger, const Address& name) {
   into->advance();
 }
 
+std::vector<PeerTable::Shared> PeerTable::find_all(const NodeName& name) const {
+  std::vector<Shared> found = find_all(name.address);
+  for (const Shared& peer : by_index_) {
+    if (!peer || peer->is_retired() || !peer->name().is_run_of(name)) continue;
+    if (std::ranges::find(found, peer) == found.end()) found.push_back(peer);
+  }
+  for (const Shared& peer : spares_) {
+    if (peer->name().is_run_of(name) && std::ranges::find(found, peer) == found.end()) {
+      found.push_back(peer);
+    }
+  }
+  return found;
+}
+
 std::vector<PeerTable::Shared> PeerTable::find_all(const Address& address) const {
   std::vector<Shared> found;
   for (const auto& [socket, fallback] : address.lanes) {
     for (auto [at, end] = by_lane_.equal_range({socket.ip, socket.port}); at != end; ++at) {
       Shared peer = at->second->shared_from_this();
-      if (peer->is_retired() || !same_node(peer->name(), address)) continue;
+      if (peer->is_retired() || !same_node(peer->name().address, address)) continue;
       if (std::ranges::find(found, peer) == found.end()) found.push_back(std::move(peer));
     }
   }
   // A node that has come back with other lanes has a new name, to which no old error sticks.
   std::erase_if(found, [&](const Shared& peer) {
-    return !nested(peer->name(), address) && !peer->is_stranger() && peer->failed() &&
+    return !nested(peer->name().address, address) && !peer->is_stranger() && peer->failed() &&
            peer->outstanding() == 0 && !audience_.has_unread_error();
   });
   return found;
 }
 
-/// A stranger's name may be out of date, and have a neighbour's ports.
+/// A stranger's name may be out of date, and have a neighbour's ports. So may an address that has
+/// more lanes than a node has told of.
 std::vector<PeerTable::Shared> PeerTable::find_joinable(const Address& address) const {
   std::vector<Shared> found = find_all(address);
   std::erase_if(found, [&](const Shared& peer) {
-    return peer->is_stranger() && (peer->is_resting() || peer->name() != address);
+    const Address& name = peer->name().address;
+    if (peer->is_stranger()) return peer->is_resting() || name != address;
+    return peer->told() && !covers(name, address) &&
+           name.lanes.front().socket != address.lanes.front().socket;
   });
   return found;
 }
@@ -127,22 +211,30 @@ void PeerTable::dismiss(const Shared& peer, const Shared& heir) {
   dismissed_.reserve(dismissed_.size() + 1);
   if (heir) {
     heir->absorb(*peer);
+    apply_failures(*heir);
   } else {
     peer->hang_up();
   }
   dismissed_.push_back(peer);
   unlist(*peer);
+  std::erase(spares_, peer);
   std::ranges::replace(by_index_, peer, heir);
+  if (heir && std::ranges::find(by_index_, heir) != by_index_.end()) std::erase(spares_, heir);
 }
 
-void PeerTable::rename(Peer& peer, Address name) {
+void PeerTable::rename(Peer& peer, NodeName name) {
   std::multimap<LaneKey, Peer*> lanes;
-  for (const auto& [socket, fallback] : name.lanes) {
+  for (const auto& [socket, fallback] : name.address.lanes) {
     lanes.emplace(LaneKey{socket.ip, socket.port}, &peer);
   }
   unlist(peer);
   by_lane_.merge(lanes);
   peer.set_name(std::move(name));
+  apply_failures(peer);
+}
+
+/// For whenever its name changes, or it comes by older operations.
+void PeerTable::apply_failures(Peer& peer) const noexcept {
   const std::uint64_t first = peer.first_held().value_or(posted_);
   if (std::ranges::any_of(failures_, [&](const Failure& failure) {
         return first < failure.read_at && same_node(failure.name, peer.name());
@@ -152,7 +244,7 @@ void PeerTable::rename(Peer& peer, Address name) {
 }
 
 void PeerTable::unlist(const Peer& peer) {
-  for (const auto& [socket, fallback] : peer.name().lanes) {
+  for (const auto& [socket, fallback] : peer.name().address.lanes) {
     for (auto [at, end] = by_lane_.equal_range({socket.ip, socket.port}); at != end;) {
       at = at->second == &peer ? by_lane_.erase(at) : std::next(at);
     }
@@ -207,6 +299,7 @@ bool PeerTable::recover() {
   for (const Shared& peer : by_index_) {
     if (!peer || !peer->failed()) continue;
     failures_.push_back({peer->name(), posted_});
+    if (peer->is_stranger() && peer->told()) rename(*peer, {*peer->told()});
     peer->reset();
   }
   prune_failures();
@@ -215,6 +308,8 @@ bool PeerTable::recover() {
 
 void PeerTable::wind_up() {
   domain_.progress().collect();
+  by_index_.insert(by_index_.end(), spares_.begin(), spares_.end());
+  spares_.clear();
   // All of them first: what one holds may be behind what another is about to drop.
   for (const Shared& peer : by_index_) {
     if (peer) peer->abandon();

@@ -2,9 +2,9 @@
 //
 // Two indices may lead to one node, and a fence must order what went through either. Their text
 // need not show it. So a Peer starts as a stranger, which holds its operations and asks its node
-// for all of its lanes. The answer shows which other Peers are that node, and they become one, with
-// what they hold in the order of posting. A stranger has issued nothing, so nothing has been passed
-// by then, and nobody waits for any node but its own.
+// for all of its lanes, and for its incarnation. The answer shows which other Peers are that node,
+// and they become one, with what they hold in the order of posting. A stranger has issued nothing,
+// so nothing has been passed by then, and nobody waits for any node but its own.
 //
 // Ports change hands when a node restarts. So after a failure, all of this is found out again.
 #pragma once
@@ -32,7 +32,10 @@ class PeerTable {
   void post(Peer& peer, Operation&& operation);
 
   /// A stranger's node has answered.
-  void introduce(Peer& stranger, const Address& name);
+  void introduce(Peer& stranger, NodeName name);
+  /// Whether what it issued now could pass what a stranger holds that may be its node.
+  [[nodiscard]] bool awaits_lookalike(const Peer& peer) const;
+  void note_question_ended() noexcept;
 
   /// Empties an index. If this throws, it has not.
   void forget(fi_addr_t index);
@@ -50,7 +53,7 @@ class PeerTable {
   struct Failure {
     static constexpr std::uint64_t kUnread = UINT64_MAX;
 
-    Address name;
+    NodeName name;
     std::uint64_t read_at = kUnread;  ///< How many operations had been posted by then.
   };
 
@@ -58,10 +61,14 @@ class PeerTable {
   [[nodiscard]] Shared find_or_make(const Address& address);
   [[nodiscard]] std::vector<Shared> find_all(const Address& address) const;
   [[nodiscard]] std::vector<Shared> find_joinable(const Address& address) const;
+  [[nodiscard]] std::vector<Shared> find_all(const NodeName& name) const;
+  void ask_those_that_rest(const Address& address);
+  void note_lookalikes(const Shared& stranger);
+  void apply_failures(Peer& peer) const noexcept;
   void gather(const Shared& into);
   void merge(const Shared& other, const Shared& into);
   void dismiss(const Shared& peer, const Shared& heir);
-  void rename(Peer& peer, Address name);
+  void rename(Peer& peer, NodeName name);
   void unlist(const Peer& peer);
   void note_what_was_read();
   void prune_failures();
@@ -72,7 +79,11 @@ class PeerTable {
   std::vector<Shared> by_index_;           // Nothing else keeps a share of a Peer that is in use.
   std::multimap<LaneKey, Peer*> by_lane_;  // Each lane of each name.
   std::vector<Shared> dismissed_;          // Kept until their questions have completed.
-  std::vector<Failure> failures_;          // Those that are unread come last.
+  std::vector<Shared> spares_;  // They rest with no index, for the lanes that they have learnt.
+  /// New strangers, each with a known Peer that has half of its lanes: a card may have been
+  /// renumbered.
+  std::vector<std::pair<std::weak_ptr<Peer>, std::weak_ptr<Peer>>> lookalikes_;
+  std::vector<Failure> failures_;  // Those that are unread come last.
   std::uint64_t posted_ = 0;
   bool has_fenced_ = false;
 };

@@ -1,6 +1,7 @@
 #include "spellings.hpp"
 
 #include <algorithm>
+#include <cstring>
 
 namespace stile::fabric {
 
@@ -28,6 +29,22 @@ bool nested(const Address& one, const Address& other) {
 
 bool same_node(const Address& one, const Address& other) {
   return one.lanes.front().socket == other.lanes.front().socket || nested(one, other);
+}
+
+Address common(const Address& address, const Address& node) {
+  Address both = address;
+  std::erase_if(both.lanes, [&](const LaneAddress& lane) { return !has_lane(node, lane.socket); });
+  return both;
+}
+
+bool same_node(const NodeName& one, const NodeName& other) {
+  return one.is_run_of(other) || same_node(one.address, other.address);
+}
+
+std::uint64_t told_incarnation(std::string_view answer) {
+  std::uint64_t incarnation = 0;
+  std::memcpy(&incarnation, &answer[answer.size() - sizeof incarnation], sizeof incarnation);
+  return incarnation;
 }
 
 std::optional<Address> told_address(std::string_view text, const Address& dialled) {

@@ -1,6 +1,7 @@
 // How the addresses of one node are related.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string_view>
 
@@ -18,6 +19,22 @@ namespace stile::fabric {
 /// An address with the lanes of both, or `next` if they are too many.
 [[nodiscard]] Address widen(const Address& present, const Address& next);
 
+/// The lanes of `address` that `node` has too.
+[[nodiscard]] Address common(const Address& address, const Address& node);
+
+/// What is known of a node.
+struct NodeName {
+  Address address;
+  std::uint64_t incarnation = 0;  ///< Zero unless it has said. It outlasts any renumbering.
+
+  [[nodiscard]] bool is_run_of(const NodeName& other) const {
+    return incarnation != 0 && incarnation == other.incarnation;
+  }
+};
+[[nodiscard]] bool same_node(const NodeName& one, const NodeName& other);
+
+/// In the answer to Endpoint::get_address().
+[[nodiscard]] std::uint64_t told_incarnation(std::string_view answer);
 /// What a node that was dialled by `dialled` says its lanes are, if that means anything here.
 /// Behind relays, or on other machines' loopback, two nodes may well say the same.
 [[nodiscard]] std::optional<Address> told_address(std::string_view text, const Address& dialled);

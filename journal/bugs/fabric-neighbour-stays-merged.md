@@ -10,7 +10,7 @@ Operations by the two indices then failed, however often `fi_enable` was called,
 **Cause.** A `Peer` kept its spellings and its indices for as long as it lived.
 
 **Fix.** The first operation after `fi_enable` lets go of the other indices, and each [finds its node again](fabric-two-spellings-skip-fence.md).
-The endpoint goes on if that operation is by the address that it has. Otherwise it becomes a leftover.
+The endpoint goes on if that operation is by the address that it has. Otherwise it becomes a leftover, or [a spare](fabric-enable-forgets-learnt-lanes.md).
 
 **Cost.** One round trip after each failure.
 

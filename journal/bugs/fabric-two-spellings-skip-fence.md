@@ -1,6 +1,6 @@
 # `FI_FENCE` did not order what went through another spelling of the same peer
 
-**Status:** fixed in part: a relay that a node does not advertise is still another peer than the node's own lanes.
+**Status:** fixed in part: the first operations by a relay, or by a late lane alone, are unordered until the node has answered there.
 
 **Found by** independent testing of the libfabric provider.
 
@@ -14,12 +14,12 @@ a new call). The answer is its one name, in place of a list of spellings. Every 
 what it holds in the order of posting and with its failure. A fence waits for no other node, since its own node's answer tells
 which strangers are that node. After a failure and `fi_enable` the name is asked for again.
 
-A relay is in no such answer. While the relay's own question is open, its node cannot be told from a dead third one, so ordering it
-would make fences wait for dead peers. Nor does its answer settle it: nodes behind different NATs may advertise the same address.
+A relay is in no such answer, and is joined [by its node's incarnation](fabric-renumbered-peer-skips-fence.md). While its own question is open, it cannot
+be told from a dead third node, so ordering it then would make fences wait for dead peers.
 
 **Cost.** One round trip before the first operation on a peer, and after each failure. Every domain that issues operations now has its thread.
 
 **Test.** `Recovery.TwoSelectionsWithNoLaneInCommonAreOnePeer`, `.WhatSelectionsPostBeforeTheirNodeHasAnsweredIsAppliedInTheOrderOfPosting`,
 `.ASignalThatAwaitsItsNodeDoesNotPassAFailureThatIsClearedMeanwhile` and
 `.AnAddressFromBeforeARestartIsOnePeerWithTheNewOne` in tests/libfabric/recovery_test.cpp, which fail without the fix.
-`.KnownIssueARelayIsAnotherPeerThanTheNodeBehindIt` there shows what is left, as an expected failure.
+`.KnownIssueASignalPassesWhatARelayThatHasYetToAnswerHolds` there shows what is left, as an expected failure.

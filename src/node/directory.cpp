@@ -1,6 +1,7 @@
 #include "node/directory.hpp"
 
 #include <algorithm>
+#include <cstring>
 
 namespace stile::node {
 
@@ -37,6 +38,7 @@ void Directory::issue_edition(std::string page, std::string_view address) {
   page.resize(kBytes);
   page += address;
   page.resize(kBytes + kAddressBytes);
+  std::memcpy(&page[page.size() - sizeof incarnation_], &incarnation_, sizeof incarnation_);
   auto edition = std::make_unique<std::string>(std::move(page));
   auto registration = std::make_shared<Registration>(
       regions_,

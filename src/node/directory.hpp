@@ -19,13 +19,16 @@ class Directory {
   static constexpr RegionKey kKey{1};
   /// The entries. Within one piece, so that a get sees one edition and not parts of two.
   static constexpr std::size_t kBytes = 16 << 10;
-  /// After them comes the node's address, as text. Sixteen IPv6 lanes fit.
+  /// After them comes the node's address, as text. Sixteen IPv6 lanes fit, and at the end its
+  /// incarnation.
   static constexpr std::size_t kAddressBytes = 1 << 10;
 
   using Entries = std::map<std::string, std::string, std::less<>>;
 
   explicit Directory(std::shared_ptr<RegionTable> regions) : regions_(std::move(regions)) {}
 
+  /// Ahead of the first address.
+  void set_incarnation(std::uint64_t incarnation) { incarnation_ = incarnation; }
   /// Peers can read nothing until this has been called.
   void publish_address(const Address& address);
   [[nodiscard]] Status publish(std::string_view name, std::string_view value);
@@ -38,6 +41,7 @@ class Directory {
 
   const std::shared_ptr<RegionTable> regions_;
   std::mutex mutex_;
+  std::uint64_t incarnation_ = 0;
   std::string address_;
   Entries entries_;
   std::unique_ptr<std::string> page_;  // Names and values, each ended by a zero byte.

@@ -96,17 +96,17 @@ class Recovery : public testing::Test, protected Link {
   }
 
   /// Fails a write by `failing`, and with its entry unread, signals by `signalling`.
-  void expect_one_peer(fi_addr_t failing, fi_addr_t signalling) {
+  void expect_one_peer(fi_addr_t failing, fi_addr_t signalling, std::size_t counter = 0) {
     peer = failing;
     ok(write(few, Target::kBytes));
     ASSERT_EQ(fi_cntr_wait(port.writes.get(), UINT64_MAX, kPatienceMs), -FI_EAVAIL);
     peer = signalling;
-    ok(add_one(0, FI_FENCE));
+    ok(add_one(counter, FI_FENCE));
     EXPECT_EQ(port.next().error, FI_EACCES);
     EXPECT_EQ(port.next().error, FI_ECANCELED);
-    EXPECT_EQ(target.word(0), 0U);
+    EXPECT_EQ(target.word(counter), 0U);
     ok(fi_enable(port.ep()));
-    EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
+    EXPECT_EQ(port.outcome(add_one(counter, 0)), 0);
   }
 
   void use(fi_addr_t index) const {
@@ -329,6 +329,50 @@ TEST_F(Recovery, ASignalThatAwaitsItsNodeDoesNotPassAFailureThatIsClearedMeanwhi
   EXPECT_EQ(target.word(0), 0U);
 }
 
+TEST_F(Recovery, NorDoesOneThatIsAbsorbedByAnotherSpellingWhichIsAnsweredFirst) {
+  const fi_addr_t whole = peer;
+  fi_addr_t writer = peer = insert(selection({0}));
+  must(target.control().inject({.lane = 1}));
+  target.process().stop();
+  ok(write(few, 8));
+  peer = insert(selection({1}));
+  ok(add_one(0, FI_FENCE));
+  ok(fi_av_remove(port.addresses.get(), &writer, 1, 0));
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  ok(fi_enable(port.ep()));
+  peer = whole;
+  ok(write({}, 0));
+  target.process().signal(SIGCONT);
+  EXPECT_NE(port.next().error, 0);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
+TEST_F(Recovery, ANeighbourOfOneLaneIsNotTakenForThePeerWhoseOldAddressHasIt) {
+  Target neighbour;
+  const Address taken = selection({2});
+  target.restart(selection({0, 1}));
+  neighbour.restart(taken);
+  ASSERT_EQ(port.outcome(fi_write(port.ep(), few.data(), 8, nullptr, insert(taken), 0,
+                                  neighbour.key, nullptr)),
+            0);
+  EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
+  EXPECT_EQ(target.word(0), 1U);
+}
+
+TEST_F(Recovery, AnOldAddressAddsNoLanesThatWouldMakeTheNodeRefuseALoneOne) {
+  Address stale = selection({0, 1});
+  stale.lanes[1].socket.port = 1;
+  use(peer = insert(selection({2})));
+  target.process().stop();
+  ok(add_one(0, 0));
+  peer = insert(stale);
+  ok(add_one(0, 0));
+  target.process().signal(SIGCONT);
+  for (int i = 0; i < 2; ++i) ASSERT_EQ(port.next().error, 0);
+  must(target.control().inject({.action = FaultAction::kill, .duration = 0us}));
+  EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
+}
+
 TEST_F(Recovery, AWriteByOneSelectionDoesNotLandOnALaterOneByAnother) {
   fail_by_two_lanes();
   peer = insert(selection({2, 3}));
@@ -381,17 +425,57 @@ TEST_F(Recovery, ANeighbourThatHasTakenAPortIsAnotherPeerAfterAFailure) {
   EXPECT_EQ(target.word(0), 2U);
 }
 
-// Expected to fail: the node cannot say that the relay leads to it.
-TEST_F(Recovery, KnownIssueARelayIsAnotherPeerThanTheNodeBehindIt) {
+TEST_F(Recovery, ARelayThatHasAnsweredIsOnePeerWithTheNodeBehindIt) {
   const Forwarder relay(target.address().lanes[0].socket);
+  const fi_addr_t relayed = insert({{{relay.front()}}});
+  expect_one_peer(relayed, peer);
+  use(relayed);
+  expect_one_peer(peer, relayed, 8);
+}
+
+// Expected to fail: until it answers, the relay cannot be told from another node that is dead.
+TEST_F(Recovery, KnownIssueASignalPassesWhatARelayThatHasYetToAnswerHolds) {
+  std::atomic<bool> passes = false;
+  const Forwarder relay(target.address().lanes[0].socket, [&](const auto&) { passes.wait(false); });
   const fi_addr_t whole = std::exchange(peer, insert({{{relay.front()}}}));
-  ok(write(few, Target::kBytes));
-  ASSERT_EQ(fi_cntr_wait(port.writes.get(), 1, kPatienceMs), -FI_EAVAIL);
+  ok(write(few, 8, context(1)));
   peer = whole;
+  ok(add_one(0, FI_FENCE, context(2)));
+  const Entry first = port.next();
+  passes = true;
+  passes.notify_all();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first.context, context(1)), "context");
+}
+
+// Its first lane is a relay's, so this is like the name of a node whose first card is renumbered.
+TEST_F(Recovery, AnAddressWithAnotherFirstLaneIsOnePeerFromItsFirstOperationOn) {
+  const Forwarder relay(target.address().lanes[0].socket);
+  Address other = target.address();
+  other.lanes[0].socket = relay.front();
+  use(peer);
+  const fi_addr_t old = std::exchange(peer, insert(other));
+  ok(write(few, Target::kBytes));
+  peer = old;
   ok(add_one(0, FI_FENCE));
   EXPECT_EQ(port.next().error, FI_EACCES);
-  const int error = port.next().error;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, FI_ECANCELED), "error");
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
+TEST_F(Recovery, ALoneLaneThatHasDiedKeepsTheOthersAcrossFailuresThoughAnotherWasUsedFirst) {
+  use(insert(selection({0})));
+  use(peer = insert(selection({1})));
+  must(target.control().inject({.action = FaultAction::kill, .lane = 1}));
+  ASSERT_EQ(port.outcome(write(few, Target::kBytes)), FI_EACCES);
+  ok(fi_enable(port.ep()));
+  EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
+  target.process().stop();
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(port.outcome(write(few, 8)), FI_EHOSTUNREACH);
+    ok(fi_enable(port.ep()));
+  }
+  target.process().signal(SIGCONT);
+  EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
 }
 
 using RecoveryTimed = Recovery;

@@ -1,0 +1,18 @@
+# `FI_FENCE` did not order a node's old name and its new one, once its first card had another address
+
+**Status:** fixed.
+
+**Found by** independent testing of [the fix for two spellings](fabric-two-spellings-skip-fence.md).
+
+**How it showed.** A block went by the new whole name, and the fenced add by the old one. The counter showed first in 35 of 50 rounds.
+
+**Cause.** Names were compared by their lanes alone. These two were not nested, and had different first lanes.
+
+**Fix.** A node's answer now ends with its incarnation, and peers with the same one are joined, relays too. For the round trip before that
+answer, a known peer that has half of the new address's lanes holds its operations too. Lanes of an old name that the node no longer has are not dialled.
+
+**Cost.** The last eight bytes of the directory, which were zeros. Older nodes neither write nor read them. If the new address is a dead
+neighbour's, that peer is held up for 2 s, once.
+
+**Test.** `Recovery.AnAddressWithAnotherFirstLaneIsOnePeerFromItsFirstOperationOn` and `.ARelayThatHasAnsweredIsOnePeerWithTheNodeBehindIt` in
+tests/libfabric/recovery_test.cpp, which fail without the fix.
