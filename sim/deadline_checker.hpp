@@ -37,6 +37,7 @@ class DeadlineChecker {
   void perhaps_answered();
   /// The target has spoken in a handshake.
   void greeted();
+  void welcomed(std::size_t lane);
   /// The origin's process is being stopped for this long.
   void paused(Duration span);
 
@@ -50,6 +51,7 @@ class DeadlineChecker {
 
  private:
   [[nodiscard]] bool is_unasked(Instant at) const;
+  [[nodiscard]] Instant findable_since(std::size_t lane) const;
   void compare_clocks(const Arrival& arrival);
   [[nodiscard]] Duration uncertainty() const;
   [[nodiscard]] Duration longest_sound_spell(std::size_t lane, Instant since) const;
@@ -57,8 +59,10 @@ class DeadlineChecker {
   World& world_;
   const LocalClock& clock_;
   std::vector<Instant> known_since_;  // For each lane.
+  std::vector<Instant> measured_since_;
   // By the origin's clock.
   Instant answered_at_{};
+  Instant perhaps_answered_at_{};
   Instant not_before_{};
   Instant not_after_{};
   Instant greeted_at_{};

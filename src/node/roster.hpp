@@ -28,6 +28,7 @@ struct OriginId {
   protocol::EndpointId endpoint{};
   lanes::PublicKey node{};
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): it takes the 0 that `<=>` compares with for a pointer.
   friend auto operator<=>(const OriginId&, const OriginId&) = default;
 };
 
@@ -44,9 +45,11 @@ class Roster {
   [[nodiscard]] lanes::NameDigest name_sought_at(const Address& peer) const;
 
   /// The session with this endpoint of a peer's, which is begun if there is none.
+  /// `peer` is the name that it claims, and `source` where its first connection came from.
   /// It is not forgotten while anyone else refers to it.
   [[nodiscard]] std::shared_ptr<Session> session(Context& context, OriginId endpoint,
-                                                 const SocketAddress& peer);
+                                                 const SocketAddress& peer,
+                                                 const SocketAddress& source = {});
   [[nodiscard]] std::vector<std::shared_ptr<Session>> sessions() const;
   /// The same, each with the endpoint that it is with.
   [[nodiscard]] std::vector<std::pair<OriginId, std::shared_ptr<Session>>> entries() const;

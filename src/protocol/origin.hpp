@@ -25,6 +25,7 @@
 #include "protocol/multipath/extra_streams.hpp"
 #include "protocol/multipath/loss_detector.hpp"
 #include "protocol/multipath/rationer.hpp"
+#include "protocol/multipath/scouts.hpp"
 #include "protocol/multipath/slow_lane_alarm.hpp"
 #include "protocol/multipath/striper.hpp"
 #include "protocol/origin_channel.hpp"
@@ -66,8 +67,14 @@ class Origin {
 
   /// A new channel that `awaits_thread` has had its turn.
   void handle_dialling(OriginChannel& channel, Instant now);
-  /// TCP has connected. It need only be said of a channel that is_timed().
-  static void handle_connected(OriginChannel& channel, Instant now) { channel.heard_at = now; }
+  /// TCP has connected. It need not be said of an extra stream.
+  void handle_connected(OriginChannel& channel, Instant now) {
+    scouts().handle_connected(channel, now);
+  }
+  /// For each lane, just before handle_timeout(), while it is_in_doubt().
+  void handle_news(LaneId lane, const PortNews& news, Instant now) {
+    scouts().handle_news(lane, news, now);
+  }
 
   /// What to write next, or nothing. If something, end_write() must follow, with
   /// how much the socket took. Having been given less than all, the driver asks
@@ -140,7 +147,7 @@ class Origin {
   }
   /// Work has waited so long that what comes next may be a failover.
   [[nodiscard]] bool is_overdue(Instant now) const {
-    return queue_.waiting() && now - progress_at_ >= kLapse;
+    return queue_.waiting() && now - stuck_since() >= kLapse;
   }
   /// For how long work has waited with no progress.
   [[nodiscard]] Duration stuck_for(Instant now) const {
@@ -183,12 +190,15 @@ class Origin {
   void confirm_session(Instant asked_at);
   void fail(const Failure& failure, Errc rest);
   void hang_up_all();
-  void tend_lanes(Instant now);
+  [[nodiscard]] Scouts scouts() { return {paths_, dialer_, clock_}; }
+  void tend_lanes(Instant now, Duration late = {});
   void excuse_delay_in_asking(Instant now);
   void follow_up(OriginChannel* running = nullptr);
   void make_room_for_completion(bool tagged);
   void retire();
   void set_deadline(Instant now);
+  /// A rest that the target has asked for is no sign of trouble.
+  [[nodiscard]] Instant stuck_since() const { return std::max(progress_at_, rested_at_); }
 
   // origin_send.cpp: what may leave, on which lane.
   struct Stripe {
@@ -216,6 +226,8 @@ class Origin {
   [[nodiscard]] std::size_t window_room() const;
   [[nodiscard]] bool owes_flush() const;
   [[nodiscard]] std::size_t flight_bytes() const;
+  void pace_lanes(Instant now);
+  [[nodiscard]] bool is_resting() const;
   void follow_backlog(Instant now);
   void compose(OriginChannel& channel, Instant now);
   void compose_hello(OriginChannel& channel, Instant now);
@@ -277,6 +289,7 @@ class Origin {
   Lending lending_ = Lending::none;
 
   Instant progress_at_{};    // Or when work began to wait.
+  Instant rested_at_{};      // When it last had nothing in flight, and nothing unanswered.
   Duration usually_away_{};  // When our timer was due.
   Instant deadline_ = kNever;
 };
