@@ -154,6 +154,7 @@ void PeerTable::introduce(Peer& stranger, NodeName name) {
 
 std::vector<PeerTable::Shared> PeerTable::find_all(const NodeName& name) const {
   std::vector<Shared> found = find_all(name.address);
+  std::erase_if(found, [&](const Shared& peer) { return peer->name().is_apart_from(name); });
   for (const Shared& peer : by_index_) {
     if (!peer || peer->is_retired() || !peer->name().is_run_of(name)) continue;
     if (std::ranges::find(found, peer) == found.end()) found.push_back(peer);
@@ -237,7 +238,8 @@ void PeerTable::rename(Peer& peer, NodeName name) {
 void PeerTable::apply_failures(Peer& peer) const noexcept {
   const std::uint64_t first = peer.first_held().value_or(posted_);
   if (std::ranges::any_of(failures_, [&](const Failure& failure) {
-        return first < failure.read_at && same_node(failure.name, peer.name());
+        return first < failure.read_at && same_node(failure.name, peer.name()) &&
+               !failure.name.is_apart_from(peer.name());
       })) {
     peer.inherit_failure();
   }

@@ -30,6 +30,12 @@ struct NodeName {
   [[nodiscard]] bool is_run_of(const NodeName& other) const {
     return incarnation != 0 && incarnation == other.incarnation;
   }
+  /// Both have said who they are, and they have at most the same name. Nodes on different machines
+  /// may list one private address first.
+  [[nodiscard]] bool is_apart_from(const NodeName& other) const {
+    return incarnation != 0 && other.incarnation != 0 && incarnation != other.incarnation &&
+           !nested(address, other.address);
+  }
 };
 [[nodiscard]] bool same_node(const NodeName& one, const NodeName& other);
 

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "libfabric/support/target.hpp"
+#include "stile/node.hpp"
 #include "support/forwarder.hpp"
 
 namespace stile::test {
@@ -371,6 +372,25 @@ TEST_F(Recovery, AnOldAddressAddsNoLanesThatWouldMakeTheNodeRefuseALoneOne) {
   for (int i = 0; i < 2; ++i) ASSERT_EQ(port.next().error, 0);
   must(target.control().inject({.action = FaultAction::kill, .duration = 0us}));
   EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
+}
+
+TEST_F(Recovery, TwoNodesThatListTheSameUnreachableLaneFirstAreTwoPeers) {
+  std::array<std::uint64_t, 2> words{};
+  std::vector<Node> nodes;
+  std::vector<Region> regions;
+  std::vector<fi_addr_t> indices;
+  for (std::uint64_t& word : words) {
+    Config config;
+    config.lanes.front().advertise = "127.255.255.200:1";
+    Node& node = nodes.emplace_back(must(Node::start(config)));
+    regions.push_back(must(node.register_region(std::as_writable_bytes(std::span(&word, 1)))));
+    indices.push_back(insert({{node.address().lanes[1]}}));
+  }
+  for (const std::size_t at : {0, 1, 0, 1}) {
+    const auto key = static_cast<std::uint64_t>(regions[at].handle().key);
+    EXPECT_EQ(
+        port.outcome(fi_write(port.ep(), few.data(), 8, nullptr, indices[at], 0, key, nullptr)), 0);
+  }
 }
 
 TEST_F(Recovery, AWriteByOneSelectionDoesNotLandOnALaterOneByAnother) {

@@ -1,13 +1,11 @@
-"""A first contact begins in an outage of 1.6 s. The kernel began to ask for the peer by ARP 0.6 s
-before, so it asks again at 0.4, 1.4 and 2.4 s.
+"""A first contact begins in an outage of 1.2 s, and the kernel has yet to find the peer by ARP.
 
 In the control the kernel knows its neighbours.
 """
 
-import subprocess
 from time import monotonic, sleep
 
-from rig import CONTROL, LANES, Node, cut, give_up, inside, network, sh, verdict
+from rig import CONTROL, LANES, Node, cut, give_up, network, sh, verdict
 
 network(2)
 if not CONTROL:
@@ -15,16 +13,13 @@ if not CONTROL:
         sh(f"ip neigh flush dev l{lane} nud permanent", 1)
 target, origin = Node("target", 0), Node("origin", 1)
 mend = cut(0)
-add = origin.flow("add", "add", target, rest_ms=-1)
-knocks = "; ".join(f"echo >/dev/udp/10.{lane}.0.1/9" for lane in LANES)
-subprocess.run([*inside(1), "bash", "-c", knocks], check=True)
-sleep(0.6)
 began = monotonic()
+add = origin.flow("add", "add", target, rest_ms=-1)
 add.go()
-sleep(1.55)
+sleep(1.2)
 mend()
 back = monotonic() - began
-if back > 1.8:
+if back > 1.6:
     give_up(f"the outage took {back:.2f} s")
 step = add.first_outcome()
 outcome = "failed" if step.status else "succeeded"
