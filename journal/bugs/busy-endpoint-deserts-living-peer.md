@@ -10,10 +10,11 @@ three lanes carried its work, and after a reset it was the other node's.
 **Cause.** The first lane names a node, so the newcomer passed for a successor, though the peer was answering elsewhere.
 
 **Fix.** `PeerLanes::vet_successor` hangs up on a node that has only the first lane, while a connection is up to another socket that the peer
-advertises. If that connection then says nothing for 250 ms, the newcomer is taken. If it speaks after that, the newcomer is a
-neighbour, and is refused until the endpoint has failed with `peer_failed`.
+advertises. A restart resets those connections, at the latest when waiting work has them probed. If the peer speaks on them well after a refusal, the newcomer is a
+neighbour, and is refused across resets too, until the endpoint has failed with `peer_failed`.
 
-**Cost.** A successor with other ports is met some 250 ms later, if its predecessor's connections were not reset. A proven neighbour
-is taken for the successor only after one `peer_failed`.
+At first the newcomer was taken after 250 ms of silence. Further testing showed that this lost an endpoint that rested between blocks, or whose peer paused.
+
+**Cost.** A successor that has only the first lane is met after one `peer_failed`, if its predecessor's connections fall silent and are never reset.
 
 **Test.** `TakenFirstLaneTimed.*` in tests/ports/identity_test.cpp, which fail without the fix.

@@ -141,12 +141,8 @@ Status PeerLanes::vet_successor(const SocketAddress& dialled, const lanes::Answe
     return {};
   }
   has_neighbour_ |= refused_at_ != kNever && heard_at > refused_at_ + kLastWords;
-  if (!has_neighbour_) {
-    if (heard_at == Instant{}) return {};
-    // Connections that look up are given a moment to show whether they are.
-    if (refused_at_ == kNever || now - refused_at_ > 4 * kLastWords) refused_at_ = now;
-    if (now - std::max(heard_at, refused_at_) > kLastWords) return {};
-  }
+  if (!has_neighbour_ && heard_at == Instant{}) return {};
+  refused_at_ = std::min(refused_at_, now);
   return fail(Errc::not_found,
               "another node answers at this port, while the peer lives at its others");
 }

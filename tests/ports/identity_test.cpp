@@ -206,6 +206,13 @@ TEST_F(TakenFirstLaneTimed, DoesNotTakeOneThatWasGivenThatLaneAlone) {
   expect_refusals(2);
 }
 
+TEST_F(TakenFirstLaneTimed, DoesNotTakeOneWhosePeerPausesForASecond) {
+  take_it_from_under("");
+  must(peer->inject({.duration = 1s}));
+  EXPECT_EQ(ping(), Errc::ok);
+  EXPECT_EQ(state().peer, peer->address());
+}
+
 TEST_F(TakenFirstLaneTimed, StaysRefusedAcrossResetsUntilThePeerHasFailed) {
   take_it_from_under("");
   for (const auto until = Clock::now() + 1500ms; Clock::now() < until && !HasFailure();)
