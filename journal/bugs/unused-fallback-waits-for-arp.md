@@ -11,6 +11,10 @@
 **Fix.** An endpoint with work sends an empty datagram to the peer's fallback twice a minute, which has the kernel find the neighbour and keep it.
 A process without privileges cannot make the kernel ask sooner, so [ports.md](../../docs/ports.md#the-fallbacks-neighbour) has the settings for the rest.
 
+**Tried for the rest, and undone.** The kernel's third question comes just after the deadline, and `SO_MEMINFO` shows that a dial has never left the machine. An endpoint
+with such a dial waited 250 ms more. A first contact then outlasted an outage of 1.2 s, after 2.04 s. But every absent machine on the same network was reported
+after 2.25 s, which breaks the two seconds for a far commoner case. And if the kernel had begun to ask 0.6 s before the work, an outage of 1.6 s still failed it.
+
 **Cost.** That datagram, and an entry in the kernel's table of neighbours for each peer's fallback.
 
 **Test.** `Rails.TheFallbacksNeighbourIsKnownBeforeItIsEverDialled` in tests/ports/wiring_test.cpp, which fails without the fix.

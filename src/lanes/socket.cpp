@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
@@ -255,14 +254,6 @@ tl::expected<Socket, int> Socket::accept() const {
 
 std::size_t Socket::backlog() const {
   return info_of(fd()).tcpi_unacked;  // That is what it means for a listener.
-}
-
-bool Socket::dial_is_unsent() const {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
-  socklen_t size = sizeof memory;
-  return info_of(fd()).tcpi_state == TCP_SYN_SENT &&
-         ::getsockopt(fd(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size) == 0 &&
-         memory[SK_MEMINFO_WMEM_ALLOC] > 0;
 }
 
 std::chrono::microseconds Socket::round_trip() const {

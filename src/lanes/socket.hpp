@@ -73,8 +73,6 @@ class Socket {
   /// Reads what has arrived and throws it away.
   [[nodiscard]] Transfer discard() const;
   [[nodiscard]] std::size_t unread_bytes() const;
-  /// It is dialling, and its first packet has yet to leave this machine.
-  [[nodiscard]] bool dial_is_unsent() const;
   /// As TCP has measured it.
   [[nodiscard]] std::chrono::microseconds round_trip() const;
 

@@ -313,10 +313,6 @@ void OutboundConnection::detach() {
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
   }
   const Instant now = clock_now();
-  if (link_ && channel_.route != 0 && now - channel_.dialled_at >= protocol::kLapse &&
-      channel_.greeted_at == kNever && link_->stream().socket().dial_is_unsent()) {
-    origin->handle_unsent_dial(now);
-  }
   if (!moved_) origin.note_closing(channel_, now);
   STILE_CHECK(channel_.in_use == protocol::Sequence::none || ran_out_of_memory());
   origin->handle_closed(channel_, now);

@@ -100,10 +100,6 @@ class Origin {
   /// After this, handle_lanes() takes up to so many even if it runs out of memory.
   void reserve_lanes(std::size_t count) { paths_.reserve(count); }
 
-  /// Ahead of handle_closed(): the dial never left this machine.
-  void handle_unsent_dial(Instant now) {
-    if (queue_.waiting()) clock_.handle_unsent_dial(now);
-  }
   /// The connection is gone, by our wish or not, and perhaps between a begin_ call and
   /// its end_ call. The channel is freed, even if this throws.
   void handle_closed(OriginChannel& channel, Instant now);

@@ -36,11 +36,6 @@ class PeerClock {
   /// A report, which a target writes only when it has just read something of ours. `probed_at` is
   /// when the probe that it answers was composed, or never.
   void handle_report(Duration target_clock, Instant probed_at, Duration own_wait, Instant now);
-  /// A dial has been given up before it left this machine, whose kernel asks for an unknown
-  /// neighbour only once a second. Its third question comes just after the two seconds.
-  void handle_unsent_dial(Instant now) {
-    if (now + 1s >= due_at()) expected_by_ = std::max(expected_by_, due_at() + 250ms);
-  }
   /// The next to report may be another machine.
   void forget_target() { reported_at_ = kNever; }
 

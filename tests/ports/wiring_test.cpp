@@ -6,7 +6,6 @@
 #include <csignal>
 
 #include "lanes/socket.hpp"
-#include "support/pair.hpp"
 #include "two_machines.hpp"
 
 namespace stile::test {
@@ -76,34 +75,6 @@ TEST_F(Rails, TheFallbacksNeighbourIsKnownBeforeItIsEverDialled) {
   ASSERT_EQ(put(), Errc::ok);
   await("the neighbour",
         [&] { return a->ip("neighbour show to 192.168.0.2").find("lladdr") != std::string::npos; });
-}
-
-using RailsTimed = Rails;
-
-// The kernel asks for a neighbour at 0, 1 and 2 s.
-TEST_F(RailsTimed, AFirstContactOutlastsAnOutageThatEndsAfterTheKernelsSecondQuestion) {
-  wire_rails(*a, 1);
-  wire_rails(*b, 1);
-  start_target("10.0.0.2:7000");
-  start_origin("10.0.0.1:7000");
-  b->set("ipv4/conf/eth0/arp_ignore", 8);
-  b->set("ipv4/conf/mgmt/arp_ignore", 8);
-  must(endpoint->ping(Tag{}));
-  std::this_thread::sleep_for(1400ms);
-  b->set("ipv4/conf/eth0/arp_ignore", 0);
-  EXPECT_EQ(next_completion(origin->completions()).code, Errc::ok);
-}
-
-TEST_F(RailsTimed, AMachineThatIsNotThereStillFailsWithinTheOvertime) {
-  wire_rails(*a, 1);
-  wire_rails(*b, 1);
-  start_target("10.0.0.2:7000");
-  start_origin("10.0.0.1:7000");
-  endpoint = origin->connect(must(Address::parse("10.0.0.77:7000")));
-  const auto began = Clock::now();
-  must(endpoint->ping(Tag{}));
-  EXPECT_EQ(next_completion(origin->completions()).code, Errc::peer_failed);
-  EXPECT_LT(Clock::now() - began, 2500ms);
 }
 
 TEST_F(Rails, ANodeWithoutAFallbackStillReachesItsPeers) {
