@@ -158,7 +158,8 @@ class OriginNode::Outbound final : public Task {
   void note_connected() {
     trace("has connected");
     node_.deadline_checker_.greeted();
-    origin_.handle_connected(channel_, node_.clock_.now());
+    node_.attempt([&] { origin_.handle_connected(channel_, node_.clock_.now()); });
+    node_.follow_up();
   }
 
   bool link_runs_out() {

@@ -172,9 +172,8 @@ Usage Target::usage() const {
     usage.used_at = std::max(usage.used_at, channel->is_open() ? used_at : kNever);
     // On a slow link, turns that were too short for a piece would get nothing done.
     // Only the origin can say that a reply has got further than our own socket.
-    const bool served = channel->pulled_from != Sequence::none
-                            ? confirmed_ > channel->pulled_from
-                            : !in_mid_frame || applied_.floor() > channel->first_floor;
+    const bool served = channel->pulls ? confirmed_ > channel->served_beyond
+                                       : !in_mid_frame || applied_.floor() > channel->served_beyond;
     if (channel->read_bytes > 0 && served) {
       usage.served_since = std::min(usage.served_since, channel->welcomed_at + trip);
     }

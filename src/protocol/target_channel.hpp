@@ -75,9 +75,9 @@ struct TargetChannel {
   Range writing;                     ///< The puts whose places in memory it has been given.
   PinnedRegions pins;
   Instant delivered_at{};
-  Sequence first_floor{};  ///< The target's, at the welcome.
-  /// What the origin had confirmed when it first asked here for a long reply.
-  Sequence pulled_from = Sequence::none;
+  /// Its turn has been of use once this is passed: the floor at the welcome or, if it `pulls`, what
+  /// the origin had confirmed when it began to.
+  Sequence served_beyond{};
   Instant bundle_opened_at{};
   std::uint64_t read_bytes = 0;  ///< Since the hello.
   std::uint64_t seen_bytes = 0;  ///< The same, with those that a report has found waiting.
@@ -89,6 +89,7 @@ struct TargetChannel {
   bool reading = false;
   bool copying = false;  ///< Between begin_copy() and end_copy().
 
+  bool pulls = false;  ///< It has asked for a long reply.
   bool wakeup_queued = false;
 
   // What it owes the origin.

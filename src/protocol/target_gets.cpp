@@ -51,8 +51,8 @@ bool Target::take_get(TargetChannel& channel, const Arrival& get) {
   if (!channel.gets) channel.gets = std::make_unique<TargetChannel::Gets>();
   channel.gets->unanswered.push(get);
   channel.gets->reply_bytes += reply_bytes(get);
-  if (get.descriptor.length > wire::kMaxInlineBytes)
-    channel.pulled_from = std::min(channel.pulled_from, confirmed_);
+  if (get.descriptor.length > wire::kMaxInlineBytes && !std::exchange(channel.pulls, true))
+    channel.served_beyond = confirmed_;
   return true;
 }
 

@@ -20,7 +20,7 @@ Bytes Target::begin_write(TargetChannel& channel, Instant now) {
     compose_welcome(channel);
     channel.state = State::open;
     channel.welcomed_at = channel.acknowledged_at = now;
-    channel.first_floor = applied_.floor();
+    channel.served_beyond = applied_.floor();
     wake(channel);
   }
   STILE_RARE_IF(channel.state == State::greeted, "target: welcome waits for an old write");

@@ -174,7 +174,7 @@ OriginChannel* Dialer::dial(Path& lane, Instant now) {
   channel.spare = !lane.fallback && lane.failures > 0 && lane.current == nullptr && fabric_works();
   channel.is_rival = lane.current != nullptr;
   channel.returning = std::exchange(lane.beckons, false);
-  lane.dialled_at = now;
+  paths_.note_dials(lane).dialled_at = now;
   channel.urgent = !hears_the_peer(now);
   return &channel;
 }

@@ -9,7 +9,13 @@ PathSet::PathSet(const std::vector<bool>& fallbacks)
   for (const bool fallback : fallbacks) paths_.push_back({.fallback = fallback});
 }
 
+Dials& PathSet::note_dials(const Path& lane) {
+  if (!dials_) dials_ = std::make_unique<std::array<Dials, kMaxLanes>>();
+  return dials_->at(&lane - paths_.data());
+}
+
 void PathSet::trim() {
+  dials_.reset();
   if (std::ranges::any_of(channels_, &OriginChannel::is_extra)) return;
   paths_.resize(lane_count_);
   paths_.shrink_to_fit();

@@ -27,11 +27,11 @@ struct Path {
   RttEstimator rtt{};
   std::array<RateEstimator, 2> rates{};
   std::uint64_t sent_bytes = 0;
-  Instant retry_at{};                      ///< When the Dialer may dial it again.
-  Instant lost_work_at{};                  ///< By a hedge, or with its connection.
-  Instant dialled_at{};                    ///< The last time.
-  Instant reached_at{};                    ///< When a dial last got through to its port.
-  Duration connects_in = Duration::max();  ///< The least that TCP has been seen to take.
+  Instant retry_at{};                        ///< When the Dialer may dial it again.
+  Instant lost_work_at{};                    ///< By a hedge, or with its connection.
+  Generation generation = Generation::none;  ///< The last one dialled.
+  /// The least that TCP has been seen to take, or zero.
+  std::chrono::duration<std::uint16_t, std::ratio<1, 10'000>> connects_in{};
   bool fallback = false;
   /// The peer no longer has this lane, or this extra stream is no longer wanted.
   bool gone = false;
@@ -40,7 +40,6 @@ struct Path {
   bool lost_connection = false;
   bool beckons = false;       ///< Its port has come back, and no dial of ours is on its way there.
   std::uint8_t failures = 0;  ///< In a row, without a stable spell.
-  Generation generation = Generation::none;  ///< The last one dialled.
 
   // The SlowLaneAlarm's.
   std::uint8_t poor_spells = 0;  ///< In a row, in which it was worth little of most blocks.
@@ -52,6 +51,12 @@ struct Path {
   [[nodiscard]] bool is_measured() const { return rtt.least_ever() > 0ns; }
   [[nodiscard]] bool is_up() const { return current != nullptr && current->is_up(); }
   [[nodiscard]] bool works() const { return is_up() && !current->is_silent(); }
+};
+
+/// When a lane was last dialled, and when a dial last got through to its port.
+struct Dials {
+  Instant dialled_at{};
+  Instant reached_at{};
 };
 
 class PathSet {
@@ -79,8 +84,13 @@ class PathSet {
   void reserve(std::size_t lanes) { paths_.reserve(lanes + extra_streams().size()); }
   void add_lane() { paths_.emplace(paths_.begin() + lane_count_++); }
   void add_extra_stream() { paths_.emplace_back(); }
-  /// Frees the places of extra streams, if no channel still has one.
+  /// Forgets the lanes' Dials, and frees the places of extra streams if no channel still has one.
   void trim();
+
+  [[nodiscard]] Dials dials(const Path& lane) const {
+    return dials_ ? dials_->at(&lane - paths_.data()) : Dials{};
+  }
+  [[nodiscard]] Dials& note_dials(const Path& lane);
 
   // Connections.
   [[nodiscard]] OriginChannel& add_channel(LaneId lane, Generation generation, Instant now);
@@ -145,7 +155,8 @@ class PathSet {
  private:
   std::vector<Path> paths_;  // It has a place for every channel, closed ones too.
   std::vector<std::unique_ptr<OriginChannel>> channels_;
-  std::vector<OriginChannel*> wakeups_;  // It has room for them all.
+  std::vector<OriginChannel*> wakeups_;                  // It has room for them all.
+  std::unique_ptr<std::array<Dials, kMaxLanes>> dials_;  // Apart, since most endpoints are idle.
   SequenceSet orphans_;
   Duration min_rtt_ = Duration::max();
   std::uint8_t lane_count_ = 0;

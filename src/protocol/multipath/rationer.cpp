@@ -30,7 +30,8 @@ bool is_promising(const Path& lane, Instant now) {
 
 /// Or the longest there is, if nothing is known. An answer may have waited for the target.
 Duration time_to_connect(const Path& lane) {
-  return std::min(lane.connects_in, lane.is_measured() ? lane.rtt.least_ever() : Duration::max());
+  const Duration trip = lane.is_measured() ? lane.rtt.least_ever() : Duration::max();
+  return lane.connects_in > 0ns ? std::min<Duration>(lane.connects_in, trip) : trip;
 }
 
 /// It has no dial under way, and is not resting after a failure.

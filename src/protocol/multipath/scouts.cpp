@@ -26,7 +26,7 @@ Duration time_to_connect(const OriginChannel& channel) {
 Instant Scouts::next_due(const Path& lane) const {
   const Duration trip = lane.rtt.least_ever();
   const Instant last_moment = clock_.due_at() - 2 * trip;
-  const Duration gap = last_moment - lane.dialled_at;
+  const Duration gap = last_moment - paths_.dials(lane).dialled_at;
   if (gap < kCloseEnough) return kNever;
   const Instant due = last_moment - std::min(gap / (lane.is_measured() ? 4 : 2), 2 * kAskAgain);
   if (!lane.is_up()) return due;
@@ -55,14 +55,14 @@ void Scouts::recall(Instant now) {
     const Duration trip = lane.is_measured() ? lane.rtt.least_ever() : kLongestDial;
     const Duration wait = std::min(with_margin(trip) + kSlowestTick, kTcpRecovery);
     const bool too_old = now - channel->last_step() >= (channel->returning ? wait + kLapse : wait);
-    if (too_old || (channel->held_back && channel->dialled_at < lane.dialled_at))
+    if (too_old || (channel->held_back && channel->dialled_at < paths_.dials(lane).dialled_at))
       paths_.hang_up(*channel);
   }
 }
 
 // A lane that keeps passing handshakes and nothing else has not come back.
 bool Scouts::is_first_sign(const Path& lane, Instant now) const {
-  return lane.reached_at <= std::max(clock_.since(), now - kStableAfter);
+  return paths_.dials(lane).reached_at <= std::max(clock_.since(), now - kStableAfter);
 }
 
 // Two round trips are left of a handshake in which the target has spoken. A lane's return may have
@@ -81,24 +81,26 @@ void Scouts::handle_connected(OriginChannel& channel, Instant now) {
   // Nothing told the last moment of such a lane. The kernel of a process that is stopped would have
   // connected before.
   if (!lane.is_measured() && std::ranges::all_of(paths_.lanes(), [&](const Path& each) {
-        return each.reached_at <= clock_.since();
+        return paths_.dials(each).reached_at <= clock_.since();
       })) {
     const Duration trip = time_to_connect(channel);
     clock_.wait_for_handshake(now + with_margin(trip) + kUsualLag, kUsualOvertime, now);
   }
-  lane.reached_at = now;
+  paths_.note_dials(lane).reached_at = now;
 }
 
 bool Scouts::handle_opening(OriginChannel& channel, Instant now) {
   Path& lane = paths_[channel.lane];
   channel.returning |= is_first_sign(lane, now);
   channel.in_backlog = false;
-  lane.reached_at = now;
+  paths_.note_dials(lane).reached_at = now;
   // Either step may have been held up, and a relay connects at once however far off the target is.
   Duration trip{};
   if (channel.has_connected()) {
     const Duration shorter = std::min(time_to_connect(channel), now - channel.heard_at);
-    lane.connects_in = std::min(lane.connects_in, shorter);
+    const auto seen =
+        std::chrono::ceil<decltype(lane.connects_in)>(std::min(shorter, kStableAfter));
+    if (lane.connects_in == 0ns || seen < lane.connects_in) lane.connects_in = seen;
     trip = lane.is_measured() ? round_trip(lane, now - channel.heard_at) : shorter;
   }
   const Duration took = std::max(now - channel.dialled_at, 2 * trip);
