@@ -28,6 +28,20 @@ The two builds ran in turn, three times each: `./dev bench scoreboard --rounds 1
 The four in bold are wholly outside the old range. None has been traced to its fix. The CPU of `full` is most likely that of [short bursts](bugs/late-train-starves-on-its-own-link.md), which
 cost a system call for every 8 KiB on such links.
 
+## Signing
+
+Nodes that have a cluster key [sign every byte](bugs/member-joins-anothers-session.md). UMAC-64 does about 4 GB/s on a core where XXH3 does over 20. Roughly, for one pair on three cores of a busy machine, in
+medians of three, with a key put into `stile-bench pair`, which has none:
+
+| One pair | Before | After, with no key | After, with a key |
+|---|---|---|---|
+| 2 MiB handoffs a second | 1,377 | 1,409 | **959** |
+| CPU time for each, ms | 1.83 | 1.79 | **2.65** |
+| Small handoffs a second, millions | 1.73 | 1.63 | 1.61 |
+| Fetch-add, µs | 34.4 | 34.3 | 37.8 |
+
+The published figures are from before that, so with a key they flatter.
+
 ## Formats and behaviour
 
 - The wire is at version 6, and still speaks 4 and 5. The library's soname is 0.2, so programs must be linked again.

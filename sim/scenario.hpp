@@ -36,17 +36,19 @@ enum class Weather : std::uint8_t {
   port,   ///< Lanes stall, go silent and are killed behind one link that is half full.
   rails,  ///< The same, with a link for each lane.
   pull,   ///< Gets fill a link, and nothing goes wrong.
-  // These two are only run if they are asked for.
+  // The rest are only run if they are asked for.
   convoy,    ///< Sixteen long trains come one after another to a full link.
   lockstep,  ///< Unruly, with packets that keep perfect time.
-  // So are these two, which have no links. A handshake has its full length in them.
+  siege,     ///< Far more trains come to one link than its queue has packets for.
+  assault,   ///< A siege, and stormy.
+  // These two have no links. A handshake has its full length in them.
   rationed,  ///< Stormy, and the origins are short of descriptors.
   eclipse,  ///< Every lane goes dark, and one is back near the deadline. They may be long, or many.
 };
 
 inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
     {"calm", "slow", "stormy", "deaf", "congested", "uneven", "unruly", "gridlock", "port", "rails",
-     "pull", "convoy", "lockstep", "rationed", "eclipse"});
+     "pull", "convoy", "lockstep", "siege", "assault", "rationed", "eclipse"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
@@ -135,7 +137,7 @@ struct Scenario {
   [[nodiscard]] std::size_t lanes() const { return fallbacks.size(); }
   [[nodiscard]] bool is_stormy() const {
     return weather == Weather::stormy || weather == Weather::deaf || weather == Weather::gridlock ||
-           has_full_handshakes();
+           weather == Weather::assault || has_full_handshakes();
   }
   /// The target speaks a round trip after TCP has connected. Otherwise that step is left out.
   [[nodiscard]] bool has_full_handshakes() const {

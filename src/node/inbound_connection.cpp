@@ -26,6 +26,15 @@ protocol::wire::Room room_for_each(std::size_t waiting, std::size_t connected) {
   return {.window_bytes = share_among(waiting), .opening_bytes = share_among(connected)};
 }
 
+std::uint8_t first_with_address_of(unsigned lane, std::span<const ports::Port> ports) {
+  for (unsigned at = 0; at < lane && lane < ports.size(); ++at) {
+    const std::optional<SocketAddress>& other = ports[at].address;
+    const std::optional<SocketAddress>& own = ports[lane].address;
+    if (other && own && other->ip == own->ip) return static_cast<std::uint8_t>(at);
+  }
+  return static_cast<std::uint8_t>(lane);
+}
+
 }  // namespace
 
 InboundConnection::InboundConnection(Context& context, lanes::Socket socket, unsigned lane)
@@ -41,10 +50,12 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
   if (lane < own->ports.size() && ports::crosses(own->ports[lane], own->host, remote_)) {
     spell_ = own->spell(lane);
   }
+  first_on_link_ = first_with_address_of(lane, own->ports);
 }
 
 bool InboundConnection::challenge() {
   link_->service();
+  vouched_for_ = link_->vouched_for();
   return !link_->failure() || link_->failure()->code() != Errc::system;
 }
 
@@ -88,6 +99,7 @@ Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
 
 // False if there will never be one.
 bool InboundConnection::receive_hello() {
+  vouched_for_ = link_->vouched_for();
   const MutableBytes missing = std::span(hello_->bytes).subspan(hello_->received_bytes);
   if (!missing.empty()) hello_->received_bytes += link_->read({&missing, 1});
   if (hello_->received_bytes < hello_->bytes.size()) {
@@ -116,8 +128,8 @@ void InboundConnection::attach(const protocol::wire::Hello& hello) {
   end_as_stranger();
   // No successor may come to turn it out, if its origin gives it up and the news is lost.
   if (hello.stream != 0) link_->stream().socket().keep_alive_after(std::chrono::seconds(5));
-  session_ =
-      context_.roster.session(context_, {hello.endpoint, link_->dialler_key()}, link_->peer_name());
+  session_ = context_.roster.session(context_, {hello.endpoint, link_->dialler_key()},
+                                     link_->peer_name(), remote_);
   const Session::Access target(*session_);
   channel_ = &target->handle_hello(hello);
   channel_->driver = this;
@@ -227,7 +239,7 @@ bool InboundConnection::write(Turn& turn) {
   Bytes from;
   {
     const auto target = access();
-    target->set_room(room_for_each(thread()->survey().waiting_tasks, context_.cap->count()));
+    target->set_room(room_for_each(IoThread::survey().waiting_tasks, context_.cap->count()));
     target->set_spare_threads(spare_threads());
     target->set_crowded(context_.cap->ration().one_lane);
     from = target->begin_write(*channel_, clock_now());
@@ -273,6 +285,7 @@ void InboundConnection::detach() {
     STILE_CHECK(!channel_->reading || ran_out_of_memory());
     target->handle_closed(*std::exchange(channel_, nullptr), now);
     target.note_hangup(now);
+    if (admitted_ && !link_->was_hung_up_on()) target.note_unheard_hangup();
     target.count_if_departed();
   }
   session_.reset();

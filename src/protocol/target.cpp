@@ -28,7 +28,7 @@ TargetChannel& Target::handle_hello(const wire::Hello& hello) {
       (hello.session != SessionId::unknown && hello.session != session_)) {
     STILE_RARE("target: stranger refused");
     channel.state = State::refused;
-    compose_welcome(channel);
+    compose_welcome(channel, 0);
     return channel;
   }
   if (hello.era < era_ || is_outdated(hello)) {
@@ -199,8 +199,10 @@ void Target::trim(TargetChannel& channel) {
 
 std::size_t Target::remembered_bytes() const {
   constexpr std::size_t kBytesPerRange = 64;
-  return results_.capacity() * sizeof(wire::Fetched) +
-         (applied_.ranges().size() + flushes_.ranges().size()) * kBytesPerRange;
+  const std::size_t ranges =
+      applied_.ranges().size() + flushes_.ranges().size() + (begun_ ? begun_->ranges().size() : 0);
+  return results_.capacity() * sizeof(wire::Fetched) + ranges * kBytesPerRange +
+         (channels_.capacity() + wakeups_.capacity()) * sizeof(void*);
 }
 
 void Target::describe(OriginSnapshot& snapshot) const {
