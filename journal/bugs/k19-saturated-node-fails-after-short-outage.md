@@ -12,7 +12,7 @@ During the outage every endpoint also dialled four rivals each 150 ms, which too
 **Fix.** All but 100 ms of the wait to ask the first question is [not counted](../../docs/protocol.md#the-two-seconds), and nor is the time for which an answer, or once an opening, waited for the thread.
 A port that answers no dial gets 500 rivals a second from the whole node (`RivalPace`), and all of them again once it has spoken.
 
-**Cost.** On such a node `peer_failed` is [later by that wait](k22-saturated-node-reports-failure-late.md). Endpoints to thousands of *different* dead peers are not paced.
+**Cost.** On such a node `peer_failed` would be later by that wait, which took [a fix of its own](k22-saturated-node-reports-failure-late.md). Endpoints to thousands of *different* dead peers are not paced.
 
 **Test.** `OwnDelay.InAskingIsNotHeldAgainstThePeer` and `NorIsItAfterProgress` in tests/protocol/peer_clock_test.cpp, which fail without the fix. `OwnDelayInDialling.*` there, and
 `Rivals.*` in tests/node/rival_pace_test.cpp, use calls that came with it.

@@ -1,15 +1,22 @@
-# On a saturated node `peer_failed` takes up to 4 s
+# On a saturated node `peer_failed` took over 4 s
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** independent testing of the core under overload.
 
-**How it showed.** One I/O thread kept 2,000 endpoints busy, and all lanes went dark. Work from before the outage failed 3.3 to 4.1 s after the last packet.
+**How it showed.** One I/O thread kept 2,000 endpoints busy, and all lanes went dark. Work from before the outage failed up to 4.6 s after the last packet. So did that of a lone endpoint to another peer, beside that load.
 
-**Cause.** Three waits for the node's own thread add up, each as long as a round of its queue: to read the last answer, to ask the next question, and to run the timer behind thousands of hopeless dials.
+**Cause.** An endpoint does not hold its own waits for the thread against its peer: to read the last answer, and to ask the next question. Those were of up to 5 s. The probes of overdue endpoints left the small line a fifth of the time,
+and an endpoint that was waiting there could not run to find that it was overdue too.
 
-**What was tried.** The dials are now [paced](k19-saturated-node-fails-after-short-outage.md), and timers at the deadline are on time. The first two waits remain.
-An endpoint that has not asked cannot know when its peer fell silent. To count from the arrival of its last answer, as the kernel has it, fails living peers after an outage of little over a second, which is worse.
-A cure needs the endpoints of one peer to share what they hear, or a queue whose rounds are short under any load.
+**Fix.** The thread moves an endpoint's tasks to the overdue line when they have waited 100 ms (400 ms among bulk work). There, one endpoint of each peer goes ahead of the rest, so its clock is nearly true.
+When an endpoint has failed by its own clock, and nothing has arrived from that peer on any connection meanwhile, a chore fails all whose work has waited as long. No endpoint's own clock has changed.
+The last of the 2,000 now fails after 2.1 to 2.2 s, and the lone one after 2.0 to 2.1 s. An outage of 1.5 s still fails none.
 
-**Test.** tests/known/saturated-node-reports-failure-late, which is expected to fail.
+To count from the arrival of an endpoint's own last answer had been tried, and failed living peers. Sharing the verdict alone left 2.5 to 3.2 s, and did nothing for the lone endpoint.
+
+**Cost.** A reading of the clock when a call finds its endpoint's queue empty, and a `getsockopt` after a read if the peer was last heard over 5 ms before. 50 KiB in each node.
+Under such overload a caller may be told of a success, which had long been waiting to be read, and of the failure less than 2 s later.
+Nothing is shared while descriptors are rationed, or by a peer whose place among 512 is also a living peer's. Thousands of *different* busy peers on one thread have not been measured.
+
+**Test.** `SaturationTimed.*` in tests/node/saturation_test.cpp, which fail without the promotion and the chore. `APeerBoard.*` in tests/node/peer_board_test.cpp has the cases in which no verdict may be shared.

@@ -260,6 +260,10 @@ std::chrono::microseconds Socket::round_trip() const {
   return std::chrono::microseconds(info_of(fd()).tcpi_rtt);
 }
 
+std::chrono::milliseconds Socket::quiet_for() const {
+  return std::chrono::milliseconds(info_of(fd()).tcpi_last_data_recv);
+}
+
 Transfer Socket::read(std::span<const MutableBytes> into, std::size_t limit) const {
   std::array<iovec, kMaxSlices> vectors;
   msghdr message = gather(into, limit, vectors);

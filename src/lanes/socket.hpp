@@ -75,6 +75,8 @@ class Socket {
   [[nodiscard]] std::size_t unread_bytes() const;
   /// As TCP has measured it.
   [[nodiscard]] std::chrono::microseconds round_trip() const;
+  /// Since data last arrived, to within a tick of the kernel's.
+  [[nodiscard]] std::chrono::milliseconds quiet_for() const;
 
   /// It is not readable before it has so many bytes, or has ended. A read still takes what there
   /// is.

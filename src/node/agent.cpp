@@ -132,6 +132,7 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   agent->keeper_ = std::move(*keeper);
   context.sweeper = std::make_shared<Sweeper>(context.roster);
   scheduler.adopt(context.sweeper);
+  scheduler.adopt(context.herald);
   if (auto started = start_threads(context, config); !started)
     return tl::unexpected(started.error());
   return agent;

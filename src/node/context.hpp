@@ -8,7 +8,9 @@
 #include "lanes/fault_table.hpp"
 #include "node/connection_cap.hpp"
 #include "node/editions.hpp"
+#include "node/herald.hpp"
 #include "node/lane_news.hpp"
+#include "node/peer_board.hpp"
 #include "node/port_table.hpp"
 #include "node/redial_pace.hpp"
 #include "node/region_table.hpp"
@@ -39,6 +41,7 @@ struct Context {
   std::shared_ptr<StagingArea> staging;
   lanes::FaultTable faults;
   LaneNews news;
+  PeerBoard peers;
   RedialPace redials;
   RivalPace rivals;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
@@ -48,6 +51,7 @@ struct Context {
   Scheduler scheduler;
   std::shared_ptr<ConnectionCap> cap;
   std::shared_ptr<Sweeper> sweeper;
+  std::shared_ptr<Herald> herald = std::make_shared<Herald>(roster);
 };
 
 }  // namespace stile::node

@@ -75,6 +75,7 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
       origin_(random_id(), fallbacks, context_->tuning),
       health_(context_->news, peer_, partners_, fallbacks.size()) {
   if (context_->zero_copy == ZeroCopy::always) origin_.set_lending(Lending::all);
+  set_standing({.timed = true});
 }
 
 Task::Next Outbound::run(std::uint32_t /*events*/) {
@@ -97,7 +98,7 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
     if (more && pages < kMostPagesPerTurn && (untold || now < until)) continue;
 
     keep_time(now);
-    set_overdue(origin->is_overdue(now));
+    set_standing(origin.standing(now));
     const bool batch = taken >= kBatchCommands;
     if (untold || origin->is_in_doubt(now))
       return {.batch = batch, .line = Line::urgent, .at = timer_};
@@ -111,14 +112,40 @@ void Outbound::keep_time(Instant now) {
   if (now >= origin_.deadline()) {
     origin_.handle_timeout(now, IoThread::worked_since(origin_.deadline()),
                            OutboundConnection::has_unread_bytes);
+    confer(now);
   }
   if (now >= trim_at_) {
     trim_at_ = origin_.idle() ? kNever : trim_time(now);
     origin_.trim();
     submissions_.trim();
+    if (origin_.idle()) issue_times_.clear();
     commands_.shrink_to_fit();
   }
   timer_ = std::min(origin_.deadline(), trim_at_);
+}
+
+// With the peer's other endpoints, after each timeout.
+void Outbound::confer(Instant now) {
+  PeerBoard& board = context_->peers;
+  if (origin_.is_overdue(now)) follows_ = !board.take_speakers_part(peer_key_, this, now);
+  const Instant since = origin_.silent_since();
+  if (!origin_.failure() || now - since < protocol::kPeerDeadline) return;
+  // On a ration it may have had no turn to ask.
+  if (context_->cap->ration() != protocol::Ration{}) return;
+  board.found_failed(peer_key_, since);
+  context_->herald->handle_failure(now);
+}
+
+void Outbound::heed_verdict() {
+  if (!mutex_.try_lock()) return;  // There will be another round.
+  const Access origin(*this, std::adopt_lock);
+  if (closed_ || origin->idle() || origin->failure()) return;
+  const std::optional<Instant> verdict = context_->peers.verdict(peer_key_, clock_now());
+  // One whose clock is not behind goes by that, and may be waiting for a handshake.
+  if (verdict && origin->silent_since() > *verdict &&
+      issue_times_.oldest(origin->retired()) <= *verdict) {
+    origin->give_up(OutboundConnection::has_unread_bytes);
+  }
 }
 
 // On the caller's thread, if the endpoint has nothing in hand. The lanes' threads are
@@ -144,8 +171,10 @@ bool Outbound::ingest(Instant now) {
   if (is_full() && submissions_.resets() != resets_) origin_.cancel();
   held_back_ = is_full();
   if (held_back_) return false;
-  bool more = !resumed && submissions_.take(commands_);
+  Instant issued_at = now;
+  bool more = !resumed && submissions_.take(commands_, &issued_at);
   if (more) wake();
+  const std::uint64_t first = taken_ever_;
   for (; taken_ < commands_.size() && take(commands_[taken_]); ++taken_) ++taken_ever_;
   const bool issued = taken_ > 0;
   if (taken_ == commands_.size()) {
@@ -159,6 +188,7 @@ bool Outbound::ingest(Instant now) {
     origin_.handle_issued(now);
     health_.note_work(now);
     trim_at_ = trim_time(now);
+    if (!origin_.failure()) issue_times_.note(first, issued_at, origin_.retired());
   }
   // With a backlog, new requests would only join it. The lanes collect them as
   // they work it off, and if they are stuck, the origin's timer does.
@@ -268,14 +298,14 @@ void Outbound::Access::wake(protocol::OriginChannel& channel, Signals& signals) 
   } else if (channel.driver != nullptr) {
     auto& connection = *static_cast<OutboundConnection*>(channel.driver);
     if (channel.invited) outbound_.last_woken_ = connection.thread();
-    connection.set_overdue(outbound_.origin_.is_overdue(clock_now()));
+    connection.set_standing(standing(clock_now()));
     connection.wake(&signals);
   } else if (channel.is_closed()) {
     outbound_.origin_.handle_closed(channel, clock_now());
   } else {
     const auto connection =
         std::make_shared<OutboundConnection>(outbound_.shared_from_this(), channel);
-    connection->set_overdue(outbound_.origin_.is_overdue(clock_now()));
+    connection->set_standing(standing(clock_now()));
     const Line usual = outbound_.origin_.has_backlog() ? Line::bulk : Line::small;
     outbound_.context_->scheduler.adopt(connection, channel.urgent ? Line::urgent : usual,
                                         &signals);
@@ -335,6 +365,7 @@ void Outbound::adopt(Lanes lanes, const Access& origin) {
   health_.grow(fallbacks.size());
   origin_.reserve_lanes(fallbacks.size());
   peer_.adopt(std::move(lanes));
+  peer_key_ = PeerBoard::key_of(peer_.address());
   origin_.handle_lanes(fallbacks, clock_now());
   origin.pair(*context_->ports.states());
 }

@@ -12,6 +12,7 @@
 
 #include "node/completions.hpp"
 #include "node/context.hpp"
+#include "node/issue_times.hpp"
 #include "node/outbound_health.hpp"
 #include "node/peer_lanes.hpp"
 #include "node/submission_queue.hpp"
@@ -55,6 +56,11 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
           static_cast<std::uint16_t>(now.time_since_epoch() / std::chrono::seconds(30) + 1);
       return std::exchange(outbound_.knocked_in_, period) != period;
     }
+    [[nodiscard]] PeerBoard::Key peer_key() const { return outbound_.peer_key_; }
+    [[nodiscard]] Standing standing(Instant now) const {
+      const protocol::Origin& origin = outbound_.origin_;
+      return {.timed = true, .overdue = origin.is_overdue(now), .follower = outbound_.follows_};
+    }
     /// For a lane that is about to take work.
     void top_up() const;
     void note_lane_error(protocol::LaneId lane, std::string_view message) const noexcept;
@@ -96,6 +102,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] SubmissionQueue& submissions() { return submissions_; }
   [[nodiscard]] Status redirect(const Address& peer);
   void close() noexcept;
+  /// Fails it if the peer's other endpoints have shown that its two seconds are over.
+  void heed_verdict();
 
   [[nodiscard]] const Address& peer() const { return peer_.original(); }
   [[nodiscard]] const lanes::NameDigest& claim() const { return peer_.claim(); }
@@ -125,6 +133,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] bool take(Command& command);
   void refuse(const Command& command);
   void keep_time(Instant now);
+  void confer(Instant now);
   /// Takes a Layout, or a whole PeerLanes.
   template <typename Lanes>
   void adopt(Lanes lanes, const Access& origin);
@@ -149,6 +158,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   std::vector<Command> commands_;
   std::size_t taken_ = 0;
   std::uint64_t taken_ever_ = 0;
+  IssueTimes issue_times_;
+  PeerBoard::Key peer_key_ = PeerBoard::key_of(peer_.address());
   Partners partners_;
   OutboundHealth health_;
   bool attending_ = false;  // Lanes look at the submissions, and nobody is woken for them.
@@ -158,6 +169,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   bool closed_ = false;
   bool closing_ = false;  // It counts in Context::closing_endpoints.
   bool among_trains_ = false;
+  bool follows_ = false;             // Another endpoint is its peer's speaker.
   std::uint16_t starved_lanes_ = 0;  // A bit for each whose error there was no memory to note.
   std::atomic<std::uint16_t> announcing_{0};  // Threads that are about to ring the doorbell.
   std::uint16_t knocked_in_ = 0;              // Which half minute of the clock, plus one.

@@ -155,6 +155,7 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
   const protocol::Incarnation proved{lanes::fingerprint(answerer.key)};
   {
     const auto origin = access();
+    note_heard(origin.peer_key(), clock_now());
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
     if (!origin.note_answerer(channel_, dialled_, answerer)) return false;
     channel_.takes_get_parts = link_->version() >= protocol::wire::kGetPartVersion;
@@ -244,7 +245,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
   const auto origin = access();
   origin->end_write(channel_, count, now);
   turn.must_knock |= channel_.is_up() && channel_.route != 0 && origin.is_time_to_knock(now);
-  set_overdue(origin->is_overdue(now));
+  set_standing(origin.standing(now));
   return !blocked_ && origin->has_more_to_write(channel_) ? Step::all : Step::some;
 }
 
@@ -261,17 +262,24 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn) {
   turn.bytes += count;
   if (pulling) turn.bulk_bytes += count;
   const Instant now = clock_now();
+  const bool active = link_->take_activity() && !link_->failure();
+  PeerBoard::Key peer{};
   {
     const auto origin = access();
-    if (link_->take_activity() && count == 0 && !link_->failure())
-      origin->handle_activity(channel_, now);
+    peer = origin.peer_key();
+    if (active && count == 0) origin->handle_activity(channel_, now);
     origin->end_read(channel_, count, now);
-    set_overdue(origin->is_overdue(now));
+    set_standing(origin.standing(now));
     origin.note_read(channel_);
   }
   while (!channel_.copies.empty()) land_replies();
+  if (active || count > 0) note_heard(peer, now);
   if (count == 0) return Step::nothing;
   return count == into.size() ? Step::all : Step::some;
+}
+
+void OutboundConnection::note_heard(PeerBoard::Key peer, Instant now) {
+  context_.peers.heard(peer, now, [&] { return link_->stream().socket().quiet_for(); });
 }
 
 void OutboundConnection::land_replies() {

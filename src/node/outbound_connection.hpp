@@ -36,6 +36,7 @@ class OutboundConnection final : public Connection {
   [[nodiscard]] bool has_moved(const Outbound::Access& origin) const;
   [[nodiscard]] Step write(Turn& turn);
   [[nodiscard]] Step read(Turn& turn);
+  void note_heard(PeerBoard::Key peer, Instant now);
   void land_replies();
   [[nodiscard]] Outbound::Access access() {
     return Outbound::Access(*endpoint_, &channel_, &woken_);

@@ -19,6 +19,7 @@
 #include "node/mutex.hpp"
 #include "protocol/endpoint_queue.hpp"
 #include "stile/error.hpp"
+#include "values/time.hpp"
 
 namespace stile::node {
 
@@ -52,9 +53,12 @@ class SubmissionQueue {
   void fence() { fenced_.store(true, std::memory_order_relaxed); }
 
   /// Exchanges the oldest page for `commands`, which is empty. True if there are
-  /// more, of which the reader will not be told again.
-  [[nodiscard]] bool take(std::vector<Command>& commands) {
+  /// more, of which the reader will not be told again. `issued_at` is lowered to when the first
+  /// was accepted, if that is known.
+  [[nodiscard]] bool take(std::vector<Command>& commands, Instant* issued_at = nullptr) {
     const std::lock_guard lock(mutex_);
+    const Instant first_at = std::exchange(first_at_, kNever);
+    if (issued_at != nullptr) *issued_at = std::min(*issued_at, first_at);
     attended_ = false;
     announced_ = !full_pages_.empty();
     (announced_ ? full_pages_.front() : commands_).swap(commands);
@@ -168,6 +172,10 @@ class SubmissionQueue {
     }
     if (count > depth_) oversized_ = {accepted_, accepted_ + count};
     accepted_ += count;
+    const Command& oldest = full_pages_.empty() ? commands_.front() : full_pages_.front().front();
+    // A reset has two seconds of its own.
+    if (&first == &oldest || first.kind == Command::Kind::reset)
+      first_at_ = std::chrono::steady_clock::now();
     // If a fence comes between this look and this store, everything issued before
     // it is ahead of us in the queue already, so the one fence serves for both.
     if (fenced_.load(std::memory_order_relaxed)) {
@@ -190,6 +198,7 @@ class SubmissionQueue {
     std::uint64_t end = 0;
   } oversized_;  // The latest.
   std::uint64_t resets_ = 0;
+  Instant first_at_ = kNever;
   std::optional<Error> error_;
   bool closed_ = false;
   bool announced_ = false;

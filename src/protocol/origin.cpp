@@ -64,6 +64,15 @@ void Origin::abandon() noexcept {
   retire();
 }
 
+void Origin::give_up(bool (*has_unread_bytes)(const OriginChannel&)) {
+  const auto has_answer = [&](const auto& each) {
+    return each->is_up() && has_unread_bytes(*each);
+  };
+  if (failure_ || !queue_.waiting() || std::ranges::any_of(paths_.channels(), has_answer)) return;
+  fail({.code = Errc::peer_failed}, Errc::peer_failed);
+  retire();
+}
+
 void Origin::begin_era() {
   unsent_ = queue_.tail();
   unsent_bytes_ = 0;

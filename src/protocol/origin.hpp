@@ -103,6 +103,11 @@ class Origin {
   void handle_timeout(Instant now, Duration worked = {},
                       bool (*has_unread_bytes)(const OriginChannel&) = nullptr);
   [[nodiscard]] Instant deadline() const { return deadline_; }
+  /// When its two seconds began.
+  [[nodiscard]] Instant silent_since() const { return clock_.since(); }
+  /// The driver knows that they are over, though our own delays have hidden it. The endpoint fails,
+  /// unless an answer waits to be read.
+  void give_up(bool (*has_unread_bytes)(const OriginChannel&));
 
   /// A channel that is new, closed, or has something to write or to check.
   [[nodiscard]] OriginChannel* poll_wakeup() { return paths_.poll_wakeup(); }

@@ -41,6 +41,10 @@ constexpr std::chrono::milliseconds kSurveyEvery{1};
 /// No run takes so long by its own work, and seldom for want of a core.
 constexpr std::chrono::milliseconds kStuckAfter{250};
 constexpr std::chrono::milliseconds kRetryHeldUpAfter{5};
+/// After so long without progress an endpoint is overdue.
+constexpr std::chrono::milliseconds kLongestInLine{100};
+/// There a long wait is how bytes are shared out, and the overdue line would undo that.
+constexpr std::chrono::milliseconds kLongestInBulkLine{400};
 constexpr float kAnyLoad = std::numeric_limits<float>::max();
 
 /// What a run may ask of its thread. It is on that one's stack, where no stand-in changes it.
@@ -159,6 +163,7 @@ void IoThread::work() {
     }
     // Here, so that a steady supply of mail does not keep it from its sockets and timers.
     if (worked_at_ - polled_at_ >= kPollEvery) poll(false);
+    if (worked_at_ - promoted_at_ >= kLongestInLine / 4) promote_those_kept_waiting();
     if (run(pop())) continue;
     scheduler_.watchdog_.note_surplus_gone();
     break;
@@ -195,10 +200,31 @@ void IoThread::take_mail() {
 void IoThread::make_ready(Task& task) {
   if (task.away_ || task.is_queued()) return;
   task.queued_at_ = Task::stamp(std::max(polled_at_, worked_at_));
-  if (task.overdue_.load(std::memory_order_relaxed)) task.join(Line::overdue);
+  const Standing standing = task.standing_.load(std::memory_order_relaxed);
+  if (standing.overdue) task.join(Line::overdue);
+  task.set_follower(standing.follower);
   const bool first = task.line_ == Line::overdue && task.in_handshake_ && task.events_ != 0;
   first ? ready_.push_first(task, task.line_) : ready_.push(task, task.line_);
   ready_with_lanes_ += task.has_lane() ? 1 : 0;
+}
+
+// Only its own run tells an endpoint that it is overdue. And the probes of those that know can
+// leave the other lines so little time that they take seconds.
+void IoThread::promote_those_kept_waiting() {
+  promoted_at_ = worked_at_;
+  const Instant now = std::max(polled_at_, worked_at_);
+  const auto promote = [&](Line line, Duration longest) {
+    ready_.promote(line, [&](Queued& item) {
+      auto& task = static_cast<Task&>(item);
+      const Standing standing = task.standing_.load(std::memory_order_relaxed);
+      if (!standing.timed || task.waited(now) < longest) return false;
+      task.join(Line::overdue);
+      task.set_follower(standing.follower);
+      return true;
+    });
+  };
+  promote(Line::small, kLongestInLine);
+  promote(Line::bulk, kLongestInBulkLine);
 }
 
 Task& IoThread::pop() {

@@ -81,6 +81,7 @@ class IoThread {
   [[nodiscard]] bool has_mail() const { return inbox_.load() != nullptr; }
   void take_mail();
   void make_ready(Task& task);
+  void promote_those_kept_waiting();
   [[nodiscard]] Task& pop();
   /// False if a stand-in has taken over meanwhile.
   [[nodiscard]] bool run(Task& task);
@@ -132,6 +133,7 @@ class IoThread {
   Duration usual_wait_ = std::chrono::milliseconds(1);
   Instant in_step_until_{};
   Instant surveyed_at_{};
+  Instant promoted_at_{};
   // When it last found no thread with room: for other work, and for bulk.
   std::array<Instant, 2> crowded_out_at_{};
   bool in_bulk_ = false;  // The last connection that it ran.

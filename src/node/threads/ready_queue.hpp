@@ -9,7 +9,8 @@
 // shares of urgent and small work shrink as they lengthen.
 //
 // Small work is not all alike: a run may be of one operation or of thousands. So tasks that have
-// lately had batches wait apart, and the two kinds halve that line's share.
+// lately had batches wait apart, and the two kinds halve that line's share. Likewise in the overdue
+// line, where *followers* wait apart: those of a peer for which another endpoint is asking already.
 #pragma once
 
 #include <algorithm>
@@ -18,6 +19,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <iterator>
 
 #include "values/time.hpp"
 
@@ -44,17 +46,20 @@ class Queued : public boost::intrusive::slist_base_hook<> {
   void spend(std::size_t bytes) { spent_bytes_ += static_cast<std::uint32_t>(bytes); }
   /// It has had a run, of hundreds of small operations or not.
   void note_run(bool batch) {
-    runs_as_batch_ = batch ? kRunsCountedAsBatch : runs_as_batch_ - (runs_as_batch_ > 0 ? 1 : 0);
+    if (runs_as_batch_ > 0) --runs_as_batch_;
+    if (batch) runs_as_batch_ = kRunsCountedAsBatch;
   }
+  void set_follower(bool follower) { follower_ = follower; }
 
  private:
   friend class ReadyQueue;
 
   /// The short runs between its long ones, for acknowledgements and timers, are part of that work.
-  static constexpr std::uint32_t kRunsCountedAsBatch = 32;
+  static constexpr std::uint8_t kRunsCountedAsBatch = 32;
 
   std::uint32_t spent_bytes_ = 0;  // Beyond the turns that it has had.
-  std::uint32_t runs_as_batch_ = 0;
+  std::uint8_t runs_as_batch_ = 0;
+  bool follower_ = false;
 };
 
 class ReadyQueue {
@@ -62,11 +67,12 @@ class ReadyQueue {
   [[nodiscard]] bool empty() const { return size() == 0; }
   [[nodiscard]] std::size_t size() const {
     return lines_[0].size() + lines_[1].size() + lines_[2].size() + lines_[3].size() +
-           batches_.size();
+           batches_.items.size() + followers_.items.size();
   }
   void clear() {
     for (auto& line : lines_) line.clear();
-    batches_.clear();
+    batches_.items.clear();
+    followers_.items.clear();
   }
 
   void push(Queued& item, Line line) { place(item, line).push_back(item); }
@@ -78,11 +84,29 @@ class ReadyQueue {
     bulk_bytes > 0 ? push_first(item, line) : push(item, line);
   }
 
+  /// Moves those of the small or the bulk line for which `goes` is true to the overdue line.
+  template <typename Goes>
+  void promote(Line line, const Goes& goes) {
+    const auto sift = [&](Items& waiting) {
+      for (auto before = waiting.before_begin(); std::next(before) != waiting.end();) {
+        if (Queued& item = *std::next(before); goes(item)) {
+          waiting.erase_after(before);
+          push(item, Line::overdue);
+        } else {
+          ++before;
+        }
+      }
+    };
+    sift(items(line));
+    if (line == Line::small) sift(batches_.items);
+  }
+
   Queued& pop() {
     const Line line = next_line();
-    in_batch_ = line == Line::small && !batches_.empty() &&
-                (items(line).empty() || light_.owed < Duration::zero());
-    for (Items& waiting = in_batch_ ? batches_ : items(line);;) {
+    Apart* const apart = apart_from(line);
+    from_apart_ = apart != nullptr && !apart->items.empty() &&
+                  (items(line).empty() || apart->rest.owed < Duration::zero());
+    for (Items& waiting = from_apart_ ? apart->items : items(line);;) {
       Queued& item = waiting.front();
       waiting.pop_front();
       if (line != Line::bulk || item.spent_bytes_ < kTurnBytes) return item;
@@ -94,12 +118,12 @@ class ReadyQueue {
 
   /// A run from that line took so long.
   void charge(Line line, Duration time) {
+    if (Apart* const apart = apart_from(line)) apart->rest.add(from_apart_ ? time : -time);
     urgent_.add(line == Line::urgent ? -time : time / odds(Line::urgent, kUrgentOdds));
     if (line == Line::urgent) return;
     overdue_.add(line == Line::overdue ? -time : time * kOverdueTimesTheRest);
     if (line == Line::overdue) return;
     small_.add(line == Line::small ? -time : time / odds(Line::small, kSmallOdds));
-    if (line == Line::small) light_.add(in_batch_ ? time : -time);
   }
 
  private:
@@ -130,12 +154,24 @@ class ReadyQueue {
     Duration owed{};
   };
 
+  /// The part of a line that waits apart.
+  struct Apart {
+    Items items;
+    Credit rest;  ///< What they owe to the rest of that line.
+  };
+
+  Apart* apart_from(Line line) {
+    if (line == Line::small) return &batches_;
+    return line == Line::overdue ? &followers_ : nullptr;
+  }
   Items& items(Line line) { return lines_[static_cast<std::size_t>(line)]; }
   Items& place(const Queued& item, Line line) {
-    return line == Line::small && item.runs_as_batch_ > 0 ? batches_ : items(line);
+    if (line == Line::small && item.runs_as_batch_ > 0) return batches_.items;
+    return line == Line::overdue && item.follower_ ? followers_.items : items(line);
   }
   std::size_t length(Line line) {
-    return items(line).size() + (line == Line::small ? batches_.size() : 0);
+    const Apart* const apart = apart_from(line);
+    return items(line).size() + (apart != nullptr ? apart->items.size() : 0);
   }
   int odds(Line line, const Odds& range) {
     return static_cast<int>(
@@ -159,9 +195,9 @@ class ReadyQueue {
   Credit urgent_;
   Credit overdue_;
   Credit small_;
-  Items batches_;          // The rest of the small line.
-  Credit light_;           // What those owe to it.
-  bool in_batch_ = false;  // The last to be popped was one of them.
+  Apart batches_;
+  Apart followers_;
+  bool from_apart_ = false;  // The last to be popped was one of those.
 };
 
 }  // namespace stile::node

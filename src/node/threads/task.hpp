@@ -32,6 +32,14 @@ inline Instant trim_time(Instant now) {
 /// The task is run again soon, and must be able to go on from there.
 struct HeldUp : std::exception {};
 
+/// Of an endpoint's tasks, on which its two seconds hang.
+struct Standing {
+  /// If the task is long kept in the small or the bulk line, it counts as overdue.
+  bool timed : 1 = false;
+  bool overdue : 1 = false;   ///< It joins that line whenever it is woken.
+  bool follower : 1 = false;  ///< As in ReadyQueue.
+};
+
 /// It belongs to one thread at a time, never waits for the network, and must put up with being run
 /// for no reason. It carries all the links that the threads keep it by, so none of this can run out
 /// of memory.
@@ -72,8 +80,7 @@ class Task : public Queued {
   void wake(Signals* signals = nullptr) { post(kRun, signals); }
   /// Runs the task at `at`, or up to half a millisecond later.
   void set_timer(Instant at, Signals* signals = nullptr);
-  /// While this holds, it joins that line whenever it is woken.
-  void set_overdue(bool overdue) { overdue_.store(overdue, std::memory_order_relaxed); }
+  void set_standing(Standing standing) { standing_.store(standing, std::memory_order_relaxed); }
   [[nodiscard]] IoThread* thread() const { return thread_.load(std::memory_order_acquire); }
 
  protected:
@@ -122,7 +129,7 @@ class Task : public Queued {
   Task* next_in_inbox_ = nullptr;
   std::atomic<Instant> wanted_at_{kNever};
   std::atomic<std::uint8_t> mail_{kPosted};
-  std::atomic<bool> overdue_{false};
+  std::atomic<Standing> standing_{};
 
   // Its own thread's.
   bool finished_ : 1 = false;
