@@ -1,6 +1,7 @@
 // What all the tasks of one node share. Handles keep it alive after the node has gone.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 #include <stop_token>
@@ -14,11 +15,12 @@
 #include "node/port_table.hpp"
 #include "node/redial_pace.hpp"
 #include "node/region_table.hpp"
-#include "node/rival_pace.hpp"
 #include "node/roster.hpp"
+#include "node/silent_ports.hpp"
 #include "node/staging_area.hpp"
 #include "node/sweeper.hpp"
 #include "node/threads/scheduler.hpp"
+#include "protocol/crowd.hpp"
 #include "protocol/tuning.hpp"
 
 namespace stile::node {
@@ -43,8 +45,9 @@ struct Context {
   LaneNews news;
   PeerBoard peers;
   RedialPace redials;
-  RivalPace rivals;
+  SilentPorts silent_ports;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
+  std::array<protocol::Crowd, kMaxLanes> crowds;
   Roster roster;
   /// Endpoints that have been closed, and whose tasks have yet to finish.
   std::atomic<std::size_t> closing_endpoints{0};

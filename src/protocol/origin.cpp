@@ -137,8 +137,9 @@ void Origin::handle_issued(Instant now) {
     clock_.restart(now);
     pace_ = Rate(0);
     detector_.handle_progress();
-    tend_lanes(now);
+    pace_lanes(now);
     set_deadline(now);
+    tend_lanes(now);
   }
   follow_backlog(now);
   follow_up();
@@ -195,9 +196,13 @@ void Origin::handle_timeout(Instant now, Duration worked,
   } else {
     STILE_RARE_IF(now >= clock_.due_at(), "origin: a handshake is waited for");
     dialer_.observe_timer(late, clock_.due_at() - now);
-    if (now - progress_at_ >= detector_.probe_timeout()) paths_.probe_all(now);
-    tend_lanes(now);
+    pace_lanes(now);
+    if (is_resting() ? now - clock_.since() >= kLapse
+                     : now - stuck_since() >= detector_.probe_timeout()) {
+      paths_.probe_all(now);
+    }
     set_deadline(now);
+    tend_lanes(now, late);
   }
   follow_up();
 }
@@ -205,6 +210,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
 void Origin::handle_dialling(OriginChannel& channel, Instant now) {
   if (queue_.waiting()) excuse_delay_in_asking(now);
   channel.awaits_thread = false;
+  if (channel.turn == OriginChannel::Turn::glance) channel.dialled_at = now;
   if (std::ranges::none_of(paths_.lanes(), &Path::works)) clock_.handle_asked();
 }
 
@@ -223,24 +229,36 @@ void Origin::excuse_delay_in_asking(Instant now) {
   clock_.excuse_delay_in_asking(detector_.probe_timeout(), now);
 }
 
-void Origin::tend_lanes(Instant now) {
+void Origin::tend_lanes(Instant now, Duration late) {
   ++questions_;  // Heartbeats come by the clock, while work waits.
-  if (now - progress_at_ >= kTcpRecovery) {
+  if (now - stuck_since() >= kTcpRecovery) {
     STILE_RARE_IF(streams_.carry(), "streams: the work stands still");
     streams_.close_all();
   }
-  if (detector_.needs_report(now)) paths_.probe_all(now);
-  if (rationer_.tend(now, progress_at_)) return;
-  dialer_.tend(now, progress_at_, detector_.probe_timeout());
+  // No news comes of a peer that is heard.
+  if (!is_in_doubt(now)) scouts().forget_news();
+  if (!is_resting() && detector_.needs_report(now)) paths_.probe_all(now);
+  std::optional<Instant> next = rationer_.tend(
+      {.now = now, .waiting_since = stuck_since(), .due_at = clock_.due_at(), .late = late});
+  if (!next) {
+    dialer_.tend(now, stuck_since(), detector_.probe_timeout());
+    next = scouts().send(now);
+  }
+  scouts().recall(now);
+  // There is no timer before handle_issued().
+  if (deadline_ != kNever) deadline_ = std::min(deadline_, *next);
 }
 
 void Origin::set_deadline(Instant now) {
   const Duration timeout = detector_.probe_timeout();
-  const Duration stuck_for = now - progress_at_;
+  const Duration stuck_for = now - stuck_since();
   // The longer nothing has moved, the less a millisecond matters.
   const Duration wait =
       stuck_for < timeout ? timeout - stuck_for : std::max(tuning_.probe_after, stuck_for / 4);
-  deadline_ = now + std::min(wait, kSlowestTick);
+  deadline_ = now + (is_resting() ? kSlowestTick : std::min(wait, kSlowestTick));
+  for (const Path& path : paths_.all()) {
+    if (path.pacer.rests()) deadline_ = std::min(deadline_, now + path.pacer.rest_left());
+  }
   // If it has expired, there are bytes to be read first.
   if (clock_.expires_at() > now) deadline_ = std::min(deadline_, clock_.expires_at());
 }
@@ -292,6 +310,7 @@ Usage Origin::usage() const {
   usage.lanes = std::ranges::count(paths_.lanes(), false, &Path::fallback);
   for (const auto& channel : paths_.channels()) {
     usage.connections += channel->is_closed() || channel->queued ? 0 : 1;
+    usage.is_kept_waiting |= channel->queued && channel->turn == OriginChannel::Turn::promising;
     if (!channel->is_up()) continue;
     ++usage.established;
     const Instant up_at = channel->dialled_at + channel->handshake;
