@@ -268,8 +268,8 @@ TEST_F(Scheduling, ARunThatEndsAsItsStandInComesLosesNoWake) {
       std::this_thread::sleep_for(1ms + 1us * (random() % 2000));
       return {.finished = ++runs == 100, .again = true};
     }
-    std::minstd_rand random;
-    int runs = 0;
+    std::minstd_rand random;  // Not atomic, so that TSan sees two runs which nothing orders.
+    std::atomic<int> runs = 0;
   };
   start(1, 1);
   const auto sleeper = std::make_shared<Sleeper>();
