@@ -1,6 +1,6 @@
 # With 1,024 descriptors and a full link, turns took seconds, and living peers failed with no fault
 
-**Status:** fixed in part: at 300 Mbit/s, a thousand peers still fail.
+**Status:** fixed in part: at 300 Mbit/s, one peer in a thousand may still fail.
 
 **Found by** independent testing of the core under load.
 
@@ -13,10 +13,10 @@ Gets had the opposite fault: a turn could end while all its replies were still i
 **Fix.** A turn may end once a piece has landed, or for gets once the origin has confirmed one. An endpoint waits with one connection. The node ends as many turns as there are dials in its backlogs, up to half.
 None of the 1,500 now fails, nor do 1,000 that get.
 
-**What is left.** At 300 Mbit/s, 170 of 1,000 fail, where 350 did. Every turn needs a handshake through a queue that is full and drops, and the listener gives a handshake only 100 ms when places are few.
-Ending turns whenever those places ran out was tried. It left 120, and would have let strangers close members' connections. The cure is probably to keep the queue short, with smaller rooms while turns are taken.
+**What is left.** At 300 Mbit/s, 350 of 1,000 failed, and with this fix alone 170. Since the target also shares its link out, one failed in two runs. Every turn needs a handshake through a queue that is full and drops, and the listener gives a handshake only 100 ms when places are few.
+Ending turns whenever those places ran out was tried. It left 120, and would have let strangers close members' connections.
 
 **Cost.** Turns are shorter, so there are more handshakes, and more bytes that were in a socket are composed again. The protocol is told when any dial connects, and not only a rival.
 
 **Test.** `Rationed.ATargetMayEndATurnAsSoonAsOnePieceHasLanded`, `ButNotWhileTheRepliesToItsGetsAreStillOnTheirWay` and `AnEndpointWaitsForACrowdedTargetWithOneConnection` in tests/protocol/ration_test.cpp, which fail without the fix.
-How many turns end at once has no test of its own. What is left is shown by tests/known/turns-on-a-slow-link, which is expected to fail.
+How many turns end at once has no test of its own. What is left is shown by tests/known/turns-on-a-slow-link, which is expected to fail, and seldom does.
