@@ -73,10 +73,10 @@ class Socket {
   /// Reads what has arrived and throws it away.
   [[nodiscard]] Transfer discard() const;
   [[nodiscard]] std::size_t unread_bytes() const;
-  /// It is dialling, and its first packet has yet to leave this machine.
-  [[nodiscard]] bool dial_is_unsent() const;
   /// As TCP has measured it.
   [[nodiscard]] std::chrono::microseconds round_trip() const;
+  /// Since data last arrived, to within a tick of the kernel's.
+  [[nodiscard]] std::chrono::milliseconds quiet_for() const;
 
   /// It is not readable before it has so many bytes, or has ended. A read still takes what there
   /// is.

@@ -100,10 +100,6 @@ class Origin {
   /// After this, handle_lanes() takes up to so many even if it runs out of memory.
   void reserve_lanes(std::size_t count) { paths_.reserve(count); }
 
-  /// Ahead of handle_closed(): the dial never left this machine.
-  void handle_unsent_dial(Instant now) {
-    if (queue_.waiting()) clock_.handle_unsent_dial(now);
-  }
   /// The connection is gone, by our wish or not, and perhaps between a begin_ call and
   /// its end_ call. The channel is freed, even if this throws.
   void handle_closed(OriginChannel& channel, Instant now);
@@ -114,6 +110,11 @@ class Origin {
   void handle_timeout(Instant now, Duration worked = {},
                       bool (*has_unread_bytes)(const OriginChannel&) = nullptr);
   [[nodiscard]] Instant deadline() const { return deadline_; }
+  /// When its two seconds began.
+  [[nodiscard]] Instant silent_since() const { return clock_.since(); }
+  /// The driver knows that they are over, though our own delays have hidden it. The endpoint fails,
+  /// unless an answer waits to be read.
+  void give_up(bool (*has_unread_bytes)(const OriginChannel&));
 
   /// A channel that is new, closed, or has something to write or to check.
   [[nodiscard]] OriginChannel* poll_wakeup() { return paths_.poll_wakeup(); }
