@@ -8,7 +8,6 @@
 #include <new>
 #include <thread>
 
-#include "node/directory.hpp"
 #include "node/outbound_connection.hpp"
 #include "values/uncancellable.hpp"
 
@@ -245,7 +244,8 @@ bool Outbound::take(Command& command) {
   const OptionalTag tag = request.tagged ? OptionalTag(Tag{request.tag}) : std::nullopt;
   if (command.fence_first) origin_.fence();
   if (taken_ever_ == 0 && command.kind == Command::Kind::request &&
-      request.at.key != Directory::kKey && peer_.given() == peer() && peer_.may_borrow()) {
+      protocol::raw(request.at.key) >= RegionTable::kReservedKeys && peer_.given() == peer() &&
+      peer_.may_borrow()) {
     loan_ = Loan::possible;
   }
   if (command.kind == Command::Kind::reset) {

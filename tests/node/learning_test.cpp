@@ -212,6 +212,12 @@ TEST_F(LearningTimed, WorkWithThePeersHandleTakesTheLanesThatAnotherEndpointHasL
   EXPECT_EQ(ping(), Errc::ok);
 }
 
+TEST_F(LearningTimed, AReadingOfTheClockWhichAnyNodeCouldGiveTakesNoSuchLanes) {
+  std::array<std::byte, 8> reading{};
+  must(endpoint->get(reading, kNodeClock, Tag{}));
+  EXPECT_EQ(next_completion(origin.completions()).code, Errc::peer_failed);
+}
+
 TEST_F(LearningTimed, WorkWithAnotherNodesHandleDoesNotLeaveItsEndpointWithThePeer) {
   EXPECT_NE(add({RegionKey{12345}, 0}), Errc::ok);
   must(endpoint->reset());
