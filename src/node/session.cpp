@@ -69,7 +69,8 @@ bool Session::is_neglected(const protocol::TargetChannel& channel) {
 }
 
 protocol::Crowd* Session::crowd(const protocol::TargetChannel& channel) {
-  return &static_cast<const InboundConnection*>(channel.driver)->crowd();
+  const auto* connection = static_cast<const InboundConnection*>(channel.driver);
+  return connection != nullptr ? &connection->crowd() : nullptr;
 }
 
 Instant Session::last_hangup() const {
