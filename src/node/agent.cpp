@@ -121,6 +121,7 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   context.queue_depth = config.queue_depth;
   context.incarnation =
       protocol::Incarnation{lanes::fingerprint(context.editions.common.pair->public_key())};
+  agent->directory.set_incarnation(raw(context.incarnation));
 
   Scheduler& scheduler = context.scheduler;
   context.cap = std::make_shared<ConnectionCap>(context.roster, config.max_connections);
@@ -132,6 +133,7 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   agent->keeper_ = std::move(*keeper);
   context.sweeper = std::make_shared<Sweeper>(context.roster);
   scheduler.adopt(context.sweeper);
+  scheduler.adopt(context.herald);
   if (auto started = start_threads(context, config); !started)
     return tl::unexpected(started.error());
   return agent;

@@ -74,12 +74,13 @@ struct TargetChannel {
   std::vector<MutableBytes> slices;
   std::uint32_t payload_slices = 0;  ///< Those before the one that fills `input`.
   bool wakeup_queued = false;
-  Range writing;  ///< The puts whose places in memory it has been given.
+  bool pulls = false;  ///< It has asked for a long reply.
+  Range writing;       ///< The puts whose places in memory it has been given.
   PinnedRegions pins;
   Instant delivered_at{};
-  Sequence first_floor{};  ///< The target's, at the welcome.
-  /// What the origin had confirmed when it first asked here for a long reply.
-  Sequence pulled_from = Sequence::none;
+  /// Its turn has been of use once this is passed: the floor at the welcome or, if it `pulls`, what
+  /// the origin had confirmed when it began to.
+  Sequence served_beyond{};
   Instant bundle_opened_at{};
   Crowd::Member member;
   std::uint64_t read_bytes = 0;  ///< Since the hello.
