@@ -18,7 +18,8 @@ the nonces alone would be known to a member that relays, and a MAC of the XXH3 w
 **What is left.** At first contact the origin has an address, a handle and the cluster key. A member on that port can show all that the peer could,
 and by promise 6 one working lane must be enough. So no handshake can tell them apart, unless addresses or handles come to hold a public key.
 
-**Cost.** Wire version 6, and the library needs Nettle. The handshake has one more packet each way, and no more round trips. Meeting a node costs each
+**Cost.** Wire version 6, and the library needs Nettle. The handshake has one more packet each way, and no more round trips, but half of one more through a proxy. One that leaves Nagle's rule on
+makes first contact wait 44 ms for a delayed acknowledgement, as it nearly always did before. Meeting a node costs each
 end about 70 µs. A busy connection with a key has 5 KiB more. The cost in speed is in [what the fixes cost](../what-the-fixes-cost.md).
 
 **Test.** `Squatter.*` in tests/hostile, of which four fail without the fix, and `KnownIssueAMemberThatAnswersFirstPassesForThePeer` shows what is

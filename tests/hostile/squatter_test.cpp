@@ -20,7 +20,9 @@ using namespace protocol;
 
 class Squatter : public Victim {
  protected:
-  void TearDown() override {}  // Forgeries count as damage.
+  void TearDown() override {
+    if (!forged) Victim::TearDown();  // Forgeries count as damage.
+  }
 
   Errc outcome() { return honest.completions().wait(kPatience).value().code; }
 
