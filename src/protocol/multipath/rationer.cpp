@@ -95,7 +95,7 @@ std::optional<Instant> Rationer::tend(const Times& times) {
     });
     const bool on_fallback = last_heard_ && paths_[*last_heard_].fallback;
     if (!trying) {
-      turns_.fabric = last_heard_ ? raw(*last_heard_) : preferred_lane();
+      turns_.fabric = last_heard_ ? raw(*last_heard_) : static_cast<std::uint8_t>(preferred_lane());
       dial_next(on_fallback ? Kind::any : kind, turns_.fabric, now);
       begin_round(turns_.fabric);
     }
@@ -231,7 +231,8 @@ Instant Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind k
     if (count > most || !is_of(kind, lane) || now >= end_of_turn(*channel, kind, times)) {
       // Lanes that connect and lead nowhere must not keep the fallback from its turns.
       if (channel->turn == Turn::glance && channel->has_connected()) {
-        fabric_turns_ = lane.fallback ? 0 : std::min(fabric_turns_ + 1, 2);
+        fabric_turns_ =
+            static_cast<std::uint8_t>(lane.fallback ? 0 : std::min(fabric_turns_ + 1, 2));
         fallback_is_next_ = fabric_turns_ == 2;
       }
       lane.lost_connection |= channel->is_up();
