@@ -56,7 +56,7 @@ if(NOT STILE_SANITIZE)
   add_weather_test(GetsTakeLittleLongerThanAFullLinkNeeds pull 300)
 
   # Without rests, work stands still in a third of these seeds. With them it does in about one of
-  # 500, which is a known issue. Nothing else may go wrong.
+  # 60, which is a known issue. Nothing else may go wrong.
   add_test(NAME sim.ATargetSharesOutACrowdedLink COMMAND bash -c [[
       said=$("$0" --weather siege --seeds 150 --threads 4 2>&1)
       grep -E '^seed |seeds failed' <<<"$said"

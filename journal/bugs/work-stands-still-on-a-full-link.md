@@ -1,6 +1,6 @@
 # On a full link an endpoint's work could stand still for over a second, with no fault
 
-**Status:** fixed in part: one seed in 3,000 of the simulator's `lockstep` weather still fails, and about one in 500 of the newer `siege`.
+**Status:** fixed in part: one seed in 3,000 of the simulator's `lockstep` weather still fails, and about one in 60 of the newer `siege` ([why](slow-sender-makes-others-rest.md)).
 
 **Found by** an independent audit of the tests, which put back two cases that the simulator had lost.
 

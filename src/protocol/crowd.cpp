@@ -1,13 +1,38 @@
 #include "protocol/crowd.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace stile::protocol {
 namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
+/// A lead of so many pieces outlasts a hiccup, and is soon used up behind a queue.
+constexpr std::size_t kLongestLead = 16;
+/// One that has been late needs this lead. Behind a queue, a piece or two may be prompt by luck.
+constexpr std::size_t kTellingLead = 4;
+/// More than small work, which passes a full queue that drops the rest.
+constexpr std::size_t kTellingBytes = 4 << 10;
+
 }  // namespace
+
+// Between bundles nothing is due. A read that finds a whole piece has waited for us.
+void Crowd::Member::observe_read(std::size_t count, bool leaves_bundle_open,
+                                 std::size_t piece_bytes, Duration piece_time, Instant now) {
+  std::size_t lead = lead_bytes + count;
+  if (in_bundle && count < piece_bytes && now > trickles_from) {
+    lead -= std::min(lead, Rate::of(piece_bytes, piece_time).bytes_in(now - trickles_from));
+    has_been_late = 1;
+  }
+  lead_bytes = std::min(lead, kLongestLead * piece_bytes) & 0x3fff'ffffU;
+  in_bundle = leaves_bundle_open;
+}
+
+bool Crowd::Member::is_apart(std::size_t piece_bytes) const {
+  return lead_bytes >= kTellingLead * piece_bytes ||
+         (!has_been_late && !in_bundle && lead_bytes >= kTellingBytes);
+}
 
 // Rests may leave the link idle, so while there are any its rate is not marked down.
 void Crowd::observe_bytes(std::size_t count, Instant now) {
@@ -28,7 +53,7 @@ void Crowd::observe_trickle(Member& member, std::size_t piece_bytes, Instant now
   grown_to_.store(grown_to + more / 2, kRelaxed);
 
   // Some trickle on whatever they are told: their queue is elsewhere, their sockets are still full,
-  // or they lie. They cannot hold the others to less than an even share.
+  // or they lie. They cannot hold the others to less than an even share of what arrives.
   const Duration round = link_rate_.load(kRelaxed).time_for(count(member, now) * piece_bytes);
   over_at_.store(now + std::min({rest(now) + more, round, kLongestPieceRest}), kRelaxed);
 }
@@ -38,9 +63,10 @@ std::size_t Crowd::count(Member& member, Instant now) {
     const std::size_t members = members_.exchange(0, kRelaxed);
     earlier_members_.store(spell < 2 * kLongestPieceRest ? members : 0, kRelaxed);
     members_since_.store(now, kRelaxed);
+    spell_.fetch_add(1, kRelaxed);
   }
-  if (member.counted_at < members_since_.load(kRelaxed)) members_.fetch_add(1, kRelaxed);
-  member.counted_at = now;
+  const std::uint32_t spell = spell_.load(kRelaxed);
+  if (std::exchange(member.counted_in, spell) != spell) members_.fetch_add(1, kRelaxed);
   return std::max(members_.load(kRelaxed), earlier_members_.load(kRelaxed));
 }
 

@@ -3,6 +3,7 @@
 // TCP cannot give a connection less than a packet or two of a queue. With hundreds it times out
 // instead, and unevenly. So each sender is told to *rest* after each piece, and all for the same
 // time. That time grows while more than a few are trickling at once, and shrinks while fewer are.
+// But their queue may be elsewhere. So a connection that shows that it is not behind it is spared.
 #pragma once
 
 #include <atomic>
@@ -19,8 +20,18 @@ class Crowd {
  public:
   /// One connection's part in it.
   struct Member {
-    Instant trickles_from{};  ///< Unless more of its bundle comes by then.
-    Instant counted_at{};
+    Instant trickles_from{};       ///< Unless more of its bundle comes by then.
+    std::uint32_t counted_in = 0;  ///< A spell.
+    /// What it has brought lately, less what it should have brought while it was late.
+    std::uint32_t lead_bytes : 30 = 0;
+    std::uint32_t has_been_late : 1 = 0;
+    std::uint32_t in_bundle : 1 = 0;  ///< After its last read.
+
+    /// A read has brought `count`. `piece_time` is what a piece may take.
+    void observe_read(std::size_t count, bool leaves_bundle_open, std::size_t piece_bytes,
+                      Duration piece_time, Instant now);
+    /// It has shown that it is not behind the crowd's queue.
+    [[nodiscard]] bool is_apart(std::size_t piece_bytes) const;
   };
 
   /// So many have arrived, by any connection.
@@ -45,6 +56,7 @@ class Crowd {
   std::atomic<std::size_t> members_{0};
   std::atomic<std::size_t> earlier_members_{0};
   std::atomic<Instant> members_since_{};
+  std::atomic<std::uint32_t> spell_{1};
 };
 
 }  // namespace stile::protocol

@@ -118,6 +118,8 @@ void Target::time_trickle(TargetChannel& channel, std::size_t count, bool ran_dr
   crowd->observe_bytes(count, now);
   Instant& from = channel.member.trickles_from;
   const Duration piece_time = kTrickleTime + 2 * channel.round_trip;
+  channel.member.observe_read(count, channel.in_bundle() && !channel.is_waiting(),
+                              tuning_.piece_bytes, piece_time, now);
   if (!ran_dry || count >= tuning_.piece_bytes) {
     from = now + piece_time;
     return;

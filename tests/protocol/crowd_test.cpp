@@ -42,6 +42,64 @@ TEST_F(CrowdOnALink, ThoseWhoTrickleRegardlessLeaveOthersAnEvenShare) {
   EXPECT_THAT(crowd.rest(now), testing::AllOf(testing::Gt(190ms), testing::Le(201ms)));
 }
 
+/// Others trickle in by the same link, and so there is a rest of a second or so.
+class BesideACrowd : public CrowdOnALink, public testing::WithParamInterface<int> {
+ protected:
+  struct Rig : TargetRig {
+    Crowd* crowd(const TargetChannel& /*channel*/) override { return link; }
+    Crowd* link = nullptr;
+  };
+
+  BesideACrowd() {
+    trickle(400, 3s);
+    to.link = &crowd;
+    to.now = now;
+    end.channel->round_trip = std::chrono::duration_cast<decltype(end.channel->round_trip)>(trip);
+  }
+
+  /// Its second half comes so long after its first. Returns the rest that is then named.
+  Duration bring_piece(Duration time) {
+    Buffer first = forge::bundle(Sequence{++pieces}, {forge::put(slot(0), 'a')});
+    const Buffer second = cut_off(first, kPieceBytes / 2);
+    to.tell(end, first);
+    trickle(400, time);
+    to.now = now;
+    to.tell(end, second);
+    end.take();
+    to.tell(end, forge::probe());
+    return 1ms * end.take().acks.at(0).reports.at(0).rest_ms;
+  }
+
+  const Duration trip = 1ms * GetParam();
+  const Duration late = 4 * (kTrickleTime + 2 * trip);
+  Rig to;
+  TargetEnd& end = to.connect(0);
+  std::uint64_t pieces = 0;
+};
+
+TEST_P(BesideACrowd, OneWhosePiecesComePromptlyIsNamedNoRest) {
+  for (int piece = 0; piece < 8; ++piece) EXPECT_EQ(bring_piece(2 * trip), 0ns);
+}
+
+TEST_P(BesideACrowd, OneWhosePiecesComeLateRestsThoughOneIsPromptByLuck) {
+  EXPECT_GT(bring_piece(late), 500ms);
+  EXPECT_GT(bring_piece(0ms), 500ms);
+}
+
+TEST_P(BesideACrowd, AHiccupIsForgivenButNotAQueue) {
+  for (int piece = 0; piece < 16; ++piece) bring_piece(0ms);
+  EXPECT_EQ(bring_piece(late), 0ns);
+  for (int piece = 0; piece < 8; ++piece) bring_piece(late);
+  EXPECT_GT(bring_piece(late), 500ms);
+}
+
+// A slow link of its own looks the same as the crowd's queue.
+TEST_P(BesideACrowd, KnownIssueOneThatIsSlowByItselfRestsToo) {
+  EXPECT_GT(bring_piece(late), 500ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(, BesideACrowd, testing::Values(0, 10, 100));
+
 /// Each lane has delivered one piece of a train, and has been told to rest for a second.
 class Resting : public testing::Test, public OriginRig {
  protected:
