@@ -106,7 +106,9 @@ PeerTable::Shared PeerTable::find_or_make(const Address& address) {
   }
   const bool is_new = chosen == found.end();
   Shared into = is_new ? std::make_shared<Peer>(domain_, *this, address, audience_) : *chosen;
-  if (is_new || covers(address, into->name().address)) {
+  // The same lanes in another order would change which is first.
+  const Address& name = into->name().address;
+  if (is_new || (covers(address, name) && !covers(name, address))) {
     rename(*into, {address, into->name().incarnation});
   }
   try {

@@ -393,6 +393,23 @@ TEST_F(Recovery, TwoNodesThatListTheSameUnreachableLaneFirstAreTwoPeers) {
   }
 }
 
+TEST_F(Recovery, AReorderedNameDoesNotHideTheFirstLaneFromAnOldAddress) {
+  use(peer);
+  use(insert(selection({2, 1, 0, 3})));
+  Address stale = selection({0, 1, 2});
+  stale.lanes[1].socket.port = 1;
+  stale.lanes[2].socket.port = 1;
+  const fi_addr_t whole = std::exchange(peer, insert(stale));
+  target.process().stop();
+  ok(write(few, Target::kBytes));
+  peer = whole;
+  ok(add_one(0, FI_FENCE));
+  target.process().signal(SIGCONT);
+  EXPECT_EQ(port.next().error, FI_EACCES);
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
 TEST_F(Recovery, AWriteByOneSelectionDoesNotLandOnALaterOneByAnother) {
   fail_by_two_lanes();
   peer = insert(selection({2, 3}));
