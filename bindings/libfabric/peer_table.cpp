@@ -12,6 +12,7 @@ Peer* PeerTable::find(fi_addr_t index, const Address& address) {
   if (index >= by_index_.size()) by_index_.resize(index + 1);
   if (by_index_[index] && by_index_[index]->is_resting()) renew(index, address);
   if (!by_index_[index]) by_index_[index] = find_or_make(address);
+  if (!by_index_[index]) return nullptr;
   Peer& peer = *by_index_[index];
   if (peer.is_stranger() && peer.outstanding() == 0) ask_those_that_rest(address);
   std::erase_if(lookalikes_, [](const auto& pair) {

@@ -15,3 +15,4 @@ that had been used, and then [a neighbour on an old port stayed merged](fabric-n
 **Test.** `Recovery.AWholeNameIsOnePeerWithOneOfItsLanesThoughAnotherWasUsedFirst`,
 `.AWholeNameMakesOnePeerOfTwoOfItsLanesThatWereUsedApart` and `.AWholeNameJoinsTwoBusySelectionsAndIsFencedBehindBoth` in
 tests/libfabric/recovery_test.cpp. The last used to expect `-FI_EAGAIN` of the joining call, which no longer has to wait.
+`.AnAddressThatJoinsTwoBusyPeersWaitsForOneOfThem` has a call that still must.

@@ -278,6 +278,22 @@ TEST_F(Recovery, AWholeNameJoinsTwoBusySelectionsAndIsFencedBehindBoth) {
   EXPECT_EQ(read_counter(target.word(0)), 2U);
 }
 
+TEST_F(Recovery, AnAddressThatJoinsTwoBusyPeersWaitsForOneOfThem) {
+  Target other;
+  const Forwarder first(target.address().lanes[0].socket);
+  const Forwarder second(other.address().lanes[0].socket);
+  const std::array indices{insert({{{first.front()}}}), insert({{{second.front()}}})};
+  for (const fi_addr_t index : indices) use(index);
+  for (Target* each : {&target, &other}) each->process().stop();
+  for (const fi_addr_t index : indices) {
+    ok(fi_read(port.ep(), nullptr, 0, nullptr, index, 0, 0, nullptr));
+  }
+  peer = insert({{{first.front()}, {second.front()}}});
+  EXPECT_EQ(write({}, 0), -FI_EAGAIN);
+  for (Target* each : {&target, &other}) each->process().signal(SIGCONT);
+  await("it is accepted", [&] { return write({}, 0) == 0; });
+}
+
 TEST_F(Recovery, TwoSelectionsWithNoLaneInCommonAreOnePeer) {
   expect_one_peer(insert(selection({0})), insert(selection({1})));
   reopen();
