@@ -69,16 +69,18 @@ struct TargetChannel {
   Sequence gave_up_on{};
 
   // The read under way.
-  ByteQueue input;
-  std::vector<MutableBytes> slices;
+  [[no_unique_address]] ByteQueue input;
   std::uint32_t lookahead_bytes = 0;
+  std::vector<MutableBytes> slices;
   std::uint32_t payload_slices = 0;  ///< Those before the one that fills `input`.
-  Range writing;                     ///< The puts whose places in memory it has been given.
+  bool wakeup_queued = false;
+  bool pulls = false;  ///< It has asked for a long reply.
+  Range writing;       ///< The puts whose places in memory it has been given.
   PinnedRegions pins;
   Instant delivered_at{};
-  Sequence first_floor{};  ///< The target's, at the welcome.
-  /// What the origin had confirmed when it first asked here for a long reply.
-  Sequence pulled_from = Sequence::none;
+  /// Its turn has been of use once this is passed: the floor at the welcome or, if it `pulls`, what
+  /// the origin had confirmed when it began to.
+  Sequence served_beyond{};
   Instant bundle_opened_at{};
   Crowd::Member member;
   std::uint64_t read_bytes = 0;  ///< Since the hello.
@@ -91,16 +93,14 @@ struct TargetChannel {
   bool reading = false;
   bool copying = false;  ///< Between begin_copy() and end_copy().
 
-  bool wakeup_queued = false;
-
   // What it owes the origin.
+  [[no_unique_address]] ByteQueue output;
   bool blocked = false;  ///< Its socket is full.
   bool ack_due = false;
   /// The same for news that its own bytes did not cause, and which says nothing of its health.
   bool news_due = false;
   bool report_due = false;
   std::unique_ptr<Gets> gets;  ///< Apart, since most of a node's channels are idle.
-  ByteQueue output;
   Instant acknowledged_at{};
   std::uint64_t results_sent = 0;  ///< Its place in the target's log of results.
 

@@ -30,7 +30,8 @@ bool is_promising(const Path& lane, Instant now) {
 
 /// Or the longest there is, if nothing is known. An answer may have waited for the target.
 Duration time_to_connect(const Path& lane) {
-  return std::min(lane.connects_in, lane.is_measured() ? lane.rtt.least_ever() : Duration::max());
+  const Duration trip = lane.is_measured() ? lane.rtt.least_ever() : Duration::max();
+  return lane.connects_in > 0ns ? std::min<Duration>(lane.connects_in, trip) : trip;
 }
 
 /// It has no dial under way, and is not resting after a failure.
@@ -94,7 +95,7 @@ std::optional<Instant> Rationer::tend(const Times& times) {
     });
     const bool on_fallback = last_heard_ && paths_[*last_heard_].fallback;
     if (!trying) {
-      turns_.fabric = last_heard_ ? raw(*last_heard_) : preferred_lane();
+      turns_.fabric = last_heard_ ? raw(*last_heard_) : static_cast<std::uint8_t>(preferred_lane());
       dial_next(on_fallback ? Kind::any : kind, turns_.fabric, now);
       begin_round(turns_.fabric);
     }
@@ -230,7 +231,8 @@ Instant Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind k
     if (count > most || !is_of(kind, lane) || now >= end_of_turn(*channel, kind, times)) {
       // Lanes that connect and lead nowhere must not keep the fallback from its turns.
       if (channel->turn == Turn::glance && channel->has_connected()) {
-        fabric_turns_ = lane.fallback ? 0 : std::min(fabric_turns_ + 1, 2);
+        fabric_turns_ =
+            static_cast<std::uint8_t>(lane.fallback ? 0 : std::min(fabric_turns_ + 1, 2));
         fallback_is_next_ = fabric_turns_ == 2;
       }
       lane.lost_connection |= channel->is_up();
