@@ -1,15 +1,13 @@
-# A get of a node's clock was answered by the node that no longer had the address
+# A get of a node's clock borrowed lanes, and was answered by the node that had lost the address
 
 **Status:** fixed.
 
-**Found by** independent testing of the fixes to learning lanes.
+**Found by** independent testing of [borrowed lanes](k27-endpoint-given-a-dead-lane.md), as a regression from them.
 
-**How it showed.** An address moved to another machine, while an endpoint that knew the old one was open. A new endpoint to that
-address began with a get of `kNodeClock`. It gave the old node's clock, with `ok`, and stayed with that node.
+**How it showed.** An address had moved to another machine, and ARP was stale. A new endpoint that began with a get of `kNodeClock` got the old machine's clock.
 
-**Cause.** Work may [borrow another endpoint's lanes](k27-endpoint-given-a-dead-lane.md) if its key is good at one node alone. That was assumed of
-every key but the directory's, and every node has the clock's too.
+**Cause.** Any key but the directory's was taken to be good at one node alone.
 
-**Fix.** No reserved key borrows lanes.
+**Fix.** Lanes are no longer borrowed.
 
-**Test.** `LearningTimed.AReadingOfTheClockWhichAnyNodeCouldGiveTakesNoSuchLanes` in tests/node/learning_test.cpp, which fails without the fix.
+**Test.** `Learning.AGetThatAnyNodeCouldAnswerDoesNotGoByAnotherEndpointsLanes` in tests/node/learning_test.cpp.

@@ -1,24 +1,24 @@
-# A new endpoint given one dead port failed, though its node was using the peer's other lanes
+# A new endpoint given one dead port fails, though its node is using the peer's other lanes
 
-**Status:** fixed for work with a handle. A question or a ping still fails, and so does a true first contact; neither can be cured.
+**Status:** open. Two fixes were made and undone.
 
 **Found by** independent testing of discovery.
 
 **How it showed.** Its first add gave `peer_failed`, while an older endpoint that had been given the same port
 went on working.
 
-**Cause.** What a handshake tells was kept in that endpoint alone.
+**Cause.** What a handshake tells is kept in that endpoint alone.
 
-**Fix.** A first one remembered every node's lanes, and [gave the wrong node as a success](moved-address-leads-to-its-old-machine.md).
-A silent port may be the old peer's dead lane, or have a new owner behind a stale ARP entry. Every packet that the origin and the
-old peer see is the same in both cases, even if the old peer is asked whether it has the address now. So no question can go by remembered lanes.
+**What was tried.** The node kept the address that it was last told at each port, and started a new endpoint or
+question with all those lanes. That [gave the wrong node as a success](moved-address-leads-to-its-old-machine.md)
+once the address had moved to another machine, which is worse. A port that is silent may be a dead lane of the
+old peer, or have a new owner who has yet to answer, and the old peer may not know which. An application that
+means the old peer can say so: `resolve` once and keep the whole address, or connect by name.
 
-A key does tell, since it is good at one node alone. If an endpoint's first operation has one, and nobody has answered for 1.25 s,
-`Outbound::borrow_lanes` tries the lanes of another open endpoint that was given that port. If the operation fails, all behind it do, and a reset forgets the lanes.
+Asking the old peer whether it has the address now does not help, since one that is cut off believes that it has. Only a region's key tells, being good at
+one node alone. So the second fix lent another endpoint's lanes after 1.25 s of silence, if the first operation had a key, and a reset took them back unless
+that had succeeded. The add then took 1.3 s. But a key that every node has gave the old machine's clock as a success, and
+[a reset went to the new owner](reset-forgets-the-node-that-has-the-work.md) while the old one still held the work. Keeping the lanes across a reset would instead let a ping succeed at the wrong node.
 
-**Cost.** Such an operation takes 1.3 s. If the address has moved from a living node, and its new owner is silent for that long, the new
-owner's handle gives `bad_key`, where it gave `peer_failed` or a late success. A reset mends that.
-
-**Test.** `LearningTimed.WorkWithThePeersHandleTakesTheLanesThatAnotherEndpointHasLearnt` in tests/node/learning_test.cpp, which fails without the fix,
-and `.WorkWithAnotherNodesHandleDoesNotLeaveItsEndpointWithThePeer`. `Learning.KnownIssueALaneThatIsOutDoesNotLeadToTheOthersOfAPeerThatTheNodeHasMet` and
-tests/known/first-contact-by-a-dead-port are expected to fail.
+**Test.** `Learning.KnownIssueALaneThatIsOutDoesNotLeadToTheOthersOfAPeerThatTheNodeHasMet` in tests/node is
+expected to fail. It replaces the test of the fix.

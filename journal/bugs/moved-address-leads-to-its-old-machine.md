@@ -15,6 +15,6 @@ lost its address for as long as it runs.
 still has the address is not enough. One whose link has died, or whose relay has been pointed elsewhere, believes
 that it has. Letting the given port answer first is not enough either, since a stale ARP entry keeps it silent.
 
-**Cost.** Availability: that lesser bug is open again, but for work with a handle.
+**Cost.** Availability: that lesser bug is open again.
 
 **Test.** `MovedAddress.*` in tests/ports/identity_test.cpp, which fail without the fix.

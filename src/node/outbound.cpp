@@ -28,9 +28,6 @@ constexpr std::uint64_t kBatchCommands = 256;
 constexpr std::size_t kMostClosingEndpoints = 256;
 constexpr std::chrono::milliseconds kLongestWaitToBeFreed{100};
 
-/// Time for the given lane's owner to answer the kernel's second ARP request, and then to spare.
-constexpr std::chrono::milliseconds kBorrowAfter{1250};
-
 protocol::EndpointId random_id() {
   const values::Uncancellable uncancellable;
   protocol::EndpointId id{};
@@ -82,7 +79,6 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
 }
 
 Task::Next Outbound::run(std::uint32_t /*events*/) {
-  if (std::exchange(wants_loan_, false)) borrow_lanes();
   Instant until = kNever;
   std::uint64_t taken = 0;
   for (int pages = 1;; ++pages) {
@@ -102,7 +98,6 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
     if (more && pages < kMostPagesPerTurn && (untold || now < until)) continue;
 
     keep_time(now);
-    wants_loan_ = loan_ == Loan::possible && origin->stuck_for(now) >= kBorrowAfter;
     set_standing(origin.standing(now));
     const bool batch = taken >= kBatchCommands;
     if (untold || origin->is_in_doubt(now))
@@ -111,32 +106,6 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
     // Small work keeps to one lane, and on that lane's thread it needs one wakeup and not two.
     return {.batch = batch, .join = last_woken_, .at = timer_};
   }
-}
-
-// A silent port may be a dead lane of a peer that another endpoint knows, or have a new owner.
-// Nothing tells which but a key, since that is good at one node alone. So the other's lanes are
-// tried only if the first operation has one, and are kept only if it succeeds.
-void Outbound::borrow_lanes() {
-  const SocketAddress& given = peer().lanes.front().socket;
-  std::optional<Layout> layout;
-  try {
-    for (const auto& other : context_->roster.endpoints()) {
-      if (!layout && lanes::has(other->peer(), given)) layout = other->lend_lanes(given);
-    }
-  } catch (const std::bad_alloc&) {
-    context_->scheduler.count_allocation_failure();
-  }
-  const Access origin(*this);
-  if (loan_ != Loan::possible) return;
-  loan_ = Loan::none;
-  if (!layout || closed_ || origin->failure() || !peer_.may_borrow()) return;
-  loan_ = Loan::taken;
-  adopt(std::move(*layout));
-}
-
-std::optional<Layout> Outbound::lend_lanes(const SocketAddress& socket) const {
-  const std::lock_guard lock(mutex_);
-  return origin_.failure() || loan_ == Loan::taken ? std::nullopt : peer_.lend(socket);
 }
 
 void Outbound::keep_time(Instant now) {
@@ -243,14 +212,7 @@ bool Outbound::take(Command& command) {
   const Request& request = command.request;
   const OptionalTag tag = request.tagged ? OptionalTag(Tag{request.tag}) : std::nullopt;
   if (command.fence_first) origin_.fence();
-  if (taken_ever_ == 0 && command.kind == Command::Kind::request &&
-      protocol::raw(request.at.key) >= RegionTable::kReservedKeys && peer_.given() == peer() &&
-      peer_.may_borrow()) {
-    loan_ = Loan::possible;
-  }
   if (command.kind == Command::Kind::reset) {
-    if (loan_ == Loan::taken) start_afresh(peer_.given());
-    loan_ = Loan::none;
     command.kind = Command::Kind::flush;  // All that is left of a reset that fails.
     ++resets_;
     failure_published_ = false;
@@ -412,20 +374,15 @@ void Outbound::adopt(Lanes lanes) {
   partners_.update(pairing(*context_->ports.states()), origin_);
 }
 
-void Outbound::start_afresh(const Address& peer) {
-  PeerLanes lanes = peer_.afresh(peer);
-  lanes.guess(*context_->ports.states());
-  adopt(std::move(lanes));
-  lane_errors_.clear();
-  loan_ = Loan::none;
-}
-
 // To the protocol it is as when a handshake tells of other lanes. A connection to a socket that is
 // no longer its lane's closes before it writes again.
 Status Outbound::redirect(const Address& peer) {
   const Access origin(*this);
   if (closed_) return fail(Errc::closed);
-  start_afresh(peer);
+  PeerLanes lanes = peer_.afresh(peer);
+  lanes.guess(*context_->ports.states());
+  adopt(std::move(lanes));
+  lane_errors_.clear();
   return {};
 }
 
@@ -437,7 +394,6 @@ void Outbound::publish_outcomes() noexcept {
     if (origin_.failure()->code == Errc::peer_failed) peer_.note_peer_failed();
     if (!closed_) submissions_.set_error(explain(*origin_.failure()), resets_);
   }
-  if (!origin_.failure() && origin_.retired() > 0) loan_ = Loan::none;
   submissions_.set_retired(origin_.retired());
   std::vector<Completion>& completions = origin_.completions();
   if (completions.empty()) return;

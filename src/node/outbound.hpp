@@ -126,8 +126,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   }
   [[nodiscard]] bool start_lanes() noexcept;
   [[nodiscard]] bool wind_up();
-  void borrow_lanes();
-  [[nodiscard]] std::optional<Layout> lend_lanes(const SocketAddress& socket) const;
 
   // With the lock held.
   bool ingest(Instant now);
@@ -139,7 +137,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   /// Takes a Layout, or a whole PeerLanes.
   template <typename Lanes>
   void adopt(Lanes lanes);
-  void start_afresh(const Address& peer);
   void publish_outcomes() noexcept;
   [[nodiscard]] std::string_view lane_error(std::size_t lane) const;
   [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const noexcept;
@@ -174,10 +171,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   bool closed_ = false;
   bool closing_ = false;  // It counts in Context::closing_endpoints.
   bool among_trains_ = false;
-  bool follows_ = false;  // Another endpoint is its peer's speaker.
-  /// Of another endpoint's lanes. One that is `taken` ends when the first operation succeeds.
-  enum class Loan : std::uint8_t { none, possible, taken } loan_ = Loan::none;
-  bool wants_loan_ = false;          // The task's own, with no lock.
+  bool follows_ = false;             // Another endpoint is its peer's speaker.
   std::uint16_t starved_lanes_ = 0;  // A bit for each whose error there was no memory to note.
   std::atomic<std::uint16_t> announcing_{0};  // Threads that are about to ring the doorbell.
   std::uint16_t knocked_in_ = 0;              // Which half minute of the clock, plus one.

@@ -68,11 +68,6 @@ void PeerLanes::guess(const PortStates& own) {
   }
 }
 
-std::optional<Layout> PeerLanes::lend(const SocketAddress& socket) const {
-  if (!met_directly_ || guessing_ || !follows_ || !has(address(), socket)) return std::nullopt;
-  return Layout{address(), place_of(socket, address()), socket};
-}
-
 void PeerLanes::adopt(PeerLanes&& fresh) {
   redirected_ = Address(fresh.given());
   follows_ = fresh.follows_;

@@ -53,11 +53,9 @@ class PeerLanes {
   }
 
   /// Before the first dial. One lane that was given alone may be tried from each of our ports.
+  /// It is never tried by way of other lanes that its node is known to have had: only an answer
+  /// at that socket shows whose it is now.
   void guess(const PortStates& own);
-  /// It was given one lane, and nobody has answered there.
-  [[nodiscard]] bool may_borrow() const { return is_lone() && guessing_ && !met_directly_; }
-  /// For an endpoint that was given that socket alone, if it is among the lanes learnt here.
-  [[nodiscard]] std::optional<Layout> lend(const SocketAddress& socket) const;
 
   /// What it was made with. These never change.
   [[nodiscard]] const Address& original() const { return original_; }

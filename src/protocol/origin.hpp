@@ -150,10 +150,6 @@ class Origin {
   [[nodiscard]] bool is_overdue(Instant now) const {
     return queue_.waiting() && now - stuck_since() >= kLapse;
   }
-  /// For how long work has waited with no progress.
-  [[nodiscard]] Duration stuck_for(Instant now) const {
-    return queue_.waiting() ? now - progress_at_ : Duration::zero();
-  }
   /// Small requests, and pieces that have been cut from large ones, that have yet to leave.
   [[nodiscard]] std::uint64_t unsent_pieces() const {
     return std::max(queue_.cut_end(), unsent_) - unsent_;

@@ -185,43 +185,15 @@ TEST_F(Learning, AChoiceOfSeveralLanesIsKeptTo) {
   }
 }
 
-/// An endpoint is using the peer, and a new one is given a lane that is out.
-class LearningTimed : public Learning {
- protected:
-  LearningTimed() {
-    endpoint = origin.connect(given);
-    EXPECT_EQ(ping(), Errc::ok);
-    older = std::exchange(endpoint, origin.connect(given));
-    must(peer->inject({.action = FaultAction::drop, .lane = 1}));
-  }
-  Errc add(RemoteAddress at) {
-    must(endpoint->add(at, 1, Tag{}));
-    return next_completion(origin.completions()).code;
-  }
-
-  std::uint64_t word = 0;
-  const Region region = must(peer->register_region(std::as_writable_bytes(std::span(&word, 1))));
+TEST_F(Learning, AGetThatAnyNodeCouldAnswerDoesNotGoByAnotherEndpointsLanes) {
   const Address given = only(peer->address(), 1);
-  std::optional<Endpoint> older;
-};
-
-TEST_F(LearningTimed, WorkWithThePeersHandleTakesTheLanesThatAnotherEndpointHasLearnt) {
-  EXPECT_EQ(add({region.handle().key, 0}), Errc::ok);
-  EXPECT_EQ(read_counter(word), 1U);
-  must(endpoint->reset());
-  EXPECT_EQ(ping(), Errc::ok);
-}
-
-TEST_F(LearningTimed, AReadingOfTheClockWhichAnyNodeCouldGiveTakesNoSuchLanes) {
-  std::array<std::byte, 8> reading{};
-  must(endpoint->get(reading, kNodeClock, Tag{}));
+  endpoint = origin.connect(given);
+  ASSERT_EQ(ping(), Errc::ok);
+  must(peer->inject({.action = FaultAction::drop, .lane = 1}));
+  std::array<std::byte, 8> clock{};
+  Endpoint later = origin.connect(given);
+  must(later.get(clock, kNodeClock, Tag{}));
   EXPECT_EQ(next_completion(origin.completions()).code, Errc::peer_failed);
-}
-
-TEST_F(LearningTimed, WorkWithAnotherNodesHandleDoesNotLeaveItsEndpointWithThePeer) {
-  EXPECT_NE(add({RegionKey{12345}, 0}), Errc::ok);
-  must(endpoint->reset());
-  EXPECT_EQ(ping(), Errc::peer_failed);
 }
 
 // Expected to fail: any node could answer a ping. This cannot be told from an address that has

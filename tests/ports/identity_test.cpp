@@ -1,5 +1,6 @@
 // Who a node is, when its addresses change or are spelt like another machine's.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <array>
 
@@ -211,6 +212,19 @@ TEST_F(TakenFirstLaneTimed, DoesNotTakeOneWhosePeerPausesForASecond) {
   must(peer->inject({.duration = 1s}));
   EXPECT_EQ(ping(), Errc::ok);
   EXPECT_EQ(state().peer, peer->address());
+}
+
+// Expected to fail: the peer has not heard of the reset, so nothing keeps the put from landing.
+TEST_F(TakenFirstLaneTimed, KnownIssueAResetSucceedsAtTheNewcomerThoughThePeerStillHoldsAPut) {
+  take_it_from_under("");
+  std::array<std::byte, 8> memory{};
+  const Region region = must(peer->register_region(memory));
+  const std::vector<std::byte> bytes = pattern(memory.size(), 1);
+  must(peer->inject({}));
+  must(endpoint->put(bytes, {region.handle().key, 0}, Tag{}));
+  ASSERT_EQ(next_completion(origin->completions()).code, Errc::peer_failed);
+  const Errc reset = reach(*endpoint);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(reset, Errc::ok), "reset");
 }
 
 TEST_F(TakenFirstLaneTimed, StaysRefusedAcrossResetsUntilThePeerHasFailed) {
