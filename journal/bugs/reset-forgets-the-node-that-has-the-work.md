@@ -10,8 +10,11 @@
 **Cause.** Another process at the first lane is taken for proof that the old one is dead. It is so unless the address has moved.
 
 **Fix.** Lanes are no longer borrowed. For the rest, the newcomer [is refused](busy-endpoint-deserts-living-peer.md) while the old connections are up, but
-`peer_failed` ends that. It could go on until one of the old lanes is refused, or is answered by another node. That has not been built. It has a price: a machine that
-is cut off is as silent as one that has gone for good, so a replacement with other addresses for its other lanes could never be reached by a reset.
+`peer_failed` ends that.
+
+**Tried for the rest.** The refusal went on until one of the old lanes was refused, or answered by another node. The reset then gave `peer_failed`, as it should. But a peer that
+restarted on its first port, with new addresses on its other cards, could never be reached again by a reset: 3 of 3 failed. Its old lanes are as silent as those of
+a machine that is cut off. Still to try: refuse only if a write is in doubt, or only while TCP connects at an old lane, which a paused process allows.
 An endpoint that is connected by name is safe, unless the newcomer has taken the name.
 
 **Test.** `TakenFirstLaneTimed.KnownIssueAResetSucceedsAtTheNewcomerThoughThePeerStillHoldsAPut` in tests/ports/identity_test.cpp is expected to fail.
