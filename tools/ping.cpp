@@ -67,15 +67,20 @@ Result<LaneConfig> way_out(const Snapshot& ours, const LaneSnapshot& theirs) {
   return LaneConfig{SocketAddress{port.address->ip}.to_string()};
 }
 
-/// Whoever has a port answers to an address of that port alone. So this seeks the peer's whole
-/// address there, as an endpoint would. Its other lanes are called fallbacks, so that this one is
-/// dialled first, and they may do the work if it is refused.
-Status check_who_answers(Node& node, Address peer, const SocketAddress& to) {
+/// Whoever has a port answers to an address of that port alone. So this seeks the peer there by its
+/// first lane too, which is its name. That is called a fallback, so that this one is dialled first.
+/// The rest are left out: they are being pinged meanwhile, and may have little room.
+Status check_who_answers(Node& node, Address peer, const SocketAddress& to,
+                         Milliseconds to_connect) {
+  const SocketAddress name = peer.lanes.front().socket;
+  if (to != name) peer.lanes = {{name}, {to}};
   for (LaneAddress& lane : peer.lanes) lane.fallback = lane.socket != to;
   const CompletionQueue completions;
   Endpoint endpoint = node.connect(peer, completions);
   // A refusal is not final: behind a relay, the first lane may have to answer before this one can.
-  for (const auto until = Clock::now() + kLongestWait;; std::this_thread::sleep_for(kLookEvery)) {
+  // And a slow lane may need several tries, as the first does the work and the endpoint falls idle.
+  for (const auto until = Clock::now() + kLongestWait + 8 * to_connect;;
+       std::this_thread::sleep_for(kLookEvery)) {
     const bool failed = !endpoint.ping(Tag{}) || !completions.wait(kForever).value().ok();
     const EndpointSnapshot state = node.snapshot().endpoints.at(0);
     const auto found = std::ranges::find(state.peer.lanes, to, &LaneAddress::socket);
@@ -111,7 +116,8 @@ Result<std::string> ping_lane(Config config, const Result<LaneConfig>& from, con
     times_ms.push_back(time->count());
   }
   endpoint.close();
-  if (auto same = check_who_answers(*node, peer, to); !same) return tl::unexpected(same.error());
+  if (auto same = check_who_answers(*node, peer, to, *first); !same)
+    return tl::unexpected(same.error());
   std::ranges::sort(times_ms);
   return fmt::format("{:.3f} ms (min {:.3f}, max {:.3f}, to connect {:.3f})", times_ms[count / 2],
                      times_ms.front(), times_ms.back(), first->count());
