@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <system_error>
+#include <tuple>
 
 #include "values/thread.hpp"
 
@@ -115,16 +116,10 @@ Status PortKeeper::listen(unsigned lane, Port& port) {
   Lane& own = lanes_[lane];
   // The address that it last had has gone to another card.
   if (!own.listener && port.interface.empty() && !names_[lane].address) return {};
-  if (!own.listener || own.listener->socket().local_address().ip != port.address->ip) {
-    // Loopback's address will not come later, as ::1 will not on a machine without IPv6.
-    const SocketAddress at{port.address->ip, names_[lane].tcp_port};
-    auto socket =
-        is_on_a_card(names_[lane]) ? lanes::Socket::listen_ahead(at) : lanes::Socket::listen(at);
-    if (!socket) return tl::unexpected(socket.error());
-    own.at = socket->local_address();
+  if (const SocketAddress at{port.address->ip, names_[lane].tcp_port};
+      !own.listener || own.at != at) {
+    if (Status listening = listen_at(lane, at); !listening) return listening;
     names_[lane].tcp_port = own.at->port;
-    retire(own.bound);
-    add_listener(own.listener, std::move(*socket), lane);
   }
   port.address->port = names_[lane].tcp_port;
 
@@ -137,6 +132,18 @@ Status PortKeeper::listen(unsigned lane, Port& port) {
     own.bound->share_lane_among(2);
   }
   own.listener->share_lane_among(own.bound ? 2 : 1);
+  return {};
+}
+
+Status PortKeeper::listen_at(unsigned lane, const SocketAddress& at) {
+  // Loopback's address will not come later, as ::1 will not on a machine without IPv6.
+  auto socket =
+      is_on_a_card(names_[lane]) ? lanes::Socket::listen_ahead(at) : lanes::Socket::listen(at);
+  if (!socket) return tl::unexpected(socket.error());
+  Lane& own = lanes_[lane];
+  own.at = socket->local_address();
+  retire(own.bound);
+  add_listener(own.listener, std::move(*socket), lane);
   return {};
 }
 
@@ -178,18 +185,20 @@ void PortKeeper::give_up_moved_addresses(const std::vector<Port>& ports, const p
     Lane& own = lanes_[lane];
     if (!own.listener || !own.at || names_[lane].address || !host.has(*own.at)) continue;
     const auto is_there = [&](const Port& port) {
-      return !port.interface.empty() && port.address == own.at;
+      return !port.interface.empty() && port.address->ip == own.at->ip &&
+             (&port == &ports[lane] || port.address == own.at);
     };
     if (std::ranges::any_of(ports, is_there)) continue;
-    // A node must have an address. So its last is kept, unless it is on its way to a new one.
+    // A node must have an address, and one that is its own. So its last is kept until the lane has
+    // a new one. Its port may be taken there, and then any will do for the time being.
     const auto has_address = [](const Lane& any) { return any.at.has_value(); };
     if (std::ranges::count_if(lanes_, has_address) > 1) {
       own.at.reset();
-    } else if (ports[lane].interface.empty()) {
-      continue;
+      retire(own.bound);
+      retire(own.listener);
+    } else if (!ports[lane].interface.empty() && !listen_at(lane, *ports[lane].address)) {
+      std::ignore = listen_at(lane, {ports[lane].address->ip});
     }
-    retire(own.bound);
-    retire(own.listener);
   }
 }
 

@@ -42,6 +42,7 @@ class PortKeeper {
   [[nodiscard]] Status read_names(const Config& config);
   [[nodiscard]] Status open(const Config& config);
   [[nodiscard]] Status listen(unsigned lane, ports::Port& port);
+  [[nodiscard]] Status listen_at(unsigned lane, const SocketAddress& at);
   void hand_over_listeners(const std::vector<ports::Port>& ports);
   void give_up_moved_addresses(const std::vector<ports::Port>& ports, const ports::Host& host);
   void add_listener(std::shared_ptr<Listener>& slot, lanes::Socket socket, unsigned lane);

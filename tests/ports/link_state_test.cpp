@@ -245,6 +245,26 @@ TEST_F(Ports, AnAddressThatMovesToAnotherNodesCardIsAnnouncedByThatOneAlone) {
   await("the first to drop it", [&] { return first.address().to_string() == "10.0.1.2:7000"; });
 }
 
+TEST_F(Ports, EvenIfItWasTheLastOfANodeWhosePortIsTakenAtItsNewOne) {
+  const auto start_on = [&](const char* lanes) {
+    return b->inside([&] { return must(Node::start(config_of(lanes))); });
+  };
+  const Node first = start_on("%eth0:7000");
+  const Node second = start_on("%eth1:7000");
+  std::optional third = start_on("%eth2:7000");
+  for (const char* card : {"eth0", "eth1", "eth2"}) b->ip(fmt::format("address flush {}", card));
+  b->ip("address add 10.0.0.2/24 dev eth1");
+  b->ip("address add 10.0.2.2/24 dev eth0");
+  await("the second to listen there",
+        [&] { return second.address().to_string() == "10.0.0.2:7000"; });
+  await("the first to drop it",
+        [&] { return first.address().to_string().starts_with("10.0.2.2:"); });
+  EXPECT_NE(first.address(), third->address());
+  third.reset();
+  await("the first to have its port",
+        [&] { return first.address().to_string() == "10.0.2.2:7000"; });
+}
+
 TEST_F(Ports, AnAddressThatMovesToAnotherLanesCardIsThatLanesUntilItMovesBack) {
   start_target("%eth0:7000,%eth1:7000,%eth2:7000");
   const auto move = [&](const char* from, const char* to) {
