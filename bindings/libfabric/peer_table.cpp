@@ -5,6 +5,13 @@
 #include "domain.hpp"
 
 namespace stile::fabric {
+namespace {
+
+bool looks_like(const Address& address, const Address& node) {
+  return 2 * common(address, node).lanes.size() >= address.lanes.size() || covers(address, node);
+}
+
+}  // namespace
 
 Peer* PeerTable::find(fi_addr_t index, const Address& address) {
   note_what_was_read();
@@ -38,9 +45,7 @@ void PeerTable::note_lookalikes(const Shared& stranger) {
     for (auto [at, end] = by_lane_.equal_range({socket.ip, socket.port}); at != end; ++at) {
       Peer& known = *at->second;
       if (known.is_stranger()) continue;
-      const Address& name = known.name().address;
-      const bool half = 2 * common(address, name).lanes.size() >= address.lanes.size();
-      if (!half && !covers(address, name)) continue;
+      if (!looks_like(address, known.name().address)) continue;
       lookalikes_.emplace_back(stranger, known.weak_from_this());
     }
   }
@@ -145,6 +150,12 @@ void PeerTable::introduce(Peer& stranger, NodeName name) {
     rename(*into, std::move(name));
     merge(self, into);
     gather(into);
+    for (const Shared& other : by_index_) {
+      if (other && other->is_stranger() && other->is_asking() && other->outstanding() > 0 &&
+          looks_like(other->name().address, into->name().address)) {
+        lookalikes_.emplace_back(other, into);
+      }
+    }
     if (!self->is_retired() && std::ranges::find(by_index_, self) == by_index_.end()) {
       dismiss(self, nullptr);
     }

@@ -80,7 +80,7 @@ class PeerTable {
   std::multimap<LaneKey, Peer*> by_lane_;  // Each lane of each name.
   std::vector<Shared> dismissed_;          // Kept until their questions have completed.
   std::vector<Shared> spares_;  // They rest with no index, for the lanes that they have learnt.
-  /// New strangers, each with a known Peer that has half of its lanes: a card may have been
+  /// Strangers, each with a known Peer that has half of its lanes: a card may have been
   /// renumbered.
   std::vector<std::pair<std::weak_ptr<Peer>, std::weak_ptr<Peer>>> lookalikes_;
   std::vector<Failure> failures_;  // Those that are unread come last.

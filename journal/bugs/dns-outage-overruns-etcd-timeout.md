@@ -1,20 +1,19 @@
-# While the name server was silent, `resolve` and requests to etcd took the resolver's whole time
+# While the name server was silent, a request to etcd took the resolver's whole time
 
-**Status:** fixed; for etcd, from libcurl 7.87.
+**Status:** fixed in part: etcd's requests keep their time, from libcurl 7.87. `Node::resolve` of a host's
+name still waits for the system's resolver.
 
 **Found by** independent testing of names in etcd.
 
-**How it showed.** The registry's `connect` with a timeout of 1 s took 10 s, and so did `Node::resolve` of a host's name.
-`Node::connect` takes only numbers, and never waited.
+**How it showed.** `connect` with a timeout of 1 s took 10 s.
 
-**Cause.** `getaddrinfo` cannot be interrupted. `resolve` called it itself, and libcurl waited for the thread that was in it.
+**Cause.** When its time ran out, libcurl waited for the thread that was in `getaddrinfo`.
 
-**Fix.** `CURLOPT_QUICK_EXIT` leaves that thread to end by itself. `resolve` now looks a name up on a thread too (`HostLookups`),
-and waits 2 s for it. A bare limit would fail every lookup on a machine whose first name server is down, or whose only one is slow.
-So that thread moves on to the next server after 1 s, and an answer that is late is kept for the next call.
+**Fix.** `CURLOPT_QUICK_EXIT` leaves that thread to end by itself. `Node::resolve` of a host's name is as it
+was: a limit there would fail every lookup on a machine whose first name server is down, where it now succeeds
+late.
 
-**Cost.** During such an outage each request to etcd, and each name, leaves a thread behind for as long as the resolver takes.
-A lookup that takes over 2 s now fails the calls that it outlasts, and so every `stile show`. A silent server is asked five times as often.
+**Cost.** During such an outage each request leaves a thread behind, for as long as the resolver takes.
 
-**Test.** `SilentResolver.DoesNotHoldARequestBeyondItsTimeout` and `SilentResolverTimed.FailsResolveInTwoSecondsAndItsLateAnswerServesTheNextCall`
-in tests/registry, which fail without the fix.
+**Test.** `SilentResolver.DoesNotHoldARequestBeyondItsTimeout` in tests/registry, which fails without the fix.
+What is left is shown by tests/known/resolve-waits-for-a-silent-name-server, which is expected to fail.

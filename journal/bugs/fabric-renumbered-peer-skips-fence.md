@@ -9,10 +9,11 @@
 **Cause.** Names were compared by their lanes alone. These two were not nested, and had different first lanes.
 
 **Fix.** A node's answer now ends with its incarnation, and peers with the same one are joined, relays too. For the round trip before that
-answer, a known peer that has half of the new address's lanes holds its operations too. Lanes of an old name that the node no longer has are not dialled.
+answer, a known peer that has half of the new address's lanes holds its operations too. At first that missed two names that
+were asked about at once, as after `fi_enable`; now the one that is answered first waits for the other. Lanes of an old name that the node no longer has are not dialled.
 
 **Cost.** The last eight bytes of the directory, which were zeros. Older nodes neither write nor read them. If the new address is a dead
 neighbour's, that peer is held up for 2 s, once.
 
-**Test.** `Recovery.AnAddressWithAnotherFirstLaneIsOnePeerFromItsFirstOperationOn` and `.ARelayThatHasAnsweredIsOnePeerWithTheNodeBehindIt` in
+**Test.** `Recovery.AnAddressWithAnotherFirstLaneIsOnePeerFromItsFirstOperationOn`, `.AndAlsoIfBothAskAtOnceAndItIsAnsweredLater` and `.ARelayThatHasAnsweredIsOnePeerWithTheNodeBehindIt` in
 tests/libfabric/recovery_test.cpp, which fail without the fix.

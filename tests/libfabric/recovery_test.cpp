@@ -515,6 +515,23 @@ TEST_F(Recovery, AnAddressWithAnotherFirstLaneIsOnePeerFromItsFirstOperationOn) 
   EXPECT_EQ(target.word(0), 0U);
 }
 
+TEST_F(Recovery, AndAlsoIfBothAskAtOnceAndItIsAnsweredLater) {
+  const Forwarder relay(target.address().lanes[0].socket,
+                        [](const auto&) { std::this_thread::sleep_for(20ms); });
+  const SocketAddress second = target.address().lanes[1].socket;
+  const fi_addr_t direct = insert(selection({2}));
+  peer = insert({{{relay.front()}, {second}}});
+  must(target.control().inject({.lane = 1}));
+  target.process().stop();
+  ok(write(few, Target::kBytes));
+  peer = direct;
+  ok(add_one(0, FI_FENCE));
+  target.process().signal(SIGCONT);
+  EXPECT_EQ(port.next().error, FI_EACCES);
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
 TEST_F(Recovery, ALoneLaneThatHasDiedKeepsTheOthersAcrossFailuresThoughAnotherWasUsedFirst) {
   use(insert(selection({0})));
   use(peer = insert(selection({1})));
