@@ -1,14 +1,17 @@
-# With the first of two name servers down, `resolve` failed a living peer
+# With a limit on its lookups, `resolve` failed living peers
 
-**Status:** fixed.
+**Status:** fixed, by undoing [that limit](dns-outage-overruns-etcd-timeout.md).
 
-**Found by** independent testing of [the limit on a lookup](dns-outage-overruns-etcd-timeout.md), as a regression from it.
+**Found by** independent testing of the limit, twice.
 
-**How it showed.** Half of all calls gave `peer_failed`, and so did every one that had two ports.
+**How it showed.** With the first of two name servers down, half of all calls gave `peer_failed`. Once that was mended, every `stile show` still failed
+with two servers that each took 1.2 s, or with a dead first server and a name in the third domain of the `search` list.
 
-**Cause.** A thread that got an earlier lookup's stack got its resolver's numbers too. The C library took those for the configuration,
-saw no change, and read the file again: 5 s a server. And names were looked up in turn, under one deadline.
+**Cause.** The first time, a thread inherited another's resolver settings, and names were looked up in turn. The second time, the limit itself: the C library tries
+servers and domains one after another, so a lookup that succeeds can take any number of seconds, and a command has no next call for a late answer.
 
-**Fix.** The numbers are cleared first. Each host is looked up once, and all of them side by side.
+**Fix.** `resolve` waits for the system's resolver again.
 
-**Test.** `SilentResolverTimed.ThatHasASecondServerFailsNoCallHoweverManyNamesThatHas` in tests/registry, which fails without the fix.
+**Cost.** A silent name server makes it late again.
+
+**Test.** None of its own. tests/known/resolve-waits-for-a-silent-name-server shows that there is no limit.

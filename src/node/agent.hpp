@@ -7,7 +7,6 @@
 
 #include "node/context.hpp"
 #include "node/directory.hpp"
-#include "node/host_lookups.hpp"
 #include "node/port_keeper.hpp"
 #include "stile/completion.hpp"
 #include "stile/config.hpp"
@@ -26,7 +25,6 @@ class Agent {
 
   const std::shared_ptr<Context> context = std::make_shared<Context>();
   Directory directory{context->regions};
-  HostLookups hosts;
   const CompletionQueue completions;
   const values::MemoryMap memory_map;
   /// The registry's, after a claim that etcd did not answer. It ends with the node.

@@ -63,20 +63,17 @@ Result<Address> address_in(const Answer& answer) {
   return Address::parse(std::string_view(answer.text).substr(0, answer.text.find('\0')));
 }
 
-Result<Address> parse_ports(node::HostLookups& hosts, std::string_view host_ports) {
+Result<Address> parse_ports(std::string_view host_ports) {
   Address ports;
-  std::vector<std::string_view> texts;
   for (bool more = true; more && ports.lanes.size() <= kMaxLanes;) {
     const std::size_t comma = host_ports.find(',');
     const std::string_view lane = host_ports.substr(0, comma);
-    texts.push_back(lane.substr(lane.starts_with('+') ? 1 : 0));
-    ports.lanes.push_back({{}, lane.starts_with('+')});
+    const auto socket = SocketAddress::resolve(lane.substr(lane.starts_with('+') ? 1 : 0));
+    if (!socket) return tl::unexpected(socket.error());
+    ports.lanes.push_back({*socket, lane.starts_with('+')});
     more = comma != std::string_view::npos;
     if (more) host_ports.remove_prefix(comma + 1);
   }
-  const auto sockets = hosts.resolve(texts);
-  if (!sockets) return tl::unexpected(sockets.error());
-  for (std::size_t at = 0; at < texts.size(); ++at) ports.lanes[at].socket = (*sockets)[at];
   if (std::ranges::all_of(ports.lanes, &LaneAddress::fallback))
     ports.lanes.front().fallback = false;
   return ports;
@@ -95,7 +92,7 @@ Result<node::ToldAddress> node::read_address(const std::shared_ptr<Context>& con
 
 Result<Address> Node::resolve(std::string_view host_port) {
   if (agent_.inherited()) return Birth::refusal();
-  const auto ports = parse_ports(agent_->hosts, host_port);
+  const auto ports = parse_ports(host_port);
   if (!ports) return tl::unexpected(ports.error());
   const auto ask = [&] {
     return ask_for_address(agent_->context, PeerLanes(*ports, PeerLanes::Purpose::address))

@@ -97,7 +97,7 @@ class Node(Closing):
         """Learns all of a peer's lanes from the "host:port" of any one. The host may be a name.
 
         This waits for the network. A peer that does not answer raises `PeerFailed` after two
-        seconds, counted as for any operation. A host's name may take two more.
+        seconds, counted as for any operation. The time to look up a host's name comes on top.
         """
         return Address(self._core.resolve(expect(str, host_port)))
 
