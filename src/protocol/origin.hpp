@@ -112,6 +112,7 @@ class Origin {
   [[nodiscard]] Instant deadline() const { return deadline_; }
   /// When its two seconds began.
   [[nodiscard]] Instant silent_since() const { return clock_.since(); }
+  [[nodiscard]] Instant silent_since_but_for_stops() const { return clock_.since_but_for_stops(); }
   /// The driver knows that they are over, though our own delays have hidden it. The endpoint fails,
   /// unless an answer waits to be read.
   void give_up(bool (*has_unread_bytes)(const OriginChannel&));

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 #include <utility>
 
 #include "protocol/tuning.hpp"
@@ -24,7 +25,8 @@ class PeerClock {
 
   /// Work begins to wait, or has made progress.
   void restart(Instant now) {
-    heard_us_at_ = since_ = std::max(since_, now);
+    put_off_to(now);
+    heard_us_at_ = since_;
     asked_ = opening_excused_ = false;
   }
   /// Bytes of any kind, on a connection that has been welcomed. To a sender that hears nothing TCP
@@ -43,11 +45,14 @@ class PeerClock {
   [[nodiscard]] bool is_yet_to_ask() const { return !asked_; }
   /// `chosen` is how long we would have waited before asking in any case.
   void excuse_delay_in_asking(Duration chosen, Instant now) {
-    since_ = std::max(since_, now - std::max(chosen, kLapse));
+    put_off_to(now - std::max(chosen, kLapse));
   }
   void handle_asked() { asked_ = true; }
   /// We were stopped or starved for so long.
-  void excuse(Duration away, Instant now) { since_ = std::min(now, since_ + away); }
+  void excuse(Duration away, Instant now) {
+    const Instant before = std::exchange(since_, std::min(now, since_ + away));
+    stopped_for_ += std::chrono::ceil<Span>(std::max(since_ - before, Duration::zero()));
+  }
   /// A handshake is no answer, since a path can pass handshakes and nothing else. But one may
   /// follow `by` then, and is waited for, for at most `overtime` from now or from the deadline.
   void wait_for_handshake(Instant by, Duration overtime, Instant now) {
@@ -55,20 +60,31 @@ class PeerClock {
   }
   /// The peer has spoken in a handshake.
   void handle_opening(Duration own_wait, Instant now) {
-    if (own_wait > kLapse && !std::exchange(opening_excused_, true)) excuse(own_wait - kLapse, now);
+    if (own_wait > kLapse && !std::exchange(opening_excused_, true)) {
+      since_ = std::min(now, since_ + own_wait - kLapse);
+    }
   }
 
   [[nodiscard]] Instant since() const { return since_; }
+  /// The same, had we never been stopped. Only this compares with times at which work was issued.
+  [[nodiscard]] Instant since_but_for_stops() const { return since_ - stopped_for_; }
   /// When the two seconds are over.
   [[nodiscard]] Instant due_at() const { return since_ + kPeerDeadline; }
   /// When the peer has failed.
   [[nodiscard]] Instant expires_at() const { return std::max(expected_by_, due_at()); }
 
  private:
+  using Span = std::chrono::duration<std::uint32_t, std::milli>;
+
+  void put_off_to(Instant at) {
+    if (at < since_) return;
+    since_ = at;
+    stopped_for_ = {};
+  }
   void handle_proof(Instant heard_us_at, Instant now) {
     if (heard_us_at + kLongestWayBack >= now) return restart(now);
     heard_us_at_ = std::max(heard_us_at_, heard_us_at);
-    since_ = std::max(since_, heard_us_at + kLongestWayBack);
+    put_off_to(heard_us_at + kLongestWayBack);
   }
 
   Instant heard_us_at_{};
@@ -77,6 +93,7 @@ class PeerClock {
   // The last report: what the target's clock said, and at the latest, ours.
   Duration target_clock_{};
   Instant reported_at_ = kNever;
+  Span stopped_for_{};  // How much of `since_` is owed to excuse().
   bool asked_ = false;
   bool opening_excused_ = false;  // Once in a silence, or handshakes alone could keep it going.
 };

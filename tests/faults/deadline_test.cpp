@@ -1,4 +1,8 @@
 // The two seconds after which a peer has failed, and what follows them.
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
 #include <functional>
 
 #include "support/handoffs.hpp"
@@ -255,6 +259,39 @@ TEST(DeadOrigin, OneKilledInMidBlockNeverAnnouncesItAndItsSuccessorIsServed) {
   EXPECT_EQ(sender.finish_handoff(), Errc::ok);
   EXPECT_TRUE(receiver.holds(kSlot, sender.bytes(0, kPieceBytes)));
   EXPECT_EQ(receiver.counter(kCounter), 1U);
+}
+
+// The first endpoint fails soon after the stop, when the second has hardly waited.
+TEST(ASharedVerdict, DoesNotCountTheOriginsOwnStop) {
+  constexpr auto kStop = 2500ms;
+  Node target = must(Node::start({}));
+  Node origin = must(Node::start({}));
+  CompletionQueue apart;
+  Endpoint first = origin.connect(target.address(), apart);
+  Endpoint second = origin.connect(target.address());
+  must(first.ping(Tag{}));
+  must(second.ping(Tag{}));
+  ASSERT_EQ(next_completion(apart).code, Errc::ok);
+  ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
+
+  must(target.inject({.action = FaultAction::drop}));
+  must(first.ping(Tag{}));
+  std::this_thread::sleep_for(1500ms);
+  const auto issued = Clock::now();
+  must(second.ping(Tag{}));
+  std::this_thread::sleep_for(20ms);
+  const pid_t parent = ::getpid();
+  const pid_t stopper = ::fork();
+  ASSERT_GE(stopper, 0);
+  if (stopper == 0) {
+    ::kill(parent, SIGSTOP);
+    std::this_thread::sleep_for(kStop);
+    ::kill(parent, SIGCONT);
+    ::_exit(0);
+  }
+  ::waitpid(stopper, nullptr, 0);
+  EXPECT_EQ(next_completion(origin.completions()).code, Errc::peer_failed);
+  EXPECT_GT(Clock::now() - issued - kStop, 1200ms);
 }
 
 }  // namespace
