@@ -69,8 +69,12 @@ class ConnectionCap::Census {
   // No lock is held while the list grows: a failure there would be laid at that peer's door.
   Census(const Roster& roster, Instant now) : now_(now) {
     for (const auto& endpoint : roster.endpoints()) {
-      const Usage usage = Outbound::Access(*endpoint)->usage();
-      add({.usage = usage, .endpoint = endpoint});
+      try {
+        const Usage usage = endpoint->visit()->usage();
+        add({.usage = usage, .endpoint = endpoint});
+      } catch (const HeldUp&) {
+        // Nothing of it could be closed.
+      }
     }
     for (const auto& session : roster.sessions()) {
       try {
@@ -147,7 +151,7 @@ class ConnectionCap::Census {
     for (const End& end : ends_) {
       if (closed >= wanted || time_of(end) > before) break;
       try {
-        closed += end.endpoint ? close_one(Outbound::Access(*end.endpoint))
+        closed += end.endpoint ? close_one(end.endpoint->visit())
                                : close_one(Session::Access(*end.session));
       } catch (const HeldUp&) {
         // It has met a slow page since we looked. The rest of the sweep must not be lost for that.

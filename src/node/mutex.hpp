@@ -30,13 +30,22 @@ class Mutex {
     looks_held_.store(true, std::memory_order_relaxed);
     return true;
   }
+  /// For a chore that can pass over a holder who has met a slow page. One wait finds that out.
+  [[nodiscard]] bool lock_unless_stuck() {
+    if (try_lock()) return true;
+    if (!looks_stuck_.load(std::memory_order_relaxed) && try_lock_for(kLongestWait)) return true;
+    looks_stuck_.store(true, std::memory_order_relaxed);
+    return false;
+  }
   void unlock() {
+    looks_stuck_.store(false, std::memory_order_relaxed);
     looks_held_.store(false, std::memory_order_relaxed);
     mutex_.unlock();
   }
 
  private:
   static constexpr std::chrono::microseconds kSpinFor{50};
+  static constexpr std::chrono::milliseconds kLongestWait{20};
 
   bool spin() {
     const auto until = std::chrono::steady_clock::now() + kSpinFor;
@@ -54,6 +63,7 @@ class Mutex {
 
   std::timed_mutex mutex_;
   std::atomic<bool> looks_held_{false};  // So that waiters only read, and leave the holder be.
+  std::atomic<bool> looks_stuck_{false};
 };
 
 }  // namespace stile::node

@@ -135,7 +135,8 @@ void Outbound::borrow_lanes() {
 }
 
 std::optional<Layout> Outbound::lend_lanes(const SocketAddress& socket) const {
-  const std::lock_guard lock(mutex_);
+  if (!mutex_.lock_unless_stuck()) return std::nullopt;
+  const std::lock_guard lock(mutex_, std::adopt_lock);
   return origin_.failure() || loan_ == Loan::taken ? std::nullopt : peer_.lend(socket);
 }
 

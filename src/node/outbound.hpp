@@ -99,6 +99,13 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     return {};
   }
 
+  /// For a chore. A small put is read under the lock, so a slow page can keep that for any time.
+  /// Rather than wait, it throws HeldUp.
+  [[nodiscard]] Access visit() {
+    if (!mutex_.lock_unless_stuck()) throw HeldUp();
+    return {*this, std::adopt_lock};
+  }
+
   [[nodiscard]] SubmissionQueue& submissions() { return submissions_; }
   [[nodiscard]] Status redirect(const Address& peer);
   void close() noexcept;

@@ -61,8 +61,11 @@ void RegionTable::revoke(Registration& region) {
     if (protocol::raw(region.key) >= kReservedKeys) --size_;
   }
   if (region.among_listeners_.is_linked()) listeners_.erase(listeners_.iterator_to(region));
-  region.announce_revocation();
+  // The doorbell may be in a slow page. The pin keeps another revocation from returning meanwhile.
+  const bool first = region.pin();
+  region.revoked_ = true;
   lock.unlock();
+  if (first) region.unpin(true);
   region.await_unpinned();
 }
 
@@ -114,16 +117,28 @@ bool RegionTable::any_listener_in(Bytes memory, const Test& test) {
 // at the word. So one of the two sees the other.
 void RegionTable::ring_others(Registration& region, const std::byte* word) {
   if (region.alone_at_ == enlisted_) return;
-  const std::lock_guard turn(io_turn_);
-  const std::lock_guard lock(mutex_);
+  std::unique_lock turn(io_turn_);
+  std::unique_lock lock(mutex_);
   if (!any_listener_in(region.memory, [&](const Registration& each) { return &each != &region; })) {
     region.alone_at_ = enlisted_.load();
     return;
   }
-  any_listener_in({word, sizeof(std::uint32_t)}, [&](const Registration& each) {
-    if (&each.doorbell_ != &region.doorbell_) each.doorbell_.ring();
+  // A doorbell may be in a slow page, so they are rung after the lock. Nothing may be allocated
+  // here, so any beyond these are rung under it.
+  std::array<Registration*, 64> pinned{};
+  std::size_t count = 0;
+  any_listener_in({word, sizeof(std::uint32_t)}, [&](Registration& each) {
+    if (&each.doorbell_ == &region.doorbell_) return false;
+    if (count == pinned.size()) {
+      each.doorbell_.ring();
+    } else if (each.pin()) {
+      pinned.at(count++) = &each;
+    }
     return false;
   });
+  lock.unlock();
+  turn.unlock();
+  for (Registration* each : std::span(pinned).first(count)) each->unpin(true);
 }
 
 std::shared_ptr<Registration> RegionTable::find(RegionKey key) const {

@@ -1,6 +1,8 @@
 // A page that is slow to fault in holds up the work that touches it, and no other.
+#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 
@@ -185,6 +187,119 @@ TEST_F(ASlowPage, ThatAGetAndItsTwinReadKeepsBackWhatIsFencedAndARevocation) {
   EXPECT_EQ(next_completion(unlucky_.completions()).ok(), read);
   EXPECT_EQ(handoffs(), read ? 1 : 0);
   EXPECT_EQ(word_[0], std::byte(read ? 7 : 0));
+}
+
+// Its first bytes come in the same read as its frame.
+TEST_F(ASlowPage, InWhichALargePutBeginsOnlyDelaysIt) {
+  Endpoint endpoint = unlucky_.connect(target_.address());
+  const auto source = std::span(block_).first(4096);
+  page_.close();
+  must(endpoint.put(source, slow_.handle().at(0)));
+  endpoint.fence();
+  must(endpoint.add(quick_.handle().at(kCounter), 1, Tag{}));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  ASSERT_FALSE(unlucky_.completions().wait(2500ms));
+  EXPECT_EQ(handoffs(), 0);
+  page_.open();
+  EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
+  EXPECT_EQ(handoffs(), 1);
+  EXPECT_TRUE(same(page_.bytes(), source));
+}
+
+TEST_F(ASlowPage, InWhichALargePutBeginsKeepsBackAResetAndARevocation) {
+  Endpoint endpoint = unlucky_.connect(target_.address());
+  page_.close();
+  must(endpoint.put(std::span(block_).first(4096), slow_.handle().at(0)));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  must(endpoint.reset(Tag{}));
+  std::atomic<bool> revoked = false;
+  std::jthread revoker([&] {
+    slow_.revoke();
+    revoked = true;
+  });
+  const auto early = unlucky_.completions().wait(300ms);
+  EXPECT_FALSE(early && early->ok());
+  EXPECT_FALSE(revoked);
+  page_.open();
+}
+
+// Such a put is read under its endpoint's lock.
+TEST_F(ASlowPage, ThatIsTheSourceOfASmallPutDoesNotKeepIdleConnectionsOpen) {
+  Node capped = must(Node::start({.max_connections = 8}));
+  const Region region = must(others_.register_region(word_));
+  Endpoint stuck = capped.connect(others_.address());
+  page_.close();
+  must(stuck.put(page_.bytes().first(8), region.handle().at(0)));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  std::vector<Endpoint> idle;
+  for (int count = 0; count < 32; ++count) {
+    must(idle.emplace_back(capped.connect(target_.address())).ping(Tag{}));
+    EXPECT_EQ(next_completion(capped.completions()).code, Errc::ok);
+  }
+  const auto is_swept = [&] {
+    const auto origins = target_.snapshot().origins;
+    return std::ranges::count_if(origins, [](const auto& each) { return each.connections > 0; }) <=
+           8;
+  };
+  for (const auto until = Clock::now() + 10s; !is_swept() && Clock::now() < until;) {
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_TRUE(is_swept());
+  page_.open();
+}
+
+// ThreadSanitizer would hold a lock of its own while the doorbell is rung.
+#ifdef __has_feature
+#if __has_feature(thread_sanitizer)
+#define STILE_ATOMICS_TAKE_A_LOCK
+#endif
+#endif
+#if !defined(STILE_ATOMICS_TAKE_A_LOCK) && !defined(__SANITIZE_THREAD__)
+class ASlowDoorbell : public ASlowPage {
+ protected:
+  Errc first_contact() {
+    Endpoint fresh = others_.connect(target_.address());
+    return hand_off(fresh);
+  }
+
+  Region listener_ = must(target_.register_region(
+      word_, Rights::all, std::construct_at(reinterpret_cast<Doorbell*>(page_.bytes().data()))));
+};
+
+TEST_F(ASlowDoorbell, ThatARevocationRingsFailsNoPeerAndKeepsBackASecondRevocation) {
+  page_.close();
+  const std::jthread first([&] { listener_.revoke(); });
+  await("a thread waits for the page", SlowPage::is_awaited);
+  std::atomic<bool> revoked = false;
+  const std::jthread second([&] {
+    listener_.revoke();
+    revoked = true;
+  });
+  EXPECT_EQ(first_contact(), Errc::ok);
+  EXPECT_FALSE(revoked);
+  page_.open();
+}
+
+TEST_F(ASlowDoorbell, OfAnOverlappingRegionFailsNoOtherPeer) {
+  const Region overlapping = must(target_.register_region(word_));
+  Endpoint stuck = unlucky_.connect(target_.address());
+  page_.close();
+  must(stuck.add(overlapping.handle().at(0), 1));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  EXPECT_EQ(first_contact(), Errc::ok);
+  page_.open();
+}
+#endif
+
+// Expected to fail. It is applied under the session's lock, which the answer to a probe needs.
+TEST_F(ASlowPage, KnownIssueFailsTheEndpointWhoseSmallPutMeetsIt) {
+  Endpoint stuck = unlucky_.connect(target_.address());
+  page_.close();
+  must(stuck.put(std::span(block_).first(8), slow_.handle().at(0), Tag{}));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  const Errc outcome = next_completion(unlucky_.completions()).code;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Errc::peer_failed), "outcome");
+  page_.open();
 }
 
 class ASlowPageOnTheOnlyThread : public ASlowPage {

@@ -1,0 +1,17 @@
+# One small put from a slow page stopped the sweep for descriptors, and other endpoints then failed
+
+**Status:** fixed.
+
+**Found by** independent testing of the core.
+
+**How it showed.** The source of an 8-byte put took 6 s to fault in. The node went on opening endpoints, and the 278th failed for want of a descriptor, though hundreds of connections were idle.
+At a target, a doorbell in a slow page failed new peers of other regions.
+
+**Cause.** A small put is read under its endpoint's lock, and the sweep waited for each endpoint's lock in turn. So did an endpoint that wanted to borrow lanes.
+A revocation, and an atomic by an overlapping region, rang the doorbell under the lock of the node's region table.
+
+**Fix.** The sweep and the loan wait 20 ms, once, and then pass over that endpoint (`Mutex::lock_unless_stuck`). Doorbells are rung after the table's lock, under a pin, so `revoke()` still waits for them.
+
+**Cost.** An endpoint that is passed over lends no lanes. If more than 64 listening regions hold one word, the rest are still rung under the lock, since nothing may be allocated there.
+
+**Test.** `ASlowPage.ThatIsTheSourceOfASmallPutDoesNotKeepIdleConnectionsOpen` and `ASlowDoorbell.*` in tests/faults/slow_page_test.cpp, which fail without the fix. The loan has no test.
