@@ -12,6 +12,7 @@ Peer* PeerTable::find(fi_addr_t index, const Address& address) {
   if (index >= by_index_.size()) by_index_.resize(index + 1);
   if (by_index_[index] && by_index_[index]->is_resting()) renew(index, address);
   if (!by_index_[index]) by_index_[index] = find_or_make(address);
+  if (!by_index_[index]) return nullptr;
   Peer& peer = *by_index_[index];
   if (peer.is_stranger() && peer.outstanding() == 0) ask_those_that_rest(address);
   std::erase_if(lookalikes_, [](const auto& pair) {
@@ -106,7 +107,9 @@ PeerTable::Shared PeerTable::find_or_make(const Address& address) {
   }
   const bool is_new = chosen == found.end();
   Shared into = is_new ? std::make_shared<Peer>(domain_, *this, address, audience_) : *chosen;
-  if (is_new || covers(address, into->name().address)) {
+  // The same lanes in another order would change which is first.
+  const Address& name = into->name().address;
+  if (is_new || (covers(address, name) && !covers(name, address))) {
     rename(*into, {address, into->name().incarnation});
   }
   try {
