@@ -73,15 +73,6 @@ protocol::Crowd* Session::crowd(const protocol::TargetChannel& channel) {
   return connection != nullptr ? &connection->crowd() : nullptr;
 }
 
-// The caller is in the middle of a step, and cannot end its run. So it waits for the lock for as
-// long as that takes, and the watchdog relieves it.
-void Session::place(Bytes from, std::byte* to) noexcept {
-  turn_.store(turn_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
-  mutex_.unlock();
-  std::ranges::copy(from, to);
-  mutex_.lock();
-}
-
 Instant Session::last_hangup() const {
   const std::lock_guard lock(mutex_);
   return last_hangup_;

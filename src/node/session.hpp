@@ -71,7 +71,6 @@ class Session final : private protocol::Sockets {
   std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
   bool is_neglected(const protocol::TargetChannel& channel) override;
   protocol::Crowd* crowd(const protocol::TargetChannel& channel) override;
-  void place(Bytes from, std::byte* to) noexcept override;
 
   Context& context_;
   const protocol::SessionId id_;

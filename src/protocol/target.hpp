@@ -10,7 +10,6 @@
 // anything half done. The driver's next call is abandon().
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <memory>
@@ -38,9 +37,6 @@ class Sockets {
   [[nodiscard]] virtual bool is_neglected(const TargetChannel& /*channel*/) { return false; }
   /// Those who come in by the same link, if that is known.
   [[nodiscard]] virtual Crowd* crowd(const TargetChannel& /*channel*/) { return nullptr; }
-  /// Copies the start of a payload to its region, which may be slow. The channel is as in the
-  /// middle of a read, so calls for other channels may be made meanwhile.
-  virtual void place(Bytes from, std::byte* to) noexcept { std::ranges::copy(from, to); }
 
  protected:
   ~Sockets() = default;

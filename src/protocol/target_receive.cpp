@@ -255,21 +255,8 @@ bool Target::take_payload(TargetChannel& channel, const Arrival& put) {
   const std::size_t count =
       std::min<std::size_t>(channel.input.size(), put.descriptor.length - channel.received_bytes);
   if (to.kind == Destination::Kind::region) mark_begun({put.sequence, put.sequence + 1});
-  if (to.kind == Destination::Kind::region) {
-    channel.reading = true;
-    channel.writing = {put.sequence, put.sequence + 1};
-    host_.sockets.place(channel.input.bytes().first(count), to.bytes.data());
-    channel.reading = false;
-    channel.writing = {};
-    STILE_TOUCHED(put.sequence, to.bytes.data(), count);
-    // If it has been closed meanwhile, the put may belong to an era that has ended.
-    if (!channel.is_open()) {
-      for (const auto& other : channels_) wake(*other);
-      return false;
-    }
-  } else if (!to.bytes.empty()) {
-    std::copy_n(channel.input.bytes().data(), count, to.bytes.data());
-  }
+  if (!to.bytes.empty()) std::copy_n(channel.input.bytes().data(), count, to.bytes.data());
+  if (to.kind == Destination::Kind::region) STILE_TOUCHED(put.sequence, to.bytes.data(), count);
   channel.input.consume(count);
   received(channel, count, to.kind == Destination::Kind::region);
   return true;
