@@ -5,6 +5,13 @@
 #include "domain.hpp"
 
 namespace stile::fabric {
+namespace {
+
+bool looks_like(const Address& address, const Address& node) {
+  return 2 * common(address, node).lanes.size() >= address.lanes.size() || covers(address, node);
+}
+
+}  // namespace
 
 Peer* PeerTable::find(fi_addr_t index, const Address& address) {
   note_what_was_read();
@@ -12,6 +19,7 @@ Peer* PeerTable::find(fi_addr_t index, const Address& address) {
   if (index >= by_index_.size()) by_index_.resize(index + 1);
   if (by_index_[index] && by_index_[index]->is_resting()) renew(index, address);
   if (!by_index_[index]) by_index_[index] = find_or_make(address);
+  if (!by_index_[index]) return nullptr;
   Peer& peer = *by_index_[index];
   if (peer.is_stranger() && peer.outstanding() == 0) ask_those_that_rest(address);
   std::erase_if(lookalikes_, [](const auto& pair) {
@@ -37,9 +45,7 @@ void PeerTable::note_lookalikes(const Shared& stranger) {
     for (auto [at, end] = by_lane_.equal_range({socket.ip, socket.port}); at != end; ++at) {
       Peer& known = *at->second;
       if (known.is_stranger()) continue;
-      const Address& name = known.name().address;
-      const bool half = 2 * common(address, name).lanes.size() >= address.lanes.size();
-      if (!half && !covers(address, name)) continue;
+      if (!looks_like(address, known.name().address)) continue;
       lookalikes_.emplace_back(stranger, known.weak_from_this());
     }
   }
@@ -106,7 +112,9 @@ PeerTable::Shared PeerTable::find_or_make(const Address& address) {
   }
   const bool is_new = chosen == found.end();
   Shared into = is_new ? std::make_shared<Peer>(domain_, *this, address, audience_) : *chosen;
-  if (is_new || covers(address, into->name().address)) {
+  // The same lanes in another order would change which is first.
+  const Address& name = into->name().address;
+  if (is_new || (covers(address, name) && !covers(name, address))) {
     rename(*into, {address, into->name().incarnation});
   }
   try {
@@ -142,6 +150,12 @@ void PeerTable::introduce(Peer& stranger, NodeName name) {
     rename(*into, std::move(name));
     merge(self, into);
     gather(into);
+    for (const Shared& other : by_index_) {
+      if (other && other->is_stranger() && other->is_asking() && other->outstanding() > 0 &&
+          looks_like(other->name().address, into->name().address)) {
+        lookalikes_.emplace_back(other, into);
+      }
+    }
     if (!self->is_retired() && std::ranges::find(by_index_, self) == by_index_.end()) {
       dismiss(self, nullptr);
     }

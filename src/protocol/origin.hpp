@@ -112,6 +112,7 @@ class Origin {
   [[nodiscard]] Instant deadline() const { return deadline_; }
   /// When its two seconds began.
   [[nodiscard]] Instant silent_since() const { return clock_.since(); }
+  [[nodiscard]] Instant silent_since_but_for_stops() const { return clock_.since_but_for_stops(); }
   /// The driver knows that they are over, though our own delays have hidden it. The endpoint fails,
   /// unless an answer waits to be read.
   void give_up(bool (*has_unread_bytes)(const OriginChannel&));
@@ -149,10 +150,6 @@ class Origin {
   /// Work has waited so long that what comes next may be a failover.
   [[nodiscard]] bool is_overdue(Instant now) const {
     return queue_.waiting() && now - stuck_since() >= kLapse;
-  }
-  /// For how long work has waited with no progress.
-  [[nodiscard]] Duration stuck_for(Instant now) const {
-    return queue_.waiting() ? now - progress_at_ : Duration::zero();
   }
   /// Small requests, and pieces that have been cut from large ones, that have yet to leave.
   [[nodiscard]] std::uint64_t unsent_pieces() const {

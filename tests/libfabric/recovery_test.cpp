@@ -278,6 +278,22 @@ TEST_F(Recovery, AWholeNameJoinsTwoBusySelectionsAndIsFencedBehindBoth) {
   EXPECT_EQ(read_counter(target.word(0)), 2U);
 }
 
+TEST_F(Recovery, AnAddressThatJoinsTwoBusyPeersWaitsForOneOfThem) {
+  Target other;
+  const Forwarder first(target.address().lanes[0].socket);
+  const Forwarder second(other.address().lanes[0].socket);
+  const std::array indices{insert({{{first.front()}}}), insert({{{second.front()}}})};
+  for (const fi_addr_t index : indices) use(index);
+  for (Target* each : {&target, &other}) each->process().stop();
+  for (const fi_addr_t index : indices) {
+    ok(fi_read(port.ep(), nullptr, 0, nullptr, index, 0, 0, nullptr));
+  }
+  peer = insert({{{first.front()}, {second.front()}}});
+  EXPECT_EQ(write({}, 0), -FI_EAGAIN);
+  for (Target* each : {&target, &other}) each->process().signal(SIGCONT);
+  await("it is accepted", [&] { return write({}, 0) == 0; });
+}
+
 TEST_F(Recovery, TwoSelectionsWithNoLaneInCommonAreOnePeer) {
   expect_one_peer(insert(selection({0})), insert(selection({1})));
   reopen();
@@ -393,6 +409,23 @@ TEST_F(Recovery, TwoNodesThatListTheSameUnreachableLaneFirstAreTwoPeers) {
   }
 }
 
+TEST_F(Recovery, AReorderedNameDoesNotHideTheFirstLaneFromAnOldAddress) {
+  use(peer);
+  use(insert(selection({2, 1, 0, 3})));
+  Address stale = selection({0, 1, 2});
+  stale.lanes[1].socket.port = 1;
+  stale.lanes[2].socket.port = 1;
+  const fi_addr_t whole = std::exchange(peer, insert(stale));
+  target.process().stop();
+  ok(write(few, Target::kBytes));
+  peer = whole;
+  ok(add_one(0, FI_FENCE));
+  target.process().signal(SIGCONT);
+  EXPECT_EQ(port.next().error, FI_EACCES);
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
 TEST_F(Recovery, AWriteByOneSelectionDoesNotLandOnALaterOneByAnother) {
   fail_by_two_lanes();
   peer = insert(selection({2, 3}));
@@ -477,6 +510,23 @@ TEST_F(Recovery, AnAddressWithAnotherFirstLaneIsOnePeerFromItsFirstOperationOn) 
   ok(write(few, Target::kBytes));
   peer = old;
   ok(add_one(0, FI_FENCE));
+  EXPECT_EQ(port.next().error, FI_EACCES);
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
+TEST_F(Recovery, AndAlsoIfBothAskAtOnceAndItIsAnsweredLater) {
+  const Forwarder relay(target.address().lanes[0].socket,
+                        [](const auto&) { std::this_thread::sleep_for(20ms); });
+  const SocketAddress second = target.address().lanes[1].socket;
+  const fi_addr_t direct = insert(selection({2}));
+  peer = insert({{{relay.front()}, {second}}});
+  must(target.control().inject({.lane = 1}));
+  target.process().stop();
+  ok(write(few, Target::kBytes));
+  peer = direct;
+  ok(add_one(0, FI_FENCE));
+  target.process().signal(SIGCONT);
   EXPECT_EQ(port.next().error, FI_EACCES);
   EXPECT_EQ(port.next().error, FI_ECANCELED);
   EXPECT_EQ(target.word(0), 0U);

@@ -1,0 +1,14 @@
+# A large put whose first page is slow fails after two seconds
+
+**Status:** open. A fix was made and undone.
+
+**Found by** independent testing of the core.
+
+**How it showed.** The page in which a put began took 5 s to fault in, and the put gave `peer_failed`. With any other of its pages slow, it succeeded.
+
+**Cause.** The first bytes of a payload come in the same read as its frame. They are copied to the region under the session's lock, as [a small put](small-put-fails-on-a-slow-page.md) is, so no probe is answered.
+
+**What was tried.** The session let go of its lock for that copy, with the channel marked as it is during a read. That cured it. But it let other calls into the middle of a step of the protocol,
+which the simulator cannot do, so nothing would have guarded order there. The copy should be handed to the driver, as a get's copies are, and the simulator be taught to interrupt it.
+
+**Test.** `ASlowPage.KnownIssueFailsTheEndpointWhoseLargePutBeginsInIt` in tests/faults/slow_page_test.cpp is expected to fail.
