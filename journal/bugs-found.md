@@ -68,7 +68,7 @@ allows 8 more. Comparing the nodes' socket tables during a run showed three caus
 
 Covered by `faults.Failover.ABusyEndpoint*`, `AnIdleEndpoint*` and `faults.LostHangUp.*`. A quiet fabric
 connection whose hang-up is lost still lasts five minutes: asking sooner would end the silence of idle lanes.
-Between two network namespaces, such an endpoint's connections went after 313 s, and its memory after 356 s.
+Between two network namespaces, such an endpoint's connections went after 313 s, and its memory after 356 s. That is [an open bug](bugs/lost-hang-up-keeps-memory-for-minutes.md).
 
 ## A fabric that passed only handshakes could keep the fallback from being dialled
 

@@ -1,7 +1,7 @@
 # What the fixes of 0.2 cost
 
-Each file in [bugs/](bugs/README.md) has its own fix's cost. This is their sum, measured against d4a92ae on an idle 32-core AMD EPYC virtual machine.
-The two builds ran in turn, three times each: `./dev bench scoreboard --rounds 1`, and `stile-bench pair` for 3 s. A few small fixes came after. Figures are medians, with the range.
+Each file in [bugs/](bugs/README.md) has its own fix's cost. The first two tables are the sum of the earlier ones, from before wire version 6, measured against d4a92ae on an idle 32-core AMD EPYC virtual machine.
+The two builds ran in turn, three times each: `./dev bench scoreboard --rounds 1`, and `stile-bench pair` for 3 s. They do not include [signing](#signing) or [the later fixes](#the-later-fixes). Figures are medians, with the range.
 
 | Scoreboard, lower is better | Before | After | Target |
 |---|---|---|---|
@@ -41,6 +41,26 @@ medians of three, with a key put into `stile-bench pair`, which has none:
 | Fetch-add, µs | 34.4 | 34.3 | 37.8 |
 
 The published figures are from before that, so with a key they flatter.
+
+## The later fixes
+
+| Fix | What it costs |
+|---|---|
+| [Key pairs](bugs/member-joins-anothers-session.md) | One more packet each way in a handshake, about 70 µs at each end to meet a node, and 5 KiB for a busy connection that signs. The library needs Nettle |
+| [Rests on a crowded link](bugs/k17-siege-steps-take-over-three-seconds.md) | A quarter fewer blocks arrived in the history's siege. A sender that is slow by itself [rests too](bugs/slow-sender-makes-others-rest.md) |
+| [A full fallback](bugs/k20-full-fallback-fails-living-peer.md) | One more round trip for bulk work in a failover |
+| [Scouts](bugs/paced-rivals-miss-a-returning-lane.md) | Three to six more dials on each lane of a dead peer. On a path of over 60 ms that passes only handshakes, `peer_failed` may come up to four round trips after the 2 s |
+| [Glances](bugs/rationed-lanes-miss-a-short-outage.md) and [shorter turns](bugs/turns-on-a-full-link-fail-living-peers.md) | With too few descriptors, an endpoint that hears nothing dials 20 times a second, not 4, and there are more handshakes. A first contact whose first lane is dead [takes 500 ms](bugs/rationed-dials-never-reach-far-peer.md), not 250 |
+| [A shared verdict](bugs/k22-saturated-node-reports-failure-late.md) | 50 KiB a node, a reading of the clock for a call to an empty queue, and a `getsockopt` after some reads |
+| [The watchdog](bugs/slow-page-fails-other-peers.md) | One more thread a node, which wakes 40 times a second unless that is idle, and up to 256 stand-ins |
+| [A first address that moves](bugs/busy-endpoint-deserts-living-peer.md) | A peer that comes back with its first address alone [gives `peer_failed`](bugs/rebooted-peer-gives-peer-failed.md) first |
+| [A share for each address](bugs/k12-endpoints-without-bound.md) | Peers on one host have 192 MiB for held operations, not 256 |
+| [Two spellings in libfabric](bugs/fabric-two-spellings-skip-fence.md) | One round trip before the first operation on a peer and after each failure, and a thread for each domain that issues any |
+| [Mooncake's names](bugs/mooncake-name-stays-with-ousted-process.md) | Two requests a second to etcd for each claim, and one for each transfer to a peer that has missed its renewals or is of an earlier release |
+| [Mooncake's registrations](bugs/mooncake-takes-registration-after-call.md) | One more round trip to read a table, and two for a registration that is in doubt |
+| [A restored etcd](bugs/restore-gives-the-name-to-an-ousted-node.md) | An ousted node gets a free name back up to a lease's time later |
+| [The packaged agent's region](bugs/planted-region-is-believed.md) | A new installation has it in `/run`, where there is less room |
+| Alerts | [A slow lane's](bugs/slow-lane-alert-comes-and-goes.md) comes a minute later, and [flaps](bugs/one-flap-fires-flapping-with-brief-endpoints.md) that end within three minutes fire none |
 
 ## Formats and behaviour
 

@@ -19,6 +19,7 @@ short MAC under the cluster key. A dialler sends that as soon as it has connecte
 
 **What is left.** A first message cannot answer a challenge, so whoever has seen one can repeat it. Only clocks that agree could make it
 expire, and nodes need none. Until the answer to the target's nonce is back, a round trip later, the copy and the member are alike.
+And a listener that has eight places or fewer spares nobody, with a voucher or without. That has no test.
 
 **Cost.** A flood takes more CPU time, since it is turned away faster.
 
