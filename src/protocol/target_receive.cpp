@@ -141,7 +141,8 @@ void Target::await_payload(TargetChannel& channel, Instant now) {
       static_cast<std::uint32_t>(std::min(bytes, enough) - channel.received_bytes);
   // Later, heartbeats will do. It must not take every report from its siblings: it may lose them.
   const bool fresh = now < channel.bundle_opened_at + kHeartbeat;
-  if (fresh && unreported_bytes_ >= 2 * tuning_.bundle_bytes) channel.ack_due = true;
+  if (fresh && unreported_bytes_ >= std::max(2 * tuning_.bundle_bytes, tuning_.piece_bytes))
+    channel.ack_due = true;
 }
 
 void Target::handle_activity(TargetChannel& channel, Instant now) {

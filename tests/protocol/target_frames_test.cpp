@@ -338,5 +338,20 @@ TEST_F(TargetProbe, BytesThatWaitUnreadInASocketCountAsDelivered) {
   EXPECT_THAT(a.take().acks.at(0).quiet_us, ElementsAre(0, 0));
 }
 
+// An origin hangs up on a target that says much more than it has been asked.
+TEST(APieceThatComesInCrumbs, IsNotAcknowledgedCrumbByCrumbHoweverSmallBundlesAre) {
+  Tuning tuning = small_pieces();
+  tuning.bundle_bytes = 1;
+  TargetRig rig(tuning);
+  TargetEnd& end = rig.connect(0);
+  const Buffer whole = bundle(1_s, {put(slot(0), 'a')});
+  for (auto at = whole.begin(); at != whole.end();) {
+    const auto next = at + std::min<std::ptrdiff_t>(64, whole.end() - at);
+    rig.tell(end, Buffer(std::exchange(at, next), next));
+  }
+  EXPECT_TRUE(rig.holds(0, 'a'));
+  EXPECT_LE(end.take().acks.size(), 2U);
+}
+
 }  // namespace
 }  // namespace stile::protocol
