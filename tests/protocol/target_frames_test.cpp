@@ -348,6 +348,7 @@ TEST(APieceThatComesInCrumbs, IsNotAcknowledgedCrumbByCrumbHoweverSmallBundlesAr
   for (auto at = whole.begin(); at != whole.end();) {
     const auto next = at + std::min<std::ptrdiff_t>(64, whole.end() - at);
     rig.tell(end, Buffer(std::exchange(at, next), next));
+    rig.advance(kStep);
   }
   EXPECT_TRUE(rig.holds(0, 'a'));
   EXPECT_LE(end.take().acks.size(), 2U);
