@@ -146,7 +146,10 @@ Status Tenure::establish(const Patience& patience) {
   const std::string value = address_().to_string();
   for (int race = 0; race < kMaxRaces; ++race) {
     const auto found = etcd_->get(key_, patience);
-    if (!found) return tl::unexpected(found.error());
+    if (!found) {
+      rival_ = LeaseId::none;  // Etcd may come back from a copy, in the same term.
+      return tl::unexpected(found.error());
+    }
     // Before the holder is asked, since that may lead to this node.
     if (revision_ == Revision::never) node_->claimed.set_pending(lanes::kNoName);
     const Entry holder = found->value_or(Entry{});
@@ -154,6 +157,7 @@ Status Tenure::establish(const Patience& patience) {
       safe_until_ = renewed_at_ + kRenewalsToMiss * renewal_interval();
       revision_ = holder.revision;
       ousted_ = false;
+      rival_ = LeaseId::none;
       successor_ = LeaseId::none;
       chances_ = 0;
       return {};
@@ -256,7 +260,10 @@ Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
   const auto asked_at = values::boot_time();
   const auto age = etcd_->age(holder.lease, patience);
   if (!age) return tl::unexpected(age.error());
-  if (std::exchange(rival_, holder.lease) != holder.lease) rival_since_ = values::boot_time();
+  // Each start of etcd, and each election, makes every lease look fresh.
+  if (rival_ != holder.lease || rival_term_ != age->term) rival_since_ = values::boot_time();
+  rival_ = holder.lease;
+  rival_term_ = age->term;
   if (!is_unrenewed(*age)) {
     // By now it would look unrenewed, if it were. So it lives, whatever its revision.
     if (asked_at - rival_since_ > kRenewalsToMiss * interval_of(age->granted) + 2s) {

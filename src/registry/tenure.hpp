@@ -85,6 +85,7 @@ class Tenure {
   bool ousted_ = false;                     // A later holder has been seen since.
   int chances_ = 0;                         // To take the name again, that it has let go by since.
   LeaseId rival_ = LeaseId::none;           // That of the last other holder seen,
+  std::uint64_t rival_term_ = 0;            // in which of etcd's terms,
   std::chrono::nanoseconds rival_since_{};  // and since when.
   LeaseId successor_ = LeaseId::none;       // That of another holder that has renewed it since.
   bool answers_to_it_ = false;              // The node counts it among its claimed names.

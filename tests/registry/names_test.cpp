@@ -395,6 +395,51 @@ TEST_F(RestoredBackup, ANodeTakesItsNameBackAlsoIfEtcdRanEmptyInBetween) {
   EXPECT_LT(Clock::now() - restored_at_, 35s);
 }
 
+// Each start of etcd makes the predecessor's lease look as if it had been renewed.
+class RestoredPredecessor : public Names {
+ protected:
+  void SetUp() override {
+    const Address dead = must(Node::start(config_for(private_lanes(4)))).address();
+    put_by_hand("/stile/a", dead.to_string(), old_);
+    etcd_.back_up();
+    by_hand_.revoke(old_);
+    must(tenure_.begin(node_));
+    etcd_.restore();
+    etcd_.back_up();
+    std::ignore = tenure_.renew();
+    std::this_thread::sleep_for(6100ms);  // Two renewals, and two seconds.
+  }
+
+  void expect_no_wait_once_it_has_gone() {
+    std::ignore = tenure_.renew();
+    by_hand_.revoke(old_);
+    EXPECT_THAT(tenure_.renew(), Succeeds());
+  }
+
+  registry::LeaseId old_ = must(by_hand_.grant(20s));
+  registry::Tenure tenure_{std::make_shared<registry::Etcd>(etcd_.config()), "/stile/a",
+                           [this] { return node_.address(); }, 1h};
+};
+
+TEST_F(RestoredPredecessor, IsNotTakenForASuccessorAfterARestart) {
+  etcd_.kill();
+  etcd_.restart();
+  expect_no_wait_once_it_has_gone();
+}
+
+TEST_F(RestoredPredecessor, IsNotTakenForASuccessorAfterASecondRestore) {
+  must(tenure_.renew());
+  etcd_.restore();
+  expect_no_wait_once_it_has_gone();
+}
+
+TEST_F(RestoredPredecessor, IsNotTakenForASuccessorAfterAnOutageThatEndsInARestore) {
+  etcd_.kill();
+  ASSERT_EQ(code_of(tenure_.renew()), Errc::system);
+  etcd_.restore();
+  expect_no_wait_once_it_has_gone();
+}
+
 TEST_F(RestoredBackup, ANodeThatHadLostItsNameLeavesItToItsSuccessor) {
   const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
   registry::Tenure ousted(
