@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import threading
+import time
 from unittest import mock
 
 import numpy as np
@@ -57,7 +58,8 @@ class Worker:
 class Relay:
     """One client's own way to a server, until it is cut. From then on it is silent."""
 
-    def __init__(self, server):
+    def __init__(self, server, delay_s=0):
+        self._delay_s = delay_s
         host, _, port = server.rpartition(":")
         self._server, self._is_cut = (host, int(port)), False
         self._sockets = [socket.create_server(("127.0.0.1", 0))]
@@ -87,6 +89,7 @@ class Relay:
     def _pass(self, source, sink):
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 16):
+                time.sleep(self._delay_s)
                 if not self._is_cut:
                     sink.sendall(data)
 

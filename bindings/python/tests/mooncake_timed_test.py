@@ -11,6 +11,7 @@ import pytest
 import stile
 from engines import PAGE, SIZE, Far, Near, Relay
 from stile import Fault
+from stile.mooncake._etcd import Etcd
 from support import MIB, eventually, private_host, run_program
 
 VERDICT_S = 2
@@ -199,3 +200,12 @@ def test_an_exit_handlers_transfers_do_not_each_wait_for_an_etcd_that_hangs(spaw
     )
     etcd_server.process.send_signal(signal.SIGCONT)
     assert float(output) < VERDICT_S / 2
+
+
+def test_during_an_exit_a_slow_member_of_etcd_is_heard_however_many_there_are(spawn, etcd):
+    name = private_host()
+    Far(spawn, name, etcd)
+    with Relay(etcd, delay_s=0.04) as slow:
+        asker = Etcd([slow.address] * 9)
+        with mock.patch.object(stile._work, "is_exiting", return_value=True):
+            assert asker.holder(name) == stile.Registry([etcd]).find(name)

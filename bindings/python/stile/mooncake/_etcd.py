@@ -23,7 +23,7 @@ class Etcd:
         self.registry = Registry(members)
         self._members = [Registry([member]) for member in members if len(members) > 1]
         self._overdue: list[Search[Address]] = []
-        self._hasty = Registry(members, timeout=PATIENCE_S / len(members))
+        self._hasty = Registry(members, timeout=PATIENCE_S)
         self._rest_until = 0.0
 
     def holder(self, name: str) -> Address | None:
