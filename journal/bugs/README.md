@@ -1,19 +1,20 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 9 are open, 15 fixed in part and 149 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 10 are open, 22 fixed in part and 210 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
 - [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
-- [With 96 trains into one node, blocks and the node's own gets wait 5 to 10 s](k17-siege-steps-take-over-three-seconds.md)
-- [On a saturated node `peer_failed` takes up to 4 s](k22-saturated-node-reports-failure-late.md)
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
-- [Whoever has one of a peer's old ports can make a put complete without landing](member-joins-anothers-session.md)
-- [After restarts under one name, a Mooncake sender that never probes is refused a living peer's memory](mooncake-restarts-lock-out-living-peer.md)
-- [A lane that comes back with time for a handshake is missed, the more so with many endpoints or a long path](paced-rivals-miss-a-returning-lane.md)
-- [With 511 endpoints and 1,024 descriptors, an outage of 1.4 s fails most of them if one lane comes back first](rationed-lanes-miss-a-short-outage.md)
-- [On a full link an endpoint's work can stand still for over a second, with no fault](work-stands-still-on-a-full-link.md)
+- [A large put whose first page is slow fails after two seconds](large-put-fails-on-its-first-slow-page.md)
+- [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
+- [Dropping a copy of a Mooncake engine stops the original](mooncake-dropped-copy-stops-the-engine.md)
+- [Mooncake transfers to a living engine fail once its first address has moved to another engine](mooncake-link-goes-to-a-moved-address.md)
+- [On a ration, an origin that is paused at every step of a handshake takes its lanes for longer than they are](paused-origin-takes-its-lanes-for-long.md)
+- [An endpoint that meets a rebooted peer on its first lane alone gives `peer_failed` after two seconds, not `peer_restarted` at once](rebooted-peer-gives-peer-failed.md)
+- [A saturated node fails a few endpoints in an outage of 1.8 s](saturated-node-misses-a-late-return.md)
+- [An endpoint whose small put or atomic meets a slow page of the target fails after two seconds](small-put-fails-on-a-slow-page.md)
 
 ## Fixed in part
 
@@ -25,39 +26,66 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [`FI_FENCE` did not order what went through another spelling of the same peer](fabric-two-spellings-skip-fence.md)
 - [A member could leave any number of endpoints behind, each with megabytes](k12-endpoints-without-bound.md)
 - [A stranger who kept the backlog full failed every new endpoint](k14-stranger-blocks-new-connections.md)
+- [With 96 trains into one node, blocks and the node's own gets waited 5 to 10 s](k17-siege-steps-take-over-three-seconds.md)
 - [`lookup` returned another node's value](k2-wrong-node-answers.md)
-- [When the fabric failed under load, senders got `peer_failed` in hundreds though the fallback worked](k20-full-fallback-fails-living-peer.md)
-- [A stuck connection on a long lane was never replaced, so a living peer failed though its fallback worked](k23-long-lane-never-replaced.md)
+- [Whoever had one of a peer's old ports could make a put complete without landing](member-joins-anothers-session.md)
 - [After a hung Mooncake peer had been replaced, transfers to its name went on reaching it](mooncake-name-stays-with-ousted-process.md)
+- [After restarts under one name, a Mooncake sender that never probes is refused a living peer's memory](mooncake-restarts-lock-out-living-peer.md)
+- [A Mooncake transfer could take a registration that was made up to half a second after its call](mooncake-takes-registration-after-call.md)
+- [Under Python, the process ended if memory ran out just as a thread started, or first threw](new-thread-without-memory-ends-python.md)
 - [Local programs believed a region that another user had planted at the agent's path](planted-region-is-believed.md)
 - [A node that was short of descriptors never reached a peer that was over 125 ms away](rationed-dials-never-reach-far-peer.md)
-- [With a round trip of 90 ms, an outage of 1.6 s failed most endpoints of an idle node](short-outage-fails-on-90ms-path.md)
-- [One put into a page that was slow to fault in failed peers that used other regions](slow-page-fails-other-peers.md)
+- [With 511 endpoints and 1,024 descriptors, an outage of 1.4 s fails most of them if one lane comes back first](rationed-lanes-miss-a-short-outage.md)
+- [A reset succeeds at the new owner of a peer's first address, and the failed put then lands at the old one](reset-forgets-the-node-that-has-the-work.md)
+- [One sender on slow links of its own made every other peer rest, though the target's link was idle](slow-sender-makes-others-rest.md)
+- [A member that left too much behind had the sessions of honest nodes forgotten first](surplus-forgets-an-honest-session.md)
+- [With 1,024 descriptors and a full link, turns took seconds, and living peers failed with no fault](turns-on-a-full-link-fail-living-peers.md)
 - [An outage of 1.2 s failed an endpoint, if what came back was a fallback that it had never used](unused-fallback-waits-for-arp.md)
+- [On a full link an endpoint's work could stand still for over a second, with no fault](work-stands-still-on-a-full-link.md)
 
 ## Fixed
 
 ### Operations, errors and memory
 
+- [A busy endpoint left its living peer for the machine that had been given the peer's first address](busy-endpoint-deserts-living-peer.md)
 - [A loop of connect, put and close grew its process by 700 MB a second](closed-endpoints-pile-up.md)
+- [With bundles far smaller than a piece, a target said so much that its origin hung up](crumbs-are-each-acknowledged.md)
 - [What a member's endpoints had taken stayed resident after they were forgotten](departed-endpoints-memory-stays-resident.md)
+- [From an exit handler, Mooncake writes landed in an ousted process though etcd answered in 0.2 s](exit-handler-writes-to-ousted-engine.md)
 - [A `connect` that ran out of memory at its last step leaked the endpoint](failed-connect-leaks-its-endpoint.md)
+- [An endpoint that had been stopped failed a peer that had just answered it](first-answer-is-ignored-after-a-pause.md)
+- [A forgery that was marked as lent was not counted as damage](forgery-marked-lent-is-not-damage.md)
+- [Just after a fork, a node that had been destroyed still had its ports](forked-child-keeps-the-port.md)
 - [What a caller wrote into its buffer after the completion could leave by a stalled lane](k15-buffer-read-after-completion.md)
 - [Once the main thread had left, read-only memory could be registered for writing](read-only-memory-accepted-after-main-exits.md)
 - [A bundle that was refused for an early get had already been applied in part](refused-bundle-is-partly-applied.md)
 - [A long get that was rejected with `out_of_bounds` had overwritten its buffer](rejected-get-overwrites-buffer.md)
+- [After a restore of etcd, a node that had lost its name two holders ago could take it from the living one](restore-lets-ousted-node-race-the-holder.md)
 - [A put that had written megabytes reported `bad_key`, which means "not applied"](revoked-put-lands-and-says-bad-key.md)
+- [After a restore and another start of etcd, a node took its dead predecessor for a successor](second-restore-ousts-the-living-holder.md)
+- [One small put from a slow page stopped the sweep for descriptors, and other endpoints then failed](slow-buffer-stops-the-descriptor-sweep.md)
+- [Small departed endpoints could take a third more than their bound](small-sessions-pass-their-bound.md)
+- [After the origin had been stopped, one endpoint's failure failed another whose work had hardly waited](verdict-counts-the-origins-own-stop.md)
 
 ### Deadlines and failover
 
+- [`peer_failed` came up to 100 ms late, since the wait before a probe was taken for a delay of our thread's](chosen-wait-puts-the-deadline-off.md)
+- [A get of a node's clock borrowed lanes, and was answered by the node that had lost the address](clock-read-borrows-another-nodes-lanes.md)
 - [After 30 s of idleness an endpoint hung up its working lanes](idle-endpoint-drops-working-lanes.md)
 - [An idle endpoint got `peer_restarted` from a living peer, a minute after a flap](idle-endpoint-peer-restarted-after-flap.md)
 - [After a one-way cut on a full link, gets failed up to 3.8 s after their last progress](k18-one-way-cut-fails-late.md)
 - [A saturated node failed a third of its endpoints in an outage of 1.5 s](k19-saturated-node-fails-after-short-outage.md)
+- [When the fabric failed under load, senders got `peer_failed` though the fallback worked](k20-full-fallback-fails-living-peer.md)
 - [When the fabric failed, endpoints that pulled got `peer_failed` though the fallback worked](k20-gets-fail-on-full-fallback.md)
+- [On a saturated node `peer_failed` took over 4 s](k22-saturated-node-reports-failure-late.md)
+- [A stuck connection on a long lane was never replaced, so a living peer failed though its fallback worked](k23-long-lane-never-replaced.md)
+- [The tests of a lane that becomes 20 ms longer failed by chance on a busy machine](k32-longer-lane-test-fails-by-chance.md)
+- [An idle endpoint with many long lanes probed them for ever](long-lanes-never-fall-silent.md)
 - [On a ration, a first contact missed the only lane that worked](longer-first-turns-miss-the-only-lane.md)
+- [A lane that comes back with time for a handshake is missed, the more so with many endpoints or a long path](paced-rivals-miss-a-returning-lane.md)
 - [An idle origin that was paused for a minute got `peer_restarted` from a target at its connection cap](paused-idle-origin-peer-restarted.md)
 - [A put went round fabric lanes that kept ending, and failed without the sound fallback ever being given it](reissue-circles-fabric-never-fallback.md)
+- [With a round trip of 90 ms, an outage of 1.6 s failed most endpoints of an idle node](short-outage-fails-on-90ms-path.md)
 - [Old answers that a dead target's kernel retransmitted started the two seconds again](stale-answer-delays-peer-failed.md)
 
 ### One peer holding up another
@@ -68,6 +96,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Closing an endpoint that had a very long batch froze the node for its other peers](long-batch-freezes-node.md)
 - [One get from a slow page stopped every thread of its target](one-get-of-a-slow-page-stops-every-thread.md)
 - [Cancelling a thread that sends aborted a C program, and stalled the node in C++](pthread-cancel-aborts-or-stalls-node.md)
+- [One put into a page that was slow to fault in failed peers that used other regions](slow-page-fails-other-peers.md)
 
 ### Descriptors
 
@@ -90,31 +119,50 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Cards and addresses
 
+- [An address that was put on a spare card was not served while the dead card still listed it](address-on-a-dead-card-hides-the-live-one.md)
 - [A card that was set down and up moved its lane to its other IPv6 address, and back](bounced-card-takes-its-other-ipv6-address.md)
 - [A lane took an IPv6 address that the kernel had refused as a duplicate](duplicate-ipv6-address-is-taken-for-ours.md)
 - [A routed fallback that was given alone was dialled only from a fabric port](given-fallback-dialled-from-fabric-port.md)
+- [A living node went on announcing an address that it had given up, so its own address led to another agent](given-up-address-leads-to-a-neighbour.md)
 - [A lane that was named by interface took a link-local IPv4 address, not the card's real one](interface-lane-takes-link-local.md)
 - [An IPv6 address that was the machine's by a local route was refused](ipv6-address-by-local-route-is-refused.md)
+- [A node that had started without a card refused its working endpoints once that card got another address](late-card-with-new-address-locks-peers-out.md)
+- [A Mooncake peer that took a managed buffer for each request made its successors' unusable](managed-buffers-sweep-the-address-space.md)
+- [A busy endpoint never learnt its peer's new address, if the fallback was hung up to bring the news](new-address-told-by-the-fallback-is-lost.md)
 - [With `ip_nonlocal_bind`, a port that had lost its address was shown as up](nonlocal-bind-hides-lost-address.md)
 - [Two cards that exchanged addresses left a lane down, if the other was named by subnet](swap-with-a-subnet-lane-leaves-one-down.md)
 - [When an address moved from one lane's card to another's, both lanes stayed down](swapped-addresses-take-both-lanes-down.md)
 
 ### Names, etcd and who answers
 
+- [A node that listened on the socket that a living node advertised through NAT took its name at once](advertised-socket-takes-living-nodes-name.md)
 - [A `NameClaim` kept the name of a node that had been destroyed](claim-outlives-its-node.md)
 - [While etcd hung, `Registry::connect` overran its timeout by two seconds for each member](connect-overruns-when-etcd-hangs.md)
 - [An election in etcd passed for a dead node's renewal](election-revives-dead-holder.md)
 - [Certificates that were named by relative paths were lost after `chdir`](etcd-certificates-lost-after-chdir.md)
+- [While etcd hung, a Mooncake sender failed sound transfers to a peer of the release before](etcd-hang-fails-transfers-to-older-engine.md)
+- [In an exit handler, each Mooncake transfer waited two seconds for an etcd that hung](exit-handler-waits-for-etcd-each-transfer.md)
+- [A node whose claim had failed went on answering to that name after etcd had given it to another](failed-claim-answers-to-name-for-good.md)
 - [A `publish` that ran out of memory took effect later](failed-publish-appears-later.md)
 - [A forked child could claim a name with its parent's node](forked-child-takes-parents-name.md)
+- [A living node that had given up a moved address lost its name to an agent that listened there](given-up-address-costs-a-living-node-its-name.md)
 - [A node on another machine took a living node's name, if one lane was spelt the same](live-name-stolen-by-shared-lane.md)
+- [A malformed `--etcd`, name or lease exited with 1, not 2](malformed-etcd-flags-exit-1.md)
 - [After an address had moved to another machine, it still led to the machine that had lost it](moved-address-leads-to-its-old-machine.md)
+- [By a living node's name in etcd, `stile show` and `lookup` gave another node's handle](name-gives-another-nodes-handle.md)
 - [A dead node's name led to another node that had its ports](name-leads-to-another-node.md)
 - [While etcd was down, an endpoint that was connected by name could not reach its restarted peer](named-endpoint-needs-etcd-after-restart.md)
 - [With a short lease, one hung member of etcd made living nodes lose their names](one-hung-etcd-member-expires-short-lease.md)
+- [One hung member of etcd was enough for Mooncake writes to land in an ousted process](one-hung-etcd-member-keeps-ousted-engine.md)
 - [An endpoint that was given one port could not reach its peer after a restart without that card](one-port-endpoint-refused-after-restart.md)
 - [A node whose first card was renumbered refused its peers on all its other lanes](renumbered-first-lane-refuses-peers.md)
+- [A living node lost its name if a card was renumbered and it could not tell etcd](renumbered-holder-loses-its-name.md)
 - [A renumbered node took its name back from the living successor that had its old address](renumbered-node-ousts-its-successor.md)
+- [With a limit on its lookups, `resolve` failed living peers](resolve-fails-with-first-name-server-down.md)
+- [If etcd ran empty before it was restored, a living node's name led to its dead predecessor for a whole lease](restore-after-empty-etcd-hides-live-node.md)
+- [A restore of etcd and then a restart gave a living holder's name to a node that was ousted long before](restore-and-restart-give-name-to-ousted-node.md)
+- [A node that had lost its name in an emptied etcd took it back from its successor after a restore](restore-gives-name-to-node-ousted-in-empty-etcd.md)
+- [After etcd was restored, a node that had lost its name took it back from its living successor](restore-gives-the-name-to-an-ousted-node.md)
 - [Keys that were copied back into etcd without their leases never expired](restored-name-has-no-lease.md)
 - [After etcd was restored from a backup, a node was kept out of its name for a whole lease](restored-snapshot-hides-live-node.md)
 - [An agent that was waiting for a dead node's name ignored SIGTERM](stop-ignored-while-claiming.md)
@@ -129,6 +177,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [SIGHUP killed `stile agent` without a word, and left its files](k6-agent-dies-on-sighup.md)
 - [An agent that was killed as it made its region left a file that no successor would replace](kill-at-start-locks-successor-out.md)
 - [A process that was killed as it rang a shared doorbell left its sleepers deaf](killed-ringer-deafens-doorbell.md)
+- [A node whose port was taken at its new address went on announcing its old one, where another agent answered](last-address-is-given-up-but-still-announced.md)
 - [`wait_until` slept for ever if the add came by another registration of the same memory](overlapping-region-waiter-never-wakes.md)
 - [An atomic by a pool's key rang the doorbell of every slot](pool-atomic-rings-every-slot.md)
 - [Of two agents that started together, one could replace the other's living control socket](racing-agents-share-a-control-socket.md)
@@ -136,6 +185,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [If etcd was away for five seconds when the service started, the agent stayed down](service-gives-up-after-five-starts.md)
 - [Seven slips in the fixes to the agent and its commands](slips-in-the-agents-fixes.md)
 - [A put that was under way when the agent got SIGTERM was "rejected", and had overwritten megabytes](stopping-agent-rejects-half-applied-put.md)
+- [When the cards of two agents on one machine exchanged addresses, both lanes stayed down](two-agents-swap-addresses-stay-down.md)
 - [A killed agent's announce file kept out a successor that could not read it](unreadable-announcement-locks-successor-out.md)
 
 ### Alerts, metrics and commands
@@ -149,12 +199,15 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [One `stile status` ended an agent that was short of memory](k5-status-request-ends-agent-short-of-memory.md)
 - [A stall was not in force while a drop with `--after-bytes` was waiting to begin](later-fault-lifts-a-stall.md)
 - [Four connections that sent a byte a second stopped a node's metrics](metrics-held-by-four-slow-clients.md)
+- [One flap fired `StileLaneFlapping` at a node that makes an endpoint for each request](one-flap-fires-flapping-with-brief-endpoints.md)
 - [One flap fired `StilePortDown`, if the work ended before the lane was back](one-flap-fires-port-down.md)
 - [One flap fired `StileLaneFlapping`, if the node then lost most of its peers](one-flap-then-drain-fires-flapping.md)
 - [A node with no fallback showed its peer's as lane 4, which `stile fault` refused](peers-fallback-lane-cannot-be-faulted.md)
 - [`stile ping` said "no answer" of a long lane that had just answered every ping](ping-fails-a-long-working-lane.md)
+- [`stile ping` failed slow lanes that had just answered it](ping-fails-a-slow-lane-with-little-room.md)
 - [`stile ping` called a dead peer's lane ok when a neighbour had that port](ping-ok-for-a-neighbours-port.md)
 - [`stile ping --config` refused a file whose lanes had their own cores](ping-refuses-config-with-cores.md)
+- [The alert for a slow lane came and went while the lane lost packets](slow-lane-alert-comes-and-goes.md)
 - [Asked through a tunnel, `resolve`, `stile show` and `stile ping` answered for a local node](tunnel-shows-the-local-node.md)
 - [The ABI changed, and the library's name did not](upgrade-changes-abi-silently.md)
 
@@ -167,6 +220,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Work that Node.close() had cancelled was never reported if its endpoint was closed afterwards](python-close-hides-cancelled-work.md)
 - [A Python node that was closed while another thread started a service on it went on listening](python-closed-node-lives-on.md)
 - [A daemon thread that was getting a stile.Error aborted the interpreter's normal exit](python-daemon-thread-aborts-exit.md)
+- [The interpreter's exit did not end while daemon threads kept starting nodes](python-exit-chases-new-nodes.md)
+- [A Python call crashed the process if memory ran out as it made one of the module's objects](python-failed-allocation-crashes-in-pybind11.md)
+- [An interrupt that came as a Python endpoint was dropped cancelled its work, and nothing was logged](python-interrupt-in-del-cancels-work.md)
 - [After one MemoryError, each operation of a Python endpoint got the next one's result](python-memoryerror-shifts-results.md)
 - [A NumPy array that held Python objects was accepted if it also had a timestamp](python-object-array-accepted.md)
 - [`with endpoint` ended normally for work that had failed, once the main thread had ended](python-with-endpoint-hides-failure.md)
@@ -181,13 +237,17 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [With many threads sending to a dead Mooncake peer, one call could take 10 to 20 s](mooncake-dead-peer-threads-overtaken.md)
 - [When a Mooncake peer exited, each outstanding batch id took its own two seconds to fail](mooncake-dead-peer-two-seconds-per-batch.md)
 - [A Mooncake engine kept for ever what it knew of every peer that had gone](mooncake-dead-peers-never-freed.md)
+- [A dropped Mooncake engine went on serving while another thread was listing all work](mooncake-dropped-engine-is-held-by-a-list.md)
 - [After one failed transfer, a dropped Mooncake engine went on letting peers write to its memory](mooncake-dropped-engine-keeps-serving.md)
 - [The interpreter's exit cancelled a Mooncake write that a thread had submitted](mooncake-exit-cancels-transfers.md)
 - [A Mooncake engine deadlocked when a buffer's finalizer unregistered it](mooncake-finalizer-deadlock.md)
+- [An interrupt that came as get_batch_transfer_status returned still lost the status](mooncake-interrupt-after-status-forgets.md)
 - [After Ctrl-C in a transfer, the Mooncake engine wrote to a buffer that had been unregistered](mooncake-interrupt-uses-freed-buffer.md)
 - [After an interrupted get_batch_transfer_status, asking again gave -1 for batches that had succeeded](mooncake-interrupted-status-says-failed.md)
+- [A Mooncake write whose submission was interrupted on the way out went on, and overwrote a later one](mooncake-interrupted-submit-goes-on.md)
 - [After Ctrl-C in batch_unregister_memory, a buffer stayed open to peers](mooncake-interrupted-unregister-stays-open.md)
 - [The bytes of an interrupted Mooncake write landed on those of a later write that returned 0](mooncake-interrupted-write-lands-on-later.md)
+- [A dead Mooncake peer's addresses were not refused if they had been learnt just as it was replaced](mooncake-late-table-is-not-inherited.md)
 - [A Mooncake write whose sender was paused for over 7 s landed in a later registration](mooncake-long-pause-takes-later-registration.md)
 - [By its name in etcd, a dead Mooncake engine's transfers reached another that had its port](mooncake-name-leads-to-another-engine.md)
 - [A dead Mooncake engine's name in etcd still led to another on its port, if that published no name](mooncake-name-leads-to-nameless-engine.md)
@@ -197,6 +257,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A member's table of buffers could make a Mooncake sender raise, or take all of its memory](mooncake-peer-table-is-trusted.md)
 - [A Mooncake peer that got a new address was never reached again by the engines that knew it](mooncake-renumbered-peer-lost-for-good.md)
 - [The first transfer to a restarted Mooncake peer failed if another thread was still looking for the old process](mooncake-search-fails-successors-transfer.md)
+- [A normal exit could end in SIGSEGV if a daemon thread was probing a Mooncake peer](mooncake-search-thread-crashes-exit.md)
 - [A Mooncake peer's pause of 0.8 s failed a sound transfer, and let part of a bad one land](mooncake-short-pause-uses-stale-keys.md)
 - [On a slow path, a Mooncake write landed in a registration made well after its half second](mooncake-slow-path-takes-later-registration.md)
 - [With one Mooncake peer under two names, a failed write's bytes landed on a later write that returned 0](mooncake-two-names-late-bytes.md)
@@ -204,20 +265,28 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### libfabric and MPI
 
+- [A fenced add that was waiting for its node passed a failed write, if another spelling was answered first](fabric-absorbed-signal-passes-failure.md)
 - [`fi_cq_signal` woke one thread, however often it was called](fabric-cq-signal-wakes-one-thread.md)
 - [A long read or write whose region was closed under it did not say why it was cancelled](fabric-cut-short-write-hides-rejection.md)
 - [An operation of no bytes reported success from a dead peer](fabric-empty-op-succeeds-on-dead-peer.md)
+- [After `fi_enable`, an index whose lone lane had died lost the lanes that it had learnt](fabric-enable-forgets-learnt-lanes.md)
 - [`fi_enable` returned 0, and the next write to a living peer failed at once](fabric-enable-leaves-failed-reset-stuck.md)
 - [An operation with `FI_FENCE` sent what its buffer held before the fetch ahead of it](fabric-fenced-op-sends-stale-buffer.md)
+- [A write whose region was closed under it did not name the rejection, if another call came first](fabric-later-call-hides-rejection.md)
 - [A peer that came back without its first lane could never be reached again](fabric-leftover-bars-successor-for-good.md)
 - [Each further endpoint that wrote to a dead, reinserted peer put off the failure of all the others](fabric-leftover-reset-restarts-deadline.md)
 - [Once a selection of a peer's lanes had been used, its whole address failed with those lanes](fabric-narrow-spelling-takes-whole-name.md)
+- [A neighbour that had taken a peer's old port stayed one peer with it](fabric-neighbour-stays-merged.md)
+- [A neighbour whose only lane was a peer's old port stayed one peer with it](fabric-one-lane-neighbour-stays-merged.md)
 - [Running out of memory in a call of the libfabric provider ended the process](fabric-out-of-memory-ends-process.md)
 - [`fi_cq_readerr` wrote to freed memory when an entry was used twice](fabric-readerr-writes-freed-memory.md)
 - [After a peer was removed and inserted again, a failed write landed on later, confirmed ones](fabric-reinserted-peer-old-write-lands.md)
 - [A vectored write or an atomic of several words was rejected, yet applied in part](fabric-rejected-call-partly-applied.md)
+- [`FI_FENCE` did not order a node's old name and its new one, once its first card had another address](fabric-renumbered-peer-skips-fence.md)
 - [One write by a selection of a peer's lanes took away those that had been learnt from a lone one](fabric-selection-takes-a-lone-lanes-others.md)
 - [`fi_cntr_seterr` wiped a failure that the application had never seen](fabric-seterr-hides-lost-write.md)
+- [Joining a node's old address to one of its new lanes made an address that it refused](fabric-stale-name-spoils-a-lone-lane.md)
 - [One stuck peer took all of a domain's room](fabric-stuck-peer-takes-domain.md)
 - [`FI_FENCE` did not order a whole name and one of its lanes, if another of its lanes was used first](fabric-third-spelling-skips-fence.md)
+- [Two nodes that listed one private address first were made one peer](fabric-two-nodes-told-alike-are-merged.md)
 - [A region with `FI_REMOTE_WRITE` alone could be read by fetching atomics](fabric-write-only-region-is-read.md)

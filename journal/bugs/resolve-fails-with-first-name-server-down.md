@@ -1,6 +1,6 @@
 # With a limit on its lookups, `resolve` failed living peers
 
-**Status:** fixed, by undoing [that limit](dns-outage-overruns-etcd-timeout.md).
+**Status:** fixed. [That limit](dns-outage-overruns-etcd-timeout.md) was undone.
 
 **Found by** independent testing of the limit, twice.
 
