@@ -44,6 +44,22 @@ The published figures are from before that, so with a key they flatter.
 
 ## The later fixes
 
+The same comparison, of d4a92ae with 2128e0a, which has wire version 6 and the fixes below. No node had a key. The figures of `free` and `port` were not kept.
+
+| Scoreboard, lower is better | Before | After | Target |
+|---|---|---|---|
+| `rails` | 1.20 (1.10 to 1.21) | 1.23 (1.15 to 1.25) | 1.3 |
+| `full`, p99 | 1.00 (0.99 to 1.04) | 1.02 (0.94 to 1.05) | 1 |
+| `full`, CPU | 2.68 (2.66 to 2.83) | **4.60** (4.59 to 4.86) | 1.8 |
+| `cores`, p99 | 3.89 (3.29 to 4.01) | 3.74 (3.71 to 4.19) | 1.6 |
+| `cores`, CPU | 1.93 (1.88 to 1.95) | 1.99 (1.89 to 2.09) | 1.4 |
+| `pull` | 1.07 | 1.06 | 1.15 |
+| `slow` | 1.13 (1.10 to 2.07) | 2.42 (1.47 to 2.68) | 1.15 |
+| `neighbour` | 0.91 (0.88 to 1.02) | **1.04** (1.04 to 1.05) | 1.3 |
+| A stall of 50 ms, in ms | 4.9 | 4.7 | 10 |
+
+One pair made 3,498 handoffs of 2 MiB a second (3,387 to 3,668), against 3,702 (3,238 to 5,817).
+
 | Fix | What it costs |
 |---|---|
 | [Key pairs](bugs/member-joins-anothers-session.md) | One more packet each way in a handshake, about 70 µs at each end to meet a node, and 5 KiB for a busy connection that signs. The library needs Nettle |
