@@ -15,6 +15,6 @@ neighbour, and is refused across resets too, until the endpoint has failed with 
 
 At first the newcomer was taken after 250 ms of silence. Further testing showed that this lost an endpoint that rested between blocks, or whose peer paused.
 
-**Cost.** A successor that has only the first lane is met after one `peer_failed`, if its predecessor's connections fall silent and are never reset. That is [an open bug](rebooted-peer-gives-peer-failed.md).
+**Cost.** A successor that has only the first lane is met after one `peer_failed`, if its predecessor's connections fall silent and are never reset. That has since been [fixed for a reboot](rebooted-peer-gives-peer-failed.md).
 
 **Test.** `TakenFirstLaneTimed.*` in tests/ports/identity_test.cpp, which fail without the fix.

@@ -1,6 +1,6 @@
 # An endpoint that meets a rebooted peer on its first lane alone gives `peer_failed` after two seconds, not `peer_restarted` at once
 
-**Status:** open. It is the price of [the fix for a first address that moves](busy-endpoint-deserts-living-peer.md).
+**Status:** fixed in part: for a machine that keeps its name and its card, and not for one that replaces it. It came with [the fix for a first address that moves](busy-endpoint-deserts-living-peer.md).
 
 **Found by** independent testing of that fix.
 
@@ -10,7 +10,13 @@ One `reset()` then succeeds at the new process, so the caller learns of the rest
 
 **Cause.** `PeerLanes::vet_successor` refuses the newcomer while any other connection counts as up. Those to addresses that nobody has are never reset.
 
-**What was tried.** Nothing yet. If the deadline passes with a newcomer refused on the first lane, and the peer has not been heard since, the error could be `peer_restarted`.
-That would still take the two seconds, and would be wrong of a peer that has lost the address and is only paused.
+**Fix.** Nothing that was on the wire told a reboot from an address that has moved while the peer is cut off. Now a target's opening has a **port id**, in four bytes that were unused: a hash of the machine's name,
+the card's hardware address and the socket that took the connection. A newcomer that tells the id which the peer told listens where the peer did, so the peer is dead. It is taken at once, whatever connections still look up.
+The name is in it because a card can move too, and the socket because a relay can be pointed elsewhere.
 
-**Test.** None yet.
+**Cost.** A change within wire version 6; older nodes ignore those bytes. One `getsockname` for each connection that is accepted. Whoever connects sees the hash, with or without the key.
+
+**What is left.** A machine with another name or card (or a tunnel, which has no hardware address) that has only some of the old addresses cannot be told from a neighbour of a peer that is cut off. To call that `peer_restarted` would fail
+a peer that pauses for a second, as it once did. It gets `peer_failed`, and with a write in doubt [no reset succeeds there](reset-forgets-the-node-that-has-the-work.md).
+
+**Test.** `RebootTimed.APeerWhoseOtherCards*` in tests/ports/identity_test.cpp fail without the fix. `RebootTimed.KnownIssueAPeerWithOneNewCardAtItsFirstAddressHasFailed` is expected to fail.

@@ -114,8 +114,8 @@ Handshake::Handshake(Role role, const Credentials& credentials, const Setting& s
   Opening& ours = role == Role::dialler ? reply_.opening : challenge_;
   ours.versions = credentials.versions;
   randombytes_buf(ours.nonce.data(), ours.nonce.size());
-  if (role == Role::dialler && ours.versions.highest >= kFirstVersionWithShares) {
-    ours.voucher = voucher();
+  if (ours.versions.highest >= kFirstVersionWithShares) {
+    ours.voucher = role == Role::dialler ? voucher() : std::bit_cast<Voucher>(setting.port_id);
   }
   ours.checksum = checksum_of(ours);
   // The dialler does not wait to be spoken to, so the acceptor's share costs no round trip.
@@ -278,9 +278,13 @@ tl::unexpected<Error> Handshake::fail_as_damaged() {
 }
 
 Answerer Handshake::answerer() const {
-  return {
-      unpack(verdict_.address),         verdict_.lane, verdict_.recognition, verdict_.outgrown != 0,
-      reply_.response.claim != kNoName, peer_key()};
+  return {.address = unpack(verdict_.address),
+          .lane = verdict_.lane,
+          .recognition = verdict_.recognition,
+          .outgrown = verdict_.outgrown != 0,
+          .has_claim = reply_.response.claim != kNoName,
+          .key = peer_key(),
+          .port_id = std::bit_cast<std::uint32_t>(challenge_.voucher)};
 }
 
 // HKDF's first step, with the cluster key for its salt. Both nonces make it this connection's

@@ -57,9 +57,10 @@ struct Answerer {
   Address address;
   unsigned lane = 0;  ///< The one of those that took the connection.
   Recognition recognition{};
-  bool outgrown = false;   ///< The address that was sought was once the whole of its own.
-  bool has_claim = false;  ///< A name was sought, and it has claimed that.
-  PublicKey key{};         ///< It has proved that this is its own. Zeros before version 6.
+  bool outgrown = false;      ///< The address that was sought was once the whole of its own.
+  bool has_claim = false;     ///< A name was sought, and it has claimed that.
+  PublicKey key{};            ///< It has proved that this is its own. Zeros before version 6.
+  std::uint32_t port_id = 0;  ///< Of the socket that took the connection. Zero if it told none.
 };
 
 class Handshake {
@@ -68,9 +69,10 @@ class Handshake {
 
   /// What one end knows of the connection beforehand.
   struct Setting {
-    Sought sought;        ///< A dialler's.
-    SocketAddress local;  ///< An acceptor's end of it,
-    unsigned lane = 0;    ///< and the lane that took it.
+    Sought sought;              ///< A dialler's.
+    SocketAddress local;        ///< An acceptor's end of it,
+    unsigned lane = 0;          ///< the lane that took it,
+    std::uint32_t port_id = 0;  ///< and ports::Host::port_id() of that end.
   };
 
   using Nonce = std::array<std::uint8_t, 16>;
@@ -84,6 +86,7 @@ class Handshake {
     Versions versions;
     /// A dialler's, since version 6: a short MAC of its nonce. It can be replayed, so it admits
     /// nobody, but it says at once who is worth the acceptor's time.
+    /// An acceptor has its Setting's `port_id` here.
     Voucher voucher{};
     Nonce nonce{};
     std::uint64_t checksum = 0;

@@ -7,9 +7,9 @@
 namespace stile::lanes {
 
 Link::Link(Handshake::Role role, Socket socket, const Credentials& credentials,
-           const FaultTable& faults, const Path& path, const Sought& sought)
+           const FaultTable& faults, const Path& path, const Sought& sought, std::uint32_t port_id)
     : role_(role), stream_(std::move(socket), faults, path) {
-  Handshake::Setting setting{.sought = sought, .lane = path.lane};
+  Handshake::Setting setting{.sought = sought, .lane = path.lane, .port_id = port_id};
   if (role == Handshake::Role::acceptor) setting.local = stream_.socket().local_address();
   handshake_ = std::make_unique<Handshake>(role, credentials, setting);
 }
@@ -85,6 +85,7 @@ std::size_t Link::checked(Transfer transfer) {
     failure_ = std::make_unique<Error>(Errc::invalid_argument, std::string(kLoanSpoilt));
   } else if (transfer.error != 0 && !failure_) {
     was_hung_up_on_ = transfer.error == ECONNRESET;
+    was_refused_ = transfer.error == ECONNREFUSED;
     failure_ =
         std::make_unique<Error>(Errc::system, std::generic_category().message(transfer.error));
   }

@@ -18,9 +18,10 @@ class Link {
   static constexpr std::string_view kLoanSpoilt =
       "lent pages had changed, or were damaged on their way";
 
-  /// `sought` is for a dialler.
+  /// `sought` is for a dialler, and `port_id` for an acceptor.
   Link(Handshake::Role role, Socket socket, const Credentials& credentials,
-       const FaultTable& faults, const Path& path, const Sought& sought = {});
+       const FaultTable& faults, const Path& path, const Sought& sought = {},
+       std::uint32_t port_id = 0);
 
   /// Takes the handshake as far as it will go. To be called whenever what
   /// interest() named has happened, or the faults have changed.
@@ -60,6 +61,8 @@ class Link {
   [[nodiscard]] const Error* failure() const { return failure_.get(); }
   /// The failure is that the other end closed it.
   [[nodiscard]] bool was_hung_up_on() const { return was_hung_up_on_; }
+  /// The failure is that nothing listens there.
+  [[nodiscard]] bool was_refused() const { return was_refused_; }
   /// The failure is that bytes changed on their way.
   [[nodiscard]] bool damaged() const {
     return (handshake_ && handshake_->damaged()) || unsealer_.error() == Unsealer::kDamaged;
@@ -93,6 +96,7 @@ class Link {
 
   Handshake::Role role_;
   bool was_hung_up_on_ : 1 = false;
+  bool was_refused_ : 1 = false;
   bool keeps_dialler_key_ : 1 = role_ == Handshake::Role::acceptor;
   std::uint16_t version_ = 0;
   std::uint32_t wakes_for_bytes_ = 1;

@@ -344,14 +344,17 @@ bool Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
   // tell of another node, and is about to be closed.
   if (channel.is_closed() || outbound_.peer_.socket(channel.lane) != dialled) return true;
   PeerLanes& peer = outbound_.peer_;
-  Instant heard_at{};  // By another socket.
+  const protocol::Origin& origin = outbound_.origin_;
+  PeerLanes::Predecessor old{.incarnation = origin.last_met(),
+                             .had_this_port = origin.was_met_at(answerer.port_id),
+                             .may_yet_write = origin.has_a_write_in_doubt()};
   for (unsigned at = 0; at < peer.address().lanes.size(); ++at) {
     const protocol::LaneId lane = peer.lane(at);
     if (!peer.is_its_own(lane) || peer.socket(lane) == dialled) continue;
-    heard_at = std::max(heard_at, outbound_.origin_.heard_at(lane));
+    old.heard_at = std::max(old.heard_at, origin.heard_at(lane));
   }
   const Status vetted = peer.vet(dialled, answerer).and_then([&] {
-    return peer.vet_successor(dialled, answerer, heard_at, clock_now());
+    return peer.vet_successor(dialled, answerer, old, clock_now());
   });
   if (!vetted) {
     note_lane_error(channel.lane, vetted.error().message());

@@ -42,6 +42,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     [[nodiscard]] bool note_answerer(const protocol::OriginChannel& channel,
                                      const SocketAddress& dialled,
                                      const lanes::Answerer& answerer) const;
+    void note_refusal(protocol::LaneId lane) const { outbound_.peer_.note_refusal(lane); }
     /// Pairs the peer's lanes with our ports as they are now.
     void pair(const PortStates& own) const {
       outbound_.partners_.update(outbound_.pairing(own), outbound_.origin_);

@@ -172,6 +172,7 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
     if (!origin.note_answerer(channel_, dialled_, answerer)) return false;
     channel_.takes_get_parts = link_->version() >= protocol::wire::kGetPartVersion;
     channel_.proved = proved;
+    channel_.port_id = answerer.port_id;
     path = {origin.partner(channel_.lane).value_or(path.lane), origin.peer().name()};
   }
   link_->identify(path);
@@ -318,6 +319,7 @@ void OutboundConnection::detach() {
     origin.note_lane_error(channel_.lane, kCutOff);
   } else if (link_ && link_->failure()) {
     origin.note_lane_error(channel_.lane, link_->failure()->message());
+    if (link_->was_refused() && !has_moved(origin)) origin.note_refusal(channel_.lane);
     // Even a refusal has come back by the right card.
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
   }

@@ -73,7 +73,7 @@ void PeerLanes::adopt(PeerLanes&& fresh) {
   follows_ = fresh.follows_;
   guessing_ = fresh.guessing_;
   met_directly_ = false;
-  own_lanes_ = 0;
+  own_lanes_ = refusing_lanes_ = 0;
   forget_neighbour();
   alias_ = relay_ = behind_relay_ = {};
   layout_ = std::move(fresh.layout_);
@@ -126,23 +126,48 @@ Status PeerLanes::vet(const SocketAddress& dialled, const lanes::Answerer& answe
 }
 
 Status PeerLanes::vet_successor(const SocketAddress& dialled, const lanes::Answerer& answerer,
-                                Instant heard_at, Instant now) {
+                                const Predecessor& old, Instant now) {
+  if (answerer.recognition == Recognition::translated || answerer.outgrown) {
+    return {};
+  }
+  // If the address has not moved, the peer must have let go of that very socket.
+  if (old.had_this_port) return {};
+  if (old.incarnation != protocol::Incarnation::unknown) {
+    if (lanes::fingerprint(answerer.key) == raw(old.incarnation)) return {};
+    // Its welcome would complete a reset, of which the peer has heard nothing.
+    if (old.may_yet_write && !has_no_lane_left(dialled, answerer.address)) {
+      return fail(Errc::not_found,
+                  "another node answers at this port, and a write may yet land at the peer; if "
+                  "that is dead, connect() again or redirect()");
+    }
+  }
   const auto is_in_common = [&](const LaneAddress& lane) {
     return lane.socket != dialled && has(answerer.address, lane.socket);
   };
-  if (dialled != layout_.anchor || answerer.recognition == Recognition::translated ||
-      answerer.outgrown || answerer.has_claim ||
-      std::ranges::any_of(address().lanes, is_in_common)) {
+  if (dialled != layout_.anchor || answerer.has_claim ||
+      std::ranges::any_of(address().lanes, is_in_common))
     return {};
-  }
-  has_neighbour_ |= refused_at_ != kNever && heard_at > refused_at_ + kLastWords;
-  if (!has_neighbour_ && heard_at == Instant{}) return {};
+  has_neighbour_ |= refused_at_ != kNever && old.heard_at > refused_at_ + kLastWords;
+  if (!has_neighbour_ && old.heard_at == Instant{}) return {};
   refused_at_ = std::min(refused_at_, now);
   return fail(Errc::not_found,
               "another node answers at this port, while the peer lives at its others");
 }
 
+// Silence shows nothing: the peer may be paused, or cut off.
+bool PeerLanes::has_no_lane_left(const SocketAddress& dialled, const Address& newcomer) const {
+  for (unsigned at = 0; at < address().lanes.size(); ++at) {
+    const SocketAddress& old = socket(lane(at));
+    const auto has_its_host = [&](const LaneAddress& each) { return each.socket.ip == old.ip; };
+    const bool refuses = (refusing_lanes_ >> raw(lane(at)) & 1U) != 0;
+    if (old != dialled && !refuses && std::ranges::none_of(newcomer.lanes, has_its_host))
+      return false;
+  }
+  return true;
+}
+
 std::optional<Layout> PeerLanes::hear(LaneId lane, const lanes::Answerer& answerer) {
+  refusing_lanes_ = 0;
   const SocketAddress dialled = socket(lane);
   const unsigned bit = 1U << raw(lane);
   const bool is_own = answerer.recognition == Recognition::advertised;

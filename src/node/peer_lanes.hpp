@@ -44,6 +44,16 @@ class PeerLanes {
     address,   ///< The question of what its lanes are. They are not followed.
   };
 
+  /// The process that the endpoint last met.
+  struct Predecessor {
+    protocol::Incarnation incarnation{};  ///< Unknown unless it proved who it was.
+    bool had_this_port = false;           ///< It told the `port_id` that the answerer tells.
+    bool may_yet_write = false;           ///< It was sent a write, whose fate is unknown.
+    /// When it last spoke on a connection that is still up, of another lane that is_its_own(). Zero
+    /// if there is none.
+    Instant heard_at{};
+  };
+
   /// With a `claim`, only a node that has claimed that name will do.
   explicit PeerLanes(Address given, Purpose purpose = Purpose::work, lanes::NameDigest claim = {});
 
@@ -86,14 +96,17 @@ class PeerLanes {
 
   /// A node has admitted a connection. Says why it is not to be taken for the peer, if it is not.
   [[nodiscard]] Status vet(const SocketAddress& dialled, const lanes::Answerer& answerer);
-  /// The same for one that has only the peer's first lane. It may be the peer's successor, but not
-  /// while the peer lives. `heard_at` is when that last spoke on a connection that is still up, of
-  /// a lane that is_its_own(). Zero if there is none.
+  /// The same for one that may be another process. That may be the peer's successor, but not while
+  /// the peer lives, nor while a write may yet land at a peer that is not known to be dead.
   [[nodiscard]] Status vet_successor(const SocketAddress& dialled, const lanes::Answerer& answerer,
-                                     Instant heard_at, Instant now);
+                                     const Predecessor& old, Instant now);
   /// Whether whoever last answered on that lane advertises its socket.
   [[nodiscard]] bool is_its_own(protocol::LaneId lane) const {
     return (own_lanes_ >> raw(lane) & 1U) != 0;
+  }
+  /// Nothing listens at that lane's socket.
+  void note_refusal(protocol::LaneId lane) {
+    refusing_lanes_ |= static_cast<std::uint16_t>(1U << raw(lane));
   }
   /// Whoever has its first lane may be its successor again.
   void note_peer_failed() { forget_neighbour(); }
@@ -108,6 +121,7 @@ class PeerLanes {
   [[nodiscard]] bool is_lone() const { return given().lanes.size() == 1; }
   [[nodiscard]] std::optional<Layout> lay_out(bool at_anchor,
                                               const lanes::Answerer& answerer) const;
+  [[nodiscard]] bool has_no_lane_left(const SocketAddress& dialled, const Address& newcomer) const;
   void forget_neighbour() {
     refused_at_ = kNever;
     has_neighbour_ = false;
@@ -121,9 +135,10 @@ class PeerLanes {
   bool guessing_ = false;  // No handshake has yet borne the layout out.
   bool met_directly_ = false;
   bool outgrown_ = false;
-  bool has_neighbour_ = false;   // The peer has spoken well after `refused_at_`.
-  std::uint16_t own_lanes_ = 0;  // A bit for each LaneId.
-  SocketAddress alias_;          // Who last answered at the anchor, if that is not its own.
+  bool has_neighbour_ = false;        // The peer has spoken well after `refused_at_`.
+  std::uint16_t own_lanes_ = 0;       // A bit for each LaneId.
+  std::uint16_t refusing_lanes_ = 0;  // Likewise, since a node was last heard.
+  SocketAddress alias_;               // Who last answered at the anchor, if that is not its own.
   // The last relay that led to a node with nothing to show that it is the peer, and that node.
   SocketAddress relay_;
   SocketAddress behind_relay_;

@@ -120,6 +120,7 @@ void Origin::hang_up_all() {
 // way through a frame whose buffer the caller is about to get back.
 void Origin::fail(const Failure& failure, Errc rest) {
   failure_ = failure;
+  failed_with_a_write_out_ = has_a_write_in_doubt();
   fence_timer_.abandon();
   if (rest == Errc::peer_failed || rest == Errc::peer_restarted) ++counters_.peer_failures;
   if (rest == Errc::peer_failed) rationer_.set_given_up(true);
@@ -289,6 +290,13 @@ Instant Origin::heard_at(LaneId lane) const {
     if (channel->lane == lane && channel->is_up()) last = std::max(last, channel->heard_at);
   }
   return last;
+}
+
+bool Origin::has_a_write_in_doubt() const {
+  for (Sequence at = queue_.floor(); at < unsent_; ++at) {
+    if (queue_[at].opcode != wire::Opcode::get && !queue_.is_settled(at)) return true;
+  }
+  return failed_with_a_write_out_;
 }
 
 void Origin::disconnect() {

@@ -159,6 +159,15 @@ class Origin {
   [[nodiscard]] bool idle() const { return queue_.empty(); }
   /// When a connection of that lane that is still up last brought anything. Otherwise zero.
   [[nodiscard]] Instant heard_at(LaneId lane) const;
+  /// The process that last welcomed it, if that proved who it was. A reset does not forget it.
+  [[nodiscard]] Incarnation last_met() const { return proved_; }
+  /// Whether that process has welcomed a channel with this `port_id`.
+  [[nodiscard]] bool was_met_at(std::uint32_t port_id) const {
+    return port_id != 0 && std::ranges::count(paths_.lanes(), port_id, &Path::port_id) > 0;
+  }
+  /// A put or an atomic has left for that process, which has neither acknowledged it nor answered a
+  /// reset since.
+  [[nodiscard]] bool has_a_write_in_doubt() const;
   [[nodiscard]] bool has_channels() const { return !paths_.channels().empty(); }
   /// Closes an idle endpoint's connections. They come back with the next work.
   void disconnect();
@@ -267,7 +276,8 @@ class Origin {
   Instant known_at_{};  // Once all is settled: the target had the session then, or later.
   Sequence era_start_ = Sequence::first;
   Era era_ = Era::none;
-  bool session_in_doubt_ = false;  // Since `known_at_`. All that has ever left is settled.
+  bool session_in_doubt_ = false;         // Since `known_at_`. All that has ever left is settled.
+  bool failed_with_a_write_out_ = false;  // And no welcome has come since.
   Errc rejection_ = Errc::ok;
   Sequence rejected_ = Sequence::none;  // It fails once all before it are settled.
   std::optional<Failure> failure_;

@@ -36,8 +36,8 @@ struct Flight {
 };
 
 /// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `need`, `is_rival` and
-/// `copies`, and own `takes_get_parts`, `proved`, `own_wait`, `route`, `queued`, `held_back` and
-/// `driver`. The rest is the protocol's.
+/// `copies`, and own `takes_get_parts`, `proved`, `port_id`, `own_wait`, `route`, `queued`,
+/// `held_back` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -98,6 +98,8 @@ struct OriginChannel {
   std::chrono::duration<std::uint32_t, std::milli> own_wait{};
   void* driver = nullptr;
   Incarnation proved{};  ///< The one that its handshake has proved, if its version can.
+  std::uint32_t port_id =
+      0;  ///< Whoever listens at the same socket and card has the same. Or zero.
 
   // Health.
   Instant dialled_at{};

@@ -157,7 +157,12 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
     return true;
   }
   incarnation_ = welcome->incarnation;
+  if (proved_ != channel.proved) {
+    for (Path& lane : paths_.lanes()) lane.port_id = 0;
+  }
+  paths_[channel.lane].port_id = channel.port_id;
   proved_ = channel.proved;
+  failed_with_a_write_out_ = false;
   session_ = welcome->session;
   confirm_session(channel.greeted_at);
   room_.opening_bytes = welcome->opening_bytes;

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest-spi.h>
 
+#include <algorithm>
 #include <array>
 
 #include "registry/etcd.hpp"
@@ -214,17 +215,171 @@ TEST_F(TakenFirstLaneTimed, DoesNotTakeOneWhosePeerPausesForASecond) {
   EXPECT_EQ(state().peer, peer->address());
 }
 
-// Expected to fail: the peer has not heard of the reset, so nothing keeps the put from landing.
-TEST_F(TakenFirstLaneTimed, KnownIssueAResetSucceedsAtTheNewcomerThoughThePeerStillHoldsAPut) {
-  take_it_from_under("");
-  std::array<std::byte, 8> memory{};
-  const Region region = must(peer->register_region(memory));
-  const std::vector<std::byte> bytes = pattern(memory.size(), 1);
-  must(peer->inject({}));
-  must(endpoint->put(bytes, {region.handle().key, 0}, Tag{}));
-  ASSERT_EQ(next_completion(origin->completions()).code, Errc::peer_failed);
+/// The peer falls silent with a put under way, and so hears nothing of a reset.
+class PutInDoubtTimed : public TakenFirstLane {
+ protected:
+  void SetUp() override {
+    TakenFirstLane::SetUp();
+    if (IsSkipped()) return;
+    take_it_from_under("");
+  }
+  void stall_a_put() {
+    region_ = must(peer->register_region(memory_));
+    must(peer->inject({}));
+    must(endpoint->put(bytes_, {region_->handle().key, 0}, Tag{}));
+  }
+  void lose_a_put() {
+    stall_a_put();
+    ASSERT_EQ(next_completion(origin->completions()).code, Errc::peer_failed);
+  }
+  void take_too(unsigned rail) {
+    neighbour.reset();
+    b->ip(fmt::format("address flush dev eth{}", rail));
+    a->ip(fmt::format("address add 10.0.{0}.2/32 dev eth{0}", rail));
+  }
+  void end_the_peer() {
+    region_.reset();
+    peer.reset();
+  }
+  void TearDown() override { endpoint.reset(); }
+
+ private:
+  std::array<std::byte, 8> memory_{};
+  std::vector<std::byte> bytes_ = pattern(8, 1);
+  std::optional<Region> region_;
+};
+
+TEST_F(PutInDoubtTimed, NoResetSucceedsAtTheNewcomer) {
+  lose_a_put();
+  for (int round = 0; round < 2; ++round) EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  ASSERT_THAT(endpoint->error().value_or(Error(Errc::ok)).message(),
+              testing::HasSubstr("yet land"));
+  peer->clear_faults();
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  EXPECT_EQ(state().peer, peer->address());
+}
+
+TEST_F(PutInDoubtTimed, NorDoesTheResetThatCancelsIt) {
+  stall_a_put();
+  await("the put has left", [&] { return state().unacknowledged_operations > 0; });
+  must(endpoint->reset(Tag{}));
+  ASSERT_EQ(next_completion(origin->completions()).code, Errc::cancelled);
+  EXPECT_EQ(next_completion(origin->completions()).code, Errc::peer_failed);
+}
+
+TEST_F(PutInDoubtTimed, NorIfTheConnectionsAreLostAndThePeerIsCutOff) {
+  stall_a_put();
+  await("the put has left", [&] { return state().unacknowledged_operations > 0; });
+  for (const unsigned rail : {1, 2}) network->break_switch(rail);
+  must(origin->inject({.action = FaultAction::kill, .duration = 0us}));
+  EXPECT_EQ(next_completion(origin->completions()).code, Errc::peer_failed);
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
+TEST_F(PutInDoubtTimed, NorAtOneThatHasTwoOfThePeersAddresses) {
+  lose_a_put();
+  take_too(1);
+  neighbour = start(*a, "10.0.0.2:7001,10.0.1.2:7001");
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
+// Expected to fail: it cannot be told from a machine that has replaced a dead one.
+TEST_F(PutInDoubtTimed, KnownIssueAResetSucceedsAtOneThatHasThemAll) {
+  lose_a_put();
+  for (const unsigned rail : {1, 2}) take_too(rail);
+  neighbour = start(*a, "10.0.0.2:7001,10.0.1.2:7001,10.0.2.2:7001");
   const Errc reset = reach(*endpoint);
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(reset, Errc::ok), "reset");
+}
+
+TEST_F(PutInDoubtTimed, TheNewcomerIsTakenOnceThePeersOtherPortsRefuse) {
+  lose_a_put();
+  end_the_peer();
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  EXPECT_EQ(state().peer, neighbour->address());
+}
+
+TEST_F(PutInDoubtTimed, TheCallerMaySayThatTheNewcomerIsThePeer) {
+  lose_a_put();
+  must(endpoint->redirect(neighbour->address()));
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(TakenFirstLaneTimed, AFailedReadDoesNotKeepTheNewcomerOut) {
+  take_it_from_under("");
+  must(peer->inject({}));
+  ASSERT_EQ(ping(), Errc::peer_failed);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+/// The peer's machine loses power while the endpoint is idle, so no connection is reset.
+class RebootTimed : public Addresses {
+ protected:
+  void SetUp() override {
+    Addresses::SetUp();
+    if (IsSkipped()) return;
+    peer = start(*b, "%eth0:7000,%eth1:7000,%eth2:7000");
+    endpoint = origin->connect(peer->address());
+    await("every lane is up", [&] {
+      return ping() != Errc::ok ||
+             std::ranges::all_of(state().lanes, [](const auto& each) { return works(each.state); });
+    });
+    for (const char* card : {"eth0", "eth1", "eth2"}) network->pull_cable(*b, card);
+    peer.reset();
+  }
+  /// It has none of the old one's sockets.
+  void boot_with_old_card(unsigned rail) {
+    const std::string card = fmt::format("eth{}", rail);
+    network->plug(booted, card, rail, fmt::format("10.0.{}.2/24", rail));
+    const std::string old = b->ip("link show dev " + card);
+    const std::string hardware = old.substr(old.find("link/ether ") + 11, 17);
+    b->ip(fmt::format("link set dev {} address 02:00:00:00:00:01", card));
+    booted.ip(fmt::format("link set dev {} address {}", card, hardware));
+    a->ip("neighbour flush all");
+  }
+  void expect_a_write_to_meet_the_restart() {
+    must(endpoint->add({}, 1, Tag{}));
+    EXPECT_EQ(next_completion(origin->completions()).code, Errc::peer_restarted);
+    EXPECT_EQ(reach(*endpoint), Errc::ok);
+  }
+
+  Machine booted{"c"};
+};
+
+TEST_F(RebootTimed, APeerWhoseOtherCardsHaveNewAddressesHasRestarted) {
+  boot_with_old_card(0);
+  network->plug(booted, "eth1", 1, "10.0.1.9/24");
+  peer = start(booted, "%eth0:7000,%eth1:0");
+  expect_a_write_to_meet_the_restart();
+}
+
+TEST_F(RebootTimed, APeerWhoseOtherCardsAreNotUpYetHasRestarted) {
+  boot_with_old_card(0);
+  peer = start(booted, "%eth0:7000,%eth1:0,%eth2:0");
+  expect_a_write_to_meet_the_restart();
+}
+
+TEST_F(RebootTimed, APeerWhoseFirstCardIsDeadHasRestarted) {
+  boot_with_old_card(1);
+  peer = start(booted, "%eth0:7000,%eth1:7000,%eth2:7000");
+  expect_a_write_to_meet_the_restart();
+}
+
+// Expected to fail: it cannot be told from a neighbour, with the peer cut off.
+TEST_F(RebootTimed, KnownIssueAPeerWithOneNewCardAtItsFirstAddressHasFailed) {
+  network->plug(booted, "eth0", 0, "10.0.0.2/24");
+  a->ip("neighbour flush all");
+  peer = start(booted, "%eth0:7000");
+  const Errc outcome = ping();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::peer_restarted), "outcome");
+}
+
+TEST_F(RebootTimed, APeerWithNewCardsAtTheOldAddressesHasRestarted) {
+  for (unsigned rail = 0; rail < 3; ++rail)
+    network->plug(booted, fmt::format("eth{}", rail), rail, fmt::format("10.0.{}.2/24", rail));
+  a->ip("neighbour flush all");
+  peer = start(booted, "%eth0:7000,%eth1:0,%eth2:0");
+  expect_a_write_to_meet_the_restart();
 }
 
 TEST_F(TakenFirstLaneTimed, StaysRefusedAcrossResetsUntilThePeerHasFailed) {

@@ -8,15 +8,19 @@
 #include <net/route.h>
 #include <netinet/in.h>
 #include <netpacket/packet.h>
+#include <sys/utsname.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <cstddef>
 #include <cstring>
 #include <fstream>
 #include <map>
 #include <memory>
 #include <sstream>
 
+#include "lanes/seal.hpp"
 #include "values/text.hpp"
 
 namespace stile::ports {
@@ -68,6 +72,16 @@ Interface describe(const std::string& name, unsigned flags) {
           .answers_for_others = arp_ignore != 1 && arp_ignore != 2 && arp_ignore != 8,
           .asks_for_others = ipv4_setting(name, "arp_announce") < 2,
           .strict_reverse_path = ipv4_setting(name, "rp_filter") == 1};
+}
+
+// Of a longer address than Ethernet's, as InfiniBand has, only the end outlasts a reboot.
+std::uint64_t card_id_of(const sockaddr_ll& link, std::string_view machine) {
+  const Bytes address(reinterpret_cast<const std::byte*>(&link) + offsetof(sockaddr_ll, sll_addr),
+                      link.sll_halen);
+  if (address.empty()) return 0;
+  const std::array parts{lanes::checksum(address.last(std::min<std::size_t>(address.size(), 8))),
+                         lanes::checksum(std::as_bytes(std::span(machine)))};
+  return lanes::checksum(std::as_bytes(std::span(parts)));
 }
 
 /// Calls `take` with the words of each line of the table that has at least `count`.
@@ -140,6 +154,8 @@ Result<Host> Host::read() {
   if (::getifaddrs(&first) != 0) return values::cannot("list", "the network interfaces");
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, ::freeifaddrs);
 
+  utsname machine{};
+  ::uname(&machine);
   std::map<std::string, Interface> found;
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
     // An address with a label, such as eth1:0, is eth1's.
@@ -147,7 +163,9 @@ Result<Host> Host::read() {
     if (!found.contains(name)) found[name] = describe(name, entry->ifa_flags);
     if (entry->ifa_addr == nullptr) continue;
     if (entry->ifa_addr->sa_family == AF_PACKET) {
-      found[name].index = reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr)->sll_ifindex;
+      const auto& link = *reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr);
+      found[name].index = link.sll_ifindex;
+      if (found[name].is_card) found[name].card_id = card_id_of(link, machine.nodename);
     } else if (const auto subnet = subnet_of(*entry)) {
       found[name].addresses.push_back(*subnet);
     }
@@ -164,6 +182,17 @@ bool Host::has(const SocketAddress& address) const {
     return std::ranges::any_of(interface.addresses, is_it) &&
            std::ranges::none_of(interface.tentative, is_it);
   });
+}
+
+std::uint32_t Host::port_id(const SocketAddress& socket) const {
+  const auto is_it = [&](const Subnet& own) { return own.member.ip == socket.ip; };
+  for (const Interface& interface : interfaces) {
+    if (interface.card_id == 0 || std::ranges::none_of(interface.addresses, is_it)) continue;
+    const std::array parts{interface.card_id, lanes::checksum(std::as_bytes(std::span(socket.ip))),
+                           std::uint64_t{socket.port}};
+    return static_cast<std::uint32_t>(lanes::checksum(std::as_bytes(std::span(parts)))) | 1U;
+  }
+  return 0;
 }
 
 // The file has the routes of every table. A local route for all addresses is a transparent

@@ -1,6 +1,7 @@
 // What the kernel says of the machine's network, as plain values.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
@@ -23,6 +24,8 @@ struct Interface {
   std::vector<Subnet> addresses{};   ///< Each as the member of its subnet.
   /// Those of them that cannot be used until the kernel has found that no other machine has them.
   std::vector<Subnet> tentative{};
+  /// A hash of its hardware address and the machine's name: a card too can move. Zero if no card.
+  std::uint64_t card_id = 0;
 
   friend bool operator==(const Interface&, const Interface&) = default;
 };
@@ -44,6 +47,9 @@ struct Host {
 
   /// A tentative address may yet be another machine's, so it does not count.
   [[nodiscard]] bool has(const SocketAddress& address) const;
+  /// Stands for that socket on the card and machine that have it now. It outlasts a reboot, and
+  /// changes if the address moves. Zero if the address is on no card.
+  [[nodiscard]] std::uint32_t port_id(const SocketAddress& socket) const;
 
   friend bool operator==(const Host&, const Host&) = default;
 };
