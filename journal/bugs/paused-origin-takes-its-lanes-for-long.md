@@ -4,10 +4,11 @@
 
 **Found by** running the simulator's `rationed` weather beyond the 20,000 seeds of the gate.
 
-**How it showed.** About one seed in 40,000 fails. One was 24710, on earlier code; changes to the protocol move them, and no present one is on record. It has not been seen on real sockets.
+**How it showed.** Of the 200,000 seeds from 20001, one fails: 24710. Its work stands still for 1.7 s beside a sound fallback. It has not been seen on real sockets.
 
 **Cause.** In that seed the origin is paused at every step of its handshakes, so its lanes look long. With too few descriptors, [lanes take turns](../../docs/scale.md#too-few-descriptors) that go by their round trips.
+TCP seems to take 470 ms to connect, so each dead lane's glance lasts 590 ms, where 5 would do.
 
 **What was tried.** One cure, which did not help.
 
-**Test.** None yet. `build/stile-sim --weather rationed --first 20001 --seeds 200000` should find a few.
+**Test.** tests/known/paused-origin-takes-its-lanes-for-long runs that seed, and is expected to fail.

@@ -1,4 +1,5 @@
 // Work leaves a broken lane, and comes back when the lane does.
+#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
@@ -122,6 +123,23 @@ TEST_F(LostHangUp, DoesNotLeaveTheTargetHoldingAFallback) {
   }
   endpoint.close();
   await("the target lets go", [&] { return target.origins().connections == 0; });
+}
+
+// Expected to fail. Its memory stays for 40 s or more after its last connection, so to be freed
+// within a minute it must have lost that within 20 s.
+TEST_F(LostHangUp, KnownIssueLeavesTheTargetHoldingAFabricLane) {
+  use_lanes();
+  std::this_thread::sleep_for(2s);  // A packet that is still to be sent would draw a reset.
+  bool muted = false;
+  for (unsigned index = 0; index < kFabricLanes; ++index)
+    muted |= mute_hang_ups(target.address().lanes[index].socket.port);
+  if (!muted) GTEST_SKIP() << "TCP_REPAIR needs CAP_NET_ADMIN";
+  endpoint.close();
+  const auto until = Clock::now() + 20s;
+  while (target.origins().connections > 0 && Clock::now() < until)
+    std::this_thread::sleep_for(100ms);
+  const auto connections = target.origins().connections;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(connections, 0U), "connections");
 }
 
 TEST_P(Failover, TheFallbackAloneKeepsAPeerAliveBeyondTheDeadline) {
