@@ -94,6 +94,11 @@ lanes::Sought PeerLanes::sought(LaneId lane) const {
     sought.address = given();
   } else if (is_lone() && lane == LaneId{0}) {
     sought.address.lanes = {{layout_.anchor}};
+  } else if (layout_.lacks_anchor && lane != LaneId{0}) {
+    // The peer may never have had all of these at once.
+    sought.address = address();
+    sought.address.lanes.erase(sought.address.lanes.begin() + layout_.first_given);
+    sought.alias = layout_.anchor;
   } else {
     // What has been learnt, since the peer may come back without the lane that was given. But it
     // is that lane, and not the peer's first, that says who it is if nothing else is the same.
@@ -202,11 +207,18 @@ std::optional<Layout> PeerLanes::lay_out(bool at_anchor, const lanes::Answerer& 
     if (answerer.lane >= told.lanes.size()) return std::nullopt;
     return Layout{told, answerer.lane, layout_.anchor};
   }
-  // That card has been renumbered. With fewer lanes it is only missing, and is waited for.
-  if (!has(address(), layout_.anchor) || told.lanes.size() < address().lanes.size()) {
-    return std::nullopt;
+  if (!has(address(), layout_.anchor)) return std::nullopt;
+  if (told.lanes.size() >= address().lanes.size()) {  // That card has been renumbered.
+    return Layout{told, layout_.first_given, told.lanes[layout_.first_given].socket};
   }
-  return Layout{told, layout_.first_given, told.lanes[layout_.first_given].socket};
+  // With fewer lanes it is only missing, and is waited for. Any new ones are taken up meanwhile.
+  const auto is_known = [&](const LaneAddress& lane) { return has(address(), lane.socket); };
+  if (std::ranges::all_of(told.lanes, is_known)) return std::nullopt;
+  const auto place = std::min(layout_.first_given, static_cast<unsigned>(told.lanes.size()));
+  Layout layout{told, place, layout_.anchor, true};
+  layout.address.lanes.insert(layout.address.lanes.begin() + place,
+                              address().lanes[layout_.first_given]);
+  return layout;
 }
 
 }  // namespace stile::node

@@ -25,6 +25,8 @@ struct Layout {
   /// Where it is dialled: as it was given, though the peer may advertise it otherwise, until the
   /// peer's card is renumbered.
   SocketAddress anchor{};
+  /// The anchor is waited for, and `address` is the peer's with that lane added.
+  bool lacks_anchor = false;
 
   /// From a LaneId to a place in `address`, or back.
   [[nodiscard]] unsigned trade(unsigned at) const {

@@ -142,6 +142,45 @@ TEST_F(Addresses, APeerThatRestartedWithoutACardIsFollowedWhenThatGetsAnotherAdd
   }
 }
 
+/// The lane that an endpoint was given first leaves the peer's address, and no other takes its
+/// place.
+class GivenUpLane : public Addresses {
+ protected:
+  void expect_the_others_to_be_followed(const std::string& given, unsigned lost, unsigned other) {
+    peer = start(*b, kByInterface);
+    endpoint = given.empty() ? origin->connect(peer->address()) : connect(given);
+    ASSERT_EQ(reach(*endpoint), Errc::ok);
+    network->plug(*b, "spare", 4);
+    b->ip(fmt::format("address flush dev eth{}", lost));
+    b->ip(fmt::format("address add 10.0.{}.2/32 dev spare", lost));
+    await("the lane is given up", [&] { return peer->address().lanes.size() == 3; });
+    b->ip(fmt::format("address flush dev eth{}", other));
+    b->ip(fmt::format("address add 10.0.{}.9/24 dev eth{}", other, other));
+    const std::string renumbered = fmt::format("10.0.{}.9", other);
+    await("the new address",
+          [&] { return peer->address().to_string().find(renumbered) != std::string::npos; });
+    ASSERT_EQ(reach(*endpoint), Errc::ok);
+    for (const unsigned rail : {2, 3}) network->break_switch(rail);
+    ASSERT_EQ(reach(*endpoint), Errc::ok);
+
+    // It is still dialled: a successor may have no other.
+    peer.reset();
+    b->ip("address flush dev spare");
+    b->ip(fmt::format("address add 10.0.{0}.2/24 dev eth{0}", lost));
+    a->ip("neighbour flush all");
+    peer = start(*b, fmt::format("%eth{}:7000", lost));
+    EXPECT_EQ(reach(*endpoint), Errc::ok);
+  }
+};
+
+TEST_F(GivenUpLane, DoesNotKeepAnEndpointFromLearningNewAddresses) {
+  expect_the_others_to_be_followed("", 0, 1);
+}
+
+TEST_F(GivenUpLane, NorOneThatWasGivenALaterLaneAlone) {
+  expect_the_others_to_be_followed("10.0.1.2:7000", 1, 0);
+}
+
 using AddressesTimed = Addresses;
 
 TEST_F(AddressesTimed, ANewAddressReachesAnEndpointThoughItsFallbackIsHungUpFirst) {
