@@ -123,6 +123,18 @@ Result<std::string> ping_lane(Config config, const Result<LaneConfig>& from, con
                      times_ms.front(), times_ms.back(), first->count());
 }
 
+/// Each lane has sought the peer by two ports at most, and a node that has both may yet lack
+/// others. If an endpoint with the `whole` address fails, no lane is of any use.
+void check_whole_address(Node& node, Endpoint& whole, std::vector<Result<std::string>>& lanes) {
+  if (std::ranges::none_of(lanes, &Result<std::string>::has_value)) return;
+  if (whole.ping(Tag{}) && node.completions().wait(kForever).value().ok()) return;
+  const EndpointSnapshot state = node.snapshot().endpoints.at(0);
+  for (std::size_t at = 0; at < std::min(lanes.size(), state.lanes.size()); ++at) {
+    const std::string& error = state.lanes[at].last_error;
+    if (lanes[at]) lanes[at] = fail(Errc::peer_failed, error.empty() ? kTimedOut : error);
+  }
+}
+
 /// If the one lane that we know does not name the others, pinging it will say why.
 Result<Address> find_lanes(Node& node, std::string_view peer) {
   if (peer.find(',') != std::string_view::npos) return Address::parse(peer);
@@ -178,22 +190,26 @@ Status run_ping(Config config, std::string_view peer, unsigned count) {
   if (!node) return tl::unexpected(node.error());
   const auto address = find_lanes(*node, peer);
   if (!address) return tl::unexpected(address.error());
-  // It is given no work, and only shows how the lanes are paired.
-  const Endpoint whole = node->connect(*address);
+  // Until it is given work, it only shows how the lanes are paired.
+  Endpoint whole = node->connect(*address);
   const Snapshot ours = node->snapshot();
 
   // All at once, so that dead lanes take two seconds between them.
-  std::vector<std::future<Result<std::string>>> results;
+  std::vector<std::future<Result<std::string>>> pings;
   std::size_t width = 0;
   for (const LaneAddress& lane : address->lanes) {
-    const auto from = way_out(ours, ours.endpoints.at(0).lanes[results.size()]);
-    results.push_back(
+    const auto from = way_out(ours, ours.endpoints.at(0).lanes[pings.size()]);
+    pings.push_back(
         std::async(std::launch::async, ping_lane, config, from, *address, lane.socket, count));
     width = std::max(width, lane.socket.to_string().size());
   }
+  std::vector<Result<std::string>> results;
+  results.reserve(pings.size());
+  for (auto& ping : pings) results.push_back(ping.get());
+  check_whole_address(*node, whole, results);
   std::size_t working = 0;
   for (std::size_t at = 0; at < results.size(); ++at) {
-    const auto result = results[at].get();
+    const auto& result = results[at];
     const LaneAddress& lane = address->lanes[at];
     working += result ? 1 : 0;
     fmt::print("lane {}  {:<{}}  {:<8}  {:<6}  {}\n", at, lane.socket.to_string(), width,

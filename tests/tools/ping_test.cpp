@@ -125,6 +125,15 @@ TEST_F(Ping, FailsALaneAtWhichAnotherNodeAnswers) {
               AllOf(works(0), works(1), works(2), ContainsRegex("lane 3 .* failed +another node")));
 }
 
+// Without its first lane, an address names only a node that has every one of them.
+TEST_F(Ping, FailsTheLanesOfAnAddressThatNamesNobody) {
+  const std::string selection = lane(1) + "," + lane(2);
+  EXPECT_THAT(run_stile({"ping", selection}), ExitedCleanly());
+  const Outcome outcome = run_stile({"ping", selection + ",127.255.255.200:1"});
+  EXPECT_EQ(outcome.exit_code, 1);
+  EXPECT_THAT(outcome.out, ContainsRegex("lane 1 .* failed +another node, " + lane(0)));
+}
+
 using PingTimed = Ping;
 
 TEST_F(PingTimed, PassesLanesThatAreMuchSlowerThanTheFirst) {
