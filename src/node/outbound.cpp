@@ -136,7 +136,8 @@ void Outbound::confer(Instant now) {
   if (!origin_.failure() || now - since < protocol::kPeerDeadline) return;
   // On a ration it may have had no turn to ask.
   if (context_->cap->ration() != protocol::Ration{}) return;
-  board.found_failed(peer_key_, origin_.silent_since_but_for_stops());
+  const Instant began = origin_.silent_since_but_for_stops();
+  board.found_failed(peer_key_, began, since - began);
   context_->herald->handle_failure(now);
 }
 

@@ -53,12 +53,15 @@ class PeerBoard {
     place.heard_at.store(std::max(place.heard_at.load(), arrived_at), std::memory_order_relaxed);
   }
 
-  /// An endpoint has had no answer for two seconds from `since`, by its own clock.
-  void found_failed(Key key, Instant since) {
+  /// An endpoint has had no answer for two seconds from `since`, by its own clock. The node was
+  /// `stopped` for so long besides.
+  void found_failed(Key key, Instant since, Duration stopped = {}) {
     Place& place = place_of(key);
     const std::lock_guard lock(place.mutex);
     if (std::exchange(place.failed, key) != key) place.failed_since = {};
-    place.failed_since = std::max(place.failed_since, since);
+    if (since < place.failed_since) return;
+    place.failed_since = since;
+    place.stopped = stopped;
   }
 
   /// Work that has waited since this time, or longer, has failed.
@@ -67,8 +70,8 @@ class PeerBoard {
     const std::lock_guard lock(place.mutex);
     // While old answers are still being read, newer ones may be behind them.
     if (place.failed != key || now - place.read_at < protocol::kLapse) return std::nullopt;
-    const Instant since =
-        std::min(place.failed_since + kSpread, now - protocol::kPeerDeadline - kGrace);
+    const Instant since = std::min(place.failed_since + kSpread,
+                                   now - place.stopped - protocol::kPeerDeadline - kGrace);
     if (place.heard_at.load() > since) return std::nullopt;
     return since;
   }
@@ -97,6 +100,7 @@ class PeerBoard {
     Instant read_at{};
     Key failed{};
     Instant failed_since{};
+    Duration stopped{};
     Key spoken_for{};
     const void* speaker = nullptr;
     Instant speaks_until{};

@@ -261,8 +261,9 @@ TEST(DeadOrigin, OneKilledInMidBlockNeverAnnouncesItAndItsSuccessorIsServed) {
   EXPECT_EQ(receiver.counter(kCounter), 1U);
 }
 
-// The first endpoint fails soon after the stop, when the second has hardly waited.
-TEST(ASharedVerdict, DoesNotCountTheOriginsOwnStop) {
+/// Two endpoints give a silent peer work, `gap` apart, and then this process is stopped. The second
+/// must not fail before it has run for `least`.
+void expect_no_early_verdict(std::chrono::milliseconds gap, std::chrono::milliseconds least) {
   constexpr auto kStop = 2500ms;
   Node target = must(Node::start({}));
   Node origin = must(Node::start({}));
@@ -276,7 +277,7 @@ TEST(ASharedVerdict, DoesNotCountTheOriginsOwnStop) {
 
   must(target.inject({.action = FaultAction::drop}));
   must(first.ping(Tag{}));
-  std::this_thread::sleep_for(1500ms);
+  std::this_thread::sleep_for(gap);
   const auto issued = Clock::now();
   must(second.ping(Tag{}));
   std::this_thread::sleep_for(20ms);
@@ -291,7 +292,17 @@ TEST(ASharedVerdict, DoesNotCountTheOriginsOwnStop) {
   }
   ::waitpid(stopper, nullptr, 0);
   EXPECT_EQ(next_completion(origin.completions()).code, Errc::peer_failed);
-  EXPECT_GT(Clock::now() - issued - kStop, 1200ms);
+  EXPECT_GT(Clock::now() - issued - kStop, least);
+}
+
+// The first endpoint fails soon after the stop, when the second has hardly waited.
+TEST(ASharedVerdict, DoesNotCountTheOriginsOwnStop) {
+  expect_no_early_verdict(1500ms, 1200ms);
+}
+
+// A stop is noticed up to a tick of 20 ms after it began.
+TEST(ASharedVerdict, NorForWorkThatIsOnlyALittleYounger) {
+  expect_no_early_verdict(80ms, 1960ms);
 }
 
 }  // namespace
