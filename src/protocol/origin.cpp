@@ -2,6 +2,7 @@
 #include "protocol/origin.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/markers.hpp"
 #include "values/check.hpp"
@@ -173,11 +174,14 @@ void Origin::handle_timeout(Instant now, Duration worked,
   usually_away_ += (std::min(away, kLapse) - usually_away_) / 8;
   // A node that is starved only now and then does not put the deadline off.
   const bool starved = std::min(away, usually_away_) > kSlowestTick;
+  const Duration held_up = take_time_in_a_buffer(now);
   if (away > kLapse || starved) {
     // We were not listening, which is not the peer's fault.
     STILE_RARE("origin: was itself paused");
     clock_.excuse(away, now);
     progress_at_ = std::min(now, progress_at_ + away);
+  } else if (held_up > 0ns) {
+    clock_.excuse(held_up, now);
   }
   excuse_delay_in_asking(now);
   // On a busy node the timer, and a rival's handshake, overtake the task that would read an answer.
@@ -206,6 +210,19 @@ void Origin::handle_timeout(Instant now, Duration worked,
     tend_lanes(now, late);
   }
   follow_up();
+}
+
+// A driver that waits for a page of the caller's can neither ask nor listen, and its lane may be
+// the only one that works. Gives how long that has gone on since it was last told, if that is long.
+Duration Origin::take_time_in_a_buffer(Instant now) {
+  Duration longest{};
+  for (const auto& channel : paths_.channels()) {
+    if (!channel->is_up() || channel->in_use == Sequence::none) continue;
+    Instant& since = channel->found_in_use_at;
+    since = std::min(since, now);
+    if (now - since > kLapse) longest = std::max(longest, now - std::exchange(since, now));
+  }
+  return longest;
 }
 
 void Origin::handle_dialling(OriginChannel& channel, Instant now) {

@@ -200,6 +200,7 @@ class Origin {
   [[nodiscard]] Scouts scouts() { return {paths_, dialer_, clock_}; }
   void tend_lanes(Instant now, Duration late = {});
   void excuse_delay_in_asking(Instant now);
+  [[nodiscard]] Duration take_time_in_a_buffer(Instant now);
   void follow_up(OriginChannel* running = nullptr);
   void make_room_for_completion(bool tagged);
   void retire();

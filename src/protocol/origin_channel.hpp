@@ -147,6 +147,7 @@ struct OriginChannel {
   std::vector<Bytes> slices;
   /// While a write or a copy is under way, the oldest operation whose buffer it uses.
   Sequence in_use = Sequence::none;
+  Instant found_in_use_at = kNever;  ///< By the timer, during that same write or copy.
   [[no_unique_address]] ByteQueue input;
   std::uint32_t read_bytes = 0;  ///< How much the last read asked for.
   std::vector<Copy> copies;      ///< Under way, from replies in `input`.

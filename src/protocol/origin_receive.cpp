@@ -74,6 +74,7 @@ void Origin::hedge(OriginChannel& channel, Instant now) {
 void Origin::end_copy(OriginChannel& channel, Instant now) {
   STILE_RARE_IF(channel.is_closed() && !failure_, "origin: closed in mid-copy");
   channel.in_use = Sequence::none;
+  channel.found_in_use_at = kNever;
   for (const Copy& copy : channel.copies) {
     Operation* get = queue_.awaiting(copy.get);
     if (get == nullptr) continue;

@@ -212,6 +212,7 @@ std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) 
 
 void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
   channel.in_use = Sequence::none;
+  channel.found_in_use_at = kNever;
   if (channel.blocked && count > 0) {
     // If the target has heard nothing, that is because we were slow to write more.
     channel.drained_at = now;

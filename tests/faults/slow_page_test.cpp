@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <csignal>
 
@@ -277,6 +278,49 @@ TEST_F(ASlowPage, KnownIssueFailsTheEndpointWhoseSmallPutMeetsIt) {
   const Errc outcome = next_completion(unlucky_.completions()).code;
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Errc::peer_failed), "outcome");
   page_.open();
+}
+
+/// The page is the origin's own, and no other lane can ask the peer meanwhile.
+class ASlowPageOnTheOnlyLane : public ASlowPage {
+ protected:
+  void SetUp() override {
+    must(endpoint_.ping(Tag{}));
+    ASSERT_EQ(next_completion(origin_.completions()).code, Errc::ok);
+    page_.close();
+  }
+  void expect_it_to_be_waited_for() {
+    await("a thread waits for the page", SlowPage::is_awaited);
+    std::this_thread::sleep_for(2500ms);
+    page_.open();
+    EXPECT_EQ(next_completion(origin_.completions()).code, Errc::ok);
+  }
+
+  Node peer_ = must(Node::start({.lanes = {{"127.0.0.1:0"}}}));
+  Region region_ = must(peer_.register_region(memory_));
+  Node origin_ = must(Node::start({.lanes = {{"127.0.0.1:0"}}}));
+  Endpoint endpoint_ = origin_.connect(peer_.address());
+};
+
+TEST_F(ASlowPageOnTheOnlyLane, ThatAGetFillsIsNotHeldAgainstThePeer) {
+  must(endpoint_.get(page_.bytes().first(64), region_.handle().at(0), Tag{}));
+  expect_it_to_be_waited_for();
+}
+
+TEST_F(ASlowPageOnTheOnlyLane, NorOneThatAPutIsReadFrom) {
+  const std::array puts{Put{std::span(block_).first(kBlockBytes / 2), region_.handle().at(0)},
+                        Put{page_.bytes(), region_.handle().at(kBlockBytes / 2)}};
+  must(endpoint_.put(puts, Tag{}));
+  expect_it_to_be_waited_for();
+}
+
+TEST_F(ASlowPageOnTheOnlyLane, DoesNotHideThatThePeerHasFallenSilentSince) {
+  must(endpoint_.get(page_.bytes().first(64), region_.handle().at(0)));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  must(peer_.inject({.action = FaultAction::drop}));
+  must(endpoint_.ping(Tag{}));
+  std::this_thread::sleep_for(500ms);
+  page_.open();
+  EXPECT_EQ(next_completion(origin_.completions()).code, Errc::peer_failed);
 }
 
 class ASlowPageOnTheOnlyThread : public ASlowPage {
