@@ -2,6 +2,7 @@
 #include "protocol/origin.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/markers.hpp"
 #include "values/check.hpp"
@@ -120,6 +121,7 @@ void Origin::hang_up_all() {
 // way through a frame whose buffer the caller is about to get back.
 void Origin::fail(const Failure& failure, Errc rest) {
   failure_ = failure;
+  failed_with_a_write_out_ = has_a_write_in_doubt();
   fence_timer_.abandon();
   if (rest == Errc::peer_failed || rest == Errc::peer_restarted) ++counters_.peer_failures;
   if (rest == Errc::peer_failed) rationer_.set_given_up(true);
@@ -172,11 +174,14 @@ void Origin::handle_timeout(Instant now, Duration worked,
   usually_away_ += (std::min(away, kLapse) - usually_away_) / 8;
   // A node that is starved only now and then does not put the deadline off.
   const bool starved = std::min(away, usually_away_) > kSlowestTick;
+  const Duration held_up = take_time_in_a_buffer(now);
   if (away > kLapse || starved) {
     // We were not listening, which is not the peer's fault.
     STILE_RARE("origin: was itself paused");
     clock_.excuse(away, now);
     progress_at_ = std::min(now, progress_at_ + away);
+  } else if (held_up > 0ns) {
+    clock_.excuse(held_up, now);
   }
   excuse_delay_in_asking(now);
   // On a busy node the timer, and a rival's handshake, overtake the task that would read an answer.
@@ -205,6 +210,19 @@ void Origin::handle_timeout(Instant now, Duration worked,
     tend_lanes(now, late);
   }
   follow_up();
+}
+
+// A driver that waits for a page of the caller's can neither ask nor listen, and its lane may be
+// the only one that works. Gives how long that has gone on since it was last told, if that is long.
+Duration Origin::take_time_in_a_buffer(Instant now) {
+  Duration longest{};
+  for (const auto& channel : paths_.channels()) {
+    if (!channel->is_up() || channel->in_use == Sequence::none) continue;
+    Instant& since = channel->found_in_use_at;
+    since = std::min(since, now);
+    if (now - since > kLapse) longest = std::max(longest, now - std::exchange(since, now));
+  }
+  return longest;
 }
 
 void Origin::handle_dialling(OriginChannel& channel, Instant now) {
@@ -289,6 +307,13 @@ Instant Origin::heard_at(LaneId lane) const {
     if (channel->lane == lane && channel->is_up()) last = std::max(last, channel->heard_at);
   }
   return last;
+}
+
+bool Origin::has_a_write_in_doubt() const {
+  for (Sequence at = queue_.floor(); at < unsent_; ++at) {
+    if (queue_[at].opcode != wire::Opcode::get && !queue_.is_settled(at)) return true;
+  }
+  return failed_with_a_write_out_;
 }
 
 void Origin::disconnect() {

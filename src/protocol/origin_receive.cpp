@@ -74,6 +74,7 @@ void Origin::hedge(OriginChannel& channel, Instant now) {
 void Origin::end_copy(OriginChannel& channel, Instant now) {
   STILE_RARE_IF(channel.is_closed() && !failure_, "origin: closed in mid-copy");
   channel.in_use = Sequence::none;
+  channel.found_in_use_at = kNever;
   for (const Copy& copy : channel.copies) {
     Operation* get = queue_.awaiting(copy.get);
     if (get == nullptr) continue;
@@ -157,7 +158,12 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
     return true;
   }
   incarnation_ = welcome->incarnation;
+  if (proved_ != channel.proved) {
+    for (Path& lane : paths_.lanes()) lane.port_id = 0;
+  }
+  paths_[channel.lane].port_id = channel.port_id;
   proved_ = channel.proved;
+  failed_with_a_write_out_ = false;
   session_ = welcome->session;
   confirm_session(channel.greeted_at);
   room_.opening_bytes = welcome->opening_bytes;
