@@ -8,7 +8,8 @@
 
 **Cause.** The timer used to wait behind the blocked thread, and its lateness was excused as a stop. A stand-in now runs it on time, while the only connection can neither probe nor read.
 
-**Fix.** The timer notes a connection that is in one write or copy of the caller's buffer. Once that has lasted 100 ms, the time does not count towards the two seconds (`Origin::take_time_in_a_buffer`). It does towards the thirty.
+**Fix.** The timer notes a connection that is in one write or copy of the caller's buffer. Each whole second of that does not count towards the two seconds (`Origin::take_time_in_a_buffer`). It does towards the thirty.
+A shorter wait leaves time to ask.
 
 **Cost.** Eight bytes a connection. A peer that dies during such a page is found up to two seconds after the page has come, as in the last release.
 

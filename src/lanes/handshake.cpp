@@ -110,12 +110,14 @@ Handshake::Handshake(Role role, const Credentials& credentials, const Setting& s
       role_(role),
       local_(setting.local),
       lane_(setting.lane),
+      host_(setting.host),
       secret_(credentials.key.bytes) {
   Opening& ours = role == Role::dialler ? reply_.opening : challenge_;
   ours.versions = credentials.versions;
   randombytes_buf(ours.nonce.data(), ours.nonce.size());
   if (ours.versions.highest >= kFirstVersionWithShares) {
-    ours.voucher = role == Role::dialler ? voucher() : std::bit_cast<Voucher>(setting.port_id);
+    if (role == Role::dialler) ours.voucher = voucher();
+    if (host_) ours.voucher = std::bit_cast<Voucher>(host_->port_id(local_));
   }
   ours.checksum = checksum_of(ours);
   // The dialler does not wait to be spoken to, so the acceptor's share costs no round trip.
@@ -253,7 +255,7 @@ Handshake::Verdict Handshake::judge(const Response& response) const {
   return {.address = pack(self.address),
           .lane = static_cast<std::uint8_t>(self.place_of(lane_)),
           .recognition = lacks_claim ? Recognition::someone_else
-                                     : recognise(self, local_, sought, named_before),
+                                     : recognise(self, local_, sought, named_before, host_.get()),
           .outgrown = once_had(credentials_,
                                [&](const Identity& old) { return old.address == sought.address; }),
           .lacks_claim = lacks_claim};

@@ -69,10 +69,10 @@ class Handshake {
 
   /// What one end knows of the connection beforehand.
   struct Setting {
-    Sought sought;              ///< A dialler's.
-    SocketAddress local;        ///< An acceptor's end of it,
-    unsigned lane = 0;          ///< the lane that took it,
-    std::uint32_t port_id = 0;  ///< and ports::Host::port_id() of that end.
+    Sought sought;                              ///< A dialler's.
+    SocketAddress local;                        ///< An acceptor's end of it,
+    unsigned lane = 0;                          ///< the lane that took it,
+    std::shared_ptr<const ports::Host> host{};  ///< and its machine, if that is known.
   };
 
   using Nonce = std::array<std::uint8_t, 16>;
@@ -86,7 +86,7 @@ class Handshake {
     Versions versions;
     /// A dialler's, since version 6: a short MAC of its nonce. It can be replayed, so it admits
     /// nobody, but it says at once who is worth the acceptor's time.
-    /// An acceptor has its Setting's `port_id` here.
+    /// An acceptor has ports::Host::port_id() of its end here.
     Voucher voucher{};
     Nonce nonce{};
     std::uint64_t checksum = 0;
@@ -199,6 +199,7 @@ class Handshake {
   std::uint16_t version_ = 0;
   const SocketAddress local_;
   const unsigned lane_;
+  const std::shared_ptr<const ports::Host> host_;
   Opening challenge_;  // The acceptor's,
   Share offer_;        // and its share.
   Reply reply_;

@@ -8,14 +8,21 @@
 namespace stile::lanes {
 namespace {
 
+/// No interface lists all of loopback, and without netlink none is known.
+bool may_have(const ports::Host* host, const SocketAddress& socket) {
+  return host == nullptr || host->interfaces.empty() || socket.is_loopback() || host->has(socket);
+}
+
 /// The node's address as one who goes by where it listens would write it. A wildcard
-/// stands for whichever host `address` has for that port.
-Address as_bound(const Identity& self, const Address& address) {
+/// stands for whichever host `address` has for that port, if that is this machine.
+Address as_bound(const Identity& self, const Address& address, const SocketAddress& local,
+                 const ports::Host* host) {
   Address bound;
   for (const SocketAddress& socket : self.listening) {
     const auto same_port = std::ranges::find_if(
         address.lanes, [&](const LaneAddress& lane) { return lane.socket.port == socket.port; });
-    const bool stands_for = socket.is_wildcard() && same_port != address.lanes.end();
+    const bool stands_for = socket.is_wildcard() && same_port != address.lanes.end() &&
+                            (same_port->socket.ip == local.ip || may_have(host, same_port->socket));
     bound.lanes.push_back({stands_for ? same_port->socket : socket});
   }
   return bound;
@@ -79,17 +86,23 @@ bool names(const Address& address, const Address& node) {
                              [&](const LaneAddress& lane) { return has(node, lane.socket); });
 }
 
+// With the same ports on every machine, a node that begins with one card is left of any address
+// that has that lane. Its other cards' addresses then tell that it was not.
 bool was_sought(const Identity& old, const Sought& sought) {
+  const auto in_common = std::ranges::count_if(
+      sought.address.lanes, [&](const LaneAddress& lane) { return has(old.address, lane.socket); });
   return names(sought.address, old.address) ||
-         (has(old.address, sought.dialled) && is_left_of(old, sought.address));
+         (has(old.address, sought.dialled) && 2 * in_common >= std::ssize(sought.address.lanes) &&
+          is_left_of(old, sought.address));
 }
 
 Recognition recognise(const Identity& self, const SocketAddress& local, const Sought& sought,
-                      bool named_before) {
+                      bool named_before, const ports::Host* host) {
   const bool advertised = has(self.address, sought.dialled);
   if (!advertised && sought.dialled != local) return Recognition::translated;
   if (!named_before && !has(self.address, sought.alias) && !is_left_of(self, sought.address) &&
-      !names(sought.address, advertised ? self.address : as_bound(self, sought.address))) {
+      !names(sought.address,
+             advertised ? self.address : as_bound(self, sought.address, local, host))) {
     return Recognition::someone_else;
   }
   return advertised ? Recognition::advertised : Recognition::bound;

@@ -12,6 +12,7 @@
 #include <string_view>
 #include <vector>
 
+#include "lanes/ports/host.hpp"
 #include "stile/address.hpp"
 
 namespace stile::lanes {
@@ -87,8 +88,9 @@ enum class Recognition : std::uint8_t {
 [[nodiscard]] bool was_sought(const Identity& old, const Sought& sought);
 
 /// `local` is the acceptor's end of the connection. `named_before` says that it was_sought()
-/// earlier.
+/// earlier. Without its `host`, it may have any address.
 [[nodiscard]] Recognition recognise(const Identity& self, const SocketAddress& local,
-                                    const Sought& sought, bool named_before);
+                                    const Sought& sought, bool named_before,
+                                    const ports::Host* host = nullptr);
 
 }  // namespace stile::lanes

@@ -7,9 +7,10 @@
 namespace stile::lanes {
 
 Link::Link(Handshake::Role role, Socket socket, const Credentials& credentials,
-           const FaultTable& faults, const Path& path, const Sought& sought, std::uint32_t port_id)
+           const FaultTable& faults, const Path& path, const Sought& sought,
+           std::shared_ptr<const ports::Host> host)
     : role_(role), stream_(std::move(socket), faults, path) {
-  Handshake::Setting setting{.sought = sought, .lane = path.lane, .port_id = port_id};
+  Handshake::Setting setting{.sought = sought, .lane = path.lane, .host = std::move(host)};
   if (role == Handshake::Role::acceptor) setting.local = stream_.socket().local_address();
   handshake_ = std::make_unique<Handshake>(role, credentials, setting);
 }

@@ -18,10 +18,10 @@ class Link {
   static constexpr std::string_view kLoanSpoilt =
       "lent pages had changed, or were damaged on their way";
 
-  /// `sought` is for a dialler, and `port_id` for an acceptor.
+  /// `sought` is for a dialler, and `host` for an acceptor.
   Link(Handshake::Role role, Socket socket, const Credentials& credentials,
        const FaultTable& faults, const Path& path, const Sought& sought = {},
-       std::uint32_t port_id = 0);
+       std::shared_ptr<const ports::Host> host = {});
 
   /// Takes the handshake as far as it will go. To be called whenever what
   /// interest() named has happened, or the faults have changed.

@@ -44,9 +44,9 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
       remote_(socket.remote_address()),
       edition_(&context.editions.current()) {
   const auto own = context.ports.states();
-  const std::uint32_t port_id = own->host.port_id(socket.local_address());
   link_.emplace(lanes::Handshake::Role::acceptor, std::move(socket), *edition_, context.faults,
-                lanes::Path{.lane = lane}, lanes::Sought(), port_id);
+                lanes::Path{.lane = lane}, lanes::Sought(),
+                std::shared_ptr<const ports::Host>(own, &own->host));
   set_lane(lane);
   if (lane < own->ports.size() && ports::crosses(own->ports[lane], own->host, remote_)) {
     spell_ = own->spell(lane);

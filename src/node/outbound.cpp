@@ -348,7 +348,8 @@ bool Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
   const protocol::Origin& origin = outbound_.origin_;
   PeerLanes::Predecessor old{.incarnation = origin.last_met(),
                              .had_this_port = origin.was_met_at(answerer.port_id),
-                             .may_yet_write = origin.has_a_write_in_doubt()};
+                             .may_yet_write = origin.has_a_write_in_doubt(),
+                             .silent_since = origin.silent_since()};
   for (unsigned at = 0; at < peer.address().lanes.size(); ++at) {
     const protocol::LaneId lane = peer.lane(at);
     if (!peer.is_its_own(lane) || peer.socket(lane) == dialled) continue;
@@ -378,8 +379,8 @@ void Outbound::adopt(Lanes lanes) {
   partners_.update(pairing(*context_->ports.states()), origin_);
 }
 
-// To the protocol it is as when a handshake tells of other lanes. A connection to a socket that is
-// no longer its lane's closes before it writes again.
+// To the protocol it is as when a handshake tells of other lanes. Every connection closes before it
+// writes again.
 Status Outbound::redirect(const Address& peer) {
   const Access origin(*this);
   if (closed_) return fail(Errc::closed);

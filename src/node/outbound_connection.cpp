@@ -63,6 +63,7 @@ bool OutboundConnection::dial() {
     const auto origin = access();
     if (channel_.is_closed()) return false;
     sought = origin.peer().sought(channel_.lane);
+    redirects_ = origin.peer().redirects();
     connecting_ = !channel_.is_extra();
     origin.pair(*own);
     const ports::Partner partner = origin.partner(channel_.lane);
@@ -180,9 +181,10 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
 }
 
 // Left as it is, a connection that was made as a fallback's might be taken for a fabric
-// lane's, or two lanes keep to one card.
+// lane's, or two lanes keep to one card. After a redirect, only a new handshake tells the lanes.
 bool OutboundConnection::has_moved(const Outbound::Access& origin) const {
   return origin.peer().socket(channel_.lane) != dialled_ ||
+         origin.peer().redirects() != redirects_ ||
          (spell_ && origin.partner(channel_.lane) != spell_->lane);
 }
 

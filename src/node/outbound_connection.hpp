@@ -47,9 +47,10 @@ class OutboundConnection final : public Connection {
   protocol::OriginChannel& channel_;
   ConnectionCap::Claim claim_;
   SocketAddress dialled_;
-  bool moved_ = false;     // Its lane now runs between other ports, so its end is no failure.
-  bool on_trial_ = false;  // It is bound to a card that its answers may not come in by.
-  bool woken_ = false;     // By our own call into the protocol.
+  std::uint16_t redirects_ = 0;  // The endpoint's, when it was dialled.
+  bool moved_ = false;           // Its lane now runs between other ports, so its end is no failure.
+  bool on_trial_ = false;        // It is bound to a card that its answers may not come in by.
+  bool woken_ = false;           // By our own call into the protocol.
   bool blocked_ = false;
   bool connecting_ = false;  // The protocol is to be told when TCP has connected.
   bool sound_ = false;       // The protocol needs no read of it that finds nothing.

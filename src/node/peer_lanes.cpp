@@ -15,6 +15,8 @@ using protocol::LaneId;
 
 /// What a process has written may be read for so long after it has died.
 constexpr Duration kLastWords = std::chrono::milliseconds(250);
+/// For so long the peer's other lanes may answer, before a node is taken that has only a later one.
+constexpr Duration kHeadStart = std::chrono::milliseconds(500);
 
 bool is_loopback(const LaneAddress& lane) {
   return lane.socket.is_loopback();
@@ -70,6 +72,7 @@ void PeerLanes::guess(const PortStates& own) {
 
 void PeerLanes::adopt(PeerLanes&& fresh) {
   redirected_ = Address(fresh.given());
+  ++redirects_;
   follows_ = fresh.follows_;
   guessing_ = fresh.guessing_;
   met_directly_ = false;
@@ -137,8 +140,9 @@ Status PeerLanes::vet_successor(const SocketAddress& dialled, const lanes::Answe
   }
   // If the address has not moved, the peer must have let go of that very socket.
   if (old.had_this_port) return {};
+  const protocol::Incarnation who{lanes::fingerprint(answerer.key)};
   if (old.incarnation != protocol::Incarnation::unknown) {
-    if (lanes::fingerprint(answerer.key) == raw(old.incarnation)) return {};
+    if (who == old.incarnation) return {};
     // Its welcome would complete a reset, of which the peer has heard nothing.
     if (old.may_yet_write && !has_no_lane_left(dialled, answerer.address)) {
       return fail(Errc::not_found,
@@ -149,9 +153,15 @@ Status PeerLanes::vet_successor(const SocketAddress& dialled, const lanes::Answe
   const auto is_in_common = [&](const LaneAddress& lane) {
     return lane.socket != dialled && has(answerer.address, lane.socket);
   };
-  if (dialled != layout_.anchor || answerer.has_claim ||
-      std::ranges::any_of(address().lanes, is_in_common))
-    return {};
+  if (answerer.has_claim || std::ranges::any_of(address().lanes, is_in_common)) return {};
+  if (dialled != layout_.anchor) {
+    // One that does not prove who it is could not be known again, and would be refused each time.
+    if (answerer.recognition != Recognition::advertised || who == protocol::Incarnation::unknown ||
+        (old.heard_at == Instant{} && now - old.silent_since >= kHeadStart)) {
+      return {};
+    }
+    return fail(Errc::not_found, "a node answers at this port that has none of the peer's others");
+  }
   has_neighbour_ |= refused_at_ != kNever && old.heard_at > refused_at_ + kLastWords;
   if (!has_neighbour_ && old.heard_at == Instant{}) return {};
   refused_at_ = std::min(refused_at_, now);

@@ -54,6 +54,7 @@ class PeerLanes {
     /// When it last spoke on a connection that is still up, of another lane that is_its_own(). Zero
     /// if there is none.
     Instant heard_at{};
+    Instant silent_since{};  ///< Work has had no answer since.
   };
 
   /// With a `claim`, only a node that has claimed that name will do.
@@ -76,6 +77,8 @@ class PeerLanes {
   [[nodiscard]] const Address& given() const {
     return redirected_.lanes.empty() ? original_ : redirected_;
   }
+  /// How often it has been redirected. It wraps.
+  [[nodiscard]] std::uint16_t redirects() const { return redirects_; }
   /// The lanes that are in use: as given or guessed, until the peer has said otherwise.
   [[nodiscard]] const Address& address() const { return layout_.address; }
   [[nodiscard]] const SocketAddress& name() const { return address().lanes.front().socket; }
@@ -140,7 +143,8 @@ class PeerLanes {
   bool has_neighbour_ = false;        // The peer has spoken well after `refused_at_`.
   std::uint16_t own_lanes_ = 0;       // A bit for each LaneId.
   std::uint16_t refusing_lanes_ = 0;  // Likewise, since a node was last heard.
-  SocketAddress alias_;               // Who last answered at the anchor, if that is not its own.
+  std::uint16_t redirects_ = 0;
+  SocketAddress alias_;  // Who last answered at the anchor, if that is not its own.
   // The last relay that led to a node with nothing to show that it is the peer, and that node.
   SocketAddress relay_;
   SocketAddress behind_relay_;

@@ -213,14 +213,16 @@ void Origin::handle_timeout(Instant now, Duration worked,
 }
 
 // A driver that waits for a page of the caller's can neither ask nor listen, and its lane may be
-// the only one that works. Gives how long that has gone on since it was last told, if that is long.
+// the only one that works. Gives how long that has gone on since it was last told. A shorter wait
+// leaves time enough to ask.
 Duration Origin::take_time_in_a_buffer(Instant now) {
   Duration longest{};
   for (const auto& channel : paths_.channels()) {
     if (!channel->is_up() || channel->in_use == Sequence::none) continue;
     Instant& since = channel->found_in_use_at;
     since = std::min(since, now);
-    if (now - since > kLapse) longest = std::max(longest, now - std::exchange(since, now));
+    if (now - since > kPeerDeadline / 2)
+      longest = std::max(longest, now - std::exchange(since, now));
   }
   return longest;
 }

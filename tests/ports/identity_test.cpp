@@ -73,6 +73,16 @@ TEST_F(Addresses, APeerThatGetsItsOldAddressBackStillAnswersToTheOneInBetween) {
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
+TEST_F(Addresses, AConnectedEndpointThatIsRedirectedToOneLaneLearnsTheRestAgain) {
+  peer = start(*b, kByInterface);
+  endpoint = origin->connect(peer->address());
+  await("lane 0 is up", [&] { return ping() != Errc::ok || works(state().lanes[0].state); });
+  must(endpoint->redirect(must(Address::parse("10.0.0.2:7000"))));
+  ASSERT_EQ(ping(), Errc::ok);
+  network->break_switch(0);
+  EXPECT_EQ(ping(), Errc::ok);
+}
+
 TEST_F(Addresses, ANewEndpointGivenAPortThatAPeerHasLostDoesNotReachThatPeer) {
   peer = start(*b, kByInterface);
   endpoint = connect("10.0.0.2:7000");
@@ -254,6 +264,66 @@ TEST_F(TakenFirstLaneTimed, DoesNotTakeOneWhosePeerPausesForASecond) {
   EXPECT_EQ(state().peer, peer->address());
 }
 
+/// The peer's second address goes to another machine, whose node has the same ports.
+class TakenSecondLaneTimed : public Addresses {
+ protected:
+  void SetUp() override {
+    Addresses::SetUp();
+    if (IsSkipped()) return;
+    peer = start(*b, kLanes);
+    must(peer->publish("who", "peer"));
+    address = peer->address();
+    renumber(1, "10.0.1.9");
+    network->plug(other, "eth1", 1, "10.0.1.2/24");
+  }
+  void give_it_its_other_cards() {
+    network->plug(other, "eth0", 0, "10.0.0.3/24");
+    network->plug(other, "eth2", 2, "10.0.2.3/24");
+  }
+  std::string who() { return origin->lookup(address, "who").value_or("nobody"); }
+  void expect_the_peer_to_answer_though_it_is_slower() {
+    must(neighbour->publish("who", "neighbour"));
+    must(peer->inject({.duration = 100ms}));
+    EXPECT_EQ(who(), "peer");
+  }
+  void expect_nobody_to_answer_for_a_dead_peer() {
+    must(neighbour->publish("who", "neighbour"));
+    peer.reset();
+    EXPECT_EQ(who(), "nobody");
+  }
+
+  static constexpr auto kLanes = "%eth0:7000,%eth1:7000,%eth2:7000";
+  Machine other{"c"};
+  Address address;
+  std::optional<Node> neighbour;
+};
+
+TEST_F(TakenSecondLaneTimed, ANodeWithNoOtherCardYetDoesNotPassForALivingPeer) {
+  neighbour = start(other, kLanes);
+  expect_the_peer_to_answer_though_it_is_slower();
+}
+
+// Expected to fail: so would the peer look, had it restarted with that card alone.
+TEST_F(TakenSecondLaneTimed, KnownIssueItPassesForADeadOne) {
+  neighbour = start(other, kLanes);
+  EXPECT_NONFATAL_FAILURE(expect_nobody_to_answer_for_a_dead_peer(), "neighbour");
+}
+
+TEST_F(TakenSecondLaneTimed, ItPassesForNobodyOnceItHasAddressesOfItsOwn) {
+  neighbour = start(other, kLanes);
+  give_it_its_other_cards();
+  await("its late lanes", [&] { return neighbour->address().lanes.size() == 3; });
+  expect_nobody_to_answer_for_a_dead_peer();
+}
+
+TEST_F(TakenSecondLaneTimed, NorDoesOneThatListensOnEveryAddress) {
+  give_it_its_other_cards();
+  Config config = config_of("0.0.0.0:7000");
+  config.lanes.at(0).advertise = "10.0.0.3:7000";
+  neighbour = other.inside([&] { return must(Node::start(config)); });
+  expect_nobody_to_answer_for_a_dead_peer();
+}
+
 /// The peer falls silent with a put under way, and so hears nothing of a reset.
 class PutInDoubtTimed : public TakenFirstLane {
  protected:
@@ -411,6 +481,19 @@ TEST_F(RebootTimed, KnownIssueAPeerWithOneNewCardAtItsFirstAddressHasFailed) {
   peer = start(booted, "%eth0:7000");
   const Errc outcome = ping();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::peer_restarted), "outcome");
+}
+
+TEST_F(AddressesTimed, ADarkLaneDoesNotHideARestart) {
+  peer = start(*b, "%eth0:7000,%eth1:0,%eth2:0");
+  endpoint = origin->connect(peer->address());
+  await("lane 2 is up", [&] { return ping() != Errc::ok || works(state().lanes[2].state); });
+  network->break_switch(2);
+  peer.reset();
+  peer = start(*b, "%eth0:7000,%eth1:0,%eth2:0");
+  must(endpoint->add({}, 1, Tag{}));
+  const Errc outcome = next_completion(origin->completions()).code;
+  EXPECT_EQ(outcome, Errc::peer_restarted);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
 TEST_F(RebootTimed, APeerWithNewCardsAtTheOldAddressesHasRestarted) {

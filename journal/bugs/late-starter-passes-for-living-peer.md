@@ -1,0 +1,19 @@
+# A node that started with one card, at an address that had been a later lane of a living peer, passed for that peer
+
+**Status:** fixed in part: while its other cards are down, it still passes for a peer that is dead or silent.
+
+**Found by** independent testing of the core.
+
+**How it showed.** The ports were the same on every machine. One node's second address went to another, which started before its other cards had theirs. From then on, one lookup in ten at the first node's address
+gave the other's value, and a quarter of new endpoints failed. With the first node stopped, a reset said `ok` and a swap then landed.
+
+**Cause.** A node that awaits cards answers to any address whose other lanes have the port numbers that it awaits, and it went on doing so once it had them. The origin vetted a newcomer only at the first lane.
+
+**Fix.** That lasts beyond the wait only if the node had at least half of the address's lanes. And the origin hangs up on a node that has only one later lane while it has other connections to the peer, or else
+until the rest have been silent for half a second. The late write went with [the rule for writes in doubt](reset-forgets-the-node-that-has-the-work.md).
+
+**Cost.** A peer that does restart with only one later card is first reached half a second later, unless the endpoint had met it there. If most of its cards then get new addresses, its old address no longer names it.
+
+**What is left.** Such a node sends the same bytes as the peer would, had it restarted with that card alone, and that has to be reached. With two lanes, one is half. A node of wire version 5 is not held back.
+
+**Test.** `TakenSecondLaneTimed.ANodeWithNoOtherCardYet…` and `…ItPassesForNobody…` in tests/ports/identity_test.cpp fail without the fix. `…KnownIssueItPassesForADeadOne` is expected to fail.
