@@ -83,6 +83,15 @@ TEST_F(Addresses, AConnectedEndpointThatIsRedirectedToOneLaneLearnsTheRestAgain)
   EXPECT_EQ(ping(), Errc::ok);
 }
 
+TEST_F(Addresses, APeerIsNotItsOwnNeighbourWhenTheOtherOfTwoLanesGivenIsRenumbered) {
+  peer = start(*b, kByInterface);
+  endpoint = connect("10.0.0.2:7000,10.0.1.2:7000");
+  await("lane 1 is up", [&] { return ping() != Errc::ok || works(state().lanes[1].state); });
+  renumber(1, "10.0.1.9");
+  must(origin->inject({.action = FaultAction::kill, .lane = 0, .duration = 0us}));
+  EXPECT_EQ(ping(), Errc::ok);
+}
+
 TEST_F(Addresses, ANewEndpointGivenAPortThatAPeerHasLostDoesNotReachThatPeer) {
   peer = start(*b, kByInterface);
   endpoint = connect("10.0.0.2:7000");
