@@ -8,7 +8,7 @@ from collections.abc import Callable, Generator, Iterable, Sequence
 from typing import TYPE_CHECKING, Any, Literal
 
 from . import _core, _waiting
-from ._closing import Closing
+from ._closing import Closing, Owner
 from ._errors import Error, InvalidArgument, Timeout
 from ._memory import Buffer, borrow
 from ._values import Address, RemoteAddress, expect
@@ -29,7 +29,7 @@ class AtomicOp(enum.Enum):
     XOR = 5
 
 
-class Operation:
+class Operation(Owner):
     """Something that an endpoint has accepted. Call `wait()`, or await it, or ignore it.
 
     Operations finish in the order of issue, so each speaks for all before it: if it succeeded,

@@ -6,6 +6,7 @@ import math
 from collections.abc import Sequence
 
 from . import _core
+from ._closing import Owner
 from ._config import Path
 from ._endpoint import Endpoint
 from ._errors import Error, InvalidArgument
@@ -26,7 +27,7 @@ class NameClaim(Service[_core.NameClaim]):
         return self._core.error()
 
 
-class Registry:
+class Registry(Owner):
     """Finds nodes by name. `endpoints` are the "host:port" or URLs of one etcd cluster.
 
     A name outlives a dead node by `lease_s`. `timeout` is for one request to one member, and the

@@ -282,3 +282,19 @@ def test_an_exit_ends_though_a_daemon_starts_a_node_for_each_that_is_closed():
         """
     )
     assert output == "closed\n"
+
+
+def test_what_owns_something_is_its_own_copy_and_cannot_be_pickled(tmp_path):
+    run_program(
+        f"""
+        import copy, pickle, pytest, stile
+        node, shared = stile.Node(), stile.SharedRegion.create("{tmp_path}/region", 4096)
+        peer = node.connect(node.address)
+        owners = [node, shared, peer, peer.ping(), node.register(shared), stile.LaneWatch(node)]
+        for owner in [*owners, stile.Registry(["127.0.0.1:1"])]:
+            for protocol in range(pickle.HIGHEST_PROTOCOL + 1):
+                pytest.raises(TypeError, pickle.dumps, owner, protocol)
+            pytest.raises(TypeError, copy.deepcopy, owner)
+            assert copy.copy(owner) is owner
+        """
+    )

@@ -1,6 +1,7 @@
 """stile.mooncake, against a peer in another process."""
 
 import contextlib
+import copy
 import ctypes
 import gc
 import itertools
@@ -632,6 +633,11 @@ def test_no_more_of_a_peers_table_is_read_than_an_engine_can_have(near):
     with stile.Node() as liar:
         liar.publish("mooncake.buffers.2", liar.register(table, stile.Rights.READ).handle)
         assert near.engine.get_first_buffer_address(liar.address.lanes[0]) == 0x1000
+
+
+def test_dropping_a_copy_of_the_engine_does_not_stop_it(near, far):
+    copy.copy(near.engine)
+    assert near.write(far.register()) == 0
 
 
 def test_peers_that_are_not_there_give_mooncakes_codes(near):

@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple, ParamSpec
 
 from .. import Closed, Error, InvalidArgument, NotFound, NotHostMemory, _core, _waiting
+from .._closing import Owner
 from .._values import expect
 from . import _clock
 from ._process import Request
@@ -63,7 +64,7 @@ def _on_error(
     return decorate
 
 
-class TransferEngine:
+class TransferEngine(Owner):
     """Copies between this process's registered memory and a peer's, by raw address.
 
     Calls return 0 or a negative code, and log why to the logger "stile.mooncake". Any thread may
