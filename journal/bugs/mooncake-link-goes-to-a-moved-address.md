@@ -1,17 +1,22 @@
-# Mooncake transfers to a living engine fail once its first address has moved to another engine
+# Mooncake transfers to a living engine failed once its first address had moved to another engine
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** independent testing of the fixes to the Mooncake engine.
 
 **How it showed.** An engine with four cards, named in etcd, lost its first address to a machine whose engine had the same port. Once a sender needed a new
 or reset endpoint, up to 99% of its sound writes gave -1. No byte reached the other engine, whose keys differ.
 
-**Cause.** `Link`'s endpoints (bindings/python/core/mooncake/link.cpp) and `_search.look` go by the bare address from etcd, not by the name's claim.
-An endpoint with no connection takes whichever node answers first. Each failure resets it, and the race is run again.
-So [a reset can succeed at the other node](reset-forgets-the-node-that-has-the-work.md) too.
+**Cause.** `Link`'s endpoints (bindings/python/core/mooncake/link.cpp) and `_search.look` went by the bare address from etcd, not by the name's claim.
+An endpoint with no connection takes whichever node answers first. Each failure reset it, and the race was run again.
+So [a reset could succeed at the other node](reset-forgets-the-node-that-has-the-work.md) too.
 
-**Fix.** None has been tried yet. The likely cure is to give those endpoints and the lookup the claim, as `Registry::connect` does, without
-making a known peer depend on etcd.
+**Fix.** With etcd, a link's three endpoints come from `Registry::connect`, and the table's handle is looked up while one such is open. They are made by the search that first finds
+the process, and keep the claim through resets and redirects, so a known peer does not depend on etcd. The separate check of an engine that publishes no name has gone.
+With `P2PHANDSHAKE` the name is that first address, and so it does now mean the other engine.
 
-**Test.** tests/known/mooncake-link-goes-to-a-moved-address, which is expected to fail.
+**Cost.** A first contact makes four requests to etcd and three more handshakes, one after another, where it made one request. A probe makes two, and one more handshake.
+That counts against the half second in which the table of an engine that [tells no times](mooncake-takes-registration-after-call.md) must be read.
+A dead peer's name whose port another engine has gives -1 after two seconds, not at once.
+
+**Test.** `test_with_etcd_a_living_peer_is_reached_though_another_has_its_first_address` in bindings/python/tests/mooncake_test.py, which fails without the fix.

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "bindings.hpp"
+#include "interruptibly.hpp"
 #include "mooncake/buffers.hpp"
 #include "mooncake/courier.hpp"
 #include "stile/registry.hpp"
@@ -99,6 +100,34 @@ void claim(const Self& self, const Owned<Registry>& registry, OwnedNode& owner,
   engine->claim->watch_renewals([&table](auto until) { table.set_name_safe_until(until); });
 }
 
+/// One of the endpoints of a link that is yet to be made.
+struct Contact {
+  std::shared_ptr<Mailbox> mailbox;
+  Endpoint endpoint;
+};
+
+Contact contact_at(const Self& self, const OwnedNode& node, std::string_view peer) {
+  const std::shared_ptr<Mailbox>& mailbox = self->courier.mailbox();
+  return {mailbox, node.node()->connect(must(Address::parse(peer)), mailbox->completions)};
+}
+
+Contact contact_named(const Self& self, const Owned<Registry>& names, OwnedNode& owner,
+                      const std::string& name, double seconds) {
+  const std::shared_ptr<Mailbox> mailbox = self->courier.mailbox();
+  auto call = [&, node = owner.lend()](const Registry& registry) {
+    return registry.connect(*node, name, from_seconds(seconds), mailbox->completions);
+  };
+  return {mailbox, interruptibly(names, std::move(call), owner.closing())};
+}
+
+/// The contacts are of no further use.
+std::shared_ptr<Link> add_link(const Self& self, std::uint64_t table, Contact& first,
+                               Contact& second, Contact& third) {
+  return self->courier.add_link(
+      {std::move(first.endpoint), std::move(second.endpoint), std::move(third.endpoint)},
+      RegionKey{table});
+}
+
 void shut_down(Self& self) {
   if (self.closed()) return;
   const std::shared_ptr<Engine> engine = self.close();
@@ -178,6 +207,10 @@ void bind_peers(py::module_& module) {
   module.attr("EDITION_BYTES") = kEditionBytes;
   module.attr("ROW_BYTES") = kRowBytes;
 
+  py::class_<Contact>(module, "Contact").def("peer", [](const Contact& self) {
+    return self.endpoint.peer().to_string();
+  });
+
   py::class_<Link, std::shared_ptr<Link>>(module, "Link")
       .def("is_lost", &Link::is_lost)
       .def_property_readonly("ever_registered", [](const std::shared_ptr<Link>& self) {
@@ -244,9 +277,16 @@ void bind_mooncake(py::module_& module) {
              const std::span<std::byte> into = registered(self, address, data.bytes.size());
              if (!into.empty()) std::memmove(into.data(), data.bytes.data(), into.size());
            })
-      .def("link",
-           [](const Self& self, const OwnedNode& node, std::string_view peer, std::uint64_t table) {
-             return self->courier.link(*node.node(), must(Address::parse(peer)), RegionKey{table});
+      .def("contact_at", &contact_at)
+      .def("contact_named", &contact_named)
+      .def("find_link",
+           [](const Self& self, std::uint64_t table) {
+             return self->courier.find_link(RegionKey{table});
+           })
+      .def("add_link", &add_link)
+      .def("found_at",
+           [](const Self& self, Link& link, std::string_view peer) {
+             self->courier.found_at(link, must(Address::parse(peer)));
            })
       .def("ask", &ask)
       .def("keep_copy",

@@ -697,6 +697,44 @@ def test_with_etcd_a_dead_peers_name_does_not_lead_to_whoever_has_its_port(spawn
     assert squatter.read() == bytes(SIZE)
 
 
+@pytest.mark.parametrize("peer_is", ["new", "known"])
+def test_with_etcd_a_living_peer_is_reached_though_another_has_its_first_address(
+    spawn, etcd, tmp_path, monkeypatch, peer_is
+):
+    near, name, settings = Near("127.0.0.1", etcd), private_host(), tmp_path / "stile.toml"
+    lane = '[[lane]]\nlisten = "{}"\nadvertise = "{}"\n'.format
+    with Relay(f"{name}:7002", delay_s=0.01) as longer:  # So the other always answers first.
+        lanes = lane(f"{name}:7001", f"{name}:7000"), lane(f"{name}:7002", longer.address)
+        settings.write_text("".join(lanes))
+        with monkeypatch.context() as environment:
+            environment.setenv("STILE_CONFIG", str(settings))
+            far = Far(spawn, name, etcd).register()
+        far.name = name
+        if peer_is == "known":
+            assert near.write(far, PAGE) == 0
+            far.process.freeze()
+            assert near.write(far, PAGE) == -1  # Its endpoints must be reset.
+            far.process.thaw()
+        other = Far(spawn, f"{name}:7000", etcd).register()
+        assert other.name == f"{name}:7000"
+        assert near.write(far) == near.engine.send_probe(name) == 0
+        assert far.read(0, PAGE) == near.read(0, PAGE)
+        assert near.write(other) == 0
+
+
+def test_with_etcd_a_dead_peer_that_is_known_does_not_hide_whoever_has_all_its_ports(
+    spawn, etcd, tmp_path, monkeypatch
+):
+    near, host = Near("127.0.0.1", etcd), private_host()
+    (tmp_path / "stile.toml").write_text(f'[[lane]]\nlisten = "{host}:7000"\n')
+    monkeypatch.setenv("STILE_CONFIG", str(tmp_path / "stile.toml"))
+    for name in ("one", "another", "one"):
+        far = Far(spawn, name, etcd).register()
+        far.name = name
+        assert near.engine.send_probe(name) == near.write(far) == 0
+        far.process.kill()
+
+
 def test_with_etcd_an_engine_that_publishes_no_name_is_reached_by_its_own(spawn, etcd):
     near, name = Near("127.0.0.1", etcd), private_host()
     far = Far(spawn, name, etcd, kind=Older).register()

@@ -10,20 +10,27 @@ namespace stile::python {
 Courier::Courier(std::chrono::nanoseconds copy_life)
     : copy_life_(copy_life), thread_(start_thread([this] { run(); })) {}
 
-std::shared_ptr<Link> Courier::link(Node& node, const Address& address, RegionKey table) {
+std::shared_ptr<Link> Courier::find_link(RegionKey table) const {
+  const std::lock_guard lock(mutex_);
+  const auto known = links_.find(table);
+  return known == links_.end() ? nullptr : known->second;
+}
+
+std::shared_ptr<Link> Courier::add_link(Link::Endpoints endpoints, RegionKey table) {
+  auto link = std::make_shared<Link>(std::move(endpoints), table, mailbox_);
   const std::lock_guard lock(mutex_);
   if (closed_) throw Failure(Errc::closed, "the engine has stopped");
   // No name leads to these any more.
   std::erase_if(links_, [](const auto& entry) {
     return entry.second.use_count() == 1 && !entry.second->expects_completions();
   });
-  if (const auto known = links_.find(table); known != links_.end()) {
-    known->second->found_at(address);
-    return known->second;
-  }
-  auto link = std::make_shared<Link>(node, address, table, mailbox_);
-  links_.emplace(table, link);
-  return link;
+  return links_.try_emplace(table, link).first->second;
+}
+
+void Courier::found_at(Link& link, const Address& address) {
+  const std::lock_guard lock(mutex_);
+  if (closed_) throw Failure(Errc::closed, "the engine has stopped");
+  link.found_at(address);
 }
 
 void Courier::keep_copy(Link& link, std::shared_ptr<TableCopy> copy) {

@@ -20,8 +20,13 @@ class Courier {
   Courier& operator=(const Courier&) = delete;
   ~Courier() { close(); }
 
-  /// There is one for each process, by however many names it goes.
-  [[nodiscard]] std::shared_ptr<Link> link(Node& node, const Address& address, RegionKey table);
+  [[nodiscard]] const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
+
+  /// There is one for each process, by however many names it goes. Null if there is none yet.
+  [[nodiscard]] std::shared_ptr<Link> find_link(RegionKey table) const;
+  /// Gives the process's link, which is another if another thread came first.
+  [[nodiscard]] std::shared_ptr<Link> add_link(Link::Endpoints endpoints, RegionKey table);
+  void found_at(Link& link, const Address& address);
 
   /// In place of any older one.
   void keep_copy(Link& link, std::shared_ptr<TableCopy> copy);

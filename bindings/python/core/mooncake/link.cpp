@@ -36,13 +36,18 @@ bool Transfer::wait(std::chrono::nanoseconds timeout) {
   return done;
 }
 
-Link::Link(Node& node, const Address& address, RegionKey table, std::shared_ptr<Mailbox> mailbox)
+Link::Link(Endpoints endpoints, RegionKey table, std::shared_ptr<Mailbox> mailbox)
     : table_(table),
       mailbox_(std::move(mailbox)),
-      address_(address),
-      shared_{*this, node.connect(address, mailbox_->completions)},
-      alone_{*this, node.connect(address, mailbox_->completions)},
-      asking_{*this, node.connect(address, mailbox_->completions)} {}
+      address_(endpoints[0].peer()),
+      shared_{*this, std::move(endpoints[0])},
+      alone_{*this, std::move(endpoints[1])},
+      asking_{*this, std::move(endpoints[2])} {
+  // The name may have been given another address while they were being connected.
+  for (Channel* channel : {&alone_, &asking_}) {
+    if (channel->endpoint.peer() != address_) must(channel->endpoint.redirect(address_));
+  }
+}
 
 bool Link::expects_completions() const {
   return std::ranges::any_of(std::array{&shared_, &alone_, &asking_}, [](const Channel* channel) {

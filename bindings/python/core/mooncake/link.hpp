@@ -8,6 +8,7 @@
 // endpoints are never replaced.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <list>
 #include <memory>
@@ -54,7 +55,10 @@ struct Mailbox {
 /// The Courier keeps threads apart. What is `noexcept` fails transfers if memory runs out.
 class Link {
  public:
-  Link(Node& node, const Address& address, RegionKey table, std::shared_ptr<Mailbox> mailbox);
+  /// Their completions must go to the mailbox.
+  using Endpoints = std::array<Endpoint, 3>;
+
+  Link(Endpoints endpoints, RegionKey table, std::shared_ptr<Mailbox> mailbox);
   Link(const Link&) = delete;
   Link& operator=(const Link&) = delete;
 

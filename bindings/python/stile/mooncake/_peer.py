@@ -35,11 +35,11 @@ class Peer:
 
     def __init__(self, node: Node, engine: _core.Engine, name: str, etcd: Etcd | None):
         self.used_at = time.monotonic()
-        self._node = node
         self._engine = engine
         self._name = name
         self._etcd = etcd
-        self._look = functools.partial(_search.look, node, etcd.registry if etcd else None, name)
+        registry = etcd.registry if etcd else None
+        self._look = functools.partial(_search.look, node, engine, registry, name)
         self._process: Process | None = None
         self._search: _search.Search[_search.Found] | None = None
 
@@ -143,11 +143,11 @@ class Peer:
             last = self._process
             if last is not None and last.found_at > found_at:
                 return last
-            link = self._engine.link(self._node._core, found.address.text, found.table.key)
+            self._engine.found_at(found.link, found.address.text)
             if last is not None and last.table == found.table:
                 last.address, last.replaced = found.address, False
                 return last
-            process = Process(self._engine, link, found, found_at)
+            process = Process(self._engine, found, found_at)
             if last is not None:
                 older = _core.Ranges()
                 for ranges in last.inherited:

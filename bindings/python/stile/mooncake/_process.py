@@ -42,12 +42,12 @@ class Answer(NamedTuple):
 class Process:
     """One that has had a name. Its link carries the transfers: see core/mooncake/link.hpp."""
 
-    def __init__(self, engine: _core.Engine, link: _core.Link, found: Found, found_at: float):
-        self.link = link
+    def __init__(self, engine: _core.Engine, found: Found, found_at: float):
+        self.link = found.link
         self.table = found.table
         self.address = found.address
         self.found_at = found_at
-        self.ever_registered = link.ever_registered
+        self.ever_registered = found.link.ever_registered
         # What those before it had. Callers may still mean them, until one has heard of the restart.
         self.inherited: tuple[_core.Ranges, ...] = ()
         self.replaced = False  # When etcd last gave its name an address, that was another.

@@ -14,9 +14,9 @@ from .. import (
     Node,
     NotFound,
     PeerFailed,
-    PeerRestarted,
     RegionHandle,
     Registry,
+    SystemFailure,
     _core,
     _work,
 )
@@ -24,6 +24,9 @@ from .. import (
 OWN_NAME = "mooncake.name"  # What an engine publishes its name in etcd as.
 NOT_IN_ETCD = "an engine that is not in etcd"  # A name has no spaces.
 
+# `Registry.connect` cuts a try short that overruns its timeout by so much. With this timeout, a
+# dead peer gets one try, and all of its two seconds.
+_CONNECT_S, _OVERRUN_S = 1.5, 2
 # While searches go unanswered, this is how often another begins.
 _EVERY_S = 0.1
 _SHORTEST_PAUSE_S, _LONGEST_PAUSE_S = 0.0002, 0.02
@@ -35,34 +38,43 @@ class Found(NamedTuple):
     address: Address
     table: RegionHandle
     times: RegionHandle | None  # An older engine has none.
+    link: _core.Link
 
 
-def look(node: Node, registry: Registry | None, name: str) -> Found:
-    address = node.resolve(name) if registry is None else registry.find(name)
+def look(node: Node, engine: _core.Engine, registry: Registry | None, name: str) -> Found:
+    """With etcd, only a node that has claimed the name is asked, or is ever reached by the link.
+
+    Another may have come by its ports: by all if it has died, or by the first while it lives.
+    """
+    if registry is None:
+        contact = functools.partial(engine.contact_at, node._core, node.resolve(name).text)
+    else:
+        registry.find(name)  # If etcd is away or the name is vacant, this says so at once.
+        contact = functools.partial(_contact_named, node, engine, registry, name)
+    first = contact()
+    address = Address(first.peer())
     published = node.published(address)
-    # A name outlives its engine by a lease, and another may have come by the ports.
-    if registry is not None and (other := published.get(OWN_NAME)) != name:
-        if other is not None or not _has_claimed(node, registry, name, address, published):
-            other = other or "another node"
-            raise PeerFailed(f"peer {name} has gone, and {other} has its port {address.lanes[0]}")
+    # A key that was written by hand has no claim behind it. An older engine publishes no name.
+    if registry is not None and (other := published.get(OWN_NAME, name)) != name:
+        raise PeerFailed(f"peer {name} has gone, and {other} has its port {address.lanes[0]}")
     if _core.TABLE_NAME not in published:
         raise NotFound(f"peer {name} is not a Mooncake engine")
     table, times = RegionHandle.parse(published[_core.TABLE_NAME]), published.get(_core.TIMES_NAME)
-    return Found(address, table, RegionHandle.parse(times) if times else None)
+    link = engine.find_link(table.key) or engine.add_link(table.key, first, contact(), contact())
+    return Found(address, table, RegionHandle.parse(times) if times else None, link)
 
 
-def _has_claimed(
-    node: Node, registry: Registry, name: str, address: Address, published: dict[str, str]
-) -> bool:
-    """For an older engine, which publishes no name: the handshake must vouch for it."""
+def _contact_named(
+    node: Node, engine: _core.Engine, registry: Registry, name: str
+) -> _core.Contact:
+    arguments = registry._core, node._core, name, _CONNECT_S
+    cut_short_at = time.monotonic() + _CONNECT_S + _OVERRUN_S
     try:
-        with registry.connect(node, name) as claimant:
-            answered_at = claimant.peer
-    except PeerRestarted:
-        return False
-    # The table's key is the same before and after, so it was this process that answered.
-    table = _core.TABLE_NAME
-    return answered_at == address and node.published(address).get(table) == published.get(table)
+        return engine.contact_named(*arguments)
+    except (PeerFailed, SystemFailure):
+        if time.monotonic() < cut_short_at:
+            raise
+    return engine.contact_named(*arguments)  # That was no verdict: we may have been stopped.
 
 
 def pauses() -> Iterator[float]:
