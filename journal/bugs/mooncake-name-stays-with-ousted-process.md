@@ -1,7 +1,6 @@
 # After a hung Mooncake peer had been replaced, transfers to its name went on reaching it
 
-**Status:** fixed in part: it still happens if etcd answers neither the old process nor the sender, and for up to 2 s after a
-living peer's key is deleted by hand or lost.
+**Status:** fixed in part: it still happens if etcd answers neither the old process nor the sender. No fix for all of that can keep the other promises.
 
 **Found by** independent testing of the Mooncake engine.
 
@@ -16,12 +15,26 @@ the holder writes down until when the name is safe. Every transfer's opening que
 that has just woken is found out before any other of its threads has run. If the time has passed, or that clock has stood still, the sender asks
 etcd, and leaves the process if the name has another address. An engine whose claim has been refused says so too.
 
-**What is left.** A peer that is cut off from etcd together with its sender looks just as when etcd is down, and then no transfer may fail. So
-after half a second the sender goes on, as it does if the name is vacant. A successor cannot tell its predecessor, which is silent to it or has left no address.
-A key that is deleted frees the name at once, whatever the lease; only making every claim wait two seconds would cover that.
+A key that is deleted by hand, or lost, frees the name at once, while its holder may say for two more seconds that it is safe. So `initialize` waits
+that long after its claim. Until it returns the engine has no memory, so no transfer can be meant for it.
 
-**Cost.** A claim reads its key at every renewal, not every tenth: two requests a second. Each transfer to a peer that has missed its renewals, or
+**What is left.** If etcd answers neither, the sender goes on after half a second. Take a sender S, the peer P that it knows, and a successor N, in three runs.
+
+1. Etcd is down, and there is no N. S writes to P's name. That must succeed: [traffic goes on while etcd is away](../../docs/discovery.md#when-things-fail), for however long.
+2. S and P lose power. N claims the name. That must succeed: a dead node's name is free within its lease.
+3. S and P are cut off from all else, though not from each other. N claims the name, and then S writes to it.
+
+N and etcd get the same messages in 3 as in 2, so N has the name. S and P get the same in 3 as in 1, so the write succeeds, at P. That holds for any protocol, and clocks
+do not help, since both outages may last for ever. One of the three must be given up.
+
+| Option | Why not |
+|---|---|
+| Fail a transfer when neither the peer nor etcd vouches for the name | It gives up 1: two seconds into any outage of etcd, every transfer in the cluster fails |
+| Give a name away only once its holder has agreed, or its ports refuse | It gives up 2: a machine that has lost power keeps its name for good |
+| The successor tells its predecessor | It breaks no promise, and could help where only the way to etcd is cut, but not in 3. A holder that answers keeps its name until its key has expired, and then it has left no address. So every name ever used would need a key that never expires. This has not been built |
+
+**Cost.** With etcd, `initialize` takes two seconds. A claim reads its key at every renewal, not every tenth: two requests a second. Each transfer to a peer that has missed its renewals, or
 is of an earlier release, asks etcd. If etcd hangs, the first of a run of them waits half a second, as does every probe.
 
 **Test.** `test_a_peer_that_wakes_to_have_lost_its_name_gets_nothing` and `test_a_peer_that_alone_is_cut_off_from_etcd_is_used_until_it_has_a_successor`
-in bindings/python/tests/mooncake_test.py, which fail without the fix. What is left is shown by tests/known/mooncake-name-stays-with-ousted-process, which is expected to fail.
+in bindings/python/tests/mooncake_test.py fail without the fix, and so does `test_a_peer_whose_key_was_deleted_gets_nothing_once_a_successor_has_started` without the wait. What is left is shown by tests/known/mooncake-name-stays-with-ousted-process, which is expected to fail.

@@ -8,7 +8,7 @@ from unittest import mock
 
 import numpy as np
 from stile import Node
-from stile.mooncake import TransferEngine
+from stile.mooncake import TransferEngine, _running
 from support import MIB, noise
 
 SIZE = 32 * MIB
@@ -23,9 +23,12 @@ def outstanding(node):
 class Worker:
     """An engine and a pool of memory, which it leaves to the test to register."""
 
+    predecessor_s = 0  # That wait would end the races that tests set up for a new engine.
+
     def __init__(self, name="127.0.0.1", metadata_server="P2PHANDSHAKE"):
         self.engine = TransferEngine()
-        assert self.engine.initialize(name, metadata_server, "rdma", "") == 0
+        with mock.patch.object(_running, "_PREDECESSOR_S", self.predecessor_s):
+            assert self.engine.initialize(name, metadata_server, "rdma", "") == 0
         self.name = f"{name.partition(':')[0]}:{self.engine.get_rpc_port()}"
         self.pool = np.zeros(SIZE, np.uint8)
         self.base = self.pool.ctypes.data
@@ -100,6 +103,12 @@ class Older(Worker):
     def __init__(self, *arguments):
         with mock.patch.object(Node, "publish"):
             super().__init__(*arguments)
+
+
+class Patient(Worker):
+    """It waits out a predecessor, as every engine does outside these tests."""
+
+    predecessor_s = _running._PREDECESSOR_S
 
 
 class Far:

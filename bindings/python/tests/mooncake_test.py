@@ -1,10 +1,13 @@
 """stile.mooncake, against a peer in another process."""
 
+import base64
 import contextlib
 import copy
 import ctypes
 import gc
+import http.client
 import itertools
+import json
 import mmap
 import random
 import struct
@@ -17,7 +20,7 @@ from unittest import mock
 import numpy as np
 import pytest
 import stile
-from engines import PAGE, SIZE, Far, Near, Older, Relay, Worker, outstanding
+from engines import PAGE, SIZE, Far, Near, Older, Patient, Relay, Worker, outstanding
 from stile import Fault
 from stile.mooncake import TransferEngine, TransferOpcode, _clock, _peer, _search
 from support import MIB, PATIENCE_S, eventually, noise, private_host, run_program
@@ -816,6 +819,22 @@ def test_a_peer_that_alone_is_cut_off_from_etcd_is_used_until_it_has_a_successor
         new.process.thaw()
         assert near.write(old) == -1
         assert old.read(0, PAGE) == bytes(PAGE)
+
+
+def test_a_peer_whose_key_was_deleted_gets_nothing_once_a_successor_has_started(spawn, etcd):
+    near = Near("127.0.0.1", etcd)
+    with Relay(etcd) as its_way:
+        old = known_by_name(near, spawn, its_way.address)
+        its_way.cut()  # Or it would write its key again.
+        key = base64.b64encode(f"/stile/{old.name}".encode()).decode()
+        with contextlib.closing(http.client.HTTPConnection(etcd)) as by_hand:
+            by_hand.request("POST", "/v3/kv/deleterange", json.dumps({"key": key}))
+            assert json.load(by_hand.getresponse())["deleted"] == "1"
+        new = Patient(old.name, etcd)
+        assert near.write(old) == -1
+        assert old.read(0, PAGE) == bytes(PAGE)
+        assert near.engine.send_probe(old.name) == 0
+        new.node.close()
 
 
 def test_a_peer_whose_clock_has_stood_still_is_not_believed_about_its_name(spawn, etcd):

@@ -20,6 +20,9 @@ _COPY_LIFE_S = 20
 # The rest of what is known of a name is small, and guards against restarts and late bytes. It is
 # forgotten only when there are so many names, and this one has gone unused for so long.
 _MANY_NAMES, _NAME_LIFE_S = 1024, 3600
+# A key that is deleted, or that etcd loses, frees a name at once. Its holder goes on telling its
+# senders that the name is safe, for up to two renewals. This is that, and the drift of clocks.
+_PREDECESSOR_S = 2.01
 
 
 class NotRegistered(InvalidArgument):
@@ -48,6 +51,7 @@ class Running(_work.Work):
         super().__init__(self.node)
         if self._etcd is not None:
             self.core.claim(self._etcd.registry._core, self.node._core, local_hostname)
+            time.sleep(_PREDECESSOR_S)  # Until it has memory, no transfer can be meant for it.
 
     __del__ = _core.finalizer
 
