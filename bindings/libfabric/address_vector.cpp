@@ -44,12 +44,17 @@ AddressVector::AddressVector(Domain& domain) : domain_(domain) {
   ops = &table;
 }
 
-const Address* AddressVector::find(fi_addr_t index) const {
+const Spelling* AddressVector::find(fi_addr_t index) const {
   return index < addresses_.size() && addresses_[index] ? &*addresses_[index] : nullptr;
 }
 
 int AddressVector::insert(const void* names, std::size_t count, fi_addr_t* indices,
                           std::uint64_t flags, void* errors) {
+  return insert_names(names, count, indices, flags, errors, false);
+}
+
+int AddressVector::insert_names(const void* names, std::size_t count, fi_addr_t* indices,
+                                std::uint64_t flags, void* errors, bool by_hand) {
   if (!within(flags, FI_MORE | FI_SYNC_ERR)) return -FI_EOPNOTSUPP;
   const auto held = domain_->progress().lock();
   int inserted = 0;
@@ -57,7 +62,7 @@ int AddressVector::insert(const void* names, std::size_t count, fi_addr_t* indic
     fi_addr_t index = FI_ADDR_NOTAVAIL;
     const int status = guard([&] {
       std::optional<Address> address = from_name(static_cast<const Name*>(names) + i);
-      if (address) index = add(std::move(*address));
+      if (address) index = add({std::move(*address), by_hand});
       return address ? 0 : -FI_EINVAL;
     });
     if ((flags & FI_SYNC_ERR) != 0) static_cast<int*>(errors)[i] = -status;
@@ -74,16 +79,16 @@ int AddressVector::insert_text(const char* text, const char* service, fi_addr_t*
   const Result<Address> address = Address::parse(text);
   if (!address) warn(address.error().message());
   const Name name = address ? to_name(*address).value_or(Name{}) : Name{};
-  return insert(&name, 1, index, flags, error);
+  return insert_names(&name, 1, index, flags, error, true);
 }
 
-fi_addr_t AddressVector::add(Address address) {
+fi_addr_t AddressVector::add(Spelling spelling) {
   if (vacant_.empty()) {
-    addresses_.emplace_back(std::move(address));
+    addresses_.emplace_back(std::move(spelling));
     return addresses_.size() - 1;
   }
   const fi_addr_t index = vacant_.extract(vacant_.begin()).value();
-  addresses_[index] = std::move(address);
+  addresses_[index] = std::move(spelling);
   return index;
 }
 
@@ -101,9 +106,9 @@ int AddressVector::remove(fi_addr_t* indices, std::size_t count, std::uint64_t f
 
 int AddressVector::look_up(fi_addr_t index, void* name, std::size_t* room) {
   const auto held = domain_->progress().lock();
-  const Address* address = find(index);
-  if (address == nullptr) return -FI_EINVAL;
-  const Name found = to_name(*address).value_or(Name{});
+  const Spelling* spelling = find(index);
+  if (spelling == nullptr) return -FI_EINVAL;
+  const Name found = to_name(spelling->address).value_or(Name{});
   copy_out(&found, sizeof found, name, room);  // Here, a name that is cut short is no error.
   return FI_SUCCESS;
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "domain.hpp"
+#include "spellings.hpp"
 
 namespace stile::fabric {
 
@@ -20,7 +21,7 @@ class AddressVector final : public Object<AddressVector, fid_av, FI_CLASS_AV> {
 
   // These need the domain's lock.
 
-  [[nodiscard]] const Address* find(fi_addr_t index) const;
+  [[nodiscard]] const Spelling* find(fi_addr_t index) const;
   /// An endpoint that is attached hears of every removal.
   void attach(RdmEndpoint& endpoint) { endpoints_.insert(&endpoint); }
   void detach(RdmEndpoint& endpoint) { endpoints_.erase(&endpoint); }
@@ -30,12 +31,14 @@ class AddressVector final : public Object<AddressVector, fid_av, FI_CLASS_AV> {
              void* errors);
   int insert_text(const char* text, const char* service, fi_addr_t* index, std::uint64_t flags,
                   void* error);
+  int insert_names(const void* names, std::size_t count, fi_addr_t* indices, std::uint64_t flags,
+                   void* errors, bool by_hand);
   int remove(fi_addr_t* indices, std::size_t count, std::uint64_t flags);
   int look_up(fi_addr_t index, void* name, std::size_t* room);
-  fi_addr_t add(Address address);
+  fi_addr_t add(Spelling spelling);
 
   Use<Domain> domain_;
-  std::vector<std::optional<Address>> addresses_;
+  std::vector<std::optional<Spelling>> addresses_;
   std::set<fi_addr_t> vacant_;
   std::set<RdmEndpoint*> endpoints_;
 };

@@ -117,6 +117,7 @@ void Peer::ask_alone() {
 }
 
 Status Peer::ask() {
+  table_.note_question(*this);
   scout_.answer = std::make_unique<std::array<char, Endpoint::kAddressBytes>>();
   return endpoint_.get_address(*scout_.answer, scout_.tag()).map([this] {
     progress_.expect_completion();
@@ -130,7 +131,7 @@ void Peer::accept(Operation&& operation) {
   if (operation.parts.empty()) operation.parts.push_back({.kind = Part::Kind::ping});
   operation.held =
       !stuck_ && (stranger_ || released_ < operations_.size() || awaits_reads(operation) ||
-                  awaits_leftovers() || table_.awaits_lookalike(*this));
+                  awaits_leftovers() || awaits_strangers(operation));
   if (operation.held) progress_.start_thread();
 
   const Operation& accepted = operations_.emplace_back(std::move(operation));
@@ -171,6 +172,10 @@ bool Peer::awaits_reads(const Operation& operation) const {
   return operation.fenced && reading_ > 0;
 }
 
+bool Peer::awaits_strangers(const Operation& operation) const {
+  return table_.awaits_lookalike(*this) || table_.may_pass_a_fence(*this, operation);
+}
+
 bool Peer::awaits_leftovers() {
   if (cleared_edition_ == leftovers_.edition()) return false;
   if (leftovers_.any_for(*this)) return true;
@@ -198,7 +203,7 @@ void Peer::advance() noexcept {
 
 /// False if it must go on waiting.
 bool Peer::issue(Operation& operation) {
-  if (awaits_reads(operation) || table_.awaits_lookalike(*this)) return false;
+  if (awaits_reads(operation) || awaits_strangers(operation)) return false;
   const bool barred = stranger_ || awaits_leftovers();
   if (barred && question_ == Question::answered) {
     leftovers_.settle_for(*this);
@@ -257,6 +262,7 @@ void Peer::Scout::complete(const Completion& completion) noexcept {
 
 void Peer::meet(std::string_view answer) {
   told_ = told_address(answer, address_);
+  listed_ = listed_address(answer);
   const NodeName name{told_.value_or(name_.address), told_incarnation(answer)};
   stranger_ = owes_reset_ = false;
   table_.introduce(*this, name);

@@ -45,6 +45,10 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   void set_name(NodeName name) noexcept;
   /// The lanes that its node last told of, if it was reached at one of them.
   [[nodiscard]] const std::optional<Address>& told() const { return told_; }
+  /// The lanes that its node lists, wherever it was reached. A stranger's are those that it expects
+  /// to hear, if it has any idea.
+  [[nodiscard]] const std::optional<Address>& listed() const { return listed_; }
+  void expect(std::optional<Address> listed) noexcept { listed_ = std::move(listed); }
   /// What it goes by now.
   [[nodiscard]] const Address& address() const { return address_; }
   /// What its endpoint was last given: that, or a lone lane from which it has learnt more.
@@ -111,6 +115,7 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   [[nodiscard]] Status ask();
   void meet(std::string_view answer);
   [[nodiscard]] bool awaits_reads(const Operation& operation) const;
+  [[nodiscard]] bool awaits_strangers(const Operation& operation) const;
   [[nodiscard]] bool awaits_leftovers();
   [[nodiscard]] bool issue(Operation& operation);
   void stick(const Error& error);
@@ -124,6 +129,7 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   const Audience* audience_;
   NodeName name_;
   std::optional<Address> told_;
+  std::optional<Address> listed_;
   Address address_;
   Address given_;
   Endpoint endpoint_;

@@ -13,7 +13,8 @@ bool looks_like(const Address& address, const Address& node) {
 
 }  // namespace
 
-Peer* PeerTable::find(fi_addr_t index, const Address& address) {
+Peer* PeerTable::find(fi_addr_t index, const Spelling& spelling) {
+  const Address& address = spelling.address;
   note_what_was_read();
   std::erase_if(dismissed_, [](const Shared& peer) { return !peer->is_asking(); });
   if (index >= by_index_.size()) by_index_.resize(index + 1);
@@ -21,13 +22,23 @@ Peer* PeerTable::find(fi_addr_t index, const Address& address) {
   if (!by_index_[index]) by_index_[index] = find_or_make(address);
   if (!by_index_[index]) return nullptr;
   Peer& peer = *by_index_[index];
-  if (peer.is_stranger() && peer.outstanding() == 0) ask_those_that_rest(address);
+  if (peer.is_stranger() && peer.outstanding() == 0) {
+    peer.expect(expectation(index, spelling));
+    ask_those_that_rest(address);
+  }
   std::erase_if(lookalikes_, [](const auto& pair) {
     const Shared stranger = pair.first.lock();
     // One that has ended its question has let the other go on.
     return !stranger || (!stranger->is_asking() && stranger->has_asked());
   });
   return &peer;
+}
+
+std::optional<Address> PeerTable::expectation(fi_addr_t index, const Spelling& spelling) const {
+  if (!spelling.by_hand) return spelling.address;
+  const auto last = last_listed_.find(index);
+  if (last == last_listed_.end()) return std::nullopt;
+  return last->second;
 }
 
 /// A lone lane may be down, while an endpoint from before the failure knows the node's others.
@@ -59,9 +70,30 @@ bool PeerTable::awaits_lookalike(const Peer& peer) const {
   });
 }
 
+bool PeerTable::may_pass_a_fence(const Peer& peer, const Operation& operation) const {
+  if (!has_fenced_ || peer.is_stranger()) return false;
+  return std::ranges::any_of(askers_, [&](const std::weak_ptr<Peer>& asker) {
+    const Shared other = asker.lock();
+    if (!other || !other->is_stranger() || !other->is_asking()) return false;
+    if (other->first_held().value_or(operation.number) >= operation.number) return false;
+    if (!operation.fenced && !other->holds_a_fence()) return false;
+    const std::optional<Address>& expected = other->listed();
+    const std::optional<Address>& own = peer.listed();
+    return !expected || !own || looks_like(*expected, *own) || same_node(*expected, *own);
+  });
+}
+
 void PeerTable::note_question_ended() noexcept {
+  std::erase_if(askers_, [](const std::weak_ptr<Peer>& asker) {
+    const Shared peer = asker.lock();
+    return !peer || !peer->is_asking();
+  });
   for (const auto& pair : lookalikes_) {
     if (const Shared known = pair.second.lock()) known->advance();
+  }
+  if (!has_fenced_) return;
+  for (const Shared& peer : by_index_) {
+    if (peer && !peer->is_stranger() && peer->first_held()) peer->advance();
   }
 }
 
@@ -70,14 +102,15 @@ void PeerTable::post(Peer& peer, Operation&& operation) {
     return other && other->is_stranger() && other->holds_a_fence();
   };
   has_fenced_ |= operation.fenced;
+  operation.number = posted_;
   const bool behind_a_fence =
-      operation.fenced || peer.holds_a_fence() ||
+      operation.fenced || peer.holds_a_fence() || may_pass_a_fence(peer, operation) ||
       (has_fenced_ && peer.is_stranger() && std::ranges::any_of(by_index_, may_be_ahead));
   // Only behind a fence can an operand be the result of something that has yet to complete.
   if (operation.injected || !behind_a_fence) {
     for (Part& part : operation.parts) part.load_operands();
   }
-  operation.number = posted_++;
+  ++posted_;
   peer.accept(std::move(operation));
 }
 
@@ -285,6 +318,7 @@ void PeerTable::prune_failures() {
 
 // Removing a peer and inserting it again must not let a signal pass an error.
 void PeerTable::forget(fi_addr_t index) {
+  last_listed_.erase(index);
   if (index >= by_index_.size() || !by_index_[index]) return;
   domain_.progress().collect();
   Shared& peer = by_index_[index];
@@ -312,6 +346,12 @@ bool PeerTable::recover() {
   };
   if (audience_.has_unread_error() || std::ranges::any_of(by_index_, has_more_errors)) return false;
   note_what_was_read();
+  for (fi_addr_t index = 0; index < by_index_.size(); ++index) {
+    const Shared& peer = by_index_[index];
+    if (peer && peer->failed() && !peer->is_stranger() && peer->listed()) {
+      last_listed_.insert_or_assign(index, *peer->listed());
+    }
+  }
   for (const Shared& peer : by_index_) {
     if (!peer || !peer->failed()) continue;
     failures_.push_back({peer->name(), posted_});

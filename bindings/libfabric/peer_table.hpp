@@ -4,7 +4,8 @@
 // need not show it. So a Peer starts as a stranger, which holds its operations and asks its node
 // for all of its lanes, and for its incarnation. The answer shows which other Peers are that node,
 // and they become one, with what they hold in the order of posting. A stranger has issued nothing,
-// so nothing has been passed by then, and nobody waits for any node but its own.
+// so it has passed nothing by then. Nor may it be passed: where there is a fence between them, an
+// operation waits for the answer to each stranger that may turn out to be its node.
 //
 // Ports change hands when a node restarts. So after a failure, all of this is found out again.
 #pragma once
@@ -12,6 +13,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -27,7 +29,7 @@ class PeerTable {
   PeerTable& operator=(const PeerTable&) = delete;
 
   /// Where an operation on that index goes, until the next collect(). Null if it must wait.
-  [[nodiscard]] Peer* find(fi_addr_t index, const Address& address);
+  [[nodiscard]] Peer* find(fi_addr_t index, const Spelling& spelling);
   /// If this throws, nothing was issued.
   void post(Peer& peer, Operation&& operation);
 
@@ -35,6 +37,9 @@ class PeerTable {
   void introduce(Peer& stranger, NodeName name);
   /// Whether what it issued now could pass what a stranger holds that may be its node.
   [[nodiscard]] bool awaits_lookalike(const Peer& peer) const;
+  /// Whether a stranger that may be its node holds earlier work, and a fence may lie between.
+  [[nodiscard]] bool may_pass_a_fence(const Peer& peer, const Operation& operation) const;
+  void note_question(Peer& asker) { askers_.push_back(asker.weak_from_this()); }
   void note_question_ended() noexcept;
 
   /// Empties an index. If this throws, it has not.
@@ -62,6 +67,7 @@ class PeerTable {
   [[nodiscard]] std::vector<Shared> find_all(const Address& address) const;
   [[nodiscard]] std::vector<Shared> find_joinable(const Address& address) const;
   [[nodiscard]] std::vector<Shared> find_all(const NodeName& name) const;
+  [[nodiscard]] std::optional<Address> expectation(fi_addr_t index, const Spelling& spelling) const;
   void ask_those_that_rest(const Address& address);
   void note_lookalikes(const Shared& stranger);
   void apply_failures(Peer& peer) const noexcept;
@@ -83,6 +89,9 @@ class PeerTable {
   /// Strangers, each with a known Peer that has half of its lanes: a card may have been
   /// renumbered.
   std::vector<std::pair<std::weak_ptr<Peer>, std::weak_ptr<Peer>>> lookalikes_;
+  std::vector<std::weak_ptr<Peer>> askers_;
+  /// What each index's node listed before it failed. So a peer that has died holds up no other.
+  std::map<fi_addr_t, Address> last_listed_;
   std::vector<Failure> failures_;  // Those that are unread come last.
   std::uint64_t posted_ = 0;
   bool has_fenced_ = false;

@@ -122,17 +122,17 @@ tl::expected<Peer*, int> RdmEndpoint::admit(const Request& request) {
   if (!initiates_ || !within(request.flags, kOperationFlags | kSilent)) {
     return tl::unexpected(-FI_EOPNOTSUPP);
   }
-  const Address* const address = vector_->find(request.peer);
-  if (address == nullptr) return tl::unexpected(-FI_EINVAL);
-  Peer* peer = peers_.find(request.peer, *address);
+  const Spelling* const spelling = vector_->find(request.peer);
+  if (spelling == nullptr) return tl::unexpected(-FI_EINVAL);
+  Peer* peer = peers_.find(request.peer, *spelling);
   if (peer != nullptr && !peer->has_room()) {
     domain_->progress().collect();
-    peer = peers_.find(request.peer, *address);
+    peer = peers_.find(request.peer, *spelling);
   }
   if (peer == nullptr || !peer->has_room() || (audience_.queue && !audience_.queue->has_room())) {
     return tl::unexpected(-FI_EAGAIN);
   }
-  peer->go_by(*address);
+  peer->go_by(spelling->address);
   return peer;
 }
 

@@ -47,15 +47,21 @@ std::uint64_t told_incarnation(std::string_view answer) {
   return incarnation;
 }
 
+std::optional<Address> listed_address(std::string_view answer) {
+  Result<Address> listed = Address::parse(answer.substr(0, answer.find('\0')));
+  if (!listed) return std::nullopt;
+  return std::move(*listed);
+}
+
 std::optional<Address> told_address(std::string_view text, const Address& dialled) {
-  Result<Address> told = Address::parse(text.substr(0, text.find('\0')));
+  std::optional<Address> told = listed_address(text);
   if (!told) return std::nullopt;
   if (!dialled.lanes.front().socket.is_loopback()) {
     std::erase_if(told->lanes, [](const LaneAddress& lane) { return lane.socket.is_loopback(); });
   }
   const auto is_its_own = [&](const LaneAddress& lane) { return has_lane(*told, lane.socket); };
   if (std::ranges::none_of(dialled.lanes, is_its_own)) return std::nullopt;
-  return std::move(*told);
+  return told;
 }
 
 }  // namespace stile::fabric

@@ -9,6 +9,13 @@
 
 namespace stile::fabric {
 
+/// What an index of an address vector stands for.
+struct Spelling {
+  Address address;
+  /// It came as text, and not as a node's name for itself. So it may lead to any node.
+  bool by_hand = false;
+};
+
 [[nodiscard]] bool has_lane(const Address& address, const SocketAddress& socket);
 [[nodiscard]] bool covers(const Address& whole, const Address& part);
 /// Whether one has every lane of the other, in any order.
@@ -41,6 +48,7 @@ struct NodeName {
 
 /// In the answer to Endpoint::get_address().
 [[nodiscard]] std::uint64_t told_incarnation(std::string_view answer);
+[[nodiscard]] std::optional<Address> listed_address(std::string_view answer);
 /// What a node that was dialled by `dialled` says its lanes are, if that means anything here.
 /// Behind relays, or on other machines' loopback, two nodes may well say the same.
 [[nodiscard]] std::optional<Address> told_address(std::string_view text, const Address& dialled);

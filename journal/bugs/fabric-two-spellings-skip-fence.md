@@ -1,6 +1,6 @@
 # `FI_FENCE` did not order what went through another spelling of the same peer
 
-**Status:** fixed in part: the first operations by a relay, or by a late lane alone, are unordered until the node has answered there.
+**Status:** fixed in part: an operation that fails by a relay, or by a late lane alone, before the node has answered there, does not stop a signal by another address.
 
 **Found by** independent testing of the libfabric provider.
 
@@ -11,15 +11,21 @@ node. The counter announced a torn block, or one that had failed.
 
 **Fix.** A `Peer` begins as a stranger: it holds its operations, and asks its node for its address (`Endpoint::get_address`,
 a new call). The answer is its one name, in place of a list of spellings. Every `Peer` that the name matches is absorbed, with
-what it holds in the order of posting and with its failure. A fence waits for no other node, since its own node's answer tells
-which strangers are that node. After a failure and `fi_enable` the name is asked for again.
+what it holds in the order of posting and with its failure. After a failure and `fi_enable` the name is asked for again.
 
 A relay is in no such answer, and is joined [by its node's incarnation](fabric-renumbered-peer-skips-fence.md). While its own question is open, it cannot
-be told from a dead third node, so ordering it then would make fences wait for dead peers.
+be told from a third node. At first fences passed it then. Now an operation waits for every stranger that holds earlier work and may be its node, if either has a fence.
+Making that every stranger would let one dead peer that is tried again and again stop all the others. So each has the lanes that it expects to hear: a node's own name is just those, and
+an index that has answered before remembers them across failures. Only text that has never answered may be anyone.
+
+**What is left.** A relay that never answers looks exactly like a third node that is dead. To cancel the signal in the first case is to fail a living peer in the second, against promise 6, and
+an error must stick to its own peer alone. So there the signal goes on once the write has failed. So it does for an address that had led to this node before a failure, though that case could be told apart.
 
 **Cost.** One round trip before the first operation on a peer, and after each failure. Every domain that issues operations now has its thread.
+An address that was given as text, and has never answered, holds up the fences of its endpoint's other peers: for a round trip, or for 2 s at each try if it is dead.
 
 **Test.** `Recovery.AReorderedNameDoesNotHideTheFirstLaneFromAnOldAddress`, `.TwoSelectionsWithNoLaneInCommonAreOnePeer`, `.WhatSelectionsPostBeforeTheirNodeHasAnsweredIsAppliedInTheOrderOfPosting`,
 `.ASignalThatAwaitsItsNodeDoesNotPassAFailureThatIsClearedMeanwhile` and
 `.AnAddressFromBeforeARestartIsOnePeerWithTheNewOne` in tests/libfabric/recovery_test.cpp, which fail without the fix.
-`.KnownIssueASignalPassesWhatARelayThatHasYetToAnswerHolds` there shows what is left, as an expected failure.
+So do `SlowSpelling.*` there, but for `.KnownIssueASignalFollowsAWriteThatFailedAtARelayWhichNeverAnswered`, which shows what is left, as an expected failure.
+`Recovery.AFenceDoesNotWaitForAnotherPeerThatHasNeverAnsweredToItsOwnName` and the two after it bound the cost. The first used to give its silent peer as text, which is the very case that must now wait.

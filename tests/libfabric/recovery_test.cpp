@@ -432,16 +432,46 @@ TEST_F(Recovery, AWriteByOneSelectionDoesNotLandOnALaterOneByAnother) {
   expect_that_a_new_write_stays();
 }
 
-TEST_F(Recovery, AFenceDoesNotWaitForAnotherPeerThatHasNeverAnswered) {
+TEST_F(Recovery, AFenceDoesNotWaitForAnotherPeerThatHasNeverAnsweredToItsOwnName) {
   Target silent;
   silent.process().stop();
-  ok(fi_write(port.ep(), few.data(), 8, nullptr, insert({{silent.address().lanes[0]}}), 0,
-              silent.key, context(1)));
+  ok(fi_write(port.ep(), few.data(), 8, nullptr, port.insert(silent.name), 0, silent.key,
+              context(1)));
   peer = insert(selection({1}));
   ok(add_one(0, FI_FENCE, context(2)));
   const Entry entry = port.next();
   EXPECT_EQ(entry.error, 0);
   EXPECT_EQ(entry.context, context(2));
+}
+
+TEST_F(Recovery, NorForOneThatWasGivenAsTextAndHasAnsweredOnce) {
+  Target silent;
+  const fi_addr_t other = insert({{silent.address().lanes[0]}});
+  use(other);
+  silent.process().stop();
+  for (int round = 0; round < 3; ++round) {
+    ok(fi_write(port.ep(), few.data(), 8, nullptr, other, 0, silent.key, context(1)));
+    ok(add_one(0, FI_FENCE, context(2)));
+    const Entry entry = port.next();
+    EXPECT_EQ(entry.error, 0);
+    EXPECT_EQ(entry.context, context(2));
+    EXPECT_EQ(port.next().error, FI_EHOSTUNREACH);
+    ok(fi_enable(port.ep()));
+  }
+}
+
+TEST_F(Recovery, TextThatHasNeverAnsweredHoldsUpOnlyFencesAndFailsNone) {
+  Target silent;
+  silent.process().stop();
+  ok(fi_write(port.ep(), few.data(), 8, nullptr, insert({{silent.address().lanes[0]}}), 0,
+              silent.key, context(1)));
+  ok(add_one(0, 0, context(2)));
+  ok(add_one(0, FI_FENCE, context(3)));
+  for (const std::size_t n : {2, 1, 3}) {
+    const Entry entry = port.next();
+    EXPECT_EQ(entry.error, n == 1 ? FI_EHOSTUNREACH : 0);
+    EXPECT_EQ(entry.context, context(n));
+  }
 }
 
 TEST_F(Recovery, AnAddressFromBeforeARestartIsOnePeerWithTheNewOne) {
@@ -486,18 +516,104 @@ TEST_F(Recovery, ARelayThatHasAnsweredIsOnePeerWithTheNodeBehindIt) {
   expect_one_peer(peer, relayed, 8);
 }
 
-// Expected to fail: until it answers, the relay cannot be told from another node that is dead.
-TEST_F(Recovery, KnownIssueASignalPassesWhatARelayThatHasYetToAnswerHolds) {
-  std::atomic<bool> passes = false;
-  const Forwarder relay(target.address().lanes[0].socket, [&](const auto&) { passes.wait(false); });
-  const fi_addr_t whole = std::exchange(peer, insert({{{relay.front()}}}));
+/// Passes nothing on until it is opened.
+class ClosedRelay {
+ public:
+  explicit ClosedRelay(const SocketAddress& to)
+      : relay_(to, [this](const auto&) { is_open_.wait(false); }) {}
+  ClosedRelay(const ClosedRelay&) = delete;
+  ClosedRelay& operator=(const ClosedRelay&) = delete;
+  ~ClosedRelay() { open(); }
+
+  [[nodiscard]] Address address() const { return {{{relay_.front()}}}; }
+  void open() {
+    is_open_ = true;
+    is_open_.notify_all();
+  }
+
+ private:
+  std::atomic<bool> is_open_ = false;
+  Forwarder relay_;
+};
+
+class SlowSpelling : public Recovery {
+ protected:
+  /// Long enough for a signal that is not held to land.
+  static void give_it_time() { std::this_thread::sleep_for(100ms); }
+
+  void expect_a_rejection_to_stop(int later_operations) {
+    EXPECT_EQ(port.next().error, FI_EACCES);
+    for (int i = 0; i < later_operations; ++i) EXPECT_EQ(port.next().error, FI_ECANCELED);
+    EXPECT_EQ(target.word(0), 0U);
+  }
+
+  ClosedRelay relay{target.address().lanes[0].socket};
+  const fi_addr_t whole = peer;
+  const fi_addr_t relayed = insert(relay.address());
+};
+
+TEST_F(SlowSpelling, ASignalDoesNotPassWhatARelayThatHasYetToAnswerHolds) {
+  peer = relayed;
   ok(write(few, 8, context(1)));
   peer = whole;
   ok(add_one(0, FI_FENCE, context(2)));
-  const Entry first = port.next();
-  passes = true;
-  passes.notify_all();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first.context, context(1)), "context");
+  give_it_time();
+  EXPECT_EQ(read_counter(target.word(0)), 0U);
+  relay.open();
+  for (const std::size_t n : {1, 2}) {
+    const Entry entry = port.next();
+    EXPECT_EQ(entry.error, 0);
+    EXPECT_EQ(entry.context, context(n));
+  }
+}
+
+TEST_F(SlowSpelling, NorDoesWhatFollowsAFenceThatTheRelayHolds) {
+  use(whole);
+  peer = relayed;
+  ok(write(few, Target::kBytes));
+  ok(add_one(0, FI_FENCE));
+  peer = whole;
+  ok(add_one(0, 0));
+  give_it_time();
+  relay.open();
+  expect_a_rejection_to_stop(2);
+}
+
+TEST_F(SlowSpelling, ASignalByARelayDoesNotPassWhatTheNodesOwnNameHolds) {
+  const Forwarder last(target.address().lanes[3].socket);
+  const fi_addr_t quick = insert({{{last.front()}}});
+  use(quick);
+  target.process().stop();
+  ok(write(few, Target::kBytes));
+  peer = quick;
+  ok(add_one(0, FI_FENCE));
+  target.process().signal(SIGCONT);
+  expect_a_rejection_to_stop(1);
+}
+
+TEST_F(SlowSpelling, TheyAreOrderedAfterAFailureToo) {
+  relay.open();
+  for (int round = 0; round < 3; ++round) {
+    use(whole);
+    target.process().stop();
+    peer = relayed;
+    ok(write(few, Target::kBytes));
+    peer = whole;
+    ok(add_one(0, FI_FENCE));
+    target.process().signal(SIGCONT);
+    expect_a_rejection_to_stop(1);
+    ok(fi_enable(port.ep()));
+  }
+}
+
+// Expected to fail: a relay that never answers cannot be told from another node that is dead.
+TEST_F(SlowSpelling, KnownIssueASignalFollowsAWriteThatFailedAtARelayWhichNeverAnswered) {
+  peer = relayed;
+  ok(write(few, 8));
+  peer = whole;
+  ok(add_one(0, FI_FENCE));
+  ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(port.next().error, FI_ECANCELED), "FI_ECANCELED");
 }
 
 // Its first lane is a relay's, so this is like the name of a node whose first card is renumbered.
