@@ -257,7 +257,7 @@ void Peer::Scout::complete(const Completion& completion) noexcept {
     peer.stick(Error(Errc::origin_failed));
   }
   peer.advance();
-  peer.table_.note_question_ended();
+  peer.table_.note_question_ended(peer);
 }
 
 void Peer::meet(std::string_view answer) {

@@ -11,6 +11,14 @@ bool looks_like(const Address& address, const Address& node) {
   return 2 * common(address, node).lanes.size() >= address.lanes.size() || covers(address, node);
 }
 
+/// The address has lanes that the node has not told of, and another first one. It may be out of
+/// date, and the node a neighbour that has come by one of its ports.
+bool may_be_a_neighbour(const Peer& peer, const Address& address) {
+  const Address& name = peer.name().address;
+  return peer.told() && !covers(name, address) &&
+         name.lanes.front().socket != address.lanes.front().socket;
+}
+
 }  // namespace
 
 Peer* PeerTable::find(fi_addr_t index, const Spelling& spelling) {
@@ -27,7 +35,7 @@ Peer* PeerTable::find(fi_addr_t index, const Spelling& spelling) {
     ask_those_that_rest(address);
   }
   std::erase_if(lookalikes_, [](const auto& pair) {
-    const Shared stranger = pair.first.lock();
+    const Shared stranger = pair.stranger.lock();
     // One that has ended its question has let the other go on.
     return !stranger || (!stranger->is_asking() && stranger->has_asked());
   });
@@ -57,16 +65,16 @@ void PeerTable::note_lookalikes(const Shared& stranger) {
       Peer& known = *at->second;
       if (known.is_stranger()) continue;
       if (!looks_like(address, known.name().address)) continue;
-      lookalikes_.emplace_back(stranger, known.weak_from_this());
+      lookalikes_.push_back({stranger, known.weak_from_this()});
     }
   }
 }
 
 bool PeerTable::awaits_lookalike(const Peer& peer) const {
   return std::ranges::any_of(lookalikes_, [&](const auto& pair) {
-    const Shared stranger = pair.first.lock();
+    const Shared stranger = pair.stranger.lock();
     return stranger && stranger->is_asking() && !stranger->is_retired() &&
-           pair.second.lock().get() == &peer;
+           pair.known.lock().get() == &peer;
   });
 }
 
@@ -83,13 +91,18 @@ bool PeerTable::may_pass_a_fence(const Peer& peer, const Operation& operation) c
   });
 }
 
-void PeerTable::note_question_ended() noexcept {
-  std::erase_if(askers_, [](const std::weak_ptr<Peer>& asker) {
-    const Shared peer = asker.lock();
+void PeerTable::note_question_ended(const Peer& asker) noexcept {
+  for (Lookalike& pair : lookalikes_) {
+    if (pair.stranger.lock().get() != &asker || !std::exchange(pair.shares_failure, false)) continue;
+    const Shared known = pair.known.lock();
+    if (known && asker.is_stranger() && asker.failed()) known->inherit_failure();
+  }
+  std::erase_if(askers_, [](const std::weak_ptr<Peer>& each) {
+    const Shared peer = each.lock();
     return !peer || !peer->is_asking();
   });
   for (const auto& pair : lookalikes_) {
-    if (const Shared known = pair.second.lock()) known->advance();
+    if (const Shared known = pair.known.lock()) known->advance();
   }
   if (!has_fenced_) return;
   for (const Shared& peer : by_index_) {
@@ -186,7 +199,7 @@ void PeerTable::introduce(Peer& stranger, NodeName name) {
     for (const Shared& other : by_index_) {
       if (other && other->is_stranger() && other->is_asking() && other->outstanding() > 0 &&
           looks_like(other->name().address, into->name().address)) {
-        lookalikes_.emplace_back(other, into);
+        lookalikes_.push_back({other, into});
       }
     }
     if (!self->is_retired() && std::ranges::find(by_index_, self) == by_index_.end()) {
@@ -236,17 +249,20 @@ std::vector<PeerTable::Shared> PeerTable::find_all(const Address& address) const
 std::vector<PeerTable::Shared> PeerTable::find_joinable(const Address& address) const {
   std::vector<Shared> found = find_all(address);
   std::erase_if(found, [&](const Shared& peer) {
-    const Address& name = peer->name().address;
-    if (peer->is_stranger()) return peer->is_resting() || name != address;
-    return peer->told() && !covers(name, address) &&
-           name.lanes.front().socket != address.lanes.front().socket;
+    if (peer->is_stranger()) return peer->is_resting() || peer->name().address != address;
+    return may_be_a_neighbour(*peer, address);
   });
   return found;
 }
 
 void PeerTable::gather(const Shared& into) {
   for (const Shared& other : find_all(into->name())) {
-    if (!other->is_busy()) merge(other, into);
+    if (other->is_stranger() && other->is_asking() && other->outstanding() > 0 &&
+        may_be_a_neighbour(*into, other->name().address)) {
+      lookalikes_.push_back({other, into, true});
+    } else if (!other->is_busy()) {
+      merge(other, into);
+    }
   }
 }
 

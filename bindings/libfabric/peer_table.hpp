@@ -40,7 +40,7 @@ class PeerTable {
   /// Whether a stranger that may be its node holds earlier work, and a fence may lie between.
   [[nodiscard]] bool may_pass_a_fence(const Peer& peer, const Operation& operation) const;
   void note_question(Peer& asker) { askers_.push_back(asker.weak_from_this()); }
-  void note_question_ended() noexcept;
+  void note_question_ended(const Peer& asker) noexcept;
 
   /// Empties an index. If this throws, it has not.
   void forget(fi_addr_t index);
@@ -60,6 +60,13 @@ class PeerTable {
 
     NodeName name;
     std::uint64_t read_at = kUnread;  ///< How many operations had been posted by then.
+  };
+
+  /// A stranger, and a known Peer that has half of its lanes: a card may have been renumbered.
+  struct Lookalike {
+    std::weak_ptr<Peer> stranger;
+    std::weak_ptr<Peer> known;
+    bool shares_failure = false;  ///< They are one node, unless the stranger's answer denies it.
   };
 
   void renew(fi_addr_t index, const Address& address);
@@ -86,9 +93,7 @@ class PeerTable {
   std::multimap<LaneKey, Peer*> by_lane_;  // Each lane of each name.
   std::vector<Shared> dismissed_;          // Kept until their questions have completed.
   std::vector<Shared> spares_;  // They rest with no index, for the lanes that they have learnt.
-  /// Strangers, each with a known Peer that has half of its lanes: a card may have been
-  /// renumbered.
-  std::vector<std::pair<std::weak_ptr<Peer>, std::weak_ptr<Peer>>> lookalikes_;
+  std::vector<Lookalike> lookalikes_;
   std::vector<std::weak_ptr<Peer>> askers_;
   /// What each index's node listed before it failed. So a peer that has died holds up no other.
   std::map<fi_addr_t, Address> last_listed_;

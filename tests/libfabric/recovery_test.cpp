@@ -376,6 +376,36 @@ TEST_F(Recovery, ANeighbourOfOneLaneIsNotTakenForThePeerWhoseOldAddressHasIt) {
   EXPECT_EQ(target.word(0), 1U);
 }
 
+class OneLaneNeighbour : public Recovery {
+ protected:
+  /// Posts to the peer by its old address while that is stopped, and then to the neighbour.
+  void SetUp() override {
+    const Address taken = selection({2});
+    target.restart(selection({0, 1}));
+    neighbour.restart(taken);
+    target.process().stop();
+    neighbour.process().stop();
+    ok(add_one(0, 0, context(1)));
+    ok(fi_write(port.ep(), few.data(), 8, nullptr, insert(taken), 0, neighbour.key, context(2)));
+    neighbour.process().signal(SIGCONT);
+  }
+
+  Target neighbour;
+};
+
+TEST_F(OneLaneNeighbour, IsNotTakenForThePeerThoughBothAreAskedAtOnceAndItAnswersFirst) {
+  std::this_thread::sleep_for(100ms);
+  target.process().signal(SIGCONT);
+  for (int i = 0; i < 2; ++i) EXPECT_EQ(port.next().error, 0);
+  EXPECT_EQ(target.word(0), 1U);
+}
+
+// Expected to fail: it cannot be told from the peer itself, with only that card left.
+TEST_F(OneLaneNeighbour, KnownIssueFailsWithAPeerThatNeverAnswers) {
+  ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(port.next().error, 0), "error");
+}
+
 TEST_F(Recovery, AnOldAddressAddsNoLanesThatWouldMakeTheNodeRefuseALoneOne) {
   Address stale = selection({0, 1});
   stale.lanes[1].socket.port = 1;
@@ -613,7 +643,7 @@ TEST_F(SlowSpelling, KnownIssueASignalFollowsAWriteThatFailedAtARelayWhichNeverA
   peer = whole;
   ok(add_one(0, FI_FENCE));
   ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(port.next().error, FI_ECANCELED), "FI_ECANCELED");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(port.next().error, FI_ECANCELED), "error");
 }
 
 // Its first lane is a relay's, so this is like the name of a node whose first card is renumbered.
