@@ -8,8 +8,8 @@
 namespace stile::fabric {
 
 void Leftovers::keep(Endpoint& endpoint, const Peer& peer) {
-  Leftover& leftover =
-      leftovers_.emplace_back(*this, peer.name(), peer.address(), std::move(endpoint));
+  const NodeName node{peer.name().address, peer.last_run()};
+  Leftover& leftover = leftovers_.emplace_back(*this, node, peer.address(), std::move(endpoint));
   try {
     leftover.reset();
   } catch (...) {

@@ -57,6 +57,7 @@ Peer::Peer(Domain& domain, PeerTable& table, const Address& address, const Audie
 
 void Peer::set_name(NodeName name) noexcept {
   name_ = std::move(name);
+  if (name_.incarnation != 0) last_run_ = name_.incarnation;
   cleared_edition_ = 0;
 }
 
@@ -131,7 +132,7 @@ void Peer::accept(Operation&& operation) {
   if (operation.parts.empty()) operation.parts.push_back({.kind = Part::Kind::ping});
   operation.held =
       !stuck_ && (stranger_ || released_ < operations_.size() || awaits_reads(operation) ||
-                  awaits_leftovers() || awaits_strangers(operation));
+                  awaits_leftovers() || table_.awaits_stranger(*this, operation));
   if (operation.held) progress_.start_thread();
 
   const Operation& accepted = operations_.emplace_back(std::move(operation));
@@ -172,10 +173,6 @@ bool Peer::awaits_reads(const Operation& operation) const {
   return operation.fenced && reading_ > 0;
 }
 
-bool Peer::awaits_strangers(const Operation& operation) const {
-  return table_.awaits_lookalike(*this) || table_.may_pass_a_fence(*this, operation);
-}
-
 bool Peer::awaits_leftovers() {
   if (cleared_edition_ == leftovers_.edition()) return false;
   if (leftovers_.any_for(*this)) return true;
@@ -203,7 +200,7 @@ void Peer::advance() noexcept {
 
 /// False if it must go on waiting.
 bool Peer::issue(Operation& operation) {
-  if (awaits_reads(operation) || awaits_strangers(operation)) return false;
+  if (awaits_reads(operation) || table_.awaits_stranger(*this, operation)) return false;
   const bool barred = stranger_ || awaits_leftovers();
   if (barred && question_ == Question::answered) {
     leftovers_.settle_for(*this);
@@ -262,8 +259,8 @@ void Peer::Scout::complete(const Completion& completion) noexcept {
 
 void Peer::meet(std::string_view answer) {
   told_ = told_address(answer, address_);
-  listed_ = listed_address(answer);
-  const NodeName name{told_.value_or(name_.address), told_incarnation(answer)};
+  listed_ = NodeName{listed_address(answer).value_or(address_), told_incarnation(answer)};
+  const NodeName name{told_.value_or(name_.address), listed_->incarnation};
   stranger_ = owes_reset_ = false;
   table_.introduce(*this, name);
 }

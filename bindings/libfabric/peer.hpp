@@ -43,12 +43,14 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   /// All the lanes that its node is known to have. A stranger's is just an address.
   [[nodiscard]] const NodeName& name() const { return name_; }
   void set_name(NodeName name) noexcept;
+  /// The last incarnation that its name had, where work of its endpoint may yet land.
+  [[nodiscard]] std::uint64_t last_run() const { return last_run_; }
   /// The lanes that its node last told of, if it was reached at one of them.
   [[nodiscard]] const std::optional<Address>& told() const { return told_; }
-  /// The lanes that its node lists, wherever it was reached. A stranger's are those that it expects
-  /// to hear, if it has any idea.
-  [[nodiscard]] const std::optional<Address>& listed() const { return listed_; }
-  void expect(std::optional<Address> listed) noexcept { listed_ = std::move(listed); }
+  /// What its node says of itself, wherever it was reached. A stranger's is what it expects to
+  /// hear, if it has any idea.
+  [[nodiscard]] const std::optional<NodeName>& listed() const { return listed_; }
+  void expect(std::optional<NodeName> listed) noexcept { listed_ = std::move(listed); }
   /// What it goes by now.
   [[nodiscard]] const Address& address() const { return address_; }
   /// What its endpoint was last given: that, or a lone lane from which it has learnt more.
@@ -115,7 +117,6 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   [[nodiscard]] Status ask();
   void meet(std::string_view answer);
   [[nodiscard]] bool awaits_reads(const Operation& operation) const;
-  [[nodiscard]] bool awaits_strangers(const Operation& operation) const;
   [[nodiscard]] bool awaits_leftovers();
   [[nodiscard]] bool issue(Operation& operation);
   void stick(const Error& error);
@@ -128,8 +129,9 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   Leftovers& leftovers_;
   const Audience* audience_;
   NodeName name_;
+  std::uint64_t last_run_ = 0;
   std::optional<Address> told_;
-  std::optional<Address> listed_;
+  std::optional<NodeName> listed_;
   Address address_;
   Address given_;
   Endpoint endpoint_;

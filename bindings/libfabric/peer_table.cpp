@@ -8,7 +8,24 @@ namespace stile::fabric {
 namespace {
 
 bool looks_like(const Address& address, const Address& node) {
-  return 2 * common(address, node).lanes.size() >= address.lanes.size() || covers(address, node);
+  const auto is_shared = [&](const LaneAddress& lane) { return has_lane(node, lane.socket); };
+  return 2 * std::ranges::count_if(address.lanes, is_shared) >= std::ssize(address.lanes) ||
+         covers(address, node);
+}
+
+/// Of a stranger and a known Peer. The address led to this very node when it was last answered.
+/// If it never was, it has half of the node's lanes, as if a card had been renumbered.
+bool resembles(const Address& address, std::uint64_t expected_run, const Peer& peer) {
+  const NodeName& name = peer.name();
+  if (expected_run != 0 && name.incarnation != 0) {
+    return expected_run == name.incarnation || nested(address, name.address);
+  }
+  return looks_like(address, name.address) ||
+         (!peer.told() && peer.listed() && looks_like(address, peer.listed()->address));
+}
+
+std::uint64_t expected_run(const Peer& stranger) {
+  return stranger.listed() ? stranger.listed()->incarnation : 0;
 }
 
 /// The address has lanes that the node has not told of, and another first one. It may be out of
@@ -34,19 +51,13 @@ Peer* PeerTable::find(fi_addr_t index, const Spelling& spelling) {
     peer.expect(expectation(index, spelling));
     ask_those_that_rest(address);
   }
-  std::erase_if(lookalikes_, [](const auto& pair) {
-    const Shared stranger = pair.stranger.lock();
-    // One that has ended its question has let the other go on.
-    return !stranger || (!stranger->is_asking() && stranger->has_asked());
-  });
   return &peer;
 }
 
-std::optional<Address> PeerTable::expectation(fi_addr_t index, const Spelling& spelling) const {
-  if (!spelling.by_hand) return spelling.address;
-  const auto last = last_listed_.find(index);
-  if (last == last_listed_.end()) return std::nullopt;
-  return last->second;
+std::optional<NodeName> PeerTable::expectation(fi_addr_t index, const Spelling& spelling) const {
+  if (const auto last = last_listed_.find(index); last != last_listed_.end()) return last->second;
+  if (spelling.by_hand) return std::nullopt;
+  return NodeName{spelling.address};
 }
 
 /// A lone lane may be down, while an endpoint from before the failure knows the node's others.
@@ -58,56 +69,54 @@ void PeerTable::ask_those_that_rest(const Address& address) {
   }
 }
 
-void PeerTable::note_lookalikes(const Shared& stranger) {
-  const Address& address = stranger->name().address;
-  for (const auto& [socket, fallback] : address.lanes) {
-    for (auto [at, end] = by_lane_.equal_range({socket.ip, socket.port}); at != end; ++at) {
-      Peer& known = *at->second;
-      if (known.is_stranger()) continue;
-      if (!looks_like(address, known.name().address)) continue;
-      lookalikes_.push_back({stranger, known.weak_from_this()});
-    }
-  }
-}
-
-bool PeerTable::awaits_lookalike(const Peer& peer) const {
-  return std::ranges::any_of(lookalikes_, [&](const auto& pair) {
-    const Shared stranger = pair.stranger.lock();
-    return stranger && stranger->is_asking() && !stranger->is_retired() &&
-           pair.known.lock().get() == &peer;
-  });
-}
-
-bool PeerTable::may_pass_a_fence(const Peer& peer, const Operation& operation) const {
-  if (!has_fenced_ || peer.is_stranger()) return false;
+bool PeerTable::awaits_stranger(const Peer& peer, const Operation& operation) const {
+  if (peer.is_stranger()) return false;
   return std::ranges::any_of(askers_, [&](const std::weak_ptr<Peer>& asker) {
     const Shared other = asker.lock();
     if (!other || !other->is_stranger() || !other->is_asking()) return false;
     if (other->first_held().value_or(operation.number) >= operation.number) return false;
+    if (resembles(other->name().address, expected_run(*other), peer)) return true;
     if (!operation.fenced && !other->holds_a_fence()) return false;
-    const std::optional<Address>& expected = other->listed();
-    const std::optional<Address>& own = peer.listed();
-    return !expected || !own || looks_like(*expected, *own) || same_node(*expected, *own);
+    if (!other->listed() || !peer.listed()) return true;
+    const Address& expected = other->listed()->address;
+    const Address& own = peer.listed()->address;
+    return looks_like(expected, own) || same_node(expected, own);
   });
 }
 
 void PeerTable::note_question_ended(const Peer& asker) noexcept {
-  for (Lookalike& pair : lookalikes_) {
-    if (pair.stranger.lock().get() != &asker || !std::exchange(pair.shares_failure, false)) continue;
-    const Shared known = pair.known.lock();
-    if (known && asker.is_stranger() && asker.failed()) known->inherit_failure();
-  }
   std::erase_if(askers_, [](const std::weak_ptr<Peer>& each) {
     const Shared peer = each.lock();
     return !peer || !peer->is_asking();
   });
-  for (const auto& pair : lookalikes_) {
-    if (const Shared known = pair.known.lock()) known->advance();
-  }
-  if (!has_fenced_) return;
+  if (asker.is_stranger() && asker.failed()) share_failure(asker);
   for (const Shared& peer : by_index_) {
     if (peer && !peer->is_stranger() && peer->first_held()) peer->advance();
   }
+}
+
+/// With those that it resembles now, and those that it turns out to when they are answered.
+void PeerTable::share_failure(const Peer& stranger) noexcept {
+  bool is_noted = true;
+  try {
+    failures_.push_back({{stranger.name().address}, Failure::kUnread, expected_run(stranger)});
+  } catch (const std::bad_alloc&) {
+    is_noted = false;
+  }
+  for (const Shared& peer : by_index_) {
+    if (!peer) continue;
+    if (!is_noted) {
+      peer->give_up(Error(Errc::origin_failed));
+    } else if (!peer->is_stranger() && failures_.back().is_of(*peer)) {
+      peer->inherit_failure();
+    }
+  }
+}
+
+bool PeerTable::Failure::is_of(const Peer& peer) const noexcept {
+  if (same_node(name, peer.name())) return !name.is_apart_from(peer.name());
+  return name.incarnation == 0 && !peer.is_stranger() &&
+         resembles(name.address, expected_run, peer);
 }
 
 void PeerTable::post(Peer& peer, Operation&& operation) {
@@ -117,7 +126,8 @@ void PeerTable::post(Peer& peer, Operation&& operation) {
   has_fenced_ |= operation.fenced;
   operation.number = posted_;
   const bool behind_a_fence =
-      operation.fenced || peer.holds_a_fence() || may_pass_a_fence(peer, operation) ||
+      operation.fenced || peer.holds_a_fence() ||
+      (has_fenced_ && awaits_stranger(peer, operation)) ||
       (has_fenced_ && peer.is_stranger() && std::ranges::any_of(by_index_, may_be_ahead));
   // Only behind a fence can an operand be the result of something that has yet to complete.
   if (operation.injected || !behind_a_fence) {
@@ -166,7 +176,6 @@ PeerTable::Shared PeerTable::find_or_make(const Address& address) {
   try {
     for (const Shared& other : found) merge(other, into);
     if (!into->is_stranger()) gather(into);
-    if (is_new) note_lookalikes(into);
   } catch (...) {
     if (is_new && into.use_count() == 1) unlist(*into);
     into->advance();
@@ -196,12 +205,6 @@ void PeerTable::introduce(Peer& stranger, NodeName name) {
     rename(*into, std::move(name));
     merge(self, into);
     gather(into);
-    for (const Shared& other : by_index_) {
-      if (other && other->is_stranger() && other->is_asking() && other->outstanding() > 0 &&
-          looks_like(other->name().address, into->name().address)) {
-        lookalikes_.push_back({other, into});
-      }
-    }
     if (!self->is_retired() && std::ranges::find(by_index_, self) == by_index_.end()) {
       dismiss(self, nullptr);
     }
@@ -215,12 +218,15 @@ void PeerTable::introduce(Peer& stranger, NodeName name) {
 std::vector<PeerTable::Shared> PeerTable::find_all(const NodeName& name) const {
   std::vector<Shared> found = find_all(name.address);
   std::erase_if(found, [&](const Shared& peer) { return peer->name().is_apart_from(name); });
+  const auto has_met_it = [&](const Peer& peer) {
+    return name.incarnation != 0 && peer.last_run() == name.incarnation;
+  };
   for (const Shared& peer : by_index_) {
-    if (!peer || peer->is_retired() || !peer->name().is_run_of(name)) continue;
+    if (!peer || peer->is_retired() || !has_met_it(*peer)) continue;
     if (std::ranges::find(found, peer) == found.end()) found.push_back(peer);
   }
   for (const Shared& peer : spares_) {
-    if (peer->name().is_run_of(name) && std::ranges::find(found, peer) == found.end()) {
+    if (has_met_it(*peer) && std::ranges::find(found, peer) == found.end()) {
       found.push_back(peer);
     }
   }
@@ -257,12 +263,10 @@ std::vector<PeerTable::Shared> PeerTable::find_joinable(const Address& address) 
 
 void PeerTable::gather(const Shared& into) {
   for (const Shared& other : find_all(into->name())) {
-    if (other->is_stranger() && other->is_asking() && other->outstanding() > 0 &&
-        may_be_a_neighbour(*into, other->name().address)) {
-      lookalikes_.push_back({other, into, true});
-    } else if (!other->is_busy()) {
-      merge(other, into);
-    }
+    const bool answers_for_itself = other->is_stranger() && other->is_asking() &&
+                                    other->outstanding() > 0 &&
+                                    may_be_a_neighbour(*into, other->name().address);
+    if (!other->is_busy() && !answers_for_itself) merge(other, into);
   }
 }
 
@@ -301,8 +305,7 @@ void PeerTable::rename(Peer& peer, NodeName name) {
 void PeerTable::apply_failures(Peer& peer) const noexcept {
   const std::uint64_t first = peer.first_held().value_or(posted_);
   if (std::ranges::any_of(failures_, [&](const Failure& failure) {
-        return first < failure.read_at && same_node(failure.name, peer.name()) &&
-               !failure.name.is_apart_from(peer.name());
+        return first < failure.read_at && failure.is_of(peer);
       })) {
     peer.inherit_failure();
   }
@@ -340,6 +343,7 @@ void PeerTable::forget(fi_addr_t index) {
   Shared& peer = by_index_[index];
   if (peer.use_count() != 1) return peer.reset();
   prune_failures();
+  const auto at = std::ssize(failures_);
   failures_.push_back({peer->name()});  // First, since a stranger may be answered meanwhile.
   const bool may_fail = peer->failed() || peer->outstanding() > 0;
   if (!may_fail) failures_.pop_back();
@@ -349,7 +353,7 @@ void PeerTable::forget(fi_addr_t index) {
     if (may_fail) failures_.pop_back();
     throw;
   }
-  if (may_fail && !peer->failed()) failures_.pop_back();
+  if (may_fail && !peer->failed()) failures_.erase(failures_.begin() + at);
   unlist(*peer);
   peer.reset();
 }

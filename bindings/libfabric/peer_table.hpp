@@ -4,8 +4,8 @@
 // need not show it. So a Peer starts as a stranger, which holds its operations and asks its node
 // for all of its lanes, and for its incarnation. The answer shows which other Peers are that node,
 // and they become one, with what they hold in the order of posting. A stranger has issued nothing,
-// so it has passed nothing by then. Nor may it be passed: where there is a fence between them, an
-// operation waits for the answer to each stranger that may turn out to be its node.
+// so it has passed nothing by then. Nor may it be passed. A Peer that it resembles waits for its
+// answer, and shares its failure if none comes. If it might be anyone, every fence waits.
 //
 // Ports change hands when a node restarts. So after a failure, all of this is found out again.
 #pragma once
@@ -35,10 +35,8 @@ class PeerTable {
 
   /// A stranger's node has answered.
   void introduce(Peer& stranger, NodeName name);
-  /// Whether what it issued now could pass what a stranger holds that may be its node.
-  [[nodiscard]] bool awaits_lookalike(const Peer& peer) const;
-  /// Whether a stranger that may be its node holds earlier work, and a fence may lie between.
-  [[nodiscard]] bool may_pass_a_fence(const Peer& peer, const Operation& operation) const;
+  /// Whether a stranger that may be its node holds earlier work, which this must not pass.
+  [[nodiscard]] bool awaits_stranger(const Peer& peer, const Operation& operation) const;
   void note_question(Peer& asker) { askers_.push_back(asker.weak_from_this()); }
   void note_question_ended(const Peer& asker) noexcept;
 
@@ -53,20 +51,16 @@ class PeerTable {
   using Shared = std::shared_ptr<Peer>;
   using LaneKey = std::pair<decltype(SocketAddress::ip), std::uint16_t>;
 
-  /// Of a Peer that has since been removed or reset. It still fails what was posted to that node
-  /// before the application had read it, which a stranger may be holding.
+  /// Of a stranger, or a Peer that has since been removed or reset. It fails what was posted to
+  /// that node before the application had read it, which a stranger may be holding.
   struct Failure {
     static constexpr std::uint64_t kUnread = UINT64_MAX;
 
     NodeName name;
     std::uint64_t read_at = kUnread;  ///< How many operations had been posted by then.
-  };
+    std::uint64_t expected_run = 0;   ///< A stranger's.
 
-  /// A stranger, and a known Peer that has half of its lanes: a card may have been renumbered.
-  struct Lookalike {
-    std::weak_ptr<Peer> stranger;
-    std::weak_ptr<Peer> known;
-    bool shares_failure = false;  ///< They are one node, unless the stranger's answer denies it.
+    [[nodiscard]] bool is_of(const Peer& peer) const noexcept;
   };
 
   void renew(fi_addr_t index, const Address& address);
@@ -74,9 +68,10 @@ class PeerTable {
   [[nodiscard]] std::vector<Shared> find_all(const Address& address) const;
   [[nodiscard]] std::vector<Shared> find_joinable(const Address& address) const;
   [[nodiscard]] std::vector<Shared> find_all(const NodeName& name) const;
-  [[nodiscard]] std::optional<Address> expectation(fi_addr_t index, const Spelling& spelling) const;
+  [[nodiscard]] std::optional<NodeName> expectation(fi_addr_t index,
+                                                    const Spelling& spelling) const;
   void ask_those_that_rest(const Address& address);
-  void note_lookalikes(const Shared& stranger);
+  void share_failure(const Peer& stranger) noexcept;
   void apply_failures(Peer& peer) const noexcept;
   void gather(const Shared& into);
   void merge(const Shared& other, const Shared& into);
@@ -93,10 +88,9 @@ class PeerTable {
   std::multimap<LaneKey, Peer*> by_lane_;  // Each lane of each name.
   std::vector<Shared> dismissed_;          // Kept until their questions have completed.
   std::vector<Shared> spares_;  // They rest with no index, for the lanes that they have learnt.
-  std::vector<Lookalike> lookalikes_;
   std::vector<std::weak_ptr<Peer>> askers_;
   /// What each index's node listed before it failed. So a peer that has died holds up no other.
-  std::map<fi_addr_t, Address> last_listed_;
+  std::map<fi_addr_t, NodeName> last_listed_;
   std::vector<Failure> failures_;  // Those that are unread come last.
   std::uint64_t posted_ = 0;
   bool has_fenced_ = false;

@@ -13,7 +13,7 @@ answer, a known peer that has half of the new address's lanes holds its operatio
 were asked about at once, as after `fi_enable`; now the one that is answered first waits for the other. Lanes of an old name that the node no longer has are not dialled.
 
 **Cost.** The last eight bytes of the directory, which were zeros. Older nodes neither write nor read them. If the new address is a dead
-neighbour's, that peer is held up for 2 s, once.
+neighbour's, that peer is held up for 2 s, and [fails with it](fabric-add-passes-failed-write-by-new-name.md).
 
 **Test.** `Recovery.AnAddressWithAnotherFirstLaneIsOnePeerFromItsFirstOperationOn`, `.AndAlsoIfBothAskAtOnceAndItIsAnsweredLater` and `.ARelayThatHasAnsweredIsOnePeerWithTheNodeBehindIt` in
 tests/libfabric/recovery_test.cpp, which fail without the fix.

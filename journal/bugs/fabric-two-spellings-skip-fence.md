@@ -1,6 +1,6 @@
 # `FI_FENCE` did not order what went through another spelling of the same peer
 
-**Status:** fixed in part: an operation that fails by a relay, or by a late lane alone, before the node has answered there, does not stop a signal by another address.
+**Status:** fixed in part: an operation that fails by a relay, or by a late lane alone, before the node has ever answered there, does not stop a signal by another address.
 
 **Found by** independent testing of the libfabric provider.
 
@@ -19,7 +19,7 @@ Making that every stranger would let one dead peer that is tried again and again
 an index that has answered before remembers them across failures. Only text that has never answered may be anyone.
 
 **What is left.** A relay that never answers looks exactly like a third node that is dead. To cancel the signal in the first case is to fail a living peer in the second, against promise 6, and
-an error must stick to its own peer alone. So there the signal goes on once the write has failed. So it does for an address that had led to this node before a failure, though that case could be told apart.
+an error must stick to its own peer alone. So there the signal goes on once the write has failed. An address that has led to the node before, or has half of its lanes, [does stop it](fabric-add-passes-failed-write-by-new-name.md).
 
 **Cost.** One round trip before the first operation on a peer, and after each failure. Every domain that issues operations now has its thread.
 An address that was given as text, and has never answered, holds up the fences of its endpoint's other peers: for a round trip, or for 2 s at each try if it is dead.

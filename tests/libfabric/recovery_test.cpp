@@ -439,6 +439,23 @@ TEST_F(Recovery, TwoNodesThatListTheSameUnreachableLaneFirstAreTwoPeers) {
   }
 }
 
+TEST_F(Recovery, ANodeThatHasDiedFailsNoOtherThatListsHalfOfItsLanes) {
+  Config config;
+  config.lanes.resize(2);
+  config.lanes.back().advertise = "127.255.255.200:1";
+  std::optional<Node> dead = must(Node::start(config));
+  const Node living = must(Node::start(config));
+  const std::array indices{insert(dead->address()), insert(living.address())};
+  for (const fi_addr_t index : indices) use(index);
+  dead.reset();
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(port.outcome(fi_read(port.ep(), nullptr, 0, nullptr, indices[0], 0, 0, nullptr)),
+              FI_EHOSTUNREACH);
+    use(indices[1]);
+    ok(fi_enable(port.ep()));
+  }
+}
+
 TEST_F(Recovery, AReorderedNameDoesNotHideTheFirstLaneFromAnOldAddress) {
   use(peer);
   use(insert(selection({2, 1, 0, 3})));
@@ -644,6 +661,80 @@ TEST_F(SlowSpelling, KnownIssueASignalFollowsAWriteThatFailedAtARelayWhichNeverA
   ok(add_one(0, FI_FENCE));
   ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(port.next().error, FI_ECANCELED), "error");
+}
+
+/// A name with another first lane, as after a renumbering. Only the relay there leads to the node.
+class NewName : public Recovery {
+ protected:
+  void SetUp() override {
+    use(old);
+    must(target.control().inject({.lane = 1}));
+  }
+
+  ClosedRelay relay{target.address().lanes[0].socket};
+  const fi_addr_t old = peer;
+  const fi_addr_t fresh = insert({{relay.address().lanes[0], target.address().lanes[1]}});
+};
+
+TEST_F(NewName, AWriteThatFailsBeforeItIsAnsweredStopsASignalByTheOldOne) {
+  for (const bool is_known : {true, false}) {
+    peer = fresh;
+    ok(write(few, 8));
+    peer = old;
+    ok(add_one(0, FI_FENCE));
+    EXPECT_EQ(port.next().error, FI_EHOSTUNREACH) << is_known;
+    EXPECT_EQ(port.next().error, FI_ECANCELED) << is_known;
+    ok(fi_enable(port.ep()));
+  }
+  EXPECT_EQ(target.word(0), 0U);
+  EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
+}
+
+TEST_F(NewName, ItIsNotPassedAtItsSecondTry) {
+  peer = fresh;
+  ASSERT_EQ(port.outcome(write(few, 8)), FI_EHOSTUNREACH);
+  ok(fi_enable(port.ep()));
+  use(old);
+  ok(write(few, Target::kBytes));
+  peer = old;
+  ok(add_one(0, FI_FENCE));
+  std::this_thread::sleep_for(100ms);
+  relay.open();
+  EXPECT_EQ(port.next().error, FI_EACCES);
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
+TEST_F(Recovery, AWriteThatFailsAtARelayWhichOnceLedToTheNodeStopsASignal) {
+  std::optional<Forwarder> relay(std::in_place, target.address().lanes[0].socket);
+  const fi_addr_t relayed = insert({{{relay->front()}}});
+  const fi_addr_t whole = peer;
+  use(whole);
+  use(relayed);
+  ASSERT_EQ(port.outcome(write(few, Target::kBytes)), FI_EACCES);
+  ok(fi_enable(port.ep()));
+  use(whole);
+  relay.reset();
+  peer = relayed;
+  ok(write(few, 8));
+  peer = whole;
+  ok(add_one(0, FI_FENCE));
+  EXPECT_EQ(port.next().error, FI_EHOSTUNREACH);
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
+TEST_F(Recovery, AWriteByARelayThatHasFailedTwiceDoesNotLandOnALaterOne) {
+  const Forwarder relay(target.address().lanes[0].socket);
+  const fi_addr_t whole = std::exchange(peer, insert({{{relay.front()}}}));
+  ASSERT_EQ(port.outcome(write(few, 0)), 0);
+  must(target.control().inject({.lane = 0, .direction = FaultDirection::received}));
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(port.outcome(write(ConstBytes(data).first(8), kWord)), FI_EHOSTUNREACH);
+    ok(fi_enable(port.ep()));
+  }
+  peer = whole;
+  expect_that_a_new_write_stays();
 }
 
 // Its first lane is a relay's, so this is like the name of a node whose first card is renumbered.
