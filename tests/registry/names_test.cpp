@@ -1,5 +1,6 @@
 // Claiming names and finding them, while etcd is well.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <future>
 
@@ -464,6 +465,26 @@ TEST_F(RestoredBackup, ANodeThatHadLostItsNameLeavesItToItsSuccessor) {
     EXPECT_THAT(successor.renew(), Succeeds());
     EXPECT_EQ(must(registry_.find("a")), other_.address());
   }
+}
+
+// Expected to fail: the first knows of no successor, and to that one it looks like a successor.
+TEST_F(RestoredBackup, KnownIssueANodeThatSleptThroughTheLossOfItsNameKeepsIt) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure ousted(
+      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
+  registry::Tenure successor(
+      etcd, "/stile/a", [&] { return other_.address(); }, 1h);
+  must(ousted.begin(node_));
+  etcd_.back_up();
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  must(successor.begin(other_));
+  etcd_.restore();
+  for (int round = 0; round < 2 * registry::Tenure::kRenewalsPerLease; ++round) {
+    std::ignore = ousted.renew();
+    std::ignore = successor.renew();
+  }
+  const Address holder = must(registry_.find("a"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holder, other_.address()), "holder");
 }
 
 TEST_F(RestoredBackup, ANodeThatHadLostItsNameInAnEmptiedEtcdLeavesItToItsSuccessorToo) {
