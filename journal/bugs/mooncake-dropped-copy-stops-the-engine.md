@@ -7,7 +7,7 @@
 **How it showed.** Once a `copy.copy(engine)` is dropped, the engine's node is closed: its transfers are cancelled, and its buffers unregistered.
 
 **Cause.** The copy shares the engine's state, and the finalizer of either stopped that. Other classes had the same mistake. A dropped copy of an endpoint marked the
-original's work as nobody's, and `with` on a copy of a node did not wait for the original's work.
+original's work as nobody's, and `with` on a copy of a node did not wait for the original's work. To pickle one with protocol 0 or 1 aborted the process.
 
 **Fix.** Whatever owns something is its own copy, and refuses `pickle` and `deepcopy` with a `TypeError`, before either reaches the compiled part.
 
