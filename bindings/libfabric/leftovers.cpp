@@ -46,7 +46,8 @@ void Leftovers::forget(Peer& peer) {
 }
 
 bool Leftovers::Leftover::holds_up(const Peer& peer) const {
-  return same_node(node, peer.name()) && std::ranges::find(freed, peer.address()) == freed.end();
+  return same_node(node, peer.name()) && !node.is_apart_from(peer.name()) &&
+         std::ranges::find(freed, peer.address()) == freed.end();
 }
 
 void Leftovers::Leftover::reset() {

@@ -111,6 +111,12 @@ void Peer::reset() {
   owes_reset_ = true;
 }
 
+void Peer::ask_again() {
+  if (stuck_ || is_busy() || question_ != Question::none) return;
+  reset();
+  advance();
+}
+
 void Peer::ask_alone() {
   asks_again_ = is_asking();
   if (asks_again_) return;
@@ -261,6 +267,10 @@ void Peer::meet(std::string_view answer) {
   told_ = told_address(answer, address_);
   listed_ = NodeName{listed_address(answer).value_or(address_), told_incarnation(answer)};
   const NodeName name{told_.value_or(name_.address), listed_->incarnation};
+  if (!stuck_ && first_held() && table_.has_busy_predecessor(name)) {
+    question_ = Question::none;  // It goes on asking, so that one is given no more meanwhile.
+    return;
+  }
   stranger_ = owes_reset_ = false;
   table_.introduce(*this, name);
 }
@@ -298,7 +308,7 @@ void Peer::report() {
     std::optional<Error>& error = operation.outcome.front().error;
     if (!error && operation.issued < operation.size()) error = stuck_;
     if (error) {
-      failed_ = true;
+      if (!std::exchange(failed_, true) && !stranger_) table_.note_failure(*this);
     } else {
       operation.deliver();
     }

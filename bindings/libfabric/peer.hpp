@@ -79,6 +79,8 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   void inherit_failure();
   /// Needs nothing to be outstanding.
   void reset();
+  /// Makes it a stranger again, unless it has failed or has something under way.
+  void ask_again();
   /// One that is resting asks its node though it has no work. It rests on if nobody answers.
   void ask_alone();
 

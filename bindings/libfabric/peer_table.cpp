@@ -13,27 +13,14 @@ bool looks_like(const Address& address, const Address& node) {
          covers(address, node);
 }
 
-/// Of a stranger and a known Peer. The address led to this very node when it was last answered.
-/// If it never was, it has half of the node's lanes, as if a card had been renumbered.
-bool resembles(const Address& address, std::uint64_t expected_run, const Peer& peer) {
-  const NodeName& name = peer.name();
-  if (expected_run != 0 && name.incarnation != 0) {
-    return expected_run == name.incarnation || nested(address, name.address);
-  }
-  return looks_like(address, name.address) ||
-         (!peer.told() && peer.listed() && looks_like(address, peer.listed()->address));
-}
-
 std::uint64_t expected_run(const Peer& stranger) {
   return stranger.listed() ? stranger.listed()->incarnation : 0;
 }
 
-/// The address has lanes that the node has not told of, and another first one. It may be out of
-/// date, and the node a neighbour that has come by one of its ports.
+/// The address has lanes that the node has not told of. It may be out of date, and the node a
+/// neighbour that has come by one of its ports. Or the two may list one private address.
 bool may_be_a_neighbour(const Peer& peer, const Address& address) {
-  const Address& name = peer.name().address;
-  return peer.told() && !covers(name, address) &&
-         name.lanes.front().socket != address.lanes.front().socket;
+  return peer.told() && !covers(peer.name().address, address);
 }
 
 }  // namespace
@@ -69,6 +56,57 @@ void PeerTable::ask_those_that_rest(const Address& address) {
   }
 }
 
+/// A first lane is a node's name, unless two that live have been seen to list it.
+bool PeerTable::has_the_name(const Peer& peer, const Address& address) const noexcept {
+  const SocketAddress& first = address.lanes.front().socket;
+  return peer.name().address.lanes.front().socket == first &&
+         !private_lanes_.contains({first.ip, first.port});
+}
+
+bool PeerTable::has_busy_predecessor(const NodeName& name) const {
+  return std::ranges::any_of(find_all(name.address), [&](const Shared& other) {
+    return other->is_busy() && other->name().is_apart_from(name) &&
+           has_the_name(*other, name.address);
+  });
+}
+
+void PeerTable::note_failure(const Peer& known) noexcept {
+  for (const std::weak_ptr<Peer>& asker : askers_) {
+    const Shared other = asker.lock();
+    if (other && other->is_stranger() && other->first_held() &&
+        has_the_name(known, other->name().address)) {
+      other->inherit_failure();
+    }
+  }
+}
+
+/// Another run with its name is most likely its predecessor, whose addresses now lead to it. So
+/// that one is asked again, and if it is still there, the lane is no name.
+void PeerTable::doubt_predecessors(const Peer& peer) {
+  const NodeName& name = peer.name();
+  if (doubted_runs_.contains(name.incarnation)) {
+    const SocketAddress& first = name.address.lanes.front().socket;
+    private_lanes_.emplace(first.ip, first.port);
+  }
+  for (const Shared& other : find_all(name.address)) {
+    if (other->is_stranger() || !other->name().is_apart_from(name)) continue;
+    if (!has_the_name(*other, name.address)) continue;
+    doubted_runs_.insert(other->name().incarnation);
+    other->ask_again();
+  }
+}
+
+/// Of a stranger and a known Peer. The address names that node, or led to it when it was last
+/// answered. If it never was, it has half of the node's lanes, as if a card had been renumbered.
+bool PeerTable::resembles(const Address& address, std::uint64_t expected_run,
+                          const Peer& peer) const noexcept {
+  const NodeName& name = peer.name();
+  if (nested(address, name.address) || has_the_name(peer, address)) return true;
+  if (expected_run != 0 && name.incarnation != 0) return expected_run == name.incarnation;
+  return looks_like(address, name.address) ||
+         (!peer.told() && peer.listed() && looks_like(address, peer.listed()->address));
+}
+
 bool PeerTable::awaits_stranger(const Peer& peer, const Operation& operation) const {
   if (peer.is_stranger()) return false;
   return std::ranges::any_of(askers_, [&](const std::weak_ptr<Peer>& asker) {
@@ -82,6 +120,11 @@ bool PeerTable::awaits_stranger(const Peer& peer, const Operation& operation) co
     const Address& own = peer.listed()->address;
     return looks_like(expected, own) || same_node(expected, own);
   });
+}
+
+void PeerTable::note_question(Peer& asker) {
+  const auto is_it = [&](const std::weak_ptr<Peer>& each) { return each.lock().get() == &asker; };
+  if (std::ranges::none_of(askers_, is_it)) askers_.push_back(asker.weak_from_this());
 }
 
 void PeerTable::note_question_ended(const Peer& asker) noexcept {
@@ -107,16 +150,20 @@ void PeerTable::share_failure(const Peer& stranger) noexcept {
     if (!peer) continue;
     if (!is_noted) {
       peer->give_up(Error(Errc::origin_failed));
-    } else if (!peer->is_stranger() && failures_.back().is_of(*peer)) {
+    } else if (!peer->is_stranger() && is_of(failures_.back(), *peer)) {
       peer->inherit_failure();
     }
   }
 }
 
-bool PeerTable::Failure::is_of(const Peer& peer) const noexcept {
-  if (same_node(name, peer.name())) return !name.is_apart_from(peer.name());
-  return name.incarnation == 0 && !peer.is_stranger() &&
-         resembles(name.address, expected_run, peer);
+bool PeerTable::is_of(const Failure& failure, const Peer& peer) const noexcept {
+  const NodeName& name = failure.name;
+  if (name.incarnation == 0 && !peer.is_stranger()) {
+    return resembles(name.address, failure.expected_run, peer);
+  }
+  return !name.is_apart_from(peer.name()) &&
+         (name.is_run_of(peer.name()) || nested(name.address, peer.name().address) ||
+          has_the_name(peer, name.address));
 }
 
 void PeerTable::post(Peer& peer, Operation&& operation) {
@@ -205,6 +252,7 @@ void PeerTable::introduce(Peer& stranger, NodeName name) {
     rename(*into, std::move(name));
     merge(self, into);
     gather(into);
+    doubt_predecessors(*into);
     if (!self->is_retired() && std::ranges::find(by_index_, self) == by_index_.end()) {
       dismiss(self, nullptr);
     }
@@ -256,17 +304,21 @@ std::vector<PeerTable::Shared> PeerTable::find_joinable(const Address& address) 
   std::vector<Shared> found = find_all(address);
   std::erase_if(found, [&](const Shared& peer) {
     if (peer->is_stranger()) return peer->is_resting() || peer->name().address != address;
-    return may_be_a_neighbour(*peer, address);
+    return may_be_a_neighbour(*peer, address) && !(peer->failed() && has_the_name(*peer, address));
   });
   return found;
 }
 
 void PeerTable::gather(const Shared& into) {
+  const auto answers_for_itself = [&](const Peer& other) {
+    const Address& address = other.name().address;
+    if (!other.is_stranger() || other.is_resting()) return false;
+    if (other.last_run() != 0 && other.last_run() == into->name().incarnation) return false;
+    if (other.failed() && resembles(address, expected_run(other), *into)) return false;
+    return may_be_a_neighbour(*into, address);
+  };
   for (const Shared& other : find_all(into->name())) {
-    const bool answers_for_itself = other->is_stranger() && other->is_asking() &&
-                                    other->outstanding() > 0 &&
-                                    may_be_a_neighbour(*into, other->name().address);
-    if (!other->is_busy() && !answers_for_itself) merge(other, into);
+    if (!other->is_busy() && !answers_for_itself(*other)) merge(other, into);
   }
 }
 
@@ -305,7 +357,7 @@ void PeerTable::rename(Peer& peer, NodeName name) {
 void PeerTable::apply_failures(Peer& peer) const noexcept {
   const std::uint64_t first = peer.first_held().value_or(posted_);
   if (std::ranges::any_of(failures_, [&](const Failure& failure) {
-        return first < failure.read_at && failure.is_of(peer);
+        return first < failure.read_at && is_of(failure, peer);
       })) {
     peer.inherit_failure();
   }

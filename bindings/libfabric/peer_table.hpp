@@ -14,6 +14,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -37,7 +38,11 @@ class PeerTable {
   void introduce(Peer& stranger, NodeName name);
   /// Whether a stranger that may be its node holds earlier work, which this must not pass.
   [[nodiscard]] bool awaits_stranger(const Peer& peer, const Operation& operation) const;
-  void note_question(Peer& asker) { askers_.push_back(asker.weak_from_this()); }
+  /// Whether another run with that name has work under way, which could fail ahead of a fence.
+  [[nodiscard]] bool has_busy_predecessor(const NodeName& name) const;
+  /// It also fails what strangers hold that have its name.
+  void note_failure(const Peer& known) noexcept;
+  void note_question(Peer& asker);
   void note_question_ended(const Peer& asker) noexcept;
 
   /// Empties an index. If this throws, it has not.
@@ -59,8 +64,6 @@ class PeerTable {
     NodeName name;
     std::uint64_t read_at = kUnread;  ///< How many operations had been posted by then.
     std::uint64_t expected_run = 0;   ///< A stranger's.
-
-    [[nodiscard]] bool is_of(const Peer& peer) const noexcept;
   };
 
   void renew(fi_addr_t index, const Address& address);
@@ -71,6 +74,11 @@ class PeerTable {
   [[nodiscard]] std::optional<NodeName> expectation(fi_addr_t index,
                                                     const Spelling& spelling) const;
   void ask_those_that_rest(const Address& address);
+  [[nodiscard]] bool has_the_name(const Peer& peer, const Address& address) const noexcept;
+  [[nodiscard]] bool resembles(const Address& address, std::uint64_t expected_run,
+                               const Peer& peer) const noexcept;
+  [[nodiscard]] bool is_of(const Failure& failure, const Peer& peer) const noexcept;
+  void doubt_predecessors(const Peer& peer);
   void share_failure(const Peer& stranger) noexcept;
   void apply_failures(Peer& peer) const noexcept;
   void gather(const Shared& into);
@@ -89,6 +97,8 @@ class PeerTable {
   std::vector<Shared> dismissed_;          // Kept until their questions have completed.
   std::vector<Shared> spares_;  // They rest with no index, for the lanes that they have learnt.
   std::vector<std::weak_ptr<Peer>> askers_;
+  std::set<std::uint64_t> doubted_runs_;
+  std::set<LaneKey> private_lanes_;
   /// What each index's node listed before it failed. So a peer that has died holds up no other.
   std::map<fi_addr_t, NodeName> last_listed_;
   std::vector<Failure> failures_;  // Those that are unread come last.

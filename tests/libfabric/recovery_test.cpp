@@ -439,6 +439,67 @@ TEST_F(Recovery, TwoNodesThatListTheSameUnreachableLaneFirstAreTwoPeers) {
   }
 }
 
+/// Three nodes that list the same unreachable lane first, each inserted by its whole name.
+class PrivateFirstLane : public Recovery {
+ protected:
+  void SetUp() override {
+    Config config;
+    config.lanes.front().advertise = "127.255.255.200:1";
+    for (std::size_t at = 0; at < nodes.size(); ++at) {
+      Node& node = nodes[at].emplace(must(Node::start(config)));
+      regions.push_back(
+          must(node.register_region(std::as_writable_bytes(std::span(&words[at], 1)))));
+      indices[at] = insert(node.address());
+    }
+  }
+
+  void write_to(std::size_t at) {
+    const auto key = static_cast<std::uint64_t>(regions[at].handle().key);
+    ok(fi_write(port.ep(), few.data(), 8, nullptr, indices[at], 0, key, nullptr));
+  }
+
+  std::array<std::uint64_t, 3> words{};
+  std::array<std::optional<Node>, 3> nodes;
+  std::vector<Region> regions;
+  std::array<fi_addr_t, 3> indices{};
+};
+
+TEST_F(PrivateFirstLane, TheyAreThreePeersWhetherTheyAreMetInTurnOrAtOnce) {
+  for (const std::size_t at : {0, 1, 2, 0, 1, 2}) {
+    write_to(at);
+    ASSERT_EQ(port.next().error, 0);
+  }
+  reopen();
+  for (const std::size_t at : {0, 1, 2, 0, 1, 2}) write_to(at);
+  for (int i = 0; i < 6; ++i) EXPECT_EQ(port.next().error, 0);
+}
+
+TEST_F(PrivateFirstLane, OneThatHasDiedFailsNoOther) {
+  for (const std::size_t at : {0, 1, 2, 0, 1, 2}) use(indices[at]);
+  nodes[0].reset();
+  for (int round = 0; round < 2; ++round) {
+    write_to(0);
+    ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
+    write_to(1);
+    EXPECT_EQ(port.next().error, 0);
+    ok(fi_enable(port.ep()));
+  }
+}
+
+TEST_F(Recovery, AWriteThatFailsByAnOldAddressWithTheSameFirstLaneStopsASignal) {
+  Address stale = selection({0, 1, 2});
+  stale.lanes[1].socket.port = stale.lanes[2].socket.port = 1;
+  use(peer);
+  must(target.control().inject({.lane = 0}));
+  const fi_addr_t whole = std::exchange(peer, insert(stale));
+  ok(write(few, Target::kBytes));
+  peer = whole;
+  ok(add_one(0, FI_FENCE));
+  EXPECT_NE(port.next().error, 0);
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
 TEST_F(Recovery, ANodeThatHasDiedFailsNoOtherThatListsHalfOfItsLanes) {
   Config config;
   config.lanes.resize(2);
@@ -531,6 +592,22 @@ TEST_F(Recovery, AnAddressFromBeforeARestartIsOnePeerWithTheNewOne) {
   const fi_addr_t fresh = port.insert(target.name);
   use(fresh);
   expect_one_peer(stale, fresh);
+}
+
+TEST_F(Recovery, ASignalByANewNameDoesNotPassAWriteThatIsOutstandingByTheOldOne) {
+  Address lanes = target.address();
+  for (std::size_t lane = 1; lane < lanes.lanes.size(); ++lane) lanes.lanes[lane].socket.port = 0;
+  use(peer);
+  target.kill();
+  target.restart(lanes);
+  target.process().stop();
+  ok(write(few, Target::kBytes));
+  peer = port.insert(target.name);
+  ok(add_one(0, FI_FENCE));
+  target.process().signal(SIGCONT);
+  EXPECT_NE(port.next().error, 0);
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  EXPECT_EQ(target.word(0), 0U);
 }
 
 TEST_F(Recovery, ANeighbourThatHasTakenAPortIsAnotherPeerAfterAFailure) {
