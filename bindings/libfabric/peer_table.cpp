@@ -223,6 +223,10 @@ PeerTable::Shared PeerTable::find_or_make(const Address& address) {
   try {
     for (const Shared& other : found) merge(other, into);
     if (!into->is_stranger()) gather(into);
+    const auto has_failed = [&](const Shared& other) {
+      return !other->is_stranger() && other->failed() && has_the_name(*other, address);
+    };
+    if (is_new && std::ranges::any_of(find_all(address), has_failed)) into->inherit_failure();
   } catch (...) {
     if (is_new && into.use_count() == 1) unlist(*into);
     into->advance();
@@ -304,7 +308,7 @@ std::vector<PeerTable::Shared> PeerTable::find_joinable(const Address& address) 
   std::vector<Shared> found = find_all(address);
   std::erase_if(found, [&](const Shared& peer) {
     if (peer->is_stranger()) return peer->is_resting() || peer->name().address != address;
-    return may_be_a_neighbour(*peer, address) && !(peer->failed() && has_the_name(*peer, address));
+    return may_be_a_neighbour(*peer, address);
   });
   return found;
 }

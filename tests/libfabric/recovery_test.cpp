@@ -610,6 +610,24 @@ TEST_F(Recovery, ASignalByANewNameDoesNotPassAWriteThatIsOutstandingByTheOldOne)
   EXPECT_EQ(target.word(0), 0U);
 }
 
+TEST_F(Recovery, ABlockThatFailsWithADeadProcessStopsASignalByALaneOfItsSuccessor) {
+  Address lanes = target.address();
+  for (std::size_t lane = 1; lane < lanes.lanes.size(); ++lane) lanes.lanes[lane].socket.port = 0;
+  use(peer);
+  target.kill();
+  target.restart(lanes);
+  target.process().stop();
+  ok(write(few, 8));
+  peer = port.insert(target.name);
+  ok(write(few, Target::kBytes));
+  target.process().signal(SIGCONT);
+  await("both have failed", [&] { return fi_cntr_readerr(port.writes.get()) == 2; });
+  peer = insert(selection({1}));
+  ok(add_one(0, FI_FENCE));
+  for (int i = 0; i < 3; ++i) EXPECT_NE(port.next().error, 0);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
 TEST_F(Recovery, ANeighbourThatHasTakenAPortIsAnotherPeerAfterAFailure) {
   Target neighbour;
   const fi_addr_t stale = peer;
