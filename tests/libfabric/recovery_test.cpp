@@ -376,6 +376,36 @@ TEST_F(Recovery, ANeighbourOfOneLaneIsNotTakenForThePeerWhoseOldAddressHasIt) {
   EXPECT_EQ(target.word(0), 1U);
 }
 
+class OneLaneNeighbour : public Recovery {
+ protected:
+  /// Posts to the peer by its old address while that is stopped, and then to the neighbour.
+  void SetUp() override {
+    const Address taken = selection({2});
+    target.restart(selection({0, 1}));
+    neighbour.restart(taken);
+    target.process().stop();
+    neighbour.process().stop();
+    ok(add_one(0, 0, context(1)));
+    ok(fi_write(port.ep(), few.data(), 8, nullptr, insert(taken), 0, neighbour.key, context(2)));
+    neighbour.process().signal(SIGCONT);
+  }
+
+  Target neighbour;
+};
+
+TEST_F(OneLaneNeighbour, IsNotTakenForThePeerThoughBothAreAskedAtOnceAndItAnswersFirst) {
+  std::this_thread::sleep_for(100ms);
+  target.process().signal(SIGCONT);
+  for (int i = 0; i < 2; ++i) EXPECT_EQ(port.next().error, 0);
+  EXPECT_EQ(target.word(0), 1U);
+}
+
+// Expected to fail: it cannot be told from the peer itself, with only that card left.
+TEST_F(OneLaneNeighbour, KnownIssueFailsWithAPeerThatNeverAnswers) {
+  ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(port.next().error, 0), "error");
+}
+
 TEST_F(Recovery, AnOldAddressAddsNoLanesThatWouldMakeTheNodeRefuseALoneOne) {
   Address stale = selection({0, 1});
   stale.lanes[1].socket.port = 1;
@@ -409,6 +439,84 @@ TEST_F(Recovery, TwoNodesThatListTheSameUnreachableLaneFirstAreTwoPeers) {
   }
 }
 
+/// Three nodes that list the same unreachable lane first, each inserted by its whole name.
+class PrivateFirstLane : public Recovery {
+ protected:
+  void SetUp() override {
+    Config config;
+    config.lanes.front().advertise = "127.255.255.200:1";
+    for (std::size_t at = 0; at < nodes.size(); ++at) {
+      Node& node = nodes[at].emplace(must(Node::start(config)));
+      regions.push_back(
+          must(node.register_region(std::as_writable_bytes(std::span(&words[at], 1)))));
+      indices[at] = insert(node.address());
+    }
+  }
+
+  void write_to(std::size_t at) {
+    const auto key = static_cast<std::uint64_t>(regions[at].handle().key);
+    ok(fi_write(port.ep(), few.data(), 8, nullptr, indices[at], 0, key, nullptr));
+  }
+
+  std::array<std::uint64_t, 3> words{};
+  std::array<std::optional<Node>, 3> nodes;
+  std::vector<Region> regions;
+  std::array<fi_addr_t, 3> indices{};
+};
+
+TEST_F(PrivateFirstLane, TheyAreThreePeersWhetherTheyAreMetInTurnOrAtOnce) {
+  for (const std::size_t at : {0, 1, 2, 0, 1, 2}) {
+    write_to(at);
+    ASSERT_EQ(port.next().error, 0);
+  }
+  reopen();
+  for (const std::size_t at : {0, 1, 2, 0, 1, 2}) write_to(at);
+  for (int i = 0; i < 6; ++i) EXPECT_EQ(port.next().error, 0);
+}
+
+TEST_F(PrivateFirstLane, OneThatHasDiedFailsNoOther) {
+  for (const std::size_t at : {0, 1, 2, 0, 1, 2}) use(indices[at]);
+  nodes[0].reset();
+  for (int round = 0; round < 2; ++round) {
+    write_to(0);
+    ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
+    write_to(1);
+    EXPECT_EQ(port.next().error, 0);
+    ok(fi_enable(port.ep()));
+  }
+}
+
+TEST_F(Recovery, AWriteThatFailsByAnOldAddressWithTheSameFirstLaneStopsASignal) {
+  Address stale = selection({0, 1, 2});
+  stale.lanes[1].socket.port = stale.lanes[2].socket.port = 1;
+  use(peer);
+  must(target.control().inject({.lane = 0}));
+  const fi_addr_t whole = std::exchange(peer, insert(stale));
+  ok(write(few, Target::kBytes));
+  peer = whole;
+  ok(add_one(0, FI_FENCE));
+  EXPECT_NE(port.next().error, 0);
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
+TEST_F(Recovery, ANodeThatHasDiedFailsNoOtherThatListsHalfOfItsLanes) {
+  Config config;
+  config.lanes.resize(2);
+  config.lanes.back().advertise = "127.255.255.200:1";
+  std::optional<Node> dead = must(Node::start(config));
+  const Node living = must(Node::start(config));
+  const std::array indices{insert(dead->address()), insert(living.address())};
+  for (const fi_addr_t index : indices) use(index);
+  dead.reset();
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(port.outcome(fi_read(port.ep(), nullptr, 0, nullptr, indices[0], 0, 0, nullptr)),
+              FI_EHOSTUNREACH);
+    use(indices[1]);
+    ok(fi_enable(port.ep()));
+  }
+}
+
 TEST_F(Recovery, AReorderedNameDoesNotHideTheFirstLaneFromAnOldAddress) {
   use(peer);
   use(insert(selection({2, 1, 0, 3})));
@@ -432,16 +540,46 @@ TEST_F(Recovery, AWriteByOneSelectionDoesNotLandOnALaterOneByAnother) {
   expect_that_a_new_write_stays();
 }
 
-TEST_F(Recovery, AFenceDoesNotWaitForAnotherPeerThatHasNeverAnswered) {
+TEST_F(Recovery, AFenceDoesNotWaitForAnotherPeerThatHasNeverAnsweredToItsOwnName) {
   Target silent;
   silent.process().stop();
-  ok(fi_write(port.ep(), few.data(), 8, nullptr, insert({{silent.address().lanes[0]}}), 0,
-              silent.key, context(1)));
+  ok(fi_write(port.ep(), few.data(), 8, nullptr, port.insert(silent.name), 0, silent.key,
+              context(1)));
   peer = insert(selection({1}));
   ok(add_one(0, FI_FENCE, context(2)));
   const Entry entry = port.next();
   EXPECT_EQ(entry.error, 0);
   EXPECT_EQ(entry.context, context(2));
+}
+
+TEST_F(Recovery, NorForOneThatWasGivenAsTextAndHasAnsweredOnce) {
+  Target silent;
+  const fi_addr_t other = insert({{silent.address().lanes[0]}});
+  use(other);
+  silent.process().stop();
+  for (int round = 0; round < 3; ++round) {
+    ok(fi_write(port.ep(), few.data(), 8, nullptr, other, 0, silent.key, context(1)));
+    ok(add_one(0, FI_FENCE, context(2)));
+    const Entry entry = port.next();
+    EXPECT_EQ(entry.error, 0);
+    EXPECT_EQ(entry.context, context(2));
+    EXPECT_EQ(port.next().error, FI_EHOSTUNREACH);
+    ok(fi_enable(port.ep()));
+  }
+}
+
+TEST_F(Recovery, TextThatHasNeverAnsweredHoldsUpOnlyFencesAndFailsNone) {
+  Target silent;
+  silent.process().stop();
+  ok(fi_write(port.ep(), few.data(), 8, nullptr, insert({{silent.address().lanes[0]}}), 0,
+              silent.key, context(1)));
+  ok(add_one(0, 0, context(2)));
+  ok(add_one(0, FI_FENCE, context(3)));
+  for (const std::size_t n : {2, 1, 3}) {
+    const Entry entry = port.next();
+    EXPECT_EQ(entry.error, n == 1 ? FI_EHOSTUNREACH : 0);
+    EXPECT_EQ(entry.context, context(n));
+  }
 }
 
 TEST_F(Recovery, AnAddressFromBeforeARestartIsOnePeerWithTheNewOne) {
@@ -454,6 +592,40 @@ TEST_F(Recovery, AnAddressFromBeforeARestartIsOnePeerWithTheNewOne) {
   const fi_addr_t fresh = port.insert(target.name);
   use(fresh);
   expect_one_peer(stale, fresh);
+}
+
+TEST_F(Recovery, ASignalByANewNameDoesNotPassAWriteThatIsOutstandingByTheOldOne) {
+  Address lanes = target.address();
+  for (std::size_t lane = 1; lane < lanes.lanes.size(); ++lane) lanes.lanes[lane].socket.port = 0;
+  use(peer);
+  target.kill();
+  target.restart(lanes);
+  target.process().stop();
+  ok(write(few, Target::kBytes));
+  peer = port.insert(target.name);
+  ok(add_one(0, FI_FENCE));
+  target.process().signal(SIGCONT);
+  EXPECT_NE(port.next().error, 0);
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
+TEST_F(Recovery, ABlockThatFailsWithADeadProcessStopsASignalByALaneOfItsSuccessor) {
+  Address lanes = target.address();
+  for (std::size_t lane = 1; lane < lanes.lanes.size(); ++lane) lanes.lanes[lane].socket.port = 0;
+  use(peer);
+  target.kill();
+  target.restart(lanes);
+  target.process().stop();
+  ok(write(few, 8));
+  peer = port.insert(target.name);
+  ok(write(few, Target::kBytes));
+  target.process().signal(SIGCONT);
+  await("both have failed", [&] { return fi_cntr_readerr(port.writes.get()) == 2; });
+  peer = insert(selection({1}));
+  ok(add_one(0, FI_FENCE));
+  for (int i = 0; i < 3; ++i) EXPECT_NE(port.next().error, 0);
+  EXPECT_EQ(target.word(0), 0U);
 }
 
 TEST_F(Recovery, ANeighbourThatHasTakenAPortIsAnotherPeerAfterAFailure) {
@@ -486,18 +658,178 @@ TEST_F(Recovery, ARelayThatHasAnsweredIsOnePeerWithTheNodeBehindIt) {
   expect_one_peer(peer, relayed, 8);
 }
 
-// Expected to fail: until it answers, the relay cannot be told from another node that is dead.
-TEST_F(Recovery, KnownIssueASignalPassesWhatARelayThatHasYetToAnswerHolds) {
-  std::atomic<bool> passes = false;
-  const Forwarder relay(target.address().lanes[0].socket, [&](const auto&) { passes.wait(false); });
-  const fi_addr_t whole = std::exchange(peer, insert({{{relay.front()}}}));
+/// Passes nothing on until it is opened.
+class ClosedRelay {
+ public:
+  explicit ClosedRelay(const SocketAddress& to)
+      : relay_(to, [this](const auto&) { is_open_.wait(false); }) {}
+  ClosedRelay(const ClosedRelay&) = delete;
+  ClosedRelay& operator=(const ClosedRelay&) = delete;
+  ~ClosedRelay() { open(); }
+
+  [[nodiscard]] Address address() const { return {{{relay_.front()}}}; }
+  void open() {
+    is_open_ = true;
+    is_open_.notify_all();
+  }
+
+ private:
+  std::atomic<bool> is_open_ = false;
+  Forwarder relay_;
+};
+
+class SlowSpelling : public Recovery {
+ protected:
+  /// Long enough for a signal that is not held to land.
+  static void give_it_time() { std::this_thread::sleep_for(100ms); }
+
+  void expect_a_rejection_to_stop(int later_operations) {
+    EXPECT_EQ(port.next().error, FI_EACCES);
+    for (int i = 0; i < later_operations; ++i) EXPECT_EQ(port.next().error, FI_ECANCELED);
+    EXPECT_EQ(target.word(0), 0U);
+  }
+
+  ClosedRelay relay{target.address().lanes[0].socket};
+  const fi_addr_t whole = peer;
+  const fi_addr_t relayed = insert(relay.address());
+};
+
+TEST_F(SlowSpelling, ASignalDoesNotPassWhatARelayThatHasYetToAnswerHolds) {
+  peer = relayed;
   ok(write(few, 8, context(1)));
   peer = whole;
   ok(add_one(0, FI_FENCE, context(2)));
-  const Entry first = port.next();
-  passes = true;
-  passes.notify_all();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first.context, context(1)), "context");
+  give_it_time();
+  EXPECT_EQ(read_counter(target.word(0)), 0U);
+  relay.open();
+  for (const std::size_t n : {1, 2}) {
+    const Entry entry = port.next();
+    EXPECT_EQ(entry.error, 0);
+    EXPECT_EQ(entry.context, context(n));
+  }
+}
+
+TEST_F(SlowSpelling, NorDoesWhatFollowsAFenceThatTheRelayHolds) {
+  use(whole);
+  peer = relayed;
+  ok(write(few, Target::kBytes));
+  ok(add_one(0, FI_FENCE));
+  peer = whole;
+  ok(add_one(0, 0));
+  give_it_time();
+  relay.open();
+  expect_a_rejection_to_stop(2);
+}
+
+TEST_F(SlowSpelling, ASignalByARelayDoesNotPassWhatTheNodesOwnNameHolds) {
+  const Forwarder last(target.address().lanes[3].socket);
+  const fi_addr_t quick = insert({{{last.front()}}});
+  use(quick);
+  target.process().stop();
+  ok(write(few, Target::kBytes));
+  peer = quick;
+  ok(add_one(0, FI_FENCE));
+  target.process().signal(SIGCONT);
+  expect_a_rejection_to_stop(1);
+}
+
+TEST_F(SlowSpelling, TheyAreOrderedAfterAFailureToo) {
+  relay.open();
+  for (int round = 0; round < 3; ++round) {
+    use(whole);
+    target.process().stop();
+    peer = relayed;
+    ok(write(few, Target::kBytes));
+    peer = whole;
+    ok(add_one(0, FI_FENCE));
+    target.process().signal(SIGCONT);
+    expect_a_rejection_to_stop(1);
+    ok(fi_enable(port.ep()));
+  }
+}
+
+// Expected to fail: a relay that never answers cannot be told from another node that is dead.
+TEST_F(SlowSpelling, KnownIssueASignalFollowsAWriteThatFailedAtARelayWhichNeverAnswered) {
+  peer = relayed;
+  ok(write(few, 8));
+  peer = whole;
+  ok(add_one(0, FI_FENCE));
+  ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(port.next().error, FI_ECANCELED), "error");
+}
+
+/// A name with another first lane, as after a renumbering. Only the relay there leads to the node.
+class NewName : public Recovery {
+ protected:
+  void SetUp() override {
+    use(old);
+    must(target.control().inject({.lane = 1}));
+  }
+
+  ClosedRelay relay{target.address().lanes[0].socket};
+  const fi_addr_t old = peer;
+  const fi_addr_t fresh = insert({{relay.address().lanes[0], target.address().lanes[1]}});
+};
+
+TEST_F(NewName, AWriteThatFailsBeforeItIsAnsweredStopsASignalByTheOldOne) {
+  for (const bool is_known : {true, false}) {
+    peer = fresh;
+    ok(write(few, 8));
+    peer = old;
+    ok(add_one(0, FI_FENCE));
+    EXPECT_EQ(port.next().error, FI_EHOSTUNREACH) << is_known;
+    EXPECT_EQ(port.next().error, FI_ECANCELED) << is_known;
+    ok(fi_enable(port.ep()));
+  }
+  EXPECT_EQ(target.word(0), 0U);
+  EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
+}
+
+TEST_F(NewName, ItIsNotPassedAtItsSecondTry) {
+  peer = fresh;
+  ASSERT_EQ(port.outcome(write(few, 8)), FI_EHOSTUNREACH);
+  ok(fi_enable(port.ep()));
+  use(old);
+  ok(write(few, Target::kBytes));
+  peer = old;
+  ok(add_one(0, FI_FENCE));
+  std::this_thread::sleep_for(100ms);
+  relay.open();
+  EXPECT_EQ(port.next().error, FI_EACCES);
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
+TEST_F(Recovery, AWriteThatFailsAtARelayWhichOnceLedToTheNodeStopsASignal) {
+  std::optional<Forwarder> relay(std::in_place, target.address().lanes[0].socket);
+  const fi_addr_t relayed = insert({{{relay->front()}}});
+  const fi_addr_t whole = peer;
+  use(whole);
+  use(relayed);
+  ASSERT_EQ(port.outcome(write(few, Target::kBytes)), FI_EACCES);
+  ok(fi_enable(port.ep()));
+  use(whole);
+  relay.reset();
+  peer = relayed;
+  ok(write(few, 8));
+  peer = whole;
+  ok(add_one(0, FI_FENCE));
+  EXPECT_EQ(port.next().error, FI_EHOSTUNREACH);
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
+TEST_F(Recovery, AWriteByARelayThatHasFailedTwiceDoesNotLandOnALaterOne) {
+  const Forwarder relay(target.address().lanes[0].socket);
+  const fi_addr_t whole = std::exchange(peer, insert({{{relay.front()}}}));
+  ASSERT_EQ(port.outcome(write(few, 0)), 0);
+  must(target.control().inject({.lane = 0, .direction = FaultDirection::received}));
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(port.outcome(write(ConstBytes(data).first(8), kWord)), FI_EHOSTUNREACH);
+    ok(fi_enable(port.ep()));
+  }
+  peer = whole;
+  expect_that_a_new_write_stays();
 }
 
 // Its first lane is a relay's, so this is like the name of a node whose first card is renumbered.
