@@ -127,6 +127,7 @@ Status Tenure::renew(Patience patience) {
     const auto renewed = etcd_->renew(lease_, patience);
     if (!renewed) return tl::unexpected(renewed.error());
     if (*renewed) {
+      lapsed_ |= values::boot_time() >= renewed_at_ + kRenewalsToMiss * renewal_interval();
       renewed_at_ = asked_at;
     } else {
       lease_ = LeaseId::none;
@@ -153,7 +154,7 @@ Status Tenure::establish(const Patience& patience) {
     // Before the holder is asked, since that may lead to this node.
     if (revision_ == Revision::never) node_->claimed.set_pending(lanes::kNoName);
     const Entry holder = found->value_or(Entry{});
-    if (lease_ != LeaseId::none && holder.lease == lease_ && holder.value == value) {
+    if (lease_ != LeaseId::none && holder.lease == lease_ && holder.value == value && !lapsed_) {
       safe_until_ = renewed_at_ + kRenewalsToMiss * renewal_interval();
       revision_ = holder.revision;
       ousted_ = false;
@@ -200,6 +201,7 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
   answers_to_it_ = true;
   const auto written = etcd_->put_if_unchanged({key_, value, lease_, holder.revision}, patience);
   if (!written) return tl::unexpected(written.error());
+  lapsed_ = false;  // The revision has moved on, whoever moved it.
   if (*written && holder.lease != lease_) etcd_->revoke(holder.lease, patience);
   return {};
 }

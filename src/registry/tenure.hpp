@@ -92,6 +92,9 @@ class Tenure {
   std::chrono::nanoseconds
       renewed_at_{};  // When the last renewal or grant that worked was asked for.
   std::chrono::nanoseconds safe_until_{};
+  // A renewal came so late that a claimant may have found us dead, and be about to write. Only a
+  // new revision stops that, so the entry is written again before the name is called safe.
+  bool lapsed_ = false;
 };
 
 }  // namespace stile::registry

@@ -103,7 +103,7 @@ TEST_F(Names, TheLeaseIsRenewedAndNotReplaced) {
     std::this_thread::sleep_for(50ms);
     return code_of(registry_.find("unkept")) == Errc::not_found;
   });
-  EXPECT_EQ(must(by_hand_.get("/stile/kept")).value().revision, first.revision);
+  EXPECT_EQ(must(by_hand_.get("/stile/kept")).value().lease, first.lease);
 }
 
 TEST_F(Names, ANameFollowsItsNodesAddressAtTheNextRenewalAndKeepsItsLease) {
@@ -190,7 +190,7 @@ TEST_F(Names, AForkedChildCanNeitherClaimNorConnectWithItsParentsNode) {
     EXPECT_THAT(registry_.connect(other_, "mine", 1h), FailsWith(Errc::closed, "forked"));
   };
   EXPECT_TRUE(ForkedChild::at_rest(in_child).succeeds());
-  EXPECT_EQ(must(by_hand_.get("/stile/mine")).value().revision, before.revision);
+  EXPECT_EQ(must(by_hand_.get("/stile/mine")).value().lease, before.lease);
 }
 
 TEST_F(Names, AClaimEndsWithItsNode) {
@@ -228,6 +228,34 @@ TEST_F(Names, AnEntryWithTheSameTextAndAnothersLeaseIsNeitherOverwrittenNorRevok
   EXPECT_EQ(code_of(tenure.renew()), Errc::access_denied);
   tenure.end();
   EXPECT_EQ(must(registry_.find("a")).to_string(), ours.value);
+}
+
+TEST_F(Names, ARenewalInTimeWritesNothing) {
+  registry::Tenure tenure(
+      std::make_shared<registry::Etcd>(etcd_.config()), "/stile/a", [&] { return node_.address(); },
+      1h);
+  must(tenure.begin(node_));
+  const registry::Revision first = must(by_hand_.get("/stile/a")).value().revision;
+  for (int count = 0; count < 3; ++count) must(tenure.renew());
+  EXPECT_EQ(must(by_hand_.get("/stile/a")).value().revision, first);
+}
+
+// A claimant writes on condition of the entry's revision, which a renewal leaves as it is.
+TEST_F(Names, AHolderThatRenewsLateIsNotOustedOnAnEarlierVerdictOnceItIsSafe) {
+  registry::Tenure tenure(
+      std::make_shared<registry::Etcd>(etcd_.config()), "/stile/a", [&] { return node_.address(); },
+      20s);
+  must(tenure.begin(node_));
+  await("a claimant may find it dead", [&] { return values::boot_time() > tenure.safe_until(); });
+  registry::Entry judged = must(by_hand_.get("/stile/a")).value();
+  const auto renewed_at = values::boot_time();
+  must(tenure.renew());
+  EXPECT_GT(tenure.safe_until(), renewed_at);
+
+  judged.value = other_.address().to_string();
+  judged.lease = must(by_hand_.grant(20s));
+  EXPECT_FALSE(must(by_hand_.put_if_unchanged(judged)));
+  EXPECT_EQ(must(registry_.find("a")), node_.address());
 }
 
 TEST_F(Names, ANameIsSafeForTwoRenewalsAndNoLongerOnceAnotherHasItsKey) {

@@ -144,7 +144,7 @@ TEST(OutageOfOneMemberTimed, ALeaseThatIsShorterThanTheTimeoutOutlastsAMemberTha
   Node node = must(Node::start({}));
   const NameClaim claim = must(must(Registry::open(config)).claim(node, "a"));
   registry::Etcd by_hand(etcd.config());
-  const registry::Revision written = must(by_hand.get("/stile/a")).value().revision;
+  const registry::LeaseId first = must(by_hand.get("/stile/a")).value().lease;
 
   hung = true;
   const registry::LeaseId longer = must(by_hand.grant(6s));
@@ -152,7 +152,7 @@ TEST(OutageOfOneMemberTimed, ALeaseThatIsShorterThanTheTimeoutOutlastsAMemberTha
     std::this_thread::sleep_for(50ms);
     return must(by_hand.age(longer)).left < 0s;
   });
-  EXPECT_EQ(must(by_hand.get("/stile/a")).value_or(registry::Entry{}).revision, written);
+  EXPECT_EQ(must(by_hand.get("/stile/a")).value_or(registry::Entry{}).lease, first);
   hung = false;
   hung.notify_all();
 }
