@@ -73,6 +73,13 @@ the test's 300. Neither its seeds nor that limit were changed. It stays as a rep
 
 Loops that repeat a fault until it has struck, and judge each round, stay: no round's failure is forgiven.
 
+## Kills that missed
+
+`Mpi.*WhileLanesAreKilled` timed out on an overloaded machine: four runs of six, with three at a time and eight busy loops on four cores. Nothing hung.
+In those 60 s the ranks did over 8,000 operations and lived through over 300 kills. But the test also waited until each rank had sent something again, and a rank that is short of CPU spends
+nearly all its time between operations: one had none struck in 314 kills. The 80 kills are as they were. After them each rank's lanes are now stalled until it has an operation under way, and then killed, and it must
+send something again after that kill. Under the same load that passed six runs of six, in 14 to 22 s.
+
 ## What is still near a limit
 
 Under TSan and this load, the tests of running out of memory took up to 142 s of the 180 that a test is allowed, and those of chaos up to 100 s.

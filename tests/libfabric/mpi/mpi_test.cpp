@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "libfabric/support/target.hpp"
 
@@ -14,6 +15,14 @@ constexpr unsigned kRanks = 4;
 constexpr std::uint64_t kMpiBlockBytes = 512 * kKiB;
 constexpr std::uint64_t kTickets = 8;
 constexpr unsigned kLeastKills = 80;
+constexpr auto kHold = 100ms;
+
+bool has_unacknowledged_operations(const ControlClient& node) {
+  const auto status = nlohmann::json::parse(must(node.status()));
+  return std::ranges::any_of(status.at("endpoints"), [](const auto& endpoint) {
+    return endpoint.at("unacknowledged_operations") > 0;
+  });
+}
 
 class Mpi : public testing::Test {
  protected:
@@ -61,17 +70,36 @@ class Mpi : public testing::Test {
   // Each lane of each rank in turn, and then all of a rank's at once, with work between kills.
   void kill_lanes() const {
     ASSERT_EQ(nodes_.size(), kRanks);
-    unsigned kills = 0;
-    await("every rank has had lanes killed under its operations", [&] {
+    for (unsigned kills = 0; kills < kLeastKills; ++kills) {
       const unsigned lane = kills / kRanks % 5;
-      must(nodes_[kills % kRanks].inject({.action = FaultAction::kill,
-                                          .lane = lane < 4 ? std::optional(lane) : std::nullopt,
-                                          .duration = 2ms}));
-      const std::uint64_t before = total("operations");
-      await("the ranks go on", [&] { return total("operations") > before + 20; });
-      return ++kills >= kLeastKills && every_rank_has("reissued_operations") &&
-             every_rank_has("lanes_replaced");
+      kill(nodes_[kills % kRanks], lane < 4 ? std::optional(lane) : std::nullopt);
+    }
+    for (const ControlClient& node : nodes_) {
+      await("the rank has had lanes killed under its operations",
+            [&] { return kill_under_work(node); });
+    }
+    EXPECT_TRUE(every_rank_has("lanes_replaced"));
+  }
+
+  void kill(const ControlClient& node, std::optional<unsigned> lane) const {
+    must(node.inject({.action = FaultAction::kill, .lane = lane, .duration = 2ms}));
+    const std::uint64_t before = total("operations");
+    await("the ranks go on", [&] { return total("operations") > before + 20; });
+  }
+
+  // Ranks that are short of CPU are nearly always between operations, so one is held for the kill.
+  // False if the rank issued none meanwhile.
+  [[nodiscard]] bool kill_under_work(const ControlClient& node) const {
+    const auto until = Clock::now() + kHold / 2;
+    must(node.inject({.action = FaultAction::stall, .duration = kHold}));
+    bool has_work = false;
+    await("work or the end of the hold", [&] {
+      has_work = has_unacknowledged_operations(node);
+      return has_work || Clock::now() > until;
     });
+    const std::uint64_t before = stile_counter(node, "reissued_operations");
+    kill(node, std::nullopt);
+    return has_work && stile_counter(node, "reissued_operations") > before;
   }
 
   // In a round every rank puts a block and gets one, and all but one draw tickets, swap,
