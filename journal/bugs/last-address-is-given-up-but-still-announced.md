@@ -10,4 +10,5 @@
 
 **Fix.** The old listener goes only for a new one. If the port is taken, any port does until it is free, so what the node announces is always its own.
 
-**Test.** `Ports.EvenIfItWasTheLastOfANodeWhosePortIsTakenAtItsNewOne` in tests/ports/link_state_test.cpp, which fails without the fix.
+**Test.** `Ports.EvenIfItWasTheLastOfANodeWhosePortIsTakenAtItsNewOne` in tests/ports/link_state_test.cpp, which fails without the fix:
+with that change alone taken out, the first node never dropped its old address, in six runs of six.
