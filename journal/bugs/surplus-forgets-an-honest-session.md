@@ -14,4 +14,4 @@ to go. An origin that has not heard of that loss trusts its session for 30 s, so
 A node may also get there honestly, by some 5,000 short-lived endpoints a second. It has hung those up itself, so sessions with a connection that ended in any other way go last.
 
 **Test.** `Sessions.AMemberThatLeavesTooMuchBehindCostsNoOtherNodeItsOwn` and `ANodeThatOpensAndClosesEndpointsLosesNoneThatItMayStillTrust` in tests/node/roster_test.cpp, which fail without the fix.
-What is left has no test.
+`Sessions.KnownIssueAMemberWithManyKeysOrAddressesHasAnIdleNodesForgotten` there shows what is left, with room for a hundred sessions, and is expected to fail.

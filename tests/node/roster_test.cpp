@@ -1,5 +1,6 @@
 // The roster and its sweeper, run by hand on a node that has no threads.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <ctime>
 #include <thread>
@@ -213,6 +214,29 @@ TEST_F(Sessions, AMemberThatLeavesTooMuchBehindCostsNoOtherNodeItsOwn) {
     }
     EXPECT_LE(roster.origins().size(), 100U);
     EXPECT_THAT(roster.origins(), testing::Contains(changes_its_key ? distant : neighbour));
+  }
+}
+
+// Expected to fail. The honest node has left two sessions, and each key or address only one.
+TEST_F(Sessions, KnownIssueAMemberWithManyKeysOrAddressesHasAnIdleNodesForgotten) {
+  const auto leave = [&](const OriginId& origin, std::uint8_t host) {
+    const Session::Access target(*roster.session(context, origin, {}, {.ip = {host}}));
+    target.note_hangup(clock_now());
+    target.note_unheard_hangup();
+    target.count_if_departed();
+  };
+  const std::array honest{OriginId{EndpointId{1}}, OriginId{EndpointId{2}}};
+  for (const bool by_address : {false, true}) {
+    roster.clear();
+    Sweeper sweeper(roster, std::chrono::hours(1), 100 * sizeof(Session));
+    for (const OriginId& origin : honest) leave(origin, 0);
+    for (std::uint8_t count = 1; count < 250; ++count) {
+      constexpr std::uint8_t kSame = 0;
+      leave({EndpointId{count}, {1, by_address ? kSame : count}}, by_address ? count : kSame);
+      while (sweeper.run(0).again) continue;
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(roster.origins(), testing::IsSupersetOf(honest)),
+                            "origins");
   }
 }
 
