@@ -17,12 +17,16 @@ through (at three to one it did, and half of 4,095 that dialled at once failed).
 passed over, so a distant member is not hurried for another's flood. Nor is one whose opening has a voucher, a
 short MAC under the cluster key. A dialler sends that as soon as it has connected, so it is there before its turn in the backlog comes.
 
+A listener with eight places or fewer used to spare nobody. Against an agent with 64 descriptors, 100 to 3,600 silent connections a lane then kept out
+a member 60 ms away in five runs of five. A voucher now has a place there too, and the member got in five times of five.
+
 **What is left.** A first message cannot answer a challenge, so whoever has seen one can repeat it. Only clocks that agree could make it
 expire, and nodes need none. Until the answer to the target's nonce is back, a round trip later, the copy and the member are alike.
-And a listener that has eight places or fewer spares nobody, with a voucher or without. That has no test.
+And a listener with a single place spares nobody, or one handshake that stood still would close the lane for 3 s.
 
-**Cost.** A flood takes more CPU time, since it is turned away faster.
+**Cost.** A flood takes more CPU time, since it is turned away faster. A replayed opening can now keep one or two of a few places.
 
 **Test.** `FloodTimed.SilentStrangersWhoFillTheBacklogKeepNoMemberOut` in tests/tools/descriptor_budget_test.cpp, which
-fails without the fix. `Flood.*` in tests/hostile/exhaustion_test.cpp has the other address, and the voucher.
+fails without the fix. `Flood.*` in tests/hostile/exhaustion_test.cpp has the other address, and the voucher. `FloodOfEightPlaces.*` there fails without its fix, and
+`FloodOfOnePlace.KnownIssue*` is expected to fail.
 What is left is shown by tests/known/flood-keeps-out-a-distant-member, which is expected to fail.

@@ -126,7 +126,7 @@ void Listener::forget_acquaintances() {
 
 // However far away they are, a quarter of the places are safe for those whose opening shows the
 // key, and half for those whose address has few. An opening can be replayed, so neither takes the
-// other's.
+// other's, nor the only place.
 void Listener::turn_away_oldest(std::size_t count, Duration chance, std::size_t places) {
   const Instant now = clock_now();
   const auto oldest = strangers_.empty() ? nullptr : strangers_.front().lock();
@@ -137,7 +137,7 @@ void Listener::turn_away_oldest(std::size_t count, Duration chance, std::size_t 
     if (const auto connection = each.lock()) ++places_of[connection->remote().ip];
   }
   std::size_t safe_places = places > 2 * kFewPlaces ? places / 2 : 0;
-  std::size_t vouched_places = safe_places / 2;
+  std::size_t vouched_places = places > 1 ? std::max<std::size_t>(places / 4, 1) : 0;
   for (const auto& each : strangers_) {
     const auto connection = each.lock();
     if (!connection || !connection->is_stranger()) continue;

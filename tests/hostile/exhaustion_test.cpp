@@ -1,6 +1,7 @@
 // Attacks on a node's descriptors and memory. The attacker shares the victim's
 // process, so the limits below count what both hold.
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <sys/resource.h>
 
 #include <deque>
@@ -152,23 +153,56 @@ TEST_F(Flood, FromOneAddressPushesOutNobodyFromAnother) {
   EXPECT_EQ(distant.discard().error, 0) << "it was hung up on";
 }
 
+/// The handshake's first step, after which a distant peer is silent for a round trip.
+void send_opening(RawPeer& peer, const ClusterKey& key) {
+  const lanes::Credentials credentials{.key = key};
+  peer.send(lanes::Handshake(lanes::Handshake::Role::dialler, credentials).output());
+  std::array<std::byte, sizeof(lanes::Handshake::Opening) + sizeof(lanes::Handshake::Share)> said;
+  EXPECT_TRUE(peer.receive(said));
+}
+
 TEST_F(Flood, PushesOutNoMemberAtItsOwnAddressWhoseOpeningHasCome) {
-  const lanes::Credentials member{.key = key};
-  const lanes::Credentials outsider{.key = ClusterKey::generate()};
-  const auto open = [&](RawPeer& peer, const lanes::Credentials& credentials) {
-    peer.send(lanes::Handshake(lanes::Handshake::Role::dialler, credentials).output());
-    std::array<std::byte, sizeof(lanes::Handshake::Opening) + sizeof(lanes::Handshake::Share)> said;
-    EXPECT_TRUE(peer.receive(said));
-  };
   RawPeer distant(port());
-  open(distant, member);
+  send_opening(distant, key);
   RawPeer keyless(port());
-  open(keyless, outsider);
+  send_opening(keyless, ClusterKey::generate());
   std::deque<RawPeer> crowd;
   while (crowd.size() < 40) crowd.emplace_back(port());  // A lane has room for 32.
   keyless.receive_to_end();
   crowd.front().receive_to_end();
   EXPECT_FALSE(distant.was_hung_up_on());
+}
+
+class FloodOfEightPlaces : protected DescriptorLimit<64>, public Victim {};
+
+TEST_F(FloodOfEightPlaces, PushesOutNoMemberWhoseOpeningHasCome) {
+  // The attacker's own descriptors are not to count against the victim.
+  ASSERT_TRUE(limit_descriptors(256));
+  RawPeer distant(port());
+  send_opening(distant, key);
+  std::deque<RawPeer> crowd;
+  while (crowd.size() < 12) crowd.emplace_back(port());
+  crowd.front().receive_to_end();
+  EXPECT_FALSE(distant.was_hung_up_on());
+}
+
+/// Half of the limit is for strangers, and eight lanes share that.
+class FloodOfOnePlace : protected DescriptorLimit<31>, public testing::Test {};
+
+// Expected to fail. The only place is not given to a handshake that may stand still.
+TEST_F(FloodOfOnePlace, KnownIssuePushesOutAMemberWhoseOpeningHasCome) {
+  const ClusterKey key = ClusterKey::generate();
+  Config config{.key = key};
+  config.lanes.assign(8, config.lanes.front());
+  const Node victim = Node::start(config).value();
+  ASSERT_TRUE(limit_descriptors(256));
+  const auto began = std::chrono::steady_clock::now();
+  RawPeer distant(victim.address().lanes[0].socket);
+  send_opening(distant, key);
+  const RawPeer stranger(victim.address().lanes[0].socket);
+  distant.receive_to_end();
+  const auto kept_for = std::chrono::steady_clock::now() - began;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(kept_for, std::chrono::seconds(3)), "kept_for");
 }
 
 class Greedy : public Victim {
