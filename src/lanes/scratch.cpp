@@ -31,19 +31,24 @@ Scratch::Shared::Shared() {
 }
 
 Scratch::Shared::~Shared() {
+  if (const auto buffer = buffer_.lock()) buffer->orphaned = true;
   shared = nullptr;
 }
 
 MutableBytes Scratch::of_this_thread() {
-  if (shared == nullptr && !used_.empty()) return used_.front()->bytes();
-  std::shared_ptr<Pages> buffer = shared != nullptr ? shared->buffer_.lock() : nullptr;
+  if (shared == nullptr && !used_.empty()) return used_.front()->pages.bytes();
+  std::shared_ptr<Buffer> buffer = shared != nullptr ? shared->buffer_.lock() : nullptr;
   if (!buffer) {
-    buffer = std::make_shared<Pages>(2 * kBatchBytes, false);
-    if (buffer->bytes().empty()) throw std::bad_alloc();
+    buffer = std::make_shared<Buffer>();
+    if (buffer->pages.bytes().empty()) throw std::bad_alloc();
     if (shared != nullptr) shared->buffer_ = buffer;
   }
-  if (std::ranges::find(used_, buffer) == used_.end()) used_.push_front(buffer);
-  return buffer->bytes();
+  if (std::ranges::find(used_, buffer) == used_.end()) {
+    // A connection that is never idle would otherwise keep one for every stand-in that has run it.
+    used_.remove_if([](const auto& each) { return each->orphaned.load(); });
+    used_.push_front(buffer);
+  }
+  return buffer->pages.bytes();
 }
 
 }  // namespace stile::lanes

@@ -42,6 +42,11 @@ class Shelf {
 };
 
 class Scratch {
+  struct Buffer {
+    Pages pages{2 * kBatchBytes, false};
+    std::atomic<bool> orphaned{false};  // Its thread has ended.
+  };
+
  public:
   /// On a thread's stack, for as long as it runs connections. Without one, each has its own buffer.
   /// A thread_local that had a destructor would end the process if a thread began without memory.
@@ -56,7 +61,7 @@ class Scratch {
     friend class Scratch;
     friend class Shelf;
 
-    std::weak_ptr<Pages> buffer_;
+    std::weak_ptr<Buffer> buffer_;
     std::weak_ptr<Shelf::Store> shelf_;
   };
 
@@ -65,7 +70,7 @@ class Scratch {
   void trim() { used_.clear(); }
 
  private:
-  std::forward_list<std::shared_ptr<Pages>> used_;
+  std::forward_list<std::shared_ptr<Buffer>> used_;
 };
 
 }  // namespace stile::lanes
