@@ -131,6 +131,13 @@ Result<LeaseAge> Etcd::age(LeaseId lease, const Patience& patience) {
               });
 }
 
+Result<std::uint64_t> Etcd::term(std::string_view key, const Patience& patience) {
+  return call(gateway_, patience, "/v3/kv/range", {{"key", encode(key)}},
+              [](const JsonValue& reply) {
+                return number_in<std::uint64_t>(reply["header"], "raft_term");
+              });
+}
+
 void Etcd::revoke(LeaseId lease, const Patience& patience) {
   if (lease == LeaseId::none) return;
   std::ignore =

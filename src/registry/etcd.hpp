@@ -44,6 +44,8 @@ class Etcd {
   /// False if the lease is no more.
   [[nodiscard]] Result<bool> renew(LeaseId lease, const Patience& patience = {});
   [[nodiscard]] Result<LeaseAge> age(LeaseId lease, const Patience& patience = {});
+  /// The present leader's, as a quorum confirms it. It reads the key to find out.
+  [[nodiscard]] Result<std::uint64_t> term(std::string_view key, const Patience& patience = {});
   /// Deletes its keys too. If this fails, the lease expires.
   void revoke(LeaseId lease, const Patience& patience = {});
 

@@ -260,7 +260,7 @@ Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
   // Two machines may spell all their addresses alike, and each seem to have replaced the other.
   if (!is_later && has_replaced(holder, *address, patience)) return {};
   const auto asked_at = values::boot_time();
-  const auto age = etcd_->age(holder.lease, patience);
+  const auto age = age_of(holder.lease, patience);
   if (!age) return tl::unexpected(age.error());
   // Each start of etcd, and each election, makes every lease look fresh.
   if (rival_ != holder.lease || rival_term_ != age->term) rival_since_ = values::boot_time();
@@ -297,6 +297,20 @@ bool Tenure::is_unrenewed(const LeaseAge& age) {
   return age.left < 0s || age.granted - age.left > kRenewalsToMiss * interval_of(age.granted) + 1s;
 }
 
+// A leader answers from its own memory, and one that has hung may not know that it is deposed. So
+// that a lease is unrenewed is believed only if a quorum shows the same term before and after.
+Result<LeaseAge> Tenure::age_of(LeaseId lease, const Patience& patience) {
+  std::uint64_t term_before = 0;
+  for (int race = 0; race < kMaxRaces; ++race) {
+    auto age = etcd_->age(lease, patience);
+    if (!age || !is_unrenewed(*age)) return age;
+    const auto term = etcd_->term(key_, patience);
+    if (!term) return tl::unexpected(term.error());
+    if (std::exchange(term_before, *term) == *term && age->term == *term) return age;
+  }
+  return fail(Errc::system, "cannot use etcd: its leader keeps changing");
+}
+
 // Watches the lease until it has missed two renewals, or had two. An election looks like one, and
 // a member may tell of that before it tells of the new term.
 Status Tenure::confirm_unrenewed(const Entry& holder, const Patience& patience) {
@@ -304,7 +318,7 @@ Status Tenure::confirm_unrenewed(const Entry& holder, const Patience& patience) 
   std::uint64_t term = 0;
   for (int renewals = 0; renewals < 2; patience.sleep(kLeasePoll)) {
     const auto asked = Clock::now();
-    const auto age = etcd_->age(holder.lease, patience);
+    const auto age = age_of(holder.lease, patience);
     if (!age) return tl::unexpected(age.error());
     if (is_unrenewed(*age)) return {};
     // Between leaders a lease is said to last for ever.

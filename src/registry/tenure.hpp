@@ -65,6 +65,7 @@ class Tenure {
   [[nodiscard]] Status note_relayed_lanes(const Patience& patience);
   [[nodiscard]] bool has_replaced(const Entry& holder, const Address& address,
                                   const Patience& patience);
+  [[nodiscard]] Result<LeaseAge> age_of(LeaseId lease, const Patience& patience);
   [[nodiscard]] Status confirm_dead(const Entry& holder, const Patience& patience);
   [[nodiscard]] Status confirm_outdated(const Entry& holder, const Patience& patience);
   [[nodiscard]] Status confirm_silent(const Entry& holder, const Address& address,

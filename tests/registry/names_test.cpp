@@ -7,6 +7,7 @@
 #include "registry/etcd_server.hpp"
 #include "registry/tenure.hpp"
 #include "support/forked_child.hpp"
+#include "support/forwarder.hpp"
 #include "support/pair.hpp"
 #include "support/result_matchers.hpp"
 #include "values/boot_time.hpp"
@@ -137,6 +138,27 @@ TEST_F(Names, ANodeThatTheClaimantCannotReachKeepsItsNameByRenewingIt) {
 }
 
 // The lease is an hour, so it is not by waiting for it that the name comes back.
+// A leader that has hung tells a lease's age from its own memory, until it hears of the election.
+TEST_F(Names, ADeposedLeaderOfEtcdIsNotBelievedThatALeaseIsUnrenewed) {
+  Node holder = must(Node::start({.key = ClusterKey::generate()}));
+  const NameClaim claim = must(open_with_lease(20s).claim(holder, "a"));
+  std::atomic<int> stale_answers = 3;
+  const auto make_stale = [&](const Forwarder::Passage& passage) {
+    char* const start = reinterpret_cast<char*>(passage.bytes.data());
+    const std::string_view text(start, passage.bytes.size());
+    const std::size_t left = text.find(R"("TTL":"1)");
+    const std::size_t term = text.find(R"("raft_term":")");
+    if (left == text.npos || term == text.npos || text.find("grantedTTL") == text.npos) return;
+    if (stale_answers-- <= 0) return;
+    start[left + 8] = '0';
+    --start[term + 13];
+  };
+  const Forwarder member(must(SocketAddress::parse(etcd_.endpoint())), make_stale);
+  const Registry misled = must(Registry::open({.endpoints = {member.front().to_string()}}));
+  EXPECT_THAT(misled.claim(other_, "a"), FailsWith(Errc::access_denied, "renews its lease"));
+  EXPECT_LE(stale_answers, 0);
+}
+
 TEST_F(Names, ANodeThatHasItsPredecessorsPortTakesItsNameAtOnce) {
   Address predecessor = other_.address();
   predecessor.lanes[0] = node_.address().lanes[0];
