@@ -121,14 +121,14 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   context.queue_depth = config.queue_depth;
   context.incarnation =
       protocol::Incarnation{lanes::fingerprint(context.editions.common.pair->public_key())};
-  agent->directory.set_incarnation(raw(context.incarnation));
+  agent->directory->set_incarnation(raw(context.incarnation));
 
   Scheduler& scheduler = context.scheduler;
   context.cap = std::make_shared<ConnectionCap>(context.roster, config.max_connections);
   scheduler.adopt(context.cap);
   context.staging = std::make_shared<StagingArea>();
   scheduler.adopt(context.staging);
-  auto keeper = PortKeeper::start(context, agent->directory, config);
+  auto keeper = PortKeeper::start(context, *agent->directory, config);
   if (!keeper) return tl::unexpected(keeper.error());
   agent->keeper_ = std::move(*keeper);
   context.sweeper = std::make_shared<Sweeper>(context.roster);

@@ -24,7 +24,7 @@ class Agent {
   ~Agent();
 
   const std::shared_ptr<Context> context = std::make_shared<Context>();
-  Directory directory{context->regions};
+  const std::shared_ptr<Directory> directory = std::make_shared<Directory>(context->regions);
   const CompletionQueue completions;
   const values::MemoryMap memory_map;
   /// The registry's, after a claim that etcd did not answer. It ends with the node.

@@ -85,7 +85,8 @@ Result<node::ToldAddress> node::read_address(const std::shared_ptr<Context>& con
                                              PeerLanes peer, const values::Patience& patience) {
   return ask_for_address(context, std::move(peer), patience).and_then([](const Answer& answer) {
     return address_in(answer).map([&](const Address& told) {
-      return ToldAddress{told, answer.peer.is_outgrown()};
+      return ToldAddress{told, answer.peer.is_outgrown(),
+                         Directory::has_released(answer.text, answer.peer.claim())};
     });
   });
 }

@@ -12,6 +12,7 @@ namespace stile::node {
 struct ToldAddress {
   Address address;        ///< The peer's whole address.
   bool outgrown = false;  ///< The one that it was sought by was its own earlier in this run.
+  bool released = false;  ///< So was the name, if it was sought by one.
 };
 
 /// The node may stop meanwhile, or have stopped.

@@ -94,7 +94,7 @@ const CompletionQueue& Node::completions() const {
 
 Status Node::publish(std::string_view name, std::string_view value) {
   if (agent_.inherited()) return Birth::refusal();
-  return agent_->directory.publish(name, value);
+  return agent_->directory->publish(name, value);
 }
 
 Status Node::inject(const Fault& fault) {

@@ -71,6 +71,10 @@ Result<Address> answers(const std::shared_ptr<node::Context>& asker, const Addre
   const auto found = node::read_address(
       asker, node::PeerLanes(address, node::PeerLanes::Purpose::address, digest), patience);
   if (!found) return tl::unexpected(found.error());
+  // It still serves those who found it by the name, and a backup of etcd may bring its entry back.
+  if (found->released) {
+    return fail(Errc::peer_restarted, fmt::format("{} has released the name", address.to_string()));
+  }
   // It may have gained a lane, or had a card renumbered, since it could last write its address.
   const auto is_there = [&](const LaneAddress& lane) {
     return lanes::has(found->address, lane.socket);
@@ -86,6 +90,7 @@ Tenure::Tenure(std::shared_ptr<Etcd> etcd, std::string key, std::function<Addres
 
 Status Tenure::begin(Node& node, const Patience& patience) {
   node_ = node.agent_->context;
+  directory_ = node.agent_->directory;
   Status established = establish(patience);
   if (established) return established;
   end();
@@ -140,6 +145,8 @@ Status Tenure::renew(Patience patience) {
 
 void Tenure::end() {
   etcd_->revoke(std::exchange(lease_, LeaseId::none), {.until = Clock::now() + etcd_->timeout()});
+  const auto directory = directory_.lock();
+  if (directory && std::exchange(holds_it_, false)) directory->release_name(lanes::digest_of(key_));
 }
 
 // Only a look tells whether a write took effect, since its answer may be lost, or be a repeat's.
@@ -199,6 +206,10 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
   // First, so that whoever finds the entry is answered.
   if (!answers_to_it_) node_->claimed.add(lanes::digest_of(key_));
   answers_to_it_ = true;
+  if (const auto directory = directory_.lock(); directory && !holds_it_) {
+    directory->hold_name(lanes::digest_of(key_));
+    holds_it_ = true;
+  }
   const auto written = etcd_->put_if_unchanged({key_, value, lease_, holder.revision}, patience);
   if (!written) return tl::unexpected(written.error());
   lapsed_ = false;  // The revision has moved on, whoever moved it.

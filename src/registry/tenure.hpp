@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "node/context.hpp"
+#include "node/directory.hpp"
 #include "registry/etcd.hpp"
 #include "stile/node.hpp"
 
@@ -19,8 +20,8 @@ namespace stile::registry {
   return entry.lease == LeaseId::none ? std::string_view() : entry.key;
 }
 
-/// Whether a node that has made that claim has every lane of the address now, or had just those
-/// earlier in its run. Gives its address. A dead one takes two seconds.
+/// Whether a node that has made that claim, and not released it, has every lane of the address now,
+/// or had just those earlier in its run. Gives its address. A dead one takes two seconds.
 [[nodiscard]] Result<Address> answers(const std::shared_ptr<node::Context>& asker,
                                       const Address& address, std::string_view claim,
                                       const Patience& patience);
@@ -78,6 +79,7 @@ class Tenure {
   std::function<Address()> address_;
   std::chrono::seconds length_;
   std::shared_ptr<node::Context> node_;
+  std::weak_ptr<node::Directory> directory_;
   LeaseId lease_ = LeaseId::none;
   // An entry is ours if its lease is, since another node's may read the same. These are the last
   // few, which a backup of etcd may bring back.
@@ -90,6 +92,7 @@ class Tenure {
   std::chrono::nanoseconds rival_since_{};  // and since when.
   LeaseId successor_ = LeaseId::none;       // That of another holder that has renewed it since.
   bool answers_to_it_ = false;              // The node counts it among its claimed names.
+  bool holds_it_ = false;                   // So does its directory, but only until the end.
   std::chrono::nanoseconds
       renewed_at_{};  // When the last renewal or grant that worked was asked for.
   std::chrono::nanoseconds safe_until_{};

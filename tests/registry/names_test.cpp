@@ -445,6 +445,30 @@ TEST_F(RestoredBackup, ANodeTakesItsNameBackAlsoIfEtcdRanEmptyInBetween) {
   EXPECT_LT(Clock::now() - restored_at_, 35s);
 }
 
+TEST_F(RestoredBackup, ANameDoesNotLeadToALivingNodeThatHadReleasedIt) {
+  NameClaim first = must(open_with_lease(40s).claim(other_, "mine"));
+  Node asker = must(Node::start({}));
+  Endpoint earlier = must(registry_.connect(asker, "mine"));
+  etcd_.back_up();
+  first.release();
+  etcd_.restore();
+  EXPECT_THAT(registry_.connect(asker, "mine"), FailsWith(Errc::peer_restarted, "released"));
+
+  // Whoever had found it is still served, on new connections too.
+  must(earlier.reset(Tag{}));
+  EXPECT_EQ(next_completion(asker.completions()).code, Errc::ok);
+  EXPECT_THAT(registry_.claim(node_, "mine"), Succeeds());
+}
+
+TEST_F(Names, ANameThatItsNodeClaimsAgainLeadsToItUntilTheLastClaimIsReleased) {
+  must(registry_.claim(node_, "a")).release();
+  NameClaim second = must(registry_.claim(node_, "a"));
+  EXPECT_THAT(registry_.connect(other_, "a"), Succeeds());
+  const NameClaim third = must(registry_.claim(node_, "a"));
+  second.release();
+  EXPECT_THAT(registry_.connect(other_, "a", kPatience), Succeeds());
+}
+
 // Each start of etcd makes the predecessor's lease look as if it had been renewed.
 class RestoredPredecessor : public Names {
  protected:
