@@ -1,6 +1,6 @@
 # One put into a page that was slow to fault in failed peers that used other regions
 
-**Status:** fixed.
+**Status:** fixed in part: [over 256 runs that wait at once](slow-readers-use-up-the-stand-ins.md) still hold up the rest.
 
 **Found by** independent testing of the core.
 

@@ -316,6 +316,29 @@ TEST_F(ASlowPageOnTheOnlyThread, FailsNoOtherPeerThoughACrowdWritesToIt) {
   }
 }
 
+// Expected to fail. Each takes a thread, and a node starts no more than 256 for that.
+TEST_F(ASlowPageOnTheOnlyThread, KnownIssueFailsOtherPeersIfHundredsWaitForIt) {
+  constexpr int kCrowd = 270;
+  const LaneAddress lane = target_.address().lanes.front();
+  std::vector<Endpoint> crowd;
+  for (int count = 0; count < kCrowd; ++count) {
+    must(crowd.emplace_back(unlucky_.connect({{lane, lane}})).ping(Tag{}));
+    ASSERT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
+  }
+  page_.close();
+  for (int count = 0; count < kCrowd; ++count) {
+    must(crowd[count].put(std::span(block_).first(8), slow_.handle().at(8 * count)));
+  }
+  Endpoint bystander = others_.connect(target_.address());
+  Errc outcome = Errc::ok;
+  await("the crowd to have met the page", [&] {
+    outcome = hand_off(bystander);
+    return outcome != Errc::ok || SlowPage::waiting() >= kCrowd;
+  });
+  page_.open();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::ok), "outcome");
+}
+
 // Here the node with the page is the origin. A small put is read under the endpoint's lock.
 TEST_F(ASlowPageOnTheOnlyThread, ThatIsAnOriginsOwnBufferOnlyDelaysTheEndpointsThatUseIt) {
   std::vector<std::byte> theirs = pattern(3 * 4096, 2);
