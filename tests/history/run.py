@@ -110,7 +110,7 @@ def play_wide(options, network, cluster):
 def play_saturated(options, network, cluster):
     episodes = saturation.Saturation(network, cluster, options.seed)
     sleep_ms(saturation.GATHERING_MS)
-    puts = options.batch or episodes.size_batches(saturation.crowd(options.slowdown))
+    puts = options.batch or episodes.size_batches()
     cluster.record("sizing", puts=puts)
     episodes.calm()
     episodes.calm()
@@ -132,7 +132,7 @@ def record(options, network, scratch):
     command += ["--omit-fences"] * options.omit_fences + ["--congested"] * options.congested
     command += ["--wide"] * options.wide
     if options.saturated:
-        command += ["--crowd", str(saturation.crowd(options.slowdown))]
+        command += ["--crowd", str(saturation.CROWD_ENDPOINTS)]
     cluster = Cluster(command, scratch)
     try:
         if options.untimed:
