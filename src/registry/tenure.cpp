@@ -71,6 +71,10 @@ Result<Address> answers(const std::shared_ptr<node::Context>& asker, const Addre
   const auto found = node::read_address(
       asker, node::PeerLanes(address, node::PeerLanes::Purpose::address, digest), patience);
   if (!found) return tl::unexpected(found.error());
+  // It still serves those who found it by the name, and a backup of etcd may bring its entry back.
+  if (found->released) {
+    return fail(Errc::peer_restarted, fmt::format("{} has released the name", address.to_string()));
+  }
   // It may have gained a lane, or had a card renumbered, since it could last write its address.
   const auto is_there = [&](const LaneAddress& lane) {
     return lanes::has(found->address, lane.socket);
@@ -86,6 +90,7 @@ Tenure::Tenure(std::shared_ptr<Etcd> etcd, std::string key, std::function<Addres
 
 Status Tenure::begin(Node& node, const Patience& patience) {
   node_ = node.agent_->context;
+  directory_ = node.agent_->directory;
   Status established = establish(patience);
   if (established) return established;
   end();
@@ -127,6 +132,7 @@ Status Tenure::renew(Patience patience) {
     const auto renewed = etcd_->renew(lease_, patience);
     if (!renewed) return tl::unexpected(renewed.error());
     if (*renewed) {
+      lapsed_ |= values::boot_time() >= renewed_at_ + kRenewalsToMiss * renewal_interval();
       renewed_at_ = asked_at;
     } else {
       lease_ = LeaseId::none;
@@ -139,6 +145,8 @@ Status Tenure::renew(Patience patience) {
 
 void Tenure::end() {
   etcd_->revoke(std::exchange(lease_, LeaseId::none), {.until = Clock::now() + etcd_->timeout()});
+  const auto directory = directory_.lock();
+  if (directory && std::exchange(holds_it_, false)) directory->release_name(lanes::digest_of(key_));
 }
 
 // Only a look tells whether a write took effect, since its answer may be lost, or be a repeat's.
@@ -153,7 +161,7 @@ Status Tenure::establish(const Patience& patience) {
     // Before the holder is asked, since that may lead to this node.
     if (revision_ == Revision::never) node_->claimed.set_pending(lanes::kNoName);
     const Entry holder = found->value_or(Entry{});
-    if (lease_ != LeaseId::none && holder.lease == lease_ && holder.value == value) {
+    if (lease_ != LeaseId::none && holder.lease == lease_ && holder.value == value && !lapsed_) {
       safe_until_ = renewed_at_ + kRenewalsToMiss * renewal_interval();
       revision_ = holder.revision;
       ousted_ = false;
@@ -198,8 +206,13 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
   // First, so that whoever finds the entry is answered.
   if (!answers_to_it_) node_->claimed.add(lanes::digest_of(key_));
   answers_to_it_ = true;
+  if (const auto directory = directory_.lock(); directory && !holds_it_) {
+    directory->hold_name(lanes::digest_of(key_));
+    holds_it_ = true;
+  }
   const auto written = etcd_->put_if_unchanged({key_, value, lease_, holder.revision}, patience);
   if (!written) return tl::unexpected(written.error());
+  lapsed_ = false;  // The revision has moved on, whoever moved it.
   if (*written && holder.lease != lease_) etcd_->revoke(holder.lease, patience);
   return {};
 }
@@ -258,7 +271,7 @@ Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
   // Two machines may spell all their addresses alike, and each seem to have replaced the other.
   if (!is_later && has_replaced(holder, *address, patience)) return {};
   const auto asked_at = values::boot_time();
-  const auto age = etcd_->age(holder.lease, patience);
+  const auto age = age_of(holder.lease, patience);
   if (!age) return tl::unexpected(age.error());
   // Each start of etcd, and each election, makes every lease look fresh.
   if (rival_ != holder.lease || rival_term_ != age->term) rival_since_ = values::boot_time();
@@ -295,6 +308,20 @@ bool Tenure::is_unrenewed(const LeaseAge& age) {
   return age.left < 0s || age.granted - age.left > kRenewalsToMiss * interval_of(age.granted) + 1s;
 }
 
+// A leader answers from its own memory, and one that has hung may not know that it is deposed. So
+// that a lease is unrenewed is believed only if a quorum shows the same term before and after.
+Result<LeaseAge> Tenure::age_of(LeaseId lease, const Patience& patience) {
+  std::uint64_t term_before = 0;
+  for (int race = 0; race < kMaxRaces; ++race) {
+    auto age = etcd_->age(lease, patience);
+    if (!age || !is_unrenewed(*age)) return age;
+    const auto term = etcd_->term(key_, patience);
+    if (!term) return tl::unexpected(term.error());
+    if (std::exchange(term_before, *term) == *term && age->term == *term) return age;
+  }
+  return fail(Errc::system, "cannot use etcd: its leader keeps changing");
+}
+
 // Watches the lease until it has missed two renewals, or had two. An election looks like one, and
 // a member may tell of that before it tells of the new term.
 Status Tenure::confirm_unrenewed(const Entry& holder, const Patience& patience) {
@@ -302,7 +329,7 @@ Status Tenure::confirm_unrenewed(const Entry& holder, const Patience& patience) 
   std::uint64_t term = 0;
   for (int renewals = 0; renewals < 2; patience.sleep(kLeasePoll)) {
     const auto asked = Clock::now();
-    const auto age = etcd_->age(holder.lease, patience);
+    const auto age = age_of(holder.lease, patience);
     if (!age) return tl::unexpected(age.error());
     if (is_unrenewed(*age)) return {};
     // Between leaders a lease is said to last for ever.
