@@ -10,6 +10,7 @@
 `Striper::detour` rightly ignores what is small beside the wait for a thread.
 
 **Fix.** The test first times a block on sound lanes, and lengthens the lane by twice that if it is more than 20 ms. Its limits are as they were, and so is the test on a quiet machine.
+The lane is never more than 40 ms longer, or 80 under a sanitizer: with no bound, a Stile that became slower would have eased its own test.
 Under a load at which 7 runs of 32 had failed, 88 of 88 passed.
 
 **Test.** `SlowLane.*/Longer20ms` in tests/pushback/slow_lane_test.cpp.

@@ -36,6 +36,8 @@ struct Ailment {
 
 constexpr unsigned kBadLane = 1;
 constexpr unsigned kFarSwitch = 5;
+/// Of a lane's extra length, on a busy machine. With no bound, a slower Stile would ease its test.
+constexpr int kMostStretch = STILE_SANITIZED ? 4 : 2;
 
 class SlowLane : public ShapedNetwork, public testing::WithParamInterface<Ailment> {
  protected:
@@ -53,7 +55,8 @@ class SlowLane : public ShapedNetwork, public testing::WithParamInterface<Ailmen
     far_.emplace(host_on_rails());
     target_ = &start_process(*far_);
     for (unsigned lane = 0; lane < 3; ++lane) make_sound(lane);
-    if (GetParam().longer > 0ms) longer = std::max(GetParam().longer, 2 * time_for_a_block());
+    if (const auto asked = GetParam().longer; asked > 0ms)
+      longer = std::clamp(2 * time_for_a_block(), asked, kMostStretch * asked);
   }
 
   void begin() { train = &start_train(*origin, *target_, Train::kEndless); }
