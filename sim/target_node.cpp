@@ -128,6 +128,7 @@ class TargetNode::Inbound final : public Task, Witness {
       return false;
     }
     channel_->driver = this;
+    channel_->member.machine = static_cast<std::uint16_t>(origin_ % world_.scenario.hosts);
     if (channel_->state == protocol::TargetChannel::State::refused) socket.refuse();
     trace("says hello in era {}", raw(hello.era));
     pass_on_wakeups();

@@ -1,6 +1,6 @@
 # One sender on slow links of its own made every other peer rest, though the target's link was idle
 
-**Status:** fixed in part: a sender that is itself slow, or late with its first pieces, still rests with a crowd whose queue it does not share.
+**Status:** fixed in part: a sender that is itself slow still rests for a piece of each machine in a crowd, though it does not share their queue.
 
 **Found by** independent testing of the core, soon after targets began to [share out a crowded link](../../docs/protocol.md#a-crowded-link).
 
@@ -10,10 +10,17 @@
 
 **Fix.** The target keeps each connection's lead over the pace of a trickle, which allows for its round trip. One that has been prompt is named no rest (`Crowd::Member::is_apart`).
 
+That left those who are slow by themselves: beside the 200 trains, a block on links of 5 Mbit/s took 2.8 s, where it had taken 1.3 before there were rests. So the target also counts the crowd by machine.
+Another machine counts for no more connections than one's own has (`Crowd::rest_of`), since the rest of them may be queueing for its own link. That block takes 1.3 s again.
+
 Two other cures failed in the simulator's siege, where none of 150 seeds had. Resting only those that had trickled made work stand still in 55. Allowing for the round trip at the origin did in 10 or 11.
 
 **Cost.** Some that are behind the queue are prompt by luck, and send a window before they rest again. [Work stands still](work-stands-still-on-a-full-link.md) for a second in 7 of 450 of the siege's seeds, where it did in about one of 500.
 
-**What is left.** The target cannot see whose queue makes a connection late. One that has been late needs a lead of four pieces, and rests until it has that.
+On a link that really is crowded, a machine with few trains now gets more for each than a machine with many.
 
-**Test.** `BesideACrowd.OneWhosePiecesComePromptlyIsNamedNoRest` and `AHiccupIsForgivenButNotAQueue` in tests/protocol/crowd_test.cpp, which fail without the fix. `KnownIssueOneThatIsSlowByItselfRestsToo` shows what is left.
+**What is left.** The target cannot see whose queue makes a connection late. So until it has a lead of four pieces, one that has been late gets about what the crowd's average machine does. That is too little
+where dozens of machines are behind one slow link that is not the target's. If the crowd comes from 64 addresses or more, or the sender shares its address with it, all connections rest alike.
+
+**Test.** `BesideACrowd.OneWhosePiecesComePromptlyIsNamedNoRest` and `AHiccupIsForgivenButNotAQueue` in tests/protocol/crowd_test.cpp, which fail without the fix. So do `OneThatIsSlowByItselfWaitsForOnePieceOfABusyMachine`
+and `CrowdOnALink.AQuietMachineRestsForOnePieceOfEachBusyOne`. `KnownIssueOneThatIsSlowByItselfRestsWithACrowdOfManyMachines` shows what is left.

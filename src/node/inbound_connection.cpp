@@ -35,6 +35,14 @@ std::uint8_t first_with_address_of(unsigned lane, std::span<const ports::Port> p
   return static_cast<std::uint8_t>(lane);
 }
 
+// It tells apart all the addresses of a /16. Two that share one only rest as if they were one.
+std::uint16_t machine_of(const SocketAddress& remote) {
+  unsigned digest = 0;
+  for (std::size_t at = 0; at < remote.ip.size(); at += 2)
+    digest = digest * 40'503 + (remote.ip[at] << 8U | remote.ip[at + 1]);
+  return static_cast<std::uint16_t>(digest);
+}
+
 }  // namespace
 
 InboundConnection::InboundConnection(Context& context, lanes::Socket socket, unsigned lane)
@@ -133,6 +141,8 @@ void InboundConnection::attach(const protocol::wire::Hello& hello) {
   const Session::Access target(*session_);
   channel_ = &target->handle_hello(hello);
   channel_->driver = this;
+  channel_->member.machine = machine_of(remote_);
+  channel_->member.never_rests = link_->version() < protocol::wire::kRestVersion;
   target.count_if_departed();
   channel_->handshake =
       std::chrono::ceil<protocol::TargetChannel::Span>(clock_now() - accepted_at_);

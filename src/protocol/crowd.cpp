@@ -14,6 +14,8 @@ constexpr std::size_t kLongestLead = 16;
 constexpr std::size_t kTellingLead = 4;
 /// More than small work, which passes a full queue that drops the rest.
 constexpr std::size_t kTellingBytes = 4 << 10;
+/// The least that the wire can name.
+constexpr Duration kShortestRest = 1ms;
 
 }  // namespace
 
@@ -25,7 +27,7 @@ void Crowd::Member::observe_read(std::size_t count, bool leaves_bundle_open,
     lead -= std::min(lead, Rate::of(piece_bytes, piece_time).bytes_in(now - trickles_from));
     has_been_late = 1;
   }
-  lead_bytes = std::min(lead, kLongestLead * piece_bytes) & 0x3fff'ffffU;
+  lead_bytes = std::min(lead, kLongestLead * piece_bytes) & 0x1fff'ffffU;
   in_bundle = leaves_bundle_open;
 }
 
@@ -46,6 +48,8 @@ void Crowd::observe_bytes(std::size_t count, Instant now) {
 
 // Time takes off the rest what kMostTrickling connections add to it.
 void Crowd::observe_trickle(Member& member, std::size_t piece_bytes, Instant now) {
+  // A longer rest would only give it more of the others' share.
+  if (member.never_rests) return;
   // It need never grow faster than time passes: at that rate nobody's rest ends.
   const Instant grown_to = std::clamp(grown_to_.load(kRelaxed), now - kLapse, now);
   const Duration trickled = std::min(now - member.trickles_from, kLapse);
@@ -59,19 +63,63 @@ void Crowd::observe_trickle(Member& member, std::size_t piece_bytes, Instant now
 }
 
 std::size_t Crowd::count(Member& member, Instant now) {
-  if (const Duration spell = now - members_since_.load(kRelaxed); spell >= kLongestPieceRest) {
-    const std::size_t members = members_.exchange(0, kRelaxed);
-    earlier_members_.store(spell < 2 * kLongestPieceRest ? members : 0, kRelaxed);
-    members_since_.store(now, kRelaxed);
-    spell_.fetch_add(1, kRelaxed);
+  if (const Duration spell = now - members_since_.load(kRelaxed); spell >= kLongestPieceRest)
+    begin_spell(spell < 2 * kLongestPieceRest, now);
+  const std::uint16_t spell = spell_.load(kRelaxed);
+  if (std::exchange(member.counted_in, spell) != spell) {
+    members_.fetch_add(1, kRelaxed);
+    count_in_machine(member.machine);
   }
-  const std::uint32_t spell = spell_.load(kRelaxed);
-  if (std::exchange(member.counted_in, spell) != spell) members_.fetch_add(1, kRelaxed);
   return std::max(members_.load(kRelaxed), earlier_members_.load(kRelaxed));
+}
+
+void Crowd::begin_spell(bool follows_the_last, Instant now) {
+  members_since_.store(now, kRelaxed);
+  const std::size_t members = members_.exchange(0, kRelaxed);
+  earlier_members_.store(follows_the_last ? members : 0, kRelaxed);
+  for (std::atomic<Machine>& place : machines_) {
+    const Machine last = place.load(kRelaxed);
+    place.store({.id = last.id, .earlier_members = follows_the_last ? last.members : 0U}, kRelaxed);
+  }
+  spell_.fetch_add(1, kRelaxed);
+}
+
+void Crowd::count_in_machine(std::uint16_t id) {
+  auto place = std::ranges::find(machines_, id, [](auto& each) { return each.load(kRelaxed).id; });
+  if (place == machines_.end())
+    place = std::ranges::find(machines_, 0U, [](auto& each) { return each.load(kRelaxed).size(); });
+  if (place == machines_.end()) return;
+  Machine machine = place->load(kRelaxed);
+  if (machine.id != id) machine = {.id = id};
+  if (machine.members < UINT16_MAX) ++machine.members;
+  place->store(machine, kRelaxed);
 }
 
 Duration Crowd::rest(Instant now) const {
   return std::max(over_at_.load(kRelaxed), now) - now;
+}
+
+// A rest is the time in which the others have their turns. Those of a machine with many connections
+// may be queueing for its own link, so it gets no more turns than the member's machine does.
+Duration Crowd::rest_of(const Member& member, Instant now) const {
+  const Duration whole = rest(now);
+  if (whole < kShortestRest) return 0ns;
+  std::array<std::size_t, kMostMachines> sizes{};
+  std::size_t own = 1;
+  for (std::size_t at = 0; at < kMostMachines; ++at) {
+    const Machine machine = machines_[at].load(kRelaxed);
+    sizes[at] = machine.size();
+    if (machine.id == member.machine) own = std::max(own, sizes[at]);
+  }
+  std::size_t all = 0;
+  std::size_t turns = 0;
+  for (const std::size_t size : sizes) {
+    all += size;
+    turns += std::min(size, own);
+  }
+  if (turns == all || std::ranges::count(sizes, 0U) == 0) return whole;
+  const auto others = static_cast<int>(std::max<std::size_t>(turns - 1, 1));
+  return std::max(whole * others / static_cast<int>(all - 1), kShortestRest);
 }
 
 }  // namespace stile::protocol

@@ -3,9 +3,12 @@
 // TCP cannot give a connection less than a packet or two of a queue. With hundreds it times out
 // instead, and unevenly. So each sender is told to *rest* after each piece, and all for the same
 // time. That time grows while more than a few are trickling at once, and shrinks while fewer are.
-// But their queue may be elsewhere. So a connection that shows that it is not behind it is spared.
+// But their queue may be elsewhere. So a connection that shows that it is not behind it is spared,
+// and nobody rests for the connections that another machine has beyond those of its own.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -21,9 +24,11 @@ class Crowd {
   /// One connection's part in it.
   struct Member {
     Instant trickles_from{};       ///< Unless more of its bundle comes by then.
-    std::uint32_t counted_in = 0;  ///< A spell.
+    std::uint16_t counted_in = 0;  ///< A spell.
+    std::uint16_t machine = 0;     ///< The driver's: a digest of the address that it comes from.
     /// What it has brought lately, less what it should have brought while it was late.
-    std::uint32_t lead_bytes : 30 = 0;
+    std::uint32_t lead_bytes : 29 = 0;
+    std::uint32_t never_rests : 1 = 0;  ///< The driver's: its origin is of an older version.
     std::uint32_t has_been_late : 1 = 0;
     std::uint32_t in_bundle : 1 = 0;  ///< After its last read.
 
@@ -41,9 +46,26 @@ class Crowd {
 
   /// For each piece. Zero if there is no crowd.
   [[nodiscard]] Duration rest(Instant now) const;
+  /// The same, or less if most of the crowd comes from machines that are busier than the member's.
+  [[nodiscard]] Duration rest_of(const Member& member, Instant now) const;
 
  private:
+  /// How many of its connections have trickled, in this spell and in the last.
+  struct alignas(8) Machine {
+    std::uint16_t id = 0;
+    std::uint16_t members = 0;
+    std::uint32_t earlier_members = 0;
+
+    [[nodiscard]] std::size_t size() const {
+      return std::max<std::size_t>(members, earlier_members);
+    }
+  };
+  /// So many machines are hardly all slow by themselves, and then all connections rest alike.
+  static constexpr std::size_t kMostMachines = 64;
+
   [[nodiscard]] std::size_t count(Member& member, Instant now);
+  void begin_spell(bool follows_the_last, Instant now);
+  void count_in_machine(std::uint16_t id);
 
   std::atomic<Instant> over_at_{};   // If nobody trickles any more.
   std::atomic<Instant> grown_to_{};  // The time that the rest's growth has used up.
@@ -56,7 +78,8 @@ class Crowd {
   std::atomic<std::size_t> members_{0};
   std::atomic<std::size_t> earlier_members_{0};
   std::atomic<Instant> members_since_{};
-  std::atomic<std::uint32_t> spell_{1};
+  std::atomic<std::uint16_t> spell_{1};
+  std::array<std::atomic<Machine>, kMostMachines> machines_{};
 };
 
 }  // namespace stile::protocol

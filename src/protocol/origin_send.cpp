@@ -118,10 +118,12 @@ std::size_t Origin::flight_bytes() const {
 }
 
 void Origin::pace_lanes(Instant now) {
+  // A piece that was lost would earn a rest for each try, and use up kProgressDeadline.
+  const bool may_rest = now - progress_at_ < kLongestPieceRest;
   bool unanswered = false;
   for (Path& path : paths_.all()) {
     const bool heard = path.works() && now - path.current->heard_at < kLongestTimeout;
-    path.pacer.update(path.is_sending(), heard, now);
+    path.pacer.update(path.is_sending(), heard && may_rest, now);
     unanswered |= path.pacer.rests() && path.current->probe_wanted_at != kNever;
   }
   if (is_resting() && !unanswered) rested_at_ = now;

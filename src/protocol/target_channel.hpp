@@ -19,8 +19,8 @@
 namespace stile::protocol {
 
 /// Drivers read `state`, `wait`, `parked_until` and `awaited_bytes`, and own `driver`,
-/// `handshake` and `round_trip`. They may ask about its gets with no lock held: only calls for this
-/// channel change those. The rest is the protocol's.
+/// `handshake`, `round_trip` and two of `member`'s fields. They may ask about its gets with no lock
+/// held: only calls for this channel change those. The rest is the protocol's.
 struct TargetChannel {
   enum class State : std::uint8_t {
     greeted,  ///< The welcome has yet to be sent.

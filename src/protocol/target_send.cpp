@@ -150,7 +150,7 @@ wire::LaneReport Target::report_on(TargetChannel& channel, Instant now) {
 std::uint16_t Target::rest_ms(const TargetChannel& channel, Instant now) const {
   const Crowd* crowd = host_.sockets.crowd(channel);
   if (crowd == nullptr || channel.member.is_apart(tuning_.piece_bytes)) return 0;
-  return static_cast<std::uint16_t>(crowd->rest(now) / 1ms);
+  return static_cast<std::uint16_t>(crowd->rest_of(channel.member, now) / 1ms);
 }
 
 // The lane has delivered bytes that we have yet to deal with, and we will. A

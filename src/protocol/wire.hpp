@@ -110,6 +110,8 @@ enum class Opcode : std::uint8_t {
 };
 
 inline constexpr std::uint16_t kGetPartVersion = 5;
+/// From this version on, an origin keeps to the rests that it is named.
+inline constexpr std::uint16_t kRestVersion = 6;
 
 /// Followed by the operands of an atomic or a part, and then by an inline put's bytes.
 struct Descriptor {

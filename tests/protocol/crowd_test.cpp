@@ -20,6 +20,11 @@ class CrowdOnALink : public testing::Test {
     }
   }
 
+  void spread_over(std::size_t machines) {
+    for (std::size_t at = 0; at < members.size(); ++at)
+      members.at(at).machine = static_cast<std::uint16_t>(at % machines);
+  }
+
   Crowd crowd;
   std::array<Crowd::Member, 400> members;
   Instant now = Instant{} + 1h;
@@ -40,6 +45,38 @@ TEST_F(CrowdOnALink, ItsRestGrowsNoFasterThanTimePassesAndEndsWithIt) {
 TEST_F(CrowdOnALink, ThoseWhoTrickleRegardlessLeaveOthersAnEvenShare) {
   trickle(40, 60s);
   EXPECT_THAT(crowd.rest(now), testing::AllOf(testing::Gt(190ms), testing::Le(201ms)));
+}
+
+TEST_F(CrowdOnALink, OlderOriginsThatNeverRestAddNothingToTheOthersRest) {
+  for (Crowd::Member& member : std::span(members).subspan(4)) member.never_rests = 1;
+  trickle(400, 10s);
+  EXPECT_LT(crowd.rest(now), 5ms);
+}
+
+TEST_F(CrowdOnALink, MachinesThatAreAsBusyAsEachOtherRestAlike) {
+  for (const std::size_t machines : {1, 4, 50, 200, 400}) {
+    spread_over(machines);
+    trickle(400, 20s);
+    for (const Crowd::Member& member : members)
+      ASSERT_EQ(crowd.rest_of(member, now), crowd.rest(now)) << machines;
+  }
+}
+
+TEST_F(CrowdOnALink, AQuietMachineRestsForOnePieceOfEachBusyOne) {
+  spread_over(4);
+  members.back().machine = 99;
+  trickle(400, 20s);
+  EXPECT_THAT(crowd.rest_of(members.back(), now),
+              testing::AllOf(testing::Gt(15ms), testing::Le(21ms)));
+  EXPECT_EQ(crowd.rest_of(members.front(), now), crowd.rest(now));
+}
+
+TEST_F(CrowdOnALink, AMachineThatHasLeftMakesRoomForAnother) {
+  spread_over(400);
+  trickle(400, 20s);
+  spread_over(1);
+  trickle(400, 20s);
+  EXPECT_LE(crowd.rest_of({.machine = 99}, now), 6ms);
 }
 
 /// Others trickle in by the same link, and so there is a rest of a second or so.
@@ -93,8 +130,17 @@ TEST_P(BesideACrowd, AHiccupIsForgivenButNotAQueue) {
   EXPECT_GT(bring_piece(late), 500ms);
 }
 
+TEST_P(BesideACrowd, OneThatIsSlowByItselfWaitsForOnePieceOfABusyMachine) {
+  end.channel->member.machine = 1;
+  for (int piece = 0; piece < 8; ++piece) EXPECT_EQ(bring_piece(late) / 4ms, 1);
+}
+
 // A slow link of its own looks the same as the crowd's queue.
-TEST_P(BesideACrowd, KnownIssueOneThatIsSlowByItselfRestsToo) {
+TEST_P(BesideACrowd, KnownIssueOneThatIsSlowByItselfRestsWithACrowdOfManyMachines) {
+  spread_over(400);
+  trickle(400, 20s);
+  to.now = now;
+  end.channel->member.machine = 999;
   EXPECT_GT(bring_piece(late), 500ms);
 }
 
@@ -106,11 +152,7 @@ class Resting : public testing::Test, public OriginRig {
   Resting() {
     origin.reset({});
     send();
-    for (const unsigned index : {0, 1, 2}) {
-      const wire::Welcome welcome{
-          .incarnation = kIncarnation, .session = kSession, .rest_ms = 1000};
-      tell(index, forge::frame(wire::FrameType::welcome, bytes_of(welcome)));
-    }
+    for (const unsigned index : {0, 1, 2}) welcome(index);
     for (int piece = 0; piece < 9; ++piece) put(0, 'a');
     send();
     EXPECT_THAT(take_sent(), ElementsAre(1, 2, 3));
@@ -119,11 +161,16 @@ class Resting : public testing::Test, public OriginRig {
     report(0);
   }
 
+  void welcome(unsigned on_lane) {
+    const wire::Welcome body{.incarnation = kIncarnation, .session = kSession, .rest_ms = rest_ms};
+    tell(on_lane, forge::frame(wire::FrameType::welcome, bytes_of(body)));
+  }
+
   void report(unsigned on_lane) {
     std::vector<wire::LaneReport> lanes;
     for (std::uint8_t index = 0; index < 3; ++index) {
       lanes.push_back({.arrived_bytes = lane(index).channel->written_bytes,
-                       .generation = Generation{1},
+                       .generation = lane(index).channel->generation,
                        .lane = LaneId{index},
                        .rest_ms = rest_ms});
     }
@@ -177,6 +224,22 @@ TEST_F(Resting, DoesNotHoldUpSmallWork) {
   add(1);
   send();
   EXPECT_THAT(take_sent(), ElementsAre(10));
+}
+
+// Otherwise four losses of one piece would use up the time that the work has to move.
+TEST_F(Resting, APieceThatIsLostAgainAndAgainWaitsForOneRestAtMost) {
+  rest_ms = 8000;
+  report(0);
+  answer_for(kLongestPieceRest + 10ms);
+  ASSERT_THAT(take_sent(), testing::Contains(4));
+  for (int loss = 0; loss < 4; ++loss) {
+    for (const unsigned index : {0, 1, 2}) kill(lane(index));
+    advance(kLongestBackoff + kSlowestTick);
+    for (const unsigned index : {0, 1, 2}) welcome(index);
+    answer_for(kLapse);
+    EXPECT_THAT(take_sent(), testing::Contains(4));
+  }
+  EXPECT_FALSE(origin.failure());
 }
 
 TEST_F(Resting, DoesNotPutOffTheDeadlineOfADeadPeer) {

@@ -1,0 +1,15 @@
+# Rests could use up the 30 s in which work has to move
+
+**Status:** fixed.
+
+**Found by** reading the code, to see whether a [rest](../../docs/protocol.md#a-crowded-link) could ever fail a living peer.
+
+**How it showed.** Only on the protocol's own clock. In a crowd whose rest is 8 s, a piece that was lost with its connection waited for a whole rest before each new try. Four such losses would give `peer_failed`.
+
+**Cause.** A lane earned a rest for a piece whether or not it arrived.
+
+**Fix.** No lane rests once the endpoint's oldest work has waited for 8 s. It still sends one piece at a time.
+
+**Cost.** Such an endpoint takes more than its share until that work has moved.
+
+**Test.** `Resting.APieceThatIsLostAgainAndAgainWaitsForOneRestAtMost` in tests/protocol/crowd_test.cpp, which fails without the fix.
