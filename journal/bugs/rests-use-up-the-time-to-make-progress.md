@@ -8,8 +8,8 @@
 
 **Cause.** A lane earned a rest for a piece whether or not it arrived.
 
-**Fix.** No lane rests once the endpoint's oldest work has waited for 8 s. It still sends one piece at a time.
+**Fix.** No lane rests once the endpoint's oldest work has waited for 15 s. It still sends one piece at a time. A bound of 8 s was tried first, but the largest crowds meet that with no loss at all.
 
 **Cost.** Such an endpoint takes more than its share until that work has moved.
 
-**Test.** `Resting.APieceThatIsLostAgainAndAgainWaitsForOneRestAtMost` in tests/protocol/crowd_test.cpp, which fails without the fix.
+**Test.** `Resting.APieceThatIsLostAgainAndAgainStopsRestingInTime` in tests/protocol/crowd_test.cpp, which fails without the fix.

@@ -38,6 +38,9 @@ bool Crowd::Member::is_apart(std::size_t piece_bytes) const {
 
 // Rests may leave the link idle, so while there are any its rate is not marked down.
 void Crowd::observe_bytes(std::size_t count, Instant now) {
+  if (const Duration outage = outage_until(now); outage > 0ns)
+    over_at_.store(over_at_.load(kRelaxed) + outage, kRelaxed);
+  heard_at_.store(now, kRelaxed);
   bytes_.store(bytes_.load(kRelaxed) + count, kRelaxed);
   const Duration elapsed = now - bytes_since_.load(kRelaxed);
   if (elapsed < kLongestDoubt) return;
@@ -96,7 +99,17 @@ void Crowd::count_in_machine(std::uint16_t id) {
 }
 
 Duration Crowd::rest(Instant now) const {
-  return std::max(over_at_.load(kRelaxed), now) - now;
+  return std::max(over_at_.load(kRelaxed) + outage_until(now), now) - now;
+}
+
+// Those who rest keep probing. So if nothing comes at all, the crowd may have been cut off, and be
+// about to come back. Until its deadline has passed, that time takes nothing off the rest.
+Duration Crowd::outage_until(Instant now) const {
+  const Instant heard_at = heard_at_.load(kRelaxed);
+  const Duration silence = now - heard_at;
+  if (silence <= kLongestDoubt || silence >= kPeerDeadline + kUsualOvertime) return 0ns;
+  // Not the pauses of somebody who has stayed on, or the rest would never end.
+  return heard_at < grown_to_.load(kRelaxed) + kStableAfter ? silence : 0ns;
 }
 
 // A rest is the time in which the others have their turns. Those of a machine with many connections

@@ -66,6 +66,7 @@ class Crowd {
   [[nodiscard]] std::size_t count(Member& member, Instant now);
   void begin_spell(bool follows_the_last, Instant now);
   void count_in_machine(std::uint16_t id);
+  [[nodiscard]] Duration outage_until(Instant now) const;
 
   std::atomic<Instant> over_at_{};   // If nobody trickles any more.
   std::atomic<Instant> grown_to_{};  // The time that the rest's growth has used up.
@@ -73,6 +74,7 @@ class Crowd {
   std::atomic<Rate> link_rate_{Rate(0)};
   std::atomic<std::size_t> bytes_{0};
   std::atomic<Instant> bytes_since_{};
+  std::atomic<Instant> heard_at_{};
 
   // Those that have trickled: in this spell of kLongestPieceRest, and in the last.
   std::atomic<std::size_t> members_{0};

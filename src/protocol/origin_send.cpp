@@ -119,7 +119,7 @@ std::size_t Origin::flight_bytes() const {
 
 void Origin::pace_lanes(Instant now) {
   // A piece that was lost would earn a rest for each try, and use up kProgressDeadline.
-  const bool may_rest = now - progress_at_ < kLongestPieceRest;
+  const bool may_rest = now - progress_at_ < kProgressDeadline / 2;
   bool unanswered = false;
   for (Path& path : paths_.all()) {
     const bool heard = path.works() && now - path.current->heard_at < kLongestTimeout;

@@ -42,6 +42,22 @@ TEST_F(CrowdOnALink, ItsRestGrowsNoFasterThanTimePassesAndEndsWithIt) {
   EXPECT_EQ(crowd.rest(now), 0ns);
 }
 
+TEST_F(CrowdOnALink, ItsRestOutlastsAnOutageThatItsMembersWould) {
+  trickle(400, 1s);
+  const Duration before = crowd.rest(now);
+  now += kPeerDeadline;
+  EXPECT_EQ(crowd.rest(now), before);
+  EXPECT_EQ(crowd.rest(now + 1s), 0ns);
+  trickle(0, 100ms);
+  EXPECT_EQ(crowd.rest(now), before - 95ms);
+}
+
+TEST_F(CrowdOnALink, ButNotThePausesOfOneWhoStaysOn) {
+  trickle(400, 1s);
+  for (int pause = 0; pause < 5; ++pause) crowd.observe_bytes(1, now += 500ms);
+  EXPECT_EQ(crowd.rest(now), 0ns);
+}
+
 TEST_F(CrowdOnALink, ThoseWhoTrickleRegardlessLeaveOthersAnEvenShare) {
   trickle(40, 60s);
   EXPECT_THAT(crowd.rest(now), testing::AllOf(testing::Gt(190ms), testing::Le(201ms)));
@@ -226,19 +242,41 @@ TEST_F(Resting, DoesNotHoldUpSmallWork) {
   EXPECT_THAT(take_sent(), ElementsAre(10));
 }
 
+// Otherwise a whole crowd would send at once, and the queue would drop the handshakes of the last.
+TEST_F(Resting, LanesThatComeBackFromAnOutageSendAtDifferentTimesWithinARest) {
+  for (const unsigned index : {0, 1, 2}) kill(lane(index));
+  challenged = false;
+  advance(1500ms);
+  challenged = true;
+  advance(kAskAgain);
+  for (const unsigned index : {0, 1, 2}) welcome(index);
+  EXPECT_THAT(take_sent(), IsEmpty());
+  std::size_t pieces = 0;
+  for (int step = 0; step < 100; ++step) {
+    answer_for(10ms);
+    const std::size_t more = take_sent().size();
+    EXPECT_LT(more, 3U);
+    pieces += more;
+  }
+  EXPECT_GE(pieces, 3U);
+}
+
 // Otherwise four losses of one piece would use up the time that the work has to move.
-TEST_F(Resting, APieceThatIsLostAgainAndAgainWaitsForOneRestAtMost) {
+TEST_F(Resting, APieceThatIsLostAgainAndAgainStopsRestingInTime) {
   rest_ms = 8000;
   report(0);
-  answer_for(kLongestPieceRest + 10ms);
-  ASSERT_THAT(take_sent(), testing::Contains(4));
-  for (int loss = 0; loss < 4; ++loss) {
+  const Instant until = now + kProgressDeadline * 2 / 3;
+  int tries = 0;
+  while (now < until) {
+    answer_for(kLapse);
+    const std::vector<std::uint64_t> sent = take_sent();
+    if (std::ranges::count(sent, 4U) == 0) continue;
+    ++tries;
     for (const unsigned index : {0, 1, 2}) kill(lane(index));
     advance(kLongestBackoff + kSlowestTick);
     for (const unsigned index : {0, 1, 2}) welcome(index);
-    answer_for(kLapse);
-    EXPECT_THAT(take_sent(), testing::Contains(4));
   }
+  EXPECT_GT(tries, 25);
   EXPECT_FALSE(origin.failure());
 }
 

@@ -211,7 +211,10 @@ void Dialer::handle_welcome(OriginChannel& channel, wire::Verdict verdict, Insta
   }
   channel.state = State::up;
   channel.slow = path.poor_spells == 2;
-  if (std::exchange(path.lost_connection, false)) ++counters_.lanes_replaced;
+  if (std::exchange(path.lost_connection, false)) {
+    ++counters_.lanes_replaced;
+    if (path.pacer.is_crowded()) path.pacer.handle_replaced(jitter_(), now);
+  }
   choose_carriers(now);
 }
 

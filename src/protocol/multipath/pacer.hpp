@@ -26,6 +26,13 @@ class Pacer {
         static_cast<std::uint8_t>(std::min(bytes, piece_bytes) * kWholePiece / piece_bytes);
     sending_ = true;
   }
+  /// A crowd that has lost its connections gets them back all at once. If each sent its piece then,
+  /// the queue would drop the handshakes of the last. So each first has a part of a rest, by `lot`.
+  void handle_replaced(unsigned lot, Instant now) {
+    piece_part_ = static_cast<std::uint8_t>(lot % kWholePiece);
+    sent_at_ = now;
+    sending_ = false;
+  }
   /// `sending` says that what was launched has yet to arrive. A rest holds only while the target is
   /// `heard`, so it never stands in the way of a failover.
   void update(bool sending, bool heard, Instant now) {
