@@ -1,8 +1,9 @@
 #include "lanes/link.hpp"
 
 #include <algorithm>
-#include <system_error>
 #include <utility>
+
+#include "values/errno_text.hpp"
 
 namespace stile::lanes {
 
@@ -87,8 +88,7 @@ std::size_t Link::checked(Transfer transfer) {
   } else if (transfer.error != 0 && !failure_) {
     was_hung_up_on_ = transfer.error == ECONNRESET;
     was_refused_ = transfer.error == ECONNREFUSED;
-    failure_ =
-        std::make_unique<Error>(Errc::system, std::generic_category().message(transfer.error));
+    failure_ = std::make_unique<Error>(Errc::system, values::errno_text(transfer.error));
   }
   return transfer.bytes;
 }

@@ -12,11 +12,11 @@
 #include <array>
 #include <cerrno>
 #include <cstring>
-#include <system_error>
 
 #include "lanes/ports/host.hpp"
 #include "lanes/slices.hpp"
 #include "values/check.hpp"
+#include "values/errno_text.hpp"
 
 namespace stile::lanes {
 namespace {
@@ -158,8 +158,7 @@ std::optional<Transfer> lend(const msghdr& message, int socket) {
 }  // namespace
 
 tl::unexpected<Error> system_failure(const std::string& attempt) {
-  return fail(Errc::system,
-              fmt::format("cannot {}: {}", attempt, std::generic_category().message(errno)));
+  return fail(Errc::system, fmt::format("cannot {}: {}", attempt, values::errno_text(errno)));
 }
 
 // With ip_nonlocal_bind any address may be bound, so routing is asked too, which sends nothing.

@@ -9,6 +9,7 @@
 #include <system_error>
 #include <tuple>
 
+#include "values/errno_text.hpp"
 #include "values/thread.hpp"
 
 namespace stile::node {
@@ -101,7 +102,7 @@ Status PortKeeper::open(const Config& config) {
   if (std::ranges::none_of(ports, has_address)) {
     return fail(Errc::system,
                 fmt::format("cannot listen on {}: {} ({}){}", config.lanes[0].listen,
-                            std::generic_category().message(EADDRNOTAVAIL), ports[0].fault,
+                            values::errno_text(EADDRNOTAVAIL), ports[0].fault,
                             ports.size() > 1 ? ", and no other lane has an address either" : ""));
   }
   for (unsigned lane = 0; lane < ports.size(); ++lane) {

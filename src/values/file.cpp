@@ -4,8 +4,7 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
-#include <system_error>
-
+#include "values/errno_text.hpp"
 #include "values/uncancellable.hpp"
 
 namespace stile::values {
@@ -38,8 +37,8 @@ File::~File() {
 
 tl::unexpected<Error> cannot(std::string_view action, const std::filesystem::path& path,
                              int error_number) {
-  return fail(Errc::system, fmt::format("cannot {} {}: {}", action, path.native(),
-                                        std::generic_category().message(error_number)));
+  return fail(Errc::system,
+              fmt::format("cannot {} {}: {}", action, path.native(), errno_text(error_number)));
 }
 
 Result<std::string> read_small_file(const std::filesystem::path& path, std::size_t max_bytes) {
