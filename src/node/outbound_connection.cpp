@@ -321,7 +321,9 @@ void OutboundConnection::detach() {
     origin.note_lane_error(channel_.lane, kCutOff);
   } else if (link_ && link_->failure()) {
     origin.note_lane_error(channel_.lane, link_->failure()->message());
-    if (link_->was_refused() && !has_moved(origin)) origin.note_refusal(channel_.lane);
+    // The lane of a closed channel may be gone.
+    if (link_->was_refused() && !channel_.is_closed() && !has_moved(origin))
+      origin.note_refusal(channel_.lane);
     // Even a refusal has come back by the right card.
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
   }
