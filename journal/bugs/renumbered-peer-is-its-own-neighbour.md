@@ -1,6 +1,6 @@
 # An endpoint that was given two of a peer's lanes refused that very process when the second was renumbered
 
-**Status:** fixed, for peers of wire version 6. It came with [the fix for a first address that moves](busy-endpoint-deserts-living-peer.md), and was never released.
+**Status:** fixed in part: for peers of wire version 6. It came with [the fix for a first address that moves](busy-endpoint-deserts-living-peer.md), and was never released.
 
 **Found by** independent testing of the core.
 
