@@ -274,12 +274,19 @@ Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
   const auto age = age_of(holder.lease, patience);
   if (!age) return tl::unexpected(age.error());
   // Each start of etcd, and each election, makes every lease look fresh.
-  if (rival_ != holder.lease || rival_term_ != age->term) rival_since_ = values::boot_time();
+  if (rival_ != holder.lease || rival_term_ != age->term) {
+    rival_since_ = values::boot_time();
+    rival_ends_by_ = std::chrono::nanoseconds::max();
+  }
   rival_ = holder.lease;
   rival_term_ = age->term;
   if (!is_unrenewed(*age)) {
-    // By now it would look unrenewed, if it were. So it lives, whatever its revision.
-    if (asked_at - rival_since_ > kRenewalsToMiss * interval_of(age->granted) + 2s) {
+    // They also lengthen it, by any amount, so only an end that has moved shows a renewal.
+    if (age->left > age->granted) return held_by(holder, who);
+    rival_ends_by_ = std::min(rival_ends_by_, values::boot_time() + age->left + 1s);
+    const bool has_renewed = asked_at + age->left > rival_ends_by_;
+    // If so it lives, whatever its revision.
+    if (has_renewed && asked_at - rival_since_ > kRenewalsToMiss * interval_of(age->granted) + 2s) {
       successor_ = holder.lease;
       ousted_ = true;
     }

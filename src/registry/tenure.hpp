@@ -89,10 +89,11 @@ class Tenure {
   int chances_ = 0;                         // To take the name again, that it has let go by since.
   LeaseId rival_ = LeaseId::none;           // That of the last other holder seen,
   std::uint64_t rival_term_ = 0;            // in which of etcd's terms,
-  std::chrono::nanoseconds rival_since_{};  // and since when.
-  LeaseId successor_ = LeaseId::none;       // That of another holder that has renewed it since.
-  bool answers_to_it_ = false;              // The node counts it among its claimed names.
-  bool holds_it_ = false;                   // So does its directory, but only until the end.
+  std::chrono::nanoseconds rival_since_{};  // since when,
+  std::chrono::nanoseconds rival_ends_by_{};  // and by when it ends unless it is renewed.
+  LeaseId successor_ = LeaseId::none;         // That of another holder that has renewed it since.
+  bool answers_to_it_ = false;                // The node counts it among its claimed names.
+  bool holds_it_ = false;                     // So does its directory, but only until the end.
   std::chrono::nanoseconds
       renewed_at_{};  // When the last renewal or grant that worked was asked for.
   std::chrono::nanoseconds safe_until_{};

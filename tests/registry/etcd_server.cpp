@@ -26,7 +26,8 @@ void run_tool(const Arguments& command) {
       fmt::format("{} failed (./dev test installs it): {}", command.front(), outcome.err));
 }
 
-EtcdServer::EtcdServer(const Options& options) : tls_(options.tls), members_(options.members) {
+EtcdServer::EtcdServer(const Options& options)
+    : tls_(options.tls), election_ms_(options.election_ms), members_(options.members) {
   run_tool({"etcd", "--version"});
   for (Member& member : members_) {
     const Address free = must(Node::start(config_for(private_lanes(2)))).address();
@@ -127,6 +128,7 @@ Arguments EtcdServer::command_of(unsigned member) const {
                        "--listen-peer-urls=" + members_[member].peers,
                        "--initial-advertise-peer-urls=" + members_[member].peers,
                        "--initial-cluster=" + cluster,
+                       "--election-timeout=" + std::to_string(election_ms_),
                        "--unsafe-no-fsync"};
   if (tls_) {
     const RegistryConfig files = config();

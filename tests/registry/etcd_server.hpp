@@ -20,6 +20,7 @@ class EtcdServer {
     unsigned members = 1;
     /// Serves https, and only to clients with a certificate.
     bool tls = false;
+    unsigned election_ms = 1000;
   };
 
   /// Returns once the cluster answers, as restart() does.
@@ -55,6 +56,7 @@ class EtcdServer {
   [[nodiscard]] Arguments command_of(unsigned member) const;
 
   const bool tls_;
+  const unsigned election_ms_;
   ScratchDirectory directory_;
   std::vector<Member> members_;
 };

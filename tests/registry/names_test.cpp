@@ -514,6 +514,27 @@ TEST_F(RestoredPredecessor, IsNotTakenForASuccessorAfterAnOutageThatEndsInAResto
   expect_no_wait_once_it_has_gone();
 }
 
+// A start of etcd adds its election timeout to every lease.
+TEST(SlowElections, DoNotMakeARestoredPredecessorPassForASuccessor) {
+  EtcdServer server({.election_ms = 5000});
+  const auto etcd = std::make_shared<registry::Etcd>(server.config());
+  const Address dead = must(Node::start(config_for(private_lanes(4)))).address();
+  Node node = must(Node::start({}));
+  const registry::LeaseId old = must(etcd->grant(20s));
+  ASSERT_TRUE(must(etcd->put_if_unchanged({"/stile/a", dead.to_string(), old})));
+  server.back_up();
+  etcd->revoke(old);
+  registry::Tenure tenure(
+      etcd, "/stile/a", [&] { return node.address(); }, 1h);
+  must(tenure.begin(node));
+  server.restore();
+  std::ignore = tenure.renew();
+  std::this_thread::sleep_for(6100ms);  // Two renewals, and two seconds.
+  std::ignore = tenure.renew();
+  etcd->revoke(old);
+  EXPECT_THAT(tenure.renew(), Succeeds());
+}
+
 TEST_F(RestoredBackup, ANodeThatHadLostItsNameLeavesItToItsSuccessor) {
   const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
   registry::Tenure ousted(
