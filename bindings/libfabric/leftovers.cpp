@@ -8,8 +8,8 @@
 namespace stile::fabric {
 
 void Leftovers::keep(Endpoint& endpoint, const Peer& peer) {
-  Leftover& leftover =
-      leftovers_.emplace_back(*this, peer.name(), peer.address(), std::move(endpoint));
+  const NodeName node{peer.name().address, peer.last_run()};
+  Leftover& leftover = leftovers_.emplace_back(*this, node, peer.address(), std::move(endpoint));
   try {
     leftover.reset();
   } catch (...) {
@@ -46,7 +46,8 @@ void Leftovers::forget(Peer& peer) {
 }
 
 bool Leftovers::Leftover::holds_up(const Peer& peer) const {
-  return same_node(node, peer.name()) && std::ranges::find(freed, peer.address()) == freed.end();
+  return same_node(node, peer.name()) && !node.is_apart_from(peer.name()) &&
+         std::ranges::find(freed, peer.address()) == freed.end();
 }
 
 void Leftovers::Leftover::reset() {

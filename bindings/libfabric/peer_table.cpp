@@ -8,12 +8,25 @@ namespace stile::fabric {
 namespace {
 
 bool looks_like(const Address& address, const Address& node) {
-  return 2 * common(address, node).lanes.size() >= address.lanes.size() || covers(address, node);
+  const auto is_shared = [&](const LaneAddress& lane) { return has_lane(node, lane.socket); };
+  return 2 * std::ranges::count_if(address.lanes, is_shared) >= std::ssize(address.lanes) ||
+         covers(address, node);
+}
+
+std::uint64_t expected_run(const Peer& stranger) {
+  return stranger.listed() ? stranger.listed()->incarnation : 0;
+}
+
+/// The address has lanes that the node has not told of. It may be out of date, and the node a
+/// neighbour that has come by one of its ports. Or the two may list one private address.
+bool may_be_a_neighbour(const Peer& peer, const Address& address) {
+  return peer.told() && !covers(peer.name().address, address);
 }
 
 }  // namespace
 
-Peer* PeerTable::find(fi_addr_t index, const Address& address) {
+Peer* PeerTable::find(fi_addr_t index, const Spelling& spelling) {
+  const Address& address = spelling.address;
   note_what_was_read();
   std::erase_if(dismissed_, [](const Shared& peer) { return !peer->is_asking(); });
   if (index >= by_index_.size()) by_index_.resize(index + 1);
@@ -21,13 +34,17 @@ Peer* PeerTable::find(fi_addr_t index, const Address& address) {
   if (!by_index_[index]) by_index_[index] = find_or_make(address);
   if (!by_index_[index]) return nullptr;
   Peer& peer = *by_index_[index];
-  if (peer.is_stranger() && peer.outstanding() == 0) ask_those_that_rest(address);
-  std::erase_if(lookalikes_, [](const auto& pair) {
-    const Shared stranger = pair.first.lock();
-    // One that has ended its question has let the other go on.
-    return !stranger || (!stranger->is_asking() && stranger->has_asked());
-  });
+  if (peer.is_stranger() && peer.outstanding() == 0) {
+    peer.expect(expectation(index, spelling));
+    ask_those_that_rest(address);
+  }
   return &peer;
+}
+
+std::optional<NodeName> PeerTable::expectation(fi_addr_t index, const Spelling& spelling) const {
+  if (const auto last = last_listed_.find(index); last != last_listed_.end()) return last->second;
+  if (spelling.by_hand) return std::nullopt;
+  return NodeName{spelling.address};
 }
 
 /// A lone lane may be down, while an endpoint from before the failure knows the node's others.
@@ -39,30 +56,114 @@ void PeerTable::ask_those_that_rest(const Address& address) {
   }
 }
 
-void PeerTable::note_lookalikes(const Shared& stranger) {
-  const Address& address = stranger->name().address;
-  for (const auto& [socket, fallback] : address.lanes) {
-    for (auto [at, end] = by_lane_.equal_range({socket.ip, socket.port}); at != end; ++at) {
-      Peer& known = *at->second;
-      if (known.is_stranger()) continue;
-      if (!looks_like(address, known.name().address)) continue;
-      lookalikes_.emplace_back(stranger, known.weak_from_this());
+/// A first lane is a node's name, unless two that live have been seen to list it.
+bool PeerTable::has_the_name(const Peer& peer, const Address& address) const noexcept {
+  const SocketAddress& first = address.lanes.front().socket;
+  return peer.name().address.lanes.front().socket == first &&
+         !private_lanes_.contains({first.ip, first.port});
+}
+
+bool PeerTable::has_busy_predecessor(const NodeName& name) const {
+  return std::ranges::any_of(find_all(name.address), [&](const Shared& other) {
+    return other->is_busy() && other->name().is_apart_from(name) &&
+           has_the_name(*other, name.address);
+  });
+}
+
+void PeerTable::note_failure(const Peer& known) noexcept {
+  for (const std::weak_ptr<Peer>& asker : askers_) {
+    const Shared other = asker.lock();
+    if (other && other->is_stranger() && other->first_held() &&
+        has_the_name(known, other->name().address)) {
+      other->inherit_failure();
     }
   }
 }
 
-bool PeerTable::awaits_lookalike(const Peer& peer) const {
-  return std::ranges::any_of(lookalikes_, [&](const auto& pair) {
-    const Shared stranger = pair.first.lock();
-    return stranger && stranger->is_asking() && !stranger->is_retired() &&
-           pair.second.lock().get() == &peer;
+/// Another run with its name is most likely its predecessor, whose addresses now lead to it. So
+/// that one is asked again, and if it is still there, the lane is no name.
+void PeerTable::doubt_predecessors(const Peer& peer) {
+  const NodeName& name = peer.name();
+  if (doubted_runs_.contains(name.incarnation)) {
+    const SocketAddress& first = name.address.lanes.front().socket;
+    private_lanes_.emplace(first.ip, first.port);
+  }
+  for (const Shared& other : find_all(name.address)) {
+    if (other->is_stranger() || !other->name().is_apart_from(name)) continue;
+    if (!has_the_name(*other, name.address)) continue;
+    doubted_runs_.insert(other->name().incarnation);
+    other->ask_again();
+  }
+}
+
+/// Of a stranger and a known Peer. The address names that node, or led to it when it was last
+/// answered. If it never was, it has half of the node's lanes, as if a card had been renumbered.
+bool PeerTable::resembles(const Address& address, std::uint64_t expected_run,
+                          const Peer& peer) const noexcept {
+  const NodeName& name = peer.name();
+  if (nested(address, name.address) || has_the_name(peer, address)) return true;
+  if (expected_run != 0 && name.incarnation != 0) return expected_run == name.incarnation;
+  return looks_like(address, name.address) ||
+         (!peer.told() && peer.listed() && looks_like(address, peer.listed()->address));
+}
+
+bool PeerTable::awaits_stranger(const Peer& peer, const Operation& operation) const {
+  if (peer.is_stranger()) return false;
+  return std::ranges::any_of(askers_, [&](const std::weak_ptr<Peer>& asker) {
+    const Shared other = asker.lock();
+    if (!other || !other->is_stranger() || !other->is_asking()) return false;
+    if (other->first_held().value_or(operation.number) >= operation.number) return false;
+    if (resembles(other->name().address, expected_run(*other), peer)) return true;
+    if (!operation.fenced && !other->holds_a_fence()) return false;
+    if (!other->listed() || !peer.listed()) return true;
+    const Address& expected = other->listed()->address;
+    const Address& own = peer.listed()->address;
+    return looks_like(expected, own) || same_node(expected, own);
   });
 }
 
-void PeerTable::note_question_ended() noexcept {
-  for (const auto& pair : lookalikes_) {
-    if (const Shared known = pair.second.lock()) known->advance();
+void PeerTable::note_question(Peer& asker) {
+  const auto is_it = [&](const std::weak_ptr<Peer>& each) { return each.lock().get() == &asker; };
+  if (std::ranges::none_of(askers_, is_it)) askers_.push_back(asker.weak_from_this());
+}
+
+void PeerTable::note_question_ended(const Peer& asker) noexcept {
+  std::erase_if(askers_, [](const std::weak_ptr<Peer>& each) {
+    const Shared peer = each.lock();
+    return !peer || !peer->is_asking();
+  });
+  if (asker.is_stranger() && asker.failed()) share_failure(asker);
+  for (const Shared& peer : by_index_) {
+    if (peer && !peer->is_stranger() && peer->first_held()) peer->advance();
   }
+}
+
+/// With those that it resembles now, and those that it turns out to when they are answered.
+void PeerTable::share_failure(const Peer& stranger) noexcept {
+  bool is_noted = true;
+  try {
+    failures_.push_back({{stranger.name().address}, Failure::kUnread, expected_run(stranger)});
+  } catch (const std::bad_alloc&) {
+    is_noted = false;
+  }
+  for (const Shared& peer : by_index_) {
+    if (!peer) continue;
+    if (!is_noted) {
+      peer->give_up(Error(Errc::origin_failed));
+    } else if (!peer->is_stranger() && is_of(failures_.back(), *peer)) {
+      peer->inherit_failure();
+    }
+  }
+}
+
+bool PeerTable::is_of(const Failure& failure, const Peer& peer) const noexcept {
+  const NodeName& name = failure.name;
+  if (name.incarnation == 0 && !peer.is_stranger()) {
+    return resembles(name.address, failure.expected_run, peer);
+  }
+  return !name.is_apart_from(peer.name()) &&
+         (name.is_run_of(peer.name()) || nested(name.address, peer.name().address) ||
+          has_the_name(peer, name.address));
 }
 
 void PeerTable::post(Peer& peer, Operation&& operation) {
@@ -70,14 +171,16 @@ void PeerTable::post(Peer& peer, Operation&& operation) {
     return other && other->is_stranger() && other->holds_a_fence();
   };
   has_fenced_ |= operation.fenced;
+  operation.number = posted_;
   const bool behind_a_fence =
       operation.fenced || peer.holds_a_fence() ||
+      (has_fenced_ && awaits_stranger(peer, operation)) ||
       (has_fenced_ && peer.is_stranger() && std::ranges::any_of(by_index_, may_be_ahead));
   // Only behind a fence can an operand be the result of something that has yet to complete.
   if (operation.injected || !behind_a_fence) {
     for (Part& part : operation.parts) part.load_operands();
   }
-  operation.number = posted_++;
+  ++posted_;
   peer.accept(std::move(operation));
 }
 
@@ -120,7 +223,10 @@ PeerTable::Shared PeerTable::find_or_make(const Address& address) {
   try {
     for (const Shared& other : found) merge(other, into);
     if (!into->is_stranger()) gather(into);
-    if (is_new) note_lookalikes(into);
+    const auto has_failed = [&](const Shared& other) {
+      return !other->is_stranger() && other->failed() && has_the_name(*other, address);
+    };
+    if (is_new && std::ranges::any_of(find_all(address), has_failed)) into->inherit_failure();
   } catch (...) {
     if (is_new && into.use_count() == 1) unlist(*into);
     into->advance();
@@ -150,12 +256,7 @@ void PeerTable::introduce(Peer& stranger, NodeName name) {
     rename(*into, std::move(name));
     merge(self, into);
     gather(into);
-    for (const Shared& other : by_index_) {
-      if (other && other->is_stranger() && other->is_asking() && other->outstanding() > 0 &&
-          looks_like(other->name().address, into->name().address)) {
-        lookalikes_.emplace_back(other, into);
-      }
-    }
+    doubt_predecessors(*into);
     if (!self->is_retired() && std::ranges::find(by_index_, self) == by_index_.end()) {
       dismiss(self, nullptr);
     }
@@ -169,12 +270,15 @@ void PeerTable::introduce(Peer& stranger, NodeName name) {
 std::vector<PeerTable::Shared> PeerTable::find_all(const NodeName& name) const {
   std::vector<Shared> found = find_all(name.address);
   std::erase_if(found, [&](const Shared& peer) { return peer->name().is_apart_from(name); });
+  const auto has_met_it = [&](const Peer& peer) {
+    return name.incarnation != 0 && peer.last_run() == name.incarnation;
+  };
   for (const Shared& peer : by_index_) {
-    if (!peer || peer->is_retired() || !peer->name().is_run_of(name)) continue;
+    if (!peer || peer->is_retired() || !has_met_it(*peer)) continue;
     if (std::ranges::find(found, peer) == found.end()) found.push_back(peer);
   }
   for (const Shared& peer : spares_) {
-    if (peer->name().is_run_of(name) && std::ranges::find(found, peer) == found.end()) {
+    if (has_met_it(*peer) && std::ranges::find(found, peer) == found.end()) {
       found.push_back(peer);
     }
   }
@@ -203,17 +307,22 @@ std::vector<PeerTable::Shared> PeerTable::find_all(const Address& address) const
 std::vector<PeerTable::Shared> PeerTable::find_joinable(const Address& address) const {
   std::vector<Shared> found = find_all(address);
   std::erase_if(found, [&](const Shared& peer) {
-    const Address& name = peer->name().address;
-    if (peer->is_stranger()) return peer->is_resting() || name != address;
-    return peer->told() && !covers(name, address) &&
-           name.lanes.front().socket != address.lanes.front().socket;
+    if (peer->is_stranger()) return peer->is_resting() || peer->name().address != address;
+    return may_be_a_neighbour(*peer, address);
   });
   return found;
 }
 
 void PeerTable::gather(const Shared& into) {
+  const auto answers_for_itself = [&](const Peer& other) {
+    const Address& address = other.name().address;
+    if (!other.is_stranger() || other.is_resting()) return false;
+    if (other.last_run() != 0 && other.last_run() == into->name().incarnation) return false;
+    if (other.failed() && resembles(address, expected_run(other), *into)) return false;
+    return may_be_a_neighbour(*into, address);
+  };
   for (const Shared& other : find_all(into->name())) {
-    if (!other->is_busy()) merge(other, into);
+    if (!other->is_busy() && !answers_for_itself(*other)) merge(other, into);
   }
 }
 
@@ -252,8 +361,7 @@ void PeerTable::rename(Peer& peer, NodeName name) {
 void PeerTable::apply_failures(Peer& peer) const noexcept {
   const std::uint64_t first = peer.first_held().value_or(posted_);
   if (std::ranges::any_of(failures_, [&](const Failure& failure) {
-        return first < failure.read_at && same_node(failure.name, peer.name()) &&
-               !failure.name.is_apart_from(peer.name());
+        return first < failure.read_at && is_of(failure, peer);
       })) {
     peer.inherit_failure();
   }
@@ -285,11 +393,13 @@ void PeerTable::prune_failures() {
 
 // Removing a peer and inserting it again must not let a signal pass an error.
 void PeerTable::forget(fi_addr_t index) {
+  last_listed_.erase(index);
   if (index >= by_index_.size() || !by_index_[index]) return;
   domain_.progress().collect();
   Shared& peer = by_index_[index];
   if (peer.use_count() != 1) return peer.reset();
   prune_failures();
+  const auto at = std::ssize(failures_);
   failures_.push_back({peer->name()});  // First, since a stranger may be answered meanwhile.
   const bool may_fail = peer->failed() || peer->outstanding() > 0;
   if (!may_fail) failures_.pop_back();
@@ -299,7 +409,7 @@ void PeerTable::forget(fi_addr_t index) {
     if (may_fail) failures_.pop_back();
     throw;
   }
-  if (may_fail && !peer->failed()) failures_.pop_back();
+  if (may_fail && !peer->failed()) failures_.erase(failures_.begin() + at);
   unlist(*peer);
   peer.reset();
 }
@@ -312,6 +422,12 @@ bool PeerTable::recover() {
   };
   if (audience_.has_unread_error() || std::ranges::any_of(by_index_, has_more_errors)) return false;
   note_what_was_read();
+  for (fi_addr_t index = 0; index < by_index_.size(); ++index) {
+    const Shared& peer = by_index_[index];
+    if (peer && peer->failed() && !peer->is_stranger() && peer->listed()) {
+      last_listed_.insert_or_assign(index, *peer->listed());
+    }
+  }
   for (const Shared& peer : by_index_) {
     if (!peer || !peer->failed()) continue;
     failures_.push_back({peer->name(), posted_});

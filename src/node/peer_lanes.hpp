@@ -25,6 +25,8 @@ struct Layout {
   /// Where it is dialled: as it was given, though the peer may advertise it otherwise, until the
   /// peer's card is renumbered.
   SocketAddress anchor{};
+  /// The anchor is waited for, and `address` is the peer's with that lane added.
+  bool lacks_anchor = false;
 
   /// From a LaneId to a place in `address`, or back.
   [[nodiscard]] unsigned trade(unsigned at) const {
@@ -42,6 +44,17 @@ class PeerLanes {
     work,      ///< Its handles are good at one node alone, so the wrong one can do none of it.
     question,  ///< Any node could answer, so it must be clear that the right one has.
     address,   ///< The question of what its lanes are. They are not followed.
+  };
+
+  /// The process that the endpoint last met.
+  struct Predecessor {
+    protocol::Incarnation incarnation{};  ///< Unknown unless it proved who it was.
+    bool had_this_port = false;           ///< It told the `port_id` that the answerer tells.
+    bool may_yet_write = false;           ///< It was sent a write, whose fate is unknown.
+    /// When it last spoke on a connection that is still up, of another lane that is_its_own(). Zero
+    /// if there is none.
+    Instant heard_at{};
+    Instant silent_since{};  ///< Work has had no answer since.
   };
 
   /// With a `claim`, only a node that has claimed that name will do.
@@ -64,6 +77,8 @@ class PeerLanes {
   [[nodiscard]] const Address& given() const {
     return redirected_.lanes.empty() ? original_ : redirected_;
   }
+  /// How often it has been redirected. It wraps.
+  [[nodiscard]] std::uint16_t redirects() const { return redirects_; }
   /// The lanes that are in use: as given or guessed, until the peer has said otherwise.
   [[nodiscard]] const Address& address() const { return layout_.address; }
   [[nodiscard]] const SocketAddress& name() const { return address().lanes.front().socket; }
@@ -86,14 +101,17 @@ class PeerLanes {
 
   /// A node has admitted a connection. Says why it is not to be taken for the peer, if it is not.
   [[nodiscard]] Status vet(const SocketAddress& dialled, const lanes::Answerer& answerer);
-  /// The same for one that has only the peer's first lane. It may be the peer's successor, but not
-  /// while the peer lives. `heard_at` is when that last spoke on a connection that is still up, of
-  /// a lane that is_its_own(). Zero if there is none.
+  /// The same for one that may be another process. That may be the peer's successor, but not while
+  /// the peer lives, nor while a write may yet land at a peer that is not known to be dead.
   [[nodiscard]] Status vet_successor(const SocketAddress& dialled, const lanes::Answerer& answerer,
-                                     Instant heard_at, Instant now);
+                                     const Predecessor& old, Instant now);
   /// Whether whoever last answered on that lane advertises its socket.
   [[nodiscard]] bool is_its_own(protocol::LaneId lane) const {
     return (own_lanes_ >> raw(lane) & 1U) != 0;
+  }
+  /// Nothing listens at that lane's socket.
+  void note_refusal(protocol::LaneId lane) {
+    refusing_lanes_ |= static_cast<std::uint16_t>(1U << raw(lane));
   }
   /// Whoever has its first lane may be its successor again.
   void note_peer_failed() { forget_neighbour(); }
@@ -108,6 +126,7 @@ class PeerLanes {
   [[nodiscard]] bool is_lone() const { return given().lanes.size() == 1; }
   [[nodiscard]] std::optional<Layout> lay_out(bool at_anchor,
                                               const lanes::Answerer& answerer) const;
+  [[nodiscard]] bool has_no_lane_left(const SocketAddress& dialled, const Address& newcomer) const;
   void forget_neighbour() {
     refused_at_ = kNever;
     has_neighbour_ = false;
@@ -121,9 +140,11 @@ class PeerLanes {
   bool guessing_ = false;  // No handshake has yet borne the layout out.
   bool met_directly_ = false;
   bool outgrown_ = false;
-  bool has_neighbour_ = false;   // The peer has spoken well after `refused_at_`.
-  std::uint16_t own_lanes_ = 0;  // A bit for each LaneId.
-  SocketAddress alias_;          // Who last answered at the anchor, if that is not its own.
+  bool has_neighbour_ = false;        // The peer has spoken well after `refused_at_`.
+  std::uint16_t own_lanes_ = 0;       // A bit for each LaneId.
+  std::uint16_t refusing_lanes_ = 0;  // Likewise, since a node was last heard.
+  std::uint16_t redirects_ = 0;
+  SocketAddress alias_;  // Who last answered at the anchor, if that is not its own.
   // The last relay that led to a node with nothing to show that it is the peer, and that node.
   SocketAddress relay_;
   SocketAddress behind_relay_;
