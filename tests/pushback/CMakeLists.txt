@@ -1,3 +1,5 @@
 stile_test(pushback)
 target_sources(pushback_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests/ports/network.cpp)
-target_compile_definitions(pushback_tests PRIVATE STILE_SANITIZED=$<BOOL:${STILE_SANITIZE}>)
+# Its value may have commas, which a generator expression would split at.
+string(REPLACE "," "+" sanitizers "${STILE_SANITIZE}")
+target_compile_definitions(pushback_tests PRIVATE STILE_SANITIZED=$<BOOL:${sanitizers}>)
