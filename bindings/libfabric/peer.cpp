@@ -57,6 +57,7 @@ Peer::Peer(Domain& domain, PeerTable& table, const Address& address, const Audie
 
 void Peer::set_name(NodeName name) noexcept {
   name_ = std::move(name);
+  if (name_.incarnation != 0) last_run_ = name_.incarnation;
   cleared_edition_ = 0;
 }
 
@@ -110,6 +111,12 @@ void Peer::reset() {
   owes_reset_ = true;
 }
 
+void Peer::ask_again() {
+  if (stuck_ || is_busy() || question_ != Question::none) return;
+  reset();
+  advance();
+}
+
 void Peer::ask_alone() {
   asks_again_ = is_asking();
   if (asks_again_) return;
@@ -117,6 +124,7 @@ void Peer::ask_alone() {
 }
 
 Status Peer::ask() {
+  table_.note_question(*this);
   scout_.answer = std::make_unique<std::array<char, Endpoint::kAddressBytes>>();
   return endpoint_.get_address(*scout_.answer, scout_.tag()).map([this] {
     progress_.expect_completion();
@@ -130,7 +138,7 @@ void Peer::accept(Operation&& operation) {
   if (operation.parts.empty()) operation.parts.push_back({.kind = Part::Kind::ping});
   operation.held =
       !stuck_ && (stranger_ || released_ < operations_.size() || awaits_reads(operation) ||
-                  awaits_leftovers() || table_.awaits_lookalike(*this));
+                  awaits_leftovers() || table_.awaits_stranger(*this, operation));
   if (operation.held) progress_.start_thread();
 
   const Operation& accepted = operations_.emplace_back(std::move(operation));
@@ -198,7 +206,7 @@ void Peer::advance() noexcept {
 
 /// False if it must go on waiting.
 bool Peer::issue(Operation& operation) {
-  if (awaits_reads(operation) || table_.awaits_lookalike(*this)) return false;
+  if (awaits_reads(operation) || table_.awaits_stranger(*this, operation)) return false;
   const bool barred = stranger_ || awaits_leftovers();
   if (barred && question_ == Question::answered) {
     leftovers_.settle_for(*this);
@@ -252,12 +260,17 @@ void Peer::Scout::complete(const Completion& completion) noexcept {
     peer.stick(Error(Errc::origin_failed));
   }
   peer.advance();
-  peer.table_.note_question_ended();
+  peer.table_.note_question_ended(peer);
 }
 
 void Peer::meet(std::string_view answer) {
   told_ = told_address(answer, address_);
-  const NodeName name{told_.value_or(name_.address), told_incarnation(answer)};
+  listed_ = NodeName{listed_address(answer).value_or(address_), told_incarnation(answer)};
+  const NodeName name{told_.value_or(name_.address), listed_->incarnation};
+  if (!stuck_ && first_held() && table_.has_busy_predecessor(name)) {
+    question_ = Question::none;  // It goes on asking, so that one is given no more meanwhile.
+    return;
+  }
   stranger_ = owes_reset_ = false;
   table_.introduce(*this, name);
 }
@@ -295,7 +308,7 @@ void Peer::report() {
     std::optional<Error>& error = operation.outcome.front().error;
     if (!error && operation.issued < operation.size()) error = stuck_;
     if (error) {
-      failed_ = true;
+      if (!std::exchange(failed_, true) && !stranger_) table_.note_failure(*this);
     } else {
       operation.deliver();
     }

@@ -43,8 +43,14 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   /// All the lanes that its node is known to have. A stranger's is just an address.
   [[nodiscard]] const NodeName& name() const { return name_; }
   void set_name(NodeName name) noexcept;
+  /// The last incarnation that its name had, where work of its endpoint may yet land.
+  [[nodiscard]] std::uint64_t last_run() const { return last_run_; }
   /// The lanes that its node last told of, if it was reached at one of them.
   [[nodiscard]] const std::optional<Address>& told() const { return told_; }
+  /// What its node says of itself, wherever it was reached. A stranger's is what it expects to
+  /// hear, if it has any idea.
+  [[nodiscard]] const std::optional<NodeName>& listed() const { return listed_; }
+  void expect(std::optional<NodeName> listed) noexcept { listed_ = std::move(listed); }
   /// What it goes by now.
   [[nodiscard]] const Address& address() const { return address_; }
   /// What its endpoint was last given: that, or a lone lane from which it has learnt more.
@@ -73,6 +79,8 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   void inherit_failure();
   /// Needs nothing to be outstanding.
   void reset();
+  /// Makes it a stranger again, unless it has failed or has something under way.
+  void ask_again();
   /// One that is resting asks its node though it has no work. It rests on if nobody answers.
   void ask_alone();
 
@@ -123,7 +131,9 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   Leftovers& leftovers_;
   const Audience* audience_;
   NodeName name_;
+  std::uint64_t last_run_ = 0;
   std::optional<Address> told_;
+  std::optional<NodeName> listed_;
   Address address_;
   Address given_;
   Endpoint endpoint_;

@@ -15,6 +15,8 @@ using protocol::LaneId;
 
 /// What a process has written may be read for so long after it has died.
 constexpr Duration kLastWords = std::chrono::milliseconds(250);
+/// For so long the peer's other lanes may answer, before a node is taken that has only a later one.
+constexpr Duration kHeadStart = std::chrono::milliseconds(500);
 
 bool is_loopback(const LaneAddress& lane) {
   return lane.socket.is_loopback();
@@ -70,10 +72,11 @@ void PeerLanes::guess(const PortStates& own) {
 
 void PeerLanes::adopt(PeerLanes&& fresh) {
   redirected_ = Address(fresh.given());
+  ++redirects_;
   follows_ = fresh.follows_;
   guessing_ = fresh.guessing_;
   met_directly_ = false;
-  own_lanes_ = 0;
+  own_lanes_ = refusing_lanes_ = 0;
   forget_neighbour();
   alias_ = relay_ = behind_relay_ = {};
   layout_ = std::move(fresh.layout_);
@@ -94,6 +97,11 @@ lanes::Sought PeerLanes::sought(LaneId lane) const {
     sought.address = given();
   } else if (is_lone() && lane == LaneId{0}) {
     sought.address.lanes = {{layout_.anchor}};
+  } else if (layout_.lacks_anchor && lane != LaneId{0}) {
+    // The peer may never have had all of these at once.
+    sought.address = address();
+    sought.address.lanes.erase(sought.address.lanes.begin() + layout_.first_given);
+    sought.alias = layout_.anchor;
   } else {
     // What has been learnt, since the peer may come back without the lane that was given. But it
     // is that lane, and not the peer's first, that says who it is if nothing else is the same.
@@ -126,23 +134,55 @@ Status PeerLanes::vet(const SocketAddress& dialled, const lanes::Answerer& answe
 }
 
 Status PeerLanes::vet_successor(const SocketAddress& dialled, const lanes::Answerer& answerer,
-                                Instant heard_at, Instant now) {
+                                const Predecessor& old, Instant now) {
+  if (answerer.recognition == Recognition::translated || answerer.outgrown) {
+    return {};
+  }
+  // If the address has not moved, the peer must have let go of that very socket.
+  if (old.had_this_port) return {};
+  const protocol::Incarnation who{lanes::fingerprint(answerer.key)};
+  if (old.incarnation != protocol::Incarnation::unknown) {
+    if (who == old.incarnation) return {};
+    // Its welcome would complete a reset, of which the peer has heard nothing.
+    if (old.may_yet_write && !has_no_lane_left(dialled, answerer.address)) {
+      return fail(Errc::not_found,
+                  "another node answers at this port, and a write may yet land at the peer; if "
+                  "that is dead, connect() again or redirect()");
+    }
+  }
   const auto is_in_common = [&](const LaneAddress& lane) {
     return lane.socket != dialled && has(answerer.address, lane.socket);
   };
-  if (dialled != layout_.anchor || answerer.recognition == Recognition::translated ||
-      answerer.outgrown || answerer.has_claim ||
-      std::ranges::any_of(address().lanes, is_in_common)) {
-    return {};
+  if (answerer.has_claim || std::ranges::any_of(address().lanes, is_in_common)) return {};
+  if (dialled != layout_.anchor) {
+    // One that does not prove who it is could not be known again, and would be refused each time.
+    if (answerer.recognition != Recognition::advertised || who == protocol::Incarnation::unknown ||
+        (old.heard_at == Instant{} && now - old.silent_since >= kHeadStart)) {
+      return {};
+    }
+    return fail(Errc::not_found, "a node answers at this port that has none of the peer's others");
   }
-  has_neighbour_ |= refused_at_ != kNever && heard_at > refused_at_ + kLastWords;
-  if (!has_neighbour_ && heard_at == Instant{}) return {};
+  has_neighbour_ |= refused_at_ != kNever && old.heard_at > refused_at_ + kLastWords;
+  if (!has_neighbour_ && old.heard_at == Instant{}) return {};
   refused_at_ = std::min(refused_at_, now);
   return fail(Errc::not_found,
               "another node answers at this port, while the peer lives at its others");
 }
 
+// Silence shows nothing: the peer may be paused, or cut off.
+bool PeerLanes::has_no_lane_left(const SocketAddress& dialled, const Address& newcomer) const {
+  for (unsigned at = 0; at < address().lanes.size(); ++at) {
+    const SocketAddress& old = socket(lane(at));
+    const auto has_its_host = [&](const LaneAddress& each) { return each.socket.ip == old.ip; };
+    const bool refuses = (refusing_lanes_ >> raw(lane(at)) & 1U) != 0;
+    if (old != dialled && !refuses && std::ranges::none_of(newcomer.lanes, has_its_host))
+      return false;
+  }
+  return true;
+}
+
 std::optional<Layout> PeerLanes::hear(LaneId lane, const lanes::Answerer& answerer) {
+  refusing_lanes_ = 0;
   const SocketAddress dialled = socket(lane);
   const unsigned bit = 1U << raw(lane);
   const bool is_own = answerer.recognition == Recognition::advertised;
@@ -177,11 +217,18 @@ std::optional<Layout> PeerLanes::lay_out(bool at_anchor, const lanes::Answerer& 
     if (answerer.lane >= told.lanes.size()) return std::nullopt;
     return Layout{told, answerer.lane, layout_.anchor};
   }
-  // That card has been renumbered. With fewer lanes it is only missing, and is waited for.
-  if (!has(address(), layout_.anchor) || told.lanes.size() < address().lanes.size()) {
-    return std::nullopt;
+  if (!has(address(), layout_.anchor)) return std::nullopt;
+  if (told.lanes.size() >= address().lanes.size()) {  // That card has been renumbered.
+    return Layout{told, layout_.first_given, told.lanes[layout_.first_given].socket};
   }
-  return Layout{told, layout_.first_given, told.lanes[layout_.first_given].socket};
+  // With fewer lanes it is only missing, and is waited for. Any new ones are taken up meanwhile.
+  const auto is_known = [&](const LaneAddress& lane) { return has(address(), lane.socket); };
+  if (std::ranges::all_of(told.lanes, is_known)) return std::nullopt;
+  const auto place = std::min(layout_.first_given, static_cast<unsigned>(told.lanes.size()));
+  Layout layout{told, place, layout_.anchor, true};
+  layout.address.lanes.insert(layout.address.lanes.begin() + place,
+                              address().lanes[layout_.first_given]);
+  return layout;
 }
 
 }  // namespace stile::node

@@ -1,9 +1,13 @@
 """stile.mooncake, against a peer in another process."""
 
+import base64
 import contextlib
+import copy
 import ctypes
 import gc
+import http.client
 import itertools
+import json
 import mmap
 import random
 import struct
@@ -16,7 +20,7 @@ from unittest import mock
 import numpy as np
 import pytest
 import stile
-from engines import PAGE, SIZE, Far, Near, Older, Relay, Worker, outstanding
+from engines import PAGE, SIZE, Far, Near, Older, Patient, Relay, Worker, outstanding
 from stile import Fault
 from stile.mooncake import TransferEngine, TransferOpcode, _clock, _peer, _search
 from support import MIB, PATIENCE_S, eventually, noise, private_host, run_program
@@ -634,6 +638,11 @@ def test_no_more_of_a_peers_table_is_read_than_an_engine_can_have(near):
         assert near.engine.get_first_buffer_address(liar.address.lanes[0]) == 0x1000
 
 
+def test_dropping_a_copy_of_the_engine_does_not_stop_it(near, far):
+    copy.copy(near.engine)
+    assert near.write(far.register()) == 0
+
+
 def test_peers_that_are_not_there_give_mooncakes_codes(near):
     with stile.Node() as not_an_engine:
         for name in (not_an_engine.address.lanes[0], "no port"):
@@ -689,6 +698,44 @@ def test_with_etcd_a_dead_peers_name_does_not_lead_to_whoever_has_its_port(spawn
     squatter.name = name
     assert near.write(squatter) == near.engine.send_probe(name) == -1
     assert squatter.read() == bytes(SIZE)
+
+
+@pytest.mark.parametrize("peer_is", ["new", "known"])
+def test_with_etcd_a_living_peer_is_reached_though_another_has_its_first_address(
+    spawn, etcd, tmp_path, monkeypatch, peer_is
+):
+    near, name, settings = Near("127.0.0.1", etcd), private_host(), tmp_path / "stile.toml"
+    lane = '[[lane]]\nlisten = "{}"\nadvertise = "{}"\n'.format
+    with Relay(f"{name}:7002", delay_s=0.01) as longer:  # So the other always answers first.
+        lanes = lane(f"{name}:7001", f"{name}:7000"), lane(f"{name}:7002", longer.address)
+        settings.write_text("".join(lanes))
+        with monkeypatch.context() as environment:
+            environment.setenv("STILE_CONFIG", str(settings))
+            far = Far(spawn, name, etcd).register()
+        far.name = name
+        if peer_is == "known":
+            assert near.write(far, PAGE) == 0
+            far.process.freeze()
+            assert near.write(far, PAGE) == -1  # Its endpoints must be reset.
+            far.process.thaw()
+        other = Far(spawn, f"{name}:7000", etcd).register()
+        assert other.name == f"{name}:7000"
+        assert near.write(far) == near.engine.send_probe(name) == 0
+        assert far.read(0, PAGE) == near.read(0, PAGE)
+        assert near.write(other) == 0
+
+
+def test_with_etcd_a_dead_peer_that_is_known_does_not_hide_whoever_has_all_its_ports(
+    spawn, etcd, tmp_path, monkeypatch
+):
+    near, host = Near("127.0.0.1", etcd), private_host()
+    (tmp_path / "stile.toml").write_text(f'[[lane]]\nlisten = "{host}:7000"\n')
+    monkeypatch.setenv("STILE_CONFIG", str(tmp_path / "stile.toml"))
+    for name in ("one", "another", "one"):
+        far = Far(spawn, name, etcd).register()
+        far.name = name
+        assert near.engine.send_probe(name) == near.write(far) == 0
+        far.process.kill()
 
 
 def test_with_etcd_an_engine_that_publishes_no_name_is_reached_by_its_own(spawn, etcd):
@@ -772,6 +819,22 @@ def test_a_peer_that_alone_is_cut_off_from_etcd_is_used_until_it_has_a_successor
         new.process.thaw()
         assert near.write(old) == -1
         assert old.read(0, PAGE) == bytes(PAGE)
+
+
+def test_a_peer_whose_key_was_deleted_gets_nothing_once_a_successor_has_started(spawn, etcd):
+    near = Near("127.0.0.1", etcd)
+    with Relay(etcd) as its_way:
+        old = known_by_name(near, spawn, its_way.address)
+        its_way.cut()  # Or it would write its key again.
+        key = base64.b64encode(f"/stile/{old.name}".encode()).decode()
+        with contextlib.closing(http.client.HTTPConnection(etcd)) as by_hand:
+            by_hand.request("POST", "/v3/kv/deleterange", json.dumps({"key": key}))
+            assert json.load(by_hand.getresponse())["deleted"] == "1"
+        new = Patient(old.name, etcd)
+        assert near.write(old) == -1
+        assert old.read(0, PAGE) == bytes(PAGE)
+        assert near.engine.send_probe(old.name) == 0
+        new.node.close()
 
 
 def test_a_peer_whose_clock_has_stood_still_is_not_believed_about_its_name(spawn, etcd):
