@@ -1,5 +1,7 @@
 #include "node/roster.hpp"
 
+#include <algorithm>
+
 #include "node/outbound.hpp"
 #include "node/session.hpp"
 
@@ -128,6 +130,13 @@ void Roster::describe(Snapshot& snapshot) const {
     member.endpoint->add_to(snapshot);
   }
   for (const auto& session : sessions) snapshot.origins.push_back(add_up(*session, snapshot));
+
+  // How a sum is rounded depends on the order of its terms, which changes as endpoints come and
+  // go. Prometheus takes the least fall for a restart.
+  lock.lock();
+  highest_wait_total_ = std::max(highest_wait_total_, snapshot.fence_waits.total);
+  snapshot.fence_waits.total = highest_wait_total_;
+  lock.unlock();  // The lists may hold the last reference to a session.
 }
 
 }  // namespace stile::node

@@ -81,6 +81,7 @@ class Roster {
   std::map<OriginId, std::shared_ptr<Session>> sessions_;
   protocol::SessionId last_session_ = protocol::SessionId::unknown;
   Snapshot departed_;  // The totals of the endpoints and sessions that are no more.
+  mutable std::chrono::duration<double> highest_wait_total_{};
 };
 
 }  // namespace stile::node

@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <future>
+#include <numeric>
 #include <regex>
 #include <set>
 
@@ -89,6 +90,25 @@ TEST_F(Metrics, ShowAStallAsAQueueAndThenAsAFenceThatWaited) {
   EXPECT_EQ(scrape["deepest_queue_operations"], 0);
   EXPECT_EQ(scrape[R"(fence_wait_seconds_bucket{le="0.025"})"], 0);
   EXPECT_GE(scrape["fence_wait_seconds_sum"], 0.05);
+}
+
+TEST_F(Metrics, TheSumOfWaitsDoesNotFallAsEndpointsClose) {
+  std::vector<Endpoint> others;
+  for (int count = 0; count < 100; ++count) {
+    Endpoint& other = others.emplace_back(origin.connect(target.address()));
+    ASSERT_TRUE(other.put(std::span(source).first(8), target.at(kSlot)));
+    other.fence();
+    ASSERT_TRUE(other.add(target.at(kCounter), 1));
+    await("the wait to end", [&] {
+      const auto counts = origin.snapshot().fence_waits.counts;
+      return std::reduce(counts.begin(), counts.end()) == others.size();
+    });
+  }
+  while (!others.empty()) {
+    const double before_s = origin.snapshot().fence_waits.total.count();
+    others.pop_back();
+    ASSERT_GE(origin.snapshot().fence_waits.total.count(), before_s);
+  }
 }
 
 TEST_F(Metrics, NameTheCauseOfErrorsOnceAndCountEachOperation) {
