@@ -11,7 +11,7 @@ import pytest
 import stile
 from engines import PAGE, SIZE, Far, Near, Relay
 from stile import Fault
-from stile.mooncake._etcd import Etcd
+from stile.mooncake._etcd import PATIENCE_S, Etcd
 from support import MIB, eventually, private_host, run_program
 
 VERDICT_S = 2
@@ -175,6 +175,52 @@ def test_an_etcd_that_hangs_fails_no_transfer_to_an_engine_that_tells_no_times(s
         code = near.write(far.register(PAGE, PAGE), PAGE)
     etcd_server.process.send_signal(signal.SIGCONT)
     assert code == 0
+
+
+def test_nor_does_it_if_another_thread_reads_that_engines_table_meanwhile(spawn, etcd):
+    near, name = Near("127.0.0.1", etcd), private_host()
+    far = Far(spawn, name, etcd).register(0, PAGE).register(PAGE, PAGE)
+    far.name = name
+
+    def hang(*_):
+        if holder.call_count == 1:
+            far.unregister(PAGE)
+            with ThreadPoolExecutor(1) as other:
+                assert other.submit(near.write, far).result() == 0
+            time.sleep(PATIENCE_S)
+
+    with mock.patch.object(stile._core, "TIMES_NAME", "as if it were of an earlier release"):
+        assert near.write(far) == 0
+        with mock.patch.object(Etcd, "holder", side_effect=hang) as holder:
+            assert near.write(far) == 0
+    assert holder.call_count == 2
+
+
+def test_a_dead_peers_verdict_does_not_wait_for_each_member_of_a_silent_etcd(spawn, etcd):
+    with Relay(etcd) as members:
+        near, name = Near("127.0.0.1", ",".join([members.address] * 3)), private_host()
+        far = Far(spawn, name, etcd).register()
+        far.name = name
+        assert near.write(far) == 0
+        far.process.kill()
+        members.cut()
+        for call in (lambda: near.write(far),) * 2 + (lambda: near.engine.send_probe(name),):
+            code, took_s = timed(call)
+            assert code == -1 and took_s < 2 * VERDICT_S
+
+
+def test_members_of_etcd_that_hang_fail_no_transfer_to_a_successor(spawn, etcd):
+    with Relay(etcd) as hung:
+        near, name = Near("127.0.0.1", f"{hung.address},{hung.address},{etcd}"), private_host()
+        old = Far(spawn, name, etcd).register()
+        old.name = name
+        assert near.write(old) == 0
+        old.process.kill()
+        new = Far(spawn, name, etcd).register()
+        new.name = name
+        hung.cut()
+        assert near.engine.send_probe(name) == 0
+        assert near.write(new) == 0
 
 
 def test_an_exit_handlers_transfers_do_not_each_wait_for_an_etcd_that_hangs(spawn, etcd_server):

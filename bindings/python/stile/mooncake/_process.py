@@ -24,6 +24,7 @@ class Request(NamedTuple):
     remote: list[int]
     sizes: list[int]
     began_at: float  # By _clock.now().
+    bound_early: dict[Process, _core.Transfer]  # See Process.hurry().
 
 
 class Question(NamedTuple):
@@ -81,7 +82,7 @@ class Process:
         """Before a wait: an older engine's table counts only if it is read early in the call."""
         if self._times is None:
             with contextlib.suppress(Error):
-                self.bind(question, request)
+                request.bound_early[self] = self.bind(question, request)
 
     def had(self, request: Request) -> bool:
         """Whether the request names any address that this process has been seen to register."""
@@ -105,6 +106,8 @@ class Process:
     def bind(self, question: Question, request: Request) -> _core.Transfer:
         """Raises NotFound unless every remote byte is registered, and was when the call began."""
         edition, transfer = self.hear(question).edition, None
+        if (early := request.bound_early.get(self)) is not None:
+            return early
         copy = self._engine.kept_copy(self.link)
         if copy is not None and copy.edition == edition:
             with contextlib.suppress(NotFound):

@@ -49,7 +49,6 @@ def look(node: Node, engine: _core.Engine, registry: Registry | None, name: str)
     if registry is None:
         contact = functools.partial(engine.contact_at, node._core, node.resolve(name).text)
     else:
-        registry.find(name)  # If etcd is away or the name is vacant, this says so at once.
         contact = functools.partial(_contact_named, node, engine, registry, name)
     first = contact()
     address = Address(first.peer())

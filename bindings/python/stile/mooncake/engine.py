@@ -397,7 +397,7 @@ def _bind(
 ) -> _core.Transfer:
     began_at = _clock.now()
     write = TransferOpcode(opcode) is TransferOpcode.Write
-    request = Request(write, list(local), list(remote), list(sizes), began_at)
+    request = Request(write, list(local), list(remote), list(sizes), began_at, {})
     return running.peer(expect(str, name)).bind(request)
 
 
