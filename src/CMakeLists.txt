@@ -28,7 +28,7 @@ stile_layer(protocol stile_values)
 stile_layer(lanes stile_values PkgConfig::nettle PkgConfig::xxhash)
 stile_layer(node stile_protocol stile_lanes Boost::headers Threads::Threads)
 stile_layer(control stile_node)
-stile_layer(registry stile_node PkgConfig::curl)
+stile_layer(registry stile_node PkgConfig::curl ${CMAKE_DL_LIBS})
 stile_layer(operations stile_node spdlog::spdlog PkgConfig::prometheus)
 
 # What applications in this build link, statically. It shows them the public headers only.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <new>
 
@@ -87,8 +88,9 @@ Result<JsonValue> interpret(long http_status, const std::string& text) {
                                         http_status, values::quote(text)));
 }
 
-Result<JsonValue> post_to(CURL* session, const std::string& url, const std::string& body,
+Result<JsonValue> post_to(HttpClient& client, const std::string& url, const std::string& body,
                           std::chrono::milliseconds timeout, const std::stop_token& stop) {
+  CURL* const session = client.handle();
   std::string reply;
   std::array<char, CURL_ERROR_SIZE> detail{};
   curl_easy_setopt(session, CURLOPT_URL, url.c_str());
@@ -99,7 +101,7 @@ Result<JsonValue> post_to(CURL* session, const std::string& url, const std::stri
   curl_easy_setopt(session, CURLOPT_TIMEOUT_MS, std::max<long>(timeout.count(), 1));
   curl_easy_setopt(session, CURLOPT_ERRORBUFFER, detail.data());
   curl_easy_setopt(session, CURLOPT_NOPROGRESS, stop.stop_possible() ? 0L : 1L);
-  const CURLcode code = curl_easy_perform(session);
+  const CURLcode code = client.perform();
   curl_easy_setopt(session, CURLOPT_ERRORBUFFER, nullptr);
   curl_easy_setopt(session, CURLOPT_NOPROGRESS, 1L);
   if (code != CURLE_OK) {
@@ -128,9 +130,7 @@ Status Gateway::validate(const RegistryConfig& config) {
   for (const auto& file : {config.ca_file, config.cert_file, config.key_file}) {
     if (!file.empty() && ::access(file.c_str(), R_OK) != 0) return values::cannot("read", file);
   }
-  static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
-  if (started != CURLE_OK) return fail(Errc::system, curl_easy_strerror(started));
-  return {};
+  return HttpClient::start_library();
 }
 
 Gateway::Gateway(RegistryConfig config) : config_(with_absolute_paths(std::move(config))) {
@@ -155,7 +155,7 @@ Result<JsonValue> Gateway::post(std::string_view path, const JsonText& request,
     const auto timeout =
         std::min(config_.timeout, std::chrono::floor<std::chrono::milliseconds>(share));
     auto reply =
-        post_to(session.get(), fmt::format("{}{}", urls_[at], path), body, timeout, patience.stop);
+        post_to(*session, fmt::format("{}{}", urls_[at], path), body, timeout, patience.stop);
     if (reply) {
       preferred_ = at;
       if (pool_.inherited()) return reply;
@@ -169,11 +169,6 @@ Result<JsonValue> Gateway::post(std::string_view path, const JsonText& request,
   return fail(Errc::system, "cannot use etcd: " + failures);
 }
 
-void Gateway::Cleanup::operator()(CURL* session) const {
-  const values::Uncancellable uncancellable;
-  curl_easy_cleanup(session);
-}
-
 Gateway::Session Gateway::take_session() {
   if (!pool_.inherited()) {
     if (const std::lock_guard lock(pool_->mutex); !pool_->idle.empty()) {
@@ -182,9 +177,9 @@ Gateway::Session Gateway::take_session() {
       return session;
     }
   }
-  Session session(curl_easy_init());
-  CURL* const curl = session.get();
-  if (curl == nullptr) throw std::bad_alloc();
+  const auto is_https = [](const std::string& url) { return url.starts_with("https"); };
+  Session session = std::make_unique<HttpClient>(std::ranges::any_of(urls_, is_https));
+  CURL* const curl = session->handle();
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, &collect);
   curl_easy_setopt(curl, CURLOPT_XFERINFOFUNCTION, &is_stopped);
   curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);

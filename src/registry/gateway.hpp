@@ -1,14 +1,13 @@
 // Posts JSON to whichever member of an etcd cluster answers. Any thread may use it.
 #pragma once
 
-#include <curl/curl.h>
-
 #include <atomic>
 #include <memory>
 #include <mutex>
 #include <string>
 #include <vector>
 
+#include "registry/http_client.hpp"
 #include "stile/process_local.hpp"
 #include "stile/registry.hpp"
 #include "values/json.hpp"
@@ -33,11 +32,7 @@ class Gateway {
   [[nodiscard]] std::chrono::milliseconds timeout() const { return config_.timeout; }
 
  private:
-  struct Cleanup {
-    void operator()(CURL* session) const;
-  };
-  /// One request at a time, over connections that it keeps open.
-  using Session = std::unique_ptr<CURL, Cleanup>;
+  using Session = std::unique_ptr<HttpClient>;
 
   struct Pool {
     std::mutex mutex;

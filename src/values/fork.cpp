@@ -24,10 +24,14 @@ std::atomic<unsigned> forks{0};
 
 // A fork goes ahead only while `holds` is 0, and a hold begins only while `forking` is. This is
 // a readers' and writers' lock, but pthread's cannot be released by the child.
-std::atomic<unsigned> forking{0};
-std::atomic<unsigned> holds{0};
-/// Holds that a fork has kept waiting. They go ahead of the next one.
-std::atomic<unsigned> waiting{0};
+struct Gate {
+  std::atomic<unsigned> forking{0};
+  std::atomic<unsigned> holds{0};
+  /// Holds that a fork has kept waiting. They go ahead of the next one.
+  std::atomic<unsigned> waiting{0};
+};
+/// One for each kind of hold. A fork shuts them in this order.
+constinit std::array<Gate, 2> gates{};
 
 // A fork also has the allocator's locks and the address space's, and leaves every page to be
 // faulted in again. So forks that come back to back leave a node part of the time, however short
@@ -53,25 +57,29 @@ void before_fork() {
   const values::Uncancellable uncancellable;
   one_at_a_time.lock();
   if (marked != 0) std::this_thread::sleep_until(pause_ends);
-  await_zero(waiting);
-  forking = 1;
-  await_zero(holds);
+  for (Gate& gate : gates) {
+    await_zero(gate.waiting);
+    gate.forking = 1;
+    await_zero(gate.holds);
+  }
   fork_began = std::chrono::steady_clock::now();
 }
 
 void in_parent() {
   const Instant now = std::chrono::steady_clock::now();
   pause_ends = now + std::min((now - fork_began) / kForkTimePerPause, kLongestPause);
-  forking = 0;
+  for (Gate& gate : gates) gate.forking = 0;
   one_at_a_time.unlock();
 }
 
 void in_child() {
   const values::Uncancellable uncancellable;
   ++forks;
-  forking = 0;
-  holds = 0;
-  waiting = 0;
+  for (Gate& gate : gates) {
+    gate.forking = 0;
+    gate.holds = 0;
+    gate.waiting = 0;
+  }
   marked = 0;
   one_at_a_time.unlock();
   for (unsigned word = 0; word < marks.size(); ++word) {
@@ -102,7 +110,8 @@ tl::unexpected<Error> Birth::refusal() {
 
 namespace values {
 
-ForkHeldOff::ForkHeldOff() {
+ForkHeldOff::ForkHeldOff(For what) : what_(what) {
+  auto& [forking, holds, waiting] = gates[static_cast<std::size_t>(what_)];
   ++holds;
   if (forking == 0) return;
   ++waiting;
@@ -114,7 +123,7 @@ ForkHeldOff::ForkHeldOff() {
 }
 
 ForkHeldOff::~ForkHeldOff() {
-  --holds;
+  --gates[static_cast<std::size_t>(what_)].holds;
 }
 
 void set_close_on_fork(const ForkHeldOff& /*hold*/, int descriptor, bool close) {

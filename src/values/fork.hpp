@@ -2,17 +2,25 @@
 // stays up, a port stays taken and a lock stays held, however its owner has closed it or died.
 #pragma once
 
+#include <cstdint>
+
 namespace stile::values {
 
 /// No fork() happens while one lives, so that a child's descriptors agree with the marks below.
-/// It is for the length of a system call, and a thread may have only one. It waits for the
-/// fork that is under way, and not for those that follow.
+/// A thread may have only one. It waits for the fork that is under way, and not for those that
+/// follow.
 class ForkHeldOff {
  public:
-  ForkHeldOff();
+  /// While a fork waits for a library's calls, which may take milliseconds, system calls go on.
+  enum class For : std::uint8_t { library_call, system_call };
+
+  explicit ForkHeldOff(For what = For::system_call);
   ForkHeldOff(const ForkHeldOff&) = delete;
   ForkHeldOff& operator=(const ForkHeldOff&) = delete;
   ~ForkHeldOff();
+
+ private:
+  For what_;
 };
 
 /// Set it as the descriptor is made and clear it as it is closed, each under one hold.

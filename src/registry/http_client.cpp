@@ -1,0 +1,121 @@
+#include "registry/http_client.hpp"
+
+#include <dlfcn.h>
+
+#include <atomic>
+#include <chrono>
+#include <cstdlib>
+#include <new>
+#include <thread>
+
+#include "values/fork.hpp"
+#include "values/uncancellable.hpp"
+
+namespace stile::registry {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// How often a request that hears nothing asks whether it has been stopped.
+constexpr int kLongestPollMs = 1'000;
+/// A step may never end: a signal handler may have called exit() from within it.
+constexpr auto kLongestWaitAtExit = 5s;
+
+std::atomic<bool> tls_has_ended{false};
+std::atomic<unsigned> tls_steps{0};
+/// OpenSSL's `OPENSSL_thread_stop`, unless libcurl was built with another library.
+std::atomic<void (*)()> free_thread_state{nullptr};
+
+/// Lives for as long as a thread is in libcurl.
+class Step {
+ public:
+  explicit Step(bool uses_tls) : uses_tls_(uses_tls) {
+    if (!uses_tls_) return;
+    ++tls_steps;
+    is_too_late_ = tls_has_ended;
+  }
+  Step(const Step&) = delete;
+  Step& operator=(const Step&) = delete;
+  ~Step() {
+    if (!uses_tls_) return;
+    // Otherwise the end of the thread would do it, under the same locks and outside any step.
+    if (const auto free = free_thread_state.load(); free != nullptr && !is_too_late_) free();
+    --tls_steps;
+  }
+
+  [[nodiscard]] bool is_too_late() const { return is_too_late_; }
+
+ private:
+  const values::ForkHeldOff hold_{values::ForkHeldOff::For::library_call};
+  const bool uses_tls_;
+  bool is_too_late_ = false;
+};
+
+void end_tls() {
+  const values::Uncancellable uncancellable;
+  tls_has_ended = true;
+  for (auto left = 0ms + kLongestWaitAtExit; tls_steps != 0 && left > 0ms; left -= 1ms) {
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+CURLcode start_once() {
+  if (const CURLcode code = curl_global_init(CURL_GLOBAL_DEFAULT); code != CURLE_OK) return code;
+  // The TLS library has registered its own handler by now, so this one runs before it.
+  return std::atexit(end_tls) == 0 ? CURLE_OK : CURLE_OUT_OF_MEMORY;
+}
+
+CURLcode code_of(CURLMcode failure) {
+  return failure == CURLM_OUT_OF_MEMORY ? CURLE_OUT_OF_MEMORY : CURLE_RECV_ERROR;
+}
+
+}  // namespace
+
+Status HttpClient::start_library() {
+  // Not in the step: a library's constructor may fork, and has the loader's lock.
+  if (free_thread_state == nullptr) {
+    free_thread_state = reinterpret_cast<void (*)()>(::dlsym(RTLD_DEFAULT, "OPENSSL_thread_stop"));
+  }
+  static std::atomic<bool> has_started{false};
+  const Step step(/*uses_tls=*/!has_started);
+  static const CURLcode code = start_once();
+  has_started = true;
+  if (code != CURLE_OK) return fail(Errc::system, curl_easy_strerror(code));
+  return {};
+}
+
+HttpClient::HttpClient(bool uses_tls) : uses_tls_(uses_tls) {
+  const Step step(/*uses_tls=*/false);
+  easy_ = curl_easy_init();
+  if (easy_ == nullptr) throw std::bad_alloc();
+}
+
+HttpClient::~HttpClient() {
+  const values::Uncancellable uncancellable;
+  const Step step(uses_tls_);
+  if (step.is_too_late()) return;
+  curl_easy_cleanup(easy_);
+  if (multi_ != nullptr) curl_multi_cleanup(multi_);
+}
+
+CURLcode HttpClient::perform() {
+  CURLMcode outcome = CURLM_OK;
+  for (bool has_begun = false;; has_begun = true) {
+    if (has_begun) outcome = curl_multi_poll(multi_, nullptr, 0, kLongestPollMs, nullptr);
+    const Step step(uses_tls_);
+    if (step.is_too_late()) return CURLE_SSL_ENGINE_INITFAILED;
+    if (multi_ == nullptr) multi_ = curl_multi_init();
+    if (multi_ == nullptr) return CURLE_OUT_OF_MEMORY;
+    if (!has_begun) outcome = curl_multi_add_handle(multi_, easy_);
+    int count = 0;
+    if (outcome == CURLM_OK) outcome = curl_multi_perform(multi_, &count);
+    const CURLMsg* const done = curl_multi_info_read(multi_, &count);
+    if (done == nullptr && outcome == CURLM_OK) continue;
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-union-access)
+    const CURLcode code = done != nullptr ? done->data.result : code_of(outcome);
+    curl_multi_remove_handle(multi_, easy_);
+    return code;
+  }
+}
+
+}  // namespace stile::registry

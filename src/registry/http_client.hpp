@@ -1,0 +1,37 @@
+// libcurl, kept out of the way of fork() and exit().
+//
+// Its TLS library has locks and tables that belong to the whole process. A child would inherit a
+// lock that another thread holds, and exit() frees them all. So libcurl is called in steps that
+// never wait for the network, and each of those two waits for the steps that are under way.
+#pragma once
+
+#include <curl/curl.h>
+
+#include "stile/error.hpp"
+
+namespace stile::registry {
+
+/// One request at a time, over connections that it keeps open.
+class HttpClient {
+ public:
+  /// It must succeed before any is made.
+  [[nodiscard]] static Status start_library();
+
+  explicit HttpClient(bool uses_tls);
+  HttpClient(const HttpClient&) = delete;
+  HttpClient& operator=(const HttpClient&) = delete;
+  ~HttpClient();
+
+  /// For `curl_easy_setopt` and `curl_easy_getinfo`.
+  [[nodiscard]] CURL* handle() const { return easy_; }
+  /// As `curl_easy_perform`. TLS fails once exit() has come to the library, and the client is then
+  /// fit only to be destroyed.
+  [[nodiscard]] CURLcode perform();
+
+ private:
+  const bool uses_tls_;
+  CURL* easy_ = nullptr;
+  CURLM* multi_ = nullptr;
+};
+
+}  // namespace stile::registry
