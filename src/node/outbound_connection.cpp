@@ -63,6 +63,7 @@ bool OutboundConnection::dial() {
     const auto origin = access();
     if (channel_.is_closed()) return false;
     sought = origin.peer().sought(channel_.lane);
+    redirects_ = origin.peer().redirects();
     connecting_ = !channel_.is_extra();
     origin.pair(*own);
     const ports::Partner partner = origin.partner(channel_.lane);
@@ -172,6 +173,7 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
     if (!origin.note_answerer(channel_, dialled_, answerer)) return false;
     channel_.takes_get_parts = link_->version() >= protocol::wire::kGetPartVersion;
     channel_.proved = proved;
+    channel_.port_id = answerer.port_id;
     path = {origin.partner(channel_.lane).value_or(path.lane), origin.peer().name()};
   }
   link_->identify(path);
@@ -179,9 +181,10 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
 }
 
 // Left as it is, a connection that was made as a fallback's might be taken for a fabric
-// lane's, or two lanes keep to one card.
+// lane's, or two lanes keep to one card. After a redirect, only a new handshake tells the lanes.
 bool OutboundConnection::has_moved(const Outbound::Access& origin) const {
   return origin.peer().socket(channel_.lane) != dialled_ ||
+         origin.peer().redirects() != redirects_ ||
          (spell_ && origin.partner(channel_.lane) != spell_->lane);
 }
 
@@ -318,6 +321,7 @@ void OutboundConnection::detach() {
     origin.note_lane_error(channel_.lane, kCutOff);
   } else if (link_ && link_->failure()) {
     origin.note_lane_error(channel_.lane, link_->failure()->message());
+    if (link_->was_refused() && !has_moved(origin)) origin.note_refusal(channel_.lane);
     // Even a refusal has come back by the right card.
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
   }

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <csignal>
 
@@ -279,6 +280,49 @@ TEST_F(ASlowPage, KnownIssueFailsTheEndpointWhoseSmallPutMeetsIt) {
   page_.open();
 }
 
+/// The page is the origin's own, and no other lane can ask the peer meanwhile.
+class ASlowPageOnTheOnlyLane : public ASlowPage {
+ protected:
+  void SetUp() override {
+    must(endpoint_.ping(Tag{}));
+    ASSERT_EQ(next_completion(origin_.completions()).code, Errc::ok);
+    page_.close();
+  }
+  void expect_it_to_be_waited_for() {
+    await("a thread waits for the page", SlowPage::is_awaited);
+    std::this_thread::sleep_for(2500ms);
+    page_.open();
+    EXPECT_EQ(next_completion(origin_.completions()).code, Errc::ok);
+  }
+
+  Node peer_ = must(Node::start({.lanes = {{"127.0.0.1:0"}}}));
+  Region region_ = must(peer_.register_region(memory_));
+  Node origin_ = must(Node::start({.lanes = {{"127.0.0.1:0"}}}));
+  Endpoint endpoint_ = origin_.connect(peer_.address());
+};
+
+TEST_F(ASlowPageOnTheOnlyLane, ThatAGetFillsIsNotHeldAgainstThePeer) {
+  must(endpoint_.get(page_.bytes().first(64), region_.handle().at(0), Tag{}));
+  expect_it_to_be_waited_for();
+}
+
+TEST_F(ASlowPageOnTheOnlyLane, NorOneThatAPutIsReadFrom) {
+  const std::array puts{Put{std::span(block_).first(kBlockBytes / 2), region_.handle().at(0)},
+                        Put{page_.bytes(), region_.handle().at(kBlockBytes / 2)}};
+  must(endpoint_.put(puts, Tag{}));
+  expect_it_to_be_waited_for();
+}
+
+TEST_F(ASlowPageOnTheOnlyLane, DoesNotHideThatThePeerHasFallenSilentSince) {
+  must(endpoint_.get(page_.bytes().first(64), region_.handle().at(0)));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  must(peer_.inject({.action = FaultAction::drop}));
+  must(endpoint_.ping(Tag{}));
+  std::this_thread::sleep_for(500ms);
+  page_.open();
+  EXPECT_EQ(next_completion(origin_.completions()).code, Errc::peer_failed);
+}
+
 class ASlowPageOnTheOnlyThread : public ASlowPage {
  protected:
   ASlowPageOnTheOnlyThread() : ASlowPage(1) {}
@@ -314,6 +358,29 @@ TEST_F(ASlowPageOnTheOnlyThread, FailsNoOtherPeerThoughACrowdWritesToIt) {
     must(each.reset(Tag{}));
     EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
   }
+}
+
+// Expected to fail. Each takes a thread, and a node starts no more than 256 for that.
+TEST_F(ASlowPageOnTheOnlyThread, KnownIssueFailsOtherPeersIfHundredsWaitForIt) {
+  constexpr int kCrowd = 270;
+  const LaneAddress lane = target_.address().lanes.front();
+  std::vector<Endpoint> crowd;
+  for (int count = 0; count < kCrowd; ++count) {
+    must(crowd.emplace_back(unlucky_.connect({{lane, lane}})).ping(Tag{}));
+    ASSERT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
+  }
+  page_.close();
+  for (int count = 0; count < kCrowd; ++count) {
+    must(crowd[count].put(std::span(block_).first(8), slow_.handle().at(8 * count)));
+  }
+  Endpoint bystander = others_.connect(target_.address());
+  Errc outcome = Errc::ok;
+  await("the crowd to have met the page", [&] {
+    outcome = hand_off(bystander);
+    return outcome != Errc::ok || SlowPage::waiting() >= kCrowd;
+  });
+  page_.open();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::ok), "outcome");
 }
 
 // Here the node with the page is the origin. A small put is read under the endpoint's lock.

@@ -8,6 +8,7 @@
 #include "registry/etcd_server.hpp"
 #include "registry/tenure.hpp"
 #include "support/forked_child.hpp"
+#include "support/forwarder.hpp"
 #include "support/pair.hpp"
 #include "support/result_matchers.hpp"
 #include "values/boot_time.hpp"
@@ -104,7 +105,7 @@ TEST_F(Names, TheLeaseIsRenewedAndNotReplaced) {
     std::this_thread::sleep_for(50ms);
     return code_of(registry_.find("unkept")) == Errc::not_found;
   });
-  EXPECT_EQ(must(by_hand_.get("/stile/kept")).value().revision, first.revision);
+  EXPECT_EQ(must(by_hand_.get("/stile/kept")).value().lease, first.lease);
 }
 
 TEST_F(Names, ANameFollowsItsNodesAddressAtTheNextRenewalAndKeepsItsLease) {
@@ -138,6 +139,27 @@ TEST_F(Names, ANodeThatTheClaimantCannotReachKeepsItsNameByRenewingIt) {
 }
 
 // The lease is an hour, so it is not by waiting for it that the name comes back.
+// A leader that has hung tells a lease's age from its own memory, until it hears of the election.
+TEST_F(Names, ADeposedLeaderOfEtcdIsNotBelievedThatALeaseIsUnrenewed) {
+  Node holder = must(Node::start({.key = ClusterKey::generate()}));
+  const NameClaim claim = must(open_with_lease(20s).claim(holder, "a"));
+  std::atomic<int> stale_answers = 3;
+  const auto make_stale = [&](const Forwarder::Passage& passage) {
+    char* const start = reinterpret_cast<char*>(passage.bytes.data());
+    const std::string_view text(start, passage.bytes.size());
+    const std::size_t left = text.find(R"("TTL":"1)");
+    const std::size_t term = text.find(R"("raft_term":")");
+    if (left == text.npos || term == text.npos || text.find("grantedTTL") == text.npos) return;
+    if (stale_answers-- <= 0) return;
+    start[left + 8] = '0';
+    --start[term + 13];
+  };
+  const Forwarder member(must(SocketAddress::parse(etcd_.endpoint())), make_stale);
+  const Registry misled = must(Registry::open({.endpoints = {member.front().to_string()}}));
+  EXPECT_THAT(misled.claim(other_, "a"), FailsWith(Errc::access_denied, "renews its lease"));
+  EXPECT_LE(stale_answers, 0);
+}
+
 TEST_F(Names, ANodeThatHasItsPredecessorsPortTakesItsNameAtOnce) {
   Address predecessor = other_.address();
   predecessor.lanes[0] = node_.address().lanes[0];
@@ -191,7 +213,7 @@ TEST_F(Names, AForkedChildCanNeitherClaimNorConnectWithItsParentsNode) {
     EXPECT_THAT(registry_.connect(other_, "mine", 1h), FailsWith(Errc::closed, "forked"));
   };
   EXPECT_TRUE(ForkedChild::at_rest(in_child).succeeds());
-  EXPECT_EQ(must(by_hand_.get("/stile/mine")).value().revision, before.revision);
+  EXPECT_EQ(must(by_hand_.get("/stile/mine")).value().lease, before.lease);
 }
 
 TEST_F(Names, AClaimEndsWithItsNode) {
@@ -229,6 +251,34 @@ TEST_F(Names, AnEntryWithTheSameTextAndAnothersLeaseIsNeitherOverwrittenNorRevok
   EXPECT_EQ(code_of(tenure.renew()), Errc::access_denied);
   tenure.end();
   EXPECT_EQ(must(registry_.find("a")).to_string(), ours.value);
+}
+
+TEST_F(Names, ARenewalInTimeWritesNothing) {
+  registry::Tenure tenure(
+      std::make_shared<registry::Etcd>(etcd_.config()), "/stile/a", [&] { return node_.address(); },
+      1h);
+  must(tenure.begin(node_));
+  const registry::Revision first = must(by_hand_.get("/stile/a")).value().revision;
+  for (int count = 0; count < 3; ++count) must(tenure.renew());
+  EXPECT_EQ(must(by_hand_.get("/stile/a")).value().revision, first);
+}
+
+// A claimant writes on condition of the entry's revision, which a renewal leaves as it is.
+TEST_F(Names, AHolderThatRenewsLateIsNotOustedOnAnEarlierVerdictOnceItIsSafe) {
+  registry::Tenure tenure(
+      std::make_shared<registry::Etcd>(etcd_.config()), "/stile/a", [&] { return node_.address(); },
+      20s);
+  must(tenure.begin(node_));
+  await("a claimant may find it dead", [&] { return values::boot_time() > tenure.safe_until(); });
+  registry::Entry judged = must(by_hand_.get("/stile/a")).value();
+  const auto renewed_at = values::boot_time();
+  must(tenure.renew());
+  EXPECT_GT(tenure.safe_until(), renewed_at);
+
+  judged.value = other_.address().to_string();
+  judged.lease = must(by_hand_.grant(20s));
+  EXPECT_FALSE(must(by_hand_.put_if_unchanged(judged)));
+  EXPECT_EQ(must(registry_.find("a")), node_.address());
 }
 
 TEST_F(Names, ANameIsSafeForTwoRenewalsAndNoLongerOnceAnotherHasItsKey) {
@@ -394,6 +444,30 @@ TEST_F(RestoredBackup, ANodeTakesItsNameBackAlsoIfEtcdRanEmptyInBetween) {
     return registry_.find("mine") == node_.address();
   });
   EXPECT_LT(Clock::now() - restored_at_, 35s);
+}
+
+TEST_F(RestoredBackup, ANameDoesNotLeadToALivingNodeThatHadReleasedIt) {
+  NameClaim first = must(open_with_lease(40s).claim(other_, "mine"));
+  Node asker = must(Node::start({}));
+  Endpoint earlier = must(registry_.connect(asker, "mine"));
+  etcd_.back_up();
+  first.release();
+  etcd_.restore();
+  EXPECT_THAT(registry_.connect(asker, "mine"), FailsWith(Errc::peer_restarted, "released"));
+
+  // Whoever had found it is still served, on new connections too.
+  must(earlier.reset(Tag{}));
+  EXPECT_EQ(next_completion(asker.completions()).code, Errc::ok);
+  EXPECT_THAT(registry_.claim(node_, "mine"), Succeeds());
+}
+
+TEST_F(Names, ANameThatItsNodeClaimsAgainLeadsToItUntilTheLastClaimIsReleased) {
+  must(registry_.claim(node_, "a")).release();
+  NameClaim second = must(registry_.claim(node_, "a"));
+  EXPECT_THAT(registry_.connect(other_, "a"), Succeeds());
+  const NameClaim third = must(registry_.claim(node_, "a"));
+  second.release();
+  EXPECT_THAT(registry_.connect(other_, "a", kPatience), Succeeds());
 }
 
 // Each start of etcd makes the predecessor's lease look as if it had been renewed.
