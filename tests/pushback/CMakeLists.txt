@@ -1,3 +1,7 @@
 stile_test(pushback)
 target_sources(pushback_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests/ports/network.cpp)
-target_compile_definitions(pushback_tests PRIVATE STILE_SANITIZED=$<BOOL:${STILE_SANITIZE}>)
+if(STILE_SANITIZE)
+  target_compile_definitions(pushback_tests PRIVATE STILE_SANITIZED=1)
+else()
+  target_compile_definitions(pushback_tests PRIVATE STILE_SANITIZED=0)
+endif()
