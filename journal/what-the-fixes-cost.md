@@ -14,7 +14,7 @@ The two builds ran in turn, three times each: `./dev bench scoreboard --rounds 1
 | `cores`, p99 | 2.69 (1.96 to 3.97) | 3.26 (3.26 to 3.75) | 1.6 |
 | `cores`, CPU | 1.79 (1.77 to 2.13) | 2.00 (1.86 to 2.05) | 1.4 |
 | `pull` | 1.07 (1.06 to 1.07) | 1.08 (1.07 to 1.09) | 1.15 |
-| `slow` | 1.11 (1.02 to 1.16) | **1.96** (1.24 to 2.60) | 1.15 |
+| `slow` | 1.11 (1.02 to 1.16) | 1.96 (1.24 to 2.60) | 1.15 |
 | `neighbour` | 0.99 (0.95 to 1.13) | 1.12 (0.95 to 1.13) | 1.3 |
 | A stall of 50 ms, in ms | 4.7 (4.0 to 5.1) | 5.1 (5.0 to 5.6) | 10 |
 
@@ -25,8 +25,9 @@ The two builds ran in turn, three times each: `./dev bench scoreboard --rounds 1
 | Small handoffs a second, millions | 2.2 (2.1 to 3.8) | 1.6 (1.6 to 2.8) |
 | Fetch-add, µs | 20.7 (16.3 to 21.2) | 21.4 (19.8 to 21.6) |
 
-The four in bold are wholly outside the old range. None has been traced to its fix. The CPU of `full` is most likely that of [short bursts](bugs/late-train-starves-on-its-own-link.md), which
-cost a system call for every 8 KiB on such links.
+The three in bold are wholly outside the old range. The CPU of `full` is the price of [short bursts](bugs/late-train-starves-on-its-own-link.md), which cost a system call for every 8 KiB on such links:
+a replay of 3 s took 7.3 s of CPU before, 11.2 s after, and 7.9 s with them switched off. `free` has not been traced. `slow` is too noisy to judge by three runs: ten more of each, in turn, gave 1.69 (0.98 to 2.61)
+before and 1.43 (1.24 to 2.44) after.
 
 ## Signing
 
@@ -77,6 +78,16 @@ One pair made 3,498 handoffs of 2 MiB a second (3,387 to 3,668), against 3,702 (
 | [A restored etcd](bugs/restore-gives-the-name-to-an-ousted-node.md) | An ousted node gets a free name back up to a lease's time later |
 | [The packaged agent's region](bugs/planted-region-is-believed.md) | A new installation has it in `/run`, where there is less room |
 | Alerts | [A slow lane's](bugs/slow-lane-alert-comes-and-goes.md) comes a minute later, and [flaps](bugs/one-flap-fires-flapping-with-brief-endpoints.md) that end within three minutes fire none |
+
+These came after 2128e0a, and are in no table above.
+
+| Fix | What it costs |
+|---|---|
+| [A write in doubt](bugs/reset-forgets-the-node-that-has-the-work.md) | If the peer's machine is gone, a reset does not succeed at one that has only some of its addresses. That takes a new endpoint or `redirect()`, which now dials every lane again |
+| [Mooncake's start](bugs/mooncake-name-stays-with-ousted-process.md) | With etcd, `initialize` takes two seconds |
+| [Mooncake's first contact](bugs/mooncake-link-goes-to-a-moved-address.md) | Four requests to etcd, not one, and 27 round trips, not 12 |
+| [Fences in libfabric](bugs/fabric-two-spellings-skip-fence.md) | A dead address that was given as text, and has never answered, holds up an endpoint's other fences for 2 s at each try |
+| [TLS to etcd](bugs/python-exit-crashes-in-tls-to-etcd.md) | A fork or an exit waits for the step of a request that is under way |
 
 ## Formats and behaviour
 

@@ -22,7 +22,7 @@ constexpr Duration kLongestTimeToAnswer = 250ms;
 /// Bytes that are older than this when they are read are old news.
 constexpr Duration kLongestWayBack = 300ms;
 /// What the origin may allow for two clocks to drift apart, as one part in so many.
-constexpr int kDrift = 16;
+constexpr int kDrift = 28;
 /// A handshake that is under way at the deadline may be waited for.
 constexpr Duration kLongestOvertime = 250ms;
 /// A lane that passes only small packets answers probes, and is trusted for this long.
@@ -46,8 +46,7 @@ Duration round_trip(const Scenario& scenario, std::size_t lane) {
 // On a long lane, it is what is left of the handshake. Slow threads can make a lane seem long.
 Duration longest_overtime(const Scenario& scenario) {
   if (!scenario.has_full_handshakes()) return kLongestOvertime;
-  return std::max(kLongestOvertime,
-                  4 * (std::ranges::max(scenario.latencies) * 5 / 2 + scenario.longest_delay));
+  return std::max(kLongestOvertime, 4 * (std::ranges::max(scenario.latencies) * 5 / 2));
 }
 
 // Lanes that pass only handshakes may each have had one before.

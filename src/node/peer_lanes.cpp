@@ -135,9 +135,7 @@ Status PeerLanes::vet(const SocketAddress& dialled, const lanes::Answerer& answe
 
 Status PeerLanes::vet_successor(const SocketAddress& dialled, const lanes::Answerer& answerer,
                                 const Predecessor& old, Instant now) {
-  if (answerer.recognition == Recognition::translated || answerer.outgrown) {
-    return {};
-  }
+  if (answerer.recognition == Recognition::translated) return {};
   // If the address has not moved, the peer must have let go of that very socket.
   if (old.had_this_port) return {};
   const protocol::Incarnation who{lanes::fingerprint(answerer.key)};
@@ -150,6 +148,7 @@ Status PeerLanes::vet_successor(const SocketAddress& dialled, const lanes::Answe
                   "that is dead, connect() again or redirect()");
     }
   }
+  if (answerer.outgrown) return {};
   const auto is_in_common = [&](const LaneAddress& lane) {
     return lane.socket != dialled && has(answerer.address, lane.socket);
   };
@@ -175,7 +174,7 @@ bool PeerLanes::has_no_lane_left(const SocketAddress& dialled, const Address& ne
     const SocketAddress& old = socket(lane(at));
     const auto has_its_host = [&](const LaneAddress& each) { return each.socket.ip == old.ip; };
     const bool refuses = (refusing_lanes_ >> raw(lane(at)) & 1U) != 0;
-    if (old != dialled && !refuses && std::ranges::none_of(newcomer.lanes, has_its_host))
+    if (old.ip != dialled.ip && !refuses && std::ranges::none_of(newcomer.lanes, has_its_host))
       return false;
   }
   return true;

@@ -594,7 +594,10 @@ TEST_F(Addresses, ANodeThatWasRenumberedAndCannotTellEtcdStillAnswersToItsName) 
   const EtcdServer etcd;
   const Registry registry = must(Registry::open(etcd.config()));
   peer = start(*b, kByInterface);
-  must(registry.claim(*peer, "decode")).release();
+  // It holds the name, but its renewals never reach the etcd that the others ask.
+  const EtcdServer elsewhere;
+  const Registry its_registry = must(Registry::open(elsewhere.config()));
+  const NameClaim claim = must(its_registry.claim(*peer, "decode"));
   registry::Etcd by_hand(etcd.config());
   must(by_hand.put_if_unchanged(
       {"/stile/decode", peer->address().to_string(), must(by_hand.grant(1h))}));

@@ -206,14 +206,14 @@ TEST_F(Names, AHolderLearnsThatItsKeyWasOverwrittenAndReturnsWhenItIsVacant) {
 }
 
 TEST_F(Names, AForkedChildCanNeitherClaimNorConnectWithItsParentsNode) {
-  const NameClaim claim = must(registry_.claim(node_, "mine"));
+  const NameClaim claim = must(open_with_lease(1h).claim(node_, "mine"));
   const registry::Entry before = *must(by_hand_.get("/stile/mine"));
   const auto in_child = [&] {
     ASSERT_THAT(registry_.claim(node_, "mine"), FailsWith(Errc::closed, "forked"));
     EXPECT_THAT(registry_.connect(other_, "mine", 1h), FailsWith(Errc::closed, "forked"));
   };
   EXPECT_TRUE(ForkedChild::at_rest(in_child).succeeds());
-  EXPECT_EQ(must(by_hand_.get("/stile/mine")).value().lease, before.lease);
+  EXPECT_EQ(must(by_hand_.get("/stile/mine")).value().revision, before.revision);
 }
 
 TEST_F(Names, AClaimEndsWithItsNode) {

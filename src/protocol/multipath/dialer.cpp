@@ -213,7 +213,7 @@ void Dialer::handle_welcome(OriginChannel& channel, wire::Verdict verdict, Insta
   channel.slow = path.poor_spells == 2;
   if (std::exchange(path.lost_connection, false)) {
     ++counters_.lanes_replaced;
-    if (path.pacer.is_crowded()) path.pacer.handle_replaced(jitter_(), now);
+    if (path.pacer.is_crowded()) path.pacer.handle_replaced(static_cast<unsigned>(jitter_()), now);
   }
   choose_carriers(now);
 }
