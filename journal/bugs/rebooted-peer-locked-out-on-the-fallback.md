@@ -1,0 +1,16 @@
+# A peer that reboots with only its fallback up is refused, and no reset succeeds
+
+**Status:** open. It came with [the fix for resets that forgot a write in doubt](reset-forgets-the-node-that-has-the-work.md).
+
+**Found by** independent testing of the fixes to how a peer is recognised.
+
+**How it showed.** A peer's machine lost power, and came back with the same name and cards, but with no addresses on the fabric yet. An endpoint, busy or idle, gave `peer_failed` in place of `peer_restarted`.
+Every reset failed while the fabric was down, though a new endpoint worked. That breaks [promises 6, 7 and 9](../../docs/promises.md). Before the fix, a reset took 10 ms. With any one fabric card up, it still succeeds.
+Resets also all failed when the peer came back as the last release, which tells no port id, with the whole fabric and no fallback address.
+
+**Cause.** `PeerLanes::vet_successor` knows [a port id](rebooted-peer-gives-peer-failed.md) only for a lane that has been welcomed, and an unused fallback never is. The fabric is silent, so nothing else shows that the old process is dead.
+[The rule for a node that has none of the peer's other lanes](late-starter-passes-for-living-peer.md) would refuse it too.
+
+**Fix.** Nothing has been tried yet.
+
+**Test.** No test.
