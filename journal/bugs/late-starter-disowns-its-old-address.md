@@ -12,4 +12,4 @@ That fix's entry gives this as a cost only if most cards get new addresses. One 
 
 **Fix.** Nothing has been tried yet.
 
-**Test.** No test.
+**Test.** tests/known/late-starter-disowns-its-old-address, which is expected to fail.

@@ -13,4 +13,4 @@ By reading, it also outranks [a write in doubt](reset-forgets-the-node-that-has-
 
 **Fix.** Nothing has been tried yet.
 
-**Test.** No test.
+**Test.** tests/known/port-id-moves-with-the-card, which is expected to fail.

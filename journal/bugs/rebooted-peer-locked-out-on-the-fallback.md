@@ -13,4 +13,4 @@ Resets also all failed when the peer came back as the last release, which tells 
 
 **Fix.** Nothing has been tried yet.
 
-**Test.** No test.
+**Test.** tests/known/rebooted-peer-locked-out-on-the-fallback, which is expected to fail. The rollback has no test.

@@ -12,4 +12,4 @@ The limit of 30 s is documented, but the peer lives, so this is at the edge of [
 
 **Fix.** Nothing has been tried yet.
 
-**Test.** No test.
+**Test.** tests/known/uneven-crowd-fails-more-at-30s, which is expected to fail. It shows that work fails at the limit, and not that more does than before.
