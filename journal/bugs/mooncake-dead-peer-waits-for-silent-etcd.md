@@ -1,6 +1,6 @@
 # A transfer to a dead Mooncake peer waited for each member of a silent etcd
 
-**Status:** fixed.
+**Status:** fixed in part: a name that has never been reached waits 2 s for each silent member.
 
 **Found by** independent testing of the Mooncake engine.
 
@@ -12,4 +12,4 @@
 The call goes on waiting only if one names a successor. A name that has never been reached still waits for each member.
 
 **Test.** `test_a_dead_peers_verdict_does_not_wait_for_each_member_of_a_silent_etcd` in bindings/python/tests/mooncake_timed_test.py, which fails
-without the fix. `test_members_of_etcd_that_hang_fail_no_transfer_to_a_successor` guards against giving up too soon.
+without the fix. `test_members_of_etcd_that_hang_fail_no_transfer_to_a_successor` guards against giving up too soon. No test shows what is left.

@@ -1,0 +1,22 @@
+# Two nodes of the last release that list one private lane first are one libfabric peer
+
+**Status:** open.
+
+**Found by** independent testing of the libfabric provider.
+
+**How it showed.** With no fault, an upgraded origin wrote to two nodes of wire version 5 whose names, given to
+`fi_av_insert`, began with the same private address. In each of three runs of 4 s, over 12,000 sound operations failed,
+and fenced flags stood over failed or torn blocks. With different private addresses, upgraded targets or an origin of
+the last release, none did.
+
+**Cause.** By reading: an old node tells no incarnation, so `NodeName::is_apart_from` is false. `PeerTable::find_all`
+then goes by the first lane alone, and `introduce` merges the two, though both have answered with lanes that are not
+nested.
+
+It came with the fixes to how the provider joins peers, from 299f66d on: an origin of a585486 is sound, and 083a30c has
+the bug. The commit has not been singled out. [The fix for newer
+nodes](fabric-whole-names-with-one-private-lane-are-one-peer.md) does not reach it.
+
+**Fix.** None. Nothing has been tried yet.
+
+**Test.** No test: it needs a build of the last release.
