@@ -18,4 +18,4 @@ has it too.
 
 **Fix.** None. Nothing has been tried yet.
 
-**Test.** No test.
+**Test.** tests/known/fabric-add-by-new-name-passes-block-by-stuck-first-lane, which is expected to fail.

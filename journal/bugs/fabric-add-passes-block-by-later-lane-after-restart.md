@@ -17,4 +17,4 @@ has the bug. The commit has not been singled out.
 
 **Fix.** None. Nothing has been tried yet.
 
-**Test.** No test.
+**Test.** tests/known/fabric-add-passes-block-by-later-lane-after-restart, which is expected to fail.

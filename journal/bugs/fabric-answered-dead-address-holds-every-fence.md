@@ -17,4 +17,4 @@ It came with the fixes for nodes that list one private lane first (5377678, whic
 
 **Fix.** None. Nothing has been tried yet.
 
-**Test.** No test.
+**Test.** tests/known/fabric-answered-dead-address-holds-every-fence, which is expected to fail.

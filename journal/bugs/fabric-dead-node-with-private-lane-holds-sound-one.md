@@ -18,4 +18,4 @@ it, and 083a30c merged the two nodes.
 
 **Fix.** None. Nothing has been tried yet.
 
-**Test.** No test.
+**Test.** tests/known/fabric-dead-node-with-private-lane-holds-sound-one, which is expected to fail.
