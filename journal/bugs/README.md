@@ -1,20 +1,32 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 10 are open, 22 fixed in part and 210 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 22 are open, 31 fixed in part and 233 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [A receiver's port that keeps its carrier and passes nothing fires no alert](dark-port-of-a-receiver-fires-no-alert.md)
+- [A fenced add by a restarted peer's new name passes a block by its failed first lane](fabric-add-by-new-name-passes-block-by-stuck-first-lane.md)
+- [A fenced add by a restarted peer's new name passes a failed block by its later lane](fabric-add-passes-block-by-later-lane-after-restart.md)
+- [A dead address that had answered holds up the fences of every sound libfabric peer](fabric-answered-dead-address-holds-every-fence.md)
+- [A dead node holds up or fails a sound libfabric peer that lists the same private lane first](fabric-dead-node-with-private-lane-holds-sound-one.md)
 - [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
+- [Two nodes of the last release that list one private lane first are one libfabric peer](fabric-old-release-nodes-with-one-private-lane-are-one-peer.md)
+- [A silent flood fails many of the endpoints that a distant member opens at once](flood-keeps-out-a-members-burst.md)
+- [On a full thread, a path that passes only handshakes gives `peer_failed` late](handshakes-alone-put-off-a-crowds-failure.md)
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
 - [A large put whose first page is slow fails after two seconds](large-put-fails-on-its-first-slow-page.md)
+- [A peer that restarted with one card stops answering to its old address when another comes up renumbered](late-starter-disowns-its-old-address.md)
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
-- [Dropping a copy of a Mooncake engine stops the original](mooncake-dropped-copy-stops-the-engine.md)
-- [Mooncake transfers to a living engine fail once its first address has moved to another engine](mooncake-link-goes-to-a-moved-address.md)
+- [The first write to a Mooncake engine of the last release fails at a round trip of 20 ms](mooncake-first-write-to-old-peer-fails-at-20-ms.md)
 - [On a ration, an origin that is paused at every step of a handshake takes its lanes for longer than they are](paused-origin-takes-its-lanes-for-long.md)
-- [An endpoint that meets a rebooted peer on its first lane alone gives `peer_failed` after two seconds, not `peer_restarted` at once](rebooted-peer-gives-peer-failed.md)
+- [An endpoint deserts a living peer whose first address has moved along with its hardware address](port-id-moves-with-the-card.md)
+- [A peer that reboots with only its fallback up is refused, and no reset succeeds](rebooted-peer-locked-out-on-the-fallback.md)
+- [After a restore of etcd, transfers to a living Mooncake peer fail for some seconds](restored-predecessor-fails-a-mooncake-peer.md)
 - [A saturated node fails a few endpoints in an outage of 1.8 s](saturated-node-misses-a-late-return.md)
+- [Enough endpoints on slow pages still fail a node's other peers](slow-readers-use-up-the-stand-ins.md)
 - [An endpoint whose small put or atomic meets a slow page of the target fails after two seconds](small-put-fails-on-a-slow-page.md)
+- [In an uneven crowd on a very slow link, more endpoints fail at the limit of 30 s than used to](uneven-crowd-fails-more-at-30s.md)
 
 ## Fixed in part
 
@@ -23,12 +35,16 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [While the fabric passed only small packets, gets stood still for over 3 s, again and again](broken-mtu-stops-gets-over-3s.md)
 - [With 1,024 descriptors a node served about 340 busy peers, and failed the rest](busy-peers-lock-out-the-rest.md)
 - [While the name server was silent, a request to etcd took the resolver's whole time](dns-outage-overruns-etcd-timeout.md)
+- [A neighbour whose only lane was a peer's old port stayed one peer with it](fabric-one-lane-neighbour-stays-merged.md)
 - [`FI_FENCE` did not order what went through another spelling of the same peer](fabric-two-spellings-skip-fence.md)
+- [On a crowded link, an outage of 0.8 to 1.5 s failed endpoints of a living peer](full-link-fails-peers-after-an-outage.md)
 - [A member could leave any number of endpoints behind, each with megabytes](k12-endpoints-without-bound.md)
 - [A stranger who kept the backlog full failed every new endpoint](k14-stranger-blocks-new-connections.md)
 - [With 96 trains into one node, blocks and the node's own gets waited 5 to 10 s](k17-siege-steps-take-over-three-seconds.md)
 - [`lookup` returned another node's value](k2-wrong-node-answers.md)
+- [A node that started with one card, at an address that had been a later lane of a living peer, passed for that peer](late-starter-passes-for-living-peer.md)
 - [Whoever had one of a peer's old ports could make a put complete without landing](member-joins-anothers-session.md)
+- [A transfer to a dead Mooncake peer waited for each member of a silent etcd](mooncake-dead-peer-waits-for-silent-etcd.md)
 - [After a hung Mooncake peer had been replaced, transfers to its name went on reaching it](mooncake-name-stays-with-ousted-process.md)
 - [After restarts under one name, a Mooncake sender that never probes is refused a living peer's memory](mooncake-restarts-lock-out-living-peer.md)
 - [A Mooncake transfer could take a registration that was made up to half a second after its call](mooncake-takes-registration-after-call.md)
@@ -36,7 +52,12 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Local programs believed a region that another user had planted at the agent's path](planted-region-is-believed.md)
 - [A node that was short of descriptors never reached a peer that was over 125 ms away](rationed-dials-never-reach-far-peer.md)
 - [With 511 endpoints and 1,024 descriptors, an outage of 1.4 s fails most of them if one lane comes back first](rationed-lanes-miss-a-short-outage.md)
+- [An endpoint that meets a rebooted peer on its first lane alone gives `peer_failed` after two seconds, not `peer_restarted` at once](rebooted-peer-gives-peer-failed.md)
+- [An endpoint that was given two of a peer's lanes refused that very process when the second was renumbered](renumbered-peer-is-its-own-neighbour.md)
 - [A reset succeeds at the new owner of a peer's first address, and the failed put then lands at the old one](reset-forgets-the-node-that-has-the-work.md)
+- [A hung peer that was restarted on the same ports was refused, if it was dialled by addresses that it does not advertise](restart-on-wildcards-locked-out.md)
+- [After etcd was restored, a node that had lost its name took it back from its living successor](restore-gives-the-name-to-an-ousted-node.md)
+- [One put into a page that was slow to fault in failed peers that used other regions](slow-page-fails-other-peers.md)
 - [One sender on slow links of its own made every other peer rest, though the target's link was idle](slow-sender-makes-others-rest.md)
 - [A member that left too much behind had the sessions of honest nodes forgotten first](surplus-forgets-an-honest-session.md)
 - [With 1,024 descriptors and a full link, turns took seconds, and living peers failed with no fault](turns-on-a-full-link-fail-living-peers.md)
@@ -55,6 +76,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A `connect` that ran out of memory at its last step leaked the endpoint](failed-connect-leaks-its-endpoint.md)
 - [An endpoint that had been stopped failed a peer that had just answered it](first-answer-is-ignored-after-a-pause.md)
 - [A forgery that was marked as lent was not counted as damage](forgery-marked-lent-is-not-damage.md)
+- [A forked child that only called `exit()` now and then hung for ever](forked-child-hangs-in-exit.md)
 - [Just after a fork, a node that had been destroyed still had its ports](forked-child-keeps-the-port.md)
 - [What a caller wrote into its buffer after the completion could leave by a stalled lane](k15-buffer-read-after-completion.md)
 - [Once the main thread had left, read-only memory could be registered for writing](read-only-memory-accepted-after-main-exits.md)
@@ -82,11 +104,14 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [The tests of a lane that becomes 20 ms longer failed by chance on a busy machine](k32-longer-lane-test-fails-by-chance.md)
 - [An idle endpoint with many long lanes probed them for ever](long-lanes-never-fall-silent.md)
 - [On a ration, a first contact missed the only lane that worked](longer-first-turns-miss-the-only-lane.md)
+- [With one working lane, a slow page of the origin's own buffer gave `peer_failed` from a sound peer](own-slow-buffer-fails-living-peer.md)
 - [A lane that comes back with time for a handshake is missed, the more so with many endpoints or a long path](paced-rivals-miss-a-returning-lane.md)
 - [An idle origin that was paused for a minute got `peer_restarted` from a target at its connection cap](paused-idle-origin-peer-restarted.md)
 - [A put went round fabric lanes that kept ending, and failed without the sound fallback ever being given it](reissue-circles-fabric-never-fallback.md)
+- [Rests could use up the 30 s in which work has to move](rests-use-up-the-time-to-make-progress.md)
 - [With a round trip of 90 ms, an outage of 1.6 s failed most endpoints of an idle node](short-outage-fails-on-90ms-path.md)
 - [Old answers that a dead target's kernel retransmitted started the two seconds again](stale-answer-delays-peer-failed.md)
+- [After the origin had been stopped, one endpoint's failure failed another up to 80 ms early](verdict-fails-work-early-after-a-stop.md)
 
 ### One peer holding up another
 
@@ -96,7 +121,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Closing an endpoint that had a very long batch froze the node for its other peers](long-batch-freezes-node.md)
 - [One get from a slow page stopped every thread of its target](one-get-of-a-slow-page-stops-every-thread.md)
 - [Cancelling a thread that sends aborted a C program, and stalled the node in C++](pthread-cancel-aborts-or-stalls-node.md)
-- [One put into a page that was slow to fault in failed peers that used other regions](slow-page-fails-other-peers.md)
+- [In a rolling upgrade, an upgraded sender got a third of the share of those that were not](upgraded-sender-starves-among-old-ones.md)
 
 ### Descriptors
 
@@ -114,6 +139,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [One lying target slowed an origin's work with every other peer a thousandfold](lying-target-slows-other-peers.md)
 - [A target that announced fewer lanes made the origin read past its list of them](origin-reads-past-its-lane-list.md)
 - [Another user could still pass off a forged region, by making its directory first](planted-directory-passes-off-a-region.md)
+- [A busy node grew by a buffer for every thread that had stood in for a blocked one](stand-ins-leak-scratch-buffers.md)
 - [Strangers with no key made a node close its members' connections](strangers-close-established-connections.md)
 - [On lanes bound to their cards, strangers got all of a node's descriptors](strangers-take-every-descriptor-on-two-cards.md)
 
@@ -124,12 +150,14 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A lane took an IPv6 address that the kernel had refused as a duplicate](duplicate-ipv6-address-is-taken-for-ours.md)
 - [A routed fallback that was given alone was dialled only from a fabric port](given-fallback-dialled-from-fabric-port.md)
 - [A living node went on announcing an address that it had given up, so its own address led to another agent](given-up-address-leads-to-a-neighbour.md)
+- [Once a peer had given up its first address, its endpoints learnt no new address of it](given-up-address-stops-the-learning.md)
 - [A lane that was named by interface took a link-local IPv4 address, not the card's real one](interface-lane-takes-link-local.md)
 - [An IPv6 address that was the machine's by a local route was refused](ipv6-address-by-local-route-is-refused.md)
 - [A node that had started without a card refused its working endpoints once that card got another address](late-card-with-new-address-locks-peers-out.md)
 - [A Mooncake peer that took a managed buffer for each request made its successors' unusable](managed-buffers-sweep-the-address-space.md)
 - [A busy endpoint never learnt its peer's new address, if the fallback was hung up to bring the news](new-address-told-by-the-fallback-is-lost.md)
 - [With `ip_nonlocal_bind`, a port that had lost its address was shown as up](nonlocal-bind-hides-lost-address.md)
+- [After `redirect()`, an endpoint whose connections were up never learnt its peer's lanes again](redirect-never-learns-lanes.md)
 - [Two cards that exchanged addresses left a lane down, if the other was named by subnet](swap-with-a-subnet-lane-leaves-one-down.md)
 - [When an address moved from one lane's card to another's, both lanes stayed down](swapped-addresses-take-both-lanes-down.md)
 
@@ -146,15 +174,18 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A `publish` that ran out of memory took effect later](failed-publish-appears-later.md)
 - [A forked child could claim a name with its parent's node](forked-child-takes-parents-name.md)
 - [A living node that had given up a moved address lost its name to an agent that listened there](given-up-address-costs-a-living-node-its-name.md)
+- [After etcd's leader had hung, a claimant took the name of a living holder](hung-etcd-leader-gives-away-living-name.md)
 - [A node on another machine took a living node's name, if one lane was spelt the same](live-name-stolen-by-shared-lane.md)
 - [A malformed `--etcd`, name or lease exited with 1, not 2](malformed-etcd-flags-exit-1.md)
 - [After an address had moved to another machine, it still led to the machine that had lost it](moved-address-leads-to-its-old-machine.md)
 - [By a living node's name in etcd, `stile show` and `lookup` gave another node's handle](name-gives-another-nodes-handle.md)
 - [A dead node's name led to another node that had its ports](name-leads-to-another-node.md)
+- [A holder that woke just as its name was being taken was told that the name was safe](name-taken-inside-safe-until.md)
 - [While etcd was down, an endpoint that was connected by name could not reach its restarted peer](named-endpoint-needs-etcd-after-restart.md)
 - [With a short lease, one hung member of etcd made living nodes lose their names](one-hung-etcd-member-expires-short-lease.md)
 - [One hung member of etcd was enough for Mooncake writes to land in an ousted process](one-hung-etcd-member-keeps-ousted-engine.md)
 - [An endpoint that was given one port could not reach its peer after a restart without that card](one-port-endpoint-refused-after-restart.md)
+- [A node that began with a paused peer's first address alone answered its reset, and the failed write then landed](outgrown-newcomer-answers-for-a-write-in-doubt.md)
 - [A node whose first card was renumbered refused its peers on all its other lanes](renumbered-first-lane-refuses-peers.md)
 - [A living node lost its name if a card was renumbered and it could not tell etcd](renumbered-holder-loses-its-name.md)
 - [A renumbered node took its name back from the living successor that had its old address](renumbered-node-ousts-its-successor.md)
@@ -162,10 +193,12 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [If etcd ran empty before it was restored, a living node's name led to its dead predecessor for a whole lease](restore-after-empty-etcd-hides-live-node.md)
 - [A restore of etcd and then a restart gave a living holder's name to a node that was ousted long before](restore-and-restart-give-name-to-ousted-node.md)
 - [A node that had lost its name in an emptied etcd took it back from its successor after a restore](restore-gives-name-to-node-ousted-in-empty-etcd.md)
-- [After etcd was restored, a node that had lost its name took it back from its living successor](restore-gives-the-name-to-an-ousted-node.md)
+- [After a restore of etcd, a name led to a living node that had released it](restore-leads-name-to-node-that-released-it.md)
+- [With slow elections or many leases, a restore of etcd made living nodes yield to their dead predecessors](restore-with-slow-elections-ousts-holder.md)
 - [Keys that were copied back into etcd without their leases never expired](restored-name-has-no-lease.md)
 - [After etcd was restored from a backup, a node was kept out of its name for a whole lease](restored-snapshot-hides-live-node.md)
 - [An agent that was waiting for a dead node's name ignored SIGTERM](stop-ignored-while-claiming.md)
+- [A node that listened on every address passed for any peer one of whose addresses had moved to its machine](wildcard-neighbour-passes-for-living-peer.md)
 - [A node that listened on `0.0.0.0` took the name of a living node on its machine's IPv6 address](wildcard-takes-living-ipv6-nodes-name.md)
 
 ### The agent and its region
@@ -196,6 +229,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [The first example in docs/discovery.md did not compile](discovery-example-does-not-compile.md)
 - [A rejection before the first scrape fired no alert](early-rejection-fires-no-alert.md)
 - [`stile fault` reported failure, and the fault then struck and lasted](failed-fault-strikes-later.md)
+- [The sum of fence waits could fall when an endpoint was closed](fence-wait-sum-falls.md)
 - [One `stile status` ended an agent that was short of memory](k5-status-request-ends-agent-short-of-memory.md)
 - [A stall was not in force while a drop with `--after-bytes` was waiting to begin](later-fault-lifts-a-stall.md)
 - [Four connections that sent a byte a second stopped a node's metrics](metrics-held-by-four-slow-clients.md)
@@ -206,6 +240,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [`stile ping` said "no answer" of a long lane that had just answered every ping](ping-fails-a-long-working-lane.md)
 - [`stile ping` failed slow lanes that had just answered it](ping-fails-a-slow-lane-with-little-room.md)
 - [`stile ping` called a dead peer's lane ok when a neighbour had that port](ping-ok-for-a-neighbours-port.md)
+- [`stile ping` called lanes ok at an address with which every endpoint failed](ping-ok-for-an-address-that-names-nobody.md)
 - [`stile ping --config` refused a file whose lanes had their own cores](ping-refuses-config-with-cores.md)
 - [The alert for a slow lane came and went while the lane lost packets](slow-lane-alert-comes-and-goes.md)
 - [Asked through a tunnel, `resolve`, `stile show` and `stile ping` answered for a local node](tunnel-shows-the-local-node.md)
@@ -221,7 +256,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A Python node that was closed while another thread started a service on it went on listening](python-closed-node-lives-on.md)
 - [A daemon thread that was getting a stile.Error aborted the interpreter's normal exit](python-daemon-thread-aborts-exit.md)
 - [The interpreter's exit did not end while daemon threads kept starting nodes](python-exit-chases-new-nodes.md)
+- [A normal exit could crash while another thread shook hands with etcd](python-exit-crashes-in-tls-to-etcd.md)
 - [A Python call crashed the process if memory ran out as it made one of the module's objects](python-failed-allocation-crashes-in-pybind11.md)
+- [A forked child's registry hung if its parent was shaking hands with etcd](python-forked-child-hangs-in-tls-to-etcd.md)
 - [An interrupt that came as a Python endpoint was dropped cancelled its work, and nothing was logged](python-interrupt-in-del-cancels-work.md)
 - [After one MemoryError, each operation of a Python endpoint got the next one's result](python-memoryerror-shifts-results.md)
 - [A NumPy array that held Python objects was accepted if it also had a timestamp](python-object-array-accepted.md)
@@ -237,6 +274,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [With many threads sending to a dead Mooncake peer, one call could take 10 to 20 s](mooncake-dead-peer-threads-overtaken.md)
 - [When a Mooncake peer exited, each outstanding batch id took its own two seconds to fail](mooncake-dead-peer-two-seconds-per-batch.md)
 - [A Mooncake engine kept for ever what it knew of every peer that had gone](mooncake-dead-peers-never-freed.md)
+- [Dropping a copy of a Mooncake engine stopped the original](mooncake-dropped-copy-stops-the-engine.md)
 - [A dropped Mooncake engine went on serving while another thread was listing all work](mooncake-dropped-engine-is-held-by-a-list.md)
 - [After one failed transfer, a dropped Mooncake engine went on letting peers write to its memory](mooncake-dropped-engine-keeps-serving.md)
 - [The interpreter's exit cancelled a Mooncake write that a thread had submitted](mooncake-exit-cancels-transfers.md)
@@ -248,11 +286,13 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After Ctrl-C in batch_unregister_memory, a buffer stayed open to peers](mooncake-interrupted-unregister-stays-open.md)
 - [The bytes of an interrupted Mooncake write landed on those of a later write that returned 0](mooncake-interrupted-write-lands-on-later.md)
 - [A dead Mooncake peer's addresses were not refused if they had been learnt just as it was replaced](mooncake-late-table-is-not-inherited.md)
+- [Mooncake transfers to a living engine failed once its first address had moved to another engine](mooncake-link-goes-to-a-moved-address.md)
 - [A Mooncake write whose sender was paused for over 7 s landed in a later registration](mooncake-long-pause-takes-later-registration.md)
 - [By its name in etcd, a dead Mooncake engine's transfers reached another that had its port](mooncake-name-leads-to-another-engine.md)
 - [A dead Mooncake engine's name in etcd still led to another on its port, if that published no name](mooncake-name-leads-to-nameless-engine.md)
 - [While etcd was away, a Mooncake peer that had failed once stayed unreachable](mooncake-needs-etcd-to-reach-known-peer.md)
 - [One request's cancellation failed another's sound Mooncake transfer](mooncake-neighbour-fails-sound-transfer.md)
+- [While etcd hung, threads failed each other's transfers to a peer of the release before](mooncake-old-peer-fails-while-etcd-hangs.md)
 - [Taking the status of a dead process's batches failed transfers to its living successor](mooncake-old-process-verdict-fails-live-peer.md)
 - [A member's table of buffers could make a Mooncake sender raise, or take all of its memory](mooncake-peer-table-is-trusted.md)
 - [A Mooncake peer that got a new address was never reached again by the engines that knew it](mooncake-renumbered-peer-lost-for-good.md)
@@ -266,6 +306,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 ### libfabric and MPI
 
 - [A fenced add that was waiting for its node passed a failed write, if another spelling was answered first](fabric-absorbed-signal-passes-failure.md)
+- [After a peer's restart, a fenced add by a second index was applied though the block by its new name had failed](fabric-add-passes-failed-block-after-restart.md)
+- [A fenced add by a node's old name was applied after the block by its new name had failed](fabric-add-passes-failed-write-by-new-name.md)
 - [`fi_cq_signal` woke one thread, however often it was called](fabric-cq-signal-wakes-one-thread.md)
 - [A long read or write whose region was closed under it did not say why it was cancelled](fabric-cut-short-write-hides-rejection.md)
 - [An operation of no bytes reported success from a dead peer](fabric-empty-op-succeeds-on-dead-peer.md)
@@ -275,18 +317,20 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A write whose region was closed under it did not name the rejection, if another call came first](fabric-later-call-hides-rejection.md)
 - [A peer that came back without its first lane could never be reached again](fabric-leftover-bars-successor-for-good.md)
 - [Each further endpoint that wrote to a dead, reinserted peer put off the failure of all the others](fabric-leftover-reset-restarts-deadline.md)
+- [After `fi_enable`, a fenced add by a node's old name passed the block that was tried again by its new one](fabric-lookalike-forgotten-after-enable.md)
 - [Once a selection of a peer's lanes had been used, its whole address failed with those lanes](fabric-narrow-spelling-takes-whole-name.md)
 - [A neighbour that had taken a peer's old port stayed one peer with it](fabric-neighbour-stays-merged.md)
-- [A neighbour whose only lane was a peer's old port stayed one peer with it](fabric-one-lane-neighbour-stays-merged.md)
 - [Running out of memory in a call of the libfabric provider ended the process](fabric-out-of-memory-ends-process.md)
 - [`fi_cq_readerr` wrote to freed memory when an entry was used twice](fabric-readerr-writes-freed-memory.md)
 - [After a peer was removed and inserted again, a failed write landed on later, confirmed ones](fabric-reinserted-peer-old-write-lands.md)
 - [A vectored write or an atomic of several words was rejected, yet applied in part](fabric-rejected-call-partly-applied.md)
 - [`FI_FENCE` did not order a node's old name and its new one, once its first card had another address](fabric-renumbered-peer-skips-fence.md)
+- [After two failures by a relay, a failed write landed on a later one by the node's own name](fabric-second-failure-forgets-incarnation.md)
 - [One write by a selection of a peer's lanes took away those that had been learnt from a lone one](fabric-selection-takes-a-lone-lanes-others.md)
 - [`fi_cntr_seterr` wiped a failure that the application had never seen](fabric-seterr-hides-lost-write.md)
 - [Joining a node's old address to one of its new lanes made an address that it refused](fabric-stale-name-spoils-a-lone-lane.md)
 - [One stuck peer took all of a domain's room](fabric-stuck-peer-takes-domain.md)
 - [`FI_FENCE` did not order a whole name and one of its lanes, if another of its lanes was used first](fabric-third-spelling-skips-fence.md)
 - [Two nodes that listed one private address first were made one peer](fabric-two-nodes-told-alike-are-merged.md)
+- [Two nodes whose whole names began with one private address were made one peer](fabric-whole-names-with-one-private-lane-are-one-peer.md)
 - [A region with `FI_REMOTE_WRITE` alone could be read by fetching atomics](fabric-write-only-region-is-read.md)
