@@ -63,7 +63,7 @@ The limits, faults and seeds are the same. So are the endpoints, whose handshake
 
 **What sizing cannot do.** The host's speed changes within a run too: the calms saw 890 to 2,960 batches a second, for an aim of 1,800. And a handshake costs the same with any batch.
 We tried the whole crowd under ASan, with the cure below. One run passed, and the other had five early `peer_failed`, those that we looked at just after the outage of 1.5 s.
-So ASan kept a quarter of the crowd, in longer batches, until it was [put back](#the-whole-crowd-under-asan).
+So ASan keeps its quarter of the crowd, in longer batches. The whole was [tried again](#the-whole-crowd-under-asan), and still fails.
 
 The next section's figures are of the fixed load, which is now `--batch 4096`.
 
@@ -87,7 +87,7 @@ Under a load of blocks, free hedges do help: the longest wait of a small step in
 
 ## The whole crowd under ASan
 
-A quarter of the crowd hid what the whole showed: the early `peer_failed` above, and later a standstill of 1,435 ms. So ASan has all 48 endpoints to each peer again, and only its batches are shorter.
+A quarter of the crowd hid what the whole showed: the early `peer_failed` above, and later a standstill of 1,435 ms. So ASan was given all 48 endpoints to each peer again, with shorter batches.
 These runs had four cores of a busy machine, where the gate gives eight, so **none had its time judged**. In the last three the saturated thread was given a core to itself, and all else shared three.
 
 | Seed | Puts in a batch | The thread ran for | No fault, ms | Silent fabric, ms | Excused for want of a core |
@@ -99,3 +99,5 @@ These runs had four cores of a busy machine, where the gate gives eight, so **no
 | 3 | 890 | 98% | 232 | 707 | 24% |
 
 In those three no rule objected, of time or otherwise. The margin is small in any build: on eight cores the release build stood still for 872 ms of the 1,000 that it may, and ASan with a quarter of the crowd for 668.
+
+In the gate, on eight cores and with its time judged, it stood still for 1,150 ms. That is [an open bug](bugs/whole-crowd-stands-still-under-asan.md), and the gate has the quarter as before.

@@ -10,6 +10,8 @@
 
 **Fix.** The address at which it has just answered counts too.
 
+**Cost.** By reading, a newcomer on wildcards that is given the only dialled address of a paused peer now answers its reset, as [one that advertises that address](reset-forgets-the-node-that-has-the-work.md) does.
+
 **What is left.** A container that is made anew with the same IP addresses and new hardware addresses, and is dialled at several that it does not advertise, is still refused.
 Still to try: count each lane at which the same newcomer answers.
 

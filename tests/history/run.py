@@ -52,6 +52,9 @@ def parse_arguments():
         "--saturated", action="store_true", help="leave one node's only I/O thread no time to spare"
     )
     parser.add_argument(
+        "--whole-crowd", action="store_true", help="with --saturated: whatever the slowdown"
+    )
+    parser.add_argument(
         "--batch", type=int, help="with --saturated: this many puts in a batch, on any machine"
     )
     return parser.parse_args()
@@ -107,10 +110,14 @@ def play_wide(options, network, cluster):
         episode()
 
 
+def crowd_of(options):
+    return saturation.crowd(1 if options.whole_crowd else options.slowdown)
+
+
 def play_saturated(options, network, cluster):
     episodes = saturation.Saturation(network, cluster, options.seed)
     sleep_ms(saturation.GATHERING_MS)
-    puts = options.batch or episodes.size_batches()
+    puts = options.batch or episodes.size_batches(crowd_of(options))
     cluster.record("sizing", puts=puts)
     episodes.calm()
     episodes.calm()
@@ -132,7 +139,7 @@ def record(options, network, scratch):
     command += ["--omit-fences"] * options.omit_fences + ["--congested"] * options.congested
     command += ["--wide"] * options.wide
     if options.saturated:
-        command += ["--crowd", str(saturation.CROWD_ENDPOINTS)]
+        command += ["--crowd", str(crowd_of(options))]
     cluster = Cluster(command, scratch)
     try:
         if options.untimed:

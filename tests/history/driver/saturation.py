@@ -19,6 +19,11 @@ CALM_MS = 1500
 RECOVERY_MS = 500
 
 
+def crowd(slowdown):
+    """Handshakes cost the same with any batch, so only a smaller crowd lightens them."""
+    return math.ceil(CROWD_ENDPOINTS / slowdown)
+
+
 class Saturation(Episodes):
     def deck(self):
         """It takes about half a minute."""
@@ -30,12 +35,12 @@ class Saturation(Episodes):
         self._random.shuffle(deck)
         return deck
 
-    def size_batches(self):
+    def size_batches(self, endpoints):
         """The crowd is a closed loop, so with a fixed batch its waits would measure the machine.
 
         A batch has a fixed cost too, so each round falls short of the aim and never beyond it.
         """
-        outstanding = (len(NODES) - 1) * CROWD_ENDPOINTS * BATCHES_OUTSTANDING
+        outstanding = (len(NODES) - 1) * endpoints * BATCHES_OUTSTANDING
         puts, aim_per_second = FIRST_BATCH, outstanding * 1000 / MEAN_BATCH_MS
         for _ in range(SIZINGS):
             puts = math.ceil(puts * self._batches_per_second() / aim_per_second) or 1
