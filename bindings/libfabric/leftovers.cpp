@@ -35,9 +35,19 @@ void Leftovers::settle_for(Peer& peer) {
     if (!leftover.endpoint.redirect(address)) throw std::bad_alloc();
     leftover.reset();
     leftover.address = std::move(address);
-    leftover.asks_its_own_node =
-        leftover.node.is_run_of(peer.name()) || has_lane(peer.name().address, leftover.name);
+    leftover.was_redirected = true;
+    leftover.asks_its_own_node = leftover.node.is(peer.name());
     leftover.waiting.insert(&peer);
+  }
+}
+
+// Whether the old process is dead is for Stile to judge, by the lanes that the endpoint has.
+void Leftovers::note_successor(const NodeName& name) {
+  for (Leftover& leftover : leftovers_) {
+    if (leftover.was_redirected || leftover.resets > 0) continue;
+    if (leftover.node.is_apart_from(name) && nested(leftover.node.address, name.address)) {
+      leftover.reset();
+    }
   }
 }
 
@@ -46,7 +56,8 @@ void Leftovers::forget(Peer& peer) {
 }
 
 bool Leftovers::Leftover::holds_up(const Peer& peer) const {
-  return same_node(node, peer.name()) && !node.is_apart_from(peer.name()) &&
+  return (node.is_run_of(peer.name()) || same_node(node.address, peer.name().address)) &&
+         !node.is_apart_from(peer.name()) &&
          std::ranges::find(freed, peer.address()) == freed.end();
 }
 
@@ -65,7 +76,7 @@ void Leftovers::Leftover::complete(const Completion& completion) noexcept {
     for (Peer* peer : peers) peer->give_up(error);
     return;
   }
-  if (asks_its_own_node || has_lane(address, name)) {
+  if (!was_redirected || asks_its_own_node) {
     owner.leftovers_.remove_if([self = this](const Leftover& other) { return &other == self; });
   } else {
     freed.push_back(std::move(address));  // There is room.

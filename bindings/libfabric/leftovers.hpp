@@ -5,7 +5,8 @@
 // So the old one is kept until then, and meanwhile the domain sends its node nothing else.
 //
 // The old address may be of no use by then. So the reset is tried again for each Peer that has work
-// for the node, once the node has answered that Peer, and by that Peer's address.
+// for the node, once the node has answered that Peer, and by that Peer's address. Stile takes such
+// a redirect for our word on who the peer is. So another process's answer never ends the doubt.
 #pragma once
 
 #include <cstdint>
@@ -37,27 +38,25 @@ class Leftovers {
   /// advance() or give_up().
   void settle_for(Peer& peer);
   void forget(Peer& peer);
+  /// Tries those of another process that had its lanes. Nobody waits for that.
+  void note_successor(const NodeName& name);
 
  private:
   struct Leftover final : Recipient {
     Leftover(Leftovers& all, NodeName known, Address last, Endpoint&& kept)
-        : owner(all),
-          node(std::move(known)),
-          address(std::move(last)),
-          name(address.lanes.front().socket),
-          endpoint(std::move(kept)) {}
+        : owner(all), node(std::move(known)), address(std::move(last)), endpoint(std::move(kept)) {}
 
     [[nodiscard]] bool holds_up(const Peer& peer) const;
     void reset();
     void complete(const Completion& completion) noexcept override;
 
     Leftovers& owner;
-    const NodeName node;             ///< Its Peer's name.
-    Address address;                 ///< What the last reset went by.
-    const SocketAddress name;        ///< The first lane that its work went by.
-    bool asks_its_own_node = false;  ///< The node at `address` is that one, or has `name`.
-    /// Otherwise, whoever answers by an address that lacks `name` may be a neighbour, on one of the
-    /// node's old ports. That answer frees only the address that it came by.
+    const NodeName node;  ///< Its Peer's name.
+    Address address;      ///< What the last reset went by.
+    bool was_redirected = false;
+    bool asks_its_own_node = false;  ///< The node that has answered at `address` is that one.
+    /// Otherwise it may be a neighbour of an older version, which tells no incarnation. That answer
+    /// frees only the address that it came by.
     std::vector<Address> freed;
     Endpoint endpoint;
     std::size_t resets = 0;  ///< Outstanding. Each cancels the one before it.

@@ -14,6 +14,8 @@
 
 namespace stile::fabric {
 
+struct Route;
+
 struct Part {
   enum class Kind : std::uint8_t { put, get, atomic, ping };
 
@@ -45,6 +47,7 @@ struct Operation {
   std::vector<Part> parts{};
 
   std::uint64_t number = 0;  ///< How many its libfabric endpoint had accepted before it.
+  Route* route = nullptr;    ///< The record of the index that it was posted by.
 
   // Its Peer's. Checks count as parts here.
   std::size_t issued = 0;

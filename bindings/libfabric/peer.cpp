@@ -47,6 +47,7 @@ bool Audience::has_unread_error() const {
 
 Peer::Peer(Domain& domain, PeerTable& table, const Address& address, const Audience& audience)
     : table_(table),
+      order_(table.order()),
       progress_(domain.progress()),
       leftovers_(domain.leftovers()),
       audience_(&audience),
@@ -87,18 +88,8 @@ bool Peer::has_learnt_more_than(const Address& address) const {
          !covers(address, name_.address);
 }
 
-std::optional<std::uint64_t> Peer::first_held() const {
-  if (released_ == operations_.size()) return std::nullopt;
-  return operations_[released_].number;
-}
-
 bool Peer::has_room() const {
   return operations_.size() < kMaxOperations && progress_.has_room(parts_);
-}
-
-void Peer::inherit_failure() {
-  stick(Error(Errc::cancelled));
-  failed_ = true;
 }
 
 // Stile's reset waits for the next operation. By itself it could fail, if the peer is still
@@ -106,6 +97,7 @@ void Peer::inherit_failure() {
 void Peer::reset() {
   address_ = given_;
   stranger_ = true;
+  if (question_ == Question::answered) question_ = Question::none;  // It had asked alone.
   stuck_.reset();
   failed_ = a_part_has_failed_ = false;
   owes_reset_ = true;
@@ -124,12 +116,10 @@ void Peer::ask_alone() {
 }
 
 Status Peer::ask() {
-  table_.note_question(*this);
   scout_.answer = std::make_unique<std::array<char, Endpoint::kAddressBytes>>();
   return endpoint_.get_address(*scout_.answer, scout_.tag()).map([this] {
     progress_.expect_completion();
     question_ = Question::sent;
-    has_asked_ = true;
   });
 }
 
@@ -138,7 +128,7 @@ void Peer::accept(Operation&& operation) {
   if (operation.parts.empty()) operation.parts.push_back({.kind = Part::Kind::ping});
   operation.held =
       !stuck_ && (stranger_ || released_ < operations_.size() || awaits_reads(operation) ||
-                  awaits_leftovers() || table_.awaits_stranger(*this, operation));
+                  awaits_leftovers() || order_.judge(operation) != Order::Verdict::go);
   if (operation.held) progress_.start_thread();
 
   const Operation& accepted = operations_.emplace_back(std::move(operation));
@@ -172,7 +162,9 @@ void Peer::absorb(Peer& other) {
   }
   parts_ += std::exchange(other.parts_, 0);
   held_fences_ += std::exchange(other.held_fences_, 0);
-  if (other.stuck_) inherit_failure();
+  if (!other.stuck_) return;
+  stick(Error(Errc::cancelled));
+  failed_ = true;
 }
 
 bool Peer::awaits_reads(const Operation& operation) const {
@@ -202,11 +194,18 @@ void Peer::advance() noexcept {
     }
   }
   report();
+  order_.wake();
 }
 
 /// False if it must go on waiting.
 bool Peer::issue(Operation& operation) {
-  if (awaits_reads(operation) || table_.awaits_stranger(*this, operation)) return false;
+  if (awaits_reads(operation)) return false;
+  const Order::Verdict verdict = stranger_ ? Order::Verdict::go : order_.judge(operation);
+  if (verdict == Order::Verdict::wait) return false;
+  if (verdict == Order::Verdict::cancel) {
+    stick(Error(Errc::cancelled));
+    return true;
+  }
   const bool barred = stranger_ || awaits_leftovers();
   if (barred && question_ == Question::answered) {
     leftovers_.settle_for(*this);
@@ -260,17 +259,13 @@ void Peer::Scout::complete(const Completion& completion) noexcept {
     peer.stick(Error(Errc::origin_failed));
   }
   peer.advance();
-  peer.table_.note_question_ended(peer);
 }
 
 void Peer::meet(std::string_view answer) {
   told_ = told_address(answer, address_);
-  listed_ = NodeName{listed_address(answer).value_or(address_), told_incarnation(answer)};
+  listed_ = std::make_shared<const NodeName>(
+      NodeName{listed_address(answer).value_or(address_), told_incarnation(answer)});
   const NodeName name{told_.value_or(name_.address), listed_->incarnation};
-  if (!stuck_ && first_held() && table_.has_busy_predecessor(name)) {
-    question_ = Question::none;  // It goes on asking, so that one is given no more meanwhile.
-    return;
-  }
   stranger_ = owes_reset_ = false;
   table_.introduce(*this, name);
 }
@@ -308,10 +303,11 @@ void Peer::report() {
     std::optional<Error>& error = operation.outcome.front().error;
     if (!error && operation.issued < operation.size()) error = stuck_;
     if (error) {
-      if (!std::exchange(failed_, true) && !stranger_) table_.note_failure(*this);
+      failed_ = true;
     } else {
       operation.deliver();
     }
+    order_.settle(operation);
     if (audience_ != nullptr) audience_->tell(operation.outcome);
     if (operation.issued == 0) progress_.wake();  // No completion has rung for it.
   }

@@ -4,7 +4,7 @@
 // Parts complete in the order of issue, so a tag need only name the peer: the part is the one at
 // the front. An operation is issued as it is accepted, unless it must be held: behind a fence
 // until the reads ahead of it have filled their buffers, until the node has said
-// who it is (see PeerTable), or until it has no Leftovers.
+// who it is (see PeerTable), until the Order lets it go, or until it has no Leftovers.
 #pragma once
 
 #include <array>
@@ -16,6 +16,7 @@
 #include "counter.hpp"
 #include "cq.hpp"
 #include "operation.hpp"
+#include "order.hpp"
 #include "spellings.hpp"
 #include "stile/endpoint.hpp"
 #include "stile/node.hpp"
@@ -47,10 +48,9 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   [[nodiscard]] std::uint64_t last_run() const { return last_run_; }
   /// The lanes that its node last told of, if it was reached at one of them.
   [[nodiscard]] const std::optional<Address>& told() const { return told_; }
-  /// What its node says of itself, wherever it was reached. A stranger's is what it expects to
-  /// hear, if it has any idea.
-  [[nodiscard]] const std::optional<NodeName>& listed() const { return listed_; }
-  void expect(std::optional<NodeName> listed) noexcept { listed_ = std::move(listed); }
+  /// What its node last said of itself, wherever it was reached.
+  [[nodiscard]] const std::shared_ptr<const NodeName>& listed() const { return listed_; }
+  void set_listed(const std::shared_ptr<const NodeName>& listed) noexcept { listed_ = listed; }
   /// What it goes by now.
   [[nodiscard]] const Address& address() const { return address_; }
   /// What its endpoint was last given: that, or a lone lane from which it has learnt more.
@@ -65,18 +65,13 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   /// It has issued something that has yet to be reported.
   [[nodiscard]] bool is_busy() const { return released_ > 0; }
   [[nodiscard]] bool is_asking() const { return question_ == Question::sent; }
-  [[nodiscard]] bool has_asked() const { return has_asked_; }
   [[nodiscard]] bool is_retired() const { return retired_; }
   [[nodiscard]] bool holds_a_fence() const { return held_fences_ > 0; }
-  /// That operation's number.
-  [[nodiscard]] std::optional<std::uint64_t> first_held() const;
 
   [[nodiscard]] std::size_t outstanding() const { return operations_.size(); }
   [[nodiscard]] bool has_room() const;
   /// Whether an operation has been reported as failed, since the last reset.
   [[nodiscard]] bool failed() const { return failed_; }
-  /// Starts out as if an operation had failed.
-  void inherit_failure();
   /// Needs nothing to be outstanding.
   void reset();
   /// Makes it a stranger again, unless it has failed or has something under way.
@@ -127,13 +122,14 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   [[nodiscard]] std::optional<Error> endpoint_error() const;
 
   PeerTable& table_;
+  Order& order_;
   Progress& progress_;
   Leftovers& leftovers_;
   const Audience* audience_;
   NodeName name_;
   std::uint64_t last_run_ = 0;
   std::optional<Address> told_;
-  std::optional<NodeName> listed_;
+  std::shared_ptr<const NodeName> listed_;
   Address address_;
   Address given_;
   Endpoint endpoint_;
@@ -152,7 +148,6 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   bool failed_ = false;
   bool a_part_has_failed_ = false;  // Since the last reset. A call may have met the error sooner.
   bool asks_again_ = false;         // Its question was under way already, and may be about to fail.
-  bool has_asked_ = false;
   bool owes_reset_ = false;
   bool in_doubt_ = false;  // A part has failed, and none has succeeded since.
   bool retired_ = false;

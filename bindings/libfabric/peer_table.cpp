@@ -7,44 +7,25 @@
 namespace stile::fabric {
 namespace {
 
-bool looks_like(const Address& address, const Address& node) {
-  const auto is_shared = [&](const LaneAddress& lane) { return has_lane(node, lane.socket); };
-  return 2 * std::ranges::count_if(address.lanes, is_shared) >= std::ssize(address.lanes) ||
-         covers(address, node);
-}
-
-std::uint64_t expected_run(const Peer& stranger) {
-  return stranger.listed() ? stranger.listed()->incarnation : 0;
-}
-
 /// The address has lanes that the node has not told of. It may be out of date, and the node a
-/// neighbour that has come by one of its ports. Or the two may list one private address.
+/// neighbour that has come by one of its ports. Or the two may list one private address. A node
+/// behind a relay has told of nothing, and there an address may add lanes.
 bool may_be_a_neighbour(const Peer& peer, const Address& address) {
-  return peer.told() && !covers(peer.name().address, address);
+  const Address& known = peer.name().address;
+  return !covers(known, address) && (peer.told() || !covers(address, known));
 }
 
 }  // namespace
 
-Peer* PeerTable::find(fi_addr_t index, const Spelling& spelling) {
-  const Address& address = spelling.address;
-  note_what_was_read();
+Peer* PeerTable::find(fi_addr_t index, const Address& address) {
   std::erase_if(dismissed_, [](const Shared& peer) { return !peer->is_asking(); });
   if (index >= by_index_.size()) by_index_.resize(index + 1);
   if (by_index_[index] && by_index_[index]->is_resting()) renew(index, address);
   if (!by_index_[index]) by_index_[index] = find_or_make(address);
   if (!by_index_[index]) return nullptr;
   Peer& peer = *by_index_[index];
-  if (peer.is_stranger() && peer.outstanding() == 0) {
-    peer.expect(expectation(index, spelling));
-    ask_those_that_rest(address);
-  }
+  if (peer.is_stranger() && peer.outstanding() == 0) ask_those_that_rest(address);
   return &peer;
-}
-
-std::optional<NodeName> PeerTable::expectation(fi_addr_t index, const Spelling& spelling) const {
-  if (const auto last = last_listed_.find(index); last != last_listed_.end()) return last->second;
-  if (spelling.by_hand) return std::nullopt;
-  return NodeName{spelling.address};
 }
 
 /// A lone lane may be down, while an endpoint from before the failure knows the node's others.
@@ -56,132 +37,41 @@ void PeerTable::ask_those_that_rest(const Address& address) {
   }
 }
 
-/// A first lane is a node's name, unless two that live have been seen to list it.
-bool PeerTable::has_the_name(const Peer& peer, const Address& address) const noexcept {
-  const SocketAddress& first = address.lanes.front().socket;
-  return peer.name().address.lanes.front().socket == first &&
-         !private_lanes_.contains({first.ip, first.port});
-}
-
-bool PeerTable::has_busy_predecessor(const NodeName& name) const {
-  return std::ranges::any_of(find_all(name.address), [&](const Shared& other) {
-    return other->is_busy() && other->name().is_apart_from(name) &&
-           has_the_name(*other, name.address);
-  });
-}
-
-void PeerTable::note_failure(const Peer& known) noexcept {
-  for (const std::weak_ptr<Peer>& asker : askers_) {
-    const Shared other = asker.lock();
-    if (other && other->is_stranger() && other->first_held() &&
-        has_the_name(known, other->name().address)) {
-      other->inherit_failure();
-    }
-  }
-}
-
-/// Another run with its name is most likely its predecessor, whose addresses now lead to it. So
-/// that one is asked again, and if it is still there, the lane is no name.
+/// Another process with its name, on its machine, is its predecessor. The addresses of that one may
+/// lead to it now, so they are spared an error by being asked again.
 void PeerTable::doubt_predecessors(const Peer& peer) {
   const NodeName& name = peer.name();
-  if (doubted_runs_.contains(name.incarnation)) {
-    const SocketAddress& first = name.address.lanes.front().socket;
-    private_lanes_.emplace(first.ip, first.port);
-  }
   for (const Shared& other : find_all(name.address)) {
-    if (other->is_stranger() || !other->name().is_apart_from(name)) continue;
-    if (!has_the_name(*other, name.address)) continue;
-    doubted_runs_.insert(other->name().incarnation);
-    other->ask_again();
+    if (other->is_stranger() || other->name().incarnation == name.incarnation) continue;
+    if (!on_two_machines(other->name().address, name.address)) other->ask_again();
   }
+  domain_.leftovers().note_successor(name);
 }
 
-/// Of a stranger and a known Peer. The address names that node, or led to it when it was last
-/// answered. If it never was, it has half of the node's lanes, as if a card had been renumbered.
-bool PeerTable::resembles(const Address& address, std::uint64_t expected_run,
-                          const Peer& peer) const noexcept {
-  const NodeName& name = peer.name();
-  if (nested(address, name.address) || has_the_name(peer, address)) return true;
-  if (expected_run != 0 && name.incarnation != 0) return expected_run == name.incarnation;
-  return looks_like(address, name.address) ||
-         (!peer.told() && peer.listed() && looks_like(address, peer.listed()->address));
-}
-
-bool PeerTable::awaits_stranger(const Peer& peer, const Operation& operation) const {
-  if (peer.is_stranger()) return false;
-  return std::ranges::any_of(askers_, [&](const std::weak_ptr<Peer>& asker) {
-    const Shared other = asker.lock();
-    if (!other || !other->is_stranger() || !other->is_asking()) return false;
-    if (other->first_held().value_or(operation.number) >= operation.number) return false;
-    if (resembles(other->name().address, expected_run(*other), peer)) return true;
-    if (!operation.fenced && !other->holds_a_fence()) return false;
-    if (!other->listed() || !peer.listed()) return true;
-    const Address& expected = other->listed()->address;
-    const Address& own = peer.listed()->address;
-    return looks_like(expected, own) || same_node(expected, own);
-  });
-}
-
-void PeerTable::note_question(Peer& asker) {
-  const auto is_it = [&](const std::weak_ptr<Peer>& each) { return each.lock().get() == &asker; };
-  if (std::ranges::none_of(askers_, is_it)) askers_.push_back(asker.weak_from_this());
-}
-
-void PeerTable::note_question_ended(const Peer& asker) noexcept {
-  std::erase_if(askers_, [](const std::weak_ptr<Peer>& each) {
-    const Shared peer = each.lock();
-    return !peer || !peer->is_asking();
-  });
-  if (asker.is_stranger() && asker.failed()) share_failure(asker);
-  for (const Shared& peer : by_index_) {
-    if (peer && !peer->is_stranger() && peer->first_held()) peer->advance();
-  }
-}
-
-/// With those that it resembles now, and those that it turns out to when they are answered.
-void PeerTable::share_failure(const Peer& stranger) noexcept {
-  bool is_noted = true;
-  try {
-    failures_.push_back({{stranger.name().address}, Failure::kUnread, expected_run(stranger)});
-  } catch (const std::bad_alloc&) {
-    is_noted = false;
-  }
-  for (const Shared& peer : by_index_) {
-    if (!peer) continue;
-    if (!is_noted) {
-      peer->give_up(Error(Errc::origin_failed));
-    } else if (!peer->is_stranger() && is_of(failures_.back(), *peer)) {
-      peer->inherit_failure();
-    }
-  }
-}
-
-bool PeerTable::is_of(const Failure& failure, const Peer& peer) const noexcept {
-  const NodeName& name = failure.name;
-  if (name.incarnation == 0 && !peer.is_stranger()) {
-    return resembles(name.address, failure.expected_run, peer);
-  }
-  return !name.is_apart_from(peer.name()) &&
-         (name.is_run_of(peer.name()) || nested(name.address, peer.name().address) ||
-          has_the_name(peer, name.address));
-}
-
-void PeerTable::post(Peer& peer, Operation&& operation) {
-  const auto may_be_ahead = [](const Shared& other) {
-    return other && other->is_stranger() && other->holds_a_fence();
-  };
+void PeerTable::post(fi_addr_t index, const Spelling& spelling, Peer& peer, Operation&& operation) {
+  if (!audience_.has_unread_error()) order_.acknowledge_removed();
   has_fenced_ |= operation.fenced;
-  operation.number = posted_;
-  const bool behind_a_fence =
-      operation.fenced || peer.holds_a_fence() ||
-      (has_fenced_ && awaits_stranger(peer, operation)) ||
-      (has_fenced_ && peer.is_stranger() && std::ranges::any_of(by_index_, may_be_ahead));
-  // Only behind a fence can an operand be the result of something that has yet to complete.
-  if (operation.injected || !behind_a_fence) {
-    for (Part& part : operation.parts) part.load_operands();
+  order_.enter(index, spelling, peer, operation);
+  Route& route = *operation.route;
+  const std::uint64_t number = operation.number;
+  try {
+    // Only behind a fence can an operand be the result of something that has yet to complete.
+    if (operation.injected || !may_be_behind_a_fence(peer, operation)) {
+      for (Part& part : operation.parts) part.load_operands();
+    }
+    peer.accept(std::move(operation));
+  } catch (...) {
+    Order::withdraw(route, number);
+    throw;
   }
-  ++posted_;
-  peer.accept(std::move(operation));
+}
+
+bool PeerTable::may_be_behind_a_fence(const Peer& peer, const Operation& operation) {
+  if (!has_fenced_) return false;
+  if (operation.fenced || peer.holds_a_fence()) return true;
+  if (!peer.is_stranger()) return order_.judge(operation) == Order::Verdict::wait;
+  return std::ranges::any_of(by_index_,
+                             [](const Shared& other) { return other && other->holds_a_fence(); });
 }
 
 /// For the first operation after a reset. The endpoint goes on if it is by the address that it has,
@@ -205,8 +95,16 @@ void PeerTable::renew(fi_addr_t index, const Address& address) {
 /// Peers are one node, all but one must first have finished what they have issued.
 PeerTable::Shared PeerTable::find_or_make(const Address& address) {
   domain_.progress().collect();
-  const std::vector<Shared> found = find_joinable(address);
+  std::vector<Shared> found = find_joinable(address);
   if (std::ranges::count_if(found, &Peer::is_busy) > 1) return nullptr;
+  // Of two nodes that have its lanes, only an answer can tell which it leads to.
+  const auto is_known = [](const Shared& peer) { return !peer->is_stranger(); };
+  const auto has_a_rival = [&](const Shared& peer) {
+    return is_known(peer) && std::ranges::any_of(found, [&](const Shared& other) {
+             return is_known(other) && !other->name().is(peer->name());
+           });
+  };
+  if (std::ranges::any_of(found, has_a_rival)) std::erase_if(found, is_known);
   auto chosen = std::ranges::find_if(found, &Peer::is_busy);
   // One that has only its first lane in common may know the node from before a restart.
   if (chosen == found.end()) {
@@ -223,10 +121,6 @@ PeerTable::Shared PeerTable::find_or_make(const Address& address) {
   try {
     for (const Shared& other : found) merge(other, into);
     if (!into->is_stranger()) gather(into);
-    const auto has_failed = [&](const Shared& other) {
-      return !other->is_stranger() && other->failed() && has_the_name(*other, address);
-    };
-    if (is_new && std::ranges::any_of(find_all(address), has_failed)) into->inherit_failure();
   } catch (...) {
     if (is_new && into.use_count() == 1) unlist(*into);
     into->advance();
@@ -239,6 +133,8 @@ PeerTable::Shared PeerTable::find_or_make(const Address& address) {
 // One that is busy must be kept. Failing that, one that knows the node's lanes.
 void PeerTable::introduce(Peer& stranger, NodeName name) {
   const Shared self = stranger.shared_from_this();
+  order_.hand_over(stranger, stranger);
+  const bool is_new_to_it = stranger.last_run() != name.incarnation;
   const std::vector<Shared> found = find_all(name);
   auto chosen = std::ranges::find_if(found, &Peer::is_busy);
   if (chosen == found.end() && !self->told()) {
@@ -252,11 +148,13 @@ void PeerTable::introduce(Peer& stranger, NodeName name) {
     if (std::ranges::find(spares_, self) == spares_.end()) spares_.push_back(self);
     std::ranges::replace(by_index_, self, Shared());
   }
+  into->set_listed(self->listed());
+  order_.hand_over(*into, *into);
   try {
     rename(*into, std::move(name));
     merge(self, into);
     gather(into);
-    doubt_predecessors(*into);
+    if (is_new_to_it) doubt_predecessors(*into);
     if (!self->is_retired() && std::ranges::find(by_index_, self) == by_index_.end()) {
       dismiss(self, nullptr);
     }
@@ -269,7 +167,11 @@ void PeerTable::introduce(Peer& stranger, NodeName name) {
 
 std::vector<PeerTable::Shared> PeerTable::find_all(const NodeName& name) const {
   std::vector<Shared> found = find_all(name.address);
-  std::erase_if(found, [&](const Shared& peer) { return peer->name().is_apart_from(name); });
+  std::erase_if(found, [&](const Shared& peer) {
+    const NodeName& other = peer->name();
+    if (!peer->is_stranger()) return !other.is(name);
+    return other.is_apart_from(name) && !nested(other.address, name.address);
+  });
   const auto has_met_it = [&](const Peer& peer) {
     return name.incarnation != 0 && peer.last_run() == name.incarnation;
   };
@@ -294,11 +196,6 @@ std::vector<PeerTable::Shared> PeerTable::find_all(const Address& address) const
       if (std::ranges::find(found, peer) == found.end()) found.push_back(std::move(peer));
     }
   }
-  // A node that has come back with other lanes has a new name, to which no old error sticks.
-  std::erase_if(found, [&](const Shared& peer) {
-    return !nested(peer->name().address, address) && !peer->is_stranger() && peer->failed() &&
-           peer->outstanding() == 0 && !audience_.has_unread_error();
-  });
   return found;
 }
 
@@ -318,7 +215,6 @@ void PeerTable::gather(const Shared& into) {
     const Address& address = other.name().address;
     if (!other.is_stranger() || other.is_resting()) return false;
     if (other.last_run() != 0 && other.last_run() == into->name().incarnation) return false;
-    if (other.failed() && resembles(address, expected_run(other), *into)) return false;
     return may_be_a_neighbour(*into, address);
   };
   for (const Shared& other : find_all(into->name())) {
@@ -335,7 +231,7 @@ void PeerTable::dismiss(const Shared& peer, const Shared& heir) {
   dismissed_.reserve(dismissed_.size() + 1);
   if (heir) {
     heir->absorb(*peer);
-    apply_failures(*heir);
+    order_.hand_over(*peer, *heir);
   } else {
     peer->hang_up();
   }
@@ -354,17 +250,6 @@ void PeerTable::rename(Peer& peer, NodeName name) {
   unlist(peer);
   by_lane_.merge(lanes);
   peer.set_name(std::move(name));
-  apply_failures(peer);
-}
-
-/// For whenever its name changes, or it comes by older operations.
-void PeerTable::apply_failures(Peer& peer) const noexcept {
-  const std::uint64_t first = peer.first_held().value_or(posted_);
-  if (std::ranges::any_of(failures_, [&](const Failure& failure) {
-        return first < failure.read_at && is_of(failure, peer);
-      })) {
-    peer.inherit_failure();
-  }
 }
 
 void PeerTable::unlist(const Peer& peer) {
@@ -375,43 +260,18 @@ void PeerTable::unlist(const Peer& peer) {
   }
 }
 
-void PeerTable::note_what_was_read() {
-  if (failures_.empty() || failures_.back().read_at != Failure::kUnread) return;
-  if (audience_.has_unread_error()) return;
-  for (Failure& failure : failures_) failure.read_at = std::min(failure.read_at, posted_);
-}
-
-void PeerTable::prune_failures() {
-  if (failures_.empty()) return;
-  note_what_was_read();
-  std::uint64_t first = posted_;
-  for (const Shared& peer : by_index_) {
-    if (peer && peer->is_stranger()) first = std::min(first, peer->first_held().value_or(first));
-  }
-  std::erase_if(failures_, [&](const Failure& failure) { return failure.read_at <= first; });
-}
-
-// Removing a peer and inserting it again must not let a signal pass an error.
 void PeerTable::forget(fi_addr_t index) {
-  last_listed_.erase(index);
-  if (index >= by_index_.size() || !by_index_[index]) return;
-  domain_.progress().collect();
-  Shared& peer = by_index_[index];
-  if (peer.use_count() != 1) return peer.reset();
-  prune_failures();
-  const auto at = std::ssize(failures_);
-  failures_.push_back({peer->name()});  // First, since a stranger may be answered meanwhile.
-  const bool may_fail = peer->failed() || peer->outstanding() > 0;
-  if (!may_fail) failures_.pop_back();
-  try {
-    peer->retire();
-  } catch (...) {
-    if (may_fail) failures_.pop_back();
-    throw;
+  order_.reserve();
+  if (index < by_index_.size() && by_index_[index]) {
+    domain_.progress().collect();
+    Shared& peer = by_index_[index];
+    if (peer.use_count() == 1) {
+      peer->retire();
+      unlist(*peer);
+    }
+    peer.reset();
   }
-  if (may_fail && !peer->failed()) failures_.erase(failures_.begin() + at);
-  unlist(*peer);
-  peer.reset();
+  order_.remove(index);
 }
 
 // An error sticks so that no signal can follow a loss that the application has not seen. So every
@@ -421,20 +281,12 @@ bool PeerTable::recover() {
     return peer && peer->failed() && peer->outstanding() > 0;
   };
   if (audience_.has_unread_error() || std::ranges::any_of(by_index_, has_more_errors)) return false;
-  note_what_was_read();
-  for (fi_addr_t index = 0; index < by_index_.size(); ++index) {
-    const Shared& peer = by_index_[index];
-    if (peer && peer->failed() && !peer->is_stranger() && peer->listed()) {
-      last_listed_.insert_or_assign(index, *peer->listed());
-    }
-  }
+  order_.acknowledge_all();
   for (const Shared& peer : by_index_) {
     if (!peer || !peer->failed()) continue;
-    failures_.push_back({peer->name(), posted_});
     if (peer->is_stranger() && peer->told()) rename(*peer, {*peer->told()});
     peer->reset();
   }
-  prune_failures();
   return true;
 }
 

@@ -124,10 +124,10 @@ tl::expected<Peer*, int> RdmEndpoint::admit(const Request& request) {
   }
   const Spelling* const spelling = vector_->find(request.peer);
   if (spelling == nullptr) return tl::unexpected(-FI_EINVAL);
-  Peer* peer = peers_.find(request.peer, *spelling);
+  Peer* peer = peers_.find(request.peer, spelling->address);
   if (peer != nullptr && !peer->has_room()) {
     domain_->progress().collect();
-    peer = peers_.find(request.peer, *spelling);
+    peer = peers_.find(request.peer, spelling->address);
   }
   if (peer == nullptr || !peer->has_room() || (audience_.queue && !audience_.queue->has_room())) {
     return tl::unexpected(-FI_EAGAIN);

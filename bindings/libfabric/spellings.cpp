@@ -14,6 +14,21 @@ bool covers(const Address& whole, const Address& part) {
                              [&](const LaneAddress& lane) { return has_lane(whole, lane.socket); });
 }
 
+bool overlap(const Address& one, const Address& other) {
+  return std::ranges::any_of(one.lanes,
+                             [&](const LaneAddress& lane) { return has_lane(other, lane.socket); });
+}
+
+bool on_two_machines(const Address& one, const Address& other) {
+  const auto has_more = [](const Address& more, const Address& fewer) {
+    return std::ranges::any_of(more.lanes, [&](const LaneAddress& lane) {
+      return std::ranges::none_of(
+          fewer.lanes, [&](const LaneAddress& each) { return each.socket.ip == lane.socket.ip; });
+    });
+  };
+  return has_more(one, other) && has_more(other, one);
+}
+
 Address widen(const Address& present, const Address& next) {
   if (covers(next, present)) return next;
   Address both = present;
@@ -37,10 +52,6 @@ Address common(const Address& address, const Address& node) {
   return both;
 }
 
-bool same_node(const NodeName& one, const NodeName& other) {
-  return one.is_run_of(other) || same_node(one.address, other.address);
-}
-
 std::uint64_t told_incarnation(std::string_view answer) {
   std::uint64_t incarnation = 0;
   std::memcpy(&incarnation, &answer[answer.size() - sizeof incarnation], sizeof incarnation);
@@ -59,8 +70,7 @@ std::optional<Address> told_address(std::string_view text, const Address& dialle
   if (!dialled.lanes.front().socket.is_loopback()) {
     std::erase_if(told->lanes, [](const LaneAddress& lane) { return lane.socket.is_loopback(); });
   }
-  const auto is_its_own = [&](const LaneAddress& lane) { return has_lane(*told, lane.socket); };
-  if (std::ranges::none_of(dialled.lanes, is_its_own)) return std::nullopt;
+  if (!overlap(dialled, *told)) return std::nullopt;
   return told;
 }
 

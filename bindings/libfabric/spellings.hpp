@@ -18,6 +18,9 @@ struct Spelling {
 
 [[nodiscard]] bool has_lane(const Address& address, const SocketAddress& socket);
 [[nodiscard]] bool covers(const Address& whole, const Address& part);
+[[nodiscard]] bool overlap(const Address& one, const Address& other);
+/// Whether each has an IP address that the other has not.
+[[nodiscard]] bool on_two_machines(const Address& one, const Address& other);
 /// Whether one has every lane of the other, in any order.
 [[nodiscard]] bool nested(const Address& one, const Address& other);
 /// Whether they are nested, or have one first lane. Any other lane in common is not enough: a
@@ -37,14 +40,14 @@ struct NodeName {
   [[nodiscard]] bool is_run_of(const NodeName& other) const {
     return incarnation != 0 && incarnation == other.incarnation;
   }
-  /// Both have said who they are, and they have at most the same name. Nodes on different machines
-  /// may list one private address first.
+  /// Of two answers. Nodes of wire version 5 or older tell only their lanes.
+  [[nodiscard]] bool is(const NodeName& other) const {
+    return incarnation == other.incarnation && (incarnation != 0 || nested(address, other.address));
+  }
   [[nodiscard]] bool is_apart_from(const NodeName& other) const {
-    return incarnation != 0 && other.incarnation != 0 && incarnation != other.incarnation &&
-           !nested(address, other.address);
+    return incarnation != 0 && other.incarnation != 0 && incarnation != other.incarnation;
   }
 };
-[[nodiscard]] bool same_node(const NodeName& one, const NodeName& other);
 
 /// In the answer to Endpoint::get_address().
 [[nodiscard]] std::uint64_t told_incarnation(std::string_view answer);

@@ -1,6 +1,6 @@
 # A fenced add by a restarted peer's new name passes a block by its failed first lane
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** independent testing of the libfabric provider.
 
@@ -16,6 +16,7 @@ It came with the fixes to how the provider joins peers, from 299f66d on: at a585
 `fi_enable`, and 083a30c has the bug. The commit has not been singled out. With the old whole name as the index, a585486
 has it too.
 
-**Fix.** None. Nothing has been tried yet.
+**Fix.** [One invariant](fabric-add-passes-block-by-later-lane-after-restart.md). The index's failure is on record until it is
+acknowledged, and each fence looks there.
 
-**Test.** tests/known/fabric-add-by-new-name-passes-block-by-stuck-first-lane, which is expected to fail.
+**Test.** `Recovery.NorOneByTheFirstLaneWhoseErrorHasBeenRead` in tests/libfabric/recovery_test.cpp, which fails without the fix.

@@ -1,6 +1,6 @@
 # A dead address that had answered holds up the fences of every sound libfabric peer
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** independent testing of the libfabric provider.
 
@@ -15,6 +15,6 @@ any node.
 It came with the fixes for nodes that list one private lane first (5377678, which added `ask_again`, and 0eb0cc7).
 083a30c and a585486 do not have it.
 
-**Fix.** None. Nothing has been tried yet.
+**Fix.** What an index last led to is part of [its record](fabric-add-passes-block-by-later-lane-after-restart.md), which no reset or joining loses.
 
-**Test.** tests/known/fabric-answered-dead-address-holds-every-fence, which is expected to fail.
+**Test.** `Recovery.NorForOneThatHasRestartedAndWasUsedByItsNewName` in tests/libfabric/recovery_test.cpp, which fails without the fix.

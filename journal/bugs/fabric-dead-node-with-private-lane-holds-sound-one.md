@@ -1,6 +1,6 @@
 # A dead node holds up or fails a sound libfabric peer that lists the same private lane first
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** independent testing of the libfabric provider.
 
@@ -16,6 +16,10 @@ peer is not asked again until its next operation.
 It came with the fixes to how the provider joins peers, from 299f66d on, and is left by 5377678: a585486 does not have
 it, and 083a30c merged the two nodes.
 
-**Fix.** None. Nothing has been tried yet.
+**Fix.** No lane is special [any more](fabric-add-passes-block-by-later-lane-after-restart.md). The dead node's work is for another node if that was heard
+from after the sound one had answered. In the second order it was not, and the sound one could be its successor. There the key
+shows it, having worked at the dead one.
 
-**Test.** tests/known/fabric-dead-node-with-private-lane-holds-sound-one, which is expected to fail.
+**Cost.** If neither holds, it is still [doubt](fabric-unanswered-address-cancels-fences.md).
+
+**Test.** `PrivateFirstLaneApart.ADeadNodeHoldsUpNoFenceOfTheOther` in tests/libfabric/recovery_test.cpp, in both orders, which fails without the fix.

@@ -1,6 +1,6 @@
 # Two nodes of the last release that list one private lane first are one libfabric peer
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** independent testing of the libfabric provider.
 
@@ -17,6 +17,10 @@ It came with the fixes to how the provider joins peers, from 299f66d on: an orig
 the bug. The commit has not been singled out. [The fix for newer
 nodes](fabric-whole-names-with-one-private-lane-are-one-peer.md) does not reach it.
 
-**Fix.** None. Nothing has been tried yet.
+**Fix.** Nodes that tell no incarnation are joined only if one has every lane of the other. If they merely share a lane, they are two
+`Peer`s, and [the invariant](fabric-add-passes-block-by-later-lane-after-restart.md) orders them, since they might be one node that was renumbered.
 
-**Test.** No test: it needs a build of the last release.
+**Cost.** Until one of the two is upgraded, a fence on either waits for earlier work on both, and is cancelled if that fails.
+
+**Test.** `Model.WithNoFaultNothingFailsHoweverTheNodesAreSpelt` in tests/fabric_model has such nodes, and fails without the fix. The
+case that showed it was run again with the old release's targets: no operation failed.

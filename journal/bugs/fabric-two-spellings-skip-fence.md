@@ -1,6 +1,6 @@
 # `FI_FENCE` did not order what went through another spelling of the same peer
 
-**Status:** fixed in part: an operation that fails by a relay, or by a late lane alone, before the node has ever answered there, does not stop a signal by another address.
+**Status:** fixed in part: a signal in another region is not stopped by a write whose address has no lane that the node listed, if that address was given as a name, or has led to another node's own lanes.
 
 **Found by** independent testing of the libfabric provider.
 
@@ -18,8 +18,12 @@ be told from a third node. At first fences passed it then. Now an operation wait
 Making that every stranger would let one dead peer that is tried again and again stop all the others. So each has the lanes that it expects to hear: a node's own name is just those, and
 an index that has answered before remembers them across failures. Only text that has never answered may be anyone.
 
-**What is left.** A relay that never answers looks exactly like a third node that is dead. To cancel the signal in the first case is to fail a living peer in the second, against promise 6, and
-an error must stick to its own peer alone. So there the signal goes on once the write has failed. An address that has led to the node before, or has half of its lanes, [does stop it](fabric-add-passes-failed-write-by-new-name.md).
+A relay that never answers looks exactly like a third node that is dead. So at first the signal went on once the write had failed. Under
+[the invariant](fabric-add-passes-block-by-later-lane-after-restart.md) it is cancelled, [at a price](fabric-unanswered-address-cancels-fences.md).
+
+**What is left.** Lanes are still believed. A name from `fi_av_insert` that has never answered, or an address that has led to a node's own lanes, is taken not to lead to a node that listed none of them.
+That is wrong if the name is really a relay's, if every lane has been renumbered, or if the address moves to a node that has answered already. To doubt it would let every dead
+peer cancel every fence. One key in use by both addresses does show that they are one node, so this takes a block and a counter in different regions.
 
 **Cost.** One round trip before the first operation on a peer, and after each failure. Every domain that issues operations now has its thread.
 An address that was given as text, and has never answered, holds up the fences of its endpoint's other peers: for a round trip, or for 2 s at each try if it is dead.
@@ -27,5 +31,5 @@ An address that was given as text, and has never answered, holds up the fences o
 **Test.** `Recovery.AReorderedNameDoesNotHideTheFirstLaneFromAnOldAddress`, `.TwoSelectionsWithNoLaneInCommonAreOnePeer`, `.WhatSelectionsPostBeforeTheirNodeHasAnsweredIsAppliedInTheOrderOfPosting`,
 `.ASignalThatAwaitsItsNodeDoesNotPassAFailureThatIsClearedMeanwhile` and
 `.AnAddressFromBeforeARestartIsOnePeerWithTheNewOne` in tests/libfabric/recovery_test.cpp, which fail without the fix.
-So do `SlowSpelling.*` there, but for `.KnownIssueASignalFollowsAWriteThatFailedAtARelayWhichNeverAnswered`, which shows what is left, as an expected failure.
+So do `SlowSpelling.*` and `UnlistedName.*` there, but for `UnlistedName.KnownIssueASignalInAnotherRegionPassesAWriteThatFails`, which shows what is left, as an expected failure.
 `Recovery.AFenceDoesNotWaitForAnotherPeerThatHasNeverAnsweredToItsOwnName` and the two after it bound the cost. The first used to give its silent peer as text, which is the very case that must now wait.

@@ -1,0 +1,254 @@
+#include "order.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "peer.hpp"
+
+namespace stile::fabric {
+namespace {
+
+constexpr std::uint64_t kNever = Route::kNever;
+
+enum class Kinship : std::uint8_t {
+  apart,
+  apart_by_keys,  ///< Work is for another node if its key has worked there.
+  alike,
+  same,
+};
+
+std::uint64_t first_of(const std::deque<std::uint64_t>& numbers) {
+  return numbers.empty() ? kNever : numbers.front();
+}
+
+std::uint64_t key_of(const Operation& operation) {
+  return operation.parts.empty() ? 0
+                                 : static_cast<std::uint64_t>(operation.parts.front().remote.key);
+}
+
+bool has_key(const Route& route, std::uint64_t key) {
+  return key != 0 && std::ranges::find(route.keys, key, &Route::Key::value) != route.keys.end();
+}
+
+/// Whether what was posted by `other` may be meant for the node that has answered by `own`.
+///
+/// That two different processes have answered is not enough: one may have replaced the other since.
+Kinship kinship(const Route& other, const Route& own) {
+  const Address& address = other.spelling.address;
+  const NodeName& node = *own.node;
+  if (address == own.spelling.address || (other.node && other.node->is(node))) return Kinship::same;
+  const auto is_used_there = [&](const Route::Key& key) { return has_key(other, key.value); };
+  if (std::ranges::any_of(own.keys, is_used_there)) return Kinship::alike;
+
+  const auto touches = [&](const Address& lanes) {
+    return overlap(lanes, node.address) || overlap(lanes, own.spelling.address);
+  };
+  if (!other.node) {  // Text may lead anywhere, but a node's name for itself has its lanes.
+    if (touches(address)) return Kinship::alike;
+    return other.spelling.by_hand ? Kinship::apart_by_keys : Kinship::apart;
+  }
+
+  // Nodes that tell no incarnation may be one, whose cards have been renumbered.
+  const bool are_two = other.node->incarnation != node.incarnation;
+  if (are_two && other.alive_until > own.met_at && !covers(node.address, address)) {
+    return Kinship::apart;  // It still led to the one when the other was running.
+  }
+  if (touches(address) || touches(other.node->address)) {
+    return are_two && on_two_machines(other.node->address, node.address) ? Kinship::apart_by_keys
+                                                                         : Kinship::alike;
+  }
+  // A node's own lanes lead only to a successor that lists them. A relay may follow it anywhere.
+  return overlap(other.node->address, address) ? Kinship::apart : Kinship::apart_by_keys;
+}
+
+}  // namespace
+
+Order::Verdict Order::judge(const Operation& operation) {
+  Route& own = *operation.route;
+  const std::uint64_t number = operation.number;
+  if (own.edition != edition_) list_kin(own);
+  Verdict verdict = Verdict::go;
+  for (const Route* other : own.kin) {
+    const bool has_failed = other->first_failed < number && number < other->acknowledged_at;
+    const bool is_ahead = other->peer != own.peer && first_of(other->pending) < number;
+    if (!has_failed && !is_ahead) continue;
+    const Kinship kin = kinship(*other, own);
+    if (kin == Kinship::apart) {
+      own.edition = 0;
+      continue;
+    }
+    if (kin == Kinship::apart_by_keys &&
+        other->untried_until <= std::min(other->first_failed, first_of(other->pending))) {
+      continue;
+    }
+    const bool is_bound = operation.fenced || kin == Kinship::same;
+    if (has_failed && (is_bound || other->first_failed_fence < number)) return Verdict::cancel;
+    // The last keeps one node's completions in order, if the two are about to be joined.
+    if (is_ahead && (is_bound || first_of(other->pending_fences) < number ||
+                     (kin == Kinship::alike && other->peer->is_stranger()))) {
+      verdict = Verdict::wait;
+    }
+  }
+  if (verdict == Verdict::wait) own.waits = any_waits_ = true;
+  return verdict;
+}
+
+void Order::list_kin(Route& route) const {
+  route.kin.clear();
+  for (const Routes* routes : {&by_index_, &past_}) {
+    for (const auto& other : *routes) {
+      if (other && other.get() != &route && kinship(*other, route) != Kinship::apart) {
+        route.kin.push_back(other.get());
+      }
+    }
+  }
+  route.edition = edition_;
+}
+
+void Order::enter(fi_addr_t index, const Spelling& spelling, Peer& peer, Operation& operation) {
+  if (index >= by_index_.size()) by_index_.resize(index + 1);
+  if (!by_index_[index]) {
+    by_index_[index] = std::make_unique<Route>(Route{spelling});
+    ++edition_;
+  }
+  Route& route = *by_index_[index];
+  route.pending.push_back(posted_);
+  try {
+    if (operation.fenced) route.pending_fences.push_back(posted_);
+  } catch (...) {
+    route.pending.pop_back();
+    throw;
+  }
+  route.peer = &peer;
+  hear(route);
+  operation.route = &route;
+  operation.number = posted_++;
+  note_key(route, key_of(operation));
+  if (operation.fenced && operation.parts.empty()) route.untried_until = posted_;
+}
+
+void Order::withdraw(Route& route, std::uint64_t number) noexcept {
+  route.pending.pop_back();
+  if (!route.pending_fences.empty() && route.pending_fences.back() == number) {
+    route.pending_fences.pop_back();
+  }
+  if (route.pending.empty()) route.peer = nullptr;
+}
+
+void Order::note_key(Route& route, std::uint64_t key) noexcept {
+  if (key == 0) return;
+  const auto* const known = std::ranges::find(route.keys, key, &Route::Key::value);
+  if (known == route.keys.end() || !known->has_worked) route.untried_until = posted_;
+  if (known != route.keys.end()) return;
+  const auto has_it = [&](const auto& other) { return other && has_key(*other, key); };
+  if (std::ranges::any_of(by_index_, has_it) || std::ranges::any_of(past_, has_it)) ++edition_;
+  route.keys[route.next_key++ % route.keys.size()] = {key};
+}
+
+void Order::hear(Route& route) noexcept {
+  const std::shared_ptr<const NodeName>& node = route.peer->listed();
+  if (route.peer->is_stranger() || route.node == node) return;
+  if (!route.node || !route.node->is_run_of(*node)) {
+    route.met_at = route.untried_until = posted_;
+    route.alive_until = 0;
+    for (const auto& other : by_index_) {
+      if (other && other->node && other->node->is_run_of(*node)) {
+        route.met_at = std::min(route.met_at, other->met_at);
+      }
+    }
+    for (Route::Key& key : route.keys) key.has_worked = false;
+  }
+  route.node = node;
+  ++edition_;
+}
+
+void Order::hand_over(const Peer& from, Peer& to) noexcept {
+  has_news_ = true;
+  for (const Routes* routes : {&by_index_, &past_}) {
+    for (const auto& route : *routes) {
+      if (!route || route->peer != &from) continue;
+      route->peer = &to;
+      hear(*route);
+    }
+  }
+}
+
+void Order::settle(const Operation& operation) noexcept {
+  Route& route = *operation.route;
+  has_news_ = true;
+  route.pending.pop_front();
+  if (operation.fenced) route.pending_fences.pop_front();
+  if (route.pending.empty()) route.peer = nullptr;
+  if (operation.outcome.front().error) {
+    route.first_failed = std::min(route.first_failed, operation.number);
+    if (operation.fenced) {
+      route.first_failed_fence = std::min(route.first_failed_fence, operation.number);
+    }
+    return;
+  }
+  route.alive_until = operation.number + 1;
+  for (Route::Key& key : route.keys) key.has_worked |= key.value == key_of(operation);
+}
+
+// A Peer that advances may report, and so call this again.
+void Order::wake() noexcept {
+  if (std::exchange(is_waking_, true)) return;
+  while (std::exchange(has_news_, false) && std::exchange(any_waits_, false)) {
+    for (const Routes* routes : {&by_index_, &past_}) {
+      for (const auto& route : *routes) {
+        if (route && std::exchange(route->waits, false) && route->peer != nullptr) {
+          route->peer->advance();
+        }
+      }
+    }
+  }
+  is_waking_ = false;
+}
+
+void Order::remove(fi_addr_t index) noexcept {
+  if (index >= by_index_.size() || !by_index_[index]) return;
+  past_.push_back(std::move(by_index_[index]));
+  prune();
+}
+
+void Order::acknowledge_removed() noexcept {
+  bool has_changed = false;
+  for (const auto& route : past_) {
+    if (route->acknowledged_at != kNever || !route->pending.empty()) continue;
+    route->acknowledged_at = posted_;
+    has_changed = true;
+  }
+  if (has_changed) prune();
+}
+
+void Order::acknowledge_all() {
+  for (const auto& route : by_index_) {
+    if (!route || route->first_failed == kNever) continue;
+    auto failure = std::make_unique<Route>(*route);
+    failure->peer = nullptr;
+    failure->pending.clear();
+    failure->pending_fences.clear();
+    past_.push_back(std::move(failure));
+    ++edition_;
+    route->first_failed = route->first_failed_fence = kNever;
+    // A wrong key must not make two nodes kin for good.
+    for (Route::Key& key : route->keys) key = key.has_worked ? key : Route::Key{};
+  }
+  acknowledge_removed();
+}
+
+void Order::prune() noexcept {
+  std::uint64_t oldest = posted_;
+  for (const Routes* routes : {&by_index_, &past_}) {
+    for (const auto& route : *routes) {
+      if (route) oldest = std::min(oldest, first_of(route->pending));
+    }
+  }
+  const auto bars_nothing = [&](const auto& route) {
+    return route->pending.empty() &&
+           (route->first_failed == kNever || route->acknowledged_at <= oldest);
+  };
+  if (std::erase_if(past_, bars_nothing) > 0) ++edition_;
+}
+
+}  // namespace stile::fabric

@@ -1,0 +1,17 @@
+# A libfabric address that has never been answered cancels the fences of sound peers
+
+**Status:** open.
+
+**Found by** making [the fence safe](fabric-add-passes-block-by-later-lane-after-restart.md). It is the price of that.
+
+**How it shows.** An address is given to `fi_av_insertsvc`, and its node is dead. A write by it fails, or is cancelled by the address's removal. Each
+peer of that endpoint then gives `FI_ECANCELED` from its next fence on, until `fi_enable`. A name from `fi_getname` does that only to
+nodes that list one of its lanes. So, rarely, does an address that has been answered: see [what counts as proof](../../docs/libfabric.md#when-a-fence-goes-on).
+
+**Cause.** Text that has never been answered may be a relay to any node, or a late lane of it. The origin sees the same in both cases, so
+it must either fail a sound peer or let a counter announce a lost block. It [used to do the second](fabric-two-spellings-skip-fence.md).
+
+**Fix.** None is possible with what the origin knows. Insert names from `fi_getname`, or first try new text with an unfenced operation of no bytes, which stops nothing elsewhere.
+
+**Test.** `Recovery.KnownIssueTextThatHasNeverAnsweredHoldsUpOnlyFencesButFailsThem` in tests/libfabric/recovery_test.cpp, which is expected to fail.
+`Recovery.NorForAnOperationOfNoBytesByTextThatHasNeverAnswered` shows the way round.

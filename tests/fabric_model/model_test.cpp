@@ -1,0 +1,411 @@
+// Random programs, in random Worlds, over the whole provider. The checker knows nothing of
+// addresses: a write is for the process whose key it has.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <rdma/fi_endpoint.h>
+#include <rdma/fi_rma.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <random>
+
+#include "fabric_model/world.hpp"
+#include "libfabric/domain.hpp"
+#include "libfabric/spellings.hpp"
+
+namespace stile::test {
+namespace {
+
+constexpr std::size_t kNever = SIZE_MAX;
+
+struct Index {
+  fi_addr_t index = 0;
+  Address address;
+  const Process* made_for = nullptr;
+  bool is_removed = false;
+};
+
+/// Its number is its offset. Times are counts of writes posted.
+struct Write {
+  const Index* by = nullptr;
+  const Process* to = nullptr;
+  bool is_fenced = false;
+  bool has_landed = false;
+  std::optional<int> outcome{};
+  std::size_t read_at = kNever;
+  std::size_t acknowledged_at = kNever;
+};
+
+/// A libfabric application, and the checker of what it is promised.
+class Program {
+ public:
+  explicit Program(World& world) : world_(world) {
+    world.on_landing = [this](const Process& at, std::uint64_t number, bool is_late) {
+      is_late ? check_late(at, number) : check_order(at, number);
+      writes_[number].has_landed = true;
+    };
+    fi_av_attr table{};
+    fi_cq_attr queue{.format = FI_CQ_FORMAT_CONTEXT};
+    require(fi_av_open(&domain_, &table, &vector_, nullptr) == 0, "fi_av_open");
+    require(fi_cq_open(&domain_, &queue, &queue_, nullptr) == 0, "fi_cq_open");
+    open();
+  }
+  Program(const Program&) = delete;
+  Program& operator=(const Program&) = delete;
+  ~Program() {
+    for (fid* object : {&endpoint_->fid, &queue_->fid, &vector_->fid}) fi_close(object);
+  }
+
+  const Index& insert(const Address& address, const Process& process, bool as_text) {
+    Index& added = indices.emplace_back(Index{0, address, &process});
+    const fabric::Name name = fabric::to_name(address).value_or(fabric::Name{});
+    const std::string text = address.to_string();
+    require((as_text ? fi_av_insertsvc(vector_, text.c_str(), nullptr, &added.index, 0, nullptr)
+                     : fi_av_insert(vector_, &name, 1, &added.index, 0, nullptr)) == 1,
+            "an insertion");
+    note(fmt::format("index {} is {} {}", added.index, as_text ? "text" : "name", text));
+    return added;
+  }
+
+  void remove(Index& index) {
+    note(fmt::format("remove {}", index.index));
+    require(fi_av_remove(vector_, &index.index, 1, 0) == 0, "a removal");
+    index.is_removed = true;
+  }
+
+  void write(const Index& by, const Process& to, std::uint64_t key, bool is_fenced) {
+    const std::size_t number = writes_.size();
+    for (Write& each : writes_) {
+      if (each.outcome && each.by->is_removed) acknowledge(each);
+    }
+    const iovec local{&word_, sizeof word_};
+    const fi_rma_iov remote{number, sizeof word_, key};
+    Write& added = writes_.emplace_back(Write{&by, &to, is_fenced});
+    const fi_msg_rma message{&local, nullptr, 1, by.index, &remote, 1, &added};
+    const ssize_t status = fi_writemsg(endpoint_, &message, is_fenced ? FI_FENCE : 0);
+    if (status == -FI_EAGAIN) return writes_.pop_back();
+    require(status == 0, "a write");
+    note(fmt::format("write {} by {} to {}, key {}{}", number, by.index, to.number, key,
+                     is_fenced ? ", fenced" : ""));
+  }
+
+  /// Lets the provider hear of what has completed.
+  void poll() { fi_cq_read(queue_, nullptr, 0); }
+
+  bool read_one() {
+    fi_cq_err_entry entry{};
+    const ssize_t status = fi_cq_read(queue_, &entry, 1);
+    if (status == -FI_EAGAIN) return false;
+    if (status == -FI_EAVAIL) fi_cq_readerr(queue_, &entry, 0);
+    Write& ended = *static_cast<Write*>(entry.op_context);
+    note(fmt::format("the write by {} ends with {}", ended.by->index, entry.err));
+    require(!ended.outcome, "a write has two outcomes");
+    require(entry.err != 0 || ended.has_landed, "a write has succeeded, and not landed");
+    ended.outcome = entry.err;
+    ended.read_at = writes_.size();
+    return true;
+  }
+
+  void enable() {
+    if (fi_enable(endpoint_) != 0) return;
+    note("enable");
+    for (Write& each : writes_) {
+      if (each.outcome) acknowledge(each);
+    }
+  }
+
+  void reopen() {
+    note("reopen");
+    require(fi_close(&endpoint_->fid) == 0, "fi_close");
+    while (read_one()) continue;
+    for (Write& each : writes_) {
+      each.outcome = each.outcome.value_or(FI_ECANCELED);
+      each.read_at = std::min(each.read_at, writes_.size());
+      acknowledge(each);
+    }
+    open();
+  }
+
+  void drain() {
+    poll();
+    for (int round = 0; round < 1000 && !world_.busy().empty(); ++round, poll()) {
+      for (World::Stream* stream : world_.busy()) world_.step(*stream, false);
+    }
+    while (read_one()) continue;
+    const auto open = std::ranges::find(writes_, std::optional<int>(), &Write::outcome);
+    require(open == writes_.end(), fmt::format("write {} hangs", open - writes_.begin()));
+  }
+
+  /// Whether it succeeds, with nothing else going on.
+  bool signal(const Index& by, const Process& to) {
+    write(by, to, to.key(0), true);
+    drain();
+    return writes_.back().outcome == 0;
+  }
+
+  [[nodiscard]] bool any_has_failed() const {
+    return std::ranges::any_of(writes_, [](const Write& each) { return each.outcome != 0; });
+  }
+
+  void note(const std::string& line) {
+    if (broken.empty()) story += line + '\n';
+  }
+  void require(bool holds, const std::string& what) {
+    if (!holds && broken.empty()) broken = what;
+  }
+
+  std::list<Index> indices;
+  std::string story;
+  std::string broken;
+
+ private:
+  void open() {
+    fi_tx_attr sending{};
+    fi_ep_attr kind{.type = FI_EP_RDM};
+    fi_info info{.caps = FI_RMA | FI_WRITE, .tx_attr = &sending, .ep_attr = &kind};
+    require(fi_endpoint(&domain_, &info, &endpoint_, nullptr) == 0 &&
+                fi_ep_bind(endpoint_, &vector_->fid, 0) == 0 &&
+                fi_ep_bind(endpoint_, &queue_->fid, FI_TRANSMIT) == 0 && fi_enable(endpoint_) == 0,
+            "a new endpoint");
+  }
+
+  void acknowledge(Write& write) const {
+    write.acknowledged_at = std::min(write.acknowledged_at, writes_.size());
+  }
+
+  /// All that is ahead of its fence has landed, unless the program knew better when it posted this.
+  void check_order(const Process& at, std::size_t number) {
+    note(fmt::format("write {} lands", number));
+    bool is_fenced = writes_[number].is_fenced;
+    for (std::size_t earlier = number; earlier-- > 0;) {
+      const Write& other = writes_[earlier];
+      if (other.to != &at || other.acknowledged_at <= number) continue;
+      require(!is_fenced || other.has_landed,
+              fmt::format("write {} has passed write {}", number, earlier));
+      is_fenced |= other.is_fenced;
+    }
+  }
+
+  void check_late(const Process& at, std::size_t number) {
+    note(fmt::format("write {} lands late", number));
+    if (at.is_old) return;  // It is known only by its lanes.
+    for (std::size_t later = writes_[number].read_at; later < writes_.size(); ++later) {
+      require(writes_[later].to != &at || !writes_[later].has_landed,
+              fmt::format("write {} has landed on write {}", number, later));
+    }
+  }
+
+  World& world_;
+  std::deque<Write> writes_;
+  std::uint64_t word_ = 0;
+  fabric::Fabric fabric_;
+  fabric::Domain domain_{fabric_, Node::start({}).value(), {}, FI_MR_PROV_KEY};
+  fid_av* vector_ = nullptr;
+  fid_cq* queue_ = nullptr;
+  fid_ep* endpoint_ = nullptr;
+};
+
+SocketAddress socket_at(unsigned network, unsigned machine, unsigned port) {
+  return SocketAddress::parse(fmt::format("10.{}.0.{}:{}", network, machine + 1, port)).value();
+}
+
+/// One seed's history. There are three places for a node, of which two may share a machine.
+class History {
+ public:
+  History(unsigned seed, bool has_faults) : random_(seed), has_faults_(has_faults) {
+    for (unsigned place = 0; place < running_.size(); ++place) start(place);
+    for (int turn = 0; turn < 200 && program.broken.empty(); ++turn) take_a_turn();
+    world_.down.clear();
+    for (Process* process : running_) process->is_paused = false;
+    program.drain();
+    program.require(has_faults || !program.any_has_failed(), "a write has failed with no fault");
+    start_afresh();
+    world_.land_late_writes();
+  }
+
+ private:
+  unsigned below(std::size_t limit) { return static_cast<unsigned>(random_() % limit); }
+  bool one_in(unsigned count) { return below(count) == 0; }
+
+  [[nodiscard]] bool is_taken(const SocketAddress& socket) const {
+    return std::ranges::any_of(world_.processes, [&](const Process& process) {
+      return process.is_alive && (fabric::has_lane(process.address, socket) ||
+                                  fabric::has_lane(process.former, socket));
+    });
+  }
+
+  // There are so few ports that a successor often has some of the old ones, and so has a neighbour.
+  void start(unsigned place) {
+    const unsigned machine = shares_a_machine_ ? std::min(place, 1U) : place;
+    Process process{world_.processes.size() + 1, has_old_nodes_ && one_in(2), {}};
+    process.relay = socket_at(9, place, 1);
+    process.has_the_private_lane = place == 0;
+    if (has_private_lanes_ && machine == place) {
+      process.address.lanes.push_back({World::private_lane()});
+    }
+    for (unsigned network = 0; network < 4; ++network) {
+      if (network != 1 && one_in(5)) continue;
+      unsigned port = 7000 + below(2);
+      while (is_taken(socket_at(network, machine, port))) ++port;
+      process.address.lanes.push_back({socket_at(network, machine, port)});
+    }
+    running_[place] = &world_.processes.emplace_back(process);
+    program.note(fmt::format("{} {} starts at {}", process.is_old ? "old process" : "process",
+                             process.number, process.address.to_string()));
+  }
+
+  void kill(Process& process) {
+    if (!std::exchange(process.is_alive, false)) return;
+    process.last_seen = world_.processes.size();
+    program.note(fmt::format("process {} dies", process.number));
+  }
+
+  void renumber(Process& process) {
+    SocketAddress& socket = process.address.lanes.front().socket;
+    // If it has the lane from another, that may be all that shows where an old address leads.
+    const auto had_it = [&](const Process& each) { return fabric::has_lane(each.address, socket); };
+    if (socket == World::private_lane() || process.address.lanes.size() == 1 ||
+        std::ranges::count_if(world_.processes, had_it) > 1) {
+      return;
+    }
+    const SocketAddress fresh = socket_at(8, 0, 1 + renumberings_++);
+    process.former.lanes.push_back({std::exchange(socket, fresh)});
+    program.note(fmt::format("process {} is now {}", process.number, process.address.to_string()));
+  }
+
+  void insert(const Process& process) {
+    Address address = process.address;
+    const unsigned spelling = below(7);
+    if (spelling == 2) address = {{{process.relay}}};
+    if (spelling > 2) {
+      for (std::size_t at = address.lanes.size(); at > 1; --at) {
+        std::swap(address.lanes[at - 1], address.lanes[below(at)]);
+      }
+    }
+    if (spelling > 3) address.lanes.resize(spelling == 4 ? 1 + below(address.lanes.size()) : 1);
+    const bool is_ambiguous = address == Address{{{World::private_lane()}}};
+    if (is_ambiguous && !(has_faults_ && process.has_the_private_lane)) return;
+    program.insert(address, process, spelling != 0);
+  }
+
+  Index* any_index() {
+    std::vector<Index*> present;
+    for (Index& index : program.indices) {
+      if (!index.is_removed) present.push_back(&index);
+    }
+    return present.empty() ? nullptr : present[below(present.size())];
+  }
+
+  /// To the process that the index was made for, or to a successor that it names now.
+  void write(const Index& index) {
+    const Process* const named = world_.named_by(index.address, false);
+    const Process* const to = named == nullptr ? index.made_for : named;
+    if (to != index.made_for &&
+        (index.made_for->is_alive || to->number <= index.made_for->last_seen)) {
+      return;
+    }
+    const std::uint64_t key = has_faults_ && one_in(30) ? 1000 + below(1000) : to->key(below(2));
+    program.write(index, *to, key, one_in(3));
+  }
+
+  void take_a_turn() {
+    const unsigned choice = below(100);
+    Index* const index = any_index();
+    const std::vector<World::Stream*> busy = world_.busy();
+    if (choice < 6 || index == nullptr) {
+      insert(*running_[below(running_.size())]);
+    } else if (choice < 30) {
+      write(*index);
+    } else if (choice < 72) {
+      if (!busy.empty()) world_.step(*busy[below(busy.size())], !one_in(3));
+      if (!one_in(4)) program.poll();
+    } else if (choice < 84) {
+      while (program.read_one() && !one_in(8)) continue;
+    } else if (choice < 90) {
+      program.enable();
+    } else if (has_faults_) {
+      make_a_fault(*index);
+    }
+  }
+
+  void make_a_fault(Index& index) {
+    const unsigned place = below(running_.size());
+    Process& process = *running_[place];
+    const unsigned choice = below(20);
+    if (choice < 5) {
+      kill(process);
+      start(place);
+      if (one_in(2)) insert(*running_[place]);
+    } else if (choice < 6) {
+      kill(process);
+    } else if (choice < 8) {
+      process.is_paused = true;
+      program.note(fmt::format("process {} is paused", process.number));
+    } else if (choice < 10) {
+      world_.down.push_back(index.address.lanes.front().socket);
+      program.note(world_.down.back().to_string() + " is down");
+    } else if (choice < 14) {
+      if (one_in(2)) world_.land_late_writes();
+      world_.down.clear();
+      for (Process* each : running_) each->is_paused = false;
+      program.note("all is up");
+    } else if (choice < 15) {
+      if (process.is_alive) renumber(process);
+    } else if (choice < 19) {
+      program.remove(index);
+    } else if (one_in(3)) {
+      program.reopen();
+    }
+  }
+
+  /// Whatever has happened, each living node can be signalled by its name, after one more error.
+  void start_afresh() {
+    for (const Process* process : running_) {
+      if (!process->is_alive) continue;
+      program.enable();
+      const Index& index = program.insert(process->address, *process, false);
+      if (program.signal(index, *process)) continue;
+      program.enable();
+      program.require(program.signal(index, *process), "a sound node cannot be reached");
+    }
+  }
+
+  std::mt19937 random_;
+  const bool has_faults_;
+  const bool has_old_nodes_ = one_in(3);
+  const bool has_private_lanes_ = one_in(3);
+  const bool shares_a_machine_ = one_in(2);
+  unsigned renumberings_ = 0;
+  World world_;
+  std::array<Process*, 3> running_{};
+
+ public:
+  Program program{world_};
+};
+
+/// STILE_MODEL_SEEDS asks for more.
+void try_seeds(unsigned count, bool has_faults) {
+  const char* const wanted = std::getenv("STILE_MODEL_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  if (wanted != nullptr) count = static_cast<unsigned>(std::stoul(wanted));
+  unsigned failures = 0;
+  std::string shortest;
+  for (unsigned seed = 0; seed < count; ++seed) {
+    const History history(seed, has_faults);
+    const Program& program = history.program;
+    if (program.broken.empty()) continue;
+    const std::string report = fmt::format("{}seed {}: {}", program.story, seed, program.broken);
+    if (failures++ == 0 || report.size() < shortest.size()) shortest = report;
+  }
+  EXPECT_EQ(failures, 0U) << shortest;
+}
+
+TEST(Model, NoWritePassesAFenceOrLandsLateWhateverHappensToAddressesAndNodes) {
+  try_seeds(3000, true);
+}
+
+TEST(Model, WithNoFaultNothingFailsHoweverTheNodesAreSpelt) {
+  try_seeds(500, false);
+}
+
+}  // namespace
+}  // namespace stile::test

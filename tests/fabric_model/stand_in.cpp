@@ -1,0 +1,141 @@
+// As much of Stile's API as the provider links to, played by the World.
+#include "fabric_model/world.hpp"
+#include "stile/control.hpp"
+#include "stile/node.hpp"
+
+// NOLINTBEGIN(readability-convert-member-functions-to-static)
+namespace stile {
+
+class node::Agent {};
+class control::Listener {};
+
+namespace {
+
+using test::Work;
+using test::World;
+
+Status submit(node::Outbound& stream, const Work& work) {
+  if (stream.error) return tl::unexpected(*stream.error);
+  stream.work.push_back(work);
+  return {};
+}
+
+tl::unexpected<Error> not_played() {
+  return tl::unexpected(Error(Errc::invalid_argument));
+}
+
+}  // namespace
+
+Endpoint::Endpoint(std::shared_ptr<node::Outbound> outbound, Birth birth)
+    : outbound_(std::move(outbound), birth) {}
+
+Endpoint& Endpoint::operator=(Endpoint&& other) noexcept {
+  close();
+  outbound_ = std::move(other.outbound_);
+  return *this;
+}
+
+Endpoint::~Endpoint() {
+  close();
+}
+
+Status Endpoint::put(std::span<const std::byte> /*from*/, RemoteAddress to, OptionalTag tag) {
+  return submit(*outbound_, {Work::Kind::put, tag, to});
+}
+
+Status Endpoint::get(std::span<std::byte> /*into*/, RemoteAddress /*from*/, OptionalTag /*tag*/) {
+  return not_played();
+}
+
+Status Endpoint::atomic(const Atomic& /*atomic*/, OptionalTag /*tag*/) {
+  return not_played();
+}
+
+void Endpoint::fence() {}  // Each stream is applied in order.
+
+Status Endpoint::ping(Tag tag) {
+  return submit(*outbound_, {Work::Kind::ping, tag});
+}
+
+Status Endpoint::get_address(std::span<char, kAddressBytes> into, Tag tag) {
+  return submit(*outbound_, {Work::Kind::question, tag, {}, into});
+}
+
+Status Endpoint::reset(OptionalTag tag) {
+  World::current().fail(*outbound_, Errc::cancelled);
+  outbound_->error.reset();
+  outbound_->met = nullptr;
+  return submit(*outbound_, {Work::Kind::reset, tag});
+}
+
+Status Endpoint::redirect(const Address& peer) {
+  outbound_->address = peer;
+  outbound_->learnt = nullptr;
+  outbound_->was_redirected = true;
+  return {};
+}
+
+std::optional<Error> Endpoint::error() const {
+  return outbound_->error;
+}
+
+void Endpoint::close() {
+  if (!outbound_.usable()) return;
+  World::current().fail(*outbound_, Errc::cancelled);
+  outbound_->error = Error(Errc::closed);
+}
+
+CompletionQueue::CompletionQueue(Doorbell* /*doorbell*/) : queue_(nullptr) {}
+
+std::size_t CompletionQueue::poll(std::span<Completion> out) const {
+  World& world = World::current();
+  if (std::this_thread::get_id() != world.thread) return 0;
+  std::size_t count = 0;
+  for (; count < out.size() && !world.completions.empty(); world.completions.pop_front()) {
+    out[count++] = world.completions.front();
+  }
+  return count;
+}
+
+Node::Node(std::unique_ptr<node::Agent> agent) : agent_(std::move(agent)) {}
+Node::Node(Node&&) noexcept = default;
+Node::~Node() = default;
+
+Result<Node> Node::start(const Config& /*config*/) {
+  return Node(std::make_unique<node::Agent>());
+}
+
+const Address& Node::address() const {
+  static const Address none;
+  return none;
+}
+
+Endpoint Node::connect(const Address& peer, const CompletionQueue& /*completions*/) {
+  const auto& stream = World::current().streams.emplace_back(std::make_shared<node::Outbound>());
+  stream->address = peer;
+  return Endpoint(stream);
+}
+
+Result<Region> Node::register_region(std::span<std::byte> /*memory*/, Rights /*rights*/,
+                                     Doorbell* /*doorbell*/, std::uint64_t /*first_offset*/) {
+  return not_played();
+}
+
+Region& Region::operator=(Region&& /*other*/) noexcept = default;
+Region::~Region() = default;
+
+RegionHandle Region::handle() const {
+  return {};
+}
+
+Result<ControlServer> ControlServer::start(Node& /*node*/, const std::filesystem::path& /*socket*/,
+                                           Audit /*audit*/) {
+  return not_played();
+}
+
+ControlServer::ControlServer(ControlServer&&) noexcept = default;
+ControlServer& ControlServer::operator=(ControlServer&&) noexcept = default;
+ControlServer::~ControlServer() = default;
+
+}  // namespace stile
+// NOLINTEND(readability-convert-member-functions-to-static)

@@ -1,0 +1,143 @@
+#include "fabric_model/world.hpp"
+
+#include <algorithm>
+#include <cstring>
+#include <string>
+
+#include "libfabric/spellings.hpp"
+
+namespace stile::test {
+namespace {
+
+using fabric::has_lane;
+
+World* the_world = nullptr;
+
+bool is_key_of(const Process& process, RegionKey key) {
+  return static_cast<std::uint64_t>(key) / 2 == process.number;
+}
+
+void tell_address(const Process& process, std::span<char> answer) {
+  std::ranges::fill(answer, '\0');
+  std::ranges::copy(process.address.to_string(), answer.begin());
+  const std::uint64_t incarnation = process.is_old ? 0 : process.number;
+  std::memcpy(answer.last(sizeof incarnation).data(), &incarnation, sizeof incarnation);
+}
+
+}  // namespace
+
+World::World() {
+  the_world = this;
+}
+
+World::~World() {
+  the_world = nullptr;
+}
+
+World& World::current() {
+  return *the_world;
+}
+
+SocketAddress World::private_lane() {
+  static const SocketAddress lane = SocketAddress::parse("172.17.0.1:7000").value();
+  return lane;
+}
+
+bool World::reaches(const SocketAddress& socket, const Process& process, bool now) const {
+  if (!process.is_alive || (now && std::ranges::find(down, socket) != down.end())) return false;
+  if (socket == private_lane() && !process.has_the_private_lane) return false;
+  return socket == process.relay || has_lane(process.address, socket);
+}
+
+const Process* World::named_by(const Address& address, bool now) const {
+  const SocketAddress& first = address.lanes.front().socket;
+  const Process* found = nullptr;
+  for (const Process& process : processes) {
+    const auto is_its_own = [&](const LaneAddress& lane) {
+      return has_lane(process.address, lane.socket) || has_lane(process.former, lane.socket);
+    };
+    const auto leads_there = [&](const LaneAddress& lane) {
+      return reaches(lane.socket, process, now);
+    };
+    if (std::ranges::none_of(address.lanes, leads_there)) continue;
+    if (std::ranges::all_of(address.lanes, is_its_own)) return &process;
+    // Behind a relay it cannot tell that it is not the one sought.
+    if (has_lane(address, process.relay) && reaches(process.relay, process, now)) return &process;
+    if (first == process.address.lanes.front().socket) found = &process;
+  }
+  return found;
+}
+
+const Process* World::answerer(const Stream& stream) const {
+  const Process* const learnt = stream.learnt;
+  if (learnt != nullptr && learnt->is_alive && named_by(learnt->address, true) == learnt) {
+    return learnt;
+  }
+  const Process* const named = named_by(stream.address, true);
+  // A newcomer will not do while a write is in doubt, but for the caller's word.
+  const auto is_in_doubt = [&](const LateWrite& write) {
+    return write.stream == &stream && write.at != named && write.at->is_alive && !write.at->is_old;
+  };
+  return !stream.was_redirected && std::ranges::any_of(late_writes_, is_in_doubt) ? nullptr : named;
+}
+
+std::vector<World::Stream*> World::busy() const {
+  std::vector<Stream*> found;
+  for (const auto& stream : streams) {
+    if (!stream->work.empty()) found.push_back(stream.get());
+  }
+  return found;
+}
+
+void World::step(Stream& stream, bool is_patient) {
+  const Process* const process = answerer(stream);
+  if (process == nullptr || process->is_paused) {
+    if (!is_patient) fail(stream, Errc::peer_failed);
+    return;
+  }
+  if (stream.met != nullptr && stream.met != process) return fail(stream, Errc::peer_restarted);
+  stream.met = process;
+  stream.was_redirected = false;
+  const bool is_lone = stream.address.lanes.size() == 1;
+  const bool follows = is_lone ? has_lane(process->address, stream.address.lanes.front().socket)
+                               : stream.address == process->address;
+  if (follows) stream.learnt = process;
+
+  const Work work = stream.work.front();
+  if (work.kind == Work::Kind::put) {
+    if (!is_key_of(*process, work.at.key)) return fail(stream, Errc::bad_key);
+    on_landing(*process, work.at.offset, false);
+  } else if (work.kind == Work::Kind::question) {
+    tell_address(*process, work.answer);
+  } else if (work.kind == Work::Kind::reset) {
+    std::erase_if(late_writes_, [&](const LateWrite& write) {
+      return write.stream == &stream && write.at == process;
+    });
+  }
+  stream.work.pop_front();
+  if (work.tag) completions.push_back({work.tag->value});
+}
+
+void World::fail(Stream& stream, Errc code) {
+  if (stream.work.empty()) return;
+  const Work& first = stream.work.front();
+  if (first.kind == Work::Kind::put && stream.met != nullptr && stream.met->is_paused &&
+      is_key_of(*stream.met, first.at.key)) {
+    late_writes_.push_back({&stream, stream.met, first.at});
+  }
+  stream.error = Error(code);
+  for (const Work& work : std::exchange(stream.work, {})) {
+    if (work.tag) completions.push_back({work.tag->value, 0, code});
+    if (code == Errc::bad_key) code = Errc::cancelled;
+  }
+}
+
+void World::land_late_writes() {
+  std::erase_if(late_writes_, [&](const LateWrite& write) {
+    if (write.at->is_alive && write.at->is_paused) return false;
+    if (write.at->is_alive) on_landing(*write.at, write.to.offset, true);
+    return true;
+  });
+}
+
+}  // namespace stile::test
