@@ -259,6 +259,19 @@ TEST(LongLane, HandshakesThatLeadToNothingPutTheDeadlineOffOnlyALittle) {
   EXPECT_LE(network.from.now - began, 2250ms + kStep);
 }
 
+// See journal/bugs/handshakes-on-a-long-lane-put-off-failure.md.
+TEST(LongLane, KnownIssueOnALongerOneTheyPutItOffByMoreThanIsPromised) {
+  constexpr Duration kRoundTrip = 300ms;
+  LongLanes network(kRoundTrip, kRoundTrip);
+  const Instant began = network.from.now;
+  while (!network.from.origin.failure()) {
+    for (OriginEnd& end : network.from.ends) end.stalled |= end.channel && end.channel->is_up();
+    network.work(kStep);
+  }
+  EXPECT_GT(network.from.now - began, 2250ms + kStep);
+  EXPECT_LE(network.from.now - began, kPeerDeadline + 4 * kRoundTrip);
+}
+
 /// Its own dials do not leave, since other endpoints of its node are trying the same ports.
 class OneOfACrowd : public testing::TestWithParam<Ration>, public OriginRig {
  protected:
