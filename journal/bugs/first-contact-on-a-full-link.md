@@ -1,0 +1,13 @@
+# On an overloaded link, a new endpoint can fail though its peer lives
+
+**Status:** open.
+
+**Found by** runs on [64 virtual machines](../rivals-on-an-overloaded-fleet.md), and later shown on one.
+
+**How it shows.** 600 new endpoints on four machines begin trains within a second, into a node whose links have 10 Mbit/s each. With no fault, about 40 get `peer_failed`. With links of 1 Gbit/s none does.
+
+**Cause.** Probably that the first trains fill the links' queues, which then drop every handshake of a later endpoint for two seconds, as [after an outage](full-link-fails-peers-after-an-outage.md).
+
+**What was tried.** [Staggered rivals](../rivals-on-an-overloaded-fleet.md#failed-peers-four-lanes-were-one-try), which were enough for the virtual machines at 300 Mbit/s.
+
+**Test.** tests/known/first-contact-on-a-full-link, which is expected to fail.
