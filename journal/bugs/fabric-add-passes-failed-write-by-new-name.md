@@ -15,5 +15,7 @@ An address that has been answered before resembles just the node that it led to,
 **Cost.** An address that has never been answered, of a node that is dead, [fails a living one](fabric-one-lane-neighbour-stays-merged.md) that has half of its lanes. A relay that has gone down fails
 the peer behind it at each try, though that has other addresses.
 
+These rules have since given way to [one invariant](fabric-add-passes-block-by-later-lane-after-restart.md).
+
 **Test.** `NewName.AWriteThatFailsBeforeItIsAnsweredStopsASignalByTheOldOne` and `Recovery.AWriteThatFailsAtARelayWhichOnceLedToTheNodeStopsASignal` in tests/libfabric/recovery_test.cpp, which fail without the fix.
 `Recovery.ANodeThatHasDiedFailsNoOtherThatListsHalfOfItsLanes` bounds the cost.

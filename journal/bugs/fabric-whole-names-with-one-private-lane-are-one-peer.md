@@ -16,5 +16,7 @@ The same mistake let one node's answer end the doubt over another's failed write
 **Cost.** A round trip for an address from before a restart, whose first operation can no longer go by the lanes of the new one. An endpoint with work in doubt is kept, idle, if its peer restarts with other lanes.
 Until a lane is known to be private, such a new address repeats its question until that peer's outstanding operations have ended, and fails if they do. And if one of the nodes dies, each further try of it [fails the other](fabric-one-lane-neighbour-stays-merged.md).
 
+These rules have since given way to [one invariant](fabric-add-passes-block-by-later-lane-after-restart.md).
+
 **Test.** `PrivateFirstLane.*` in tests/libfabric/recovery_test.cpp, which fail without the fix. `Recovery.AWriteThatFailsByAnOldAddressWithTheSameFirstLaneStopsASignal` and
 `.ASignalByANewNameDoesNotPassAWriteThatIsOutstandingByTheOldOne` keep what the joining gave.
