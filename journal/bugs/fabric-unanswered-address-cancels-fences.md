@@ -11,7 +11,7 @@ nodes that list one of its lanes. So, rarely, does an address that has been answ
 **Cause.** Text that has never been answered may be a relay to any node, or a late lane of it. The origin sees the same in both cases, so
 it must either fail a sound peer or let a counter announce a lost block. It [used to do the second](fabric-two-spellings-skip-fence.md).
 
-**Fix.** None is possible with what the origin knows. Insert names from `fi_getname`, or first try new text with an unfenced operation of no bytes, which stops nothing elsewhere.
+**Fix.** None is possible with what the origin knows. Insert names from `fi_getname`, or first try new text with an unfenced operation of no bytes, which stops no node that has none of its lanes.
 
 **Test.** `Recovery.KnownIssueTextThatHasNeverAnsweredHoldsUpOnlyFencesButFailsThem` in tests/libfabric/recovery_test.cpp, which is expected to fail.
 `Recovery.NorForAnOperationOfNoBytesByTextThatHasNeverAnswered` shows the way round.
