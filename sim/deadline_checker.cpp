@@ -137,9 +137,12 @@ void DeadlineChecker::heard(const Arrival& arrival) {
     heard_us_at = std::max(heard_us_at, datable_ ? arrival.answered_at : arrival.probed_at);
   not_before_ = std::max(not_before_, heard_us_at + kDeadline);
 
-  // And the most.
+  // And the most. With no clocks compared, an answer to a probe of long before gets no allowance.
+  const bool stale =
+      !datable_ && answers_probe && arrival.probed_at + kDeadline + kLongestWayBack < not_before_;
+  const Duration allowance = stale ? 0ns : uncertainty();
   const Instant latest =
-      std::max(arrival.written_at + uncertainty(), arrival.earlier_at) + kLongestWayBack;
+      std::max(arrival.written_at + allowance, arrival.earlier_at) + kLongestWayBack;
   if (arrival.progress || latest >= arrival.at) return perhaps_answered();
   not_after_ = std::max(not_after_, latest + kDeadline);
 }

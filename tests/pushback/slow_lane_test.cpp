@@ -182,7 +182,7 @@ TEST_P(SlowLane, IsNamedWhereverAnOperatorLooks) {
   await("its estimates to show what is wrong", [&] {
     const LaneSnapshot bad = lane(kBadLane);
     const unsigned limit = GetParam().mbit_per_s;
-    if (limit == 0) return bad.round_trip >= GetParam().longer;
+    if (limit == 0) return bad.round_trip >= longer;
     return bad.bytes_per_second > 0 && bad.bytes_per_second < 2 * 125'000 * limit;
   });
 
