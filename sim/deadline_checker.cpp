@@ -105,7 +105,7 @@ void DeadlineChecker::starts_afresh() {
 }
 
 void DeadlineChecker::work_began_to_wait() {
-  answered_at_ = clock_.now();
+  answered_at_ = heard_us_at_ = clock_.now();
   not_before_ = clock_.now() + kDeadline;
   perhaps_answered();
 }
@@ -136,10 +136,11 @@ void DeadlineChecker::heard(const Arrival& arrival) {
   if (answers_probe)
     heard_us_at = std::max(heard_us_at, datable_ ? arrival.answered_at : arrival.probed_at);
   not_before_ = std::max(not_before_, heard_us_at + kDeadline);
+  heard_us_at_ = std::max(heard_us_at_, heard_us_at);
 
   // And the most. With no clocks compared, an answer to a probe of long before gets no allowance.
   const bool stale =
-      !datable_ && answers_probe && arrival.probed_at + kDeadline + kLongestWayBack < not_before_;
+      !datable_ && answers_probe && arrival.probed_at + kLongestWayBack < heard_us_at_;
   const Duration allowance = stale ? 0ns : uncertainty();
   const Instant latest =
       std::max(arrival.written_at + allowance, arrival.earlier_at) + kLongestWayBack;

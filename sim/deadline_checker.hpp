@@ -63,6 +63,7 @@ class DeadlineChecker {
   // By the origin's clock.
   Instant answered_at_{};
   Instant perhaps_answered_at_{};
+  Instant heard_us_at_{};  // Or when work began to wait. Unlike the next, no pause puts it off.
   Instant not_before_{};
   Instant not_after_{};
   Instant greeted_at_{};
