@@ -9,5 +9,6 @@
 **Cause.** Probably that the first trains fill the links' queues, which then drop every handshake of a later endpoint for two seconds, as [after an outage](full-link-fails-peers-after-an-outage.md).
 
 **What was tried.** [Staggered rivals](../rivals-on-an-overloaded-fleet.md#failed-peers-four-lanes-were-one-try), which were enough for the virtual machines at 300 Mbit/s.
+[Rests that hold while probes are lost](uneven-crowd-fails-more-at-30s.md) changed little: 133 and 169 failures against 141 and 194, with two runs on four cores. The first windows leave before any rest is named.
 
 **Test.** tests/known/first-contact-on-a-full-link, which is expected to fail.

@@ -8,7 +8,7 @@
 
 **Cause.** A lane earned a rest for a piece whether or not it arrived.
 
-**Fix.** No lane rests once the endpoint's oldest work has waited for 15 s. It still sends one piece at a time. A bound of 8 s was tried first, but the largest crowds meet that with no loss at all.
+**Fix.** Once the endpoint's work has waited for 15 s, its oldest piece waits for no rest. At first none did, which [overloaded a crowd](uneven-crowd-fails-more-at-30s.md). A bound of 8 s was tried first, but the largest crowds meet that with no loss at all.
 
 **Cost.** Such an endpoint takes more than its share until that work has moved.
 

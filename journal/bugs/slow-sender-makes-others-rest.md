@@ -22,5 +22,8 @@ On a link that really is crowded, a machine with few trains now gets more for ea
 **What is left.** The target cannot see whose queue makes a connection late. So until it has a lead of four pieces, one that has been late gets about what the crowd's average machine does. That is too little
 where dozens of machines are behind one slow link that is not the target's. If the crowd comes from 64 addresses or more, or the sender shares its address with it, all connections rest alike.
 
+Undoing rests would cure that, and was weighed. Without them work stands still in a third of the siege's seeds, and with them in about one of 60. In [an uneven crowd](uneven-crowd-fails-more-at-30s.md)
+the release that has none failed 393 times in 70 s, and this one under 50 in 60 s. What is left here only slows a sender, so rests stay.
+
 **Test.** `BesideACrowd.OneWhosePiecesComePromptlyIsNamedNoRest` and `AHiccupIsForgivenButNotAQueue` in tests/protocol/crowd_test.cpp, which fail without the fix. So do `OneThatIsSlowByItselfWaitsForOnePieceOfABusyMachine`
 and `CrowdOnALink.AQuietMachineRestsForOnePieceOfEachBusyOne`. `KnownIssueOneThatIsSlowByItselfRestsWithACrowdOfManyMachines` shows what is left.

@@ -296,6 +296,7 @@ class Origin {
   Direction way_ = Direction::out;  // Of the next block to leave, or else the last.
   LaneId last_lane_{};
   Lending lending_ = Lending::none;
+  bool oldest_is_pressing_ = false;  // The piece at the floor waits for no rest.
 
   Instant progress_at_{};    // Or when work began to wait.
   Instant rested_at_{};      // When it last had nothing in flight, and nothing unanswered.

@@ -119,11 +119,10 @@ std::size_t Origin::flight_bytes() const {
 
 void Origin::pace_lanes(Instant now) {
   // A piece that was lost would earn a rest for each try, and use up kProgressDeadline.
-  const bool may_rest = now - progress_at_ < kProgressDeadline / 2;
+  oldest_is_pressing_ = now - progress_at_ >= kProgressDeadline / 2;
   bool unanswered = false;
   for (Path& path : paths_.all()) {
-    const bool heard = path.works() && now - path.current->heard_at < kLongestTimeout;
-    path.pacer.update(path.is_sending(), heard && may_rest, now);
+    path.pacer.update(path.is_sending(), path.works(), now);
     unanswered |= path.pacer.rests() && path.current->probe_wanted_at != kNever;
   }
   if (is_resting() && !unanswered) rested_at_ = now;
@@ -392,8 +391,9 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
   if (queue_[next].is_bulk()) {
     // New work waits only for an acknowledgement that has been asked for.
     const bool may_wait = next < unsent_ || unflushed_bytes_ == 0;
+    const bool may_rest = !oldest_is_pressing_ || next > queue_.floor();
     takers &= ~paths_.carriers_that([&](const Path& each) {
-      return each.pacer.rests() || (each.pacer.is_crowded() && each.is_sending()) ||
+      return (may_rest && each.pacer.rests()) || (each.pacer.is_crowded() && each.is_sending()) ||
              (may_wait && striper().is_full(each));
     });
   }

@@ -280,6 +280,49 @@ TEST_F(Resting, APieceThatIsLostAgainAndAgainStopsRestingInTime) {
   EXPECT_FALSE(origin.failure());
 }
 
+// On a link that is far too full, most of a crowd has waited that long.
+TEST_F(Resting, ButWhatFollowsThatPieceStillRests) {
+  rest_ms = 8000;
+  report(0);
+  std::ptrdiff_t later = 0;
+  for (const Instant until = now + kProgressDeadline * 2 / 3; now < until;) {
+    const bool pressing = until - now < 4s;
+    answer_for(kLapse);
+    const std::vector<std::uint64_t> sent = take_sent();
+    later += pressing ? std::ranges::count_if(sent, [](auto piece) { return piece > 4; }) : 0;
+    if (sent.empty()) continue;
+    for (const unsigned index : {0, 1, 2}) kill(lane(index));
+    advance(kLongestBackoff + kSlowestTick);
+    for (const unsigned index : {0, 1, 2}) welcome(index);
+    advance(kTrickleTime);
+  }
+  EXPECT_LE(later, 6);
+}
+
+// A full queue drops probes too, and would end the rests that are to empty it.
+TEST_F(Resting, GoesOnThoughItsProbesAreLost) {
+  advance(900ms);
+  EXPECT_THAT(take_sent(), IsEmpty());
+}
+
+TEST_F(Resting, DoesNotKeepWorkFromTheFallbackWhenTheFabricDies) {
+  rest_ms = 8000;
+  report(0);
+  challenged = false;
+  advance(kLapse + kLongestDoubt + kSlowestTick);
+  rest_ms = 0;
+  OriginEnd& fallback = lane(3);
+  fallback.challenged = true;
+  run(&fallback);
+  welcome(3);
+  const wire::LaneReport alone{.generation = fallback.channel->generation, .lane = LaneId{3}};
+  for (const Instant until = now + kLongestTimeout; now < until; advance(kStep)) {
+    if (fallback.channel->probe_composed_at == kNever) continue;
+    tell(fallback, forge::ack_with(floor, {now.time_since_epoch(), {&alone, 1}, true}));
+  }
+  EXPECT_THAT(take_sent(), testing::Contains(4));
+}
+
 TEST_F(Resting, DoesNotPutOffTheDeadlineOfADeadPeer) {
   rest_ms = 8000;
   answer_for(500ms);

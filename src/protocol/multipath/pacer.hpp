@@ -33,14 +33,15 @@ class Pacer {
     sent_at_ = now;
     sending_ = false;
   }
-  /// `sending` says that what was launched has yet to arrive. A rest holds only while the target is
-  /// `heard`, so it never stands in the way of a failover.
-  void update(bool sending, bool heard, Instant now) {
+  /// `sending` says that what was launched has yet to arrive. A rest holds while the path `works`,
+  /// though it is not heard: a full queue drops probes too. Those that go unanswered lead to a
+  /// failover as ever.
+  void update(bool sending, bool works, Instant now) {
     if (sending_) sent_at_ = now;
     sending_ &= sending;
     const Instant until = sent_at_ + Duration(1ms) * rest_ms_ * piece_part_ / kWholePiece;
     // One thread's `now` may be a little behind another's.
-    const bool rests = !sending_ && heard && std::max(now, sent_at_) < until;
+    const bool rests = !sending_ && works && std::max(now, sent_at_) < until;
     rest_left_ = std::chrono::ceil<Span>(rests ? until - now : 0ns);
   }
 
