@@ -178,7 +178,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
   if (away > kLapse || starved) {
     // We were not listening, which is not the peer's fault.
     STILE_RARE("origin: was itself paused");
-    clock_.excuse(away, now);
+    clock_.excuse(std::max(away, held_up), now);
     progress_at_ = std::min(now, progress_at_ + away);
   } else if (held_up > 0ns) {
     clock_.excuse(held_up, now);

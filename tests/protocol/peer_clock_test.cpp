@@ -180,6 +180,28 @@ TEST_F(OwnDelay, IsNoExcuseWhileAnEarlierQuestionIsUnanswered) {
   EXPECT_EQ(fails_after_waiting_to_write(700ms), 1300ms);
 }
 
+// The whole second in the buffer is found by a timer that has itself been kept waiting.
+TEST(TimeInTheCallersBuffer, IsNotHeldAgainstThePeerThoughTheTimerIsLateToo) {
+  OriginRig rig;
+  rig.connect();
+  rig.challenged = false;
+  rig.put(0, 'a');
+  rig.origin.handle_issued(rig.now);
+  OriginChannel* const writing = rig.origin.poll_wakeup();
+  ASSERT_GT(total_size(rig.origin.begin_write(*writing, rig.now)), kPieceBytes);
+  const auto wait = [&](Duration time) {
+    for (const Instant until = rig.now + time; rig.now < until;)
+      rig.origin.handle_timeout(rig.now += kStep);
+  };
+  rig.origin.end_write(*writing, 1, rig.now);
+  ASSERT_GT(total_size(rig.origin.begin_write(*writing, rig.now)), kPieceBytes);
+  for (int second = 0; second < 5; ++second) {
+    wait(900ms);
+    rig.now += 2 * kLapse;
+  }
+  EXPECT_FALSE(rig.origin.failure());
+}
+
 TEST(TheWaitBeforeAProbe, IsOurOwnChoiceAndSoIsCounted) {
   Tuning tuning = small_pieces();
   tuning.probe_after = 190ms;
