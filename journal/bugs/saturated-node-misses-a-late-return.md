@@ -1,13 +1,19 @@
 # A saturated node fails a few endpoints in an outage of 1.8 s
 
-**Status:** open.
+**Status:** fixed in part: a few may still fail if the nodes are short of cores as well.
 
 **Found by** the measurements for [late failures on such a node](k22-saturated-node-reports-failure-late.md).
 
 **How it showed.** One I/O thread kept 2,000 endpoints busy, and all lanes went dark for 1.8 s. In the last release 65 to 265 of them got `peer_failed` in each outage. Now none to 30 did in two outages, and 103 in three others together. At 1.5 s none does.
 
-**Cause.** Not confirmed. When the lanes come back, 2,000 endpoints' handshakes probably take the one thread longer than what is left of the two seconds and the overtime.
+**Cause.** Not the handshakes: the dials had never left. An endpoint's timer ran 500 to 1,000 ms late, behind the others. Only then did it learn that the port had come back, and make a dial or wake one that was held back.
+That waited for the thread in turn, and the deadline passed meanwhile.
 
-**What was tried.** Nothing for this alone. The endpoints of a peer already share when it was last heard (`PeerBoard`), which could also put off the deadline of one whose handshake waits for the thread.
+**Fix.** If such a wait is over 100 ms, the deadline stays 250 ms away until a dial to that port has left (`Origin::excuse_delay_in_returning`). That happens once in a silence, since the dial may lead to nothing.
+In five runs of three outages none failed, where 67 to 90 had in each of three.
 
-**Test.** tests/known/saturated-node-misses-a-late-return, which is expected to fail.
+**Cost.** On such a node, an endpoint that cannot get through where others do fails later, by its own wait and 250 ms.
+
+**What is left.** Later steps of the handshake wait for the thread too, and only one of those waits is excused. With two runs on four cores, a few endpoints failed there, or had news that was too old by the time they ran.
+
+**Test.** `LateReturn.*` in tests/protocol/peer_clock_test.cpp, of which the first was seen to fail without the fix. What is left is shown by tests/known/saturated-node-misses-a-late-return, which is expected to fail, and seldom does.

@@ -114,11 +114,13 @@ bool OutboundConnection::is_held_back() {
   const auto origin = access();
   if (channel_.is_closed()) return false;
   const Instant now = clock_now();
-  if (channel_.awaits_thread) origin->handle_dialling(channel_, now);
-  if (!channel_.is_rival && channel_.need != protocol::OriginChannel::Need::long_shot) return false;
-  const bool admitted = context_.silent_ports.admit(origin.peer().socket(channel_.lane), now);
-  if (std::exchange(channel_.held_back, !admitted) && admitted) channel_.dialled_at = now;
-  return !admitted;
+  const bool paced = channel_.is_rival || channel_.need == protocol::OriginChannel::Need::long_shot;
+  const bool held = paced && !context_.silent_ports.admit(origin.peer().socket(channel_.lane), now);
+  const bool released = std::exchange(channel_.held_back, held) && !held;
+  if (channel_.awaits_thread || (released && channel_.returning))
+    origin->handle_dialling(channel_, now);
+  if (released) channel_.dialled_at = now;
+  return held;
 }
 
 void OutboundConnection::note_connected() {

@@ -184,6 +184,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
     clock_.excuse(held_up, now);
   }
   excuse_delay_in_asking(now);
+  excuse_delay_in_returning(late, now);
   // On a busy node the timer, and a rival's handshake, overtake the task that would read an answer.
   bool unread = false;
   for (const auto& channel : paths_.channels()) {
@@ -229,6 +230,10 @@ Duration Origin::take_time_in_a_buffer(Instant now) {
 
 void Origin::handle_dialling(OriginChannel& channel, Instant now) {
   if (queue_.waiting()) excuse_delay_in_asking(now);
+  if (queue_.waiting() && channel.returning && !channel.held_back) {
+    excuse_delay_in_returning(0ns, now);
+    clock_.end_slow_return(now);
+  }
   channel.awaits_thread = false;
   if (channel.turn == OriginChannel::Turn::glance) channel.dialled_at = now;
   if (std::ranges::none_of(paths_.lanes(), &Path::works)) clock_.handle_asked();
@@ -247,6 +252,20 @@ void Origin::excuse_delay_in_asking(Instant now) {
   if (!is_ours) return clock_.handle_asked();
   STILE_RARE("origin: is itself slow to ask");
   clock_.excuse_delay_in_asking(detector_.probe_timeout(), now);
+}
+
+// A port has come back, and we are `late` to learn of it, or our dial to it has yet to leave.
+void Origin::excuse_delay_in_returning(Duration late, Instant now) {
+  if (late > kLapse && std::ranges::any_of(paths_.lanes(), &Path::beckons))
+    clock_.begin_slow_return(now);
+  for (const auto& channel : paths_.channels()) {
+    if (!channel->returning || channel->has_connected()) continue;
+    // One that was held back has been woken by the news.
+    if (!channel->awaits_thread && !channel->held_back) continue;
+    if (late > kLapse || (channel->awaits_thread && now - channel->dialled_at > kLapse))
+      clock_.begin_slow_return(now);
+    clock_.continue_slow_return(now);
+  }
 }
 
 void Origin::tend_lanes(Instant now, Duration late) {

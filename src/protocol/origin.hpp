@@ -65,7 +65,8 @@ class Origin {
   [[nodiscard]] Errc pass_over(const Request* request) { return queue_.pass_over(request); }
   void handle_issued(Instant now);
 
-  /// A new channel that `awaits_thread` has had its turn.
+  /// A new channel that `awaits_thread` has had its turn, or one that is `returning` is no longer
+  /// `held_back`.
   void handle_dialling(OriginChannel& channel, Instant now);
   /// TCP has connected. It need not be said of an extra stream.
   void handle_connected(OriginChannel& channel, Instant now) {
@@ -200,6 +201,7 @@ class Origin {
   [[nodiscard]] Scouts scouts() { return {paths_, dialer_, clock_}; }
   void tend_lanes(Instant now, Duration late = {});
   void excuse_delay_in_asking(Instant now);
+  void excuse_delay_in_returning(Duration late, Instant now);
   [[nodiscard]] Duration take_time_in_a_buffer(Instant now);
   void follow_up(OriginChannel* running = nullptr);
   void make_room_for_completion(bool tagged);

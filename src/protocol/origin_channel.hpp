@@ -35,9 +35,9 @@ struct Flight {
   [[nodiscard]] Direction direction() const { return pulls() ? Direction::in : Direction::out; }
 };
 
-/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `need`, `is_rival` and
-/// `copies`, and own `takes_get_parts`, `proved`, `port_id`, `own_wait`, `route`, `queued`,
-/// `held_back` and `driver`. The rest is the protocol's.
+/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `need`, `is_rival`,
+/// `returning` and `copies`, and own `takes_get_parts`, `proved`, `port_id`, `own_wait`, `route`,
+/// `queued`, `held_back` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.

@@ -27,7 +27,7 @@ class PeerClock {
   void restart(Instant now) {
     put_off_to(now);
     heard_us_at_ = since_;
-    asked_ = opening_excused_ = false;
+    asked_ = opening_excused_ = returns_slowly_ = return_excused_ = false;
   }
   /// Bytes of any kind, on a connection that has been welcomed. To a sender that hears nothing TCP
   /// allows one late burst. A second shows that the first was acknowledged.
@@ -48,6 +48,22 @@ class PeerClock {
     put_off_to(now - std::max(chosen, kLapse));
   }
   void handle_asked() { asked_ = true; }
+  /// A port has come back, and our own thread keeps us from dialling it. Until a dial has left,
+  /// time for a handshake remains. Once in a silence, since it may lead to nothing.
+  void begin_slow_return(Instant now) {
+    if (return_excused_) return;
+    returns_slowly_ = true;
+    continue_slow_return(now);
+  }
+  void continue_slow_return(Instant now) {
+    if (!returns_slowly_ || due_at() >= now + kUsualOvertime) return;
+    since_ = now + kUsualOvertime - kPeerDeadline;
+    return_excused_ = true;
+  }
+  void end_slow_return(Instant now) {
+    continue_slow_return(now);
+    returns_slowly_ = false;
+  }
   /// We were stopped or starved for so long.
   void excuse(Duration away, Instant now) {
     const Instant before = std::exchange(since_, std::min(now, since_ + away));
@@ -96,6 +112,8 @@ class PeerClock {
   Span stopped_for_{};  // How much of `since_` is owed to excuse().
   bool asked_ = false;
   bool opening_excused_ = false;  // Once in a silence, or handshakes alone could keep it going.
+  bool return_excused_ = false;   // Likewise.
+  bool returns_slowly_ = false;
 };
 
 }  // namespace stile::protocol

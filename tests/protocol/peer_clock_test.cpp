@@ -136,6 +136,52 @@ TEST_F(Silence, IsEndedByAnAnswerThatIsOldOnlyBecauseWeWereSlowToReadIt) {
   EXPECT_EQ(fails_after(), read + 2s);
 }
 
+/// The thread is busy with others from 1.8 s on, and they find that the first lane has come back.
+class LateReturn : public Silence {
+ protected:
+  LateReturn() {
+    advance(1790ms);
+    tick_after(600ms);
+  }
+  void tick_after(Duration busy) {
+    now += busy;
+    origin.handle_news(LaneId{0}, {.back_at = now - 1ms, .spoke_at = now}, now);
+    origin.handle_timeout(now, busy);
+    const std::size_t known = ends.size();
+    run();
+    for (std::size_t at = known; at < ends.size(); ++at) ends[at].channel->awaits_thread = true;
+  }
+  void dial_all() {
+    for (OriginEnd& end : ends) {
+      if (!end.is_closed() && end.channel->awaits_thread) origin.handle_dialling(*end.channel, now);
+    }
+  }
+};
+
+TEST_F(LateReturn, LeavesTimeForAHandshakeOnceOurOwnDialHasLeft) {
+  for (int tick = 0; tick < 20; ++tick) tick_after(kSlowestTick);
+  ASSERT_FALSE(origin.failure());
+  dial_all();
+  const Duration dialled = now - began;
+  EXPECT_EQ(fails_after(), dialled + kUsualOvertime);
+}
+
+TEST_F(LateReturn, WhichOneThatIsHeldBackHasNot) {
+  for (OriginEnd& end : ends) {
+    if (!end.is_closed() && end.channel->awaits_thread) end.channel->held_back = true;
+  }
+  dial_all();
+  tick_after(600ms);
+  EXPECT_FALSE(origin.failure());
+}
+
+// Others may get through where we never do.
+TEST_F(LateReturn, IsExcusedOnlyOnce) {
+  dial_all();
+  tick_after(600ms);
+  EXPECT_TRUE(origin.failure());
+}
+
 /// Its timer runs on time, but its connections wait for their thread.
 class OwnDelay : public testing::Test, public OriginRig {
  protected:
