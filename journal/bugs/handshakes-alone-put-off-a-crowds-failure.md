@@ -1,6 +1,6 @@
 # On a full thread, a path that passes only handshakes gives `peer_failed` late
 
-**Status:** open.
+**Status:** fixed in part: the last few endpoints fail after 2.3 to 2.4 s.
 
 **Found by** independent testing of the two seconds.
 
@@ -10,7 +10,13 @@ Promise 6 allows 2.25 s. With nothing passed it took 2.1 s, and with a light loa
 **Cause.** By reading: an endpoint does not count its own waits for the thread, and the handshakes keep that full. The [shared verdict](k22-saturated-node-reports-failure-late.md) makes up for such waits only
 if nothing at all has been heard from the peer, and a handshake counts as heard.
 
-**What was tried.** Nothing. If handshakes did not count, the verdict would fail endpoints that are in the middle of one on a lane that has come back, which is worse than a late error.
-It would have to tell those from handshakes that have already led to nothing.
+**Fix.** The peer's endpoints note handshakes apart from other bytes (`PeerBoard::greeted`). Handshakes still hold the verdict back, since a lane may have come back, but not once they have kept coming for a second of the silence.
+Half of the endpoints then fail within 2.1 s, and the last after 2.3 to 2.4 s, where it took 2.6 s beside it.
 
-**Test.** tests/known/handshakes-alone-put-off-a-crowds-failure, which is expected to fail.
+**Cost.** 12 KiB in each node. If such a path mends at the last moment, an endpoint whose clock is behind may be failed in mid-handshake, though only if nobody has had an answer for 2.05 s.
+
+**What is left.** A verdict holds only for work that began within 100 ms of its finder's. Later work waits for another endpoint to fail by its own clock, and that one may have 250 ms of overtime.
+Applying verdicts to endpoints whose overtime was over changed nothing.
+
+**Test.** `APeerBoard.ButDoesIfTheyHaveLongLedToNothing` and `NorIfHandshakesHaveJustBegunAgain` in tests/node/peer_board_test.cpp use a call that came with the fix.
+What is left is shown by tests/known/handshakes-alone-put-off-a-crowds-failure, which is expected to fail.

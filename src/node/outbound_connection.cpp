@@ -170,7 +170,7 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
   const protocol::Incarnation proved{lanes::fingerprint(answerer.key)};
   {
     const auto origin = access();
-    note_heard(origin.peer_key(), clock_now());
+    note_heard(origin.peer_key(), false, clock_now());
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
     if (!origin.note_answerer(channel_, dialled_, answerer)) return false;
     channel_.takes_get_parts = link_->version() >= protocol::wire::kGetPartVersion;
@@ -280,22 +280,29 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn) {
   const Instant now = clock_now();
   const bool active = link_->take_activity() && !link_->failure();
   PeerBoard::Key peer{};
+  bool is_answer = false;
   {
     const auto origin = access();
     peer = origin.peer_key();
+    const bool was_up = channel_.is_up();
+    const Instant silent_since = origin->silent_since();
     if (active && count == 0) origin->handle_activity(channel_, now);
     origin->end_read(channel_, count, now);
+    // A welcome may say that an older connection is being read.
+    is_answer = was_up || origin->silent_since() != silent_since;
     set_standing(origin.standing(now));
     origin.note_read(channel_);
   }
   while (!channel_.copies.empty()) land_replies();
-  if (active || count > 0) note_heard(peer, now);
+  if (active || count > 0) note_heard(peer, is_answer, now);
   if (count == 0) return Step::nothing;
   return count == into.size() ? Step::all : Step::some;
 }
 
-void OutboundConnection::note_heard(PeerBoard::Key peer, Instant now) {
-  context_.peers.heard(peer, now, [&] { return link_->stream().socket().quiet_for(); });
+void OutboundConnection::note_heard(PeerBoard::Key peer, bool is_answer, Instant now) {
+  const auto age = [&] { return link_->stream().socket().quiet_for(); };
+  if (is_answer) return context_.peers.heard(peer, now, age);
+  context_.peers.greeted(peer, now, age);
 }
 
 void OutboundConnection::land_replies() {

@@ -37,7 +37,7 @@ class OutboundConnection final : public Connection {
   [[nodiscard]] bool has_moved(const Outbound::Access& origin) const;
   [[nodiscard]] Step write(Turn& turn);
   [[nodiscard]] Step read(Turn& turn);
-  void note_heard(PeerBoard::Key peer, Instant now);
+  void note_heard(PeerBoard::Key peer, bool is_answer, Instant now);
   void land_replies();
   [[nodiscard]] Outbound::Access access() {
     return Outbound::Access(*endpoint_, &channel_, &woken_);

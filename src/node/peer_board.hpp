@@ -42,15 +42,26 @@ class PeerBoard {
     return Key{sum};
   }
 
-  /// Bytes of any kind have been read. `age()` says how long ago they came, and is seldom asked.
+  /// More than a handshake has been read. `age()` says how long ago it came, and is seldom asked.
   template <typename Age>
   void heard(Key key, Instant now, const Age& age) {
     Place& place = place_of(key);
-    if (now - place.heard_at.load(std::memory_order_relaxed) < kGrain) return;
+    if (place.answers.is_fresh(now)) return;
     const Instant arrived_at = now - age();
     const std::lock_guard lock(place.mutex);
-    place.read_at = std::max(place.read_at, now);
-    place.heard_at.store(std::max(place.heard_at.load(), arrived_at), std::memory_order_relaxed);
+    place.answers.note(arrived_at, now);
+  }
+
+  /// The same for a step of a handshake.
+  template <typename Age>
+  void greeted(Key key, Instant now, const Age& age) {
+    Place& place = place_of(key);
+    if (place.handshakes.is_fresh(now)) return;
+    const Instant arrived_at = now - age();
+    const std::lock_guard lock(place.mutex);
+    if (arrived_at - place.handshakes.arrived_at.load() > protocol::kLongestDial)
+      place.handshakes_since = arrived_at;
+    place.handshakes.note(arrived_at, now);
   }
 
   /// An endpoint has had no answer for two seconds from `since`, by its own clock. The node was
@@ -68,11 +79,15 @@ class PeerBoard {
   [[nodiscard]] std::optional<Instant> verdict(Key key, Instant now) {
     Place& place = place_of(key);
     const std::lock_guard lock(place.mutex);
-    // While old answers are still being read, newer ones may be behind them.
-    if (place.failed != key || now - place.read_at < protocol::kLapse) return std::nullopt;
+    if (place.failed != key) return std::nullopt;
     const Instant since = std::min(place.failed_since + kSpread,
                                    now - place.stopped - protocol::kPeerDeadline - kGrace);
-    if (place.heard_at.load() > since) return std::nullopt;
+    if (place.answers.may_have_come(since, now)) return std::nullopt;
+    // Handshakes may be those of a lane that has come back, unless they have long led to nothing.
+    const Duration in_vain =
+        place.handshakes.arrived_at.load() - std::max(place.handshakes_since, since);
+    if (in_vain < protocol::kStableAfter && place.handshakes.may_have_come(since, now))
+      return std::nullopt;
     return since;
   }
 
@@ -94,10 +109,29 @@ class PeerBoard {
   /// A speaker that has made progress is not overdue again for kLapse.
   static constexpr Duration kTerm = 3 * protocol::kLapse / 2;
 
+  /// The latest bytes of one kind.
+  struct Latest {
+    std::atomic<Instant> arrived_at{};
+    Instant read_at{};
+
+    [[nodiscard]] bool is_fresh(Instant now) const {
+      return now - arrived_at.load(std::memory_order_relaxed) < kGrain;
+    }
+    void note(Instant arrival, Instant now) {
+      read_at = std::max(read_at, now);
+      arrived_at.store(std::max(arrived_at.load(), arrival), std::memory_order_relaxed);
+    }
+    /// While old ones are still being read, newer ones may be behind them.
+    [[nodiscard]] bool may_have_come(Instant since, Instant now) const {
+      return arrived_at.load() > since || now - read_at < protocol::kLapse;
+    }
+  };
+
   struct Place {
     Mutex mutex;
-    std::atomic<Instant> heard_at{};  // As of arrival.
-    Instant read_at{};
+    Latest answers;
+    Latest handshakes;
+    Instant handshakes_since{};  // With no long gap.
     Key failed{};
     Instant failed_since{};
     Duration stopped{};

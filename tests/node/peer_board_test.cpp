@@ -19,6 +19,11 @@ class APeerBoard : public testing::Test {
     board->heard(peer, kDark + at, [&] { return age; });
   }
 
+  void shake_hands(Duration from, Duration until) {
+    for (Duration at = from; at <= until; at += 150ms)
+      board->greeted(peer, kDark + at, [] { return 0ns; });
+  }
+
   std::unique_ptr<PeerBoard> board = std::make_unique<PeerBoard>();
   PeerBoard::Key peer = PeerBoard::key_of(*Address::parse("10.0.0.1:1,10.1.0.1:1"));
 };
@@ -49,7 +54,22 @@ TEST_F(APeerBoard, NorWhileOldAnswersAreStillBeingRead) {
   EXPECT_FALSE(board->verdict(peer, kDark + 2100ms));
 }
 
-TEST_F(APeerBoard, NorToAnEndpointThatHasOtherLanesToTry) {
+TEST_F(APeerBoard, NorIfHandshakesHaveJustBegunAgain) {
+  shake_hands(-2s, 300ms);
+  shake_hands(1900ms, 1900ms);
+  board->found_failed(peer, kDark);
+  EXPECT_FALSE(board->verdict(peer, kDark + 2100ms));
+}
+
+TEST_F(APeerBoard, ButDoesIfTheyHaveLongLedToNothing) {
+  shake_hands(300ms, 2100ms);
+  board->found_failed(peer, kDark);
+  EXPECT_TRUE(board->verdict(peer, kDark + 2100ms));
+  read(2100ms, 0s);
+  EXPECT_FALSE(board->verdict(peer, kDark + 2300ms));
+}
+
+TEST_F(APeerBoard, PassesNoneToAnEndpointThatHasOtherLanesToTry) {
   board->found_failed(PeerBoard::key_of(*Address::parse("10.0.0.1:1")), kDark);
   EXPECT_FALSE(board->verdict(peer, kDark + 3s));
 }
