@@ -437,5 +437,14 @@ TEST(FalseFabric, HasAllTheWorkBackOnceItIsMended) {
   EXPECT_EQ(network.sent_bytes(kFallback), before);
 }
 
+TEST(ALaneThatHasBecomeLong, IsFoundWhenItComesBackInTime) {
+  LongLanes network(400us, 400us);
+  network.work(100ms);
+  for (NetworkRig::Link& link : network.links) link.delay = 100ms;
+  ASSERT_TRUE(network.recovers(5s));
+  network.lose_all_until(0, 420ms);
+  EXPECT_TRUE(network.recovers());
+}
+
 }  // namespace
 }  // namespace stile::protocol

@@ -75,6 +75,18 @@ TEST_F(Rtt, AMinimumThatIsForgottenIsLearntAfresh) {
   EXPECT_GE(timeout(), 20ms);
 }
 
+TEST_F(Rtt, LongWaitsDoNotMakeAPathLongUnlessTheyAreAllAlike) {
+  settle_at(1ms);
+  for (int round = 0; round < 20; ++round) {
+    for (const Duration wait : {300ms, 310ms, 500ms, 290ms}) observe(wait);
+  }
+  EXPECT_EQ(least_ever(), 1ms);
+  settle_at(200ms);
+  EXPECT_EQ(least_ever(), 200ms);
+  observe(2ms);
+  EXPECT_EQ(least_ever(), 2ms);
+}
+
 TEST(RttSample, AThreadThatLosesItsCoreAfterAWriteDoesNotMakeItLookShort) {
   NetworkRig network(1ms);
   OriginRig& from = network.from;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 
 #include "protocol/tuning.hpp"
 
@@ -16,7 +17,8 @@ class RttEstimator {
  public:
   /// The shortest since forget_minimum(), or zero.
   [[nodiscard]] Duration minimum() const { return minimum_ == kUnknown ? 0ns : minimum_; }
-  /// The shortest ever, however long, or zero.
+  /// The shortest ever, however long, or zero. Only a path that has plainly become long begins
+  /// anew.
   [[nodiscard]] Duration least_ever() const { return least_ever_ == kUnknown ? 0ns : least_ever_; }
   [[nodiscard]] Duration smoothed() const { return std::max(smoothed_, minimum()); }
   [[nodiscard]] Duration jitter() const { return 4 * variation_; }
@@ -27,6 +29,7 @@ class RttEstimator {
 
   void observe(Duration sample) {
     least_ever_ = std::min(least_ever_, sample);
+    follow_a_longer_path(sample);
     minimum_ = std::min({minimum_, sample, kLongestRtt});
     if (smoothed_ == 0ns) {
       smoothed_ = minimum_;
@@ -40,12 +43,32 @@ class RttEstimator {
   void forget_minimum() { minimum_ = kUnknown; }
 
  private:
+  using Span = std::chrono::duration<std::uint16_t, std::milli>;
   static constexpr Duration kUnknown = Duration::max();
+  static constexpr std::uint8_t kTellingRun = 8;
+
+  // Waits for a thread or behind a lost packet are long too, but not so many times alike.
+  void follow_a_longer_path(Duration sample) {
+    const Duration least = std::min<Duration>(sample, least_of_run_);
+    if (sample <= kLongestRtt || sample >= kPeerDeadline / 2) {
+      run_ = 0;
+    } else if (run_ == 0 || std::max<Duration>(sample, least_of_run_) > with_margin(least)) {
+      run_ = 1;
+      least_of_run_ = std::chrono::floor<Span>(sample);
+    } else {
+      least_of_run_ = std::chrono::floor<Span>(least);
+      if (++run_ < kTellingRun) return;
+      least_ever_ = std::max<Duration>(least_ever_, least_of_run_);
+      run_ = 0;
+    }
+  }
 
   Duration minimum_ = kUnknown;
   Duration least_ever_ = kUnknown;
   Duration smoothed_{};
   Duration variation_{};
+  Span least_of_run_{};
+  std::uint8_t run_ = 0;  // Of samples that are long and alike.
 };
 
 }  // namespace stile::protocol
