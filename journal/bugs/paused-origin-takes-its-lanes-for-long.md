@@ -1,6 +1,6 @@
 # On a ration, an origin that is paused at every step of a handshake takes its lanes for longer than they are
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** running the simulator's `rationed` weather beyond the 20,000 seeds of the gate.
 
@@ -9,6 +9,9 @@
 **Cause.** In that seed the origin is paused at every step of its handshakes, so its lanes look long. With too few descriptors, [lanes take turns](../../docs/scale.md#too-few-descriptors) that go by their round trips.
 TCP seems to take 470 ms to connect, so each dead lane's glance lasts 590 ms, where 5 would do.
 
-**What was tried.** One cure, which did not help.
+**Fix.** A handshake whose steps both took 100 ms or more says nothing of how long TCP takes to connect, if the origin has been stopped in this silence (`Scouts::handle_opening`).
+No work then stood still in 350,000 seeds.
 
-**Test.** tests/known/paused-origin-takes-its-lanes-for-long runs that seed, and is expected to fail.
+**Cost.** A lane that really is long is learnt from its welcome, or its next handshake.
+
+**Test.** `ARationedOrigin.ThatWasStoppedInItsHandshakesStillOnlyGlancesAtDeadLanes` in tests/protocol/ration_test.cpp, which fails without the fix.

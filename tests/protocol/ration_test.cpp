@@ -131,5 +131,34 @@ TEST_F(Rationed, AnEndpointWaitsForACrowdedTargetWithOneConnection) {
   expect_all_to_arrive();
 }
 
+// Neither step of such a handshake tells how long its lane is.
+TEST(ARationedOrigin, ThatWasStoppedInItsHandshakesStillOnlyGlancesAtDeadLanes) {
+  OriginRig rig;
+  rig.challenged = false;
+  rig.add(1);
+  rig.send();
+  const auto stop = [&] {
+    rig.now += 500ms;
+    rig.advance(kStep);
+  };
+  std::vector<OriginEnd*> first;
+  for (const unsigned index : {0, 1, 2}) first.push_back(&rig.lane(index));
+  stop();
+  for (OriginEnd* end : first) rig.origin.handle_connected(*end->channel, rig.now);
+  stop();
+  for (OriginEnd* end : first) {
+    end->challenged = true;
+    rig.run(end);
+  }
+  rig.origin.set_ration({.while_unheard = 1});
+  rig.advance(kLongestDoubt);
+  for (std::size_t at = 0, count = rig.ends.size(); at < count; ++at) {
+    if (!rig.ends[at].is_closed()) rig.kill(rig.ends[at]);
+  }
+  const std::size_t before = rig.dials(3);
+  rig.advance(kTcpRecovery);
+  EXPECT_GT(rig.dials(3), before);
+}
+
 }  // namespace
 }  // namespace stile::protocol

@@ -100,7 +100,9 @@ bool Scouts::handle_opening(OriginChannel& channel, Instant now) {
     const Duration shorter = std::min(time_to_connect(channel), now - channel.heard_at);
     const auto seen =
         std::chrono::ceil<decltype(lane.connects_in)>(std::min(shorter, kStableAfter));
-    if (lane.connects_in == 0ns || seen < lane.connects_in) lane.connects_in = seen;
+    // We may have been stopped in both.
+    const bool telling = shorter < kLapse || clock_.since_but_for_stops() == clock_.since();
+    if (telling && (lane.connects_in == 0ns || seen < lane.connects_in)) lane.connects_in = seen;
     trip = lane.is_measured() ? round_trip(lane, now - channel.heard_at) : shorter;
   }
   const Duration took = std::max(now - channel.dialled_at, 2 * trip);
