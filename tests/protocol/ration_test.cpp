@@ -131,6 +131,15 @@ TEST_F(Rationed, AnEndpointWaitsForACrowdedTargetWithOneConnection) {
   expect_all_to_arrive();
 }
 
+TEST(ARationedOrigin, DoesNotCallAFarPeerUnheardBeforeItCouldHaveAnswered) {
+  NetworkRig network(150ms);
+  network.stream(2s);
+  network.drain();
+  network.from.add(1);
+  network.from.send();
+  EXPECT_GT(network.from.origin.usage().unheard_from, network.from.now + 300ms);
+}
+
 // Neither step of such a handshake tells how long its lane is.
 TEST(ARationedOrigin, ThatWasStoppedInItsHandshakesStillOnlyGlancesAtDeadLanes) {
   OriginRig rig;

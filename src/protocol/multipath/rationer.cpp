@@ -63,6 +63,16 @@ const Path* Rationer::heard_lane(Kind kind, Instant now) const {
       kind, [&](const Path& lane) { return is_promising(lane, now) && lane.current->answered; });
 }
 
+// No answer can come sooner than by the shortest lane.
+Instant Rationer::unheard_from(Instant quiet_since) const {
+  if (given_up_) return quiet_since;
+  Duration wait = Duration::max();
+  for (const Path& lane : paths_.lanes()) {
+    if (lane.is_measured()) wait = std::min(wait, time_for_a_trip(lane, kLongestDoubt));
+  }
+  return quiet_since + (wait == Duration::max() ? kLongestDoubt : wait);
+}
+
 // Otherwise each of a crowd that has one operation to make would go on dialling all its lanes.
 void Rationer::handle_idle(Instant now) {
   if (!keeps_to_one_lane()) return;

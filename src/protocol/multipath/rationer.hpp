@@ -38,9 +38,7 @@ class Rationer {
   void handle_idle(Instant now);
 
   [[nodiscard]] bool keeps_to_one_lane() const { return own_.one_lane || target_crowded_; }
-  [[nodiscard]] Instant unheard_from(Instant quiet_since) const {
-    return given_up_ ? quiet_since : quiet_since + kLongestDoubt;
-  }
+  [[nodiscard]] Instant unheard_from(Instant quiet_since) const;
 
  private:
   enum class Kind : std::uint8_t { fabric, fallback, any };
