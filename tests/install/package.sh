@@ -16,12 +16,22 @@ for file in usr/bin/stile usr/include/{stile.h,stile/stile.h,stile/stile.hpp} \
   usr/share/doc/stile/packaging/prometheus/alerts.yml; do
   [[ -e root/$file ]] || fail "there is no /$file"
 done
+/usr/bin/python3 -B "$source/tests/install/links.py" root/usr/share/doc/stile
 diff -r "$source/include" root/usr/include
 if grep -v ' root/root ' <<<"$listing"; then fail "root does not own those"; fi
 if grep -E '^[-d](....w|.......w)' <<<"$listing"; then fail "others can write to those"; fi
 if readelf --dynamic root/usr/bin/stile "root/$libdir/libstile.so" | grep PATH; then
   fail "a search path from the build is left"
 fi
+
+# A package manager upgrades only to a higher version, and an operator has nothing else to go by.
+releases=$(sed -n 's/^| \([0-9.]*\) | [0-9]* to \([0-9]*\) |.*/\1 \2/p' "$source/docs/install.md")
+wire=$(sed -n 's/.* highest = \([0-9]*\);/\1/p' "$source/src/lanes/handshake.hpp")
+has "^$VERSION $wire$" "$(tail -n 1 <<<"$releases")"
+while read -r earlier _; do
+  dpkg --compare-versions "$earlier" lt "$(dpkg-deb --field "$deb" Version)" ||
+    fail "it would not replace the release $earlier"
+done < <(head -n -1 <<<"$releases")
 
 depends=$(dpkg-deb --field "$deb" Depends)
 for package in 'libc6 \(>=' 'libstdc\+\+6 \(>=' libsodium libexpected-dev adduser; do
