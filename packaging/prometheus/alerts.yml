@@ -59,6 +59,26 @@ groups:
         annotations:
           summary: "Lane {{ $labels.lane }} of {{ $labels.instance }} fails toward most peers"
 
+      - alert: StilePortDark
+        # A receiver cannot tell a port that passes nothing from one that nobody dials, and a sender
+        # has just one bad peer. So it takes both: a lane that brings nothing beside busy ones, and
+        # a sender whose lane of that number fails toward a living peer, though it works toward others.
+        expr: |
+          rate(stile_lane_received_bytes_total{kind="fabric"}[4m]) == 0
+          and ignoring (lane)
+            max without (lane) (rate(stile_lane_received_bytes_total{kind="fabric"}[4m])) > 100e3
+          and on (lane) (
+            sum without (state) (stile_lanes{kind="fabric", direction="out", state=~"down|silent|connecting"})
+              > ignoring (lane) group_left
+                min without (lane) (sum without (state) (stile_lanes{kind="fabric", direction="out", state=~"down|silent|connecting"}))
+            and sum without (state) (stile_lanes{kind="fabric", direction="out", state=~"up|slow"}) > 0)
+          unless stile_port_up == 0
+          unless ignoring (direction, state) stile_lanes{direction="in", state="down"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Lane {{ $labels.lane }} of {{ $labels.instance }} receives nothing, and senders find it down"
+
       - alert: StileLaneSlow
         # Toward most peers, or one bad port would be an alert on every node that sends to it.
         # A lane that loses packets is up or silent for moments, which must not end the alert.

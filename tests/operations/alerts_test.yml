@@ -80,6 +80,51 @@ tests:
     alert_rule_test:
       - {eval_time: 15m, alertname: StilePortDown}
 
+  - name: a port that passes nothing is one alert, on its own node, and a flap is none
+    interval: 1m
+    input_series:
+      - {series: 'stile_lane_received_bytes_total{instance="dark", lane="0", kind="fabric"}', values: '0+60000000x30'}
+      - {series: 'stile_lane_received_bytes_total{instance="dark", lane="1", kind="fabric"}', values: '0x30'}
+      - {series: 'stile_lane_received_bytes_total{instance="sound", lane="0", kind="fabric"}', values: '0+60000000x30'}
+      - {series: 'stile_lane_received_bytes_total{instance="sound", lane="1", kind="fabric"}', values: '0+60000000x30'}
+      - {series: 'stile_lane_received_bytes_total{instance="light", lane="0", kind="fabric"}', values: '0+6000x30'}
+      - {series: 'stile_lane_received_bytes_total{instance="light", lane="1", kind="fabric"}', values: '0x30'}
+      - {series: 'stile_lane_received_bytes_total{instance="unplugged", lane="0", kind="fabric"}', values: '0+60000000x30'}
+      - {series: 'stile_lane_received_bytes_total{instance="unplugged", lane="1", kind="fabric"}', values: '0x30'}
+      - {series: 'stile_port_up{instance="unplugged", lane="1", kind="fabric"}', values: '0x30'}
+      - {series: 'stile_lane_received_bytes_total{instance="reset", lane="0", kind="fabric"}', values: '0+60000000x30'}
+      - {series: 'stile_lane_received_bytes_total{instance="reset", lane="1", kind="fabric"}', values: '0x30'}
+      - {series: 'stile_lanes{instance="reset", lane="1", kind="fabric", direction="in", state="down"}', values: '1x30'}
+      - {series: 'stile_lanes{instance="sender", lane="0", kind="fabric", direction="out", state="up"}', values: '3x30'}
+      - {series: 'stile_lanes{instance="sender", lane="0", kind="fabric", direction="out", state="down"}', values: '0x30'}
+      - {series: 'stile_lanes{instance="sender", lane="1", kind="fabric", direction="out", state="up"}', values: '3x4 2x1 3x7 2x15'}
+      - {series: 'stile_lanes{instance="sender", lane="1", kind="fabric", direction="out", state="down"}', values: '0x4 1x1 0x7 1x15'}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: StilePortDark}
+      - {eval_time: 14m, alertname: StilePortDark}
+      - eval_time: 25m
+        alertname: StilePortDark
+        exp_alerts:
+          - exp_labels: {instance: dark, severity: warning, lane: "1", kind: fabric}
+            exp_annotations: {summary: "Lane 1 of dark receives nothing, and senders find it down"}
+
+  - name: nor is a lane dark that its senders leave unused, or have lost themselves, or a dead peer has
+    interval: 1m
+    input_series:
+      - {series: 'stile_lane_received_bytes_total{instance="a", lane="0", kind="fabric"}', values: '0+60000000x30'}
+      - {series: 'stile_lane_received_bytes_total{instance="a", lane="1", kind="fabric"}', values: '0x30'}
+      - {series: 'stile_lanes{instance="bereaved", lane="0", kind="fabric", direction="out", state="up"}', values: '3x30'}
+      - {series: 'stile_lanes{instance="bereaved", lane="0", kind="fabric", direction="out", state="down"}', values: '1x30'}
+      - {series: 'stile_lanes{instance="bereaved", lane="1", kind="fabric", direction="out", state="up"}', values: '2x30'}
+      - {series: 'stile_lanes{instance="bereaved", lane="1", kind="fabric", direction="out", state="idle"}', values: '1x30'}
+      - {series: 'stile_lanes{instance="bereaved", lane="1", kind="fabric", direction="out", state="down"}', values: '1x30'}
+      - {series: 'stile_lanes{instance="broken", lane="0", kind="fabric", direction="out", state="up"}', values: '3x30'}
+      - {series: 'stile_lanes{instance="broken", lane="0", kind="fabric", direction="out", state="down"}', values: '0x30'}
+      - {series: 'stile_lanes{instance="broken", lane="1", kind="fabric", direction="out", state="up"}', values: '0x30'}
+      - {series: 'stile_lanes{instance="broken", lane="1", kind="fabric", direction="out", state="down"}', values: '3x30'}
+    alert_rule_test:
+      - {eval_time: 25m, alertname: StilePortDark}
+
   - name: a slow lane works, so its port is not down
     interval: 1m
     input_series:
