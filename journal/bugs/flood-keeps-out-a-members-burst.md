@@ -1,6 +1,6 @@
 # A silent flood fails many of the endpoints that a distant member opens at once
 
-**Status:** open.
+**Status:** fixed. A flood that replays an opening is [another matter](k14-stranger-blocks-new-connections.md).
 
 **Found by** independent testing of the core.
 
@@ -8,6 +8,11 @@
 
 **Cause.** [In a flood](k14-stranger-blocks-new-connections.md), only a quarter of a lane's places, here 32, are safe for openings with a voucher. The rest of the burst is hurried like the flood, and turned away before its round trip is over.
 
-**Fix.** None has been built. Sparing every voucher would let a replay take all the places for 3 s each, and keep out near members too. The share would have to grow only while those that are spared go on to say hello.
+**Fix.** In a flood, and for 2 s after, every opening with a voucher is spared for 500 ms. None of the 250 now fails.
 
-**Test.** tests/known/flood-keeps-out-a-members-burst, which is expected to fail.
+Replays would use that to stop the backlog, and keep out near members too. So each voucher that no hello follows adds to a doubt, which only time takes away. Once they come to half of the places, only the quarter is safe, as before.
+Hellos do not make up for them, or a replayer could strike again after every few.
+
+**Cost.** A replayer can stop a lane's backlog for 500 ms in every ten seconds.
+
+**Test.** `LongFlood.GivesALongRoundTripToEachOfAMembersBurst` in tests/hostile/exhaustion_test.cpp, which fails without the fix, and `ButNotToReplaysForLong`, which fails without the doubt.

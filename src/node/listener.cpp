@@ -30,6 +30,12 @@ constexpr std::size_t kFloodBegins = 128;
 constexpr std::size_t kTurnedAwayPerHello = 32;
 /// An address with no more places than this is not the flood's: an endpoint has two a lane.
 constexpr std::size_t kFewPlaces = 4;
+/// In a flood, and for this long after, all that have a voucher are spared for a long round trip.
+constexpr Duration kAftermath = 2s;
+constexpr Duration kLongChance = 500ms;
+/// A replay can use that to stop the backlog. So it costs this much doubt to take every place in
+/// vain, and with half as much there is no long chance.
+constexpr Duration kDoubtPerFilling = 10s;
 
 std::size_t flood_level(std::size_t places) {
   return std::max(kFloodBegins, 2 * places);
@@ -85,7 +91,7 @@ Task::Next Listener::accept_some() {
     if (auto socket = socket_.accept()) {
       auto connection = std::make_shared<InboundConnection>(context_, std::move(*socket), lane_);
       if (!connection->challenge()) continue;
-      strangers_.push_back(connection);
+      strangers_.push_back({connection});
       cap.stranger_came();
       context_.scheduler.adopt(connection, Line::urgent);
     } else if (socket.error() == EAGAIN && watch(socket_.fd(), EPOLLIN)) {
@@ -114,11 +120,15 @@ Duration Listener::fair_chance(std::size_t places) const {
 }
 
 void Listener::forget_acquaintances() {
-  std::erase_if(strangers_, [&](const auto& each) {
-    const auto connection = each.lock();
+  std::erase_if(strangers_, [&](const Stranger& each) {
+    const auto connection = each.connection.lock();
     if (connection && connection->is_stranger()) return false;
     if (connection && connection->has_said_hello()) {
       futility_ -= std::min(futility_, kTurnedAwayPerHello);
+    } else if (each.vouched_for) {
+      const Instant now = clock_now();
+      const Duration doubt = kDoubtPerFilling / static_cast<Duration::rep>(places(now));
+      doubted_until_ = std::min(std::max(doubted_until_, now) + doubt, now + 2 * kDoubtPerFilling);
     }
     return true;
   });
@@ -129,23 +139,27 @@ void Listener::forget_acquaintances() {
 // other's, nor the only place.
 void Listener::turn_away_oldest(std::size_t count, Duration chance, std::size_t places) {
   const Instant now = clock_now();
-  const auto oldest = strangers_.empty() ? nullptr : strangers_.front().lock();
+  const auto oldest = strangers_.empty() ? nullptr : strangers_.front().connection.lock();
   if (!oldest || now - oldest->accepted_at() < chance) return;
 
   std::map<decltype(SocketAddress::ip), std::size_t> places_of;
   for (const auto& each : strangers_) {
-    if (const auto connection = each.lock()) ++places_of[connection->remote().ip];
+    if (const auto connection = each.connection.lock()) ++places_of[connection->remote().ip];
   }
   std::size_t safe_places = places > 2 * kFewPlaces ? places / 2 : 0;
   std::size_t vouched_places = places > 1 ? std::max<std::size_t>(places / 4, 1) : 0;
-  for (const auto& each : strangers_) {
-    const auto connection = each.lock();
+  if (futility_ >= flood_level(places)) flooded_until_ = now + kAftermath;
+  const bool generous = now < flooded_until_ && doubted_until_ < now + kDoubtPerFilling / 2;
+  for (Stranger& each : strangers_) {
+    const auto connection = each.connection.lock();
     if (!connection || !connection->is_stranger()) continue;
     if (count == 0 || now - connection->accepted_at() < chance) return;
-    if (vouched_places > 0 && connection->is_vouched_for()) {
+    each.vouched_for = connection->is_vouched_for();
+    if (each.vouched_for && vouched_places > 0) {
       --vouched_places;
       continue;
     }
+    if (each.vouched_for && generous && now - connection->accepted_at() < kLongChance) continue;
     if (safe_places > 0 && places_of[connection->remote().ip] <= kFewPlaces) {
       --safe_places;
       continue;

@@ -27,6 +27,11 @@ class Listener final : public Task {
   Next run(std::uint32_t events) override;
 
  private:
+  struct Stranger {
+    std::weak_ptr<InboundConnection> connection;
+    bool vouched_for = false;  ///< When it came up to be turned away.
+  };
+
   [[nodiscard]] Next accept_some();
   [[nodiscard]] std::size_t places(Instant now) const;
   [[nodiscard]] Duration fair_chance(std::size_t places) const;
@@ -41,8 +46,10 @@ class Listener final : public Task {
   bool dialled_ = false;
   std::atomic<bool> retired_{false};
   std::atomic<bool> handed_over_{false};
-  std::vector<std::weak_ptr<InboundConnection>> strangers_;  // Oldest first.
-  std::size_t futility_ = 0;  // It rises while nearly all accepted have to be turned away.
+  std::vector<Stranger> strangers_;  // Oldest first.
+  std::size_t futility_ = 0;         // It rises while nearly all accepted have to be turned away.
+  Instant flooded_until_{};
+  Instant doubted_until_{};  // Each voucher that no hello has followed puts it off.
 };
 
 }  // namespace stile::node

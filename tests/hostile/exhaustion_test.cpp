@@ -173,6 +173,43 @@ TEST_F(Flood, PushesOutNoMemberAtItsOwnAddressWhoseOpeningHasCome) {
   EXPECT_FALSE(distant.was_hung_up_on());
 }
 
+class LongFlood : public Flood {
+ protected:
+  /// Enough have been turned away for the listener to call it a flood. A lane has room for 32.
+  void SetUp() override {
+    // The attacker's own descriptors are not to count against the victim.
+    if (!limit_descriptors(1024)) GTEST_SKIP() << "the hard limit on descriptors is below 1,024";
+    std::deque<RawPeer> crowd;
+    while (crowd.size() < 200) crowd.emplace_back(port());
+    crowd[150].receive_to_end();
+  }
+};
+
+TEST_F(LongFlood, GivesALongRoundTripToEachOfAMembersBurst) {
+  const auto began = std::chrono::steady_clock::now();
+  std::deque<RawPeer> burst;
+  while (burst.size() < 24) send_opening(burst.emplace_back(port()), key);
+  std::deque<RawPeer> crowd;
+  while (crowd.size() < 40) crowd.emplace_back(port());
+  crowd[20].receive_to_end();
+  const auto pushed_out = std::ranges::count_if(burst, &RawPeer::was_hung_up_on);
+  if (std::chrono::steady_clock::now() - began < std::chrono::milliseconds(500)) {
+    EXPECT_EQ(pushed_out, 0);
+  }
+}
+
+// With half a second for each, the backlog would take 12 s.
+TEST_F(LongFlood, ButNotToReplaysForLong) {
+  const lanes::Credentials credentials{.key = key};
+  const lanes::Handshake overheard(lanes::Handshake::Role::dialler, credentials);
+  std::deque<RawPeer> replays;
+  while (replays.size() < 600) replays.emplace_back(port()).send(overheard.output());
+  const auto began = std::chrono::steady_clock::now();
+  std::byte challenge{};
+  EXPECT_TRUE(RawPeer(port()).receive({&challenge, 1}));
+  EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::seconds(6));
+}
+
 class FloodOfEightPlaces : protected DescriptorLimit<64>, public Victim {};
 
 TEST_F(FloodOfEightPlaces, PushesOutNoMemberWhoseOpeningHasCome) {
