@@ -1,6 +1,6 @@
 # A large put whose first page is slow fails after two seconds
 
-**Status:** open. A fix was made and undone.
+**Status:** fixed as far as [for a small put](small-put-fails-on-a-slow-page.md), and by the same change. An earlier fix was undone.
 
 **Found by** independent testing of the core.
 
@@ -9,6 +9,6 @@
 **Cause.** The first bytes of a payload come in the same read as its frame. They are copied to the region under the session's lock, as [a small put](small-put-fails-on-a-slow-page.md) is, so no probe is answered.
 
 **What was tried.** The session let go of its lock for that copy, with the channel marked as it is during a read. That cured it. But it let other calls into the middle of a step of the protocol,
-which the simulator cannot do, so nothing would have guarded order there. The copy should be handed to the driver, as a get's copies are, and the simulator be taught to interrupt it.
+which the simulator cannot do, so nothing would have guarded order there.
 
-**Test.** `ASlowPage.KnownIssueFailsTheEndpointWhoseLargePutBeginsInIt` in tests/faults/slow_page_test.cpp is expected to fail.
+**Test.** `ASlowPage.OnlyDelaysAnEndpointWhoseSmallPutMeetsItOrWhoseLargePutBeginsInIt` in tests/faults/slow_page_test.cpp, which fails without the fix.

@@ -1,14 +1,19 @@
 # Enough endpoints on slow pages still fail a node's other peers
 
-**Status:** open. It is what is left of [an earlier bug](slow-page-fails-other-peers.md).
+**Status:** fixed in part: the bound is now beyond what a fleet of 512 needs, but each waiter still takes a thread. It is what is left of [an earlier bug](slow-page-fails-other-peers.md).
 
 **Found by** independent testing of the core.
 
 **How it showed.** 70 endpoints each got 2 MiB whose pages took 5 s to fault in, and a third node, adding to a resident counter, got `peer_failed`. With 64 it did not.
 An origin with 100 endpoints that put from one slow page stood still likewise.
 
-**Cause.** Each connection that waits for a page takes a thread, and a get is striped over four. A node starts no more than 256 stand-ins, and beyond those its own threads wait.
+**Cause.** Each connection that waits for a page takes a thread, and a get is striped over four. A node started no more than 256 stand-ins, and beyond those its own threads waited.
 
-**Fix.** None has been built. A higher bound only moves the point, and lets a member start that many threads. A cure must not give each waiter a thread: work on a region that already has blocked runs would have to be put off, in order, without touching it.
+**Fix.** The bound is 4,096: four lanes of 512 peers, both ways. With 512 such readers the target had 2,054 threads, and nobody failed. With 1,000 the third node was still served, though 394 readers failed.
 
-**Test.** `ASlowPageOnTheOnlyThread.KnownIssueFailsOtherPeersIfHundredsWaitForIt` in tests/faults/slow_page_test.cpp, which is expected to fail.
+**What is left.** That only moves the point. A cure must not give each waiter a thread. A get's copy could be put off while `mincore` calls its page absent, but that is true of fresh memory too,
+and a small operation cannot be put off once the protocol has come to it.
+
+**Cost.** A member that can reach slow memory can have the node start that many threads, for as long as the page takes. So can a long `fork()`, with as many connections being opened or closed.
+
+**Test.** `ASlowPageOnTheOnlyThread.FailsNoOtherPeerThoughHundredsWaitForIt` in tests/faults/slow_page_test.cpp, which fails without the fix. `KnownIssueFailsOtherPeersIfNoMoreThreadsCanBeStarted` is expected to fail.

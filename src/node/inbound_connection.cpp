@@ -108,6 +108,7 @@ Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
 
 // False if there will never be one.
 bool InboundConnection::receive_hello() {
+  if (hello_->put_off) return awaits_hangup();
   vouched_for_ = link_->vouched_for();
   const MutableBytes missing = std::span(hello_->bytes).subspan(hello_->received_bytes);
   if (!missing.empty()) hello_->received_bytes += link_->read({&missing, 1});
@@ -121,6 +122,9 @@ bool InboundConnection::receive_hello() {
   } else if (const auto hello = protocol::wire::decode_hello(hello_->bytes)) {
     // It has been held up for longer than its dialler waits.
     if (session_ && clock_now() >= accepted_at_ + kHelloTimeout) return false;
+    if (const auto busy = session_ ? session_->plead_busy(*hello) : std::nullopt) {
+      return put_off(*busy);
+    }
     attach(*hello);
     hello_.reset();
     link_->forget_dialler_key();
@@ -130,6 +134,24 @@ bool InboundConnection::receive_hello() {
     refuse("its hello was malformed");
   }
   return false;
+}
+
+// Its origin hangs up, keeps the connection that it has, and starts its two seconds again.
+bool InboundConnection::put_off(protocol::wire::Welcome welcome) {
+  welcome.opening_bytes = room_for_each(0, context_.cap->count()).opening_bytes;
+  protocol::ByteQueue frame;
+  protocol::wire::append_frame(frame, protocol::wire::FrameType::welcome, welcome);
+  const Bytes from = frame.bytes();
+  hello_->put_off = true;
+  return link_->write({&from, 1}) == from.size();
+}
+
+// To hang up first could destroy the welcome. An origin that has lost its other connection
+// meanwhile goes on with this one, and must dial again.
+bool InboundConnection::awaits_hangup() {
+  const MutableBytes into = hello_->bytes;
+  return link_->read({&into, 1}) == 0 && !link_->failure() &&
+         clock_now() < accepted_at_ + kHelloTimeout;
 }
 
 void InboundConnection::attach(const protocol::wire::Hello& hello) {

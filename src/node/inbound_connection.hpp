@@ -34,6 +34,7 @@ class InboundConnection final : public Connection {
   struct HelloFrame {
     std::array<std::byte, protocol::wire::kHelloFrameBytes> bytes{};
     std::size_t received_bytes = 0;
+    bool put_off = false;  ///< It has been answered, and will never have a channel.
   };
   enum class Step : std::uint8_t { nothing, some, all, unwanted };
 
@@ -46,6 +47,8 @@ class InboundConnection final : public Connection {
   void trim() override;
 
   [[nodiscard]] bool receive_hello();
+  [[nodiscard]] bool put_off(protocol::wire::Welcome welcome);
+  [[nodiscard]] bool awaits_hangup();
   void attach(const protocol::wire::Hello& hello);
   void end_as_stranger();
   [[nodiscard]] bool must_bring_news();

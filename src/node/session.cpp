@@ -8,6 +8,9 @@ namespace {
 /// Many times what any work under the lock takes, unless it has met a page that is slow to come.
 constexpr std::chrono::milliseconds kLongestWait{20};
 
+/// Longer than a holder is kept from its core. A rival that is put off replaces no dead connection.
+constexpr std::chrono::milliseconds kPleadAfter{250};
+
 /// What a session's lanes take, and its entries in the node's tables.
 constexpr std::size_t kEntriesBytes = 1 << 10;
 
@@ -28,8 +31,11 @@ Session::Access::Access(Session& session, const protocol::TargetChannel* running
   if (session_.mutex_.try_lock()) return;
   // One wait is enough to find out that this holder is stuck.
   const std::uint32_t turn = session_.turn_.load(std::memory_order_relaxed);
-  if (session_.stuck_turn_ != turn && session_.mutex_.try_lock_for(kLongestWait)) return;
-  session_.stuck_turn_ = turn;
+  if (session_.stuck_turn_ != turn) {
+    if (session_.mutex_.try_lock_for(kLongestWait)) return;
+    session_.stuck_since_ = clock_now();
+    session_.stuck_turn_ = turn;
+  }
   throw HeldUp();
 }
 
@@ -71,6 +77,21 @@ bool Session::is_neglected(const protocol::TargetChannel& channel) {
 protocol::Crowd* Session::crowd(const protocol::TargetChannel& channel) {
   const auto* connection = static_cast<const InboundConnection*>(channel.driver);
   return connection != nullptr ? &connection->crowd() : nullptr;
+}
+
+// The welcome of a new era would say that nothing older can still land. But a hello that names the
+// session is of an era that has been welcomed already, so this one says only that we are alive.
+std::optional<protocol::wire::Welcome> Session::plead_busy(
+    const protocol::wire::Hello& hello) const {
+  if (hello.incarnation != context_.incarnation || hello.session != id_ ||
+      hello.keep == protocol::Generation::none || hello.stream != 0 ||
+      stuck_turn_ != turn_.load(std::memory_order_relaxed) ||
+      clock_now() - stuck_since_.load() < kPleadAfter) {
+    return std::nullopt;
+  }
+  return protocol::wire::Welcome{.incarnation = context_.incarnation,
+                                 .session = id_,
+                                 .verdict = protocol::wire::Verdict::welcome_but_busy};
 }
 
 Instant Session::last_hangup() const {

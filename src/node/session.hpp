@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <optional>
 #include <utility>
 
 #include "node/context.hpp"
@@ -63,6 +64,9 @@ class Session final : private protocol::Sockets {
   [[nodiscard]] std::size_t departed_bytes() const { return departed_bytes_; }
   [[nodiscard]] const StagingArea::Host& source() const { return staging_.host(); }
   [[nodiscard]] bool may_be_trusted() const { return may_be_trusted_; }
+  /// Without the lock: the answer to a rival's hello, if a slow page has long kept that.
+  [[nodiscard]] std::optional<protocol::wire::Welcome> plead_busy(
+      const protocol::wire::Hello& hello) const;
   [[nodiscard]] Instant last_hangup() const;
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] OriginSnapshot describe() const;
@@ -78,6 +82,7 @@ class Session final : private protocol::Sockets {
   mutable Mutex mutex_;
   std::atomic<std::uint32_t> turn_{1};  // Changes whenever an Access ends.
   std::atomic<std::uint32_t> stuck_turn_{0};
+  std::atomic<Instant> stuck_since_{kNever};
   SessionRegions regions_;
   StagingArea::Share staging_;
   protocol::Target target_;

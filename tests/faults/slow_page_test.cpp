@@ -6,7 +6,9 @@
 #include <array>
 #include <atomic>
 #include <csignal>
+#include <future>
 
+#include "support/no_stacks.hpp"
 #include "support/pair.hpp"
 
 namespace stile::test {
@@ -83,7 +85,7 @@ class ASlowPage : public testing::Test {
   Node others_ = must(Node::start({}));
 };
 
-TEST_F(ASlowPage, FailsNoPeerButTheOneThatWritesToIt) {
+TEST_F(ASlowPage, FailsNoPeerButOneWhoseResetItHoldsUp) {
   Endpoint established = others_.connect(target_.address());
   std::uint64_t sent = 0;
   await("every lane has its thread", [&] {
@@ -97,7 +99,16 @@ TEST_F(ASlowPage, FailsNoPeerButTheOneThatWritesToIt) {
   must(stuck.put(std::span(block_).first(8), slow_.handle().at(0), Tag{}));
   await("a thread waits for the page", SlowPage::is_awaited);
   // Meanwhile that peer probes and dials on every lane, and in the end hangs up on them all.
-  for (; !stuck.error(); ++sent) ASSERT_EQ(hand_off(established), Errc::ok);
+  for (const auto until = Clock::now() + 1s; Clock::now() < until; ++sent) {
+    ASSERT_EQ(hand_off(established), Errc::ok);
+  }
+  // The put can still land, so no welcome may say that the reset is done.
+  must(stuck.reset(Tag{}));
+  EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::cancelled);
+  while (!stuck.error()) {
+    ASSERT_EQ(hand_off(established), Errc::ok);
+    ++sent;
+  }
   EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::peer_failed);
   Endpoint fresh = others_.connect(target_.address());
   ASSERT_EQ(hand_off(fresh), Errc::ok);
@@ -190,17 +201,6 @@ TEST_F(ASlowPage, ThatAGetAndItsTwinReadKeepsBackWhatIsFencedAndARevocation) {
   EXPECT_EQ(word_[0], std::byte(read ? 7 : 0));
 }
 
-// Expected to fail. Its first bytes come in the same read as its frame, and go as a small put does.
-TEST_F(ASlowPage, KnownIssueFailsTheEndpointWhoseLargePutBeginsInIt) {
-  Endpoint stuck = unlucky_.connect(target_.address());
-  page_.close();
-  must(stuck.put(std::span(block_).first(4096), slow_.handle().at(0), Tag{}));
-  await("a thread waits for the page", SlowPage::is_awaited);
-  const Errc outcome = next_completion(unlucky_.completions()).code;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Errc::peer_failed), "outcome");
-  page_.open();
-}
-
 // Such a put is read under its endpoint's lock.
 TEST_F(ASlowPage, ThatIsTheSourceOfASmallPutDoesNotKeepIdleConnectionsOpen) {
   Node capped = must(Node::start({.max_connections = 8}));
@@ -269,15 +269,56 @@ TEST_F(ASlowDoorbell, OfAnOverlappingRegionFailsNoOtherPeer) {
 }
 #endif
 
-// Expected to fail. It is applied under the session's lock, which the answer to a probe needs.
-TEST_F(ASlowPage, KnownIssueFailsTheEndpointWhoseSmallPutMeetsIt) {
+// Each is applied under the session's lock, which the answer to a probe needs. So are the first
+// bytes of a large put, which come in the same read as its frame.
+TEST_F(ASlowPage, OnlyDelaysAnEndpointWhoseSmallPutMeetsItOrWhoseLargePutBeginsInIt) {
+  Node narrow = must(Node::start({.lanes = {{"127.0.0.1:0"}}}));
+  const Region only = must(narrow.register_region(page_.bytes()));
+  Endpoint small = unlucky_.connect(target_.address());
+  Endpoint large = unlucky_.connect(target_.address());
+  Endpoint by_one_lane = unlucky_.connect(narrow.address());
+  page_.close();
+  must(small.put(std::span(block_).first(8), slow_.handle().at(0)));
+  small.fence();
+  must(small.add(quick_.handle().at(kCounter), 1, Tag{}));
+  must(large.put(std::span(block_).subspan(16, 4080), slow_.handle().at(16), Tag{}));
+  must(by_one_lane.put(std::span(block_).subspan(8, 8), only.handle().at(8), Tag{}));
+  await("three threads wait for the page", [] { return SlowPage::waiting() >= 3; });
+  const bool ended_early = unlucky_.completions().wait(3s).has_value();
+  EXPECT_EQ(handoffs(), 0);
+  page_.open();
+  ASSERT_FALSE(ended_early);
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
+  }
+  EXPECT_EQ(handoffs(), 1);
+  EXPECT_TRUE(same(page_.bytes(), std::span(block_).first(4096)));
+}
+
+// Expected to fail. Only a second connection, which names the first, can be told to wait.
+TEST_F(ASlowPage, KnownIssueFailsAnEndpointThatLosesAllItsConnectionsMeanwhile) {
   Endpoint stuck = unlucky_.connect(target_.address());
   page_.close();
   must(stuck.put(std::span(block_).first(8), slow_.handle().at(0), Tag{}));
   await("a thread waits for the page", SlowPage::is_awaited);
-  const Errc outcome = next_completion(unlucky_.completions()).code;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Errc::peer_failed), "outcome");
+  must(unlucky_.inject({.action = FaultAction::kill, .duration = 300ms}));
+  const Errc outcome = unlucky_.completions().wait(4s).value_or(Completion{}).code;
   page_.open();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Errc::peer_failed), "outcome");
+}
+
+// Expected to fail. A connection keeps the pins of a whole burst of operations until its end.
+TEST_F(ASlowPage, KnownIssueHoldsUpTheRevocationOfARegionThatTheSameBatchWrites) {
+  Endpoint stuck = unlucky_.connect(target_.address());
+  page_.close();
+  const std::array puts{Put{std::span(block_).first(8), quick_.handle().at(kSlot)},
+                        Put{std::span(block_).first(8), slow_.handle().at(0)}};
+  must(stuck.put(puts, Tag{}));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  auto revocation = std::async(std::launch::async, [&] { quick_.revoke(); });
+  const bool returned = revocation.wait_for(500ms) == std::future_status::ready;
+  page_.open();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(returned), "returned");
 }
 
 /// The page is the origin's own, and no other lane can ask the peer meanwhile.
@@ -360,8 +401,7 @@ TEST_F(ASlowPageOnTheOnlyThread, FailsNoOtherPeerThoughACrowdWritesToIt) {
   }
 }
 
-// Expected to fail. Each takes a thread, and a node starts no more than 256 for that.
-TEST_F(ASlowPageOnTheOnlyThread, KnownIssueFailsOtherPeersIfHundredsWaitForIt) {
+TEST_F(ASlowPageOnTheOnlyThread, FailsNoOtherPeerThoughHundredsWaitForIt) {
   constexpr int kCrowd = 270;
   const LaneAddress lane = target_.address().lanes.front();
   std::vector<Endpoint> crowd;
@@ -379,6 +419,20 @@ TEST_F(ASlowPageOnTheOnlyThread, KnownIssueFailsOtherPeersIfHundredsWaitForIt) {
     outcome = hand_off(bystander);
     return outcome != Errc::ok || SlowPage::waiting() >= kCrowd;
   });
+  page_.open();
+  EXPECT_EQ(outcome, Errc::ok);
+}
+
+// Expected to fail. Each run that waits takes a thread. This is what the 4,097th would meet.
+TEST_F(ASlowPageOnTheOnlyThread, KnownIssueFailsOtherPeersIfNoMoreThreadsCanBeStarted) {
+  Endpoint stuck = unlucky_.connect(target_.address());
+  Endpoint bystander = others_.connect(target_.address());
+  ASSERT_EQ(hand_off(bystander), Errc::ok);
+  const NoStacks shortage;
+  page_.close();
+  must(stuck.put(std::span(block_).first(8), slow_.handle().at(0)));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  const Errc outcome = hand_off(bystander);
   page_.open();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::ok), "outcome");
 }

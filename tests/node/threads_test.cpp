@@ -5,6 +5,7 @@
 #include <fstream>
 #include <set>
 
+#include "support/no_stacks.hpp"
 #include "support/pair.hpp"
 #include "support/result_matchers.hpp"
 #include "values/cores.hpp"
@@ -79,23 +80,6 @@ TEST_F(NodeThreads, KeepToTheCoresOfTheirLanes) {
 }
 
 TEST_F(NodeThreads, IfNoMoreCanStartTheFirstServesEveryLane) {
-  struct NoStacks {
-    NoStacks() {
-      pthread_getattr_default_np(&attributes);
-      pthread_attr_getstacksize(&attributes, &usual_bytes);
-      ask_for(std::size_t{1} << 60);
-    }
-    ~NoStacks() {
-      ask_for(usual_bytes);
-      pthread_attr_destroy(&attributes);
-    }
-    void ask_for(std::size_t bytes) {
-      pthread_attr_setstacksize(&attributes, bytes);
-      pthread_setattr_default_np(&attributes);
-    }
-    pthread_attr_t attributes{};
-    std::size_t usual_bytes = 0;
-  };
   restart_origin(on_cores({}, 4));
   const NoStacks shortage;
   use_lanes();

@@ -22,7 +22,8 @@ constexpr Duration kPatience = 75ms;
 constexpr Duration kHurriedTick = 1ms;
 /// Light traffic is spared the cost of waking it.
 constexpr Duration kDormantAfter = 250ms;
-constexpr unsigned kMostBlockedRuns = 256;
+/// Each of a fleet's 512 nodes may block one on each of its lanes, in each direction.
+constexpr unsigned kMostBlockedRuns = 4096;
 constexpr Duration kRetryStartAfter = 200ms;
 
 }  // namespace

@@ -1,0 +1,12 @@
+# `revoke()` of a region that is in memory can wait for another region's slow page
+
+**Status:** open.
+
+**Found by** reading the code.
+
+**How it showed.** One batch put 8 bytes into each of two regions, and the second's page was slow. `revoke()` of the first returned only when that page had come. It is late, and nothing else.
+
+**Cause.** A pin outlasts its copy in three ways. A connection keeps up to four for a burst of operations, or for one read that is scattered over them. It needs the session's lock to give them up, which another lane may hold in the slow page.
+And a region whose doorbell is due stays pinned until that lock is let go.
+
+**Test.** `ASlowPage.KnownIssueHoldsUpTheRevocationOfARegionThatTheSameBatchWrites` in tests/faults/slow_page_test.cpp, which is expected to fail.
