@@ -18,10 +18,10 @@ file(RELATIVE_PATH libdir_to_includedir ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INS
 configure_file(stile.pc.in stile.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/stile.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
-set(documents ${CMAKE_CURRENT_BINARY_DIR}/documents)
-install(CODE "set(SOURCE [[${PROJECT_SOURCE_DIR}]])\nset(TO [[${documents}]])")
+install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/journal TYPE DOC)
+install(CODE "set(SOURCE [[${PROJECT_SOURCE_DIR}]])\nset(DOCDIR [[${CMAKE_INSTALL_DOCDIR}]])")
 install(SCRIPT documents.cmake)
-install(DIRECTORY ${documents}/ TYPE DOC)
 install(FILES prometheus/alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR}/packaging/prometheus)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples TYPE DOC
   FILES_MATCHING PATTERN *.c PATTERN *.cpp PATTERN *.py PATTERN __pycache__ EXCLUDE)
