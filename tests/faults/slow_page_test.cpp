@@ -105,11 +105,12 @@ TEST_F(ASlowPage, FailsNoPeerButOneWhoseResetItHoldsUp) {
   // The put can still land, so no welcome may say that the reset is done.
   must(stuck.reset(Tag{}));
   EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::cancelled);
-  while (!stuck.error()) {
+  std::optional<Completion> reset;
+  for (; !reset; ++sent) {
     ASSERT_EQ(hand_off(established), Errc::ok);
-    ++sent;
+    reset = unlucky_.completions().wait(0s);
   }
-  EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::peer_failed);
+  EXPECT_EQ(reset->code, Errc::peer_failed);
   Endpoint fresh = others_.connect(target_.address());
   ASSERT_EQ(hand_off(fresh), Errc::ok);
   EXPECT_EQ(handoffs(), sent + 1);

@@ -190,8 +190,10 @@ TEST_F(LongFlood, GivesALongRoundTripToEachOfAMembersBurst) {
   std::deque<RawPeer> burst;
   while (burst.size() < 24) send_opening(burst.emplace_back(port()), key);
   std::deque<RawPeer> crowd;
-  while (crowd.size() < 40) crowd.emplace_back(port());
-  crowd[20].receive_to_end();
+  while (crowd.size() < 16) crowd.emplace_back(port());
+  // There is no place for it until some have been turned away.
+  std::byte challenge{};
+  ASSERT_TRUE(crowd.back().receive({&challenge, 1}));
   const auto pushed_out = std::ranges::count_if(burst, &RawPeer::was_hung_up_on);
   if (std::chrono::steady_clock::now() - began < std::chrono::milliseconds(500)) {
     EXPECT_EQ(pushed_out, 0);
