@@ -33,9 +33,11 @@ constexpr std::size_t kFewPlaces = 4;
 /// In a flood, and for this long after, all that have a voucher are spared for a long round trip.
 constexpr Duration kAftermath = 2s;
 constexpr Duration kLongChance = 500ms;
-/// A replay can use that to stop the backlog. So it costs this much doubt to take every place in
-/// vain, and with half as much there is no long chance.
-constexpr Duration kDoubtPerFilling = 10s;
+/// A replay can use that to stop the backlog. So time for which they take all the places in vain
+/// brings this much doubt. Members waste some too, since they hang up the dials that they can
+/// spare.
+constexpr int kDoubtPerWaste = 20;
+constexpr Duration kTolerableDoubt = kDoubtPerWaste * kLongChance / 2;
 
 std::size_t flood_level(std::size_t places) {
   return std::max(kFloodBegins, 2 * places);
@@ -80,7 +82,10 @@ Task::Next Listener::accept_some() {
       // once, since their places are free only when their own tasks have hung up.
       const Duration chance = fair_chance(most);
       const bool flood = chance < kFairChance;
-      turn_away_oldest(strangers_.size() - most + (flood ? most : (most + 7) / 8), chance, most);
+      const bool made_room = turn_away_oldest(
+          strangers_.size() - most + (flood ? most : (most + 7) / 8), chance, most);
+      // With few places, a wait here would halve the pace.
+      if (flood && made_room) return {.again = true};
       // Real peers leave their places in well under a millisecond, and there may be few.
       return {.at = now + (flood || futility_ == 0 ? kShortestChance : kRetryAfter)};
     }
@@ -91,7 +96,7 @@ Task::Next Listener::accept_some() {
     if (auto socket = socket_.accept()) {
       auto connection = std::make_shared<InboundConnection>(context_, std::move(*socket), lane_);
       if (!connection->challenge()) continue;
-      strangers_.push_back({connection});
+      strangers_.push_back({connection, now});
       cap.stranger_came();
       context_.scheduler.adopt(connection, Line::urgent);
     } else if (socket.error() == EAGAIN && watch(socket_.fd(), EPOLLIN)) {
@@ -127,8 +132,9 @@ void Listener::forget_acquaintances() {
       futility_ -= std::min(futility_, kTurnedAwayPerHello);
     } else if (each.vouched_for) {
       const Instant now = clock_now();
-      const Duration doubt = kDoubtPerFilling / static_cast<Duration::rep>(places(now));
-      doubted_until_ = std::min(std::max(doubted_until_, now) + doubt, now + 2 * kDoubtPerFilling);
+      const Duration wasted = std::min(now - each.accepted_at, kLongChance);
+      const Duration doubt = wasted * kDoubtPerWaste / static_cast<Duration::rep>(places(now));
+      doubted_until_ = std::min(std::max(doubted_until_, now) + doubt, now + 4 * kTolerableDoubt);
     }
     return true;
   });
@@ -137,23 +143,30 @@ void Listener::forget_acquaintances() {
 // However far away they are, a quarter of the places are safe for those whose opening shows the
 // key, and half for those whose address has few. An opening can be replayed, so neither takes the
 // other's, nor the only place.
-void Listener::turn_away_oldest(std::size_t count, Duration chance, std::size_t places) {
+bool Listener::turn_away_oldest(std::size_t count, Duration chance, std::size_t places) {
   const Instant now = clock_now();
   const auto oldest = strangers_.empty() ? nullptr : strangers_.front().connection.lock();
-  if (!oldest || now - oldest->accepted_at() < chance) return;
+  if (!oldest || now - oldest->accepted_at() < chance) return false;
 
   std::map<decltype(SocketAddress::ip), std::size_t> places_of;
   for (const auto& each : strangers_) {
     if (const auto connection = each.connection.lock()) ++places_of[connection->remote().ip];
   }
   std::size_t safe_places = places > 2 * kFewPlaces ? places / 2 : 0;
+  // If they are more than that, they are the flood, which would only get half of its places spared.
+  std::size_t modest = 0;
+  for (const auto& [address, its_places] : places_of) {
+    if (its_places <= kFewPlaces) modest += its_places;
+  }
+  if (chance < kFairChance && modest > safe_places) safe_places = 0;
   std::size_t vouched_places = places > 1 ? std::max<std::size_t>(places / 4, 1) : 0;
   if (futility_ >= flood_level(places)) flooded_until_ = now + kAftermath;
-  const bool generous = now < flooded_until_ && doubted_until_ < now + kDoubtPerFilling / 2;
+  const bool generous = now < flooded_until_ && doubted_until_ < now + kTolerableDoubt;
+  bool told_any = false;
   for (Stranger& each : strangers_) {
     const auto connection = each.connection.lock();
     if (!connection || !connection->is_stranger()) continue;
-    if (count == 0 || now - connection->accepted_at() < chance) return;
+    if (count == 0 || now - connection->accepted_at() < chance) break;
     each.vouched_for = connection->is_vouched_for();
     if (each.vouched_for && vouched_places > 0) {
       --vouched_places;
@@ -168,7 +181,9 @@ void Listener::turn_away_oldest(std::size_t count, Duration chance, std::size_t 
     if (!connection->turn_away()) continue;
     connection->wake();
     futility_ = std::min(futility_ + 1, 2 * flood_level(places));
+    told_any = true;
   }
+  return told_any;
 }
 
 }  // namespace stile::node

@@ -29,6 +29,7 @@ class Listener final : public Task {
  private:
   struct Stranger {
     std::weak_ptr<InboundConnection> connection;
+    Instant accepted_at;
     bool vouched_for = false;  ///< When it came up to be turned away.
   };
 
@@ -36,7 +37,8 @@ class Listener final : public Task {
   [[nodiscard]] std::size_t places(Instant now) const;
   [[nodiscard]] Duration fair_chance(std::size_t places) const;
   void forget_acquaintances();
-  void turn_away_oldest(std::size_t count, Duration chance, std::size_t places);
+  /// Whether it told any to go.
+  bool turn_away_oldest(std::size_t count, Duration chance, std::size_t places);
 
   Context& context_;
   lanes::Socket socket_;

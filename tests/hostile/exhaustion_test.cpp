@@ -212,6 +212,19 @@ TEST_F(LongFlood, ButNotToReplaysForLong) {
   EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::seconds(6));
 }
 
+// Each of its addresses has few places. If they were spared for that, the backlog would move at
+// half the pace that the listener reckons with.
+TEST_F(LongFlood, FromManyAddressesIsNotSparedForThat) {
+  const auto began = std::chrono::steady_clock::now();
+  std::deque<RawPeer> crowd;
+  while (crowd.size() < 400) {
+    const std::string from = "127.0.1." + std::to_string(1 + crowd.size() % 200) + ":0";
+    crowd.emplace_back().connect(port(), SocketAddress::resolve(from).value());
+  }
+  for (std::size_t at = 0; at < 64; ++at) crowd[at].receive_to_end();
+  EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::milliseconds(2900));
+}
+
 class FloodOfEightPlaces : protected DescriptorLimit<64>, public Victim {};
 
 TEST_F(FloodOfEightPlaces, PushesOutNoMemberWhoseOpeningHasCome) {
