@@ -293,7 +293,13 @@ void InboundConnection::detach() {
   end_as_stranger();
   if (link_->damaged() && !end_counted_) {
     const bool known = link_->admitted();
-    report_damage({.lane = lane_, .inbound = true, .peer = known ? link_->peer_name() : remote_});
+    if (known || link_->vouched_for()) {
+      report_damage({.lane = lane_, .inbound = true, .peer = known ? link_->peer_name() : remote_});
+    } else {
+      // Anybody can send a wrong checksum, and must not get the hardware blamed for it.
+      refuse("its handshake was damaged on its way, or made up by a stranger");
+      context_.roster.count(&Counters::damaged_connections);
+    }
   }
   if (link_->loan_spoilt() && !end_counted_) context_.roster.count(&Counters::seals_broken);
   end_counted_ = true;
