@@ -62,6 +62,11 @@ bool OutboundConnection::dial() {
   {
     const auto origin = access();
     if (channel_.is_closed()) return false;
+    // Such a port speaks, so nothing else limits these dials, and each costs a whole handshake.
+    if (origin.met_wrong_key(channel_.lane) &&
+        !context_.redials_with_the_wrong_key.admit(clock_now())) {
+      return false;
+    }
     sought = origin.peer().sought(channel_.lane);
     redirects_ = origin.peer().redirects();
     connecting_ = !channel_.is_extra();
@@ -168,6 +173,7 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
   const protocol::Incarnation proved{lanes::fingerprint(answerer.key)};
   {
     const auto origin = access();
+    origin.note_key(channel_.lane, false);
     note_heard(origin.peer_key(), clock_now());
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
     if (!origin.note_answerer(channel_, dialled_, answerer)) return false;
@@ -321,6 +327,7 @@ void OutboundConnection::detach() {
     origin.note_lane_error(channel_.lane, kCutOff);
   } else if (link_ && link_->failure()) {
     origin.note_lane_error(channel_.lane, link_->failure()->message());
+    origin.note_key(channel_.lane, link_->failure()->code() == Errc::access_denied);
     // The lane of a closed channel may be gone.
     if (link_->was_refused() && !channel_.is_closed() && !has_moved(origin))
       origin.note_refusal(channel_.lane);
