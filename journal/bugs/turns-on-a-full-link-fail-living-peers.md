@@ -15,6 +15,7 @@ None of the 1,500 now fails, nor do 1,000 that get.
 
 **What is left.** At 300 Mbit/s, 350 of 1,000 failed, and with this fix alone 170. Since the target also shares its link out, one failed in two runs. Every turn needs a handshake through a queue that is full and drops, and the listener gives a handshake only 100 ms when places are few.
 Ending turns whenever those places ran out was tried. It left 120, and would have let strangers close members' connections.
+So was giving every opening with a voucher 500 ms, [as in a flood](flood-keeps-out-a-members-burst.md). At 200 Mbit/s, 2, 2 and 0 failed, against 4, 1 and 1 without, which shows no gain.
 
 **Cost.** Turns are shorter, so there are more handshakes, and more bytes that were in a socket are composed again. The protocol is told when any dial connects, and not only a rival.
 
