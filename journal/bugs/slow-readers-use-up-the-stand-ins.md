@@ -11,7 +11,7 @@ An origin with 100 endpoints that put from one slow page stood still likewise.
 
 **Fix.** The bound is 4,096: four lanes of 512 peers, both ways. With 512 such readers the target had 2,054 threads, and nobody failed. With 1,000 the third node was still served, though 394 readers failed.
 
-**What is left.** That only moves the point. A cure must not give each waiter a thread. A get's copy could be put off while `mincore` calls its page absent, but that is true of fresh memory too,
+**What is left.** That only moves the point. And each stand-in takes a few milliseconds to start, so many hundreds that meet slow pages at one moment on one thread can still hold it up for two seconds. A cure must not give each waiter a thread. A get's copy could be put off while `mincore` calls its page absent, but that is true of fresh memory too,
 and a small operation cannot be put off once the protocol has come to it.
 
 **Cost.** A member that can reach slow memory can have the node start that many threads, for as long as the page takes. So can a long `fork()`, with as many connections being opened or closed.

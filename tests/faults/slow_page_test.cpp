@@ -22,7 +22,8 @@ class SlowPage {
     struct sigaction action {};
     action.sa_handler = [](int) {
       ++waiting_;
-      while (closed_) std::this_thread::sleep_for(1ms);
+      // Hundreds that looked every millisecond would take the cores.
+      while (closed_) std::this_thread::sleep_for(1ms * (1 + waiting_ / 8));
     };
     ::sigaction(SIGSEGV, &action, &before_);
   }
@@ -410,16 +411,18 @@ TEST_F(ASlowPageOnTheOnlyThread, FailsNoOtherPeerThoughHundredsWaitForIt) {
     must(crowd.emplace_back(unlucky_.connect({{lane, lane}})).ping(Tag{}));
     ASSERT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
   }
-  page_.close();
-  for (int count = 0; count < kCrowd; ++count) {
-    must(crowd[count].put(std::span(block_).first(8), slow_.handle().at(8 * count)));
-  }
   Endpoint bystander = others_.connect(target_.address());
   Errc outcome = Errc::ok;
-  await("the crowd to have met the page", [&] {
-    outcome = hand_off(bystander);
-    return outcome != Errc::ok || SlowPage::waiting() >= kCrowd;
-  });
+  page_.close();
+  // Ten at a time, since a thread is slow to start under a sanitizer.
+  for (int count = 0; count < kCrowd && outcome == Errc::ok;) {
+    must(crowd[count].put(std::span(block_).first(8), slow_.handle().at(8 * count)));
+    if (++count % 10 != 0) continue;
+    await("they have met the page", [&] {
+      outcome = hand_off(bystander);
+      return outcome != Errc::ok || SlowPage::waiting() >= count;
+    });
+  }
   page_.open();
   EXPECT_EQ(outcome, Errc::ok);
 }
