@@ -19,7 +19,9 @@ configure_file(stile.pc.in stile.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/stile.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
 install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/journal TYPE DOC)
+install(CODE "set(SOURCE [[${PROJECT_SOURCE_DIR}]])\nset(DOCDIR [[${CMAKE_INSTALL_DOCDIR}]])")
+install(SCRIPT documents.cmake)
 install(FILES prometheus/alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR}/packaging/prometheus)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples TYPE DOC
   FILES_MATCHING PATTERN *.c PATTERN *.cpp PATTERN *.py PATTERN __pycache__ EXCLUDE)

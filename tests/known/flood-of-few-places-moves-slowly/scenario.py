@@ -1,6 +1,6 @@
-"""A third host keeps 3,600 silent connections on each lane of a node with 1,024 descriptors.
+"""A third host keeps 3,600 silent connections on each lane of a node with 128 descriptors.
 
-A member that is 150 ms away opens 250 endpoints at once. In the control there is no stranger.
+A member beside it opens endpoints, one at a time. In the control there is no stranger.
 """
 
 import subprocess
@@ -9,7 +9,6 @@ from time import sleep
 
 from rig import CONTROL, Node, inside, network, verdict
 
-ENDPOINTS = 250
 FLOOD = """
 import resource, select, socket, struct
 resource.setrlimit(resource.RLIMIT_NOFILE, (16384, 16384))
@@ -29,13 +28,16 @@ while True:
         dial(lane)
 """
 
-network(3, round_trip=0.15)
-target, member = Node("target", 1, descriptors=1024), Node("member", 0)
+network(3)
+target, member = Node("target", 1, descriptors=128), Node("member", 0)
 if not CONTROL:
     subprocess.Popen([*inside(2), sys.executable, "-c", FLOOD])
 sleep(3)
-flow = member.flow("burst", "add", target, ENDPOINTS, rest_ms=-1)
-flow.go()
-sleep(4)
-failed = sum(step.status != 0 or not step.done for step in flow.steps()[:ENDPOINTS])
-verdict(failed > 0, f"{failed} of {ENDPOINTS} new endpoints failed")
+waits = []
+for number in range(5):
+    flow = member.flow(f"newcomer{number}", "add", target, rest_ms=-1)
+    flow.go()
+    step = flow.first_outcome()
+    waits.append(step.done - step.t0)
+usual = sorted(waits)[2]
+verdict(usual > 0.6, f"a first add usually took {usual:.2f} s, where the backlog should take 0.4")
