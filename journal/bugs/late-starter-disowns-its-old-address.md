@@ -1,6 +1,6 @@
 # A peer that restarted with one card stops answering to its old address when another comes up renumbered
 
-**Status:** open. It came with [the fix for a late starter that passed for a living peer](late-starter-passes-for-living-peer.md).
+**Status:** fixed in part: for endpoints that have met the new process. It came with [the fix for a late starter that passed for a living peer](late-starter-passes-for-living-peer.md).
 
 **Found by** independent testing of that fix.
 
@@ -8,8 +8,12 @@
 though the lane in use never changed. That breaks [promises 6 and 9](../../docs/promises.md). With the same addresses, or before the fix, all of them worked.
 That fix's entry gives this as a cost only if most cards get new addresses. One is enough, and it strikes endpoints that are connected.
 
-**Cause.** By reading: `was_sought` in src/lanes/identity.cpp asks that the node had at least half of the address's lanes. Why the open connection stopped working has not been traced.
+**Cause.** `was_sought` in src/lanes/identity.cpp asks that the node had at least half of the address's lanes. A node with a new address hangs up so that its peers learn of it, and it then refused the redial.
 
-**Fix.** Nothing has been tried yet.
+**Fix.** An endpoint that has met a process which its address does not name outright asks, at that process's lanes, for whoever has the lane. It then takes that very process and no other. If another answers, the lane is dialled again in the usual way.
 
-**Test.** tests/known/late-starter-disowns-its-old-address, which is expected to fail.
+**Cost.** One more dial a lane, when such a peer restarts. An endpoint that has [mistaken a late starter for its peer](late-starter-passes-for-living-peer.md) stays with it, until it is replaced or redirected.
+
+**What is left.** To a new endpoint, the node has one later lane of the address and others that are not in it. So has a neighbour that was given that one address, and to take it is a wrong answer.
+
+**Test.** `LateStarterTimed.*` in tests/ports/identity_test.cpp. Three fail without the fix, and `KnownIssueANewEndpointDoesNotReachItByItsOldAddress` is expected to fail.

@@ -10,10 +10,10 @@ gave the other's value, and a quarter of new endpoints failed. With the first no
 **Cause.** A node that awaits cards answers to any address whose other lanes have the port numbers that it awaits, and it went on doing so once it had them. The origin vetted a newcomer only at the first lane.
 
 **Fix.** That lasts beyond the wait only if the node had at least half of the address's lanes. And the origin hangs up on a node that has only one later lane while it has other connections to the peer, or else
-until the rest have been silent for half a second. The late write went with [the rule for writes in doubt](reset-forgets-the-node-that-has-the-work.md).
+until the rest have been silent for half a second. A node of wire version 5 is held back too, now that [it can be known again](renumbered-peer-is-its-own-neighbour.md). The late write went with [the rule for writes in doubt](reset-forgets-the-node-that-has-the-work.md).
 
-**Cost.** A peer that does restart with only one later card is first reached half a second later, unless the endpoint had met it there. If most of its cards then get new addresses, its old address no longer names it.
+**Cost.** A peer that does restart with only one later card is first reached half a second later. If another of its cards then gets a new address, [its old address no longer names it](late-starter-disowns-its-old-address.md).
 
-**What is left.** Such a node sends the same bytes as the peer would, had it restarted with that card alone, and that has to be reached. With two lanes, one is half. A node of wire version 5 is not held back.
+**What is left.** Such a node sends the same bytes as the peer would, had it restarted with that card alone, and by promise 6 that has to be reached. A bare address holds nothing else to tell them by, so no rule can be right in both cases. With two lanes, one is half.
 
-**Test.** `TakenSecondLaneTimed.ANodeWithNoOtherCardYet…` and `…ItPassesForNobody…` in tests/ports/identity_test.cpp fail without the fix. `…KnownIssueItPassesForADeadOne` is expected to fail.
+**Test.** `TakenSecondLaneTimed.ANodeWithNoOtherCardYet…`, `…NorDoesOneOfVersion5` and `…ItPassesForNobody…` in tests/ports/identity_test.cpp fail without the fix. `…KnownIssueItPassesForADeadOne` is expected to fail.

@@ -1,6 +1,6 @@
 # An endpoint deserts a living peer whose first address has moved along with its hardware address
 
-**Status:** open. It came with [the port id](rebooted-peer-gives-peer-failed.md), which fixed reboots.
+**Status:** fixed in part: unless the peer is also cut off. It came with [the port id](rebooted-peer-gives-peer-failed.md), which fixed reboots.
 
 **Found by** independent testing of that fix.
 
@@ -9,8 +9,13 @@ A busy endpoint had one more add succeed, and then gave `peer_restarted`, agains
 The hardware address was set by hand. A virtual function that changes hands, ipvlan or a virtual address between clones might do the same; none was tried.
 
 **Cause.** The newcomer tells the port id that the peer told. `PeerLanes::vet_successor` takes that as proof of death, even while the old process speaks on other lanes.
-By reading, it also outranks [a write in doubt](reset-forgets-the-node-that-has-the-work.md), which could then land after a reset. That has not been shown.
+It also outranked [a write in doubt](reset-forgets-the-node-that-has-the-work.md): with the peer stopped, a reset gave `ok` at the newcomer, and the failed swap then landed.
 
-**Fix.** Nothing has been tried yet.
+**Fix.** The port id counts at once only if the newcomer accounts for all of the peer's lanes, as after a plain restart or reboot. Otherwise the others get half a second to show that the peer lives.
+An answer does that. So does a TCP connection that is accepted and on which nobody speaks, which is how a stopped process looks.
 
-**Test.** tests/known/port-id-moves-with-the-card, which is expected to fail.
+**Cost.** A peer that reboots with some of its addresses missing gives `peer_restarted` after half a second, where it took 10 ms, and the first reset may take as long.
+
+**What is left.** A peer that is cut off on all its other lanes for that half second sends nothing, and neither does one that has rebooted with that card alone, which has to be taken. If it is paused as well, its write can still land after a reset.
+
+**Test.** `MovedCardTimed.*` in tests/ports/identity_test.cpp. Two fail without the fix, and `KnownIssueOneDoesIfThePeerIsCutOffAsWell` is expected to fail.

@@ -12,7 +12,7 @@ A plain restart on the first port did the same while any one lane was dark.
 **Cause.** `PeerLanes::vet_successor` refuses the newcomer while any other connection counts as up. Those to addresses that nobody has are never reset.
 
 **Fix.** Nothing that was on the wire told a reboot from an address that has moved while the peer is cut off. Now a target's opening has a **port id**, in four bytes that were unused: a hash of the machine's name,
-the card's hardware address and the socket that took the connection. A newcomer that tells the id which the peer told listens where the peer did, so the peer is dead. It is taken at once, whatever connections still look up.
+the card's hardware address and the socket that took the connection. A newcomer that tells the id which the peer told listens where the peer did, so the peer is dead. It is taken whatever connections still look up: at once, or [after half a second](port-id-moves-with-the-card.md) if it lacks some of the peer's addresses.
 The name is in it because a card can move too, and the socket because a relay can be pointed elsewhere.
 
 **Cost.** A change within wire version 6; older nodes ignore those bytes. Whoever connects sees the hash, with or without the key.

@@ -1,6 +1,6 @@
 # A peer that reboots with only its fallback up is refused, and no reset succeeds
 
-**Status:** open. It came with [the fix for resets that forgot a write in doubt](reset-forgets-the-node-that-has-the-work.md).
+**Status:** fixed in part: not across a change of release. It came with [the fix for resets that forgot a write in doubt](reset-forgets-the-node-that-has-the-work.md).
 
 **Found by** independent testing of the fixes to how a peer is recognised.
 
@@ -11,6 +11,10 @@ Resets also all failed when the peer came back as the last release, which tells 
 **Cause.** `PeerLanes::vet_successor` knows [a port id](rebooted-peer-gives-peer-failed.md) only for a lane that has been welcomed, and an unused fallback never is. The fabric is silent, so nothing else shows that the old process is dead.
 [The rule for a node that has none of the peer's other lanes](late-starter-passes-for-living-peer.md) would refuse it too.
 
-**Fix.** Nothing has been tried yet.
+**Fix.** A target's verdict now tells the port ids of all its lanes, so one handshake on any lane is enough. They are in the sockets of its address that it does not count, which were zeros, and which older nodes do not read.
 
-**Test.** tests/known/rebooted-peer-locked-out-on-the-fallback, which is expected to fail. The rollback has no test.
+**Cost.** A change within wire version 6. Of a node with over 13 lanes, not all the ids fit. The newcomer is taken [after half a second](port-id-moves-with-the-card.md). An endpoint is about 100 bytes larger.
+
+**What is left.** The last release tells only the id of the lane that is dialled, and wire version 5 none. Without one, a node that has some of the peer's addresses may be a neighbour of a peer that is cut off, and a late write is worse than a reset that fails.
+
+**Test.** `AddressesTimed.APeerThatRebootsWithOnlyAFallbackThatWasNeverUsedHasRestarted` in tests/ports/identity_test.cpp fails without the fix. `RebootTimed.KnownIssueAPeerThatComesBackAsVersion5WithACardMissingIsKeptOut` is expected to fail.

@@ -74,6 +74,33 @@ Address unpack(const Handshake::Lanes& packed) {
   return address;
 }
 
+/// Where a verdict has its lanes' port ids. Of over 13 lanes, not all fit.
+MutableBytes room_for_port_ids(Handshake::Lanes& packed) {
+  const std::size_t count = std::min<std::size_t>(packed.count, kMaxLanes);
+  const MutableBytes spare = std::as_writable_bytes(std::span(packed.sockets).subspan(count));
+  constexpr std::size_t kIdBytes = sizeof(PortIds::value_type);
+  return spare.first(kIdBytes * std::min(count, spare.size() / kIdBytes));
+}
+
+// A dialler may never use a lane, such as the fallback, until it meets a successor there.
+void add_port_ids(Handshake::Lanes& packed, const Identity& self, const ports::Host& host) {
+  PortIds ids{};
+  for (std::size_t at = 0; at < self.listening.size(); ++at) {
+    const SocketAddress& bound = self.listening[at];
+    const SocketAddress& told = packed.sockets[at];
+    if (bound == told || (bound.is_wildcard() && bound.port == told.port))
+      ids[at] = host.port_id(told);
+  }
+  const MutableBytes room = room_for_port_ids(packed);
+  std::ranges::copy(bytes_of(ids).first(room.size()), room.begin());
+}
+
+PortIds port_ids_in(Handshake::Lanes packed) {
+  PortIds ids{};
+  std::ranges::copy(room_for_port_ids(packed), room_for(ids).begin());
+  return ids;
+}
+
 template <typename Matches>
 bool once_had(const Credentials& node, const Matches& matches) {
   for (const Credentials* old = node.earlier; old != nullptr; old = old->earlier) {
@@ -224,6 +251,8 @@ Status Handshake::handle_response() {
   if (has_key) {
     derive_seal_keys();
     verdict_ = judge(response);
+    if (host_ && version_ >= kFirstVersionWithShares)
+      add_port_ids(verdict_.address, credentials_.identity, *host_);
     verdict_.mac = verdict_mac();
   }
   verdict_.checksum = checksum_of(verdict_);
@@ -286,7 +315,8 @@ Answerer Handshake::answerer() const {
           .outgrown = verdict_.outgrown != 0,
           .has_claim = reply_.response.claim != kNoName,
           .key = peer_key(),
-          .port_id = std::bit_cast<std::uint32_t>(challenge_.voucher)};
+          .port_id = std::bit_cast<std::uint32_t>(challenge_.voucher),
+          .port_ids = port_ids_in(verdict_.address)};
 }
 
 // HKDF's first step, with the cluster key for its salt. Both nonces make it this connection's

@@ -52,6 +52,9 @@ struct Credentials {
   std::shared_ptr<const KeyPair> pair = std::make_shared<KeyPair>();
 };
 
+/// A ports::Host::port_id() for each lane, or zero.
+using PortIds = std::array<std::uint32_t, kMaxLanes>;
+
 /// What a dialler learns of the node that admitted it.
 struct Answerer {
   Address address;
@@ -61,6 +64,7 @@ struct Answerer {
   bool has_claim = false;     ///< A name was sought, and it has claimed that.
   PublicKey key{};            ///< It has proved that this is its own. Zeros before version 6.
   std::uint32_t port_id = 0;  ///< Of the socket that took the connection. Zero if it told none.
+  PortIds port_ids{};         ///< Of the lanes of `address`.
 };
 
 class Handshake {
@@ -111,7 +115,7 @@ class Handshake {
   };
   /// All zeros but its checksum if the response had the wrong MAC.
   struct Verdict {
-    Lanes address;
+    Lanes address;  ///< The sockets that it does not count hold its lanes' port ids, or zeros.
     std::uint8_t lane = 0;
     Recognition recognition{};
     std::uint8_t outgrown = 0;

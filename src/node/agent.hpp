@@ -10,13 +10,17 @@
 #include "node/port_keeper.hpp"
 #include "stile/completion.hpp"
 #include "stile/config.hpp"
+#include "stile/node.hpp"
 #include "values/memory_map.hpp"
 
 namespace stile::node {
 
 class Agent {
  public:
-  [[nodiscard]] static Result<std::unique_ptr<Agent>> start(const Config& config);
+  /// With older `versions`, a node can stand in for an earlier release in a test.
+  [[nodiscard]] static Result<std::unique_ptr<Agent>> start(const Config& config,
+                                                            lanes::Versions versions = {});
+  [[nodiscard]] static Node as_node(std::unique_ptr<Agent> agent) { return Node(std::move(agent)); }
 
   Agent() = default;
   Agent(const Agent&) = delete;

@@ -338,33 +338,26 @@ std::string_view Outbound::lane_error(std::size_t lane) const {
   return (starved_lanes_ >> lane & 1U) != 0 ? kOutOfMemory : std::string_view();
 }
 
-bool Outbound::Access::note_answerer(const protocol::OriginChannel& channel,
-                                     const SocketAddress& dialled,
-                                     const lanes::Answerer& answerer) const {
-  // One that has been given up may tell of a process that is no more. One whose lane has moved may
-  // tell of another node, and is about to be closed.
-  if (channel.is_closed() || outbound_.peer_.socket(channel.lane) != dialled) return true;
+Status Outbound::Access::vet(protocol::LaneId lane, const lanes::Answerer& answerer,
+                             bool waived) const {
   PeerLanes& peer = outbound_.peer_;
   const protocol::Origin& origin = outbound_.origin_;
-  PeerLanes::Predecessor old{.incarnation = origin.last_met(),
-                             .had_this_port = origin.was_met_at(answerer.port_id),
-                             .may_yet_write = origin.has_a_write_in_doubt(),
-                             .silent_since = origin.silent_since()};
+  const SocketAddress& dialled = peer.socket(lane);
+  const Instant now = clock_now();
+  PeerLanes::Predecessor old{.may_yet_write = origin.has_a_write_in_doubt(),
+                             .silent_since = origin.idle() ? now : origin.silent_since()};
   for (unsigned at = 0; at < peer.address().lanes.size(); ++at) {
-    const protocol::LaneId lane = peer.lane(at);
-    if (!peer.is_its_own(lane) || peer.socket(lane) == dialled) continue;
-    old.heard_at = std::max(old.heard_at, origin.heard_at(lane));
+    const protocol::LaneId other = peer.lane(at);
+    if (!peer.is_its_own(other) || peer.socket(other) == dialled) continue;
+    old.heard_at = std::max(old.heard_at, origin.heard_at(other));
   }
-  const Status vetted = peer.vet(dialled, answerer).and_then([&] {
-    return peer.vet_successor(dialled, answerer, old, clock_now());
+  return peer.vet(dialled, answerer).and_then([&] {
+    return peer.vet_successor(lane, answerer, old, now, waived);
   });
-  if (!vetted) {
-    note_lane_error(channel.lane, vetted.error().message());
-    return false;
-  }
-  auto layout = peer.hear(channel.lane, answerer);
-  if (layout) outbound_.adopt(std::move(*layout));
-  return true;
+}
+
+void Outbound::Access::hear(protocol::LaneId lane, const lanes::Answerer& answerer) const {
+  if (auto layout = outbound_.peer_.hear(lane, answerer)) outbound_.adopt(std::move(*layout));
 }
 
 template <typename Lanes>

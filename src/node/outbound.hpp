@@ -37,12 +37,12 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     ~Access();
 
     protocol::Origin* operator->() const { return &outbound_.origin_; }
-    [[nodiscard]] const PeerLanes& peer() const { return outbound_.peer_; }
-    /// False if it is not to be taken for the peer.
-    [[nodiscard]] bool note_answerer(const protocol::OriginChannel& channel,
-                                     const SocketAddress& dialled,
-                                     const lanes::Answerer& answerer) const;
-    void note_refusal(protocol::LaneId lane) const { outbound_.peer_.note_refusal(lane); }
+    [[nodiscard]] PeerLanes& peer() const { return outbound_.peer_; }
+    /// Says why it is not to be taken for the peer, if it is not.
+    [[nodiscard]] Status vet(protocol::LaneId lane, const lanes::Answerer& answerer,
+                             bool waived) const;
+    /// Follows what one that is taken has said of its lanes.
+    void hear(protocol::LaneId lane, const lanes::Answerer& answerer) const;
     /// Pairs the peer's lanes with our ports as they are now.
     void pair(const PortStates& own) const {
       outbound_.partners_.update(outbound_.pairing(own), outbound_.origin_);

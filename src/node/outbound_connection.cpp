@@ -63,6 +63,7 @@ bool OutboundConnection::dial() {
     const auto origin = access();
     if (channel_.is_closed()) return false;
     sought = origin.peer().sought(channel_.lane);
+    waived_ = origin.peer().waives(channel_.lane);
     redirects_ = origin.peer().redirects();
     connecting_ = !channel_.is_extra();
     origin.pair(*own);
@@ -125,6 +126,8 @@ void OutboundConnection::note_connected() {
   const auto origin = access();
   const Instant now = clock_now();
   origin->handle_connected(channel_, now);
+  if (speaks_for_its_lane(origin))
+    origin.peer().note_connected(channel_.lane, origin->silent_since(), now);
   context_.silent_ports.connected(dialled_, now - channel_.dialled_at, now);
 }
 
@@ -170,14 +173,36 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
     const auto origin = access();
     note_heard(origin.peer_key(), clock_now());
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
-    if (!origin.note_answerer(channel_, dialled_, answerer)) return false;
+    if (speaks_for_its_lane(origin)) {
+      const Status vetted = origin.vet(channel_.lane, answerer, waived_);
+      if (vetted) {
+        origin.hear(channel_.lane, answerer);
+      } else {
+        origin.note_lane_error(channel_.lane, vetted.error().message());
+        if (!origin.peer().may_be_last_met(answerer)) return false;
+        channel_.only_last_met = true;
+      }
+    }
     channel_.takes_get_parts = link_->version() >= protocol::wire::kGetPartVersion;
     channel_.proved = proved;
-    channel_.port_id = answerer.port_id;
     path = {origin.partner(channel_.lane).value_or(path.lane), origin.peer().name()};
   }
   link_->identify(path);
   return true;
+}
+
+// One that has been given up may tell of a process that is no more, and its lane may be gone. One
+// whose lane has moved may tell of another node, and is about to be closed.
+bool OutboundConnection::speaks_for_its_lane(const Outbound::Access& origin) const {
+  return !channel_.is_closed() && origin.peer().socket(channel_.lane) == dialled_;
+}
+
+void OutboundConnection::note_welcome(const Outbound::Access& origin) {
+  const auto answerer = std::move(answerer_);
+  origin.peer().note_met(channel_.lane, *answerer);
+  if (!channel_.only_last_met) return;
+  origin.note_lane_error(channel_.lane, "");
+  if (speaks_for_its_lane(origin)) origin.hear(channel_.lane, *answerer);
 }
 
 // Left as it is, a connection that was made as a fallback's might be taken for a fabric
@@ -202,8 +227,9 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
     connecting_ = false;
     if ((events & (EPOLLERR | EPOLLHUP)) == 0 && !link_->failure()) note_connected();
   }
-  if (const auto answerer = link_->take_answerer(); answerer && !meet(*answerer)) {
-    return {.over = true};
+  if (auto answerer = link_->take_answerer()) {
+    answerer_ = std::move(answerer);
+    if (!meet(*answerer_)) return {.over = true};
   }
   const Instant until = clock_now() + kLongTurn;
   for (int round = 0; round < kRoundsPerTurn; ++round) {
@@ -283,6 +309,7 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn) {
     peer = origin.peer_key();
     if (active && count == 0) origin->handle_activity(channel_, now);
     origin->end_read(channel_, count, now);
+    if (answerer_ && channel_.welcomed) note_welcome(origin);
     set_standing(origin.standing(now));
     origin.note_read(channel_);
   }
@@ -321,9 +348,8 @@ void OutboundConnection::detach() {
     origin.note_lane_error(channel_.lane, kCutOff);
   } else if (link_ && link_->failure()) {
     origin.note_lane_error(channel_.lane, link_->failure()->message());
-    // The lane of a closed channel may be gone.
-    if (link_->was_refused() && !channel_.is_closed() && !has_moved(origin))
-      origin.note_refusal(channel_.lane);
+    if (speaks_for_its_lane(origin) && !has_moved(origin))
+      origin.peer().note_failure(channel_.lane, link_->was_refused());
     // Even a refusal has come back by the right card.
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "lanes/ports/pairing.hpp"
+#include "node/peer_board.hpp"
 
 namespace stile::node {
 namespace {
@@ -15,7 +16,8 @@ using protocol::LaneId;
 
 /// What a process has written may be read for so long after it has died.
 constexpr Duration kLastWords = std::chrono::milliseconds(250);
-/// For so long the peer's other lanes may answer, before a node is taken that has only a later one.
+/// For so long the peer's other lanes may show that it lives, before a node is taken that lacks
+/// them. By then a silent one has been dialled again.
 constexpr Duration kHeadStart = std::chrono::milliseconds(500);
 
 bool is_loopback(const LaneAddress& lane) {
@@ -76,7 +78,7 @@ void PeerLanes::adopt(PeerLanes&& fresh) {
   follows_ = fresh.follows_;
   guessing_ = fresh.guessing_;
   met_directly_ = false;
-  own_lanes_ = refusing_lanes_ = 0;
+  own_lanes_ = waived_lanes_ = refusing_lanes_ = newcomers_lanes_ = mute_lanes_ = 0;
   forget_neighbour();
   alias_ = relay_ = behind_relay_ = {};
   layout_ = std::move(fresh.layout_);
@@ -111,6 +113,7 @@ lanes::Sought PeerLanes::sought(LaneId lane) const {
       sought.alias = first();
     }
   }
+  if (waives(lane)) sought.alias = sought.dialled;
   return sought;
 }
 
@@ -133,61 +136,111 @@ Status PeerLanes::vet(const SocketAddress& dialled, const lanes::Answerer& answe
                           name.to_string()));
 }
 
-Status PeerLanes::vet_successor(const SocketAddress& dialled, const lanes::Answerer& answerer,
-                                const Predecessor& old, Instant now) {
-  if (answerer.recognition == Recognition::translated) return {};
-  // If the address has not moved, the peer must have let go of that very socket.
-  if (old.had_this_port) return {};
+Status PeerLanes::vet_successor(LaneId lane, const lanes::Answerer& answerer,
+                                const Predecessor& old, Instant now, bool waived) {
+  mute_lanes_ &= ~bit(lane);
   const protocol::Incarnation who{lanes::fingerprint(answerer.key)};
-  if (old.incarnation != protocol::Incarnation::unknown) {
-    if (who == old.incarnation) return {};
-    // Its welcome would complete a reset, of which the peer has heard nothing.
-    if (old.may_yet_write && !has_no_lane_left(dialled, answerer.address)) {
-      return fail(Errc::not_found,
-                  "another node answers at this port, and a write may yet land at the peer; if "
-                  "that is dead, connect() again or redirect()");
-    }
+  if (who != protocol::Incarnation::unknown && who == last_met_) return {};
+  if (waived) {
+    waived_lanes_ &= ~bit(lane);
+    return fail(Errc::not_found, "another node answers at this port");
   }
-  if (answerer.outgrown) return {};
+  const std::uint64_t newcomer =
+      raw(who) ^ static_cast<std::uint64_t>(PeerBoard::key_of(answerer.address));
+  if (std::exchange(newcomer_, newcomer) != newcomer) newcomers_lanes_ = 0;
+  newcomers_lanes_ |= bit(lane);
+
+  const SocketAddress& dialled = socket(lane);
+  const bool at_anchor = dialled == layout_.anchor;
+  has_neighbour_ |= at_anchor && refused_at_ != kNever && old.heard_at > refused_at_ + kLastWords;
+  Status status = object_to(dialled, answerer, old, now);
+  if (!status && at_anchor) refused_at_ = std::min(refused_at_, now);
+  return status;
+}
+
+Status PeerLanes::object_to(const SocketAddress& dialled, const lanes::Answerer& newcomer,
+                            const Predecessor& old, Instant now) const {
+  const bool at_anchor = dialled == layout_.anchor;
+  const bool is_relayed = newcomer.recognition == Recognition::translated;
+  const bool has_waited = now - old.silent_since >= kHeadStart;
+  const LaneSet left = lanes_left(dialled, newcomer.address);
+  // The peer has let go of that very socket, or else its card has moved. Then it answers on its
+  // other lanes or, if it is paused, its kernel does. A relay would connect in any case.
+  if (newcomer.port_id != 0 && std::ranges::count(port_ids_, newcomer.port_id) > 0) {
+    const bool lives = (at_anchor && has_neighbour_) || (left & mute_lanes_) != 0;
+    if (left == 0 || is_relayed || (has_waited && !lives)) return {};
+  }
+  // Its welcome would complete a reset, of which the peer has heard nothing.
+  if (old.may_yet_write && left != 0) {
+    return fail(Errc::not_found,
+                "another node answers at this port, and a write may yet land at the peer; if "
+                "that is dead, connect() again or redirect()");
+  }
   const auto is_in_common = [&](const LaneAddress& lane) {
-    return lane.socket != dialled && has(answerer.address, lane.socket);
+    return lane.socket != dialled && has(newcomer.address, lane.socket);
   };
-  if (answerer.has_claim || std::ranges::any_of(address().lanes, is_in_common)) return {};
-  if (dialled != layout_.anchor) {
-    // One that does not prove who it is could not be known again, and would be refused each time.
-    if (answerer.recognition != Recognition::advertised || who == protocol::Incarnation::unknown ||
-        (old.heard_at == Instant{} && now - old.silent_since >= kHeadStart)) {
-      return {};
-    }
+  if (is_relayed || newcomer.outgrown || newcomer.has_claim ||
+      std::ranges::any_of(address().lanes, is_in_common)) {
+    return {};
+  }
+  const bool is_connected = old.heard_at != Instant{};
+  if (!at_anchor) {
+    if (newcomer.recognition != Recognition::advertised || (!is_connected && has_waited)) return {};
     return fail(Errc::not_found, "a node answers at this port that has none of the peer's others");
   }
-  has_neighbour_ |= refused_at_ != kNever && old.heard_at > refused_at_ + kLastWords;
-  if (!has_neighbour_ && old.heard_at == Instant{}) return {};
-  refused_at_ = std::min(refused_at_, now);
+  if (!has_neighbour_ && !is_connected) return {};
   return fail(Errc::not_found,
               "another node answers at this port, while the peer lives at its others");
 }
 
-// Silence shows nothing: the peer may be paused, or cut off.
-bool PeerLanes::has_no_lane_left(const SocketAddress& dialled, const Address& newcomer) const {
+// Those at which the peer may still be. Silence shows nothing: it may be paused, or cut off.
+PeerLanes::LaneSet PeerLanes::lanes_left(const SocketAddress& dialled,
+                                         const Address& newcomer) const {
+  LaneSet left = 0;
   for (unsigned at = 0; at < address().lanes.size(); ++at) {
     const SocketAddress& old = socket(lane(at));
     const auto has_its_host = [&](const LaneAddress& each) { return each.socket.ip == old.ip; };
-    const bool refuses = (refusing_lanes_ >> raw(lane(at)) & 1U) != 0;
-    if (old.ip != dialled.ip && !refuses && std::ranges::none_of(newcomer.lanes, has_its_host))
-      return false;
+    if (old.ip != dialled.ip && std::ranges::none_of(newcomer.lanes, has_its_host))
+      left |= bit(lane(at));
   }
-  return true;
+  return left & ~(refusing_lanes_ | newcomers_lanes_);
+}
+
+void PeerLanes::note_connected(LaneId lane, Instant silent_since, Instant now) {
+  if (std::exchange(connected_at_, now) < silent_since) mute_lanes_ = 0;
+  mute_lanes_ |= bit(lane);
+  refusing_lanes_ &= ~bit(lane);
+}
+
+void PeerLanes::note_failure(LaneId lane, bool refused) {
+  mute_lanes_ &= ~bit(lane);
+  if (refused) refusing_lanes_ |= bit(lane);
+}
+
+void PeerLanes::note_met(LaneId lane, const lanes::Answerer& answerer) noexcept {
+  const protocol::Incarnation who{lanes::fingerprint(answerer.key)};
+  if (std::exchange(last_met_, who) != who) port_ids_ = {};
+  for (unsigned at = 0; at < address().lanes.size(); ++at) {
+    const unsigned place = place_of(socket(this->lane(at)), answerer.address);
+    if (place < answerer.address.lanes.size() && answerer.port_ids[place] != 0)
+      port_ids_[raw(this->lane(at))] = answerer.port_ids[place];
+  }
+  port_ids_[raw(lane)] = answerer.port_id;
 }
 
 std::optional<Layout> PeerLanes::hear(LaneId lane, const lanes::Answerer& answerer) {
-  refusing_lanes_ = 0;
+  refusing_lanes_ = newcomers_lanes_ = 0;
   const SocketAddress dialled = socket(lane);
-  const unsigned bit = 1U << raw(lane);
   const bool is_own = answerer.recognition == Recognition::advertised;
-  own_lanes_ = static_cast<std::uint16_t>(is_own ? own_lanes_ | bit : own_lanes_ & ~bit);
+  own_lanes_ = is_own ? own_lanes_ | bit(lane) : own_lanes_ & ~bit(lane);
   const Address& told = answerer.address;
   if (!told.validate()) return std::nullopt;
+  // It may answer to the address only for as long as it awaits its other cards.
+  const bool is_named = told.lanes.front().socket == layout_.anchor || lanes::names(given(), told);
+  waived_lanes_ = 0;
+  for (unsigned at = 0; !is_named && at < address().lanes.size(); ++at) {
+    if (has(told, socket(this->lane(at)))) waived_lanes_ |= bit(this->lane(at));
+  }
   // With only its first lane behind a relay, a peer looks like a neighbour on the others.
   // So whoever is behind the first is taken at those too.
   const bool at_anchor = dialled == layout_.anchor;

@@ -48,9 +48,7 @@ class PeerLanes {
 
   /// The process that the endpoint last met.
   struct Predecessor {
-    protocol::Incarnation incarnation{};  ///< Unknown unless it proved who it was.
-    bool had_this_port = false;           ///< It told the `port_id` that the answerer tells.
-    bool may_yet_write = false;           ///< It was sent a write, whose fate is unknown.
+    bool may_yet_write = false;  ///< It was sent a write, whose fate is unknown.
     /// When it last spoke on a connection that is still up, of another lane that is_its_own(). Zero
     /// if there is none.
     Instant heard_at{};
@@ -101,18 +99,30 @@ class PeerLanes {
 
   /// A node has admitted a connection. Says why it is not to be taken for the peer, if it is not.
   [[nodiscard]] Status vet(const SocketAddress& dialled, const lanes::Answerer& answerer);
-  /// The same for one that may be another process. That may be the peer's successor, but not while
-  /// the peer lives, nor while a write may yet land at a peer that is not known to be dead.
-  [[nodiscard]] Status vet_successor(const SocketAddress& dialled, const lanes::Answerer& answerer,
-                                     const Predecessor& old, Instant now);
+  /// The same, unless it has proved to be the process last met. Another may be the peer's
+  /// successor, but not while the peer lives, nor while a write may yet land at a peer that is not
+  /// known to be dead. `waived` is what waives() said when the lane was dialled.
+  [[nodiscard]] Status vet_successor(protocol::LaneId lane, const lanes::Answerer& answerer,
+                                     const Predecessor& old, Instant now, bool waived = false);
+  /// Neither has proved who it is, so only its welcome can tell whether it is the process last met.
+  [[nodiscard]] bool may_be_last_met(const lanes::Answerer& answerer) const {
+    return last_met_ == protocol::Incarnation::unknown && answerer.key == lanes::PublicKey();
+  }
+  /// The peer's address may no longer name the process last met, so sought() lets in whoever has
+  /// that lane, and only that process is then to be taken.
+  [[nodiscard]] bool waives(protocol::LaneId lane) const {
+    return (waived_lanes_ & bit(lane)) != 0;
+  }
   /// Whether whoever last answered on that lane advertises its socket.
   [[nodiscard]] bool is_its_own(protocol::LaneId lane) const {
-    return (own_lanes_ >> raw(lane) & 1U) != 0;
+    return (own_lanes_ & bit(lane)) != 0;
   }
-  /// Nothing listens at that lane's socket.
-  void note_refusal(protocol::LaneId lane) {
-    refusing_lanes_ |= static_cast<std::uint16_t>(1U << raw(lane));
-  }
+  /// TCP has connected on that lane. Work has had no answer since `silent_since`.
+  void note_connected(protocol::LaneId lane, Instant silent_since, Instant now);
+  /// A connection on that lane has failed. If it was `refused`, nothing listens there.
+  void note_failure(protocol::LaneId lane, bool refused);
+  /// One that has been vetted has welcomed the endpoint.
+  void note_met(protocol::LaneId lane, const lanes::Answerer& answerer) noexcept;
   /// Whoever has its first lane may be its successor again.
   void note_peer_failed() { forget_neighbour(); }
   /// Of one that has been vetted. Gives the layout to adopt, if it is new.
@@ -122,11 +132,16 @@ class PeerLanes {
   void adopt(PeerLanes&& fresh);
 
  private:
+  using LaneSet = unsigned;  // A bit for each LaneId.
+
+  [[nodiscard]] static LaneSet bit(protocol::LaneId lane) { return 1U << raw(lane); }
   [[nodiscard]] const SocketAddress& first() const { return given().lanes.front().socket; }
   [[nodiscard]] bool is_lone() const { return given().lanes.size() == 1; }
   [[nodiscard]] std::optional<Layout> lay_out(bool at_anchor,
                                               const lanes::Answerer& answerer) const;
-  [[nodiscard]] bool has_no_lane_left(const SocketAddress& dialled, const Address& newcomer) const;
+  [[nodiscard]] Status object_to(const SocketAddress& dialled, const lanes::Answerer& newcomer,
+                                 const Predecessor& old, Instant now) const;
+  [[nodiscard]] LaneSet lanes_left(const SocketAddress& dialled, const Address& newcomer) const;
   void forget_neighbour() {
     refused_at_ = kNever;
     has_neighbour_ = false;
@@ -140,15 +155,23 @@ class PeerLanes {
   bool guessing_ = false;  // No handshake has yet borne the layout out.
   bool met_directly_ = false;
   bool outgrown_ = false;
-  bool has_neighbour_ = false;        // The peer has spoken well after `refused_at_`.
-  std::uint16_t own_lanes_ = 0;       // A bit for each LaneId.
-  std::uint16_t refusing_lanes_ = 0;  // Likewise, since a node was last heard.
+  bool has_neighbour_ = false;  // The peer has spoken well after `refused_at_`.
+  LaneSet own_lanes_ = 0;
+  LaneSet waived_lanes_ = 0;
+  LaneSet refusing_lanes_ = 0;   // Since a node was last heard.
+  LaneSet newcomers_lanes_ = 0;  // Where `newcomer_` has answered since then.
+  LaneSet mute_lanes_ = 0;       // TCP has connected in this silence, and nothing has come of it.
   std::uint16_t redirects_ = 0;
   SocketAddress alias_;  // Who last answered at the anchor, if that is not its own.
   // The last relay that led to a node with nothing to show that it is the peer, and that node.
   SocketAddress relay_;
   SocketAddress behind_relay_;
   Instant refused_at_ = kNever;  // When a would-be successor was first turned away.
+  Instant connected_at_{};
+  std::uint64_t newcomer_ = 0;  // A digest of the last.
+  // The process that last welcomed the endpoint. It is unknown unless it proved who it was.
+  std::optional<protocol::Incarnation> last_met_;
+  lanes::PortIds port_ids_{};  // Its own, by LaneId.
   Layout layout_;
 };
 

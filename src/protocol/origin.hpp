@@ -159,14 +159,8 @@ class Origin {
   [[nodiscard]] bool idle() const { return queue_.empty(); }
   /// When a connection of that lane that is still up last brought anything. Otherwise zero.
   [[nodiscard]] Instant heard_at(LaneId lane) const;
-  /// The process that last welcomed it, if that proved who it was. A reset does not forget it.
-  [[nodiscard]] Incarnation last_met() const { return proved_; }
-  /// Whether that process has welcomed a channel with this `port_id`.
-  [[nodiscard]] bool was_met_at(std::uint32_t port_id) const {
-    return port_id != 0 && std::ranges::count(paths_.lanes(), port_id, &Path::port_id) > 0;
-  }
-  /// A put or an atomic has left for that process, which has neither acknowledged it nor answered a
-  /// reset since.
+  /// A put or an atomic has left for the process that last welcomed it, which has neither
+  /// acknowledged it nor answered a reset since.
   [[nodiscard]] bool has_a_write_in_doubt() const;
   [[nodiscard]] bool has_channels() const { return !paths_.channels().empty(); }
   /// Closes an idle endpoint's connections. They come back with the next work.
@@ -272,7 +266,8 @@ class Origin {
   // The session.
   const EndpointId id_;
   Incarnation incarnation_ = Incarnation::unknown;
-  Incarnation proved_ = Incarnation::unknown;  // As the channel that told it had it.
+  Incarnation last_met_ = Incarnation::unknown;  // The same, but a reset does not forget it.
+  Incarnation proved_ = Incarnation::unknown;    // As the channel that told it had it.
   SessionId session_ = SessionId::unknown;
   Instant known_at_{};  // Once all is settled: the target had the session then, or later.
   Sequence era_start_ = Sequence::first;

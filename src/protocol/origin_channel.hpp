@@ -35,9 +35,9 @@ struct Flight {
   [[nodiscard]] Direction direction() const { return pulls() ? Direction::in : Direction::out; }
 };
 
-/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `need`, `is_rival` and
-/// `copies`, and own `takes_get_parts`, `proved`, `port_id`, `own_wait`, `route`, `queued`,
-/// `held_back` and `driver`. The rest is the protocol's.
+/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `need`, `is_rival`,
+/// `welcomed` and `copies`, and own `takes_get_parts`, `proved`, `only_last_met`, `own_wait`,
+/// `route`, `queued`, `held_back` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -98,8 +98,9 @@ struct OriginChannel {
   std::chrono::duration<std::uint32_t, std::milli> own_wait{};
   void* driver = nullptr;
   Incarnation proved{};  ///< The one that its handshake has proved, if its version can.
-  std::uint32_t port_id =
-      0;  ///< Whoever listens at the same socket and card has the same. Or zero.
+  /// A welcome from any process but the one that last gave one closes it, and changes nothing else.
+  bool only_last_met = false;
+  bool welcomed = false;  ///< By what is now taken for the peer. It may have been closed since.
 
   // Health.
   Instant dialled_at{};

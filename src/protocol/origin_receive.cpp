@@ -142,6 +142,10 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   if (!welcome || welcome->verdict > wire::Verdict::welcome_alone) return false;
   if (channel.proved != Incarnation::unknown && channel.proved != welcome->incarnation)
     return false;
+  if (channel.only_last_met && welcome->incarnation != last_met_) {
+    dialer_.lose(channel, now);
+    return true;
+  }
   // A process proves who it is always or never, so it is not one that pleads an old version.
   const bool is_same = welcome->incarnation == incarnation_ && channel.proved == proved_;
   if (welcome->verdict == wire::Verdict::stranger && session_in_doubt_ && is_same) {
@@ -157,11 +161,8 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
     fail({.code = Errc::peer_restarted}, Errc::peer_restarted);
     return true;
   }
-  incarnation_ = welcome->incarnation;
-  if (proved_ != channel.proved) {
-    for (Path& lane : paths_.lanes()) lane.port_id = 0;
-  }
-  paths_[channel.lane].port_id = channel.port_id;
+  last_met_ = incarnation_ = welcome->incarnation;
+  channel.welcomed = true;
   proved_ = channel.proved;
   failed_with_a_write_out_ = false;
   session_ = welcome->session;

@@ -14,10 +14,8 @@ bool is_taken(std::string_view given, std::string_view told, lanes::Recognition 
   lanes::Answerer newcomer{
       .address = must(Address::parse(told)), .recognition = recognition, .outgrown = outgrown};
   newcomer.key.fill(lanes::PublicKey::value_type{7});
-  const node::PeerLanes::Predecessor old{.incarnation = protocol::Incarnation{1},
-                                         .may_yet_write = true};
   return node::PeerLanes(address)
-      .vet_successor(address.lanes[0].socket, newcomer, old, {})
+      .vet_successor(protocol::LaneId{0}, newcomer, {.may_yet_write = true}, {})
       .has_value();
 }
 

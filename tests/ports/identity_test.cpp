@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "node/agent.hpp"
 #include "registry/etcd.hpp"
 #include "registry/etcd_server.hpp"
 #include "support/pair.hpp"
@@ -14,6 +15,8 @@ namespace stile::test {
 namespace {
 
 constexpr auto kByInterface = "%eth0:7000,%eth1:7000,%eth2:7000,+%mgmt:7000";
+/// Its handshake proves nothing of who it is, and has no port id.
+constexpr lanes::Versions kVersion5{4, 5};
 
 class Addresses : public TwoMachines {
  protected:
@@ -25,9 +28,42 @@ class Addresses : public TwoMachines {
     origin = start(*a, kByInterface);
   }
 
-  static Node start(const Machine& machine, const std::string& lanes) {
-    return machine.inside([&] { return must(Node::start(config_of(lanes))); });
+  Node start(const Machine& machine, const std::string& lanes) {
+    return node::Agent::as_node(
+        machine.inside([&] { return must(node::Agent::start(config_of(lanes), versions)); }));
   }
+  /// The machine gets that card of the peer's, with its IP and hardware addresses.
+  void hand_over(const Machine& to, const std::string& card, unsigned rail,
+                 const std::string& host) {
+    network->plug(to, card, rail, host + "/24");
+    const std::string old = b->ip("link show dev " + card);
+    const std::string hardware = old.substr(old.find("link/ether ") + 11, 17);
+    b->ip(fmt::format("link set dev {} address 02:00:00:00:00:01", card));
+    to.ip(fmt::format("link set dev {} address {}", card, hardware));
+    a->ip("neighbour flush all");
+  }
+  void await_the_fabric() {
+    await("every fabric lane is up", [&] {
+      return ping() != Errc::ok || std::ranges::all_of(state().lanes, [](const auto& each) {
+               return each.fallback || works(each.state);
+             });
+    });
+  }
+  /// The peer falls silent with a put under way, and so hears nothing of a reset.
+  void stall_a_put() {
+    region_ = must(peer->register_region(memory_));
+    must(peer->inject({}));
+    must(endpoint->put(bytes_, {region_->handle().key, 0}, Tag{}));
+  }
+  void lose_a_put() {
+    stall_a_put();
+    ASSERT_EQ(next_completion(origin->completions()).code, Errc::peer_failed);
+  }
+  void end_the_peer() {
+    region_.reset();
+    peer.reset();
+  }
+  void TearDown() override { endpoint.reset(); }
   void renumber(unsigned rail, const std::string& host) {
     b->ip(fmt::format("address flush dev eth{}", rail));
     b->ip(fmt::format("address add {}/24 dev eth{}", host, rail));
@@ -46,7 +82,13 @@ class Addresses : public TwoMachines {
   }
   [[nodiscard]] EndpointSnapshot state() const { return origin->snapshot().endpoints.at(0); }
 
+  lanes::Versions versions;  ///< Of the nodes that are started from now on.
   std::optional<Node> peer;
+
+ private:
+  std::array<std::byte, 8> memory_{};
+  std::vector<std::byte> bytes_ = pattern(8, 1);
+  std::optional<Region> region_;
 };
 
 TEST_F(Addresses, EndpointsFollowAPeerWhoseCardsAreRenumberedOneAfterAnother) {
@@ -87,6 +129,16 @@ TEST_F(Addresses, APeerIsNotItsOwnNeighbourWhenTheOtherOfTwoLanesGivenIsRenumber
   peer = start(*b, kByInterface);
   endpoint = connect("10.0.0.2:7000,10.0.1.2:7000");
   await("lane 1 is up", [&] { return ping() != Errc::ok || works(state().lanes[1].state); });
+  renumber(1, "10.0.1.9");
+  must(origin->inject({.action = FaultAction::kill, .lane = 0, .duration = 0us}));
+  EXPECT_EQ(ping(), Errc::ok);
+}
+
+TEST_F(Addresses, NorIsOneOfVersion5) {
+  versions = kVersion5;
+  peer = start(*b, kByInterface);
+  endpoint = connect("10.0.0.2:7000,10.0.1.2:7000");
+  await_the_fabric();
   renumber(1, "10.0.1.9");
   must(origin->inject({.action = FaultAction::kill, .lane = 0, .duration = 0us}));
   EXPECT_EQ(ping(), Errc::ok);
@@ -159,6 +211,58 @@ TEST_F(Addresses, APeerThatRestartedWithoutACardIsFollowedWhenThatGetsAnotherAdd
   for (const EndpointSnapshot& each : origin->snapshot().endpoints) {
     EXPECT_EQ(each.peer, peer->address());
   }
+}
+
+/// The peer restarts with its second card alone, and its third then gets a new address.
+class LateStarterTimed : public Addresses {
+ protected:
+  void restart_late(const std::string& given) {
+    peer = start(*b, kByInterface);
+    address = peer->address();
+    endpoint = given.empty() ? origin->connect(address) : connect(given);
+    ASSERT_EQ(ping(), Errc::ok);
+    peer.reset();
+    for (const char* card : {"eth0", "eth2", "mgmt"}) b->ip(fmt::format("address flush {}", card));
+    peer = start(*b, kByInterface);
+    ASSERT_EQ(reach(*endpoint), Errc::ok);
+    b->ip("address add 10.0.2.9/24 dev eth2");
+    await("the late lane", [&] { return peer->address().lanes.size() == 2; });
+  }
+  void expect_it_to_be_kept() {
+    EXPECT_EQ(ping(), Errc::ok);
+    EXPECT_EQ(reach(*endpoint), Errc::ok);
+  }
+
+  Address address;
+};
+
+TEST_F(LateStarterTimed, KeepsAnEndpointThatHasMetItWhichLearnsTheNewLane) {
+  restart_late("");
+  expect_it_to_be_kept();
+  network->break_switch(1);
+  EXPECT_EQ(ping(), Errc::ok);
+}
+
+TEST_F(LateStarterTimed, SoDoesOneOfVersion5) {
+  versions = kVersion5;
+  restart_late("");
+  expect_it_to_be_kept();
+}
+
+TEST_F(LateStarterTimed, KeepsOneThatWasGivenAChoiceOfLanesWhichTakesNoOtherNodeThere) {
+  restart_late("10.0.0.2:7000,10.0.1.2:7000,+192.168.0.2:7000,10.0.2.2:7000");
+  expect_it_to_be_kept();
+  peer.reset();
+  peer = start(*b, "%eth2:7000,%eth1:7000");
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
+// Expected to fail: so would a neighbour look that had been given the peer's second address.
+TEST_F(LateStarterTimed, KnownIssueANewEndpointDoesNotReachItByItsOldAddress) {
+  restart_late("");
+  endpoint = origin->connect(address);
+  const Errc outcome = ping();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::ok), "outcome");
 }
 
 /// The lane that an endpoint was given first leaves the peer's address, and no other takes its
@@ -273,6 +377,64 @@ TEST_F(TakenFirstLaneTimed, DoesNotTakeOneWhosePeerPausesForASecond) {
   EXPECT_EQ(state().peer, peer->address());
 }
 
+TEST_F(TakenFirstLaneTimed, DoesNotTakeOneFromAPeerOfVersion5) {
+  versions = kVersion5;
+  take_it_from_under("");
+  expect_refusals(2);
+}
+
+TEST_F(TakenFirstLaneTimed, NoResetSucceedsThereWithAPutInDoubtAtAPeerOfVersion5) {
+  versions = kVersion5;
+  take_it_from_under("");
+  lose_a_put();
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  end_the_peer();
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  EXPECT_EQ(state().peer, neighbour->address());
+}
+
+/// The peer's first card goes to a machine of the same name, whose node so has the same port id.
+class MovedCardTimed : public TakenFirstLane {
+ protected:
+  void SetUp() override {
+    TakenFirstLane::SetUp();
+    if (IsSkipped()) return;
+    peer = start(*b, "%eth0:7001,%eth1:7001,%eth2:7001");
+    endpoint = origin->connect(peer->address());
+    await_the_fabric();
+  }
+  void move_it() {
+    b->ip("address flush dev eth0");
+    hand_over(other, "eth0", 0, "10.0.0.2");
+    neighbour = start(other, "%eth0:7001");
+  }
+
+  Machine other{"c"};
+};
+
+TEST_F(MovedCardTimed, DoesNotTakeAnEndpointFromAPeerThatStillAnswers) {
+  move_it();
+  must(origin->inject({.action = FaultAction::kill, .lane = 0, .duration = 0us}));
+  expect_refusals(2);
+}
+
+TEST_F(MovedCardTimed, NoResetSucceedsThereWhileThePeerIsPausedWithAPutInDoubt) {
+  lose_a_put();
+  move_it();
+  ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
+  end_the_peer();
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+// Expected to fail: so would the peer look, had it rebooted with that card alone.
+TEST_F(MovedCardTimed, KnownIssueOneDoesIfThePeerIsCutOffAsWell) {
+  lose_a_put();
+  for (const unsigned rail : {1, 2}) network->break_switch(rail);
+  move_it();
+  const Errc reset = reach(*endpoint);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(reset, Errc::ok), "reset");
+}
+
 /// The peer's second address goes to another machine, whose node has the same ports.
 class TakenSecondLaneTimed : public Addresses {
  protected:
@@ -312,6 +474,12 @@ TEST_F(TakenSecondLaneTimed, ANodeWithNoOtherCardYetDoesNotPassForALivingPeer) {
   expect_the_peer_to_answer_though_it_is_slower();
 }
 
+TEST_F(TakenSecondLaneTimed, NorDoesOneOfVersion5) {
+  versions = kVersion5;
+  neighbour = start(other, kLanes);
+  expect_the_peer_to_answer_though_it_is_slower();
+}
+
 // Expected to fail: so would the peer look, had it restarted with that card alone.
 TEST_F(TakenSecondLaneTimed, KnownIssueItPassesForADeadOne) {
   neighbour = start(other, kLanes);
@@ -333,7 +501,6 @@ TEST_F(TakenSecondLaneTimed, NorDoesOneThatListensOnEveryAddress) {
   expect_nobody_to_answer_for_a_dead_peer();
 }
 
-/// The peer falls silent with a put under way, and so hears nothing of a reset.
 class PutInDoubtTimed : public TakenFirstLane {
  protected:
   void SetUp() override {
@@ -341,30 +508,11 @@ class PutInDoubtTimed : public TakenFirstLane {
     if (IsSkipped()) return;
     take_it_from_under("");
   }
-  void stall_a_put() {
-    region_ = must(peer->register_region(memory_));
-    must(peer->inject({}));
-    must(endpoint->put(bytes_, {region_->handle().key, 0}, Tag{}));
-  }
-  void lose_a_put() {
-    stall_a_put();
-    ASSERT_EQ(next_completion(origin->completions()).code, Errc::peer_failed);
-  }
   void take_too(unsigned rail) {
     neighbour.reset();
     b->ip(fmt::format("address flush dev eth{}", rail));
     a->ip(fmt::format("address add 10.0.{0}.2/32 dev eth{0}", rail));
   }
-  void end_the_peer() {
-    region_.reset();
-    peer.reset();
-  }
-  void TearDown() override { endpoint.reset(); }
-
- private:
-  std::array<std::byte, 8> memory_{};
-  std::vector<std::byte> bytes_ = pattern(8, 1);
-  std::optional<Region> region_;
 };
 
 TEST_F(PutInDoubtTimed, NoResetSucceedsAtTheNewcomer) {
@@ -423,6 +571,57 @@ TEST_F(PutInDoubtTimed, TheCallerMaySayThatTheNewcomerIsThePeer) {
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
+TEST_F(AddressesTimed, NoResetSucceedsBehindOneOfTwoRelaysWithAPutInDoubtBehindTheOther) {
+  peer = start(*b, "%eth0:7001,%eth1:7001");
+  const Node newcomer = start(*a, "%eth0:7001");
+  const auto relay = [&](const char* change, const char* from, const char* to) {
+    a->run(fmt::format("nft {} rule ip n out ip daddr {} dnat to {}", change, from, to));
+  };
+  a->run("nft 'add table ip n; add chain ip n out { type nat hook output priority 0; }'");
+  relay("add", "10.0.0.50", "10.0.0.2");
+  relay("add", "10.0.1.50", "10.0.1.2");
+  endpoint = connect("10.0.0.50:7001,10.0.1.50:7001");
+  await_the_fabric();
+  lose_a_put();
+  relay("insert", "10.0.0.50", "10.0.0.1");
+  ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
+  relay("insert", "10.0.1.50", "10.0.0.1");
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(AddressesTimed, AContainerThatIsMadeAnewIsTakenAtAddressesThatItDoesNotAdvertise) {
+  Config config = config_of("0.0.0.0:7000,0.0.0.0:7001");
+  config.lanes.at(0).advertise = "172.16.0.2:7000";
+  config.lanes.at(1).advertise = "172.16.0.2:7001";
+  const auto run = [&] { return b->inside([&] { return must(Node::start(config)); }); };
+  peer = run();
+  endpoint = connect("10.0.0.2:7000,10.0.1.2:7001");
+  await_the_fabric();
+  lose_a_put();
+  end_the_peer();
+  for (const unsigned rail : {0, 1})
+    b->ip(fmt::format("link set dev eth{0} address 02:00:00:00:00:0{0}", rail));
+  a->ip("neighbour flush all");
+  peer = run();
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(AddressesTimed, ALaneThatRefusedOnceAndAcceptsAgainDoesNotShowThatThePeerIsDead) {
+  peer = start(*b, "%eth0:7001,%eth1:7001");
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  b->run(
+      "nft 'add table ip f; add chain ip f in { type filter hook input priority 0; };"
+      " add rule ip f in iifname eth1 tcp flags syn reject with tcp reset'");
+  lose_a_put();
+  b->run("nft flush chain ip f in");
+  ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
+  b->ip("address flush dev eth0");
+  a->ip("address add 10.0.0.2/32 dev eth0");
+  const Node newcomer = start(*a, "10.0.0.2:7001");
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
 TEST_F(TakenFirstLaneTimed, AFailedReadDoesNotKeepTheNewcomerOut) {
   take_it_from_under("");
   must(peer->inject({}));
@@ -438,22 +637,13 @@ class RebootTimed : public Addresses {
     if (IsSkipped()) return;
     peer = start(*b, "%eth0:7000,%eth1:7000,%eth2:7000");
     endpoint = origin->connect(peer->address());
-    await("every lane is up", [&] {
-      return ping() != Errc::ok ||
-             std::ranges::all_of(state().lanes, [](const auto& each) { return works(each.state); });
-    });
+    await_the_fabric();
     for (const char* card : {"eth0", "eth1", "eth2"}) network->pull_cable(*b, card);
     peer.reset();
   }
   /// It has none of the old one's sockets.
   void boot_with_old_card(unsigned rail) {
-    const std::string card = fmt::format("eth{}", rail);
-    network->plug(booted, card, rail, fmt::format("10.0.{}.2/24", rail));
-    const std::string old = b->ip("link show dev " + card);
-    const std::string hardware = old.substr(old.find("link/ether ") + 11, 17);
-    b->ip(fmt::format("link set dev {} address 02:00:00:00:00:01", card));
-    booted.ip(fmt::format("link set dev {} address {}", card, hardware));
-    a->ip("neighbour flush all");
+    hand_over(booted, fmt::format("eth{}", rail), rail, fmt::format("10.0.{}.2", rail));
   }
   void expect_a_write_to_meet_the_restart() {
     must(endpoint->add({}, 1, Tag{}));
@@ -490,6 +680,43 @@ TEST_F(RebootTimed, KnownIssueAPeerWithOneNewCardAtItsFirstAddressHasFailed) {
   peer = start(booted, "%eth0:7000");
   const Errc outcome = ping();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::peer_restarted), "outcome");
+}
+
+// Expected to fail: with no port id, so would a neighbour look, with the peer cut off.
+TEST_F(RebootTimed, KnownIssueAPeerThatComesBackAsVersion5WithACardMissingIsKeptOut) {
+  for (const unsigned rail : {0, 1}) boot_with_old_card(rail);
+  versions = kVersion5;
+  peer = start(booted, "%eth0:7000,%eth1:7000,%eth2:7000");
+  must(endpoint->add({}, 1, Tag{}));
+  const Errc outcome = next_completion(origin->completions()).code;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::peer_restarted), "outcome");
+}
+
+TEST_F(AddressesTimed, APeerThatRebootsWithOnlyAFallbackThatWasNeverUsedHasRestarted) {
+  // So no slow moment can open it.
+  network->break_switch(3);
+  peer = start(*b, kByInterface);
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  for (const char* card : {"eth0", "eth1", "eth2", "mgmt"}) network->pull_cable(*b, card);
+  peer.reset();
+  network->mend_switch(3);
+  const Machine booted("c");
+  hand_over(booted, "mgmt", 3, "192.168.0.2");
+  peer = start(booted, kByInterface);
+  must(endpoint->add({}, 1, Tag{}));
+  EXPECT_EQ(next_completion(origin->completions()).code, Errc::peer_restarted);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(RebootTimed, APeerWhoseOldSecondAddressIsNowANeighboursHasRestarted) {
+  boot_with_old_card(0);
+  const Machine other("d");
+  network->plug(other, "eth0", 0, "10.0.0.3/24");
+  network->plug(other, "eth1", 1, "10.0.1.2/24");
+  const Node neighbour = start(other, "%eth0:7000,%eth1:7000");
+  peer = start(booted, "%eth0:7000");
+  expect_a_write_to_meet_the_restart();
 }
 
 TEST_F(AddressesTimed, ADarkLaneDoesNotHideARestart) {

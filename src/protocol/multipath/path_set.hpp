@@ -33,7 +33,6 @@ struct Path {
   Instant retry_at{};                        ///< When the Dialer may dial it again.
   Instant lost_work_at{};                    ///< By a hedge, or with its connection.
   Generation generation = Generation::none;  ///< The last one dialled.
-  std::uint32_t port_id = 0;  ///< Of the last channel that the process last met has welcomed.
   /// The least that TCP has been seen to take, or zero.
   std::chrono::duration<std::uint16_t, std::ratio<1, 10'000>> connects_in{};
   bool fallback = false;
