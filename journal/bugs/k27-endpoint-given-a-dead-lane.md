@@ -20,5 +20,7 @@ one node alone. So the second fix lent another endpoint's lanes after 1.25 s of 
 that had succeeded. The add then took 1.3 s. But a key that every node has gave the old machine's clock as a success, and
 [a reset went to the new owner](reset-forgets-the-node-that-has-the-work.md) while the old one still held the work. Keeping the lanes across a reset would instead let a ping succeed at the wrong node.
 
+So no fix is in sight that is right in both cases: with the port silent, the origin sees the same whether it is still the old peer's or has a new owner that is slow to answer.
+
 **Test.** `Learning.KnownIssueALaneThatIsOutDoesNotLeadToTheOthersOfAPeerThatTheNodeHasMet` in tests/node is
 expected to fail. It replaces the test of the fix.

@@ -1,6 +1,6 @@
 # Whoever had one of a peer's old ports could make a put complete without landing
 
-**Status:** fixed in part: a member that lies can still pose as the peer, if it answers a new or reset endpoint first. Nodes that
+**Status:** fixed in part: a member that lies can still pose as the peer, if it is the first to answer a reset endpoint, or a new one that has only an address. Nodes that
 have no cluster key, or are of wire version 4 or 5, sign nothing.
 
 **Found by** independent testing with a hostile member.
@@ -15,12 +15,16 @@ put was dropped as a copy, and reported `ok`. The add behind it was applied. A r
 belongs to the origin's public key, and an incarnation to the target's. Seals are UMAC-64 under that secret. A secret from the cluster key and
 the nonces alone would be known to a member that relays, and a MAC of the XXH3 would pass any change that keeps the XXH3, which is easy to make.
 
-**What is left.** At first contact the origin has an address, a handle and the cluster key. A member on that port can show all that the peer could,
-and by promise 6 one working lane must be enough. So no handshake can tell them apart, unless addresses or handles come to hold a public key.
+**By name**, a new endpoint is now safe too. A claim writes its node's incarnation beside its entry in etcd, in the same transaction, and `Registry::connect` reads both in one request. The endpoint then begins as if it had met that process,
+so any other gives `peer_restarted`.
+
+**What is left, and why.** At first contact by address the origin has an address, a handle and the cluster key. A member on that port can show all that the peer could,
+and by promise 6 one working lane must be enough. So no handshake can tell them apart, unless addresses or handles come to hold a public key. A reset must take a restarted peer (promise 9), whose key is new, and endpoints
+never ask etcd. So where members are not trusted, `connect` by name again in place of a reset. A `lookup` takes an address, so a liar can answer it, though work by that handle still goes only to the named process. An entry of an earlier release has no incarnation.
 
 **Cost.** Wire version 6, and the library needs Nettle. The handshake has one more packet each way, and no more round trips, but half of one more through a proxy. One that leaves Nagle's rule on
 makes first contact wait 44 ms for a delayed acknowledgement, as it nearly always did before. Meeting a node costs each
-end about 70 µs. A busy connection with a key has 5 KiB more. The cost in speed is in [what the fixes cost](../what-the-fixes-cost.md).
+end about 70 µs. A busy connection with a key has 5 KiB more. A peer that restarts between `connect` by name and the first operation now gives `peer_restarted`. And if etcd is restored with a predecessor's entry for the same address, `connect` fails until the living node has written its own. The cost in speed is in [what the fixes cost](../what-the-fixes-cost.md).
 
-**Test.** `Squatter.*` in tests/hostile, of which four fail without the fix, and `KnownIssueAMemberThatAnswersFirstPassesForThePeer` shows what is
+**Test.** `Squatter.*` in tests/hostile, of which five fail without the fixes, and `KnownIssueAMemberThatAnswersFirstPassesForThePeer` shows what is
 left. `Signed.*` in tests/lanes drops, replays and reorders chunks.

@@ -75,15 +75,16 @@ Endpoint Node::connect(const Address& peer) {
 }
 
 Endpoint Node::connect(const Address& peer, const CompletionQueue& completions) {
-  return connect_to_claimant(peer, completions, {});
+  return connect_to_claimant(peer, completions, {}, 0);
 }
 
 Endpoint Node::connect_to_claimant(const Address& peer, const CompletionQueue& completions,
-                                   std::string_view claim) {
+                                   std::string_view claim, std::uint64_t incarnation) {
   // What is made from something inherited is inherited too. With no address it takes no lock.
   const Birth birth = agent_.inherited() ? agent_.birth() : completions.queue_.birth();
   node::PeerLanes lanes(birth.inherited() ? Address() : peer, node::PeerLanes::Purpose::work,
                         lanes::digest_of(claim));
+  lanes.expect(protocol::Incarnation{incarnation});
   return Endpoint(
       node::Outbound::open(agent_->context, std::move(lanes), completions.queue_.share()), birth);
 }

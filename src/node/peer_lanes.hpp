@@ -58,6 +58,14 @@ class PeerLanes {
   /// With a `claim`, only a node that has claimed that name will do.
   explicit PeerLanes(Address given, Purpose purpose = Purpose::work, lanes::NameDigest claim = {});
 
+  /// Before the first dial. Any other process is then as one that has replaced it.
+  void expect(protocol::Incarnation peer) {
+    if (peer != protocol::Incarnation::unknown) last_met_ = peer;
+  }
+  [[nodiscard]] protocol::Incarnation last_met() const {
+    return last_met_.value_or(protocol::Incarnation::unknown);
+  }
+
   /// For the same purpose and claim, with nothing learnt.
   [[nodiscard]] PeerLanes afresh(const Address& given) const {
     return PeerLanes(given, purpose_, claim_);

@@ -49,6 +49,10 @@ class Origin {
   Origin(const Origin&) = delete;
   Origin& operator=(const Origin&) = delete;
 
+  /// Before anything is issued. It goes on as if that process, which proves who it is, had been
+  /// met.
+  void expect(Incarnation target) { incarnation_ = last_met_ = proved_ = target; }
+
   // What the application issues. Nothing leaves before handle_issued(). What throws has
   // not been queued, and will have no completion.
   void issue(const Request& request);

@@ -97,18 +97,29 @@ Result<std::vector<Entry>> Etcd::get_all(std::string_view prefix, const Patience
               {{"key", encode(prefix)}, {"range_end", encode(end)}}, entries_in);
 }
 
-Result<bool> Etcd::put_if_unchanged(const Entry& entry, const Patience& patience) {
+Result<std::vector<Entry>> Etcd::get_with_notes(std::string_view key, const Patience& patience) {
+  const std::string end = std::string(key) + static_cast<char>(' ' + 1);
+  return call(gateway_, patience, "/v3/kv/range",
+              {{"key", encode(key)}, {"range_end", encode(end)}}, entries_in);
+}
+
+Result<bool> Etcd::put_if_unchanged(const Entry& entry, const Patience& patience,
+                                    const Entry* note) {
   const JsonText unchanged = JsonText::object({{"key", encode(entry.key)},
                                                {"target", "MOD"},
                                                {"result", "EQUAL"},
                                                {"mod_revision", encode_number(entry.revision)}});
-  const JsonText put = JsonText::object({{"key", encode(entry.key)},
-                                         {"value", encode(entry.value)},
-                                         {"lease", encode_number(entry.lease)}});
+  const auto put = [](const Entry& each) {
+    const JsonText fields = JsonText::object({{"key", encode(each.key)},
+                                              {"value", encode(each.value)},
+                                              {"lease", encode_number(each.lease)}});
+    return JsonText::object({{"request_put", fields}});
+  };
+  const JsonText puts =
+      note != nullptr ? JsonText::array({put(entry), put(*note)}) : JsonText::array({put(entry)});
   return call(
       gateway_, patience, "/v3/kv/txn",
-      {{"compare", JsonText::array({unchanged})},
-       {"success", JsonText::array({JsonText::object({{"request_put", put}})})}},
+      {{"compare", JsonText::array({unchanged})}, {"success", puts}},
       [](const JsonValue& reply) { return reply["succeeded"].kind == JsonValue::Kind::truth; });
 }
 

@@ -37,8 +37,13 @@ class Etcd {
   /// The prefix must end in a byte below 0xff.
   [[nodiscard]] Result<std::vector<Entry>> get_all(std::string_view prefix,
                                                    const Patience& patience = {});
-  /// False, with nothing written, unless the key is still at `entry.revision`.
-  [[nodiscard]] Result<bool> put_if_unchanged(const Entry& entry, const Patience& patience = {});
+  /// The key, and those that go on from it with a space.
+  [[nodiscard]] Result<std::vector<Entry>> get_with_notes(std::string_view key,
+                                                          const Patience& patience = {});
+  /// False, with nothing written, unless the key is still at `entry.revision`. A `note` is written
+  /// in the same step.
+  [[nodiscard]] Result<bool> put_if_unchanged(const Entry& entry, const Patience& patience = {},
+                                              const Entry* note = nullptr);
 
   [[nodiscard]] Result<LeaseId> grant(std::chrono::seconds length, const Patience& patience = {});
   /// False if the lease is no more.

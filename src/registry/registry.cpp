@@ -59,11 +59,20 @@ auto keep_trying(const registry::Etcd& etcd, const std::stop_token& stop, nanose
   }
 }
 
-Result<Entry> entry_at(registry::Etcd& etcd, const std::string& key, const Patience& patience) {
-  const auto entry = etcd.get(key, patience);
-  if (!entry) return tl::unexpected(entry.error());
-  if (entry->has_value()) return **entry;
-  return fail(Errc::not_found, fmt::format("no node is registered in etcd as {}", key));
+/// With the `process` that wrote it, which is left unknown for an earlier release's.
+Result<Entry> entry_at(registry::Etcd& etcd, const std::string& key, const Patience& patience,
+                       protocol::Incarnation* process = nullptr) {
+  const auto entries = etcd.get_with_notes(key, patience);
+  if (!entries) return tl::unexpected(entries.error());
+  const auto entry = std::ranges::find(*entries, key, &Entry::key);
+  if (entry == entries->end())
+    return fail(Errc::not_found, fmt::format("no node is registered in etcd as {}", key));
+  const auto note = std::ranges::find(*entries, registry::process_key(key), &Entry::key);
+  if (process != nullptr && note != entries->end() && note->lease == entry->lease &&
+      entry->lease != registry::LeaseId::none) {
+    *process = protocol::Incarnation{values::parse_digits<std::uint64_t>(note->value).value_or(0)};
+  }
+  return *entry;
 }
 
 Result<Address> address_in(const Entry& entry) {
@@ -139,12 +148,13 @@ Result<Endpoint> Registry::connect(Node& node, std::string_view name, nanosecond
   const auto key = key_of(name);
   if (!key) return tl::unexpected(key.error());
   return keep_trying(*etcd_, stop_, timeout, [&](const Patience& patience) -> Result<Endpoint> {
-    const auto entry = entry_at(*etcd_, *key, patience);
+    protocol::Incarnation process{};
+    const auto entry = entry_at(*etcd_, *key, patience, &process);
     const auto address = entry.and_then(address_in);
     if (!address) return tl::unexpected(address.error());
     const std::string_view claim = registry::claim_of(*entry);
-    const auto answer = registry::answers(node.agent_->context, *address, claim, patience);
-    if (answer) return node.connect_to_claimant(*address, completions, claim);
+    const auto answer = registry::answers(node.agent_->context, *address, claim, patience, process);
+    if (answer) return node.connect_to_claimant(*address, completions, claim, raw(process));
     return fail(answer.error().code(),
                 fmt::format("{} is registered, but {}", name, answer.error().message()));
   });

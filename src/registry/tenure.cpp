@@ -66,10 +66,11 @@ std::string relayed_key(const std::string& key, LeaseId lease) {
 }  // namespace
 
 Result<Address> answers(const std::shared_ptr<node::Context>& asker, const Address& address,
-                        std::string_view claim, const Patience& patience) {
-  const lanes::NameDigest digest = lanes::digest_of(claim);
-  const auto found = node::read_address(
-      asker, node::PeerLanes(address, node::PeerLanes::Purpose::address, digest), patience);
+                        std::string_view claim, const Patience& patience,
+                        protocol::Incarnation process) {
+  node::PeerLanes peer(address, node::PeerLanes::Purpose::address, lanes::digest_of(claim));
+  peer.expect(process);
+  const auto found = node::read_address(asker, std::move(peer), patience);
   if (!found) return tl::unexpected(found.error());
   // It still serves those who found it by the name, and a backup of etcd may bring its entry back.
   if (found->released) {
@@ -210,7 +211,9 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
     directory->hold_name(lanes::digest_of(key_));
     holds_it_ = true;
   }
-  const auto written = etcd_->put_if_unchanged({key_, value, lease_, holder.revision}, patience);
+  const Entry process{process_key(key_), std::to_string(raw(node_->incarnation)), lease_};
+  const auto written =
+      etcd_->put_if_unchanged({key_, value, lease_, holder.revision}, patience, &process);
   if (!written) return tl::unexpected(written.error());
   lapsed_ = false;  // The revision has moved on, whoever moved it.
   if (*written && holder.lease != lease_) etcd_->revoke(holder.lease, patience);

@@ -20,11 +20,18 @@ namespace stile::registry {
   return entry.lease == LeaseId::none ? std::string_view() : entry.key;
 }
 
+/// Beside an entry, and with its lease, the incarnation of its node. Any member can say that it has
+/// claimed a name, but only one has the key of which that is a hash.
+[[nodiscard]] inline std::string process_key(std::string_view key) {
+  return std::string(key) + " process";
+}
+
 /// Whether a node that has made that claim, and not released it, has every lane of the address now,
 /// or had just those earlier in its run. Gives its address. A dead one takes two seconds.
+/// If a `process` is known, no other will do.
 [[nodiscard]] Result<Address> answers(const std::shared_ptr<node::Context>& asker,
                                       const Address& address, std::string_view claim,
-                                      const Patience& patience);
+                                      const Patience& patience, protocol::Incarnation process = {});
 
 class Tenure {
  public:

@@ -10,6 +10,7 @@
 #include "hostile/victim.hpp"
 #include "lanes/handshake.hpp"
 #include "node/directory.hpp"
+#include "registry/etcd_server.hpp"
 #include "support/checks.hpp"
 #include "support/forwarder.hpp"
 
@@ -58,7 +59,9 @@ class Squatter : public Victim {
   /// A member at `old_port` that says it is whoever the origin expects, and has applied everything.
   std::jthread pose(lanes::Versions versions) {
     return std::jthread([this, versions](const std::stop_token& stop) {
-      const lanes::Credentials member{.key = key, .versions = versions};
+      lanes::ClaimedNames claimed;
+      claimed.add(lanes::digest_of(kKeyInEtcd));
+      const lanes::Credentials member{.key = key, .versions = versions, .claimed = &claimed};
       const Incarnation own{lanes::fingerprint(member.pair->public_key())};
       for (pollfd waiting{.fd = old_port.fd(), .events = POLLIN}; !stop.stop_requested();) {
         if (::poll(&waiting, 1, 10) <= 0) continue;
@@ -69,6 +72,7 @@ class Squatter : public Victim {
   }
 
   static constexpr std::uint64_t kMarker = 0x1122'3344'5566'7788;
+  static constexpr auto kKeyInEtcd = "/stile/decode";
   std::atomic<bool> forged{false};
   const lanes::Socket old_port =
       must(lanes::Socket::listen(must(SocketAddress::parse("127.0.0.1:0"))));
@@ -163,6 +167,24 @@ TEST_F(Squatter, AMemberOfAnyVersionCannotPassForAPeerThatTheEndpointHasMet) {
 
     must(victim.inject({.action = FaultAction::stall}));
     must(victim.inject({.action = FaultAction::kill}));
+    impostor = pose(versions);
+    EXPECT_THAT(put_marker(endpoint), testing::AnyOf(Errc::peer_failed, Errc::peer_restarted));
+  }
+}
+
+TEST_F(Squatter, NorForOneThatANewEndpointHasFoundByName) {
+  const EtcdServer etcd;
+  const Registry registry = must(Registry::open(etcd.config()));
+  for (const lanes::Versions versions : {lanes::Versions(), lanes::Versions{4, 5}}) {
+    Config config{.key = key};
+    config.lanes = {{.listen = "127.0.0.1:0"},
+                    {.listen = "127.0.0.1:0", .advertise = old_port.local_address().to_string()}};
+    Node named = must(Node::start(config));
+    const NameClaim claim = must(registry.claim(named, "decode"));
+    std::jthread impostor;
+    Endpoint endpoint = must(registry.connect(honest, "decode"));
+
+    must(named.inject({.action = FaultAction::stall}));
     impostor = pose(versions);
     EXPECT_THAT(put_marker(endpoint), testing::AnyOf(Errc::peer_failed, Errc::peer_restarted));
   }

@@ -70,6 +70,16 @@ TEST_F(Names, AClaimedNameIsFoundUntilItIsReleased) {
   EXPECT_EQ(code_of(registry_.find("decode-1")), Errc::not_found);  // That claim was dropped.
 }
 
+TEST_F(Names, ANameLeadsOnlyToTheProcessThatWroteItsEntry) {
+  const NameClaim claim = must(registry_.claim(node_, "decode-1"));
+  const registry::LeaseId lease = must(by_hand_.get("/stile/decode-1"))->lease;
+  put_by_hand("/stile/decode-1 process", "1234", lease);
+  EXPECT_EQ(code_of(registry_.connect(other_, "decode-1")), Errc::peer_restarted);
+  // An earlier release writes no such note, so one that is there is not its own.
+  put_by_hand("/stile/decode-1 process", "1234", must(by_hand_.grant(1h)));
+  EXPECT_THAT(registry_.connect(other_, "decode-1"), Succeeds());
+}
+
 TEST_F(Names, AListHasTheNodesUnderItsOwnPrefixAndNothingElse) {
   RegistryConfig config = etcd_.config();
   config.prefix = "/stile0";  // The first key beyond the default prefix.
