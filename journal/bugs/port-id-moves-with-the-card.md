@@ -18,4 +18,4 @@ An answer does that. So does a TCP connection that is accepted and on which nobo
 
 **What is left.** A peer that is cut off on all its other lanes for that half second sends nothing, and neither does one that has rebooted with that card alone, which has to be taken. If it is paused as well, its write can still land after a reset.
 
-**Test.** `MovedCardTimed.*` in tests/ports/identity_test.cpp. Two fail without the fix, and `KnownIssueOneDoesIfThePeerIsCutOffAsWell` is expected to fail.
+**Test.** `MovedCardTimed.*` in tests/ports/identity_test.cpp. Three fail without the fix, and `KnownIssueOneDoesIfThePeerIsCutOffAsWell` is expected to fail.

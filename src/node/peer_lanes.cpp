@@ -167,7 +167,7 @@ Status PeerLanes::object_to(const SocketAddress& dialled, const lanes::Answerer&
   // The peer has let go of that very socket, or else its card has moved. Then it answers on its
   // other lanes or, if it is paused, its kernel does. A relay would connect in any case.
   if (newcomer.port_id != 0 && std::ranges::count(port_ids_, newcomer.port_id) > 0) {
-    const bool lives = (at_anchor && has_neighbour_) || (left & mute_lanes_) != 0;
+    const bool lives = (at_anchor && has_neighbour_) || (left & own_lanes_ & mute_lanes_) != 0;
     if (left == 0 || is_relayed || (has_waited && !lives)) return {};
   }
   // Its welcome would complete a reset, of which the peer has heard nothing.

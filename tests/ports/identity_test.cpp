@@ -426,6 +426,12 @@ TEST_F(MovedCardTimed, NoResetSucceedsThereWhileThePeerIsPausedWithAPutInDoubt) 
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
+TEST_F(MovedCardTimed, NorIsItTakenWhileThatPutStillWaits) {
+  move_it();
+  lose_a_put();
+  EXPECT_EQ(state().peer, peer->address());
+}
+
 // Expected to fail: so would the peer look, had it rebooted with that card alone.
 TEST_F(MovedCardTimed, KnownIssueOneDoesIfThePeerIsCutOffAsWell) {
   lose_a_put();
