@@ -68,6 +68,7 @@ bool OutboundConnection::dial() {
       return false;
     }
     sought = origin.peer().sought(channel_.lane);
+    waived_ = origin.peer().waives(channel_.lane);
     redirects_ = origin.peer().redirects();
     connecting_ = !channel_.is_extra();
     origin.pair(*own);
@@ -132,6 +133,8 @@ void OutboundConnection::note_connected() {
   const auto origin = access();
   const Instant now = clock_now();
   origin->handle_connected(channel_, now);
+  if (speaks_for_its_lane(origin))
+    origin.peer().note_connected(channel_.lane, origin->silent_since(), now);
   context_.silent_ports.connected(dialled_, now - channel_.dialled_at, now);
 }
 
@@ -178,14 +181,36 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
     origin.note_key(channel_.lane, false);
     note_heard(origin.peer_key(), false, clock_now());
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
-    if (!origin.note_answerer(channel_, dialled_, answerer)) return false;
+    if (speaks_for_its_lane(origin)) {
+      const Status vetted = origin.vet(channel_.lane, answerer, waived_);
+      if (vetted) {
+        origin.hear(channel_.lane, answerer);
+      } else {
+        origin.note_lane_error(channel_.lane, vetted.error().message());
+        if (!origin.peer().may_be_last_met(answerer)) return false;
+        channel_.only_last_met = true;
+      }
+    }
     channel_.takes_get_parts = link_->version() >= protocol::wire::kGetPartVersion;
     channel_.proved = proved;
-    channel_.port_id = answerer.port_id;
     path = {origin.partner(channel_.lane).value_or(path.lane), origin.peer().name()};
   }
   link_->identify(path);
   return true;
+}
+
+// One that has been given up may tell of a process that is no more, and its lane may be gone. One
+// whose lane has moved may tell of another node, and is about to be closed.
+bool OutboundConnection::speaks_for_its_lane(const Outbound::Access& origin) const {
+  return !channel_.is_closed() && origin.peer().socket(channel_.lane) == dialled_;
+}
+
+void OutboundConnection::note_welcome(const Outbound::Access& origin) {
+  const auto answerer = std::move(answerer_);
+  origin.peer().note_met(channel_.lane, *answerer);
+  if (!channel_.only_last_met) return;
+  origin.note_lane_error(channel_.lane, "");
+  if (speaks_for_its_lane(origin)) origin.hear(channel_.lane, *answerer);
 }
 
 // Left as it is, a connection that was made as a fallback's might be taken for a fabric
@@ -210,8 +235,9 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
     connecting_ = false;
     if ((events & (EPOLLERR | EPOLLHUP)) == 0 && !link_->failure()) note_connected();
   }
-  if (const auto answerer = link_->take_answerer(); answerer && !meet(*answerer)) {
-    return {.over = true};
+  if (auto answerer = link_->take_answerer()) {
+    answerer_ = std::move(answerer);
+    if (!meet(*answerer_)) return {.over = true};
   }
   const Instant until = clock_now() + kLongTurn;
   for (int round = 0; round < kRoundsPerTurn; ++round) {
@@ -296,6 +322,7 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn) {
     origin->end_read(channel_, count, now);
     // A welcome may say that an older connection is being read.
     is_answer = was_up || origin->silent_since() != silent_since;
+    if (answerer_ && channel_.welcomed) note_welcome(origin);
     set_standing(origin.standing(now));
     origin.note_read(channel_);
   }
@@ -337,9 +364,8 @@ void OutboundConnection::detach() {
   } else if (link_ && link_->failure()) {
     origin.note_lane_error(channel_.lane, link_->failure()->message());
     origin.note_key(channel_.lane, link_->failure()->code() == Errc::access_denied);
-    // The lane of a closed channel may be gone.
-    if (link_->was_refused() && !channel_.is_closed() && !has_moved(origin))
-      origin.note_refusal(channel_.lane);
+    if (speaks_for_its_lane(origin) && !has_moved(origin))
+      origin.peer().note_failure(channel_.lane, link_->was_refused());
     // Even a refusal has come back by the right card.
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
   }
