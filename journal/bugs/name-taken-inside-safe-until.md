@@ -17,3 +17,4 @@ found dead. One of the two writes then fails, and if it is the claimant's, that 
 Three tests took an unchanged revision to show that an entry had never been lost. They now compare its lease, and `Names.ARenewalInTimeWritesNothing` has the revision.
 
 **Test.** `Names.AHolderThatRenewsLateIsNotOustedOnAnEarlierVerdictOnceItIsSafe` in tests/registry/names_test.cpp, which fails without the fix.
+`.NorIsItIfItRenewsWhileAFormerHolderWaitsForItsAnswer` has the longest such gap, the two seconds for which a node that has had the name waits for the holder's lanes.

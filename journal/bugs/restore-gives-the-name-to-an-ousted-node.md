@@ -1,6 +1,6 @@
 # After etcd was restored, a node that had lost its name took it back from its living successor
 
-**Status:** fixed in part: a node that has not seen its successor by the time of the restore can still take the name back.
+**Status:** fixed in part: a node that has not seen its successor can still keep the name if one of the two is of an earlier release, or their clocks are far apart.
 
 **Found by** independent testing of names in etcd.
 
@@ -13,12 +13,17 @@ empty, the two raced for the name.
 **Fix.** A node that has seen a successor lets ten chances to write go by, which is a lease's time, or five if it has not yet seen that one renew. It revokes its own old entry, so
 the successor finds the name vacant at its next renewal.
 
-**What is left.** One that was paused or cut off until the restore has not [seen the successor](restore-gives-name-to-node-ousted-in-empty-etcd.md). It finds its own entry, or none, as after any
-outage of etcd, and goes on. If that is before the successor has the name back, the successor finds a living holder with a lower revision. So would it if etcd had been emptied and
-that holder had come later, and so it gives way, for as long as the other lives. To tell the two apart, an entry would have to say when its claim was made, by something that outlasts etcd's
-data, such as the machines' clocks. That has not been tried.
+One that was paused or cut off until the restore has not [seen the successor](restore-gives-name-to-node-ousted-in-empty-etcd.md). It finds its own entry, or none, as after any
+outage of etcd, and goes on. So each claim notes its time by the wall clock, in a key beside its entry. That time is also later than the claim of every holder that it had seen, so a node that
+knowingly takes a name back counts as the later one. A node that finds an earlier claim in its place writes over it at once, if etcd has lost its own entry: the other's revision is no higher, or
+etcd's history does not have that entry. While etcd loses nothing, the clocks decide nothing. Nor can two nodes take turns, since the winner's new entry is in the history.
 
-**Cost.** When a successor stops, the node that it had ousted gets the name back up to a lease's time later, not at once.
+**What is left.** After a loss of etcd's data, nothing but the clocks says which of two nodes that never met came later. If the first one's was ahead by more than the time between the two claims, the name goes
+to it. An earlier release notes no time and reads none, so whichever writes first keeps the name. So it does if etcd has compacted the new history before the successor looks.
+And a predecessor that writes first has the name until the successor's next renewal, and calls it safe for up to two more.
 
-**Test.** `RestoredBackup.ANodeThatHadLostItsNameLeavesItToItsSuccessor` in tests/registry, which fails without the fix.
-`.KnownIssueANodeThatSleptThroughTheLossOfItsNameKeepsIt` there shows what is left, as an expected failure.
+**Cost.** When a successor stops, the node that it had ousted gets the name back up to a lease's time later, not at once. A second key for each name, one more request for each write of an entry, and one
+for each look at another's. Earlier releases pass over that key.
+
+**Test.** `RestoredBackup.ANodeThatHadLostItsNameLeavesItToItsSuccessor` and the first three of `SleepingPredecessor.GivesWay*` in tests/registry, which fail without the fix. The rest of that suite guards its limits, and
+`.KnownIssueKeepsTheNameAfterARestoreIfItsClockWasFarAhead` shows what is left, as an expected failure.

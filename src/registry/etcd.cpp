@@ -65,6 +65,11 @@ std::vector<Entry> entries_in(const JsonValue& reply) {
   return entries;
 }
 
+std::optional<Entry> entry_in(const JsonValue& reply) {
+  const std::vector<Entry> entries = entries_in(reply);
+  return entries.empty() ? std::nullopt : std::optional(entries.front());
+}
+
 /// `read` may throw a std::logic_error if the reply is not of the shape that it expects.
 template <typename Read>
 auto call(Gateway& gateway, const Patience& patience, std::string_view path,
@@ -83,11 +88,13 @@ auto call(Gateway& gateway, const Patience& patience, std::string_view path,
 }  // namespace
 
 Result<std::optional<Entry>> Etcd::get(std::string_view key, const Patience& patience) {
-  return call(gateway_, patience, "/v3/kv/range", {{"key", encode(key)}},
-              [](const JsonValue& reply) {
-                const std::vector<Entry> entries = entries_in(reply);
-                return entries.empty() ? std::nullopt : std::optional(entries.front());
-              });
+  return call(gateway_, patience, "/v3/kv/range", {{"key", encode(key)}}, entry_in);
+}
+
+Result<std::optional<Entry>> Etcd::get_as_of(std::string_view key, Revision revision,
+                                             const Patience& patience) {
+  return call(gateway_, patience, "/v3/kv/range",
+              {{"key", encode(key)}, {"revision", encode_number(revision)}}, entry_in);
 }
 
 Result<std::vector<Entry>> Etcd::get_all(std::string_view prefix, const Patience& patience) {

@@ -63,6 +63,16 @@ std::string relayed_key(const std::string& key, LeaseId lease) {
   return fmt::format("{} relayed {:x}", key, static_cast<std::uint64_t>(lease));
 }
 
+/// Beside an entry, when its node came by the name.
+std::string claimed_key(const std::string& key, LeaseId lease) {
+  return fmt::format("{} claimed {:x}", key, static_cast<std::uint64_t>(lease));
+}
+
+std::uint64_t wall_clock_us() {
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  return static_cast<std::uint64_t>(now / 1us);
+}
+
 }  // namespace
 
 Result<Address> answers(const std::shared_ptr<node::Context>& asker, const Address& address,
@@ -174,9 +184,7 @@ Status Tenure::establish(const Patience& patience) {
     const bool is_ours = std::ranges::count(granted_, holder.lease) > 0;
     if (found->has_value() && !is_ours) {
       etcd_->revoke(std::exchange(lease_, LeaseId::none), patience);
-      const bool has_held = revision_ != Revision::never;
-      Status may = has_held ? confirm_outdated(holder, patience) : confirm_dead(holder, patience);
-      if (!may) {
+      if (Status may = confirm_replaceable(holder, patience); !may) {
         chances_ = 0;
         return may;
       }
@@ -196,11 +204,17 @@ Status Tenure::establish(const Patience& patience) {
 // It writes nothing if the entry has changed meanwhile.
 Status Tenure::write_over(const Entry& holder, const std::string& value, const Patience& patience) {
   if (lease_ == LeaseId::none) {
+    if (revision_ == Revision::never) claimed_at_us_ = wall_clock_us();
+    claimed_at_us_ = std::max(claimed_at_us_, latest_rival_us_ + 1);
     renewed_at_ = values::boot_time();
     const auto lease = etcd_->grant(length_, patience);
     if (!lease) return tl::unexpected(lease.error());
     if (granted_.size() == kLeasesRemembered) granted_.erase(granted_.begin());
     lease_ = granted_.emplace_back(*lease);
+  }
+  const Entry claimed{claimed_key(key_, lease_), std::to_string(claimed_at_us_), lease_};
+  if (const auto put = etcd_->put_if_unchanged(claimed, patience); !put) {
+    return tl::unexpected(put.error());
   }
   if (Status noted = note_relayed_lanes(patience); !noted) return noted;
   // First, so that whoever finds the entry is answered.
@@ -239,6 +253,30 @@ bool Tenure::has_replaced(const Entry& holder, const Address& address, const Pat
   if (!noted || !noted->has_value()) return noted.has_value();
   const auto relayed = Address::parse((*noted)->value);
   return relayed && shares_a_socket(*node_, address, *relayed);
+}
+
+// The machines' clocks outlast etcd's data, so they tell a predecessor that has come back, living or
+// dead, from a successor. They may be wrong, so they count only once etcd has lost our own entry.
+Status Tenure::confirm_replaceable(const Entry& holder, const Patience& patience) {
+  const auto noted = etcd_->get(claimed_key(key_, holder.lease), patience);
+  if (!noted) {
+    rival_ = LeaseId::none;
+    return tl::unexpected(noted.error());
+  }
+  // An earlier release notes none.
+  const auto its_us = values::parse_digits<std::uint64_t>(noted->value_or(Entry{}).value);
+  latest_rival_us_ = std::max(latest_rival_us_, its_us.value_or(0));
+  if (revision_ == Revision::never) return confirm_dead(holder, patience);
+  if (its_us && *its_us < claimed_at_us_ && has_been_forgotten(holder, patience)) return {};
+  return confirm_outdated(holder, patience);
+}
+
+// Whether our entry is missing from the history that leads to the holder's. False if etcd does not
+// say, as when that history has been compacted.
+bool Tenure::has_been_forgotten(const Entry& holder, const Patience& patience) {
+  if (holder.revision <= revision_) return true;
+  const auto then = etcd_->get_as_of(key_, revision_, patience);
+  return then && std::ranges::count(granted_, then->value_or(Entry{}).lease) == 0;
 }
 
 // It takes two witnesses. A holder that is only cut off from us still renews its

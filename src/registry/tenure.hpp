@@ -39,6 +39,7 @@ class Tenure {
   [[nodiscard]] Status begin(Node& node, const Patience& patience = {});
   /// Keeps the name, or takes it again if it is vacant. It never ousts one who came later and
   /// has been seen to live: two nodes that cannot reach each other would take turns for ever.
+  /// One who came earlier, and has the name only since etcd lost its data, it ousts at once.
   [[nodiscard]] Status renew(Patience patience = {});
   /// Waits for etcd no longer than one request may take.
   void end();
@@ -67,6 +68,8 @@ class Tenure {
   [[nodiscard]] bool has_replaced(const Entry& holder, const Address& address,
                                   const Patience& patience);
   [[nodiscard]] Result<LeaseAge> age_of(LeaseId lease, const Patience& patience);
+  [[nodiscard]] Status confirm_replaceable(const Entry& holder, const Patience& patience);
+  [[nodiscard]] bool has_been_forgotten(const Entry& holder, const Patience& patience);
   [[nodiscard]] Status confirm_dead(const Entry& holder, const Patience& patience);
   [[nodiscard]] Status confirm_outdated(const Entry& holder, const Patience& patience);
   [[nodiscard]] Status confirm_silent(const Entry& holder, const Address& address,
@@ -84,6 +87,9 @@ class Tenure {
   // An entry is ours if its lease is, since another node's may read the same. These are the last
   // few, which a backup of etcd may bring back.
   std::vector<LeaseId> granted_;
+  // By the wall clock, but later than the claim of any holder that was seen before our last write.
+  std::uint64_t claimed_at_us_ = 0;
+  std::uint64_t latest_rival_us_ = 0;
   Revision revision_ = Revision::never;     // Of our entry, when it was last seen.
   bool ousted_ = false;                     // A later holder has been seen since.
   int chances_ = 0;                         // To take the name again, that it has let go by since.

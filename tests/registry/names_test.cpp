@@ -1,4 +1,5 @@
 // Claiming names and finding them, while etcd is well.
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
@@ -32,6 +33,14 @@ class Names : public testing::Test {
                    registry::LeaseId lease = registry::LeaseId::none) {
     const auto revision = must(by_hand_.get(key)).value_or(registry::Entry{}).revision;
     ASSERT_TRUE(must(by_hand_.put_if_unchanged({key, value, lease, revision})));
+  }
+
+  /// Replaces the time at which the holder of "a" says that it came by the name.
+  void set_time_of_claim(const std::string& text) {
+    const auto lease = must(by_hand_.get("/stile/a")).value().lease;
+    const auto key = fmt::format("/stile/a claimed {:x}", static_cast<std::uint64_t>(lease));
+    ASSERT_TRUE(must(by_hand_.get(key)).has_value());
+    put_by_hand(key, text, lease);
   }
 
   EtcdServer etcd_;
@@ -279,6 +288,29 @@ TEST_F(Names, AHolderThatRenewsLateIsNotOustedOnAnEarlierVerdictOnceItIsSafe) {
   judged.lease = must(by_hand_.grant(20s));
   EXPECT_FALSE(must(by_hand_.put_if_unchanged(judged)));
   EXPECT_EQ(must(registry_.find("a")), node_.address());
+}
+
+// The verdict is that of a node that has had the name, and waits two seconds for the other's lanes.
+TEST_F(Names, NorIsItIfItRenewsWhileAFormerHolderWaitsForItsAnswer) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  const Address silent = must(Node::start(config_for(private_lanes(4)))).address();
+  registry::Tenure former(
+      etcd, "/stile/a", [&] { return other_.address(); }, 1h);
+  registry::Tenure holder(
+      etcd, "/stile/a", [&] { return silent; }, 10s);
+  must(former.begin(other_));
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  must(holder.begin(node_));
+  const registry::LeaseId lease = must(by_hand_.get("/stile/a"))->lease;
+  await("it to miss its renewals", [&] {
+    std::this_thread::sleep_for(50ms);
+    return must(by_hand_.age(lease)).left < 7s;
+  });
+  auto verdict = std::async(std::launch::async, [&] { return former.renew(); });
+  await("its lanes to be asked", [&] { return !other_.snapshot().endpoints.empty(); });
+  must(holder.renew());
+  EXPECT_EQ(code_of(verdict.get()), Errc::access_denied);
+  EXPECT_EQ(must(registry_.find("a")), silent);
 }
 
 TEST_F(Names, ANameIsSafeForTwoRenewalsAndNoLongerOnceAnotherHasItsKey) {
@@ -562,24 +594,76 @@ TEST_F(RestoredBackup, ANodeThatHadLostItsNameLeavesItToItsSuccessor) {
   }
 }
 
-// Expected to fail: the first knows of no successor, and to that one it looks like a successor.
-TEST_F(RestoredBackup, KnownIssueANodeThatSleptThroughTheLossOfItsNameKeepsIt) {
-  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
-  registry::Tenure ousted(
-      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
-  registry::Tenure successor(
-      etcd, "/stile/a", [&] { return other_.address(); }, 1h);
-  must(ousted.begin(node_));
-  etcd_.back_up();
-  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
-  must(successor.begin(other_));
+// The first knows of no successor, and after the restore it writes before that one does.
+class SleepingPredecessor : public Names {
+ protected:
+  void SetUp() override {
+    must(ousted_.begin(node_));
+    etcd_.back_up();
+    by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+    must(successor_.begin(other_));
+  }
+
+  void empty_etcd() {
+    etcd_.kill();
+    etcd_.lose_data();
+    etcd_.restart();
+  }
+
+  void expect_the_successor_to_keep_the_name() {
+    std::ignore = ousted_.renew();
+    for (int round = 0; round < 2 * registry::Tenure::kRenewalsPerLease; ++round) {
+      ASSERT_THAT(successor_.renew(), Succeeds());
+      ASSERT_EQ(code_of(ousted_.renew()), Errc::access_denied);
+      ASSERT_EQ(must(registry_.find("a")), other_.address());
+    }
+  }
+
+  std::shared_ptr<registry::Etcd> client_ = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure ousted_{client_, "/stile/a", [this] { return node_.address(); }, 1h};
+  registry::Tenure successor_{client_, "/stile/a", [this] { return other_.address(); }, 1h};
+};
+
+TEST_F(SleepingPredecessor, GivesWayAfterARestore) {
   etcd_.restore();
+  expect_the_successor_to_keep_the_name();
+}
+
+TEST_F(SleepingPredecessor, GivesWayInAnEmptiedEtcd) {
+  empty_etcd();
+  expect_the_successor_to_keep_the_name();
+}
+
+TEST_F(SleepingPredecessor, GivesWayThoughItsNewEntryHasTheHigherRevision) {
+  empty_etcd();
+  for (int write = 0; write < 20; ++write) put_by_hand("/other", "");
+  expect_the_successor_to_keep_the_name();
+}
+
+TEST_F(SleepingPredecessor, GivesWayWhateverTheClocksSayIfEtcdHasLostNothing) {
+  set_time_of_claim("1");
+  expect_the_successor_to_keep_the_name();
+}
+
+// Expected to fail: nothing that is left tells the successor that it came later.
+TEST_F(SleepingPredecessor, KnownIssueKeepsTheNameAfterARestoreIfItsClockWasFarAhead) {
+  etcd_.restore();
+  must(ousted_.renew());
+  set_time_of_claim("9000000000000000");
   for (int round = 0; round < 2 * registry::Tenure::kRenewalsPerLease; ++round) {
-    std::ignore = ousted.renew();
-    std::ignore = successor.renew();
+    std::ignore = successor_.renew();
+    std::ignore = ousted_.renew();
   }
   const Address holder = must(registry_.find("a"));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holder, other_.address()), "holder");
+}
+
+TEST_F(SleepingPredecessor, KeepsTheNameThatItHasKnowinglyTakenBackFromASuccessorThatSlept) {
+  ASSERT_EQ(code_of(ousted_.renew()), Errc::access_denied);
+  empty_etcd();
+  await("it to take the vacant name", [&] { return ousted_.renew().has_value(); });
+  EXPECT_EQ(code_of(successor_.renew()), Errc::access_denied);
+  EXPECT_EQ(must(registry_.find("a")), node_.address());
 }
 
 TEST_F(RestoredBackup, ANodeThatHadLostItsNameInAnEmptiedEtcdLeavesItToItsSuccessorToo) {
@@ -590,6 +674,7 @@ TEST_F(RestoredBackup, ANodeThatHadLostItsNameInAnEmptiedEtcdLeavesItToItsSucces
       etcd, "/stile/a", [&] { return other_.address(); }, 20s);
   for (int write = 0; write < 5; ++write) put_by_hand("/other", "");
   must(ousted.begin(node_));
+  set_time_of_claim("");  // As by an earlier release. Otherwise the successor need not wait.
   etcd_.back_up();
   etcd_.kill();
   etcd_.lose_data();
