@@ -15,3 +15,6 @@ the link calls it when its process is found elsewhere.
 **Test.** `test_a_peer_that_is_renumbered_is_reached_at_its_new_address` in bindings/python/tests/mooncake_network_test.py,
 which fails without the fix. `GivenOneLane.RedirectedItDialsTheNewAddressAndNoLongerTheOld` in tests/node/learning_test.cpp
 tests the new call.
+
+**It does not say that the process is dead.** `redirect` ends no doubt: it only changes the lanes by which a newcomer is judged. And a link is only redirected to where its own process has just
+shown its table's key. A successor gets a new link.

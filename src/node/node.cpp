@@ -78,6 +78,14 @@ Endpoint Node::connect(const Address& peer, const CompletionQueue& completions) 
   return connect_to_claimant(peer, completions, {});
 }
 
+Endpoint Node::connect_like(const Endpoint& other, const CompletionQueue& completions) {
+  if (agent_.inherited() || completions.queue_.inherited()) return connect({}, completions);
+  node::PeerLanes lanes(other.peer(), node::PeerLanes::Purpose::work, other.outbound_->claim());
+  return Endpoint(
+      node::Outbound::open(agent_->context, std::move(lanes), completions.queue_.share()),
+      completions.queue_.birth());
+}
+
 Endpoint Node::connect_to_claimant(const Address& peer, const CompletionQueue& completions,
                                    std::string_view claim) {
   // What is made from something inherited is inherited too. With no address it takes no lock.

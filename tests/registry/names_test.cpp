@@ -346,6 +346,16 @@ class PortsThatChangeHands : public Names {
   NameClaim claim_ = must(registry_.claim(*holder_, "decode-1"));
 };
 
+TEST_F(PortsThatChangeHands, AnEndpointThatIsMadeLikeANamedOneWantsTheNameToo) {
+  const Endpoint named = must(registry_.connect(node_, "decode-1"));
+  Endpoint early = node_.connect_like(named, node_.completions());
+  EXPECT_EQ(outcome(early.ping(Tag{})), Errc::ok);
+  kill_the_holder();
+  const Node newcomer = must(Node::start(config_for(address_)));
+  Endpoint late = node_.connect_like(named, node_.completions());
+  EXPECT_EQ(outcome(late.ping(Tag{})), Errc::peer_failed);
+}
+
 TEST_F(PortsThatChangeHands, ANewcomerWithAllOfThemDoesNotAnswerToTheNameNorKeepItFromASuccessor) {
   kill_the_holder();
   Node newcomer = must(Node::start(config_for(address_)));

@@ -100,7 +100,7 @@ void claim(const Self& self, const Owned<Registry>& registry, OwnedNode& owner,
   engine->claim->watch_renewals([&table](auto until) { table.set_name_safe_until(until); });
 }
 
-/// One of the endpoints of a link that is yet to be made.
+/// The first endpoint of a link that is yet to be made.
 struct Contact {
   std::shared_ptr<Mailbox> mailbox;
   Endpoint endpoint;
@@ -120,12 +120,13 @@ Contact contact_named(const Self& self, const Owned<Registry>& names, OwnedNode&
   return {mailbox, interruptibly(names, std::move(call), owner.closing())};
 }
 
-/// The contacts are of no further use.
-std::shared_ptr<Link> add_link(const Self& self, std::uint64_t table, Contact& first,
-                               Contact& second, Contact& third) {
-  return self->courier.add_link(
-      {std::move(first.endpoint), std::move(second.endpoint), std::move(third.endpoint)},
-      RegionKey{table});
+/// The contact is of no further use.
+std::shared_ptr<Link> add_link(const Self& self, const OwnedNode& node, std::uint64_t table,
+                               Contact& contact) {
+  Endpoint second = node.node()->connect_like(contact.endpoint, contact.mailbox->completions);
+  Endpoint third = node.node()->connect_like(contact.endpoint, contact.mailbox->completions);
+  return self->courier.add_link({std::move(contact.endpoint), std::move(second), std::move(third)},
+                                RegionKey{table});
 }
 
 void shut_down(Self& self) {
@@ -207,9 +208,9 @@ void bind_peers(py::module_& module) {
   module.attr("EDITION_BYTES") = kEditionBytes;
   module.attr("ROW_BYTES") = kRowBytes;
 
-  py::class_<Contact>(module, "Contact").def("peer", [](const Contact& self) {
-    return self.endpoint.peer().to_string();
-  });
+  py::class_<Contact>(module, "Contact")
+      .def("peer", [](const Contact& self) { return self.endpoint.peer().to_string(); })
+      .def("dial", [](Contact& self) { must(self.endpoint.ping(Link::kNoChannel)); });
 
   py::class_<Link, std::shared_ptr<Link>>(module, "Link")
       .def("is_lost", &Link::is_lost)

@@ -255,3 +255,12 @@ def test_during_an_exit_a_slow_member_of_etcd_is_heard_however_many_there_are(sp
         asker = Etcd([slow.address] * 9)
         with mock.patch.object(stile._work, "is_exiting", return_value=True):
             assert asker.holder(name) == stile.Registry([etcd]).find(name)
+
+
+def test_a_distant_etcd_fails_no_first_transfer_to_an_engine_that_tells_no_times(spawn, etcd):
+    with Relay(etcd, delay_s=0.065) as distant:  # Four requests take over half a second.
+        near, name = Near("127.0.0.1", distant.address), private_host()
+        far = Far(spawn, name, etcd).register()
+        far.name = name
+        with mock.patch.object(stile._core, "TIMES_NAME", "as if it were of an earlier release"):
+            assert near.write(far) == 0

@@ -42,12 +42,7 @@ Link::Link(Endpoints endpoints, RegionKey table, std::shared_ptr<Mailbox> mailbo
       address_(endpoints[0].peer()),
       shared_{*this, std::move(endpoints[0])},
       alone_{*this, std::move(endpoints[1])},
-      asking_{*this, std::move(endpoints[2])} {
-  // The name may have been given another address while they were being connected.
-  for (Channel* channel : {&alone_, &asking_}) {
-    if (channel->endpoint.peer() != address_) must(channel->endpoint.redirect(address_));
-  }
-}
+      asking_{*this, std::move(endpoints[2])} {}
 
 bool Link::expects_completions() const {
   return std::ranges::any_of(std::array{&shared_, &alone_, &asking_}, [](const Channel* channel) {
@@ -156,6 +151,7 @@ Status Link::reset(Channel& channel) noexcept {
 }
 
 void Link::deliver(const Completion& completion) noexcept {
+  if (completion.tag == kNoChannel.value) return;
   // NOLINTNEXTLINE(performance-no-int-to-ptr): it is what tag() made.
   Channel& channel = *reinterpret_cast<Channel*>(completion.tag);
   Link& link = channel.link;

@@ -55,8 +55,11 @@ struct Mailbox {
 /// The Courier keeps threads apart. What is `noexcept` fails transfers if memory runs out.
 class Link {
  public:
-  /// Their completions must go to the mailbox.
+  /// They have one address, and their completions must go to the mailbox.
   using Endpoints = std::array<Endpoint, 3>;
+
+  /// The tag of a ping from before an endpoint was a link's. If that fails, so does what follows.
+  static constexpr Tag kNoChannel{};
 
   Link(Endpoints endpoints, RegionKey table, std::shared_ptr<Mailbox> mailbox);
   Link(const Link&) = delete;

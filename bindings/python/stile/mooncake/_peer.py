@@ -85,7 +85,8 @@ class Peer:
         if registry is not None:
             registry.find(self._name)  # If etcd is away or the name is vacant, this says so.
             self._etcd_answered_at = time.monotonic()
-        return _search.look(self._node, self._engine, registry, self._name)
+        needs_link = (known := self._process) is None or known.link.is_lost()
+        return _search.look(self._node, self._engine, registry, self._name, needs_link)
 
     def _is_stuck_at_etcd(self, search: _search.Search[_search.Found]) -> bool:
         began_at = search.began_at or time.monotonic()

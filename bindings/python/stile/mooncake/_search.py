@@ -41,17 +41,20 @@ class Found(NamedTuple):
     link: _core.Link
 
 
-def look(node: Node, engine: _core.Engine, registry: Registry | None, name: str) -> Found:
+def look(
+    node: Node, engine: _core.Engine, registry: Registry | None, name: str, needs_link: bool
+) -> Found:
     """With etcd, only a node that has claimed the name is asked, or is ever reached by the link.
 
     Another may have come by its ports: by all if it has died, or by the first while it lives.
     """
     if registry is None:
-        contact = functools.partial(engine.contact_at, node._core, node.resolve(name).text)
+        contact = engine.contact_at(node._core, node.resolve(name).text)
     else:
-        contact = functools.partial(_contact_named, node, engine, registry, name)
-    first = contact()
-    address = Address(first.peer())
+        contact = _contact_named(node, engine, registry, name)
+    if needs_link:  # Meanwhile, since an older engine's table must be read within half a second.
+        contact.dial()
+    address = Address(contact.peer())
     published = node.published(address)
     # A key that was written by hand has no claim behind it. An older engine publishes no name.
     if registry is not None and (other := published.get(OWN_NAME, name)) != name:
@@ -59,7 +62,7 @@ def look(node: Node, engine: _core.Engine, registry: Registry | None, name: str)
     if _core.TABLE_NAME not in published:
         raise NotFound(f"peer {name} is not a Mooncake engine")
     table, times = RegionHandle.parse(published[_core.TABLE_NAME]), published.get(_core.TIMES_NAME)
-    link = engine.find_link(table.key) or engine.add_link(table.key, first, contact(), contact())
+    link = engine.find_link(table.key) or engine.add_link(node._core, table.key, contact)
     return Found(address, table, RegionHandle.parse(times) if times else None, link)
 
 
