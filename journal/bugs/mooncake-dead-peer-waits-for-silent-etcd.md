@@ -1,6 +1,6 @@
 # A transfer to a dead Mooncake peer waited for each member of a silent etcd
 
-**Status:** fixed in part: a name that has never been reached waits 2 s for each silent member.
+**Status:** fixed.
 
 **Found by** independent testing of the Mooncake engine.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The known process had failed, but the call waited for the search for a successor, which gives each member two seconds in turn.
 
-**Fix.** If that process has failed and etcd has left the search unanswered for two seconds, all members are asked at once, for half a second.
-The call goes on waiting only if one names a successor. A name that has never been reached still waits for each member.
+**Fix.** If etcd has left a search unanswered for half a second, all members are asked at once. The search goes on with the first that answers, or fails when each has had its two seconds.
+So it is too for a name that has never been reached, which an earlier fix had left out.
 
-**Test.** `test_a_dead_peers_verdict_does_not_wait_for_each_member_of_a_silent_etcd` in bindings/python/tests/mooncake_timed_test.py, which fails
-without the fix. `test_members_of_etcd_that_hang_fail_no_transfer_to_a_successor` guards against giving up too soon. No test shows what is left.
+**Test.** `test_a_dead_peers_verdict_does_not_wait_for_each_member_of_a_silent_etcd`, `test_a_name_that_was_never_reached_does_not_wait_for_each_member_of_a_silent_etcd` and the one after it, in
+bindings/python/tests/mooncake_timed_test.py, fail without the fix. `test_members_of_etcd_that_hang_fail_no_transfer_to_a_successor` guards against giving up too soon.

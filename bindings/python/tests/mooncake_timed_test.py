@@ -264,3 +264,21 @@ def test_a_distant_etcd_fails_no_first_transfer_to_an_engine_that_tells_no_times
         far.name = name
         with mock.patch.object(stile._core, "TIMES_NAME", "as if it were of an earlier release"):
             assert near.write(far) == 0
+
+
+def test_a_name_that_was_never_reached_does_not_wait_for_each_member_of_a_silent_etcd(etcd):
+    with Relay(etcd) as members:
+        near = Near("127.0.0.1", ",".join([members.address] * 3))
+        members.cut()
+        code, took_s = timed(near.engine.send_probe, "anybody")
+        assert code == -1 and took_s < 2 * VERDICT_S
+
+
+def test_nor_for_those_that_are_silent_while_another_answers(spawn, etcd):
+    name = private_host()
+    Far(spawn, name, etcd)
+    with Relay(etcd) as hung:
+        near = Near("127.0.0.1", f"{hung.address},{hung.address},{etcd}")
+        hung.cut()
+        code, took_s = timed(near.engine.send_probe, name)
+        assert code == 0 and took_s < VERDICT_S

@@ -26,6 +26,29 @@ class Etcd:
         self._hasty = Registry(members, timeout=PATIENCE_S)
         self._rest_until = 0.0
 
+    def reach(self, name: str) -> Registry:
+        """One that has just found the name. It raises if nobody has that, or no member says.
+
+        It is for a search's own thread, and takes little longer than one member is given.
+        """
+        if not self._members:
+            self.registry.find(name)
+            return self.registry
+        registries, searches = [self.registry], _ask([self.registry], name)
+        if not searches[0].wait(PATIENCE_S):
+            registries, searches = registries + self._members, searches + _ask(self._members, name)
+        for pause_s in pauses():
+            are_over = all(search.finished for search in searches[1:] or searches)
+            for registry, search in zip(registries, searches, strict=True):
+                if _was_answered(search):
+                    search.result()
+                    return registry
+            if are_over:
+                break
+            time.sleep(pause_s)
+        searches[-1].result()
+        return registries[-1]
+
     def holder(self, name: str) -> Address | None:
         """None if nobody has the name, or etcd does not say in time."""
         if _work.is_exiting():

@@ -27,8 +27,6 @@ from ._process import Process, Question, Request
 
 # A process that has not answered by now may have gone, so its name is looked up as well.
 _SLOW_S = 1
-# By now a search has given up on one member of etcd, and it may have to on each of the others.
-_SILENT_ETCD_S = 2
 
 
 class Peer:
@@ -40,7 +38,6 @@ class Peer:
         self._name = name
         self._etcd = etcd
         self._node = node
-        self._etcd_answered_at = 0.0
         self._process: Process | None = None
         self._search: _search.Search[_search.Found] | None = None
 
@@ -81,16 +78,9 @@ class Peer:
         return process, process.bind(process.ask_edition(), request)
 
     def _look(self) -> _search.Found:
-        registry = self._etcd.registry if self._etcd else None
-        if registry is not None:
-            registry.find(self._name)  # If etcd is away or the name is vacant, this says so.
-            self._etcd_answered_at = time.monotonic()
+        registry = self._etcd.reach(self._name) if self._etcd else None
         needs_link = (known := self._process) is None or known.link.is_lost()
         return _search.look(self._node, self._engine, registry, self._name, needs_link)
-
-    def _is_stuck_at_etcd(self, search: _search.Search[_search.Found]) -> bool:
-        began_at = search.began_at or time.monotonic()
-        return self._etcd_answered_at < began_at < time.monotonic() - _SILENT_ETCD_S
 
     def _reach(
         self,
@@ -112,7 +102,7 @@ class Peer:
 
         # For so long, the process that had the name is not preferred to whichever has it now.
         patient_until = time.monotonic() + (0 if slow else PATIENCE_S)
-        has_its_name, etcd = None, self._etcd
+        has_its_name = None
         for pause_s in _search.pauses():
             if search.finished:
                 break
@@ -120,13 +110,8 @@ class Peer:
                 has_its_name = self._has_its_name(known, asked, request)
             if known and has_its_name and time.monotonic() >= patient_until:
                 return known
-            if known and asked and isinstance(asked.transfer.error(), PeerFailed):
-                if only_known:
-                    asked.transfer.result()
-                if etcd and self._is_stuck_at_etcd(search):
-                    if etcd.holder(self._name) in (None, known.address) and not search.finished:
-                        asked.transfer.result()
-                    etcd = None  # There is a successor, which the search will come to.
+            if only_known and asked and isinstance(asked.transfer.error(), PeerFailed):
+                asked.transfer.result()
             time.sleep(pause_s)
         try:
             return self._adopt(search.result(), search.began_at or 0)

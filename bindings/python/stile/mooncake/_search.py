@@ -100,7 +100,7 @@ class Search(Generic[_Result]):
         self.error = Exception()
         self._found: _Result | None = None
         self._thread: int | None = None
-        self._under_way = _thread.allocate_lock()  # Only the next search's thread waits for it.
+        self._under_way = _thread.allocate_lock()  # Only another search's thread waits for it.
         self._under_way.acquire()
         self._thread = _work.start_thread(functools.partial(self._run, ask, previous))
         if self._thread is None:
@@ -110,6 +110,10 @@ class Search(Generic[_Result]):
         # The collector can run a finalizer, and so a transfer, on the search's own thread.
         return self.began_at is None and self._thread != _thread.get_ident()
 
+    def wait(self, timeout_s: float) -> bool:
+        """Whether it has finished. It is for one thread, on which no signal handler runs."""
+        return self.finished or self._under_way.acquire(timeout=timeout_s)
+
     def result(self) -> _Result:
         """Once it has finished."""
         if self._found is None:
@@ -118,9 +122,9 @@ class Search(Generic[_Result]):
 
     def _run(self, ask: Callable[[], _Result], previous: Search[_Result] | None) -> None:
         try:
-            if previous is not None and not previous.finished:
+            if previous is not None:
                 waited_s = time.monotonic() - (previous.began_at or time.monotonic())
-                previous._under_way.acquire(timeout=max(_EVERY_S - waited_s, 0))
+                previous.wait(max(_EVERY_S - waited_s, 0))
             self.began_at = time.monotonic()
             self._found = ask()
         except Exception as error:
