@@ -1,3 +1,4 @@
+import shutil
 import subprocess
 import types
 
@@ -57,24 +58,50 @@ def etcd(etcd_server):
     return etcd_server.address
 
 
+class EtcdServer:
+    def __init__(self, folder):
+        with stile.Node(stile.Config.on_host(private_host())) as finder_of_ports:
+            self.address, self._peers = finder_of_ports.address.lanes[:2]
+        self._folder = folder
+        self.process = None
+
+    def start(self, folder=None):
+        clients, peers = f"http://{self.address}", f"http://{self._peers}"
+        command = ["etcd", "--data-dir", folder or self._folder]
+        command += ["--initial-cluster", f"default={peers}"]
+        command += ["--listen-client-urls", clients, "--advertise-client-urls", clients]
+        command += ["--listen-peer-urls", peers, "--initial-advertise-peer-urls", peers]
+
+        def answers():
+            try:
+                return stile.Registry([clients]).list() is not None
+            except stile.SystemFailure:
+                return False
+
+        self.process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        eventually(answers)
+
+    def stop(self):
+        if self.process is not None:
+            self.process.kill()
+            self.process.wait()
+
+    def back_up(self):
+        self.stop()
+        backup = shutil.copytree(self._folder, self._folder.with_name("backup"))
+        self.start()
+        return backup
+
+    def restore(self, backup):
+        self.stop()
+        self.start(backup)
+
+
 @pytest.fixture
 def etcd_server(tmp_path):
-    host = private_host()
-    with stile.Node(stile.Config.on_host(host)) as finder_of_ports:
-        clients, peers = (f"http://{lane}" for lane in finder_of_ports.address.lanes[:2])
-    command = ["etcd", "--data-dir", tmp_path / "etcd", "--initial-cluster", f"default={peers}"]
-    command += ["--listen-client-urls", clients, "--advertise-client-urls", clients]
-    command += ["--listen-peer-urls", peers, "--initial-advertise-peer-urls", peers]
-
-    def answers():
-        try:
-            return stile.Registry([clients]).list() == {}
-        except stile.SystemFailure:
-            return False
-
-    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as server:
-        try:
-            eventually(answers)
-            yield types.SimpleNamespace(address=clients.removeprefix("http://"), process=server)
-        finally:
-            server.kill()
+    server = EtcdServer(tmp_path / "etcd")
+    try:
+        server.start()
+        yield server
+    finally:
+        server.stop()

@@ -62,7 +62,7 @@ class Relay:
     """One client's own way to a server, until it is cut. From then on it is silent."""
 
     def __init__(self, server, delay_s=0):
-        self._delay_s = delay_s
+        self._delay_s, self._refuses = delay_s, False
         host, _, port = server.rpartition(":")
         self._server, self._is_cut = (host, int(port)), False
         self._sockets = [socket.create_server(("127.0.0.1", 0))]
@@ -71,6 +71,10 @@ class Relay:
 
     def cut(self):
         self._is_cut = True
+
+    def refuse(self, refuses=True):
+        """It hangs up on whoever comes or speaks."""
+        self._refuses = refuses
 
     def __enter__(self):
         return self
@@ -84,7 +88,11 @@ class Relay:
     def _accept(self):
         with contextlib.suppress(OSError):
             while True:
-                ends = self._sockets[0].accept()[0], socket.create_connection(self._server)
+                client = self._sockets[0].accept()[0]
+                if self._refuses:
+                    client.close()
+                    continue
+                ends = client, socket.create_connection(self._server)
                 self._sockets += ends
                 for way in (ends, ends[::-1]):
                     threading.Thread(target=self._pass, args=way, daemon=True).start()
@@ -93,7 +101,9 @@ class Relay:
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 16):
                 time.sleep(self._delay_s)
-                if not self._is_cut:
+                if self._refuses:
+                    source.shutdown(socket.SHUT_RDWR)
+                elif not self._is_cut:
                     sink.sendall(data)
 
 

@@ -282,3 +282,23 @@ def test_nor_for_those_that_are_silent_while_another_answers(spawn, etcd):
         hung.cut()
         code, took_s = timed(near.engine.send_probe, name)
         assert code == 0 and took_s < VERDICT_S
+
+
+def test_a_backup_of_etcd_with_its_predecessor_fails_no_transfer_to_a_peer(spawn, etcd_server):
+    etcd = etcd_server.address
+    near, predecessor = Near("127.0.0.1", etcd), Far(spawn, name := private_host(), etcd)
+    backup = etcd_server.back_up()
+    predecessor.process.kill()
+    with Relay(etcd) as its_way, ThreadPoolExecutor(1) as thread:
+        peer = Far(spawn, name, its_way.address).register()
+        peer.name = name
+        assert near.write(peer) == 0
+        process = near.engine._running().peer(name)._process
+        its_way.refuse()  # So that the sender is the first to ask etcd.
+        etcd_server.restore(backup)
+        eventually(lambda: not process.hear(process.ask_edition()).safe)
+        code = thread.submit(near.write, peer)
+        eventually(lambda: process.replaced)
+        time.sleep(0.1)  # It has asked for the predecessor.
+        its_way.refuse(False)
+        assert code.result() == near.write(peer) == 0

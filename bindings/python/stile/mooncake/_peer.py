@@ -119,6 +119,10 @@ class Peer:
             if known and asked and has_its_name is None:
                 _waiting.block(asked.transfer.wait, None)
                 has_its_name = self._has_its_name(known, asked, request)
+            elif known and asked and not has_its_name and not asked.transfer.error():
+                # Etcd may have been restored with a dead predecessor, and been put right since.
+                if _waiting.block((asked := known.ask_edition()).transfer.wait, _SLOW_S):
+                    has_its_name = self._has_its_name(known, asked, request)
             if known and has_its_name:
                 return known
             raise
