@@ -41,7 +41,7 @@ class _Counters(Closing):
     async def until(self, offset: int, value: int) -> int:
         """As `wait_until()`, for asyncio. Use `asyncio.timeout()` to set a limit."""
         bell, line = self._open_bell(), (id(self), offset)
-        await _waiting.suspend(bell, lambda: self.counter(offset) >= value, line, value)
+        await _waiting.suspend(bell, lambda: self.counter(offset) >= value, line, value, polls=True)
         return self.counter(offset)
 
     def _open_bell(self) -> Bell:

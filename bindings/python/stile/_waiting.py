@@ -34,8 +34,12 @@ def block(wait: Callable[[float], bool], timeout: float | None) -> bool:
     return True
 
 
-async def suspend(bell: _core.Bell, ready: Callable[[], bool], line: Hashable, rank: int) -> None:
+async def suspend(
+    bell: _core.Bell, ready: Callable[[], bool], line: Hashable, rank: int, *, polls: bool = False
+) -> None:
     """Returns once `ready()`, which is asked when `bell` rings. It may raise.
+
+    With `polls` it is also asked as often as `block()` would, for news that rings another bell.
 
     Of the tasks in one `line`, none may become ready before one of a lower `rank`. So only the
     first of each line is asked, and those behind it cost nothing.
@@ -54,6 +58,8 @@ async def suspend(bell: _core.Bell, ready: Callable[[], bool], line: Hashable, r
     waiters = watch.lines.setdefault(line, [])
     bisect.insort(waiters, waiter)
     try:
+        if polls:
+            watch.start_polling()
         if not ready():  # The news may have come before the watch began.
             await waiter.woken
     finally:
@@ -76,6 +82,8 @@ class _Watch:
 
     def __init__(self, loop: asyncio.AbstractEventLoop, bell: _core.Bell):
         self.lines: dict[Hashable, list[_Waiter]] = {}
+        self._loop = loop
+        self._timer: asyncio.TimerHandle | None = None
         with contextlib.ExitStack() as undo:
             self._alarm = _core.new_alarm()
             undo.callback(os.close, self._alarm)
@@ -83,7 +91,20 @@ class _Watch:
             undo.callback(bell.remove_alarm, self._alarm)
             loop.add_reader(self._alarm, self._look)
             undo.callback(loop.remove_reader, self._alarm)
-            self.close = undo.pop_all().close
+            self._undo = undo.pop_all()
+
+    def close(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._undo.close()
+
+    def start_polling(self) -> None:
+        if self._timer is None:
+            self._timer = self._loop.call_later(_LONGEST_SLEEP_S, self._poll)
+
+    def _poll(self) -> None:
+        self._timer = self._loop.call_later(_LONGEST_SLEEP_S, self._poll)
+        self._look()
 
     def _look(self) -> None:
         with contextlib.suppress(BlockingIOError):

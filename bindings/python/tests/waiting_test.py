@@ -226,6 +226,17 @@ def test_tasks_hear_of_errors_and_of_closing(pair):
     run(main())
 
 
+def test_a_task_sees_an_add_that_comes_through_another_node_on_the_same_memory(pair):
+    async def main(other):
+        task = await begun(other.register(pair.memory).until(0, 1))
+        await asyncio.sleep(0.1)  # A watch looks once as it begins.
+        await pair.peer.add(pair.at(0), 1)
+        assert await task == 1
+
+    with stile.Node() as other:
+        run(main(other))
+
+
 def test_a_waiting_task_does_not_spin(pair):
     async def main():
         task = await begun(pair.region.until(0, 2))
