@@ -8,6 +8,7 @@
 #include "interruptibly.hpp"
 #include "mooncake/buffers.hpp"
 #include "mooncake/courier.hpp"
+#include "mooncake/renewals.hpp"
 #include "stile/registry.hpp"
 
 namespace stile::python {
@@ -24,6 +25,7 @@ struct Engine {
 
   Buffers buffers;
   Courier courier;
+  Renewals renewals;
   std::optional<NameClaim> claim;
 };
 
@@ -97,7 +99,10 @@ void claim(const Self& self, const Owned<Registry>& registry, OwnedNode& owner,
   const Registry& names = *registry;
   engine->claim =
       must(owner.unlocked([&](Node& node) { return names.claim(node, name, on_change); }));
-  engine->claim->watch_renewals([&table](auto until) { table.set_name_safe_until(until); });
+  engine->claim->watch_renewals([&table, &renewals = engine->renewals](auto until) {
+    table.set_name_safe_until(until);
+    renewals.note(until);
+  });
 }
 
 /// The first endpoint of a link that is yet to be made.
@@ -266,6 +271,10 @@ void bind_mooncake(py::module_& module) {
         return Self("engine", *node.node(), from_seconds(copy_life_s));
       }))
       .def("claim", &claim)
+      .def("etcd_steady_at",
+           [](const Self& self) {
+             return std::chrono::duration<double>(self->renewals.steady_at()).count();
+           })
       .def("next_serial", [](const Self& self) { return self->buffers.table().next_serial(); })
       .def("register", &register_all)
       .def("unregister", &unregister)

@@ -9,7 +9,7 @@ from unittest import mock
 
 import pytest
 import stile
-from engines import PAGE, SIZE, Far, Near, Relay
+from engines import PAGE, SIZE, Far, Near, Patient, Relay
 from stile import Fault
 from stile.mooncake._etcd import PATIENCE_S, Etcd
 from support import MIB, eventually, private_host, run_program
@@ -302,3 +302,49 @@ def test_a_backup_of_etcd_with_its_predecessor_fails_no_transfer_to_a_peer(spawn
         time.sleep(0.1)  # It has asked for the predecessor.
         its_way.refuse(False)
         assert code.result() == near.write(peer) == 0
+
+
+@pytest.mark.parametrize("outage", ["refuses", "hangs"])
+def test_a_peer_that_was_replaced_before_an_outage_of_etcd_gets_nothing(spawn, etcd_server, outage):
+    etcd, name = etcd_server.address, private_host()
+    near = Near("127.0.0.1", etcd)
+    with Relay(etcd) as its_way:
+        old = Far(spawn, name, its_way.address).register()
+        old.name = name
+        assert near.write(old, PAGE) == 0
+        old.process.freeze()
+        its_way.cut()
+        Far(spawn, name, etcd, kind=Patient)
+        etcd_server.process.send_signal(signal.SIGKILL if outage == "refuses" else signal.SIGSTOP)
+        old.process.thaw()
+        for call in (lambda: near.write(old), lambda: near.engine.send_probe(name)):
+            code, took_s = timed(call)
+            assert code == -1 and took_s < 2 * VERDICT_S
+        assert old.read(0, PAGE) == bytes(PAGE)
+
+
+def test_a_peer_that_was_in_use_without_etcd_stays_so_through_an_outage(spawn, etcd_server):
+    etcd, name = etcd_server.address, private_host()
+    near = Near("127.0.0.1", etcd)
+    with Relay(etcd) as its_way:
+        far = Far(spawn, name, its_way.address).register()
+        far.name = name
+        its_way.cut()
+        end = time.monotonic() + 3 * VERDICT_S
+        while time.monotonic() < end:
+            assert near.write(far) == 0
+        etcd_server.stop()
+        assert near.write(far) == near.engine.send_probe(name) == 0
+
+
+def test_nor_is_a_peer_doubted_because_it_has_missed_a_brief_return_of_etcd(spawn, etcd):
+    with Relay(etcd) as our_way, Relay(etcd) as its_way:
+        near, name = Near("127.0.0.1", our_way.address), private_host()
+        far = Far(spawn, name, its_way.address).register()
+        far.name = name
+        assert near.write(far) == 0
+        its_way.cut()
+        for refuses, seconds in ((True, 4), (False, 2), (True, 0)):
+            our_way.refuse(refuses)
+            time.sleep(seconds)
+        assert near.write(far) == 0

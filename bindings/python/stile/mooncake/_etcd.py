@@ -6,7 +6,7 @@ import functools
 import time
 from collections.abc import Sequence
 
-from .. import Address, Error, Registry, SystemFailure, _work
+from .. import Address, Error, NotFound, Registry, SystemFailure, _work
 from ._search import Search, pauses
 
 PATIENCE_S = 0.5
@@ -14,6 +14,10 @@ PATIENCE_S = 0.5
 _ASK_ALL_AFTER_S = 0.1
 # During an exit, etcd is not asked again for so long once it has kept a caller waiting.
 _REST_S = 2
+
+
+class Vacant:
+    """Etcd's answer if nobody has the name."""
 
 
 class Etcd:
@@ -49,8 +53,8 @@ class Etcd:
         searches[-1].result()
         return registries[-1]
 
-    def holder(self, name: str) -> Address | None:
-        """None if nobody has the name, or etcd does not say in time."""
+    def holder(self, name: str) -> Address | Vacant | None:
+        """None if etcd does not say in time."""
         if _work.is_exiting():
             return self._holder_with_no_thread(name)
         if (overdue := self._overdue) and not any(map(_was_answered, overdue)):
@@ -66,7 +70,7 @@ class Etcd:
                 try:
                     return search.result()
                 except Error:
-                    return None
+                    return Vacant()
             if are_over:
                 break
             if waited_s >= PATIENCE_S:
@@ -78,11 +82,13 @@ class Etcd:
             waited_s += pause_s
         return None
 
-    def _holder_with_no_thread(self, name: str) -> Address | None:
+    def _holder_with_no_thread(self, name: str) -> Address | Vacant | None:
         if (began_at := time.monotonic()) < self._rest_until:
             return None
         try:
             return self._hasty.find(name)
+        except NotFound:
+            return Vacant()
         except Error:
             if (now := time.monotonic()) > began_at + PATIENCE_S / 2:
                 self._rest_until = now + _REST_S

@@ -11,6 +11,7 @@ import contextlib
 import time
 
 from .. import (
+    Address,
     Cancelled,
     Error,
     Node,
@@ -21,12 +22,14 @@ from .. import (
     _core,
     _waiting,
 )
-from . import _search
+from . import _clock, _search
 from ._etcd import PATIENCE_S, Etcd
 from ._process import Process, Question, Request
 
 # A process that has not answered by now may have gone, so its name is looked up as well.
 _SLOW_S = 1
+# A successor's `initialize` outlasts its claim by two seconds, and we renew our own in every one.
+_UNWATCHED_S = 0.5
 
 
 class Peer:
@@ -131,7 +134,8 @@ class Peer:
         """Once the question is done: whether it answered, and nobody knows of a successor.
 
         A process that has been stopped, or cut off from etcd, cannot know of one. But it does know
-        until when there can be none. After that, we ask etcd.
+        until when there can be none. After that, we ask etcd. If that is silent, the process is
+        believed only if it lost etcd no sooner than we did, as when etcd is down for everybody.
         """
         if asked.transfer.error() or (answer := process.hear(asked)).ousted:
             return False
@@ -140,9 +144,16 @@ class Peer:
             return True
         if request is not None:
             process.hurry(asked, request)
-        if (holder := self._etcd.holder(self._name)) is not None:
+        asked_at, holder = _clock.now(), self._etcd.holder(self._name)
+        if isinstance(holder, Address):
             process.replaced = holder != process.address
-        return not process.replaced
+        if process.replaced:
+            return False
+        if holder is not None:
+            process.vouch_for(asked_at)
+        elif answer.has_lapsed:
+            return self._engine.etcd_steady_at() < process.vouched_for_until + _UNWATCHED_S
+        return True
 
     def _adopt(self, found: _search.Found, found_at: float) -> Process:
         """The process that has the name, by this search or by a later one."""

@@ -13,6 +13,8 @@ from ._search import Found
 # A registration that cannot be told from the call's own moment is taken to be meant, after so many
 # more readings of the peer's clock, and unless it may be later than the call by more than this.
 _MORE_READINGS, _MOST_DOUBT_S = 2, 0.5
+# Etcd tells a lease's age in whole seconds, so a claimant waits this long beyond `safe_until`.
+_CLAIMANTS_MARGIN_S = 1
 _FIRST_READ_BYTES = 128 * _core.ROW_BYTES
 _CLOCK_AND_SAFE_UNTIL = struct.Struct("<qq")
 _NANOSECOND = 1e-9
@@ -38,6 +40,7 @@ class Answer(NamedTuple):
     edition: bytes
     ousted: bool  # It knows that another process has its name.
     safe: bool  # No other could have had its name when it answered.
+    has_lapsed: bool  # It has said since when it has been out of touch with etcd.
 
 
 class Process:
@@ -52,6 +55,7 @@ class Process:
         # What those before it had. Callers may still mean them, until one has heard of the restart.
         self.inherited: tuple[_core.Ranges, ...] = ()
         self.replaced = False  # When etcd last gave its name an address, that was another.
+        self.vouched_for_until = 0.0  # By _clock.now(). It had no successor before then.
         self._engine = engine
         self._times = found.times
         self._clock: _clock.PeerClock | None = None
@@ -70,13 +74,19 @@ class Process:
         edition = answer[: _core.EDITION_BYTES]
         ousted = bool(int.from_bytes(edition, "little") & _core.OUSTED)
         if self._times is None:
-            return Answer(edition, ousted, safe=False)
+            return Answer(edition, ousted, safe=False, has_lapsed=False)
         reading, safe_until = _CLOCK_AND_SAFE_UNTIL.unpack_from(answer, _core.EDITION_BYTES)
         new = _clock.PeerClock.read(question.asked_at, reading * _NANOSECOND, _clock.now())
         if (better := (self._clock or new).improved_by(new)) is None:
             self._doubted_until = safe_until  # It may have been paused, clock and all.
         self._clock = better or new
-        return Answer(edition, ousted, reading < safe_until != self._doubted_until)
+        least = self._clock.least
+        self.vouch_for(least.ours + safe_until * _NANOSECOND - least.theirs + _CLAIMANTS_MARGIN_S)
+        safe = reading < safe_until != self._doubted_until
+        return Answer(edition, ousted, safe, has_lapsed=0 < safe_until <= reading)
+
+    def vouch_for(self, until: float) -> None:
+        self.vouched_for_until = max(self.vouched_for_until, until)
 
     def hurry(self, question: Question, request: Request) -> None:
         """Before a wait: an older engine's table counts only if it is read early in the call."""
