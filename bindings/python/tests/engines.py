@@ -107,6 +107,22 @@ class Relay:
                     sink.sendall(data)
 
 
+class HoldingRelay(Relay):
+    """It keeps back what has the mark, and all behind it, and refuses newcomers meanwhile."""
+
+    def __init__(self, server, mark):
+        self._mark, self.delivers = mark, threading.Event()
+        super().__init__(server)
+
+    def _pass(self, source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                if self._mark in data:
+                    self.refuse()
+                    self.delivers.wait()
+                sink.sendall(data)
+
+
 class Older(Worker):
     """Like an engine of the last release, it does not publish its name."""
 

@@ -20,7 +20,7 @@ from unittest import mock
 import numpy as np
 import pytest
 import stile
-from engines import PAGE, SIZE, Far, Near, Older, Patient, Relay, Worker, outstanding
+from engines import PAGE, SIZE, Far, HoldingRelay, Near, Older, Patient, Relay, Worker, outstanding
 from stile import Fault
 from stile.mooncake import TransferEngine, TransferOpcode, _clock, _peer, _search
 from support import MIB, PATIENCE_S, eventually, noise, private_host, run_program
@@ -860,6 +860,29 @@ def test_what_is_known_of_a_peer_that_goes_unused_is_let_go(far):
             passing = Worker()
             assert near.engine.send_probe(passing.name) == 0
         assert len(near.node.snapshot().endpoints) <= 4 * 3
+
+
+def test_a_failed_write_never_lands_on_a_later_one_though_no_name_led_to_its_peer_in_between(
+    near, spawn, tmp_path, monkeypatch
+):
+    lane, settings, other = f"{private_host()}:7000", tmp_path / "stile.toml", Worker()
+    with HoldingRelay(lane, mark=bytes([1]) * 256) as relay:
+        settings.write_text(f'[[lane]]\nlisten = "{lane}"\nadvertise = "{relay.address}"\n')
+        monkeypatch.setenv("STILE_CONFIG", str(settings))
+        far = Far(spawn).register()
+        far.name = relay.address
+        assert near.write(far) == 0
+        near.pool[:PAGE] = 1
+        assert near.write(far) == -1
+        near.engine._running()._peers.clear()  # As when a successor has had the name.
+        gc.collect()
+        assert near.engine.send_probe(other.name) == 0
+        relay.refuse(False)
+        near.pool[:PAGE] = 2
+        assert near.write(far) == 0
+        relay.delivers.set()
+        time.sleep(0.3)
+        assert far.read(0, PAGE) == near.read(0, PAGE)
 
 
 def test_a_fork_and_an_exit_with_a_transfer_in_flight_are_clean():

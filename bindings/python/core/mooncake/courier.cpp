@@ -20,11 +20,24 @@ std::shared_ptr<Link> Courier::add_link(Link::Endpoints endpoints, RegionKey tab
   auto link = std::make_shared<Link>(std::move(endpoints), table, mailbox_);
   const std::lock_guard lock(mutex_);
   if (closed_) throw Failure(Errc::closed, "the engine has stopped");
-  // No name leads to these any more.
-  std::erase_if(links_, [](const auto& entry) {
-    return entry.second.use_count() == 1 && !entry.second->expects_completions();
-  });
+  drop_unused_links();
   return links_.try_emplace(table, link).first->second;
+}
+
+// Those that no name leads to any more. One may again, so a write in doubt keeps its link.
+void Courier::drop_unused_links() {
+  constexpr std::size_t kMostKeptInDoubt = 1024;
+  std::multimap<Clock::time_point, RegionKey> kept;
+  std::erase_if(links_, [&](const auto& entry) {
+    const auto& [table, link] = entry;
+    if (link.use_count() != 1 || link->expects_completions()) return false;
+    const auto since = link->write_in_doubt_since();
+    if (since) kept.emplace(*since, table);
+    return !since;
+  });
+  for (; kept.size() > kMostKeptInDoubt; kept.erase(kept.begin())) {
+    links_.erase(kept.begin()->second);
+  }
 }
 
 void Courier::found_at(Link& link, const Address& address) {

@@ -46,6 +46,7 @@ class Courier {
 
   void run();
   bool deliver_some() noexcept;
+  void drop_unused_links();
   void drop_unused_copies(Clock::time_point now) noexcept;
 
   const std::chrono::nanoseconds copy_life_;

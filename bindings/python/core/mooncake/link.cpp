@@ -50,6 +50,10 @@ bool Link::expects_completions() const {
   });
 }
 
+std::optional<Link::Clock::time_point> Link::write_in_doubt_since() const {
+  return std::max(shared_.write_failed_at, alone_.write_failed_at);
+}
+
 void Link::found_at(const Address& address) {
   if (address == address_) return;
   for (Channel* channel : {&shared_, &alone_, &asking_}) must(channel->endpoint.redirect(address));
@@ -166,7 +170,7 @@ void Link::deliver(const Completion& completion) noexcept {
 void Link::settle_reset(Channel& channel, Errc code) noexcept {
   channel.resetting = false;
   channel.doubtful = code != Errc::ok;
-  if (code == Errc::ok) return;
+  if (code == Errc::ok) return channel.write_failed_at.reset();
   lost_ = true;
   fail_waiting(channel, channel.explain(code));
 }
@@ -179,6 +183,7 @@ void Link::settle_oldest(Channel& channel, Errc code) noexcept {
     return finish(channel.outstanding, oldest, std::nullopt);
   }
 
+  if ((*oldest)->kind == Kind::write) channel.write_failed_at = Clock::now();
   const bool is_news = !std::exchange(channel.doubtful, true);
   if (code == Errc::cancelled && &channel == &shared_ && !(*oldest)->unwanted && !closed_) {
     Queue& again = (is_question ? asking_ : alone_).waiting;

@@ -55,6 +55,7 @@ struct Mailbox {
 /// The Courier keeps threads apart. What is `noexcept` fails transfers if memory runs out.
 class Link {
  public:
+  using Clock = std::chrono::steady_clock;
   /// They have one address, and their completions must go to the mailbox.
   using Endpoints = std::array<Endpoint, 3>;
 
@@ -76,6 +77,8 @@ class Link {
   /// The process has fallen silent or gone, and has answered no question since. For any thread.
   [[nodiscard]] bool is_lost() const { return lost_; }
   [[nodiscard]] bool expects_completions() const;
+  /// When a write last failed, if its bytes may yet land. Only this link can end that doubt.
+  [[nodiscard]] std::optional<Clock::time_point> write_in_doubt_since() const;
 
   /// The process has been found there, which need not be where it was.
   void found_at(const Address& address);
@@ -103,6 +106,7 @@ class Link {
     Queue outstanding;
     bool doubtful = false;   ///< Something has failed or been cancelled since the last good reset.
     bool resetting = false;  ///< Nothing is issued behind the reset.
+    std::optional<Clock::time_point> write_failed_at;  ///< Since the last good reset.
 
     [[nodiscard]] Tag tag() { return {reinterpret_cast<std::uintptr_t>(this)}; }
     [[nodiscard]] Error explain(Errc code) const;
