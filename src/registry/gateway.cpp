@@ -19,6 +19,8 @@ using values::JsonValue;
 
 /// Room for a listing of 50,000 nodes.
 constexpr std::size_t kMaxReplyBytes = std::size_t{16} << 20U;
+/// Each has three descriptors or more.
+constexpr std::size_t kMaxIdleSessions = 8;
 
 bool uses_tls(const RegistryConfig& config) {
   return !config.ca_file.empty() || !config.cert_file.empty();
@@ -160,7 +162,7 @@ Result<JsonValue> Gateway::post(std::string_view path, const JsonText& request,
       preferred_ = at;
       if (pool_.inherited()) return reply;
       const std::lock_guard lock(pool_->mutex);
-      pool_->idle.push_back(std::move(session));
+      if (pool_->idle.size() < kMaxIdleSessions) pool_->idle.push_back(std::move(session));
       return reply;
     }
     failures += fmt::format("{}{}: {}", turn == 0 ? "" : "; ", urls_[at], reply.error().message());

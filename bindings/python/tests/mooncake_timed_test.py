@@ -1,6 +1,7 @@
 """How long the Mooncake engine takes over a peer that has gone, by the real clock."""
 
 import logging
+import os
 import signal
 import threading
 import time
@@ -23,6 +24,10 @@ def quiet():
     logging.disable()
     yield
     logging.disable(logging.NOTSET)
+
+
+def descriptors():
+    return len(os.listdir("/proc/self/fd"))
 
 
 def timed(call, *arguments):
@@ -348,3 +353,22 @@ def test_nor_is_a_peer_doubted_because_it_has_missed_a_brief_return_of_etcd(spaw
             our_way.refuse(refuses)
             time.sleep(seconds)
         assert near.write(far) == 0
+
+
+def test_threads_that_ask_a_stalled_etcd_for_one_name_share_their_requests(etcd_server):
+    asker, before = Etcd([etcd_server.address] * 3), descriptors()
+    etcd_server.process.send_signal(signal.SIGSTOP)
+    with ThreadPoolExecutor(64) as threads:
+        assert set(threads.map(asker.holder, ["anybody"] * 64)) == {None}
+    assert descriptors() - before < 200
+
+
+def test_a_registry_keeps_few_connections_after_a_burst(etcd_server):
+    registry, before = stile.Registry([etcd_server.address], timeout=30), descriptors()
+    etcd_server.process.send_signal(signal.SIGSTOP)
+    with ThreadPoolExecutor(64) as threads:
+        lists = [threads.submit(registry.list) for _ in range(64)]
+        eventually(lambda: descriptors() - before >= 128)
+        etcd_server.process.send_signal(signal.SIGCONT)
+    assert all(each.result() == {} for each in lists)
+    assert descriptors() - before < 64

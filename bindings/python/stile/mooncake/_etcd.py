@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import time
 from collections.abc import Sequence
+from weakref import WeakValueDictionary
 
 from .. import Address, Error, NotFound, Registry, SystemFailure, _work
 from ._search import Search, pauses
@@ -27,6 +28,8 @@ class Etcd:
         self.registry = Registry(members)
         self._members = [Registry([member]) for member in members if len(members) > 1]
         self._overdue: list[Search[Address]] = []
+        self._latest: WeakValueDictionary[tuple[Registry, str], Search[Address]]
+        self._latest = WeakValueDictionary()
         self._hasty = Registry(members, timeout=PATIENCE_S)
         self._rest_until = 0.0
 
@@ -61,9 +64,9 @@ class Etcd:
             if not all(search.finished for search in overdue):
                 return None
             if time.monotonic() < max(search.ended_at for search in overdue) + PATIENCE_S:
-                self._overdue = _ask(self._members or [self.registry], name)
+                self._overdue = self._share(self._members or [self.registry], name)
                 return None
-        searches, others, waited_s = _ask([self.registry], name), self._members, 0.0
+        searches, others, waited_s = self._share([self.registry], name), self._members, 0.0
         for pause_s in pauses():  # Only these count, since we may be stopped meanwhile ourselves.
             are_over = all(search.finished for search in searches)
             for search in filter(_was_answered, searches):
@@ -77,10 +80,21 @@ class Etcd:
                 self._overdue = searches[1:] or searches
                 break
             if waited_s >= _ASK_ALL_AFTER_S:
-                searches, others = searches + _ask(others, name), []
+                searches, others = searches + self._share(others, name), []
             time.sleep(pause_s)
             waited_s += pause_s
         return None
+
+    def _share(self, registries: Sequence[Registry], name: str) -> list[Search[Address]]:
+        """Each request takes descriptors, so callers that come together make one."""
+        searches = []
+        for registry in registries:
+            search = self._latest.get((registry, name))
+            if search is None or not search.can_be_shared():
+                search = Search(functools.partial(registry.find, name), search)
+                self._latest[registry, name] = search
+            searches.append(search)
+        return searches
 
     def _holder_with_no_thread(self, name: str) -> Address | Vacant | None:
         if (began_at := time.monotonic()) < self._rest_until:
