@@ -6,6 +6,7 @@
 #include <chrono>
 #include <cstdlib>
 #include <new>
+#include <optional>
 #include <thread>
 
 #include "values/fork.hpp"
@@ -65,6 +66,17 @@ CURLcode start_once() {
   return std::atexit(end_tls) == 0 ? CURLE_OK : CURLE_OUT_OF_MEMORY;
 }
 
+// libcurl looks a host's name up on a thread of its own, and joins that before it makes a socket.
+int begin_lookup(void* /*resolver*/, void* /*reserved*/, void* is_looking_up) noexcept {
+  *static_cast<bool*>(is_looking_up) = true;
+  return 0;
+}
+
+int end_lookup(void* is_looking_up, curl_socket_t /*socket*/, curlsocktype /*use*/) noexcept {
+  *static_cast<bool*>(is_looking_up) = false;
+  return CURL_SOCKOPT_OK;
+}
+
 CURLcode code_of(CURLMcode failure) {
   return failure == CURLM_OUT_OF_MEMORY ? CURLE_OUT_OF_MEMORY : CURLE_RECV_ERROR;
 }
@@ -88,6 +100,10 @@ HttpClient::HttpClient(bool uses_tls) : uses_tls_(uses_tls) {
   const Step step(/*uses_tls=*/false);
   easy_ = curl_easy_init();
   if (easy_ == nullptr) throw std::bad_alloc();
+  curl_easy_setopt(easy_, CURLOPT_RESOLVER_START_FUNCTION, &begin_lookup);
+  curl_easy_setopt(easy_, CURLOPT_RESOLVER_START_DATA, &is_looking_up_);
+  curl_easy_setopt(easy_, CURLOPT_SOCKOPTFUNCTION, &end_lookup);
+  curl_easy_setopt(easy_, CURLOPT_SOCKOPTDATA, &is_looking_up_);
 }
 
 HttpClient::~HttpClient() {
@@ -100,8 +116,12 @@ HttpClient::~HttpClient() {
 
 CURLcode HttpClient::perform() {
   CURLMcode outcome = CURLM_OK;
+  std::optional<values::ForkHeldOff> lookup;  // Any step may begin one.
+  is_looking_up_ = false;
   for (bool has_begun = false;; has_begun = true) {
+    if (!is_looking_up_) lookup.reset();
     if (has_begun) outcome = curl_multi_poll(multi_, nullptr, 0, kLongestPollMs, nullptr);
+    if (!lookup) lookup.emplace(values::ForkHeldOff::For::host_lookup);
     const Step step(uses_tls_);
     if (step.is_too_late()) return CURLE_SSL_ENGINE_INITFAILED;
     if (multi_ == nullptr) multi_ = curl_multi_init();

@@ -30,6 +30,7 @@ class HttpClient {
 
  private:
   const bool uses_tls_;
+  bool is_looking_up_ = false;
   CURL* easy_ = nullptr;
   CURLM* multi_ = nullptr;
 };

@@ -255,8 +255,9 @@ bool Tenure::has_replaced(const Entry& holder, const Address& address, const Pat
   return relayed && shares_a_socket(*node_, address, *relayed);
 }
 
-// The machines' clocks outlast etcd's data, so they tell a predecessor that has come back, living or
-// dead, from a successor. They may be wrong, so they count only once etcd has lost our own entry.
+// The machines' clocks outlast etcd's data, so they tell a predecessor that has come back, living
+// or dead, from a successor. They may be wrong, so they count only once etcd has lost our own
+// entry.
 Status Tenure::confirm_replaceable(const Entry& holder, const Patience& patience) {
   const auto noted = etcd_->get(claimed_key(key_, holder.lease), patience);
   if (!noted) {

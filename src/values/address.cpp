@@ -8,6 +8,7 @@
 #include <cstring>
 #include <optional>
 
+#include "values/fork.hpp"
 #include "values/text.hpp"
 #include "values/uncancellable.hpp"
 
@@ -109,6 +110,7 @@ Result<SocketAddress> SocketAddress::resolve(std::string_view text) {
 
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
+  const values::ForkHeldOff hold(values::ForkHeldOff::For::host_lookup);
   if (const int error = ::getaddrinfo(parts->host.c_str(), nullptr, &hints, &found)) {
     return bad_address(text, ::gai_strerror(error));
   }

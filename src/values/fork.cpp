@@ -31,7 +31,8 @@ struct Gate {
   std::atomic<unsigned> waiting{0};
 };
 /// One for each kind of hold. A fork shuts them in this order.
-constinit std::array<Gate, 2> gates{};
+constinit std::array<Gate, 3> gates{};
+constexpr Duration kLongestLookup = std::chrono::milliseconds(100);
 
 // A fork also has the allocator's locks and the address space's, and leaves every page to be
 // faulted in again. So forks that come back to back leave a node part of the time, however short
@@ -48,9 +49,11 @@ constexpr unsigned kWordBits = 64;
 std::array<std::atomic<std::uint64_t>, (1U << 20U) / kWordBits> marks{};
 std::atomic<unsigned> marked{0};
 
-void await_zero(const std::atomic<unsigned>& count) {
+void await_zero(const std::atomic<unsigned>& count, Instant until = Instant::max()) {
   const values::Uncancellable uncancellable;
-  while (count != 0) std::this_thread::sleep_for(std::chrono::microseconds(10));
+  while (count != 0 && std::chrono::steady_clock::now() < until) {
+    std::this_thread::sleep_for(std::chrono::microseconds(10));
+  }
 }
 
 void before_fork() {
@@ -60,7 +63,9 @@ void before_fork() {
   for (Gate& gate : gates) {
     await_zero(gate.waiting);
     gate.forking = 1;
-    await_zero(gate.holds);
+    const bool is_for_lookups = &gate == &gates.front();
+    await_zero(gate.holds,
+               is_for_lookups ? std::chrono::steady_clock::now() + kLongestLookup : Instant::max());
   }
   fork_began = std::chrono::steady_clock::now();
 }

@@ -7,12 +7,14 @@
 namespace stile::values {
 
 /// No fork() happens while one lives, so that a child's descriptors agree with the marks below.
-/// A thread may have only one. It waits for the fork that is under way, and not for those that
-/// follow.
+/// A thread may have one of each kind, in their order. It waits for the fork that is under way, and
+/// not for those that follow.
 class ForkHeldOff {
  public:
   /// While a fork waits for a library's calls, which may take milliseconds, system calls go on.
-  enum class For : std::uint8_t { library_call, system_call };
+  /// For lookups of hosts' names it waits only 100 ms: by then they are waiting for a name server,
+  /// and have none of the resolver's locks.
+  enum class For : std::uint8_t { host_lookup, library_call, system_call };
 
   explicit ForkHeldOff(For what = For::system_call);
   ForkHeldOff(const ForkHeldOff&) = delete;
