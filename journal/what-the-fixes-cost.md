@@ -86,8 +86,10 @@ These came after 2128e0a, and are in no table above.
 | [A write in doubt](bugs/reset-forgets-the-node-that-has-the-work.md) | If the peer's machine is gone, a reset does not succeed at one that has only some of its addresses. That takes a new endpoint or `redirect()`, which now dials every lane again |
 | [A Mooncake peer that may have been replaced](bugs/mooncake-name-stays-with-ousted-process.md) | If it had missed three renewals before an outage of etcd began, transfers to it fail until that ends |
 | [Mooncake's start](bugs/mooncake-name-stays-with-ousted-process.md) | With etcd, `initialize` takes two seconds |
-| [Mooncake's first contact](bugs/mooncake-link-goes-to-a-moved-address.md) | Four requests to etcd, not one, and 27 round trips, not 12 |
+| [Mooncake's first contact](bugs/mooncake-link-goes-to-a-moved-address.md) | Two requests to etcd, not one, and 13 round trips, not 12 |
 | [Fences in libfabric](bugs/fabric-two-spellings-skip-fence.md) | A dead address that was given as text, and has never answered, holds up an endpoint's other fences for 2 s at each try |
+| [The time of a claim](bugs/restore-gives-the-name-to-an-ousted-node.md) | A second key in etcd for each name |
+| [Lookups and forks](bugs/python-forked-child-hangs-in-resolving-etcd.md) | A fork waits up to 100 ms for a lookup of a host's name |
 | [TLS to etcd](bugs/python-exit-crashes-in-tls-to-etcd.md) | A fork or an exit waits for the step of a request that is under way |
 
 ## Formats and behaviour

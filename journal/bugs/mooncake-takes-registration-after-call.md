@@ -19,6 +19,11 @@ no time and answers 2*d*, with the peer's clock *d* ahead. Both sides see every 
 comes before the call, and the transfer is sound. So both are let through. The window is the shortest one-way delay
 seen, plus 0.2% of the time since, for drift. Refusing both would fail every transfer whose address had come by a faster path than ours.
 
+Nor does it help to have the peer wait. Let it hold a registration back for *w*, or keep an address vacant for that long. The two runs are then the same with any *d* over *w*, and nothing bounds *d*.
+It cannot wait until it has heard from every sender, since one that is making its first call is unknown to it. So each choice either takes a later registration or fails a sound transfer, on a slow enough path.
+A fixed wait would hide the window on fast paths, at the price of that wait for each registration. It would spare no caller anything: had the call begun *d* later, which its own thread cannot rule out, it would be
+taken to mean the new registration anyway.
+
 **Cost.** The opening question has three gets, not one, and reading a table takes one more round trip. A registration that is in
 doubt takes two more. Between an engine of an earlier release and this one, the half second remains, and a call that takes longer to read the table fails.
 

@@ -107,6 +107,8 @@ Result<JsonValue> post_to(HttpClient& client, const std::string& url, const std:
   curl_easy_setopt(session, CURLOPT_ERRORBUFFER, nullptr);
   curl_easy_setopt(session, CURLOPT_NOPROGRESS, 1L);
   if (code != CURLE_OK) {
+    // The Mooncake engine knows these words: they say nothing of etcd.
+    if (client.lacked_a_descriptor()) return fail(Errc::system, "no descriptor to spare");
     return fail(Errc::system, detail.front() != '\0' ? detail.data() : curl_easy_strerror(code));
   }
   long http_status = 0;
@@ -188,7 +190,10 @@ Gateway::Session Gateway::take_session() {
 #if CURL_AT_LEAST_VERSION(7, 87, 0)
   // A thread that is waiting for a name server is left to end by itself, and not waited for.
   curl_easy_setopt(curl, CURLOPT_QUICK_EXIT, 1L);
+  // Each connection is judged by the files as they are then, and resumes no earlier verdict.
+  curl_easy_setopt(curl, CURLOPT_CA_CACHE_TIMEOUT, 0L);
 #endif
+  curl_easy_setopt(curl, CURLOPT_SSL_SESSIONID_CACHE, 0L);
   // On one port etcd tells gRPC from JSON by the version of HTTP, among other things.
   curl_easy_setopt(curl, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
   // An http_proxy in the environment is for the world outside the cluster.

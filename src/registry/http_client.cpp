@@ -1,8 +1,13 @@
 #include "registry/http_client.hpp"
 
 #include <dlfcn.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
+#include <array>
 #include <atomic>
+#include <cerrno>
 #include <chrono>
 #include <cstdlib>
 #include <new>
@@ -66,15 +71,22 @@ CURLcode start_once() {
   return std::atexit(end_tls) == 0 ? CURLE_OK : CURLE_OUT_OF_MEMORY;
 }
 
-// libcurl looks a host's name up on a thread of its own, and joins that before it makes a socket.
-int begin_lookup(void* /*resolver*/, void* /*reserved*/, void* is_looking_up) noexcept {
-  *static_cast<bool*>(is_looking_up) = true;
-  return 0;
+bool is_for_want_of_descriptors(int error) {
+  return error == EMFILE || error == ENFILE;
 }
 
-int end_lookup(void* is_looking_up, curl_socket_t /*socket*/, curlsocktype /*use*/) noexcept {
-  *static_cast<bool*>(is_looking_up) = false;
-  return CURL_SOCKOPT_OK;
+/// A lookup takes a pair of sockets, and a file or one more.
+bool has_descriptors_for_a_lookup() {
+  std::array<int, 3> descriptors{};
+  bool has_them = true;
+  for (int& descriptor : descriptors) {
+    descriptor = ::eventfd(0, EFD_CLOEXEC);
+    has_them &= descriptor >= 0 || !is_for_want_of_descriptors(errno);
+  }
+  for (const int descriptor : descriptors) {
+    if (descriptor >= 0) ::close(descriptor);
+  }
+  return has_them;
 }
 
 CURLcode code_of(CURLMcode failure) {
@@ -101,9 +113,24 @@ HttpClient::HttpClient(bool uses_tls) : uses_tls_(uses_tls) {
   easy_ = curl_easy_init();
   if (easy_ == nullptr) throw std::bad_alloc();
   curl_easy_setopt(easy_, CURLOPT_RESOLVER_START_FUNCTION, &begin_lookup);
-  curl_easy_setopt(easy_, CURLOPT_RESOLVER_START_DATA, &is_looking_up_);
-  curl_easy_setopt(easy_, CURLOPT_SOCKOPTFUNCTION, &end_lookup);
-  curl_easy_setopt(easy_, CURLOPT_SOCKOPTDATA, &is_looking_up_);
+  curl_easy_setopt(easy_, CURLOPT_RESOLVER_START_DATA, this);
+  curl_easy_setopt(easy_, CURLOPT_OPENSOCKETFUNCTION, &open_socket);
+  curl_easy_setopt(easy_, CURLOPT_OPENSOCKETDATA, this);
+}
+
+// libcurl looks a host's name up on a thread of its own, and joins that before it opens a socket.
+int HttpClient::begin_lookup(void* /*resolver*/, void* /*reserved*/, void* self) noexcept {
+  static_cast<HttpClient*>(self)->is_looking_up_ = true;
+  return 0;
+}
+
+curl_socket_t HttpClient::open_socket(void* self, curlsocktype /*use*/,
+                                      curl_sockaddr* to) noexcept {
+  HttpClient& client = *static_cast<HttpClient*>(self);
+  client.is_looking_up_ = false;
+  const int socket = ::socket(to->family, to->socktype | SOCK_CLOEXEC, to->protocol);
+  client.lacked_a_descriptor_ |= socket < 0 && is_for_want_of_descriptors(errno);
+  return socket;
 }
 
 HttpClient::~HttpClient() {
@@ -117,7 +144,7 @@ HttpClient::~HttpClient() {
 CURLcode HttpClient::perform() {
   CURLMcode outcome = CURLM_OK;
   std::optional<values::ForkHeldOff> lookup;  // Any step may begin one.
-  is_looking_up_ = false;
+  is_looking_up_ = lacked_a_descriptor_ = false;
   for (bool has_begun = false;; has_begun = true) {
     if (!is_looking_up_) lookup.reset();
     if (has_begun) outcome = curl_multi_poll(multi_, nullptr, 0, kLongestPollMs, nullptr);
@@ -134,6 +161,7 @@ CURLcode HttpClient::perform() {
     // NOLINTNEXTLINE(cppcoreguidelines-pro-type-union-access)
     const CURLcode code = done != nullptr ? done->data.result : code_of(outcome);
     curl_multi_remove_handle(multi_, easy_);
+    if (code == CURLE_COULDNT_RESOLVE_HOST) lacked_a_descriptor_ = !has_descriptors_for_a_lookup();
     return code;
   }
 }

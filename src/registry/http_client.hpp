@@ -27,10 +27,16 @@ class HttpClient {
   /// As `curl_easy_perform`. TLS fails once exit() has come to the library, and the client is then
   /// fit only to be destroyed.
   [[nodiscard]] CURLcode perform();
+  /// Whether the last request found the process out of them.
+  [[nodiscard]] bool lacked_a_descriptor() const { return lacked_a_descriptor_; }
 
  private:
+  static int begin_lookup(void* resolver, void* reserved, void* self) noexcept;
+  static curl_socket_t open_socket(void* self, curlsocktype use, curl_sockaddr* to) noexcept;
+
   const bool uses_tls_;
   bool is_looking_up_ = false;
+  bool lacked_a_descriptor_ = false;
   CURL* easy_ = nullptr;
   CURLM* multi_ = nullptr;
 };

@@ -5,6 +5,7 @@
 
 #include "bindings.hpp"
 #include "stile/registry.hpp"
+#include "thread.hpp"
 
 namespace stile::python {
 
@@ -14,11 +15,17 @@ template <typename Call>
 auto interruptibly(const Owned<Registry>& self, Call call, const std::stop_token& closing = {}) {
   std::stop_source stop;
   const std::stop_callback if_closed(closing, [&] { stop.request_stop(); });
-  auto answer = std::async(std::launch::async, [registry = self->stopped_by(stop.get_token()),
-                                                call = std::move(call)]() mutable {
+  auto ask = [registry = self->stopped_by(stop.get_token()), call = std::move(call)]() mutable {
     const Call own = std::move(call);  // What it holds is let go of as it returns.
     return own(registry);
-  });
+  };
+  std::packaged_task<decltype(ask())()> task(std::move(ask));
+  auto answer = task.get_future();
+  std::thread thread = start_thread(std::move(task));
+  const auto join = [](std::thread* it) {
+    if (it->joinable()) it->join();
+  };
+  const std::unique_ptr<std::thread, decltype(join)> joined(&thread);
   const auto is_ready = [&] {
     const Unlocked unlocked;
     return answer.wait_for(std::chrono::milliseconds(50)) == std::future_status::ready;
@@ -28,10 +35,12 @@ auto interruptibly(const Owned<Registry>& self, Call call, const std::stop_token
     stop.request_stop();
     {
       const Unlocked unlocked;
-      answer = {};  // Waits for it, and gives up whatever it has got.
+      thread.join();
+      answer = {};  // Gives up whatever it has got.
     }
     throw py::error_already_set();
   }
+  thread.join();
   if (closing.stop_requested()) throw Failure(Errc::closed, "the node has been closed");
   return must(answer.get());
 }

@@ -2,6 +2,7 @@
 #include <map>
 
 #include "bindings.hpp"
+#include "thread.hpp"
 
 namespace stile::python {
 namespace {
@@ -46,6 +47,33 @@ void list_no_instances(const py::module_& module) {
       initializers.at(py::detail::get_type_info(Py_TYPE(self)))(self, holder);
       slot.set_instance_registered(false);
     };
+  }
+}
+
+/// pybind11 has one for all functions.
+PyCFunctionWithKeywords dispatch = nullptr;
+
+PyObject* dispatch_with_storage(PyObject* self, PyObject* arguments, PyObject* keywords) {
+  return claim_thread_storage() ? dispatch(self, arguments, keywords) : PyErr_NoMemory();
+}
+
+/// A thread that has no memory for its storage must not come to throw an exception.
+void claim_storage_before_calls(const py::handle& scope) {
+  const auto guard = [](const py::handle& function) {
+    if (PyCFunction_Check(function.ptr()) == 0) return;
+    PyCFunction& entry = reinterpret_cast<PyCFunctionObject*>(function.ptr())->m_ml->ml_meth;
+    using Any = void (*)();
+    if (reinterpret_cast<Any>(entry) != reinterpret_cast<Any>(dispatch)) return;
+    entry = reinterpret_cast<PyCFunction>(reinterpret_cast<Any>(&dispatch_with_storage));
+  };
+  for (const auto& [name, value] : py::dict(scope.attr("__dict__"))) {
+    if (PyType_Check(value.ptr()) != 0) {
+      claim_storage_before_calls(value);
+      continue;
+    }
+    guard(value);
+    for (const char* part : {"__func__", "fget", "fset"})
+      guard(py::getattr(value, part, py::none()));
   }
 }
 
@@ -106,4 +134,7 @@ PYBIND11_MODULE(_core, module) {
   bind_services(module);
   bind_mooncake(module);
   list_no_instances(module);
+  dispatch = reinterpret_cast<PyCFunctionWithKeywords>(
+      reinterpret_cast<void (*)()>(PyCFunction_GetFunction(module.attr("new_alarm").ptr())));
+  claim_storage_before_calls(module);
 }

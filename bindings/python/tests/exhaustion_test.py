@@ -4,7 +4,8 @@ from pathlib import Path
 
 import pytest
 import stile
-from support import PATIENCE_S, run_program
+from engines import Far
+from support import PATIENCE_S, private_host, run_program
 
 
 def test_every_operation_has_its_own_result_after_a_call_has_run_out_of_memory(pair):
@@ -58,12 +59,13 @@ def test_a_task_awaits_its_operation_though_there_is_no_descriptor_left():
     )
 
 
+ASK_ETCD = "stile.Registry(['127.0.0.1:1']).list()"
 # Once another library has used the C++ runtime's thread-local storage, that stays dynamic.
 USE_THE_RUNTIME = "import ctypes; getattr(ctypes.CDLL('libstdc++.so.6'), '__cxa_get_globals')()"
 
 
 @pytest.mark.parametrize("first", ["", USE_THE_RUNTIME], ids=["plain", "after another library"])
-@pytest.mark.parametrize("start", ["stile.Node()", "peer.add(word, 1).wait(0.02)"])
+@pytest.mark.parametrize("start", ["stile.Node()", "peer.add(word, 1).wait(0.02)", ASK_ETCD])
 def test_the_process_lives_if_memory_ends_just_as_an_io_thread_starts(first, start):
     run_program(
         f"""
@@ -91,11 +93,7 @@ def test_the_process_lives_if_memory_ends_just_as_an_io_thread_starts(first, sta
     )
 
 
-JOURNAL = "journal/bugs/new-thread-without-memory-ends-python.md"
-OPEN = pytest.mark.xfail(strict=True, reason=JOURNAL)
-
-
-@pytest.mark.parametrize("first", ["", pytest.param(USE_THE_RUNTIME, marks=OPEN, id="late")])
+@pytest.mark.parametrize("first", ["", USE_THE_RUNTIME], ids=["plain", "late"])
 def test_a_threads_first_error_is_raised_though_there_is_no_memory_left(first):
     run_program(
         f"""
@@ -156,3 +154,39 @@ def test_whichever_allocation_of_a_call_fails_the_process_lives(call, monkeypatc
         """
     )
     assert int(output) > 10
+
+
+def test_a_registry_that_can_start_no_thread_raises_one_of_our_errors():
+    run_program(
+        """
+        import pytest, resource, stile
+        registry = stile.Registry(["127.0.0.1:1"])
+        with open("/proc/self/statm") as sizes:
+            used = int(sizes.read().split()[0]) * resource.getpagesize()
+        resource.setrlimit(resource.RLIMIT_AS, (used + (1 << 20), resource.RLIM_INFINITY))
+        with pytest.raises(stile.SystemFailure, match="cannot start a thread"):
+            registry.list()
+        """
+    )
+
+
+def test_a_sender_with_no_descriptor_left_does_not_take_etcd_for_silent(spawn, etcd):
+    name = private_host()
+    far = Far(spawn, name, etcd).register()
+    output = run_program(
+        f"""
+        import logging, resource, stile, stile.mooncake
+        logging.disable()
+        stile._core.TIMES_NAME = "as if it were of an earlier release, which vouches for nothing"
+        engine = stile.mooncake.TransferEngine()
+        engine.initialize("127.0.0.1", "{etcd}", "tcp", "")
+        one = "{name}", engine.allocate_managed_buffer(8), {far.base}, 8
+        print(engine.transfer_sync_write(*one))
+        engine._running()._etcd.registry = stile.Registry(["{etcd}"])  # With no connection yet.
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        for limit in (0, limits[0]):
+            resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limits[1]))
+            print(engine.transfer_sync_write(*one))
+        """
+    )
+    assert output.split() == ["0", "-1", "0"]

@@ -1,19 +1,30 @@
 """The TLS library's state is the whole process's, so a handshake must not meet a fork or an exit."""
 
+import http.server
+import shutil
+import socketserver
+import ssl
 import subprocess
+import threading
 
 import pytest
 import stile
 from support import eventually, private_host, run_program
 
 
-@pytest.fixture
-def opening(tmp_path):
-    """Source that defines `registry()`, which opens a new one on an etcd that serves https."""
-    host, cert, key = private_host(), tmp_path / "cert.pem", tmp_path / "key.pem"
+def make_certificate(host, stem):
+    cert, key = stem.with_suffix(".pem"), stem.with_suffix(".key")
     command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"]
     command += ["-nodes", "-subj", "/CN=test", "-addext", f"subjectAltName=IP:{host}"]
     subprocess.run([*command, "-out", cert, "-keyout", key], check=True, capture_output=True)
+    return cert, key
+
+
+@pytest.fixture
+def opening(tmp_path):
+    """Source that defines `registry()`, which opens a new one on an etcd that serves https."""
+    host = private_host()
+    cert, key = make_certificate(host, tmp_path / "etcd")
     with stile.Node(stile.Config.on_host(host)) as finder_of_ports:
         lanes = finder_of_ports.address.lanes
     clients, peers = f"https://{lanes[0]}", f"http://{lanes[1]}"
@@ -70,3 +81,26 @@ def test_a_fork_while_other_threads_shake_hands_leaves_the_child_able_to(opening
             assert os.waitpid(child, 0)[1] == 0
         """
     )
+
+
+def test_an_authority_that_has_been_replaced_is_not_trusted_on_a_new_connection(tmp_path):
+    host = private_host()
+    (cert, key), (other, _) = (make_certificate(host, tmp_path / each) for each in "ab")
+
+    class Empty(http.server.BaseHTTPRequestHandler):  # It hangs up after each answer.
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.wfile.write(b'HTTP/1.0 200 OK\r\nContent-Length: 13\r\n\r\n{"header":{}}')
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(cert, key)
+    with socketserver.TCPServer((host, 0), Empty) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        trusted = shutil.copy(cert, tmp_path / "ca.pem")
+        registry = stile.Registry([f"{host}:{server.server_address[1]}"], ca_file=trusted)
+        assert registry.list() == {}
+        shutil.copy(other, trusted)
+        with pytest.raises(stile.SystemFailure, match="certificate"):
+            registry.list()
+        server.shutdown()

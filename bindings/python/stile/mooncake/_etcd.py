@@ -15,6 +15,8 @@ PATIENCE_S = 0.5
 _ASK_ALL_AFTER_S = 0.1
 # During an exit, etcd is not asked again for so long once it has kept a caller waiting.
 _REST_S = 2
+# In the message of a request that this process had no means to make.
+_SHORTAGES = "no descriptor to spare", "cannot start a thread"
 
 
 class Vacant:
@@ -57,10 +59,10 @@ class Etcd:
         return registries[-1]
 
     def holder(self, name: str) -> Address | Vacant | None:
-        """None if etcd does not say in time."""
+        """None if etcd does not say in time. It raises if this process has no means to ask."""
         if _work.is_exiting():
             return self._holder_with_no_thread(name)
-        if (overdue := self._overdue) and not any(map(_was_answered, overdue)):
+        if _are_unanswered(overdue := self._overdue):
             if not all(search.finished for search in overdue):
                 return None
             if time.monotonic() < max(search.ended_at for search in overdue) + PATIENCE_S:
@@ -74,12 +76,17 @@ class Etcd:
                     return search.result()
                 except Error:
                     return Vacant()
-            if are_over:
+            if are_over and not _were_never_made(searches):
                 break
-            if waited_s >= PATIENCE_S:
-                self._overdue = searches[1:] or searches
+            if are_over and waited_s < PATIENCE_S:
+                searches, others = self._share([self.registry], name), self._members
+            elif waited_s >= PATIENCE_S:
+                if not _were_never_made(last := searches[1:] or searches):
+                    self._overdue = last
+                elif not _are_unanswered(self._overdue):
+                    return last[0].result()
                 break
-            if waited_s >= _ASK_ALL_AFTER_S:
+            elif waited_s >= _ASK_ALL_AFTER_S:
                 searches, others = searches + self._share(others, name), []
             time.sleep(pause_s)
             waited_s += pause_s
@@ -103,7 +110,9 @@ class Etcd:
             return self._hasty.find(name)
         except NotFound:
             return Vacant()
-        except Error:
+        except Error as error:
+            if _is_a_shortage(error):
+                raise
             if (now := time.monotonic()) > began_at + PATIENCE_S / 2:
                 self._rest_until = now + _REST_S
             return None
@@ -115,3 +124,15 @@ def _ask(registries: Sequence[Registry], name: str) -> list[Search[Address]]:
 
 def _was_answered(search: Search[Address]) -> bool:
     return search.finished and not isinstance(search.error, SystemFailure)
+
+
+def _are_unanswered(searches: list[Search[Address]]) -> bool:
+    return not _were_never_made(searches) and not any(map(_was_answered, searches))
+
+
+def _were_never_made(searches: list[Search[Address]]) -> bool:
+    return all(search.finished and _is_a_shortage(search.error) for search in searches)
+
+
+def _is_a_shortage(error: Exception) -> bool:
+    return isinstance(error, SystemFailure) and any(words in str(error) for words in _SHORTAGES)
