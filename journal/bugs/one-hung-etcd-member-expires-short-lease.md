@@ -8,7 +8,7 @@
 
 **Cause.** A renewal gave the hung member the whole timeout, however short the lease.
 
-**Fix.** In a renewal, every member but the last has at most an equal share of three quarters of the lease.
+**Fix.** In a renewal, every member but the last has at most an equal share of three quarters of the lease. That was [later cut further](hung-etcd-follower-gives-away-living-name.md).
 
 **Test.** `OutageOfOneMemberTimed.ALeaseThatIsShorterThanTheTimeoutOutlastsAMemberThatHangs` in
 tests/registry, which fails without the fix.

@@ -16,3 +16,5 @@ thread's end would otherwise do at any moment.
 withdraw its name over https, and leaves it to the lease.
 
 **Test.** `test_an_exit_while_daemons_shake_hands_with_etcd_is_clean` in bindings/python/tests/tls_test.py, which fails without the fix.
+
+A C program that left `main` with sixteen claims over https exited cleanly in 300 runs of 300, whether it left them alone or released them from an exit handler.

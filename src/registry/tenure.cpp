@@ -135,8 +135,10 @@ void Tenure::answer_until_etcd_does(node::Agent& agent) {
 }
 
 Status Tenure::renew(Patience patience) {
-  // A member that hangs must not use up the lease.
-  patience.failover = std::chrono::milliseconds(length_) * 3 / 4;
+  // A member that hangs must not make us look dead: see is_unrenewed(). Two or more share this.
+  const auto looks_dead_after =
+      std::chrono::floor<std::chrono::seconds>(kRenewalsToMiss * renewal_interval() + 1s);
+  patience.failover = (looks_dead_after - renewal_interval()) * 3 / 2;
   if (lease_ != LeaseId::none) {
     const auto asked_at = values::boot_time();
     const auto renewed = etcd_->renew(lease_, patience);

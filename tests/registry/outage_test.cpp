@@ -157,6 +157,30 @@ TEST(OutageOfOneMemberTimed, ALeaseThatIsShorterThanTheTimeoutOutlastsAMemberTha
   hung.notify_all();
 }
 
+TEST(OutageOfOneMemberTimed, AHolderNeverLooksDeadWhileItWaitsForAMemberThatHangs) {
+  EtcdServer etcd;
+  std::atomic<bool> hung = false;
+  const Forwarder member(must(SocketAddress::parse(etcd.endpoint())),
+                         [&](const Forwarder::Passage&) { hung.wait(true); });
+  RegistryConfig config = etcd.config();
+  config.endpoints = {member.front().to_string(), etcd.endpoint(), etcd.endpoint()};
+  config.lease = 8s;
+  Node node = must(Node::start({}));
+  const NameClaim claim = must(must(Registry::open(config)).claim(node, "a"));
+  registry::Etcd by_hand(etcd.config());
+  const registry::LeaseId lease = must(by_hand.get("/stile/a")).value().lease;
+
+  hung = true;
+  std::chrono::seconds least_left = config.lease;
+  for (const auto until = Clock::now() + 3s; Clock::now() < until;) {
+    std::this_thread::sleep_for(50ms);
+    least_left = std::min(least_left, must(by_hand.age(lease)).left);
+  }
+  EXPECT_GE(least_left, 6s);  // With less, a claimant finds that it has missed two renewals.
+  hung = false;
+  hung.notify_all();
+}
+
 /// Members that take connections and never answer.
 class HungEtcdTimed : public testing::Test {
  protected:

@@ -2,6 +2,7 @@
 #include <dlfcn.h>
 #include <gmock/gmock.h>
 #include <netdb.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -58,6 +59,11 @@ TEST(SilentResolver, DoesNotHoldARequestBeyondItsTimeout) {
   resolver_may_give_up = true;
 }
 
+/// Not by _exit(), where TSan would report the parent's threads as leaked.
+void end_child(int status) {
+  ::syscall(SYS_exit_group, status);
+}
+
 // The child would inherit the resolver's locks.
 void expect_a_fork_to_wait_for(const std::function<void(const std::string&)>& look_up) {
   is_about_to_fork = false;
@@ -67,7 +73,7 @@ void expect_a_fork_to_wait_for(const std::function<void(const std::string&)>& lo
   is_about_to_fork = true;
   is_about_to_fork.notify_all();
   const pid_t child = ::fork();
-  if (child == 0) ::_exit(is_in_a_lookup && Clock::now() - began < 100ms ? 1 : 0);
+  if (child == 0) end_child(is_in_a_lookup && Clock::now() - began < 100ms ? 1 : 0);
   int status = -1;
   ::waitpid(child, &status, 0);
   EXPECT_EQ(status, 0);
@@ -90,7 +96,7 @@ TEST(SilentResolver, DoesNotHoldAForkForAsLongAsItTakes) {
       [] { std::ignore = SocketAddress::resolve(std::string(kSilentHost) + ":1"); });
   std::this_thread::sleep_for(50ms);
   const pid_t child = ::fork();
-  if (child == 0) ::_exit(0);
+  if (child == 0) end_child(0);
   EXPECT_FALSE(resolver_has_given_up);
   resolver_may_give_up = true;
   ::waitpid(child, nullptr, 0);
