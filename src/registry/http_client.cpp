@@ -1,11 +1,17 @@
 #include "registry/http_client.hpp"
 
 #include <dlfcn.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
+#include <array>
 #include <atomic>
+#include <cerrno>
 #include <chrono>
 #include <cstdlib>
 #include <new>
+#include <optional>
 #include <thread>
 
 #include "values/fork.hpp"
@@ -65,6 +71,24 @@ CURLcode start_once() {
   return std::atexit(end_tls) == 0 ? CURLE_OK : CURLE_OUT_OF_MEMORY;
 }
 
+bool is_for_want_of_descriptors(int error) {
+  return error == EMFILE || error == ENFILE;
+}
+
+/// A lookup takes a pair of sockets, and a file or one more.
+bool has_descriptors_for_a_lookup() {
+  std::array<int, 3> descriptors{};
+  bool has_them = true;
+  for (int& descriptor : descriptors) {
+    descriptor = ::eventfd(0, EFD_CLOEXEC);
+    has_them &= descriptor >= 0 || !is_for_want_of_descriptors(errno);
+  }
+  for (const int descriptor : descriptors) {
+    if (descriptor >= 0) ::close(descriptor);
+  }
+  return has_them;
+}
+
 CURLcode code_of(CURLMcode failure) {
   return failure == CURLM_OUT_OF_MEMORY ? CURLE_OUT_OF_MEMORY : CURLE_RECV_ERROR;
 }
@@ -88,6 +112,25 @@ HttpClient::HttpClient(bool uses_tls) : uses_tls_(uses_tls) {
   const Step step(/*uses_tls=*/false);
   easy_ = curl_easy_init();
   if (easy_ == nullptr) throw std::bad_alloc();
+  curl_easy_setopt(easy_, CURLOPT_RESOLVER_START_FUNCTION, &begin_lookup);
+  curl_easy_setopt(easy_, CURLOPT_RESOLVER_START_DATA, this);
+  curl_easy_setopt(easy_, CURLOPT_OPENSOCKETFUNCTION, &open_socket);
+  curl_easy_setopt(easy_, CURLOPT_OPENSOCKETDATA, this);
+}
+
+// libcurl looks a host's name up on a thread of its own, and joins that before it opens a socket.
+int HttpClient::begin_lookup(void* /*resolver*/, void* /*reserved*/, void* self) noexcept {
+  static_cast<HttpClient*>(self)->is_looking_up_ = true;
+  return 0;
+}
+
+curl_socket_t HttpClient::open_socket(void* self, curlsocktype /*use*/,
+                                      curl_sockaddr* to) noexcept {
+  HttpClient& client = *static_cast<HttpClient*>(self);
+  client.is_looking_up_ = false;
+  const int socket = ::socket(to->family, to->socktype | SOCK_CLOEXEC, to->protocol);
+  client.lacked_a_descriptor_ |= socket < 0 && is_for_want_of_descriptors(errno);
+  return socket;
 }
 
 HttpClient::~HttpClient() {
@@ -100,8 +143,12 @@ HttpClient::~HttpClient() {
 
 CURLcode HttpClient::perform() {
   CURLMcode outcome = CURLM_OK;
+  std::optional<values::ForkHeldOff> lookup;  // Any step may begin one.
+  is_looking_up_ = lacked_a_descriptor_ = false;
   for (bool has_begun = false;; has_begun = true) {
+    if (!is_looking_up_) lookup.reset();
     if (has_begun) outcome = curl_multi_poll(multi_, nullptr, 0, kLongestPollMs, nullptr);
+    if (!lookup) lookup.emplace(values::ForkHeldOff::For::host_lookup);
     const Step step(uses_tls_);
     if (step.is_too_late()) return CURLE_SSL_ENGINE_INITFAILED;
     if (multi_ == nullptr) multi_ = curl_multi_init();
@@ -114,6 +161,7 @@ CURLcode HttpClient::perform() {
     // NOLINTNEXTLINE(cppcoreguidelines-pro-type-union-access)
     const CURLcode code = done != nullptr ? done->data.result : code_of(outcome);
     curl_multi_remove_handle(multi_, easy_);
+    if (code == CURLE_COULDNT_RESOLVE_HOST) lacked_a_descriptor_ = !has_descriptors_for_a_lookup();
     return code;
   }
 }

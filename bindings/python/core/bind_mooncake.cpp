@@ -8,6 +8,7 @@
 #include "interruptibly.hpp"
 #include "mooncake/buffers.hpp"
 #include "mooncake/courier.hpp"
+#include "mooncake/renewals.hpp"
 #include "stile/registry.hpp"
 
 namespace stile::python {
@@ -24,6 +25,7 @@ struct Engine {
 
   Buffers buffers;
   Courier courier;
+  Renewals renewals;
   std::optional<NameClaim> claim;
 };
 
@@ -97,10 +99,13 @@ void claim(const Self& self, const Owned<Registry>& registry, OwnedNode& owner,
   const Registry& names = *registry;
   engine->claim =
       must(owner.unlocked([&](Node& node) { return names.claim(node, name, on_change); }));
-  engine->claim->watch_renewals([&table](auto until) { table.set_name_safe_until(until); });
+  engine->claim->watch_renewals([&table, &renewals = engine->renewals](auto until) {
+    table.set_name_safe_until(until);
+    renewals.note(until);
+  });
 }
 
-/// One of the endpoints of a link that is yet to be made.
+/// The first endpoint of a link that is yet to be made.
 struct Contact {
   std::shared_ptr<Mailbox> mailbox;
   Endpoint endpoint;
@@ -120,12 +125,13 @@ Contact contact_named(const Self& self, const Owned<Registry>& names, OwnedNode&
   return {mailbox, interruptibly(names, std::move(call), owner.closing())};
 }
 
-/// The contacts are of no further use.
-std::shared_ptr<Link> add_link(const Self& self, std::uint64_t table, Contact& first,
-                               Contact& second, Contact& third) {
-  return self->courier.add_link(
-      {std::move(first.endpoint), std::move(second.endpoint), std::move(third.endpoint)},
-      RegionKey{table});
+/// The contact is of no further use.
+std::shared_ptr<Link> add_link(const Self& self, const OwnedNode& node, std::uint64_t table,
+                               Contact& contact) {
+  Endpoint second = node.node()->connect_like(contact.endpoint, contact.mailbox->completions);
+  Endpoint third = node.node()->connect_like(contact.endpoint, contact.mailbox->completions);
+  return self->courier.add_link({std::move(contact.endpoint), std::move(second), std::move(third)},
+                                RegionKey{table});
 }
 
 void shut_down(Self& self) {
@@ -207,9 +213,9 @@ void bind_peers(py::module_& module) {
   module.attr("EDITION_BYTES") = kEditionBytes;
   module.attr("ROW_BYTES") = kRowBytes;
 
-  py::class_<Contact>(module, "Contact").def("peer", [](const Contact& self) {
-    return self.endpoint.peer().to_string();
-  });
+  py::class_<Contact>(module, "Contact")
+      .def("peer", [](const Contact& self) { return self.endpoint.peer().to_string(); })
+      .def("dial", [](Contact& self) { must(self.endpoint.ping(Link::kNoChannel)); });
 
   py::class_<Link, std::shared_ptr<Link>>(module, "Link")
       .def("is_lost", &Link::is_lost)
@@ -265,6 +271,10 @@ void bind_mooncake(py::module_& module) {
         return Self("engine", *node.node(), from_seconds(copy_life_s));
       }))
       .def("claim", &claim)
+      .def("etcd_steady_at",
+           [](const Self& self) {
+             return std::chrono::duration<double>(self->renewals.steady_at()).count();
+           })
       .def("next_serial", [](const Self& self) { return self->buffers.table().next_serial(); })
       .def("register", &register_all)
       .def("unregister", &unregister)

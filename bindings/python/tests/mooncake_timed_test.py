@@ -1,6 +1,7 @@
 """How long the Mooncake engine takes over a peer that has gone, by the real clock."""
 
 import logging
+import os
 import signal
 import threading
 import time
@@ -9,7 +10,7 @@ from unittest import mock
 
 import pytest
 import stile
-from engines import PAGE, SIZE, Far, Near, Relay
+from engines import PAGE, SIZE, Far, Near, Patient, Relay
 from stile import Fault
 from stile.mooncake._etcd import PATIENCE_S, Etcd
 from support import MIB, eventually, private_host, run_program
@@ -23,6 +24,10 @@ def quiet():
     logging.disable()
     yield
     logging.disable(logging.NOTSET)
+
+
+def descriptors():
+    return len(os.listdir("/proc/self/fd"))
 
 
 def timed(call, *arguments):
@@ -255,3 +260,115 @@ def test_during_an_exit_a_slow_member_of_etcd_is_heard_however_many_there_are(sp
         asker = Etcd([slow.address] * 9)
         with mock.patch.object(stile._work, "is_exiting", return_value=True):
             assert asker.holder(name) == stile.Registry([etcd]).find(name)
+
+
+def test_a_distant_etcd_fails_no_first_transfer_to_an_engine_that_tells_no_times(spawn, etcd):
+    with Relay(etcd, delay_s=0.065) as distant:  # Four requests take over half a second.
+        near, name = Near("127.0.0.1", distant.address), private_host()
+        far = Far(spawn, name, etcd).register()
+        far.name = name
+        with mock.patch.object(stile._core, "TIMES_NAME", "as if it were of an earlier release"):
+            assert near.write(far) == 0
+
+
+def test_a_name_that_was_never_reached_does_not_wait_for_each_member_of_a_silent_etcd(etcd):
+    with Relay(etcd) as members:
+        near = Near("127.0.0.1", ",".join([members.address] * 3))
+        members.cut()
+        code, took_s = timed(near.engine.send_probe, "anybody")
+        assert code == -1 and took_s < 2 * VERDICT_S
+
+
+def test_nor_for_those_that_are_silent_while_another_answers(spawn, etcd):
+    name = private_host()
+    Far(spawn, name, etcd)
+    with Relay(etcd) as hung:
+        near = Near("127.0.0.1", f"{hung.address},{hung.address},{etcd}")
+        hung.cut()
+        code, took_s = timed(near.engine.send_probe, name)
+        assert code == 0 and took_s < VERDICT_S
+
+
+def test_a_backup_of_etcd_with_its_predecessor_fails_no_transfer_to_a_peer(spawn, etcd_server):
+    etcd = etcd_server.address
+    near, predecessor = Near("127.0.0.1", etcd), Far(spawn, name := private_host(), etcd)
+    backup = etcd_server.back_up()
+    predecessor.process.kill()
+    with Relay(etcd) as its_way, ThreadPoolExecutor(1) as thread:
+        peer = Far(spawn, name, its_way.address).register()
+        peer.name = name
+        assert near.write(peer) == 0
+        process = near.engine._running().peer(name)._process
+        its_way.refuse()  # So that the sender is the first to ask etcd.
+        etcd_server.restore(backup)
+        eventually(lambda: not process.hear(process.ask_edition()).safe)
+        code = thread.submit(near.write, peer)
+        eventually(lambda: process.replaced)
+        time.sleep(0.1)  # It has asked for the predecessor.
+        its_way.refuse(False)
+        assert code.result() == near.write(peer) == 0
+
+
+@pytest.mark.parametrize("outage", ["refuses", "hangs"])
+def test_a_peer_that_was_replaced_before_an_outage_of_etcd_gets_nothing(spawn, etcd_server, outage):
+    etcd, name = etcd_server.address, private_host()
+    near = Near("127.0.0.1", etcd)
+    with Relay(etcd) as its_way:
+        old = Far(spawn, name, its_way.address).register()
+        old.name = name
+        assert near.write(old, PAGE) == 0
+        old.process.freeze()
+        its_way.cut()
+        Far(spawn, name, etcd, kind=Patient)
+        etcd_server.process.send_signal(signal.SIGKILL if outage == "refuses" else signal.SIGSTOP)
+        old.process.thaw()
+        for call in (lambda: near.write(old), lambda: near.engine.send_probe(name)):
+            code, took_s = timed(call)
+            assert code == -1 and took_s < 2 * VERDICT_S
+        assert old.read(0, PAGE) == bytes(PAGE)
+
+
+def test_a_peer_that_was_in_use_without_etcd_stays_so_through_an_outage(spawn, etcd_server):
+    etcd, name = etcd_server.address, private_host()
+    near = Near("127.0.0.1", etcd)
+    with Relay(etcd) as its_way:
+        far = Far(spawn, name, its_way.address).register()
+        far.name = name
+        its_way.cut()
+        end = time.monotonic() + 3 * VERDICT_S
+        while time.monotonic() < end:
+            assert near.write(far) == 0
+        etcd_server.stop()
+        assert near.write(far) == near.engine.send_probe(name) == 0
+
+
+def test_nor_is_a_peer_doubted_because_it_has_missed_a_brief_return_of_etcd(spawn, etcd):
+    with Relay(etcd) as our_way, Relay(etcd) as its_way:
+        near, name = Near("127.0.0.1", our_way.address), private_host()
+        far = Far(spawn, name, its_way.address).register()
+        far.name = name
+        assert near.write(far) == 0
+        its_way.cut()
+        for refuses, seconds in ((True, 4), (False, 2), (True, 0)):
+            our_way.refuse(refuses)
+            time.sleep(seconds)
+        assert near.write(far) == 0
+
+
+def test_threads_that_ask_a_stalled_etcd_for_one_name_share_their_requests(etcd_server):
+    asker, before = Etcd([etcd_server.address] * 3), descriptors()
+    etcd_server.process.send_signal(signal.SIGSTOP)
+    with ThreadPoolExecutor(64) as threads:
+        assert set(threads.map(asker.holder, ["anybody"] * 64)) == {None}
+    assert descriptors() - before < 200
+
+
+def test_a_registry_keeps_few_connections_after_a_burst(etcd_server):
+    registry, before = stile.Registry([etcd_server.address], timeout=30), descriptors()
+    etcd_server.process.send_signal(signal.SIGSTOP)
+    with ThreadPoolExecutor(64) as threads:
+        lists = [threads.submit(registry.list) for _ in range(64)]
+        eventually(lambda: descriptors() - before >= 128)
+        etcd_server.process.send_signal(signal.SIGCONT)
+    assert all(each.result() == {} for each in lists)
+    assert descriptors() - before < 64

@@ -42,17 +42,16 @@ Link::Link(Endpoints endpoints, RegionKey table, std::shared_ptr<Mailbox> mailbo
       address_(endpoints[0].peer()),
       shared_{*this, std::move(endpoints[0])},
       alone_{*this, std::move(endpoints[1])},
-      asking_{*this, std::move(endpoints[2])} {
-  // The name may have been given another address while they were being connected.
-  for (Channel* channel : {&alone_, &asking_}) {
-    if (channel->endpoint.peer() != address_) must(channel->endpoint.redirect(address_));
-  }
-}
+      asking_{*this, std::move(endpoints[2])} {}
 
 bool Link::expects_completions() const {
   return std::ranges::any_of(std::array{&shared_, &alone_, &asking_}, [](const Channel* channel) {
     return channel->resetting || !channel->outstanding.empty();
   });
+}
+
+std::optional<Link::Clock::time_point> Link::write_in_doubt_since() const {
+  return std::max(shared_.write_failed_at, alone_.write_failed_at);
 }
 
 void Link::found_at(const Address& address) {
@@ -156,6 +155,7 @@ Status Link::reset(Channel& channel) noexcept {
 }
 
 void Link::deliver(const Completion& completion) noexcept {
+  if (completion.tag == kNoChannel.value) return;
   // NOLINTNEXTLINE(performance-no-int-to-ptr): it is what tag() made.
   Channel& channel = *reinterpret_cast<Channel*>(completion.tag);
   Link& link = channel.link;
@@ -170,7 +170,7 @@ void Link::deliver(const Completion& completion) noexcept {
 void Link::settle_reset(Channel& channel, Errc code) noexcept {
   channel.resetting = false;
   channel.doubtful = code != Errc::ok;
-  if (code == Errc::ok) return;
+  if (code == Errc::ok) return channel.write_failed_at.reset();
   lost_ = true;
   fail_waiting(channel, channel.explain(code));
 }
@@ -183,6 +183,7 @@ void Link::settle_oldest(Channel& channel, Errc code) noexcept {
     return finish(channel.outstanding, oldest, std::nullopt);
   }
 
+  if ((*oldest)->kind == Kind::write) channel.write_failed_at = Clock::now();
   const bool is_news = !std::exchange(channel.doubtful, true);
   if (code == Errc::cancelled && &channel == &shared_ && !(*oldest)->unwanted && !closed_) {
     Queue& again = (is_question ? asking_ : alone_).waiting;

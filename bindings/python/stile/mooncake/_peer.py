@@ -11,6 +11,7 @@ import contextlib
 import time
 
 from .. import (
+    Address,
     Cancelled,
     Error,
     Node,
@@ -21,14 +22,14 @@ from .. import (
     _core,
     _waiting,
 )
-from . import _search
+from . import _clock, _search
 from ._etcd import PATIENCE_S, Etcd
 from ._process import Process, Question, Request
 
 # A process that has not answered by now may have gone, so its name is looked up as well.
 _SLOW_S = 1
-# By now a search has given up on one member of etcd, and it may have to on each of the others.
-_SILENT_ETCD_S = 2
+# A successor's `initialize` outlasts its claim by two seconds, and we renew our own in every one.
+_UNWATCHED_S = 0.5
 
 
 class Peer:
@@ -40,7 +41,6 @@ class Peer:
         self._name = name
         self._etcd = etcd
         self._node = node
-        self._etcd_answered_at = 0.0
         self._process: Process | None = None
         self._search: _search.Search[_search.Found] | None = None
 
@@ -81,15 +81,9 @@ class Peer:
         return process, process.bind(process.ask_edition(), request)
 
     def _look(self) -> _search.Found:
-        registry = self._etcd.registry if self._etcd else None
-        if registry is not None:
-            registry.find(self._name)  # If etcd is away or the name is vacant, this says so.
-            self._etcd_answered_at = time.monotonic()
-        return _search.look(self._node, self._engine, registry, self._name)
-
-    def _is_stuck_at_etcd(self, search: _search.Search[_search.Found]) -> bool:
-        began_at = search.began_at or time.monotonic()
-        return self._etcd_answered_at < began_at < time.monotonic() - _SILENT_ETCD_S
+        registry = self._etcd.reach(self._name) if self._etcd else None
+        needs_link = (known := self._process) is None or known.link.is_lost()
+        return _search.look(self._node, self._engine, registry, self._name, needs_link)
 
     def _reach(
         self,
@@ -111,7 +105,7 @@ class Peer:
 
         # For so long, the process that had the name is not preferred to whichever has it now.
         patient_until = time.monotonic() + (0 if slow else PATIENCE_S)
-        has_its_name, etcd = None, self._etcd
+        has_its_name = None
         for pause_s in _search.pauses():
             if search.finished:
                 break
@@ -119,13 +113,8 @@ class Peer:
                 has_its_name = self._has_its_name(known, asked, request)
             if known and has_its_name and time.monotonic() >= patient_until:
                 return known
-            if known and asked and isinstance(asked.transfer.error(), PeerFailed):
-                if only_known:
-                    asked.transfer.result()
-                if etcd and self._is_stuck_at_etcd(search):
-                    if etcd.holder(self._name) in (None, known.address) and not search.finished:
-                        asked.transfer.result()
-                    etcd = None  # There is a successor, which the search will come to.
+            if only_known and asked and isinstance(asked.transfer.error(), PeerFailed):
+                asked.transfer.result()
             time.sleep(pause_s)
         try:
             return self._adopt(search.result(), search.began_at or 0)
@@ -133,6 +122,10 @@ class Peer:
             if known and asked and has_its_name is None:
                 _waiting.block(asked.transfer.wait, None)
                 has_its_name = self._has_its_name(known, asked, request)
+            elif known and asked and not has_its_name and not asked.transfer.error():
+                # Etcd may have been restored with a dead predecessor, and been put right since.
+                if _waiting.block((asked := known.ask_edition()).transfer.wait, _SLOW_S):
+                    has_its_name = self._has_its_name(known, asked, request)
             if known and has_its_name:
                 return known
             raise
@@ -141,7 +134,8 @@ class Peer:
         """Once the question is done: whether it answered, and nobody knows of a successor.
 
         A process that has been stopped, or cut off from etcd, cannot know of one. But it does know
-        until when there can be none. After that, we ask etcd.
+        until when there can be none. After that, we ask etcd. If that is silent, the process is
+        believed only if it lost etcd no sooner than we did, as when etcd is down for everybody.
         """
         if asked.transfer.error() or (answer := process.hear(asked)).ousted:
             return False
@@ -150,9 +144,16 @@ class Peer:
             return True
         if request is not None:
             process.hurry(asked, request)
-        if (holder := self._etcd.holder(self._name)) is not None:
+        asked_at, holder = _clock.now(), self._etcd.holder(self._name)
+        if isinstance(holder, Address):
             process.replaced = holder != process.address
-        return not process.replaced
+        if process.replaced:
+            return False
+        if holder is not None:
+            process.vouch_for(asked_at)
+        elif answer.has_lapsed:
+            return self._engine.etcd_steady_at() < process.vouched_for_until + _UNWATCHED_S
+        return True
 
     def _adopt(self, found: _search.Found, found_at: float) -> Process:
         """The process that has the name, by this search or by a later one."""
