@@ -51,9 +51,6 @@ bool is_told_to_stop() {
 
 /// A dead holder's name can take long to get. Gives `cancelled` if a signal to stop comes first.
 Result<std::optional<NameClaim>> claim_name(const AgentSettings& settings, Node& node) {
-  if (settings.node_name.empty() != settings.etcd.endpoints.empty()) {
-    return fail(Errc::invalid_argument, "to register, the agent needs both etcd and node_name");
-  }
   if (settings.node_name.empty()) return std::nullopt;
   const auto log = [name = settings.node_name](const Status& status) {
     if (status) {
@@ -184,6 +181,7 @@ Status run_until(const sigset_t& signals, const AgentSettings& settings) {
 }  // namespace
 
 Status run_agent(const AgentSettings& settings) {
+  if (auto checked = check_registration(settings); !checked) return checked;
   const sigset_t signals = block_signals();
   std::signal(SIGPIPE, SIG_IGN);  // Whoever reads our output may leave first.
   std::signal(SIGXFSZ, SIG_IGN);  // The log may outgrow `ulimit -f`.

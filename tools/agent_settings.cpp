@@ -206,6 +206,18 @@ Status check_settings(const std::vector<AgentSetting>& settings) {
   });
 }
 
+Status check_complete(const AgentFlags& flags) {
+  if (flags.config_file) return {};
+  // Without the key's file and the host's name, which can fail though the usage is right.
+  return settle({.listen = flags.listen, .advertise = flags.advertise, .agent = flags.agent})
+      .and_then(check_registration);
+}
+
+Status check_registration(const AgentSettings& settings) {
+  if (settings.node_name.empty() == settings.etcd.endpoints.empty()) return {};
+  return fail(Errc::invalid_argument, "to register, the agent needs both etcd and node_name");
+}
+
 Result<AgentSettings> settle(const AgentFlags& flags) {
   AgentSettings settings;
   if (flags.config_file) {

@@ -56,4 +56,10 @@ struct AgentFlags {
 /// Whether each value has the form that its key needs. It opens no file.
 [[nodiscard]] Status check_settings(const std::vector<AgentSetting>& settings);
 
+/// Whether the flags agree with each other, if there is no file to supply what they lack.
+[[nodiscard]] Status check_complete(const AgentFlags& flags);
+
+/// Whether there is both an etcd and a name to register in it, or neither.
+[[nodiscard]] Status check_registration(const AgentSettings& settings);
+
 }  // namespace stile::tools

@@ -28,6 +28,8 @@ struct FaultFlags {
   std::optional<std::uint64_t> duration_us;
   std::string direction = "both";
   std::uint64_t after_bytes = 0;
+
+  bool operator==(const FaultFlags&) const = default;
 };
 
 struct Flags {
@@ -66,7 +68,7 @@ void add_node_flags(CLI::App& command, AgentFlags& flags) {
   command.add_option("--key-file", flags.key_file, "The cluster key")->type_name("FILE");
   command.add_flag("--insecure", flags.insecure, "Allow listening beyond loopback without a key");
   command.add_option("--io-threads", flags.io_threads,
-                     "The most threads that move bytes; 0 is one for each core");
+                     "The most threads that move bytes; 0 is up to one for each core");
   command.add_option("--busy-poll-us", flags.busy_poll_us, "How long they spin before sleeping");
 }
 
@@ -226,19 +228,25 @@ Result<Fault> to_fault(const FaultFlags& flags) {
 
 Status check_fault(const FaultFlags& flags) {
   if (flags.action != "clear") return to_fault(flags).map([](const Fault&) {});
-  if (flags.peer == "*" && flags.lane == "*" && !flags.duration_us) return {};
-  return fail(Errc::invalid_argument, "clear ends every fault; it takes no peer, lane or time");
+  if (flags == FaultFlags{.action = "clear"}) return {};
+  return fail(Errc::invalid_argument,
+              "clear ends every fault; it takes no peer, lane, time, direction or bytes");
 }
 
 /// What is wrong with a command line that the parser has let through.
 Status check_usage(std::string_view command, const Flags& flags) {
   if (command == "agent") {
-    return check_settings(flags.agent.agent).and_then([&] { return check_addresses(flags.agent); });
+    return check_settings(flags.agent.agent)
+        .and_then([&] { return check_addresses(flags.agent); })
+        .and_then([&] { return check_complete(flags.agent); });
   }
   if (command == "fault") return check_fault(flags.fault);
   if (command == "ping") return check_peer(flags.peer);
   if (command != "show") return {};
   if (!flags.show.etcd.empty()) {
+    if (std::ranges::count(flags.show.etcd, "etcd", &AgentSetting::key) == 0) {
+      return fail(Errc::invalid_argument, "the other flags for etcd need --etcd");
+    }
     return check_settings(flags.show.etcd).and_then([&] {
       return check_etcd_forms({}, flags.show.peer);
     });

@@ -138,7 +138,7 @@ void check_whole_address(Node& node, Endpoint& whole, std::vector<Result<std::st
 /// If the one lane that we know does not name the others, pinging it will say why.
 Result<Address> find_lanes(Node& node, std::string_view peer) {
   if (peer.find(',') != std::string_view::npos) return Address::parse(peer);
-  const auto socket = SocketAddress::resolve(peer);
+  const auto socket = SocketAddress::resolve(peer.substr(peer.starts_with('+') ? 1 : 0));
   if (!socket) return tl::unexpected(socket.error());
   const Address lone{.lanes = {{*socket}}};
   if (auto valid = lone.validate(); !valid) return tl::unexpected(valid.error());

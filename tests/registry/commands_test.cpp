@@ -106,8 +106,8 @@ TEST_F(RegisteredAgent, ReplacedWhilePausedItSaysSoAndWaitsForItsTurn) {
 
 TEST_F(RegisteredAgent, WithoutEtcdOrWithoutANameItDoesNotStart) {
   EXPECT_THAT(run_stile(agent_in(directory_, {"--etcd", etcd_.endpoint()})),
-              Complained(1, "node_name"));
-  EXPECT_THAT(run_stile(agent_in(directory_, {"--node-name", "a"})), Complained(1, "etcd"));
+              Complained(2, "node_name"));
+  EXPECT_THAT(run_stile(agent_in(directory_, {"--node-name", "a"})), Complained(2, "etcd"));
   etcd_.kill();
   EXPECT_THAT(run_stile(agent(directory_, "10")), Complained(1, "cannot use etcd"));
 }

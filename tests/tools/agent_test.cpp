@@ -174,6 +174,20 @@ TEST_F(Agent, TakesMalformedFlagsForEtcdForBadUsage) {
   EXPECT_THAT(run_stile({"show", "--etcd", "localhost:1", "a b"}), Complained(2, "bad name"));
 }
 
+TEST_F(Agent, TakesAMissingFlagForBadUsageUnlessAFileMightHaveSuppliedIt) {
+  const std::string file = directory.write("empty.toml", "");
+  for (const Arguments& half : {Arguments{"--node-name", "a"}, {"--etcd", "localhost:1"}}) {
+    EXPECT_THAT(refused(half), Complained(2, "both etcd and node_name"));
+    // No region could be made there, so this shows what is looked at first.
+    EXPECT_THAT(run_stile({"agent", half[0], half[1], "-c", file, "--region-file", file}),
+                Complained(1, "both etcd and node_name"));
+  }
+  EXPECT_THAT(refused({"--listen", "127.0.0.1:0", "--advertise", "127.0.0.1:0,127.0.0.2:0"}),
+              Complained(2, "there are 1"));
+  EXPECT_THAT(refused({"--advertise", "127.0.0.1:0", "-c", file}), Complained(1, "there are 4"));
+  EXPECT_THAT(run_stile({"show", "--etcd-prefix", "/a/", "a"}), Complained(2, "--etcd"));
+}
+
 TEST_F(Agent, StartsAgainOverWhatAKilledOneLeft) {
   RunningAgent first(agent_in(directory));
   first.program.signal(SIGKILL);
@@ -252,7 +266,7 @@ TEST_F(Agent, SaysWhatIsWrongWithItsFlags) {
   EXPECT_THAT(refused({"--region-size", "16777216TiB"}), Complained(2, "bad region size"));
   EXPECT_THAT(refused({"--rights", "rx"}), Complained(2, "bad rights"));
   EXPECT_THAT(refused({"--listen", "+127.0.0.1:0"}), Complained(1, "fallback"));
-  EXPECT_THAT(refused({"--advertise", "127.0.0.1:0"}), Complained(1, "there are 4"));
+  EXPECT_THAT(refused({"--advertise", "127.0.0.1:0"}), Complained(2, "there are 4"));
   EXPECT_THAT(refused({"--announce-file", directory / "no/such"}), Complained(1, "cannot write"));
   EXPECT_THAT(refused({"--lisen", "127.0.0.1:0"}), Complained(2, "--lisen"));
 }

@@ -144,6 +144,10 @@ TEST_F(Operator, IsToldWhatIsWrongWithAFault) {
   EXPECT_THAT(on("control", {"fault", "stall", "--lane", "16"}), Complained(1, "no lane 16"));
   EXPECT_THAT(on("control", {"fault", "stall", "--peer", "nobody"}), Complained(2, "bad address"));
   EXPECT_THAT(on("control", {"fault", "clear", "--lane", "1"}), Complained(2, "every fault"));
+  EXPECT_THAT(on("control", {"fault", "clear", "--direction", "sent"}),
+              Complained(2, "every fault"));
+  EXPECT_THAT(on("control", {"fault", "clear", "--after-bytes", "1"}),
+              Complained(2, "every fault"));
   EXPECT_THAT(on("nobody", {"fault", "stall"}), Complained(1, "cannot reach a node"));
   EXPECT_EQ(add(), Errc::ok);
 }

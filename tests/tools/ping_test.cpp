@@ -44,6 +44,12 @@ TEST_F(Ping, FindsEveryLaneFromAnyOne) {
   EXPECT_THAT(outcome.out, AllOf(works(0), works(1), works(2), works(3), HasSubstr("fallback")));
 }
 
+TEST_F(Ping, TakesAFallbackAsTheAgentPrintsIt) {
+  const Outcome outcome = run_stile({"ping", "+" + lane(3)});
+  EXPECT_THAT(outcome, ExitedCleanly());
+  EXPECT_THAT(outcome.out, AllOf(works(0), works(1), works(2), works(3)));
+}
+
 TEST_F(Ping, TriesEachLaneItselfTheFallbackToo) {
   inject(FaultAction::kill, 0);
   inject(FaultAction::drop, 3);

@@ -22,7 +22,8 @@
 //
 // Buffers must be host memory, readable for a put and writable for a get. As with
 // memcpy(), nothing checks that: a GPU pointer, or memory that is unmapped too soon,
-// can end the process. Slow page faults can hold up the whole node; see stile_region.
+// can end the process. A page that is slow to fault in holds up this endpoint for up to
+// 30 s, and closing it for any time. Other endpoints wait about 0.1 s, once.
 #pragma once
 
 #include "stile/c/completion.h"
