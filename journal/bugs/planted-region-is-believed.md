@@ -17,6 +17,9 @@ The package has the region in `/run/stile`, which systemd makes for the agent al
 The defaults of an agent that is run by hand stay in `/dev/shm`. Local programs must be able to tell the name, so another user can
 too, and only root could remove that user's file. `/run/user/UID` would do, but exists only while that user is logged in.
 
+**Tried for the squatter, and undone.** The agent removed another user's file from its two default paths, just before making its own. In 20 starts for each path, root's agent then started every time if the file had been made once,
+but never if the squatter made it again in a loop. An ordinary user's agent never started, since `/dev/shm` is sticky. Swapping the files in one step might win root's race, but could not help anyone else, and was not tried.
+
 **Cost.** Root can no longer open an ordinary user's region that lies directly in `/dev/shm` or `/tmp`. The error says
 what to do. A new installation's region has another path, and less room; an upgrade keeps the old one. For that,
 `agent.toml` is no longer a conffile, which dpkg replaces unless it has been edited: the first installation copies a sample.
