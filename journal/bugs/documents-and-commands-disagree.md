@@ -15,7 +15,7 @@
 | `stile fault clear --direction sent` cleared every fault, as did `--after-bytes` | The check named three of the five flags | Any flag that would narrow it is bad usage |
 | operations.md had every region in `/dev/shm`, and every keep-alive after five minutes. The default of `io_threads` was incomplete, and its maximum nowhere. Four headers said that a slow page holds up the whole node | The code had moved on | They say what it does |
 
-The same report had [links that led nowhere](packaged-documents-link-to-nothing.md), [two releases with one version](two-releases-share-a-version.md), and a flood that keeps members out. Those are bugs of their own.
+The same report had [links that led nowhere](packaged-documents-link-to-nothing.md), [two releases with one version](two-releases-share-a-version.md), and [a flood that keeps members out](flood-from-many-addresses-keeps-members-out.md). Those are bugs of their own.
 
 **Cost.** A script that expects 1 from those mistakes gets 2.
 
