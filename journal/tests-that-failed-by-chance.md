@@ -80,6 +80,11 @@ In those 60 s the ranks did over 8,000 operations and lived through over 300 kil
 nearly all its time between operations: one had none struck in 314 kills. The 80 kills are as they were. After them each rank's lanes are now stalled until it has an operation under way, and then killed, and it must
 send something again after that kill. Under the same load that passed six runs of six, in 14 to 22 s.
 
+## Another test's node
+
+`PrivateFirstLane.OneThatHasDiedFailsNoOther` once got `FI_ECONNRESET` for `FI_EHOSTUNREACH`. Tests that run side by side gave their nodes the same made-up first lane, and one that also comes by a dead node's port is, rightly, taken for that node restarted.
+With only 900 ports to choose from and such tests beside it, it failed so in 3 runs of 20. Each process now makes up its own lane. What the tests check is unchanged.
+
 ## What is still near a limit
 
 Under TSan and this load, the tests of running out of memory took up to 142 s of the 180 that a test is allowed, and those of chaos up to 100 s.

@@ -1,6 +1,7 @@
 // Going on after a peer has been away: by fi_enable, by its address vector, or by a new endpoint.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <future>
@@ -13,6 +14,14 @@
 
 namespace stile::test {
 namespace {
+
+/// Nothing listens there. It is this process's own: another test's node that listed it too, and
+/// came by a dead node's port, would be that node restarted.
+std::string private_lane() {
+  const unsigned pid = ::getpid();
+  return "127." + std::to_string(128 + (pid >> 16U)) + "." + std::to_string((pid >> 8U) & 255U) +
+         "." + std::to_string(pid & 255U) + ":1";
+}
 
 class Recovery : public testing::Test, protected Link {
  protected:
@@ -452,7 +461,7 @@ TEST_F(Recovery, TwoNodesThatListTheSameUnreachableLaneFirstAreTwoPeers) {
   std::vector<fi_addr_t> indices;
   for (std::uint64_t& word : words) {
     Config config;
-    config.lanes.front().advertise = "127.255.255.200:1";
+    config.lanes.front().advertise = private_lane();
     Node& node = nodes.emplace_back(must(Node::start(config)));
     regions.push_back(must(node.register_region(std::as_writable_bytes(std::span(&word, 1)))));
     indices.push_back(insert({{node.address().lanes[1]}}));
@@ -469,7 +478,7 @@ class PrivateFirstLane : public Recovery {
  protected:
   void SetUp() override {
     Config config;
-    config.lanes.front().advertise = "127.255.255.200:1";
+    config.lanes.front().advertise = private_lane();
     for (std::size_t at = 0; at < nodes.size(); ++at) {
       Node& node = nodes[at].emplace(must(Node::start(config)));
       regions.push_back(
@@ -523,7 +532,7 @@ TEST_P(PrivateFirstLaneApart, ADeadNodeHoldsUpNoFenceOfTheOther) {
   for (std::size_t at = 0; at < nodes.size(); ++at) {
     Config config;
     for (auto& lane : config.lanes) lane.listen = "127.0.0." + std::to_string(at + 1) + ":0";
-    config.lanes.front().advertise = "127.255.255.200:1";
+    config.lanes.front().advertise = private_lane();
     Node& node = nodes[at].emplace(must(Node::start(config)));
     regions.push_back(must(node.register_region(std::as_writable_bytes(std::span(&words[at], 1)))));
     keys[at] = static_cast<std::uint64_t>(regions[at].handle().key);
@@ -558,7 +567,7 @@ TEST_F(Recovery, AWriteThatFailsByAnOldAddressWithTheSameFirstLaneStopsASignal) 
 TEST_F(Recovery, ANodeThatHasDiedFailsNoOtherThatListsHalfOfItsLanes) {
   Config config;
   config.lanes.resize(2);
-  config.lanes.back().advertise = "127.255.255.200:1";
+  config.lanes.back().advertise = private_lane();
   std::optional<Node> dead = must(Node::start(config));
   const Node living = must(Node::start(config));
   const std::array indices{insert(dead->address()), insert(living.address())};
