@@ -1,32 +1,18 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 23 are open, 31 fixed in part and 233 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 9 are open, 36 fixed in part and 268 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
-- [A receiver's port that keeps its carrier and passes nothing fires no alert](dark-port-of-a-receiver-fires-no-alert.md)
-- [A fenced add by a restarted peer's new name passes a block by its failed first lane](fabric-add-by-new-name-passes-block-by-stuck-first-lane.md)
-- [A fenced add by a restarted peer's new name passes a failed block by its later lane](fabric-add-passes-block-by-later-lane-after-restart.md)
-- [A dead address that had answered holds up the fences of every sound libfabric peer](fabric-answered-dead-address-holds-every-fence.md)
-- [A dead node holds up or fails a sound libfabric peer that lists the same private lane first](fabric-dead-node-with-private-lane-holds-sound-one.md)
 - [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
-- [Two nodes of the last release that list one private lane first are one libfabric peer](fabric-old-release-nodes-with-one-private-lane-are-one-peer.md)
-- [A silent flood fails many of the endpoints that a distant member opens at once](flood-keeps-out-a-members-burst.md)
-- [On a full thread, a path that passes only handshakes gives `peer_failed` late](handshakes-alone-put-off-a-crowds-failure.md)
+- [A libfabric address that has never been answered cancels the fences of sound peers](fabric-unanswered-address-cancels-fences.md)
+- [On an overloaded link, a new endpoint can fail though its peer lives](first-contact-on-a-full-link.md)
+- [On a long lane that passes only handshakes, `peer_failed` comes later than is promised](handshakes-on-a-long-lane-put-off-failure.md)
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
-- [A large put whose first page is slow fails after two seconds](large-put-fails-on-its-first-slow-page.md)
-- [A peer that restarted with one card stops answering to its old address when another comes up renumbered](late-starter-disowns-its-old-address.md)
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
-- [The first write to a Mooncake engine of the last release fails at a round trip of 20 ms](mooncake-first-write-to-old-peer-fails-at-20-ms.md)
-- [On a ration, an origin that is paused at every step of a handshake takes its lanes for longer than they are](paused-origin-takes-its-lanes-for-long.md)
-- [An endpoint deserts a living peer whose first address has moved along with its hardware address](port-id-moves-with-the-card.md)
-- [A peer that reboots with only its fallback up is refused, and no reset succeeds](rebooted-peer-locked-out-on-the-fallback.md)
-- [After a restore of etcd, transfers to a living Mooncake peer fail for some seconds](restored-predecessor-fails-a-mooncake-peer.md)
-- [A saturated node fails a few endpoints in an outage of 1.8 s](saturated-node-misses-a-late-return.md)
-- [Enough endpoints on slow pages still fail a node's other peers](slow-readers-use-up-the-stand-ins.md)
-- [An endpoint whose small put or atomic meets a slow page of the target fails after two seconds](small-put-fails-on-a-slow-page.md)
-- [In an uneven crowd on a very slow link, more endpoints fail at the limit of 30 s than used to](uneven-crowd-fails-more-at-30s.md)
+- [On a ration, `peer_failed` can come a few milliseconds late](rationed-origin-fails-a-moment-late.md)
+- [`revoke()` of a region that is in memory can wait for another region's slow page](revoke-waits-for-another-regions-page.md)
 - [Under ASan, a saturated node with its whole crowd takes over a second to move work to the fallback](whole-crowd-stands-still-under-asan.md)
 
 ## Fixed in part
@@ -36,32 +22,37 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [While the fabric passed only small packets, gets stood still for over 3 s, again and again](broken-mtu-stops-gets-over-3s.md)
 - [With 1,024 descriptors a node served about 340 busy peers, and failed the rest](busy-peers-lock-out-the-rest.md)
 - [While the name server was silent, a request to etcd took the resolver's whole time](dns-outage-overruns-etcd-timeout.md)
-- [A neighbour whose only lane was a peer's old port stayed one peer with it](fabric-one-lane-neighbour-stays-merged.md)
 - [`FI_FENCE` did not order what went through another spelling of the same peer](fabric-two-spellings-skip-fence.md)
+- [With 1,024 descriptors, light endpoints to a peer 300 ms away failed with no fault](far-peer-fails-with-1024-descriptors.md)
+- [A silent flood from many addresses doubled the wait in the backlog, and kept out a near member](flood-from-many-addresses-keeps-members-out.md)
 - [On a crowded link, an outage of 0.8 to 1.5 s failed endpoints of a living peer](full-link-fails-peers-after-an-outage.md)
+- [On a full thread, a path that passes only handshakes gives `peer_failed` late](handshakes-alone-put-off-a-crowds-failure.md)
 - [A member could leave any number of endpoints behind, each with megabytes](k12-endpoints-without-bound.md)
 - [A stranger who kept the backlog full failed every new endpoint](k14-stranger-blocks-new-connections.md)
 - [With 96 trains into one node, blocks and the node's own gets waited 5 to 10 s](k17-siege-steps-take-over-three-seconds.md)
 - [`lookup` returned another node's value](k2-wrong-node-answers.md)
+- [A peer that restarted with one card stops answering to its old address when another comes up renumbered](late-starter-disowns-its-old-address.md)
 - [A node that started with one card, at an address that had been a later lane of a living peer, passed for that peer](late-starter-passes-for-living-peer.md)
 - [Whoever had one of a peer's old ports could make a put complete without landing](member-joins-anothers-session.md)
-- [A transfer to a dead Mooncake peer waited for each member of a silent etcd](mooncake-dead-peer-waits-for-silent-etcd.md)
 - [After a hung Mooncake peer had been replaced, transfers to its name went on reaching it](mooncake-name-stays-with-ousted-process.md)
 - [After restarts under one name, a Mooncake sender that never probes is refused a living peer's memory](mooncake-restarts-lock-out-living-peer.md)
 - [A Mooncake transfer could take a registration that was made up to half a second after its call](mooncake-takes-registration-after-call.md)
-- [Under Python, the process ended if memory ran out just as a thread started, or first threw](new-thread-without-memory-ends-python.md)
 - [Local programs believed a region that another user had planted at the agent's path](planted-region-is-believed.md)
+- [An endpoint deserts a living peer whose first address has moved along with its hardware address](port-id-moves-with-the-card.md)
 - [A node that was short of descriptors never reached a peer that was over 125 ms away](rationed-dials-never-reach-far-peer.md)
 - [With 511 endpoints and 1,024 descriptors, an outage of 1.4 s fails most of them if one lane comes back first](rationed-lanes-miss-a-short-outage.md)
 - [An endpoint that meets a rebooted peer on its first lane alone gives `peer_failed` after two seconds, not `peer_restarted` at once](rebooted-peer-gives-peer-failed.md)
-- [An endpoint that was given two of a peer's lanes refused that very process when the second was renumbered](renumbered-peer-is-its-own-neighbour.md)
+- [A peer that reboots with only its fallback up is refused, and no reset succeeds](rebooted-peer-locked-out-on-the-fallback.md)
 - [A reset succeeds at the new owner of a peer's first address, and the failed put then lands at the old one](reset-forgets-the-node-that-has-the-work.md)
-- [A hung peer that was restarted on the same ports was refused, if it was dialled by addresses that it does not advertise](restart-on-wildcards-locked-out.md)
 - [After etcd was restored, a node that had lost its name took it back from its living successor](restore-gives-the-name-to-an-ousted-node.md)
+- [A saturated node fails a few endpoints in an outage of 1.8 s](saturated-node-misses-a-late-return.md)
 - [One put into a page that was slow to fault in failed peers that used other regions](slow-page-fails-other-peers.md)
+- [Enough endpoints on slow pages still fail a node's other peers](slow-readers-use-up-the-stand-ins.md)
 - [One sender on slow links of its own made every other peer rest, though the target's link was idle](slow-sender-makes-others-rest.md)
+- [An endpoint whose small put or atomic meets a slow page of the target fails after two seconds](small-put-fails-on-a-slow-page.md)
 - [A member that left too much behind had the sessions of honest nodes forgotten first](surplus-forgets-an-honest-session.md)
 - [With 1,024 descriptors and a full link, turns took seconds, and living peers failed with no fault](turns-on-a-full-link-fail-living-peers.md)
+- [In an uneven crowd on a very slow link, more endpoints fail at the limit of 30 s than used to](uneven-crowd-fails-more-at-30s.md)
 - [An outage of 1.2 s failed an endpoint, if what came back was a fallback that it had never used](unused-fallback-waits-for-arp.md)
 - [On a full link an endpoint's work could stand still for over a second, with no fault](work-stands-still-on-a-full-link.md)
 
@@ -103,16 +94,20 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [On a saturated node `peer_failed` took over 4 s](k22-saturated-node-reports-failure-late.md)
 - [A stuck connection on a long lane was never replaced, so a living peer failed though its fallback worked](k23-long-lane-never-replaced.md)
 - [The tests of a lane that becomes 20 ms longer failed by chance on a busy machine](k32-longer-lane-test-fails-by-chance.md)
+- [A path that had become long was not found again after an outage of 1.3 s](lane-that-got-longer-is-missed.md)
+- [A large put whose first page is slow fails after two seconds](large-put-fails-on-its-first-slow-page.md)
 - [An idle endpoint with many long lanes probed them for ever](long-lanes-never-fall-silent.md)
 - [On a ration, a first contact missed the only lane that worked](longer-first-turns-miss-the-only-lane.md)
 - [With one working lane, a slow page of the origin's own buffer gave `peer_failed` from a sound peer](own-slow-buffer-fails-living-peer.md)
 - [A lane that comes back with time for a handshake is missed, the more so with many endpoints or a long path](paced-rivals-miss-a-returning-lane.md)
 - [An idle origin that was paused for a minute got `peer_restarted` from a target at its connection cap](paused-idle-origin-peer-restarted.md)
+- [On a ration, an origin that is paused at every step of a handshake takes its lanes for longer than they are](paused-origin-takes-its-lanes-for-long.md)
 - [A put went round fabric lanes that kept ending, and failed without the sound fallback ever being given it](reissue-circles-fabric-never-fallback.md)
 - [Rests could use up the 30 s in which work has to move](rests-use-up-the-time-to-make-progress.md)
 - [With a round trip of 90 ms, an outage of 1.6 s failed most endpoints of an idle node](short-outage-fails-on-90ms-path.md)
 - [Old answers that a dead target's kernel retransmitted started the two seconds again](stale-answer-delays-peer-failed.md)
 - [After the origin had been stopped, one endpoint's failure failed another up to 80 ms early](verdict-fails-work-early-after-a-stop.md)
+- [In a rotation of the key, hundreds of endpoints got `peer_failed` late](wrong-key-fails-late.md)
 
 ### One peer holding up another
 
@@ -132,6 +127,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Security and bounds
 
+- [A silent flood fails many of the endpoints that a distant member opens at once](flood-keeps-out-a-members-burst.md)
 - [Held puts of 16 KiB took four times the memory that they were charged for](held-puts-take-four-times-their-bound.md)
 - [A member that sent wrong keys could delay `revoke()` by seconds](k10-member-delays-revocation.md)
 - [Overlapping snapshots kept `revoke()` waiting](k10-snapshots-hold-up-revoke.md)
@@ -159,6 +155,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A busy endpoint never learnt its peer's new address, if the fallback was hung up to bring the news](new-address-told-by-the-fallback-is-lost.md)
 - [With `ip_nonlocal_bind`, a port that had lost its address was shown as up](nonlocal-bind-hides-lost-address.md)
 - [After `redirect()`, an endpoint whose connections were up never learnt its peer's lanes again](redirect-never-learns-lanes.md)
+- [An endpoint that was given two of a peer's lanes refused that very process when the second was renumbered](renumbered-peer-is-its-own-neighbour.md)
+- [A hung peer that was restarted on the same ports was refused, if it was dialled by addresses that it does not advertise](restart-on-wildcards-locked-out.md)
 - [Two cards that exchanged addresses left a lane down, if the other was named by subnet](swap-with-a-subnet-lane-leaves-one-down.md)
 - [When an address moved from one lane's card to another's, both lanes stayed down](swapped-addresses-take-both-lanes-down.md)
 
@@ -175,6 +173,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A `publish` that ran out of memory took effect later](failed-publish-appears-later.md)
 - [A forked child could claim a name with its parent's node](forked-child-takes-parents-name.md)
 - [A living node that had given up a moved address lost its name to an agent that listened there](given-up-address-costs-a-living-node-its-name.md)
+- [While one follower of etcd hung, a second node could take a living node's name](hung-etcd-follower-gives-away-living-name.md)
 - [After etcd's leader had hung, a claimant took the name of a living holder](hung-etcd-leader-gives-away-living-name.md)
 - [A node on another machine took a living node's name, if one lane was spelt the same](live-name-stolen-by-shared-lane.md)
 - [A malformed `--etcd`, name or lease exited with 1, not 2](malformed-etcd-flags-exit-1.md)
@@ -190,6 +189,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A node whose first card was renumbered refused its peers on all its other lanes](renumbered-first-lane-refuses-peers.md)
 - [A living node lost its name if a card was renumbered and it could not tell etcd](renumbered-holder-loses-its-name.md)
 - [A renumbered node took its name back from the living successor that had its old address](renumbered-node-ousts-its-successor.md)
+- [A registry went on trusting an authority that had been taken out of its `ca_file`](replaced-etcd-authority-stays-trusted.md)
 - [With a limit on its lookups, `resolve` failed living peers](resolve-fails-with-first-name-server-down.md)
 - [If etcd ran empty before it was restored, a living node's name led to its dead predecessor for a whole lease](restore-after-empty-etcd-hides-live-node.md)
 - [A restore of etcd and then a restart gave a living holder's name to a node that was ousted long before](restore-and-restart-give-name-to-ousted-node.md)
@@ -226,6 +226,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 - [`stile show`, `status` and `ping` exited 0 when their output could not be written](commands-exit-0-on-full-disk.md)
 - [A control client in a program that takes periodic signals never gave up on a stopped node](control-client-hangs-under-signals.md)
+- [A receiver's port that keeps its carrier and passes nothing fires no alert](dark-port-of-a-receiver-fires-no-alert.md)
 - [After `peer_failed`, status, top and the metrics showed a dead peer's lanes as `idle`](dead-peers-lanes-shown-idle.md)
 - [The first example in docs/discovery.md did not compile](discovery-example-does-not-compile.md)
 - [A rejection before the first scrape fired no alert](early-rejection-fires-no-alert.md)
@@ -237,6 +238,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [One flap fired `StileLaneFlapping` at a node that makes an endpoint for each request](one-flap-fires-flapping-with-brief-endpoints.md)
 - [One flap fired `StilePortDown`, if the work ended before the lane was back](one-flap-fires-port-down.md)
 - [One flap fired `StileLaneFlapping`, if the node then lost most of its peers](one-flap-then-drain-fires-flapping.md)
+- [The installed documents linked to files that were not installed](packaged-documents-link-to-nothing.md)
 - [A node with no fallback showed its peer's as lane 4, which `stile fault` refused](peers-fallback-lane-cannot-be-faulted.md)
 - [`stile ping` said "no answer" of a long lane that had just answered every ping](ping-fails-a-long-working-lane.md)
 - [`stile ping` failed slow lanes that had just answered it](ping-fails-a-slow-lane-with-little-room.md)
@@ -244,12 +246,16 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [`stile ping` called lanes ok at an address with which every endpoint failed](ping-ok-for-an-address-that-names-nobody.md)
 - [`stile ping --config` refused a file whose lanes had their own cores](ping-refuses-config-with-cores.md)
 - [The alert for a slow lane came and went while the lane lost packets](slow-lane-alert-comes-and-goes.md)
+- [Forty bytes from a stranger fired `StileDataDamaged`](stranger-fires-data-damaged.md)
 - [Asked through a tunnel, `resolve`, `stile show` and `stile ping` answered for a local node](tunnel-shows-the-local-node.md)
+- [Two releases that differ on the wire both called themselves 0.2.0](two-releases-share-a-version.md)
 - [The ABI changed, and the library's name did not](upgrade-changes-abi-silently.md)
 
 ### Python
 
+- [Under Python, the process ended if memory ran out just as a thread started, or first threw](new-thread-without-memory-ends-python.md)
 - [In Python, an add that was applied raised BadKey, which means that it was not](python-applied-add-raises-rejected.md)
+- [`await region.until()` slept for ever if the add came through another node](python-await-misses-another-nodes-add.md)
 - [Tasks that awaited a stuck peer slowed every await on that node](python-await-stuck-peer-slows-others.md)
 - [await kept a descriptor for every endpoint, and failed beyond about 250 peers](python-await-takes-all-descriptors.md)
 - [A multiprocessing child silently lost work that one of its threads had issued](python-child-thread-work-lost-at-exit.md)
@@ -259,10 +265,12 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [The interpreter's exit did not end while daemon threads kept starting nodes](python-exit-chases-new-nodes.md)
 - [A normal exit could crash while another thread shook hands with etcd](python-exit-crashes-in-tls-to-etcd.md)
 - [A Python call crashed the process if memory ran out as it made one of the module's objects](python-failed-allocation-crashes-in-pybind11.md)
+- [A forked child's registry hung if its parent was looking up etcd's host name](python-forked-child-hangs-in-resolving-etcd.md)
 - [A forked child's registry hung if its parent was shaking hands with etcd](python-forked-child-hangs-in-tls-to-etcd.md)
 - [An interrupt that came as a Python endpoint was dropped cancelled its work, and nothing was logged](python-interrupt-in-del-cancels-work.md)
 - [After one MemoryError, each operation of a Python endpoint got the next one's result](python-memoryerror-shifts-results.md)
 - [A NumPy array that held Python objects was accepted if it also had a timestamp](python-object-array-accepted.md)
+- [At the limit of threads, a registry's calls and Mooncake's transfers raised `RuntimeError`](python-registry-raises-runtime-error-without-threads.md)
 - [`with endpoint` ended normally for work that had failed, once the main thread had ended](python-with-endpoint-hides-failure.md)
 
 ### Mooncake
@@ -274,12 +282,17 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [One transfer to a dead Mooncake peer took 2.5 s to fail, or 4.5 s if the peer was looked for](mooncake-dead-peer-takes-longer.md)
 - [With many threads sending to a dead Mooncake peer, one call could take 10 to 20 s](mooncake-dead-peer-threads-overtaken.md)
 - [When a Mooncake peer exited, each outstanding batch id took its own two seconds to fail](mooncake-dead-peer-two-seconds-per-batch.md)
+- [A transfer to a dead Mooncake peer waited for each member of a silent etcd](mooncake-dead-peer-waits-for-silent-etcd.md)
 - [A Mooncake engine kept for ever what it knew of every peer that had gone](mooncake-dead-peers-never-freed.md)
 - [Dropping a copy of a Mooncake engine stopped the original](mooncake-dropped-copy-stops-the-engine.md)
 - [A dropped Mooncake engine went on serving while another thread was listing all work](mooncake-dropped-engine-is-held-by-a-list.md)
 - [After one failed transfer, a dropped Mooncake engine went on letting peers write to its memory](mooncake-dropped-engine-keeps-serving.md)
+- [With a limit on threads, one stall of etcd failed sound Mooncake transfers](mooncake-etcd-stall-fails-transfers-at-thread-limit.md)
+- [One stall of etcd left a Mooncake engine with many threads without descriptors, for good](mooncake-etcd-stall-takes-all-descriptors.md)
 - [The interpreter's exit cancelled a Mooncake write that a thread had submitted](mooncake-exit-cancels-transfers.md)
 - [A Mooncake engine deadlocked when a buffer's finalizer unregistered it](mooncake-finalizer-deadlock.md)
+- [The first write to a Mooncake engine of the last release fails at a round trip of 20 ms](mooncake-first-write-to-old-peer-fails-at-20-ms.md)
+- [A failed Mooncake write landed on a later one, if its peer had lost its name in between](mooncake-forgotten-link-lets-failed-write-land.md)
 - [An interrupt that came as get_batch_transfer_status returned still lost the status](mooncake-interrupt-after-status-forgets.md)
 - [After Ctrl-C in a transfer, the Mooncake engine wrote to a buffer that had been unregistered](mooncake-interrupt-uses-freed-buffer.md)
 - [After an interrupted get_batch_transfer_status, asking again gave -1 for batches that had succeeded](mooncake-interrupted-status-says-failed.md)
@@ -293,24 +306,31 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A dead Mooncake engine's name in etcd still led to another on its port, if that published no name](mooncake-name-leads-to-nameless-engine.md)
 - [While etcd was away, a Mooncake peer that had failed once stayed unreachable](mooncake-needs-etcd-to-reach-known-peer.md)
 - [One request's cancellation failed another's sound Mooncake transfer](mooncake-neighbour-fails-sound-transfer.md)
+- [A Mooncake sender that was short of descriptors wrote to a process that had lost its name](mooncake-no-descriptor-reaches-ousted-process.md)
 - [While etcd hung, threads failed each other's transfers to a peer of the release before](mooncake-old-peer-fails-while-etcd-hangs.md)
 - [Taking the status of a dead process's batches failed transfers to its living successor](mooncake-old-process-verdict-fails-live-peer.md)
 - [A member's table of buffers could make a Mooncake sender raise, or take all of its memory](mooncake-peer-table-is-trusted.md)
 - [A Mooncake peer that got a new address was never reached again by the engines that knew it](mooncake-renumbered-peer-lost-for-good.md)
+- [A transfer to a restarted Mooncake peer waited for each member of a silent etcd](mooncake-restarted-peer-waits-for-silent-etcd.md)
 - [The first transfer to a restarted Mooncake peer failed if another thread was still looking for the old process](mooncake-search-fails-successors-transfer.md)
 - [A normal exit could end in SIGSEGV if a daemon thread was probing a Mooncake peer](mooncake-search-thread-crashes-exit.md)
 - [A Mooncake peer's pause of 0.8 s failed a sound transfer, and let part of a bad one land](mooncake-short-pause-uses-stale-keys.md)
 - [On a slow path, a Mooncake write landed in a registration made well after its half second](mooncake-slow-path-takes-later-registration.md)
 - [With one Mooncake peer under two names, a failed write's bytes landed on a later write that returned 0](mooncake-two-names-late-bytes.md)
 - [A Mooncake transfer that waited for a slow peer used the next request's local buffer](mooncake-waiting-transfer-takes-next-buffer.md)
+- [After a restore of etcd, transfers to a living Mooncake peer fail for some seconds](restored-predecessor-fails-a-mooncake-peer.md)
 
 ### libfabric and MPI
 
 - [A fenced add that was waiting for its node passed a failed write, if another spelling was answered first](fabric-absorbed-signal-passes-failure.md)
+- [A fenced add by a restarted peer's new name passes a block by its failed first lane](fabric-add-by-new-name-passes-block-by-stuck-first-lane.md)
+- [A fenced add by a restarted peer's new name passes a failed block by its later lane](fabric-add-passes-block-by-later-lane-after-restart.md)
 - [After a peer's restart, a fenced add by a second index was applied though the block by its new name had failed](fabric-add-passes-failed-block-after-restart.md)
 - [A fenced add by a node's old name was applied after the block by its new name had failed](fabric-add-passes-failed-write-by-new-name.md)
+- [A dead address that had answered holds up the fences of every sound libfabric peer](fabric-answered-dead-address-holds-every-fence.md)
 - [`fi_cq_signal` woke one thread, however often it was called](fabric-cq-signal-wakes-one-thread.md)
 - [A long read or write whose region was closed under it did not say why it was cancelled](fabric-cut-short-write-hides-rejection.md)
+- [A dead node holds up or fails a sound libfabric peer that lists the same private lane first](fabric-dead-node-with-private-lane-holds-sound-one.md)
 - [An operation of no bytes reported success from a dead peer](fabric-empty-op-succeeds-on-dead-peer.md)
 - [After `fi_enable`, an index whose lone lane had died lost the lanes that it had learnt](fabric-enable-forgets-learnt-lanes.md)
 - [`fi_enable` returned 0, and the next write to a living peer failed at once](fabric-enable-leaves-failed-reset-stuck.md)
@@ -321,15 +341,21 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After `fi_enable`, a fenced add by a node's old name passed the block that was tried again by its new one](fabric-lookalike-forgotten-after-enable.md)
 - [Once a selection of a peer's lanes had been used, its whole address failed with those lanes](fabric-narrow-spelling-takes-whole-name.md)
 - [A neighbour that had taken a peer's old port stayed one peer with it](fabric-neighbour-stays-merged.md)
+- [A newcomer on one of a libfabric peer's lanes let a failed write land on a later one](fabric-newcomer-ends-the-doubt.md)
+- [Two nodes of the last release that list one private lane first are one libfabric peer](fabric-old-release-nodes-with-one-private-lane-are-one-peer.md)
+- [A neighbour whose only lane was a peer's old port stayed one peer with it](fabric-one-lane-neighbour-stays-merged.md)
 - [Running out of memory in a call of the libfabric provider ended the process](fabric-out-of-memory-ends-process.md)
 - [`fi_cq_readerr` wrote to freed memory when an entry was used twice](fabric-readerr-writes-freed-memory.md)
 - [After a peer was removed and inserted again, a failed write landed on later, confirmed ones](fabric-reinserted-peer-old-write-lands.md)
 - [A vectored write or an atomic of several words was rejected, yet applied in part](fabric-rejected-call-partly-applied.md)
+- [A libfabric peer that was first met by a relay took another node's work](fabric-relayed-peer-takes-a-neighbours-name.md)
 - [`FI_FENCE` did not order a node's old name and its new one, once its first card had another address](fabric-renumbered-peer-skips-fence.md)
 - [After two failures by a relay, a failed write landed on a later one by the node's own name](fabric-second-failure-forgets-incarnation.md)
 - [One write by a selection of a peer's lanes took away those that had been learnt from a lone one](fabric-selection-takes-a-lone-lanes-others.md)
 - [`fi_cntr_seterr` wiped a failure that the application had never seen](fabric-seterr-hides-lost-write.md)
+- [After `fi_enable`, a libfabric operation could wait for ever](fabric-spare-peer-hangs-after-enable.md)
 - [Joining a node's old address to one of its new lanes made an address that it refused](fabric-stale-name-spoils-a-lone-lane.md)
+- [With addresses from before a restart, fenced flags stood over failed blocks](fabric-stale-spellings-pass-failed-blocks.md)
 - [One stuck peer took all of a domain's room](fabric-stuck-peer-takes-domain.md)
 - [`FI_FENCE` did not order a whole name and one of its lanes, if another of its lanes was used first](fabric-third-spelling-skips-fence.md)
 - [Two nodes that listed one private address first were made one peer](fabric-two-nodes-told-alike-are-merged.md)
