@@ -91,10 +91,19 @@ These came after 2128e0a, and are in no table above.
 | [The time of a claim](bugs/restore-gives-the-name-to-an-ousted-node.md) | A second key in etcd for each name |
 | [Lookups and forks](bugs/python-forked-child-hangs-in-resolving-etcd.md) | A fork waits up to 100 ms for a lookup of a host's name |
 | [TLS to etcd](bugs/python-exit-crashes-in-tls-to-etcd.md) | A fork or an exit waits for the step of a request that is under way |
+| [Port ids for every lane](bugs/port-id-moves-with-the-card.md) | A peer that reboots with cards missing gives `peer_restarted` after 0.5 s, not 10 ms. One of wire version 5 that returns with a lane missing, while a write is in doubt, needs a new endpoint |
+| [The process behind a name](bugs/member-joins-anothers-session.md) | One more key in etcd. A restart between `connect` and the first operation gives `peer_restarted` |
+| [A hung member of etcd](bugs/hung-etcd-follower-gives-away-living-name.md) | A renewal leaves a slow member after 1 s, not 2 |
+| [A shortage at a Mooncake sender](bugs/mooncake-no-descriptor-reaches-ousted-process.md) | A transfer that must ask etcd fails if there is no descriptor or thread to do so |
+| [A saturated node](bugs/saturated-node-misses-a-late-return.md) | On a starved thread `peer_failed` may come later, once in a silence, by the endpoint's own wait and 250 ms |
+| [Far peers on a ration](bugs/far-peer-fails-with-1024-descriptors.md) | With too few descriptors, failover on lanes of over 144 ms comes up to 550 ms later |
+| [Slow pages](bugs/slow-readers-use-up-the-stand-ins.md) | Up to 4,096 stand-ins, not 256 |
+| [A burst in a flood](bugs/flood-keeps-out-a-members-burst.md) | Someone who replays an opening can stop a backlog for 500 ms, about a twentieth of the time |
 
 ## Formats and behaviour
 
 - The wire is at version 6, and still speaks 4 and 5. The library's soname is 0.2, so programs must be linked again.
+- From 0.2.1 a verdict has its lanes' port ids in bytes that were zeros, and that earlier nodes of version 6 ignore.
 - `zero_copy` defaults to never.
 - A call or batch of which a part was applied completes with `cancelled` when another part is rejected. The endpoint's error names the rejection.
 - A Mooncake engine refuses the addresses of a peer's dead process until `send_probe`.

@@ -1,6 +1,6 @@
 # A large put whose first page is slow fails after two seconds
 
-**Status:** fixed as far as [for a small put](small-put-fails-on-a-slow-page.md), and by the same change. An earlier fix was undone.
+**Status:** fixed in part, as far as [for a small put](small-put-fails-on-a-slow-page.md), and by the same change. An earlier fix was undone.
 
 **Found by** independent testing of the core.
 

@@ -1,6 +1,6 @@
 # In a rotation of the key, hundreds of endpoints got `peer_failed` late
 
-**Status:** fixed.
+**Status:** fixed in part: the last of 500 can still take 2.4 s, as in [the bug of handshakes alone](handshakes-alone-put-off-a-crowds-failure.md), whose test shows it.
 
 **Found by** independent testing of the operator's tools.
 
