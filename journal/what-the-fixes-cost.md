@@ -102,8 +102,7 @@ These came after 2128e0a, and are in no table above.
 
 ## Formats and behaviour
 
-- The wire is at version 6, and still speaks 4 and 5. The library's soname is 0.2, so programs must be linked again.
-- From 0.2.1 a verdict has its lanes' port ids in bytes that were zeros, and that earlier nodes of version 6 ignore.
+- The wire is at version 7, and still speaks 4 to 6. The library's soname is 0.2, so programs must be linked again.
 - `zero_copy` defaults to never.
 - A call or batch of which a part was applied completes with `cancelled` when another part is rejected. The endpoint's error names the rejection.
 - A Mooncake engine refuses the addresses of a peer's dead process until `send_probe`.

@@ -13,8 +13,8 @@ Resets also all failed when the peer came back as the last release, which tells 
 
 **Fix.** A target's verdict now tells the port ids of all its lanes, so one handshake on any lane is enough. They are in the sockets of its address that it does not count, which were zeros, and which older nodes do not read.
 
-**Cost.** A change within wire version 6. Of a node with over 13 lanes, not all the ids fit. The newcomer is taken [after half a second](port-id-moves-with-the-card.md). An endpoint is about 100 bytes larger.
+**Cost.** Wire version 7. Of a node with over 13 lanes, not all the ids fit. The newcomer is taken [after half a second](port-id-moves-with-the-card.md). An endpoint is about 100 bytes larger.
 
-**What is left.** The last release tells only the id of the lane that is dialled, and wire version 5 none. Without one, a node that has some of the peer's addresses may be a neighbour of a peer that is cut off, and a late write is worse than a reset that fails.
+**What is left.** Wire version 6 tells only the id of the lane that is dialled, and version 5 none. Without one, a node that has some of the peer's addresses may be a neighbour of a peer that is cut off, and a late write is worse than a reset that fails.
 
 **Test.** `AddressesTimed.APeerThatRebootsWithOnlyAFallbackThatWasNeverUsedHasRestarted` in tests/ports/identity_test.cpp fails without the fix. `RebootTimed.KnownIssueAPeerThatComesBackAsVersion5WithACardMissingIsKeptOut` is expected to fail.

@@ -24,6 +24,7 @@ constexpr char kSealsLabel = 'K';
 constexpr Handshake::Magic kMagicOfVersion1 = {'S', 'T', 'I', 'L', 'E', '\n', 1, 0};
 constexpr std::uint16_t kFirstVersionWithClaims = 5;
 constexpr std::uint16_t kFirstVersionWithShares = 6;
+constexpr std::uint16_t kFirstVersionWithAllPortIds = 7;
 
 template <typename Message>
 MutableBytes room_for(Message& message) {
@@ -251,7 +252,7 @@ Status Handshake::handle_response() {
   if (has_key) {
     derive_seal_keys();
     verdict_ = judge(response);
-    if (host_ && version_ >= kFirstVersionWithShares)
+    if (host_ && version_ >= kFirstVersionWithAllPortIds)
       add_port_ids(verdict_.address, credentials_.identity, *host_);
     verdict_.mac = verdict_mac();
   }

@@ -40,7 +40,7 @@ namespace stile::lanes {
 /// The defaults are what this build speaks; docs/protocol.md says how to add one.
 struct Versions {
   std::uint16_t lowest = 4;
-  std::uint16_t highest = 6;
+  std::uint16_t highest = 7;
 };
 
 struct Credentials {

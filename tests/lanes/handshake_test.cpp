@@ -239,6 +239,7 @@ TEST_F(OverSockets, OldAndNewNodesUseTheHighestVersionThatTheyShareWhicheverDial
   expect_agreement({}, {}, Versions().highest);
   expect_agreement({}, {4, 4}, 4);
   expect_agreement({}, {4, 5}, 5);
+  expect_agreement({}, {4, 6}, 6);
   expect_agreement({2, 2}, {2, 3}, 2);
   expect_agreement({2, 3}, {2, 3}, 3);
   expect_agreement({2, 3}, {3, 4}, 3);
