@@ -16,4 +16,4 @@ Hellos do not make up for them, or a replayer could strike again after every few
 
 **Cost.** A replayer can stop a lane's backlog for 500 ms at a time, and about a twentieth of the time.
 
-**Test.** `LongFlood.GivesALongRoundTripToEachOfAMembersBurst` in tests/hostile/exhaustion_test.cpp, which fails without the fix, and `ButNotToReplaysForLong`, which fails without the doubt.
+**Test.** `LongFloodTimed.GivesALongRoundTripToEachOfAMembersBurst` in tests/hostile/exhaustion_test.cpp, which fails without the fix, and `LongFlood.ButNotToReplaysForLong`, which fails without the doubt.

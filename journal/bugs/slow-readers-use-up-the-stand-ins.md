@@ -16,4 +16,4 @@ and a small operation cannot be put off once the protocol has come to it.
 
 **Cost.** A member that can reach slow memory can have the node start that many threads, for as long as the page takes. So can a long `fork()`, with as many connections being opened or closed.
 
-**Test.** `ASlowPageOnTheOnlyThread.FailsNoOtherPeerThoughHundredsWaitForIt` in tests/faults/slow_page_test.cpp, which fails without the fix. `KnownIssueFailsOtherPeersIfNoMoreThreadsCanBeStarted` is expected to fail.
+**Test.** `ASlowPageOnTheOnlyThreadTimed.FailsNoOtherPeerThoughHundredsWaitForIt` in tests/faults/slow_page_test.cpp, which fails without the fix. Its 270 come at once, but ten at a time under a sanitizer, where all at once fails. `KnownIssueFailsOtherPeersIfNoMoreThreadsCanBeStarted` is expected to fail.

@@ -45,7 +45,6 @@ struct Context {
   LaneNews news;
   PeerBoard peers;
   RedialPace redials;
-  RedialPace redials_with_the_wrong_key;
   SilentPorts silent_ports;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
   std::array<protocol::Crowd, kMaxLanes> crowds;

@@ -217,7 +217,6 @@ bool Outbound::take(Command& command) {
   if (command.kind == Command::Kind::reset) {
     command.kind = Command::Kind::flush;  // All that is left of a reset that fails.
     ++resets_;
-    wrong_keys_.reset();  // The peer may have been given our key meanwhile.
     failure_published_ = false;
     origin_.reset(tag);
   } else if (origin_.failure()) {

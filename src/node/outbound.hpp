@@ -3,7 +3,6 @@
 #pragma once
 
 #include <algorithm>
-#include <bitset>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -44,13 +43,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
                              bool waived) const;
     /// Follows what one that is taken has said of its lanes.
     void hear(protocol::LaneId lane, const lanes::Answerer& answerer) const;
-    /// Whether the lane's last handshake found another cluster key.
-    void note_key(protocol::LaneId lane, bool wrong) const {
-      outbound_.wrong_keys_[protocol::raw(lane)] = wrong;
-    }
-    [[nodiscard]] bool met_wrong_key(protocol::LaneId lane) const {
-      return outbound_.wrong_keys_[protocol::raw(lane)];
-    }
     /// Pairs the peer's lanes with our ports as they are now.
     void pair(const PortStates& own) const {
       outbound_.partners_.update(outbound_.pairing(own), outbound_.origin_);
@@ -180,7 +172,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   PeerBoard::Key peer_key_ = PeerBoard::key_of(peer_.address());
   Partners partners_;
   OutboundHealth health_;
-  std::bitset<kMaxLanes> wrong_keys_;
   bool attending_ = false;  // Lanes look at the submissions, and nobody is woken for them.
   bool held_back_ = false;  // The origin was full, and nobody is woken for submissions either.
   bool failure_published_ = false;

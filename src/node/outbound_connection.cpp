@@ -62,11 +62,6 @@ bool OutboundConnection::dial() {
   {
     const auto origin = access();
     if (channel_.is_closed()) return false;
-    // Such a port speaks, so nothing else limits these dials, and each costs a whole handshake.
-    if (origin.met_wrong_key(channel_.lane) &&
-        !context_.redials_with_the_wrong_key.admit(clock_now())) {
-      return false;
-    }
     sought = origin.peer().sought(channel_.lane);
     waived_ = origin.peer().waives(channel_.lane);
     redirects_ = origin.peer().redirects();
@@ -178,7 +173,6 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
   const protocol::Incarnation proved{lanes::fingerprint(answerer.key)};
   {
     const auto origin = access();
-    origin.note_key(channel_.lane, false);
     note_heard(origin.peer_key(), false, clock_now());
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
     if (speaks_for_its_lane(origin)) {
@@ -363,7 +357,6 @@ void OutboundConnection::detach() {
     origin.note_lane_error(channel_.lane, kCutOff);
   } else if (link_ && link_->failure()) {
     origin.note_lane_error(channel_.lane, link_->failure()->message());
-    origin.note_key(channel_.lane, link_->failure()->code() == Errc::access_denied);
     if (speaks_for_its_lane(origin) && !has_moved(origin))
       origin.peer().note_failure(channel_.lane, link_->was_refused());
     // Even a refusal has come back by the right card.

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <future>
 
+#include "support/heap.hpp"
 #include "support/no_stacks.hpp"
 #include "support/pair.hpp"
 
@@ -403,8 +404,12 @@ TEST_F(ASlowPageOnTheOnlyThread, FailsNoOtherPeerThoughACrowdWritesToIt) {
   }
 }
 
-TEST_F(ASlowPageOnTheOnlyThread, FailsNoOtherPeerThoughHundredsWaitForIt) {
+using ASlowPageOnTheOnlyThreadTimed = ASlowPageOnTheOnlyThread;
+
+TEST_F(ASlowPageOnTheOnlyThreadTimed, FailsNoOtherPeerThoughHundredsWaitForIt) {
   constexpr int kCrowd = 270;
+  // Under a sanitizer threads start too slowly for all at once. That is what is left of the bug.
+  const int at_once = heap_is_a_sanitizers() ? 10 : kCrowd;
   const LaneAddress lane = target_.address().lanes.front();
   std::vector<Endpoint> crowd;
   for (int count = 0; count < kCrowd; ++count) {
@@ -414,10 +419,9 @@ TEST_F(ASlowPageOnTheOnlyThread, FailsNoOtherPeerThoughHundredsWaitForIt) {
   Endpoint bystander = others_.connect(target_.address());
   Errc outcome = Errc::ok;
   page_.close();
-  // Ten at a time, since a thread is slow to start under a sanitizer.
   for (int count = 0; count < kCrowd && outcome == Errc::ok;) {
     must(crowd[count].put(std::span(block_).first(8), slow_.handle().at(8 * count)));
-    if (++count % 10 != 0) continue;
+    if (++count % at_once != 0) continue;
     await("they have met the page", [&] {
       outcome = hand_off(bystander);
       return outcome != Errc::ok || SlowPage::waiting() >= count;

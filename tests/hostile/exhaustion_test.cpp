@@ -185,8 +185,9 @@ class LongFlood : public Flood {
   }
 };
 
-TEST_F(LongFlood, GivesALongRoundTripToEachOfAMembersBurst) {
-  const auto began = std::chrono::steady_clock::now();
+using LongFloodTimed = LongFlood;
+
+TEST_F(LongFloodTimed, GivesALongRoundTripToEachOfAMembersBurst) {
   std::deque<RawPeer> burst;
   while (burst.size() < 24) send_opening(burst.emplace_back(port()), key);
   std::deque<RawPeer> crowd;
@@ -194,10 +195,7 @@ TEST_F(LongFlood, GivesALongRoundTripToEachOfAMembersBurst) {
   // There is no place for it until some have been turned away.
   std::byte challenge{};
   ASSERT_TRUE(crowd.back().receive({&challenge, 1}));
-  const auto pushed_out = std::ranges::count_if(burst, &RawPeer::was_hung_up_on);
-  if (std::chrono::steady_clock::now() - began < std::chrono::milliseconds(500)) {
-    EXPECT_EQ(pushed_out, 0);
-  }
+  EXPECT_EQ(std::ranges::count_if(burst, &RawPeer::was_hung_up_on), 0);
 }
 
 // With half a second for each, the backlog would take 12 s.

@@ -667,7 +667,10 @@ TEST_F(Recovery, KnownIssueTextThatHasNeverAnsweredHoldsUpOnlyFencesButFailsThem
     EXPECT_EQ(entry.error, n == 1 ? FI_EHOSTUNREACH : 0);
     EXPECT_EQ(entry.context, context(n));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(port.next().error, 0), "error");
+  const Entry fence = port.next();
+  EXPECT_EQ(fence.error, FI_ECANCELED);  // The bug: it should have succeeded.
+  EXPECT_EQ(fence.context, context(3));
+  EXPECT_EQ(target.word(0), 1U);
   ok(fi_enable(port.ep()));
   EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), 0);
 }

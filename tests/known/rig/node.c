@@ -1,7 +1,7 @@
 // One Stile node, through <stile.h> alone. It serves a region, runs flows of endpoints on command,
 // and records each step.
 //
-//     node NAME INCARNATION LANES [io_threads=N] [max_connections=N] [descriptors=N]
+//     node NAME INCARNATION LANES [io_threads=N] [max_connections=N] [descriptors=N] [key=N]
 //
 // Regions and logs are mapped files in the working directory, so an origin sees its target's memory
 // without asking Stile. Commands, one a line, each answered by a line:
@@ -227,14 +227,15 @@ int main(int argc, char** argv) {
     lanes[count++] = (stile_lane_config){lane + (*lane == '+'), NULL, *lane == '+'};
   MUST(stile_config_new(&config));
   MUST(stile_config_set_lanes(config, lanes, count));
-  MUST(stile_config_set_key(config, &key));
   getrlimit(RLIMIT_NOFILE, &limit), limit.rlim_cur = limit.rlim_max;
   for (int i = 4, n; i < argc; i++) {
     if (sscanf(argv[i], "io_threads=%d", &n)) MUST(stile_config_set_io_threads(config, n));
     if (sscanf(argv[i], "max_connections=%d", &n))
       MUST(stile_config_set_max_connections(config, n));
     if (sscanf(argv[i], "descriptors=%d", &n)) limit.rlim_cur = n;
+    if (sscanf(argv[i], "key=%d", &n)) key.bytes[1] = n;
   }
+  MUST(stile_config_set_key(config, &key));
   setrlimit(RLIMIT_NOFILE, &limit);
   MUST(stile_node_start(config, &node));
   stile_region* region;
