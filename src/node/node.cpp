@@ -81,6 +81,7 @@ Endpoint Node::connect(const Address& peer, const CompletionQueue& completions) 
 Endpoint Node::connect_like(const Endpoint& other, const CompletionQueue& completions) {
   if (agent_.inherited() || completions.queue_.inherited()) return connect({}, completions);
   node::PeerLanes lanes(other.peer(), node::PeerLanes::Purpose::work, other.outbound_->claim());
+  lanes.expect(other.outbound_->expected());
   return Endpoint(
       node::Outbound::open(agent_->context, std::move(lanes), completions.queue_.share()),
       completions.queue_.birth());

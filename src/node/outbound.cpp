@@ -74,7 +74,7 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
       peer_(std::move(peer)),
       origin_(random_id(), fallbacks, context_->tuning),
       health_(context_->news, peer_, partners_, fallbacks.size()) {
-  origin_.expect(peer_.last_met());
+  origin_.expect(peer_.expected());
   if (context_->zero_copy == ZeroCopy::always) origin_.set_lending(Lending::all);
   set_standing({.timed = true});
 }

@@ -78,7 +78,7 @@ void PeerLanes::adopt(PeerLanes&& fresh) {
   follows_ = fresh.follows_;
   guessing_ = fresh.guessing_;
   met_directly_ = false;
-  own_lanes_ = waived_lanes_ = refusing_lanes_ = newcomers_lanes_ = mute_lanes_ = 0;
+  own_lanes_ = direct_lanes_ = waived_lanes_ = refusing_lanes_ = newcomers_lanes_ = mute_lanes_ = 0;
   forget_neighbour();
   alias_ = relay_ = behind_relay_ = {};
   layout_ = std::move(fresh.layout_);
@@ -167,8 +167,8 @@ Status PeerLanes::object_to(const SocketAddress& dialled, const lanes::Answerer&
   // The peer has let go of that very socket, or else its card has moved. Then it answers on its
   // other lanes or, if it is paused, its kernel does. A relay would connect in any case.
   if (newcomer.port_id != 0 && std::ranges::count(port_ids_, newcomer.port_id) > 0) {
-    const bool lives = (at_anchor && has_neighbour_) || (left & own_lanes_ & mute_lanes_) != 0;
-    if (left == 0 || is_relayed || (has_waited && !lives)) return {};
+    const bool lives = (at_anchor && has_neighbour_) || (left & direct_lanes_ & mute_lanes_) != 0;
+    if (left == 0 || (has_waited && !lives)) return {};
   }
   // Its welcome would complete a reset, of which the peer has heard nothing.
   if (old.may_yet_write && left != 0) {
@@ -206,6 +206,26 @@ PeerLanes::LaneSet PeerLanes::lanes_left(const SocketAddress& dialled,
   return left & ~(refusing_lanes_ | newcomers_lanes_);
 }
 
+// A lane that it advertises with no port id may be a relay. Such lanes count only if one card could
+// take all the others away, as when the node tells no ids: a late write is worse than a lock-out.
+PeerLanes::LaneSet PeerLanes::direct_lanes_of(const lanes::Answerer& answerer) const {
+  LaneSet advertised = 0;
+  LaneSet bound = 0;
+  const SocketAddress* first_bound = nullptr;
+  bool has_two_hosts = false;
+  for (unsigned at = 0; at < address().lanes.size(); ++at) {
+    const SocketAddress& dialled = socket(lane(at));
+    const unsigned place = place_of(dialled, answerer.address);
+    if (place == answerer.address.lanes.size()) continue;
+    advertised |= bit(lane(at));
+    if (answerer.port_ids[place] == 0 || dialled.is_loopback()) continue;
+    bound |= bit(lane(at));
+    if (first_bound == nullptr) first_bound = &dialled;
+    has_two_hosts |= first_bound->ip != dialled.ip;
+  }
+  return has_two_hosts ? bound : advertised;
+}
+
 void PeerLanes::note_connected(LaneId lane, Instant silent_since, Instant now) {
   if (std::exchange(connected_at_, now) < silent_since) mute_lanes_ = 0;
   mute_lanes_ |= bit(lane);
@@ -226,6 +246,7 @@ void PeerLanes::note_met(LaneId lane, const lanes::Answerer& answerer) noexcept 
       port_ids_[raw(this->lane(at))] = answerer.port_ids[place];
   }
   port_ids_[raw(lane)] = answerer.port_id;
+  direct_lanes_ = direct_lanes_of(answerer);
 }
 
 std::optional<Layout> PeerLanes::hear(LaneId lane, const lanes::Answerer& answerer) {

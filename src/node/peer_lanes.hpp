@@ -37,7 +37,7 @@ struct Layout {
   [[nodiscard]] std::vector<bool> fallbacks() const;
 };
 
-/// Under the endpoint's lock, except original() and claim().
+/// Under the endpoint's lock, except original(), claim() and expected().
 class PeerLanes {
  public:
   enum class Purpose : std::uint8_t {
@@ -60,11 +60,9 @@ class PeerLanes {
 
   /// Before the first dial. Any other process is then as one that has replaced it.
   void expect(protocol::Incarnation peer) {
-    if (peer != protocol::Incarnation::unknown) last_met_ = peer;
+    if (peer != protocol::Incarnation::unknown) last_met_ = expected_ = peer;
   }
-  [[nodiscard]] protocol::Incarnation last_met() const {
-    return last_met_.value_or(protocol::Incarnation::unknown);
-  }
+  [[nodiscard]] protocol::Incarnation expected() const { return expected_; }
 
   /// For the same purpose and claim, with nothing learnt.
   [[nodiscard]] PeerLanes afresh(const Address& given) const {
@@ -150,6 +148,7 @@ class PeerLanes {
   [[nodiscard]] Status object_to(const SocketAddress& dialled, const lanes::Answerer& newcomer,
                                  const Predecessor& old, Instant now) const;
   [[nodiscard]] LaneSet lanes_left(const SocketAddress& dialled, const Address& newcomer) const;
+  [[nodiscard]] LaneSet direct_lanes_of(const lanes::Answerer& answerer) const;
   void forget_neighbour() {
     refused_at_ = kNever;
     has_neighbour_ = false;
@@ -165,6 +164,7 @@ class PeerLanes {
   bool outgrown_ = false;
   bool has_neighbour_ = false;  // The peer has spoken well after `refused_at_`.
   LaneSet own_lanes_ = 0;
+  LaneSet direct_lanes_ = 0;  // Where TCP is taken to connect only if the peer listens.
   LaneSet waived_lanes_ = 0;
   LaneSet refusing_lanes_ = 0;   // Since a node was last heard.
   LaneSet newcomers_lanes_ = 0;  // Where `newcomer_` has answered since then.
@@ -177,6 +177,7 @@ class PeerLanes {
   Instant refused_at_ = kNever;  // When a would-be successor was first turned away.
   Instant connected_at_{};
   std::uint64_t newcomer_ = 0;  // A digest of the last.
+  protocol::Incarnation expected_ = protocol::Incarnation::unknown;
   // The process that last welcomed the endpoint. It is unknown unless it proved who it was.
   std::optional<protocol::Incarnation> last_met_;
   lanes::PortIds port_ids_{};  // Its own, by LaneId.

@@ -190,6 +190,22 @@ TEST_F(Squatter, NorForOneThatANewEndpointHasFoundByName) {
   }
 }
 
+TEST_F(Squatter, NorToAnEndpointThatIsMadeLikeThatOne) {
+  const EtcdServer etcd;
+  const Registry registry = must(Registry::open(etcd.config()));
+  Config config{.key = key};
+  config.lanes = {{.listen = "127.0.0.1:0"},
+                  {.listen = "127.0.0.1:0", .advertise = old_port.local_address().to_string()}};
+  Node named = must(Node::start(config));
+  const NameClaim claim = must(registry.claim(named, "decode"));
+  const Endpoint first = must(registry.connect(honest, "decode"));
+
+  must(named.inject({.action = FaultAction::stall}));
+  const std::jthread impostor = pose({});
+  Endpoint like = honest.connect_like(first, honest.completions());
+  EXPECT_THAT(put_marker(like), testing::AnyOf(Errc::peer_failed, Errc::peer_restarted));
+}
+
 // Expected to fail, for as long as neither an address nor a handle says who its node is.
 TEST_F(Squatter, KnownIssueAMemberThatAnswersFirstPassesForThePeer) {
   const std::jthread impostor = pose({});

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "lanes/socket.hpp"
 #include "node/agent.hpp"
 #include "registry/etcd.hpp"
 #include "registry/etcd_server.hpp"
@@ -41,6 +42,11 @@ class Addresses : public TwoMachines {
     b->ip(fmt::format("link set dev {} address 02:00:00:00:00:01", card));
     to.ip(fmt::format("link set dev {} address {}", card, hardware));
     a->ip("neighbour flush all");
+  }
+  /// From now on, what the origin dials at one host goes to another.
+  void relay(const std::string& from, const std::string& to) {
+    a->run("nft 'add table ip n; add chain ip n out { type nat hook output priority 0; }'");
+    a->run(fmt::format("nft insert rule ip n out ip daddr {} dnat to {}", from, to));
   }
   void await_the_fabric() {
     await("every fabric lane is up", [&] {
@@ -393,6 +399,30 @@ TEST_F(TakenFirstLaneTimed, NoResetSucceedsThereWithAPutInDoubtAtAPeerOfVersion5
   EXPECT_EQ(state().peer, neighbour->address());
 }
 
+TEST_F(TakenFirstLaneTimed, NorAtOneThatHasTwoAddressesOfAPausedPeerOfVersion5) {
+  versions = kVersion5;
+  take_it_from_under("");
+  lose_a_put();
+  neighbour.reset();
+  b->ip("address flush dev eth1");
+  a->ip("address add 10.0.1.2/32 dev eth1");
+  neighbour = start(*a, "10.0.0.2:7001,10.0.1.2:7001");
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
+TEST_F(AddressesTimed, APeerOfVersion5ThatHasLostACardIsTakenOnceItIsUpgraded) {
+  versions = kVersion5;
+  peer = start(*b, kByInterface);
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  b->ip("address flush dev eth2");
+  lose_a_put();
+  end_the_peer();
+  versions = {};
+  peer = start(*b, kByInterface);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
 /// The peer's first card goes to a machine of the same name, whose node so has the same port id.
 class MovedCardTimed : public TakenFirstLane {
  protected:
@@ -430,6 +460,31 @@ TEST_F(MovedCardTimed, NorIsItTakenWhileThatPutStillWaits) {
   move_it();
   lose_a_put();
   EXPECT_EQ(state().peer, peer->address());
+}
+
+TEST_F(MovedCardTimed, NorIfThePeersOnlyOtherLaneHasNeverBeenUsed) {
+  network->break_switch(3);
+  peer = start(*b, "%eth0:7002,+%mgmt:7002");
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  network->mend_switch(3);
+  lose_a_put();
+  move_it();
+  neighbour = start(other, "%eth0:7002,+%mgmt:7002");
+  ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
+  end_the_peer();
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(MovedCardTimed, NorIfThatCardIsBehindARelay) {
+  relay("10.0.0.50", "10.0.0.2");
+  endpoint = connect("10.0.0.50:7001,10.0.1.2:7001,10.0.2.2:7001");
+  await_the_fabric();
+  lose_a_put();
+  move_it();
+  ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
+  end_the_peer();
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
 // Expected to fail: so would the peer look, had it rebooted with that card alone.
@@ -580,19 +635,71 @@ TEST_F(PutInDoubtTimed, TheCallerMaySayThatTheNewcomerIsThePeer) {
 TEST_F(AddressesTimed, NoResetSucceedsBehindOneOfTwoRelaysWithAPutInDoubtBehindTheOther) {
   peer = start(*b, "%eth0:7001,%eth1:7001");
   const Node newcomer = start(*a, "%eth0:7001");
-  const auto relay = [&](const char* change, const char* from, const char* to) {
-    a->run(fmt::format("nft {} rule ip n out ip daddr {} dnat to {}", change, from, to));
-  };
-  a->run("nft 'add table ip n; add chain ip n out { type nat hook output priority 0; }'");
-  relay("add", "10.0.0.50", "10.0.0.2");
-  relay("add", "10.0.1.50", "10.0.1.2");
+  relay("10.0.0.50", "10.0.0.2");
+  relay("10.0.1.50", "10.0.1.2");
   endpoint = connect("10.0.0.50:7001,10.0.1.50:7001");
   await_the_fabric();
   lose_a_put();
-  relay("insert", "10.0.0.50", "10.0.0.1");
+  relay("10.0.0.50", "10.0.0.1");
   ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
-  relay("insert", "10.0.1.50", "10.0.0.1");
+  relay("10.0.1.50", "10.0.0.1");
   EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(AddressesTimed, AnAdvertisedRelayThatConnectsAndSaysNothingDoesNotHideARestart) {
+  Config config = config_of("%eth0:7001,%eth1:7001,%eth2:7001");
+  config.lanes.at(2).advertise = "10.0.2.50:7001";
+  relay("10.0.2.50", "10.0.2.2");
+  peer = b->inside([&] { return must(Node::start(config)); });
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  lose_a_put();
+  end_the_peer();
+  const lanes::Socket mute = a->inside(
+      [] { return must(lanes::Socket::listen(must(SocketAddress::parse("10.0.2.1:7001")))); });
+  relay("10.0.2.50", "10.0.2.1");
+  peer = start(*b, "%eth0:7001,%eth1:7001");
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+/// The peer listens on no card, but behind a relay on each, of which one is dark.
+class ProxiedTimed : public Addresses {
+ protected:
+  void restart_with_a_put_in_doubt(const std::string& host) {
+    b->set("ipv4/conf/all/route_localnet", 1);
+    b->run(
+        "nft 'add table ip n; add chain ip n in { type nat hook prerouting priority 0; };"
+        " add rule ip n in ip protocol tcp dnat to " +
+        host + "'");
+    const std::string lanes = fmt::format("{0}:7000,{0}:7001", host);
+    peer = start(*b, lanes);
+    endpoint = connect("10.0.0.2:7000,10.0.1.2:7001");
+    await_the_fabric();
+    network->break_switch(1);
+    lose_a_put();
+    end_the_peer();
+    versions = {};
+    peer = start(*b, lanes);
+  }
+};
+
+TEST_F(ProxiedTimed, APeerOnLoopbackIsTakenAfterARestart) {
+  restart_with_a_put_in_doubt("127.0.0.1");
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(ProxiedTimed, SoIsOneAtAnotherAddressThatIsOnNoCard) {
+  b->ip("address add 172.16.0.2/32 dev lo");
+  restart_with_a_put_in_doubt("172.16.0.2");
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+// Expected to fail: with no port id, so would it look had one relay been pointed elsewhere.
+TEST_F(ProxiedTimed, KnownIssueOneThatWasOfAnEarlierReleaseIsKeptOut) {
+  versions = kVersion5;
+  restart_with_a_put_in_doubt("127.0.0.1");
+  const Errc reset = reach(*endpoint);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
 }
 
 TEST_F(AddressesTimed, AContainerThatIsMadeAnewIsTakenAtAddressesThatItDoesNotAdvertise) {

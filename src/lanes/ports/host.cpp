@@ -8,6 +8,7 @@
 #include <net/route.h>
 #include <netinet/in.h>
 #include <netpacket/packet.h>
+#include <sys/stat.h>
 #include <sys/utsname.h>
 
 #include <algorithm>
@@ -149,6 +150,17 @@ bool may_bind_to_a_device() {
 
 }  // namespace
 
+std::uint64_t read_namespace_id() {
+  utsname machine{};
+  ::uname(&machine);
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  struct stat space {};
+  if (boot.empty() || ::stat("/proc/thread-self/ns/net", &space) != 0) return 0;
+  const std::string text = fmt::format("{} {} {}", machine.nodename, boot, space.st_ino);
+  return lanes::checksum(std::as_bytes(std::span(text)));
+}
+
 Result<Host> Host::read() {
   ifaddrs* first = nullptr;
   if (::getifaddrs(&first) != 0) return values::cannot("list", "the network interfaces");
@@ -171,7 +183,9 @@ Result<Host> Host::read() {
     }
   }
   heed_duplicate_checks(found);
-  Host host{.routes = read_routes(), .may_bind = may_bind_to_a_device()};
+  Host host{.routes = read_routes(),
+            .may_bind = may_bind_to_a_device(),
+            .namespace_id = read_namespace_id()};
   for (auto& [name, interface] : found) host.interfaces.push_back(std::move(interface));
   return host;
 }
@@ -186,13 +200,16 @@ bool Host::has(const SocketAddress& address) const {
 
 std::uint32_t Host::port_id(const SocketAddress& socket) const {
   const auto is_it = [&](const Subnet& own) { return own.member.ip == socket.ip; };
+  std::uint64_t place = socket.is_loopback() ? namespace_id : 0;
   for (const Interface& interface : interfaces) {
-    if (interface.card_id == 0 || std::ranges::none_of(interface.addresses, is_it)) continue;
-    const std::array parts{interface.card_id, lanes::checksum(std::as_bytes(std::span(socket.ip))),
-                           std::uint64_t{socket.port}};
-    return static_cast<std::uint32_t>(lanes::checksum(std::as_bytes(std::span(parts)))) | 1U;
+    if (std::ranges::none_of(interface.addresses, is_it)) continue;
+    place = interface.is_card ? interface.card_id : namespace_id;
+    if (interface.card_id != 0) break;
   }
-  return 0;
+  if (place == 0) return 0;
+  const std::array parts{place, lanes::checksum(std::as_bytes(std::span(socket.ip))),
+                         std::uint64_t{socket.port}};
+  return static_cast<std::uint32_t>(lanes::checksum(std::as_bytes(std::span(parts)))) | 1U;
 }
 
 // The file has the routes of every table. A local route for all addresses is a transparent

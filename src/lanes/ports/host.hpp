@@ -41,18 +41,22 @@ struct Host {
   std::vector<Interface> interfaces{};  ///< By name.
   std::vector<Route> routes{};          ///< Of the main table.
   bool may_bind = true;                 ///< A socket may be bound to a device.
+  std::uint64_t namespace_id = 0;       ///< What read_namespace_id() gave.
 
   /// It may wait for a lock that drivers hold while links change, so it is not for I/O threads.
   [[nodiscard]] static Result<Host> read();
 
   /// A tentative address may yet be another machine's, so it does not count.
   [[nodiscard]] bool has(const SocketAddress& address) const;
-  /// Stands for that socket on the card and machine that have it now. It outlasts a reboot, and
-  /// changes if the address moves. Zero if the address is on no card.
+  /// Stands for that socket on the card and machine that have it now. It changes if the address
+  /// moves, and outlasts a reboot if that is on a card. Zero if it is not this machine's.
   [[nodiscard]] std::uint32_t port_id(const SocketAddress& socket) const;
 
   friend bool operator==(const Host&, const Host&) = default;
 };
+
+/// Stands for this network namespace until the machine reboots. Zero if that cannot be read.
+[[nodiscard]] std::uint64_t read_namespace_id();
 
 /// Whether a route gives the address to this machine, as `ip -6 route add local` does.
 [[nodiscard]] bool has_local_ipv6_route(const SocketAddress& address);
