@@ -170,8 +170,11 @@ Status PeerLanes::object_to(const SocketAddress& dialled, const lanes::Answerer&
     const bool lives = (at_anchor && has_neighbour_) || (left & direct_lanes_ & mute_lanes_) != 0;
     if (left == 0 || (has_waited && !lives)) return {};
   }
+  // A peer that told no port id can be known only by its addresses, and one of those may be dark.
+  const bool seems_replaced = port_ids_ == lanes::PortIds{} && has_waited &&
+                              (left & mute_lanes_) == 0 && has_answered_beside(dialled);
   // Its welcome would complete a reset, of which the peer has heard nothing.
-  if (old.may_yet_write && left != 0) {
+  if (old.may_yet_write && left != 0 && !seems_replaced) {
     return fail(Errc::not_found,
                 "another node answers at this port, and a write may yet land at the peer; if "
                 "that is dead, connect() again or redirect()");
@@ -204,6 +207,14 @@ PeerLanes::LaneSet PeerLanes::lanes_left(const SocketAddress& dialled,
       left |= bit(lane(at));
   }
   return left & ~(refusing_lanes_ | newcomers_lanes_);
+}
+
+// Whether the newcomer has answered at another of the peer's IP addresses too.
+bool PeerLanes::has_answered_beside(const SocketAddress& dialled) const {
+  for (unsigned at = 0; at < address().lanes.size(); ++at) {
+    if ((newcomers_lanes_ & bit(lane(at))) != 0 && socket(lane(at)).ip != dialled.ip) return true;
+  }
+  return false;
 }
 
 // A lane that it advertises with no port id may be a relay. Such lanes count only if one card could

@@ -148,6 +148,7 @@ class PeerLanes {
   [[nodiscard]] Status object_to(const SocketAddress& dialled, const lanes::Answerer& newcomer,
                                  const Predecessor& old, Instant now) const;
   [[nodiscard]] LaneSet lanes_left(const SocketAddress& dialled, const Address& newcomer) const;
+  [[nodiscard]] bool has_answered_beside(const SocketAddress& dialled) const;
   [[nodiscard]] LaneSet direct_lanes_of(const lanes::Answerer& answerer) const;
   void forget_neighbour() {
     refused_at_ = kNever;
