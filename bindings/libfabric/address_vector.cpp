@@ -12,8 +12,8 @@ namespace {
 const char* to_text(fid_av* /*vector*/, const void* name, char* into, std::size_t* room) noexcept {
   std::string text;  // Empty if there is no memory for it.
   guard([&] {
-    const std::optional<Address> address = from_name(name);
-    text = address ? address->to_string() : "not a Stile address";
+    const std::optional<Spelling> spelling = from_name(name);
+    text = spelling ? spelling->address.to_string() : "not a Stile address";
     return 0;
   });
   const std::size_t end = std::min(*room, text.size() + 1);
@@ -61,9 +61,11 @@ int AddressVector::insert_names(const void* names, std::size_t count, fi_addr_t*
   for (std::size_t i = 0; i < count; ++i) {
     fi_addr_t index = FI_ADDR_NOTAVAIL;
     const int status = guard([&] {
-      std::optional<Address> address = from_name(static_cast<const Name*>(names) + i);
-      if (address) index = add({std::move(*address), by_hand});
-      return address ? 0 : -FI_EINVAL;
+      std::optional<Spelling> spelling = from_name(static_cast<const Name*>(names) + i);
+      if (!spelling) return -FI_EINVAL;
+      spelling->by_hand |= by_hand;
+      index = add(std::move(*spelling));
+      return 0;
     });
     if ((flags & FI_SYNC_ERR) != 0) static_cast<int*>(errors)[i] = -status;
     inserted += status == 0 ? 1 : 0;
@@ -78,7 +80,7 @@ int AddressVector::insert_text(const char* text, const char* service, fi_addr_t*
   if (text == nullptr || service != nullptr) return -FI_EINVAL;
   const Result<Address> address = Address::parse(text);
   if (!address) warn(address.error().message());
-  const Name name = address ? to_name(*address).value_or(Name{}) : Name{};
+  const Name name = address ? to_name({*address}).value_or(Name{}) : Name{};
   return insert_names(&name, 1, index, flags, error, true);
 }
 
@@ -108,7 +110,7 @@ int AddressVector::look_up(fi_addr_t index, void* name, std::size_t* room) {
   const auto held = domain_->progress().lock();
   const Spelling* spelling = find(index);
   if (spelling == nullptr) return -FI_EINVAL;
-  const Name found = to_name(spelling->address).value_or(Name{});
+  const Name found = to_name(*spelling).value_or(Name{});
   copy_out(&found, sizeof found, name, room);  // Here, a name that is cut short is no error.
   return FI_SUCCESS;
 }

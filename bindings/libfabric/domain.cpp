@@ -48,7 +48,8 @@ int Domain::open(Fabric& fabric, const fi_info& info, fid_domain** out, void* co
     return Node::start(config);
   });
   if (!node) return explain(node.error());
-  const std::optional<Name> name = to_name(node->address());
+  const std::optional<Name> name =
+      to_name({.address = node->address(), .mark = mark_of(node->incarnation())});
   if (!name) {
     warn("the lanes do not fit a name of 64 bytes: one takes 7 with IPv4, and 19 with IPv6");
     return -FI_EINVAL;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 #include <span>
+#include <utility>
 
 namespace stile::fabric {
 namespace {
@@ -13,6 +14,8 @@ constexpr std::uint8_t kIpv4 = 1;
 constexpr std::uint8_t kIpv6 = 2;
 constexpr std::uint8_t kFallback = 4;
 constexpr std::size_t kHeadBytes = 3;
+constexpr std::size_t kMarkBytes = sizeof(Spelling::mark);
+constexpr std::uint32_t kMarkOfText = 1;
 
 /// The bytes that say something: a mapped IPv4 address is the last four.
 std::size_t ip_bytes(bool ipv4) {
@@ -21,10 +24,10 @@ std::size_t ip_bytes(bool ipv4) {
 
 }  // namespace
 
-std::optional<Name> to_name(const Address& address) {
+std::optional<Name> to_name(const Spelling& spelling) {
   Name name{};
   std::span<std::uint8_t> rest = name;
-  for (const auto& [socket, fallback] : address.lanes) {
+  for (const auto& [socket, fallback] : spelling.address.lanes) {
     const auto ip = std::span(socket.ip).last(ip_bytes(socket.is_ipv4()));
     if (rest.size() < kHeadBytes + ip.size()) return std::nullopt;
     rest[0] = (socket.is_ipv4() ? kIpv4 : kIpv6) | (fallback ? kFallback : 0);
@@ -33,10 +36,12 @@ std::optional<Name> to_name(const Address& address) {
     std::ranges::copy(ip, &rest[kHeadBytes]);
     rest = rest.subspan(kHeadBytes + ip.size());
   }
+  const std::uint32_t mark = spelling.by_hand ? kMarkOfText : spelling.mark;
+  if (rest.size() > kMarkBytes) std::memcpy(rest.last(kMarkBytes).data(), &mark, kMarkBytes);
   return name;
 }
 
-std::optional<Address> from_name(const void* name) {
+std::optional<Spelling> from_name(const void* name) {
   Address address;
   std::span rest(static_cast<const std::uint8_t*>(name), sizeof(Name));
   while (!rest.empty() && rest[0] != 0) {
@@ -50,7 +55,9 @@ std::optional<Address> from_name(const void* name) {
     rest = rest.subspan(kHeadBytes + count);
   }
   if (!address.validate()) return std::nullopt;
-  return address;
+  std::uint32_t mark = 0;
+  if (rest.size() > kMarkBytes) std::memcpy(&mark, rest.last(kMarkBytes).data(), kMarkBytes);
+  return Spelling{std::move(address), mark == kMarkOfText, mark};
 }
 
 int copy_out(const void* bytes, std::size_t count, void* into, std::size_t* room) {

@@ -37,6 +37,7 @@ Kinship kinship(const Route& other, const Route& own) {
   const Address& address = other.spelling.address;
   const NodeName& node = *own.node;
   if (address == own.spelling.address || (other.node && other.node->is(node))) return Kinship::same;
+  if (other.spelling.mark == mark_of(node.incarnation)) return Kinship::alike;
   const auto is_used_there = [&](const Route::Key& key) { return has_key(other, key.value); };
   if (std::ranges::any_of(own.keys, is_used_there)) return Kinship::alike;
 

@@ -14,7 +14,14 @@ struct Spelling {
   Address address;
   /// It came as text, and not as a node's name for itself. So it may lead to any node.
   bool by_hand = false;
+  /// Of the node whose name it is, whatever has become of its lanes. Zero if the name did not say.
+  std::uint32_t mark = 0;
 };
+
+/// As much of an incarnation as a name has room for. It is never 0 or 1.
+[[nodiscard]] constexpr std::uint32_t mark_of(std::uint64_t incarnation) {
+  return static_cast<std::uint32_t>(incarnation) | 1U << 31U;
+}
 
 [[nodiscard]] bool has_lane(const Address& address, const SocketAddress& socket);
 [[nodiscard]] bool covers(const Address& whole, const Address& part);

@@ -1,6 +1,6 @@
 # `FI_FENCE` did not order what went through another spelling of the same peer
 
-**Status:** fixed in part: a signal in another region is not stopped by a write whose address has no lane that the node listed, if that address was given as a name, or has led to another node's own lanes.
+**Status:** fixed in part: a signal in another region is not stopped by a write whose address has no lane that the node listed, if that address is another node's, or a name that does not say whose it is.
 
 **Found by** independent testing of the libfabric provider.
 
@@ -21,15 +21,30 @@ an index that has answered before remembers them across failures. Only text that
 A relay that never answers looks exactly like a third node that is dead. So at first the signal went on once the write had failed. Under
 [the invariant](fabric-add-passes-block-by-later-lane-after-restart.md) it is cancelled, [at a price](fabric-unanswered-address-cancels-fences.md).
 
-**What is left.** Lanes are still believed. A name from `fi_av_insert` that has never answered, or an address that has led to a node's own lanes, is taken not to lead to a node that listed none of them.
-That is wrong if the name is really a relay's, if every lane has been renumbered, or if the address moves to a node that has answered already. To doubt it would let every dead
-peer cancel every fence. One key in use by both addresses does show that they are one node, so this takes a block and a counter in different regions.
+A name that had never answered was still judged by its lanes alone. That was wrong if `fi_av_lookup` had made it of a relay's text, or if every lane had been
+renumbered. So a name's last four bytes, which were zeros, now say that it was text, or hold 31 bits of its node's incarnation (`Node::incarnation`, a new call). That only
+adds doubt, and only about the node that is named, so a dead peer holds up nobody else.
+
+**What is left.** One node's name, or an address that has led to its own lanes, is taken not to lead to another node that listed none of them. That is wrong if the address
+has moved there. A name with no mark is believed as before: one from an older provider, or with lanes of over 59 bytes. To doubt those would let a dead peer cancel every fence, as during an upgrade.
+One key in use by both addresses does show that they are one node, so this takes a block and a counter in different regions.
+
+A block by a moved address differs from one for a dead peer only in its key, which the provider always chooses. Two ways to tell whose a key is were worked out, and not built:
+
+- *Ask the fence's node, by an empty get.* But a key is all that a member needs, so this hands a third node's memory to every peer that is fenced while that node is slow or dead.
+  And "not mine" is a rejection, which ends the endpoint's connections, and is also the answer for a region of its own that it has just closed.
+- *Let the keys of one node share some bits.* That needs no question. But whoever holds one key then knows that much of the others, and [64 random bits](../../docs/security.md) are promised.
+  With 16 bits, one dead node in 128 would also cancel some sound peer's fences, in a cluster of 512.
+
+A question that carries only a hash of the key would serve for regions that are still open, and takes a new wire version.
 
 **Cost.** One round trip before the first operation on a peer, and after each failure. Every domain that issues operations now has its thread.
 An address that was given as text, and has never answered, holds up the fences of its endpoint's other peers: for a round trip, or for 2 s at each try if it is dead.
+A node's name differs from run to run, though its lanes do not.
 
 **Test.** `Recovery.AReorderedNameDoesNotHideTheFirstLaneFromAnOldAddress`, `.TwoSelectionsWithNoLaneInCommonAreOnePeer`, `.WhatSelectionsPostBeforeTheirNodeHasAnsweredIsAppliedInTheOrderOfPosting`,
 `.ASignalThatAwaitsItsNodeDoesNotPassAFailureThatIsClearedMeanwhile` and
 `.AnAddressFromBeforeARestartIsOnePeerWithTheNewOne` in tests/libfabric/recovery_test.cpp, which fail without the fix.
-So do `SlowSpelling.*` and `UnlistedName.*` there, but for `UnlistedName.KnownIssueASignalInAnotherRegionPassesAWriteThatFails`, which shows what is left, as an expected failure.
+So do `SlowSpelling.*` and `UnlistedName.*` there, but for `UnlistedName.KnownIssueASignalInAnotherRegionPassesAWriteByAnotherNodesName`, which shows what is left, as an expected failure.
+`Model.TheSameHoldsOfNamesThatWereTextOrWhoseLanesHaveAllBeenRenumbered` in tests/fabric_model has such names in its histories.
 `Recovery.AFenceDoesNotWaitForAnotherPeerThatHasNeverAnsweredToItsOwnName` and the two after it bound the cost. The first used to give its silent peer as text, which is the very case that must now wait.

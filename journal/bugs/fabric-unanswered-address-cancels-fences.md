@@ -13,5 +13,8 @@ it must either fail a sound peer or let a counter announce a lost block. It [use
 
 **Fix.** None is possible with what the origin knows. Insert names from `fi_getname`, or first try new text with an unfenced operation of no bytes, which stops no node that has none of its lanes.
 
+Nor would it do to ask the sound node whether the failed write's key is its own. It says no for a region that it has closed, and for a wrong key, and the signal
+would then pass a write that was meant for it and failed. The question would also [give away another node's key](fabric-two-spellings-skip-fence.md).
+
 **Test.** `Recovery.KnownIssueTextThatHasNeverAnsweredHoldsUpOnlyFencesButFailsThem` in tests/libfabric/recovery_test.cpp, which is expected to fail.
 `Recovery.NorForAnOperationOfNoBytesByTextThatHasNeverAnswered` shows the way round.

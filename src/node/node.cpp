@@ -47,6 +47,10 @@ const Address& Node::address() const {
   return agent_->context->address();
 }
 
+std::uint64_t Node::incarnation() const {
+  return raw(agent_->context->incarnation);
+}
+
 Result<Region> Node::register_region(std::span<std::byte> memory, Rights rights, Doorbell* doorbell,
                                      std::uint64_t first_offset) {
   const values::Uncancellable uncancellable;

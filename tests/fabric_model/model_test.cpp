@@ -56,15 +56,31 @@ class Program {
     for (fid* object : {&endpoint_->fid, &queue_->fid, &vector_->fid}) fi_close(object);
   }
 
-  const Index& insert(const Address& address, const Process& process, bool as_text) {
+  const Index& insert(const Address& address, const Process& process, bool as_text,
+                      std::uint32_t mark = 0) {
     Index& added = indices.emplace_back(Index{0, address, &process});
-    const fabric::Name name = fabric::to_name(address).value_or(fabric::Name{});
+    const fabric::Name name =
+        fabric::to_name({.address = address, .mark = mark}).value_or(fabric::Name{});
     const std::string text = address.to_string();
     require((as_text ? fi_av_insertsvc(vector_, text.c_str(), nullptr, &added.index, 0, nullptr)
                      : fi_av_insert(vector_, &name, 1, &added.index, 0, nullptr)) == 1,
             "an insertion");
     note(fmt::format("index {} is {} {}", added.index, as_text ? "text" : "name", text));
     return added;
+  }
+
+  /// Text that fi_av_lookup has made a name of.
+  void insert_by_lookup(const Address& address, const Process& process) {
+    Index& text = indices.emplace_back(Index{0, address, &process});
+    fabric::Name name{};
+    std::size_t bytes = name.size();
+    require(fi_av_insertsvc(vector_, address.to_string().c_str(), nullptr, &text.index, 0,
+                            nullptr) == 1 &&
+                fi_av_lookup(vector_, text.index, &name, &bytes) == 0 &&
+                fi_av_remove(vector_, &text.index, 1, 0) == 0 &&
+                fi_av_insert(vector_, &name, 1, &text.index, 0, nullptr) == 1,
+            "an insertion by lookup");
+    note(fmt::format("index {} is looked up from text {}", text.index, address.to_string()));
   }
 
   void remove(Index& index) {
@@ -212,7 +228,9 @@ SocketAddress socket_at(unsigned network, unsigned machine, unsigned port) {
 /// One seed's history. There are three places for a node, of which two may share a machine.
 class History {
  public:
-  History(unsigned seed, bool has_faults) : random_(seed), has_faults_(has_faults) {
+  /// With `lanes_mislead`, a name may have no lane that its node lists. Without, none has a mark.
+  History(unsigned seed, bool has_faults, bool lanes_mislead)
+      : random_(seed), has_faults_(has_faults), lanes_mislead_(lanes_mislead) {
     for (unsigned place = 0; place < running_.size(); ++place) start(place);
     for (int turn = 0; turn < 200 && program.broken.empty(); ++turn) take_a_turn();
     world_.down.clear();
@@ -261,7 +279,12 @@ class History {
   }
 
   void renumber(Process& process) {
-    SocketAddress& socket = process.address.lanes.front().socket;
+    renumber(process, process.address.lanes.front().socket);
+    if (!lanes_mislead_ || process.is_old) return;
+    for (LaneAddress& lane : process.address.lanes) renumber(process, lane.socket);
+  }
+
+  void renumber(Process& process, SocketAddress& socket) {
     // If it has the lane from another, that may be all that shows where an old address leads.
     const auto had_it = [&](const Process& each) { return fabric::has_lane(each.address, socket); };
     if (socket == World::private_lane() || process.address.lanes.size() == 1 ||
@@ -285,7 +308,10 @@ class History {
     if (spelling > 3) address.lanes.resize(spelling == 4 ? 1 + below(address.lanes.size()) : 1);
     const bool is_ambiguous = address == Address{{{World::private_lane()}}};
     if (is_ambiguous && !(has_faults_ && process.has_the_private_lane)) return;
-    program.insert(address, process, spelling != 0);
+    if (lanes_mislead_ && spelling != 0 && one_in(2))
+      return program.insert_by_lookup(address, process);
+    const bool has_mark = lanes_mislead_ && !process.is_old;
+    program.insert(address, process, spelling != 0, has_mark ? fabric::mark_of(process.number) : 0);
   }
 
   Index* any_index() {
@@ -372,6 +398,7 @@ class History {
 
   std::mt19937 random_;
   const bool has_faults_;
+  const bool lanes_mislead_;
   const bool has_old_nodes_ = one_in(3);
   const bool has_private_lanes_ = one_in(3);
   const bool shares_a_machine_ = one_in(2);
@@ -384,13 +411,13 @@ class History {
 };
 
 /// STILE_MODEL_SEEDS asks for more.
-void try_seeds(unsigned count, bool has_faults) {
+void try_seeds(unsigned count, bool has_faults, bool lanes_mislead = false) {
   const char* const wanted = std::getenv("STILE_MODEL_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   if (wanted != nullptr) count = static_cast<unsigned>(std::stoul(wanted));
   unsigned failures = 0;
   std::string shortest;
   for (unsigned seed = 0; seed < count; ++seed) {
-    const History history(seed, has_faults);
+    const History history(seed, has_faults, lanes_mislead);
     const Program& program = history.program;
     if (program.broken.empty()) continue;
     const std::string report = fmt::format("{}seed {}: {}", program.story, seed, program.broken);
@@ -405,6 +432,11 @@ TEST(Model, NoWritePassesAFenceOrLandsLateWhateverHappensToAddressesAndNodes) {
 
 TEST(Model, WithNoFaultNothingFailsHoweverTheNodesAreSpelt) {
   try_seeds(500, false);
+}
+
+TEST(Model, TheSameHoldsOfNamesThatWereTextOrWhoseLanesHaveAllBeenRenumbered) {
+  try_seeds(3000, true, true);
+  try_seeds(500, false, true);
 }
 
 }  // namespace

@@ -110,6 +110,10 @@ const Address& Node::address() const {
   return none;
 }
 
+std::uint64_t Node::incarnation() const {
+  return 0;
+}
+
 Endpoint Node::connect(const Address& peer, const CompletionQueue& /*completions*/) {
   const auto& stream = World::current().streams.emplace_back(std::make_shared<node::Outbound>());
   stream->address = peer;

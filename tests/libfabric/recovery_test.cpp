@@ -887,28 +887,46 @@ TEST_F(SlowSpelling, AWriteThatFailsAtARelayWhichNeverAnsweredStopsASignal) {
   expect_both_to_fail(FI_EHOSTUNREACH);
 }
 
-/// The relay's address goes through fi_av_insert, as the name of a node that has changed every
-/// lane.
+/// The relay's address goes through fi_av_insert.
 class UnlistedName : public SlowSpelling {
  protected:
-  void SetUp() override {
+  [[nodiscard]] Name looked_up(fi_addr_t index) const {
     Name name{};
     std::size_t bytes = name.size();
-    ok(fi_av_lookup(port.addresses.get(), relayed, name.data(), &bytes));
-    peer = port.insert(name);
+    ok(fi_av_lookup(port.addresses.get(), index, name.data(), &bytes));
+    return name;
+  }
+
+  /// As if that node had been at the relay's address, and had since changed every lane.
+  [[nodiscard]] Name with_the_relays_lane(const Name& of) const {
+    Name name = looked_up(relayed);
+    std::copy(of.end() - 4, of.end(), name.end() - 4);
+    return name;
   }
 };
 
 TEST_F(UnlistedName, AWriteThatFailsStopsASignalInTheSameRegion) {
+  peer = port.insert(with_the_relays_lane({}));
   ok(write(few, 8));
   peer = whole;
   ok(add_one(0, FI_FENCE));
   expect_both_to_fail(FI_EHOSTUNREACH);
 }
 
-// Expected to fail: it cannot be told from another node's name, which must hold up nobody.
-TEST_F(UnlistedName, KnownIssueASignalInAnotherRegionPassesAWriteThatFails) {
-  post_a_block_and_its_signal(peer, whole);
+TEST_F(UnlistedName, TextThatWasLookedUpStopsASignalInAnotherRegion) {
+  post_a_block_and_its_signal(port.insert(looked_up(relayed)), whole);
+  expect_both_to_fail(FI_EHOSTUNREACH);
+}
+
+TEST_F(UnlistedName, SoDoesTheNodesOwnNameThoughEveryLaneHasChanged) {
+  const fi_addr_t old = port.insert(with_the_relays_lane(target.name));
+  post_a_block_and_its_signal(port.insert(looked_up(old)), whole);
+  expect_both_to_fail(FI_EHOSTUNREACH);
+}
+
+// Expected to fail: it cannot be told from a write to that other node, which must hold up nobody.
+TEST_F(UnlistedName, KnownIssueASignalInAnotherRegionPassesAWriteByAnotherNodesName) {
+  post_a_block_and_its_signal(port.insert(with_the_relays_lane(port.name())), whole);
   for (int i = 0; i < 2; ++i) std::ignore = port.next();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(target.word(0), 0U), "word");
 }
