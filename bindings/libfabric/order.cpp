@@ -69,13 +69,15 @@ Order::Verdict Order::judge(const Operation& operation) {
   const std::uint64_t number = operation.number;
   if (own.edition != edition_) list_kin(own);
   Verdict verdict = Verdict::go;
-  for (const Route* other : own.kin) {
+  for (std::size_t at = own.kin.size(); at-- > 0;) {
+    const Route* const other = own.kin[at];
     const bool has_failed = other->first_failed < number && number < other->acknowledged_at;
     const bool is_ahead = other->peer != own.peer && first_of(other->pending) < number;
-    if (!has_failed && !is_ahead) continue;
+    if (!has_failed && (!is_ahead || verdict == Verdict::wait)) continue;
     const Kinship kin = kinship(*other, own);
     if (kin == Kinship::apart) {
-      own.edition = 0;
+      own.kin[at] = own.kin.back();
+      own.kin.pop_back();
       continue;
     }
     if (kin == Kinship::apart_by_keys &&
@@ -94,13 +96,19 @@ Order::Verdict Order::judge(const Operation& operation) {
   return verdict;
 }
 
+// Every route that waits does this at each node's answer. So only pairs that have changed are
+// compared.
 void Order::list_kin(Route& route) const {
-  route.kin.clear();
+  if (route.edition < route.changed_in) {
+    route.kin.clear();
+    route.edition = 0;
+  }
+  const auto has_changed = [&](const Route* other) { return other->changed_in > route.edition; };
+  std::erase_if(route.kin, has_changed);
   for (const Routes* routes : {&by_index_, &past_}) {
     for (const auto& other : *routes) {
-      if (other && other.get() != &route && kinship(*other, route) != Kinship::apart) {
-        route.kin.push_back(other.get());
-      }
+      if (!other || other.get() == &route || !has_changed(other.get())) continue;
+      if (kinship(*other, route) != Kinship::apart) route.kin.push_back(other.get());
     }
   }
   route.edition = edition_;
@@ -110,7 +118,7 @@ void Order::enter(fi_addr_t index, const Spelling& spelling, Peer& peer, Operati
   if (index >= by_index_.size()) by_index_.resize(index + 1);
   if (!by_index_[index]) {
     by_index_[index] = std::make_unique<Route>(Route{spelling});
-    ++edition_;
+    by_index_[index]->changed_in = ++edition_;
   }
   Route& route = *by_index_[index];
   route.pending.push_back(posted_);
@@ -142,7 +150,9 @@ void Order::note_key(Route& route, std::uint64_t key) noexcept {
   if (known == route.keys.end() || !known->has_worked) route.untried_until = posted_;
   if (known != route.keys.end()) return;
   const auto has_it = [&](const auto& other) { return other && has_key(*other, key); };
-  if (std::ranges::any_of(by_index_, has_it) || std::ranges::any_of(past_, has_it)) ++edition_;
+  if (std::ranges::any_of(by_index_, has_it) || std::ranges::any_of(past_, has_it)) {
+    route.changed_in = ++edition_;
+  }
   route.keys[route.next_key++ % route.keys.size()] = {key};
 }
 
@@ -160,7 +170,7 @@ void Order::hear(Route& route) noexcept {
     for (Route::Key& key : route.keys) key.has_worked = false;
   }
   route.node = node;
-  ++edition_;
+  route.changed_in = ++edition_;
 }
 
 void Order::hand_over(const Peer& from, Peer& to) noexcept {
@@ -229,8 +239,8 @@ void Order::acknowledge_all() {
     failure->peer = nullptr;
     failure->pending.clear();
     failure->pending_fences.clear();
+    failure->changed_in = ++edition_;
     past_.push_back(std::move(failure));
-    ++edition_;
     route->first_failed = route->first_failed_fence = kNever;
     // A wrong key must not make two nodes kin for good.
     for (Route::Key& key : route->keys) key = key.has_worked ? key : Route::Key{};
@@ -249,7 +259,15 @@ void Order::prune() noexcept {
     return route->pending.empty() &&
            (route->first_failed == kNever || route->acknowledged_at <= oldest);
   };
-  if (std::erase_if(past_, bars_nothing) > 0) ++edition_;
+  for (const auto& going : past_) {
+    if (!bars_nothing(going)) continue;
+    for (const Routes* routes : {&by_index_, &past_}) {
+      for (const auto& route : *routes) {
+        if (route) std::erase(route->kin, going.get());
+      }
+    }
+  }
+  std::erase_if(past_, bars_nothing);
 }
 
 }  // namespace stile::fabric

@@ -54,6 +54,7 @@ struct Route {
   bool waits = false;
   std::vector<const Route*> kin{};  ///< Those that are not apart from it, as of `edition`.
   std::uint64_t edition = 0;
+  std::uint64_t changed_in = 0;  ///< The last edition in which it may have become another's kin.
 };
 
 /// All of it needs the domain's lock.

@@ -7,7 +7,9 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <ctime>
 #include <random>
+#include <ranges>
 
 #include "fabric_model/world.hpp"
 #include "libfabric/domain.hpp"
@@ -437,6 +439,33 @@ TEST(Model, WithNoFaultNothingFailsHoweverTheNodesAreSpelt) {
 TEST(Model, TheSameHoldsOfNamesThatWereTextOrWhoseLanesHaveAllBeenRenumbered) {
   try_seeds(3000, true, true);
   try_seeds(500, false, true);
+}
+
+/// The processor time that it takes to signal each of 512 nodes, of which the first answers last.
+std::clock_t cost_of_first_signals(bool as_text) {
+  World world;
+  Program program(world);
+  const std::clock_t start = std::clock();
+  for (unsigned place = 0; place < 512; ++place) {
+    Process& process = world.processes.emplace_back(Process{place + 1, false, {}});
+    for (unsigned network = 0; network < 4; ++network) {
+      process.address.lanes.push_back({socket_at(network, place / 8, 7000 + place % 8)});
+    }
+    program.write(program.insert(process.address, process, as_text), process, process.key(0), true);
+  }
+  const std::vector<World::Stream*> asking = world.busy();
+  for (World::Stream* stream : std::views::reverse(asking)) {
+    world.step(*stream, true);
+    program.poll();
+  }
+  program.drain();
+  EXPECT_EQ(program.broken, "");
+  EXPECT_FALSE(program.any_has_failed());
+  return std::clock() - start;
+}
+
+TEST(Model, FencesThatAwaitHundredsOfFirstAnswersCostLittleMoreThanThoseThatNeedNot) {
+  EXPECT_LT(cost_of_first_signals(true), 20 * cost_of_first_signals(false));
 }
 
 }  // namespace
