@@ -64,6 +64,11 @@ bool Operation::reads() const {
   return (outcome.front().flags & FI_READ) != 0;
 }
 
+bool is_rejection(Errc code) {
+  return code == Errc::bad_key || code == Errc::out_of_bounds || code == Errc::misaligned ||
+         code == Errc::access_denied;
+}
+
 RemoteAddress remote_address(std::uint64_t key, std::uint64_t start, std::uint64_t bytes_on) {
   return {RegionKey{key}, start + std::min(bytes_on, UINT64_MAX - start)};
 }

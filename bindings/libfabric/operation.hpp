@@ -64,6 +64,8 @@ struct Operation {
   [[nodiscard]] bool reads() const;
 };
 
+[[nodiscard]] bool is_rejection(Errc code);
+
 /// Stops at the highest offset, since one that wrapped around could be in bounds again.
 [[nodiscard]] RemoteAddress remote_address(std::uint64_t key, std::uint64_t start,
                                            std::uint64_t bytes_on);

@@ -190,14 +190,15 @@ void Order::settle(const Operation& operation) noexcept {
   route.pending.pop_front();
   if (operation.fenced) route.pending_fences.pop_front();
   if (route.pending.empty()) route.peer = nullptr;
-  if (operation.outcome.front().error) {
+  const std::optional<Error>& error = operation.outcome.front().error;
+  if (!error || is_rejection(error->code())) route.alive_until = operation.number + 1;
+  if (error) {
     route.first_failed = std::min(route.first_failed, operation.number);
     if (operation.fenced) {
       route.first_failed_fence = std::min(route.first_failed_fence, operation.number);
     }
     return;
   }
-  route.alive_until = operation.number + 1;
   for (Route::Key& key : route.keys) key.has_worked |= key.value == key_of(operation);
 }
 

@@ -11,11 +11,6 @@
 namespace stile::fabric {
 namespace {
 
-bool is_rejection(Errc code) {
-  return code == Errc::bad_key || code == Errc::out_of_bounds || code == Errc::misaligned ||
-         code == Errc::access_denied;
-}
-
 /// For an operation whose region was closed under it.
 Error partly_applied(const Error& rejection) noexcept {
   try {

@@ -645,6 +645,17 @@ TEST_F(Recovery, NorForAnOperationOfNoBytesByTextThatHasNeverAnswered) {
   EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), 0);
 }
 
+TEST_F(Recovery, AWriteThatANodeBehindARelayRejectsStopsNoOtherNodesSignal) {
+  Target other;
+  const Forwarder relay(other.address().lanes[0].socket);
+  const fi_addr_t relayed = insert({{{relay.front()}}});
+  use(peer);
+  ASSERT_EQ(port.outcome(fi_write(port.ep(), few.data(), 8, nullptr, relayed, Target::kBytes,
+                                  other.key, nullptr)),
+            FI_EACCES);
+  EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), 0);
+}
+
 // The last is expected to fail: this cannot be told from a relay to the sound node that is down.
 TEST_F(Recovery, KnownIssueTextThatHasNeverAnsweredHoldsUpOnlyFencesButFailsThem) {
   Target silent;

@@ -1,0 +1,13 @@
+# A write that a node behind a relay rejected cancelled a sound peer's libfabric fence
+
+**Status:** fixed.
+
+**Found by** independent testing of [the fence's invariant](fabric-add-passes-block-by-later-lane-after-restart.md), as a regression from it.
+
+**How it showed.** One node was used by its name. Another, behind a relay, rejected a write that was out of bounds. The first node's next fence gave `FI_ECANCELED`, in 10 of 10.
+
+**Cause.** A relay may follow a node to its successor, so the two processes must be shown to have run at once. Only work that had succeeded was taken to show that.
+
+**Fix.** A rejection shows it just as well. Work that was posted before the fence's node first answered still [shows nothing](../../docs/libfabric.md#when-a-fence-goes-on).
+
+**Test.** `Recovery.AWriteThatANodeBehindARelayRejectsStopsNoOtherNodesSignal` in tests/libfabric/recovery_test.cpp, which fails without the fix.
