@@ -191,7 +191,10 @@ void Order::settle(const Operation& operation) noexcept {
   if (operation.fenced) route.pending_fences.pop_front();
   if (route.pending.empty()) route.peer = nullptr;
   const std::optional<Error>& error = operation.outcome.front().error;
-  if (!error || is_rejection(error->code())) route.alive_until = operation.number + 1;
+  // Work whose key was not that node's may have been meant for another.
+  if (!error || (is_rejection(error->code()) && error->code() != Errc::bad_key)) {
+    route.alive_until = operation.number + 1;
+  }
   if (error) {
     route.first_failed = std::min(route.first_failed, operation.number);
     if (operation.fenced) {
