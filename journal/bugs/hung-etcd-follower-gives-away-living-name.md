@@ -10,6 +10,6 @@
 
 **Fix.** The members now share one and a half times what is left until then. So with three of them, a hung one uses up half of it.
 
-**Cost.** With the default lease and three members, a claim's requests leave a member after 1 s, not 2. If all are slower than that, only the last one asked is heard.
+**Cost.** With the default lease and three members, a claim's requests leave a member after 1 s, not 2. If all are slower than that, [they are given longer](slow-etcd-expires-living-name.md) from the second request on.
 
 **Test.** `OutageOfOneMemberTimed.AHolderNeverLooksDeadWhileItWaitsForAMemberThatHangs` in tests/registry/outage_test.cpp, which fails without the fix.

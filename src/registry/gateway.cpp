@@ -155,13 +155,17 @@ Result<JsonValue> Gateway::post(std::string_view path, const JsonText& request,
     if (patience.stop.stop_requested()) break;
     const auto untried = static_cast<int>(urls_.size() - turn);
     auto share = patience.left() / untried;
-    if (untried > 1) share = std::min(share, patience.failover / std::ssize(urls_));
+    // To leave a member that is no slower than the last one would only add to the wait.
+    const auto fair = std::max(patience.failover / std::ssize(urls_), 2 * last_took_.load());
+    if (untried > 1) share = std::min(share, fair);
     const auto timeout =
         std::min(config_.timeout, std::chrono::floor<std::chrono::milliseconds>(share));
+    const auto asked_at = std::chrono::steady_clock::now();
     auto reply =
         post_to(*session, fmt::format("{}{}", urls_[at], path), body, timeout, patience.stop);
     if (reply) {
       preferred_ = at;
+      last_took_ = std::chrono::steady_clock::now() - asked_at;
       if (pool_.inherited()) return reply;
       const std::lock_guard lock(pool_->mutex);
       if (pool_->idle.size() < kMaxIdleSessions) pool_->idle.push_back(std::move(session));

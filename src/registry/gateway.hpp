@@ -44,6 +44,7 @@ class Gateway {
   const RegistryConfig config_;
   std::vector<std::string> urls_;
   std::atomic<std::size_t> preferred_{0};
+  std::atomic<std::chrono::steady_clock::duration> last_took_{};  ///< For that one to answer.
   /// A forked child does without, since these connections are its parent's.
   const detail::ProcessLocal<Pool> pool_{std::make_shared<Pool>()};
 };

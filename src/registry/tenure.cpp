@@ -215,9 +215,10 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
     if (granted_.size() == kLeasesRemembered) granted_.erase(granted_.begin());
     lease_ = granted_.emplace_back(*lease);
   }
-  const Entry claimed{claimed_key(key_, lease_), std::to_string(claimed_at_us_), lease_};
-  if (const auto put = etcd_->put_if_unchanged(claimed, patience); !put) {
-    return tl::unexpected(put.error());
+  if (holder.lease != lease_) {
+    const Entry claimed{claimed_key(key_, lease_), std::to_string(claimed_at_us_), lease_};
+    const auto put = etcd_->put_if_unchanged(claimed, patience);
+    if (!put) return tl::unexpected(put.error());
   }
   if (Status noted = note_relayed_lanes(patience); !noted) return noted;
   // First, so that whoever finds the entry is answered.

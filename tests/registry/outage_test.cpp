@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <future>
+#include <list>
 
 #include "lanes/socket.hpp"
 #include "registry/etcd.hpp"
@@ -179,6 +180,35 @@ TEST(OutageOfOneMemberTimed, AHolderNeverLooksDeadWhileItWaitsForAMemberThatHang
   EXPECT_GE(least_left, 6s);  // With less, a claimant finds that it has missed two renewals.
   hung = false;
   hung.notify_all();
+}
+
+TEST(SlowEtcdTimed, ANameOutlastsMembersThatAreAllSlow) {
+  EtcdServer etcd;
+  std::atomic<bool> slow = false;
+  const auto delay = [&](const Forwarder::Passage& passage) {
+    if (slow && passage.outward) std::this_thread::sleep_for(150ms);
+  };
+  std::list<Forwarder> members;
+  RegistryConfig config = etcd.config();
+  config.endpoints.clear();
+  while (members.size() < 9) {  // So that each has a tenth of a second at first.
+    members.emplace_back(must(SocketAddress::parse(etcd.endpoint())), delay);
+    config.endpoints.push_back(members.back().front().to_string());
+  }
+  config.lease = 4s;
+  Node node = must(Node::start({}));
+  const NameClaim claim = must(must(Registry::open(config)).claim(node, "a"));
+  registry::Etcd by_hand(etcd.config());
+  const registry::LeaseId first = must(by_hand.get("/stile/a")).value().lease;
+
+  slow = true;
+  const registry::LeaseId longer = must(by_hand.grant(7s));
+  await("a longer lease to expire", [&] {
+    std::this_thread::sleep_for(50ms);
+    return must(by_hand.age(longer)).left < 0s;
+  });
+  EXPECT_EQ(must(by_hand.get("/stile/a")).value_or(registry::Entry{}).lease, first);
+  slow = false;
 }
 
 /// Members that take connections and never answer.
