@@ -263,7 +263,8 @@ bool Tenure::has_replaced(const Entry& holder, const Address& address, const Pat
 
 // The machines' clocks outlast etcd's data, so they tell a predecessor that has come back, living
 // or dead, from a successor. They may be wrong, so they count only once etcd has lost our own
-// entry.
+// entry. Nor do they once we have seen a later holder: it may be a predecessor that found the name
+// vacant, and has kept its old time.
 Status Tenure::confirm_replaceable(const Entry& holder, const Patience& patience) {
   const auto noted = etcd_->get(claimed_key(key_, holder.lease), patience);
   if (!noted) {
@@ -274,7 +275,8 @@ Status Tenure::confirm_replaceable(const Entry& holder, const Patience& patience
   const auto its_us = values::parse_digits<std::uint64_t>(noted->value_or(Entry{}).value);
   latest_rival_us_ = std::max(latest_rival_us_, its_us.value_or(0));
   if (revision_ == Revision::never) return confirm_dead(holder, patience);
-  if (its_us && *its_us < claimed_at_us_ && has_been_forgotten(holder, patience)) return {};
+  const bool came_earlier = !ousted_ && its_us && *its_us < claimed_at_us_;
+  if (came_earlier && has_been_forgotten(holder, patience)) return {};
   return confirm_outdated(holder, patience);
 }
 

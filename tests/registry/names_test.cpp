@@ -686,6 +686,17 @@ TEST_F(SleepingPredecessor, KeepsTheNameThatItHasKnowinglyTakenBackFromASuccesso
   EXPECT_EQ(must(registry_.find("a")), node_.address());
 }
 
+TEST_F(SleepingPredecessor, KeepsANameThatItFoundVacantFromASuccessorThatKnowsOfIt) {
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  must(ousted_.renew());
+  ASSERT_EQ(code_of(successor_.renew()), Errc::access_denied);
+  empty_etcd();
+  for (int round = 0; round < 2 * registry::Tenure::kRenewalsPerLease; ++round) {
+    ASSERT_EQ(code_of(successor_.renew()), Errc::access_denied);
+    ASSERT_THAT(ousted_.renew(), Succeeds());
+  }
+}
+
 TEST_F(RestoredBackup, ANodeThatHadLostItsNameInAnEmptiedEtcdLeavesItToItsSuccessorToo) {
   const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
   registry::Tenure ousted(
@@ -710,6 +721,32 @@ TEST_F(RestoredBackup, ANodeThatHadLostItsNameInAnEmptiedEtcdLeavesItToItsSucces
   do {
     ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
   } while (!successor.renew());
+}
+
+TEST_F(RestoredBackup, ASuccessorFromAnEmptiedEtcdHasItsNameBackAtOnceIfBothNoteTheirTimes) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure ousted(
+      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
+  registry::Tenure successor(
+      etcd, "/stile/a", [&] { return other_.address(); }, 20s);
+  for (int write = 0; write < 5; ++write) put_by_hand("/other", "");
+  must(ousted.begin(node_));
+  etcd_.back_up();
+  etcd_.kill();
+  etcd_.lose_data();
+  etcd_.restart();
+  must(successor.begin(other_));
+  ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+  std::this_thread::sleep_for(6100ms);  // Two renewals, and two seconds.
+  must(successor.renew());
+  ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+
+  etcd_.restore();
+  for (int round = 0; round < 2 * registry::Tenure::kRenewalsPerLease; ++round) {
+    ASSERT_THAT(successor.renew(), Succeeds());
+    ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+    ASSERT_EQ(must(registry_.find("a")), other_.address());
+  }
 }
 
 TEST_F(Names, ListeningOnTheSocketThatALivingNodeAdvertisesDoesNotTakeItsName) {
