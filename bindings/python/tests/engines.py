@@ -72,6 +72,9 @@ class Relay:
     def cut(self):
         self._is_cut = True
 
+    def delay(self, each_way_s):
+        self._delay_s = each_way_s
+
     def refuse(self, refuses=True):
         """It hangs up on whoever comes or speaks."""
         self._refuses = refuses
@@ -121,6 +124,24 @@ class HoldingRelay(Relay):
                     self.refuse()
                     self.delivers.wait()
                 sink.sendall(data)
+
+
+class ReadOnlyRelay(Relay):
+    """Once `armed`, it refuses everything from the first write to etcd on."""
+
+    def __init__(self, server):
+        self.armed, self.has_refused = False, threading.Event()
+        super().__init__(server)
+
+    def _pass(self, source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                if self._refuses or (self.armed and b"/v3/kv/txn" in data):
+                    self.refuse()
+                    source.shutdown(socket.SHUT_RDWR)
+                    self.has_refused.set()
+                else:
+                    sink.sendall(data)
 
 
 class Older(Worker):

@@ -10,7 +10,7 @@ from unittest import mock
 
 import pytest
 import stile
-from engines import PAGE, SIZE, Far, Near, Patient, Relay
+from engines import PAGE, SIZE, Far, Near, Patient, ReadOnlyRelay, Relay
 from stile import Fault
 from stile.mooncake._etcd import PATIENCE_S, Etcd
 from support import MIB, eventually, private_host, run_program
@@ -325,6 +325,50 @@ def test_a_peer_that_was_replaced_before_an_outage_of_etcd_gets_nothing(spawn, e
         for call in (lambda: near.write(old), lambda: near.engine.send_probe(name)):
             code, took_s = timed(call)
             assert code == -1 and took_s < 2 * VERDICT_S
+        assert old.read(0, PAGE) == bytes(PAGE)
+
+
+def test_nor_does_one_whose_last_renewal_failed_half_way(spawn, etcd_server):
+    etcd, name = etcd_server.address, private_host()
+    near = Near("127.0.0.1", etcd)
+    with ReadOnlyRelay(etcd) as its_way:
+        old = Far(spawn, name, its_way.address).register()
+        old.name = name
+        assert near.write(old, PAGE) == 0
+        its_way.armed = True
+        old.process.freeze()
+        time.sleep(2.1)  # Two renewals, so the next one writes the entry again.
+        old.process.thaw()
+        assert its_way.has_refused.wait(10)
+        time.sleep(0.2)
+        old.process.freeze()
+        Far(spawn, name, etcd, kind=Patient)
+        etcd_server.stop()
+        old.process.thaw()
+        assert near.write(old) == -1
+        assert old.read(0, PAGE) == bytes(PAGE)
+
+
+@pytest.mark.parametrize(
+    "answer_s",
+    [0.35, pytest.param(0.8, marks=pytest.mark.xfail(strict=True, reason="taken for an outage"))],
+)
+def test_nor_if_etcd_was_answering_the_sender_slowly(spawn, etcd_server, answer_s):
+    etcd, name = etcd_server.address, private_host()
+    with Relay(etcd) as our_way, Relay(etcd) as its_way:
+        near = Near("127.0.0.1", our_way.address)
+        old = Far(spawn, name, its_way.address).register()
+        old.name = name
+        assert near.write(old, PAGE) == 0
+        our_way.delay(answer_s / 2)
+        time.sleep(2)
+        old.process.freeze()
+        its_way.cut()
+        Far(spawn, name, etcd, kind=Patient)
+        time.sleep(4)  # A slow renewal, and the wait before it.
+        etcd_server.stop()
+        old.process.thaw()
+        assert near.write(old) == -1
         assert old.read(0, PAGE) == bytes(PAGE)
 
 

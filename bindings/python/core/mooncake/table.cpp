@@ -90,7 +90,9 @@ std::atomic_ref<std::int64_t> Table::time(std::size_t index) const {
 }
 
 void Table::set_name_safe_until(std::chrono::nanoseconds time) noexcept {
-  this->time(0).store(time.count());
+  // Zero says only that it is not safe now. Senders must still learn when it last was.
+  const auto cell = this->time(0);
+  cell.store(time.count() != 0 ? time.count() : std::min(cell.load(), boot_time_ns()));
 }
 
 void Table::set_ousted(bool ousted) noexcept {
