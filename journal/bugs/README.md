@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 9 are open, 36 fixed in part and 268 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 12 are open, 41 fixed in part and 271 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -9,11 +9,14 @@ The README's [known issues](../../README.md#known-issues) ranks what is left. Ea
 - [A libfabric address that has never been answered cancels the fences of sound peers](fabric-unanswered-address-cancels-fences.md)
 - [On an overloaded link, a new endpoint can fail though its peer lives](first-contact-on-a-full-link.md)
 - [On a long lane that passes only handshakes, `peer_failed` comes later than is promised](handshakes-on-a-long-lane-put-off-failure.md)
+- [A peer that hangs, and is restarted without a card, gives `peer_failed`](hung-then-restarted-peer-gives-peer-failed.md)
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
 - [On a ration, `peer_failed` can come a few milliseconds late](rationed-origin-fails-a-moment-late.md)
+- [A relayed peer that reboots with only its fallback up is locked out](relayed-peer-locked-out-on-the-fallback.md)
 - [`revoke()` of a region that is in memory can wait for another region's slow page](revoke-waits-for-another-regions-page.md)
 - [Under ASan, a saturated node with its whole crowd takes over a second to move work to the fallback](whole-crowd-stands-still-under-asan.md)
+- [In a rotation of the key, hundreds of endpoints get `peer_failed` late](wrong-key-fails-late.md)
 
 ## Fixed in part
 
@@ -22,6 +25,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [While the fabric passed only small packets, gets stood still for over 3 s, again and again](broken-mtu-stops-gets-over-3s.md)
 - [With 1,024 descriptors a node served about 340 busy peers, and failed the rest](busy-peers-lock-out-the-rest.md)
 - [While the name server was silent, a request to etcd took the resolver's whole time](dns-outage-overruns-etcd-timeout.md)
+- [A write that a node behind a relay rejected cancelled a sound peer's libfabric fence](fabric-rejection-at-relayed-peer-cancels-others.md)
 - [`FI_FENCE` did not order what went through another spelling of the same peer](fabric-two-spellings-skip-fence.md)
 - [With 1,024 descriptors, light endpoints to a peer 300 ms away failed with no fault](far-peer-fails-with-1024-descriptors.md)
 - [A silent flood from many addresses doubled the wait in the backlog, and kept out a near member](flood-from-many-addresses-keeps-members-out.md)
@@ -31,12 +35,15 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A stranger who kept the backlog full failed every new endpoint](k14-stranger-blocks-new-connections.md)
 - [With 96 trains into one node, blocks and the node's own gets waited 5 to 10 s](k17-siege-steps-take-over-three-seconds.md)
 - [`lookup` returned another node's value](k2-wrong-node-answers.md)
+- [A large put whose first page is slow fails after two seconds](large-put-fails-on-its-first-slow-page.md)
 - [A peer that restarted with one card stops answering to its old address when another comes up renumbered](late-starter-disowns-its-old-address.md)
 - [A node that started with one card, at an address that had been a later lane of a living peer, passed for that peer](late-starter-passes-for-living-peer.md)
 - [Whoever had one of a peer's old ports could make a put complete without landing](member-joins-anothers-session.md)
+- [In an outage of etcd, Mooncake writes reached a replaced peer whose last renewal had failed half-way](mooncake-half-renewal-reaches-ousted-process.md)
 - [After a hung Mooncake peer had been replaced, transfers to its name went on reaching it](mooncake-name-stays-with-ousted-process.md)
 - [After restarts under one name, a Mooncake sender that never probes is refused a living peer's memory](mooncake-restarts-lock-out-living-peer.md)
 - [A Mooncake transfer could take a registration that was made up to half a second after its call](mooncake-takes-registration-after-call.md)
+- [A paused peer whose card has moved is taken for dead](paused-peer-is-taken-for-dead.md)
 - [Local programs believed a region that another user had planted at the agent's path](planted-region-is-believed.md)
 - [An endpoint deserts a living peer whose first address has moved along with its hardware address](port-id-moves-with-the-card.md)
 - [A node that was short of descriptors never reached a peer that was over 125 ms away](rationed-dials-never-reach-far-peer.md)
@@ -44,6 +51,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An endpoint that meets a rebooted peer on its first lane alone gives `peer_failed` after two seconds, not `peer_restarted` at once](rebooted-peer-gives-peer-failed.md)
 - [A peer that reboots with only its fallback up is refused, and no reset succeeds](rebooted-peer-locked-out-on-the-fallback.md)
 - [A reset succeeds at the new owner of a peer's first address, and the failed put then lands at the old one](reset-forgets-the-node-that-has-the-work.md)
+- [A peer that restarts with one lane away is locked out, if it is relayed or of wire version 5](restart-with-a-dark-lane-locked-out.md)
 - [After etcd was restored, a node that had lost its name took it back from its living successor](restore-gives-the-name-to-an-ousted-node.md)
 - [A saturated node fails a few endpoints in an outage of 1.8 s](saturated-node-misses-a-late-return.md)
 - [One put into a page that was slow to fault in failed peers that used other regions](slow-page-fails-other-peers.md)
@@ -95,7 +103,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A stuck connection on a long lane was never replaced, so a living peer failed though its fallback worked](k23-long-lane-never-replaced.md)
 - [The tests of a lane that becomes 20 ms longer failed by chance on a busy machine](k32-longer-lane-test-fails-by-chance.md)
 - [A path that had become long was not found again after an outage of 1.3 s](lane-that-got-longer-is-missed.md)
-- [A large put whose first page is slow fails after two seconds](large-put-fails-on-its-first-slow-page.md)
 - [An idle endpoint with many long lanes probed them for ever](long-lanes-never-fall-silent.md)
 - [On a ration, a first contact missed the only lane that worked](longer-first-turns-miss-the-only-lane.md)
 - [With one working lane, a slow page of the origin's own buffer gave `peer_failed` from a sound peer](own-slow-buffer-fails-living-peer.md)
@@ -107,7 +114,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [With a round trip of 90 ms, an outage of 1.6 s failed most endpoints of an idle node](short-outage-fails-on-90ms-path.md)
 - [Old answers that a dead target's kernel retransmitted started the two seconds again](stale-answer-delays-peer-failed.md)
 - [After the origin had been stopped, one endpoint's failure failed another up to 80 ms early](verdict-fails-work-early-after-a-stop.md)
-- [In a rotation of the key, hundreds of endpoints got `peer_failed` late](wrong-key-fails-late.md)
 
 ### One peer holding up another
 
@@ -164,6 +170,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 - [A node that listened on the socket that a living node advertised through NAT took its name at once](advertised-socket-takes-living-nodes-name.md)
 - [A `NameClaim` kept the name of a node that had been destroyed](claim-outlives-its-node.md)
+- [An endpoint made by `connect_like` takes a liar for the named peer](connect-like-forgets-the-named-process.md)
 - [While etcd hung, `Registry::connect` overran its timeout by two seconds for each member](connect-overruns-when-etcd-hangs.md)
 - [An election in etcd passed for a dead node's renewal](election-revives-dead-holder.md)
 - [Certificates that were named by relative paths were lost after `chdir`](etcd-certificates-lost-after-chdir.md)
@@ -185,6 +192,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [With a short lease, one hung member of etcd made living nodes lose their names](one-hung-etcd-member-expires-short-lease.md)
 - [One hung member of etcd was enough for Mooncake writes to land in an ousted process](one-hung-etcd-member-keeps-ousted-engine.md)
 - [An endpoint that was given one port could not reach its peer after a restart without that card](one-port-endpoint-refused-after-restart.md)
+- [After etcd lost its data, a node that knew that it had lost its name took it from the living holder](ousted-node-wins-by-its-old-time.md)
 - [A node that began with a paused peer's first address alone answered its reset, and the failed write then landed](outgrown-newcomer-answers-for-a-write-in-doubt.md)
 - [A node whose first card was renumbered refused its peers on all its other lanes](renumbered-first-lane-refuses-peers.md)
 - [A living node lost its name if a card was renumbered and it could not tell etcd](renumbered-holder-loses-its-name.md)
@@ -198,6 +206,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [With slow elections or many leases, a restore of etcd made living nodes yield to their dead predecessors](restore-with-slow-elections-ousts-holder.md)
 - [Keys that were copied back into etcd without their leases never expired](restored-name-has-no-lease.md)
 - [After etcd was restored from a backup, a node was kept out of its name for a whole lease](restored-snapshot-hides-live-node.md)
+- [While every member of etcd was slow, a living node's name expired](slow-etcd-expires-living-name.md)
 - [An agent that was waiting for a dead node's name ignored SIGTERM](stop-ignored-while-claiming.md)
 - [A node that listened on every address passed for any peer one of whose addresses had moved to its machine](wildcard-neighbour-passes-for-living-peer.md)
 - [A node that listened on `0.0.0.0` took the name of a living node on its machine's IPv6 address](wildcard-takes-living-ipv6-nodes-name.md)
@@ -229,6 +238,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A receiver's port that keeps its carrier and passes nothing fires no alert](dark-port-of-a-receiver-fires-no-alert.md)
 - [After `peer_failed`, status, top and the metrics showed a dead peer's lanes as `idle`](dead-peers-lanes-shown-idle.md)
 - [The first example in docs/discovery.md did not compile](discovery-example-does-not-compile.md)
+- [Commands did not do what the documents said, and documents disagreed with each other](documents-and-commands-disagree.md)
 - [A rejection before the first scrape fired no alert](early-rejection-fires-no-alert.md)
 - [`stile fault` reported failure, and the fault then struck and lasted](failed-fault-strikes-later.md)
 - [The sum of fence waits could fall when an endpoint was closed](fence-wait-sum-falls.md)
@@ -335,6 +345,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After `fi_enable`, an index whose lone lane had died lost the lanes that it had learnt](fabric-enable-forgets-learnt-lanes.md)
 - [`fi_enable` returned 0, and the next write to a living peer failed at once](fabric-enable-leaves-failed-reset-stuck.md)
 - [An operation with `FI_FENCE` sent what its buffer held before the fetch ahead of it](fabric-fenced-op-sends-stale-buffer.md)
+- [The first fences to 512 libfabric peers froze the domain for 18 s](fabric-first-fences-to-512-peers-freeze-the-domain.md)
 - [A write whose region was closed under it did not name the rejection, if another call came first](fabric-later-call-hides-rejection.md)
 - [A peer that came back without its first lane could never be reached again](fabric-leftover-bars-successor-for-good.md)
 - [Each further endpoint that wrote to a dead, reinserted peer put off the failure of all the others](fabric-leftover-reset-restarts-deadline.md)
