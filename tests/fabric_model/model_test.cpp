@@ -9,7 +9,6 @@
 #include <cstdlib>
 #include <ctime>
 #include <random>
-#include <ranges>
 
 #include "fabric_model/world.hpp"
 #include "libfabric/domain.hpp"
@@ -454,8 +453,8 @@ std::clock_t cost_of_first_signals(bool as_text) {
     program.write(program.insert(process.address, process, as_text), process, process.key(0), true);
   }
   const std::vector<World::Stream*> asking = world.busy();
-  for (World::Stream* stream : std::views::reverse(asking)) {
-    world.step(*stream, true);
+  for (auto stream = asking.rbegin(); stream != asking.rend(); ++stream) {
+    world.step(**stream, true);
     program.poll();
   }
   program.drain();
