@@ -153,11 +153,10 @@ bool may_bind_to_a_device() {
 std::uint64_t read_namespace_id() {
   utsname machine{};
   ::uname(&machine);
-  std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  const auto boot = values::read_small_file("/proc/sys/kernel/random/boot_id", 64);
   struct stat space {};
-  if (boot.empty() || ::stat("/proc/thread-self/ns/net", &space) != 0) return 0;
-  const std::string text = fmt::format("{} {} {}", machine.nodename, boot, space.st_ino);
+  if (!boot || ::stat("/proc/thread-self/ns/net", &space) != 0) return 0;
+  const std::string text = fmt::format("{} {} {}", machine.nodename, *boot, space.st_ino);
   return lanes::checksum(std::as_bytes(std::span(text)));
 }
 
