@@ -195,6 +195,11 @@ struct OriginChannel {
   [[nodiscard]] std::size_t owed_bytes(Direction way) const {
     return way == Direction::in ? reply_bytes : composed_bytes - arrived_bytes;
   }
+  /// All its work has arrived, though some may be unsettled behind what another lane has.
+  [[nodiscard]] bool is_idle() const {
+    return flights.empty() ||
+           (reply_bytes == 0 && flights[flights.tail() - 1].end_bytes <= arrived_bytes);
+  }
   /// Its work waits behind bytes that a twin has overtaken.
   [[nodiscard]] bool sends_in_vain() const {
     return !flights.empty() && arrived_bytes + flights.front().bytes < flights.front().end_bytes;

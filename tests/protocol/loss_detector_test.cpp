@@ -105,6 +105,49 @@ TEST_F(Witness, NorIsOneWhoseProbeLeftBeforeTheTimeoutHoweverLateItsAnswer) {
   EXPECT_FALSE(hedged());
 }
 
+/// Lane 0 has the first piece of a block, which trickles in. The other two pieces have arrived.
+class TricklingLane : public testing::Test, public OriginRig {
+ protected:
+  static constexpr Duration kInterval = 10ms;
+
+  TricklingLane() {
+    connect();
+    put_block(0, 'a');
+    send();
+    advance(kLapse - 2 * kInterval);  // The siblings are slow too, so the timeout is long.
+  }
+
+  /// Lane 0 brings so many bytes between reports. Lane 1 bears them, and answers its probes.
+  bool is_hedged_before_it_arrives(std::size_t bytes, bool busy) {
+    for (std::size_t arrived = bytes; arrived < kPieceBytes; arrived += bytes) {
+      advance(kInterval);
+      std::vector<wire::LaneReport> lanes;
+      for (const std::uint8_t each : std::array<std::uint8_t, 3>{0, 1, 2}) {
+        lanes.push_back(
+            {.arrived_bytes = each == 0 ? arrived : lane(each).channel->written_bytes,
+             .generation = Generation{1},
+             .lane = LaneId{each},
+             .busy = each == 0 && busy && arrived > 3 * bytes && arrived / bytes % 8 != 0});
+      }
+      const bool probed = lane(1).channel->probe_composed_at != kNever;
+      tell(1, forge::ack_with(
+                  1_s, {.clock = now.time_since_epoch(), .lanes = lanes, .answers_probe = probed}));
+      if (origin.counters().hedges > 0) return true;
+    }
+    return false;
+  }
+};
+
+TEST_F(TricklingLane, IsNotExcusedByReportsThatCatchTheTargetReadingIt) {
+  EXPECT_TRUE(is_hedged_before_it_arrives(kPieceBytes / 100, true));
+}
+
+// What they have proved is under eight times its rate, and they get no more with which to do
+// better.
+TEST_F(TricklingLane, IsMeasuredAgainstIdleSiblingsThoughTheirWorkIsUnsettledBehindIt) {
+  EXPECT_TRUE(is_hedged_before_it_arrives(kPieceBytes / 50, false));
+}
+
 struct Way {
   const char* name;
   Direction direction;

@@ -88,7 +88,7 @@ void LossDetector::credit(Path& path, Direction way, std::size_t bytes, Instant 
     if (&sibling == &path || !paths_.carries(sibling)) continue;
     // One that has nothing to send can prove nothing, but TCP's first window would take a piece.
     const Duration trip = sibling.rtt.minimum() + kSlowestTick;
-    const Rate idle = sibling.current->flights.empty() ? Rate::of(copy_bytes, trip) : Rate(0);
+    const Rate idle = sibling.current->is_idle() ? Rate::of(copy_bytes, trip) : Rate(0);
     best = std::max({best, sibling[way].proven(), idle});
   }
   make_up(channel, best.time_for(kLagFactor * bytes), when);
@@ -236,11 +236,16 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
   // A path that goes far faster than the crowd is not behind the same queue.
   const bool apart = path[Direction::out].proven().time_for(tuning_.piece_bytes) < kTrickleTime / 4;
   path.pacer.set_rest(apart ? 0ms : 1ms * entry.rest_ms);
-  if (entry.busy) make_up(channel, elapsed, reported_at_);
+  // A busy target holds a lane back only by leaving its socket full. One that was behind, and has
+  // gone on trickling, has room there: the report has merely caught it being read.
+  const bool trickles = channel.is_behind() && delivered < tuning_.piece_bytes &&
+                        path[Direction::out].rate().time_for(tuning_.piece_bytes) > kTrickleTime;
+  const bool held_back = entry.busy && !trickles;
+  if (held_back) make_up(channel, elapsed, reported_at_);
 
   RateEstimator& estimator = path[Direction::out];
   const std::uint64_t due = queued_by(channel, reported_at_ - path.rtt.minimum());
-  const bool behind = due > arrived && !entry.busy;
+  const bool behind = due > arrived && !held_back;
   const std::uint64_t was_due = std::exchange(channel.overdue_bytes, behind ? due : 0);
   // Its socket has run dry, so we may have been slow to fill it.
   if (was_due <= arrived) channel.kept_pace_at = std::max(channel.kept_pace_at, channel.drained_at);
