@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -304,6 +305,11 @@ Transfer Socket::discard() const {
 std::size_t Socket::unread_bytes() const {
   int count = 0;
   return ::ioctl(fd(), FIONREAD, &count) == 0 ? count : 0;
+}
+
+bool Socket::has_ended() const {
+  pollfd asked{.fd = fd(), .events = POLLRDHUP, .revents = 0};
+  return ::poll(&asked, 1, 0) > 0;
 }
 
 void Socket::wake_for(std::size_t bytes) const {

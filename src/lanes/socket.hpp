@@ -73,6 +73,8 @@ class Socket {
   /// Reads what has arrived and throws it away.
   [[nodiscard]] Transfer discard() const;
   [[nodiscard]] std::size_t unread_bytes() const;
+  /// The other end has closed or reset it, whatever is still unread.
+  [[nodiscard]] bool has_ended() const;
   /// As TCP has measured it.
   [[nodiscard]] std::chrono::microseconds round_trip() const;
   /// Since data last arrived, to within a tick of the kernel's.

@@ -120,10 +120,11 @@ bool InboundConnection::receive_hello() {
     if (!failure && !turned_away_ && clock_now() < accepted_at_ + kHelloTimeout) return true;
     refuse(failure ? failure->message() : "it did not finish its handshake in time");
   } else if (const auto hello = protocol::wire::decode_hello(hello_->bytes)) {
-    // It has been held up for longer than its dialler waits.
-    if (session_ && clock_now() >= accepted_at_ + kHelloTimeout) return false;
-    if (const auto busy = session_ ? session_->plead_busy(*hello) : std::nullopt) {
-      return put_off(*busy);
+    if (session_) {
+      // It has been held up, perhaps for longer than its dialler waits.
+      if (clock_now() >= accepted_at_ + kHelloTimeout || link_->stream().socket().has_ended())
+        return false;
+      if (const auto busy = session_->plead_busy(*hello, link_->version())) return put_off(*busy);
     }
     attach(*hello);
     hello_.reset();
@@ -136,7 +137,7 @@ bool InboundConnection::receive_hello() {
   return false;
 }
 
-// Its origin hangs up, keeps the connection that it has, and starts its two seconds again.
+// Its origin hangs up, keeps any connection that it has, and starts its two seconds again.
 bool InboundConnection::put_off(protocol::wire::Welcome welcome) {
   welcome.opening_bytes = room_for_each(0, context_.cap->count()).opening_bytes;
   protocol::ByteQueue frame;
@@ -146,7 +147,7 @@ bool InboundConnection::put_off(protocol::wire::Welcome welcome) {
   return link_->write({&from, 1}) == from.size();
 }
 
-// To hang up first could destroy the welcome. An origin that has lost its other connection
+// To hang up first could destroy the welcome. An older origin that has lost its other connection
 // meanwhile goes on with this one, and must dial again.
 bool InboundConnection::awaits_hangup() {
   const MutableBytes into = hello_->bytes;

@@ -64,9 +64,9 @@ class Session final : private protocol::Sockets {
   [[nodiscard]] std::size_t departed_bytes() const { return departed_bytes_; }
   [[nodiscard]] const StagingArea::Host& source() const { return staging_.host(); }
   [[nodiscard]] bool may_be_trusted() const { return may_be_trusted_; }
-  /// Without the lock: the answer to a rival's hello, if a slow page has long kept that.
+  /// Without the lock: the answer to a hello, if a slow page has long kept that.
   [[nodiscard]] std::optional<protocol::wire::Welcome> plead_busy(
-      const protocol::wire::Hello& hello) const;
+      const protocol::wire::Hello& hello, std::uint16_t version) const;
   [[nodiscard]] Instant last_hangup() const;
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] OriginSnapshot describe() const;

@@ -178,7 +178,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
     cautious_until_ = unsent_;
   }
   channel.arrivals = {.latest = now, .earlier = now};
-  dialer_.handle_welcome(channel, welcome->verdict, now);
+  dialer_.handle_welcome(channel, *welcome, now);
   // The deadline may be near, and a probe ahead of the work is answered sooner than the work.
   if (now - clock_.since() >= kLapse && queue_.waiting()) paths_.probe_all(now);
   // A target that is still working through our bytes is alive.

@@ -82,7 +82,8 @@ struct Welcome {
   Incarnation incarnation{};
   SessionId session{};
   Verdict verdict{};
-  std::uint8_t unused = 0;
+  /// With welcome_but_busy: the target is alive, but cannot take this connection yet.
+  std::uint8_t put_off = 0;
   std::uint16_t rest_ms = 0;        ///< As in LaneReport.
   std::uint32_t opening_bytes = 0;  ///< As in Room.
 };
@@ -112,6 +113,8 @@ enum class Opcode : std::uint8_t {
 inline constexpr std::uint16_t kGetPartVersion = 5;
 /// From this version on, an origin keeps to the rests that it is named.
 inline constexpr std::uint16_t kRestVersion = 6;
+/// From this version on, an origin heeds Welcome::put_off.
+inline constexpr std::uint16_t kPutOffVersion = 7;
 
 /// Followed by the operands of an atomic or a part, and then by an inline put's bytes.
 struct Descriptor {

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <random>
 
+#include "lanes/handshake.hpp"
 #include "support/forwarder.hpp"
 #include "support/pair.hpp"
 #include "support/restless_memory.hpp"
@@ -161,6 +162,32 @@ TEST_F(Damage, IsLoggedAsAWarningByTheEndThatFindsIt) {
   flip.arm(false, 200, 0);
   ASSERT_TRUE(exchange(4 * kKiB));
   expect_line("to", relay.front());
+}
+
+// Until a sound opening has shown the key, any stranger could have sent the wrong checksum.
+TEST_F(Damage, ToAHandshakeIsToldAsSuchOnceItsOpeningHasVouchedForIt) {
+  using lanes::Handshake;
+  const auto told = [&](LaneEvent event) {
+    return target.snapshot().lanes[0].changes[static_cast<std::size_t>(event)];
+  };
+  const auto flip_at = [&](std::uint64_t offset) {
+    const std::uint64_t before = damaged(target);
+    await("the flipped bit to be found", [&] {
+      flip.arm(true, offset, 0);
+      EXPECT_TRUE(exchange(kKiB));
+      return damaged(target) > before;
+    });
+  };
+  constexpr std::uint64_t kShare = sizeof(Handshake::Opening);
+  flip_at(kShare);
+  flip_at(kShare + sizeof(Handshake::Share));
+  const std::uint64_t vouched_for = damaged(target);
+  EXPECT_EQ(told(LaneEvent::damaged), vouched_for);
+  EXPECT_EQ(told(LaneEvent::refused), 0U);
+
+  flip_at(offsetof(Handshake::Opening, nonce));
+  EXPECT_EQ(told(LaneEvent::damaged), vouched_for);
+  EXPECT_EQ(told(LaneEvent::refused), damaged(target) - vouched_for);
 }
 
 TEST(DamageToLentPages, IsToldOnAnExtraStreamToo) {

@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 #include <csignal>
+#include <filesystem>
 #include <future>
 
 #include "support/heap.hpp"
@@ -31,12 +32,14 @@ class SlowPage {
   SlowPage(const SlowPage&) = delete;
   SlowPage& operator=(const SlowPage&) = delete;
   ~SlowPage() {
-    ::munmap(start_, kBytes);
+    ::munmap(mapping_, 2 * kBytes);
     ::sigaction(SIGSEGV, &before_, nullptr);
   }
 
-  [[nodiscard]] std::span<std::byte> bytes() const {
-    return {static_cast<std::byte*>(start_), kBytes};
+  [[nodiscard]] std::span<std::byte> bytes() const { return {start_, kBytes}; }
+  /// That one is never slow.
+  [[nodiscard]] std::span<std::byte> with_the_page_before() const {
+    return {start_ - kBytes, 2 * kBytes};
   }
   [[nodiscard]] static bool is_awaited() { return waiting_ > 0; }
   [[nodiscard]] static int waiting() { return waiting_; }
@@ -55,8 +58,9 @@ class SlowPage {
   static inline std::atomic<bool> closed_{false};
   static inline std::atomic<int> waiting_{0};
 
-  void* start_ =
-      ::mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  void* mapping_ =
+      ::mmap(nullptr, 2 * kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  std::byte* start_ = static_cast<std::byte*>(mapping_) + kBytes;
   struct sigaction before_ {};
 };
 
@@ -298,16 +302,80 @@ TEST_F(ASlowPage, OnlyDelaysAnEndpointWhoseSmallPutMeetsItOrWhoseLargePutBeginsI
   EXPECT_TRUE(same(page_.bytes(), std::span(block_).first(4096)));
 }
 
-// Expected to fail. Only a second connection, which names the first, can be told to wait.
-TEST_F(ASlowPage, KnownIssueFailsAnEndpointThatLosesAllItsConnectionsMeanwhile) {
+/// An add waits behind a small put that has met the page, and is to outlast the two seconds.
+class ASlowPageUnderTheLock : public ASlowPage {
+ protected:
+  void meet_it(Endpoint& endpoint) {
+    page_.close();
+    must(endpoint.put(std::span(block_).first(8), slow_.handle().at(0)));
+    endpoint.fence();
+    must(endpoint.add(quick_.handle().at(kCounter), 1, Tag{}));
+    await("a thread waits for the page", SlowPage::is_awaited);
+  }
+  void expect_it_to_be_waited_for() {
+    const bool ended_early = unlucky_.completions().wait(3s).has_value();
+    page_.open();
+    ASSERT_FALSE(ended_early);
+    EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
+    EXPECT_EQ(handoffs(), 1);
+  }
+};
+
+TEST_F(ASlowPageUnderTheLock, OnlyDelaysAnEndpointThatLosesAllItsConnectionsMeanwhile) {
   Endpoint stuck = unlucky_.connect(target_.address());
-  page_.close();
-  must(stuck.put(std::span(block_).first(8), slow_.handle().at(0), Tag{}));
-  await("a thread waits for the page", SlowPage::is_awaited);
+  meet_it(stuck);
   must(unlucky_.inject({.action = FaultAction::kill, .duration = 300ms}));
-  const Errc outcome = unlucky_.completions().wait(4s).value_or(Completion{}).code;
+  expect_it_to_be_waited_for();
+}
+
+TEST_F(ASlowPageUnderTheLock, OrIsLeftWithItsFallback) {
+  Endpoint stuck = unlucky_.connect(target_.address());
+  meet_it(stuck);
+  for (const unsigned lane : {0, 1, 2}) {
+    must(unlucky_.inject({.action = FaultAction::drop, .lane = lane}));
+  }
+  expect_it_to_be_waited_for();
+}
+
+TEST_F(ASlowPageUnderTheLock, DoesNotHideThatThePeerHasFallenSilentSince) {
+  Endpoint stuck = unlucky_.connect(target_.address());
+  meet_it(stuck);
+  must(unlucky_.inject({.action = FaultAction::kill, .duration = 0us}));
+  EXPECT_FALSE(unlucky_.completions().wait(1s));
+  must(target_.inject({.action = FaultAction::drop}));
+  EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::peer_failed);
   page_.open();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Errc::peer_failed), "outcome");
+}
+
+// The hellos of a reset get no answer, so it dials some fifty times before it fails.
+TEST_F(ASlowPageUnderTheLock, KeepsNoConnectionWhoseDiallerHasGivenUp) {
+  Endpoint stuck = unlucky_.connect(target_.address());
+  meet_it(stuck);
+  const auto sockets = [] {
+    std::error_code gone;
+    return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"),
+                                 [&](const auto& each) { return each.is_socket(gone); });
+  };
+  const auto before = sockets();
+  must(stuck.reset(Tag{}));
+  EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::cancelled);
+  EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::peer_failed);
+  // The last would time out after three seconds.
+  for (const auto until = Clock::now() + 1500ms; sockets() > before + 4 && Clock::now() < until;) {
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_LE(sockets(), before + 4);
+  page_.open();
+}
+
+// Expected to fail. It needs the session's lock.
+TEST_F(ASlowPageUnderTheLock, KnownIssueHoldsUpASnapshot) {
+  Endpoint stuck = unlucky_.connect(target_.address());
+  meet_it(stuck);
+  auto snapshot = std::async(std::launch::async, [&] { return target_.snapshot(); });
+  const bool returned = snapshot.wait_for(500ms) == std::future_status::ready;
+  page_.open();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(returned), "returned");
 }
 
 // Expected to fail. A connection keeps the pins of a whole burst of operations until its end.

@@ -62,6 +62,27 @@ TEST_F(Silence, NorByTheFirstAnswerOfAllIfItsProbeIsFromBeforeTheLastProgress) {
   EXPECT_EQ(fails_after(), progress + 2s);
 }
 
+// The report from before the reset may be another machine's, by whose clock this one looks new.
+TEST_F(Silence, NorByTheFirstAnswerSinceAResetIfItsProbeIsFromBeforeTheLastProgress) {
+  tell(first(), answer(10ms));
+  challenged = true;
+  connect();
+  challenged = false;
+  add(2);
+  add(3);
+  send();
+  OriginEnd& one = lane(0);
+  OriginEnd& other = lane(1);
+  advance(500ms);
+  tell(one, forge::ack(3_s));
+  const Duration progress = now - began;
+  advance(1500ms);
+  const wire::LaneReport busy{.generation = other.channel->generation, .busy = true};
+  tell(other, forge::ack_with(3_s, {.clock = 2h, .lanes = {&busy, 1}, .answers_probe = true}));
+  ASSERT_FALSE(other.is_closed());
+  EXPECT_EQ(fails_after(), progress + 2s);
+}
+
 TEST_F(Silence, NorByPartOfAChunkOnEachLaneInTurn) {
   for (const unsigned index : {0, 1, 2}) {
     advance(600ms);
@@ -104,6 +125,27 @@ TEST_F(Silence, AndByTheFirstAnswerOfAllThoughOtherBytesCameJustAfterItsProbeLef
   tell(first(), answer(1660ms));
   const Duration answered = now - began;
   EXPECT_GE(fails_after(), answered + 2s);
+}
+
+TEST_F(Silence, AndByATargetThatPutsOffALanesOnlyConnection) {
+  const wire::Welcome put_off{.incarnation = kIncarnation,
+                              .session = kSession,
+                              .verdict = wire::Verdict::welcome_but_busy,
+                              .put_off = 1};
+  for (const unsigned index : {0, 1, 2}) kill(ends.at(index));
+  challenged = true;
+  for (int round = 0; round < 4; ++round) {
+    advance(900ms);
+    ASSERT_FALSE(origin.failure());
+    OriginEnd& end = lane(0);
+    const std::size_t before = dials(0);
+    tell(end, forge::frame(wire::FrameType::welcome, bytes_of(put_off)));
+    EXPECT_TRUE(end.is_closed());
+    EXPECT_EQ(dials(0), before);
+  }
+  challenged = false;
+  const Duration answered = now - began;
+  EXPECT_EQ(fails_after(), answered + 2s);
 }
 
 TEST_F(Silence, AndByBytesThatKeepComing) {

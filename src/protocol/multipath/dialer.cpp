@@ -179,7 +179,8 @@ OriginChannel* Dialer::dial(Path& lane, Instant now) {
   return &channel;
 }
 
-void Dialer::handle_welcome(OriginChannel& channel, wire::Verdict verdict, Instant now) {
+void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome, Instant now) {
+  const wire::Verdict verdict = welcome.verdict;
   Path& path = paths_[channel];
   paths_.observe_rtt(path, now - std::min(now, channel.greeted_at));
   if (&channel == path.rival && verdict == wire::Verdict::welcome_but_busy && path.is_up()) {
@@ -191,6 +192,12 @@ void Dialer::handle_welcome(OriginChannel& channel, wire::Verdict verdict, Insta
     return;
   }
   channel.handshake = now - channel.dialled_at;
+  if (verdict == wire::Verdict::welcome_but_busy && welcome.put_off != 0) {
+    // The target would not read it. Only another handshake can show that it still lives.
+    path.retry_at = now + kAskAgain;
+    paths_.hang_up(channel);
+    return;
+  }
   if (&channel == path.rival && verdict != wire::Verdict::welcome_alone) {
     // The old connection's bytes may be in the same queues that the handshake has met.
     const Duration rtt = std::max(longest_timeout(), channel.handshake);

@@ -25,7 +25,7 @@ class Dialer {
   /// call, silence is put down to that lateness.
   void observe_timer(Duration late, Duration left);
 
-  void handle_welcome(OriginChannel& channel, wire::Verdict verdict, Instant now);
+  void handle_welcome(OriginChannel& channel, const wire::Welcome& welcome, Instant now);
   /// A flight that had not been sent before has been settled.
   void handle_delivered(const OriginChannel& channel, const Flight& flight);
   /// Gives the connection up as failed.
