@@ -1,15 +1,18 @@
-# `revoke()` of a region that is in memory can wait for another region's slow page
+# `revoke()` of a region that is in memory could wait for another region's slow page
 
-**Status:** open. Part of a fix was tried and undone.
+**Status:** fixed.
 
 **Found by** reading the code.
 
-**How it showed.** One batch put 8 bytes into each of two regions, and the second's page was slow. `revoke()` of the first returned only when that page had come. It is late, and nothing else.
+**How it showed.** One batch put 8 bytes into each of two regions, and the second's page was slow. `revoke()` of the first returned only when that page had come.
 
-**Cause.** A pin outlasts its copy in three ways. A connection keeps up to four for a burst of operations, or for one read that is scattered over them. It needs the session's lock to give them up, which another lane may hold in the slow page.
-And a region whose doorbell is due stays pinned until that lock is let go.
+**Cause.** A pin outlasted its copy in three ways. A connection kept up to four for a burst of operations, or for one read that was scattered over them. It needed the session's lock to give them up, which another lane might hold in the slow page.
+And a region whose doorbell was due stayed pinned until that lock was let go.
 
-**What was tried.** One pin at a time, which deals with the first. Batches that alternate between three regions then fell from 3.6 to 2.4 million puts a second at 8 bytes, and from 0.83 to 0.59 million at 4 KiB.
-The third would need a doorbell to be rung under the lock, in every train. Nothing is lost or wrong, and the memory breaks [the advice to lock it](../../docs/threads.md#what-is-required-of-memory), so that was not judged better.
+**Fix.** A connection has one pin at a time, and gives it up when its read or copy ends, before it asks for the lock. A doorbell that is due is [rung before the next pin is taken](waiter-sleeps-through-a-slow-page.md).
+The first of these had been tried before, and undone for its cost. A session now remembers four regions and not two, so that changing between them does not take the table's lock.
 
-**Test.** `ASlowPage.KnownIssueHoldsUpTheRevocationOfARegionThatTheSameBatchWrites` in tests/faults/slow_page_test.cpp, which is expected to fail.
+**Cost.** A read, or a round of copies for gets, ends where the region changes. Batches that alternate between three regions moved about a tenth fewer puts of 4 KiB a second, and as many of 8 bytes.
+Those are medians of seven pairs of runs on a busy machine, whose ratios ranged from 0.54 to 1.54. The earlier try, with two regions remembered, lost 30%.
+
+**Test.** `ASlowPageOfAnotherRegion.*` in tests/faults/slow_page_test.cpp, all five of which fail without the fix.

@@ -211,6 +211,8 @@ InboundConnection::Step InboundConnection::read(Turn& turn) {
   if (slices.empty()) return Step::unwanted;
   const std::size_t wanted = total_size(slices);
   const std::size_t count = link_->read(slices);
+  // Not under the lock, which another lane may hold in another region's slow page.
+  channel_->pins.release();
   turn.bytes += count;
   if (wanted >= kLongCopyBytes) turn.bulk_bytes += count;
   const Instant now = clock_now();
@@ -261,6 +263,7 @@ bool InboundConnection::fill_replies() {
     if (ahead < copies.size()) lanes::prefetch(copies[ahead].from);
     std::copy(copies[at].from.begin(), copies[at].from.end(), copies[at].to);
   }
+  channel_->pins.release();
   untold_ = Untold::copy;
   resume();
   return true;

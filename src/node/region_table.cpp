@@ -149,6 +149,8 @@ std::shared_ptr<Registration> RegionTable::find(RegionKey key) const {
 }
 
 protocol::RegionView* SessionRegions::pin(RegionKey key) {
+  // What is about to be touched may be a slow page.
+  if (Registration* const due = take_signalled()) due->unpin(true);
   for (std::shared_ptr<Registration>& region : recent_) {
     if (!region || region->key != key) continue;
     if (region->pin()) return region.get();
@@ -157,7 +159,8 @@ protocol::RegionView* SessionRegions::pin(RegionKey key) {
   // What is found may be revoked before it is pinned, and have a successor by then.
   while (std::shared_ptr<Registration> region = table_.find(key)) {
     if (!region->pin()) continue;
-    recent_.back() = std::exchange(recent_.front(), std::move(region));
+    std::shift_right(recent_.begin(), recent_.end(), 1);
+    recent_.front() = std::move(region);
     return recent_.front().get();
   }
   return nullptr;

@@ -109,7 +109,8 @@ class RegionTable {
   std::atomic<std::size_t> size_{0};
 };
 
-/// One session's way to the regions, under that session's lock.
+/// One session's way to the regions, under that session's lock. To unpin with nothing signalled
+/// needs none.
 class SessionRegions final : public protocol::Regions {
  public:
   explicit SessionRegions(const RegionTable& table) : table_(table) {}
@@ -120,13 +121,13 @@ class SessionRegions final : public protocol::Regions {
   std::optional<std::int64_t> read_clock() override;
 
   /// A region whose doorbell is to be rung, still pinned, or null. Waking the application takes
-  /// so long that the caller does it once the other lanes are on their way.
+  /// so long that the caller does it once the other lanes are on their way, unless pin() has.
   [[nodiscard]] Registration* take_signalled() { return std::exchange(signalled_, nullptr); }
 
  private:
   const RegionTable& table_;
-  // A block's and a counter's, so that a stream of handoffs never takes the table's lock.
-  std::array<std::shared_ptr<Registration>, 2> recent_;
+  // A counter's and a few blocks', so that a stream of handoffs never takes the table's lock.
+  std::array<std::shared_ptr<Registration>, 4> recent_;
   Registration* signalled_ = nullptr;
 };
 

@@ -42,16 +42,10 @@ Word apply(const wire::Arrival& atomic, std::byte* at) {
 
 PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
   const wire::Descriptor& operation = arrival.descriptor;
-  std::size_t index = index_of(operation.key);
-  if (index == count_) {
-    if (count_ == pins_.size()) release();
-    RegionView* region = regions_.pin(operation.key);
-    if (region == nullptr) return resolve_without_region(operation);
-    index = count_++;
-    pins_[index] = region;
-    signalled_[index] = false;
-  }
-  const RegionView& region = *pins_[index];
+  if (!has_room_for(operation.key) && !keeps_to_the_signalled_page(operation)) release();
+  if (pinned_ == nullptr) pinned_ = regions_.pin(operation.key);
+  if (pinned_ == nullptr) return resolve_without_region(operation);
+  const RegionView& region = *pinned_;
   const MutableBytes memory = region.memory;
   const Rights needed = needed_for(operation.opcode);
   const bool blind =
@@ -70,7 +64,7 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
     if ((reinterpret_cast<std::uintptr_t>(at) & (operation.length - 1)) != 0) {
       return {.error = Errc::misaligned};
     }
-    signalled_[index] = true;
+    signalled_ = at;
   }
   return {.at = at};
 }
@@ -84,25 +78,27 @@ PinnedRegions::Resolved PinnedRegions::resolve_without_region(const wire::Descri
   return {.at = reinterpret_cast<std::byte*>(&clock_)};
 }
 
-std::size_t PinnedRegions::index_of(RegionKey key) const {
-  std::size_t index = 0;
-  while (index < count_ && pins_[index]->key != key) ++index;
-  return index;
+bool PinnedRegions::has_room_for(RegionKey key) const {
+  return pinned_ == nullptr || (pinned_->key == key && signalled_ == nullptr);
 }
 
-bool PinnedRegions::has_room_for(RegionKey key) const {
-  return index_of(key) < pins_.size();
+bool PinnedRegions::keeps_to_the_signalled_page(const wire::Descriptor& operation) const {
+  constexpr std::uintptr_t kSmallestPage = 4096;
+  if (pinned_->key != operation.key || needed_for(operation.opcode) != Rights::atomic) return false;
+  const std::uintptr_t word = reinterpret_cast<std::uintptr_t>(pinned_->memory.data()) +
+                              (operation.offset - pinned_->first_offset);
+  return word / kSmallestPage == reinterpret_cast<std::uintptr_t>(signalled_) / kSmallestPage;
 }
 
 void PinnedRegions::release() {
-  const std::size_t count = std::exchange(count_, 0);
-  for (std::size_t at = 0; at < count; ++at) regions_.unpin(*pins_[at], signalled_[at]);
+  const bool signalled = std::exchange(signalled_, nullptr) != nullptr;
+  if (pinned_ != nullptr) regions_.unpin(*std::exchange(pinned_, nullptr), signalled);
 }
 
 std::uint64_t PinnedRegions::apply_atomic(const wire::Arrival& atomic, std::byte* word) {
   const std::uint64_t old = atomic.descriptor.length == 4 ? apply<std::uint32_t>(atomic, word)
                                                           : apply<std::uint64_t>(atomic, word);
-  regions_.changed(*pins_[index_of(atomic.descriptor.key)], word);
+  regions_.changed(*pinned_, word);
   return old;
 }
 

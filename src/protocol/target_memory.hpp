@@ -2,8 +2,8 @@
 // operations themselves.
 #pragma once
 
-#include <array>
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 
 #include "protocol/byte_queue.hpp"
@@ -35,7 +35,9 @@ class Regions {
   ~Regions() = default;
 };
 
-/// The few regions that a burst of operations uses, each pinned once for all of them.
+/// The region that a run of operations uses, pinned once for all of them. Any page may be slow to
+/// fault in, and neither another region's revocation nor a counter's waiter is to wait for that.
+/// So there is one pin at a time, and one that has an atomic to signal lasts only within its page.
 class PinnedRegions {
  public:
   struct Resolved {
@@ -48,8 +50,8 @@ class PinnedRegions {
   PinnedRegions& operator=(const PinnedRegions&) = delete;
   ~PinnedRegions() { release(); }
 
-  /// Where the operation acts, or why it may not. Unless has_room_for() its key,
-  /// this releases the earlier pins.
+  /// Where the operation acts, or why it may not. It may release the earlier pin, but not if
+  /// has_room_for() its key.
   [[nodiscard]] Resolved resolve(const wire::Arrival& arrival);
   [[nodiscard]] bool has_room_for(RegionKey key) const;
   /// Applies an atomic to the word that has just been resolved, and returns what was there.
@@ -57,16 +59,13 @@ class PinnedRegions {
   void release();
 
  private:
-  static constexpr std::size_t kMostPins = 4;
-
-  [[nodiscard]] std::size_t index_of(RegionKey key) const;
+  [[nodiscard]] bool keeps_to_the_signalled_page(const wire::Descriptor& operation) const;
   [[nodiscard]] Resolved resolve_without_region(const wire::Descriptor& operation);
 
   Regions& regions_;
-  std::array<RegionView*, kMostPins> pins_{};
-  std::array<bool, kMostPins> signalled_{};
-  std::uint32_t count_ = 0;
-  std::int64_t clock_ = 0;  // The last reading, from which a reply is copied.
+  RegionView* pinned_ = nullptr;
+  const std::byte* signalled_ = nullptr;  // The word of an atomic under this pin.
+  std::int64_t clock_ = 0;                // The last reading, from which a reply is copied.
 };
 
 }  // namespace stile::protocol

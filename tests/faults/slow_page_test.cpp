@@ -378,18 +378,88 @@ TEST_F(ASlowPageUnderTheLock, KnownIssueHoldsUpASnapshot) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(returned), "returned");
 }
 
-// Expected to fail. A connection keeps the pins of a whole burst of operations until its end.
-TEST_F(ASlowPage, KnownIssueHoldsUpTheRevocationOfARegionThatTheSameBatchWrites) {
-  Endpoint stuck = unlucky_.connect(target_.address());
+class ASlowPageOfAnotherRegion : public ASlowPage {
+ protected:
+  void expect_a_prompt_revocation() {
+    await("a thread waits for the page", SlowPage::is_awaited);
+    auto revocation = std::async(std::launch::async, [&] { quick_.revoke(); });
+    const bool returned = revocation.wait_for(5s) == std::future_status::ready;
+    page_.open();
+    EXPECT_TRUE(returned);
+  }
+
+  Endpoint stuck_ = unlucky_.connect(target_.address());
+};
+
+TEST_F(ASlowPageOfAnotherRegion, DoesNotHoldUpTheRevocationOfOneThatTheSameBatchWrites) {
   page_.close();
   const std::array puts{Put{std::span(block_).first(8), quick_.handle().at(kSlot)},
                         Put{std::span(block_).first(8), slow_.handle().at(0)}};
-  must(stuck.put(puts, Tag{}));
-  await("a thread waits for the page", SlowPage::is_awaited);
-  auto revocation = std::async(std::launch::async, [&] { quick_.revoke(); });
-  const bool returned = revocation.wait_for(500ms) == std::future_status::ready;
-  page_.open();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(returned), "returned");
+  must(stuck_.put(puts, Tag{}));
+  expect_a_prompt_revocation();
+}
+
+TEST_F(ASlowPageOfAnotherRegion, NorOfOneThatItsLargePutsWrite) {
+  page_.close();
+  const std::array puts{Put{std::span(block_).first(4096), quick_.handle().at(kSlot)},
+                        Put{std::span(block_).first(4096), slow_.handle().at(0)}};
+  must(stuck_.put(puts, Tag{}));
+  expect_a_prompt_revocation();
+}
+
+TEST_F(ASlowPageOfAnotherRegion, NorOfOneThatIsReadWithIt) {
+  std::vector<std::byte> other(8);
+  page_.close();
+  must(stuck_.get(other, quick_.handle().at(kSlot)));
+  must(stuck_.get(word_, slow_.handle().at(0), Tag{}));
+  expect_a_prompt_revocation();
+  std::ignore = next_completion(unlucky_.completions());
+}
+
+TEST_F(ASlowPageOfAnotherRegion, NorOfOneWhoseDoorbellIsDue) {
+  page_.close();
+  must(stuck_.add(quick_.handle().at(kCounter), 1));
+  must(stuck_.put(std::span(block_).first(8), slow_.handle().at(0)));
+  expect_a_prompt_revocation();
+}
+
+// The block's lanes have read their shares, and then find the session's lock taken.
+TEST_F(ASlowPageOfAnotherRegion, NorOfOneThatOtherLanesAreWriting) {
+  for (int round = 0; round < 5 && !HasFailure(); ++round) {
+    quick_ = must(target_.register_region(memory_));
+    must(stuck_.reset());
+    must(stuck_.put(block_, quick_.handle().at(kSlot), Tag{}));
+    ASSERT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
+    page_.close();
+    must(stuck_.put(std::span(block_).first(kBlockBytes / 2), quick_.handle().at(kSlot)));
+    must(stuck_.put(std::span(block_).first(8), slow_.handle().at(0)));
+    must(stuck_.put(std::span(block_).subspan(kBlockBytes / 2),
+                    quick_.handle().at(kSlot + kBlockBytes / 2), Tag{}));
+    expect_a_prompt_revocation();
+    std::ignore = next_completion(unlucky_.completions());
+  }
+}
+
+// Both operations wait for the handshake, and so come in one read.
+TEST_F(ASlowPage, ThatTheNextPutMeetsDoesNotKeepTheWaiterOfACounterAsleep) {
+  for (const bool same_region : {false, true}) {
+    const auto counter = page_.with_the_page_before().first(8);
+    std::ranges::fill(counter, std::byte{0});
+    const Region region =
+        must(target_.register_region(same_region ? page_.with_the_page_before() : counter));
+    auto waiter = std::async(std::launch::async, [&] { return region.wait_until(0, 1, 60s); });
+    std::this_thread::sleep_for(50ms);
+    Endpoint stuck = unlucky_.connect(target_.address());
+    page_.close();
+    must(stuck.add(region.handle().at(0), 1));
+    must(stuck.put(std::span(block_).first(8),
+                   same_region ? region.handle().at(4096) : slow_.handle().at(0), Tag{}));
+    await("a thread waits for the page", SlowPage::is_awaited);
+    const bool woke = waiter.wait_for(5s) == std::future_status::ready;
+    page_.open();
+    EXPECT_TRUE(woke) << same_region;
+    EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
+  }
 }
 
 /// The page is the origin's own, and no other lane can ask the peer meanwhile.
