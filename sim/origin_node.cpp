@@ -54,6 +54,9 @@ class OriginNode::Outbound final : public Task {
   /// The protocol has something for it to do.
   void call() {
     called_at_ = std::min(called_at_, node_.clock_.now());
+    // A dial that is given up before its thread has run has waited for that all the same.
+    if (channel_.is_closed() && socket_ == nullptr && !std::exchange(never_dialled_, true))
+      node_.deadline_checker_.dialled(node_.clock_.now() - called_at_);
     wake();
   }
 
@@ -273,6 +276,7 @@ class OriginNode::Outbound final : public Task {
   Instant called_at_ = kNever;
   Instant burst_at_{};
   Instant earlier_burst_at_{};
+  bool never_dialled_ = false;
   bool greeted_ = false;
   bool met_ = false;
   bool blocked_ = false;
