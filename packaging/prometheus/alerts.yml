@@ -63,6 +63,8 @@ groups:
         # A receiver cannot tell a port that passes nothing from one that nobody dials, and a sender
         # has just one bad peer. So it takes both: a lane that brings nothing beside busy ones, and
         # a sender whose lane of that number fails toward a living peer, though it works toward others.
+        # Connections that have closed are left to StilePortDown, unless the port's own dials work:
+        # that counts both directions together.
         expr: |
           rate(stile_lane_received_bytes_total{kind="fabric"}[4m]) == 0
           and ignoring (lane)
@@ -73,7 +75,9 @@ groups:
                 min without (lane) (sum without (state) (stile_lanes{kind="fabric", direction="out", state=~"down|silent|connecting"}))
             and sum without (state) (stile_lanes{kind="fabric", direction="out", state=~"up|slow"}) > 0)
           unless stile_port_up == 0
-          unless ignoring (direction, state) stile_lanes{direction="in", state="down"} > 0
+          unless ignoring (direction, state) (
+            stile_lanes{direction="in", state="down"} > 0
+            unless ignoring (direction, state) stile_lanes{direction="out", state=~"up|slow"} > 0)
         for: 5m
         labels: {severity: warning}
         annotations:

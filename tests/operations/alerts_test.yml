@@ -108,6 +108,28 @@ tests:
           - exp_labels: {instance: dark, severity: warning, lane: "1", kind: fabric}
             exp_annotations: {summary: "Lane 1 of dark receives nothing, and senders find it down"}
 
+  - name: a port that a firewall has closed is dark, though its own dials work
+    interval: 1m
+    input_series:
+      - {series: 'stile_lane_received_bytes_total{instance="walled", lane="0", kind="fabric"}', values: '0+60000000x30'}
+      - {series: 'stile_lane_received_bytes_total{instance="walled", lane="1", kind="fabric"}', values: '0x30'}
+      - {series: 'stile_lanes{instance="walled", lane="0", kind="fabric", direction="in", state="up"}', values: '3x30'}
+      - {series: 'stile_lanes{instance="walled", lane="0", kind="fabric", direction="in", state="down"}', values: '0x30'}
+      - {series: 'stile_lanes{instance="walled", lane="0", kind="fabric", direction="out", state="up"}', values: '3x30'}
+      - {series: 'stile_lanes{instance="walled", lane="1", kind="fabric", direction="in", state="down"}', values: '3x30'}
+      - {series: 'stile_lanes{instance="walled", lane="1", kind="fabric", direction="out", state="up"}', values: '3x30'}
+      - {series: 'stile_lanes{instance="sender", lane="0", kind="fabric", direction="out", state="up"}', values: '3x30'}
+      - {series: 'stile_lanes{instance="sender", lane="0", kind="fabric", direction="out", state="down"}', values: '0x30'}
+      - {series: 'stile_lanes{instance="sender", lane="1", kind="fabric", direction="out", state="up"}', values: '2x30'}
+      - {series: 'stile_lanes{instance="sender", lane="1", kind="fabric", direction="out", state="down"}', values: '1x30'}
+    alert_rule_test:
+      - {eval_time: 25m, alertname: StilePortDown}
+      - eval_time: 25m
+        alertname: StilePortDark
+        exp_alerts:
+          - exp_labels: {instance: walled, severity: warning, lane: "1", kind: fabric}
+            exp_annotations: {summary: "Lane 1 of walled receives nothing, and senders find it down"}
+
   - name: nor is a lane dark that its senders leave unused, or have lost themselves, or a dead peer has
     interval: 1m
     input_series:
