@@ -224,8 +224,10 @@ class OriginNode::Outbound final : public Task {
     const bool was_closed = channel_.is_closed();
     const bool was_up = channel_.is_up();
     const bool was_silent = channel_.is_silent();
+    const bool was_resetting = origin_.is_resetting();
     ran_out_ = !node_.attempt(call);
-    if (const bool progress = origin_.floor() > floor; any && (was_up || progress)) {
+    const bool was_reset = was_resetting && !origin_.is_resetting() && !origin_.failure();
+    if (const bool progress = origin_.floor() > floor || was_reset; any && (was_up || progress)) {
       node_.deadline_checker_.heard(
           {.at = at,
            .written_at = node_.clock_.at(socket_->last_read_written_at()),

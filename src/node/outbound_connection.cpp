@@ -314,8 +314,9 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn) {
     const Instant silent_since = origin->silent_since();
     if (active && count == 0) origin->handle_activity(channel_, now);
     origin->end_read(channel_, count, now);
-    // A welcome may say that an older connection is being read.
-    is_answer = was_up || origin->silent_since() != silent_since;
+    // A welcome may say that an older connection is being read. One that completes a reset shows
+    // other endpoints no more than a handshake does.
+    is_answer = was_up || (channel_.is_closed() && origin->silent_since() != silent_since);
     if (answerer_ && channel_.welcomed) note_welcome(origin);
     set_standing(origin.standing(now));
     origin.note_read(channel_);

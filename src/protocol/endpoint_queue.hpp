@@ -108,6 +108,7 @@ class EndpointQueue {
   }
 
   /// Something needs the target.
+  [[nodiscard]] bool is_resetting() const { return resetting_; }
   [[nodiscard]] bool waiting() const { return floor_ < tail() || resetting_; }
   [[nodiscard]] bool empty() const { return operations_.head() == raw(tail_) && markers_.empty(); }
   /// Requests, flushes and resets that have completed, ever.

@@ -130,6 +130,7 @@ class Origin {
   [[nodiscard]] std::uint64_t retired() const { return queue_.retired(); }
   /// All before it has been applied, or has failed. Progress is a rise in this.
   [[nodiscard]] Sequence floor() const { return queue_.floor(); }
+  [[nodiscard]] bool is_resetting() const { return queue_.is_resetting(); }
   [[nodiscard]] const std::optional<Failure>& failure() const { return failure_; }
 
   /// More waits to be sent than a lane takes at once.

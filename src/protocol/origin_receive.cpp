@@ -169,6 +169,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   confirm_session(channel.greeted_at);
   room_.opening_bytes = welcome->opening_bytes;
   paths_[channel].pacer.set_rest(1ms * welcome->rest_ms);
+  const bool completes_reset = queue_.is_resetting();
   queue_.acknowledge_reset();
   rationer_.set_given_up(false);
   const bool busy = welcome->verdict == wire::Verdict::welcome_but_busy;
@@ -181,8 +182,8 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   dialer_.handle_welcome(channel, *welcome, now);
   // The deadline may be near, and a probe ahead of the work is answered sooner than the work.
   if (now - clock_.since() >= kLapse && queue_.waiting()) paths_.probe_all(now);
-  // A target that is still working through our bytes is alive.
-  if (channel.is_closed() && busy) clock_.restart(now);
+  // A target that is still working through our bytes is alive. A reset's completion is progress.
+  if ((channel.is_closed() && busy) || completes_reset) clock_.restart(now);
   return true;
 }
 

@@ -74,6 +74,20 @@ TEST_F(OriginWelcome, ItIsNotAnAnswerThatPutsOffTheDeadline) {
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
 }
 
+TEST_F(OriginWelcome, ButTheOneThatCompletesAResetIsProgress) {
+  origin.reset(Tag{2});
+  add(3);
+  send();
+  advance(1500ms);
+  tell(0, forge::welcome());
+  advance(1s);
+  tell(1, forge::welcome());
+  advance(990ms);
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::cancelled, Errc::ok));
+  advance(260ms);
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::cancelled, Errc::ok, Errc::peer_failed));
+}
+
 TEST_F(OriginWelcome, AnEndpointThatLostItsLanesWhileIdleBeginsANewEraAndNamesNoSession) {
   tell(0, forge::welcome());
   tell(0, forge::ack(2_s));
