@@ -26,6 +26,8 @@ else()
 endif()
 add_test(NAME sim.ThePromisesHoldUnderSimulatedFaults COMMAND stile-sim --seeds ${seeds} --threads 4)
 add_test(NAME sim.OnlyWhatIsAskedForPutsOffTheDeadline COMMAND stile-sim --weather deaf --seeds 3000 --threads 1)
+add_test(NAME sim.ADialThatNeverLeftWaitedForOurOwnThread COMMAND stile-sim --weather rationed --first 200206 --seeds 1)
+add_test(NAME sim.SoDidAQuestionThatWasGivenUpInMidWrite COMMAND stile-sim --weather rationed --first 53044 --seeds 1)
 add_test(NAME sim.APortFailsTowardsEveryPeerAtOnce COMMAND stile-sim --seeds 1 --port-failure ${nodes})
 # No operation fails, and some are reissued: the failure has met work.
 set_tests_properties(sim.APortFailsTowardsEveryPeerAtOnce PROPERTIES

@@ -21,7 +21,7 @@ class DeadlineChecker {
   void work_began_to_wait();
   /// A connection that is up has been offered bytes, which `waited` for its thread.
   void asked(Duration waited);
-  /// A connection is being opened, or is given up unopened, which `waited` for its thread.
+  /// A connection is being opened or given up, which `waited` for its thread.
   void dialled(Duration waited);
   /// Bytes came on a connection that had been welcomed. Times are by the origin's clock.
   struct Arrival {

@@ -54,9 +54,11 @@ class OriginNode::Outbound final : public Task {
   /// The protocol has something for it to do.
   void call() {
     called_at_ = std::min(called_at_, node_.clock_.now());
-    // A dial that is given up before its thread has run has waited for that all the same.
-    if (channel_.is_closed() && socket_ == nullptr && !std::exchange(never_dialled_, true))
-      node_.deadline_checker_.dialled(node_.clock_.now() - called_at_);
+    // A dial or a question that is given up before it has left has waited for its thread too.
+    if (channel_.is_closed() && !std::exchange(given_up_, true) &&
+        (socket_ == nullptr || channel_.welcomed)) {
+      node_.deadline_checker_.dialled(node_.clock_.now() - std::min(called_at_, writing_since_));
+    }
     wake();
   }
 
@@ -89,12 +91,14 @@ class OriginNode::Outbound final : public Task {
         if (!composed) break;
         Transfer write(slices);
         if (!slices.empty()) {
+          writing_since_ = called_at;
           do {
             co_await preemption();
           } while (copy_out(write));
           if (link_runs_out()) break;
           const Instant returned_at = node_.clock_.now();
           co_await preemption();
+          writing_since_ = kNever;
           if (channel_.is_up()) node_.deadline_checker_.asked(node_.clock_.now() - called_at);
           end_write(write.moved_bytes(), returned_at);
           again = write.complete() && origin_.has_more_to_write(channel_);
@@ -276,9 +280,10 @@ class OriginNode::Outbound final : public Task {
   Socket* socket_ = nullptr;
   const Task* far_end_ = nullptr;
   Instant called_at_ = kNever;
+  Instant writing_since_ = kNever;  // When the write that is under way was called for.
   Instant burst_at_{};
   Instant earlier_burst_at_{};
-  bool never_dialled_ = false;
+  bool given_up_ = false;
   bool greeted_ = false;
   bool met_ = false;
   bool blocked_ = false;
