@@ -47,7 +47,8 @@ Result<std::unique_ptr<PortKeeper>> PortKeeper::start(Context& context, Director
   auto keeper = std::make_unique<PortKeeper>(context, directory);
   const Status opened = keeper->read_names(config).and_then([&] { return keeper->open(config); });
   if (!opened) return tl::unexpected(opened.error());
-  if (std::ranges::none_of(keeper->names_, is_on_a_card)) return keeper;
+  // A wildcard never moves, but which addresses are its own does.
+  if (std::ranges::all_of(keeper->names_, &PortName::is_loopback)) return keeper;
 
   keeper->stop_signal_ = values::File(::eventfd(0, EFD_CLOEXEC));
   if (!keeper->stop_signal_) return lanes::system_failure("follow the ports");
@@ -89,7 +90,7 @@ Status PortKeeper::read_names(const Config& config) {
 
 Status PortKeeper::open(const Config& config) {
   // The socket comes first, so that no change falls between it and the first look.
-  if (std::ranges::any_of(names_, is_on_a_card)) {
+  if (!std::ranges::all_of(names_, &PortName::is_loopback)) {
     if (auto changes = ports::HostChanges::open()) changes_ = std::move(*changes);
   }
   ports::Host host{.namespace_id = ports::read_namespace_id()};

@@ -12,6 +12,7 @@
 
 #include "stile/metrics.hpp"
 #include "stile/shared_region.hpp"
+#include "support/pair.hpp"
 #include "two_machines.hpp"
 
 namespace stile::test {
@@ -461,6 +462,22 @@ TEST_F(Ports, WithoutNetlinkLanesGivenByAddressWorkAndALateOneIsStillTakenUp) {
   await_puts_by({"eth0", "eth2"});
   a->ip("address add 10.0.1.1/24 dev eth1");
   await_puts_by({"eth1"});
+}
+
+TEST_F(Ports, ANodeOnWildcardsOwnsTheAddressesThatComeAfterItsStart) {
+  for (const char* card : {"eth0", "eth1"}) b->ip(fmt::format("address flush dev {}", card));
+  Config config = config_of("0.0.0.0:7000,0.0.0.0:7001");
+  config.lanes.at(0).advertise = "172.16.0.2:7000";
+  config.lanes.at(1).advertise = "172.16.0.2:7001";
+  const Node peer = b->inside([&] { return must(Node::start(config)); });
+  b->ip("address add 10.0.0.2/24 dev eth0");
+  b->ip("address add 10.0.1.2/24 dev eth1");
+  network->break_switch(0);
+  Node neighbour = a->inside([&] { return must(Node::start(config_of(kLanesOfA))); });
+  Endpoint to_peer = a->inside(
+      [&] { return neighbour.connect(must(Address::parse("10.0.0.2:7000,10.0.1.2:7001"))); });
+  must(to_peer.ping(Tag{}));
+  EXPECT_EQ(next_completion(neighbour.completions()).code, Errc::ok);
 }
 
 TEST_F(Ports, ANodeOnLoopbackFollowsNothing) {
