@@ -233,12 +233,23 @@ Status check_fault(const FaultFlags& flags) {
               "clear ends every fault; it takes no peer, lane, time, direction or bytes");
 }
 
+Status check_certificate(const std::vector<AgentSetting>& settings) {
+  const auto has = [&](std::string_view key) {
+    return std::ranges::count(settings, key, &AgentSetting::key) > 0;
+  };
+  if (has("etcd_cert_file") == has("etcd_key_file")) return {};
+  return fail(Errc::invalid_argument, "--etcd-cert-file and --etcd-key-file need each other");
+}
+
 /// What is wrong with a command line that the parser has let through.
 Status check_usage(std::string_view command, const Flags& flags) {
   if (command == "agent") {
     return check_settings(flags.agent.agent)
         .and_then([&] { return check_addresses(flags.agent); })
-        .and_then([&] { return check_complete(flags.agent); });
+        .and_then([&] { return check_complete(flags.agent); })
+        .and_then([&] {
+          return flags.agent.config_file ? Status() : check_certificate(flags.agent.agent);
+        });
   }
   if (command == "fault") return check_fault(flags.fault);
   if (command == "ping") return check_peer(flags.peer);
@@ -247,9 +258,9 @@ Status check_usage(std::string_view command, const Flags& flags) {
     if (std::ranges::count(flags.show.etcd, "etcd", &AgentSetting::key) == 0) {
       return fail(Errc::invalid_argument, "the other flags for etcd need --etcd");
     }
-    return check_settings(flags.show.etcd).and_then([&] {
-      return check_etcd_forms({}, flags.show.peer);
-    });
+    return check_settings(flags.show.etcd)
+        .and_then([&] { return check_certificate(flags.show.etcd); })
+        .and_then([&] { return check_etcd_forms({}, flags.show.peer); });
   }
   if (flags.show.peer.empty()) return fail(Errc::invalid_argument, "give a HOST:PORT, or --etcd");
   return check_peer(flags.show.peer);

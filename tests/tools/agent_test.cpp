@@ -186,6 +186,11 @@ TEST_F(Agent, TakesAMissingFlagForBadUsageUnlessAFileMightHaveSuppliedIt) {
               Complained(2, "there are 1"));
   EXPECT_THAT(refused({"--advertise", "127.0.0.1:0", "-c", file}), Complained(1, "there are 4"));
   EXPECT_THAT(run_stile({"show", "--etcd-prefix", "/a/", "a"}), Complained(2, "--etcd"));
+  EXPECT_THAT(run_stile({"show", "--etcd", "https://127.0.0.1:1", "--etcd-cert-file", "a"}),
+              Complained(2, "--etcd-key-file"));
+  EXPECT_THAT(run_stile({"agent", "--etcd", "https://127.0.0.1:1", "--node-name", "a",
+                         "--etcd-key-file", "a"}),
+              Complained(2, "--etcd-cert-file"));
 }
 
 TEST_F(Agent, StartsAgainOverWhatAKilledOneLeft) {
