@@ -36,7 +36,7 @@ void Leftovers::settle_for(Peer& peer) {
     leftover.reset();
     leftover.address = std::move(address);
     leftover.was_redirected = true;
-    leftover.asks_its_own_node = leftover.node.is(peer.name());
+    leftover.asks_its_own_node = leftover.node.is_run_of(peer.name());
     leftover.waiting.insert(&peer);
   }
 }

@@ -55,8 +55,7 @@ class Leftovers {
     Address address;      ///< What the last reset went by.
     bool was_redirected = false;
     bool asks_its_own_node = false;  ///< The node that has answered at `address` is that one.
-    /// Otherwise it may be a neighbour of an older version, which tells no incarnation. That answer
-    /// frees only the address that it came by.
+    /// Otherwise it may be a neighbour. That answer frees only the address that it came by.
     std::vector<Address> freed;
     Endpoint endpoint;
     std::size_t resets = 0;  ///< Outstanding. Each cancels the one before it.

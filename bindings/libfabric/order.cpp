@@ -36,7 +36,7 @@ bool has_key(const Route& route, std::uint64_t key) {
 Kinship kinship(const Route& other, const Route& own) {
   const Address& address = other.spelling.address;
   const NodeName& node = *own.node;
-  if (address == own.spelling.address || (other.node && other.node->is(node))) return Kinship::same;
+  if (address == own.spelling.address || (other.node && other.node->is_run_of(node))) return Kinship::same;
   if (other.spelling.mark == mark_of(node.incarnation)) return Kinship::alike;
   const auto is_used_there = [&](const Route::Key& key) { return has_key(other, key.value); };
   if (std::ranges::any_of(own.keys, is_used_there)) return Kinship::alike;
@@ -49,13 +49,11 @@ Kinship kinship(const Route& other, const Route& own) {
     return other.spelling.by_hand ? Kinship::apart_by_keys : Kinship::apart;
   }
 
-  // Nodes that tell no incarnation may be one, whose cards have been renumbered.
-  const bool are_two = other.node->incarnation != node.incarnation;
-  if (are_two && other.alive_until > own.met_at && !covers(node.address, address)) {
+  if (other.alive_until > own.met_at && !covers(node.address, address)) {
     return Kinship::apart;  // It still led to the one when the other was running.
   }
   if (touches(address) || touches(other.node->address)) {
-    return are_two && on_two_machines(other.node->address, node.address) ? Kinship::apart_by_keys
+    return on_two_machines(other.node->address, node.address) ? Kinship::apart_by_keys
                                                                          : Kinship::alike;
   }
   // A node's own lanes lead only to a successor that lists them. A relay may follow it anywhere.

@@ -256,10 +256,12 @@ void Peer::Scout::complete(const Completion& completion) noexcept {
   peer.advance();
 }
 
+// The answer of an older node does not say which run it is from, but its handshake has. There has
+// been no reset since the question.
 void Peer::meet(std::string_view answer) {
   told_ = told_address(answer, address_);
   listed_ = std::make_shared<const NodeName>(
-      NodeName{listed_address(answer).value_or(address_), told_incarnation(answer)});
+      NodeName{listed_address(answer).value_or(address_), endpoint_.peer_incarnation()});
   const NodeName name{told_.value_or(name_.address), listed_->incarnation};
   stranger_ = owes_reset_ = false;
   table_.introduce(*this, name);

@@ -101,7 +101,7 @@ PeerTable::Shared PeerTable::find_or_make(const Address& address) {
   const auto is_known = [](const Shared& peer) { return !peer->is_stranger(); };
   const auto has_a_rival = [&](const Shared& peer) {
     return is_known(peer) && std::ranges::any_of(found, [&](const Shared& other) {
-             return is_known(other) && !other->name().is(peer->name());
+             return is_known(other) && !other->name().is_run_of(peer->name());
            });
   };
   if (std::ranges::any_of(found, has_a_rival)) std::erase_if(found, is_known);
@@ -169,7 +169,7 @@ std::vector<PeerTable::Shared> PeerTable::find_all(const NodeName& name) const {
   std::vector<Shared> found = find_all(name.address);
   std::erase_if(found, [&](const Shared& peer) {
     const NodeName& other = peer->name();
-    if (!peer->is_stranger()) return !other.is(name);
+    if (!peer->is_stranger()) return !other.is_run_of(name);
     return other.is_apart_from(name) && !nested(other.address, name.address);
   });
   const auto has_met_it = [&](const Peer& peer) {

@@ -1,7 +1,6 @@
 #include "spellings.hpp"
 
 #include <algorithm>
-#include <cstring>
 
 namespace stile::fabric {
 
@@ -50,12 +49,6 @@ Address common(const Address& address, const Address& node) {
   Address both = address;
   std::erase_if(both.lanes, [&](const LaneAddress& lane) { return !has_lane(node, lane.socket); });
   return both;
-}
-
-std::uint64_t told_incarnation(std::string_view answer) {
-  std::uint64_t incarnation = 0;
-  std::memcpy(&incarnation, &answer[answer.size() - sizeof incarnation], sizeof incarnation);
-  return incarnation;
 }
 
 std::optional<Address> listed_address(std::string_view answer) {

@@ -42,14 +42,10 @@ struct Spelling {
 /// What is known of a node.
 struct NodeName {
   Address address;
-  std::uint64_t incarnation = 0;  ///< Zero unless it has said. It outlasts any renumbering.
+  std::uint64_t incarnation = 0;  ///< Zero until it has answered. It outlasts any renumbering.
 
   [[nodiscard]] bool is_run_of(const NodeName& other) const {
     return incarnation != 0 && incarnation == other.incarnation;
-  }
-  /// Of two answers. Nodes of wire version 5 or older tell only their lanes.
-  [[nodiscard]] bool is(const NodeName& other) const {
-    return incarnation == other.incarnation && (incarnation != 0 || nested(address, other.address));
   }
   [[nodiscard]] bool is_apart_from(const NodeName& other) const {
     return incarnation != 0 && other.incarnation != 0 && incarnation != other.incarnation;
@@ -57,7 +53,6 @@ struct NodeName {
 };
 
 /// In the answer to Endpoint::get_address().
-[[nodiscard]] std::uint64_t told_incarnation(std::string_view answer);
 [[nodiscard]] std::optional<Address> listed_address(std::string_view answer);
 /// What a node that was dialled by `dialled` says its lanes are, if that means anything here.
 /// Behind relays, or on other machines' loopback, two nodes may well say the same.

@@ -127,6 +127,10 @@ Status Endpoint::get_address(std::span<char, kAddressBytes> into, Tag tag) {
   return get(std::as_writable_bytes(into), {node::Directory::kKey, node::Directory::kBytes}, tag);
 }
 
+std::uint64_t Endpoint::peer_incarnation() const {
+  return outbound_.inherited() ? 0 : raw(outbound_->last_met());
+}
+
 Status Endpoint::reset(OptionalTag tag) {
   return submit(outbound_, Kind::reset, {}, tag);
 }

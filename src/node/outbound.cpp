@@ -455,6 +455,11 @@ void Outbound::close() noexcept {
   }
 }
 
+protocol::Incarnation Outbound::last_met() const {
+  const std::lock_guard lock(mutex_);
+  return origin_.last_met();
+}
+
 Counters Outbound::counters() const {
   const std::lock_guard lock(mutex_);
   return origin_.counters();

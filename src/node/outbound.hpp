@@ -116,6 +116,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] const Address& peer() const { return peer_.original(); }
   [[nodiscard]] const lanes::NameDigest& claim() const { return peer_.claim(); }
   [[nodiscard]] protocol::Incarnation expected() const { return peer_.expected(); }
+  [[nodiscard]] protocol::Incarnation last_met() const;
   [[nodiscard]] Context& context() const { return *context_; }
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] EndpointSnapshot describe() const;

@@ -52,6 +52,7 @@ class Origin {
   /// Before anything is issued. It goes on as if that process, which proves who it is, had been
   /// met.
   void expect(Incarnation target) { incarnation_ = last_met_ = proved_ = target; }
+  [[nodiscard]] Incarnation last_met() const { return last_met_; }
 
   // What the application issues. Nothing leaves before handle_issued(). What throws has
   // not been queued, and will have no completion.

@@ -206,7 +206,6 @@ class Program {
 
   void check_late(const Process& at, std::size_t number) {
     note(fmt::format("write {} lands late", number));
-    if (at.is_old) return;  // It is known only by its lanes.
     for (std::size_t later = writes_[number].read_at; later < writes_.size(); ++later) {
       require(writes_[later].to != &at || !writes_[later].has_landed,
               fmt::format("write {} has landed on write {}", number, later));

@@ -61,6 +61,10 @@ Status Endpoint::get_address(std::span<char, kAddressBytes> into, Tag tag) {
   return submit(*outbound_, {Work::Kind::question, tag, {}, into});
 }
 
+std::uint64_t Endpoint::peer_incarnation() const {
+  return outbound_->met->number;
+}
+
 Status Endpoint::reset(OptionalTag tag) {
   World::current().fail(*outbound_, Errc::cancelled);
   outbound_->error.reset();

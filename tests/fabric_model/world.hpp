@@ -16,7 +16,7 @@ namespace stile::test {
 
 struct Process {
   std::uint64_t number = 0;
-  bool is_old = false;  ///< Of wire version 5, which tells no incarnation.
+  bool is_old = false;  ///< Of wire version 5, whose address has no incarnation.
   Address address;
   Address former{};  ///< The lanes that it had before they were renumbered.
   SocketAddress relay{};

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "libfabric/support/target.hpp"
+#include "node/agent.hpp"
 #include "stile/node.hpp"
 #include "support/forwarder.hpp"
 
@@ -1026,6 +1027,68 @@ TEST_F(Recovery, AWriteByARelayThatHasFailedTwiceDoesNotLandOnALaterOne) {
   }
   peer = whole;
   expect_that_a_new_write_stays();
+}
+
+/// A node of wire version 5, whose directory does not say which run it is from. A write by its relay
+/// has failed, and the relay still has it.
+class OldNodeBehindARelay : public Recovery {
+ protected:
+  static Node start_old_node() {
+    auto agent = must(node::Agent::start({}, {4, 5}));
+    agent->directory->set_incarnation(0);
+    must(agent->directory->publish("edition", "2"));
+    return node::Agent::as_node(std::move(agent));
+  }
+
+  void SetUp() override {
+    ASSERT_EQ(store(relayed, 1), 0);
+    holds = true;
+    ASSERT_EQ(store(relayed, 2), FI_EHOSTUNREACH);
+  }
+  void TearDown() override { let_go(); }
+
+  [[nodiscard]] int store(fi_addr_t by, std::uint64_t value) const {
+    const auto key = static_cast<std::uint64_t>(region.handle().key);
+    return port.outcome(fi_write(port.ep(), &value, 8, nullptr, by, 0, key, nullptr));
+  }
+
+  void let_go() {
+    holds = false;
+    holds.notify_all();
+  }
+
+  void expect_that_a_write_by_its_name_stays() {
+    ASSERT_EQ(store(insert(node.address()), 3), 0);
+    port.endpoint.reset();
+    let_go();
+    await("the node has read every connection to its end", [&] {
+      return std::ranges::all_of(node.snapshot().origins,
+                                 [](const auto& origin) { return origin.connections == 0; });
+    });
+    EXPECT_EQ(read_counter(word), 3U);
+  }
+
+  std::uint64_t word = 0;
+  Node node = start_old_node();
+  const Region region = must(node.register_region(std::as_writable_bytes(std::span(&word, 1))));
+  std::atomic<bool> holds = false;
+  const Forwarder relay{node.address().lanes[0].socket, [this](const auto&) { holds.wait(true); }};
+  fi_addr_t relayed = insert({{{relay.front()}}});
+};
+
+TEST_F(OldNodeBehindARelay, TheWriteDoesNotLandOnOneMadeAfterTheEndpointWasEnabledAgain) {
+  ok(fi_enable(port.ep()));
+  expect_that_a_write_by_its_name_stays();
+}
+
+TEST_F(OldNodeBehindARelay, NorAfterTheRelayWasRemoved) {
+  ok(fi_av_remove(port.addresses.get(), &relayed, 1, 0));
+  expect_that_a_write_by_its_name_stays();
+}
+
+TEST_F(OldNodeBehindARelay, NorAfterAnotherEndpointWasOpened) {
+  reopen();
+  expect_that_a_write_by_its_name_stays();
 }
 
 // Its first lane is a relay's, so this is like the name of a node whose first card is renumbered.
