@@ -186,6 +186,7 @@ void Peer::advance() noexcept {
     if (operation.held) {
       held_fences_ -= operation.fenced ? 1 : 0;
       progress_.release();
+      progress_.cancel_reminder(*this);
     }
   }
   report();
@@ -196,7 +197,10 @@ void Peer::advance() noexcept {
 bool Peer::issue(Operation& operation) {
   if (awaits_reads(operation)) return false;
   const Order::Verdict verdict = stranger_ ? Order::Verdict::go : order_.judge(operation);
-  if (verdict == Order::Verdict::wait) return false;
+  if (verdict == Order::Verdict::wait) {
+    progress_.set_reminder(*this);
+    return false;
+  }
   if (verdict == Order::Verdict::cancel) {
     stick(Error(Errc::cancelled));
     return true;
@@ -226,6 +230,29 @@ bool Peer::issue(Operation& operation) {
   return true;
 }
 
+// Stile counts a node's two seconds only while it has work for it. So an operation that waits for
+// another address keeps a question going in its place, or it would wait twice if its node is dead.
+// Whatever ends with the answer, or with the work that is out, sets the next reminder.
+void Peer::remind() noexcept {
+  if (stuck_ || is_busy() || is_asking()) return;
+  leftovers_.forget(*this);
+  try {
+    const Status asked = ask();
+    if (asked) return;
+    fail_unanswered(asked.error());
+  } catch (const std::bad_alloc&) {
+    stick(Error(Errc::origin_failed));
+  }
+  advance();
+}
+
+// What it waited for may have failed meanwhile, and that comes first.
+void Peer::fail_unanswered(const Error& error) {
+  const bool is_cancelled = !stuck_ && !stranger_ && released_ < operations_.size() &&
+                            order_.judge(operations_[released_]) == Order::Verdict::cancel;
+  stick(is_cancelled ? Error(Errc::cancelled) : error);
+}
+
 // A rejection is of one operation. Those behind it are only cancelled.
 void Peer::stick(const Error& error) {
   if (!stuck_) stuck_ = is_rejection(error.code()) ? Error(Errc::cancelled) : error;
@@ -243,7 +270,7 @@ void Peer::Scout::complete(const Completion& completion) noexcept {
   try {
     if (!completion.ok()) {
       if (!peer.is_resting()) {
-        peer.stick(peer.explain(completion.code));
+        peer.fail_unanswered(peer.explain(completion.code));
       } else if (peer.asks_again_ && !peer.retired_) {
         peer.ask_alone();
       }
@@ -322,6 +349,7 @@ void Peer::hang_up() {
     endpoint_.close();
   }
   leftovers_.forget(*this);
+  progress_.cancel_reminder(*this);
   retired_ = true;
 }
 

@@ -37,7 +37,7 @@ struct Audience {
 };
 
 /// All of it needs the domain's lock. It must be retired before it is destroyed.
-class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
+class Peer final : public Recipient, public Waiter, public std::enable_shared_from_this<Peer> {
  public:
   Peer(Domain& domain, PeerTable& table, const Address& address, const Audience& audience);
 
@@ -96,10 +96,11 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   /// Fails what is held.
   void give_up(const Error& error) noexcept;
   void complete(const Completion& completion) noexcept override;
+  void remind() noexcept override;
 
  private:
   /// Hears the node's address, which a stranger asks for, and a Peer ahead of the Leftovers'
-  /// resets.
+  /// resets or while it waits for the Order.
   struct Scout final : Recipient {
     explicit Scout(Peer& sender) : peer(sender) {}
     using Recipient::tag;
@@ -117,6 +118,7 @@ class Peer final : public Recipient, public std::enable_shared_from_this<Peer> {
   [[nodiscard]] bool awaits_leftovers();
   [[nodiscard]] bool issue(Operation& operation);
   void stick(const Error& error);
+  void fail_unanswered(const Error& error);
   void report();
   [[nodiscard]] Error explain(Errc code) const;
   [[nodiscard]] std::optional<Error> endpoint_error() const;

@@ -62,6 +62,23 @@ void Progress::hold() {
   if (held_++ == 0) needed_.notify_one();
 }
 
+void Progress::set_reminder(Waiter& waiter) {
+  if (!waiter.due_) waiter.due_ = reminders_.emplace(now() + kReminderDelay, &waiter).first->first;
+}
+
+void Progress::cancel_reminder(Waiter& waiter) noexcept {
+  if (waiter.due_) reminders_.erase({*waiter.due_, &waiter});
+  waiter.due_.reset();
+}
+
+void Progress::remind_those_due() noexcept {
+  while (!reminders_.empty() && reminders_.begin()->first <= now()) {
+    Waiter& waiter = *reminders_.begin()->second;
+    cancel_reminder(waiter);
+    waiter.remind();
+  }
+}
+
 void Progress::run() {
   auto locked = lock();
   for (;;) {
@@ -69,9 +86,13 @@ void Progress::run() {
     if (stopping_) return;
     const std::uint32_t seen = doorbell_.rings();
     collect();
+    remind_those_due();
     if (held_ == 0) continue;
+    // A reminder that is set meanwhile is due after this, so it need not ring.
+    const Instant::duration sleep =
+        reminders_.empty() ? kReminderDelay : reminders_.begin()->first - now();
     locked.unlock();
-    doorbell_.wait(seen, std::chrono::hours(1));
+    doorbell_.wait(seen, sleep);
     locked.lock();
   }
 }

@@ -110,6 +110,14 @@ class Program {
   /// Lets the provider hear of what has completed.
   void poll() { fi_cq_read(queue_, nullptr, 0); }
 
+  void let_a_moment_pass() {
+    note("a moment passes");
+    poll();
+    world_.now += fabric::Progress::kReminderDelay;
+    const auto held = domain_.progress().lock();
+    domain_.progress().remind_those_due();
+  }
+
   bool read_one() {
     fi_cq_err_entry entry{};
     const ssize_t status = fi_cq_read(queue_, &entry, 1);
@@ -149,9 +157,16 @@ class Program {
     for (int round = 0; round < 1000 && !world_.busy().empty(); ++round, poll()) {
       for (World::Stream* stream : world_.busy()) world_.step(*stream, false);
     }
+    require_ended(writes_.size(), "hangs");
+  }
+
+  [[nodiscard]] std::size_t posted() const { return writes_.size(); }
+
+  void require_ended(std::size_t count, std::string_view or_else) {
     while (read_one()) continue;
-    const auto open = std::ranges::find(writes_, std::optional<int>(), &Write::outcome);
-    require(open == writes_.end(), fmt::format("write {} hangs", open - writes_.begin()));
+    for (std::size_t number = 0; number < count; ++number) {
+      if (!writes_[number].outcome) require(false, fmt::format("write {} {}", number, or_else));
+    }
   }
 
   /// Whether it succeeds, with nothing else going on.
@@ -230,10 +245,14 @@ SocketAddress socket_at(unsigned network, unsigned machine, unsigned port) {
 class History {
  public:
   /// With `lanes_mislead`, a name may have no lane that its node lists. Without, none has a mark.
-  History(unsigned seed, bool has_faults, bool lanes_mislead)
+  History(unsigned seed, bool has_faults, bool lanes_mislead, bool is_timed)
       : random_(seed), has_faults_(has_faults), lanes_mislead_(lanes_mislead) {
     for (unsigned place = 0; place < running_.size(); ++place) start(place);
-    for (int turn = 0; turn < 200 && program.broken.empty(); ++turn) take_a_turn();
+    for (int turn = 0; turn < 200 && program.broken.empty(); ++turn) {
+      take_a_turn();
+      if (is_timed && one_in(10)) program.let_a_moment_pass();
+      if (is_timed && one_in(40)) let_two_seconds_pass();
+    }
     world_.down.clear();
     for (Process* process : running_) process->is_paused = false;
     program.drain();
@@ -385,6 +404,38 @@ class History {
     }
   }
 
+  /// Does all the work that somebody answers.
+  void hear_answers() {
+    for (std::size_t round = 0; round < 2 * program.posted() + 20; ++round) {
+      program.poll();
+      for (World::Stream* stream : world_.busy()) world_.step(*stream, true);
+    }
+  }
+
+  /// Stile fails the work that it has had for so long. The program goes on meanwhile, and nothing
+  /// that it had posted before may need two seconds more.
+  void let_two_seconds_pass() {
+    hear_answers();
+    program.let_a_moment_pass();
+    hear_answers();
+    const std::size_t posted = program.posted();
+    program.note(fmt::format("two seconds begin after {} writes", posted));
+    for (World::Stream* stream : world_.busy()) stream->work.front().is_overdue = true;
+    for (unsigned turns = below(4); turns > 0; --turns) {
+      if (one_in(2)) insert(*running_[below(running_.size())]);
+      if (one_in(4)) program.enable();
+      Index* const index = any_index();
+      if (index != nullptr) one_in(5) ? program.remove(*index) : write(*index);
+      hear_answers();
+    }
+    for (World::Stream* stream : world_.busy()) {
+      if (!stream->work.empty() && stream->work.front().is_overdue) world_.step(*stream, false);
+      program.poll();
+    }
+    hear_answers();
+    program.require_ended(posted, "has outlasted its two seconds");
+  }
+
   /// Whatever has happened, each living node can be signalled by its name, after one more error.
   void start_afresh() {
     for (const Process* process : running_) {
@@ -412,13 +463,13 @@ class History {
 };
 
 /// STILE_MODEL_SEEDS asks for more.
-void try_seeds(unsigned count, bool has_faults, bool lanes_mislead = false) {
+void try_seeds(unsigned count, bool has_faults, bool lanes_mislead = false, bool is_timed = false) {
   const char* const wanted = std::getenv("STILE_MODEL_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   if (wanted != nullptr) count = static_cast<unsigned>(std::stoul(wanted));
   unsigned failures = 0;
   std::string shortest;
   for (unsigned seed = 0; seed < count; ++seed) {
-    const History history(seed, has_faults, lanes_mislead);
+    const History history(seed, has_faults, lanes_mislead, is_timed);
     const Program& program = history.program;
     if (program.broken.empty()) continue;
     const std::string report = fmt::format("{}seed {}: {}", program.story, seed, program.broken);
@@ -438,6 +489,11 @@ TEST(Model, WithNoFaultNothingFailsHoweverTheNodesAreSpelt) {
 TEST(Model, TheSameHoldsOfNamesThatWereTextOrWhoseLanesHaveAllBeenRenumbered) {
   try_seeds(3000, true, true);
   try_seeds(500, false, true);
+}
+
+TEST(Model, NoWriteWaitsTwoSecondsTwice) {
+  try_seeds(1000, true, false, true);
+  try_seeds(1000, true, true, true);
 }
 
 /// The processor time that it takes to signal each of 512 nodes, of which the first answers last.

@@ -1,5 +1,6 @@
 // As much of Stile's API as the provider links to, played by the World.
 #include "fabric_model/world.hpp"
+#include "libfabric/clock.hpp"
 #include "stile/control.hpp"
 #include "stile/node.hpp"
 
@@ -25,6 +26,11 @@ tl::unexpected<Error> not_played() {
 }
 
 }  // namespace
+
+fabric::Instant fabric::now() {
+  const World& world = World::current();
+  return std::this_thread::get_id() == world.thread ? world.now : Instant();
+}
 
 Endpoint::Endpoint(std::shared_ptr<node::Outbound> outbound, Birth birth)
     : outbound_(std::move(outbound), birth) {}

@@ -36,6 +36,7 @@ struct Work {
   OptionalTag tag{};
   RemoteAddress at{};
   std::span<char> answer{};
+  bool is_overdue = false;
 };
 
 }  // namespace stile::test
@@ -81,7 +82,8 @@ class World {
 
   std::vector<std::shared_ptr<Stream>> streams;
   std::deque<Completion> completions;
-  /// The provider's own thread finds no completions, or it would have a say in the order.
+  std::chrono::steady_clock::time_point now{};
+  /// The provider's own thread finds no completions and sees no time pass, or it would have a say in the order.
   const std::thread::id thread = std::this_thread::get_id();
 
  private:

@@ -1177,6 +1177,44 @@ TEST_F(RecoveryTimed, EachEndpointWaitsItsOwnTwoSecondsForAPeerThatWasInsertedAg
   for (std::size_t by = 0; by < posted.size(); ++by) next_takes_two_seconds(by);
 }
 
+/// The peer is known by its name. A write by another address is out, and will never be answered.
+class HeldWriteTimed : public Recovery {
+ protected:
+  void expect_a_held_write_to_fail_in_time(const std::function<void()>& meanwhile) {
+    const auto posted = std::chrono::steady_clock::now();
+    ok(write(few, 8, context(2)));
+    meanwhile();
+    for (const std::size_t n : {1, 2}) {
+      const Entry entry = port.next();
+      EXPECT_EQ(entry.error, FI_EHOSTUNREACH);
+      EXPECT_EQ(entry.context, context(n));
+    }
+    EXPECT_LT(std::chrono::steady_clock::now() - posted, 3400ms);
+  }
+
+  void write_by(const Address& other) {
+    ok(fi_write(port.ep(), few.data(), 8, nullptr, insert(other), 0, target.key, context(1)));
+  }
+
+  void SetUp() override { ASSERT_EQ(port.outcome(write(few, 8)), 0); }
+
+  ClosedRelay relay{target.address().lanes[0].socket};
+};
+
+TEST_F(HeldWriteTimed, OneThatWaitsForAnotherAddressOfADeadPeerDoesNotWaitTwice) {
+  target.kill();
+  write_by(relay.address());
+  expect_a_held_write_to_fail_in_time([] {});
+}
+
+TEST_F(HeldWriteTimed, NorIfThePeerDiesWhileItWaits) {
+  write_by(relay.address());
+  expect_a_held_write_to_fail_in_time([&] {
+    std::this_thread::sleep_for(300ms);
+    target.kill();
+  });
+}
+
 TEST_F(Recovery, EnablingWhileThePeerIsStillAwayLeavesNoErrorBehind) {
   target.process().stop();
   ASSERT_EQ(port.outcome(write(few, 8)), FI_EHOSTUNREACH);
