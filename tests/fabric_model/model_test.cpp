@@ -112,7 +112,7 @@ class Program {
   void let_a_moment_pass() {
     note("a moment passes");
     poll();
-    world_.now += fabric::Progress::kReminderDelay;
+    world_.time += fabric::Progress::kReminderDelay;
     const auto held = domain_.progress().lock();
     domain_.progress().remind_those_due();
   }
@@ -156,15 +156,20 @@ class Program {
     for (int round = 0; round < 1000 && !world_.busy().empty(); ++round, poll()) {
       for (World::Stream* stream : world_.busy()) world_.step(*stream, false);
     }
-    require_ended(writes_.size(), "hangs");
+    while (read_one()) continue;
+    const auto open = std::ranges::find(writes_, std::optional<int>(), &Write::outcome);
+    require(open == writes_.end(), fmt::format("write {} hangs", open - writes_.begin()));
   }
 
   [[nodiscard]] std::size_t posted() const { return writes_.size(); }
 
-  void require_ended(std::size_t count, std::string_view or_else) {
+  /// Of the first `count` writes.
+  void require_those_for_silent_nodes_to_have_ended(std::size_t count) {
     while (read_one()) continue;
     for (std::size_t number = 0; number < count; ++number) {
-      if (!writes_[number].outcome) require(false, fmt::format("write {} {}", number, or_else));
+      const Write& write = writes_[number];
+      if (write.outcome || (write.to->is_alive && !write.to->is_paused)) continue;
+      require(false, fmt::format("write {} has outlasted its two seconds", number));
     }
   }
 
@@ -412,7 +417,7 @@ class History {
   }
 
   /// Stile fails the work that it has had for so long. The program goes on meanwhile, and nothing
-  /// that it had posted before may need two seconds more.
+  /// that it had posted before to a silent node may need two seconds more.
   void let_two_seconds_pass() {
     hear_answers();
     program.let_a_moment_pass();
@@ -432,7 +437,7 @@ class History {
       program.poll();
     }
     hear_answers();
-    program.require_ended(posted, "has outlasted its two seconds");
+    program.require_those_for_silent_nodes_to_have_ended(posted);
   }
 
   /// Whatever has happened, each living node can be signalled by its name, after one more error.

@@ -29,7 +29,7 @@ tl::unexpected<Error> not_played() {
 
 fabric::Instant fabric::now() {
   const World& world = World::current();
-  return std::this_thread::get_id() == world.thread ? world.now : Instant();
+  return std::this_thread::get_id() == world.thread ? world.time : Instant();
 }
 
 Endpoint::Endpoint(std::shared_ptr<node::Outbound> outbound, Birth birth)
