@@ -21,13 +21,17 @@ std::uint64_t first_of(const std::deque<std::uint64_t>& numbers) {
   return numbers.empty() ? kNever : numbers.front();
 }
 
-std::uint64_t key_of(const Operation& operation) {
-  return operation.parts.empty() ? 0
-                                 : static_cast<std::uint64_t>(operation.parts.front().remote.key);
+/// The first of its operations that a fence may have to heed.
+std::uint64_t first_open(const Route& route) {
+  return std::min(route.first_failed, first_of(route.pending));
 }
 
-bool has_key(const Route& route, std::uint64_t key) {
-  return key != 0 && std::ranges::find(route.keys, key, &Route::Key::value) != route.keys.end();
+void for_each_key(const Operation& operation, const auto& visit) {
+  std::uint64_t last = 0;
+  for (const Part& part : operation.parts) {
+    const auto key = static_cast<std::uint64_t>(part.remote.key);
+    if (key != 0 && key != std::exchange(last, key)) visit(key);
+  }
 }
 
 /// Whether what was posted by `other` may be meant for the node that has answered by `own`.
@@ -38,8 +42,7 @@ Kinship kinship(const Route& other, const Route& own) {
   const NodeName& node = *own.node;
   if (address == own.spelling.address || (other.node && other.node->is_run_of(node))) return Kinship::same;
   if (other.spelling.mark == mark_of(node.incarnation)) return Kinship::alike;
-  const auto is_used_there = [&](const Route::Key& key) { return has_key(other, key.value); };
-  if (std::ranges::any_of(own.keys, is_used_there)) return Kinship::alike;
+  if (own.keys.has_one_of(other.keys)) return Kinship::alike;
 
   const auto touches = [&](const Address& lanes) {
     return overlap(lanes, node.address) || overlap(lanes, own.spelling.address);
@@ -78,10 +81,7 @@ Order::Verdict Order::judge(const Operation& operation) {
       own.kin.pop_back();
       continue;
     }
-    if (kin == Kinship::apart_by_keys &&
-        other->untried_until <= std::min(other->first_failed, first_of(other->pending))) {
-      continue;
-    }
+    if (kin == Kinship::apart_by_keys && other->untried_until <= first_open(*other)) continue;
     const bool is_bound = operation.fenced || kin == Kinship::same;
     if (has_failed && (is_bound || other->first_failed_fence < number)) return Verdict::cancel;
     // The last keeps one node's completions in order, if the two are about to be joined.
@@ -119,6 +119,7 @@ void Order::enter(fi_addr_t index, const Spelling& spelling, Peer& peer, Operati
     by_index_[index]->changed_in = ++edition_;
   }
   Route& route = *by_index_[index];
+  for_each_key(operation, [&](std::uint64_t key) { note_key(route, key); });
   route.pending.push_back(posted_);
   try {
     if (operation.fenced) route.pending_fences.push_back(posted_);
@@ -130,7 +131,9 @@ void Order::enter(fi_addr_t index, const Spelling& spelling, Peer& peer, Operati
   hear(route);
   operation.route = &route;
   operation.number = posted_++;
-  note_key(route, key_of(operation));
+  for_each_key(operation, [&](std::uint64_t key) {
+    if (!route.keys.has_worked(key)) route.untried_until = posted_;
+  });
   if (operation.fenced && operation.parts.empty()) route.untried_until = posted_;
 }
 
@@ -142,16 +145,15 @@ void Order::withdraw(Route& route, std::uint64_t number) noexcept {
   if (route.pending.empty()) route.peer = nullptr;
 }
 
-void Order::note_key(Route& route, std::uint64_t key) noexcept {
-  if (key == 0) return;
-  const auto* const known = std::ranges::find(route.keys, key, &Route::Key::value);
-  if (known == route.keys.end() || !known->has_worked) route.untried_until = posted_;
-  if (known != route.keys.end()) return;
-  const auto has_it = [&](const auto& other) { return other && has_key(*other, key); };
-  if (std::ranges::any_of(by_index_, has_it) || std::ranges::any_of(past_, has_it)) {
-    route.changed_in = ++edition_;
+void Order::note_key(Route& route, std::uint64_t key) {
+  if (!route.keys.use(key, posted_, first_open(route))) return;
+  for (const Routes* routes : {&by_index_, &past_}) {
+    for (const auto& other : *routes) {
+      if (!other || other.get() == &route || !other->keys.share(key)) continue;
+      route.keys.share(key);
+      route.changed_in = ++edition_;
+    }
   }
-  route.keys[route.next_key++ % route.keys.size()] = {key};
 }
 
 void Order::hear(Route& route) noexcept {
@@ -165,7 +167,7 @@ void Order::hear(Route& route) noexcept {
         route.met_at = std::min(route.met_at, other->met_at);
       }
     }
-    for (Route::Key& key : route.keys) key.has_worked = false;
+    route.keys.forget_successes();
   }
   route.node = node;
   route.changed_in = ++edition_;
@@ -200,7 +202,7 @@ void Order::settle(const Operation& operation) noexcept {
     }
     return;
   }
-  for (Route::Key& key : route.keys) key.has_worked |= key.value == key_of(operation);
+  for_each_key(operation, [&](std::uint64_t key) { route.keys.note_success(key); });
 }
 
 // A Peer that advances may report, and so call this again.
@@ -245,7 +247,7 @@ void Order::acknowledge_all() {
     past_.push_back(std::move(failure));
     route->first_failed = route->first_failed_fence = kNever;
     // A wrong key must not make two nodes kin for good.
-    for (Route::Key& key : route->keys) key = key.has_worked ? key : Route::Key{};
+    route->keys.forget_those_that_never_worked(first_of(route->pending));
   }
   acknowledge_removed();
 }

@@ -12,12 +12,12 @@
 
 #include <rdma/fabric.h>
 
-#include <array>
 #include <cstdint>
 #include <deque>
 #include <memory>
 #include <vector>
 
+#include "keys.hpp"
 #include "operation.hpp"
 #include "spellings.hpp"
 
@@ -29,19 +29,12 @@ class Peer;
 struct Route {
   static constexpr std::uint64_t kNever = UINT64_MAX;
 
-  /// A region's key is random, so it tells which node an operation is meant for.
-  struct Key {
-    std::uint64_t value = 0;
-    bool has_worked = false;  ///< At `node`.
-  };
-
   Spelling spelling;
   std::shared_ptr<const NodeName> node{};  ///< As the last one that it led to listed itself.
   std::uint64_t met_at = 0;                ///< That node was running before this was posted,
   std::uint64_t alive_until = 0;           ///< and after the one before this was.
 
-  std::array<Key, 8> keys{};  ///< The latest.
-  std::size_t next_key = 0;
+  Keys keys{};
   std::uint64_t untried_until = 0;  ///< From this one on, every key had worked before.
 
   Peer* peer = nullptr;  ///< Which has those that are pending.
@@ -84,7 +77,7 @@ class Order {
 
  private:
   void hear(Route& route) noexcept;
-  void note_key(Route& route, std::uint64_t key) noexcept;
+  void note_key(Route& route, std::uint64_t key);
   void list_kin(Route& route) const;
   void prune() noexcept;
 

@@ -666,6 +666,20 @@ TEST_F(Recovery, AWriteThatANodeBehindARelayRejectsStopsNoOtherNodesSignal) {
   EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), 0);
 }
 
+// Expected to fail: the relay may have been turned to the sound node, and the write meant for that.
+TEST_F(Recovery, KnownIssueAWrongKeyAtANodeBehindARelayStopsAnotherNodesSignal) {
+  Target other;
+  const Forwarder relay(other.address().lanes[0].socket);
+  const fi_addr_t relayed = insert({{{relay.front()}}});
+  use(peer);
+  ASSERT_EQ(port.outcome(
+                fi_write(port.ep(), few.data(), 8, nullptr, relayed, 0, other.key + 1, nullptr)),
+            FI_EKEYREJECTED);
+  EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), FI_ECANCELED);  // It should have succeeded.
+  ok(fi_enable(port.ep()));
+  EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), 0);
+}
+
 // The last is expected to fail: this cannot be told from a relay to the sound node that is down.
 TEST_F(Recovery, KnownIssueTextThatHasNeverAnsweredHoldsUpOnlyFencesButFailsThem) {
   Target silent;
@@ -933,6 +947,29 @@ TEST_F(UnlistedName, AWriteThatFailsStopsASignalInTheSameRegion) {
   peer = port.insert(with_the_relays_lane({}));
   ok(write(few, 8));
   peer = whole;
+  ok(add_one(0, FI_FENCE));
+  expect_both_to_fail(FI_EHOSTUNREACH);
+}
+
+TEST_F(UnlistedName, HoweverManyOtherRegionsAreWrittenInBetween) {
+  constexpr std::uint64_t kOthers = 300;
+  peer = port.insert(with_the_relays_lane({}));
+  ok(write(few, 8));
+  for (std::uint64_t n = 1; n <= kOthers; ++n) {
+    ok(fi_write(port.ep(), few.data(), 8, nullptr, peer, 8, target.key + n, nullptr));
+  }
+  peer = whole;
+  ok(add_one(0, FI_FENCE));
+  for (std::uint64_t n = 0; n < kOthers; ++n) ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
+  expect_both_to_fail(FI_EHOSTUNREACH);
+}
+
+TEST_F(UnlistedName, AndIfOnlyTheWritesLastSegmentIsInThatRegion) {
+  const iovec local{const_cast<std::byte*>(data.data()), 16};
+  const std::array<fi_rma_iov, 2> remote{{{8, 8, target.second_key}, {16, 8, target.key}}};
+  const fi_addr_t unlisted = port.insert(with_the_relays_lane({}));
+  const fi_msg_rma block{&local, nullptr, 1, unlisted, remote.data(), 2};
+  ok(fi_writemsg(port.ep(), &block, 0));
   ok(add_one(0, FI_FENCE));
   expect_both_to_fail(FI_EHOSTUNREACH);
 }
