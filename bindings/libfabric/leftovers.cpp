@@ -9,7 +9,7 @@ namespace stile::fabric {
 
 void Leftovers::keep(Endpoint& endpoint, const Peer& peer) {
   const NodeName node{peer.name().address, peer.last_run()};
-  Leftover& leftover = leftovers_.emplace_back(*this, node, peer.address(), std::move(endpoint));
+  Leftover& leftover = leftovers_.emplace_back(*this, node, std::move(endpoint));
   try {
     leftover.reset();
   } catch (...) {
@@ -30,13 +30,9 @@ bool Leftovers::any_for(const Peer& peer) const {
 void Leftovers::settle_for(Peer& peer) {
   for (Leftover& leftover : leftovers_) {
     if (!leftover.holds_up(peer) || leftover.waiting.contains(&peer)) continue;
-    Address address = peer.address();
-    leftover.freed.reserve(leftover.freed.size() + 1);
-    if (!leftover.endpoint.redirect(address)) throw std::bad_alloc();
-    leftover.reset();
-    leftover.address = std::move(address);
     leftover.was_redirected = true;
-    leftover.asks_its_own_node = leftover.node.is_run_of(peer.name());
+    if (!leftover.endpoint.redirect(peer.address())) throw std::bad_alloc();
+    leftover.reset();
     leftover.waiting.insert(&peer);
   }
 }
@@ -56,9 +52,7 @@ void Leftovers::forget(Peer& peer) {
 }
 
 bool Leftovers::Leftover::holds_up(const Peer& peer) const {
-  return (node.is_run_of(peer.name()) || same_node(node.address, peer.name().address)) &&
-         !node.is_apart_from(peer.name()) &&
-         std::ranges::find(freed, peer.address()) == freed.end();
+  return node.is_run_of(peer.name());
 }
 
 void Leftovers::Leftover::reset() {
@@ -71,16 +65,13 @@ void Leftovers::Leftover::reset() {
 void Leftovers::Leftover::complete(const Completion& completion) noexcept {
   if (--resets > 0) return;
   const std::set<Peer*> peers = std::exchange(waiting, {});
-  if (!completion.ok()) {
-    const Error error = endpoint.error().value_or(Error(completion.code));
+  if (!completion.ok() || (was_redirected && endpoint.peer_incarnation() != node.incarnation)) {
+    const Errc code = completion.ok() ? Errc::peer_restarted : completion.code;
+    const Error error = endpoint.error().value_or(Error(code));
     for (Peer* peer : peers) peer->give_up(error);
     return;
   }
-  if (!was_redirected || asks_its_own_node) {
-    owner.leftovers_.remove_if([self = this](const Leftover& other) { return &other == self; });
-  } else {
-    freed.push_back(std::move(address));  // There is room.
-  }
+  owner.leftovers_.remove_if([self = this](const Leftover& other) { return &other == self; });
   for (Peer* peer : peers) peer->advance();
 }
 

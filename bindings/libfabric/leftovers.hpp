@@ -12,7 +12,6 @@
 #include <cstdint>
 #include <list>
 #include <set>
-#include <vector>
 
 #include "progress.hpp"
 #include "spellings.hpp"
@@ -43,8 +42,8 @@ class Leftovers {
 
  private:
   struct Leftover final : Recipient {
-    Leftover(Leftovers& all, NodeName known, Address last, Endpoint&& kept)
-        : owner(all), node(std::move(known)), address(std::move(last)), endpoint(std::move(kept)) {}
+    Leftover(Leftovers& all, NodeName known, Endpoint&& kept)
+        : owner(all), node(std::move(known)), endpoint(std::move(kept)) {}
 
     [[nodiscard]] bool holds_up(const Peer& peer) const;
     void reset();
@@ -52,11 +51,7 @@ class Leftovers {
 
     Leftovers& owner;
     const NodeName node;  ///< Its Peer's name.
-    Address address;      ///< What the last reset went by.
-    bool was_redirected = false;
-    bool asks_its_own_node = false;  ///< The node that has answered at `address` is that one.
-    /// Otherwise it may be a neighbour. That answer frees only the address that it came by.
-    std::vector<Address> freed;
+    bool was_redirected = false;  ///< Then Stile may let another process answer a reset.
     Endpoint endpoint;
     std::size_t resets = 0;  ///< Outstanding. Each cancels the one before it.
     std::set<Peer*> waiting;
