@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <memory>
@@ -15,6 +16,11 @@ constexpr std::size_t kMostParts = 1'000'000;
 /// The rest is kept for peers that have few, so that a stuck one cannot shut them out.
 constexpr std::size_t kSharedParts = 1U << 19U;
 constexpr std::size_t kFewParts = 256;
+
+/// Most waits are over by then.
+constexpr Instant::duration kReminderDelay = std::chrono::milliseconds(100);
+/// Or what hundreds of waiters do when reminded would slow down what they wait for.
+constexpr Instant::duration kReminderSpacing = std::chrono::microseconds(500);
 
 }  // namespace
 
@@ -63,7 +69,11 @@ void Progress::hold() {
 }
 
 void Progress::set_reminder(Waiter& waiter) {
-  if (!waiter.due_) waiter.due_ = reminders_.emplace(now() + kReminderDelay, &waiter).first->first;
+  if (waiter.due_) return;
+  Instant due = now() + kReminderDelay;
+  if (!reminders_.empty()) due = std::max(due, reminders_.rbegin()->first + kReminderSpacing);
+  reminders_.emplace(due, &waiter);
+  waiter.due_ = due;
 }
 
 void Progress::cancel_reminder(Waiter& waiter) noexcept {
@@ -89,8 +99,8 @@ void Progress::run() {
     remind_those_due();
     if (held_ == 0) continue;
     // A reminder that is set meanwhile is due after this, so it need not ring.
-    const Instant::duration sleep =
-        reminders_.empty() ? kReminderDelay : reminders_.begin()->first - now();
+    Instant::duration sleep = kReminderDelay;
+    if (!reminders_.empty()) sleep = std::min(sleep, reminders_.begin()->first - now());
     locked.unlock();
     doorbell_.wait(seen, sleep);
     locked.lock();

@@ -116,8 +116,7 @@ class Progress {
   void hold();
   void release() { --held_; }
 
-  static constexpr std::chrono::milliseconds kReminderDelay{100};
-  /// It is reminded once, that long after the first such call.
+  /// It is reminded once, a moment after the first such call.
   void set_reminder(Waiter& waiter);
   void cancel_reminder(Waiter& waiter) noexcept;
   void remind_those_due() noexcept;

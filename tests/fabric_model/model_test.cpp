@@ -112,7 +112,7 @@ class Program {
   void let_a_moment_pass() {
     note("a moment passes");
     poll();
-    world_.time += fabric::Progress::kReminderDelay;
+    world_.time += std::chrono::milliseconds(200);
     const auto held = domain_.progress().lock();
     domain_.progress().remind_those_due();
   }
