@@ -50,7 +50,7 @@ class Leftovers {
     void complete(const Completion& completion) noexcept override;
 
     Leftovers& owner;
-    const NodeName node;  ///< Its Peer's name.
+    const NodeName node;          ///< Its Peer's name.
     bool was_redirected = false;  ///< Then Stile may let another process answer a reset.
     Endpoint endpoint;
     std::size_t resets = 0;  ///< Outstanding. Each cancels the one before it.

@@ -40,7 +40,8 @@ void for_each_key(const Operation& operation, const auto& visit) {
 Kinship kinship(const Route& other, const Route& own) {
   const Address& address = other.spelling.address;
   const NodeName& node = *own.node;
-  if (address == own.spelling.address || (other.node && other.node->is_run_of(node))) return Kinship::same;
+  if (address == own.spelling.address || (other.node && other.node->is_run_of(node)))
+    return Kinship::same;
   if (other.spelling.mark == mark_of(node.incarnation)) return Kinship::alike;
   if (own.keys.has_one_of(other.keys)) return Kinship::alike;
 
@@ -57,7 +58,7 @@ Kinship kinship(const Route& other, const Route& own) {
   }
   if (touches(address) || touches(other.node->address)) {
     return on_two_machines(other.node->address, node.address) ? Kinship::apart_by_keys
-                                                                         : Kinship::alike;
+                                                              : Kinship::alike;
   }
   // A node's own lanes lead only to a successor that lists them. A relay may follow it anywhere.
   return overlap(other.node->address, address) ? Kinship::apart : Kinship::apart_by_keys;

@@ -20,7 +20,7 @@ nodes](fabric-whole-names-with-one-private-lane-are-one-peer.md) does not reach 
 **Fix.** Nodes that tell no incarnation are joined only if one has every lane of the other. If they merely share a lane, they are two
 `Peer`s, and [the invariant](fabric-add-passes-block-by-later-lane-after-restart.md) orders them, since they might be one node that was renumbered.
 
-**Cost.** Until one of the two is upgraded, a fence on either waits for earlier work on both, and is cancelled if that fails.
+**Cost.** A fence on either waited for earlier work on both, and was cancelled if that failed. That ended when old nodes came to be [known by their handshakes](fabric-old-peer-relayed-write-lands-late.md).
 
 **Test.** `Model.WithNoFaultNothingFailsHoweverTheNodesAreSpelt` in tests/fabric_model has such nodes, and fails without the fix. The
 case that showed it was run again with the old release's targets: no operation failed.

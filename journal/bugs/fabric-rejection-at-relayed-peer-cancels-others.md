@@ -11,4 +11,9 @@
 **Fix.** A rejection shows it just as well, unless it is of the key: that write may have been meant for the fence's node. Counting it too let a fence
 pass such a write in the model test (seed 13274 of the histories with names that mislead). Work that was posted before the fence's node first answered still [shows nothing](../../docs/libfabric.md#when-a-fence-goes-on).
 
+**What is left, and why.** A wrong key at a node behind a relay cancels other peers' fences until `fi_enable`, unless that node has applied other work since they first answered. Take two runs. In one the key is
+simply wrong. In the other the relay has been turned to the fence's node, the key is of a region that this has just closed, and the write goes by a connection that the relay had made before. Both nodes know nothing of
+that key, so no question tells the runs apart. In the second a write for the fence's node has failed, and the signal must not go. So no fix is possible that never gives a wrong answer.
+
 **Test.** `Recovery.AWriteThatANodeBehindARelayRejectsStopsNoOtherNodesSignal` in tests/libfabric/recovery_test.cpp, which fails without the fix.
+`Recovery.KnownIssueAWrongKeyAtANodeBehindARelayStopsAnotherNodesSignal` there is expected to fail.

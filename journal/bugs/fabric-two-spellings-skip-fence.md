@@ -27,7 +27,10 @@ adds doubt, and only about the node that is named, so a dead peer holds up nobod
 
 **What is left.** One node's name, or an address that has led to its own lanes, is taken not to lead to another node that listed none of them. That is wrong if the address
 has moved there. A name with no mark is believed as before: one from an older provider, or with lanes of over 59 bytes. To doubt those would let a dead peer cancel every fence, as during an upgrade.
-One key in use by both addresses does show that they are one node, so this takes a block and a counter in different regions.
+One key [in use by both addresses](fabric-forgotten-key-lets-signal-pass.md) does show that they are one node. So this takes a block in a region that the signal's address has not lately used.
+
+No rule at the origin can close that. Take two runs, in which a block with a key that is new to the origin goes by one node's name, and nobody answers. In one that node is dead. In the other its address
+has moved to the fence's node, and is down. The origin is given the same calls, and gets the same packets. The signal must go in the first, or every dead peer would fail all the others, and must not in the second.
 
 A block by a moved address differs from one for a dead peer only in its key, which the provider always chooses. Two ways to tell whose a key is were worked out, and not built:
 
@@ -36,7 +39,8 @@ A block by a moved address differs from one for a dead peer only in its key, whi
 - *Let the keys of one node share some bits.* That needs no question. But whoever holds one key then knows that much of the others, and [64 random bits](../../docs/security.md) are promised.
   With 16 bits, one dead node in 128 would also cancel some sound peer's fences, in a cluster of 512.
 
-A question that carries only a hash of the key would serve for regions that are still open, and takes a new wire version.
+A question that carries only a hash of the key would let the node that is asked try guesses at a third node's key by itself, where today each takes a round trip and is refused. What is left to try
+is a private test of equality between the two, in a new wire version. It would serve only for regions that are still open, at nodes that have been upgraded, and each fence would first ask about every key that is outstanding and has yet to work.
 
 **Cost.** One round trip before the first operation on a peer, and after each failure. Every domain that issues operations now has its thread.
 An address that was given as text, and has never answered, holds up the fences of its endpoint's other peers: for a round trip, or for 2 s at each try if it is dead.

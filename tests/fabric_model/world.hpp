@@ -83,7 +83,8 @@ class World {
   std::vector<std::shared_ptr<Stream>> streams;
   std::deque<Completion> completions;
   std::chrono::steady_clock::time_point time{};
-  /// The provider's own thread finds no completions and sees no time pass, or it would have a say in the order.
+  /// The provider's own thread finds no completions and sees no time pass,
+  /// or it would have a say in the order.
   const std::thread::id thread = std::this_thread::get_id();
 
  private:

@@ -672,9 +672,9 @@ TEST_F(Recovery, KnownIssueAWrongKeyAtANodeBehindARelayStopsAnotherNodesSignal) 
   const Forwarder relay(other.address().lanes[0].socket);
   const fi_addr_t relayed = insert({{{relay.front()}}});
   use(peer);
-  ASSERT_EQ(port.outcome(
-                fi_write(port.ep(), few.data(), 8, nullptr, relayed, 0, other.key + 1, nullptr)),
-            FI_EKEYREJECTED);
+  ASSERT_EQ(
+      port.outcome(fi_write(port.ep(), few.data(), 8, nullptr, relayed, 0, other.key + 1, nullptr)),
+      FI_EKEYREJECTED);
   EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), FI_ECANCELED);  // It should have succeeded.
   ok(fi_enable(port.ep()));
   EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), 0);
@@ -1066,8 +1066,8 @@ TEST_F(Recovery, AWriteByARelayThatHasFailedTwiceDoesNotLandOnALaterOne) {
   expect_that_a_new_write_stays();
 }
 
-/// A node of wire version 5, whose directory does not say which run it is from. A write by its relay
-/// has failed, and the relay still has it.
+/// A node of wire version 5, whose directory does not say which run it is from. A write by its
+/// relay has failed, and the relay still has it.
 class OldNodeBehindARelay : public Recovery {
  protected:
   static Node start_old_node() {

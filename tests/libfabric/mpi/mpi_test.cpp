@@ -142,5 +142,13 @@ TEST(MpiKnownIssue, AnAccumulateOfAPairAtAnOddIndexIsExpectedToFail) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(odd.exit_code, 0), "exit_code");
 }
 
+TEST(MpiPairs, OneAtAnOddIndexIsReplacedIfOpenMpiIsToldToUseNoAtomic) {
+  const ScratchDirectory scratch;
+  Program job(MPI_SOURCES "/mpirun",
+              {"stile", "-np", "2", "--mca", "orte_tmpdir_base", scratch.path(), "--mca",
+               "osc_rdma_network_max_amo", "0", MPI_PAIRS, "1"});
+  EXPECT_EQ(job.finish().exit_code, 0);
+}
+
 }  // namespace
 }  // namespace stile::test
