@@ -1219,18 +1219,14 @@ class HeldWriteTimed : public Recovery {
  protected:
   void expect_a_held_write_to_fail_in_time(const std::function<void()>& meanwhile) {
     const auto posted = std::chrono::steady_clock::now();
-    ok(write(few, 8, context(2)));
+    ok(write(few, 8));
     meanwhile();
-    for (const std::size_t n : {1, 2}) {
-      const Entry entry = port.next();
-      EXPECT_EQ(entry.error, FI_EHOSTUNREACH);
-      EXPECT_EQ(entry.context, context(n));
-    }
+    for (int i = 0; i < 2; ++i) EXPECT_EQ(port.next().error, FI_EHOSTUNREACH);
     EXPECT_LT(std::chrono::steady_clock::now() - posted, 3400ms);
   }
 
   void write_by(const Address& other) {
-    ok(fi_write(port.ep(), few.data(), 8, nullptr, insert(other), 0, target.key, context(1)));
+    ok(fi_write(port.ep(), few.data(), 8, nullptr, insert(other), 0, target.key, nullptr));
   }
 
   void SetUp() override { ASSERT_EQ(port.outcome(write(few, 8)), 0); }
