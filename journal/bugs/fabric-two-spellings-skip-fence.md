@@ -49,6 +49,6 @@ A node's name differs from run to run, though its lanes do not.
 **Test.** `Recovery.AReorderedNameDoesNotHideTheFirstLaneFromAnOldAddress`, `.TwoSelectionsWithNoLaneInCommonAreOnePeer`, `.WhatSelectionsPostBeforeTheirNodeHasAnsweredIsAppliedInTheOrderOfPosting`,
 `.ASignalThatAwaitsItsNodeDoesNotPassAFailureThatIsClearedMeanwhile` and
 `.AnAddressFromBeforeARestartIsOnePeerWithTheNewOne` in tests/libfabric/recovery_test.cpp, which fail without the fix.
-So do `SlowSpelling.*` and `UnlistedName.*` there, but for `UnlistedName.KnownIssueASignalInAnotherRegionPassesAWriteByAnotherNodesName`, which shows what is left, as an expected failure.
+So do `SlowSpelling.*` and `UnlistedName.*` there, but for `UnlistedName.KnownIssueASignalInAnotherRegionPassesAWriteByAnotherNodesName` and `…ByANameThatDoesNotSayWhoseItIs`, which show what is left, as expected failures.
 `Model.TheSameHoldsOfNamesThatWereTextOrWhoseLanesHaveAllBeenRenumbered` in tests/fabric_model has such names in its histories.
 `Recovery.AFenceDoesNotWaitForAnotherPeerThatHasNeverAnsweredToItsOwnName` and the two after it bound the cost. The first used to give its silent peer as text, which is the very case that must now wait.

@@ -992,6 +992,13 @@ TEST_F(UnlistedName, KnownIssueASignalInAnotherRegionPassesAWriteByAnotherNodesN
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(target.word(0), 0U), "word");
 }
 
+// Expected to fail: nothing in such a name, as an older provider gives, ties it to the node.
+TEST_F(UnlistedName, KnownIssueASignalInAnotherRegionPassesAWriteByANameThatDoesNotSayWhoseItIs) {
+  post_a_block_and_its_signal(port.insert(with_the_relays_lane({})), whole);
+  for (int i = 0; i < 2; ++i) std::ignore = port.next();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(target.word(0), 0U), "word");
+}
+
 /// A name with another first lane, as after a renumbering. Only the relay there leads to the node.
 class NewName : public Recovery {
  protected:
