@@ -106,6 +106,7 @@ These came after 2128e0a, and are in no table above.
 
 - The wire is at version 7, and still speaks 4 to 6. The library's soname is 0.2, so programs must be linked again.
 - `zero_copy` defaults to never.
+- `stile agent` [does not start](bugs/more-bad-usage-exits-1.md) if it is given a flag for etcd, and no etcd.
 - A call or batch of which a part was applied completes with `cancelled` when another part is rejected. The endpoint's error names the rejection.
 - A Mooncake engine refuses the addresses of a peer's dead process until `send_probe`.
 - A node that is short of descriptors keeps to one lane a peer, and in the end closes connections that are in use: [docs/scale.md](../docs/scale.md).

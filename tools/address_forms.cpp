@@ -62,19 +62,49 @@ Status check_lane(std::string_view text) {
   return bad_address(text, "%INTERFACE:PORT or SUBNET/BITS:PORT, as in 10.0.1.0/24:7000");
 }
 
+std::vector<std::string> lanes_of(const std::string& peer) {
+  std::vector<std::string> lanes;
+  std::istringstream in(peer + ',');
+  for (std::string lane; std::getline(in, lane, ',');) lanes.push_back(lane);
+  return lanes;
+}
+
+Status check_count(const std::vector<std::string>& lanes) {
+  if (lanes.size() <= kMaxLanes) return {};
+  return fail(Errc::invalid_argument, fmt::format("there may be {} lanes at most", kMaxLanes));
+}
+
+Status check_fabric(const std::vector<std::string>& lanes) {
+  const auto is_fallback = [](const std::string& lane) { return lane.starts_with('+'); };
+  if (lanes.empty() || !std::ranges::all_of(lanes, is_fallback)) return {};
+  return fail(Errc::invalid_argument, "at least one lane must not be a fallback");
+}
+
 }  // namespace
 
 Status check_peer(const std::string& peer) {
-  std::istringstream lanes(peer + ',');
-  for (std::string lane; std::getline(lanes, lane, ',');) {
+  const auto lanes = lanes_of(peer);
+  for (const std::string& lane : lanes) {
     const auto port = check_host_and_port(without_plus(lane));
     if (!port) return tl::unexpected(port.error());
     if (*port == 0) return bad_address(lane, "HOST:PORT, with a port above 0");
+    if (const auto socket = SocketAddress::parse(without_plus(lane));
+        socket && socket->is_wildcard()) {
+      return bad_address(lane, "a host, since nobody can dial a wildcard");
+    }
   }
-  return {};
+  return check_count(lanes);
+}
+
+Status check_whole_or_lone(const std::string& peer) {
+  const auto lanes = lanes_of(peer);
+  return check_peer(peer).and_then(
+      [&] { return lanes.size() == 1 ? Status{} : check_fabric(lanes); });
 }
 
 Status check_addresses(const AgentFlags& flags) {
+  if (auto checked = check_count(flags.listen); !checked) return checked;
+  if (auto checked = check_fabric(flags.listen); !checked) return checked;
   for (const std::string& lane : flags.listen) {
     if (auto checked = check_lane(without_plus(lane)); !checked) return checked;
   }

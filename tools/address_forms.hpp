@@ -12,6 +12,9 @@ namespace stile::tools {
 /// A whole address, or one HOST:PORT of it.
 [[nodiscard]] Status check_peer(const std::string& peer);
 
+/// The same, but several lanes are a whole address, and so cannot all be fallbacks.
+[[nodiscard]] Status check_whole_or_lone(const std::string& peer);
+
 /// Those of --listen, --advertise, --host and --metrics.
 [[nodiscard]] Status check_addresses(const AgentFlags& flags);
 

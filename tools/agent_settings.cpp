@@ -4,6 +4,7 @@
 #include <toml++/toml.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <fstream>
 #include <limits>
@@ -189,6 +190,19 @@ Status apply_flags(const AgentFlags& flags, AgentSettings& settings) {
   return apply_lane_flags(flags, config.lanes);
 }
 
+/// A file may keep settings for an etcd that it does not name. A flag is meant to take effect.
+Status check_etcd_flags(const AgentFlags& flags, const RegistryConfig& etcd) {
+  const auto is_for_etcd = [](const AgentSetting& flag) { return flag.key.starts_with("etcd"); };
+  if (std::ranges::none_of(flags.agent, is_for_etcd)) return {};
+  if (etcd.endpoints.empty()) {
+    return fail(Errc::invalid_argument, "the other flags for etcd need --etcd");
+  }
+  if (etcd.cert_file.empty() != etcd.key_file.empty()) {
+    return fail(Errc::invalid_argument, "--etcd-cert-file and --etcd-key-file go together");
+  }
+  return {};
+}
+
 }  // namespace
 
 std::filesystem::path default_control_socket() {
@@ -225,7 +239,9 @@ Result<AgentSettings> settle(const AgentFlags& flags) {
       return tl::unexpected(read.error());
     }
   }
-  return apply_flags(flags, settings).map([&] { return settings; });
+  return apply_flags(flags, settings)
+      .and_then([&] { return check_etcd_flags(flags, settings.etcd); })
+      .map([&] { return settings; });
 }
 
 }  // namespace stile::tools

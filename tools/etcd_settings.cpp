@@ -58,6 +58,8 @@ Status check_etcd_forms(const RegistryConfig& config, std::string_view name) {
   forms.endpoints = config.endpoints;
   forms.prefix = config.prefix;
   forms.lease = config.lease;
+  // Any certificate rules out http. Whether it can be read is no matter of form.
+  if (!config.ca_file.empty() || !config.cert_file.empty()) forms.ca_file = "/dev/null";
   if (forms.endpoints.empty()) forms.endpoints = {"localhost:2379"};  // The file may have them.
   const auto registry = Registry::open(forms);
   std::stop_source stop;

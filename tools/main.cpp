@@ -67,8 +67,10 @@ void add_node_flags(CLI::App& command, AgentFlags& flags) {
       ->delimiter(',');
   command.add_option("--key-file", flags.key_file, "The cluster key")->type_name("FILE");
   command.add_flag("--insecure", flags.insecure, "Allow listening beyond loopback without a key");
-  command.add_option("--io-threads", flags.io_threads,
-                     "The most threads that move bytes; 0 is up to one for each core");
+  command
+      .add_option("--io-threads", flags.io_threads,
+                  "The most threads that move bytes; 0 is up to one for each core")
+      ->check(CLI::Range(0, 256).description(""));
   command.add_option("--busy-poll-us", flags.busy_poll_us, "How long they spin before sleeping");
 }
 
@@ -241,15 +243,12 @@ Status check_usage(std::string_view command, const Flags& flags) {
         .and_then([&] { return check_complete(flags.agent); });
   }
   if (command == "fault") return check_fault(flags.fault);
-  if (command == "ping") return check_peer(flags.peer);
+  if (command == "ping") return check_whole_or_lone(flags.peer);
   if (command != "show") return {};
   if (!flags.show.etcd.empty()) {
-    if (std::ranges::count(flags.show.etcd, "etcd", &AgentSetting::key) == 0) {
-      return fail(Errc::invalid_argument, "the other flags for etcd need --etcd");
-    }
-    return check_settings(flags.show.etcd).and_then([&] {
-      return check_etcd_forms({}, flags.show.peer);
-    });
+    return check_settings(flags.show.etcd)
+        .and_then([&] { return settle({.agent = flags.show.etcd}); })
+        .and_then([&](const AgentSettings&) { return check_etcd_forms({}, flags.show.peer); });
   }
   if (flags.show.peer.empty()) return fail(Errc::invalid_argument, "give a HOST:PORT, or --etcd");
   return check_peer(flags.show.peer);

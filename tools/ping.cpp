@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <future>
 #include <map>
+#include <sstream>
 #include <system_error>
 #include <thread>
 
@@ -135,9 +136,22 @@ void check_whole_address(Node& node, Endpoint& whole, std::vector<Result<std::st
   }
 }
 
+/// Address::parse, but for the names of hosts.
+Result<Address> resolve_each_lane(std::string_view peer) {
+  Address address;
+  std::istringstream lanes{std::string(peer)};
+  for (std::string lane; std::getline(lanes, lane, ',');) {
+    const bool fallback = lane.starts_with('+');
+    const auto socket = SocketAddress::resolve(lane.substr(fallback ? 1 : 0));
+    if (!socket) return tl::unexpected(socket.error());
+    address.lanes.push_back({*socket, fallback});
+  }
+  return address.validate().map([&] { return address; });
+}
+
 /// If the one lane that we know does not name the others, pinging it will say why.
 Result<Address> find_lanes(Node& node, std::string_view peer) {
-  if (peer.find(',') != std::string_view::npos) return Address::parse(peer);
+  if (peer.find(',') != std::string_view::npos) return resolve_each_lane(peer);
   const auto socket = SocketAddress::resolve(peer.substr(peer.starts_with('+') ? 1 : 0));
   if (!socket) return tl::unexpected(socket.error());
   const Address lone{.lanes = {{*socket}}};

@@ -188,6 +188,42 @@ TEST_F(Agent, TakesAMissingFlagForBadUsageUnlessAFileMightHaveSuppliedIt) {
   EXPECT_THAT(run_stile({"show", "--etcd-prefix", "/a/", "a"}), Complained(2, "--etcd"));
 }
 
+TEST_F(Agent, TakesTooManyThreadsOrLanesForBadUsage) {
+  EXPECT_THAT(refused({"--io-threads", "257"}), Complained(2, "256"));
+  EXPECT_THAT(refused({"--io-threads", "0256", "--listen", "192.0.2.1:0"}),
+              Complained(1, "insecure"));
+  std::string lanes = "192.0.2.1:1";
+  for (unsigned count = 1; count < kMaxLanes; ++count) lanes += ",192.0.2.1:1";
+  EXPECT_THAT(refused({"--listen", lanes}), Complained(1, "insecure"));
+  lanes += ",192.0.2.1:1";
+  EXPECT_THAT(refused({"--listen", lanes}), Complained(2, "16"));
+  for (const char* command : {"ping", "show"}) {
+    EXPECT_THAT(run_stile({command, lanes}), Complained(2, "16")) << command;
+  }
+}
+
+TEST_F(Agent, TakesFlagsForEtcdThatDoNotGoTogetherForBadUsage) {
+  const std::string file = directory.write("empty.toml", "");
+  for (const char* half : {"--etcd-cert-file", "--etcd-key-file"}) {
+    EXPECT_THAT(refused({"--etcd", "localhost:1", "--node-name", "a", half, file}),
+                Complained(2, "go together"));
+    EXPECT_THAT(refused({"--etcd", "localhost:1", "--node-name", "a", half, file, "-c", file}),
+                Complained(1, "go together"));
+    EXPECT_THAT(run_stile({"show", "--etcd", "localhost:1", half, file}),
+                Complained(2, "go together"));
+  }
+  EXPECT_THAT(run_stile({"show", "--etcd", "http://localhost:1", "--etcd-ca-file", file}),
+              Complained(2, "https"));
+  EXPECT_THAT(run_stile({"show", "--etcd", "localhost:1", "--etcd-ca-file", directory / "none"}),
+              Complained(1, "No such file"));
+  // No region could be made there, so an agent that lets the flag pass does not run on.
+  EXPECT_THAT(run_stile({"agent", "--etcd-prefix", "/a/", "--region-file", file + "/region"}),
+              Complained(2, "need --etcd"));
+  EXPECT_THAT(
+      run_stile({"agent", "--etcd-prefix", "/a/", "--region-file", file + "/region", "-c", file}),
+      Complained(1, "need --etcd"));
+}
+
 TEST_F(Agent, StartsAgainOverWhatAKilledOneLeft) {
   RunningAgent first(agent_in(directory));
   first.program.signal(SIGKILL);
@@ -265,7 +301,7 @@ TEST_F(Agent, SaysWhatIsWrongWithItsFlags) {
   EXPECT_THAT(refused({"--region-size", "2MB"}), Complained(2, "bad region size"));
   EXPECT_THAT(refused({"--region-size", "16777216TiB"}), Complained(2, "bad region size"));
   EXPECT_THAT(refused({"--rights", "rx"}), Complained(2, "bad rights"));
-  EXPECT_THAT(refused({"--listen", "+127.0.0.1:0"}), Complained(1, "fallback"));
+  EXPECT_THAT(refused({"--listen", "+127.0.0.1:0"}), Complained(2, "fallback"));
   EXPECT_THAT(refused({"--advertise", "127.0.0.1:0"}), Complained(2, "there are 4"));
   EXPECT_THAT(refused({"--announce-file", directory / "no/such"}), Complained(1, "cannot write"));
   EXPECT_THAT(refused({"--lisen", "127.0.0.1:0"}), Complained(2, "--lisen"));

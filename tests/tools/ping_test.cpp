@@ -50,6 +50,22 @@ TEST_F(Ping, TakesAFallbackAsTheAgentPrintsIt) {
   EXPECT_THAT(outcome.out, AllOf(works(0), works(1), works(2), works(3)));
 }
 
+TEST_F(Ping, TakesTheNameOfAHostInAWholeAddress) {
+  const auto node = Node::start({.lanes = {{"localhost:0"}, {"127.0.0.2:0"}}}).value();
+  const auto lanes = node.address().lanes;
+  const Outcome outcome = run_stile({"ping", "localhost:" + std::to_string(lanes[0].socket.port) +
+                                                 "," + lanes[1].socket.to_string()});
+  EXPECT_THAT(outcome, ExitedCleanly());
+  EXPECT_THAT(outcome.out, AllOf(HasSubstr("lane 1"), testing::Not(HasSubstr("failed"))));
+}
+
+TEST_F(Ping, TakesAnAddressThatNoNodeCanHaveForBadUsage) {
+  EXPECT_THAT(run_stile({"ping", "+" + lane(2) + ",+" + lane(3)}), Complained(2, "fallback"));
+  for (const char* command : {"ping", "show"}) {
+    EXPECT_THAT(run_stile({command, "0.0.0.0:1"}), Complained(2, "wildcard")) << command;
+  }
+}
+
 TEST_F(Ping, TriesEachLaneItselfTheFallbackToo) {
   inject(FaultAction::kill, 0);
   inject(FaultAction::drop, 3);
