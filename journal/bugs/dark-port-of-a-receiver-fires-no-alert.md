@@ -1,6 +1,6 @@
 # A receiver's port that keeps its carrier and passes nothing fires no alert
 
-**Status:** fixed, where one Prometheus scrapes both ends and they number their lanes alike.
+**Status:** fixed, where one Prometheus scrapes both ends and they number their lanes alike. A port that can still dial out took [another fix](firewalled-port-fires-no-alert.md).
 
 **Found by** independent testing of the operator's tools.
 

@@ -1,6 +1,6 @@
 # While one follower of etcd hung, a second node could take a living node's name
 
-**Status:** fixed.
+**Status:** fixed. A member that is slow, and does not hang, took [another fix](one-slow-member-loses-living-names.md).
 
 **Found by** independent testing of the operator's tools.
 

@@ -12,3 +12,4 @@
 which the simulator cannot do, so nothing would have guarded order there.
 
 **Test.** `ASlowPage.OnlyDelaysAnEndpointWhoseSmallPutMeetsItOrWhoseLargePutBeginsInIt` in tests/faults/slow_page_test.cpp, which fails without the fix.
+What is left has the same known issue and expected failure as [a small put](small-put-fails-on-a-slow-page.md).

@@ -1,6 +1,6 @@
 # A node that had lost its name in an emptied etcd took it back from its successor after a restore
 
-**Status:** fixed.
+**Status:** fixed. A restore before the successor has been seen to renew took [another fix](glimpse-of-successor-wins-the-name.md).
 
 **Found by** independent testing of the fixes to names in etcd.
 

@@ -1,6 +1,6 @@
 # While every member of etcd was slow, a living node's name expired
 
-**Status:** fixed. It was caused by [an earlier fix](hung-etcd-follower-gives-away-living-name.md), and never released.
+**Status:** fixed. It was caused by [an earlier fix](hung-etcd-follower-gives-away-living-name.md), and never released. This fix [left out slower members](slow-etcd-still-expires-a-living-name.md), and [kept to a single slow one](one-slow-member-loses-living-names.md).
 
 **Found by** independent testing of names in etcd.
 

@@ -18,4 +18,4 @@ A sweep for descriptors that met `HeldUp` while closing was cut short, and forgo
 The endpoint whose small put or atomic meets the page [may still fail](small-put-fails-on-a-slow-page.md) after 2 s, and `snapshot()` waits for that page.
 
 **Test.** `ASlowPage.FailsNoPeerButOneWhoseResetItHoldsUp` and `ASlowPageOnTheOnlyThread.*` in tests/faults/slow_page_test.cpp, and `Scheduling.ARunThatBlocks*` in tests/node/scheduler_test.cpp, which fail without the fix.
-`ASlowPage.ThatAGetAndItsTwinRead*` shows that a second copy of a blocked get lets nothing past its fence or a revocation.
+`ASlowPage.ThatAGetAndItsTwinRead*` shows that a second copy of a blocked get lets nothing past its fence or a revocation. What is left has a known issue and an expected failure [of its own](slow-readers-use-up-the-stand-ins.md).
