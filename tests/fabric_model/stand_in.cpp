@@ -1,5 +1,6 @@
 // As much of Stile's API as the provider links to, played by the World.
 #include "fabric_model/world.hpp"
+#include "libfabric/clock.hpp"
 #include "stile/control.hpp"
 #include "stile/node.hpp"
 
@@ -25,6 +26,11 @@ tl::unexpected<Error> not_played() {
 }
 
 }  // namespace
+
+fabric::Instant fabric::now() {
+  const World& world = World::current();
+  return std::this_thread::get_id() == world.thread ? world.time : Instant();
+}
 
 Endpoint::Endpoint(std::shared_ptr<node::Outbound> outbound, Birth birth)
     : outbound_(std::move(outbound), birth) {}
@@ -59,6 +65,10 @@ Status Endpoint::ping(Tag tag) {
 
 Status Endpoint::get_address(std::span<char, kAddressBytes> into, Tag tag) {
   return submit(*outbound_, {Work::Kind::question, tag, {}, into});
+}
+
+std::uint64_t Endpoint::peer_incarnation() const {
+  return outbound_->met->number;
 }
 
 Status Endpoint::reset(OptionalTag tag) {

@@ -16,7 +16,7 @@ namespace stile::test {
 
 struct Process {
   std::uint64_t number = 0;
-  bool is_old = false;  ///< Of wire version 5, which tells no incarnation.
+  bool is_old = false;  ///< Of wire version 5, whose address has no incarnation.
   Address address;
   Address former{};  ///< The lanes that it had before they were renumbered.
   SocketAddress relay{};
@@ -36,6 +36,7 @@ struct Work {
   OptionalTag tag{};
   RemoteAddress at{};
   std::span<char> answer{};
+  bool is_overdue = false;
 };
 
 }  // namespace stile::test
@@ -81,7 +82,9 @@ class World {
 
   std::vector<std::shared_ptr<Stream>> streams;
   std::deque<Completion> completions;
-  /// The provider's own thread finds no completions, or it would have a say in the order.
+  std::chrono::steady_clock::time_point time{};
+  /// The provider's own thread finds no completions and sees no time pass,
+  /// or it would have a say in the order.
   const std::thread::id thread = std::this_thread::get_id();
 
  private:

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "libfabric/support/target.hpp"
+#include "node/agent.hpp"
 #include "stile/node.hpp"
 #include "support/forwarder.hpp"
 
@@ -665,6 +666,20 @@ TEST_F(Recovery, AWriteThatANodeBehindARelayRejectsStopsNoOtherNodesSignal) {
   EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), 0);
 }
 
+// Expected to fail: the relay may have been turned to the sound node, and the write meant for that.
+TEST_F(Recovery, KnownIssueAWrongKeyAtANodeBehindARelayStopsAnotherNodesSignal) {
+  Target other;
+  const Forwarder relay(other.address().lanes[0].socket);
+  const fi_addr_t relayed = insert({{{relay.front()}}});
+  use(peer);
+  ASSERT_EQ(
+      port.outcome(fi_write(port.ep(), few.data(), 8, nullptr, relayed, 0, other.key + 1, nullptr)),
+      FI_EKEYREJECTED);
+  EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), FI_ECANCELED);  // It should have succeeded.
+  ok(fi_enable(port.ep()));
+  EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), 0);
+}
+
 // The last is expected to fail: this cannot be told from a relay to the sound node that is down.
 TEST_F(Recovery, KnownIssueTextThatHasNeverAnsweredHoldsUpOnlyFencesButFailsThem) {
   Target silent;
@@ -936,6 +951,29 @@ TEST_F(UnlistedName, AWriteThatFailsStopsASignalInTheSameRegion) {
   expect_both_to_fail(FI_EHOSTUNREACH);
 }
 
+TEST_F(UnlistedName, HoweverManyOtherRegionsAreWrittenInBetween) {
+  constexpr std::uint64_t kOthers = 300;
+  peer = port.insert(with_the_relays_lane({}));
+  ok(write(few, 8));
+  for (std::uint64_t n = 1; n <= kOthers; ++n) {
+    ok(fi_write(port.ep(), few.data(), 8, nullptr, peer, 8, target.key + n, nullptr));
+  }
+  peer = whole;
+  ok(add_one(0, FI_FENCE));
+  for (std::uint64_t n = 0; n < kOthers; ++n) ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
+  expect_both_to_fail(FI_EHOSTUNREACH);
+}
+
+TEST_F(UnlistedName, AndIfOnlyTheWritesLastSegmentIsInThatRegion) {
+  const iovec local{const_cast<std::byte*>(data.data()), 16};
+  const std::array<fi_rma_iov, 2> remote{{{8, 8, target.second_key}, {16, 8, target.key}}};
+  const fi_addr_t unlisted = port.insert(with_the_relays_lane({}));
+  const fi_msg_rma block{&local, nullptr, 1, unlisted, remote.data(), 2};
+  ok(fi_writemsg(port.ep(), &block, 0));
+  ok(add_one(0, FI_FENCE));
+  expect_both_to_fail(FI_EHOSTUNREACH);
+}
+
 TEST_F(UnlistedName, TextThatWasLookedUpStopsASignalInAnotherRegion) {
   post_a_block_and_its_signal(port.insert(looked_up(relayed)), whole);
   expect_both_to_fail(FI_EHOSTUNREACH);
@@ -950,6 +988,13 @@ TEST_F(UnlistedName, SoDoesTheNodesOwnNameThoughEveryLaneHasChanged) {
 // Expected to fail: it cannot be told from a write to that other node, which must hold up nobody.
 TEST_F(UnlistedName, KnownIssueASignalInAnotherRegionPassesAWriteByAnotherNodesName) {
   post_a_block_and_its_signal(port.insert(with_the_relays_lane(port.name())), whole);
+  for (int i = 0; i < 2; ++i) std::ignore = port.next();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(target.word(0), 0U), "word");
+}
+
+// Expected to fail: nothing in such a name, as an older provider gives, ties it to the node.
+TEST_F(UnlistedName, KnownIssueASignalInAnotherRegionPassesAWriteByANameThatDoesNotSayWhoseItIs) {
+  post_a_block_and_its_signal(port.insert(with_the_relays_lane({})), whole);
   for (int i = 0; i < 2; ++i) std::ignore = port.next();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(target.word(0), 0U), "word");
 }
@@ -1026,6 +1071,68 @@ TEST_F(Recovery, AWriteByARelayThatHasFailedTwiceDoesNotLandOnALaterOne) {
   }
   peer = whole;
   expect_that_a_new_write_stays();
+}
+
+/// A node of wire version 5, whose directory does not say which run it is from. A write by its
+/// relay has failed, and the relay still has it.
+class OldNodeBehindARelay : public Recovery {
+ protected:
+  static Node start_old_node() {
+    auto agent = must(node::Agent::start({}, {4, 5}));
+    agent->directory->set_incarnation(0);
+    must(agent->directory->publish("edition", "2"));
+    return node::Agent::as_node(std::move(agent));
+  }
+
+  void SetUp() override {
+    ASSERT_EQ(store(relayed, 1), 0);
+    holds = true;
+    ASSERT_EQ(store(relayed, 2), FI_EHOSTUNREACH);
+  }
+  void TearDown() override { let_go(); }
+
+  [[nodiscard]] int store(fi_addr_t by, std::uint64_t value) const {
+    const auto key = static_cast<std::uint64_t>(region.handle().key);
+    return port.outcome(fi_write(port.ep(), &value, 8, nullptr, by, 0, key, nullptr));
+  }
+
+  void let_go() {
+    holds = false;
+    holds.notify_all();
+  }
+
+  void expect_that_a_write_by_its_name_stays() {
+    ASSERT_EQ(store(insert(node.address()), 3), 0);
+    port.endpoint.reset();
+    let_go();
+    await("the node has read every connection to its end", [&] {
+      return std::ranges::all_of(node.snapshot().origins,
+                                 [](const auto& origin) { return origin.connections == 0; });
+    });
+    EXPECT_EQ(read_counter(word), 3U);
+  }
+
+  std::uint64_t word = 0;
+  Node node = start_old_node();
+  const Region region = must(node.register_region(std::as_writable_bytes(std::span(&word, 1))));
+  std::atomic<bool> holds = false;
+  const Forwarder relay{node.address().lanes[0].socket, [this](const auto&) { holds.wait(true); }};
+  fi_addr_t relayed = insert({{{relay.front()}}});
+};
+
+TEST_F(OldNodeBehindARelay, TheWriteDoesNotLandOnOneMadeAfterTheEndpointWasEnabledAgain) {
+  ok(fi_enable(port.ep()));
+  expect_that_a_write_by_its_name_stays();
+}
+
+TEST_F(OldNodeBehindARelay, NorAfterTheRelayWasRemoved) {
+  ok(fi_av_remove(port.addresses.get(), &relayed, 1, 0));
+  expect_that_a_write_by_its_name_stays();
+}
+
+TEST_F(OldNodeBehindARelay, NorAfterAnotherEndpointWasOpened) {
+  reopen();
+  expect_that_a_write_by_its_name_stays();
 }
 
 // Its first lane is a relay's, so this is like the name of a node whose first card is renumbered.
@@ -1112,6 +1219,40 @@ TEST_F(RecoveryTimed, EachEndpointWaitsItsOwnTwoSecondsForAPeerThatWasInsertedAg
     post(by);
   }
   for (std::size_t by = 0; by < posted.size(); ++by) next_takes_two_seconds(by);
+}
+
+/// The peer is known by its name. A write by another address is out, and will never be answered.
+class HeldWriteTimed : public Recovery {
+ protected:
+  void expect_a_held_write_to_fail_in_time(const std::function<void()>& meanwhile) {
+    const auto posted = std::chrono::steady_clock::now();
+    ok(write(few, 8));
+    meanwhile();
+    for (int i = 0; i < 2; ++i) EXPECT_EQ(port.next().error, FI_EHOSTUNREACH);
+    EXPECT_LT(std::chrono::steady_clock::now() - posted, 3400ms);
+  }
+
+  void write_by(const Address& other) {
+    ok(fi_write(port.ep(), few.data(), 8, nullptr, insert(other), 0, target.key, nullptr));
+  }
+
+  void SetUp() override { ASSERT_EQ(port.outcome(write(few, 8)), 0); }
+
+  ClosedRelay relay{target.address().lanes[0].socket};
+};
+
+TEST_F(HeldWriteTimed, OneThatWaitsForAnotherAddressOfADeadPeerDoesNotWaitTwice) {
+  target.kill();
+  write_by(relay.address());
+  expect_a_held_write_to_fail_in_time([] {});
+}
+
+TEST_F(HeldWriteTimed, NorIfThePeerDiesWhileItWaits) {
+  write_by(relay.address());
+  expect_a_held_write_to_fail_in_time([&] {
+    std::this_thread::sleep_for(300ms);
+    target.kill();
+  });
 }
 
 TEST_F(Recovery, EnablingWhileThePeerIsStillAwayLeavesNoErrorBehind) {
