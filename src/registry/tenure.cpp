@@ -84,7 +84,7 @@ Result<Address> answers(const std::shared_ptr<node::Context>& asker, const Addre
   if (!found) return tl::unexpected(found.error());
   // It still serves those who found it by the name, and a backup of etcd may bring its entry back.
   if (found->released) {
-    return fail(Errc::peer_restarted, fmt::format("{} has released the name", address.to_string()));
+    return fail(Errc::peer_restarted, fmt::format("{} has released the name, or lost it", address.to_string()));
   }
   // It may have gained a lane, or had a card renumbered, since it could last write its address.
   const auto is_there = [&](const LaneAddress& lane) {
@@ -158,6 +158,11 @@ Status Tenure::renew(Patience patience) {
 
 void Tenure::end() {
   etcd_->revoke(std::exchange(lease_, LeaseId::none), {.until = Clock::now() + etcd_->timeout()});
+  let_go();
+}
+
+// Peers that know the node are still served. But no entry leads to it, until it writes one again.
+void Tenure::let_go() {
   const auto directory = directory_.lock();
   if (directory && std::exchange(holds_it_, false)) directory->release_name(lanes::digest_of(key_));
 }
@@ -189,6 +194,7 @@ Status Tenure::establish(const Patience& patience) {
       etcd_->revoke(std::exchange(lease_, LeaseId::none), patience);
       if (Status may = confirm_replaceable(holder, patience); !may) {
         chances_ = 0;
+        let_go();  // A backup of etcd may bring our entry back.
         return may;
       }
     }

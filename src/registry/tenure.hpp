@@ -68,6 +68,7 @@ class Tenure {
   [[nodiscard]] static bool is_unrenewed(const LeaseAge& age);
 
   void answer_until_etcd_does(node::Agent& agent);
+  void let_go();
   [[nodiscard]] Status establish(const Patience& patience);
   [[nodiscard]] Status write_over(const Entry& holder, const std::string& value,
                                   const Patience& patience);
@@ -106,7 +107,7 @@ class Tenure {
   std::chrono::nanoseconds rival_ends_by_{};  // and by when it ends unless it is renewed.
   LeaseId successor_ = LeaseId::none;         // That of another holder that has renewed it since.
   bool answers_to_it_ = false;                // The node counts it among its claimed names.
-  bool holds_it_ = false;                     // So does its directory, but only until the end.
+  bool holds_it_ = false;                     // So does its directory, until let_go().
   std::chrono::nanoseconds
       renewed_at_{};  // When the last renewal or grant that worked was asked for.
   std::chrono::nanoseconds safe_until_{};

@@ -513,6 +513,23 @@ TEST_F(RestoredBackup, ANameDoesNotLeadToALivingNodeThatHadReleasedIt) {
   EXPECT_THAT(registry_.claim(node_, "mine"), Succeeds());
 }
 
+TEST_F(RestoredBackup, NorToOneThatKnowsThatItHasLostIt) {
+  registry::Tenure ousted(
+      std::make_shared<registry::Etcd>(etcd_.config()), "/stile/a", [&] { return node_.address(); },
+      1h);
+  must(ousted.begin(node_));
+  etcd_.back_up();
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  NameClaim successor = must(registry_.claim(other_, "a"));
+  ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+  successor.release();
+  etcd_.restore();
+  EXPECT_THAT(registry_.connect(other_, "a"), FailsWith(Errc::peer_restarted, "lost it"));
+
+  await("it to take the vacant name", [&] { return ousted.renew().has_value(); });
+  EXPECT_THAT(registry_.connect(other_, "a"), Succeeds());
+}
+
 TEST_F(Names, ANameThatItsNodeClaimsAgainLeadsToItUntilTheLastClaimIsReleased) {
   must(registry_.claim(node_, "a")).release();
   NameClaim second = must(registry_.claim(node_, "a"));

@@ -64,7 +64,7 @@ class Peer:
     def probe(self) -> _core.TableCopy:
         """Asks what is registered now. From here on, addresses mean the process that answered."""
         process = self._reach(self._process)
-        copy = process.read_table(process.ask_edition())
+        copy = process.read_table(self._ask_holder(process))
         process.inherited = ()
         return copy
 
@@ -78,12 +78,24 @@ class Peer:
                 with contextlib.suppress(NotFound, Rejected, PeerRestarted, Cancelled):
                     return known, known.bind(asked, request)
             process = self._reach(known, request)  # An address that it lacks may be a successor's.
-        return process, process.bind(process.ask_edition(), request)
+        return process, process.bind(self._ask_holder(process), request)
+
+    def _ask_holder(self, process: Process) -> Question:
+        """Raises if it knows better than etcd, which may have been restored from a backup."""
+        asked = process.ask_edition()
+        if self._etcd is not None and process.hear(asked).ousted:
+            raise PeerRestarted(f"the process that was found as {self._name} has lost that name")
+        return asked
 
     def _look(self) -> _search.Found:
         registry = self._etcd.reach(self._name) if self._etcd else None
         needs_link = (known := self._process) is None or known.link.is_lost()
-        return _search.look(self._node, self._engine, registry, self._name, needs_link)
+        found = _search.look(self._node, self._engine, registry, self._name, needs_link)
+        if registry is not None and known is not None and known.table != found.table:
+            # Before it takes the known one's place, and that one's addresses are refused.
+            self._engine.found_at(found.link, found.address.text)
+            self._ask_holder(Process(self._engine, found, 0))
+        return found
 
     def _reach(
         self,

@@ -1,0 +1,91 @@
+"""Etcd is restored from a backup in which a name leads to a process that has since lost it."""
+
+import contextlib
+import time
+
+import pytest
+import stile
+from engines import PAGE, Far, Near, Relay
+from stile.mooncake import _search
+from support import eventually, private_host
+
+
+class Scene:
+    """Each peer has its own way to etcd, so that the test says who is heard there first."""
+
+    def __init__(self, spawn, server, ways):
+        self.server, self.name = server, private_host()
+        self.old_way, self.new_way = (ways.enter_context(Relay(server.address)) for _ in range(2))
+        self.near = Near("127.0.0.1", server.address)
+        self._spawn = spawn
+        self.old = self._start(self.old_way)
+        self._backup = server.back_up()
+
+    def _start(self, way):
+        far = Far(self._spawn, self.name, way.address).register()
+        self.host_port, far.name = far.name, self.name
+        return far
+
+    def replace(self, old_learns):
+        old_at = self.host_port
+        self.old.process.freeze()
+        self.old_way.refuse()
+        self.new = self._start(self.new_way)
+        self.old.process.thaw()
+        if old_learns:
+            self.old_way.refuse(False)
+            watcher = Near()  # It goes by port, so it is served whoever has the name.
+            assert watcher.engine.send_probe(old_at) == 0
+            process = watcher.engine._running().peer(old_at)._process
+            eventually(lambda: process.hear(process.ask_edition()).ousted)
+            assert watcher.engine.send_probe(old_at) == 0
+            self.old_way.refuse()
+
+    def restore(self):
+        self.new_way.refuse()
+        self.server.stop()
+        time.sleep(2)  # No name is safe any more.
+        self.server.restore(self._backup)
+
+    def let_the_successor_take_its_name_back(self):
+        self.new_way.refuse(False)
+        registry = stile.Registry([self.server.address])
+        eventually(lambda: any(self.host_port in it.lanes for it in registry.list().values()))
+
+
+@pytest.fixture
+def scene(spawn, etcd_server):
+    with contextlib.ExitStack() as ways:
+        yield Scene(spawn, etcd_server, ways)
+
+
+@pytest.fixture(params=["this release", "the last"])
+def release(request, monkeypatch):
+    """A node of the last release says only in its table that it has lost its name."""
+
+    def contact(node, engine, registry, name):
+        return engine.contact_at(node._core, registry.find(name).text)
+
+    if request.param == "the last":
+        monkeypatch.setattr(_search, "_contact_named", contact)
+
+
+@pytest.mark.parametrize("old_is", ["new to the sender", "known"])
+def test_a_process_that_knows_that_it_has_lost_its_name_gets_nothing(scene, release, old_is):
+    if old_is == "known":
+        assert scene.near.write(scene.old, PAGE) == 0
+    scene.replace(old_learns=True)
+    scene.restore()
+    assert scene.near.write(scene.old) == -1
+    assert scene.near.engine.get_first_buffer_address(scene.name) == 0
+    assert scene.old.read(0, PAGE) == bytes(PAGE)
+
+
+def test_nor_is_it_taken_for_a_restart_of_its_living_successor(scene, release):
+    scene.replace(old_learns=True)
+    assert scene.near.write(scene.new, PAGE) == 0
+    scene.restore()
+    scene.near.write(scene.new)  # It fails, since etcd says that another has the name.
+    scene.let_the_successor_take_its_name_back()
+    assert scene.near.write(scene.new) == 0
+    assert scene.new.read(0, PAGE) == scene.near.read(0, PAGE)
