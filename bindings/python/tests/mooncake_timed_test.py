@@ -271,6 +271,16 @@ def test_a_distant_etcd_fails_no_first_transfer_to_an_engine_that_tells_no_times
             assert near.write(far) == 0
 
 
+@pytest.mark.parametrize("members", [1, 3, 5])
+def test_nor_does_one_whose_members_all_answer_just_in_time(spawn, etcd, members):
+    with Relay(etcd) as slow:
+        near, name = Near("127.0.0.1", ",".join([slow.address] * members)), private_host()
+        far = Far(spawn, name, etcd).register()
+        far.name = name
+        slow.delay(0.7)
+        assert near.write(far) == 0
+
+
 def test_a_name_that_was_never_reached_does_not_wait_for_each_member_of_a_silent_etcd(etcd):
     with Relay(etcd) as members:
         near = Near("127.0.0.1", ",".join([members.address] * 3))

@@ -45,9 +45,10 @@ class Etcd:
             return self.registry
         registries, searches = [self.registry], _ask([self.registry], name)
         if not searches[0].wait(PATIENCE_S):
-            registries, searches = registries + self._members, searches + _ask(self._members, name)
+            # Not the first, even if it answers: `connect` shares its time among all the members.
+            registries, searches = self._members, _ask(self._members, name)
         for pause_s in pauses():
-            are_over = all(search.finished for search in searches[1:] or searches)
+            are_over = all(search.finished for search in searches)
             for registry, search in zip(registries, searches, strict=True):
                 if _was_answered(search):
                     search.result()
