@@ -7,6 +7,7 @@
 #include <array>
 #include <new>
 
+#include "values/boot_time.hpp"
 #include "values/file.hpp"
 #include "values/text.hpp"
 #include "values/uncancellable.hpp"
@@ -145,6 +146,14 @@ Gateway::Gateway(RegistryConfig config) : config_(with_absolute_paths(std::move(
 
 Result<JsonValue> Gateway::post(std::string_view path, const JsonText& request,
                                 const Patience& patience) {
+  const auto asked_at = values::boot_time();
+  auto reply = post_in_turn(path, request, patience);
+  if (patience.on_request != nullptr) (*patience.on_request)(asked_at, reply.has_value());
+  return reply;
+}
+
+Result<JsonValue> Gateway::post_in_turn(std::string_view path, const JsonText& request,
+                                        const Patience& patience) {
   const values::Uncancellable uncancellable;
   Session session = take_session();
   const std::string& body = request.text();

@@ -39,6 +39,9 @@ class Gateway {
     std::vector<Session> idle;
   };
 
+  [[nodiscard]] Result<values::JsonValue> post_in_turn(std::string_view path,
+                                                       const values::JsonText& request,
+                                                       const Patience& patience);
   [[nodiscard]] Session take_session();
 
   const RegistryConfig config_;

@@ -53,6 +53,11 @@ void Keeper::watch_renewals(NameClaim::OnRenewal on_renewal) {
   if (on_renewal_) on_renewal_(safe_until_);
 }
 
+void Keeper::watch_requests(NameClaim::OnRequest on_request) {
+  const std::lock_guard lock(mutex_);
+  on_request_ = std::move(on_request);
+}
+
 void Keeper::tell(std::chrono::nanoseconds safe_until) {
   const std::lock_guard lock(mutex_);
   safe_until_ = safe_until;
@@ -70,7 +75,11 @@ void Keeper::stop() {
 void Keeper::run() {
   ::pthread_setname_np(::pthread_self(), "stile-registry");
 
-  const Patience patience{stop_.get_token()};
+  const NameClaim::OnRequest on_request = [this](auto asked_at, bool was_answered) {
+    const std::lock_guard lock(mutex_);
+    if (on_request_) on_request_(asked_at, was_answered);
+  };
+  const Patience patience{.stop = stop_.get_token(), .on_request = &on_request};
   while (!stop_.stop_requested()) {
     patience.sleep(tenure_.renewal_interval());
     const Status renewed = unless_out_of_memory([&] { return tenure_.renew(patience); });
@@ -102,6 +111,10 @@ Status NameClaim::status() const {
 
 void NameClaim::watch_renewals(OnRenewal on_renewal) {
   if (keeper_.usable()) keeper_->watch_renewals(std::move(on_renewal));
+}
+
+void NameClaim::watch_requests(OnRequest on_request) {
+  if (keeper_.usable()) keeper_->watch_requests(std::move(on_request));
 }
 
 void NameClaim::release() {

@@ -19,6 +19,7 @@ class Keeper {
 
   [[nodiscard]] Status status() const;
   void watch_renewals(NameClaim::OnRenewal on_renewal);
+  void watch_requests(NameClaim::OnRequest on_request);
   void stop();
 
  private:
@@ -31,6 +32,7 @@ class Keeper {
   Status status_;
   std::chrono::nanoseconds safe_until_ = tenure_.safe_until();
   NameClaim::OnRenewal on_renewal_;
+  NameClaim::OnRequest on_request_;
   std::stop_source stop_;
   const std::stop_token node_stopping_;
   const std::stop_callback<std::function<void()>> if_the_node_stops_;

@@ -3,12 +3,13 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 
 #include "bindings.hpp"
 #include "interruptibly.hpp"
 #include "mooncake/buffers.hpp"
 #include "mooncake/courier.hpp"
-#include "mooncake/renewals.hpp"
+#include "mooncake/etcd_contact.hpp"
 #include "stile/registry.hpp"
 
 namespace stile::python {
@@ -25,7 +26,7 @@ struct Engine {
 
   Buffers buffers;
   Courier courier;
-  Renewals renewals;
+  EtcdContact etcd;
   std::optional<NameClaim> claim;
 };
 
@@ -99,10 +100,9 @@ void claim(const Self& self, const Owned<Registry>& registry, OwnedNode& owner,
   const Registry& names = *registry;
   engine->claim =
       must(owner.unlocked([&](Node& node) { return names.claim(node, name, on_change); }));
-  engine->claim->watch_renewals([&table, &renewals = engine->renewals](auto until) {
-    table.set_name_safe_until(until);
-    renewals.note(until);
-  });
+  engine->claim->watch_renewals([&table](auto until) { table.set_name_safe_until(until); });
+  engine->etcd.begin();
+  engine->claim->watch_requests(std::bind_front(&EtcdContact::note, &engine->etcd));
 }
 
 /// The first endpoint of a link that is yet to be made.
@@ -271,9 +271,12 @@ void bind_mooncake(py::module_& module) {
         return Self("engine", *node.node(), from_seconds(copy_life_s));
       }))
       .def("claim", &claim)
-      .def("etcd_steady_at",
+      .def("etcd_contact",
            [](const Self& self) {
-             return std::chrono::duration<double>(self->renewals.steady_at()).count();
+             using Seconds = std::chrono::duration<double>;
+             const EtcdContact::State state = self->etcd.state();
+             return std::tuple(Seconds(state.answered_at).count(), Seconds(state.steady_at).count(),
+                               state.is_silent, state.is_settled);
            })
       .def("next_serial", [](const Self& self) { return self->buffers.table().next_serial(); })
       .def("register", &register_all)

@@ -359,10 +359,7 @@ def test_nor_does_one_whose_last_renewal_failed_half_way(spawn, etcd_server):
         assert old.read(0, PAGE) == bytes(PAGE)
 
 
-@pytest.mark.parametrize(
-    "answer_s",
-    [0.35, pytest.param(0.8, marks=pytest.mark.xfail(strict=True, reason="taken for an outage"))],
-)
+@pytest.mark.parametrize("answer_s", [0.35, 0.8])
 def test_nor_if_etcd_was_answering_the_sender_slowly(spawn, etcd_server, answer_s):
     etcd, name = etcd_server.address, private_host()
     with Relay(etcd) as our_way, Relay(etcd) as its_way:
@@ -376,6 +373,64 @@ def test_nor_if_etcd_was_answering_the_sender_slowly(spawn, etcd_server, answer_
         its_way.cut()
         Far(spawn, name, etcd, kind=Patient)
         time.sleep(4)  # A slow renewal, and the wait before it.
+        etcd_server.stop()
+        old.process.thaw()
+        assert near.write(old) == -1
+        assert old.read(0, PAGE) == bytes(PAGE)
+
+
+@pytest.mark.parametrize("peer_tells", ["times", "none"])
+def test_nor_while_it_still_is_though_a_sound_peer_is_served(spawn, etcd, monkeypatch, peer_tells):
+    if peer_tells == "none":
+        monkeypatch.setattr(stile._core, "TIMES_NAME", "as if it were of an earlier release")
+    with Relay(etcd) as our_way, Relay(etcd) as its_way:
+        near, name = Near("127.0.0.1", our_way.address), private_host()
+        old = Far(spawn, name, its_way.address).register()
+        old.name = name
+        assert near.write(old, PAGE) == 0
+        our_way.delay(0.4)
+        its_way.cut()
+        end = time.monotonic() + 2 * VERDICT_S  # Its lease is then unrenewed, but has not run out.
+        while time.monotonic() < end:
+            assert near.write(old, PAGE) == 0
+        old.process.freeze()
+        Far(spawn, name, etcd, kind=Patient)
+        old.process.thaw()
+        assert near.write(old) == -1
+        assert old.read(0, PAGE) == bytes(PAGE)
+
+
+def test_nor_if_a_slow_etcd_fails_as_soon_as_the_successor_has_started(spawn, etcd_server):
+    etcd, name = etcd_server.address, private_host()
+    with Relay(etcd) as our_way, Relay(etcd) as its_way:
+        near = Near("127.0.0.1", our_way.address)
+        old = Far(spawn, name, its_way.address).register()
+        old.name = name
+        assert near.write(old, PAGE) == 0
+        our_way.delay(0.3)
+        old.process.freeze()
+        its_way.cut()
+        Far(spawn, name, etcd, kind=Patient)
+        etcd_server.stop()
+        old.process.thaw()
+        assert near.write(old) == -1
+        assert old.read(0, PAGE) == bytes(PAGE)
+
+
+def test_nor_if_the_sender_has_lost_its_own_name(spawn, etcd_server):
+    etcd, name = etcd_server.address, private_host()
+    with Relay(etcd) as our_way, Relay(etcd) as its_way:
+        near = Near("127.0.0.1", our_way.address)
+        our_way.refuse()
+        eventually(lambda: not stile.Registry([etcd]).list())
+        Far(spawn, "127.0.0.1", etcd)
+        our_way.refuse(False)
+        old = Far(spawn, name, its_way.address).register()
+        old.name = name
+        assert near.write(old, PAGE) == 0
+        old.process.freeze()
+        its_way.cut()
+        Far(spawn, name, etcd, kind=Patient)
         etcd_server.stop()
         old.process.thaw()
         assert near.write(old) == -1

@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import time
 from collections.abc import Sequence
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from .. import Address, Error, NotFound, Registry, SystemFailure, _work
@@ -21,6 +22,15 @@ _SHORTAGES = "no descriptor to spare", "cannot start a thread"
 
 class Vacant:
     """Etcd's answer if nobody has the name."""
+
+
+class Contact(NamedTuple):
+    """What an engine's own claim shows of etcd: see core/mooncake/etcd_contact.hpp."""
+
+    answered_at: float
+    steady_at: float
+    is_silent: bool
+    is_settled: bool
 
 
 class Etcd:

@@ -23,12 +23,14 @@ from .. import (
     _waiting,
 )
 from . import _clock, _search
-from ._etcd import PATIENCE_S, Etcd
-from ._process import Process, Question, Request
+from ._etcd import PATIENCE_S, Contact, Etcd
+from ._process import Answer, Process, Question, Request
 
 # A process that has not answered by now may have gone, so its name is looked up as well.
 _SLOW_S = 1
-# A successor's `initialize` outlasts its claim by two seconds, and we renew our own in every one.
+# A successor's `initialize` outlasts its claim by so long. Until then it has no memory.
+_STARTING_S = 2
+# If etcd's last answer came within so long of that claim, our next request was made in that time.
 _UNWATCHED_S = 0.5
 
 
@@ -161,11 +163,30 @@ class Peer:
             process.replaced = holder != process.address
         if process.replaced:
             return False
-        if holder is not None:
-            process.vouch_for(asked_at)
-        elif answer.has_lapsed:
-            return self._engine.etcd_steady_at() < process.vouched_for_until + _UNWATCHED_S
+        if holder is None:
+            return self._is_excused(process, asked, answer)
+        process.vouch_for(asked_at)
         return True
+
+    def _is_excused(self, process: Process, asked: Question, answer: Answer) -> bool:
+        """Whether to go on without etcd's word. If etcd is only slow, a search will get that.
+
+        Our own claim tells a slow etcd from a silent one, within three seconds.
+        """
+        answered_at = self._contact().answered_at
+        for pause_s in _search.pauses():
+            contact = self._contact()
+            if _has_missed_renewals(process, answer, contact):
+                break
+            if contact.is_silent or asked.asked_at < process.vouched_for_until + _STARTING_S:
+                return True
+            if contact.answered_at != answered_at:
+                break
+            time.sleep(pause_s)
+        return False
+
+    def _contact(self) -> Contact:
+        return Contact(*self._engine.etcd_contact())
 
     def _adopt(self, found: _search.Found, found_at: float) -> Process:
         """The process that has the name, by this search or by a later one."""
@@ -176,6 +197,7 @@ class Peer:
             self._engine.found_at(found.link, found.address.text)
             if last is not None and last.table == found.table:
                 last.address, last.replaced = found.address, False
+                last.vouch_for(found.asked_at)
                 return last
             process = Process(self._engine, found, found_at)
             if last is not None:
@@ -187,3 +209,8 @@ class Peer:
             if self._process is last:
                 self._process = process
                 return process
+
+
+def _has_missed_renewals(process: Process, answer: Answer, contact: Contact) -> bool:
+    """So many, while etcd was answering us, that it may have been replaced meanwhile."""
+    return answer.has_lapsed and contact.steady_at >= process.vouched_for_until + _UNWATCHED_S

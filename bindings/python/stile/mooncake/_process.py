@@ -55,7 +55,7 @@ class Process:
         # What those before it had. Callers may still mean them, until one has heard of the restart.
         self.inherited: tuple[_core.Ranges, ...] = ()
         self.replaced = False  # When etcd last gave its name an address, that was another.
-        self.vouched_for_until = 0.0  # By _clock.now(). It had no successor before then.
+        self.vouched_for_until = found.asked_at  # It had no successor before then.
         self._engine = engine
         self._times = found.times
         self._clock: _clock.PeerClock | None = None

@@ -20,6 +20,7 @@ from .. import (
     _core,
     _work,
 )
+from . import _clock
 
 OWN_NAME = "mooncake.name"  # What an engine publishes its name in etcd as.
 NOT_IN_ETCD = "an engine that is not in etcd"  # A name has no spaces.
@@ -39,6 +40,7 @@ class Found(NamedTuple):
     table: RegionHandle
     times: RegionHandle | None  # An older engine has none.
     link: _core.Link
+    asked_at: float  # By _clock.now(). The name led there at some later time.
 
 
 def look(
@@ -48,6 +50,7 @@ def look(
 
     Another may have come by its ports: by all if it has died, or by the first while it lives.
     """
+    asked_at = _clock.now()
     if registry is None:
         contact = engine.contact_at(node._core, node.resolve(name).text)
     else:
@@ -63,7 +66,7 @@ def look(
         raise NotFound(f"peer {name} is not a Mooncake engine")
     table, times = RegionHandle.parse(published[_core.TABLE_NAME]), published.get(_core.TIMES_NAME)
     link = engine.find_link(table.key) or engine.add_link(node._core, table.key, contact)
-    return Found(address, table, RegionHandle.parse(times) if times else None, link)
+    return Found(address, table, RegionHandle.parse(times) if times else None, link, asked_at)
 
 
 def _contact_named(
