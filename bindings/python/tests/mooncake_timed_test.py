@@ -3,6 +3,7 @@
 import logging
 import os
 import signal
+import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +13,7 @@ import pytest
 import stile
 from engines import PAGE, SIZE, Far, Near, Patient, ReadOnlyRelay, Relay
 from stile import Fault
+from stile.mooncake import _process
 from stile.mooncake._etcd import PATIENCE_S, Etcd
 from support import MIB, eventually, private_host, run_program
 
@@ -434,6 +436,25 @@ def test_nor_if_the_sender_has_lost_its_own_name(spawn, etcd_server):
         etcd_server.stop()
         old.process.thaw()
         assert near.write(old) == -1
+        assert old.read(0, PAGE) == bytes(PAGE)
+
+
+def test_nor_if_its_clock_has_stood_still(spawn, etcd_server):
+    etcd, name = etcd_server.address, private_host()
+    near = Near("127.0.0.1", etcd)
+    with Relay(etcd) as its_way:
+        old = Far(spawn, name, its_way.address).register()
+        old.name = name
+        assert near.write(old, PAGE) == 0
+        old.process.freeze()
+        its_way.cut()
+        Far(spawn, name, etcd, kind=Patient)
+        etcd_server.stop()
+        old.process.thaw()
+        with mock.patch.object(_process, "_CLOCK_AND_SAFE_UNTIL") as times:
+            unpack = struct.Struct("<qq").unpack_from  # It shows a second before the name's time.
+            times.unpack_from = lambda *at: (unpack(*at)[1] - 10**9, unpack(*at)[1])
+            assert near.write(old) == -1
         assert old.read(0, PAGE) == bytes(PAGE)
 
 

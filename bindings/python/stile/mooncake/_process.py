@@ -40,7 +40,7 @@ class Answer(NamedTuple):
     edition: bytes
     ousted: bool  # It knows that another process has its name.
     safe: bool  # No other could have had its name when it answered.
-    has_lapsed: bool  # It has said since when it has been out of touch with etcd.
+    has_lapsed: bool  # It tells until when its name was safe, and that time may have passed.
 
 
 class Process:
@@ -59,7 +59,7 @@ class Process:
         self._engine = engine
         self._times = found.times
         self._clock: _clock.PeerClock | None = None
-        self._doubted_until: int | None = None
+        self._doubted_until = 0
 
     def ask_edition(self) -> Question:
         parts = [(self.table.key, 0, _core.EDITION_BYTES)]
@@ -80,10 +80,11 @@ class Process:
         if (better := (self._clock or new).improved_by(new)) is None:
             self._doubted_until = safe_until  # It may have been paused, clock and all.
         self._clock = better or new
+        if safe_until <= self._doubted_until:
+            return Answer(edition, ousted, safe=False, has_lapsed=safe_until > 0)
         least = self._clock.least
         self.vouch_for(least.ours + safe_until * _NANOSECOND - least.theirs + _CLAIMANTS_MARGIN_S)
-        safe = reading < safe_until != self._doubted_until
-        return Answer(edition, ousted, safe, has_lapsed=0 < safe_until <= reading)
+        return Answer(edition, ousted, safe=reading < safe_until, has_lapsed=safe_until <= reading)
 
     def vouch_for(self, until: float) -> None:
         self.vouched_for_until = max(self.vouched_for_until, until)
