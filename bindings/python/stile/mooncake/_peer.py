@@ -32,6 +32,8 @@ _SLOW_S = 1
 _STARTING_S = 2
 # If etcd's last answer came within so long of that claim, our next request was made in that time.
 _UNWATCHED_S = 0.5
+# Etcd may come back from a backup. Within so long, each name's holder has taken it back.
+_RECOVERY_S = 3
 
 
 class Peer:
@@ -90,6 +92,19 @@ class Peer:
         return asked
 
     def _look(self) -> _search.Found:
+        """Just after an outage of etcd, a name may lead to a process that has lost it unawares."""
+        is_settled = self._etcd is None or self._contact().is_settled
+        found = self._look_now()
+        if is_settled or found.times is None:  # For an older engine, a wait would be a failure.
+            return found
+        end = time.monotonic() + _RECOVERY_S
+        for pause_s in _search.pauses():
+            if self._contact().is_settled or time.monotonic() >= end:
+                break
+            time.sleep(pause_s)
+        return self._look_now()
+
+    def _look_now(self) -> _search.Found:
         registry = self._etcd.reach(self._name) if self._etcd else None
         needs_link = (known := self._process) is None or known.link.is_lost()
         found = _search.look(self._node, self._engine, registry, self._name, needs_link)
@@ -158,13 +173,15 @@ class Peer:
             return True
         if request is not None:
             process.hurry(asked, request)
-        asked_at, holder = _clock.now(), self._etcd.holder(self._name)
+        asked_at, contact, holder = _clock.now(), self._contact(), self._etcd.holder(self._name)
         if isinstance(holder, Address):
             process.replaced = holder != process.address
         if process.replaced:
             return False
         if holder is None:
             return self._is_excused(process, asked, answer)
+        if not contact.is_settled and _has_missed_renewals(process, answer, contact):
+            return False  # That may be the word of a backup, so it is left to a search.
         process.vouch_for(asked_at)
         return True
 

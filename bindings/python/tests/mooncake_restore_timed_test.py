@@ -2,12 +2,17 @@
 
 import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import stile
 from engines import PAGE, Far, Near, Relay
 from stile.mooncake import _search
 from support import eventually, private_host
+
+
+class Misled(Exception):
+    """A write has landed in the process that had lost the name."""
 
 
 class Scene:
@@ -81,6 +86,15 @@ def test_a_process_that_knows_that_it_has_lost_its_name_gets_nothing(scene, rele
     assert scene.old.read(0, PAGE) == bytes(PAGE)
 
 
+@pytest.mark.xfail(strict=True, raises=Misled, reason="only the successor knows of its claim")
+def test_nor_one_that_does_not_know_while_its_successor_is_cut_off_from_etcd(scene):
+    scene.replace(old_learns=False)
+    scene.restore()
+    scene.near.write(scene.old)
+    if scene.old.read(0, PAGE) != bytes(PAGE):
+        raise Misled
+
+
 def test_nor_is_it_taken_for_a_restart_of_its_living_successor(scene, release):
     scene.replace(old_learns=True)
     assert scene.near.write(scene.new, PAGE) == 0
@@ -89,3 +103,30 @@ def test_nor_is_it_taken_for_a_restart_of_its_living_successor(scene, release):
     scene.let_the_successor_take_its_name_back()
     assert scene.near.write(scene.new) == 0
     assert scene.new.read(0, PAGE) == scene.near.read(0, PAGE)
+
+
+def write_as_the_successor_finds_etcd_back(scene, far):
+    with ThreadPoolExecutor(1) as thread:
+        code = thread.submit(scene.near.write, far)
+        time.sleep(0.2)  # So the sender is the first to ask.
+        scene.let_the_successor_take_its_name_back()
+    return code.result()
+
+
+@pytest.mark.parametrize("old_is", ["new to the sender", "known"])
+def test_one_that_does_not_know_gets_nothing_before_the_successors_renewal(scene, old_is):
+    if old_is == "known":
+        assert scene.near.write(scene.old, PAGE) == 0
+    scene.replace(old_learns=False)
+    time.sleep(2)  # As long as the successor takes to start, outside these tests.
+    scene.restore()
+    write_as_the_successor_finds_etcd_back(scene, scene.old)
+    assert scene.old.read(0, PAGE) == bytes(PAGE)
+
+
+def test_nor_is_that_one_taken_for_a_restart(scene):
+    scene.replace(old_learns=False)
+    assert scene.near.write(scene.new, PAGE) == 0
+    scene.restore()
+    assert write_as_the_successor_finds_etcd_back(scene, scene.new) == 0
+    assert scene.near.write(scene.new) == 0
