@@ -21,6 +21,8 @@ using Clock = std::chrono::steady_clock;
 constexpr int kMaxRaces = 8;
 constexpr auto kLeasePoll = 100ms;
 constexpr std::size_t kLeasesRemembered = 16;
+/// Claims that are further apart are told by the clocks, unless those differ by as much.
+constexpr std::chrono::hours kLatestClaimLasts{24};
 
 bool is_here(const node::Context& node, const SocketAddress& socket) {
   const auto own = node.ports.states();
@@ -63,9 +65,14 @@ std::string relayed_key(const std::string& key, LeaseId lease) {
   return fmt::format("{} relayed {:x}", key, static_cast<std::uint64_t>(lease));
 }
 
-/// Beside an entry, when its node came by the name.
+/// Beside an entry, when its node came by the name, and then the time of the claim before that.
 std::string claimed_key(const std::string& key, LeaseId lease) {
   return fmt::format("{} claimed {:x}", key, static_cast<std::uint64_t>(lease));
+}
+
+/// The time of the name's latest claim. It outlasts the entry.
+std::string latest_key(const std::string& key) {
+  return key + " latest";
 }
 
 std::uint64_t wall_clock_us() {
@@ -215,6 +222,9 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
   if (lease_ == LeaseId::none) {
     if (revision_ == Revision::never) claimed_at_us_ = wall_clock_us();
     claimed_at_us_ = std::max(claimed_at_us_, latest_rival_us_ + 1);
+    if (revision_ == Revision::never) {
+      if (Status noted = note_as_latest(patience); !noted) return noted;
+    }
     renewed_at_ = values::boot_time();
     const auto lease = etcd_->grant(length_, patience);
     if (!lease) return tl::unexpected(lease.error());
@@ -222,7 +232,8 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
     lease_ = granted_.emplace_back(*lease);
   }
   if (holder.lease != lease_) {
-    const Entry claimed{claimed_key(key_, lease_), std::to_string(claimed_at_us_), lease_};
+    const Entry claimed{claimed_key(key_, lease_),
+                        fmt::format("{} {}", claimed_at_us_, predecessor_us_), lease_};
     const auto put = etcd_->put_if_unchanged(claimed, patience);
     if (!put) return tl::unexpected(put.error());
   }
@@ -241,6 +252,32 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
   lapsed_ = false;  // The revision has moved on, whoever moved it.
   if (*written && holder.lease != lease_) etcd_->revoke(holder.lease, patience);
   return {};
+}
+
+// If a rival's write comes first, the next claimant knows of that one, and not of us.
+Status Tenure::note_as_latest(const Patience& patience) {
+  const auto found = etcd_->get(latest_key(key_), patience);
+  if (!found) return tl::unexpected(found.error());
+  const Entry last = found->value_or(Entry{});
+  predecessor_us_ = values::parse_digits<std::uint64_t>(last.value).value_or(0);
+  const auto lease = etcd_->grant(kLatestClaimLasts, patience);
+  if (!lease) return tl::unexpected(lease.error());
+  const auto written = etcd_->put_if_unchanged(
+      {latest_key(key_), std::to_string(claimed_at_us_), *lease, last.revision}, patience);
+  if (!written) return tl::unexpected(written.error());
+  etcd_->revoke(*written ? last.lease : *lease, patience);
+  return {};
+}
+
+// If one of us is known to have followed the other, a clock that says otherwise is wrong.
+std::optional<std::uint64_t> Tenure::time_of_claim(std::string_view note) const {
+  const std::size_t space = note.find(' ');
+  const auto its_us = values::parse_digits<std::uint64_t>(note.substr(0, space));
+  if (!its_us || revision_ == Revision::never) return its_us;
+  if (*its_us == predecessor_us_) return std::min(*its_us, claimed_at_us_ - 1);
+  const bool follows_us =
+      space != std::string_view::npos && note.substr(space + 1) == std::to_string(claimed_at_us_);
+  return follows_us ? std::max(*its_us, claimed_at_us_ + 1) : *its_us;
 }
 
 Status Tenure::note_relayed_lanes(const Patience& patience) {
@@ -278,7 +315,7 @@ Status Tenure::confirm_replaceable(const Entry& holder, const Patience& patience
     return tl::unexpected(noted.error());
   }
   // An earlier release notes none.
-  const auto its_us = values::parse_digits<std::uint64_t>(noted->value_or(Entry{}).value);
+  const auto its_us = time_of_claim(noted->value_or(Entry{}).value);
   latest_rival_us_ = std::max(latest_rival_us_, its_us.value_or(0));
   if (revision_ == Revision::never) return confirm_dead(holder, patience);
   const bool came_earlier = !ousted_ && its_us && *its_us < claimed_at_us_;

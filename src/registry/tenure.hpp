@@ -72,6 +72,8 @@ class Tenure {
   [[nodiscard]] Status establish(const Patience& patience);
   [[nodiscard]] Status write_over(const Entry& holder, const std::string& value,
                                   const Patience& patience);
+  [[nodiscard]] Status note_as_latest(const Patience& patience);
+  [[nodiscard]] std::optional<std::uint64_t> time_of_claim(std::string_view note) const;
   [[nodiscard]] Status note_relayed_lanes(const Patience& patience);
   [[nodiscard]] bool has_replaced(const Entry& holder, const Address& address,
                                   const Patience& patience);
@@ -98,6 +100,7 @@ class Tenure {
   // By the wall clock, but later than the claim of any holder that was seen before our last write.
   std::uint64_t claimed_at_us_ = 0;
   std::uint64_t latest_rival_us_ = 0;
+  std::uint64_t predecessor_us_ = 0;  // The time of the claim before our first, if etcd had it.
   Revision revision_ = Revision::never;     // Of our entry, when it was last seen.
   bool ousted_ = false;                     // A later holder has been seen since.
   int chances_ = 0;                         // To take the name again, that it has let go by since.

@@ -682,6 +682,33 @@ TEST_F(SleepingPredecessor, GivesWayWhateverTheClocksSayIfEtcdHasLostNothing) {
   expect_the_successor_to_keep_the_name();
 }
 
+TEST_F(SleepingPredecessor, GivesWayThoughTheSuccessorsClockWasFarBehind) {
+  empty_etcd();
+  must(successor_.renew());
+  for (const registry::Entry& note : must(by_hand_.get_all("/stile/a claimed"))) {
+    set_time_of_claim("1" + note.value.substr(std::min(note.value.find(' '), note.value.size())));
+  }
+  expect_the_successor_to_keep_the_name();
+}
+
+TEST_F(RestoredBackup, APredecessorGivesWayThoughItsClockWasFarAhead) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure ousted(
+      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
+  registry::Tenure successor(
+      etcd, "/stile/a", [&] { return other_.address(); }, 1h);
+  must(ousted.begin(node_));
+  set_time_of_claim("9000000000000000");
+  put_by_hand("/stile/a latest", "9000000000000000");
+  etcd_.back_up();
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  must(successor.begin(other_));
+  etcd_.restore();
+  must(ousted.renew());
+  EXPECT_THAT(successor.renew(), Succeeds());
+  EXPECT_EQ(code_of(ousted.renew()), Errc::access_denied);
+}
+
 // Expected to fail: nothing that is left tells the successor that it came later.
 TEST_F(SleepingPredecessor, KnownIssueKeepsTheNameAfterARestoreIfItsClockWasFarAhead) {
   etcd_.restore();
