@@ -1,6 +1,6 @@
 # In an outage of etcd, Mooncake writes reached a replaced peer whose last renewal had failed half-way
 
-**Status:** fixed in part: it still happens if etcd was answering the sender in over half a second, or the sender has lost its own name.
+**Status:** fixed.
 
 **Found by** independent testing of the Mooncake engine.
 
@@ -8,13 +8,14 @@
 all along. It took a renewal of the peer's that failed half-way, as under a NOSPACE alarm, or an etcd that answered the sender in 0.35 s.
 
 **Cause.** Two gaps in [the rule for a silent etcd](mooncake-name-stays-with-ousted-process.md). A claim that has to write its entry again is safe until time zero. If that write failed, the engine published
-the zero, which senders take for a process that tells no times. And renewals that came over two seconds apart counted as an outage, even if every one had worked.
+the zero, which senders take for a process that tells no times. And the sender judged etcd by its own renewals. Those take two to four requests, so a slow etcd passed for an outage,
+as did the loss of the sender's own name. With answers of over half a second, the sender did not wait for etcd's word either, so no outage was needed at all.
 
-**Fix.** An engine whose name is no longer safe publishes when it last was. Renewals may be three seconds apart, if none has failed between them.
+**Fix.** An engine whose name is no longer safe publishes when it last was. The sender goes by each request of its claim (`NameClaim::watch_requests`): it is out of touch once one has failed, or none has been answered for three seconds.
+If etcd has not told it a name's holder within half a second, it goes on only if it is out of touch, or if no successor can have started yet. Otherwise it looks the name up, for as long as that takes.
 
-**What is left.** With answers of over half a second, renewals are further apart than that. To count those too was considered and not done: a sound peer's renewals are then as late, and the sender does not wait so long
-for etcd's word, so transfers to sound peers would fail whenever etcd was slow. With answers of 0.15 to 0.5 s, the sender's next renewal may end up to four seconds after the successor's `initialize`, and an outage before that hides it.
-A sender whose own name is taken has no renewals to go by; that is from reading the code.
+**Cost.** While etcd takes over half a second for an answer, no peer's renewals are in time, and each transfer waits for two or three answers. One to a peer whose name has expired then fails.
+If etcd takes over a third of a second and then fails, sound peers may have missed three renewals by then, and get no transfers until it is back.
+If etcd hangs, a transfer to a peer of a release that tells no times may wait up to three seconds, not half of one.
 
-**Test.** `test_nor_does_one_whose_last_renewal_failed_half_way` and `test_nor_if_etcd_was_answering_the_sender_slowly` in bindings/python/tests/mooncake_timed_test.py, which fail without the fix.
-The latter is expected to fail with answers of 0.8 s.
+**Test.** In bindings/python/tests/mooncake_timed_test.py, `test_nor_does_one_whose_last_renewal_failed_half_way`, `test_nor_if_etcd_was_answering_the_sender_slowly` and the three after it fail without the fix.

@@ -1,6 +1,6 @@
 # After etcd was restored, a node that had lost its name took it back from its living successor
 
-**Status:** fixed in part: a node that has not seen its successor can still keep the name if one of the two is of an earlier release, or their clocks are far apart.
+**Status:** fixed in part: a node that has not seen its successor can still keep the name if one of the two is of an earlier release, or their clocks are far apart and etcd did not tell the second of the first.
 
 **Found by** independent testing of names in etcd.
 
@@ -18,12 +18,15 @@ outage of etcd, and goes on. So each claim notes its time by the wall clock, in 
 knowingly takes a name back counts as the later one. A node that finds an earlier claim in its place writes over it at once, if etcd has lost its own entry: the other's revision is no higher, or
 etcd's history does not have that entry. While etcd loses nothing, the clocks decide nothing. Nor can two nodes take turns, since the winner's new entry is in the history.
 
-**What is left.** After a loss of etcd's data, nothing but the clocks says which of two nodes that never met came later. If the first one's was ahead by more than the time between the two claims, the name goes
-to it. An earlier release notes no time and reads none, so whichever writes first keeps the name. So it does if etcd has compacted the new history before the successor looks.
-And a predecessor that writes first has the name until the successor's next renewal, and calls it safe for up to two more.
+Clocks may be wrong. So the time of a name's latest claim stays in etcd for a day, and the next claimant notes it beside its own. Either of the two then knows which came later, whatever their times say. With sound clocks this changes nothing.
+
+**What is left.** The clocks still decide if the successor never saw that key: it claimed in an etcd that had lost it, or over a day later, or after a third node. If the first one's clock was ahead by more than the time between the two claims, the name goes
+to it. In the first case nothing else can decide: each claimed a vacant name in a history that had no trace of the other, so both see the same whichever came first. The other two could be narrowed by keeping more keys for longer.
+An earlier release notes no time and reads none, so whichever writes first keeps the name. If it is the first node, its entry is like that of a successor of that release, which must be left alone; if the second, it never writes over a living node. So it is too if etcd has compacted the new history before the successor looks.
+And a predecessor that writes first has the name until the successor's next renewal, and calls it safe for up to two more: see [what that means for Mooncake](mooncake-first-write-after-restore-lands-in-ousted-process.md).
 
 **Cost.** When a successor stops, the node that it had ousted gets the name back up to a lease's time later, not at once. A second key for each name, one more request for each write of an entry, and one
-for each look at another's. Earlier releases pass over that key.
+for each look at another's. A third key, with a lease of its own, stays for a day after each name's last claim, and makes a claim take three or four more requests. Earlier releases pass over both.
 
-**Test.** `RestoredBackup.ANodeThatHadLostItsNameLeavesItToItsSuccessor` and the first three of `SleepingPredecessor.GivesWay*` in tests/registry, which fail without the fix. The rest of that suite guards its limits, and
+**Test.** `RestoredBackup.ANodeThatHadLostItsNameLeavesItToItsSuccessor`, `.APredecessorGivesWayThoughItsClockWasFarAhead`, and all of `SleepingPredecessor.GivesWay*` but the fourth, in tests/registry, which fail without the fix. The rest of that suite guards its limits, and
 `.KnownIssueKeepsTheNameAfterARestoreIfItsClockWasFarAhead` shows what is left, as an expected failure.
