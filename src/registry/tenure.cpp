@@ -91,7 +91,8 @@ Result<Address> answers(const std::shared_ptr<node::Context>& asker, const Addre
   if (!found) return tl::unexpected(found.error());
   // It still serves those who found it by the name, and a backup of etcd may bring its entry back.
   if (found->released) {
-    return fail(Errc::peer_restarted, fmt::format("{} has released the name, or lost it", address.to_string()));
+    return fail(Errc::peer_restarted,
+                fmt::format("{} has released the name, or lost it", address.to_string()));
   }
   // It may have gained a lane, or had a card renumbered, since it could last write its address.
   const auto is_there = [&](const LaneAddress& lane) {

@@ -100,13 +100,13 @@ class Tenure {
   // By the wall clock, but later than the claim of any holder that was seen before our last write.
   std::uint64_t claimed_at_us_ = 0;
   std::uint64_t latest_rival_us_ = 0;
-  std::uint64_t predecessor_us_ = 0;  // The time of the claim before our first, if etcd had it.
-  Revision revision_ = Revision::never;     // Of our entry, when it was last seen.
-  bool ousted_ = false;                     // A later holder has been seen since.
-  int chances_ = 0;                         // To take the name again, that it has let go by since.
-  LeaseId rival_ = LeaseId::none;           // That of the last other holder seen,
-  std::uint64_t rival_term_ = 0;            // in which of etcd's terms,
-  std::chrono::nanoseconds rival_since_{};  // since when,
+  std::uint64_t predecessor_us_ = 0;     // The time of the claim before our first, if etcd had it.
+  Revision revision_ = Revision::never;  // Of our entry, when it was last seen.
+  bool ousted_ = false;                  // A later holder has been seen since.
+  int chances_ = 0;                      // To take the name again, that it has let go by since.
+  LeaseId rival_ = LeaseId::none;        // That of the last other holder seen,
+  std::uint64_t rival_term_ = 0;         // in which of etcd's terms,
+  std::chrono::nanoseconds rival_since_{};    // since when,
   std::chrono::nanoseconds rival_ends_by_{};  // and by when it ends unless it is renewed.
   LeaseId successor_ = LeaseId::none;         // That of another holder that has renewed it since.
   bool answers_to_it_ = false;                // The node counts it among its claimed names.
