@@ -98,7 +98,7 @@ These came after 2128e0a, and are in no table above.
 | [A slow etcd, at a Mooncake sender](bugs/mooncake-half-renewal-reaches-ousted-process.md) | With answers of over 0.5 s, each transfer waits for two or three. If an etcd that takes over 0.33 s then fails, transfers to sound peers may fail until it is back |
 | [Slow members, at a Mooncake sender](bugs/mooncake-slow-etcd-fails-first-transfer.md) | A search takes half a second longer |
 | [A Mooncake peer whose clock has stood still](bugs/mooncake-name-stays-with-ousted-process.md) | If that is first seen in an outage of etcd, transfers to it fail until that ends |
-| [Mooncake after an outage of etcd](bugs/mooncake-first-write-after-restore-lands-in-ousted-process.md) | For three seconds, the first transfer to a new or restarted peer waits. Finding a restarted peer always takes one more round trip |
+| [Mooncake after an outage of etcd](bugs/mooncake-first-write-after-restore-lands-in-ousted-process.md) | For three seconds, the first transfer to a new or restarted peer waits. For two, every transfer asks etcd. Finding a restarted peer always takes one more round trip |
 | [A shortage at a Mooncake sender](bugs/mooncake-no-descriptor-reaches-ousted-process.md) | A transfer that must ask etcd fails if there is no descriptor or thread to do so |
 | [A saturated node](bugs/saturated-node-misses-a-late-return.md) | On a starved thread `peer_failed` may come later, once in a silence, by the endpoint's own wait and 250 ms |
 | [Far peers on a ration](bugs/far-peer-fails-with-1024-descriptors.md) | With too few descriptors, failover on lanes of over 144 ms comes up to 550 ms later |

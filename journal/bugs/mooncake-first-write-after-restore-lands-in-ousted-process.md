@@ -14,18 +14,17 @@ and landed in the old process, though that one said in its answer that it had be
 whose opening question is answered with "ousted", which is all that an engine of the last release says.
 
 An old process that is still cut off from etcd does not know. But its successor takes the name back at its next renewal. So until etcd has been answering a sender's own claim for three seconds after an outage, a search waits, and then looks again.
-Nor does etcd's word in that time speak for a known process that had missed its renewals before the outage.
+Nor does etcd's word in that time speak for a known process that had missed its renewals before the outage. If that process is the first to renew, it would speak for itself, so an engine calls its name safe only from two seconds after an outage.
 
 **What is left.** The old process does not know, and
-- the successor is paused or cut off from etcd for those three seconds, or is of an earlier release. In the first two cases the sender, the old process and etcd get the same messages as if there had never been a successor, and then the write must succeed;
-- or the sender does not notice the outage, which fell between two of its renewals or before its start; or the old process tells no times;
-- or the old process renews between the restore and its successor's renewal. It then says for up to two seconds that its name is safe, as every sound peer does after an outage, and a sender that knows it asks no further.
-  Only a wait of every transfer in the cluster, after every outage, would cover that.
+- the successor is paused or cut off from etcd for those seconds, or is of an earlier release. In the first two cases the sender, the old process and etcd get the same messages as if there had never been a successor, and then the write must succeed;
+- or the sender does not notice the outage, which fell between two of its renewals or before its start; or the old process tells no times, or is of the last release and renews first;
+- or the sender knows it, and was itself [out of touch with etcd](mooncake-name-stays-with-ousted-process.md) as the successor came.
 
 `Registry::connect` does not wait: the node that calls it may have no claim, and so know nothing of an outage.
 
-**Cost.** For three seconds after a sender's outage of etcd, or its pause of over three seconds, its first transfer to a new or restarted peer waits. Finding a restarted peer takes one more round trip.
+**Cost.** For three seconds after a sender's outage of etcd, or its pause of over three seconds, its first transfer to a new or restarted peer waits. For two seconds after a peer's, each transfer to it asks etcd. Finding a restarted peer takes one more round trip.
 
 **Test.** `RestoredBackup.NorToOneThatKnowsThatItHasLostIt` in tests/registry/names_test.cpp, and `test_a_process_that_knows_that_it_has_lost_its_name_gets_nothing` and
-`test_one_that_does_not_know_gets_nothing_before_the_successors_renewal` in bindings/python/tests/mooncake_restore_timed_test.py, fail without the fix.
+`test_one_that_does_not_know_gets_nothing_before_the_successors_renewal` and the one after it in bindings/python/tests/mooncake_restore_timed_test.py, fail without the fix.
 `test_nor_one_that_does_not_know_while_its_successor_is_cut_off_from_etcd` there is expected to fail.

@@ -20,7 +20,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr int kMaxRaces = 8;
 constexpr auto kLeasePoll = 100ms;
-constexpr std::size_t kLeasesRemembered = 16;
+constexpr std::size_t kLeasesRemembered = 4096;
 /// Claims that are further apart are told by the clocks, unless those differ by as much.
 constexpr std::chrono::hours kLatestClaimLasts{24};
 

@@ -94,8 +94,8 @@ class Tenure {
   std::shared_ptr<node::Context> node_;
   std::weak_ptr<node::Directory> directory_;
   LeaseId lease_ = LeaseId::none;
-  // An entry is ours if its lease is, since another node's may read the same. These are the last
-  // few, which a backup of etcd may bring back.
+  // An entry is ours if its lease is, since another node's may read the same. These are the
+  // latest, which a backup of etcd may bring back.
   std::vector<LeaseId> granted_;
   // By the wall clock, but later than the claim of any holder that was seen before our last write.
   std::uint64_t claimed_at_us_ = 0;

@@ -530,6 +530,24 @@ TEST_F(RestoredBackup, NorToOneThatKnowsThatItHasLostIt) {
   EXPECT_THAT(registry_.connect(other_, "a"), Succeeds());
 }
 
+TEST_F(RestoredBackup, ANodeKnowsItsOwnEntryFromManyLeasesAgo) {
+  registry::Tenure tenure(
+      std::make_shared<registry::Etcd>(etcd_.config()), "/stile/a", [&] { return node_.address(); },
+      1h);
+  for (int write = 0; write < 100; ++write) put_by_hand("/other", "");
+  must(tenure.begin(node_));
+  etcd_.back_up();
+  etcd_.kill();
+  etcd_.lose_data();
+  etcd_.restart();
+  for (int lease = 0; lease < 20; ++lease) {
+    must(tenure.renew());
+    by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  }
+  etcd_.restore();
+  EXPECT_THAT(tenure.renew(), Succeeds());
+}
+
 TEST_F(Names, ANameThatItsNodeClaimsAgainLeadsToItUntilTheLastClaimIsReleased) {
   must(registry_.claim(node_, "a")).release();
   NameClaim second = must(registry_.claim(node_, "a"));

@@ -100,8 +100,10 @@ void claim(const Self& self, const Owned<Registry>& registry, OwnedNode& owner,
   const Registry& names = *registry;
   engine->claim =
       must(owner.unlocked([&](Node& node) { return names.claim(node, name, on_change); }));
-  engine->claim->watch_renewals([&table](auto until) { table.set_name_safe_until(until); });
   engine->etcd.begin();
+  engine->claim->watch_renewals([&table, &etcd = engine->etcd](std::chrono::nanoseconds until) {
+    if (until == 0ns || !etcd.has_just_returned()) table.set_name_safe_until(until);
+  });
   engine->claim->watch_requests(std::bind_front(&EtcdContact::note, &engine->etcd));
 }
 

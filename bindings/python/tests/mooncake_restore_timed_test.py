@@ -1,6 +1,9 @@
 """Etcd is restored from a backup in which a name leads to a process that has since lost it."""
 
+import base64
 import contextlib
+import http.client
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -20,8 +23,9 @@ class Scene:
 
     def __init__(self, spawn, server, ways):
         self.server, self.name = server, private_host()
-        self.old_way, self.new_way = (ways.enter_context(Relay(server.address)) for _ in range(2))
-        self.near = Near("127.0.0.1", server.address)
+        relays = (ways.enter_context(Relay(server.address)) for _ in range(3))
+        self.our_way, self.old_way, self.new_way = relays
+        self.near = Near("127.0.0.1", self.our_way.address)
         self._spawn = spawn
         self.old = self._start(self.old_way)
         self._backup = server.back_up()
@@ -51,6 +55,12 @@ class Scene:
         self.server.stop()
         time.sleep(2)  # No name is safe any more.
         self.server.restore(self._backup)
+
+    def revision(self):
+        key = base64.b64encode(f"/stile/{self.name}".encode()).decode()
+        with contextlib.closing(http.client.HTTPConnection(self.server.address)) as by_hand:
+            by_hand.request("POST", "/v3/kv/range", json.dumps({"key": key}))
+            return json.load(by_hand.getresponse())["kvs"][0]["mod_revision"]
 
     def let_the_successor_take_its_name_back(self):
         self.new_way.refuse(False)
@@ -120,6 +130,21 @@ def test_one_that_does_not_know_gets_nothing_before_the_successors_renewal(scene
     scene.replace(old_learns=False)
     time.sleep(2)  # As long as the successor takes to start, outside these tests.
     scene.restore()
+    write_as_the_successor_finds_etcd_back(scene, scene.old)
+    assert scene.old.read(0, PAGE) == bytes(PAGE)
+
+
+def test_nor_if_it_is_the_first_to_renew(scene):
+    assert scene.near.write(scene.old, PAGE) == 0
+    scene.replace(old_learns=False)
+    time.sleep(2)
+    scene.our_way.refuse()
+    scene.restore()
+    restored = scene.revision()
+    scene.old_way.refuse(False)
+    eventually(lambda: scene.revision() != restored)
+    time.sleep(0.1)  # It has looked at what it wrote.
+    scene.our_way.refuse(False)
     write_as_the_successor_finds_etcd_back(scene, scene.old)
     assert scene.old.read(0, PAGE) == bytes(PAGE)
 

@@ -54,6 +54,12 @@ class EtcdContact {
     return state;
   }
 
+  /// Perhaps from a backup, in which case a successor is about to take our name back.
+  [[nodiscard]] bool has_just_returned() const {
+    const std::lock_guard lock(mutex_);
+    return !state_.is_settled && now() < unbroken_since_ + 2 * kRenewalInterval;
+  }
+
  private:
   // The defaults, which every engine has.
   static constexpr std::chrono::seconds kTimeout{2};
