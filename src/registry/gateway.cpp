@@ -22,6 +22,8 @@ using values::JsonValue;
 constexpr std::size_t kMaxReplyBytes = std::size_t{16} << 20U;
 /// Each has three descriptors or more.
 constexpr std::size_t kMaxIdleSessions = 8;
+/// With a slow member, since the next may be one that hangs.
+constexpr std::chrono::seconds kStayAfterFailover{5};
 
 bool uses_tls(const RegistryConfig& config) {
   return !config.ca_file.empty() || !config.cert_file.empty();
@@ -173,8 +175,12 @@ Result<JsonValue> Gateway::post_in_turn(std::string_view path, const JsonText& r
     auto reply =
         post_to(*session, fmt::format("{}{}", urls_[at], path), body, timeout, patience.stop);
     if (reply) {
-      preferred_ = at;
-      last_took_ = std::chrono::steady_clock::now() - asked_at;
+      const auto now = std::chrono::steady_clock::now();
+      last_took_ = now - asked_at;
+      // An answer that earns more time earns it for the next member, which may be quicker.
+      if (turn > 0) stays_until_ = now + kStayAfterFailover;
+      const bool is_slow = now - asked_at > patience.failover / std::ssize(urls_) / 2;
+      preferred_ = is_slow && now >= stays_until_.load() ? (at + 1) % urls_.size() : at;
       if (pool_.inherited()) return reply;
       const std::lock_guard lock(pool_->mutex);
       if (pool_->idle.size() < kMaxIdleSessions) pool_->idle.push_back(std::move(session));

@@ -22,9 +22,9 @@ class Gateway {
   [[nodiscard]] static Status validate(const RegistryConfig& config);
   explicit Gateway(RegistryConfig config);
 
-  /// Tries each endpoint once, from the one that answered last. So a request that
-  /// timed out may take effect twice, and must be harmless if it does. If time is short, the
-  /// endpoints share what there is. A stop is noticed within a second.
+  /// Tries each endpoint once, from the one that answered last, or the next if that was slow. So a
+  /// request that timed out may take effect twice, and must be harmless if it does. If time is
+  /// short, the endpoints share what there is. A stop is noticed within a second.
   [[nodiscard]] Result<values::JsonValue> post(std::string_view path,
                                                const values::JsonText& request,
                                                const Patience& patience = {});
@@ -47,7 +47,8 @@ class Gateway {
   const RegistryConfig config_;
   std::vector<std::string> urls_;
   std::atomic<std::size_t> preferred_{0};
-  std::atomic<std::chrono::steady_clock::duration> last_took_{};  ///< For that one to answer.
+  std::atomic<std::chrono::steady_clock::duration> last_took_{};  ///< The last answer.
+  std::atomic<std::chrono::steady_clock::time_point> stays_until_{};
   /// A forked child does without, since these connections are its parent's.
   const detail::ProcessLocal<Pool> pool_{std::make_shared<Pool>()};
 };

@@ -65,9 +65,16 @@ std::string relayed_key(const std::string& key, LeaseId lease) {
   return fmt::format("{} relayed {:x}", key, static_cast<std::uint64_t>(lease));
 }
 
-/// Beside an entry, when its node came by the name, and then the time of the claim before that.
+/// Beside an entry, three times: when its node came by the name, when the claim before that was
+/// made, and when the entry got its lease.
 std::string claimed_key(const std::string& key, LeaseId lease) {
   return fmt::format("{} claimed {:x}", key, static_cast<std::uint64_t>(lease));
+}
+
+/// One of those. An earlier release notes none.
+std::optional<std::uint64_t> time_in(std::string_view note, int index) {
+  for (; index > 0; --index) note.remove_prefix(std::min(note.find(' '), note.size() - 1) + 1);
+  return values::parse_digits<std::uint64_t>(note.substr(0, note.find(' ')));
 }
 
 /// The time of the name's latest claim. It outlasts the entry.
@@ -179,8 +186,10 @@ void Tenure::let_go() {
 Status Tenure::establish(const Patience& patience) {
   const std::string value = address_().to_string();
   for (int race = 0; race < kMaxRaces; ++race) {
+    const auto looked_at = values::boot_time();
     const auto found = etcd_->get(key_, patience);
     if (!found) {
+      chances_ = 0;
       rival_ = LeaseId::none;  // Etcd may come back from a copy, in the same term.
       return tl::unexpected(found.error());
     }
@@ -194,6 +203,8 @@ Status Tenure::establish(const Patience& patience) {
       rival_ = LeaseId::none;
       successor_ = LeaseId::none;
       chances_ = 0;
+      longest_lease_ = length_;
+      write_failed_ = false;
       return {};
     }
     safe_until_ = {};
@@ -206,16 +217,35 @@ Status Tenure::establish(const Patience& patience) {
         return may;
       }
     }
-    // Etcd may have lost the successor's entry. That one is given a lease's time to write it again.
-    // Half of that if it was never seen to live: it may have been a predecessor, put back.
-    if (ousted_ && ++chances_ <= kRenewalsPerLease / (successor_ == LeaseId::none ? 2 : 1)) {
-      if (is_ours) etcd_->revoke(holder.lease, patience);
-      return fail(Errc::access_denied,
-                  fmt::format("{} in etcd is left for the node that took it from this one", key_));
+    if (Status may = give_way(is_ours ? holder.lease : LeaseId::none, patience); !may) return may;
+    if (Status written = write_over(holder, value, patience); !written) {
+      // Etcd takes no writes, as when it is full. The name was still ours at this look. The first
+      // such look is not told, since a claimant that found us dead may be writing just then.
+      const bool is_intact = lease_ != LeaseId::none && holder.lease == lease_;
+      if (is_intact && std::exchange(write_failed_, true)) safe_until_ = looked_at;
+      return written;
     }
-    if (Status written = write_over(holder, value, patience); !written) return written;
   }
   return fail(Errc::access_denied, fmt::format("other nodes keep changing {} in etcd", key_));
+}
+
+// Etcd may have lost a successor's entry. That one is given a lease's time to write it again: ours
+// or its own, whichever is longer. Half of that if it was never seen to live: it may have been a
+// predecessor, put back. The time counts only while etcd takes writes, as a grant shows.
+Status Tenure::give_way(LeaseId own_entry, const Patience& patience) {
+  if (!ousted_) return {};
+  const auto chances = kRenewalsPerLease / (successor_ == LeaseId::none ? 2 : 1);
+  const bool waits = ++chances_ <= chances * longest_lease_ / length_;
+  if (waits) etcd_->revoke(own_entry, patience);
+  const auto trial = etcd_->grant(length_, patience);
+  if (!trial) {
+    chances_ = 0;
+    return tl::unexpected(trial.error());
+  }
+  etcd_->revoke(*trial, patience);
+  if (!waits) return {};
+  return fail(Errc::access_denied,
+              fmt::format("{} in etcd is left for the node that took it from this one", key_));
 }
 
 // It writes nothing if the entry has changed meanwhile.
@@ -234,7 +264,8 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
   }
   if (holder.lease != lease_) {
     const Entry claimed{claimed_key(key_, lease_),
-                        fmt::format("{} {}", claimed_at_us_, predecessor_us_), lease_};
+                        fmt::format("{} {} {}", claimed_at_us_, predecessor_us_, wall_clock_us()),
+                        lease_};
     const auto put = etcd_->put_if_unchanged(claimed, patience);
     if (!put) return tl::unexpected(put.error());
   }
@@ -272,13 +303,10 @@ Status Tenure::note_as_latest(const Patience& patience) {
 
 // If one of us is known to have followed the other, a clock that says otherwise is wrong.
 std::optional<std::uint64_t> Tenure::time_of_claim(std::string_view note) const {
-  const std::size_t space = note.find(' ');
-  const auto its_us = values::parse_digits<std::uint64_t>(note.substr(0, space));
+  const auto its_us = time_in(note, 0);
   if (!its_us || revision_ == Revision::never) return its_us;
   if (*its_us == predecessor_us_) return std::min(*its_us, claimed_at_us_ - 1);
-  const bool follows_us =
-      space != std::string_view::npos && note.substr(space + 1) == std::to_string(claimed_at_us_);
-  return follows_us ? std::max(*its_us, claimed_at_us_ + 1) : *its_us;
+  return time_in(note, 1) == claimed_at_us_ ? std::max(*its_us, claimed_at_us_ + 1) : *its_us;
 }
 
 Status Tenure::note_relayed_lanes(const Patience& patience) {
@@ -315,21 +343,23 @@ Status Tenure::confirm_replaceable(const Entry& holder, const Patience& patience
     rival_ = LeaseId::none;
     return tl::unexpected(noted.error());
   }
-  // An earlier release notes none.
-  const auto its_us = time_of_claim(noted->value_or(Entry{}).value);
+  const std::string note = noted->value_or(Entry{}).value;
+  const auto its_us = time_of_claim(note);
   latest_rival_us_ = std::max(latest_rival_us_, its_us.value_or(0));
   if (revision_ == Revision::never) return confirm_dead(holder, patience);
   const bool came_earlier = !ousted_ && its_us && *its_us < claimed_at_us_;
-  if (came_earlier && has_been_forgotten(holder, patience)) return {};
+  if (came_earlier && has_been_forgotten(holder, note, patience)) return {};
   return confirm_outdated(holder, patience);
 }
 
-// Whether our entry is missing from the history that leads to the holder's. False if etcd does not
-// say, as when that history has been compacted.
-bool Tenure::has_been_forgotten(const Entry& holder, const Patience& patience) {
+// Whether our entry is missing from the history that leads to the holder's. Etcd may not say, as
+// when that history has been compacted. But an entry that came after ours has a later lease.
+bool Tenure::has_been_forgotten(const Entry& holder, std::string_view note,
+                                const Patience& patience) {
   if (holder.revision <= revision_) return true;
   const auto then = etcd_->get_as_of(key_, revision_, patience);
-  return then && std::ranges::count(granted_, then->value_or(Entry{}).lease) == 0;
+  if (!then) return time_in(note, 2).value_or(claimed_at_us_) < claimed_at_us_;
+  return std::ranges::count(granted_, then->value_or(Entry{}).lease) == 0;
 }
 
 // It takes two witnesses. A holder that is only cut off from us still renews its
@@ -364,6 +394,7 @@ Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
   const auto asked_at = values::boot_time();
   const auto age = age_of(holder.lease, patience);
   if (!age) return tl::unexpected(age.error());
+  longest_lease_ = std::max(longest_lease_, age->granted);
   // Each start of etcd, and each election, makes every lease look fresh.
   if (rival_ != holder.lease || rival_term_ != age->term) {
     rival_since_ = values::boot_time();

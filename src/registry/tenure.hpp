@@ -70,6 +70,7 @@ class Tenure {
   void answer_until_etcd_does(node::Agent& agent);
   void let_go();
   [[nodiscard]] Status establish(const Patience& patience);
+  [[nodiscard]] Status give_way(LeaseId own_entry, const Patience& patience);
   [[nodiscard]] Status write_over(const Entry& holder, const std::string& value,
                                   const Patience& patience);
   [[nodiscard]] Status note_as_latest(const Patience& patience);
@@ -79,7 +80,8 @@ class Tenure {
                                   const Patience& patience);
   [[nodiscard]] Result<LeaseAge> age_of(LeaseId lease, const Patience& patience);
   [[nodiscard]] Status confirm_replaceable(const Entry& holder, const Patience& patience);
-  [[nodiscard]] bool has_been_forgotten(const Entry& holder, const Patience& patience);
+  [[nodiscard]] bool has_been_forgotten(const Entry& holder, std::string_view note,
+                                        const Patience& patience);
   [[nodiscard]] Status confirm_dead(const Entry& holder, const Patience& patience);
   [[nodiscard]] Status confirm_outdated(const Entry& holder, const Patience& patience);
   [[nodiscard]] Status confirm_silent(const Entry& holder, const Address& address,
@@ -91,6 +93,7 @@ class Tenure {
   std::string key_;
   std::function<Address()> address_;
   std::chrono::seconds length_;
+  std::chrono::seconds longest_lease_ = length_;  // Ours, or a rival's since we had the name.
   std::shared_ptr<node::Context> node_;
   std::weak_ptr<node::Directory> directory_;
   LeaseId lease_ = LeaseId::none;
@@ -117,6 +120,7 @@ class Tenure {
   // A renewal came so late that a claimant may have found us dead, and be about to write. Only a
   // new revision stops that, so the entry is written again before the name is called safe.
   bool lapsed_ = false;
+  bool write_failed_ = false;  // Since the name was last safe.
 };
 
 }  // namespace stile::registry

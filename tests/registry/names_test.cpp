@@ -700,6 +700,51 @@ TEST_F(SleepingPredecessor, GivesWayWhateverTheClocksSayIfEtcdHasLostNothing) {
   expect_the_successor_to_keep_the_name();
 }
 
+TEST_F(SleepingPredecessor, GivesWayThoughTheBackupHasBeenCompacted) {
+  empty_etcd();
+  must(successor_.renew());
+  etcd_.restore();
+  for (int write = 0; write < 5; ++write) put_by_hand("/other", "");
+  const auto revision = static_cast<std::int64_t>(must(by_hand_.get("/other"))->revision);
+  must(registry::Gateway(etcd_.config())
+           .post("/v3/kv/compaction",
+                 values::JsonText::object({{"revision", std::to_string(revision)}})));
+  expect_the_successor_to_keep_the_name();
+}
+
+TEST_F(SleepingPredecessor, ThatHasWokenDoesNotUseUpItsWaitWhileEtcdIsFull) {
+  const auto alarm = [&](const std::string& action) {
+    // Its answer has no header, and so passes for an error.
+    std::ignore = registry::Gateway(etcd_.config())
+                      .post("/v3/maintenance/alarm",
+                            values::JsonText::object({{"action", action}, {"alarm", "NOSPACE"}}));
+  };
+  ASSERT_EQ(code_of(ousted_.renew()), Errc::access_denied);
+  empty_etcd();
+  alarm("ACTIVATE");
+  for (int round = 0; round < 2 * registry::Tenure::kRenewalsPerLease; ++round) {
+    ASSERT_FALSE(ousted_.renew());
+    ASSERT_FALSE(successor_.renew());
+  }
+  alarm("DEACTIVATE");
+  expect_the_successor_to_keep_the_name();
+}
+
+TEST_F(Names, AnOustedNodeWaitsForASuccessorThatRenewsLessOften) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure ousted(
+      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
+  registry::Tenure successor(
+      etcd, "/stile/a", [&] { return other_.address(); }, 20h);
+  must(ousted.begin(node_));
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  must(successor.begin(other_));
+  ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  for (int round = 0; round < 20; ++round) ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+  EXPECT_THAT(successor.renew(), Succeeds());
+}
+
 TEST_F(SleepingPredecessor, GivesWayThoughTheSuccessorsClockWasFarBehind) {
   empty_etcd();
   must(successor_.renew());

@@ -211,6 +211,30 @@ TEST(SlowEtcdTimed, ANameOutlastsMembersThatAreAllSlow) {
   slow = false;
 }
 
+TEST(SlowEtcdTimed, ARenewalLeavesAMemberThatAloneIsSlow) {
+  EtcdServer etcd;
+  std::atomic<int> slow_requests = 0;
+  std::atomic<bool> slow = false;
+  const Forwarder member(must(SocketAddress::parse(etcd.endpoint())),
+                         [&](const Forwarder::Passage& passage) {
+                           if (!slow || !passage.outward) return;
+                           ++slow_requests;
+                           std::this_thread::sleep_for(600ms);
+                         });
+  RegistryConfig config = etcd.config();
+  config.endpoints = {member.front().to_string(), etcd.endpoint(), etcd.endpoint()};
+  Node node = must(Node::start({}));
+  std::atomic<int> renewals = 0;
+  NameClaim claim = must(must(Registry::open(config)).claim(node, "a"));
+  slow = true;
+  claim.watch_renewals([&](std::chrono::nanoseconds /*safe_until*/) { ++renewals; });
+  await("three renewals", [&] {
+    std::this_thread::sleep_for(10ms);
+    return renewals > 3;
+  });
+  EXPECT_LE(slow_requests, 2);
+}
+
 /// Members that take connections and never answer.
 class HungEtcdTimed : public testing::Test {
  protected:

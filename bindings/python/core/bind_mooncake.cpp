@@ -102,7 +102,7 @@ void claim(const Self& self, const Owned<Registry>& registry, OwnedNode& owner,
       must(owner.unlocked([&](Node& node) { return names.claim(node, name, on_change); }));
   engine->etcd.begin();
   engine->claim->watch_renewals([&table, &etcd = engine->etcd](std::chrono::nanoseconds until) {
-    if (until == 0ns || !etcd.has_just_returned()) table.set_name_safe_until(until);
+    if (!etcd.is_premature(until)) table.set_name_safe_until(until);
   });
   engine->claim->watch_requests(std::bind_front(&EtcdContact::note, &engine->etcd));
 }

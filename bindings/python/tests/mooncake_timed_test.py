@@ -1,5 +1,7 @@
 """How long the Mooncake engine takes over a peer that has gone, by the real clock."""
 
+import contextlib
+import http.client
 import logging
 import os
 import signal
@@ -483,6 +485,22 @@ def test_nor_is_a_peer_doubted_because_it_has_missed_a_brief_return_of_etcd(spaw
             our_way.refuse(refuses)
             time.sleep(seconds)
         assert near.write(far) == 0
+
+
+def test_nor_because_it_has_renewed_its_lease_in_an_etcd_that_was_full(spawn, etcd_server):
+    etcd, name = etcd_server.address, private_host()
+    near, far = Near("127.0.0.1", etcd), Far(spawn, name, etcd).register()
+    far.name = name
+    assert near.write(far) == 0
+    with contextlib.closing(http.client.HTTPConnection(etcd)) as by_hand:
+        by_hand.request("POST", "/v3/maintenance/alarm", '{"action":"ACTIVATE","alarm":"NOSPACE"}')
+        assert by_hand.getresponse().status == 200
+    far.process.freeze()
+    time.sleep(2.1)  # Two renewals, so each from now on tries to write the entry again.
+    far.process.thaw()
+    time.sleep(4)
+    etcd_server.stop()
+    assert near.write(far) == 0
 
 
 def test_threads_that_ask_a_stalled_etcd_for_one_name_share_their_requests(etcd_server):

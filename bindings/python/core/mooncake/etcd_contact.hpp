@@ -26,7 +26,7 @@ class EtcdContact {
   /// The claim has just been made.
   void begin() noexcept {
     const std::lock_guard lock(mutex_);
-    state_.answered_at = unbroken_since_ = now();
+    state_.answered_at = returned_at_ = now();
   }
 
   /// As NameClaim::OnRequest.
@@ -37,13 +37,14 @@ class EtcdContact {
     state_.is_silent = !was_answered;
     if (!was_answered) return;
     if (was_silent) {
-      unbroken_since_ = std::max(asked_at, time - kTimeout);
+      returned_at_ = time;
       state_.is_settled = false;
     }
     state_.answered_at = time;
-    if (time - unbroken_since_ < kRecovery) return;
-    state_.steady_at = time;
-    state_.is_settled = true;
+    if (time - returned_at_ >= kRecovery) state_.is_settled = true;
+    // An etcd that is slow was back so much sooner than its first answer.
+    const Time took = std::min<Time>(time - asked_at, kTimeout);
+    if (time - returned_at_ + took >= kRecovery) state_.steady_at = time;
   }
 
   [[nodiscard]] State state() const {
@@ -54,10 +55,11 @@ class EtcdContact {
     return state;
   }
 
-  /// Perhaps from a backup, in which case a successor is about to take our name back.
-  [[nodiscard]] bool has_just_returned() const {
+  /// Etcd has just returned, perhaps from a backup. If so, a successor is about to take our name.
+  [[nodiscard]] bool is_premature(Time safe_until) const {
     const std::lock_guard lock(mutex_);
-    return !state_.is_settled && now() < unbroken_since_ + 2 * kRenewalInterval;
+    const Time time = now();
+    return safe_until > time && !state_.is_settled && time < returned_at_ + 2 * kRenewalInterval;
   }
 
  private:
@@ -79,7 +81,7 @@ class EtcdContact {
 
   mutable std::mutex mutex_;
   State state_;
-  Time unbroken_since_{};
+  Time returned_at_{};
 };
 
 }  // namespace stile::python
