@@ -186,6 +186,7 @@ void Tenure::let_go() {
 Status Tenure::establish(const Patience& patience) {
   const std::string value = address_().to_string();
   for (int race = 0; race < kMaxRaces; ++race) {
+    if (race > 0) keep_lease(patience);
     const auto looked_at = values::boot_time();
     const auto found = etcd_->get(key_, patience);
     if (!found) {
@@ -263,6 +264,7 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
     lease_ = granted_.emplace_back(*lease);
   }
   if (holder.lease != lease_) {
+    keep_lease(patience);
     const Entry claimed{claimed_key(key_, lease_),
                         fmt::format("{} {} {}", claimed_at_us_, predecessor_us_, wall_clock_us()),
                         lease_};
@@ -278,12 +280,24 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
     holds_it_ = true;
   }
   const Entry process{process_key(key_), std::to_string(raw(node_->incarnation)), lease_};
+  keep_lease(patience);
   const auto written =
       etcd_->put_if_unchanged({key_, value, lease_, holder.revision}, patience, &process);
   if (!written) return tl::unexpected(written.error());
   lapsed_ = false;  // The revision has moved on, whoever moved it.
-  if (*written && holder.lease != lease_) etcd_->revoke(holder.lease, patience);
+  if (!*written || holder.lease == lease_) return {};
+  keep_lease(patience);
+  etcd_->revoke(holder.lease, patience);
   return {};
+}
+
+// To write an entry takes several requests, which a slow etcd can make outlast the lease. This does
+// not make the name safe for any longer.
+void Tenure::keep_lease(const Patience& patience) {
+  const auto now = values::boot_time();
+  if (now - std::max(renewed_at_, kept_at_) < std::chrono::milliseconds(length_) / 4) return;
+  kept_at_ = now;
+  if (lease_ != LeaseId::none) std::ignore = etcd_->renew(lease_, patience);
 }
 
 // If a rival's write comes first, the next claimant knows of that one, and not of us.
@@ -316,9 +330,11 @@ Status Tenure::note_relayed_lanes(const Patience& patience) {
   }
   if (relayed.lanes.empty()) return {};
   const std::string key = relayed_key(key_, lease_);
+  keep_lease(patience);
   return etcd_->get(key, patience)
       .and_then([&](const std::optional<Entry>& last) {
         const Revision revision = last ? last->revision : Revision::never;
+        keep_lease(patience);
         return etcd_->put_if_unchanged({key, relayed.to_string(), lease_, revision}, patience);
       })
       .map([](bool /*written*/) {});
@@ -349,7 +365,7 @@ Status Tenure::confirm_replaceable(const Entry& holder, const Patience& patience
   if (revision_ == Revision::never) return confirm_dead(holder, patience);
   const bool came_earlier = !ousted_ && its_us && *its_us < claimed_at_us_;
   if (came_earlier && has_been_forgotten(holder, note, patience)) return {};
-  return confirm_outdated(holder, patience);
+  return confirm_outdated(holder, its_us.has_value(), patience);
 }
 
 // Whether our entry is missing from the history that leads to the holder's. Etcd may not say, as
@@ -377,7 +393,8 @@ Status Tenure::confirm_dead(const Entry& holder, const Patience& patience) {
 // entry without its lease, or one from before ours. But after a loss of its data, a living
 // successor's looks as old, so that one takes the same witnesses, without the wait. And if etcd
 // ran empty before it was put back, a dead predecessor's looks later than ours.
-Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
+Status Tenure::confirm_outdated(const Entry& holder, bool has_noted_a_time,
+                                const Patience& patience) {
   const auto address = Address::parse(holder.value);
   if (!address) return held_by(holder, "which is no node; use another prefix");
   if (holder.lease == LeaseId::none) {
@@ -394,7 +411,8 @@ Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
   const auto asked_at = values::boot_time();
   const auto age = age_of(holder.lease, patience);
   if (!age) return tl::unexpected(age.error());
-  longest_lease_ = std::max(longest_lease_, age->granted);
+  // One that was written by hand has nobody to write it again.
+  if (has_noted_a_time) longest_lease_ = std::max(longest_lease_, age->granted);
   // Each start of etcd, and each election, makes every lease look fresh.
   if (rival_ != holder.lease || rival_term_ != age->term) {
     rival_since_ = values::boot_time();
@@ -410,6 +428,7 @@ Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
     // If so it lives, whatever its revision.
     if (has_renewed && asked_at - rival_since_ > kRenewalsToMiss * interval_of(age->granted) + 2s) {
       successor_ = holder.lease;
+      longest_lease_ = std::max(longest_lease_, age->granted);
       ousted_ = true;
     }
     return held_by(holder, who);

@@ -69,6 +69,7 @@ class Tenure {
 
   void answer_until_etcd_does(node::Agent& agent);
   void let_go();
+  void keep_lease(const Patience& patience);
   [[nodiscard]] Status establish(const Patience& patience);
   [[nodiscard]] Status give_way(LeaseId own_entry, const Patience& patience);
   [[nodiscard]] Status write_over(const Entry& holder, const std::string& value,
@@ -83,7 +84,8 @@ class Tenure {
   [[nodiscard]] bool has_been_forgotten(const Entry& holder, std::string_view note,
                                         const Patience& patience);
   [[nodiscard]] Status confirm_dead(const Entry& holder, const Patience& patience);
-  [[nodiscard]] Status confirm_outdated(const Entry& holder, const Patience& patience);
+  [[nodiscard]] Status confirm_outdated(const Entry& holder, bool has_noted_a_time,
+                                        const Patience& patience);
   [[nodiscard]] Status confirm_silent(const Entry& holder, const Address& address,
                                       const Patience& patience);
   [[nodiscard]] Status confirm_unrenewed(const Entry& holder, const Patience& patience);
@@ -115,7 +117,8 @@ class Tenure {
   bool answers_to_it_ = false;                // The node counts it among its claimed names.
   bool holds_it_ = false;                     // So does its directory, until let_go().
   std::chrono::nanoseconds
-      renewed_at_{};  // When the last renewal or grant that worked was asked for.
+      renewed_at_{};                    // When the last renewal or grant that worked was asked for.
+  std::chrono::nanoseconds kept_at_{};  // By keep_lease().
   std::chrono::nanoseconds safe_until_{};
   // A renewal came so late that a claimant may have found us dead, and be about to write. Only a
   // new revision stops that, so the entry is written again before the name is called safe.

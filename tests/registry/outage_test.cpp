@@ -1,5 +1,6 @@
 // What happens to names and to traffic while etcd is away, and when it returns.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <atomic>
 #include <future>
@@ -233,6 +234,44 @@ TEST(SlowEtcdTimed, ARenewalLeavesAMemberThatAloneIsSlow) {
     return renewals > 3;
   });
   EXPECT_LE(slow_requests, 2);
+}
+
+TEST(SlowEtcdTimed, ALeaseOutlastsTheRequestsThatWriteItsEntryAgain) {
+  EtcdServer etcd;
+  std::atomic<bool> slow = false;
+  const Forwarder member(must(SocketAddress::parse(etcd.endpoint())),
+                         [&](const Forwarder::Passage& passage) {
+                           if (slow && passage.outward) std::this_thread::sleep_for(1100ms);
+                         });
+  Node node = must(Node::start({}));
+  const Registry registry =
+      must(Registry::open({.endpoints = {member.front().to_string()}, .lease = 4s}));
+  const NameClaim claim = must(registry.claim(node, "a"));
+  registry::Etcd by_hand(etcd.config());
+  const registry::LeaseId first = must(by_hand.get("/stile/a")).value().lease;
+
+  slow = true;
+  const registry::LeaseId longer = must(by_hand.grant(16s));
+  await("a longer lease to expire", [&] {
+    std::this_thread::sleep_for(50ms);
+    return must(by_hand.age(longer)).left < 0s;
+  });
+  EXPECT_EQ(must(by_hand.get("/stile/a")).value_or(registry::Entry{}).lease, first);
+  slow = false;
+}
+
+// Expected to fail: the members share two seconds, and each is left before it has answered.
+TEST(SlowEtcd, KnownIssueASingleTryFailsThoughEveryMemberAnswersInTime) {
+  const EtcdServer etcd;
+  Node node = must(Node::start({}));
+  const NameClaim claim = must(must(Registry::open(etcd.config())).claim(node, "a"));
+  const Forwarder member(must(SocketAddress::parse(etcd.endpoint())),
+                         [](const Forwarder::Passage& passage) {
+                           if (passage.outward) std::this_thread::sleep_for(1200ms);
+                         });
+  const Registry slow = must(Registry::open({std::vector(3, member.front().to_string())}));
+  const Errc code = code_of(slow.connect(node, "a"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, Errc::ok), "system");
 }
 
 /// Members that take connections and never answer.

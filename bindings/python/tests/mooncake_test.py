@@ -770,6 +770,14 @@ def test_a_peer_that_has_lost_its_name_sends_those_who_know_it_to_its_successor(
     assert new.read(0, PAGE) == near.read(0, PAGE)
 
 
+def test_an_interrupted_initialize_lets_its_name_go(etcd):
+    with mock.patch("stile.mooncake._running.time") as clock:
+        clock.sleep.side_effect = KeyboardInterrupt
+        with pytest.raises(KeyboardInterrupt) as kept:
+            TransferEngine().initialize(private_host(), etcd, "tcp", "")
+    assert kept.traceback and not stile.Registry([etcd]).list()
+
+
 def known_by_name(near, spawn, etcd):
     name = private_host()
     far = Far(spawn, name, etcd).register()

@@ -50,8 +50,12 @@ class Running(_work.Work):
         self.core = _core.Engine(self.node._core, _COPY_LIFE_S)
         super().__init__(self.node)
         if self._etcd is not None:
-            self.core.claim(self._etcd.registry._core, self.node._core, local_hostname)
-            time.sleep(_PREDECESSOR_S)  # Until it has memory, no transfer can be meant for it.
+            try:
+                self.core.claim(self._etcd.registry._core, self.node._core, local_hostname)
+                time.sleep(_PREDECESSOR_S)  # Until it has memory, no transfer can be meant for it.
+            except BaseException:
+                self.stop()  # Or the traceback would keep the name and the port.
+                raise
 
     __del__ = _core.finalizer
 
