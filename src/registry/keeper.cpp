@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <new>
 #include <tuple>
 
@@ -80,10 +81,16 @@ void Keeper::run() {
     if (on_request_) on_request_(asked_at, was_answered);
   };
   const Patience patience{.stop = stop_.get_token(), .on_request = &on_request};
+  const Patience::Clock::duration interval = tenure_.renewal_interval();
+  auto pause = interval;
   while (!stop_.stop_requested()) {
-    patience.sleep(tenure_.renewal_interval());
+    patience.sleep(pause);
+    const auto began = Patience::Clock::now();
     const Status renewed = unless_out_of_memory([&] { return tenure_.renew(patience); });
     if (stop_.stop_requested()) break;
+    // A slow etcd must not put off the next renewal too: a late one takes twice as many requests.
+    const auto took = Patience::Clock::now() - began;
+    pause = renewed && took > interval / 10 ? interval - std::min(took, interval) : interval;
     tell(tenure_.safe_until());
     std::unique_lock lock(mutex_);
     const bool changed = code_of(std::exchange(status_, renewed)) != code_of(renewed);

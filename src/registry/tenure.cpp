@@ -365,7 +365,7 @@ Status Tenure::confirm_replaceable(const Entry& holder, const Patience& patience
   if (revision_ == Revision::never) return confirm_dead(holder, patience);
   const bool came_earlier = !ousted_ && its_us && *its_us < claimed_at_us_;
   if (came_earlier && has_been_forgotten(holder, note, patience)) return {};
-  return confirm_outdated(holder, its_us.has_value(), patience);
+  return confirm_outdated(holder, its_us, patience);
 }
 
 // Whether our entry is missing from the history that leads to the holder's. Etcd may not say, as
@@ -393,7 +393,7 @@ Status Tenure::confirm_dead(const Entry& holder, const Patience& patience) {
 // entry without its lease, or one from before ours. But after a loss of its data, a living
 // successor's looks as old, so that one takes the same witnesses, without the wait. And if etcd
 // ran empty before it was put back, a dead predecessor's looks later than ours.
-Status Tenure::confirm_outdated(const Entry& holder, bool has_noted_a_time,
+Status Tenure::confirm_outdated(const Entry& holder, std::optional<std::uint64_t> its_us,
                                 const Patience& patience) {
   const auto address = Address::parse(holder.value);
   if (!address) return held_by(holder, "which is no node; use another prefix");
@@ -408,11 +408,14 @@ Status Tenure::confirm_outdated(const Entry& holder, bool has_noted_a_time,
   if (holder.lease == successor_) return held_by(holder, who);
   // Two machines may spell all their addresses alike, and each seem to have replaced the other.
   if (!is_later && has_replaced(holder, *address, patience)) return {};
+  // In an emptied etcd, a successor's revision is lower. Only its time shows at once what it is.
+  const bool may_be_later = is_later || its_us.value_or(0) > claimed_at_us_;
+  ousted_ |= may_be_later;
   const auto asked_at = values::boot_time();
   const auto age = age_of(holder.lease, patience);
   if (!age) return tl::unexpected(age.error());
   // One that was written by hand has nobody to write it again.
-  if (has_noted_a_time) longest_lease_ = std::max(longest_lease_, age->granted);
+  if (its_us) longest_lease_ = std::max(longest_lease_, age->granted);
   // Each start of etcd, and each election, makes every lease look fresh.
   if (rival_ != holder.lease || rival_term_ != age->term) {
     rival_since_ = values::boot_time();
@@ -434,7 +437,7 @@ Status Tenure::confirm_outdated(const Entry& holder, bool has_noted_a_time,
     return held_by(holder, who);
   }
   Status silent = confirm_silent(holder, *address, patience);
-  if (silent && is_later && successor_ == LeaseId::none) ousted_ = false;
+  if (silent && may_be_later && successor_ == LeaseId::none) ousted_ = false;
   return silent;
 }
 

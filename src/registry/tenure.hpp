@@ -84,7 +84,7 @@ class Tenure {
   [[nodiscard]] bool has_been_forgotten(const Entry& holder, std::string_view note,
                                         const Patience& patience);
   [[nodiscard]] Status confirm_dead(const Entry& holder, const Patience& patience);
-  [[nodiscard]] Status confirm_outdated(const Entry& holder, bool has_noted_a_time,
+  [[nodiscard]] Status confirm_outdated(const Entry& holder, std::optional<std::uint64_t> its_us,
                                         const Patience& patience);
   [[nodiscard]] Status confirm_silent(const Entry& holder, const Address& address,
                                       const Patience& patience);

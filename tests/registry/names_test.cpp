@@ -830,6 +830,25 @@ TEST_F(RestoredBackup, ANodeThatHadLostItsNameInAnEmptiedEtcdLeavesItToItsSucces
   } while (!successor.renew());
 }
 
+TEST_F(RestoredBackup, ANodeThatHasOnlyGlimpsedItsSuccessorInAnEmptiedEtcdLeavesItTheName) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure ousted(
+      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
+  registry::Tenure successor(
+      etcd, "/stile/a", [&] { return other_.address(); }, 1h);
+  for (int write = 0; write < 5; ++write) put_by_hand("/other", "");
+  must(ousted.begin(node_));
+  etcd_.back_up();
+  etcd_.kill();
+  etcd_.lose_data();
+  etcd_.restart();
+  must(successor.begin(other_));
+  ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+  etcd_.restore();
+  EXPECT_EQ(code_of(ousted.renew()), Errc::access_denied);
+  EXPECT_THAT(successor.renew(), Succeeds());
+}
+
 TEST_F(RestoredBackup, ASuccessorFromAnEmptiedEtcdHasItsNameBackAtOnceIfBothNoteTheirTimes) {
   const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
   registry::Tenure ousted(

@@ -17,6 +17,7 @@ from engines import PAGE, SIZE, Far, Near, Patient, ReadOnlyRelay, Relay
 from stile import Fault
 from stile.mooncake import _process
 from stile.mooncake._etcd import PATIENCE_S, Etcd
+from stile.mooncake._peer import _has_missed_renewals
 from support import MIB, eventually, private_host, run_program
 
 VERDICT_S = 2
@@ -501,6 +502,36 @@ def test_nor_because_it_has_renewed_its_lease_in_an_etcd_that_was_full(spawn, et
     time.sleep(4)
     etcd_server.stop()
     assert near.write(far) == 0
+
+
+class Refused(Exception):
+    """A transfer to a sound peer has failed."""
+
+
+too_slow = pytest.mark.xfail(strict=True, raises=Refused, reason="its renewals look missed")
+
+
+@pytest.mark.parametrize("answer_s", [0.4, pytest.param(1.4, marks=too_slow)])
+def test_nor_because_etcd_was_answering_it_slowly(spawn, etcd_server, answer_s):
+    etcd, name = etcd_server.address, private_host()
+    near = Near("127.0.0.1", etcd)
+    with Relay(etcd) as its_way:
+        far = Far(spawn, name, its_way.address).register()
+        far.name = name
+        assert near.write(far) == 0
+        peer = near.engine._running().peer(name)
+        its_way.delay(answer_s / 2)
+        began = time.monotonic()
+        while time.monotonic() < began + 15:  # For the worst moment.
+            answer = peer._process.hear(peer._process.ask_edition())
+            is_late = _has_missed_renewals(peer._process, answer, peer._contact())
+            if is_late and time.monotonic() > began + 6:
+                break
+            time.sleep(0.02)
+        its_way.cut()
+        etcd_server.stop()
+        if near.write(far) != 0:
+            raise Refused
 
 
 def test_threads_that_ask_a_stalled_etcd_for_one_name_share_their_requests(etcd_server):
