@@ -95,10 +95,13 @@ These came after 2128e0a, and are in no table above.
 | [The process behind a name](bugs/member-joins-anothers-session.md) | One more key in etcd. A restart between `connect` and the first operation gives `peer_restarted` |
 | [A hung member of etcd](bugs/hung-etcd-follower-gives-away-living-name.md) | A renewal leaves a slow member after 1 s, not 2 |
 | [Which claim came first](bugs/restore-gives-the-name-to-an-ousted-node.md) | A key and a lease stay in etcd for a day after a name's last claim. A claim takes three or four more requests |
-| [A slow etcd, at a Mooncake sender](bugs/mooncake-half-renewal-reaches-ousted-process.md) | With answers of over 0.5 s, each transfer waits for two or three. If an etcd that takes over 0.33 s then fails, transfers to sound peers may fail until it is back |
+| [A slow etcd, at a Mooncake sender](bugs/mooncake-half-renewal-reaches-ousted-process.md) | With answers of over 0.5 s, each transfer waits for two or three. If it then fails, transfers to sound peers may fail until it is back |
 | [Slow members, at a Mooncake sender](bugs/mooncake-slow-etcd-fails-first-transfer.md) | A search takes half a second longer |
 | [A Mooncake peer whose clock has stood still](bugs/mooncake-name-stays-with-ousted-process.md) | If that is first seen in an outage of etcd, transfers to it fail until that ends |
 | [Mooncake after an outage of etcd](bugs/mooncake-first-write-after-restore-lands-in-ousted-process.md) | For three seconds, the first transfer to a new or restarted peer waits. For two, every transfer asks etcd. Finding a restarted peer always takes one more round trip |
+| [An ousted node's wait](bugs/longer-lease-loses-name-to-ousted-node.md) | It is by the successor's lease if that is longer, and takes [two more requests](bugs/full-etcd-gives-name-to-ousted-node.md) a renewal |
+| [A compacted etcd](bugs/compacted-backup-gives-name-to-ousted-node.md) | The clocks may decide between two nodes though etcd has lost nothing |
+| [Renewals in a slow etcd](bugs/slow-etcd-still-expires-a-living-name.md) | More requests, with less rest between them. They [go round the members](bugs/one-slow-member-loses-living-names.md), a hung one too |
 | [A shortage at a Mooncake sender](bugs/mooncake-no-descriptor-reaches-ousted-process.md) | A transfer that must ask etcd fails if there is no descriptor or thread to do so |
 | [A saturated node](bugs/saturated-node-misses-a-late-return.md) | On a starved thread `peer_failed` may come later, once in a silence, by the endpoint's own wait and 250 ms |
 | [Far peers on a ration](bugs/far-peer-fails-with-1024-descriptors.md) | With too few descriptors, failover on lanes of over 144 ms comes up to 550 ms later |

@@ -15,7 +15,7 @@ as did the loss of the sender's own name. With answers of over half a second, th
 If etcd has not told it a name's holder within half a second, it goes on only if it is out of touch, or if no successor can have started yet. Otherwise it looks the name up, for as long as that takes.
 
 **Cost.** While etcd takes over half a second for an answer, no peer's renewals are in time, and each transfer waits for two or three answers. One to a peer whose name has expired then fails.
-If etcd takes over a third of a second and then fails, sound peers may have missed three renewals by then, and get no transfers until it is back.
-If etcd hangs, a transfer to a peer of a release that tells no times may wait up to three seconds, not half of one.
+If it is that slow and then fails, [sound peers](mooncake-far-peer-fails-in-outage.md) may get no transfers until it is back.
+If etcd hangs, a transfer to a peer that tells no times, or has missed a brief return of etcd, may wait up to three seconds, not half of one.
 
 **Test.** In bindings/python/tests/mooncake_timed_test.py, `test_nor_does_one_whose_last_renewal_failed_half_way`, `test_nor_if_etcd_was_answering_the_sender_slowly` and the three after it fail without the fix.

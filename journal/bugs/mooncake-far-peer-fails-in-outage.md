@@ -1,0 +1,15 @@
+# A Mooncake peer that etcd had been answering slowly got no transfers in an outage
+
+**Status:** fixed in part: it still happens with answers of over 0.65 s, or 0.4 s once a renewal has been late. It was caused by [the rule for a silent etcd](mooncake-name-stays-with-ousted-process.md).
+
+**Found by** independent testing of the Mooncake engine.
+
+**How it showed.** Etcd answered the peer in 0.46 s, and then stopped. Every transfer to the peer gave -1 until it was back.
+
+**Cause.** The peer waited a whole interval after each slow renewal. So each was late, took four requests, and told its time only after the last. That time could be 4.6 s old, where a sender allows 3.5.
+
+**Fix.** A renewal that has taken long shortens the wait for the next, which is then not late.
+
+**What is left.** With slower answers the time is still too old. A claim could tell of each request as it ends, which would move the limit a little; that has not been tried. Once renewals are three seconds apart the name can really be taken, and the transfer must fail.
+
+**Test.** `test_nor_because_etcd_was_answering_it_slowly` in bindings/python/tests/mooncake_timed_test.py fails without the fix with answers of 0.4 s, and is expected to fail with 1.4 s.
