@@ -8,10 +8,10 @@
 
 **Cause.** The successor [looks for its own entry in etcd's history](restore-gives-the-name-to-an-ousted-node.md), and took no answer to mean that it was there.
 
-**Fix.** Each entry's note also has the time at which it got its lease. An entry that came after ours has a later lease, so if etcd does not say, that time decides.
+**Fix.** Each entry's note also has the time at which it got its lease. An entry that came after ours has a later lease, so if etcd does not say, that time decides, with that of the claim before it.
 
 **What is left.** If the predecessor needs a new lease and writes first, it looks like one that found the name vacant after the successor, and that one must be left alone.
 
-**Cost.** The clocks now also count if etcd has lost nothing, but has been compacted. A node that comes back after two other claims of its name, or a day, ousts the holder if that one's clock is behind by more than the time since its own claim.
+**Cost.** The clocks now also count if etcd has lost nothing, but has been compacted. A node that comes back after two other claims of its name ousts the holder if both of those clocks put their claims before its own. One is enough if it is over a day behind.
 
 **Test.** `SleepingPredecessor.GivesWayThoughTheBackupHasBeenCompacted` in tests/registry/names_test.cpp, which fails without the fix.

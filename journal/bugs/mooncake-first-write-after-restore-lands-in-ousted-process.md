@@ -18,7 +18,7 @@ Nor does etcd's word in that time speak for a known process that had missed its 
 
 **What is left.** The old process does not know, and
 - the successor is paused or cut off from etcd for those seconds, or is of an earlier release. In the first two cases the sender, the old process and etcd get the same messages as if there had never been a successor, and then the write must succeed;
-- or the sender does not notice the outage, which fell between two of its renewals or before its start; or the old process tells no times, or is of the last release and renews first;
+- or the sender does not notice the outage, which fell between two of its renewals or before its start, or was a silence of under three seconds; or the old process tells no times, or is of the last release and renews first;
 - or the sender knows it, and was itself [out of touch with etcd](mooncake-name-stays-with-ousted-process.md) as the successor came.
 
 `Registry::connect` does not wait: the node that calls it may have no claim, and so know nothing of an outage.

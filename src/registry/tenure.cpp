@@ -374,7 +374,10 @@ bool Tenure::has_been_forgotten(const Entry& holder, std::string_view note,
                                 const Patience& patience) {
   if (holder.revision <= revision_) return true;
   const auto then = etcd_->get_as_of(key_, revision_, patience);
-  if (!then) return time_in(note, 2).value_or(claimed_at_us_) < claimed_at_us_;
+  const auto is_earlier = [&](int index) {
+    return time_in(note, index).value_or(claimed_at_us_) < claimed_at_us_;
+  };
+  if (!then) return is_earlier(2) && is_earlier(1);  // So that one wrong clock is not enough.
   return std::ranges::count(granted_, then->value_or(Entry{}).lease) == 0;
 }
 

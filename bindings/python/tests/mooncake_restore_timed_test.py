@@ -4,6 +4,7 @@ import base64
 import contextlib
 import http.client
 import json
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -18,12 +19,26 @@ class Misled(Exception):
     """A write has landed in the process that had lost the name."""
 
 
+class Way(Relay):
+    """It outlasts a restart of the server, and hangs up when that does."""
+
+    def _accept(self):
+        while self._sockets[0].fileno() >= 0:
+            super()._accept()
+            time.sleep(0.01)
+
+    def _pass(self, source, sink):
+        super()._pass(source, sink)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+
 class Scene:
     """Each peer has its own way to etcd, so that the test says who is heard there first."""
 
     def __init__(self, spawn, server, ways):
         self.server, self.name = server, private_host()
-        relays = (ways.enter_context(Relay(server.address)) for _ in range(3))
+        relays = (ways.enter_context(Way(server.address)) for _ in range(3))
         self.our_way, self.old_way, self.new_way = relays
         self.near = Near("127.0.0.1", self.our_way.address)
         self._spawn = spawn
