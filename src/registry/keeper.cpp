@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <new>
 #include <tuple>
 
@@ -53,6 +54,11 @@ void Keeper::watch_renewals(NameClaim::OnRenewal on_renewal) {
   if (on_renewal_) on_renewal_(safe_until_);
 }
 
+void Keeper::watch_requests(NameClaim::OnRequest on_request) {
+  const std::lock_guard lock(mutex_);
+  on_request_ = std::move(on_request);
+}
+
 void Keeper::tell(std::chrono::nanoseconds safe_until) {
   const std::lock_guard lock(mutex_);
   safe_until_ = safe_until;
@@ -70,11 +76,21 @@ void Keeper::stop() {
 void Keeper::run() {
   ::pthread_setname_np(::pthread_self(), "stile-registry");
 
-  const Patience patience{stop_.get_token()};
+  const NameClaim::OnRequest on_request = [this](auto asked_at, bool was_answered) {
+    const std::lock_guard lock(mutex_);
+    if (on_request_) on_request_(asked_at, was_answered);
+  };
+  const Patience patience{.stop = stop_.get_token(), .on_request = &on_request};
+  const Patience::Clock::duration interval = tenure_.renewal_interval();
+  auto pause = interval;
   while (!stop_.stop_requested()) {
-    patience.sleep(tenure_.renewal_interval());
+    patience.sleep(pause);
+    const auto began = Patience::Clock::now();
     const Status renewed = unless_out_of_memory([&] { return tenure_.renew(patience); });
     if (stop_.stop_requested()) break;
+    // A slow etcd must not put off the next renewal too: a late one takes twice as many requests.
+    const auto took = Patience::Clock::now() - began;
+    pause = renewed && took > interval / 10 ? interval - std::min(took, interval) : interval;
     tell(tenure_.safe_until());
     std::unique_lock lock(mutex_);
     const bool changed = code_of(std::exchange(status_, renewed)) != code_of(renewed);
@@ -102,6 +118,10 @@ Status NameClaim::status() const {
 
 void NameClaim::watch_renewals(OnRenewal on_renewal) {
   if (keeper_.usable()) keeper_->watch_renewals(std::move(on_renewal));
+}
+
+void NameClaim::watch_requests(OnRequest on_request) {
+  if (keeper_.usable()) keeper_->watch_requests(std::move(on_request));
 }
 
 void NameClaim::release() {

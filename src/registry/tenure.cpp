@@ -20,7 +20,9 @@ using Clock = std::chrono::steady_clock;
 
 constexpr int kMaxRaces = 8;
 constexpr auto kLeasePoll = 100ms;
-constexpr std::size_t kLeasesRemembered = 16;
+constexpr std::size_t kLeasesRemembered = 4096;
+/// Claims that are further apart are told by the clocks, unless those differ by as much.
+constexpr std::chrono::hours kLatestClaimLasts{24};
 
 bool is_here(const node::Context& node, const SocketAddress& socket) {
   const auto own = node.ports.states();
@@ -63,9 +65,21 @@ std::string relayed_key(const std::string& key, LeaseId lease) {
   return fmt::format("{} relayed {:x}", key, static_cast<std::uint64_t>(lease));
 }
 
-/// Beside an entry, when its node came by the name.
+/// Beside an entry, three times: when its node came by the name, when the claim before that was
+/// made, and when the entry got its lease.
 std::string claimed_key(const std::string& key, LeaseId lease) {
   return fmt::format("{} claimed {:x}", key, static_cast<std::uint64_t>(lease));
+}
+
+/// One of those. An earlier release notes none.
+std::optional<std::uint64_t> time_in(std::string_view note, int index) {
+  for (; index > 0; --index) note.remove_prefix(std::min(note.find(' '), note.size() - 1) + 1);
+  return values::parse_digits<std::uint64_t>(note.substr(0, note.find(' ')));
+}
+
+/// The time of the name's latest claim. It outlasts the entry.
+std::string latest_key(const std::string& key) {
+  return key + " latest";
 }
 
 std::uint64_t wall_clock_us() {
@@ -84,7 +98,8 @@ Result<Address> answers(const std::shared_ptr<node::Context>& asker, const Addre
   if (!found) return tl::unexpected(found.error());
   // It still serves those who found it by the name, and a backup of etcd may bring its entry back.
   if (found->released) {
-    return fail(Errc::peer_restarted, fmt::format("{} has released the name", address.to_string()));
+    return fail(Errc::peer_restarted,
+                fmt::format("{} has released the name, or lost it", address.to_string()));
   }
   // It may have gained a lane, or had a card renumbered, since it could last write its address.
   const auto is_there = [&](const LaneAddress& lane) {
@@ -158,6 +173,11 @@ Status Tenure::renew(Patience patience) {
 
 void Tenure::end() {
   etcd_->revoke(std::exchange(lease_, LeaseId::none), {.until = Clock::now() + etcd_->timeout()});
+  let_go();
+}
+
+// Peers that know the node are still served. But no entry leads to it, until it writes one again.
+void Tenure::let_go() {
   const auto directory = directory_.lock();
   if (directory && std::exchange(holds_it_, false)) directory->release_name(lanes::digest_of(key_));
 }
@@ -166,8 +186,11 @@ void Tenure::end() {
 Status Tenure::establish(const Patience& patience) {
   const std::string value = address_().to_string();
   for (int race = 0; race < kMaxRaces; ++race) {
+    if (race > 0) keep_lease(patience);
+    const auto looked_at = values::boot_time();
     const auto found = etcd_->get(key_, patience);
     if (!found) {
+      chances_ = 0;
       rival_ = LeaseId::none;  // Etcd may come back from a copy, in the same term.
       return tl::unexpected(found.error());
     }
@@ -181,6 +204,8 @@ Status Tenure::establish(const Patience& patience) {
       rival_ = LeaseId::none;
       successor_ = LeaseId::none;
       chances_ = 0;
+      longest_lease_ = length_;
+      write_failed_ = false;
       return {};
     }
     safe_until_ = {};
@@ -189,19 +214,39 @@ Status Tenure::establish(const Patience& patience) {
       etcd_->revoke(std::exchange(lease_, LeaseId::none), patience);
       if (Status may = confirm_replaceable(holder, patience); !may) {
         chances_ = 0;
+        let_go();  // A backup of etcd may bring our entry back.
         return may;
       }
     }
-    // Etcd may have lost the successor's entry. That one is given a lease's time to write it again.
-    // Half of that if it was never seen to live: it may have been a predecessor, put back.
-    if (ousted_ && ++chances_ <= kRenewalsPerLease / (successor_ == LeaseId::none ? 2 : 1)) {
-      if (is_ours) etcd_->revoke(holder.lease, patience);
-      return fail(Errc::access_denied,
-                  fmt::format("{} in etcd is left for the node that took it from this one", key_));
+    if (Status may = give_way(is_ours ? holder.lease : LeaseId::none, patience); !may) return may;
+    if (Status written = write_over(holder, value, patience); !written) {
+      // Etcd takes no writes, as when it is full. The name was still ours at this look. The first
+      // such look is not told, since a claimant that found us dead may be writing just then.
+      const bool is_intact = lease_ != LeaseId::none && holder.lease == lease_;
+      if (is_intact && std::exchange(write_failed_, true)) safe_until_ = looked_at;
+      return written;
     }
-    if (Status written = write_over(holder, value, patience); !written) return written;
   }
   return fail(Errc::access_denied, fmt::format("other nodes keep changing {} in etcd", key_));
+}
+
+// Etcd may have lost a successor's entry. That one is given a lease's time to write it again: ours
+// or its own, whichever is longer. Half of that if it was never seen to live: it may have been a
+// predecessor, put back. The time counts only while etcd takes writes, as a grant shows.
+Status Tenure::give_way(LeaseId own_entry, const Patience& patience) {
+  if (!ousted_) return {};
+  const auto chances = kRenewalsPerLease / (successor_ == LeaseId::none ? 2 : 1);
+  const bool waits = ++chances_ <= chances * longest_lease_ / length_;
+  if (waits) etcd_->revoke(own_entry, patience);
+  const auto trial = etcd_->grant(length_, patience);
+  if (!trial) {
+    chances_ = 0;
+    return tl::unexpected(trial.error());
+  }
+  etcd_->revoke(*trial, patience);
+  if (!waits) return {};
+  return fail(Errc::access_denied,
+              fmt::format("{} in etcd is left for the node that took it from this one", key_));
 }
 
 // It writes nothing if the entry has changed meanwhile.
@@ -209,6 +254,9 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
   if (lease_ == LeaseId::none) {
     if (revision_ == Revision::never) claimed_at_us_ = wall_clock_us();
     claimed_at_us_ = std::max(claimed_at_us_, latest_rival_us_ + 1);
+    if (revision_ == Revision::never) {
+      if (Status noted = note_as_latest(patience); !noted) return noted;
+    }
     renewed_at_ = values::boot_time();
     const auto lease = etcd_->grant(length_, patience);
     if (!lease) return tl::unexpected(lease.error());
@@ -216,7 +264,10 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
     lease_ = granted_.emplace_back(*lease);
   }
   if (holder.lease != lease_) {
-    const Entry claimed{claimed_key(key_, lease_), std::to_string(claimed_at_us_), lease_};
+    keep_lease(patience);
+    const Entry claimed{claimed_key(key_, lease_),
+                        fmt::format("{} {} {}", claimed_at_us_, predecessor_us_, wall_clock_us()),
+                        lease_};
     const auto put = etcd_->put_if_unchanged(claimed, patience);
     if (!put) return tl::unexpected(put.error());
   }
@@ -229,12 +280,47 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
     holds_it_ = true;
   }
   const Entry process{process_key(key_), std::to_string(raw(node_->incarnation)), lease_};
+  keep_lease(patience);
   const auto written =
       etcd_->put_if_unchanged({key_, value, lease_, holder.revision}, patience, &process);
   if (!written) return tl::unexpected(written.error());
   lapsed_ = false;  // The revision has moved on, whoever moved it.
-  if (*written && holder.lease != lease_) etcd_->revoke(holder.lease, patience);
+  if (!*written || holder.lease == lease_) return {};
+  keep_lease(patience);
+  etcd_->revoke(holder.lease, patience);
   return {};
+}
+
+// To write an entry takes several requests, which a slow etcd can make outlast the lease. This does
+// not make the name safe for any longer.
+void Tenure::keep_lease(const Patience& patience) {
+  const auto now = values::boot_time();
+  if (now - std::max(renewed_at_, kept_at_) < std::chrono::milliseconds(length_) / 4) return;
+  kept_at_ = now;
+  if (lease_ != LeaseId::none) std::ignore = etcd_->renew(lease_, patience);
+}
+
+// If a rival's write comes first, the next claimant knows of that one, and not of us.
+Status Tenure::note_as_latest(const Patience& patience) {
+  const auto found = etcd_->get(latest_key(key_), patience);
+  if (!found) return tl::unexpected(found.error());
+  const Entry last = found->value_or(Entry{});
+  predecessor_us_ = values::parse_digits<std::uint64_t>(last.value).value_or(0);
+  const auto lease = etcd_->grant(kLatestClaimLasts, patience);
+  if (!lease) return tl::unexpected(lease.error());
+  const auto written = etcd_->put_if_unchanged(
+      {latest_key(key_), std::to_string(claimed_at_us_), *lease, last.revision}, patience);
+  if (!written) return tl::unexpected(written.error());
+  etcd_->revoke(*written ? last.lease : *lease, patience);
+  return {};
+}
+
+// If one of us is known to have followed the other, a clock that says otherwise is wrong.
+std::optional<std::uint64_t> Tenure::time_of_claim(std::string_view note) const {
+  const auto its_us = time_in(note, 0);
+  if (!its_us || revision_ == Revision::never) return its_us;
+  if (*its_us == predecessor_us_) return std::min(*its_us, claimed_at_us_ - 1);
+  return time_in(note, 1) == claimed_at_us_ ? std::max(*its_us, claimed_at_us_ + 1) : *its_us;
 }
 
 Status Tenure::note_relayed_lanes(const Patience& patience) {
@@ -244,9 +330,11 @@ Status Tenure::note_relayed_lanes(const Patience& patience) {
   }
   if (relayed.lanes.empty()) return {};
   const std::string key = relayed_key(key_, lease_);
+  keep_lease(patience);
   return etcd_->get(key, patience)
       .and_then([&](const std::optional<Entry>& last) {
         const Revision revision = last ? last->revision : Revision::never;
+        keep_lease(patience);
         return etcd_->put_if_unchanged({key, relayed.to_string(), lease_, revision}, patience);
       })
       .map([](bool /*written*/) {});
@@ -271,21 +359,26 @@ Status Tenure::confirm_replaceable(const Entry& holder, const Patience& patience
     rival_ = LeaseId::none;
     return tl::unexpected(noted.error());
   }
-  // An earlier release notes none.
-  const auto its_us = values::parse_digits<std::uint64_t>(noted->value_or(Entry{}).value);
+  const std::string note = noted->value_or(Entry{}).value;
+  const auto its_us = time_of_claim(note);
   latest_rival_us_ = std::max(latest_rival_us_, its_us.value_or(0));
   if (revision_ == Revision::never) return confirm_dead(holder, patience);
   const bool came_earlier = !ousted_ && its_us && *its_us < claimed_at_us_;
-  if (came_earlier && has_been_forgotten(holder, patience)) return {};
-  return confirm_outdated(holder, patience);
+  if (came_earlier && has_been_forgotten(holder, note, patience)) return {};
+  return confirm_outdated(holder, its_us, patience);
 }
 
-// Whether our entry is missing from the history that leads to the holder's. False if etcd does not
-// say, as when that history has been compacted.
-bool Tenure::has_been_forgotten(const Entry& holder, const Patience& patience) {
+// Whether our entry is missing from the history that leads to the holder's. Etcd may not say, as
+// when that history has been compacted. But an entry that came after ours has a later lease.
+bool Tenure::has_been_forgotten(const Entry& holder, std::string_view note,
+                                const Patience& patience) {
   if (holder.revision <= revision_) return true;
   const auto then = etcd_->get_as_of(key_, revision_, patience);
-  return then && std::ranges::count(granted_, then->value_or(Entry{}).lease) == 0;
+  const auto is_earlier = [&](int index) {
+    return time_in(note, index).value_or(claimed_at_us_) < claimed_at_us_;
+  };
+  if (!then) return is_earlier(2) && is_earlier(1);  // So that one wrong clock is not enough.
+  return std::ranges::count(granted_, then->value_or(Entry{}).lease) == 0;
 }
 
 // It takes two witnesses. A holder that is only cut off from us still renews its
@@ -303,7 +396,8 @@ Status Tenure::confirm_dead(const Entry& holder, const Patience& patience) {
 // entry without its lease, or one from before ours. But after a loss of its data, a living
 // successor's looks as old, so that one takes the same witnesses, without the wait. And if etcd
 // ran empty before it was put back, a dead predecessor's looks later than ours.
-Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
+Status Tenure::confirm_outdated(const Entry& holder, std::optional<std::uint64_t> its_us,
+                                const Patience& patience) {
   const auto address = Address::parse(holder.value);
   if (!address) return held_by(holder, "which is no node; use another prefix");
   if (holder.lease == LeaseId::none) {
@@ -317,9 +411,14 @@ Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
   if (holder.lease == successor_) return held_by(holder, who);
   // Two machines may spell all their addresses alike, and each seem to have replaced the other.
   if (!is_later && has_replaced(holder, *address, patience)) return {};
+  // In an emptied etcd, a successor's revision is lower. Only its time shows at once what it is.
+  const bool may_be_later = is_later || its_us.value_or(0) > claimed_at_us_;
+  ousted_ |= may_be_later;
   const auto asked_at = values::boot_time();
   const auto age = age_of(holder.lease, patience);
   if (!age) return tl::unexpected(age.error());
+  // One that was written by hand has nobody to write it again.
+  if (its_us) longest_lease_ = std::max(longest_lease_, age->granted);
   // Each start of etcd, and each election, makes every lease look fresh.
   if (rival_ != holder.lease || rival_term_ != age->term) {
     rival_since_ = values::boot_time();
@@ -335,12 +434,13 @@ Status Tenure::confirm_outdated(const Entry& holder, const Patience& patience) {
     // If so it lives, whatever its revision.
     if (has_renewed && asked_at - rival_since_ > kRenewalsToMiss * interval_of(age->granted) + 2s) {
       successor_ = holder.lease;
+      longest_lease_ = std::max(longest_lease_, age->granted);
       ousted_ = true;
     }
     return held_by(holder, who);
   }
   Status silent = confirm_silent(holder, *address, patience);
-  if (silent && is_later && successor_ == LeaseId::none) ousted_ = false;
+  if (silent && may_be_later && successor_ == LeaseId::none) ousted_ = false;
   return silent;
 }
 

@@ -68,17 +68,24 @@ class Tenure {
   [[nodiscard]] static bool is_unrenewed(const LeaseAge& age);
 
   void answer_until_etcd_does(node::Agent& agent);
+  void let_go();
+  void keep_lease(const Patience& patience);
   [[nodiscard]] Status establish(const Patience& patience);
+  [[nodiscard]] Status give_way(LeaseId own_entry, const Patience& patience);
   [[nodiscard]] Status write_over(const Entry& holder, const std::string& value,
                                   const Patience& patience);
+  [[nodiscard]] Status note_as_latest(const Patience& patience);
+  [[nodiscard]] std::optional<std::uint64_t> time_of_claim(std::string_view note) const;
   [[nodiscard]] Status note_relayed_lanes(const Patience& patience);
   [[nodiscard]] bool has_replaced(const Entry& holder, const Address& address,
                                   const Patience& patience);
   [[nodiscard]] Result<LeaseAge> age_of(LeaseId lease, const Patience& patience);
   [[nodiscard]] Status confirm_replaceable(const Entry& holder, const Patience& patience);
-  [[nodiscard]] bool has_been_forgotten(const Entry& holder, const Patience& patience);
+  [[nodiscard]] bool has_been_forgotten(const Entry& holder, std::string_view note,
+                                        const Patience& patience);
   [[nodiscard]] Status confirm_dead(const Entry& holder, const Patience& patience);
-  [[nodiscard]] Status confirm_outdated(const Entry& holder, const Patience& patience);
+  [[nodiscard]] Status confirm_outdated(const Entry& holder, std::optional<std::uint64_t> its_us,
+                                        const Patience& patience);
   [[nodiscard]] Status confirm_silent(const Entry& holder, const Address& address,
                                       const Patience& patience);
   [[nodiscard]] Status confirm_unrenewed(const Entry& holder, const Patience& patience);
@@ -88,31 +95,35 @@ class Tenure {
   std::string key_;
   std::function<Address()> address_;
   std::chrono::seconds length_;
+  std::chrono::seconds longest_lease_ = length_;  // Ours, or a rival's since we had the name.
   std::shared_ptr<node::Context> node_;
   std::weak_ptr<node::Directory> directory_;
   LeaseId lease_ = LeaseId::none;
-  // An entry is ours if its lease is, since another node's may read the same. These are the last
-  // few, which a backup of etcd may bring back.
+  // An entry is ours if its lease is, since another node's may read the same. These are the
+  // latest, which a backup of etcd may bring back.
   std::vector<LeaseId> granted_;
   // By the wall clock, but later than the claim of any holder that was seen before our last write.
   std::uint64_t claimed_at_us_ = 0;
   std::uint64_t latest_rival_us_ = 0;
-  Revision revision_ = Revision::never;     // Of our entry, when it was last seen.
-  bool ousted_ = false;                     // A later holder has been seen since.
-  int chances_ = 0;                         // To take the name again, that it has let go by since.
-  LeaseId rival_ = LeaseId::none;           // That of the last other holder seen,
-  std::uint64_t rival_term_ = 0;            // in which of etcd's terms,
-  std::chrono::nanoseconds rival_since_{};  // since when,
+  std::uint64_t predecessor_us_ = 0;     // The time of the claim before our first, if etcd had it.
+  Revision revision_ = Revision::never;  // Of our entry, when it was last seen.
+  bool ousted_ = false;                  // A later holder has been seen since.
+  int chances_ = 0;                      // To take the name again, that it has let go by since.
+  LeaseId rival_ = LeaseId::none;        // That of the last other holder seen,
+  std::uint64_t rival_term_ = 0;         // in which of etcd's terms,
+  std::chrono::nanoseconds rival_since_{};    // since when,
   std::chrono::nanoseconds rival_ends_by_{};  // and by when it ends unless it is renewed.
   LeaseId successor_ = LeaseId::none;         // That of another holder that has renewed it since.
   bool answers_to_it_ = false;                // The node counts it among its claimed names.
-  bool holds_it_ = false;                     // So does its directory, but only until the end.
+  bool holds_it_ = false;                     // So does its directory, until let_go().
   std::chrono::nanoseconds
-      renewed_at_{};  // When the last renewal or grant that worked was asked for.
+      renewed_at_{};                    // When the last renewal or grant that worked was asked for.
+  std::chrono::nanoseconds kept_at_{};  // By keep_lease().
   std::chrono::nanoseconds safe_until_{};
   // A renewal came so late that a claimant may have found us dead, and be about to write. Only a
   // new revision stops that, so the entry is written again before the name is called safe.
   bool lapsed_ = false;
+  bool write_failed_ = false;  // Since the name was last safe.
 };
 
 }  // namespace stile::registry

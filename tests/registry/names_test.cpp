@@ -513,6 +513,41 @@ TEST_F(RestoredBackup, ANameDoesNotLeadToALivingNodeThatHadReleasedIt) {
   EXPECT_THAT(registry_.claim(node_, "mine"), Succeeds());
 }
 
+TEST_F(RestoredBackup, NorToOneThatKnowsThatItHasLostIt) {
+  registry::Tenure ousted(
+      std::make_shared<registry::Etcd>(etcd_.config()), "/stile/a", [&] { return node_.address(); },
+      1h);
+  must(ousted.begin(node_));
+  etcd_.back_up();
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  NameClaim successor = must(registry_.claim(other_, "a"));
+  ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+  successor.release();
+  etcd_.restore();
+  EXPECT_THAT(registry_.connect(other_, "a"), FailsWith(Errc::peer_restarted, "lost it"));
+
+  await("it to take the vacant name", [&] { return ousted.renew().has_value(); });
+  EXPECT_THAT(registry_.connect(other_, "a"), Succeeds());
+}
+
+TEST_F(RestoredBackup, ANodeKnowsItsOwnEntryFromManyLeasesAgo) {
+  registry::Tenure tenure(
+      std::make_shared<registry::Etcd>(etcd_.config()), "/stile/a", [&] { return node_.address(); },
+      1h);
+  for (int write = 0; write < 100; ++write) put_by_hand("/other", "");
+  must(tenure.begin(node_));
+  etcd_.back_up();
+  etcd_.kill();
+  etcd_.lose_data();
+  etcd_.restart();
+  for (int lease = 0; lease < 20; ++lease) {
+    must(tenure.renew());
+    by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  }
+  etcd_.restore();
+  EXPECT_THAT(tenure.renew(), Succeeds());
+}
+
 TEST_F(Names, ANameThatItsNodeClaimsAgainLeadsToItUntilTheLastClaimIsReleased) {
   must(registry_.claim(node_, "a")).release();
   NameClaim second = must(registry_.claim(node_, "a"));
@@ -665,6 +700,78 @@ TEST_F(SleepingPredecessor, GivesWayWhateverTheClocksSayIfEtcdHasLostNothing) {
   expect_the_successor_to_keep_the_name();
 }
 
+TEST_F(SleepingPredecessor, GivesWayThoughTheBackupHasBeenCompacted) {
+  empty_etcd();
+  must(successor_.renew());
+  etcd_.restore();
+  for (int write = 0; write < 5; ++write) put_by_hand("/other", "");
+  const auto revision = static_cast<std::int64_t>(must(by_hand_.get("/other"))->revision);
+  must(registry::Gateway(etcd_.config())
+           .post("/v3/kv/compaction",
+                 values::JsonText::object({{"revision", std::to_string(revision)}})));
+  expect_the_successor_to_keep_the_name();
+}
+
+TEST_F(SleepingPredecessor, ThatHasWokenDoesNotUseUpItsWaitWhileEtcdIsFull) {
+  const auto alarm = [&](const std::string& action) {
+    // Its answer has no header, and so passes for an error.
+    std::ignore = registry::Gateway(etcd_.config())
+                      .post("/v3/maintenance/alarm",
+                            values::JsonText::object({{"action", action}, {"alarm", "NOSPACE"}}));
+  };
+  ASSERT_EQ(code_of(ousted_.renew()), Errc::access_denied);
+  empty_etcd();
+  alarm("ACTIVATE");
+  for (int round = 0; round < 2 * registry::Tenure::kRenewalsPerLease; ++round) {
+    ASSERT_FALSE(ousted_.renew());
+    ASSERT_FALSE(successor_.renew());
+  }
+  alarm("DEACTIVATE");
+  expect_the_successor_to_keep_the_name();
+}
+
+TEST_F(Names, AnOustedNodeWaitsForASuccessorThatRenewsLessOften) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure ousted(
+      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
+  registry::Tenure successor(
+      etcd, "/stile/a", [&] { return other_.address(); }, 20h);
+  must(ousted.begin(node_));
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  must(successor.begin(other_));
+  ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  for (int round = 0; round < 20; ++round) ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+  EXPECT_THAT(successor.renew(), Succeeds());
+}
+
+TEST_F(SleepingPredecessor, GivesWayThoughTheSuccessorsClockWasFarBehind) {
+  empty_etcd();
+  must(successor_.renew());
+  for (const registry::Entry& note : must(by_hand_.get_all("/stile/a claimed"))) {
+    set_time_of_claim("1" + note.value.substr(std::min(note.value.find(' '), note.value.size())));
+  }
+  expect_the_successor_to_keep_the_name();
+}
+
+TEST_F(RestoredBackup, APredecessorGivesWayThoughItsClockWasFarAhead) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure ousted(
+      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
+  registry::Tenure successor(
+      etcd, "/stile/a", [&] { return other_.address(); }, 1h);
+  must(ousted.begin(node_));
+  set_time_of_claim("9000000000000000");
+  put_by_hand("/stile/a latest", "9000000000000000");
+  etcd_.back_up();
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  must(successor.begin(other_));
+  etcd_.restore();
+  must(ousted.renew());
+  EXPECT_THAT(successor.renew(), Succeeds());
+  EXPECT_EQ(code_of(ousted.renew()), Errc::access_denied);
+}
+
 // Expected to fail: nothing that is left tells the successor that it came later.
 TEST_F(SleepingPredecessor, KnownIssueKeepsTheNameAfterARestoreIfItsClockWasFarAhead) {
   etcd_.restore();
@@ -721,6 +828,25 @@ TEST_F(RestoredBackup, ANodeThatHadLostItsNameInAnEmptiedEtcdLeavesItToItsSucces
   do {
     ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
   } while (!successor.renew());
+}
+
+TEST_F(RestoredBackup, ANodeThatHasOnlyGlimpsedItsSuccessorInAnEmptiedEtcdLeavesItTheName) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure ousted(
+      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
+  registry::Tenure successor(
+      etcd, "/stile/a", [&] { return other_.address(); }, 1h);
+  for (int write = 0; write < 5; ++write) put_by_hand("/other", "");
+  must(ousted.begin(node_));
+  etcd_.back_up();
+  etcd_.kill();
+  etcd_.lose_data();
+  etcd_.restart();
+  must(successor.begin(other_));
+  ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+  etcd_.restore();
+  EXPECT_EQ(code_of(ousted.renew()), Errc::access_denied);
+  EXPECT_THAT(successor.renew(), Succeeds());
 }
 
 TEST_F(RestoredBackup, ASuccessorFromAnEmptiedEtcdHasItsNameBackAtOnceIfBothNoteTheirTimes) {

@@ -1,8 +1,11 @@
 """How long the Mooncake engine takes over a peer that has gone, by the real clock."""
 
+import contextlib
+import http.client
 import logging
 import os
 import signal
+import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +15,9 @@ import pytest
 import stile
 from engines import PAGE, SIZE, Far, Near, Patient, ReadOnlyRelay, Relay
 from stile import Fault
+from stile.mooncake import _process
 from stile.mooncake._etcd import PATIENCE_S, Etcd
+from stile.mooncake._peer import _has_missed_renewals
 from support import MIB, eventually, private_host, run_program
 
 VERDICT_S = 2
@@ -271,6 +276,16 @@ def test_a_distant_etcd_fails_no_first_transfer_to_an_engine_that_tells_no_times
             assert near.write(far) == 0
 
 
+@pytest.mark.parametrize("members", [1, 3, 5])
+def test_nor_does_one_whose_members_all_answer_just_in_time(spawn, etcd, members):
+    with Relay(etcd) as slow:
+        near, name = Near("127.0.0.1", ",".join([slow.address] * members)), private_host()
+        far = Far(spawn, name, etcd).register()
+        far.name = name
+        slow.delay(0.7)
+        assert near.write(far) == 0
+
+
 def test_a_name_that_was_never_reached_does_not_wait_for_each_member_of_a_silent_etcd(etcd):
     with Relay(etcd) as members:
         near = Near("127.0.0.1", ",".join([members.address] * 3))
@@ -349,10 +364,7 @@ def test_nor_does_one_whose_last_renewal_failed_half_way(spawn, etcd_server):
         assert old.read(0, PAGE) == bytes(PAGE)
 
 
-@pytest.mark.parametrize(
-    "answer_s",
-    [0.35, pytest.param(0.8, marks=pytest.mark.xfail(strict=True, reason="taken for an outage"))],
-)
+@pytest.mark.parametrize("answer_s", [0.35, 0.8])
 def test_nor_if_etcd_was_answering_the_sender_slowly(spawn, etcd_server, answer_s):
     etcd, name = etcd_server.address, private_host()
     with Relay(etcd) as our_way, Relay(etcd) as its_way:
@@ -369,6 +381,83 @@ def test_nor_if_etcd_was_answering_the_sender_slowly(spawn, etcd_server, answer_
         etcd_server.stop()
         old.process.thaw()
         assert near.write(old) == -1
+        assert old.read(0, PAGE) == bytes(PAGE)
+
+
+@pytest.mark.parametrize("peer_tells", ["times", "none"])
+def test_nor_while_it_still_is_though_a_sound_peer_is_served(spawn, etcd, monkeypatch, peer_tells):
+    if peer_tells == "none":
+        monkeypatch.setattr(stile._core, "TIMES_NAME", "as if it were of an earlier release")
+    with Relay(etcd) as our_way, Relay(etcd) as its_way:
+        near, name = Near("127.0.0.1", our_way.address), private_host()
+        old = Far(spawn, name, its_way.address).register()
+        old.name = name
+        assert near.write(old, PAGE) == 0
+        our_way.delay(0.4)
+        its_way.cut()
+        end = time.monotonic() + 2 * VERDICT_S  # Its lease is then unrenewed, but has not run out.
+        while time.monotonic() < end:
+            assert near.write(old, PAGE) == 0
+        old.process.freeze()
+        Far(spawn, name, etcd, kind=Patient)
+        old.process.thaw()
+        assert near.write(old) == -1
+        assert old.read(0, PAGE) == bytes(PAGE)
+
+
+def test_nor_if_a_slow_etcd_fails_as_soon_as_the_successor_has_started(spawn, etcd_server):
+    etcd, name = etcd_server.address, private_host()
+    with Relay(etcd) as our_way, Relay(etcd) as its_way:
+        near = Near("127.0.0.1", our_way.address)
+        old = Far(spawn, name, its_way.address).register()
+        old.name = name
+        assert near.write(old, PAGE) == 0
+        our_way.delay(0.3)
+        old.process.freeze()
+        its_way.cut()
+        Far(spawn, name, etcd, kind=Patient)
+        etcd_server.stop()
+        old.process.thaw()
+        assert near.write(old) == -1
+        assert old.read(0, PAGE) == bytes(PAGE)
+
+
+def test_nor_if_the_sender_has_lost_its_own_name(spawn, etcd_server):
+    etcd, name = etcd_server.address, private_host()
+    with Relay(etcd) as our_way, Relay(etcd) as its_way:
+        near = Near("127.0.0.1", our_way.address)
+        our_way.refuse()
+        eventually(lambda: not stile.Registry([etcd]).list())
+        Far(spawn, "127.0.0.1", etcd)
+        our_way.refuse(False)
+        old = Far(spawn, name, its_way.address).register()
+        old.name = name
+        assert near.write(old, PAGE) == 0
+        old.process.freeze()
+        its_way.cut()
+        Far(spawn, name, etcd, kind=Patient)
+        etcd_server.stop()
+        old.process.thaw()
+        assert near.write(old) == -1
+        assert old.read(0, PAGE) == bytes(PAGE)
+
+
+def test_nor_if_its_clock_has_stood_still(spawn, etcd_server):
+    etcd, name = etcd_server.address, private_host()
+    near = Near("127.0.0.1", etcd)
+    with Relay(etcd) as its_way:
+        old = Far(spawn, name, its_way.address).register()
+        old.name = name
+        assert near.write(old, PAGE) == 0
+        old.process.freeze()
+        its_way.cut()
+        Far(spawn, name, etcd, kind=Patient)
+        etcd_server.stop()
+        old.process.thaw()
+        with mock.patch.object(_process, "_CLOCK_AND_SAFE_UNTIL") as times:
+            unpack = struct.Struct("<qq").unpack_from  # It shows a second before the name's time.
+            times.unpack_from = lambda *at: (unpack(*at)[1] - 10**9, unpack(*at)[1])
+            assert near.write(old) == -1
         assert old.read(0, PAGE) == bytes(PAGE)
 
 
@@ -397,6 +486,52 @@ def test_nor_is_a_peer_doubted_because_it_has_missed_a_brief_return_of_etcd(spaw
             our_way.refuse(refuses)
             time.sleep(seconds)
         assert near.write(far) == 0
+
+
+def test_nor_because_it_has_renewed_its_lease_in_an_etcd_that_was_full(spawn, etcd_server):
+    etcd, name = etcd_server.address, private_host()
+    near, far = Near("127.0.0.1", etcd), Far(spawn, name, etcd).register()
+    far.name = name
+    assert near.write(far) == 0
+    with contextlib.closing(http.client.HTTPConnection(etcd)) as by_hand:
+        by_hand.request("POST", "/v3/maintenance/alarm", '{"action":"ACTIVATE","alarm":"NOSPACE"}')
+        assert by_hand.getresponse().status == 200
+    far.process.freeze()
+    time.sleep(2.1)  # Two renewals, so each from now on tries to write the entry again.
+    far.process.thaw()
+    time.sleep(4)
+    etcd_server.stop()
+    assert near.write(far) == 0
+
+
+class Refused(Exception):
+    """A transfer to a sound peer has failed."""
+
+
+too_slow = pytest.mark.xfail(strict=True, raises=Refused, reason="its renewals look missed")
+
+
+@pytest.mark.parametrize("answer_s", [0.4, pytest.param(1.4, marks=too_slow)])
+def test_nor_because_etcd_was_answering_it_slowly(spawn, etcd_server, answer_s):
+    etcd, name = etcd_server.address, private_host()
+    near = Near("127.0.0.1", etcd)
+    with Relay(etcd) as its_way:
+        far = Far(spawn, name, its_way.address).register()
+        far.name = name
+        assert near.write(far) == 0
+        peer = near.engine._running().peer(name)
+        its_way.delay(answer_s / 2)
+        began = time.monotonic()
+        while time.monotonic() < began + 15:  # For the worst moment.
+            answer = peer._process.hear(peer._process.ask_edition())
+            is_late = _has_missed_renewals(peer._process, answer, peer._contact())
+            if is_late and time.monotonic() > began + 6:
+                break
+            time.sleep(0.02)
+        its_way.cut()
+        etcd_server.stop()
+        if near.write(far) != 0:
+            raise Refused
 
 
 def test_threads_that_ask_a_stalled_etcd_for_one_name_share_their_requests(etcd_server):

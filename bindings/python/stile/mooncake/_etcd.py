@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import time
 from collections.abc import Sequence
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from .. import Address, Error, NotFound, Registry, SystemFailure, _work
@@ -21,6 +22,15 @@ _SHORTAGES = "no descriptor to spare", "cannot start a thread"
 
 class Vacant:
     """Etcd's answer if nobody has the name."""
+
+
+class Contact(NamedTuple):
+    """What an engine's own claim shows of etcd: see core/mooncake/etcd_contact.hpp."""
+
+    answered_at: float
+    steady_at: float
+    is_silent: bool
+    is_settled: bool
 
 
 class Etcd:
@@ -45,9 +55,10 @@ class Etcd:
             return self.registry
         registries, searches = [self.registry], _ask([self.registry], name)
         if not searches[0].wait(PATIENCE_S):
-            registries, searches = registries + self._members, searches + _ask(self._members, name)
+            # Not the first, even if it answers: `connect` shares its time among all the members.
+            registries, searches = self._members, _ask(self._members, name)
         for pause_s in pauses():
-            are_over = all(search.finished for search in searches[1:] or searches)
+            are_over = all(search.finished for search in searches)
             for registry, search in zip(registries, searches, strict=True):
                 if _was_answered(search):
                     search.result()

@@ -23,13 +23,17 @@ from .. import (
     _waiting,
 )
 from . import _clock, _search
-from ._etcd import PATIENCE_S, Etcd
-from ._process import Process, Question, Request
+from ._etcd import PATIENCE_S, Contact, Etcd
+from ._process import Answer, Process, Question, Request
 
 # A process that has not answered by now may have gone, so its name is looked up as well.
 _SLOW_S = 1
-# A successor's `initialize` outlasts its claim by two seconds, and we renew our own in every one.
+# A successor's `initialize` outlasts its claim by so long. Until then it has no memory.
+_STARTING_S = 2
+# If etcd's last answer came within so long of that claim, our next request was made in that time.
 _UNWATCHED_S = 0.5
+# Etcd may come back from a backup. Within so long, each name's holder has taken it back.
+_RECOVERY_S = 3
 
 
 class Peer:
@@ -64,7 +68,7 @@ class Peer:
     def probe(self) -> _core.TableCopy:
         """Asks what is registered now. From here on, addresses mean the process that answered."""
         process = self._reach(self._process)
-        copy = process.read_table(process.ask_edition())
+        copy = process.read_table(self._ask_holder(process))
         process.inherited = ()
         return copy
 
@@ -78,12 +82,37 @@ class Peer:
                 with contextlib.suppress(NotFound, Rejected, PeerRestarted, Cancelled):
                     return known, known.bind(asked, request)
             process = self._reach(known, request)  # An address that it lacks may be a successor's.
-        return process, process.bind(process.ask_edition(), request)
+        return process, process.bind(self._ask_holder(process), request)
+
+    def _ask_holder(self, process: Process) -> Question:
+        """Raises if it knows better than etcd, which may have been restored from a backup."""
+        asked = process.ask_edition()
+        if self._etcd is not None and process.hear(asked).ousted:
+            raise PeerRestarted(f"the process that was found as {self._name} has lost that name")
+        return asked
 
     def _look(self) -> _search.Found:
+        """Just after an outage of etcd, a name may lead to a process that has lost it unawares."""
+        is_settled = self._etcd is None or self._contact().is_settled
+        found = self._look_now()
+        if is_settled or found.times is None:  # For an older engine, a wait would be a failure.
+            return found
+        end = time.monotonic() + _RECOVERY_S
+        for pause_s in _search.pauses():
+            if self._contact().is_settled or time.monotonic() >= end:
+                break
+            time.sleep(pause_s)
+        return self._look_now()
+
+    def _look_now(self) -> _search.Found:
         registry = self._etcd.reach(self._name) if self._etcd else None
         needs_link = (known := self._process) is None or known.link.is_lost()
-        return _search.look(self._node, self._engine, registry, self._name, needs_link)
+        found = _search.look(self._node, self._engine, registry, self._name, needs_link)
+        if registry is not None and known is not None and known.table != found.table:
+            # Before it takes the known one's place, and that one's addresses are refused.
+            self._engine.found_at(found.link, found.address.text)
+            self._ask_holder(Process(self._engine, found, 0))
+        return found
 
     def _reach(
         self,
@@ -144,16 +173,37 @@ class Peer:
             return True
         if request is not None:
             process.hurry(asked, request)
-        asked_at, holder = _clock.now(), self._etcd.holder(self._name)
+        asked_at, contact, holder = _clock.now(), self._contact(), self._etcd.holder(self._name)
         if isinstance(holder, Address):
             process.replaced = holder != process.address
         if process.replaced:
             return False
-        if holder is not None:
-            process.vouch_for(asked_at)
-        elif answer.has_lapsed:
-            return self._engine.etcd_steady_at() < process.vouched_for_until + _UNWATCHED_S
+        if holder is None:
+            return self._is_excused(process, asked, answer)
+        if not contact.is_settled and _has_missed_renewals(process, answer, contact):
+            return False  # That may be the word of a backup, so it is left to a search.
+        process.vouch_for(asked_at)
         return True
+
+    def _is_excused(self, process: Process, asked: Question, answer: Answer) -> bool:
+        """Whether to go on without etcd's word. If etcd is only slow, a search will get that.
+
+        Our own claim tells a slow etcd from a silent one, within three seconds.
+        """
+        answered_at = self._contact().answered_at
+        for pause_s in _search.pauses():
+            contact = self._contact()
+            if _has_missed_renewals(process, answer, contact):
+                break
+            if contact.is_silent or asked.asked_at < process.vouched_for_until + _STARTING_S:
+                return True
+            if contact.answered_at != answered_at:
+                break
+            time.sleep(pause_s)
+        return False
+
+    def _contact(self) -> Contact:
+        return Contact(*self._engine.etcd_contact())
 
     def _adopt(self, found: _search.Found, found_at: float) -> Process:
         """The process that has the name, by this search or by a later one."""
@@ -164,6 +214,7 @@ class Peer:
             self._engine.found_at(found.link, found.address.text)
             if last is not None and last.table == found.table:
                 last.address, last.replaced = found.address, False
+                last.vouch_for(found.asked_at)
                 return last
             process = Process(self._engine, found, found_at)
             if last is not None:
@@ -175,3 +226,8 @@ class Peer:
             if self._process is last:
                 self._process = process
                 return process
+
+
+def _has_missed_renewals(process: Process, answer: Answer, contact: Contact) -> bool:
+    """So many, while etcd was answering us, that it may have been replaced meanwhile."""
+    return answer.has_lapsed and contact.steady_at >= process.vouched_for_until + _UNWATCHED_S
