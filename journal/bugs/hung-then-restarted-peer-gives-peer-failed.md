@@ -1,6 +1,6 @@
 # A peer that hangs, and is restarted without a card, gives `peer_failed`
 
-**Status:** open. It came with [the fix for a moved card](port-id-moves-with-the-card.md).
+**Status:** fixed in part: unless it comes back with only one card. It came with [the fix for a moved card](port-id-moves-with-the-card.md).
 
 **Found by** independent testing of the fixes to how a peer is recognised.
 
@@ -8,6 +8,8 @@
 
 **Cause.** That lane connected and said nothing during the hang, which counts as a sign of life for the whole silence.
 
-**Why it stays.** The sign could be dropped when a later dial does not connect. That was not tried, since [a paused peer whose backlog fills](paused-peer-is-taken-for-dead.md) looks the same, and a late write is worse than the wrong error.
+**Fix.** A newcomer that has two of the peer's sockets, in [the peer's own network namespace](paused-peer-is-taken-for-dead.md), is taken at once.
 
-**Test.** tests/known/hung-then-restarted-peer-gives-peer-failed is expected to fail.
+**What is left.** One socket is not proof: a living node gives one up when its address leaves the card, and another on its machine may have it later. Nor can the sign be dropped when a later dial does not connect, since a paused peer whose backlog fills looks the same. A late write is worse than the wrong error.
+
+**Test.** `HungPeer.HasRestarted…` in tests/node/peer_lanes_test.cpp fails without the fix. tests/known/hung-then-restarted-peer-gives-peer-failed, which now leaves one card, is expected to fail.

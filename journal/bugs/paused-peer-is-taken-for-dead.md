@@ -1,17 +1,25 @@
 # A paused peer whose card has moved is taken for dead
 
-**Status:** fixed in part: not once its backlogs are full, or if its other lanes are relayed.
+**Status:** fixed in part: a clone of its machine can still answer for it.
 
 **Found by** independent testing of the fixes to how a peer is recognised.
 
-**How it showed.** A peer was stopped with a swap under way, and its first card went to a machine of the same name. A reset gave `ok` there, and the swap then landed at the peer. It took any one of: the only other lane was an unused fallback; the first lane was relayed; 256 other endpoints were retrying.
+**How it showed.** A peer was stopped with a swap under way, and its first card went to a machine of the same name. A reset gave `ok` there, and the swap then landed at the peer. It took any one of: the only other lane was an unused fallback; the first lane was relayed; the others were; they were cut off; 256 other endpoints were retrying.
 
-**Cause.** [The sign of a stopped process](port-id-moves-with-the-card.md) is a lane that connects and says nothing. It counted only on lanes that had been used, and not at all for a relayed newcomer. And a full backlog connects nothing.
+**Cause.** The peer counted as dead unless it [showed a sign of life](port-id-moves-with-the-card.md): a lane that connects and says nothing. A full backlog connects nothing, and a relay's connection is no sign. A `redirect()` also forgot which lanes were direct.
 
-**Fix.** One welcome says which lanes are direct, used or not (`PeerLanes::direct_lanes_of`). A relayed newcomer is judged as any other.
+**Fix.** The first fix looked for the sign on more lanes. But silence is no evidence, so with a write in doubt the port id no longer suffices. A verdict tells three host ids, and the newcomer must also be
 
-**Cost.** A relayed peer that restarts with a write in doubt and a dark lane is taken after half a second.
+- in the peer's network namespace, in the same boot, where two processes cannot listen at one socket; or
+- on the peer's machine, by `/etc/machine-id` and the firmware's UUID, in another boot.
 
-**What is left.** With full backlogs the peer looks cut off, as does one that has rebooted with that card alone, which must be taken. No fix was tried. Remembering that a lane was once mute would not help an endpoint that first dials later.
+A node that lives gives up a socket when its address leaves the card, and a clone has the machine's id. So the sign of life is still heeded, unless the newcomer has two of the peer's sockets in its namespace.
 
-**Test.** `MovedCardTimed.NorIf*` in tests/ports/identity_test.cpp fail without the fix. tests/known/full-backlogs-hide-a-paused-peer is expected to fail: it judges the reset, since the swap does not always land.
+**Cost.** Availability, where a write is in doubt and the newcomer lacks some of the peer's addresses. A container that is made anew, a machine with no id that reboots, and a peer that was or is of wire version 6 are [kept out](rebooted-peer-locked-out-on-the-fallback.md) until those are back. The last release took them.
+The ids take 12 bytes of the verdict's spare room, so a node of 16 lanes tells none.
+
+**What is left, and why.** A second machine with the peer's name, machine id and card, while the peer is silent on every other lane. It sends the bytes that the peer's own machine would after a reboot with that card alone, which promise 9 says must be taken.
+Only the firmware's UUID differs, which the id includes if the node may read it. That takes root, and has not been tested.
+
+**Test.** `MovedCardTimed.NorIf*`, `…NorThen…` and `…NorAfterARedirect…` in tests/ports/identity_test.cpp fail without the fixes. A peer with full backlogs looks as one that is cut off. `…KnownIssueOneDoesAtACloneIfThePeerIsCutOff` is expected to fail.
+The tests of reboots now give the machine another boot id. They had used a second network namespace in the same boot, which is what a moved card looks like.

@@ -16,6 +16,6 @@ An answer does that. So does a TCP connection that is accepted and on which nobo
 
 **Cost.** A peer that reboots with some of its addresses missing gives `peer_restarted` after half a second, where it took 10 ms, and the first reset may take as long.
 
-**What is left.** A peer that is cut off on all its other lanes for that half second sends nothing, and neither does one that has rebooted with that card alone, which has to be taken. If it is paused as well, its write can still land after a reset. [A paused peer can be missed in other ways too](paused-peer-is-taken-for-dead.md).
+**What is left.** A peer that is cut off on all its other lanes for that half second sends nothing, and neither does one that has rebooted with that card alone, which has to be taken. With a write in doubt [that now takes more evidence](paused-peer-is-taken-for-dead.md), which only a clone of its machine can show. With none, the endpoint gives `peer_restarted`.
 
-**Test.** `MovedCardTimed.*` in tests/ports/identity_test.cpp. Three fail without the fix, and `KnownIssueOneDoesIfThePeerIsCutOffAsWell` is expected to fail.
+**Test.** `MovedCardTimed.*` in tests/ports/identity_test.cpp. Three fail without the fix, and `KnownIssueOneDoesAtACloneIfThePeerIsCutOff` is expected to fail.

@@ -1,6 +1,6 @@
 # A peer that reboots with only its fallback up is refused, and no reset succeeds
 
-**Status:** fixed in part: not across a change of release. It came with [the fix for resets that forgot a write in doubt](reset-forgets-the-node-that-has-the-work.md).
+**Status:** fixed in part: not across a change of release, or for a machine that cannot show that it has rebooted. It came with [the fix for resets that forgot a write in doubt](reset-forgets-the-node-that-has-the-work.md).
 
 **Found by** independent testing of the fixes to how a peer is recognised.
 
@@ -13,8 +13,8 @@ Resets also all failed when the peer came back as the last release, which tells 
 
 **Fix.** A target's verdict now tells the port ids of all its lanes, so one handshake on any lane is enough. They are in the sockets of its address that it does not count, which were zeros, and which older nodes do not read.
 
-**Cost.** Wire version 7. Of a node with over 13 lanes, not all the ids fit. The newcomer is taken [after half a second](port-id-moves-with-the-card.md). An endpoint is about 100 bytes larger.
+**Cost.** Wire version 7. Of a node with over 12 lanes, not all the ids fit. The newcomer is taken [after half a second](port-id-moves-with-the-card.md). An endpoint is about 100 bytes larger.
 
-**What is left.** Wire version 6 tells only the id of the lane that is dialled, and version 5 none. Without one, a node that has some of the peer's addresses may be a neighbour of a peer that is cut off, and a late write is worse than a reset that fails.
+**What is left.** With a write in doubt, a port id counts only with [host ids](paused-peer-is-taken-for-dead.md) that show a restart or a reboot. Wire versions 5 and 6 tell none. A container that is made anew is in another namespace, and a machine with no `/etc/machine-id` cannot say that it is the same. Any of these that has only some of the peer's addresses may be a neighbour of a peer that is cut off, and a late write is worse than a reset that fails.
 
-**Test.** `AddressesTimed.APeerThatRebootsWithOnlyAFallbackThatWasNeverUsedHasRestarted` in tests/ports/identity_test.cpp fails without the fix. `RebootTimed.KnownIssueAPeerThatComesBackAsVersion5WithACardMissingIsKeptOut` is expected to fail.
+**Test.** `AddressesTimed.APeerThatRebootsWithOnlyAFallbackThatWasNeverUsedHasRestarted` in tests/ports/identity_test.cpp fails without the fix. `RebootTimed.KnownIssue…IsKeptOut` and `UpgradeTimed.KnownIssue…` are expected to fail.

@@ -1,6 +1,6 @@
 # A peer that restarts with one lane away is locked out, if it is relayed or of wire version 5
 
-**Status:** fixed in part. It came with [the guard for a write in doubt](reset-forgets-the-node-that-has-the-work.md).
+**Status:** fixed in part: for a relayed peer that restarts, and not for one that reboots or is of an earlier release. It came with [the guard for a write in doubt](reset-forgets-the-node-that-has-the-work.md).
 
 **Found by** independent testing of the fixes to how a peer is recognised.
 
@@ -8,10 +8,14 @@
 
 **Cause.** In (1) the relay connected and said nothing, as a stopped process does. In (2) and (3) there was no port id to know the machine by.
 
-**Fix.** (1) A lane that the peer advertises with no port id is no sign of life, if it has direct lanes at two IP addresses. (2) A socket on no card has a port id, from the boot and the network namespace. (3) If the peer told no port id, a newcomer is taken that answers at two of its IP addresses, while the rest do not connect for half a second.
+**Fix.** (1) A newcomer that has two of the peer's sockets in [the peer's own network namespace](paused-peer-is-taken-for-dead.md) is taken, whatever the other lanes do. (2) A socket on no card has a port id, from the boot and the network namespace.
+An origin of the last release takes a matching id for proof of death, and this one is such proof.
 
-**Cost.** A write can land after a reset at a paused peer with no port id, if two of its addresses go to one node and the rest are cut off. So it can if a card moves, and only advertised relays still lead to the peer. The last release had both.
+**What was undone.** For (1), an advertised relay was no sign of life. For (3), a newcomer was taken that answered at two of the peer's IP addresses, while the rest were silent. Each let a write land after a reset had succeeded, which is worse than a reset that fails.
 
-**What is left.** A peer with no port id that answers at one IP address alone; one on no card that has rebooted; and (1) for a peer of version 6 or less, or with one direct card. Each looks like a neighbour of a paused peer, and a late write is worse.
+**Cost.** (3) is locked out again until its card is back, and so is (1) after a reboot. A new endpoint or `redirect()` gets in.
 
-**Test.** In tests/ports/identity_test.cpp, `AddressesTimed.AnAdvertisedRelay…`, `…OnceItIsUpgraded` and `ProxiedTimed.*`. `ProxiedTimed.KnownIssue…` is expected to fail.
+**What is left.** (3), which tells nothing that a neighbour of a peer that is cut off would not. (1) after a reboot or with one direct card, and (2) after a reboot: a copy of the machine's image could say the same. And a reboot that leaves only an advertised relay which the endpoint had never used, since a verdict has no port id for such a lane.
+
+**Test.** In tests/ports/identity_test.cpp, `AdvertisedRelayTimed.DoesNotHideARestart` and `ProxiedTimed.*`. `TakenFirstLaneTimed.NorIfThatPeerIsCutOffAtItsThird` and `MovedCardTimed.NorAtAClone…` fail with the parts that were undone.
+The `KnownIssue` cases of `UpgradeTimed`, `AdvertisedRelayTimed`, `ProxiedTimed` and `AddressesTimed` are expected to fail.

@@ -75,30 +75,36 @@ Address unpack(const Handshake::Lanes& packed) {
   return address;
 }
 
-/// Where a verdict has its lanes' port ids. Of over 13 lanes, not all fit.
-MutableBytes room_for_port_ids(Handshake::Lanes& packed) {
+/// What a verdict has in the sockets that it does not count. Of over 12 lanes, not all ids fit.
+struct Ids {
+  ports::HostIds host;
+  PortIds ports{};
+};
+
+MutableBytes room_for_ids(Handshake::Lanes& packed) {
   const std::size_t count = std::min<std::size_t>(packed.count, kMaxLanes);
   const MutableBytes spare = std::as_writable_bytes(std::span(packed.sockets).subspan(count));
   constexpr std::size_t kIdBytes = sizeof(PortIds::value_type);
-  return spare.first(kIdBytes * std::min(count, spare.size() / kIdBytes));
+  return spare.first(
+      std::min(offsetof(Ids, ports) + kIdBytes * count, spare.size() / kIdBytes * kIdBytes));
 }
 
 // A dialler may never use a lane, such as the fallback, until it meets a successor there.
-void add_port_ids(Handshake::Lanes& packed, const Identity& self, const ports::Host& host) {
-  PortIds ids{};
+void add_ids(Handshake::Lanes& packed, const Identity& self, const ports::Host& host) {
+  Ids ids{.host = host.ids};
   for (std::size_t at = 0; at < self.listening.size(); ++at) {
     const SocketAddress& bound = self.listening[at];
     const SocketAddress& told = packed.sockets[at];
     if (bound == told || (bound.is_wildcard() && bound.port == told.port))
-      ids[at] = host.port_id(told);
+      ids.ports[at] = host.port_id(told);
   }
-  const MutableBytes room = room_for_port_ids(packed);
+  const MutableBytes room = room_for_ids(packed);
   std::ranges::copy(bytes_of(ids).first(room.size()), room.begin());
 }
 
-PortIds port_ids_in(Handshake::Lanes packed) {
-  PortIds ids{};
-  std::ranges::copy(room_for_port_ids(packed), room_for(ids).begin());
+Ids ids_in(Handshake::Lanes packed) {
+  Ids ids;
+  std::ranges::copy(room_for_ids(packed), room_for(ids).begin());
   return ids;
 }
 
@@ -253,7 +259,7 @@ Status Handshake::handle_response() {
     derive_seal_keys();
     verdict_ = judge(response);
     if (host_ && version_ >= kFirstVersionWithAllPortIds)
-      add_port_ids(verdict_.address, credentials_.identity, *host_);
+      add_ids(verdict_.address, credentials_.identity, *host_);
     verdict_.mac = verdict_mac();
   }
   verdict_.checksum = checksum_of(verdict_);
@@ -310,6 +316,7 @@ tl::unexpected<Error> Handshake::fail_as_damaged() {
 }
 
 Answerer Handshake::answerer() const {
+  const Ids ids = ids_in(verdict_.address);
   return {.address = unpack(verdict_.address),
           .lane = verdict_.lane,
           .recognition = verdict_.recognition,
@@ -317,7 +324,8 @@ Answerer Handshake::answerer() const {
           .has_claim = reply_.response.claim != kNoName,
           .key = peer_key(),
           .port_id = std::bit_cast<std::uint32_t>(challenge_.voucher),
-          .port_ids = port_ids_in(verdict_.address)};
+          .port_ids = ids.ports,
+          .host = ids.host};
 }
 
 // HKDF's first step, with the cluster key for its salt. Both nonces make it this connection's

@@ -64,7 +64,8 @@ struct Answerer {
   bool has_claim = false;     ///< A name was sought, and it has claimed that.
   PublicKey key{};            ///< It has proved that this is its own. Zeros before version 6.
   std::uint32_t port_id = 0;  ///< Of the socket that took the connection. Zero if it told none.
-  PortIds port_ids{};         ///< Of the lanes of `address`.
+  PortIds port_ids{};         ///< Of the lanes of `address`. Zeros before version 7,
+  ports::HostIds host{};      ///< as are these.
 };
 
 class Handshake {
@@ -115,7 +116,7 @@ class Handshake {
   };
   /// All zeros but its checksum if the response had the wrong MAC.
   struct Verdict {
-    Lanes address;  ///< The sockets that it does not count hold its lanes' port ids, or zeros.
+    Lanes address;  ///< The sockets that it does not count hold its host's and ports' ids.
     std::uint8_t lane = 0;
     Recognition recognition{};
     std::uint8_t outgrown = 0;

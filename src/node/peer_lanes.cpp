@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 
 #include "lanes/ports/pairing.hpp"
 #include "node/peer_board.hpp"
@@ -27,6 +28,20 @@ bool is_loopback(const LaneAddress& lane) {
 unsigned place_of(const SocketAddress& socket, const Address& address) {
   const auto found = std::ranges::find(address.lanes, socket, &LaneAddress::socket);
   return static_cast<unsigned>(found - address.lanes.begin());
+}
+
+bool has_host_of(const SocketAddress& socket, const Address& node) {
+  return std::ranges::any_of(node.lanes,
+                             [&](const LaneAddress& lane) { return lane.socket.ip == socket.ip; });
+}
+
+/// The other lanes of `whole`, if `chosen` is a choice of them. Otherwise none.
+Address left_out(const Address& chosen, Address whole) {
+  const auto is_of_it = [&](const LaneAddress& lane) { return has(whole, lane.socket); };
+  if (!std::ranges::all_of(chosen.lanes, is_of_it)) return {};
+  std::erase_if(whole.lanes, [&](const LaneAddress& lane) { return has(chosen, lane.socket); });
+  whole.lanes.shrink_to_fit();
+  return whole;
 }
 
 /// Each of our ports leaves by its own network, and no subnet says which reaches `to`.
@@ -73,12 +88,18 @@ void PeerLanes::guess(const PortStates& own) {
 }
 
 void PeerLanes::adopt(PeerLanes&& fresh) {
+  Address known = address();
+  known.lanes.insert(known.lanes.end(), undialled_.lanes.begin(), undialled_.lanes.end());
+  Address undialled = left_out(fresh.given(), std::move(known));
   redirected_ = Address(fresh.given());
+  undialled_ = std::move(undialled);
+  is_newly_redirected_ = true;
   ++redirects_;
   follows_ = fresh.follows_;
   guessing_ = fresh.guessing_;
   met_directly_ = false;
   own_lanes_ = direct_lanes_ = waived_lanes_ = refusing_lanes_ = newcomers_lanes_ = mute_lanes_ = 0;
+  if (relayed_lanes_ != 0) relayed_lanes_ = ~LaneSet{0};  // Which they are now is not known.
   forget_neighbour();
   alias_ = relay_ = behind_relay_ = {};
   layout_ = std::move(fresh.layout_);
@@ -164,17 +185,23 @@ Status PeerLanes::object_to(const SocketAddress& dialled, const lanes::Answerer&
   const bool is_relayed = newcomer.recognition == Recognition::translated;
   const bool has_waited = now - old.silent_since >= kHeadStart;
   const LaneSet left = lanes_left(dialled, newcomer.address);
-  // The peer has let go of that very socket, or else its card has moved. Then it answers on its
-  // other lanes or, if it is paused, its kernel does. A relay would connect in any case.
-  if (newcomer.port_id != 0 && std::ranges::count(port_ids_, newcomer.port_id) > 0) {
+  const bool may_be_elsewhere =
+      left != 0 || (old.may_yet_write && lacks_undialled(newcomer.address));
+  if (was_the_peers(newcomer.port_id)) {
+    if (!may_be_elsewhere) return {};
+    // Where both have the same ports to choose from, the peer has let go of these. One that lives
+    // does so only when an address leaves its card, and two are not both back there unnoticed.
+    const bool shares_ports = newcomer.host.shares_ports_with(host_);
+    const auto is_taken_over = [&](std::uint32_t id) { return was_the_peers(id); };
+    if (shares_ports && std::ranges::count_if(newcomer.port_ids, is_taken_over) >= 2) return {};
+    // Or else its card has moved. Then it may answer on its other lanes or, if it is paused, its
+    // kernel may. But it may be cut off too, so silence does not end the doubt about a write.
     const bool lives = (at_anchor && has_neighbour_) || (left & direct_lanes_ & mute_lanes_) != 0;
-    if (left == 0 || (has_waited && !lives)) return {};
+    const bool is_its_machine = shares_ports || newcomer.host.is_a_reboot_of(host_);
+    if (has_waited && !lives && (is_its_machine || !old.may_yet_write)) return {};
   }
-  // A peer that told no port id can be known only by its addresses, and one of those may be dark.
-  const bool seems_replaced = port_ids_ == lanes::PortIds{} && has_waited &&
-                              (left & mute_lanes_) == 0 && has_answered_beside(dialled);
   // Its welcome would complete a reset, of which the peer has heard nothing.
-  if (old.may_yet_write && left != 0 && !seems_replaced) {
+  if (old.may_yet_write && may_be_elsewhere) {
     return fail(Errc::not_found,
                 "another node answers at this port, and a write may yet land at the peer; if "
                 "that is dead, connect() again or redirect()");
@@ -202,39 +229,22 @@ PeerLanes::LaneSet PeerLanes::lanes_left(const SocketAddress& dialled,
   LaneSet left = 0;
   for (unsigned at = 0; at < address().lanes.size(); ++at) {
     const SocketAddress& old = socket(lane(at));
-    const auto has_its_host = [&](const LaneAddress& each) { return each.socket.ip == old.ip; };
-    if (old.ip != dialled.ip && std::ranges::none_of(newcomer.lanes, has_its_host))
-      left |= bit(lane(at));
+    if (old.ip != dialled.ip && !has_host_of(old, newcomer)) left |= bit(lane(at));
   }
-  return left & ~(refusing_lanes_ | newcomers_lanes_);
+  // A relay refuses when it is down itself.
+  return left & ~((refusing_lanes_ & ~relayed_lanes_) | newcomers_lanes_);
 }
 
-// Whether the newcomer has answered at another of the peer's IP addresses too.
-bool PeerLanes::has_answered_beside(const SocketAddress& dialled) const {
-  for (unsigned at = 0; at < address().lanes.size(); ++at) {
-    if ((newcomers_lanes_ & bit(lane(at))) != 0 && socket(lane(at)).ip != dialled.ip) return true;
-  }
-  return false;
+// A redirect to the whole of its address is the caller's word for it.
+bool PeerLanes::lacks_undialled(const Address& newcomer) const {
+  return !(is_newly_redirected_ && newcomer == given()) &&
+         !std::ranges::all_of(undialled_.lanes, [&](const LaneAddress& lane) {
+           return has_host_of(lane.socket, newcomer);
+         });
 }
 
-// A lane that it advertises with no port id may be a relay. Such lanes count only if one card could
-// take all the others away, as when the node tells no ids: a late write is worse than a lock-out.
-PeerLanes::LaneSet PeerLanes::direct_lanes_of(const lanes::Answerer& answerer) const {
-  LaneSet advertised = 0;
-  LaneSet bound = 0;
-  const SocketAddress* first_bound = nullptr;
-  bool has_two_hosts = false;
-  for (unsigned at = 0; at < address().lanes.size(); ++at) {
-    const SocketAddress& dialled = socket(lane(at));
-    const unsigned place = place_of(dialled, answerer.address);
-    if (place == answerer.address.lanes.size()) continue;
-    advertised |= bit(lane(at));
-    if (answerer.port_ids[place] == 0 || dialled.is_loopback()) continue;
-    bound |= bit(lane(at));
-    if (first_bound == nullptr) first_bound = &dialled;
-    has_two_hosts |= first_bound->ip != dialled.ip;
-  }
-  return has_two_hosts ? bound : advertised;
+bool PeerLanes::was_the_peers(std::uint32_t port_id) const {
+  return port_id != 0 && std::ranges::count(port_ids_, port_id) > 0;
 }
 
 void PeerLanes::note_connected(LaneId lane, Instant silent_since, Instant now) {
@@ -251,13 +261,27 @@ void PeerLanes::note_failure(LaneId lane, bool refused) {
 void PeerLanes::note_met(LaneId lane, const lanes::Answerer& answerer) noexcept {
   const protocol::Incarnation who{lanes::fingerprint(answerer.key)};
   if (std::exchange(last_met_, who) != who) port_ids_ = {};
+  host_ = answerer.host;
+  is_newly_redirected_ = false;
+  direct_lanes_ = relayed_lanes_ = 0;
+  const bool tells_all_ids = host_ != ports::HostIds();
   for (unsigned at = 0; at < address().lanes.size(); ++at) {
-    const unsigned place = place_of(socket(this->lane(at)), answerer.address);
-    if (place < answerer.address.lanes.size() && answerer.port_ids[place] != 0)
-      port_ids_[raw(this->lane(at))] = answerer.port_ids[place];
+    const LaneId each = this->lane(at);
+    const unsigned place = place_of(socket(each), answerer.address);
+    if (place < answerer.address.lanes.size()) {
+      direct_lanes_ |= bit(each);
+      if (answerer.port_ids[place] != 0) port_ids_[raw(each)] = answerer.port_ids[place];
+      if (answerer.port_ids[place] == 0 && tells_all_ids) relayed_lanes_ |= bit(each);
+    } else if (!follows_) {
+      relayed_lanes_ |= bit(each);
+    } else if (has(address(), socket(each))) {
+      port_ids_[raw(each)] = 0;  // It has given that socket up.
+    }
   }
   port_ids_[raw(lane)] = answerer.port_id;
-  direct_lanes_ = direct_lanes_of(answerer);
+  // Nothing says which of these a relay leads to, until that is used.
+  const std::span spare = std::span(port_ids_).subspan(address().lanes.size());
+  std::ranges::copy(std::span(answerer.port_ids).first(spare.size()), spare.begin());
 }
 
 std::optional<Layout> PeerLanes::hear(LaneId lane, const lanes::Answerer& answerer) {
@@ -282,6 +306,8 @@ std::optional<Layout> PeerLanes::hear(LaneId lane, const lanes::Answerer& answer
   }
   outgrown_ |= answerer.outgrown;
   follows_ |= purpose_ != Purpose::address && (told == given() || answerer.outgrown);
+  undialled_ =
+      purpose_ != Purpose::work || told == address() ? Address() : left_out(address(), told);
 
   // Its lanes would go round the relay, or be out of reach, or lead to this machine.
   if (answerer.recognition == Recognition::translated) return std::nullopt;

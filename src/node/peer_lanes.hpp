@@ -133,7 +133,10 @@ class PeerLanes {
   void note_peer_failed() { forget_neighbour(); }
   /// Of one that has been vetted. Gives the layout to adopt, if it is new.
   [[nodiscard]] std::optional<Layout> hear(protocol::LaneId lane, const lanes::Answerer& answerer);
-  void adopt(Layout&& layout) noexcept { layout_ = std::move(layout); }
+  void adopt(Layout&& layout) noexcept {
+    layout_ = std::move(layout);
+    undialled_ = {};
+  }
   /// Of what afresh() gave. If this throws, nothing has changed.
   void adopt(PeerLanes&& fresh);
 
@@ -148,8 +151,8 @@ class PeerLanes {
   [[nodiscard]] Status object_to(const SocketAddress& dialled, const lanes::Answerer& newcomer,
                                  const Predecessor& old, Instant now) const;
   [[nodiscard]] LaneSet lanes_left(const SocketAddress& dialled, const Address& newcomer) const;
-  [[nodiscard]] bool has_answered_beside(const SocketAddress& dialled) const;
-  [[nodiscard]] LaneSet direct_lanes_of(const lanes::Answerer& answerer) const;
+  [[nodiscard]] bool lacks_undialled(const Address& newcomer) const;
+  [[nodiscard]] bool was_the_peers(std::uint32_t port_id) const;
   void forget_neighbour() {
     refused_at_ = kNever;
     has_neighbour_ = false;
@@ -157,15 +160,18 @@ class PeerLanes {
 
   const Address original_;
   Address redirected_;  // Mostly empty, which keeps idle endpoints small.
+  Address undialled_;   // The peer's lanes that a choice has left out. It may live on at those.
   const Purpose purpose_;
   const lanes::NameDigest claim_;
   bool follows_;
   bool guessing_ = false;  // No handshake has yet borne the layout out.
   bool met_directly_ = false;
   bool outgrown_ = false;
-  bool has_neighbour_ = false;  // The peer has spoken well after `refused_at_`.
+  bool is_newly_redirected_ = false;  // Since it last met a process.
+  bool has_neighbour_ = false;        // The peer has spoken well after `refused_at_`.
   LaneSet own_lanes_ = 0;
-  LaneSet direct_lanes_ = 0;  // Where TCP is taken to connect only if the peer listens.
+  LaneSet direct_lanes_ = 0;   // Where TCP is taken to connect only if the peer listens.
+  LaneSet relayed_lanes_ = 0;  // Where the peer does not itself listen.
   LaneSet waived_lanes_ = 0;
   LaneSet refusing_lanes_ = 0;   // Since a node was last heard.
   LaneSet newcomers_lanes_ = 0;  // Where `newcomer_` has answered since then.
@@ -181,7 +187,8 @@ class PeerLanes {
   protocol::Incarnation expected_ = protocol::Incarnation::unknown;
   // The process that last welcomed the endpoint. It is unknown unless it proved who it was.
   std::optional<protocol::Incarnation> last_met_;
-  lanes::PortIds port_ids_{};  // Its own, by LaneId.
+  lanes::PortIds port_ids_{};  // Its own, by LaneId. After those, all that its verdict told.
+  ports::HostIds host_;
   Layout layout_;
 };
 

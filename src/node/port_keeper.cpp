@@ -92,7 +92,7 @@ Status PortKeeper::open(const Config& config) {
   if (std::ranges::any_of(names_, is_on_a_card)) {
     if (auto changes = ports::HostChanges::open()) changes_ = std::move(*changes);
   }
-  ports::Host host{.namespace_id = ports::read_namespace_id()};
+  ports::Host host{.ids = ports::HostIds::read()};
   if (!std::ranges::all_of(names_, &PortName::is_loopback)) {
     host = ports::Host::read().value_or(host);
   }

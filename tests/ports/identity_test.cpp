@@ -18,6 +18,12 @@ namespace {
 constexpr auto kByInterface = "%eth0:7000,%eth1:7000,%eth2:7000,+%mgmt:7000";
 /// Its handshake proves nothing of who it is, and has no port id.
 constexpr lanes::Versions kVersion5{4, 5};
+/// It tells the port id of the lane that is dialled, and nothing of its machine.
+constexpr lanes::Versions kVersion6{4, 6};
+
+Machine::Ids after_a_reboot() {
+  return {.boot = "another-boot"};
+}
 
 class Addresses : public TwoMachines {
  protected:
@@ -30,8 +36,12 @@ class Addresses : public TwoMachines {
   }
 
   Node start(const Machine& machine, const std::string& lanes) {
-    return node::Agent::as_node(
-        machine.inside([&] { return must(node::Agent::start(config_of(lanes), versions)); }));
+    return start_as(machine, config_of(lanes));
+  }
+  Node start_as(const Machine& machine, const Config& config) {
+    std::unique_ptr<node::Agent> agent;
+    machine.as_itself([&] { agent = must(node::Agent::start(config, versions)); });
+    return node::Agent::as_node(std::move(agent));
   }
   /// The machine gets that card of the peer's, with its IP and hardware addresses.
   void hand_over(const Machine& to, const std::string& card, unsigned rail,
@@ -410,17 +420,46 @@ TEST_F(TakenFirstLaneTimed, NorAtOneThatHasTwoAddressesOfAPausedPeerOfVersion5) 
   EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
 }
 
-TEST_F(AddressesTimed, APeerOfVersion5ThatHasLostACardIsTakenOnceItIsUpgraded) {
+TEST_F(TakenFirstLaneTimed, NorIfThatPeerIsCutOffAtItsThird) {
   versions = kVersion5;
-  peer = start(*b, kByInterface);
-  endpoint = origin->connect(peer->address());
-  await_the_fabric();
-  b->ip("address flush dev eth2");
+  take_it_from_under("");
   lose_a_put();
-  end_the_peer();
-  versions = {};
-  peer = start(*b, kByInterface);
-  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  neighbour.reset();
+  network->break_switch(2);
+  b->ip("address flush dev eth1");
+  a->ip("address add 10.0.1.2/32 dev eth1");
+  neighbour = start(*a, "10.0.0.2:7001,10.0.1.2:7001");
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
+/// The peer loses a card, and is restarted as this release with a put in doubt.
+class UpgradeTimed : public Addresses {
+ protected:
+  void expect_it_to_be_kept_out_until_the_card_is_back(lanes::Versions before) {
+    versions = before;
+    peer = start(*b, kByInterface);
+    endpoint = origin->connect(peer->address());
+    await_the_fabric();
+    b->ip("address flush dev eth2");
+    lose_a_put();
+    end_the_peer();
+    versions = {};
+    peer = start(*b, kByInterface);
+    const Errc reset = reach(*endpoint);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+    b->ip("address add 10.0.2.2/24 dev eth2");
+    await("the late lane", [&] { return peer->address().lanes.size() == 4; });
+    EXPECT_EQ(reach(*endpoint), Errc::ok);
+  }
+};
+
+// Expected to fail: so would a neighbour look, with the peer cut off.
+TEST_F(UpgradeTimed, KnownIssueAPeerOfVersion5ThatHasLostACardIsKeptOut) {
+  expect_it_to_be_kept_out_until_the_card_is_back(kVersion5);
+}
+
+TEST_F(UpgradeTimed, KnownIssueSoIsOneOfVersion6) {
+  expect_it_to_be_kept_out_until_the_card_is_back(kVersion6);
 }
 
 /// The peer's first card goes to a machine of the same name, whose node so has the same port id.
@@ -433,10 +472,17 @@ class MovedCardTimed : public TakenFirstLane {
     endpoint = origin->connect(peer->address());
     await_the_fabric();
   }
-  void move_it() {
+  void move_it() { move_it_to(other); }
+  void move_it_to(const Machine& machine) {
     b->ip("address flush dev eth0");
-    hand_over(other, "eth0", 0, "10.0.0.2");
-    neighbour = start(other, "%eth0:7001");
+    hand_over(machine, "eth0", 0, "10.0.0.2");
+    neighbour = start(machine, "%eth0:7001");
+  }
+  Errc reset_with_the_peer_cut_off_and_its_card_in(const Machine& machine) {
+    lose_a_put();
+    for (const unsigned rail : {1, 2}) network->break_switch(rail);
+    move_it_to(machine);
+    return reach(*endpoint);
   }
 
   Machine other{"c"};
@@ -487,12 +533,60 @@ TEST_F(MovedCardTimed, NorIfThatCardIsBehindARelay) {
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
-// Expected to fail: so would the peer look, had it rebooted with that card alone.
-TEST_F(MovedCardTimed, KnownIssueOneDoesIfThePeerIsCutOffAsWell) {
+TEST_F(MovedCardTimed, NorIfThePeerIsCutOffAsWell) {
+  EXPECT_EQ(reset_with_the_peer_cut_off_and_its_card_in(other), Errc::peer_failed);
+}
+
+TEST_F(MovedCardTimed, NorThenAtAMachineThatIsInAnotherBoot) {
+  const Machine apart("d", {.machine = std::string(32, 'd'), .boot = "another-boot"});
+  EXPECT_EQ(reset_with_the_peer_cut_off_and_its_card_in(apart), Errc::peer_failed);
+}
+
+TEST_F(MovedCardTimed, NorIfThePeerIsOfVersion6) {
+  versions = kVersion6;
+  peer.reset();
+  peer = start(*b, "%eth0:7001,%eth1:7001,%eth2:7001");
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  EXPECT_EQ(reset_with_the_peer_cut_off_and_its_card_in(other), Errc::peer_failed);
+}
+
+TEST_F(MovedCardTimed, NorIfThePeersOtherLanesAreBehindRelays) {
+  relay("10.0.1.50", "10.0.1.2");
+  relay("10.0.2.50", "10.0.2.2");
+  endpoint = connect("10.0.0.2:7001,10.0.1.50:7001,10.0.2.50:7001");
+  await_the_fabric();
   lose_a_put();
-  for (const unsigned rail : {1, 2}) network->break_switch(rail);
   move_it();
-  const Errc reset = reach(*endpoint);
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
+TEST_F(MovedCardTimed, NorAfterARedirectToThePeersOwnAddress) {
+  lose_a_put();
+  must(endpoint->redirect(peer->address()));
+  move_it();
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
+TEST_F(MovedCardTimed, NorAtACloneIfOnlyAnAdvertisedRelayLeadsToThePeer) {
+  Config config = config_of("%eth0:7001,%eth1:7001,%eth2:7001");
+  config.lanes.at(2).advertise = "10.0.2.50:7001";
+  relay("10.0.2.50", "10.0.2.2");
+  peer.reset();
+  peer = b->inside([&] { return must(Node::start(config)); });
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  lose_a_put();
+  network->break_switch(1);
+  const Machine clone("d", after_a_reboot());
+  move_it_to(clone);
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
+// Expected to fail: so would the peer look, had it rebooted with that card alone.
+TEST_F(MovedCardTimed, KnownIssueOneDoesAtACloneIfThePeerIsCutOff) {
+  const Machine clone("d", after_a_reboot());
+  const Errc reset = reset_with_the_peer_cut_off_and_its_card_in(clone);
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(reset, Errc::ok), "reset");
 }
 
@@ -632,6 +726,41 @@ TEST_F(PutInDoubtTimed, TheCallerMaySayThatTheNewcomerIsThePeer) {
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
+TEST_F(PutInDoubtTimed, ARedirectToOneOfThePeersOwnLanesDoesNotSayThat) {
+  lose_a_put();
+  must(endpoint->redirect(must(Address::parse("10.0.0.2:7001"))));
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  neighbour.reset();
+  neighbour = start(*a, "10.0.0.2:7001");  // Now that is the whole of its address.
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(AddressesTimed, NoResetSucceedsAtANodeThatHasOnlyTheLaneThatAnEndpointKeepsTo) {
+  peer = start(*b, "%eth0:7001,%eth1:7001");
+  endpoint = connect("10.0.0.2:7001,10.0.0.2:7001");
+  ASSERT_EQ(ping(), Errc::ok);
+  lose_a_put();
+  b->ip("address flush dev eth0");
+  a->ip("address add 10.0.0.2/32 dev eth0");
+  Node newcomer = start(*a, "10.0.0.2:7001");
+  ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
+  must(endpoint->redirect(newcomer.address()));
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(AddressesTimed, NoResetSucceedsAtANewcomerBecauseThePeersOtherRelayIsDown) {
+  peer = start(*b, "%eth0:7001,%eth1:7001");
+  const Node newcomer = start(*a, "%eth0:7001");
+  relay("10.0.0.50", "10.0.0.2");
+  relay("10.0.1.50", "10.0.1.2");
+  endpoint = connect("10.0.0.50:7001,10.0.1.50:7001");
+  await_the_fabric();
+  lose_a_put();
+  relay("10.0.0.50", "10.0.0.1");
+  relay("10.0.1.50", "10.0.1.1");  // Nothing listens there.
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
 TEST_F(AddressesTimed, NoResetSucceedsBehindOneOfTwoRelaysWithAPutInDoubtBehindTheOther) {
   peer = start(*b, "%eth0:7001,%eth1:7001");
   const Node newcomer = start(*a, "%eth0:7001");
@@ -646,31 +775,59 @@ TEST_F(AddressesTimed, NoResetSucceedsBehindOneOfTwoRelaysWithAPutInDoubtBehindT
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
-TEST_F(AddressesTimed, AnAdvertisedRelayThatConnectsAndSaysNothingDoesNotHideARestart) {
-  Config config = config_of("%eth0:7001,%eth1:7001,%eth2:7001");
-  config.lanes.at(2).advertise = "10.0.2.50:7001";
-  relay("10.0.2.50", "10.0.2.2");
-  peer = b->inside([&] { return must(Node::start(config)); });
-  endpoint = origin->connect(peer->address());
-  await_the_fabric();
-  lose_a_put();
-  end_the_peer();
-  const lanes::Socket mute = a->inside(
-      [] { return must(lanes::Socket::listen(must(SocketAddress::parse("10.0.2.1:7001")))); });
-  relay("10.0.2.50", "10.0.2.1");
+/// The peer's third lane is a relay that it advertises. It comes back without that card, and the
+/// relay then connects and says nothing.
+class AdvertisedRelayTimed : public Addresses {
+ protected:
+  void SetUp() override {
+    Addresses::SetUp();
+    if (IsSkipped()) return;
+    Config config = config_of("%eth0:7001,%eth1:7001,%eth2:7001");
+    config.lanes.at(2).advertise = "10.0.2.50:7001";
+    relay("10.0.2.50", "10.0.2.2");
+    peer = b->inside([&] { return must(Node::start(config)); });
+    endpoint = origin->connect(peer->address());
+    await_the_fabric();
+    lose_a_put();
+    end_the_peer();
+    mute_ = a->inside(
+        [] { return must(lanes::Socket::listen(must(SocketAddress::parse("10.0.2.1:7001")))); });
+    relay("10.0.2.50", "10.0.2.1");
+  }
+
+ private:
+  std::optional<lanes::Socket> mute_;
+};
+
+TEST_F(AdvertisedRelayTimed, DoesNotHideARestart) {
   peer = start(*b, "%eth0:7001,%eth1:7001");
   EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+// Expected to fail: so would a clone look that had two of a paused peer's cards.
+TEST_F(AdvertisedRelayTimed, KnownIssueItHidesAReboot) {
+  const Machine booted("c", after_a_reboot());
+  for (const unsigned rail : {0, 1}) {
+    b->ip(fmt::format("address flush dev eth{}", rail));
+    hand_over(booted, fmt::format("eth{}", rail), rail, fmt::format("10.0.{}.2", rail));
+  }
+  peer = start(booted, "%eth0:7001,%eth1:7001");
+  const Errc reset = reach(*endpoint);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
 }
 
 /// The peer listens on no card, but behind a relay on each, of which one is dark.
 class ProxiedTimed : public Addresses {
  protected:
-  void restart_with_a_put_in_doubt(const std::string& host) {
-    b->set("ipv4/conf/all/route_localnet", 1);
-    b->run(
+  static void proxy(const Machine& machine, const std::string& host) {
+    machine.set("ipv4/conf/all/route_localnet", 1);
+    machine.run(
         "nft 'add table ip n; add chain ip n in { type nat hook prerouting priority 0; };"
         " add rule ip n in ip protocol tcp dnat to " +
         host + "'");
+  }
+  void restart_with_a_put_in_doubt(const std::string& host) {
+    proxy(*b, host);
     const std::string lanes = fmt::format("{0}:7000,{0}:7001", host);
     peer = start(*b, lanes);
     endpoint = connect("10.0.0.2:7000,10.0.1.2:7001");
@@ -698,6 +855,18 @@ TEST_F(ProxiedTimed, SoIsOneAtAnotherAddressThatIsOnNoCard) {
 TEST_F(ProxiedTimed, KnownIssueOneThatWasOfAnEarlierReleaseIsKeptOut) {
   versions = kVersion5;
   restart_with_a_put_in_doubt("127.0.0.1");
+  const Errc reset = reach(*endpoint);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+}
+
+// Expected to fail: with no card to know its machine by, so would any copy of its image look.
+TEST_F(ProxiedTimed, KnownIssueOneThatHasRebootedIsKeptOut) {
+  restart_with_a_put_in_doubt("127.0.0.1");
+  const Machine booted("c", after_a_reboot());
+  b->ip("address flush dev eth0");
+  hand_over(booted, "eth0", 0, "10.0.0.2");
+  proxy(booted, "127.0.0.1");
+  peer = start(booted, "127.0.0.1:7000,127.0.0.1:7001");
   const Errc reset = reach(*endpoint);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
 }
@@ -764,7 +933,7 @@ class RebootTimed : public Addresses {
     EXPECT_EQ(reach(*endpoint), Errc::ok);
   }
 
-  Machine booted{"c"};
+  Machine booted{"c", after_a_reboot()};
 };
 
 TEST_F(RebootTimed, APeerWhoseOtherCardsHaveNewAddressesHasRestarted) {
@@ -814,12 +983,59 @@ TEST_F(AddressesTimed, APeerThatRebootsWithOnlyAFallbackThatWasNeverUsedHasResta
   for (const char* card : {"eth0", "eth1", "eth2", "mgmt"}) network->pull_cable(*b, card);
   peer.reset();
   network->mend_switch(3);
-  const Machine booted("c");
+  const Machine booted("c", after_a_reboot());
   hand_over(booted, "mgmt", 3, "192.168.0.2");
   peer = start(booted, kByInterface);
   must(endpoint->add({}, 1, Tag{}));
   EXPECT_EQ(next_completion(origin->completions()).code, Errc::peer_restarted);
   EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+// Expected to fail: no verdict has told that lane's port id.
+TEST_F(AddressesTimed, KnownIssueOneThatAdvertisesARelayForThatFallbackIsKeptOut) {
+  network->break_switch(3);
+  Config config = config_of("%eth0:7000,+%mgmt:7000");
+  config.lanes.at(1).advertise = "192.168.0.50:7000";
+  relay("192.168.0.50", "192.168.0.2");
+  peer = start_as(*b, config);
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  for (const char* card : {"eth0", "mgmt"}) network->pull_cable(*b, card);
+  peer.reset();
+  network->mend_switch(3);
+  const Machine booted("c", after_a_reboot());
+  hand_over(booted, "mgmt", 3, "192.168.0.2");
+  peer = start_as(booted, config);
+  must(endpoint->add({}, 1, Tag{}));
+  const Errc outcome = next_completion(origin->completions()).code;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::peer_restarted), "outcome");
+}
+
+TEST_F(AddressesTimed, APeerBehindRelaysThatRebootsWithOnlyItsFallbackHasRestarted) {
+  network->break_switch(3);
+  peer = start(*b, "%eth0:7000,%eth1:7000,+%mgmt:7000");
+  for (const std::string net : {"10.0.0", "10.0.1", "192.168.0"}) relay(net + ".50", net + ".2");
+  endpoint = connect("10.0.0.50:7000,10.0.1.50:7000,+192.168.0.50:7000");
+  await_the_fabric();
+  for (const char* card : {"eth0", "eth1", "mgmt"}) network->pull_cable(*b, card);
+  peer.reset();
+  network->mend_switch(3);
+  const Machine booted("c", after_a_reboot());
+  hand_over(booted, "mgmt", 3, "192.168.0.2");
+  peer = start(booted, "%eth0:7000,%eth1:7000,+%mgmt:7000");
+  must(endpoint->add({}, 1, Tag{}));
+  EXPECT_EQ(next_completion(origin->completions()).code, Errc::peer_restarted);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+// Expected to fail: so would it look with the first one paused, and cut off at its other cards.
+TEST_F(RebootTimed, KnownIssueAContainerThatIsMadeAnewWithACardMissingIsKeptOut) {
+  const Machine anew("d");
+  hand_over(anew, "eth0", 0, "10.0.0.2");
+  peer = start(anew, "%eth0:7000");
+  must(endpoint->add({}, 1, Tag{}));
+  const Errc outcome = next_completion(origin->completions()).code;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::peer_restarted), "outcome");
 }
 
 TEST_F(RebootTimed, APeerWhoseOldSecondAddressIsNowANeighboursHasRestarted) {

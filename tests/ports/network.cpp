@@ -3,12 +3,15 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sched.h>
+#include <sys/mount.h>
 
 #include <fstream>
+#include <future>
 #include <sstream>
 
 #include "support/checks.hpp"
 #include "support/program.hpp"
+#include "support/scratch_directory.hpp"
 
 namespace stile::test {
 namespace {
@@ -30,6 +33,16 @@ std::uint64_t figure(const char* table, const std::string& label, unsigned colum
     for (unsigned at = 0; at < column; ++at) words >> found;
   }
   return std::stoull(found);
+}
+
+/// The file then has that text, unless it is empty.
+void cover(const std::string& path, const std::string& text) {
+  if (text.empty()) return;
+  const ScratchDirectory directory;
+  const std::string file = directory / "text";
+  std::ofstream(file) << text << '\n';
+  if (::mount(file.c_str(), path.c_str(), "", MS_BIND, nullptr) != 0)
+    throw std::runtime_error("cannot mount over " + path);
 }
 
 void await_carrier(const Namespace& where, const std::string& device, bool carrier) {
@@ -97,6 +110,19 @@ std::uint64_t Namespace::connections_dialled() const {
 
 std::string Namespace::path() const {
   return fmt::format("/proc/{}/fd/{}", ::getpid(), file_.get());
+}
+
+// A thread that has mounts of its own cannot go back, so it is not the caller's.
+void Machine::as_itself(const std::function<void()>& work) const {
+  if (ids.machine.empty() && ids.boot.empty()) return inside(work);
+  const auto on_a_new_thread = [&] {
+    if (::unshare(CLONE_NEWNS) != 0 || ::mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0)
+      throw std::runtime_error("cannot make a mount namespace");
+    cover("/etc/machine-id", ids.machine);
+    cover("/proc/sys/kernel/random/boot_id", ids.boot);
+    inside(work);
+  };
+  std::async(std::launch::async, on_a_new_thread).get();
 }
 
 Network::Network() {

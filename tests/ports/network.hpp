@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -51,8 +52,20 @@ class Namespace {
 };
 
 struct Machine : Namespace {
+  /// What a node reads there. Empty for the real machine's, as in a container.
+  struct Ids {
+    std::string machine{};
+    std::string boot{};
+  };
+
   explicit Machine(std::string called) : name(std::move(called)) {}
+  Machine(std::string called, Ids own) : name(std::move(called)), ids(std::move(own)) {}
+
+  /// As inside(), and the threads that `work` starts read its ids.
+  void as_itself(const std::function<void()>& work) const;
+
   const std::string name;
+  const Ids ids{};
 };
 
 /// Switches are called net0, net1 and so on. They are in a namespace that can route between them.

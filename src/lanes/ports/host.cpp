@@ -148,17 +148,32 @@ bool may_bind_to_a_device() {
   return !probe || ::setsockopt(probe.get(), SOL_SOCKET, SO_BINDTODEVICE, "lo", 2) == 0;
 }
 
+std::string first_word_of(const char* path) {
+  std::string word;
+  std::ifstream(path) >> word;
+  return word;
+}
+
+std::uint32_t id_of(std::string_view text) {
+  return static_cast<std::uint32_t>(lanes::checksum(std::as_bytes(std::span(text)))) | 1U;
+}
+
 }  // namespace
 
-std::uint64_t read_namespace_id() {
-  utsname machine{};
-  ::uname(&machine);
-  std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  struct stat space {};
-  if (boot.empty() || ::stat("/proc/thread-self/ns/net", &space) != 0) return 0;
-  const std::string text = fmt::format("{} {} {}", machine.nodename, boot, space.st_ino);
-  return lanes::checksum(std::as_bytes(std::span(text)));
+HostIds HostIds::read() {
+  HostIds ids;
+  // Copies of one image may share the first. The second is the firmware's, and for root alone.
+  if (const std::string installed = first_word_of("/etc/machine-id"); installed.size() == 32)
+    ids.machine = id_of(installed + first_word_of("/sys/class/dmi/id/product_uuid"));
+  const std::string boot = first_word_of("/proc/sys/kernel/random/boot_id");
+  if (boot.empty()) return ids;
+  ids.boot = id_of(boot);
+  if (struct stat space{}; ::stat("/proc/thread-self/ns/net", &space) == 0) {
+    utsname machine{};
+    ::uname(&machine);
+    ids.network = id_of(fmt::format("{} {} {}", machine.nodename, boot, space.st_ino));
+  }
+  return ids;
 }
 
 Result<Host> Host::read() {
@@ -183,9 +198,7 @@ Result<Host> Host::read() {
     }
   }
   heed_duplicate_checks(found);
-  Host host{.routes = read_routes(),
-            .may_bind = may_bind_to_a_device(),
-            .namespace_id = read_namespace_id()};
+  Host host{.routes = read_routes(), .may_bind = may_bind_to_a_device(), .ids = HostIds::read()};
   for (auto& [name, interface] : found) host.interfaces.push_back(std::move(interface));
   return host;
 }
@@ -200,10 +213,10 @@ bool Host::has(const SocketAddress& address) const {
 
 std::uint32_t Host::port_id(const SocketAddress& socket) const {
   const auto is_it = [&](const Subnet& own) { return own.member.ip == socket.ip; };
-  std::uint64_t place = socket.is_loopback() ? namespace_id : 0;
+  std::uint64_t place = socket.is_loopback() ? ids.network : 0;
   for (const Interface& interface : interfaces) {
     if (std::ranges::none_of(interface.addresses, is_it)) continue;
-    place = interface.is_card ? interface.card_id : namespace_id;
+    place = interface.is_card ? interface.card_id : ids.network;
     if (interface.card_id != 0) break;
   }
   if (place == 0) return 0;

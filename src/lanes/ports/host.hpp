@@ -37,11 +37,31 @@ struct Route {
   friend bool operator==(const Route&, const Route&) = default;
 };
 
+/// Where a process runs. Each is a hash, or zero if it cannot be read.
+struct HostIds {
+  std::uint32_t machine = 0;  ///< It outlasts a reboot.
+  std::uint32_t boot = 0;
+  std::uint32_t network = 0;  ///< The network namespace, in that boot.
+
+  [[nodiscard]] static HostIds read();
+
+  /// Two processes there cannot listen at one socket.
+  [[nodiscard]] bool shares_ports_with(const HostIds& other) const {
+    return network != 0 && network == other.network;
+  }
+  /// No process outlasts that.
+  [[nodiscard]] bool is_a_reboot_of(const HostIds& old) const {
+    return machine != 0 && machine == old.machine && boot != 0 && old.boot != 0 && boot != old.boot;
+  }
+
+  friend bool operator==(const HostIds&, const HostIds&) = default;
+};
+
 struct Host {
   std::vector<Interface> interfaces{};  ///< By name.
   std::vector<Route> routes{};          ///< Of the main table.
   bool may_bind = true;                 ///< A socket may be bound to a device.
-  std::uint64_t namespace_id = 0;       ///< What read_namespace_id() gave.
+  HostIds ids{};
 
   /// It may wait for a lock that drivers hold while links change, so it is not for I/O threads.
   [[nodiscard]] static Result<Host> read();
@@ -54,9 +74,6 @@ struct Host {
 
   friend bool operator==(const Host&, const Host&) = default;
 };
-
-/// Stands for this network namespace until the machine reboots. Zero if that cannot be read.
-[[nodiscard]] std::uint64_t read_namespace_id();
 
 /// Whether a route gives the address to this machine, as `ip -6 route add local` does.
 [[nodiscard]] bool has_local_ipv6_route(const SocketAddress& address);

@@ -1,6 +1,6 @@
-"""A peer hangs for 0.4 s with a swap waiting, and is restarted. One of its cards does not come back.
+"""A peer hangs for 0.4 s with a swap waiting, and is restarted. Only one of its cards comes back.
 
-In the control that card goes before the hang.
+In the control the others go before the hang.
 """
 
 from time import sleep
@@ -9,17 +9,19 @@ from by_line import Remote
 from rig import CONTROL, cut, network, sh, verdict
 
 PEER, ORIGIN = range(2)
+LOST = [1, 2, 3]
 network(2)
 peer, origin = Remote(PEER), Remote(ORIGIN)
 origin.begin(peer)
 if CONTROL:
-    cut(PEER, [2])
+    cut(PEER, LOST)
 peer.pause()
 origin.send("mark()")
 sleep(0.4)
 if not CONTROL:
-    cut(PEER, [2])
-sh("ip addr flush dev l2", PEER)
+    cut(PEER, LOST)
+for lane in LOST:
+    sh(f"ip addr flush dev l{lane}", PEER)
 peer.kill()
 peer = Remote(PEER)
 swap = origin.receive()
