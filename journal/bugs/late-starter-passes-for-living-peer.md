@@ -1,6 +1,6 @@
 # A node that started with one card, at an address that had been a later lane of a living peer, passed for that peer
 
-**Status:** fixed in part: while its other cards are down, it still passes for a peer that is dead or silent.
+**Status:** fixed in part: while its other cards are down, it still passes for a peer whose machine is down or cut off.
 
 **Found by** independent testing of the core.
 
@@ -12,8 +12,10 @@ gave the other's value, and a quarter of new endpoints failed. With the first no
 **Fix.** That lasts beyond the wait only if the node had at least half of the address's lanes. And the origin hangs up on a node that has only one later lane while it has other connections to the peer, or else
 until the rest have been silent for half a second. A node of wire version 5 is held back too, now that [it can be known again](renumbered-peer-is-its-own-neighbour.md). The late write went with [the rule for writes in doubt](reset-forgets-the-node-that-has-the-work.md).
 
-**Cost.** A peer that does restart with only one later card is first reached half a second later. If another of its cards then gets a new address, [its old address no longer names it](late-starter-disowns-its-old-address.md).
+That left a peer that was dead or paused. But its machine then refuses a connection, or accepts it, at addresses that the newcomer lacks, and a peer that awaited those cards would do neither. So the newcomer is taken only if nothing at all has answered there in this silence.
 
-**What is left.** Such a node sends the same bytes as the peer would, had it restarted with that card alone, and by promise 6 that has to be reached. A bare address holds nothing else to tell them by, so no rule can be right in both cases. With two lanes, one is half.
+**Cost.** If a peer restarts with only one later card, while another machine or a relay answers at one of its other old addresses, a new endpoint does not reach it by its old address. Otherwise a peer that does restart with only one later card is first reached half a second later. If another of its cards then gets a new address, [its old address no longer names it](late-starter-disowns-its-old-address.md).
 
-**Test.** `TakenSecondLaneTimed.ANodeWithNoOtherCardYet…`, `…NorDoesOneOfVersion5` and `…ItPassesForNobody…` in tests/ports/identity_test.cpp fail without the fix. `…KnownIssueItPassesForADeadOne` is expected to fail.
+**What is left.** With the peer's machine silent, such a node sends the same bytes as the peer would, had it rebooted with that card alone, and by promise 6 that has to be reached. A bare address holds nothing else to tell them by, so no rule can be right in both cases. With two lanes, one is half.
+
+**Test.** `TakenSecondLaneTimed.ANodeWithNoOtherCardYet…`, `…NorDoesOneOfVersion5`, `…NorFor…` and `…ItPassesForNobody…` in tests/ports/identity_test.cpp fail without the fix. `…KnownIssueItPassesForOneWhoseMachineIsSilent` is expected to fail.

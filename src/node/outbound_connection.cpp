@@ -357,8 +357,11 @@ void OutboundConnection::detach() {
     origin.note_lane_error(channel_.lane, kCutOff);
   } else if (link_ && link_->failure()) {
     origin.note_lane_error(channel_.lane, link_->failure()->message());
-    if (speaks_for_its_lane(origin) && !has_moved(origin))
-      origin.peer().note_failure(channel_.lane, link_->was_refused());
+    if (speaks_for_its_lane(origin) && !has_moved(origin)) {
+      origin.peer().note_failure(channel_.lane);
+      if (link_->was_refused())
+        origin.peer().note_refused(channel_.lane, origin->silent_since(), clock_now());
+    }
     // Even a refusal has come back by the right card.
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
   }

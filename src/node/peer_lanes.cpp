@@ -99,6 +99,7 @@ void PeerLanes::adopt(PeerLanes&& fresh) {
   guessing_ = fresh.guessing_;
   met_directly_ = false;
   own_lanes_ = direct_lanes_ = waived_lanes_ = refusing_lanes_ = newcomers_lanes_ = mute_lanes_ = 0;
+  occupied_lanes_ = 0;
   if (relayed_lanes_ != 0) relayed_lanes_ = ~LaneSet{0};  // Which they are now is not known.
   forget_neighbour();
   alias_ = relay_ = behind_relay_ = {};
@@ -184,7 +185,9 @@ Status PeerLanes::object_to(const SocketAddress& dialled, const lanes::Answerer&
   const bool at_anchor = dialled == layout_.anchor;
   const bool is_relayed = newcomer.recognition == Recognition::translated;
   const bool has_waited = now - old.silent_since >= kHeadStart;
-  const LaneSet left = lanes_left(dialled, newcomer.address);
+  const LaneSet apart = lanes_apart(dialled, newcomer.address);
+  // Where the peer may still be. Silence shows nothing, and a relay refuses when it is down itself.
+  const LaneSet left = apart & ~(refusing_lanes_ & ~relayed_lanes_);
   const bool may_be_elsewhere =
       left != 0 || (old.may_yet_write && lacks_undialled(newcomer.address));
   if (was_the_peers(newcomer.port_id)) {
@@ -215,7 +218,9 @@ Status PeerLanes::object_to(const SocketAddress& dialled, const lanes::Answerer&
   }
   const bool is_connected = old.heard_at != Instant{};
   if (!at_anchor) {
-    if (newcomer.recognition != Recognition::advertised || (!is_connected && has_waited)) return {};
+    if (newcomer.recognition != Recognition::advertised) return {};
+    // If it is the peer and awaits its other cards, then no machine has their addresses.
+    if (!is_connected && has_waited && (apart & occupied_lanes_) == 0) return {};
     return fail(Errc::not_found, "a node answers at this port that has none of the peer's others");
   }
   if (!has_neighbour_ && !is_connected) return {};
@@ -223,16 +228,15 @@ Status PeerLanes::object_to(const SocketAddress& dialled, const lanes::Answerer&
               "another node answers at this port, while the peer lives at its others");
 }
 
-// Those at which the peer may still be. Silence shows nothing: it may be paused, or cut off.
-PeerLanes::LaneSet PeerLanes::lanes_left(const SocketAddress& dialled,
-                                         const Address& newcomer) const {
-  LaneSet left = 0;
+// Those that are not the newcomer's.
+PeerLanes::LaneSet PeerLanes::lanes_apart(const SocketAddress& dialled,
+                                          const Address& newcomer) const {
+  LaneSet apart = 0;
   for (unsigned at = 0; at < address().lanes.size(); ++at) {
     const SocketAddress& old = socket(lane(at));
-    if (old.ip != dialled.ip && !has_host_of(old, newcomer)) left |= bit(lane(at));
+    if (old.ip != dialled.ip && !has_host_of(old, newcomer)) apart |= bit(lane(at));
   }
-  // A relay refuses when it is down itself.
-  return left & ~((refusing_lanes_ & ~relayed_lanes_) | newcomers_lanes_);
+  return apart & ~newcomers_lanes_;
 }
 
 // A redirect to the whole of its address is the caller's word for it.
@@ -248,14 +252,19 @@ bool PeerLanes::was_the_peers(std::uint32_t port_id) const {
 }
 
 void PeerLanes::note_connected(LaneId lane, Instant silent_since, Instant now) {
-  if (std::exchange(connected_at_, now) < silent_since) mute_lanes_ = 0;
+  note_occupied(lane, silent_since, now);
   mute_lanes_ |= bit(lane);
   refusing_lanes_ &= ~bit(lane);
 }
 
-void PeerLanes::note_failure(LaneId lane, bool refused) {
-  mute_lanes_ &= ~bit(lane);
-  if (refused) refusing_lanes_ |= bit(lane);
+void PeerLanes::note_refused(LaneId lane, Instant silent_since, Instant now) {
+  note_occupied(lane, silent_since, now);
+  refusing_lanes_ |= bit(lane);
+}
+
+void PeerLanes::note_occupied(LaneId lane, Instant silent_since, Instant now) {
+  if (std::exchange(occupied_at_, now) < silent_since) occupied_lanes_ = mute_lanes_ = 0;
+  occupied_lanes_ |= bit(lane);
 }
 
 void PeerLanes::note_met(LaneId lane, const lanes::Answerer& answerer) noexcept {

@@ -125,8 +125,10 @@ class PeerLanes {
   }
   /// TCP has connected on that lane. Work has had no answer since `silent_since`.
   void note_connected(protocol::LaneId lane, Instant silent_since, Instant now);
-  /// A connection on that lane has failed. If it was `refused`, nothing listens there.
-  void note_failure(protocol::LaneId lane, bool refused);
+  /// Or it has been refused, so nothing listens there.
+  void note_refused(protocol::LaneId lane, Instant silent_since, Instant now);
+  /// A connection on that lane has failed, in that way or any other.
+  void note_failure(protocol::LaneId lane) { mute_lanes_ &= ~bit(lane); }
   /// One that has been vetted has welcomed the endpoint.
   void note_met(protocol::LaneId lane, const lanes::Answerer& answerer) noexcept;
   /// Whoever has its first lane may be its successor again.
@@ -150,9 +152,10 @@ class PeerLanes {
                                               const lanes::Answerer& answerer) const;
   [[nodiscard]] Status object_to(const SocketAddress& dialled, const lanes::Answerer& newcomer,
                                  const Predecessor& old, Instant now) const;
-  [[nodiscard]] LaneSet lanes_left(const SocketAddress& dialled, const Address& newcomer) const;
+  [[nodiscard]] LaneSet lanes_apart(const SocketAddress& dialled, const Address& newcomer) const;
   [[nodiscard]] bool lacks_undialled(const Address& newcomer) const;
   [[nodiscard]] bool was_the_peers(std::uint32_t port_id) const;
+  void note_occupied(protocol::LaneId lane, Instant silent_since, Instant now);
   void forget_neighbour() {
     refused_at_ = kNever;
     has_neighbour_ = false;
@@ -176,13 +179,14 @@ class PeerLanes {
   LaneSet refusing_lanes_ = 0;   // Since a node was last heard.
   LaneSet newcomers_lanes_ = 0;  // Where `newcomer_` has answered since then.
   LaneSet mute_lanes_ = 0;       // TCP has connected in this silence, and nothing has come of it.
+  LaneSet occupied_lanes_ = 0;   // It has connected or been refused, so some machine is there.
   std::uint16_t redirects_ = 0;
   SocketAddress alias_;  // Who last answered at the anchor, if that is not its own.
   // The last relay that led to a node with nothing to show that it is the peer, and that node.
   SocketAddress relay_;
   SocketAddress behind_relay_;
   Instant refused_at_ = kNever;  // When a would-be successor was first turned away.
-  Instant connected_at_{};
+  Instant occupied_at_{};
   std::uint64_t newcomer_ = 0;  // A digest of the last.
   protocol::Incarnation expected_ = protocol::Incarnation::unknown;
   // The process that last welcomed the endpoint. It is unknown unless it proved who it was.

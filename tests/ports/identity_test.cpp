@@ -635,9 +635,31 @@ TEST_F(TakenSecondLaneTimed, NorDoesOneOfVersion5) {
   expect_the_peer_to_answer_though_it_is_slower();
 }
 
-// Expected to fail: so would the peer look, had it restarted with that card alone.
-TEST_F(TakenSecondLaneTimed, KnownIssueItPassesForADeadOne) {
+TEST_F(TakenSecondLaneTimed, NorForADeadOneWhoseMachineRefuses) {
   neighbour = start(other, kLanes);
+  expect_nobody_to_answer_for_a_dead_peer();
+}
+
+TEST_F(TakenSecondLaneTimed, NorForOneThatIsPaused) {
+  neighbour = start(other, kLanes);
+  must(neighbour->publish("who", "neighbour"));
+  must(peer->inject({}));
+  EXPECT_EQ(who(), "nobody");
+}
+
+TEST_F(TakenSecondLaneTimed, ButANewEndpointReachesItOnceNoMachineHasTheOtherAddresses) {
+  neighbour = start(other, kLanes);
+  peer.reset();
+  endpoint = origin->connect(address);
+  ASSERT_EQ(ping(), Errc::peer_failed);
+  for (const char* card : {"eth0", "eth2"}) b->ip(fmt::format("address flush {}", card));
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+// Expected to fail: so would the peer look, had it rebooted with that card alone.
+TEST_F(TakenSecondLaneTimed, KnownIssueItPassesForOneWhoseMachineIsSilent) {
+  neighbour = start(other, kLanes);
+  for (const unsigned rail : {0, 2}) network->break_switch(rail);
   EXPECT_NONFATAL_FAILURE(expect_nobody_to_answer_for_a_dead_peer(), "neighbour");
 }
 
