@@ -17,7 +17,8 @@ another lane leads to it too (`PeerLanes::vet`). Other work is not held to that,
 of its keys. (3) `resolve` gives the error. (2) has no fix: a peer that restarts with `--host H:7000` also has
 its first port and no other, must be taken for the peer, and sends the same bytes as a newcomer. Only
 something that outlives the process can tell them apart, which is what a name in etcd now does. The same goes
-for a relay on the first lane.
+for a relay on the first lane. [Host ids](paused-peer-is-taken-for-dead.md) do not help: a `lookup` has only the address, and no ids to compare with. Ids kept from an
+earlier question would miss a newcomer on the same machine, and refuse for ever a peer that has been replaced at its address.
 
 **Cost.** If every lane is behind a relay that the peer does not advertise, and only one works, which is not
 the first, questions give `peer_failed`: that cannot be told from (1). A list of ports for `resolve` must name
