@@ -95,8 +95,10 @@ void add_ids(Handshake::Lanes& packed, const Identity& self, const ports::Host& 
   for (std::size_t at = 0; at < self.listening.size(); ++at) {
     const SocketAddress& bound = self.listening[at];
     const SocketAddress& told = packed.sockets[at];
-    if (bound == told || (bound.is_wildcard() && bound.port == told.port))
-      ids.ports[at] = host.port_id(told);
+    if (bound != told && !(bound.is_wildcard() && bound.port == told.port)) continue;  // A relay.
+    ids.ports[at] = host.port_id(told);
+    // A wildcard's address may have come since the host was read.
+    if (ids.ports[at] == 0) ids.ports[at] = host.port_id(bound);
   }
   const MutableBytes room = room_for_ids(packed);
   std::ranges::copy(bytes_of(ids).first(room.size()), room.begin());

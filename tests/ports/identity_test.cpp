@@ -770,6 +770,30 @@ TEST_F(AddressesTimed, NoResetSucceedsAtANodeThatHasOnlyTheLaneThatAnEndpointKee
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
+TEST_F(AddressesTimed, AStandbyWithTwoFloatingAddressesIsTakenOnlyOnceTheThirdRefuses) {
+  const auto floating = [](unsigned rail) { return fmt::format("10.0.{}.7", rail); };
+  Config config = config_of("0.0.0.0:7001,0.0.0.0:7002,0.0.0.0:7003");
+  for (unsigned rail = 0; rail < 3; ++rail) config.lanes.at(rail).advertise = floating(rail) + ":0";
+  peer = start_as(*b, config);
+  for (unsigned rail = 0; rail < 3; ++rail)
+    b->ip(fmt::format("address add {}/32 dev eth{}", floating(rail), rail));
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  lose_a_put();
+  network->break_switch(2);
+  for (const unsigned rail : {0, 1}) {
+    b->ip(fmt::format("address delete {}/32 dev eth{}", floating(rail), rail));
+    a->ip(fmt::format("address add {}/32 dev eth{}", floating(rail), rail));
+  }
+  config.lanes.pop_back();
+  const Node standby = start_as(*a, config);
+  ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
+  end_the_peer();
+  network->mend_switch(2);
+  a->ip("neighbour flush all");
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
 TEST_F(AddressesTimed, NoResetSucceedsAtANewcomerBecauseThePeersOtherRelayIsDown) {
   peer = start(*b, "%eth0:7001,%eth1:7001");
   const Node newcomer = start(*a, "%eth0:7001");

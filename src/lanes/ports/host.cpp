@@ -1,5 +1,6 @@
 #include "lanes/ports/host.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <ifaddrs.h>
 #include <linux/netlink.h>
@@ -10,6 +11,7 @@
 #include <netpacket/packet.h>
 #include <sys/stat.h>
 #include <sys/utsname.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -148,10 +150,12 @@ bool may_bind_to_a_device() {
   return !probe || ::setsockopt(probe.get(), SOL_SOCKET, SO_BINDTODEVICE, "lo", 2) == 0;
 }
 
-std::string first_word_of(const char* path) {
-  std::string word;
-  std::ifstream(path) >> word;
-  return word;
+/// Not by a stream, which would cut it short if memory ran out: that would pass for another boot.
+std::string line_of(const char* path) {
+  std::array<char, 64> text{};
+  const values::File file(::open(path, O_RDONLY | O_CLOEXEC));
+  if (!file || ::read(file.get(), text.data(), text.size() - 1) < 0) return {};
+  return {text.data(), std::strcspn(text.data(), "\n")};
 }
 
 std::uint32_t id_of(std::string_view text) {
@@ -163,9 +167,9 @@ std::uint32_t id_of(std::string_view text) {
 HostIds HostIds::read() {
   HostIds ids;
   // Copies of one image may share the first. The second is the firmware's, and for root alone.
-  if (const std::string installed = first_word_of("/etc/machine-id"); installed.size() == 32)
-    ids.machine = id_of(installed + first_word_of("/sys/class/dmi/id/product_uuid"));
-  const std::string boot = first_word_of("/proc/sys/kernel/random/boot_id");
+  if (const std::string installed = line_of("/etc/machine-id"); installed.size() == 32)
+    ids.machine = id_of(installed + line_of("/sys/class/dmi/id/product_uuid"));
+  const std::string boot = line_of("/proc/sys/kernel/random/boot_id");
   if (boot.empty()) return ids;
   ids.boot = id_of(boot);
   if (struct stat space{}; ::stat("/proc/thread-self/ns/net", &space) == 0) {
@@ -213,7 +217,7 @@ bool Host::has(const SocketAddress& address) const {
 
 std::uint32_t Host::port_id(const SocketAddress& socket) const {
   const auto is_it = [&](const Subnet& own) { return own.member.ip == socket.ip; };
-  std::uint64_t place = socket.is_loopback() ? ids.network : 0;
+  std::uint64_t place = socket.is_loopback() || socket.is_wildcard() ? ids.network : 0;
   for (const Interface& interface : interfaces) {
     if (std::ranges::none_of(interface.addresses, is_it)) continue;
     place = interface.is_card ? interface.card_id : ids.network;
