@@ -9,7 +9,7 @@
 **Cause.** In (1) the relay connected and said nothing, as a stopped process does. In (2) and (3) there was no port id to know the machine by.
 
 **Fix.** (1) A newcomer that has two of the peer's sockets in [the peer's own network namespace](paused-peer-is-taken-for-dead.md) is taken, whatever the other lanes do. (2) A socket on no card has a port id, from the boot and the network namespace.
-An origin of the last release takes a matching id for proof of death, and this one is such proof.
+An origin of the last release takes a matching id for proof of death, and this one is such proof. That was run by hand, with an origin of 97f3f62 and a peer of this release on loopback: on one address, on four, and behind NAT with and without a dark lane. A paused peer failed the reset and was taken back, and a restarted one gave `peer_restarted` and then `ok`, just as between two nodes of 97f3f62.
 
 **What was undone.** For (1), an advertised relay was no sign of life. For (3), a newcomer was taken that answered at two of the peer's IP addresses, while the rest were silent. Each let a write land after a reset had succeeded, which is worse than a reset that fails.
 
