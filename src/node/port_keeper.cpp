@@ -93,7 +93,7 @@ Status PortKeeper::open(const Config& config) {
   if (!std::ranges::all_of(names_, &PortName::is_loopback)) {
     if (auto changes = ports::HostChanges::open()) changes_ = std::move(*changes);
   }
-  ports::Host host{.namespace_id = ports::read_namespace_id()};
+  ports::Host host{.ids = ports::HostIds::read()};
   if (!std::ranges::all_of(names_, &PortName::is_loopback)) {
     host = ports::Host::read().value_or(host);
   }
