@@ -1,6 +1,6 @@
 # After a restore of etcd, a first Mooncake write landed in a process that had lost the name
 
-**Status:** fixed if that process knows of its loss. If it does not, fixed in part.
+**Status:** fixed in part: only if that process knows of its loss. If it does not, fixed in part.
 
 **Found by** independent testing of the Mooncake engine.
 

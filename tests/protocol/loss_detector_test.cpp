@@ -110,42 +110,55 @@ class TricklingLane : public testing::Test, public OriginRig {
  protected:
   static constexpr Duration kInterval = 10ms;
 
+  /// The target is busy at first. So the siblings prove to be slow too, and the timeout is long.
   TricklingLane() {
     connect();
     put_block(0, 'a');
     send();
-    advance(kLapse - 2 * kInterval);  // The siblings are slow too, so the timeout is long.
+    for (int round = 0; round < 20; ++round) report([](unsigned) { return Entry{0, true}; });
   }
 
-  /// Lane 0 brings so many bytes between reports. Lane 1 bears them, and answers its probes.
-  bool is_hedged_before_it_arrives(std::size_t bytes, bool busy) {
-    for (std::size_t arrived = bytes; arrived < kPieceBytes; arrived += bytes) {
-      advance(kInterval);
-      std::vector<wire::LaneReport> lanes;
-      for (const std::uint8_t each : std::array<std::uint8_t, 3>{0, 1, 2}) {
-        lanes.push_back(
-            {.arrived_bytes = each == 0 ? arrived : lane(each).channel->written_bytes,
-             .generation = Generation{1},
-             .lane = LaneId{each},
-             .busy = each == 0 && busy && arrived > 3 * bytes && arrived / bytes % 8 != 0});
-      }
-      const bool probed = lane(1).channel->probe_composed_at != kNever;
-      tell(1, forge::ack_with(
-                  1_s, {.clock = now.time_since_epoch(), .lanes = lanes, .answers_probe = probed}));
+  /// Lane 0 brings so many bytes between reports. Gives up before it would count as mute.
+  bool is_hedged(std::size_t bytes, bool caught_being_read) {
+    for (unsigned round = 1; round <= 50; ++round) {
+      const bool busy = caught_being_read && round > 10 && round % 8 != 0;
+      report([&](unsigned index) {
+        return index == 0 ? Entry{round * bytes, busy} : Entry{lane(index).channel->written_bytes};
+      });
       if (origin.counters().hedges > 0) return true;
     }
     return false;
   }
+
+ private:
+  struct Entry {
+    std::uint64_t arrived_bytes = 0;
+    bool busy = false;
+  };
+
+  /// Lane 1 bears them, and answers its probes.
+  void report(const std::function<Entry(unsigned)>& entry_of) {
+    advance(kInterval);
+    std::vector<wire::LaneReport> lanes;
+    for (const std::uint8_t each : std::array<std::uint8_t, 3>{0, 1, 2}) {
+      lanes.push_back({.arrived_bytes = entry_of(each).arrived_bytes,
+                       .generation = Generation{1},
+                       .lane = LaneId{each},
+                       .busy = entry_of(each).busy});
+    }
+    const bool probed = lane(1).channel->probe_composed_at != kNever;
+    tell(1, forge::ack_with(
+                1_s, {.clock = now.time_since_epoch(), .lanes = lanes, .answers_probe = probed}));
+  }
 };
 
 TEST_F(TricklingLane, IsNotExcusedByReportsThatCatchTheTargetReadingIt) {
-  EXPECT_TRUE(is_hedged_before_it_arrives(kPieceBytes / 100, true));
+  EXPECT_TRUE(is_hedged(kPieceBytes / 128, true));
 }
 
-// What they have proved is under eight times its rate, and they get no more with which to do
-// better.
+// What they have proved is under eight times its rate, and they get nothing more to do better with.
 TEST_F(TricklingLane, IsMeasuredAgainstIdleSiblingsThoughTheirWorkIsUnsettledBehindIt) {
-  EXPECT_TRUE(is_hedged_before_it_arrives(kPieceBytes / 50, false));
+  EXPECT_TRUE(is_hedged(kPieceBytes / 128, false));
 }
 
 struct Way {
