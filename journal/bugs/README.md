@@ -1,20 +1,17 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 12 are open, 41 fixed in part and 271 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 9 are open, 44 fixed in part and 297 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [`connect` with no timeout fails though every member of etcd answers in time](connect-fails-while-every-member-answers.md)
 - [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
 - [A libfabric address that has never been answered cancels the fences of sound peers](fabric-unanswered-address-cancels-fences.md)
 - [On an overloaded link, a new endpoint can fail though its peer lives](first-contact-on-a-full-link.md)
 - [On a long lane that passes only handshakes, `peer_failed` comes later than is promised](handshakes-on-a-long-lane-put-off-failure.md)
-- [A peer that hangs, and is restarted without a card, gives `peer_failed`](hung-then-restarted-peer-gives-peer-failed.md)
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
-- [On a ration, `peer_failed` can come a few milliseconds late](rationed-origin-fails-a-moment-late.md)
-- [A relayed peer that reboots with only its fallback up is locked out](relayed-peer-locked-out-on-the-fallback.md)
-- [`revoke()` of a region that is in memory can wait for another region's slow page](revoke-waits-for-another-regions-page.md)
 - [Under ASan, a saturated node with its whole crowd takes over a second to move work to the fallback](whole-crowd-stands-still-under-asan.md)
 - [In a rotation of the key, hundreds of endpoints get `peer_failed` late](wrong-key-fails-late.md)
 
@@ -24,6 +21,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 - [While the fabric passed only small packets, gets stood still for over 3 s, again and again](broken-mtu-stops-gets-over-3s.md)
 - [With 1,024 descriptors a node served about 340 busy peers, and failed the rest](busy-peers-lock-out-the-rest.md)
+- [With a backup that had been compacted, a paused predecessor kept the name after a restore](compacted-backup-gives-name-to-ousted-node.md)
 - [While the name server was silent, a request to etcd took the resolver's whole time](dns-outage-overruns-etcd-timeout.md)
 - [A write that a node behind a relay rejected cancelled a sound peer's libfabric fence](fabric-rejection-at-relayed-peer-cancels-others.md)
 - [`FI_FENCE` did not order what went through another spelling of the same peer](fabric-two-spellings-skip-fence.md)
@@ -31,6 +29,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A silent flood from many addresses doubled the wait in the backlog, and kept out a near member](flood-from-many-addresses-keeps-members-out.md)
 - [On a crowded link, an outage of 0.8 to 1.5 s failed endpoints of a living peer](full-link-fails-peers-after-an-outage.md)
 - [On a full thread, a path that passes only handshakes gives `peer_failed` late](handshakes-alone-put-off-a-crowds-failure.md)
+- [A peer that hangs, and is restarted without a card, gives `peer_failed`](hung-then-restarted-peer-gives-peer-failed.md)
 - [A member could leave any number of endpoints behind, each with megabytes](k12-endpoints-without-bound.md)
 - [A stranger who kept the backlog full failed every new endpoint](k14-stranger-blocks-new-connections.md)
 - [With 96 trains into one node, blocks and the node's own gets waited 5 to 10 s](k17-siege-steps-take-over-three-seconds.md)
@@ -39,7 +38,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A peer that restarted with one card stops answering to its old address when another comes up renumbered](late-starter-disowns-its-old-address.md)
 - [A node that started with one card, at an address that had been a later lane of a living peer, passed for that peer](late-starter-passes-for-living-peer.md)
 - [Whoever had one of a peer's old ports could make a put complete without landing](member-joins-anothers-session.md)
-- [In an outage of etcd, Mooncake writes reached a replaced peer whose last renewal had failed half-way](mooncake-half-renewal-reaches-ousted-process.md)
+- [A Mooncake peer that etcd had been answering slowly got no transfers in an outage](mooncake-far-peer-fails-in-outage.md)
+- [After a restore of etcd, a first Mooncake write landed in a process that had lost the name](mooncake-first-write-after-restore-lands-in-ousted-process.md)
 - [After a hung Mooncake peer had been replaced, transfers to its name went on reaching it](mooncake-name-stays-with-ousted-process.md)
 - [After restarts under one name, a Mooncake sender that never probes is refused a living peer's memory](mooncake-restarts-lock-out-living-peer.md)
 - [A Mooncake transfer could take a registration that was made up to half a second after its call](mooncake-takes-registration-after-call.md)
@@ -93,6 +93,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 - [`peer_failed` came up to 100 ms late, since the wait before a probe was taken for a delay of our thread's](chosen-wait-puts-the-deadline-off.md)
 - [A get of a node's clock borrowed lanes, and was answered by the node that had lost the address](clock-read-borrows-another-nodes-lanes.md)
+- [Work behind a reset failed less than two seconds after that had completed](completed-reset-is-no-progress.md)
 - [After 30 s of idleness an endpoint hung up its working lanes](idle-endpoint-drops-working-lanes.md)
 - [An idle endpoint got `peer_restarted` from a living peer, a minute after a flap](idle-endpoint-peer-restarted-after-flap.md)
 - [After a one-way cut on a full link, gets failed up to 3.8 s after their last progress](k18-one-way-cut-fails-late.md)
@@ -109,10 +110,12 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A lane that comes back with time for a handshake is missed, the more so with many endpoints or a long path](paced-rivals-miss-a-returning-lane.md)
 - [An idle origin that was paused for a minute got `peer_restarted` from a target at its connection cap](paused-idle-origin-peer-restarted.md)
 - [On a ration, an origin that is paused at every step of a handshake takes its lanes for longer than they are](paused-origin-takes-its-lanes-for-long.md)
+- [On a ration, the simulator found `peer_failed` a few milliseconds late](rationed-origin-fails-a-moment-late.md)
 - [A put went round fabric lanes that kept ending, and failed without the sound fallback ever being given it](reissue-circles-fabric-never-fallback.md)
 - [Rests could use up the 30 s in which work has to move](rests-use-up-the-time-to-make-progress.md)
 - [With a round trip of 90 ms, an outage of 1.6 s failed most endpoints of an idle node](short-outage-fails-on-90ms-path.md)
 - [Old answers that a dead target's kernel retransmitted started the two seconds again](stale-answer-delays-peer-failed.md)
+- [A lane that trickled kept its share of a block for seconds, while its siblings were idle](trickling-lane-keeps-its-share.md)
 - [After the origin had been stopped, one endpoint's failure failed another up to 80 ms early](verdict-fails-work-early-after-a-stop.md)
 
 ### One peer holding up another
@@ -123,12 +126,15 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Closing an endpoint that had a very long batch froze the node for its other peers](long-batch-freezes-node.md)
 - [One get from a slow page stopped every thread of its target](one-get-of-a-slow-page-stops-every-thread.md)
 - [Cancelling a thread that sends aborted a C program, and stalled the node in C++](pthread-cancel-aborts-or-stalls-node.md)
+- [`revoke()` of a region that is in memory could wait for another region's slow page](revoke-waits-for-another-regions-page.md)
 - [In a rolling upgrade, an upgraded sender got a third of the share of those that were not](upgraded-sender-starves-among-old-ones.md)
+- [`wait_until` slept on, though its counter had moved](waiter-sleeps-through-a-slow-page.md)
 
 ### Descriptors
 
 - [A target over its cap hung up on a distant peer before its first operation could arrive](connection-cap-starves-distant-peer.md)
 - [Out of descriptors, a node with under eight connections closed none of the idle ones](few-idle-connections-never-make-room.md)
+- [An endpoint that waited for a slow page held some 60 of the target's descriptors](slow-page-hoards-descriptors.md)
 - [Endpoints to a dark host took all the sender's descriptors, and a healthy peer was failed](stuck-endpoints-take-all-descriptors.md)
 
 ### Security and bounds
@@ -165,6 +171,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A hung peer that was restarted on the same ports was refused, if it was dialled by addresses that it does not advertise](restart-on-wildcards-locked-out.md)
 - [Two cards that exchanged addresses left a lane down, if the other was named by subnet](swap-with-a-subnet-lane-leaves-one-down.md)
 - [When an address moved from one lane's card to another's, both lanes stayed down](swapped-addresses-take-both-lanes-down.md)
+- [A node on wildcards disowned the addresses that its machine got after it had started](wildcard-disowns-later-addresses.md)
 
 ### Names, etcd and who answers
 
@@ -178,22 +185,29 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [In an exit handler, each Mooncake transfer waited two seconds for an etcd that hung](exit-handler-waits-for-etcd-each-transfer.md)
 - [A node whose claim had failed went on answering to that name after etcd had given it to another](failed-claim-answers-to-name-for-good.md)
 - [A `publish` that ran out of memory took effect later](failed-publish-appears-later.md)
+- [A write lands after a reset, if two of a peer's floating addresses have moved](floating-addresses-end-the-doubt.md)
 - [A forked child could claim a name with its parent's node](forked-child-takes-parents-name.md)
+- [While a restored etcd refused writes, an ousted node used up its wait, and then took the name](full-etcd-gives-name-to-ousted-node.md)
 - [A living node that had given up a moved address lost its name to an agent that listened there](given-up-address-costs-a-living-node-its-name.md)
+- [A node that had only just seen its successor in an emptied etcd took the name after a restore](glimpse-of-successor-wins-the-name.md)
 - [While one follower of etcd hung, a second node could take a living node's name](hung-etcd-follower-gives-away-living-name.md)
 - [After etcd's leader had hung, a claimant took the name of a living holder](hung-etcd-leader-gives-away-living-name.md)
 - [A node on another machine took a living node's name, if one lane was spelt the same](live-name-stolen-by-shared-lane.md)
+- [After etcd lost its data, an ousted node took the name from a successor that had a longer lease](longer-lease-loses-name-to-ousted-node.md)
 - [A malformed `--etcd`, name or lease exited with 1, not 2](malformed-etcd-flags-exit-1.md)
 - [After an address had moved to another machine, it still led to the machine that had lost it](moved-address-leads-to-its-old-machine.md)
 - [By a living node's name in etcd, `stile show` and `lookup` gave another node's handle](name-gives-another-nodes-handle.md)
 - [A dead node's name led to another node that had its ports](name-leads-to-another-node.md)
 - [A holder that woke just as its name was being taken was told that the name was safe](name-taken-inside-safe-until.md)
 - [While etcd was down, an endpoint that was connected by name could not reach its restarted peer](named-endpoint-needs-etcd-after-restart.md)
+- [After a restore of etcd, a node that had had over 16 leases took its own old entry for another's](node-forgets-its-own-old-entry.md)
 - [With a short lease, one hung member of etcd made living nodes lose their names](one-hung-etcd-member-expires-short-lease.md)
 - [One hung member of etcd was enough for Mooncake writes to land in an ousted process](one-hung-etcd-member-keeps-ousted-engine.md)
 - [An endpoint that was given one port could not reach its peer after a restart without that card](one-port-endpoint-refused-after-restart.md)
+- [One slow member of etcd, beside two sound ones, cost living nodes their names](one-slow-member-loses-living-names.md)
 - [After etcd lost its data, a node that knew that it had lost its name took it from the living holder](ousted-node-wins-by-its-old-time.md)
 - [A node that began with a paused peer's first address alone answered its reset, and the failed write then landed](outgrown-newcomer-answers-for-a-write-in-doubt.md)
+- [A relayed peer that reboots with only its fallback up is locked out](relayed-peer-locked-out-on-the-fallback.md)
 - [A node whose first card was renumbered refused its peers on all its other lanes](renumbered-first-lane-refuses-peers.md)
 - [A living node lost its name if a card was renumbered and it could not tell etcd](renumbered-holder-loses-its-name.md)
 - [A renumbered node took its name back from the living successor that had its old address](renumbered-node-ousts-its-successor.md)
@@ -207,6 +221,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Keys that were copied back into etcd without their leases never expired](restored-name-has-no-lease.md)
 - [After etcd was restored from a backup, a node was kept out of its name for a whole lease](restored-snapshot-hides-live-node.md)
 - [While every member of etcd was slow, a living node's name expired](slow-etcd-expires-living-name.md)
+- [A living node's name expired while etcd took 1.7 s for each answer](slow-etcd-still-expires-a-living-name.md)
 - [An agent that was waiting for a dead node's name ignored SIGTERM](stop-ignored-while-claiming.md)
 - [A node that listened on every address passed for any peer one of whose addresses had moved to its machine](wildcard-neighbour-passes-for-living-peer.md)
 - [A node that listened on `0.0.0.0` took the name of a living node on its machine's IPv6 address](wildcard-takes-living-ipv6-nodes-name.md)
@@ -242,9 +257,12 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A rejection before the first scrape fired no alert](early-rejection-fires-no-alert.md)
 - [`stile fault` reported failure, and the fault then struck and lasted](failed-fault-strikes-later.md)
 - [The sum of fence waits could fall when an endpoint was closed](fence-wait-sum-falls.md)
+- [A port that a firewall closed while its node was running fired no alert](firewalled-port-fires-no-alert.md)
+- [`--etcd-cert-file` without `--etcd-key-file` gave exit status 1](half-a-certificate-is-not-bad-usage.md)
 - [One `stile status` ended an agent that was short of memory](k5-status-request-ends-agent-short-of-memory.md)
 - [A stall was not in force while a drop with `--after-bytes` was waiting to begin](later-fault-lifts-a-stall.md)
 - [Four connections that sent a byte a second stopped a node's metrics](metrics-held-by-four-slow-clients.md)
+- [More wrong command lines exited with 1 or were let through, and the guide for operators said too much](more-bad-usage-exits-1.md)
 - [One flap fired `StileLaneFlapping` at a node that makes an endpoint for each request](one-flap-fires-flapping-with-brief-endpoints.md)
 - [One flap fired `StilePortDown`, if the work ended before the lane was back](one-flap-fires-port-down.md)
 - [One flap fired `StileLaneFlapping`, if the node then lost most of its peers](one-flap-then-drain-fires-flapping.md)
@@ -303,8 +321,10 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A Mooncake engine deadlocked when a buffer's finalizer unregistered it](mooncake-finalizer-deadlock.md)
 - [The first write to a Mooncake engine of the last release fails at a round trip of 20 ms](mooncake-first-write-to-old-peer-fails-at-20-ms.md)
 - [A failed Mooncake write landed on a later one, if its peer had lost its name in between](mooncake-forgotten-link-lets-failed-write-land.md)
+- [In an outage of etcd, Mooncake writes reached a replaced peer whose last renewal had failed half-way](mooncake-half-renewal-reaches-ousted-process.md)
 - [An interrupt that came as get_batch_transfer_status returned still lost the status](mooncake-interrupt-after-status-forgets.md)
 - [After Ctrl-C in a transfer, the Mooncake engine wrote to a buffer that had been unregistered](mooncake-interrupt-uses-freed-buffer.md)
+- [An interrupted `initialize` kept its name and its port](mooncake-interrupted-initialize-keeps-name.md)
 - [After an interrupted get_batch_transfer_status, asking again gave -1 for batches that had succeeded](mooncake-interrupted-status-says-failed.md)
 - [A Mooncake write whose submission was interrupted on the way out went on, and overwrote a later one](mooncake-interrupted-submit-goes-on.md)
 - [After Ctrl-C in batch_unregister_memory, a buffer stayed open to peers](mooncake-interrupted-unregister-stays-open.md)
@@ -320,11 +340,14 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [While etcd hung, threads failed each other's transfers to a peer of the release before](mooncake-old-peer-fails-while-etcd-hangs.md)
 - [Taking the status of a dead process's batches failed transfers to its living successor](mooncake-old-process-verdict-fails-live-peer.md)
 - [A member's table of buffers could make a Mooncake sender raise, or take all of its memory](mooncake-peer-table-is-trusted.md)
+- [A Mooncake peer that had been renewing its lease in a full etcd got no transfers in an outage](mooncake-renewing-peer-fails-in-outage.md)
 - [A Mooncake peer that got a new address was never reached again by the engines that knew it](mooncake-renumbered-peer-lost-for-good.md)
 - [A transfer to a restarted Mooncake peer waited for each member of a silent etcd](mooncake-restarted-peer-waits-for-silent-etcd.md)
+- [After a restore of etcd with its living predecessor, a Mooncake peer's memory was refused until a probe](mooncake-restore-with-living-predecessor-locks-out-peer.md)
 - [The first transfer to a restarted Mooncake peer failed if another thread was still looking for the old process](mooncake-search-fails-successors-transfer.md)
 - [A normal exit could end in SIGSEGV if a daemon thread was probing a Mooncake peer](mooncake-search-thread-crashes-exit.md)
 - [A Mooncake peer's pause of 0.8 s failed a sound transfer, and let part of a bad one land](mooncake-short-pause-uses-stale-keys.md)
+- [While every member of etcd was slow, the first Mooncake transfer to a living peer failed](mooncake-slow-etcd-fails-first-transfer.md)
 - [On a slow path, a Mooncake write landed in a registration made well after its half second](mooncake-slow-path-takes-later-registration.md)
 - [With one Mooncake peer under two names, a failed write's bytes landed on a later write that returned 0](mooncake-two-names-late-bytes.md)
 - [A Mooncake transfer that waited for a slow peer used the next request's local buffer](mooncake-waiting-transfer-takes-next-buffer.md)
@@ -341,11 +364,13 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [`fi_cq_signal` woke one thread, however often it was called](fabric-cq-signal-wakes-one-thread.md)
 - [A long read or write whose region was closed under it did not say why it was cancelled](fabric-cut-short-write-hides-rejection.md)
 - [A dead node holds up or fails a sound libfabric peer that lists the same private lane first](fabric-dead-node-with-private-lane-holds-sound-one.md)
+- [Some libfabric operations on a dead peer failed after four seconds](fabric-dead-peer-fails-after-four-seconds.md)
 - [An operation of no bytes reported success from a dead peer](fabric-empty-op-succeeds-on-dead-peer.md)
 - [After `fi_enable`, an index whose lone lane had died lost the lanes that it had learnt](fabric-enable-forgets-learnt-lanes.md)
 - [`fi_enable` returned 0, and the next write to a living peer failed at once](fabric-enable-leaves-failed-reset-stuck.md)
 - [An operation with `FI_FENCE` sent what its buffer held before the fetch ahead of it](fabric-fenced-op-sends-stale-buffer.md)
 - [The first fences to 512 libfabric peers froze the domain for 18 s](fabric-first-fences-to-512-peers-freeze-the-domain.md)
+- [A libfabric signal passed a failed block in its own region, once eight other keys had been used](fabric-forgotten-key-lets-signal-pass.md)
 - [A write whose region was closed under it did not name the rejection, if another call came first](fabric-later-call-hides-rejection.md)
 - [A peer that came back without its first lane could never be reached again](fabric-leftover-bars-successor-for-good.md)
 - [Each further endpoint that wrote to a dead, reinserted peer put off the failure of all the others](fabric-leftover-reset-restarts-deadline.md)
@@ -353,6 +378,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Once a selection of a peer's lanes had been used, its whole address failed with those lanes](fabric-narrow-spelling-takes-whole-name.md)
 - [A neighbour that had taken a peer's old port stayed one peer with it](fabric-neighbour-stays-merged.md)
 - [A newcomer on one of a libfabric peer's lanes let a failed write land on a later one](fabric-newcomer-ends-the-doubt.md)
+- [A write that failed by an old node's relay landed on a later, confirmed one](fabric-old-peer-relayed-write-lands-late.md)
 - [Two nodes of the last release that list one private lane first are one libfabric peer](fabric-old-release-nodes-with-one-private-lane-are-one-peer.md)
 - [A neighbour whose only lane was a peer's old port stayed one peer with it](fabric-one-lane-neighbour-stays-merged.md)
 - [Running out of memory in a call of the libfabric provider ended the process](fabric-out-of-memory-ends-process.md)
