@@ -8,7 +8,7 @@
 
 | It showed as | Cause | Now |
 |---|---|---|
-| Exit status 1 for `--io-threads 257`, for `--listen` or `ping` with only fallbacks, for 17 lanes\*, and for a peer that is a wildcard\* | Only the library judged those, after the check of usage | 2 |
+| Exit status 1 for `--io-threads 257`, for `--listen` with only fallbacks, or `ping` with a list of them, for 17 lanes\*, and for a peer that is a wildcard\* | Only the library judged those, after the check of usage | 2 |
 | The same for [a certificate for etcd without its key](half-a-certificate-is-not-bad-usage.md) or the reverse, and for one with `http://`\* | [The check of etcd's forms](malformed-etcd-flags-exit-1.md) left out the files, so as not to read them | 2, or 1 if a file might have supplied the other half |
 | `stile agent --etcd-prefix /a/` started, and registered nothing | Only `show` asked for `--etcd` | Both use one check |
 | `stile ping localhost:1,localhost:2` said "bad address" | A name was resolved only if it was the one lane given | Each is resolved |
