@@ -6,11 +6,9 @@
 
 namespace stile::fabric {
 
-bool Keys::use(std::uint64_t key, std::uint64_t now, std::uint64_t needed_from) {
+void Keys::use(std::uint64_t key, std::uint64_t now, std::uint64_t needed_from) {
   if (uses_.size() >= trim_at_) trim(std::min(needed_from, now));
-  const auto [at, is_new] = uses_.try_emplace(key);
-  at->second.last = now;
-  return is_new;
+  uses_[key].last = now;
 }
 
 void Keys::trim(std::uint64_t needed_from) {
@@ -24,14 +22,7 @@ void Keys::trim(std::uint64_t needed_from) {
   trim_at_ = 2 * uses_.size();
 }
 
-bool Keys::share(std::uint64_t key) noexcept {
-  const bool has_it = uses_.contains(key);
-  has_shared_ |= has_it;
-  return has_it;
-}
-
 bool Keys::has_one_of(const Keys& other) const {
-  if (!has_shared_ || !other.has_shared_) return false;
   const bool is_smaller = uses_.size() < other.uses_.size();
   const auto& more = is_smaller ? other.uses_ : uses_;
   return std::ranges::any_of(is_smaller ? uses_ : other.uses_,

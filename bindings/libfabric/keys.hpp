@@ -13,10 +13,9 @@ class Keys {
  public:
   static constexpr std::size_t kRemembered = 64;
 
-  /// True if it is new. Then others may be forgotten, unless used since `needed_from`.
-  bool use(std::uint64_t key, std::uint64_t now, std::uint64_t needed_from);
-  /// True if it has that key, which another index has too.
-  bool share(std::uint64_t key) noexcept;
+  /// Others may be forgotten, unless used since `needed_from`.
+  void use(std::uint64_t key, std::uint64_t now, std::uint64_t needed_from);
+  [[nodiscard]] bool has(std::uint64_t key) const { return uses_.contains(key); }
   [[nodiscard]] bool has_one_of(const Keys& other) const;
 
   [[nodiscard]] bool has_worked(std::uint64_t key) const;
@@ -35,7 +34,6 @@ class Keys {
 
   std::unordered_map<std::uint64_t, Use> uses_;
   std::size_t trim_at_ = 2 * kRemembered;
-  bool has_shared_ = false;  // Most never do, and need not be compared.
 };
 
 }  // namespace stile::fabric

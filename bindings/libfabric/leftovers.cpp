@@ -10,6 +10,7 @@ namespace stile::fabric {
 void Leftovers::keep(Endpoint& endpoint, const Peer& peer) {
   const NodeName node{peer.name().address, peer.last_run()};
   Leftover& leftover = leftovers_.emplace_back(*this, node, std::move(endpoint));
+  leftover.may_be_misled = !peer.has_every_lane();
   try {
     leftover.reset();
   } catch (...) {
@@ -30,7 +31,7 @@ bool Leftovers::any_for(const Peer& peer) const {
 void Leftovers::settle_for(Peer& peer) {
   for (Leftover& leftover : leftovers_) {
     if (!leftover.holds_up(peer) || leftover.waiting.contains(&peer)) continue;
-    leftover.was_redirected = true;
+    leftover.may_be_misled = true;
     if (!leftover.endpoint.redirect(peer.address())) throw std::bad_alloc();
     leftover.reset();
     leftover.waiting.insert(&peer);
@@ -40,7 +41,7 @@ void Leftovers::settle_for(Peer& peer) {
 // Whether the old process is dead is for Stile to judge, by the lanes that the endpoint has.
 void Leftovers::note_successor(const NodeName& name) {
   for (Leftover& leftover : leftovers_) {
-    if (leftover.was_redirected || leftover.resets > 0) continue;
+    if (leftover.may_be_misled || leftover.resets > 0) continue;
     if (leftover.node.is_apart_from(name) && nested(leftover.node.address, name.address)) {
       leftover.reset();
     }
@@ -65,7 +66,7 @@ void Leftovers::Leftover::reset() {
 void Leftovers::Leftover::complete(const Completion& completion) noexcept {
   if (--resets > 0) return;
   const std::set<Peer*> peers = std::exchange(waiting, {});
-  if (!completion.ok() || (was_redirected && endpoint.peer_incarnation() != node.incarnation)) {
+  if (!completion.ok() || (may_be_misled && endpoint.peer_incarnation() != node.incarnation)) {
     const Errc code = completion.ok() ? Errc::peer_restarted : completion.code;
     const Error error = endpoint.error().value_or(Error(code));
     for (Peer* peer : peers) peer->give_up(error);

@@ -6,7 +6,8 @@
 //
 // The old address may be of no use by then. So the reset is tried again for each Peer that has work
 // for the node, once the node has answered that Peer, and by that Peer's address. Stile takes such
-// a redirect for our word on who the peer is. So another process's answer never ends the doubt.
+// a redirect for our word on who the peer is. So another process's answer does not end the doubt,
+// unless the endpoint had all of the node's lanes and Stile has judged by them that it is gone.
 #pragma once
 
 #include <cstdint>
@@ -50,8 +51,9 @@ class Leftovers {
     void complete(const Completion& completion) noexcept override;
 
     Leftovers& owner;
-    const NodeName node;          ///< Its Peer's name.
-    bool was_redirected = false;  ///< Then Stile may let another process answer a reset.
+    const NodeName node;  ///< Its Peer's name.
+    /// Stile may let another process answer a reset, though the node lives.
+    bool may_be_misled = false;
     Endpoint endpoint;
     std::size_t resets = 0;  ///< Outstanding. Each cancels the one before it.
     std::set<Peer*> waiting;

@@ -1,6 +1,7 @@
 #include "order.hpp"
 
 #include <algorithm>
+#include <new>
 #include <utility>
 
 #include "peer.hpp"
@@ -34,6 +35,14 @@ void for_each_key(const Operation& operation, const auto& visit) {
   }
 }
 
+/// Whether it has a key that was used by any address of that node.
+bool has_a_key_of(const Route& route, const NodeName& node) {
+  return std::ranges::any_of(route.sharers, [&](const Route* sharer) {
+    return !sharer->is_gone && sharer->node && sharer->node->is_run_of(node) &&
+           sharer->keys.has_one_of(route.keys);
+  });
+}
+
 /// Whether what was posted by `other` may be meant for the node that has answered by `own`.
 ///
 /// That two different processes have answered is not enough: one may have replaced the other since.
@@ -43,7 +52,7 @@ Kinship kinship(const Route& other, const Route& own) {
   if (address == own.spelling.address || (other.node && other.node->is_run_of(node)))
     return Kinship::same;
   if (other.spelling.mark == mark_of(node.incarnation)) return Kinship::alike;
-  if (own.keys.has_one_of(other.keys)) return Kinship::alike;
+  if (has_a_key_of(other, node)) return Kinship::alike;
 
   const auto touches = [&](const Address& lanes) {
     return overlap(lanes, node.address) || overlap(lanes, own.spelling.address);
@@ -147,14 +156,17 @@ void Order::withdraw(Route& route, std::uint64_t number) noexcept {
 }
 
 void Order::note_key(Route& route, std::uint64_t key) {
-  if (!route.keys.use(key, posted_, first_open(route))) return;
-  for (const Routes* routes : {&by_index_, &past_}) {
-    for (const auto& other : *routes) {
-      if (!other || other.get() == &route || !other->keys.share(key)) continue;
-      route.keys.share(key);
-      route.changed_in = ++edition_;
+  if (!route.keys.has(key)) {
+    for (const Routes* routes : {&by_index_, &past_}) {
+      for (const auto& other : *routes) {
+        if (!other || !other->keys.has(key)) continue;
+        route.sharers.insert(other.get());
+        other->sharers.insert(&route);
+        route.changed_in = other->changed_in = ++edition_;
+      }
     }
   }
+  route.keys.use(key, posted_, first_open(route));
 }
 
 void Order::hear(Route& route) noexcept {
@@ -169,6 +181,7 @@ void Order::hear(Route& route) noexcept {
       }
     }
     route.keys.forget_successes();
+    for (Route* sharer : route.sharers) sharer->changed_in = ++edition_;
   }
   route.node = node;
   route.changed_in = ++edition_;
@@ -246,6 +259,7 @@ void Order::acknowledge_all() {
     failure->pending_fences.clear();
     failure->changed_in = ++edition_;
     past_.push_back(std::move(failure));
+    for (Route* sharer : route->sharers) sharer->sharers.insert(past_.back().get());
     route->first_failed = route->first_failed_fence = kNever;
     // A wrong key must not make two nodes kin for good.
     route->keys.forget_those_that_never_worked(first_of(route->pending));
@@ -264,15 +278,31 @@ void Order::prune() noexcept {
     return route->pending.empty() &&
            (route->first_failed == kNever || route->acknowledged_at <= oldest);
   };
-  for (const auto& going : past_) {
-    if (!bars_nothing(going)) continue;
-    for (const Routes* routes : {&by_index_, &past_}) {
-      for (const auto& route : *routes) {
-        if (route) std::erase(route->kin, going.get());
-      }
+  try {
+    gone_.reserve(gone_.size() + past_.size());
+  } catch (const std::bad_alloc&) {
+    return;  // They do no harm where they are.
+  }
+  for (auto& route : past_) {
+    if (!bars_nothing(route)) continue;
+    route->is_gone = true;
+    gone_.push_back(std::move(route));
+  }
+  std::erase(past_, nullptr);
+  // Each of thousands may list all the others, so a sweep must serve many.
+  if (gone_.size() > (by_index_.size() + past_.size()) / 4) sweep();
+}
+
+void Order::sweep() noexcept {
+  const auto is_gone = [](const Route* route) { return route->is_gone; };
+  for (const Routes* routes : {&by_index_, &past_}) {
+    for (const auto& route : *routes) {
+      if (!route) continue;
+      std::erase_if(route->kin, is_gone);
+      std::erase_if(route->sharers, is_gone);
     }
   }
-  std::erase_if(past_, bars_nothing);
+  gone_.clear();
 }
 
 }  // namespace stile::fabric

@@ -15,6 +15,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <unordered_set>
 #include <vector>
 
 #include "keys.hpp"
@@ -35,7 +36,8 @@ struct Route {
   std::uint64_t alive_until = 0;           ///< and after the one before this was.
 
   Keys keys{};
-  std::uint64_t untried_until = 0;  ///< From this one on, every key had worked before.
+  std::unordered_set<Route*> sharers{};  ///< Only these can have one of its keys.
+  std::uint64_t untried_until = 0;       ///< From this one on, every key had worked before.
 
   Peer* peer = nullptr;  ///< Which has those that are pending.
   std::deque<std::uint64_t> pending{};
@@ -48,6 +50,7 @@ struct Route {
   std::vector<const Route*> kin{};  ///< Those that are not apart from it, as of `edition`.
   std::uint64_t edition = 0;
   std::uint64_t changed_in = 0;  ///< The last edition in which it may have become another's kin.
+  bool is_gone = false;          ///< It bars nothing, but others may still point to it.
 };
 
 /// All of it needs the domain's lock.
@@ -80,10 +83,12 @@ class Order {
   void note_key(Route& route, std::uint64_t key);
   void list_kin(Route& route) const;
   void prune() noexcept;
+  void sweep() noexcept;
 
   using Routes = std::vector<std::unique_ptr<Route>>;
   Routes by_index_;
   Routes past_;  // Removed, or copied when acknowledged. Earlier work may still be held.
+  Routes gone_;
   std::uint64_t posted_ = 0;
   std::uint64_t edition_ = 1;  // Changes whenever two routes may have become kin.
   bool any_waits_ = false;

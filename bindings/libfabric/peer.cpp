@@ -41,7 +41,8 @@ bool Audience::has_unread_error() const {
 }
 
 Peer::Peer(Domain& domain, PeerTable& table, const Address& address, const Audience& audience)
-    : table_(table),
+    : node_(domain.node()),
+      table_(table),
       order_(table.order()),
       progress_(domain.progress()),
       leftovers_(domain.leftovers()),
@@ -49,7 +50,7 @@ Peer::Peer(Domain& domain, PeerTable& table, const Address& address, const Audie
       name_{address},
       address_(address),
       given_(address),
-      endpoint_(domain.node().connect(address, progress_.completions())) {}
+      endpoint_(node_.connect(address, progress_.completions())) {}
 
 void Peer::set_name(NodeName name) noexcept {
   name_ = std::move(name);
@@ -68,6 +69,7 @@ void Peer::go_by(const Address& address) {
                      ? address
                      : widen(address_, own.validate() ? own : address);
   if (!has_learnt_more_than(next)) {
+    if (has_learnt()) next = widen(name_.address, next);
     Address given = next;
     if (!endpoint_.redirect(given)) throw std::bad_alloc();
     given_ = std::move(given);
@@ -79,8 +81,15 @@ void Peer::go_by(const Address& address) {
 // From a lone lane Stile learns the others, but it keeps to a selection, so a redirect would lose
 // lanes.
 bool Peer::has_learnt_more_than(const Address& address) const {
-  return given_.lanes.size() == 1 && told_ && !stranger_ && covers(name_.address, address) &&
-         !covers(address, name_.address);
+  return has_learnt() && covers(name_.address, address) && !covers(address, name_.address);
+}
+
+bool Peer::has_learnt() const {
+  return given_.lanes.size() == 1 && told_ && !stranger_;
+}
+
+bool Peer::has_every_lane() const {
+  return told_ && (given_.lanes.size() == 1 ? covers(*told_, given_) : covers(given_, *told_));
 }
 
 bool Peer::has_room() const {
@@ -137,7 +146,10 @@ void Peer::accept(Operation&& operation) {
 }
 
 void Peer::absorb(Peer& other) {
-  go_by(other.address_);
+  // A relay's endpoint learns nothing by itself. And a node knows an address that has a relay in it
+  // only by its own first lane.
+  const bool brings_all = !told_ && !other.stranger_ && other.has_every_lane();
+  go_by(brings_all ? widen(widen(*other.told_, other.address_), address_) : other.address_);
   std::size_t own = operations_.size();
   std::size_t at = own + other.operations_.size();
   operations_.resize(at);
@@ -174,6 +186,7 @@ bool Peer::awaits_leftovers() {
 }
 
 void Peer::advance() noexcept {
+  if (is_asking()) drop_needless_question();
   for (; released_ < operations_.size() && question_ != Question::sent; ++released_) {
     Operation& operation = operations_[released_];
     try {
@@ -248,9 +261,25 @@ void Peer::remind() noexcept {
 
 // What it waited for may have failed meanwhile, and that comes first.
 void Peer::fail_unanswered(const Error& error) {
-  const bool is_cancelled = !stuck_ && !stranger_ && released_ < operations_.size() &&
-                            order_.judge(operations_[released_]) == Order::Verdict::cancel;
-  stick(is_cancelled ? Error(Errc::cancelled) : error);
+  stick(is_cancelled() ? Error(Errc::cancelled) : error);
+}
+
+/// Of the first operation that is held.
+bool Peer::is_cancelled() {
+  return !stuck_ && !stranger_ && released_ < operations_.size() &&
+         order_.judge(operations_[released_]) == Order::Verdict::cancel;
+}
+
+// No answer could save the operation. The reset ends the question at once, and should it fail
+// itself, the one that is owed after this error will clear that.
+void Peer::drop_needless_question() {
+  try {
+    if (is_busy() || !is_cancelled()) return;
+    stick(Error(Errc::cancelled));
+    std::ignore = endpoint_.reset();
+  } catch (const std::bad_alloc&) {
+    stick(Error(Errc::origin_failed));
+  }
 }
 
 // A rejection is of one operation. Those behind it are only cancelled.
@@ -286,12 +315,25 @@ void Peer::Scout::complete(const Completion& completion) noexcept {
 // The answer of an older node does not say which run it is from, but its handshake has. There has
 // been no reset since the question.
 void Peer::meet(std::string_view answer) {
+  if (in_doubt_ && endpoint_.peer_incarnation() != last_run_ && !has_every_lane()) {
+    return change_endpoints();
+  }
   told_ = told_address(answer, address_);
   listed_ = std::make_shared<const NodeName>(
       NodeName{listed_address(answer).value_or(address_), endpoint_.peer_incarnation()});
   const NodeName name{told_.value_or(name_.address), listed_->incarnation};
   stranger_ = owes_reset_ = false;
   table_.introduce(*this, name);
+}
+
+// A write may yet land at the last node, and only this endpoint can shut it out. The newcomer is
+// asked again by another.
+void Peer::change_endpoints() {
+  Endpoint fresh = node_.connect(given_, progress_.completions());
+  leftovers_.keep(endpoint_, *this);
+  endpoint_ = std::move(fresh);
+  in_doubt_ = false;
+  question_ = Question::none;
 }
 
 void Peer::complete(const Completion& completion) noexcept {

@@ -55,6 +55,9 @@ class Peer final : public Recipient, public Waiter, public std::enable_shared_fr
   [[nodiscard]] const Address& address() const { return address_; }
   /// What its endpoint was last given: that, or a lone lane from which it has learnt more.
   [[nodiscard]] const Address& given() const { return given_; }
+  /// Its endpoint has all the lanes that its node told of. Behind a relay or a selection, a standby
+  /// that has taken over cannot be told from a successor.
+  [[nodiscard]] bool has_every_lane() const;
   /// For the operation that is about to be accepted: takes up the lanes of its address.
   void go_by(const Address& address);
 
@@ -111,9 +114,13 @@ class Peer final : public Recipient, public Waiter, public std::enable_shared_fr
   };
   enum class Question : std::uint8_t { none, sent, answered };
 
+  [[nodiscard]] bool has_learnt() const;
   [[nodiscard]] bool has_learnt_more_than(const Address& address) const;
   [[nodiscard]] Status ask();
   void meet(std::string_view answer);
+  void change_endpoints();
+  [[nodiscard]] bool is_cancelled();
+  void drop_needless_question();
   [[nodiscard]] bool awaits_reads(const Operation& operation) const;
   [[nodiscard]] bool awaits_leftovers();
   [[nodiscard]] bool issue(Operation& operation);
@@ -123,6 +130,7 @@ class Peer final : public Recipient, public Waiter, public std::enable_shared_fr
   [[nodiscard]] Error explain(Errc code) const;
   [[nodiscard]] std::optional<Error> endpoint_error() const;
 
+  Node& node_;
   PeerTable& table_;
   Order& order_;
   Progress& progress_;

@@ -99,7 +99,9 @@ class Program {
     const fi_rma_iov remote{number, sizeof word_, key};
     Write& added = writes_.emplace_back(Write{&by, &to, is_fenced});
     const fi_msg_rma message{&local, nullptr, 1, by.index, &remote, 1, &added};
+    const std::clock_t start = std::clock();
     const ssize_t status = fi_writemsg(endpoint_, &message, is_fenced ? FI_FENCE : 0);
+    posting_time += std::clock() - start;
     if (status == -FI_EAGAIN) return writes_.pop_back();
     require(status == 0, "a write");
     note(fmt::format("write {} by {} to {}, key {}{}", number, by.index, to.number, key,
@@ -194,6 +196,7 @@ class Program {
   std::list<Index> indices;
   std::string story;
   std::string broken;
+  std::clock_t posting_time = 0;
 
  private:
   void open() {
@@ -525,6 +528,79 @@ std::clock_t cost_of_first_signals(bool as_text) {
 
 TEST(Model, FencesThatAwaitHundredsOfFirstAnswersCostLittleMoreThanThoseThatNeedNot) {
   EXPECT_LT(cost_of_first_signals(true), 20 * cost_of_first_signals(false));
+}
+
+Process& start_node(World& world, unsigned place) {
+  Process& process = world.processes.emplace_back(Process{place + 1, false, {}});
+  process.address.lanes.push_back({socket_at(0, place / 8, 7000 + place % 8)});
+  return process;
+}
+
+TEST(Model, AFenceThatIsCancelledDoesNotWaitForItsQuestion) {
+  World world;
+  Program program(world);
+  Process& node = start_node(world, 0);
+  Process& dead = start_node(world, 1);
+  dead.is_alive = false;
+  const Index& name = program.insert(node.address, node, false);
+  ASSERT_TRUE(program.signal(name, node));
+  node.is_paused = true;
+  program.write(program.insert(dead.address, dead, true), dead, dead.key(0), false);
+  World::Stream& unanswered = *world.busy().at(0);
+  program.write(name, node, node.key(0), true);
+  program.let_a_moment_pass();
+  ASSERT_EQ(world.busy().size(), 2U);
+  world.step(unanswered, false);
+  program.require_those_for_silent_nodes_to_have_ended(program.posted());
+  EXPECT_EQ(program.broken, "");
+
+  program.drain();
+  node.is_paused = false;
+  program.enable();
+  EXPECT_TRUE(program.signal(name, node));
+}
+
+/// The processor time of 100 handoffs to each of 128 nodes, each in a new region.
+std::clock_t cost_of_handoffs(bool by_two_indices) {
+  World world;
+  Program program(world);
+  std::vector<std::pair<const Index*, const Index*>> indices;
+  for (unsigned place = 0; place < 128; ++place) {
+    const Process& node = start_node(world, place);
+    const Index* const first = &program.insert(node.address, node, false);
+    indices.emplace_back(first,
+                         by_two_indices ? &program.insert(node.address, node, false) : first);
+  }
+  for (std::uint64_t region = 0; region < 100; ++region) {
+    for (const auto& [writer, signaller] : indices) {
+      const Process& node = *writer->made_for;
+      program.write(*writer, node, node.key(0) + (region << 32U), false);
+      program.write(*signaller, node, node.key(0) + (region << 32U), true);
+    }
+    program.drain();
+  }
+  EXPECT_FALSE(program.any_has_failed());
+  return program.posting_time;
+}
+
+TEST(Model, RegionsThatTwoIndicesShareCostLittleMoreThanThoseOfOne) {
+  EXPECT_LT(cost_of_handoffs(true), 12 * cost_of_handoffs(false));
+}
+
+TEST(Model, RemovingThousandsOfRelaysCostsLittleMoreThanMeetingThem) {
+  World world;
+  Program program(world);
+  const std::clock_t start = std::clock();
+  for (unsigned place = 0; place < 2000; ++place) {
+    Process& node = start_node(world, place);
+    node.relay = socket_at(9, 0, 1 + place);
+    program.write(program.insert({{{node.relay}}}, node, true), node, node.key(0), false);
+  }
+  program.drain();
+  const std::clock_t met = std::clock();
+  for (Index& index : program.indices) program.remove(index);
+  EXPECT_LT(std::clock() - met, 2 * (met - start));
+  EXPECT_EQ(program.broken, "");
 }
 
 }  // namespace

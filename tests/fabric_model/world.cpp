@@ -14,7 +14,7 @@ using fabric::has_lane;
 World* the_world = nullptr;
 
 bool is_key_of(const Process& process, RegionKey key) {
-  return static_cast<std::uint64_t>(key) / 2 == process.number;
+  return static_cast<std::uint32_t>(key) / 2 == process.number;
 }
 
 void tell_address(const Process& process, std::span<char> answer) {

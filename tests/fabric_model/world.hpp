@@ -25,7 +25,7 @@ struct Process {
   bool is_paused = false;
   std::uint64_t last_seen = 0;  ///< The newest process when it died.
 
-  /// Of its two regions.
+  /// Of its two regions. It accepts them whatever their upper 32 bits.
   [[nodiscard]] std::uint64_t key(unsigned region) const { return 2 * number + region; }
 };
 

@@ -271,6 +271,28 @@ TEST_F(Recovery, SelectionsDoNotTakeAwayTheLanesThatWereLearntFromALoneOne) {
   EXPECT_EQ(target.word(0), 2U);
 }
 
+TEST_F(Recovery, NorDoesARelayTakeAwayTheLanesThatWereLearnt) {
+  const Forwarder relay(target.address().lanes[0].socket);
+  peer = insert(selection({0}));
+  use(peer);
+  use(insert({{{relay.front()}}}));
+  must(target.control().inject({.lane = 0}));
+  EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
+}
+
+TEST_F(Recovery, ALoneLaneBringsWhatItHasLearntToARelayThatIsBusy) {
+  const Forwarder relay(target.address().lanes[0].socket);
+  peer = insert({{{relay.front()}}});
+  use(peer);
+  must(target.control().inject({.lane = 0}));
+  ok(write(few, 8));
+  peer = insert(selection({1}));
+  ok(write(few, 16));
+  for (int i = 0; i < 2; ++i) ASSERT_EQ(port.next().error, 0);
+  must(target.control().inject({.lane = 1}));
+  EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
+}
+
 TEST_F(Recovery, ASelectionBringsItsLanesToALoneOneThatIsDownThoughAnotherEndpointHasThemAll) {
   const Owned<fid_ep> other = port.open_endpoint();
   ok(fi_ep_bind(other.get(), &port.addresses->fid, 0));
@@ -974,6 +996,26 @@ TEST_F(UnlistedName, AndIfOnlyTheWritesLastSegmentIsInThatRegion) {
   expect_both_to_fail(FI_EHOSTUNREACH);
 }
 
+TEST_F(UnlistedName, AKeyThatAnyAddressOfTheNodeHasUsedStopsASignalInAnotherRegion) {
+  const fi_addr_t third = insert(selection({1, 2}));
+  ASSERT_EQ(port.outcome(
+                fi_write(port.ep(), few.data(), 8, nullptr, third, 8, target.second_key, nullptr)),
+            0);
+  post_a_block_and_its_signal(port.insert(with_the_relays_lane(port.name())), whole);
+  expect_both_to_fail(FI_EHOSTUNREACH);
+}
+
+TEST_F(UnlistedName, ThoughThatAddressUsesItOnlyAfterTheWrite) {
+  const fi_addr_t moved = port.insert(with_the_relays_lane(port.name()));
+  ok(fi_write(port.ep(), few.data(), 8, nullptr, moved, 8, target.second_key, nullptr));
+  ok(write(few, 16));
+  ok(fi_write(port.ep(), few.data(), 8, nullptr, insert(selection({1, 2})), 24, target.second_key,
+              nullptr));
+  ok(add_one(0, FI_FENCE));
+  for (int i = 0; i < 4; ++i) std::ignore = port.next();
+  EXPECT_EQ(target.word(0), 0U);
+}
+
 TEST_F(UnlistedName, TextThatWasLookedUpStopsASignalInAnotherRegion) {
   post_a_block_and_its_signal(port.insert(looked_up(relayed)), whole);
   expect_both_to_fail(FI_EHOSTUNREACH);
@@ -1071,6 +1113,48 @@ TEST_F(Recovery, AWriteByARelayThatHasFailedTwiceDoesNotLandOnALaterOne) {
   }
   peer = whole;
   expect_that_a_new_write_stays();
+}
+
+/// A write by a relay has failed, and lies in the target's sockets. The relay now leads to another
+/// node.
+class StandbyBehindARelay : public Recovery {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(port.outcome(write(few, 0)), 0);
+    must(target.control().inject({.lane = 0, .direction = FaultDirection::received}));
+    ASSERT_EQ(port.outcome(write(ConstBytes(data).first(8), kWord)), FI_EHOSTUNREACH);
+    relay.lead_to(standby.address().lanes[0].socket);
+  }
+
+  void expect_that_a_write_by_name_stays() {
+    await("the standby has been dialled", [&] {
+      return !nlohmann::json::parse(must(standby.control().status())).at("origins").empty();
+    });
+    std::this_thread::sleep_for(200ms);  // For its answer to the reset, which nothing shows.
+    peer = whole;
+    expect_that_a_new_write_stays();
+  }
+
+  Target standby;
+  Forwarder relay{target.address().lanes[0].socket};
+  const fi_addr_t whole = std::exchange(peer, insert({{{relay.front()}}}));
+};
+
+TEST_F(StandbyBehindARelay, ItsAnswerDoesNotEndTheDoubtAfterTheRelayWasRemoved) {
+  ok(fi_av_remove(port.addresses.get(), &peer, 1, 0));
+  expect_that_a_write_by_name_stays();
+}
+
+TEST_F(StandbyBehindARelay, NorAfterAnotherEndpointWasOpened) {
+  reopen();
+  expect_that_a_write_by_name_stays();
+}
+
+TEST_F(StandbyBehindARelay, NorAfterItHasBeenUsedInTheNodesPlace) {
+  ok(fi_enable(port.ep()));
+  ASSERT_EQ(
+      port.outcome(fi_write(port.ep(), few.data(), 8, nullptr, peer, 0, standby.key, nullptr)), 0);
+  expect_that_a_write_by_name_stays();
 }
 
 /// A node of wire version 5, whose directory does not say which run it is from. A write by its

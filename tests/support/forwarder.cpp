@@ -19,14 +19,25 @@ Forwarder::Forwarder(const SocketAddress& to, Tamper tamper, std::size_t passage
     : listener_(must(lanes::Socket::listen({.ip = to.ip}))),
       tamper_(std::move(tamper)),
       passage_bytes_(passage_bytes),
-      thread_([this, to](const std::stop_token& stop) { run(stop, to); }) {}
+      to_(to),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void Forwarder::lead_to(const SocketAddress& to) {
+  const std::lock_guard lock(mutex_);
+  to_ = to;
+}
+
+SocketAddress Forwarder::destination() const {
+  const std::lock_guard lock(mutex_);
+  return to_;
+}
 
 bool Forwarder::has_ended(std::uint64_t connection) const {
   const std::lock_guard lock(mutex_);
   return ended_.contains(connection);
 }
 
-void Forwarder::run(const std::stop_token& stop, const SocketAddress& to) {
+void Forwarder::run(const std::stop_token& stop) {
   constexpr int kLookForStopMilliseconds = 10;
   std::uint64_t connections = 0;
   for (std::vector<Joint> joints; !stop.stop_requested();) {
@@ -37,7 +48,7 @@ void Forwarder::run(const std::stop_token& stop, const SocketAddress& to) {
     }
     ::poll(waits.data(), waits.size(), kLookForStopMilliseconds);
     if (auto client = listener_.accept()) {
-      if (auto server = lanes::Socket::dial(std::nullopt, to)) {
+      if (auto server = lanes::Socket::dial(std::nullopt, destination())) {
         // As an origin does, or thousands of ports would be left in TIME_WAIT.
         server->abort_on_close(true);
         joints.push_back({connections++, {std::move(*client), std::move(*server)}});

@@ -29,17 +29,21 @@ class Forwarder {
 
   [[nodiscard]] SocketAddress front() const { return listener_.local_address(); }
   [[nodiscard]] bool has_ended(std::uint64_t connection) const;
+  /// For the connections that are made from now on.
+  void lead_to(const SocketAddress& to);
 
  private:
   struct Joint;
 
-  void run(const std::stop_token& stop, const SocketAddress& to);
+  void run(const std::stop_token& stop);
+  [[nodiscard]] SocketAddress destination() const;
   [[nodiscard]] bool pass_on(Joint& joint, bool outward, const std::stop_token& stop) const;
 
   lanes::Socket listener_;
   const Tamper tamper_;
   const std::size_t passage_bytes_;
   mutable std::mutex mutex_;
+  SocketAddress to_;
   std::set<std::uint64_t> ended_;
   std::jthread thread_;
 };
