@@ -19,8 +19,9 @@ constexpr std::size_t kFewParts = 256;
 
 /// Most waits are over by then.
 constexpr Instant::duration kReminderDelay = std::chrono::milliseconds(100);
-/// Or what hundreds of waiters do when reminded would slow down what they wait for.
-constexpr Instant::duration kReminderSpacing = std::chrono::microseconds(500);
+/// Or what hundreds of waiters do when reminded would slow down what they wait for. The last of
+/// 1,024 must still be in time for the 250 ms by which a failure may be late.
+constexpr Instant::duration kReminderSpacing = std::chrono::microseconds(80);
 
 }  // namespace
 

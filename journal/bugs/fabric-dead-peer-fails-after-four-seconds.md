@@ -13,7 +13,7 @@ The same held of any wait for another address that did not end in a cancellation
 **Fix.** A peer whose operation has waited 100 ms for another address asks its own node a question, and another 100 ms after each answer. If one fails, so does the operation.
 The slowest in 420 of those programs took 2.3 s, on a busy machine.
 
-**Cost.** Such an operation fails after 2.1 s. A domain asks at most 2,000 of these questions a second, so while 512 peers wait it may be 2.3 s. One that is under way when the wait ends holds the operation until it is answered.
+**Cost.** Such an operation fails after 2.1 s. At first it was [later while hundreds of peers waited](fabric-many-waiting-fences-fail-late.md). A question that is under way when the wait ends holds the operation until it is answered, unless that is cancelled.
 While anything is held, the domain's thread wakes ten times a second.
 
 **Test.** `HeldWriteTimed.*` in tests/libfabric/recovery_test.cpp, and `Model.NoWriteWaitsTwoSecondsTwice` in tests/fabric_model, which looks for any such series. All fail without the fix.

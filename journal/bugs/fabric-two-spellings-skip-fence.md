@@ -27,7 +27,8 @@ adds doubt, and only about the node that is named, so a dead peer holds up nobod
 
 **What is left.** One node's name, or an address that has led to its own lanes, is taken not to lead to another node that listed none of them. That is wrong if the address
 has moved there. A name with no mark is believed as before: one from an older provider, or with lanes of over 59 bytes. To doubt those would let a dead peer cancel every fence, as during an upgrade.
-One key [in use by both addresses](fabric-forgotten-key-lets-signal-pass.md) does show that they are one node. So this takes a block in a region that the signal's address has not lately used.
+One key [in use by both addresses](fabric-forgotten-key-lets-signal-pass.md) does show that they are one node. So does a key that the block's address has in common with any other address that the
+signal's node has answered (`has_a_key_of`), which was added later and only adds doubt. So this takes a block in a region that the endpoint has not lately used by any address of that node that is still inserted.
 
 No rule at the origin can close that. Take two runs, in which a block with a key that is new to the origin goes by one node's name, and nobody answers. In one that node is dead. In the other its address
 has moved to the fence's node, and is down. The origin is given the same calls, and gets the same packets. The signal must go in the first, or every dead peer would fail all the others, and must not in the second.

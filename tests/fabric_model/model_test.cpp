@@ -560,6 +560,26 @@ TEST(Model, AFenceThatIsCancelledDoesNotWaitForItsQuestion) {
   EXPECT_TRUE(program.signal(name, node));
 }
 
+TEST(Model, EachOfAThousandPeersThatWaitHasAskedItsNodeWithinAMoment) {
+  constexpr unsigned kPeers = 1024;
+  World world;
+  Program program(world);
+  for (unsigned place = 0; place < kPeers; ++place) {
+    const Process& node = start_node(world, place);
+    program.write(program.insert(node.address, node, false), node, node.key(0), false);
+  }
+  program.drain();
+  const Process& slow = start_node(world, kPeers);
+  program.write(program.insert(slow.address, slow, true), slow, slow.key(0), false);
+  for (const Index& index : program.indices) {
+    program.write(index, *index.made_for, index.made_for->key(0), true);
+  }
+  program.let_a_moment_pass();
+  EXPECT_EQ(world.busy().size(), kPeers + 1);
+  program.drain();
+  EXPECT_FALSE(program.any_has_failed());
+}
+
 /// The processor time of 100 handoffs to each of 128 nodes, each in a new region.
 std::clock_t cost_of_handoffs(bool by_two_indices) {
   World world;
