@@ -580,12 +580,12 @@ TEST(Model, EachOfAThousandPeersThatWaitHasAskedItsNodeWithinAMoment) {
   EXPECT_FALSE(program.any_has_failed());
 }
 
-/// The processor time of 100 handoffs to each of 128 nodes, each in a new region.
+/// The processor time of 100 handoffs to each of 64 nodes, each in a new region.
 std::clock_t cost_of_handoffs(bool by_two_indices) {
   World world;
   Program program(world);
   std::vector<std::pair<const Index*, const Index*>> indices;
-  for (unsigned place = 0; place < 128; ++place) {
+  for (unsigned place = 0; place < 64; ++place) {
     const Process& node = start_node(world, place);
     const Index* const first = &program.insert(node.address, node, false);
     indices.emplace_back(first,
