@@ -12,6 +12,7 @@ If the relay's endpoint was busy, and so was the one that was kept, the relay al
 
 **Fix.** The new address begins with all the lanes that the node has told of, just as if its whole name had been used.
 
-**Cost.** Connections to the lanes that were lost before.
+**Cost.** Connections to the lanes that were lost before. In the case with the standby, the endpoint now finds the node again while its relay leads to the standby, so two processes answer by one address.
+One write then gives `FI_ECONNRESET`, and the next, after `fi_enable`, succeeds and stays (8 runs of 8).
 
 **Test.** `Recovery.NorDoesARelayTakeAwayTheLanesThatWereLearnt` and `.ALoneLaneBringsWhatItHasLearntToARelayThatIsBusy` in tests/libfabric/recovery_test.cpp, which fail without the fix.
