@@ -97,6 +97,25 @@ def test_registration_takes_a_whole_batch_or_none_and_gives_mooncakes_codes():
         engine.register_memory(worker.pool, SIZE)
 
 
+@pytest.mark.parametrize("bad", [-1, 2**64])
+def test_a_number_out_of_range_gives_a_code_and_only_a_wrong_type_raises(near, far, bad):
+    engine, here, there = near.engine, near.base, far.register().base
+    for numbers in ((bad, there, 1, 1), (here, bad, 1, 1), (here, there, bad, 1)):
+        assert engine.transfer_sync(far.name, *numbers) == -1
+        assert engine.transfer_submit_write(far.name, *numbers[:3]) == 0
+    for opcode in (bad, 2):
+        assert engine.transfer_sync(far.name, here, there, 1, opcode) == -1
+        assert engine.batch_transfer_async(far.name, [here], [there], [1], opcode) == 0
+    assert engine.register_memory(bad, 1) == engine.register_memory(here, bad) == -1
+    assert engine.write_bytes_to_buffer(bad, b"a", 1) == -1
+    with pytest.raises(ValueError):
+        engine.read_bytes_from_buffer(here, bad)
+    for arguments in ((here, there, "1", 1), (here, there, 1, "write")):
+        with pytest.raises(TypeError):
+            engine.transfer_sync(far.name, *arguments)
+    assert near.write(far) == 0
+
+
 def test_unregistering_a_batch_with_an_unknown_address_closes_the_rest(near, far):
     far.register(0, PAGE).register(2 * PAGE, PAGE)
     assert near.engine.send_probe(far.name) == 0

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import logging
 import operator
 import os
@@ -31,6 +32,13 @@ class NotRegistered(InvalidArgument):
 
 class Overlap(InvalidArgument):
     """Some of the memory is registered already."""
+
+
+def check_numbers(*sequences: Sequence[int]) -> None:
+    """To the core, an integer that is no address or length is of the wrong type."""
+    for number in map(operator.index, itertools.chain(*sequences)):
+        if not 0 <= number < 1 << 64:
+            raise InvalidArgument(f"{number} is neither an address nor a length") from None
 
 
 class Running(_work.Work):
@@ -86,6 +94,7 @@ class Running(_work.Work):
     def register(self, addresses: Sequence[int], sizes: Sequence[int]) -> None:
         """All of them, or none."""
         addresses, sizes = list(map(operator.index, addresses)), list(map(operator.index, sizes))
+        check_numbers(addresses, sizes)
         if not self.core.register(self.node._core, addresses, sizes):
             raise Overlap("the memory overlaps another buffer")
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import enum
 import functools
 import itertools
+import operator
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, ParamSpec
 
@@ -13,7 +14,7 @@ from .._closing import Owner
 from .._values import expect
 from . import _clock
 from ._process import Request
-from ._running import NotRegistered, Overlap, Running, log
+from ._running import NotRegistered, Overlap, Running, check_numbers, log
 
 __all__ = ["TransferEngine", "TransferOpcode"]
 
@@ -183,11 +184,13 @@ class TransferEngine(Owner):
         data = memoryview(src_ptr.encode() if isinstance(src_ptr, str) else src_ptr).cast("B")
         if not 0 <= length <= len(data):
             raise InvalidArgument(f"{length} bytes cannot be taken from {len(data)}")
+        check_numbers([dest_address])
         self._running().core.write_bytes(dest_address, _core.Memory.of_buffer(data[:length]))
         return 0
 
     def read_bytes_from_buffer(self, source_address: int, length: int) -> bytes:
         """Copies bytes out of this engine's registered memory. Having no code, it raises."""
+        check_numbers([source_address, length])
         return self._running().core.read_bytes(source_address, length)
 
     # Transfers that wait. 0 means that every byte has arrived. An interrupt cancels them.
@@ -396,9 +399,15 @@ def _bind(
     opcode: int,
 ) -> _core.Transfer:
     began_at = _clock.now()
-    write = TransferOpcode(opcode) is TransferOpcode.Write
+    if (opcode := operator.index(opcode)) not in (TransferOpcode.Read, TransferOpcode.Write):
+        raise InvalidArgument(f"{opcode} is no opcode")
+    write = opcode == TransferOpcode.Write
     request = Request(write, list(local), list(remote), list(sizes), began_at, {})
-    return running.peer(expect(str, name)).bind(request)
+    try:
+        return running.peer(expect(str, name)).bind(request)
+    except TypeError:  # Only now, since a batch may be long.
+        check_numbers(request.local, request.remote, request.sizes)
+        raise
 
 
 def _status(batch_id: int, finished: _core.Transfer | None) -> int:
