@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <list>
 #include <new>
 
 #include "values/boot_time.hpp"
@@ -17,6 +18,7 @@ namespace {
 
 using values::JsonText;
 using values::JsonValue;
+using Clock = Patience::Clock;
 
 /// Room for a listing of 50,000 nodes.
 constexpr std::size_t kMaxReplyBytes = std::size_t{16} << 20U;
@@ -24,6 +26,8 @@ constexpr std::size_t kMaxReplyBytes = std::size_t{16} << 20U;
 constexpr std::size_t kMaxIdleSessions = 8;
 /// With a slow member, since the next may be one that hangs.
 constexpr std::chrono::seconds kStayAfterFailover{5};
+/// While several requests are open, each is waited for so long in its turn.
+constexpr std::chrono::milliseconds kSlice{2};
 
 bool uses_tls(const RegistryConfig& config) {
   return !config.ca_file.empty() || !config.cert_file.empty();
@@ -93,31 +97,56 @@ Result<JsonValue> interpret(long http_status, const std::string& text) {
                                         http_status, values::quote(text)));
 }
 
-Result<JsonValue> post_to(HttpClient& client, const std::string& url, const std::string& body,
-                          std::chrono::milliseconds timeout, const std::stop_token& stop) {
-  CURL* const session = client.handle();
-  std::string reply;
-  std::array<char, CURL_ERROR_SIZE> detail{};
-  curl_easy_setopt(session, CURLOPT_URL, url.c_str());
-  curl_easy_setopt(session, CURLOPT_POSTFIELDS, body.c_str());
-  curl_easy_setopt(session, CURLOPT_WRITEDATA, &reply);
-  curl_easy_setopt(session, CURLOPT_XFERINFODATA, &stop);
-  // Zero would mean for ever.
-  curl_easy_setopt(session, CURLOPT_TIMEOUT_MS, std::max<long>(timeout.count(), 1));
-  curl_easy_setopt(session, CURLOPT_ERRORBUFFER, detail.data());
-  curl_easy_setopt(session, CURLOPT_NOPROGRESS, stop.stop_possible() ? 0L : 1L);
-  const CURLcode code = client.perform();
-  curl_easy_setopt(session, CURLOPT_ERRORBUFFER, nullptr);
-  curl_easy_setopt(session, CURLOPT_NOPROGRESS, 1L);
-  if (code != CURLE_OK) {
-    // The Mooncake engine knows these words: they say nothing of etcd.
-    if (client.lacked_a_descriptor()) return fail(Errc::system, "no descriptor to spare");
-    return fail(Errc::system, detail.front() != '\0' ? detail.data() : curl_easy_strerror(code));
+/// One request to one member. libcurl points into it, so it does not move.
+class Request {
+ public:
+  Request(std::unique_ptr<HttpClient> client, std::size_t turn, const std::string& url,
+          const std::string& body, std::chrono::milliseconds timeout, const std::stop_token& stop)
+      : turn_(turn), client_(std::move(client)) {
+    CURL* const session = client_->handle();
+    curl_easy_setopt(session, CURLOPT_URL, url.c_str());
+    curl_easy_setopt(session, CURLOPT_POSTFIELDS, body.c_str());
+    curl_easy_setopt(session, CURLOPT_WRITEDATA, &reply_);
+    curl_easy_setopt(session, CURLOPT_XFERINFODATA, &stop);
+    // Zero would mean for ever.
+    curl_easy_setopt(session, CURLOPT_TIMEOUT_MS, std::max<long>(timeout.count(), 1));
+    curl_easy_setopt(session, CURLOPT_ERRORBUFFER, detail_.data());
+    curl_easy_setopt(session, CURLOPT_NOPROGRESS, stop.stop_possible() ? 0L : 1L);
   }
-  long http_status = 0;
-  curl_easy_getinfo(session, CURLINFO_RESPONSE_CODE, &http_status);
-  return interpret(http_status, reply);
-}
+  Request(const Request&) = delete;
+  Request& operator=(const Request&) = delete;
+  ~Request() = default;
+
+  /// Nothing while it is under way.
+  std::optional<Result<JsonValue>> advance(Clock::duration wait) {
+    const auto code = client_->advance(std::chrono::ceil<std::chrono::milliseconds>(wait));
+    if (!code) return std::nullopt;
+    CURL* const session = client_->handle();
+    curl_easy_setopt(session, CURLOPT_ERRORBUFFER, nullptr);
+    curl_easy_setopt(session, CURLOPT_NOPROGRESS, 1L);
+    if (*code != CURLE_OK) {
+      // The Mooncake engine knows these words: they say nothing of etcd.
+      if (client_->lacked_a_descriptor()) return fail(Errc::system, "no descriptor to spare");
+      return fail(Errc::system,
+                  detail_.front() != '\0' ? detail_.data() : curl_easy_strerror(*code));
+    }
+    long http_status = 0;
+    curl_easy_getinfo(session, CURLINFO_RESPONSE_CODE, &http_status);
+    return interpret(http_status, reply_);
+  }
+
+  /// Once it has ended.
+  std::unique_ptr<HttpClient> take_client() { return std::move(client_); }
+  [[nodiscard]] std::size_t turn() const { return turn_; }
+  [[nodiscard]] Clock::duration age() const { return Clock::now() - asked_at_; }
+
+ private:
+  std::size_t turn_;
+  Clock::time_point asked_at_ = Clock::now();
+  std::string reply_;
+  std::array<char, CURL_ERROR_SIZE> detail_{};
+  std::unique_ptr<HttpClient> client_;  // Last, since it may use the rest as it is destroyed.
+};
 
 }  // namespace
 
@@ -157,39 +186,61 @@ Result<JsonValue> Gateway::post(std::string_view path, const JsonText& request,
 Result<JsonValue> Gateway::post_in_turn(std::string_view path, const JsonText& request,
                                         const Patience& patience) {
   const values::Uncancellable uncancellable;
-  Session session = take_session();
-  const std::string& body = request.text();
   const std::size_t first = preferred_;
+  const auto url_in = [&](std::size_t turn) { return urls_[(first + turn) % urls_.size()]; };
+  Session spare;
+  std::list<Request> open;
   std::string failures;
-  for (std::size_t turn = 0; turn < urls_.size(); ++turn) {
-    const std::size_t at = (first + turn) % urls_.size();
-    if (patience.stop.stop_requested()) break;
+  for (std::size_t turn = 0; turn < urls_.size() && !patience.stop.stop_requested(); ++turn) {
     const auto untried = static_cast<int>(urls_.size() - turn);
-    auto share = patience.left() / untried;
     // To leave a member that is no slower than the last one would only add to the wait.
     const auto fair = std::max(patience.failover / std::ssize(urls_), 2 * last_took_.load());
-    if (untried > 1) share = std::min(share, fair);
-    const auto timeout =
-        std::min(config_.timeout, std::chrono::floor<std::chrono::milliseconds>(share));
-    const auto asked_at = std::chrono::steady_clock::now();
-    auto reply =
-        post_to(*session, fmt::format("{}{}", urls_[at], path), body, timeout, patience.stop);
-    if (reply) {
-      const auto now = std::chrono::steady_clock::now();
-      last_took_ = now - asked_at;
-      // An answer that earns more time earns it for the next member, which may be quicker.
-      if (turn > 0) stays_until_ = now + kStayAfterFailover;
-      const bool is_slow = now - asked_at > patience.failover / std::ssize(urls_) / 2;
-      preferred_ = is_slow && now >= stays_until_.load() ? (at + 1) % urls_.size() : at;
-      if (pool_.inherited()) return reply;
-      const std::lock_guard lock(pool_->mutex);
-      if (pool_->idle.size() < kMaxIdleSessions) pool_->idle.push_back(std::move(session));
-      return reply;
+    const auto left = patience.left();
+    const auto timeout = std::min(config_.timeout, std::chrono::floor<std::chrono::milliseconds>(
+                                                       untried > 1 ? std::min(left, fair) : left));
+    const auto share = left / untried;
+    const bool is_short = untried > 1 && std::chrono::ceil<std::chrono::milliseconds>(share) < timeout;
+    auto next_at = is_short ? Clock::now() + share : Clock::time_point::max();
+    open.emplace_back(spare ? std::exchange(spare, nullptr) : take_session(), turn,
+                      fmt::format("{}{}", url_in(turn), path), request.text(), timeout,
+                      patience.stop);
+    for (auto each = open.begin(); !open.empty() && Clock::now() < next_at;) {
+      if (each == open.end()) each = open.begin();
+      auto reply = each->advance(open.size() > 1 ? kSlice : next_at - Clock::now());
+      if (!reply) {
+        ++each;
+        continue;
+      }
+      spare = each->take_client();
+      if (*reply) {
+        note_answer(first, each->turn(), each->age(), patience);
+        keep_session(std::move(spare));
+        return std::move(*reply);
+      }
+      failures += fmt::format("{}{}: {}", failures.empty() ? "" : "; ", url_in(each->turn()),
+                              reply->error().message());
+      if (each->turn() == turn && untried > 1) next_at = Clock::now();
+      each = open.erase(each);
     }
-    failures += fmt::format("{}{}: {}", turn == 0 ? "" : "; ", urls_[at], reply.error().message());
   }
   if (patience.stop.stop_requested()) return Patience::stopped();
   return fail(Errc::system, "cannot use etcd: " + failures);
+}
+
+void Gateway::note_answer(std::size_t first, std::size_t turn, Clock::duration took,
+                          const Patience& patience) {
+  const auto now = Clock::now();
+  last_took_ = took;
+  // An answer that earns more time earns it for the next member, which may be quicker.
+  if (turn > 0) stays_until_ = now + kStayAfterFailover;
+  const bool is_slow = took > patience.failover / std::ssize(urls_) / 2;
+  preferred_ = (first + turn + (is_slow && now >= stays_until_.load() ? 1 : 0)) % urls_.size();
+}
+
+void Gateway::keep_session(Session session) {
+  if (pool_.inherited()) return;
+  const std::lock_guard lock(pool_->mutex);
+  if (pool_->idle.size() < kMaxIdleSessions) pool_->idle.push_back(std::move(session));
 }
 
 Gateway::Session Gateway::take_session() {

@@ -24,7 +24,8 @@ class Gateway {
 
   /// Tries each endpoint once, from the one that answered last, or the next if that was slow. So a
   /// request that timed out may take effect twice, and must be harmless if it does. If time is
-  /// short, the endpoints share what there is. A stop is noticed within a second.
+  /// short, the next is asked before the last has timed out, and the first answer counts. A stop
+  /// is noticed within a second.
   [[nodiscard]] Result<values::JsonValue> post(std::string_view path,
                                                const values::JsonText& request,
                                                const Patience& patience = {});
@@ -42,7 +43,10 @@ class Gateway {
   [[nodiscard]] Result<values::JsonValue> post_in_turn(std::string_view path,
                                                        const values::JsonText& request,
                                                        const Patience& patience);
+  void note_answer(std::size_t first, std::size_t turn, Patience::Clock::duration took,
+                   const Patience& patience);
   [[nodiscard]] Session take_session();
+  void keep_session(Session session);
 
   const RegistryConfig config_;
   std::vector<std::string> urls_;

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cerrno>
@@ -23,7 +24,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// How often a request that hears nothing asks whether it has been stopped.
-constexpr int kLongestPollMs = 1'000;
+constexpr auto kLongestPoll = 1000ms;
 /// A step may never end: a signal handler may have called exit() from within it.
 constexpr auto kLongestWaitAtExit = 5s;
 
@@ -141,29 +142,35 @@ HttpClient::~HttpClient() {
   if (multi_ != nullptr) curl_multi_cleanup(multi_);
 }
 
-CURLcode HttpClient::perform() {
+std::optional<CURLcode> HttpClient::advance(std::chrono::milliseconds wait) {
+  const auto code = take_step(std::clamp(wait, 0ms, kLongestPoll));
+  is_under_way_ = !code;
+  if (code || !is_looking_up_) lookup_.reset();
+  return code;
+}
+
+std::optional<CURLcode> HttpClient::take_step(std::chrono::milliseconds wait) {
   CURLMcode outcome = CURLM_OK;
-  std::optional<values::ForkHeldOff> lookup;  // Any step may begin one.
-  is_looking_up_ = lacked_a_descriptor_ = false;
-  for (bool has_begun = false;; has_begun = true) {
-    if (!is_looking_up_) lookup.reset();
-    if (has_begun) outcome = curl_multi_poll(multi_, nullptr, 0, kLongestPollMs, nullptr);
-    if (!lookup) lookup.emplace(values::ForkHeldOff::For::host_lookup);
-    const Step step(uses_tls_);
-    if (step.is_too_late()) return CURLE_SSL_ENGINE_INITFAILED;
-    if (multi_ == nullptr) multi_ = curl_multi_init();
-    if (multi_ == nullptr) return CURLE_OUT_OF_MEMORY;
-    if (!has_begun) outcome = curl_multi_add_handle(multi_, easy_);
-    int count = 0;
-    if (outcome == CURLM_OK) outcome = curl_multi_perform(multi_, &count);
-    const CURLMsg* const done = curl_multi_info_read(multi_, &count);
-    if (done == nullptr && outcome == CURLM_OK) continue;
-    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-union-access)
-    const CURLcode code = done != nullptr ? done->data.result : code_of(outcome);
-    curl_multi_remove_handle(multi_, easy_);
-    if (code == CURLE_COULDNT_RESOLVE_HOST) lacked_a_descriptor_ = !has_descriptors_for_a_lookup();
-    return code;
+  if (is_under_way_) {
+    outcome = curl_multi_poll(multi_, nullptr, 0, static_cast<int>(wait.count()), nullptr);
+  } else {
+    is_looking_up_ = lacked_a_descriptor_ = false;
   }
+  if (!lookup_) lookup_.emplace(values::ForkHeldOff::For::host_lookup);  // Any step may begin one.
+  const Step step(uses_tls_);
+  if (step.is_too_late()) return CURLE_SSL_ENGINE_INITFAILED;
+  if (multi_ == nullptr) multi_ = curl_multi_init();
+  if (multi_ == nullptr) return CURLE_OUT_OF_MEMORY;
+  if (!is_under_way_) outcome = curl_multi_add_handle(multi_, easy_);
+  int count = 0;
+  if (outcome == CURLM_OK) outcome = curl_multi_perform(multi_, &count);
+  const CURLMsg* const done = curl_multi_info_read(multi_, &count);
+  if (done == nullptr && outcome == CURLM_OK) return std::nullopt;
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-union-access)
+  const CURLcode code = done != nullptr ? done->data.result : code_of(outcome);
+  curl_multi_remove_handle(multi_, easy_);
+  if (code == CURLE_COULDNT_RESOLVE_HOST) lacked_a_descriptor_ = !has_descriptors_for_a_lookup();
+  return code;
 }
 
 }  // namespace stile::registry

@@ -7,7 +7,11 @@
 
 #include <curl/curl.h>
 
+#include <chrono>
+#include <optional>
+
 #include "stile/error.hpp"
+#include "values/fork.hpp"
 
 namespace stile::registry {
 
@@ -24,9 +28,10 @@ class HttpClient {
 
   /// For `curl_easy_setopt` and `curl_easy_getinfo`.
   [[nodiscard]] CURL* handle() const { return easy_; }
-  /// As `curl_easy_perform`. TLS fails once exit() has come to the library, and the client is then
-  /// fit only to be destroyed.
-  [[nodiscard]] CURLcode perform();
+  /// Begins the request, or waits so long at most for news of it. Gives its outcome once it has
+  /// one. TLS fails once exit() has come to the library, and the client is then fit only to be
+  /// destroyed. So it is if the request is given up, and one thread must do all of this.
+  [[nodiscard]] std::optional<CURLcode> advance(std::chrono::milliseconds wait);
   /// Whether the last request found the process out of them.
   [[nodiscard]] bool lacked_a_descriptor() const { return lacked_a_descriptor_; }
 
@@ -34,7 +39,11 @@ class HttpClient {
   static int begin_lookup(void* resolver, void* reserved, void* self) noexcept;
   static curl_socket_t open_socket(void* self, curlsocktype use, curl_sockaddr* to) noexcept;
 
+  [[nodiscard]] std::optional<CURLcode> take_step(std::chrono::milliseconds wait);
+
   const bool uses_tls_;
+  bool is_under_way_ = false;
+  std::optional<values::ForkHeldOff> lookup_;
   bool is_looking_up_ = false;
   bool lacked_a_descriptor_ = false;
   CURL* easy_ = nullptr;

@@ -1,6 +1,5 @@
 // What happens to names and to traffic while etcd is away, and when it returns.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <atomic>
 #include <future>
@@ -260,18 +259,21 @@ TEST(SlowEtcdTimed, ALeaseOutlastsTheRequestsThatWriteItsEntryAgain) {
   slow = false;
 }
 
-// Expected to fail: the members share two seconds, and each is left before it has answered.
-TEST(SlowEtcd, KnownIssueASingleTryFailsThoughEveryMemberAnswersInTime) {
+TEST(SlowEtcdTimed, ASingleTryWorksIfEveryMemberAnswersInTime) {
   const EtcdServer etcd;
   Node node = must(Node::start({}));
   const NameClaim claim = must(must(Registry::open(etcd.config())).claim(node, "a"));
-  const Forwarder member(must(SocketAddress::parse(etcd.endpoint())),
-                         [](const Forwarder::Passage& passage) {
-                           if (passage.outward) std::this_thread::sleep_for(1200ms);
-                         });
-  const Registry slow = must(Registry::open({std::vector(3, member.front().to_string())}));
-  const Errc code = code_of(slow.connect(node, "a"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, Errc::ok), "system");
+  const auto delay = [](const Forwarder::Passage& passage) {
+    if (passage.outward) std::this_thread::sleep_for(1200ms);
+  };
+  std::list<Forwarder> members;  // Each delays one request at a time.
+  RegistryConfig config;
+  while (members.size() < 3) {
+    members.emplace_back(must(SocketAddress::parse(etcd.endpoint())), delay);
+    config.endpoints.push_back(members.back().front().to_string());
+  }
+  const Registry slow = must(Registry::open(config));
+  EXPECT_THAT(slow.connect(node, "a"), Succeeds());
 }
 
 /// Members that take connections and never answer.
