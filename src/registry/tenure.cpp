@@ -65,8 +65,7 @@ std::string relayed_key(const std::string& key, LeaseId lease) {
   return fmt::format("{} relayed {:x}", key, static_cast<std::uint64_t>(lease));
 }
 
-/// Beside an entry, three times: when its node came by the name, when the claim before that was
-/// made, and when the entry got its lease.
+/// Beside an entry, when its node came by the name, and when the claim before that was made.
 std::string claimed_key(const std::string& key, LeaseId lease) {
   return fmt::format("{} claimed {:x}", key, static_cast<std::uint64_t>(lease));
 }
@@ -111,8 +110,8 @@ Result<Address> answers(const std::shared_ptr<node::Context>& asker, const Addre
 }
 
 Tenure::Tenure(std::shared_ptr<Etcd> etcd, std::string key, std::function<Address()> address,
-               std::chrono::seconds length)
-    : etcd_(std::move(etcd)), key_(std::move(key)), address_(std::move(address)), length_(length) {}
+               std::chrono::seconds length, std::chrono::seconds trace_length)
+    : etcd_(std::move(etcd)), key_(std::move(key)), address_(std::move(address)), length_(length), trace_length_(trace_length) {}
 
 Status Tenure::begin(Node& node, const Patience& patience) {
   node_ = node.agent_->context;
@@ -172,8 +171,10 @@ Status Tenure::renew(Patience patience) {
 }
 
 void Tenure::end() {
-  etcd_->revoke(std::exchange(lease_, LeaseId::none), {.until = Clock::now() + etcd_->timeout()});
+  const Patience patience{.until = Clock::now() + etcd_->timeout()};
+  etcd_->revoke(std::exchange(lease_, LeaseId::none), patience);
   let_go();
+  etcd_->revoke(std::exchange(trace_, {}).lease, patience);
 }
 
 // Peers that know the node are still served. But no entry leads to it, until it writes one again.
@@ -206,6 +207,7 @@ Status Tenure::establish(const Patience& patience) {
       chances_ = 0;
       longest_lease_ = length_;
       write_failed_ = false;
+      leave_trace(patience);
       return {};
     }
     safe_until_ = {};
@@ -266,7 +268,7 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
   if (holder.lease != lease_) {
     keep_lease(patience);
     const Entry claimed{claimed_key(key_, lease_),
-                        fmt::format("{} {} {}", claimed_at_us_, predecessor_us_, wall_clock_us()),
+                        fmt::format("{} {}", claimed_at_us_, predecessor_us_),
                         lease_};
     const auto put = etcd_->put_if_unchanged(claimed, patience);
     if (!put) return tl::unexpected(put.error());
@@ -298,6 +300,22 @@ void Tenure::keep_lease(const Patience& patience) {
   if (now - std::max(renewed_at_, kept_at_) < std::chrono::milliseconds(length_) / 4) return;
   kept_at_ = now;
   if (lease_ != LeaseId::none) std::ignore = etcd_->renew(lease_, patience);
+}
+
+// For each new lease, and then hourly. The name does not depend on it.
+void Tenure::leave_trace(const Patience& patience) {
+  if (trace_.of != lease_) trace_.lasts_until = {};
+  const auto lasts_until = values::boot_time() + trace_length_;
+  if (lasts_until - trace_.lasts_until < std::chrono::nanoseconds(trace_length_) / 24) return;
+  keep_lease(patience);
+  Patience untold = patience;
+  untold.on_request = nullptr;  // A refusal of these must not pass for an outage.
+  const auto granted = etcd_->grant(trace_length_, untold);
+  if (!granted) return;
+  const LeaseId last = std::exchange(trace_, {*granted, lease_, lasts_until}).lease;
+  if (last == LeaseId::none) return;
+  keep_lease(patience);
+  etcd_->revoke(last, untold);
 }
 
 // If a rival's write comes first, the next claimant knows of that one, and not of us.
@@ -364,21 +382,26 @@ Status Tenure::confirm_replaceable(const Entry& holder, const Patience& patience
   latest_rival_us_ = std::max(latest_rival_us_, its_us.value_or(0));
   if (revision_ == Revision::never) return confirm_dead(holder, patience);
   const bool came_earlier = !ousted_ && its_us && *its_us < claimed_at_us_;
-  if (came_earlier && has_been_forgotten(holder, note, patience)) return {};
+  const auto may_oust = came_earlier ? has_been_forgotten(holder, patience) : Result<bool>(false);
+  if (!may_oust) {
+    rival_ = LeaseId::none;
+    return tl::unexpected(may_oust.error());
+  }
+  if (*may_oust) return {};
   return confirm_outdated(holder, its_us, patience);
 }
 
 // Whether our entry is missing from the history that leads to the holder's. Etcd may not say, as
-// when that history has been compacted. But an entry that came after ours has a later lease.
-bool Tenure::has_been_forgotten(const Entry& holder, std::string_view note,
-                                const Patience& patience) {
+// when that history has been compacted. Then our trace tells, for as long as that lasts.
+Result<bool> Tenure::has_been_forgotten(const Entry& holder, const Patience& patience) {
   if (holder.revision <= revision_) return true;
   const auto then = etcd_->get_as_of(key_, revision_, patience);
-  const auto is_earlier = [&](int index) {
-    return time_in(note, index).value_or(claimed_at_us_) < claimed_at_us_;
-  };
-  if (!then) return is_earlier(2) && is_earlier(1);  // So that one wrong clock is not enough.
-  return std::ranges::count(granted_, then->value_or(Entry{}).lease) == 0;
+  if (then) return std::ranges::count(granted_, then->value_or(Entry{}).lease) == 0;
+  if (trace_.lease == LeaseId::none) return false;
+  return age_of(trace_.lease, patience).map([&](const LeaseAge& age) {
+    // Etcd's clock may run a little faster than ours.
+    return age.left < 0s && values::boot_time() + trace_length_ / 100 < trace_.lasts_until;
+  });
 }
 
 // It takes two witnesses. A holder that is only cut off from us still renews its

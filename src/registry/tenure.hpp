@@ -40,7 +40,7 @@ class Tenure {
 
   /// `address` gives the node's, which may change. It is called from any thread.
   Tenure(std::shared_ptr<Etcd> etcd, std::string key, std::function<Address()> address,
-         std::chrono::seconds length);
+         std::chrono::seconds length, std::chrono::seconds trace_length = std::chrono::hours(24));
 
   /// Takes the name if it is vacant or its holder is dead.
   [[nodiscard]] Status begin(Node& node, const Patience& patience = {});
@@ -58,6 +58,14 @@ class Tenure {
   [[nodiscard]] std::chrono::nanoseconds safe_until() const { return safe_until_; }
 
  private:
+  /// A long lease with no key, which no claimant revokes. It is granted just after our entry has
+  /// been seen, so an etcd that lacks it before its time has lost data.
+  struct Trace {
+    LeaseId lease = LeaseId::none;
+    LeaseId of = LeaseId::none;  // The entry's.
+    std::chrono::nanoseconds lasts_until{};
+  };
+
   /// A holder is not taken for dead before it has missed so many.
   static constexpr int kRenewalsToMiss = 2;
 
@@ -70,6 +78,7 @@ class Tenure {
   void answer_until_etcd_does(node::Agent& agent);
   void let_go();
   void keep_lease(const Patience& patience);
+  void leave_trace(const Patience& patience);
   [[nodiscard]] Status establish(const Patience& patience);
   [[nodiscard]] Status give_way(LeaseId own_entry, const Patience& patience);
   [[nodiscard]] Status write_over(const Entry& holder, const std::string& value,
@@ -81,8 +90,7 @@ class Tenure {
                                   const Patience& patience);
   [[nodiscard]] Result<LeaseAge> age_of(LeaseId lease, const Patience& patience);
   [[nodiscard]] Status confirm_replaceable(const Entry& holder, const Patience& patience);
-  [[nodiscard]] bool has_been_forgotten(const Entry& holder, std::string_view note,
-                                        const Patience& patience);
+  [[nodiscard]] Result<bool> has_been_forgotten(const Entry& holder, const Patience& patience);
   [[nodiscard]] Status confirm_dead(const Entry& holder, const Patience& patience);
   [[nodiscard]] Status confirm_outdated(const Entry& holder, std::optional<std::uint64_t> its_us,
                                         const Patience& patience);
@@ -95,6 +103,8 @@ class Tenure {
   std::string key_;
   std::function<Address()> address_;
   std::chrono::seconds length_;
+  std::chrono::seconds trace_length_;
+  Trace trace_;
   std::chrono::seconds longest_lease_ = length_;  // Ours, or a rival's since we had the name.
   std::shared_ptr<node::Context> node_;
   std::weak_ptr<node::Directory> directory_;

@@ -665,6 +665,14 @@ class SleepingPredecessor : public Names {
     etcd_.restart();
   }
 
+  void compact() {
+    for (int write = 0; write < 5; ++write) put_by_hand("/other", "");
+    const auto revision = static_cast<std::int64_t>(must(by_hand_.get("/other"))->revision);
+    must(registry::Gateway(etcd_.config())
+             .post("/v3/kv/compaction",
+                   values::JsonText::object({{"revision", std::to_string(revision)}})));
+  }
+
   void expect_the_successor_to_keep_the_name() {
     std::ignore = ousted_.renew();
     for (int round = 0; round < 2 * registry::Tenure::kRenewalsPerLease; ++round) {
@@ -704,12 +712,39 @@ TEST_F(SleepingPredecessor, GivesWayThoughTheBackupHasBeenCompacted) {
   empty_etcd();
   must(successor_.renew());
   etcd_.restore();
-  for (int write = 0; write < 5; ++write) put_by_hand("/other", "");
-  const auto revision = static_cast<std::int64_t>(must(by_hand_.get("/other"))->revision);
-  must(registry::Gateway(etcd_.config())
-           .post("/v3/kv/compaction",
-                 values::JsonText::object({{"revision", std::to_string(revision)}})));
+  compact();
   expect_the_successor_to_keep_the_name();
+}
+
+TEST_F(SleepingPredecessor, GivesWayThoughTheCompactedBackupLacksItsLease) {
+  etcd_.restore();
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  for (int write = 0; write < 20; ++write) put_by_hand("/other", "");
+  compact();
+  expect_the_successor_to_keep_the_name();
+}
+
+TEST_F(SleepingPredecessor, GivesWayWhateverTheClocksSayIfEtcdHasOnlyBeenCompacted) {
+  set_time_of_claim("1 1 1");
+  compact();
+  expect_the_successor_to_keep_the_name();
+}
+
+// Expected to fail: the successor's trace may have run out. It lasts two seconds here, not a day.
+TEST_F(SleepingPredecessor, KnownIssueKeepsTheNameIfACompactedBackupComesADayLater) {
+  successor_.end();
+  registry::Tenure successor(
+      client_, "/stile/a", [&] { return other_.address(); }, 1h, 2s);
+  must(successor.begin(other_));
+  etcd_.restore();
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  for (int write = 0; write < 20; ++write) put_by_hand("/other", "");
+  compact();
+  std::this_thread::sleep_for(2s);
+  must(ousted_.renew());
+  std::ignore = successor.renew();
+  const Address holder = must(registry_.find("a"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holder, other_.address()), "holder");
 }
 
 TEST_F(SleepingPredecessor, ThatHasWokenDoesNotUseUpItsWaitWhileEtcdIsFull) {
