@@ -19,6 +19,7 @@ namespace {
 using values::JsonText;
 using values::JsonValue;
 using Clock = Patience::Clock;
+using std::chrono::milliseconds;
 
 /// Room for a listing of 50,000 nodes.
 constexpr std::size_t kMaxReplyBytes = std::size_t{16} << 20U;
@@ -193,13 +194,12 @@ Result<JsonValue> Gateway::post_in_turn(std::string_view path, const JsonText& r
   std::string failures;
   for (std::size_t turn = 0; turn < urls_.size() && !patience.stop.stop_requested(); ++turn) {
     const auto untried = static_cast<int>(urls_.size() - turn);
-    // To leave a member that is no slower than the last one would only add to the wait.
+    // To pass over a member that is no slower than the last one would only add to the load.
     const auto fair = std::max(patience.failover / std::ssize(urls_), 2 * last_took_.load());
     const auto left = patience.left();
-    const auto timeout = std::min(config_.timeout, std::chrono::floor<std::chrono::milliseconds>(
-                                                       untried > 1 ? std::min(left, fair) : left));
-    const auto share = left / untried;
-    const bool is_short = untried > 1 && std::chrono::ceil<std::chrono::milliseconds>(share) < timeout;
+    const auto timeout = std::min(config_.timeout, floor<milliseconds>(left));
+    const auto share = std::min(left / untried, fair);
+    const bool is_short = untried > 1 && ceil<milliseconds>(share) < timeout;
     auto next_at = is_short ? Clock::now() + share : Clock::time_point::max();
     open.emplace_back(spare ? std::exchange(spare, nullptr) : take_session(), turn,
                       fmt::format("{}{}", url_in(turn), path), request.text(), timeout,

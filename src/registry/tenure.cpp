@@ -111,7 +111,11 @@ Result<Address> answers(const std::shared_ptr<node::Context>& asker, const Addre
 
 Tenure::Tenure(std::shared_ptr<Etcd> etcd, std::string key, std::function<Address()> address,
                std::chrono::seconds length, std::chrono::seconds trace_length)
-    : etcd_(std::move(etcd)), key_(std::move(key)), address_(std::move(address)), length_(length), trace_length_(trace_length) {}
+    : etcd_(std::move(etcd)),
+      key_(std::move(key)),
+      address_(std::move(address)),
+      length_(length),
+      trace_length_(trace_length) {}
 
 Status Tenure::begin(Node& node, const Patience& patience) {
   node_ = node.agent_->context;
@@ -268,8 +272,7 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
   if (holder.lease != lease_) {
     keep_lease(patience);
     const Entry claimed{claimed_key(key_, lease_),
-                        fmt::format("{} {}", claimed_at_us_, predecessor_us_),
-                        lease_};
+                        fmt::format("{} {}", claimed_at_us_, predecessor_us_), lease_};
     const auto put = etcd_->put_if_unchanged(claimed, patience);
     if (!put) return tl::unexpected(put.error());
   }

@@ -235,6 +235,21 @@ TEST(SlowEtcdTimed, ARenewalLeavesAMemberThatAloneIsSlow) {
   EXPECT_LE(slow_requests, 2);
 }
 
+TEST(SlowEtcdTimed, ARenewalWorksThoughTheLastMemberIsDeadAndTheRestAreSlow) {
+  EtcdServer etcd;
+  std::atomic<bool> slow = false;
+  const auto delay = [&](const Forwarder::Passage& passage) {
+    if (slow && passage.outward) std::this_thread::sleep_for(1200ms);
+  };
+  const Forwarder first(must(SocketAddress::parse(etcd.endpoint())), delay);
+  const Forwarder second(must(SocketAddress::parse(etcd.endpoint())), delay);
+  registry::Etcd client({{first.front().to_string(), second.front().to_string(),
+                          private_lanes(1).lanes[0].socket.to_string()}});
+  const registry::LeaseId lease = must(client.grant(1h));
+  slow = true;
+  EXPECT_THAT(client.renew(lease, {.failover = 3s}), Succeeds());  // As with the default lease.
+}
+
 TEST(SlowEtcdTimed, ALeaseOutlastsTheRequestsThatWriteItsEntryAgain) {
   EtcdServer etcd;
   std::atomic<bool> slow = false;
