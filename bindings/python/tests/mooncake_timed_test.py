@@ -442,6 +442,34 @@ def test_nor_if_the_sender_has_lost_its_own_name(spawn, etcd_server):
         assert old.read(0, PAGE) == bytes(PAGE)
 
 
+class Misled(Exception):
+    """A transfer has reached a process that had lost its name."""
+
+
+too_many = pytest.mark.xfail(strict=True, raises=Misled, reason="its turn to be asked about is late")
+
+
+@pytest.mark.parametrize("others", [0, pytest.param(200, marks=too_many)])
+def test_nor_if_it_tells_no_times(spawn, etcd_server, monkeypatch, others):
+    monkeypatch.setattr(stile._core, "TIMES_NAME", "as if it were of an earlier release")
+    etcd, name = etcd_server.address, private_host()
+    near = Near("127.0.0.1", etcd)
+    known = [mock.Mock() for _ in range(others)]
+    for other in known:
+        near.engine._running()._etcd.watch.add("another", other)
+    with Relay(etcd) as its_way:
+        old = Far(spawn, name, its_way.address).register()
+        old.name = name
+        assert near.write(old, PAGE) == 0
+        old.process.freeze()
+        its_way.cut()
+        Far(spawn, name, etcd, kind=Patient)
+        etcd_server.stop()
+        old.process.thaw()
+        if near.write(old) != -1 or old.read(0, PAGE) != bytes(PAGE):
+            raise Misled
+
+
 def test_nor_if_its_clock_has_stood_still(spawn, etcd_server):
     etcd, name = etcd_server.address, private_host()
     near = Near("127.0.0.1", etcd)

@@ -223,6 +223,8 @@ class Peer:
                     older.add_ranges(ranges)
                 # Not a copy, since another thread may be just about to add to it.
                 process.inherited = older, last.ever_registered
+            if self._etcd is not None and found.times is None:
+                self._etcd.watch.add(self._name, process)
             if self._process is last:
                 self._process = process
                 return process
