@@ -1,6 +1,6 @@
 # With a backup that had been compacted, a paused predecessor kept the name after a restore
 
-**Status:** fixed in part: not if the backup lacks the predecessor's lease.
+**Status:** fixed in part: not if the successor has been out of touch with etcd for about a day.
 
 **Found by** independent testing of names in etcd.
 
@@ -8,10 +8,12 @@
 
 **Cause.** The successor [looks for its own entry in etcd's history](restore-gives-the-name-to-an-ousted-node.md), and took no answer to mean that it was there.
 
-**Fix.** Each entry's note also has the time at which it got its lease. An entry that came after ours has a later lease, so if etcd does not say, that time decides, with that of the claim before it.
+**Fix.** Once a holder has seen its entry, it leaves a *trace*: a lease of a day, with no key, which no claimant revokes and no compaction removes. It replaces that hourly. If the history does not say, an etcd that lacks the trace before
+its time has lost data. If etcd does not answer that either, the next renewal asks again. A first fix went by the clocks, and [ousted living holders](one-wrong-clock-ousts-the-holder.md).
 
-**What is left.** If the predecessor needs a new lease and writes first, it looks like one that found the name vacant after the successor, and that one must be left alone.
+**What is left.** After 22 to 24 hours without a renewal, the trace may have run out by itself. The node then leaves the name where it is, as it does if etcd failed before it had left a trace. A trace that never ended would pile up with every crash.
 
-**Cost.** The clocks now also count if etcd has lost nothing, but has been compacted. A node that comes back after two other claims of its name ousts the holder if both of those clocks put their claims before its own. One is enough if it is over a day behind.
+**Cost.** One more request for a claim, and for its release, and two an hour. A holder that is killed leaves an empty lease in etcd for up to a day.
 
-**Test.** `SleepingPredecessor.GivesWayThoughTheBackupHasBeenCompacted` in tests/registry/names_test.cpp, which fails without the fix.
+**Test.** `SleepingPredecessor.GivesWayThoughTheBackupHasBeenCompacted` and `.GivesWayThoughTheCompactedBackupLacksItsLease` in tests/registry/names_test.cpp fail without the fix.
+`.KnownIssueKeepsTheNameIfACompactedBackupComesADayLater` is expected to fail.

@@ -12,8 +12,7 @@ tries.
 **Fix.** `wait_for` and `connect` pass one limit down to every request and to the question put to the node.
 Members share the time that is left, so a single try still gets past one that hangs.
 
-**Cost.** With a timeout of zero and three members, the first has two thirds of a second to answer, unless
-`RegistryConfig::timeout` is raised.
+**Cost.** Each member was given up after its share, which took [another fix](connect-fails-while-every-member-answers.md).
 
 **Test.** `HungEtcdTimed.AWaitOverrunsItsTimeoutByTwoSecondsHoweverManyMembersThereAre` in tests/registry,
 which fails without the fix.

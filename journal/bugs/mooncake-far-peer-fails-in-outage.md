@@ -10,6 +10,7 @@
 
 **Fix.** A renewal that has taken long shortens the wait for the next, which is then not late.
 
-**What is left.** With slower answers the time is still too old. A claim could tell of each request as it ends, which would move the limit a little; that has not been tried. Once renewals are three seconds apart the name can really be taken, and the transfer must fail.
+**What is left.** With slower answers the time is still too old. Separate programs with the default lease, and etcd stopped just before an answer, showed this: at 0.46, 0.55 and 0.62 s, renewals were at most 1.3 s apart and
+every transfer worked. At 0.7 and 0.9 s they were 2.8 s apart, and transfers failed in three outages of four. A claim could tell of each request as it ends, which would move the limit a little; that has not been tried. Once renewals are three seconds apart the name can really be taken, and the transfer must fail.
 
 **Test.** `test_nor_because_etcd_was_answering_it_slowly` in bindings/python/tests/mooncake_timed_test.py fails without the fix with answers of 0.4 s, and is expected to fail with 1.4 s.

@@ -16,13 +16,13 @@ the successor finds the name vacant at its next renewal.
 One that was paused or cut off until the restore has not [seen the successor](restore-gives-name-to-node-ousted-in-empty-etcd.md). It finds its own entry, or none, as after any
 outage of etcd, and goes on. So each claim notes its time by the wall clock, in a key beside its entry. That time is also later than the claim of every holder that it had seen, so a node that
 knowingly takes a name back counts as the later one. A node that finds an earlier claim in its place writes over it at once, if etcd has lost its own entry: the other's revision is no higher, or
-etcd's history does not have that entry. While etcd loses nothing and has that history, the clocks decide nothing. Nor can two nodes take turns, since the winner's new entry is in the history.
+etcd's history does not have that entry. While etcd loses nothing, the clocks decide nothing. Nor can two nodes take turns, since the winner's new entry is in the history.
 
 Clocks may be wrong. So the time of a name's latest claim stays in etcd for a day, and the next claimant notes it beside its own. Either of the two then knows which came later, whatever their times say. With sound clocks this changes nothing.
 
 **What is left.** The clocks still decide if the successor never saw that key: it claimed in an etcd that had lost it, or over a day later, or after a third node. If the first one's clock was ahead by more than the time between the two claims, the name goes
 to it. In the first case nothing else can decide: each claimed a vacant name in a history that had no trace of the other, so both see the same whichever came first. The other two could be narrowed by keeping more keys for longer.
-An earlier release notes no time and reads none, so whichever writes first keeps the name. If it is the first node, its entry is like that of a successor of that release, which must be left alone; if the second, it never writes over a living node. So it [may be](compacted-backup-gives-name-to-ousted-node.md) if etcd's history has been compacted.
+An earlier release notes no time and reads none, so whichever writes first keeps the name. If it is the first node, its entry is like that of a successor of that release, which must be left alone; if the second, it never writes over a living node. So it [may be](compacted-backup-gives-name-to-ousted-node.md) if etcd's history has been compacted, and the second has been out of touch for a day.
 And a predecessor that writes first has the name until the successor's next renewal, and calls it safe for up to two more: see [what that means for Mooncake](mooncake-first-write-after-restore-lands-in-ousted-process.md).
 
 **Cost.** When a successor stops, the node that it had ousted gets the name back up to a lease's time later, not at once. A second key for each name, one more request for each write of an entry, and one
