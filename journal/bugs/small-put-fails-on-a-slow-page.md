@@ -13,7 +13,7 @@ After the first fix it still failed if the fabric was cut during the wait, thoug
 (`Session::plead_busy`). The new connection never becomes a channel, and nothing that it sends is looked at, so the protocol's state is untouched.
 
 At first only a rival was answered so, since an origin with no other connection on that lane would take the new one into use. Now a spare byte of the welcome says `put_off`: the origin hangs up in any case, and dials again after 150 ms.
-Origins of earlier releases ignore it, so they are answered only if their hello names a connection to keep.
+Origins of earlier releases would ignore it, so they are not sent it, and are answered only if their hello names a connection to keep.
 
 A welcome also completes a reset, and this put can still land. So only a hello that names the session is answered so: its era has been welcomed before.
 
@@ -22,4 +22,4 @@ A welcome also completes a reset, and this put can still land. So only a hello t
 **Cost.** Some ten handshakes a second on each lane while the page is awaited. A page that never comes is reported after 30 s, and not 2. One more byte of the welcome has a meaning, from wire version 7.
 
 **Test.** In tests/faults/slow_page_test.cpp, `ASlowPage.OnlyDelaysAnEndpointWhoseSmallPutMeetsItOrWhoseLargePutBeginsInIt`, `ASlowPageUnderTheLock.OnlyDelaysAnEndpointThatLosesAllItsConnectionsMeanwhile` and `OrIsLeftWithItsFallback`,
-which fail without the fix. `FailsNoPeerButOneWhoseResetItHoldsUp` shows that no reset completes meanwhile. `KnownIssueHoldsUpASnapshot` is expected to fail.
+which fail without the fix. `FailsNoPeerButOneWhoseResetItHoldsUp` shows that no reset completes meanwhile. `KnownIssueHoldsUpASnapshot` and `KnownIssueFailsAnOriginOfVersion6…` are expected to fail.

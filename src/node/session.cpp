@@ -84,8 +84,8 @@ protocol::Crowd* Session::crowd(const protocol::TargetChannel& channel) {
 std::optional<protocol::wire::Welcome> Session::plead_busy(const protocol::wire::Hello& hello,
                                                            std::uint16_t version) const {
   // An older origin would take the connection into use, unless it has another to keep.
-  const bool will_hang_up =
-      version >= protocol::wire::kPutOffVersion || hello.keep != protocol::Generation::none;
+  const bool heeds = version >= protocol::wire::kPutOffVersion;
+  const bool will_hang_up = heeds || hello.keep != protocol::Generation::none;
   if (hello.incarnation != context_.incarnation || hello.session != id_ || !will_hang_up ||
       hello.stream != 0 || stuck_turn_ != turn_.load(std::memory_order_relaxed) ||
       clock_now() - stuck_since_.load() < kPleadAfter) {
@@ -94,7 +94,7 @@ std::optional<protocol::wire::Welcome> Session::plead_busy(const protocol::wire:
   return protocol::wire::Welcome{.incarnation = context_.incarnation,
                                  .session = id_,
                                  .verdict = protocol::wire::Verdict::welcome_but_busy,
-                                 .put_off = 1};
+                                 .put_off = heeds};
 }
 
 Instant Session::last_hangup() const {
