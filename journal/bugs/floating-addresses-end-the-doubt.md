@@ -10,6 +10,6 @@
 
 **Fix.** That rule is gone. And such a lane now has an id in the verdict, that of its wildcard, so that it is not taken for a relay, whose refusal would not count.
 
-**Cost.** The standby is kept out until the peer's other lanes refuse, or a `redirect()`. So is the peer itself if it restarts without some of those addresses, as with the last release.
+**Cost.** The standby is kept out until the peer's other lanes refuse, or a `redirect()`. The peer itself is taken if it restarts without some of those addresses, now that it [follows them](wildcard-disowns-later-addresses.md) (`FloatingAddressesTimed.ThatCameAfterItsStart…`).
 
 **Test.** `AddressesTimed.AStandbyWithTwoFloatingAddresses…` in tests/ports/identity_test.cpp fails without the id, and `TakenFirstLaneTimed.NorIfThatPeerIsCutOffAtItsThird` with the rule.

@@ -104,6 +104,17 @@ void add_ids(Handshake::Lanes& packed, const Identity& self, const ports::Host& 
   std::ranges::copy(bytes_of(ids).first(room.size()), room.begin());
 }
 
+// By a local route, a connection may come to an address that is on no interface. The socket that
+// took it is still one that no other process in this namespace can have.
+std::uint32_t id_of_port(const SocketAddress& local, const Identity& self,
+                         const ports::Host& host) {
+  if (const std::uint32_t id = host.port_id(local)) return id;
+  const auto bound = std::ranges::find_if(self.listening, [&](const SocketAddress& each) {
+    return each == local || (each.is_wildcard() && each.port == local.port);
+  });
+  return bound == self.listening.end() ? 0 : host.port_id_in_namespace(*bound);
+}
+
 Ids ids_in(Handshake::Lanes packed) {
   Ids ids;
   std::ranges::copy(room_for_ids(packed), room_for(ids).begin());
@@ -153,7 +164,8 @@ Handshake::Handshake(Role role, const Credentials& credentials, const Setting& s
   randombytes_buf(ours.nonce.data(), ours.nonce.size());
   if (ours.versions.highest >= kFirstVersionWithShares) {
     if (role == Role::dialler) ours.voucher = voucher();
-    if (host_) ours.voucher = std::bit_cast<Voucher>(host_->port_id(local_));
+    if (host_)
+      ours.voucher = std::bit_cast<Voucher>(id_of_port(local_, credentials.identity, *host_));
   }
   ours.checksum = checksum_of(ours);
   // The dialler does not wait to be spoken to, so the acceptor's share costs no round trip.

@@ -872,7 +872,7 @@ class ProxiedTimed : public Addresses {
         " add rule ip n in ip protocol tcp dnat to " +
         host + "'");
   }
-  void restart_with_a_put_in_doubt(const std::string& host) {
+  void restart_with_a_put_in_doubt(const std::string& host, lanes::Versions after = {}) {
     proxy(*b, host);
     const std::string lanes = fmt::format("{0}:7000,{0}:7001", host);
     peer = start(*b, lanes);
@@ -881,7 +881,7 @@ class ProxiedTimed : public Addresses {
     network->break_switch(1);
     lose_a_put();
     end_the_peer();
-    versions = {};
+    versions = after;
     peer = start(*b, lanes);
   }
 };
@@ -905,6 +905,16 @@ TEST_F(ProxiedTimed, KnownIssueOneThatWasOfAnEarlierReleaseIsKeptOut) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
 }
 
+// Expected to fail, for the same reason. On loopback, version 6 tells no more than version 5.
+TEST_F(ProxiedTimed, KnownIssueSoIsOneThatIsRolledBack) {
+  restart_with_a_put_in_doubt("127.0.0.1", kVersion5);
+  const Errc reset = reach(*endpoint);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+  network->mend_switch(1);
+  a->ip("neighbour flush all");
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
 // Expected to fail: with no card to know its machine by, so would any copy of its image look.
 TEST_F(ProxiedTimed, KnownIssueOneThatHasRebootedIsKeptOut) {
   restart_with_a_put_in_doubt("127.0.0.1");
@@ -915,6 +925,69 @@ TEST_F(ProxiedTimed, KnownIssueOneThatHasRebootedIsKeptOut) {
   peer = start(booted, "127.0.0.1:7000,127.0.0.1:7001");
   const Errc reset = reach(*endpoint);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+}
+
+/// The peer's addresses are on no interface when it starts.
+class FloatingAddressesTimed : public Addresses {
+ protected:
+  static std::string floating(unsigned rail) { return fmt::format("172.16.{}.7", rail); }
+  static Config lanes_at(unsigned count, bool on_wildcards) {
+    Config config = config_of("0.0.0.0:7001,0.0.0.0:7002");
+    config.lanes.resize(count);
+    for (unsigned rail = 0; rail < count; ++rail) {
+      LaneConfig& lane = config.lanes[rail];
+      (on_wildcards ? lane.advertise : lane.listen) =
+          fmt::format("{}:{}", floating(rail), 7001 + rail);
+    }
+    return config;
+  }
+  void give(const std::string& how) {
+    for (const unsigned rail : {0, 1}) {
+      b->ip(fmt::format("{} {}/32 dev lo", how, floating(rail)));
+      a->ip(fmt::format("route add {} via 10.0.{}.2", floating(rail), rail));
+    }
+  }
+  void restart_without_its_second_lane_and_with_a_put_in_doubt(bool on_wildcards) {
+    endpoint = origin->connect(peer->address());
+    await_the_fabric();
+    network->break_switch(1);
+    lose_a_put();
+    end_the_peer();
+    peer = start_as(*b, lanes_at(1, on_wildcards));
+  }
+};
+
+TEST_F(FloatingAddressesTimed, ThatCameAfterItsStartDoNotHideARestart) {
+  peer = start_as(*b, lanes_at(2, true));
+  give("address add");
+  restart_without_its_second_lane_and_with_a_put_in_doubt(true);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(FloatingAddressesTimed, NorDoThoseThatItHasByLocalRoutes) {
+  give("route add local");
+  peer = start_as(*b, lanes_at(2, true));
+  restart_without_its_second_lane_and_with_a_put_in_doubt(true);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(FloatingAddressesTimed, NorIfItListensAtThoseThemselves) {
+  give("route add local");
+  peer = start_as(*b, lanes_at(2, false));
+  restart_without_its_second_lane_and_with_a_put_in_doubt(false);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(FloatingAddressesTimed, NoResetSucceedsWhereOneSuchRouteHasMovedWithAPutInDoubt) {
+  give("route add local");
+  peer = start_as(*b, lanes_at(2, true));
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  network->break_switch(1);
+  lose_a_put();
+  a->ip(fmt::format("route add local {}/32 dev lo", floating(0)));
+  const Node standby = start_as(*a, lanes_at(1, true));
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
 }
 
 TEST_F(AddressesTimed, AContainerThatIsMadeAnewIsTakenAtAddressesThatItDoesNotAdvertise) {

@@ -162,6 +162,13 @@ std::uint32_t id_of(std::string_view text) {
   return static_cast<std::uint32_t>(lanes::checksum(std::as_bytes(std::span(text)))) | 1U;
 }
 
+std::uint32_t id_of(std::uint64_t place, const SocketAddress& socket) {
+  if (place == 0) return 0;
+  const std::array parts{place, lanes::checksum(std::as_bytes(std::span(socket.ip))),
+                         std::uint64_t{socket.port}};
+  return static_cast<std::uint32_t>(lanes::checksum(std::as_bytes(std::span(parts)))) | 1U;
+}
+
 }  // namespace
 
 HostIds HostIds::read() {
@@ -223,10 +230,11 @@ std::uint32_t Host::port_id(const SocketAddress& socket) const {
     place = interface.is_card ? interface.card_id : ids.network;
     if (interface.card_id != 0) break;
   }
-  if (place == 0) return 0;
-  const std::array parts{place, lanes::checksum(std::as_bytes(std::span(socket.ip))),
-                         std::uint64_t{socket.port}};
-  return static_cast<std::uint32_t>(lanes::checksum(std::as_bytes(std::span(parts)))) | 1U;
+  return id_of(place, socket);
+}
+
+std::uint32_t Host::port_id_in_namespace(const SocketAddress& socket) const {
+  return id_of(ids.network, socket);
 }
 
 // The file has the routes of every table. A local route for all addresses is a transparent

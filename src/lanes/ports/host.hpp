@@ -71,6 +71,8 @@ struct Host {
   /// Stands for that socket on the card and machine that have it now. It changes if the address
   /// moves, and outlasts a reboot if that is on a card. Zero if it is not this machine's.
   [[nodiscard]] std::uint32_t port_id(const SocketAddress& socket) const;
+  /// The same for a socket that is known to listen here, as if it were on no card.
+  [[nodiscard]] std::uint32_t port_id_in_namespace(const SocketAddress& socket) const;
 
   friend bool operator==(const Host&, const Host&) = default;
 };
