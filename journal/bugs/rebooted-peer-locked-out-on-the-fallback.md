@@ -17,4 +17,4 @@ Resets also all failed when the peer came back as the last release, which tells 
 
 **What is left.** With a write in doubt, a port id counts only with [host ids](paused-peer-is-taken-for-dead.md) that show a restart or a reboot. Wire versions 5 and 6 tell none. A container that is made anew is in another namespace, and a machine with no `/etc/machine-id` cannot say that it is the same. Any of these that has only some of the peer's addresses may be a neighbour of a peer that is cut off, and a late write is worse than a reset that fails.
 
-**Test.** `AddressesTimed.APeerThatRebootsWithOnlyAFallbackThatWasNeverUsedHasRestarted` in tests/ports/identity_test.cpp fails without the fix. `RebootTimed.KnownIssue…IsKeptOut` and `UpgradeTimed.KnownIssue…` are expected to fail.
+**Test.** `AddressesTimed.APeerThatRebootsWithOnlyAFallbackThatWasNeverUsedHasRestarted` in tests/ports/identity_test.cpp fails without the fix. `RebootTimed.KnownIssue…IsKeptOut`, `AddressesTimed.KnownIssueAPeerWithNoMachineId…` and `UpgradeTimed.KnownIssue…` are expected to fail.

@@ -8,9 +8,11 @@
 namespace stile::lanes {
 namespace {
 
-/// No interface lists all of loopback, and without netlink none is known.
-bool may_have(const ports::Host* host, const SocketAddress& socket) {
-  return host == nullptr || host->interfaces.empty() || socket.is_loopback() || host->has(socket);
+/// No interface lists all of loopback, and without netlink none is known. An address goes on naming
+/// a node that has lost part of it.
+bool may_have(const ports::Host* host, const SocketAddress& socket, const SocketAddress& local) {
+  return host == nullptr || host->interfaces.empty() || socket.is_loopback() || host->has(socket) ||
+         host->had_both(socket, local);
 }
 
 /// The node's address as one who goes by where it listens would write it. A wildcard
@@ -21,8 +23,9 @@ Address as_bound(const Identity& self, const Address& address, const SocketAddre
   for (const SocketAddress& socket : self.listening) {
     const auto same_port = std::ranges::find_if(
         address.lanes, [&](const LaneAddress& lane) { return lane.socket.port == socket.port; });
-    const bool stands_for = socket.is_wildcard() && same_port != address.lanes.end() &&
-                            (same_port->socket.ip == local.ip || may_have(host, same_port->socket));
+    const bool stands_for =
+        socket.is_wildcard() && same_port != address.lanes.end() &&
+        (same_port->socket.ip == local.ip || may_have(host, same_port->socket, local));
     bound.lanes.push_back({stands_for ? same_port->socket : socket});
   }
   return bound;

@@ -6,7 +6,6 @@
 #include <span>
 
 #include "lanes/ports/pairing.hpp"
-#include "node/peer_board.hpp"
 
 namespace stile::node {
 namespace {
@@ -201,7 +200,10 @@ Status PeerLanes::object_to(const SocketAddress& dialled, const lanes::Answerer&
     // kernel may. But it may be cut off too, so silence does not end the doubt about a write.
     const bool lives = (at_anchor && has_neighbour_) || (left & direct_lanes_ & mute_lanes_) != 0;
     const bool is_its_machine = shares_ports || newcomer.host.is_a_reboot_of(host_);
-    if (has_waited && !lives && (is_its_machine || !old.may_yet_write)) return {};
+    // The lanes that are left are then only waited for: the peer did not have them either.
+    const bool has_all_it_had = follows_ && !is_relayed && (left & mute_lanes_) == 0 &&
+                                PeerBoard::key_of(newcomer.address) == told_;
+    if (has_waited && !lives && (is_its_machine || has_all_it_had || !old.may_yet_write)) return {};
   }
   // Its welcome would complete a reset, of which the peer has heard nothing.
   if (old.may_yet_write && may_be_elsewhere) {
@@ -271,8 +273,15 @@ void PeerLanes::note_met(LaneId lane, const lanes::Answerer& answerer) noexcept 
   const protocol::Incarnation who{lanes::fingerprint(answerer.key)};
   if (std::exchange(last_met_, who) != who) port_ids_ = {};
   host_ = answerer.host;
+  told_ = PeerBoard::key_of(answerer.address);
   is_newly_redirected_ = false;
-  direct_lanes_ = relayed_lanes_ = 0;
+  const LaneSet were_direct = std::exchange(direct_lanes_, 0);
+  relayed_lanes_ = 0;
+  // Nothing says which of these a relay leads to, until that is used.
+  const std::span spare = std::span(port_ids_).subspan(address().lanes.size());
+  const auto is_withdrawn = [&](std::uint32_t id) {
+    return std::ranges::count(spare, id) > 0 && std::ranges::count(answerer.port_ids, id) == 0;
+  };
   const bool tells_all_ids = host_ != ports::HostIds();
   for (unsigned at = 0; at < address().lanes.size(); ++at) {
     const LaneId each = this->lane(at);
@@ -283,13 +292,14 @@ void PeerLanes::note_met(LaneId lane, const lanes::Answerer& answerer) noexcept 
       if (answerer.port_ids[place] == 0 && tells_all_ids) relayed_lanes_ |= bit(each);
     } else if (!follows_) {
       relayed_lanes_ |= bit(each);
+      // A socket that it has given up may go to another process while it lives.
+      if ((were_direct & bit(each)) != 0 || is_withdrawn(port_ids_[raw(each)]))
+        port_ids_[raw(each)] = 0;
     } else if (has(address(), socket(each))) {
       port_ids_[raw(each)] = 0;  // It has given that socket up.
     }
   }
   port_ids_[raw(lane)] = answerer.port_id;
-  // Nothing says which of these a relay leads to, until that is used.
-  const std::span spare = std::span(port_ids_).subspan(address().lanes.size());
   std::ranges::copy(std::span(answerer.port_ids).first(spare.size()), spare.begin());
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "lanes/handshake.hpp"
+#include "node/peer_board.hpp"
 #include "node/port_table.hpp"
 #include "protocol/ids.hpp"
 #include "stile/address.hpp"
@@ -193,6 +194,7 @@ class PeerLanes {
   std::optional<protocol::Incarnation> last_met_;
   lanes::PortIds port_ids_{};  // Its own, by LaneId. After those, all that its verdict told.
   ports::HostIds host_;
+  PeerBoard::Key told_{};  // A digest of its address.
   Layout layout_;
 };
 

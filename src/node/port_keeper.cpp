@@ -277,6 +277,7 @@ bool PortKeeper::refresh() {
   auto host = ports::Host::read();
   if (!host && changes_) return false;
   if (!host) host = last->host;
+  host->remember(last->host);
   std::vector<Port> ports = ports::survey(names_, *host, last->ports, lanes::is_local);
 
   hand_over_listeners(ports);

@@ -67,5 +67,32 @@ TEST_F(HungPeer, MayHaveGivenUpOneAndStillLive) {
   EXPECT_FALSE(takes(process(2, "10.0.0.2:7000", {11}), std::chrono::seconds(1)));
 }
 
+/// It gives up the first two of its four sockets, and then hangs with a write in doubt.
+class ShrunkenPeer : public HungPeer {
+ protected:
+  static bool takes_whoever_has_those(std::string_view given, lanes::Recognition recognition) {
+    node::PeerLanes peer(must(Address::parse(given)));
+    lanes::Answerer it = process(1, std::string(kWhole) + ",10.0.3.2:7000", {11, 13, 15, 17});
+    peer.note_met(protocol::LaneId{0}, it);
+    it.port_id = 13;
+    peer.note_met(protocol::LaneId{1}, it);
+    peer.note_met(protocol::LaneId{2}, process(1, "10.0.2.2:7000,10.0.3.2:7000", {15, 17}));
+    lanes::Answerer newcomer = process(2, "10.0.0.2:7000,10.0.1.2:7000", {11, 13});
+    newcomer.recognition = recognition;
+    const node::PeerLanes::Predecessor old{.may_yet_write = true, .silent_since = kHungAt};
+    return peer.vet_successor(protocol::LaneId{0}, newcomer, old, kHungAt + std::chrono::seconds(1))
+        .has_value();
+  }
+};
+
+TEST_F(ShrunkenPeer, IsNotReplacedByWhoeverTakesThemThoughTheEndpointKeepsToAChoice) {
+  EXPECT_FALSE(takes_whoever_has_those(kWhole, lanes::Recognition::advertised));
+}
+
+TEST_F(ShrunkenPeer, NorIfRelaysLeadThere) {
+  EXPECT_FALSE(takes_whoever_has_those("10.0.0.50:7000,10.0.1.50:7000,10.0.2.2:7000",
+                                       lanes::Recognition::translated));
+}
+
 }  // namespace
 }  // namespace stile::test

@@ -1157,6 +1157,58 @@ TEST_F(RebootTimed, KnownIssueAContainerThatIsMadeAnewWithACardMissingIsKeptOut)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::peer_restarted), "outcome");
 }
 
+TEST_F(AddressesTimed, AContainerThatIsMadeAnewNeedsNoCardThatTheLastOneLacked) {
+  constexpr auto kLanes = "%eth0:7000,%eth1:7000";
+  peer = start(*b, kLanes);
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  peer.reset();
+  b->ip("address flush dev eth0");
+  peer = start(*b, kLanes);
+  ASSERT_EQ(reach(*endpoint), Errc::ok);
+  lose_a_put();
+  end_the_peer();
+  const Machine anew("d");
+  b->ip("address flush dev eth1");
+  hand_over(anew, "eth1", 1, "10.0.1.2");
+  peer = start(anew, kLanes);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+// Expected to fail: nothing shows that it is the same machine.
+TEST_F(AddressesTimed, KnownIssueAPeerWithNoMachineIdThatRebootsWithACardMissingIsKeptOut) {
+  const Machine first("c", {.machine = "none"});
+  const Machine booted("d", {.machine = "none", .boot = "another-boot"});
+  constexpr auto kCard = "link set dev eth0 address 02:00:00:00:00:07";
+  network->plug(first, "eth0", 0, "10.0.0.3/24");
+  network->plug(first, "eth1", 1, "10.0.1.3/24");
+  first.ip(kCard);
+  peer = start(first, "%eth0:7000,%eth1:7000");
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  lose_a_put();
+  for (const char* card : {"eth0", "eth1"}) network->pull_cable(first, card);
+  end_the_peer();
+  network->plug(booted, "eth0", 0, "10.0.0.3/24");
+  booted.ip(kCard);
+  peer = start(booted, "%eth0:7000,%eth1:7000");
+  const Errc reset = reach(*endpoint);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+  endpoint = origin->connect(peer->address());
+  EXPECT_EQ(ping(), Errc::ok);
+}
+
+// Expected to fail: so would a neighbour look that had a dead peer's second address.
+TEST_F(AddressesTimed, KnownIssueAPeerWithOnlyALaterCardIsKeptOutByWhoeverHasItsFirstAddress) {
+  const Machine stranger("c");
+  b->ip("address flush dev eth0");
+  network->plug(stranger, "eth0", 0, "10.0.0.2/24");
+  peer = start(*b, "%eth0:7000,%eth1:7000");
+  endpoint = connect("10.0.0.2:7000,10.0.1.2:7000");
+  const Errc outcome = ping();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::ok), "peer_failed");
+}
+
 TEST_F(RebootTimed, APeerWhoseOldSecondAddressIsNowANeighboursHasRestarted) {
   boot_with_old_card(0);
   const Machine other("d");

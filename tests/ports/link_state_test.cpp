@@ -10,6 +10,7 @@
 #include <fstream>
 #include <future>
 
+#include "lanes/ports/host.hpp"
 #include "stile/metrics.hpp"
 #include "stile/shared_region.hpp"
 #include "support/pair.hpp"
@@ -478,6 +479,37 @@ TEST_F(Ports, ANodeOnWildcardsOwnsTheAddressesThatComeAfterItsStart) {
       [&] { return neighbour.connect(must(Address::parse("10.0.0.2:7000,10.0.1.2:7001"))); });
   must(to_peer.ping(Tag{}));
   EXPECT_EQ(next_completion(neighbour.completions()).code, Errc::ok);
+}
+
+TEST_F(Ports, ANodeOnWildcardsStillAnswersToAnAddressWhoseFirstLaneItHasLost) {
+  Config config = config_of("0.0.0.0:7000,0.0.0.0:7001,%eth2:7002");
+  config.lanes.at(0).advertise = "172.16.0.2:7000";
+  config.lanes.at(1).advertise = "172.16.0.2:7001";
+  const Node peer = b->inside([&] { return must(Node::start(config)); });
+  for (const char* card : {"eth0", "eth2"}) b->ip(fmt::format("address flush dev {}", card));
+  await("it has noticed", [&] { return !peer.snapshot().ports.at(2).up; });
+  Node neighbour = a->inside([&] { return must(Node::start(config_of(kLanesOfA))); });
+  Endpoint to_peer = a->inside(
+      [&] { return neighbour.connect(must(Address::parse("10.0.0.2:7000,10.0.1.2:7001"))); });
+  must(to_peer.ping(Tag{}));
+  EXPECT_EQ(next_completion(neighbour.completions()).code, Errc::ok);
+}
+
+TEST(AHost, RemembersOnlyAddressesThatItHadAtOnce) {
+  const auto at = [](int host) {
+    return must(SocketAddress::parse(fmt::format("10.0.0.{}:0", host)));
+  };
+  ports::Host host;
+  const auto change_to = [&](int one, int other) {
+    ports::Host next{.interfaces = {{.addresses = {{at(one), 24}, {at(other), 24}}}}};
+    next.remember(host);
+    host = std::move(next);
+  };
+  for (int other = 2; other < 100; ++other) change_to(1, other);
+  EXPECT_TRUE(host.had_both(at(1), at(2)));
+  EXPECT_TRUE(host.had_both(at(1), at(98)));
+  EXPECT_FALSE(host.had_both(at(97), at(98)));
+  EXPECT_LE(host.earlier.size(), 16U);
 }
 
 TEST_F(Ports, ANodeOnLoopbackFollowsNothing) {

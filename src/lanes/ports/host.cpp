@@ -222,6 +222,28 @@ bool Host::has(const SocketAddress& address) const {
   });
 }
 
+bool Host::had_both(const SocketAddress& one, const SocketAddress& other) const {
+  return std::ranges::any_of(earlier, [&](const std::vector<SocketAddress>& all) {
+    return std::ranges::count(all, one.ip, &SocketAddress::ip) > 0 &&
+           std::ranges::count(all, other.ip, &SocketAddress::ip) > 0;
+  });
+}
+
+void Host::remember(const Host& last) {
+  constexpr std::size_t kMostRemembered = 16;
+  earlier = last.earlier;
+  std::vector<SocketAddress> all;
+  for (const Interface& interface : last.interfaces) {
+    for (const Subnet& own : interface.addresses) {
+      if (std::ranges::count(interface.tentative, own) == 0) all.push_back(own.member);
+    }
+  }
+  const auto is_kept = [&](const SocketAddress& address) { return has(address); };
+  if (std::ranges::all_of(all, is_kept) || std::ranges::count(earlier, all) > 0) return;
+  if (earlier.size() == kMostRemembered) earlier.erase(earlier.begin() + 1);
+  earlier.push_back(std::move(all));
+}
+
 std::uint32_t Host::port_id(const SocketAddress& socket) const {
   const auto is_it = [&](const Subnet& own) { return own.member.ip == socket.ip; };
   std::uint64_t place = socket.is_loopback() || socket.is_wildcard() ? ids.network : 0;

@@ -62,12 +62,18 @@ struct Host {
   std::vector<Route> routes{};          ///< Of the main table.
   bool may_bind = true;                 ///< A socket may be bound to a device.
   HostIds ids{};
+  /// All its addresses, just before each time that it lost one: the first time, and the last few.
+  std::vector<std::vector<SocketAddress>> earlier{};
 
   /// It may wait for a lock that drivers hold while links change, so it is not for I/O threads.
   [[nodiscard]] static Result<Host> read();
 
   /// A tentative address may yet be another machine's, so it does not count.
   [[nodiscard]] bool has(const SocketAddress& address) const;
+  /// Whether it had these two at once, before it lost some address.
+  [[nodiscard]] bool had_both(const SocketAddress& one, const SocketAddress& other) const;
+  /// Takes over `earlier` from the reading before this one, and adds to it.
+  void remember(const Host& last);
   /// Stands for that socket on the card and machine that have it now. It changes if the address
   /// moves, and outlasts a reboot if that is on a card. Zero if it is not this machine's.
   [[nodiscard]] std::uint32_t port_id(const SocketAddress& socket) const;
