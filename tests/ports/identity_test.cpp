@@ -21,6 +21,8 @@ constexpr lanes::Versions kVersion5{4, 5};
 /// It tells the port id of the lane that is dialled, and nothing of its machine.
 constexpr lanes::Versions kVersion6{4, 6};
 
+constexpr auto kNeedsIds = "it takes mounts to give a machine ids of its own";
+
 Machine::Ids after_a_reboot() {
   return {.boot = "another-boot"};
 }
@@ -538,6 +540,7 @@ TEST_F(MovedCardTimed, NorIfThePeerIsCutOffAsWell) {
 }
 
 TEST_F(MovedCardTimed, NorThenAtAMachineThatIsInAnotherBoot) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   const Machine apart("d", {.machine = std::string(32, 'd'), .boot = "another-boot"});
   EXPECT_EQ(reset_with_the_peer_cut_off_and_its_card_in(apart), Errc::peer_failed);
 }
@@ -569,11 +572,12 @@ TEST_F(MovedCardTimed, NorAfterARedirectToThePeersOwnAddress) {
 }
 
 TEST_F(MovedCardTimed, NorAtACloneIfOnlyAnAdvertisedRelayLeadsToThePeer) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   Config config = config_of("%eth0:7001,%eth1:7001,%eth2:7001");
   config.lanes.at(2).advertise = "10.0.2.50:7001";
   relay("10.0.2.50", "10.0.2.2");
   peer.reset();
-  peer = b->inside([&] { return must(Node::start(config)); });
+  peer = start_as(*b, config);
   endpoint = origin->connect(peer->address());
   await_the_fabric();
   lose_a_put();
@@ -585,6 +589,7 @@ TEST_F(MovedCardTimed, NorAtACloneIfOnlyAnAdvertisedRelayLeadsToThePeer) {
 
 // Expected to fail: so would the peer look, had it rebooted with that card alone.
 TEST_F(MovedCardTimed, KnownIssueOneDoesAtACloneIfThePeerIsCutOff) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   const Machine clone("d", after_a_reboot());
   const Errc reset = reset_with_the_peer_cut_off_and_its_card_in(clone);
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(reset, Errc::ok), "reset");
@@ -831,7 +836,7 @@ class AdvertisedRelayTimed : public Addresses {
     Config config = config_of("%eth0:7001,%eth1:7001,%eth2:7001");
     config.lanes.at(2).advertise = "10.0.2.50:7001";
     relay("10.0.2.50", "10.0.2.2");
-    peer = b->inside([&] { return must(Node::start(config)); });
+    peer = start_as(*b, config);
     endpoint = origin->connect(peer->address());
     await_the_fabric();
     lose_a_put();
@@ -852,6 +857,7 @@ TEST_F(AdvertisedRelayTimed, DoesNotHideARestart) {
 
 // Expected to fail: so would a clone look that had two of a paused peer's cards.
 TEST_F(AdvertisedRelayTimed, KnownIssueItHidesAReboot) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   const Machine booted("c", after_a_reboot());
   for (const unsigned rail : {0, 1}) {
     b->ip(fmt::format("address flush dev eth{}", rail));
@@ -917,6 +923,7 @@ TEST_F(ProxiedTimed, KnownIssueSoIsOneThatIsRolledBack) {
 
 // Expected to fail: with no card to know its machine by, so would any copy of its image look.
 TEST_F(ProxiedTimed, KnownIssueOneThatHasRebootedIsKeptOut) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   restart_with_a_put_in_doubt("127.0.0.1");
   const Machine booted("c", after_a_reboot());
   b->ip("address flush dev eth0");
@@ -1036,6 +1043,7 @@ class RebootTimed : public Addresses {
   void SetUp() override {
     Addresses::SetUp();
     if (IsSkipped()) return;
+    if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
     peer = start(*b, "%eth0:7000,%eth1:7000,%eth2:7000");
     endpoint = origin->connect(peer->address());
     await_the_fabric();
@@ -1094,6 +1102,7 @@ TEST_F(RebootTimed, KnownIssueAPeerThatComesBackAsVersion5WithACardMissingIsKept
 }
 
 TEST_F(AddressesTimed, APeerThatRebootsWithOnlyAFallbackThatWasNeverUsedHasRestarted) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   // So no slow moment can open it.
   network->break_switch(3);
   peer = start(*b, kByInterface);
@@ -1112,6 +1121,7 @@ TEST_F(AddressesTimed, APeerThatRebootsWithOnlyAFallbackThatWasNeverUsedHasResta
 
 // Expected to fail: no verdict has told that lane's port id.
 TEST_F(AddressesTimed, KnownIssueOneThatAdvertisesARelayForThatFallbackIsKeptOut) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   network->break_switch(3);
   Config config = config_of("%eth0:7000,+%mgmt:7000");
   config.lanes.at(1).advertise = "192.168.0.50:7000";
@@ -1131,6 +1141,7 @@ TEST_F(AddressesTimed, KnownIssueOneThatAdvertisesARelayForThatFallbackIsKeptOut
 }
 
 TEST_F(AddressesTimed, APeerBehindRelaysThatRebootsWithOnlyItsFallbackHasRestarted) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   network->break_switch(3);
   peer = start(*b, "%eth0:7000,%eth1:7000,+%mgmt:7000");
   for (const std::string net : {"10.0.0", "10.0.1", "192.168.0"}) relay(net + ".50", net + ".2");
@@ -1177,6 +1188,7 @@ TEST_F(AddressesTimed, AContainerThatIsMadeAnewNeedsNoCardThatTheLastOneLacked) 
 
 // Expected to fail: nothing shows that it is the same machine.
 TEST_F(AddressesTimed, KnownIssueAPeerWithNoMachineIdThatRebootsWithACardMissingIsKeptOut) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   const Machine first("c", {.machine = "none"});
   const Machine booted("d", {.machine = "none", .boot = "another-boot"});
   constexpr auto kCard = "link set dev eth0 address 02:00:00:00:00:07";

@@ -9,6 +9,7 @@
 #include <future>
 #include <sstream>
 
+#include "lanes/ports/host.hpp"
 #include "support/checks.hpp"
 #include "support/program.hpp"
 #include "support/scratch_directory.hpp"
@@ -112,13 +113,28 @@ std::string Namespace::path() const {
   return fmt::format("/proc/{}/fd/{}", ::getpid(), file_.get());
 }
 
+bool Machine::can_have_ids() {
+  try {
+    Machine("trial", {.machine = "trial", .boot = "trial"}).as_itself([] {});
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
 // A thread that has mounts of its own cannot go back, so it is not the caller's.
 void Machine::as_itself(const std::function<void()>& work) const {
-  if (ids.machine.empty() && ids.boot.empty()) return inside(work);
+  std::string machine = ids.machine;
+  if (machine.empty() && ports::HostIds::read().machine == 0 && can_have_ids())
+    machine = std::string(32, 'a');
+  if (machine.empty() && ids.boot.empty()) return inside(work);
   const auto on_a_new_thread = [&] {
     if (::unshare(CLONE_NEWNS) != 0 || ::mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0)
       throw std::runtime_error("cannot make a mount namespace");
-    cover("/etc/machine-id", ids.machine);
+    // Only a file that exists can be covered.
+    if (!std::ifstream("/etc/machine-id") && ::mount("none", "/etc", "tmpfs", 0, nullptr) == 0)
+      std::ofstream("/etc/machine-id").flush();
+    cover("/etc/machine-id", machine);
     cover("/proc/sys/kernel/random/boot_id", ids.boot);
     inside(work);
   };

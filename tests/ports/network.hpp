@@ -52,7 +52,8 @@ class Namespace {
 };
 
 struct Machine : Namespace {
-  /// What a node reads there. Empty for the real machine's, as in a container.
+  /// What a node reads there. Empty for the real machine's, as in a container. One is made up if
+  /// that has none.
   struct Ids {
     std::string machine{};
     std::string boot{};
@@ -60,6 +61,9 @@ struct Machine : Namespace {
 
   explicit Machine(std::string called) : name(std::move(called)) {}
   Machine(std::string called, Ids own) : name(std::move(called)), ids(std::move(own)) {}
+
+  /// Whether mounts can put other ids in place of the real ones.
+  [[nodiscard]] static bool can_have_ids();
 
   /// As inside(), and the threads that `work` starts read its ids.
   void as_itself(const std::function<void()>& work) const;
