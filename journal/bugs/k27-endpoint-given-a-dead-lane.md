@@ -1,6 +1,6 @@
 # A new endpoint given one dead port fails, though its node is using the peer's other lanes
 
-**Status:** open. Two fixes were made and undone.
+**Status:** open. Two fixes were made and undone, and a third was tried.
 
 **Found by** independent testing of discovery.
 
@@ -20,7 +20,11 @@ one node alone. So the second fix lent another endpoint's lanes after 1.25 s of 
 that had succeeded. The add then took 1.3 s. But a key that every node has gave the old machine's clock as a success, and
 [a reset went to the new owner](reset-forgets-the-node-that-has-the-work.md) while the old one still held the work. Keeping the lanes across a reset would instead let a ping succeed at the wrong node.
 
-So no fix is in sight that is right in both cases: with the port silent, the origin sees the same whether it is still the old peer's or has a new owner that is slow to answer.
+The third attempt put the second back, now that a write in doubt keeps a newcomer from completing a reset, and for keys of one node alone. An add with the peer's handle then succeeded. But where the address
+had moved, and its new owner was paused for 1.4 s, an add with that owner's handle went to the old machine and gave `bad_key` for a good key, in both of two runs. That is a wrong answer, so it was not kept.
+To ask the old peer about the key first, by the other endpoint, might avoid that. It has not been built: it would help neither a ping, a reset, a question nor a first contact.
+
+So no whole fix is in sight that is right in both cases: with the port silent, the origin sees the same whether it is still the old peer's or has a new owner that is slow to answer.
 
 **Test.** `Learning.KnownIssueALaneThatIsOutDoesNotLeadToTheOthersOfAPeerThatTheNodeHasMet` in tests/node is
 expected to fail. It replaces the test of the fix.
