@@ -200,8 +200,9 @@ Status PeerLanes::object_to(const SocketAddress& dialled, const lanes::Answerer&
     // kernel may. But it may be cut off too, so silence does not end the doubt about a write.
     const bool lives = (at_anchor && has_neighbour_) || (left & direct_lanes_ & mute_lanes_) != 0;
     const bool is_its_machine = shares_ports || newcomer.host.is_a_reboot_of(host_);
-    // The lanes that are left are then only waited for: the peer did not have them either.
-    const bool has_all_it_had = follows_ && !is_relayed && (left & mute_lanes_) == 0 &&
+    // The peer then lacked the lanes that are left too, and nothing shows that they lead to it.
+    const bool has_all_it_had = newcomer.recognition == Recognition::advertised &&
+                                (left & (mute_lanes_ | lanes_with_ids())) == 0 &&
                                 PeerBoard::key_of(newcomer.address) == told_;
     if (has_waited && !lives && (is_its_machine || has_all_it_had || !old.may_yet_write)) return {};
   }
@@ -247,6 +248,14 @@ bool PeerLanes::lacks_undialled(const Address& newcomer) const {
          !std::ranges::all_of(undialled_.lanes, [&](const LaneAddress& lane) {
            return has_host_of(lane.socket, newcomer);
          });
+}
+
+PeerLanes::LaneSet PeerLanes::lanes_with_ids() const {
+  LaneSet known = 0;
+  for (unsigned at = 0; at < address().lanes.size(); ++at) {
+    if (port_ids_[at] != 0) known |= 1U << at;
+  }
+  return known;
 }
 
 bool PeerLanes::was_the_peers(std::uint32_t port_id) const {

@@ -155,6 +155,7 @@ class PeerLanes {
                                  const Predecessor& old, Instant now) const;
   [[nodiscard]] LaneSet lanes_apart(const SocketAddress& dialled, const Address& newcomer) const;
   [[nodiscard]] bool lacks_undialled(const Address& newcomer) const;
+  [[nodiscard]] LaneSet lanes_with_ids() const;
   [[nodiscard]] bool was_the_peers(std::uint32_t port_id) const;
   void note_occupied(protocol::LaneId lane, Instant silent_since, Instant now);
   void forget_neighbour() {

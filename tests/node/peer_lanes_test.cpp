@@ -67,6 +67,40 @@ TEST_F(HungPeer, MayHaveGivenUpOneAndStillLive) {
   EXPECT_FALSE(takes(process(2, "10.0.0.2:7000", {11}), std::chrono::seconds(1)));
 }
 
+/// The endpoint was given a second lane, which the peer does not list. Both are of version 6.
+class UnlistedLane : public HungPeer {
+ protected:
+  static lanes::Answerer with_one_lane(std::uint8_t key, std::uint32_t id) {
+    lanes::Answerer it = process(key, "10.0.0.2:7000", {id});
+    it.port_ids = {};
+    it.host = {};
+    return it;
+  }
+  void SetUp() override { given.note_met(protocol::LaneId{0}, with_one_lane(1, 11)); }
+  bool takes_a_newcomer(std::uint32_t id) {
+    const node::PeerLanes::Predecessor old{.may_yet_write = true, .silent_since = kHungAt};
+    const Instant now = kHungAt + std::chrono::seconds(1);
+    return given.vet_successor(protocol::LaneId{0}, with_one_lane(2, id), old, now).has_value();
+  }
+
+  node::PeerLanes given{must(Address::parse("10.0.0.2:7000,10.0.1.2:7000"))};
+};
+
+TEST_F(UnlistedLane, DoesNotHideARestartOnThePeersCard) {
+  EXPECT_FALSE(takes_a_newcomer(21));
+  EXPECT_TRUE(takes_a_newcomer(11));
+}
+
+TEST_F(UnlistedLane, CountsIfThePeerHasAnsweredThere) {
+  given.note_met(protocol::LaneId{1}, with_one_lane(1, 13));
+  EXPECT_FALSE(takes_a_newcomer(11));
+}
+
+TEST_F(UnlistedLane, OrIfItConnects) {
+  given.note_connected(protocol::LaneId{1}, kHungAt, kHungAt);
+  EXPECT_FALSE(takes_a_newcomer(11));
+}
+
 /// It gives up the first two of its four sockets, and then hangs with a write in doubt.
 class ShrunkenPeer : public HungPeer {
  protected:
