@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "lanes/handshake.hpp"
+#include "node/peer_board.hpp"
 #include "node/port_table.hpp"
 #include "protocol/ids.hpp"
 #include "stile/address.hpp"
@@ -154,6 +155,7 @@ class PeerLanes {
                                  const Predecessor& old, Instant now) const;
   [[nodiscard]] LaneSet lanes_apart(const SocketAddress& dialled, const Address& newcomer) const;
   [[nodiscard]] bool lacks_undialled(const Address& newcomer) const;
+  [[nodiscard]] LaneSet lanes_with_ids() const;
   [[nodiscard]] bool was_the_peers(std::uint32_t port_id) const;
   void note_occupied(protocol::LaneId lane, Instant silent_since, Instant now);
   void forget_neighbour() {
@@ -193,6 +195,7 @@ class PeerLanes {
   std::optional<protocol::Incarnation> last_met_;
   lanes::PortIds port_ids_{};  // Its own, by LaneId. After those, all that its verdict told.
   ports::HostIds host_;
+  PeerBoard::Key told_{};  // A digest of its address.
   Layout layout_;
 };
 

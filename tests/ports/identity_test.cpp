@@ -21,6 +21,8 @@ constexpr lanes::Versions kVersion5{4, 5};
 /// It tells the port id of the lane that is dialled, and nothing of its machine.
 constexpr lanes::Versions kVersion6{4, 6};
 
+constexpr auto kNeedsIds = "it takes mounts to give a machine ids of its own";
+
 Machine::Ids after_a_reboot() {
   return {.boot = "another-boot"};
 }
@@ -538,6 +540,7 @@ TEST_F(MovedCardTimed, NorIfThePeerIsCutOffAsWell) {
 }
 
 TEST_F(MovedCardTimed, NorThenAtAMachineThatIsInAnotherBoot) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   const Machine apart("d", {.machine = std::string(32, 'd'), .boot = "another-boot"});
   EXPECT_EQ(reset_with_the_peer_cut_off_and_its_card_in(apart), Errc::peer_failed);
 }
@@ -569,11 +572,12 @@ TEST_F(MovedCardTimed, NorAfterARedirectToThePeersOwnAddress) {
 }
 
 TEST_F(MovedCardTimed, NorAtACloneIfOnlyAnAdvertisedRelayLeadsToThePeer) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   Config config = config_of("%eth0:7001,%eth1:7001,%eth2:7001");
   config.lanes.at(2).advertise = "10.0.2.50:7001";
   relay("10.0.2.50", "10.0.2.2");
   peer.reset();
-  peer = b->inside([&] { return must(Node::start(config)); });
+  peer = start_as(*b, config);
   endpoint = origin->connect(peer->address());
   await_the_fabric();
   lose_a_put();
@@ -585,6 +589,7 @@ TEST_F(MovedCardTimed, NorAtACloneIfOnlyAnAdvertisedRelayLeadsToThePeer) {
 
 // Expected to fail: so would the peer look, had it rebooted with that card alone.
 TEST_F(MovedCardTimed, KnownIssueOneDoesAtACloneIfThePeerIsCutOff) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   const Machine clone("d", after_a_reboot());
   const Errc reset = reset_with_the_peer_cut_off_and_its_card_in(clone);
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(reset, Errc::ok), "reset");
@@ -831,7 +836,7 @@ class AdvertisedRelayTimed : public Addresses {
     Config config = config_of("%eth0:7001,%eth1:7001,%eth2:7001");
     config.lanes.at(2).advertise = "10.0.2.50:7001";
     relay("10.0.2.50", "10.0.2.2");
-    peer = b->inside([&] { return must(Node::start(config)); });
+    peer = start_as(*b, config);
     endpoint = origin->connect(peer->address());
     await_the_fabric();
     lose_a_put();
@@ -852,6 +857,7 @@ TEST_F(AdvertisedRelayTimed, DoesNotHideARestart) {
 
 // Expected to fail: so would a clone look that had two of a paused peer's cards.
 TEST_F(AdvertisedRelayTimed, KnownIssueItHidesAReboot) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   const Machine booted("c", after_a_reboot());
   for (const unsigned rail : {0, 1}) {
     b->ip(fmt::format("address flush dev eth{}", rail));
@@ -872,7 +878,7 @@ class ProxiedTimed : public Addresses {
         " add rule ip n in ip protocol tcp dnat to " +
         host + "'");
   }
-  void restart_with_a_put_in_doubt(const std::string& host) {
+  void restart_with_a_put_in_doubt(const std::string& host, lanes::Versions after = {}) {
     proxy(*b, host);
     const std::string lanes = fmt::format("{0}:7000,{0}:7001", host);
     peer = start(*b, lanes);
@@ -881,7 +887,7 @@ class ProxiedTimed : public Addresses {
     network->break_switch(1);
     lose_a_put();
     end_the_peer();
-    versions = {};
+    versions = after;
     peer = start(*b, lanes);
   }
 };
@@ -905,8 +911,19 @@ TEST_F(ProxiedTimed, KnownIssueOneThatWasOfAnEarlierReleaseIsKeptOut) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
 }
 
+// Expected to fail, for the same reason. On loopback, version 6 tells no more than version 5.
+TEST_F(ProxiedTimed, KnownIssueSoIsOneThatIsRolledBack) {
+  restart_with_a_put_in_doubt("127.0.0.1", kVersion5);
+  const Errc reset = reach(*endpoint);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+  network->mend_switch(1);
+  a->ip("neighbour flush all");
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
 // Expected to fail: with no card to know its machine by, so would any copy of its image look.
 TEST_F(ProxiedTimed, KnownIssueOneThatHasRebootedIsKeptOut) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   restart_with_a_put_in_doubt("127.0.0.1");
   const Machine booted("c", after_a_reboot());
   b->ip("address flush dev eth0");
@@ -915,6 +932,69 @@ TEST_F(ProxiedTimed, KnownIssueOneThatHasRebootedIsKeptOut) {
   peer = start(booted, "127.0.0.1:7000,127.0.0.1:7001");
   const Errc reset = reach(*endpoint);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+}
+
+/// The peer's addresses are on no interface when it starts.
+class FloatingAddressesTimed : public Addresses {
+ protected:
+  static std::string floating(unsigned rail) { return fmt::format("172.16.{}.7", rail); }
+  static Config lanes_at(unsigned count, bool on_wildcards) {
+    Config config = config_of("0.0.0.0:7001,0.0.0.0:7002");
+    config.lanes.resize(count);
+    for (unsigned rail = 0; rail < count; ++rail) {
+      LaneConfig& lane = config.lanes[rail];
+      (on_wildcards ? lane.advertise : lane.listen) =
+          fmt::format("{}:{}", floating(rail), 7001 + rail);
+    }
+    return config;
+  }
+  void give(const std::string& how) {
+    for (const unsigned rail : {0, 1}) {
+      b->ip(fmt::format("{} {}/32 dev lo", how, floating(rail)));
+      a->ip(fmt::format("route add {} via 10.0.{}.2", floating(rail), rail));
+    }
+  }
+  void restart_without_its_second_lane_and_with_a_put_in_doubt(bool on_wildcards) {
+    endpoint = origin->connect(peer->address());
+    await_the_fabric();
+    network->break_switch(1);
+    lose_a_put();
+    end_the_peer();
+    peer = start_as(*b, lanes_at(1, on_wildcards));
+  }
+};
+
+TEST_F(FloatingAddressesTimed, ThatCameAfterItsStartDoNotHideARestart) {
+  peer = start_as(*b, lanes_at(2, true));
+  give("address add");
+  restart_without_its_second_lane_and_with_a_put_in_doubt(true);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(FloatingAddressesTimed, NorDoThoseThatItHasByLocalRoutes) {
+  give("route add local");
+  peer = start_as(*b, lanes_at(2, true));
+  restart_without_its_second_lane_and_with_a_put_in_doubt(true);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(FloatingAddressesTimed, NorIfItListensAtThoseThemselves) {
+  give("route add local");
+  peer = start_as(*b, lanes_at(2, false));
+  restart_without_its_second_lane_and_with_a_put_in_doubt(false);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(FloatingAddressesTimed, NoResetSucceedsWhereOneSuchRouteHasMovedWithAPutInDoubt) {
+  give("route add local");
+  peer = start_as(*b, lanes_at(2, true));
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  network->break_switch(1);
+  lose_a_put();
+  a->ip(fmt::format("route add local {}/32 dev lo", floating(0)));
+  const Node standby = start_as(*a, lanes_at(1, true));
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
 }
 
 TEST_F(AddressesTimed, AContainerThatIsMadeAnewIsTakenAtAddressesThatItDoesNotAdvertise) {
@@ -963,6 +1043,7 @@ class RebootTimed : public Addresses {
   void SetUp() override {
     Addresses::SetUp();
     if (IsSkipped()) return;
+    if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
     peer = start(*b, "%eth0:7000,%eth1:7000,%eth2:7000");
     endpoint = origin->connect(peer->address());
     await_the_fabric();
@@ -1021,6 +1102,7 @@ TEST_F(RebootTimed, KnownIssueAPeerThatComesBackAsVersion5WithACardMissingIsKept
 }
 
 TEST_F(AddressesTimed, APeerThatRebootsWithOnlyAFallbackThatWasNeverUsedHasRestarted) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   // So no slow moment can open it.
   network->break_switch(3);
   peer = start(*b, kByInterface);
@@ -1039,6 +1121,7 @@ TEST_F(AddressesTimed, APeerThatRebootsWithOnlyAFallbackThatWasNeverUsedHasResta
 
 // Expected to fail: no verdict has told that lane's port id.
 TEST_F(AddressesTimed, KnownIssueOneThatAdvertisesARelayForThatFallbackIsKeptOut) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   network->break_switch(3);
   Config config = config_of("%eth0:7000,+%mgmt:7000");
   config.lanes.at(1).advertise = "192.168.0.50:7000";
@@ -1058,6 +1141,7 @@ TEST_F(AddressesTimed, KnownIssueOneThatAdvertisesARelayForThatFallbackIsKeptOut
 }
 
 TEST_F(AddressesTimed, APeerBehindRelaysThatRebootsWithOnlyItsFallbackHasRestarted) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   network->break_switch(3);
   peer = start(*b, "%eth0:7000,%eth1:7000,+%mgmt:7000");
   for (const std::string net : {"10.0.0", "10.0.1", "192.168.0"}) relay(net + ".50", net + ".2");
@@ -1082,6 +1166,59 @@ TEST_F(RebootTimed, KnownIssueAContainerThatIsMadeAnewWithACardMissingIsKeptOut)
   must(endpoint->add({}, 1, Tag{}));
   const Errc outcome = next_completion(origin->completions()).code;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::peer_restarted), "outcome");
+}
+
+TEST_F(AddressesTimed, AContainerThatIsMadeAnewNeedsNoCardThatTheLastOneLacked) {
+  constexpr auto kLanes = "%eth0:7000,%eth1:7000";
+  peer = start(*b, kLanes);
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  peer.reset();
+  b->ip("address flush dev eth0");
+  peer = start(*b, kLanes);
+  ASSERT_EQ(reach(*endpoint), Errc::ok);
+  lose_a_put();
+  end_the_peer();
+  const Machine anew("d");
+  b->ip("address flush dev eth1");
+  hand_over(anew, "eth1", 1, "10.0.1.2");
+  peer = start(anew, kLanes);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+// Expected to fail: nothing shows that it is the same machine.
+TEST_F(AddressesTimed, KnownIssueAPeerWithNoMachineIdThatRebootsWithACardMissingIsKeptOut) {
+  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
+  const Machine first("c", {.machine = "none"});
+  const Machine booted("d", {.machine = "none", .boot = "another-boot"});
+  constexpr auto kCard = "link set dev eth0 address 02:00:00:00:00:07";
+  network->plug(first, "eth0", 0, "10.0.0.3/24");
+  network->plug(first, "eth1", 1, "10.0.1.3/24");
+  first.ip(kCard);
+  peer = start(first, "%eth0:7000,%eth1:7000");
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  lose_a_put();
+  for (const char* card : {"eth0", "eth1"}) network->pull_cable(first, card);
+  end_the_peer();
+  network->plug(booted, "eth0", 0, "10.0.0.3/24");
+  booted.ip(kCard);
+  peer = start(booted, "%eth0:7000,%eth1:7000");
+  const Errc reset = reach(*endpoint);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+  endpoint = origin->connect(peer->address());
+  EXPECT_EQ(ping(), Errc::ok);
+}
+
+// Expected to fail: so would a neighbour look that had a dead peer's second address.
+TEST_F(AddressesTimed, KnownIssueAPeerWithOnlyALaterCardIsKeptOutByWhoeverHasItsFirstAddress) {
+  const Machine stranger("c");
+  b->ip("address flush dev eth0");
+  network->plug(stranger, "eth0", 0, "10.0.0.2/24");
+  peer = start(*b, "%eth0:7000,%eth1:7000");
+  endpoint = connect("10.0.0.2:7000,10.0.1.2:7000");
+  const Errc outcome = ping();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::ok), "peer_failed");
 }
 
 TEST_F(RebootTimed, APeerWhoseOldSecondAddressIsNowANeighboursHasRestarted) {

@@ -162,6 +162,13 @@ std::uint32_t id_of(std::string_view text) {
   return static_cast<std::uint32_t>(lanes::checksum(std::as_bytes(std::span(text)))) | 1U;
 }
 
+std::uint32_t id_of(std::uint64_t place, const SocketAddress& socket) {
+  if (place == 0) return 0;
+  const std::array parts{place, lanes::checksum(std::as_bytes(std::span(socket.ip))),
+                         std::uint64_t{socket.port}};
+  return static_cast<std::uint32_t>(lanes::checksum(std::as_bytes(std::span(parts)))) | 1U;
+}
+
 }  // namespace
 
 HostIds HostIds::read() {
@@ -215,6 +222,28 @@ bool Host::has(const SocketAddress& address) const {
   });
 }
 
+bool Host::had_both(const SocketAddress& one, const SocketAddress& other) const {
+  return std::ranges::any_of(earlier, [&](const std::vector<SocketAddress>& all) {
+    return std::ranges::count(all, one.ip, &SocketAddress::ip) > 0 &&
+           std::ranges::count(all, other.ip, &SocketAddress::ip) > 0;
+  });
+}
+
+void Host::remember(const Host& last) {
+  constexpr std::size_t kMostRemembered = 16;
+  earlier = last.earlier;
+  std::vector<SocketAddress> all;
+  for (const Interface& interface : last.interfaces) {
+    for (const Subnet& own : interface.addresses) {
+      if (std::ranges::count(interface.tentative, own) == 0) all.push_back(own.member);
+    }
+  }
+  const auto is_kept = [&](const SocketAddress& address) { return has(address); };
+  if (std::ranges::all_of(all, is_kept) || std::ranges::count(earlier, all) > 0) return;
+  if (earlier.size() == kMostRemembered) earlier.erase(earlier.begin() + 1);
+  earlier.push_back(std::move(all));
+}
+
 std::uint32_t Host::port_id(const SocketAddress& socket) const {
   const auto is_it = [&](const Subnet& own) { return own.member.ip == socket.ip; };
   std::uint64_t place = socket.is_loopback() || socket.is_wildcard() ? ids.network : 0;
@@ -223,10 +252,11 @@ std::uint32_t Host::port_id(const SocketAddress& socket) const {
     place = interface.is_card ? interface.card_id : ids.network;
     if (interface.card_id != 0) break;
   }
-  if (place == 0) return 0;
-  const std::array parts{place, lanes::checksum(std::as_bytes(std::span(socket.ip))),
-                         std::uint64_t{socket.port}};
-  return static_cast<std::uint32_t>(lanes::checksum(std::as_bytes(std::span(parts)))) | 1U;
+  return id_of(place, socket);
+}
+
+std::uint32_t Host::port_id_in_namespace(const SocketAddress& socket) const {
+  return id_of(ids.network, socket);
 }
 
 // The file has the routes of every table. A local route for all addresses is a transparent
