@@ -101,8 +101,8 @@ These came after 2128e0a, and are in no table above.
 | [A node with one later lane](bugs/late-starter-passes-for-living-peer.md) | A new endpoint does not take it for the peer while some machine answers at one of the peer's other addresses |
 | [The process behind a name](bugs/member-joins-anothers-session.md) | One more key in etcd. A restart between `connect` and the first operation gives `peer_restarted` |
 | [A hung member of etcd](bugs/hung-etcd-follower-gives-away-living-name.md) | A renewal leaves a slow member after 1 s, not 2 |
-| [Which claim came first](bugs/restore-gives-the-name-to-an-ousted-node.md) | A key and a lease stay in etcd for a day after a name's last claim. A claim takes three or four more requests |
-| [A slow etcd, at a Mooncake sender](bugs/mooncake-half-renewal-reaches-ousted-process.md) | With answers of over 0.5 s, each transfer waits for two or three. If it then fails, transfers to sound peers may fail until it is back |
+| [Which claim came first](bugs/restore-gives-the-name-to-an-ousted-node.md) | A key and a lease stay in etcd for a day after a name's last claim. A claim takes three or four more requests. In all, a restart's claim took 16 s, not 6, where each answer took 1 s |
+| [A slow etcd, at a Mooncake sender](bugs/mooncake-half-renewal-reaches-ousted-process.md) | With answers of over 0.5 s, each transfer waits for two or three, and took up to 10 s where each took 1.8. If it then fails, transfers to sound peers may fail until it is back |
 | [Slow members, at a Mooncake sender](bugs/mooncake-slow-etcd-fails-first-transfer.md) | A search takes half a second longer |
 | [A Mooncake peer whose clock has stood still](bugs/mooncake-name-stays-with-ousted-process.md) | If that is first seen in an outage of etcd, transfers to it fail until that ends |
 | [Mooncake after an outage of etcd](bugs/mooncake-first-write-after-restore-lands-in-ousted-process.md) | For three seconds, the first transfer to a new or restarted peer waits. For two, every transfer asks etcd. Finding a restarted peer always takes one more round trip |
@@ -118,6 +118,7 @@ These came after 2128e0a, and are in no table above.
 | [A burst in a flood](bugs/flood-keeps-out-a-members-burst.md) | Someone who replays an opening can stop a backlog for 500 ms, about a twentieth of the time |
 | [A waiter behind a slow page](bugs/waiter-sleeps-through-a-slow-page.md) | Streams of tiny handoffs, and atomics that are scattered over pages, are some 10 to 15% slower |
 | [One pin at a time](bugs/revoke-waits-for-another-regions-page.md) | Batches of 4 KiB puts that alternate between regions are some 10% slower, and perhaps 30% |
+| [A lane that trickles](bugs/trickling-lane-keeps-its-share.md) | If its socket then fills at a fence, its work may be copied once for nothing |
 | [A completed reset](bugs/completed-reset-is-no-progress.md) | Where only handshakes pass, work behind a reset fails 2 s after that completed, not 2 s after it was issued |
 
 ## Formats and behaviour

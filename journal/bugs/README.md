@@ -1,17 +1,18 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 9 are open, 44 fixed in part and 297 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 10 are open, 45 fixed in part and 308 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
-- [`connect` with no timeout fails though every member of etcd answers in time](connect-fails-while-every-member-answers.md)
 - [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
 - [A libfabric address that has never been answered cancels the fences of sound peers](fabric-unanswered-address-cancels-fences.md)
 - [On an overloaded link, a new endpoint can fail though its peer lives](first-contact-on-a-full-link.md)
 - [On a long lane that passes only handshakes, `peer_failed` comes later than is promised](handshakes-on-a-long-lane-put-off-failure.md)
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
+- [A peer that has started with only a later card is kept out while another machine has its first address](later-card-kept-out-by-a-stranger.md)
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
+- [A peer on loopback behind relays is locked out after a rollback, while one lane is dark](rolled-back-relayed-peer-locked-out.md)
 - [Under ASan, a saturated node with its whole crowd takes over a second to move work to the fallback](whole-crowd-stands-still-under-asan.md)
 - [In a rotation of the key, hundreds of endpoints get `peer_failed` late](wrong-key-fails-late.md)
 
@@ -48,6 +49,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An endpoint deserts a living peer whose first address has moved along with its hardware address](port-id-moves-with-the-card.md)
 - [A node that was short of descriptors never reached a peer that was over 125 ms away](rationed-dials-never-reach-far-peer.md)
 - [With 511 endpoints and 1,024 descriptors, an outage of 1.4 s fails most of them if one lane comes back first](rationed-lanes-miss-a-short-outage.md)
+- [On a ration, the simulator finds `peer_failed` a few milliseconds late](rationed-origin-fails-a-moment-late.md)
 - [An endpoint that meets a rebooted peer on its first lane alone gives `peer_failed` after two seconds, not `peer_restarted` at once](rebooted-peer-gives-peer-failed.md)
 - [A peer that reboots with only its fallback up is refused, and no reset succeeds](rebooted-peer-locked-out-on-the-fallback.md)
 - [A reset succeeds at the new owner of a peer's first address, and the failed put then lands at the old one](reset-forgets-the-node-that-has-the-work.md)
@@ -110,7 +112,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A lane that comes back with time for a handshake is missed, the more so with many endpoints or a long path](paced-rivals-miss-a-returning-lane.md)
 - [An idle origin that was paused for a minute got `peer_restarted` from a target at its connection cap](paused-idle-origin-peer-restarted.md)
 - [On a ration, an origin that is paused at every step of a handshake takes its lanes for longer than they are](paused-origin-takes-its-lanes-for-long.md)
-- [On a ration, the simulator found `peer_failed` a few milliseconds late](rationed-origin-fails-a-moment-late.md)
 - [A put went round fabric lanes that kept ending, and failed without the sound fallback ever being given it](reissue-circles-fabric-never-fallback.md)
 - [Rests could use up the 30 s in which work has to move](rests-use-up-the-time-to-make-progress.md)
 - [With a round trip of 90 ms, an outage of 1.6 s failed most endpoints of an idle node](short-outage-fails-on-90ms-path.md)
@@ -172,13 +173,17 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Two cards that exchanged addresses left a lane down, if the other was named by subnet](swap-with-a-subnet-lane-leaves-one-down.md)
 - [When an address moved from one lane's card to another's, both lanes stayed down](swapped-addresses-take-both-lanes-down.md)
 - [A node on wildcards disowned the addresses that its machine got after it had started](wildcard-disowns-later-addresses.md)
+- [A node on wildcards disowned its address once the first card had lost its own](wildcard-disowns-lost-address.md)
 
 ### Names, etcd and who answers
 
 - [A node that listened on the socket that a living node advertised through NAT took its name at once](advertised-socket-takes-living-nodes-name.md)
+- [A write lands after a reset, if the newcomer has sockets that the peer gave up](choice-keeps-a-given-up-socket.md)
 - [A `NameClaim` kept the name of a node that had been destroyed](claim-outlives-its-node.md)
+- [`connect` with no timeout failed though every member of etcd answered in time](connect-fails-while-every-member-answers.md)
 - [An endpoint made by `connect_like` takes a liar for the named peer](connect-like-forgets-the-named-process.md)
 - [While etcd hung, `Registry::connect` overran its timeout by two seconds for each member](connect-overruns-when-etcd-hangs.md)
+- [With one member of etcd dead and the rest slow, no renewal succeeded](dead-member-and-slow-rest-lose-the-name.md)
 - [An election in etcd passed for a dead node's renewal](election-revives-dead-holder.md)
 - [Certificates that were named by relative paths were lost after `chdir`](etcd-certificates-lost-after-chdir.md)
 - [While etcd hung, a Mooncake sender failed sound transfers to a peer of the release before](etcd-hang-fails-transfers-to-older-engine.md)
@@ -192,7 +197,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A node that had only just seen its successor in an emptied etcd took the name after a restore](glimpse-of-successor-wins-the-name.md)
 - [While one follower of etcd hung, a second node could take a living node's name](hung-etcd-follower-gives-away-living-name.md)
 - [After etcd's leader had hung, a claimant took the name of a living holder](hung-etcd-leader-gives-away-living-name.md)
+- [A lane that the peer never had keeps its successor out](lane-peer-never-had-locks-out.md)
 - [A node on another machine took a living node's name, if one lane was spelt the same](live-name-stolen-by-shared-lane.md)
+- [A peer that has its addresses by local routes is locked out after a restart without one of them](local-routes-hide-a-restart.md)
 - [After etcd lost its data, an ousted node took the name from a successor that had a longer lease](longer-lease-loses-name-to-ousted-node.md)
 - [A malformed `--etcd`, name or lease exited with 1, not 2](malformed-etcd-flags-exit-1.md)
 - [After an address had moved to another machine, it still led to the machine that had lost it](moved-address-leads-to-its-old-machine.md)
@@ -205,6 +212,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [One hung member of etcd was enough for Mooncake writes to land in an ousted process](one-hung-etcd-member-keeps-ousted-engine.md)
 - [An endpoint that was given one port could not reach its peer after a restart without that card](one-port-endpoint-refused-after-restart.md)
 - [One slow member of etcd, beside two sound ones, cost living nodes their names](one-slow-member-loses-living-names.md)
+- [One wrong clock ousted a living holder, in an etcd that had lost nothing](one-wrong-clock-ousts-the-holder.md)
 - [After etcd lost its data, a node that knew that it had lost its name took it from the living holder](ousted-node-wins-by-its-old-time.md)
 - [A node that began with a paused peer's first address alone answered its reset, and the failed write then landed](outgrown-newcomer-answers-for-a-write-in-doubt.md)
 - [A relayed peer that reboots with only its fallback up is locked out](relayed-peer-locked-out-on-the-fallback.md)
@@ -337,6 +345,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [While etcd was away, a Mooncake peer that had failed once stayed unreachable](mooncake-needs-etcd-to-reach-known-peer.md)
 - [One request's cancellation failed another's sound Mooncake transfer](mooncake-neighbour-fails-sound-transfer.md)
 - [A Mooncake sender that was short of descriptors wrote to a process that had lost its name](mooncake-no-descriptor-reaches-ousted-process.md)
+- [Mooncake's calls raised for an unknown opcode, or a negative address or length](mooncake-number-out-of-range-raises.md)
 - [While etcd hung, threads failed each other's transfers to a peer of the release before](mooncake-old-peer-fails-while-etcd-hangs.md)
 - [Taking the status of a dead process's batches failed transfers to its living successor](mooncake-old-process-verdict-fails-live-peer.md)
 - [A member's table of buffers could make a Mooncake sender raise, or take all of its memory](mooncake-peer-table-is-trusted.md)
@@ -375,6 +384,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A peer that came back without its first lane could never be reached again](fabric-leftover-bars-successor-for-good.md)
 - [Each further endpoint that wrote to a dead, reinserted peer put off the failure of all the others](fabric-leftover-reset-restarts-deadline.md)
 - [After `fi_enable`, a fenced add by a node's old name passed the block that was tried again by its new one](fabric-lookalike-forgotten-after-enable.md)
+- [With hundreds of libfabric addresses, new regions and removals held the domain's lock for seconds](fabric-many-addresses-hold-the-lock.md)
+- [Hundreds of libfabric fences that waited for another address failed late](fabric-many-waiting-fences-fail-late.md)
 - [Once a selection of a peer's lanes had been used, its whole address failed with those lanes](fabric-narrow-spelling-takes-whole-name.md)
 - [A neighbour that had taken a peer's old port stayed one peer with it](fabric-neighbour-stays-merged.md)
 - [A newcomer on one of a libfabric peer's lanes let a failed write land on a later one](fabric-newcomer-ends-the-doubt.md)
@@ -385,6 +396,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [`fi_cq_readerr` wrote to freed memory when an entry was used twice](fabric-readerr-writes-freed-memory.md)
 - [After a peer was removed and inserted again, a failed write landed on later, confirmed ones](fabric-reinserted-peer-old-write-lands.md)
 - [A vectored write or an atomic of several words was rejected, yet applied in part](fabric-rejected-call-partly-applied.md)
+- [A relay's address took away the lanes that a libfabric peer had learnt](fabric-relay-drops-learnt-lanes.md)
 - [A libfabric peer that was first met by a relay took another node's work](fabric-relayed-peer-takes-a-neighbours-name.md)
 - [`FI_FENCE` did not order a node's old name and its new one, once its first card had another address](fabric-renumbered-peer-skips-fence.md)
 - [After two failures by a relay, a failed write landed on a later one by the node's own name](fabric-second-failure-forgets-incarnation.md)
@@ -393,6 +405,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After `fi_enable`, a libfabric operation could wait for ever](fabric-spare-peer-hangs-after-enable.md)
 - [Joining a node's old address to one of its new lanes made an address that it refused](fabric-stale-name-spoils-a-lone-lane.md)
 - [With addresses from before a restart, fenced flags stood over failed blocks](fabric-stale-spellings-pass-failed-blocks.md)
+- [A failed libfabric write landed on a confirmed one, once a standby had answered for its node](fabric-standby-ends-the-doubt.md)
 - [One stuck peer took all of a domain's room](fabric-stuck-peer-takes-domain.md)
 - [`FI_FENCE` did not order a whole name and one of its lanes, if another of its lanes was used first](fabric-third-spelling-skips-fence.md)
 - [Two nodes that listed one private address first were made one peer](fabric-two-nodes-told-alike-are-merged.md)
