@@ -334,6 +334,7 @@ void Peer::change_endpoints() {
   endpoint_ = std::move(fresh);
   in_doubt_ = false;
   question_ = Question::none;
+  if (is_resting()) ask_alone();  // It has no operation to ask for it.
 }
 
 void Peer::complete(const Completion& completion) noexcept {

@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 10 are open, 45 fixed in part and 308 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 10 are open, 45 fixed in part and 309 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -399,6 +399,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A relay's address took away the lanes that a libfabric peer had learnt](fabric-relay-drops-learnt-lanes.md)
 - [A libfabric peer that was first met by a relay took another node's work](fabric-relayed-peer-takes-a-neighbours-name.md)
 - [`FI_FENCE` did not order a node's old name and its new one, once its first card had another address](fabric-renumbered-peer-skips-fence.md)
+- [After a restart behind a selection, a libfabric write by a lone lane that was down failed once](fabric-restart-ends-a-lone-question.md)
 - [After two failures by a relay, a failed write landed on a later one by the node's own name](fabric-second-failure-forgets-incarnation.md)
 - [One write by a selection of a peer's lanes took away those that had been learnt from a lone one](fabric-selection-takes-a-lone-lanes-others.md)
 - [`fi_cntr_seterr` wiped a failure that the application had never seen](fabric-seterr-hides-lost-write.md)

@@ -293,6 +293,18 @@ TEST_F(Recovery, ALoneLaneBringsWhatItHasLearntToARelayThatIsBusy) {
   EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
 }
 
+TEST_F(Recovery, ALoneLaneThatIsDownIsHelpedByASelectionWhoseNodeHasRestarted) {
+  peer = insert(selection({0, 1}));
+  use(peer);
+  target.restart();
+  ASSERT_EQ(port.outcome(add_one(0, 0)), FI_ECONNRESET);
+  must(target.control().inject({.lane = 0}));
+  ok(fi_enable(port.ep()));
+  peer = insert(selection({0}));
+  EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
+  EXPECT_EQ(target.word(0), 1U);
+}
+
 TEST_F(Recovery, ASelectionBringsItsLanesToALoneOneThatIsDownThoughAnotherEndpointHasThemAll) {
   const Owned<fid_ep> other = port.open_endpoint();
   ok(fi_ep_bind(other.get(), &port.addresses->fid, 0));
