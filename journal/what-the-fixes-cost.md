@@ -107,7 +107,7 @@ These came after 2128e0a, and are in no table above.
 | [A Mooncake peer whose clock has stood still](bugs/mooncake-name-stays-with-ousted-process.md) | If that is first seen in an outage of etcd, transfers to it fail until that ends |
 | [Mooncake after an outage of etcd](bugs/mooncake-first-write-after-restore-lands-in-ousted-process.md) | For three seconds, the first transfer to a new or restarted peer waits. For two, every transfer asks etcd. Finding a restarted peer always takes one more round trip |
 | [An ousted node's wait](bugs/longer-lease-loses-name-to-ousted-node.md) | It is by the successor's lease if that is longer, and takes [two more requests](bugs/full-etcd-gives-name-to-ousted-node.md) a renewal |
-| [A compacted etcd](bugs/compacted-backup-gives-name-to-ousted-node.md) | A second lease for each name, which a killed holder leaves for up to a day. One more request to claim, and to release |
+| [A compacted etcd](bugs/compacted-backup-gives-name-to-ousted-node.md) | A second lease for each name, which a killed holder leaves for a day, or longer if etcd has elections. One more request to claim, and to release |
 | [Slow members of etcd](bugs/connect-fails-while-every-member-answers.md) | A call may have a connection open to each |
 | [Mooncake peers of wire version 5](bugs/mooncake-name-stays-with-ousted-process.md) | Their sender has one more thread, and asks etcd four times a second |
 | [Renewals in a slow etcd](bugs/slow-etcd-still-expires-a-living-name.md) | More requests, with less rest between them. They [go round the members](bugs/one-slow-member-loses-living-names.md), a hung one too |

@@ -219,6 +219,8 @@ Result<JsonValue> Gateway::post_in_turn(std::string_view path, const JsonText& r
       }
       failures += fmt::format("{}{}: {}", failures.empty() ? "" : "; ", url_in(each->turn()),
                               reply->error().message());
+      // It may have kept the last descriptors from the others, and would do so again.
+      if (each->turn() == 0 && turn > 0) preferred_ = (first + 1) % urls_.size();
       if (each->turn() == turn && untried > 1) next_at = Clock::now();
       each = open.erase(each);
     }

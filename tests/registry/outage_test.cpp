@@ -8,6 +8,7 @@
 #include "lanes/socket.hpp"
 #include "registry/etcd.hpp"
 #include "registry/etcd_server.hpp"
+#include "support/descriptors.hpp"
 #include "support/forwarder.hpp"
 #include "support/handoffs.hpp"
 #include "support/pair.hpp"
@@ -248,6 +249,27 @@ TEST(SlowEtcdTimed, ARenewalWorksThoughTheLastMemberIsDeadAndTheRestAreSlow) {
   const registry::LeaseId lease = must(client.grant(1h));
   slow = true;
   EXPECT_THAT(client.renew(lease, {.failover = 3s}), Succeeds());  // As with the default lease.
+}
+
+TEST(SlowEtcdTimed, AMemberThatHangsDoesNotKeepTheLastDescriptorForGood) {
+  EtcdServer etcd;
+  std::atomic<bool> hangs = false;
+  const Forwarder first(must(SocketAddress::parse(etcd.endpoint())), [&](const auto& /*passage*/) {
+    while (hangs) std::this_thread::sleep_for(10ms);
+  });
+  registry::Etcd client({{first.front().to_string(), etcd.endpoint()}});
+  const registry::LeaseId lease = must(client.grant(1h));
+  hangs = true;
+  const bool has_renewed = [&] {
+    const DescriptorLimit limit(256);
+    std::vector<lanes::Socket> taken;
+    while (auto one = lanes::Socket::listen({.ip = first.front().ip})) {
+      taken.push_back(std::move(*one));
+    }
+    return client.renew(lease, {.failover = 3s}) || client.renew(lease, {.failover = 3s});
+  }();
+  hangs = false;
+  EXPECT_TRUE(has_renewed);
 }
 
 TEST(SlowEtcdTimed, ALeaseOutlastsTheRequestsThatWriteItsEntryAgain) {

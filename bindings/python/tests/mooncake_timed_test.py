@@ -470,6 +470,19 @@ def test_nor_if_it_tells_no_times(spawn, etcd_server, monkeypatch, others):
             raise Misled
 
 
+def test_one_that_tells_no_times_is_not_replaced_by_gaining_a_lane(spawn, etcd_server, monkeypatch):
+    monkeypatch.setattr(stile._core, "TIMES_NAME", "as if it were of an earlier release")
+    etcd, name = etcd_server.address, private_host()
+    near, far = Near("127.0.0.1", etcd), Far(spawn, name, etcd).register()
+    far.name = name
+    assert near.write(far) == 0
+    process = near.engine._running().peer(name)._process
+    process.address = stile.Address(process.address.lanes[0])  # As if the rest had come later.
+    time.sleep(1)
+    etcd_server.stop()
+    assert near.write(far) == 0
+
+
 def test_nor_if_its_clock_has_stood_still(spawn, etcd_server):
     etcd, name = etcd_server.address, private_host()
     near = Near("127.0.0.1", etcd)

@@ -59,6 +59,10 @@ def _ask_about(
     was_replaced = process.replaced
     del process  # It would keep the engine.
     holder = registry.find(name)
-    # What a transfer has learnt meanwhile may be newer than this.
-    if (process := known()) is not None and (was_replaced or holder != process.address):
-        process.replaced = holder != process.address
+    if (process := known()) is None:
+        return
+    # Its own address changes as a card comes up, or is renumbered.
+    if set(holder.lanes).isdisjoint(process.address.lanes):
+        process.replaced = True
+    elif was_replaced and holder == process.address:  # What a transfer has learnt may be newer.
+        process.replaced = False
