@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 10 are open, 45 fixed in part and 309 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 10 are open, 47 fixed in part and 310 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -35,6 +35,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A stranger who kept the backlog full failed every new endpoint](k14-stranger-blocks-new-connections.md)
 - [With 96 trains into one node, blocks and the node's own gets waited 5 to 10 s](k17-siege-steps-take-over-three-seconds.md)
 - [`lookup` returned another node's value](k2-wrong-node-answers.md)
+- [A lane that the peer never had keeps its successor out](lane-peer-never-had-locks-out.md)
 - [A large put whose first page is slow fails after two seconds](large-put-fails-on-its-first-slow-page.md)
 - [A peer that restarted with one card stops answering to its old address when another comes up renumbered](late-starter-disowns-its-old-address.md)
 - [A node that started with one card, at an address that had been a later lane of a living peer, passed for that peer](late-starter-passes-for-living-peer.md)
@@ -64,6 +65,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [With 1,024 descriptors and a full link, turns took seconds, and living peers failed with no fault](turns-on-a-full-link-fail-living-peers.md)
 - [In an uneven crowd on a very slow link, more endpoints fail at the limit of 30 s than used to](uneven-crowd-fails-more-at-30s.md)
 - [An outage of 1.2 s failed an endpoint, if what came back was a fallback that it had never used](unused-fallback-waits-for-arp.md)
+- [A node on wildcards disowned its address once the first card had lost its own](wildcard-disowns-lost-address.md)
 - [On a full link an endpoint's work could stand still for over a second, with no fault](work-stands-still-on-a-full-link.md)
 
 ## Fixed
@@ -173,7 +175,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Two cards that exchanged addresses left a lane down, if the other was named by subnet](swap-with-a-subnet-lane-leaves-one-down.md)
 - [When an address moved from one lane's card to another's, both lanes stayed down](swapped-addresses-take-both-lanes-down.md)
 - [A node on wildcards disowned the addresses that its machine got after it had started](wildcard-disowns-later-addresses.md)
-- [A node on wildcards disowned its address once the first card had lost its own](wildcard-disowns-lost-address.md)
 
 ### Names, etcd and who answers
 
@@ -197,7 +198,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A node that had only just seen its successor in an emptied etcd took the name after a restore](glimpse-of-successor-wins-the-name.md)
 - [While one follower of etcd hung, a second node could take a living node's name](hung-etcd-follower-gives-away-living-name.md)
 - [After etcd's leader had hung, a claimant took the name of a living holder](hung-etcd-leader-gives-away-living-name.md)
-- [A lane that the peer never had keeps its successor out](lane-peer-never-had-locks-out.md)
+- [A hung member of etcd cost a node that was out of descriptors its name](hung-member-keeps-last-descriptor.md)
 - [A node on another machine took a living node's name, if one lane was spelt the same](live-name-stolen-by-shared-lane.md)
 - [A peer that has its addresses by local routes is locked out after a restart without one of them](local-routes-hide-a-restart.md)
 - [After etcd lost its data, an ousted node took the name from a successor that had a longer lease](longer-lease-loses-name-to-ousted-node.md)
@@ -232,6 +233,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A living node's name expired while etcd took 1.7 s for each answer](slow-etcd-still-expires-a-living-name.md)
 - [An agent that was waiting for a dead node's name ignored SIGTERM](stop-ignored-while-claiming.md)
 - [A node that listened on every address passed for any peer one of whose addresses had moved to its machine](wildcard-neighbour-passes-for-living-peer.md)
+- [A write landed after a reset, at a peer on a wildcard of which one card had moved](wildcard-peer-taken-for-dead.md)
 - [A node that listened on `0.0.0.0` took the name of a living node on its machine's IPv6 address](wildcard-takes-living-ipv6-nodes-name.md)
 
 ### The agent and its region
@@ -360,6 +362,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [On a slow path, a Mooncake write landed in a registration made well after its half second](mooncake-slow-path-takes-later-registration.md)
 - [With one Mooncake peer under two names, a failed write's bytes landed on a later write that returned 0](mooncake-two-names-late-bytes.md)
 - [A Mooncake transfer that waited for a slow peer used the next request's local buffer](mooncake-waiting-transfer-takes-next-buffer.md)
+- [A Mooncake peer of wire version 5 that gained a lane was taken to have been replaced](mooncake-watch-takes-a-new-lane-for-a-successor.md)
 - [After a restore of etcd, transfers to a living Mooncake peer fail for some seconds](restored-predecessor-fails-a-mooncake-peer.md)
 
 ### libfabric and MPI

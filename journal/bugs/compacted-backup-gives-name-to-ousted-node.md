@@ -13,7 +13,7 @@ its time has lost data. If etcd does not answer that either, the next renewal as
 
 **What is left.** After 22 to 24 hours without a renewal, the trace may have run out by itself. The node then leaves the name where it is, as it does if etcd failed before it had left a trace. A trace that never ended would pile up with every crash.
 
-**Cost.** One more request for a claim, and for its release, and two an hour. A holder that is killed leaves an empty lease in etcd for up to a day.
+**Cost.** One more request for a claim, and for its release, and two an hour. A holder that is killed leaves an empty lease in etcd for a day, or longer if etcd has elections.
 
 **Test.** `SleepingPredecessor.GivesWayThoughTheBackupHasBeenCompacted` and `.GivesWayThoughTheCompactedBackupLacksItsLease` in tests/registry/names_test.cpp fail without the fix.
 `.KnownIssueKeepsTheNameIfACompactedBackupComesADayLater` is expected to fail.

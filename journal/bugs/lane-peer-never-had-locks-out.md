@@ -1,6 +1,6 @@
 # A lane that the peer never had keeps its successor out
 
-**Status:** fixed. It came with [the call for evidence of death](paused-peer-is-taken-for-dead.md).
+**Status:** fixed in part: not for a peer that is of an earlier release or on a wildcard, or some of whose lanes the endpoint leaves out. It came with [the call for evidence of death](paused-peer-is-taken-for-dead.md).
 
 **Found by** independent testing of the fixes to how a peer is recognised.
 
@@ -13,4 +13,6 @@ So it did for an endpoint that had been given the usual address while a card was
 
 **Cost.** Such an endpoint is now as open as any other to [a node that takes over all of a peer's addresses](reset-forgets-the-node-that-has-the-work.md), if that has the peer's card and host name as well.
 
-**Test.** `AddressesTimed.AContainerThatIsMadeAnewNeedsNoCardThatTheLastOneLacked` in tests/ports/identity_test.cpp and `UnlistedLane.DoesNotHide…` in tests/node/peer_lanes_test.cpp, which fail without the fix.
+**What is left.** At first the fix covered those three cases too, and [let a write land late](wildcard-peer-taken-for-dead.md): an unlisted lane may lead to such a peer. A lock-out is the lesser harm.
+
+**Test.** `AddressesTimed.AContainerThatIsMadeAnewNeedsNoCardThatTheLastOneLacked` in tests/ports/identity_test.cpp and `UnlistedLane.DoesNotHide…` in tests/node/peer_lanes_test.cpp, which fail without the fix. `UnlistedLane.KnownIssue…` shows what is left.

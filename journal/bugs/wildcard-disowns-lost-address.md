@@ -1,6 +1,6 @@
 # A node on wildcards disowned its address once the first card had lost its own
 
-**Status:** fixed. It came with [following the machine's addresses](wildcard-disowns-later-addresses.md).
+**Status:** fixed in part: not if the node lost that address before it had the others, or has those by local routes. It came with [following the machine's addresses](wildcard-disowns-later-addresses.md).
 
 **Found by** independent testing of that fix.
 
@@ -10,4 +10,6 @@
 
 **Fix.** It remembers its machine's addresses as they were before each loss: the first time, and the last fifteen. A lost address counts if the machine had it together with the one that was dialled, so that two which came and went apart do not add up to another node's address.
 
-**Test.** `Ports.ANodeOnWildcardsStillAnswersToAnAddressWhoseFirstLaneItHasLost` in tests/ports/link_state_test.cpp, which fails without the fix, and `AHost.*` there.
+**What is left.** Such a node sees the same as one whose old first address has gone to another node, whose second address has then come here. To answer would take that node's lookups, so the rule stays.
+
+**Test.** `Ports.ANodeOnWildcardsStillAnswersToAnAddressWhoseFirstLaneItHasLost` in tests/ports/link_state_test.cpp, which fails without the fix, and `AHost.*` there. tests/known/wildcard-disowns-lost-address is expected to fail.

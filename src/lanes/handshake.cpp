@@ -8,6 +8,7 @@
 #include <cstddef>
 #include <functional>
 #include <numeric>
+#include <utility>
 
 #include "values/check.hpp"
 
@@ -76,6 +77,7 @@ Address unpack(const Handshake::Lanes& packed) {
 }
 
 /// What a verdict has in the sockets that it does not count. Of over 12 lanes, not all ids fit.
+/// The word after the last lane's id is 1 if the node listens on a wildcard.
 struct Ids {
   ports::HostIds host;
   PortIds ports{};
@@ -86,7 +88,7 @@ MutableBytes room_for_ids(Handshake::Lanes& packed) {
   const MutableBytes spare = std::as_writable_bytes(std::span(packed.sockets).subspan(count));
   constexpr std::size_t kIdBytes = sizeof(PortIds::value_type);
   return spare.first(
-      std::min(offsetof(Ids, ports) + kIdBytes * count, spare.size() / kIdBytes * kIdBytes));
+      std::min(offsetof(Ids, ports) + kIdBytes * (count + 1), spare.size() / kIdBytes * kIdBytes));
 }
 
 // A dialler may never use a lane, such as the fallback, until it meets a successor there.
@@ -100,6 +102,8 @@ void add_ids(Handshake::Lanes& packed, const Identity& self, const ports::Host& 
     // A wildcard's address may have come since the host was read.
     if (ids.ports[at] == 0) ids.ports[at] = host.port_id(bound);
   }
+  if (packed.count < kMaxLanes)
+    ids.ports[packed.count] = std::ranges::any_of(self.listening, &SocketAddress::is_wildcard);
   const MutableBytes room = room_for_ids(packed);
   std::ranges::copy(bytes_of(ids).first(room.size()), room.begin());
 }
@@ -330,7 +334,9 @@ tl::unexpected<Error> Handshake::fail_as_damaged() {
 }
 
 Answerer Handshake::answerer() const {
-  const Ids ids = ids_in(verdict_.address);
+  Ids ids = ids_in(verdict_.address);
+  const std::size_t count = verdict_.address.count;
+  const bool on_wildcard = count < kMaxLanes && std::exchange(ids.ports[count], 0) != 0;
   return {.address = unpack(verdict_.address),
           .lane = verdict_.lane,
           .recognition = verdict_.recognition,
@@ -339,7 +345,8 @@ Answerer Handshake::answerer() const {
           .key = peer_key(),
           .port_id = std::bit_cast<std::uint32_t>(challenge_.voucher),
           .port_ids = ids.ports,
-          .host = ids.host};
+          .host = ids.host,
+          .on_wildcard = on_wildcard};
 }
 
 // HKDF's first step, with the cluster key for its salt. Both nonces make it this connection's

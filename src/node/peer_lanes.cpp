@@ -282,7 +282,13 @@ void PeerLanes::note_met(LaneId lane, const lanes::Answerer& answerer) noexcept 
   const protocol::Incarnation who{lanes::fingerprint(answerer.key)};
   if (std::exchange(last_met_, who) != who) port_ids_ = {};
   host_ = answerer.host;
-  told_ = PeerBoard::key_of(answerer.address);
+  const bool tells_all_ids = host_ != ports::HostIds();
+  // An unlisted lane may lead to its wildcard, of which an older node does not tell, or by a relay
+  // to a lane that is not dialled.
+  const auto is_dialled = [&](const LaneAddress& each) { return has(address(), each.socket); };
+  const bool is_all = tells_all_ids && !answerer.on_wildcard &&
+                      std::ranges::all_of(answerer.address.lanes, is_dialled);
+  told_ = is_all ? PeerBoard::key_of(answerer.address) : PeerBoard::Key{};
   is_newly_redirected_ = false;
   const LaneSet were_direct = std::exchange(direct_lanes_, 0);
   relayed_lanes_ = 0;
@@ -291,7 +297,6 @@ void PeerLanes::note_met(LaneId lane, const lanes::Answerer& answerer) noexcept 
   const auto is_withdrawn = [&](std::uint32_t id) {
     return std::ranges::count(spare, id) > 0 && std::ranges::count(answerer.port_ids, id) == 0;
   };
-  const bool tells_all_ids = host_ != ports::HostIds();
   for (unsigned at = 0; at < address().lanes.size(); ++at) {
     const LaneId each = this->lane(at);
     const unsigned place = place_of(socket(each), answerer.address);

@@ -195,7 +195,7 @@ class PeerLanes {
   std::optional<protocol::Incarnation> last_met_;
   lanes::PortIds port_ids_{};  // Its own, by LaneId. After those, all that its verdict told.
   ports::HostIds host_;
-  PeerBoard::Key told_{};  // A digest of its address.
+  PeerBoard::Key told_{};  // A digest of its address, if no other lane can lead to it.
   Layout layout_;
 };
 

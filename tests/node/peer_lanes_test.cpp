@@ -67,13 +67,12 @@ TEST_F(HungPeer, MayHaveGivenUpOneAndStillLive) {
   EXPECT_FALSE(takes(process(2, "10.0.0.2:7000", {11}), std::chrono::seconds(1)));
 }
 
-/// The endpoint was given a second lane, which the peer does not list. Both are of version 6.
+/// The endpoint was given a second lane, which the peer does not list. Its container is made anew.
 class UnlistedLane : public HungPeer {
  protected:
   static lanes::Answerer with_one_lane(std::uint8_t key, std::uint32_t id) {
     lanes::Answerer it = process(key, "10.0.0.2:7000", {id});
-    it.port_ids = {};
-    it.host = {};
+    it.host.network = key;
     return it;
   }
   void SetUp() override { given.note_met(protocol::LaneId{0}, with_one_lane(1, 11)); }
@@ -93,6 +92,22 @@ TEST_F(UnlistedLane, DoesNotHideARestartOnThePeersCard) {
 
 TEST_F(UnlistedLane, CountsIfThePeerHasAnsweredThere) {
   given.note_met(protocol::LaneId{1}, with_one_lane(1, 13));
+  EXPECT_FALSE(takes_a_newcomer(11));
+}
+
+// So a successor that has all that such a peer had is kept out: a late write would be worse.
+TEST_F(UnlistedLane, OrIfThePeerIsTooOldToTellOfAWildcard) {
+  lanes::Answerer old = with_one_lane(1, 11);
+  old.port_ids = {};
+  old.host = {};
+  given.note_met(protocol::LaneId{0}, old);
+  EXPECT_FALSE(takes_a_newcomer(11));
+}
+
+TEST_F(UnlistedLane, KnownIssueKeepsOutTheSuccessorOfAPeerOnAWildcard) {
+  lanes::Answerer peer = with_one_lane(1, 11);
+  peer.on_wildcard = true;
+  given.note_met(protocol::LaneId{0}, peer);
   EXPECT_FALSE(takes_a_newcomer(11));
 }
 

@@ -564,6 +564,30 @@ TEST_F(MovedCardTimed, NorIfThePeersOtherLanesAreBehindRelays) {
   EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
 }
 
+TEST_F(MovedCardTimed, NorIfALaneThatIsCutOffLeadsToThePeersWildcard) {
+  Config config = config_of("0.0.0.0:7002");
+  config.lanes.at(0).advertise = "10.0.0.2:7002";
+  network->break_switch(1);
+  peer = start_as(*b, config);
+  endpoint = connect("10.0.0.2:7002,+10.0.1.2:7002");
+  await_the_fabric();
+  lose_a_put();
+  move_it();
+  neighbour = start_as(other, config);
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
+TEST_F(MovedCardTimed, NorIfItLeadsByARelayToThePeersLoopback) {
+  network->break_switch(1);
+  peer = start(*b, "%eth0:7002,127.0.0.1:7003");
+  endpoint = connect("10.0.0.2:7002,+10.0.1.2:7003");
+  await_the_fabric();
+  lose_a_put();
+  move_it();
+  neighbour = start(other, "%eth0:7002,127.0.0.1:7003");
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
 TEST_F(MovedCardTimed, NorAfterARedirectToThePeersOwnAddress) {
   lose_a_put();
   must(endpoint->redirect(peer->address()));
@@ -995,6 +1019,8 @@ TEST_F(FloatingAddressesTimed, NoResetSucceedsWhereOneSuchRouteHasMovedWithAPutI
   a->ip(fmt::format("route add local {}/32 dev lo", floating(0)));
   const Node standby = start_as(*a, lanes_at(1, true));
   EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  const std::string why = state().lanes[0].last_error;
+  EXPECT_TRUE(why.starts_with("another node")) << why;
 }
 
 TEST_F(AddressesTimed, AContainerThatIsMadeAnewIsTakenAtAddressesThatItDoesNotAdvertise) {
