@@ -91,7 +91,9 @@ TEST_F(UnlistedLane, DoesNotHideARestartOnThePeersCard) {
 }
 
 TEST_F(UnlistedLane, CountsIfThePeerHasAnsweredThere) {
-  given.note_met(protocol::LaneId{1}, with_one_lane(1, 13));
+  lanes::Answerer there = with_one_lane(1, 11);
+  there.port_id = 13;
+  given.note_met(protocol::LaneId{1}, there);
   EXPECT_FALSE(takes_a_newcomer(11));
 }
 
