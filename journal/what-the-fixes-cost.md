@@ -79,7 +79,20 @@ One pair made 3,498 handoffs of 2 MiB a second (3,387 to 3,668), against 3,702 (
 | [The packaged agent's region](bugs/planted-region-is-believed.md) | A new installation has it in `/run`, where there is less room |
 | Alerts | [A slow lane's](bugs/slow-lane-alert-comes-and-goes.md) comes a minute later, and [flaps](bugs/one-flap-fires-flapping-with-brief-endpoints.md) that end within three minutes fire none |
 
-These came after 2128e0a, and are in no table above.
+## Wire version 7
+
+The same comparison, of d4a92ae with 4e97994, which is release 0.2.1. The other rows were not kept.
+
+| Scoreboard, lower is better | Before | After | Target |
+|---|---|---|---|
+| `free`, p99 | 0.76 (0.67 to 0.83) | **1.01** (1.00 to 1.05) | |
+| `free`, CPU | 1.75 (1.73 to 1.75) | **2.14** (2.13 to 2.22) | |
+| `port` | 1.04 (0.92 to 1.12) | 1.02 (0.92 to 1.15) | 1.3 |
+| `rails` | 1.23 (1.19 to 1.34) | 1.13 (1.13 to 1.21) | 1.3 |
+| `full`, p99 | 1.00 (1.00 to 1.03) | 1.01 (1.00 to 1.01) | 1 |
+| `full`, CPU | 2.74 (2.61 to 2.93) | **4.58** (4.51 to 4.74) | 1.8 |
+
+These fixes came between 2128e0a and that.
 
 | Fix | What it costs |
 |---|---|
