@@ -98,6 +98,7 @@ These came after 2128e0a, and are in no table above.
 | [Evidence of death](bugs/paused-peer-is-taken-for-dead.md) | With a write in doubt, resets fail at a peer that returns without some of its addresses, if it was or is of wire version 6, is a container made anew, or has rebooted with no `/etc/machine-id`. So they do at [one of version 5, or behind a dark relay after a reboot](bugs/restart-with-a-dark-lane-locked-out.md). That lasts until those lanes are back, or a `redirect()`. An endpoint is about 50 bytes larger |
 | [Lanes left out, and relays that are down](bugs/reset-forgets-the-node-that-has-the-work.md) | With a write in doubt, a standby on another machine needs the addresses of the lanes that an endpoint does not use too, and to answer at all its relays, and at any address of the peer that is dialled and not advertised |
 | [A lane that the peer never had](bugs/lane-peer-never-had-locks-out.md) | It no longer guards a write in doubt against a node that has the peer's card, host name and whole address |
+| [A socket that was given up](bugs/vacated-socket-passes-for-a-restart.md) | A descriptor for each of a node's last 16. While that node lives, a restart of the socket's new owner is not known by its port id |
 | [An unlisted lane](bugs/wildcard-peer-taken-for-dead.md) | With a write in doubt and such a lane dark, resets fail at the successor of a peer that was of an earlier release or on a wildcard. With 0.2.0 they succeeded |
 | [A node with one later lane](bugs/late-starter-passes-for-living-peer.md) | A new endpoint does not take it for the peer while some machine answers at one of the peer's other addresses |
 | [The process behind a name](bugs/member-joins-anothers-session.md) | One more key in etcd. A restart between `connect` and the first operation gives `peer_restarted` |

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "lanes/ports/vacated.hpp"
 #include "lanes/socket.hpp"
 #include "node/agent.hpp"
 #include "registry/etcd.hpp"
@@ -616,6 +617,99 @@ TEST_F(MovedCardTimed, KnownIssueOneDoesAtACloneIfThePeerIsCutOff) {
   if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   const Machine clone("d", after_a_reboot());
   const Errc reset = reset_with_the_peer_cut_off_and_its_card_in(clone);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(reset, Errc::ok), "reset");
+}
+
+/// The peer's first card is renumbered, and the peer hangs and is cut off. The card then gets its
+/// old address back, beside the new one, and another node on that machine listens there.
+class VacatedSocketTimed : public Addresses {
+ protected:
+  static constexpr auto kVacated = "10.0.0.2:7001";
+
+  /// The relay hides from the origin that the peer has moved.
+  void start_behind_a_relay() {
+    Config config = config_of("%eth1:7002,%eth0:7001");
+    config.lanes.at(1).advertise = "10.0.0.50:7001";
+    relay("10.0.0.50", "10.0.0.2");
+    peer = start_as(*b, config);
+    endpoint = origin->connect(peer->address());
+    await_the_fabric();
+  }
+  void move_to(unsigned host) {
+    const std::string ip = fmt::format("10.0.0.{}", host);
+    b->ip("address flush dev eth0");
+    b->ip(fmt::format("address add {}/24 dev eth0", ip));
+    await("the new address", [&] {
+      return peer->snapshot().ports.at(1).address == must(SocketAddress::parse(ip + ":7001"));
+    });
+    await("the old socket is closed", [&] {
+      return b->inside([] {
+                return lanes::Socket::listen_ahead(must(SocketAddress::parse(kVacated)));
+              }).has_value() != (host == 2);
+    });
+  }
+  Errc reset_beside(const Config& config) {
+    lose_a_put();
+    network->break_switch(1);
+    b->ip("address add 10.0.0.2/24 dev eth0");
+    neighbour = start_as(*b, config);
+    return reach(*endpoint);
+  }
+
+  std::optional<Node> neighbour;
+};
+
+TEST_F(VacatedSocketTimed, NoResetSucceedsThereUntilThePeerIsDead) {
+  start_behind_a_relay();
+  move_to(9);
+  ASSERT_EQ(reach(*endpoint), Errc::ok);
+  ASSERT_EQ(reset_beside(config_of(kVacated)), Errc::peer_failed);
+  EXPECT_THAT(state().lanes[1].last_error, testing::StartsWith("another node"));
+  end_the_peer();
+  network->mend_switch(1);
+  a->ip("neighbour flush all");
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(VacatedSocketTimed, NorAtAWildcardThatHasTwoOfWhichTheOriginHasNotHeard) {
+  peer = start(*b, "%eth0:7001,%eth1:7002,%eth2:7003");
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  lose_a_put();
+  // A bridge has the hardware address of its card.
+  for (const unsigned rail : {0, 1}) {
+    b->ip(fmt::format("address flush dev eth{}", rail));
+    b->ip(fmt::format("link add name bridge{} up type bridge", rail));
+    b->ip(fmt::format("link set dev eth{0} master bridge{0}", rail));
+    b->ip(fmt::format("address add 10.0.{0}.2/24 dev bridge{0}", rail));
+  }
+  Config config = config_of("0.0.0.0:7001,0.0.0.0:7002");
+  for (const unsigned rail : {0, 1})
+    config.lanes.at(rail).advertise = fmt::format("10.0.{}.2:0", rail);
+  await("the peer has let go",
+        [&] { return b->inside([&] { return Node::start(config); }).has_value(); });
+  neighbour = start_as(*b, config);
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
+TEST_F(VacatedSocketTimed, APeerThatHasGotItBackIsKnownByItAfterARestart) {
+  start_behind_a_relay();
+  move_to(9);
+  move_to(2);
+  await("the relay leads to it again",
+        [&] { return reach(*endpoint) != Errc::ok || works(state().lanes[1].state); });
+  lose_a_put();
+  network->break_switch(1);
+  end_the_peer();
+  peer = start(*b, kVacated);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+// Expected to fail: the mark is gone. A peer of an earlier release leaves none.
+TEST_F(VacatedSocketTimed, KnownIssueOneSucceedsIfThePeerHasGivenUpManySince) {
+  start_behind_a_relay();
+  for (unsigned moves = 0; moves <= ports::VacatedSockets::kMost; ++moves) move_to(9 + moves);
+  const Errc reset = reset_beside(config_of(kVacated));
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(reset, Errc::ok), "reset");
 }
 

@@ -162,8 +162,9 @@ std::uint32_t id_of(std::string_view text) {
   return static_cast<std::uint32_t>(lanes::checksum(std::as_bytes(std::span(text)))) | 1U;
 }
 
-std::uint32_t id_of(std::uint64_t place, const SocketAddress& socket) {
+std::uint32_t id_of(const Host& host, std::uint64_t place, const SocketAddress& socket) {
   if (place == 0) return 0;
+  if (std::ranges::count(host.inherited, socket) > 0) place ^= host.incarnation;
   const std::array parts{place, lanes::checksum(std::as_bytes(std::span(socket.ip))),
                          std::uint64_t{socket.port}};
   return static_cast<std::uint32_t>(lanes::checksum(std::as_bytes(std::span(parts)))) | 1U;
@@ -252,11 +253,11 @@ std::uint32_t Host::port_id(const SocketAddress& socket) const {
     place = interface.is_card ? interface.card_id : ids.network;
     if (interface.card_id != 0) break;
   }
-  return id_of(place, socket);
+  return id_of(*this, place, socket);
 }
 
 std::uint32_t Host::port_id_in_namespace(const SocketAddress& socket) const {
-  return id_of(ids.network, socket);
+  return id_of(*this, ids.network, socket);
 }
 
 // The file has the routes of every table. A local route for all addresses is a transparent

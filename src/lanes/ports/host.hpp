@@ -64,6 +64,9 @@ struct Host {
   HostIds ids{};
   /// All its addresses, just before each time that it lost one: the first time, and the last few.
   std::vector<std::vector<SocketAddress>> earlier{};
+  /// Where the node listens, though a living one has before it. See VacatedSockets.
+  std::vector<SocketAddress> inherited{};
+  std::uint64_t incarnation = 0;  ///< The node's. The port ids of those sockets depend on it.
 
   /// It may wait for a lock that drivers hold while links change, so it is not for I/O threads.
   [[nodiscard]] static Result<Host> read();
