@@ -76,12 +76,17 @@ Address unpack(const Handshake::Lanes& packed) {
   return address;
 }
 
-/// What a verdict has in the sockets that it does not count. Of over 12 lanes, not all ids fit.
+/// What a verdict has in the sockets that it does not count.
 /// The word after the last lane's id is 1 if the node listens on a wildcard.
 struct Ids {
   ports::HostIds host;
   PortIds ports{};
 };
+
+/// With more, not all ids fit, nor does that word.
+constexpr std::size_t kMostLanesWithAllIds = 12;
+static_assert(offsetof(Ids, ports) + sizeof(PortIds::value_type) * (kMostLanesWithAllIds + 1) <=
+              sizeof(SocketAddress) * (kMaxLanes - kMostLanesWithAllIds));
 
 MutableBytes room_for_ids(Handshake::Lanes& packed) {
   const std::size_t count = std::min<std::size_t>(packed.count, kMaxLanes);
@@ -336,7 +341,7 @@ tl::unexpected<Error> Handshake::fail_as_damaged() {
 Answerer Handshake::answerer() const {
   Ids ids = ids_in(verdict_.address);
   const std::size_t count = verdict_.address.count;
-  const bool on_wildcard = count < kMaxLanes && std::exchange(ids.ports[count], 0) != 0;
+  const bool on_wildcard = count > kMostLanesWithAllIds || std::exchange(ids.ports[count], 0) != 0;
   return {.address = unpack(verdict_.address),
           .lane = verdict_.lane,
           .recognition = verdict_.recognition,

@@ -66,7 +66,7 @@ struct Answerer {
   std::uint32_t port_id = 0;  ///< Of the socket that took the connection. Zero if it told none.
   PortIds port_ids{};         ///< Of the lanes of `address`. Zeros before version 7,
   ports::HostIds host{};      ///< as are these.
-  bool on_wildcard = false;   ///< It listens at more than `address`. False before version 7.
+  bool on_wildcard = false;   ///< It may listen at more than `address`. Untold before version 7.
 };
 
 class Handshake {

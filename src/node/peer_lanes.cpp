@@ -283,6 +283,8 @@ void PeerLanes::note_met(LaneId lane, const lanes::Answerer& answerer) noexcept 
   if (std::exchange(last_met_, who) != who) port_ids_ = {};
   host_ = answerer.host;
   const bool tells_all_ids = host_ != ports::HostIds();
+  // Then any lane may be a relay that it advertises.
+  const bool has_no_room = answerer.address.lanes.size() == kMaxLanes;
   // An unlisted lane may lead to its wildcard, of which an older node does not tell, or by a relay
   // to a lane that is not dialled.
   const auto is_dialled = [&](const LaneAddress& each) { return has(address(), each.socket); };
@@ -303,7 +305,8 @@ void PeerLanes::note_met(LaneId lane, const lanes::Answerer& answerer) noexcept 
     if (place < answerer.address.lanes.size()) {
       direct_lanes_ |= bit(each);
       if (answerer.port_ids[place] != 0) port_ids_[raw(each)] = answerer.port_ids[place];
-      if (answerer.port_ids[place] == 0 && tells_all_ids) relayed_lanes_ |= bit(each);
+      if (answerer.port_ids[place] == 0 && (tells_all_ids || has_no_room))
+        relayed_lanes_ |= bit(each);
     } else if (!follows_) {
       relayed_lanes_ |= bit(each);
       // A socket that it has given up may go to another process while it lives.

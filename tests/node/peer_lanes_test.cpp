@@ -118,6 +118,38 @@ TEST_F(UnlistedLane, OrIfItConnects) {
   EXPECT_FALSE(takes_a_newcomer(11));
 }
 
+/// Its verdict has no room to say which lanes are relays. The last refuses, and another machine has
+/// the address of the rest.
+class WidePeer : public HungPeer {
+ protected:
+  static bool takes_that_machine(unsigned count, const ports::HostIds& host) {
+    std::string text;
+    for (unsigned at = 1; at < count; ++at) text += "10.0.0.2:" + std::to_string(7000 + at) + ",";
+    lanes::Answerer it = process(1, text + "10.0.1.2:7000", {11});
+    it.host = host;
+    node::PeerLanes peer(it.address);
+    peer.note_met(protocol::LaneId{0}, it);
+    peer.note_refused(peer.lane(count - 1), kHungAt, kHungAt);
+    const node::PeerLanes::Predecessor old{.may_yet_write = true, .silent_since = kHungAt};
+    return peer.vet_successor(protocol::LaneId{0}, process(2, "10.0.0.2:7001", {21}), old, kHungAt)
+        .has_value();
+  }
+};
+
+TEST_F(WidePeer, IsNotTakenForDeadBecauseWhatMayBeARelayRefuses) {
+  EXPECT_FALSE(takes_that_machine(kMaxLanes, {}));
+}
+
+// Expected to fail: the same, if that lane was its own and it is dead.
+TEST_F(WidePeer, KnownIssueKeepsOutAStandby) {
+  EXPECT_FALSE(takes_that_machine(kMaxLanes - 1, {.machine = 1, .boot = 1, .network = 1}));
+}
+
+// Expected to fail: that lane may be a relay, but such a peer tells no ids however few its lanes.
+TEST_F(WidePeer, KnownIssueOneOfVersion6IsTakenForDead) {
+  EXPECT_TRUE(takes_that_machine(2, {}));
+}
+
 /// It gives up the first two of its four sockets, and then hangs with a write in doubt.
 class ShrunkenPeer : public HungPeer {
  protected:

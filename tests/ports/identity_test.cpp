@@ -578,6 +578,21 @@ TEST_F(MovedCardTimed, NorIfALaneThatIsCutOffLeadsToThePeersWildcard) {
   EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
 }
 
+TEST_F(MovedCardTimed, NorIfThatPeerHasTooManyLanesToTellOfIt) {
+  Config config = config_of("0.0.0.0:7002");
+  config.lanes.clear();
+  for (unsigned port = 7002; port < 7002 + 13; ++port)
+    config.lanes.push_back({fmt::format("0.0.0.0:{}", port), "10.0.0.2:0"});
+  network->break_switch(1);
+  peer = start_as(*b, config);
+  endpoint = connect(peer->address().to_string() + ",+10.0.1.2:7002");
+  ASSERT_EQ(ping(), Errc::ok);
+  lose_a_put();
+  move_it();
+  neighbour = start_as(other, config);
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
 TEST_F(MovedCardTimed, NorIfItLeadsByARelayToThePeersLoopback) {
   network->break_switch(1);
   peer = start(*b, "%eth0:7002,127.0.0.1:7003");
