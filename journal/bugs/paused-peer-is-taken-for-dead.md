@@ -19,7 +19,7 @@ A node that lives gives up a socket when its address leaves the card, and a clon
 The ids take 12 bytes of the verdict's spare room, so a node of 16 lanes tells none.
 
 **What is left, and why.** A second machine with the peer's name, machine id and card, while the peer is silent on every other lane. It sends the bytes that the peer's own machine would after a reboot with that card alone, which promise 9 says must be taken.
-Only the firmware's UUID differs, which the id includes if the node may read it. That takes root, and has not been tested. A copy of a running machine's memory has even its boot id.
+Only the firmware's UUID differs, which the id includes if the node may read it. That takes root, and then keeps the clone out (`FirmwareTimed.ACloneWithAnotherUuid…`). A copy of a running machine's memory has even its boot id.
 
 **Test.** `MovedCardTimed.NorIf*`, `…NorThen…` and `…NorAfterARedirect…` in tests/ports/identity_test.cpp fail without the fixes. A peer with full backlogs looks as one that is cut off. `…KnownIssueOneDoesAtACloneIfThePeerIsCutOff` is expected to fail.
 The tests of reboots now give the machine another boot id. They had used a second network namespace in the same boot, which is what a moved card looks like.

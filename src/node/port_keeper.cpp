@@ -93,9 +93,9 @@ Status PortKeeper::open(const Config& config) {
   if (!std::ranges::all_of(names_, &PortName::is_loopback)) {
     if (auto changes = ports::HostChanges::open()) changes_ = std::move(*changes);
   }
-  ports::Host host{.ids = ports::HostIds::read()};
+  ports::Host host{.ids = ports::HostIds::read(firmware_id_)};
   if (!std::ranges::all_of(names_, &PortName::is_loopback)) {
-    host = ports::Host::read().value_or(host);
+    host = ports::Host::read(firmware_id_).value_or(host);
   }
   std::vector<Port> ports = ports::survey(names_, host, {}, lanes::is_local);
 
@@ -299,7 +299,7 @@ void PortKeeper::follow() {
 // False if it should be tried again, though nothing changes.
 bool PortKeeper::refresh() {
   const auto last = context_.ports.states();
-  auto host = ports::Host::read();
+  auto host = ports::Host::read(firmware_id_);
   if (!host && changes_) return false;
   if (!host) host = last->host;
   host->remember(last->host);

@@ -57,6 +57,7 @@ class PortKeeper {
 
   Context& context_;
   Directory& directory_;
+  const std::string firmware_id_ = ports::read_firmware_id();
   std::vector<ports::PortName> names_;  // A port of 0 is replaced by the one that it got.
   std::vector<Lane> lanes_;
   std::vector<std::shared_ptr<Listener>> unadopted_;  // Until the address has their lanes.

@@ -11,6 +11,7 @@
 #include "registry/etcd.hpp"
 #include "registry/etcd_server.hpp"
 #include "support/pair.hpp"
+#include "support/scratch_directory.hpp"
 #include "two_machines.hpp"
 
 namespace stile::test {
@@ -1343,6 +1344,64 @@ TEST_F(AddressesTimed, KnownIssueAPeerWithNoMachineIdThatRebootsWithACardMissing
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
   endpoint = origin->connect(peer->address());
   EXPECT_EQ(ping(), Errc::ok);
+}
+
+/// The peer could read its firmware's UUID when it started, and no longer can, as if it had dropped
+/// root. It falls silent with a put in doubt, and a machine of its image boots with its first card.
+class FirmwareTimed : public Addresses {
+ protected:
+  void SetUp() override {
+    Addresses::SetUp();
+    if (IsSkipped()) return;
+    if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
+    if (!std::filesystem::exists("/sys/class")) GTEST_SKIP() << "it takes /sys";
+    const Machine& first = first_.emplace("c", ids("first-boot", kUuid));
+    network->plug(first, "eth0", 0, "10.0.0.3/24");
+    first.ip(kCard);
+    peer = start(first, kLanes);
+    files_.write("first-boot", "");
+    network->plug(first, "eth1", 1, "10.0.1.3/24");
+    await("the late lane", [&] { return peer->address().lanes.size() == 2; });
+    endpoint = origin->connect(peer->address());
+    await_the_fabric();
+    lose_a_put();
+    for (const char* card : {"eth0", "eth1"}) network->pull_cable(first, card);
+  }
+  Errc reset_at_one_that_reads(const std::string& uuid) {
+    const Machine booted("d", ids("another-boot", uuid));
+    network->plug(booted, "eth0", 0, "10.0.0.3/24");
+    booted.ip(kCard);
+    const Node newcomer = start(booted, kLanes);
+    return reach(*endpoint);
+  }
+
+  static constexpr auto kUuid = "the-peers-uuid";
+
+ private:
+  Machine::Ids ids(const std::string& boot, const std::string& uuid) const {
+    return {.machine = std::string(32, 'c'), .boot = boot, .firmware = files_.write(boot, uuid)};
+  }
+
+  static constexpr auto kLanes = "%eth0:7000,%eth1:7000";
+  static constexpr auto kCard = "link set dev eth0 address 02:00:00:00:00:07";
+  ScratchDirectory files_;
+  std::optional<Machine> first_;
+};
+
+TEST_F(FirmwareTimed, APeerThatHasDroppedRootIsKnownAfterAReboot) {
+  end_the_peer();
+  EXPECT_EQ(reset_at_one_that_reads(kUuid), Errc::ok);
+}
+
+TEST_F(FirmwareTimed, ACloneWithAnotherUuidDoesNotAnswerForIt) {
+  EXPECT_EQ(reset_at_one_that_reads("another-uuid"), Errc::peer_failed);
+}
+
+// Expected to fail: so would any clone look that is not root.
+TEST_F(FirmwareTimed, KnownIssueItIsKeptOutIfItComesBackAsAnotherUser) {
+  end_the_peer();
+  const Errc reset = reset_at_one_that_reads("");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
 }
 
 // Expected to fail: so would a neighbour look that had a dead peer's second address.

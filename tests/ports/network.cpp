@@ -46,6 +46,15 @@ void cover(const std::string& path, const std::string& text) {
     throw std::runtime_error("cannot mount over " + path);
 }
 
+/// The machine may have no such file to mount over.
+void cover_firmware(const std::string& path) {
+  if (path.empty()) return;
+  if (::mount("none", "/sys/class", "tmpfs", 0, nullptr) != 0)
+    throw std::runtime_error("cannot mount over /sys/class");
+  std::filesystem::create_directories("/sys/class/dmi/id");
+  std::filesystem::create_symlink(path, "/sys/class/dmi/id/product_uuid");
+}
+
 void await_carrier(const Namespace& where, const std::string& device, bool carrier) {
   await("the carrier to change", [&] {
     return (where.ip("link show dev " + device).find("state UP") != std::string::npos) == carrier;
@@ -125,7 +134,7 @@ bool Machine::can_have_ids() {
 // A thread that has mounts of its own cannot go back, so it is not the caller's.
 void Machine::as_itself(const std::function<void()>& work) const {
   std::string machine = ids.machine;
-  if (machine.empty() && ports::HostIds::read().machine == 0 && can_have_ids())
+  if (machine.empty() && ports::HostIds::read("").machine == 0 && can_have_ids())
     machine = std::string(32, 'a');
   if (machine.empty() && ids.boot.empty()) return inside(work);
   const auto on_a_new_thread = [&] {
@@ -136,6 +145,7 @@ void Machine::as_itself(const std::function<void()>& work) const {
       std::ofstream("/etc/machine-id").flush();
     cover("/etc/machine-id", machine);
     cover("/proc/sys/kernel/random/boot_id", ids.boot);
+    cover_firmware(ids.firmware);
     inside(work);
   };
   std::async(std::launch::async, on_a_new_thread).get();

@@ -57,6 +57,7 @@ struct Machine : Namespace {
   struct Ids {
     std::string machine{};
     std::string boot{};
+    std::string firmware{};  ///< The path of a file that has its UUID. Only beside one of those.
   };
 
   explicit Machine(std::string called) : name(std::move(called)) {}

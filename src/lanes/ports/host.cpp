@@ -150,6 +150,15 @@ bool may_bind_to_a_device() {
   return !probe || ::setsockopt(probe.get(), SOL_SOCKET, SO_BINDTODEVICE, "lo", 2) == 0;
 }
 
+/// In a VRF every new socket is bound to its device, and two VRFs can each listen at one socket.
+std::string own_vrf() {
+  const values::File probe(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  std::array<char, IFNAMSIZ + 1> name{};
+  socklen_t size = IFNAMSIZ;
+  if (probe) ::getsockopt(probe.get(), SOL_SOCKET, SO_BINDTODEVICE, name.data(), &size);
+  return name.front() == 0 ? std::string() : fmt::format(" {}", name.data());
+}
+
 /// Not by a stream, which would cut it short if memory ran out: that would pass for another boot.
 std::string line_of(const char* path) {
   std::array<char, 64> text{};
@@ -172,23 +181,27 @@ std::uint32_t id_of(const Host& host, std::uint64_t place, const SocketAddress& 
 
 }  // namespace
 
-HostIds HostIds::read() {
+std::string read_firmware_id() {
+  return line_of("/sys/class/dmi/id/product_uuid");
+}
+
+HostIds HostIds::read(const std::string& firmware_id) {
   HostIds ids;
-  // Copies of one image may share the first. The second is the firmware's, and for root alone.
+  // Copies of one image may share the first.
   if (const std::string installed = line_of("/etc/machine-id"); installed.size() == 32)
-    ids.machine = id_of(installed + line_of("/sys/class/dmi/id/product_uuid"));
+    ids.machine = id_of(installed + firmware_id);
   const std::string boot = line_of("/proc/sys/kernel/random/boot_id");
   if (boot.empty()) return ids;
   ids.boot = id_of(boot);
   if (struct stat space{}; ::stat("/proc/thread-self/ns/net", &space) == 0) {
     utsname machine{};
     ::uname(&machine);
-    ids.network = id_of(fmt::format("{} {} {}", machine.nodename, boot, space.st_ino));
+    ids.network = id_of(fmt::format("{} {} {}{}", machine.nodename, boot, space.st_ino, own_vrf()));
   }
   return ids;
 }
 
-Result<Host> Host::read() {
+Result<Host> Host::read(const std::string& firmware_id) {
   ifaddrs* first = nullptr;
   if (::getifaddrs(&first) != 0) return values::cannot("list", "the network interfaces");
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, ::freeifaddrs);
@@ -210,7 +223,9 @@ Result<Host> Host::read() {
     }
   }
   heed_duplicate_checks(found);
-  Host host{.routes = read_routes(), .may_bind = may_bind_to_a_device(), .ids = HostIds::read()};
+  Host host{.routes = read_routes(),
+            .may_bind = may_bind_to_a_device(),
+            .ids = HostIds::read(firmware_id)};
   for (auto& [name, interface] : found) host.interfaces.push_back(std::move(interface));
   return host;
 }

@@ -37,13 +37,16 @@ struct Route {
   friend bool operator==(const Route&, const Route&) = default;
 };
 
+/// The firmware's UUID. It is empty unless the process is root, which it may not stay.
+[[nodiscard]] std::string read_firmware_id();
+
 /// Where a process runs. Each is a hash, or zero if it cannot be read.
 struct HostIds {
   std::uint32_t machine = 0;  ///< It outlasts a reboot.
   std::uint32_t boot = 0;
-  std::uint32_t network = 0;  ///< The network namespace, in that boot.
+  std::uint32_t network = 0;  ///< The network namespace, in that boot, and its VRF if it has one.
 
-  [[nodiscard]] static HostIds read();
+  [[nodiscard]] static HostIds read(const std::string& firmware_id);
 
   /// Two processes there cannot listen at one socket.
   [[nodiscard]] bool shares_ports_with(const HostIds& other) const {
@@ -69,7 +72,7 @@ struct Host {
   std::uint64_t incarnation = 0;  ///< The node's. The port ids of those sockets depend on it.
 
   /// It may wait for a lock that drivers hold while links change, so it is not for I/O threads.
-  [[nodiscard]] static Result<Host> read();
+  [[nodiscard]] static Result<Host> read(const std::string& firmware_id);
 
   /// A tentative address may yet be another machine's, so it does not count.
   [[nodiscard]] bool has(const SocketAddress& address) const;
