@@ -1169,6 +1169,30 @@ TEST_F(StandbyBehindARelay, NorAfterItHasBeenUsedInTheNodesPlace) {
   expect_that_a_write_by_name_stays();
 }
 
+// The node answers by the relay, so the old endpoint is sent there for its reset, and meets
+// another.
+TEST_F(Recovery, AStandbyThatTakesARelayJustAfterTheNodeHasAnsweredThereDoesNotEndTheDoubt) {
+  const fi_addr_t whole = std::exchange(peer, insert(selection({1, 1})));
+  ASSERT_EQ(port.outcome(write(few, 0)), 0);
+  must(target.control().inject({.lane = 1, .direction = FaultDirection::received}));
+  ASSERT_EQ(port.outcome(write(ConstBytes(data).first(8), kWord)), FI_EHOSTUNREACH);
+  ok(fi_av_remove(port.addresses.get(), &peer, 1, 0));
+
+  const Target standby;
+  const SocketAddress next = standby.address().lanes[0].socket;
+  std::atomic<Forwarder*> turned = nullptr;
+  Forwarder relay(target.address().lanes[0].socket,
+                  [&](const Forwarder::Passage&) { turned.load()->lead_to(next); });
+  turned = &relay;
+  peer = insert({{{relay.front()}}});
+  EXPECT_NE(port.outcome(write(few, 0)), 0);
+
+  ok(fi_av_remove(port.addresses.get(), &peer, 1, 0));
+  ok(fi_enable(port.ep()));
+  peer = whole;
+  expect_that_a_new_write_stays();
+}
+
 /// A node of wire version 5, whose directory does not say which run it is from. A write by its
 /// relay has failed, and the relay still has it.
 class OldNodeBehindARelay : public Recovery {
