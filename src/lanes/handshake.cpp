@@ -10,6 +10,7 @@
 #include <numeric>
 #include <utility>
 
+#include "lanes/socket.hpp"
 #include "values/check.hpp"
 
 namespace stile::lanes {
@@ -104,8 +105,9 @@ void add_ids(Handshake::Lanes& packed, const Identity& self, const ports::Host& 
     const SocketAddress& told = packed.sockets[at];
     if (bound != told && !(bound.is_wildcard() && bound.port == told.port)) continue;  // A relay.
     ids.ports[at] = host.port_id(told);
-    // A wildcard's address may have come since the host was read.
-    if (ids.ports[at] == 0) ids.ports[at] = host.port_id(bound);
+    // It may be by a local route, or have come since the host was read. Otherwise it is a relay's
+    // with the same port, or is yet to come.
+    if (ids.ports[at] == 0 && is_local(told)) ids.ports[at] = host.port_id_in_namespace(bound);
   }
   if (packed.count < kMaxLanes)
     ids.ports[packed.count] = std::ranges::any_of(self.listening, &SocketAddress::is_wildcard);

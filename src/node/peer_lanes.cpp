@@ -184,11 +184,11 @@ Status PeerLanes::object_to(const SocketAddress& dialled, const lanes::Answerer&
   const bool at_anchor = dialled == layout_.anchor;
   const bool is_relayed = newcomer.recognition == Recognition::translated;
   const bool has_waited = now - old.silent_since >= kHeadStart;
-  const LaneSet apart = lanes_apart(dialled, newcomer.address);
+  const Address held = held_by(newcomer, dialled);
+  const LaneSet apart = lanes_apart(dialled, held);
   // Where the peer may still be. Silence shows nothing, and a relay refuses when it is down itself.
   const LaneSet left = apart & ~(refusing_lanes_ & ~relayed_lanes_);
-  const bool may_be_elsewhere =
-      left != 0 || (old.may_yet_write && lacks_undialled(newcomer.address));
+  const bool may_be_elsewhere = left != 0 || (old.may_yet_write && lacks_undialled(held));
   if (was_the_peers(newcomer.port_id)) {
     if (!may_be_elsewhere) return {};
     // Where both have the same ports to choose from, the peer has let go of these. One that lives
@@ -212,6 +212,16 @@ Status PeerLanes::object_to(const SocketAddress& dialled, const lanes::Answerer&
                 "another node answers at this port, and a write may yet land at the peer; if "
                 "that is dead, connect() again or redirect()");
   }
+  // The peer may still answer at those that it only lists. A new endpoint's work does not wait for
+  // that, since it cannot tell them from relays, and no other node can do that work.
+  const bool asks_at_its_only_lane =
+      purpose_ != Purpose::work && !at_anchor && held.lanes.size() == 1 &&
+      std::ranges::count(newcomer.port_ids, 0U) < std::ssize(newcomer.port_ids);
+  if (!has_waited && !newcomer.has_claim && newcomer.host != ports::HostIds() &&
+      (left & ~lanes_apart(dialled, newcomer.address)) != 0 &&
+      (last_met_ || asks_at_its_only_lane)) {
+    return fail(Errc::not_found, "a node answers at this port that may lack the peer's others");
+  }
   const auto is_in_common = [&](const LaneAddress& lane) {
     return lane.socket != dialled && has(newcomer.address, lane.socket);
   };
@@ -229,6 +239,24 @@ Status PeerLanes::object_to(const SocketAddress& dialled, const lanes::Answerer&
   if (!has_neighbour_ && !is_connected) return {};
   return fail(Errc::not_found,
               "another node answers at this port, while the peer lives at its others");
+}
+
+// A standby that has the peer's configuration lists all of the peer's lanes, whichever it has. A
+// lane has a port id only if its address is on the node's machine.
+Address PeerLanes::held_by(const lanes::Answerer& newcomer, const SocketAddress& dialled) const {
+  const auto is_the_peers = [&](std::uint32_t id) { return was_the_peers(id); };
+  const bool has_restarted =
+      (newcomer.host == ports::HostIds() || newcomer.host.shares_ports_with(host_)) &&
+      (was_the_peers(newcomer.port_id) || std::ranges::any_of(newcomer.port_ids, is_the_peers));
+  if (has_restarted || (is_newly_redirected_ && newcomer.address == given()))
+    return newcomer.address;
+  Address held;
+  for (std::size_t at = 0; at < newcomer.address.lanes.size(); ++at) {
+    const LaneAddress& lane = newcomer.address.lanes[at];
+    if (newcomer.port_ids[at] != 0 || lane.socket.ip == dialled.ip || is_loopback(lane))
+      held.lanes.push_back(lane);
+  }
+  return held;
 }
 
 // Those that are not the newcomer's.

@@ -153,6 +153,8 @@ class PeerLanes {
                                               const lanes::Answerer& answerer) const;
   [[nodiscard]] Status object_to(const SocketAddress& dialled, const lanes::Answerer& newcomer,
                                  const Predecessor& old, Instant now) const;
+  [[nodiscard]] Address held_by(const lanes::Answerer& newcomer,
+                                const SocketAddress& dialled) const;
   [[nodiscard]] LaneSet lanes_apart(const SocketAddress& dialled, const Address& newcomer) const;
   [[nodiscard]] bool lacks_undialled(const Address& newcomer) const;
   [[nodiscard]] LaneSet lanes_with_ids() const;

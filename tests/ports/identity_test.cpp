@@ -933,6 +933,144 @@ TEST_F(AddressesTimed, AStandbyWithTwoFloatingAddressesIsTakenOnlyOnceTheThirdRe
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
+/// The peer and a standby list the same three floating addresses, and the peer has them.
+class SameConfigTimed : public Addresses {
+ protected:
+  static std::string floating(unsigned rail) { return fmt::format("10.0.{}.7", rail); }
+  void begin(bool on_wildcards) {
+    config_ = config_of("0.0.0.0:7001,0.0.0.0:7002,0.0.0.0:7003");
+    for (unsigned rail = 0; rail < 3; ++rail) {
+      LaneConfig& lane = config_.lanes.at(rail);
+      (on_wildcards ? lane.advertise : lane.listen) =
+          fmt::format("{}:{}", floating(rail), 7001 + rail);
+      b->ip(fmt::format("address add {}/24 dev eth{}", floating(rail), rail));
+      network->plug(other_, fmt::format("eth{}", rail), rail, fmt::format("10.0.{}.3/24", rail));
+    }
+    peer = start_as(*b, config_);
+    endpoint = origin->connect(peer->address());
+    await_the_fabric();
+  }
+  void move(unsigned rail) {
+    b->ip(fmt::format("address delete {}/24 dev eth{}", floating(rail), rail));
+    other_.ip(fmt::format("address add {}/24 dev eth{}", floating(rail), rail));
+    a->ip("neighbour flush all");
+    if (!standby) standby = start_as(other_, config_);
+  }
+  void expect_no_reset_until_it_has_them_all() {
+    lose_a_put();
+    network->break_switch(2);
+    for (const unsigned rail : {0, 1}) {
+      move(rail);
+      ASSERT_EQ(reach(*endpoint), Errc::peer_failed) << rail;
+    }
+    end_the_peer();
+    network->mend_switch(2);
+    move(2);
+    EXPECT_EQ(reach(*endpoint), Errc::ok);
+  }
+
+  std::optional<Node> standby;
+
+ private:
+  Machine other_{"c"};
+  Config config_;
+};
+
+TEST_F(SameConfigTimed, NoResetSucceedsAtAStandbyThatHasSomeOfThem) {
+  begin(false);
+  expect_no_reset_until_it_has_them_all();
+}
+
+TEST_F(SameConfigTimed, NorIfTheyListenOnWildcards) {
+  begin(true);
+  expect_no_reset_until_it_has_them_all();
+}
+
+TEST_F(SameConfigTimed, NorIfTheyAreOfVersion6) {
+  versions = kVersion6;
+  begin(false);
+  expect_no_reset_until_it_has_them_all();
+}
+
+TEST_F(SameConfigTimed, AStandbyWithOneOfThemDoesNotAnswerForAPeerThatIsSlower) {
+  begin(false);
+  move(2);
+  must(peer->publish("who", "peer"));
+  must(standby->publish("who", "standby"));
+  must(peer->inject({.duration = 100ms}));
+  EXPECT_EQ(origin->lookup(peer->address(), "who").value_or("nobody"), "peer");
+  must(peer->inject({.duration = 100ms}));
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  EXPECT_EQ(endpoint->peer_incarnation(), peer->incarnation());
+}
+
+// Expected to fail: so would the peer look, were its other lanes relays.
+TEST_F(SameConfigTimed, KnownIssueItTakesANewEndpointFromThatPeer) {
+  begin(false);
+  move(2);
+  must(peer->inject({}));
+  endpoint = origin->connect(peer->address());
+  const Errc outcome = ping();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Errc::ok), "outcome");
+}
+
+TEST_F(AddressesTimed, NoResetSucceedsAtANewcomerBecauseARelayToThePeersWildcardIsDown) {
+  Config config = config_of("%eth0:7001,0.0.0.0:7002");
+  config.lanes.at(1).advertise = "10.0.1.50:7002";
+  peer = start_as(*b, config);
+  relay("10.0.1.50", "10.0.1.1");  // Nothing listens there.
+  endpoint = origin->connect(peer->address());
+  ASSERT_EQ(ping(), Errc::ok);
+  lose_a_put();
+  b->ip("address flush dev eth0");
+  a->ip("address add 10.0.0.2/32 dev eth0");
+  const Node newcomer = start(*a, "10.0.0.2:7001");
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
+/// The peer advertises a relay for each lane, and one of those is dark when it dies with a put in
+/// doubt.
+class AllAdvertisedTimed : public Addresses {
+ protected:
+  void SetUp() override {
+    Addresses::SetUp();
+    if (IsSkipped()) return;
+    for (const unsigned rail : {0, 1}) {
+      config.lanes.at(rail).advertise = fmt::format("10.0.{}.50:0", rail);
+      relay(fmt::format("10.0.{}.50", rail), fmt::format("10.0.{}.2", rail));
+    }
+    peer = start_as(*b, config);
+    endpoint = origin->connect(peer->address());
+    await_the_fabric();
+    lose_a_put();
+    network->break_switch(1);
+    end_the_peer();
+  }
+
+  Config config = config_of("0.0.0.0:7001,0.0.0.0:7002");
+};
+
+TEST_F(AllAdvertisedTimed, ItsRestartIsTaken) {
+  peer = start_as(*b, config);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+// Expected to fail: so would a standby look, with the peer paused behind the dark relay.
+TEST_F(AllAdvertisedTimed, KnownIssueAContainerThatIsMadeAnewIsKeptOutUntilTheRelayIsBack) {
+  const Machine anew("d");
+  for (const unsigned rail : {0, 1}) {
+    b->ip(fmt::format("address flush dev eth{}", rail));
+    network->plug(anew, fmt::format("eth{}", rail), rail, fmt::format("10.0.{}.2/24", rail));
+  }
+  a->ip("neighbour flush all");
+  peer = start_as(anew, config);
+  const Errc reset = reach(*endpoint);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+  network->mend_switch(1);
+  a->ip("neighbour flush all");
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
 TEST_F(AddressesTimed, NoResetSucceedsAtANewcomerBecauseThePeersOtherRelayIsDown) {
   peer = start(*b, "%eth0:7001,%eth1:7001");
   const Node newcomer = start(*a, "%eth0:7001");
