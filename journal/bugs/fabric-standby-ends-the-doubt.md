@@ -15,4 +15,4 @@ A peer that meets a newcomer otherwise gives its endpoint to the `Leftovers`, an
 
 **Cost.** A node that restarts behind a relay or a selection, after an operation has failed, leaves an idle endpoint until the domain is closed. Its successor's first operation takes another handshake.
 
-**Test.** `StandbyBehindARelay.*` in tests/libfabric/recovery_test.cpp, which fail without the fix.
+**Test.** `StandbyBehindARelay.*` in tests/libfabric/recovery_test.cpp, which fail without the fix. `Recovery.AStandbyThatTakesARelayJustAfter…` there fails if the provider does not ask who has answered after a redirect of its own.

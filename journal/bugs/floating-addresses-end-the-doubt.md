@@ -8,7 +8,7 @@
 
 **Cause.** Such a peer told no port id, and for one that told none it was enough that a newcomer answered at two of its addresses.
 
-**Fix.** That rule is gone. And such a lane now has an id in the verdict, that of its wildcard, so that it is not taken for a relay, whose refusal would not count.
+**Fix.** That rule is gone. And such a lane now has an id in the verdict, that of its wildcard ([if its address is the machine's](relay-refusal-ends-the-doubt.md)), so that it is not taken for a relay, whose refusal would not count.
 
 **Cost.** The standby is kept out until the peer's other lanes refuse, or a `redirect()`. The peer itself is taken if it restarts without some of those addresses, now that it [follows them](wildcard-disowns-later-addresses.md) (`FloatingAddressesTimed.ThatCameAfterItsStart…`).
 

@@ -29,6 +29,8 @@ An earlier attempt, with only the refusals and no regard to doubt, locked out a 
 **What is left, and why.** A node that has all of the peer's IP addresses (with one card, its only one), or is behind the one host of its relays. Take two runs. In one the peer is killed, and a container
 is made anew at its addresses. In the other it is paused, and its addresses go to another machine. The origin receives the same packets in both. Promise 9 asks that the reset succeed in the first, and that it fail in the second.
 Waiting for the old connections to be reset would not tell them apart: a machine that loses power resets none, and after two seconds the origin has none left.
+The host ids were tried too: with a write in doubt, a newcomer had to be in the peer's namespace, or on its machine after a reboot. That closed this case. It also kept out for good a container that was made anew with every lane working,
+and a standby behind all of a dead peer's relays, so it was not kept.
 A firewall's refusal likewise looks like that of a port where nothing listens. A name in etcd keeps all those newcomers out, unless they have taken it.
 
 Both could be had if the old process provably dropped work that is older than some bound, which the origin would wait out. No process can promise that: it may be stopped between reading its clock and

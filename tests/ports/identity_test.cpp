@@ -1460,6 +1460,21 @@ TEST_F(AddressesTimed, AContainerThatIsMadeAnewNeedsNoCardThatTheLastOneLacked) 
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
+// Expected to fail: its verdict has no room for host ids.
+TEST_F(AddressesTimed, KnownIssueAPeerOfSixteenLanesThatRestartsWithoutACardIsKeptOut) {
+  std::string lanes = "%eth0:7000";
+  for (unsigned at = 1; at < kMaxLanes; ++at) lanes += fmt::format(",%eth{}:{}", at % 2, 7000 + at);
+  peer = start(*b, lanes);
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  lose_a_put();
+  b->ip("address flush dev eth1");
+  end_the_peer();
+  peer = start(*b, lanes);
+  const Errc reset = reach(*endpoint);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+}
+
 // Expected to fail: nothing shows that it is the same machine.
 TEST_F(AddressesTimed, KnownIssueAPeerWithNoMachineIdThatRebootsWithACardMissingIsKeptOut) {
   if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
