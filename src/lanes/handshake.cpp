@@ -10,6 +10,7 @@
 #include <numeric>
 #include <utility>
 
+#include "lanes/socket.hpp"
 #include "values/check.hpp"
 
 namespace stile::lanes {
@@ -76,12 +77,17 @@ Address unpack(const Handshake::Lanes& packed) {
   return address;
 }
 
-/// What a verdict has in the sockets that it does not count. Of over 12 lanes, not all ids fit.
+/// What a verdict has in the sockets that it does not count.
 /// The word after the last lane's id is 1 if the node listens on a wildcard.
 struct Ids {
   ports::HostIds host;
   PortIds ports{};
 };
+
+/// With more, not all ids fit, nor does that word.
+constexpr std::size_t kMostLanesWithAllIds = 12;
+static_assert(offsetof(Ids, ports) + sizeof(PortIds::value_type) * (kMostLanesWithAllIds + 1) <=
+              sizeof(SocketAddress) * (kMaxLanes - kMostLanesWithAllIds));
 
 MutableBytes room_for_ids(Handshake::Lanes& packed) {
   const std::size_t count = std::min<std::size_t>(packed.count, kMaxLanes);
@@ -99,8 +105,9 @@ void add_ids(Handshake::Lanes& packed, const Identity& self, const ports::Host& 
     const SocketAddress& told = packed.sockets[at];
     if (bound != told && !(bound.is_wildcard() && bound.port == told.port)) continue;  // A relay.
     ids.ports[at] = host.port_id(told);
-    // A wildcard's address may have come since the host was read.
-    if (ids.ports[at] == 0) ids.ports[at] = host.port_id(bound);
+    // It may be by a local route, or have come since the host was read. Otherwise it is a relay's
+    // with the same port, or is yet to come.
+    if (ids.ports[at] == 0 && is_local(told)) ids.ports[at] = host.port_id_in_namespace(bound);
   }
   if (packed.count < kMaxLanes)
     ids.ports[packed.count] = std::ranges::any_of(self.listening, &SocketAddress::is_wildcard);
@@ -336,7 +343,7 @@ tl::unexpected<Error> Handshake::fail_as_damaged() {
 Answerer Handshake::answerer() const {
   Ids ids = ids_in(verdict_.address);
   const std::size_t count = verdict_.address.count;
-  const bool on_wildcard = count < kMaxLanes && std::exchange(ids.ports[count], 0) != 0;
+  const bool on_wildcard = count > kMostLanesWithAllIds || std::exchange(ids.ports[count], 0) != 0;
   return {.address = unpack(verdict_.address),
           .lane = verdict_.lane,
           .recognition = verdict_.recognition,

@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <array>
 
+#include "lanes/ports/vacated.hpp"
 #include "lanes/socket.hpp"
 #include "node/agent.hpp"
 #include "registry/etcd.hpp"
 #include "registry/etcd_server.hpp"
 #include "support/pair.hpp"
+#include "support/scratch_directory.hpp"
 #include "two_machines.hpp"
 
 namespace stile::test {
@@ -577,6 +579,21 @@ TEST_F(MovedCardTimed, NorIfALaneThatIsCutOffLeadsToThePeersWildcard) {
   EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
 }
 
+TEST_F(MovedCardTimed, NorIfThatPeerHasTooManyLanesToTellOfIt) {
+  Config config = config_of("0.0.0.0:7002");
+  config.lanes.clear();
+  for (unsigned port = 7002; port < 7002 + 13; ++port)
+    config.lanes.push_back({fmt::format("0.0.0.0:{}", port), "10.0.0.2:0"});
+  network->break_switch(1);
+  peer = start_as(*b, config);
+  endpoint = connect(peer->address().to_string() + ",+10.0.1.2:7002");
+  ASSERT_EQ(ping(), Errc::ok);
+  lose_a_put();
+  move_it();
+  neighbour = start_as(other, config);
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
 TEST_F(MovedCardTimed, NorIfItLeadsByARelayToThePeersLoopback) {
   network->break_switch(1);
   peer = start(*b, "%eth0:7002,127.0.0.1:7003");
@@ -616,6 +633,99 @@ TEST_F(MovedCardTimed, KnownIssueOneDoesAtACloneIfThePeerIsCutOff) {
   if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   const Machine clone("d", after_a_reboot());
   const Errc reset = reset_with_the_peer_cut_off_and_its_card_in(clone);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(reset, Errc::ok), "reset");
+}
+
+/// The peer's first card is renumbered, and the peer hangs and is cut off. The card then gets its
+/// old address back, beside the new one, and another node on that machine listens there.
+class VacatedSocketTimed : public Addresses {
+ protected:
+  static constexpr auto kVacated = "10.0.0.2:7001";
+
+  /// The relay hides from the origin that the peer has moved.
+  void start_behind_a_relay() {
+    Config config = config_of("%eth1:7002,%eth0:7001");
+    config.lanes.at(1).advertise = "10.0.0.50:7001";
+    relay("10.0.0.50", "10.0.0.2");
+    peer = start_as(*b, config);
+    endpoint = origin->connect(peer->address());
+    await_the_fabric();
+  }
+  void move_to(unsigned host) {
+    const std::string ip = fmt::format("10.0.0.{}", host);
+    b->ip("address flush dev eth0");
+    b->ip(fmt::format("address add {}/24 dev eth0", ip));
+    await("the new address", [&] {
+      return peer->snapshot().ports.at(1).address == must(SocketAddress::parse(ip + ":7001"));
+    });
+    await("the old socket is closed", [&] {
+      return b->inside([] {
+                return lanes::Socket::listen_ahead(must(SocketAddress::parse(kVacated)));
+              }).has_value() != (host == 2);
+    });
+  }
+  Errc reset_beside(const Config& config) {
+    lose_a_put();
+    network->break_switch(1);
+    b->ip("address add 10.0.0.2/24 dev eth0");
+    neighbour = start_as(*b, config);
+    return reach(*endpoint);
+  }
+
+  std::optional<Node> neighbour;
+};
+
+TEST_F(VacatedSocketTimed, NoResetSucceedsThereUntilThePeerIsDead) {
+  start_behind_a_relay();
+  move_to(9);
+  ASSERT_EQ(reach(*endpoint), Errc::ok);
+  ASSERT_EQ(reset_beside(config_of(kVacated)), Errc::peer_failed);
+  EXPECT_THAT(state().lanes[1].last_error, testing::StartsWith("another node"));
+  end_the_peer();
+  network->mend_switch(1);
+  a->ip("neighbour flush all");
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(VacatedSocketTimed, NorAtAWildcardThatHasTwoOfWhichTheOriginHasNotHeard) {
+  peer = start(*b, "%eth0:7001,%eth1:7002,%eth2:7003");
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  lose_a_put();
+  // A bridge has the hardware address of its card.
+  for (const unsigned rail : {0, 1}) {
+    b->ip(fmt::format("address flush dev eth{}", rail));
+    b->ip(fmt::format("link add name bridge{} up type bridge", rail));
+    b->ip(fmt::format("link set dev eth{0} master bridge{0}", rail));
+    b->ip(fmt::format("address add 10.0.{0}.2/24 dev bridge{0}", rail));
+  }
+  Config config = config_of("0.0.0.0:7001,0.0.0.0:7002");
+  for (const unsigned rail : {0, 1})
+    config.lanes.at(rail).advertise = fmt::format("10.0.{}.2:0", rail);
+  await("the peer has let go",
+        [&] { return b->inside([&] { return Node::start(config); }).has_value(); });
+  neighbour = start_as(*b, config);
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
+TEST_F(VacatedSocketTimed, APeerThatHasGotItBackIsKnownByItAfterARestart) {
+  start_behind_a_relay();
+  move_to(9);
+  move_to(2);
+  await("the relay leads to it again",
+        [&] { return reach(*endpoint) != Errc::ok || works(state().lanes[1].state); });
+  lose_a_put();
+  network->break_switch(1);
+  end_the_peer();
+  peer = start(*b, kVacated);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+// Expected to fail: the mark is gone. A peer of an earlier release leaves none.
+TEST_F(VacatedSocketTimed, KnownIssueOneSucceedsIfThePeerHasGivenUpManySince) {
+  start_behind_a_relay();
+  for (unsigned moves = 0; moves <= ports::VacatedSockets::kMost; ++moves) move_to(9 + moves);
+  const Errc reset = reset_beside(config_of(kVacated));
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(reset, Errc::ok), "reset");
 }
 
@@ -819,6 +929,144 @@ TEST_F(AddressesTimed, AStandbyWithTwoFloatingAddressesIsTakenOnlyOnceTheThirdRe
   ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
   end_the_peer();
   network->mend_switch(2);
+  a->ip("neighbour flush all");
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+/// The peer and a standby list the same three floating addresses, and the peer has them.
+class SameConfigTimed : public Addresses {
+ protected:
+  static std::string floating(unsigned rail) { return fmt::format("10.0.{}.7", rail); }
+  void begin(bool on_wildcards) {
+    config_ = config_of("0.0.0.0:7001,0.0.0.0:7002,0.0.0.0:7003");
+    for (unsigned rail = 0; rail < 3; ++rail) {
+      LaneConfig& lane = config_.lanes.at(rail);
+      (on_wildcards ? lane.advertise : lane.listen) =
+          fmt::format("{}:{}", floating(rail), 7001 + rail);
+      b->ip(fmt::format("address add {}/24 dev eth{}", floating(rail), rail));
+      network->plug(other_, fmt::format("eth{}", rail), rail, fmt::format("10.0.{}.3/24", rail));
+    }
+    peer = start_as(*b, config_);
+    endpoint = origin->connect(peer->address());
+    await_the_fabric();
+  }
+  void move(unsigned rail) {
+    b->ip(fmt::format("address delete {}/24 dev eth{}", floating(rail), rail));
+    other_.ip(fmt::format("address add {}/24 dev eth{}", floating(rail), rail));
+    a->ip("neighbour flush all");
+    if (!standby) standby = start_as(other_, config_);
+  }
+  void expect_no_reset_until_it_has_them_all() {
+    lose_a_put();
+    network->break_switch(2);
+    for (const unsigned rail : {0, 1}) {
+      move(rail);
+      ASSERT_EQ(reach(*endpoint), Errc::peer_failed) << rail;
+    }
+    end_the_peer();
+    network->mend_switch(2);
+    move(2);
+    EXPECT_EQ(reach(*endpoint), Errc::ok);
+  }
+
+  std::optional<Node> standby;
+
+ private:
+  Machine other_{"c"};
+  Config config_;
+};
+
+TEST_F(SameConfigTimed, NoResetSucceedsAtAStandbyThatHasSomeOfThem) {
+  begin(false);
+  expect_no_reset_until_it_has_them_all();
+}
+
+TEST_F(SameConfigTimed, NorIfTheyListenOnWildcards) {
+  begin(true);
+  expect_no_reset_until_it_has_them_all();
+}
+
+TEST_F(SameConfigTimed, NorIfTheyAreOfVersion6) {
+  versions = kVersion6;
+  begin(false);
+  expect_no_reset_until_it_has_them_all();
+}
+
+TEST_F(SameConfigTimed, AStandbyWithOneOfThemDoesNotAnswerForAPeerThatIsSlower) {
+  begin(false);
+  move(2);
+  must(peer->publish("who", "peer"));
+  must(standby->publish("who", "standby"));
+  must(peer->inject({.duration = 100ms}));
+  EXPECT_EQ(origin->lookup(peer->address(), "who").value_or("nobody"), "peer");
+  must(peer->inject({.duration = 100ms}));
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  EXPECT_EQ(endpoint->peer_incarnation(), peer->incarnation());
+}
+
+// Expected to fail: so would the peer look, were its other lanes relays.
+TEST_F(SameConfigTimed, KnownIssueItTakesANewEndpointFromThatPeer) {
+  begin(false);
+  move(2);
+  must(peer->inject({}));
+  endpoint = origin->connect(peer->address());
+  const Errc outcome = ping();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Errc::ok), "outcome");
+}
+
+TEST_F(AddressesTimed, NoResetSucceedsAtANewcomerBecauseARelayToThePeersWildcardIsDown) {
+  Config config = config_of("%eth0:7001,0.0.0.0:7002");
+  config.lanes.at(1).advertise = "10.0.1.50:7002";
+  peer = start_as(*b, config);
+  relay("10.0.1.50", "10.0.1.1");  // Nothing listens there.
+  endpoint = origin->connect(peer->address());
+  ASSERT_EQ(ping(), Errc::ok);
+  lose_a_put();
+  b->ip("address flush dev eth0");
+  a->ip("address add 10.0.0.2/32 dev eth0");
+  const Node newcomer = start(*a, "10.0.0.2:7001");
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
+/// The peer advertises a relay for each lane, and one of those is dark when it dies with a put in
+/// doubt.
+class AllAdvertisedTimed : public Addresses {
+ protected:
+  void SetUp() override {
+    Addresses::SetUp();
+    if (IsSkipped()) return;
+    for (const unsigned rail : {0, 1}) {
+      config.lanes.at(rail).advertise = fmt::format("10.0.{}.50:0", rail);
+      relay(fmt::format("10.0.{}.50", rail), fmt::format("10.0.{}.2", rail));
+    }
+    peer = start_as(*b, config);
+    endpoint = origin->connect(peer->address());
+    await_the_fabric();
+    lose_a_put();
+    network->break_switch(1);
+    end_the_peer();
+  }
+
+  Config config = config_of("0.0.0.0:7001,0.0.0.0:7002");
+};
+
+TEST_F(AllAdvertisedTimed, ItsRestartIsTaken) {
+  peer = start_as(*b, config);
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+// Expected to fail: so would a standby look, with the peer paused behind the dark relay.
+TEST_F(AllAdvertisedTimed, KnownIssueAContainerThatIsMadeAnewIsKeptOutUntilTheRelayIsBack) {
+  const Machine anew("d");
+  for (const unsigned rail : {0, 1}) {
+    b->ip(fmt::format("address flush dev eth{}", rail));
+    network->plug(anew, fmt::format("eth{}", rail), rail, fmt::format("10.0.{}.2/24", rail));
+  }
+  a->ip("neighbour flush all");
+  peer = start_as(anew, config);
+  const Errc reset = reach(*endpoint);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+  network->mend_switch(1);
   a->ip("neighbour flush all");
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
@@ -1212,6 +1460,21 @@ TEST_F(AddressesTimed, AContainerThatIsMadeAnewNeedsNoCardThatTheLastOneLacked) 
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
+// Expected to fail: its verdict has no room for host ids.
+TEST_F(AddressesTimed, KnownIssueAPeerOfSixteenLanesThatRestartsWithoutACardIsKeptOut) {
+  std::string lanes = "%eth0:7000";
+  for (unsigned at = 1; at < kMaxLanes; ++at) lanes += fmt::format(",%eth{}:{}", at % 2, 7000 + at);
+  peer = start(*b, lanes);
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  lose_a_put();
+  b->ip("address flush dev eth1");
+  end_the_peer();
+  peer = start(*b, lanes);
+  const Errc reset = reach(*endpoint);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+}
+
 // Expected to fail: nothing shows that it is the same machine.
 TEST_F(AddressesTimed, KnownIssueAPeerWithNoMachineIdThatRebootsWithACardMissingIsKeptOut) {
   if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
@@ -1234,6 +1497,64 @@ TEST_F(AddressesTimed, KnownIssueAPeerWithNoMachineIdThatRebootsWithACardMissing
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
   endpoint = origin->connect(peer->address());
   EXPECT_EQ(ping(), Errc::ok);
+}
+
+/// The peer could read its firmware's UUID when it started, and no longer can, as if it had dropped
+/// root. It falls silent with a put in doubt, and a machine of its image boots with its first card.
+class FirmwareTimed : public Addresses {
+ protected:
+  void SetUp() override {
+    Addresses::SetUp();
+    if (IsSkipped()) return;
+    if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
+    if (!std::filesystem::exists("/sys/class")) GTEST_SKIP() << "it takes /sys";
+    const Machine& first = first_.emplace("c", ids("first-boot", kUuid));
+    network->plug(first, "eth0", 0, "10.0.0.3/24");
+    first.ip(kCard);
+    peer = start(first, kLanes);
+    files_.write("first-boot", "");
+    network->plug(first, "eth1", 1, "10.0.1.3/24");
+    await("the late lane", [&] { return peer->address().lanes.size() == 2; });
+    endpoint = origin->connect(peer->address());
+    await_the_fabric();
+    lose_a_put();
+    for (const char* card : {"eth0", "eth1"}) network->pull_cable(first, card);
+  }
+  Errc reset_at_one_that_reads(const std::string& uuid) {
+    const Machine booted("d", ids("another-boot", uuid));
+    network->plug(booted, "eth0", 0, "10.0.0.3/24");
+    booted.ip(kCard);
+    const Node newcomer = start(booted, kLanes);
+    return reach(*endpoint);
+  }
+
+  static constexpr auto kUuid = "the-peers-uuid";
+
+ private:
+  Machine::Ids ids(const std::string& boot, const std::string& uuid) const {
+    return {.machine = std::string(32, 'c'), .boot = boot, .firmware = files_.write(boot, uuid)};
+  }
+
+  static constexpr auto kLanes = "%eth0:7000,%eth1:7000";
+  static constexpr auto kCard = "link set dev eth0 address 02:00:00:00:00:07";
+  ScratchDirectory files_;
+  std::optional<Machine> first_;
+};
+
+TEST_F(FirmwareTimed, APeerThatHasDroppedRootIsKnownAfterAReboot) {
+  end_the_peer();
+  EXPECT_EQ(reset_at_one_that_reads(kUuid), Errc::ok);
+}
+
+TEST_F(FirmwareTimed, ACloneWithAnotherUuidDoesNotAnswerForIt) {
+  EXPECT_EQ(reset_at_one_that_reads("another-uuid"), Errc::peer_failed);
+}
+
+// Expected to fail: so would any clone look that is not root.
+TEST_F(FirmwareTimed, KnownIssueItIsKeptOutIfItComesBackAsAnotherUser) {
+  end_the_peer();
+  const Errc reset = reset_at_one_that_reads("");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
 }
 
 // Expected to fail: so would a neighbour look that had a dead peer's second address.
