@@ -28,6 +28,13 @@ add_test(NAME sim.ThePromisesHoldUnderSimulatedFaults COMMAND stile-sim --seeds 
 add_test(NAME sim.OnlyWhatIsAskedForPutsOffTheDeadline COMMAND stile-sim --weather deaf --seeds 3000 --threads 1)
 add_test(NAME sim.ADialThatNeverLeftWaitedForOurOwnThread COMMAND stile-sim --weather rationed --first 200206 --seeds 1)
 add_test(NAME sim.SoDidAQuestionThatWasGivenUpInMidWrite COMMAND stile-sim --weather rationed --first 53044 --seeds 1)
+add_test(NAME sim.AndOneThatWasLostWithItsConnection COMMAND stile-sim --weather rationed --first 714867 --seeds 1)
+add_test(NAME sim.AndOneThatAnotherOvertook COMMAND stile-sim --weather rationed --first 907007 --seeds 1)
+add_test(NAME sim.OurOwnStopsAreNoRoundTrip COMMAND stile-sim --weather rationed --first 993473 --seeds 1)
+add_test(NAME sim.OnARationAnyAnswerBeginsARoundOfGlances COMMAND stile-sim --weather rationed --first 800025 --seeds 1)
+add_test(NAME sim.NoRoundIsInterruptedForAFallbackThatIsNotThere COMMAND stile-sim --weather rationed --first 862889 --seeds 1)
+add_test(NAME sim.ALaneAndAFallbackThatPassNoWorkLetOthersHaveATurn COMMAND stile-sim --weather rationed --first 849301 --seeds 1)
+add_test(NAME sim.SoDoSeveralLanesThatPassNoWork COMMAND stile-sim --weather rationed --first 1081447 --seeds 1)
 add_test(NAME sim.APortFailsTowardsEveryPeerAtOnce COMMAND stile-sim --seeds 1 --port-failure ${nodes})
 # No operation fails, and some are reissued: the failure has met work.
 set_tests_properties(sim.APortFailsTowardsEveryPeerAtOnce PROPERTIES

@@ -23,6 +23,7 @@ class DeadlineChecker {
   void asked(Duration waited);
   /// A connection is being opened or given up, which `waited` for its thread.
   void dialled(Duration waited);
+  [[nodiscard]] bool has_asked() const { return asked_; }
   /// Bytes came on a connection that had been welcomed. Times are by the origin's clock.
   struct Arrival {
     Instant at;

@@ -51,6 +51,12 @@ class OriginNode::Outbound final : public Task {
            (far_end_ != nullptr && far_end_->due() != kNever);
   }
 
+  /// For how long a question has been waiting for this thread.
+  [[nodiscard]] Duration holds_a_question_for() const {
+    if (gone_ || !channel_.is_up()) return 0ns;
+    return node_.clock_.now() - std::min({called_at_, writing_since_, node_.clock_.now()});
+  }
+
   /// The protocol has something for it to do.
   void call() {
     called_at_ = std::min(called_at_, node_.clock_.now());
@@ -98,8 +104,9 @@ class OriginNode::Outbound final : public Task {
           if (link_runs_out()) break;
           const Instant returned_at = node_.clock_.now();
           co_await preemption();
+          // It may have overtaken the first question, which still waits for another thread.
+          if (channel_.is_up()) node_.deadline_checker_.asked(node_.longest_held_question());
           writing_since_ = kNever;
-          if (channel_.is_up()) node_.deadline_checker_.asked(node_.clock_.now() - called_at);
           end_write(write.moved_bytes(), returned_at);
           again = write.complete() && origin_.has_more_to_write(channel_);
         }
@@ -255,6 +262,9 @@ class OriginNode::Outbound final : public Task {
 
   void detach() {
     trace("is {}", channel_.is_closed() ? "closed" : "lost");
+    // A question that is lost with its connection before it has left has waited too.
+    if (channel_.is_up()) node_.deadline_checker_.dialled(holds_a_question_for());
+    gone_ = true;
     const auto close = [&] { origin_.handle_closed(channel_, node_.clock_.now()); };
     if (origin_.failure()) {
       node_.shortage_.forbid_allocation(close);
@@ -284,6 +294,7 @@ class OriginNode::Outbound final : public Task {
   Instant burst_at_{};
   Instant earlier_burst_at_{};
   bool given_up_ = false;
+  bool gone_ = false;  // And its channel with it.
   bool greeted_ = false;
   bool met_ = false;
   bool blocked_ = false;
@@ -415,6 +426,13 @@ void OriginNode::handle_timeout() {
   attempt([&] { origin_.handle_timeout(clock_.now()); });
   if (!origin_.failure()) deadline_checker_.still_waiting(clock_.now() - due);
   follow_up();
+}
+
+Duration OriginNode::longest_held_question() const {
+  Duration longest{};
+  if (deadline_checker_.has_asked()) return longest;
+  for (const auto& each : connections_) longest = std::max(longest, each->holds_a_question_for());
+  return longest;
 }
 
 bool OriginNode::in_motion() const {

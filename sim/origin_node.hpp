@@ -65,6 +65,7 @@ class OriginNode {
   void handle_timeout();
   /// What the driver owes the origin after every call.
   void follow_up();
+  [[nodiscard]] Duration longest_held_question() const;
   [[nodiscard]] bool in_motion() const;
 
   World& world_;

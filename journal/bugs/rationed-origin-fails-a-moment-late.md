@@ -1,18 +1,29 @@
-# On a ration, the simulator finds `peer_failed` a few milliseconds late
+# On a ration, the simulator finds `peer_failed` late, or a sound lane that is missed
 
-**Status:** fixed in part: the checker was wrong in the first two seeds, and others still fail. The origin is unchanged.
+**Status:** fixed in part: about one seed of 200,000 still misses a sound lane.
 
 **Found by** running the simulator's `rationed` weather beyond the 20,000 seeds of the gate.
 
-**How it showed.** In 2 seeds of 350,000 the error was up to 4 ms overdue by the deadline checker. It was never seen on real sockets.
+**How it showed.** In some seeds the error was up to 30 ms overdue by the deadline checker. In others `peer_failed` came, or work stood still, beside a lane that was sound. It was never seen on real sockets.
 
-**Cause.** Time for which the first question after an answer waits for the origin's own thread [does not count](../../docs/protocol.md#the-two-seconds). The checker learnt of that wait only when the dial or the write left.
-On a ration a connection's turn ends after 250 ms, so one whose thread is kept for longer is given up first. In one seed that was a dial, and in the other a write. The origin excused 156 and 114 ms, rightly, and the checker nothing.
+**Cause and fix.** There were several.
 
-**Fix.** The checker is told of the wait when such a connection is given up, within the same bounds as for one that leaves. 400,000 seeds of that weather pass.
+| Seeds | Cause | Fix |
+|---|---|---|
+| 200206, 53044, 714867, 907007 | The checker's. Time for which the first question after an answer waits for the origin's own thread [does not count](../../docs/protocol.md#the-two-seconds). The checker learnt of that wait only when that very question left. In these it was given up, lost with its connection, or overtaken by another | It is told then too, within the same bounds |
+| 993473 | The origin was stopped in both steps of a handshake, and took 1.3 s for the lane's round trip. It then allowed 4.8 s for the rest. That needs no ration | If its stops can explain the figure, it allows what a lane of 500 ms needs |
+| 800025 | After an answer that brought no progress, the next silence did not begin with glances, but with a second full turn | Any answer begins a round |
+| 862889 | A round of glances was interrupted for the fallback's sake, though there was none | Only if there is one |
+| 849301 | One fabric lane and the fallback answered probes and passed no work. After the fallback, that same lane always came next, until the limit of 30 s | A fallback leaves the fabric's order as it is |
+| 1081447 | Of several lanes that answered, the first in order always won, though it passed no work | While the fabric is distrusted, the one that has least lately lost work wins |
 
-**What is left.** Independent testing ran 350,000 more, from 700000 on. Three are overdue, which is the old rate: 714867 by 30 ms, 907007 by 3 ms and 993473 by less than one.
-In 800025 and 862889 `peer_failed` came though a lane had been sound for 1.1 s, and in 849301 work stood still for 4.8 s beside a sound lane. The last release fails all six. Their causes have not been traced, and no fix has been tried.
+**Cost.** A lane that has never been measured and is over 600 ms long may be given up in its first handshake, if the origin has been stopped for longer than that in the same silence.
 
-**Test.** `sim.ADialThatNeverLeftWaitedForOurOwnThread` and `sim.SoDidAQuestionThatWasGivenUpInMidWrite`, which fail without the fix. The planted bug `not-asking-is-an-excuse` guards the checker.
-tests/known/rationed-origin-fails-a-moment-late runs the seeds that are left, and is expected to fail.
+**What is left.** Four of the 900,000 seeds from 700000 on fail, where six of the first 350,000 did. No fix has been tried for these.
+
+- 1573319 and 1588817: there is no fallback, and the lane that passes no work is the shortest. It answers first, and the others are hung up in mid-handshake. To hold it back could fail a peer that has no other lane.
+- 1315798: the origin has one descriptor and is stopped in a handshake, which earns that lane turns of 750 ms. It then falls silent.
+- 1399823: the origin has one descriptor, and six lanes fall silent one after the other, each once it has connected. Each takes a turn of 250 ms. Shorter turns would fail slow peers.
+
+**Test.** `RationedOnNarrowLanes.FindsTheOneThatPassesWork` and `AnOrigin.ThatWasStoppedInBothStepsOfAHandshake…` in tests/protocol/ration_test.cpp, and the seeds above in sim/CMakeLists.txt, which fail without the fixes.
+The planted bug `not-asking-is-an-excuse` guards the checker. tests/known/rationed-origin-fails-a-moment-late runs the seeds that are left, and is expected to fail.

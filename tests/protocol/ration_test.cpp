@@ -55,6 +55,26 @@ TEST_F(Rationed, WithOneConnectionItFindsWhicheverLaneIsLeft) {
   expect_all_to_arrive();
 }
 
+class RationedOnNarrowLanes : public Rationed, public testing::WithParamInterface<unsigned> {};
+
+// All answer probes and pass nothing large, until the fabric is distrusted. Then one is mended.
+TEST_P(RationedOnNarrowLanes, FindsTheOneThatPassesWork) {
+  keep_to_one_lane();
+  drain();
+  from.origin.set_ration({.one_lane = true, .while_unheard = 2});
+  hand_off();
+  for (const Instant mended_at = from.now + 3s; !from.origin.idle() && from.now < mended_at + 5s;) {
+    for (OriginEnd& end : from.ends) {
+      const bool narrow = end.lane != GetParam() || from.now < mended_at;
+      end.stalled |= narrow && end.written.size() > wire::kMaxInlineBytes;
+    }
+    advance(kStep);
+  }
+  EXPECT_EQ(to.counter(), handoffs);
+}
+
+INSTANTIATE_TEST_SUITE_P(AnyFabricLane, RationedOnNarrowLanes, testing::Values(0, 1, 2));
+
 TEST_F(Rationed, WithOneConnectionItOutlivesAShortOutageAndStillMeetsItsDeadline) {
   keep_to_one_lane();
   from.challenged = false;
@@ -138,6 +158,27 @@ TEST(ARationedOrigin, DoesNotCallAFarPeerUnheardBeforeItCouldHaveAnswered) {
   network.from.add(1);
   network.from.send();
   EXPECT_GT(network.from.origin.usage().unheard_from, network.from.now + 300ms);
+}
+
+TEST(AnOrigin, ThatWasStoppedInBothStepsOfAHandshakeDoesNotTakeThatForTheRoundTrip) {
+  OriginRig rig;
+  rig.challenged = false;
+  rig.add(1);
+  rig.send();
+  const auto stop = [&] {
+    rig.now += 2s;
+    rig.advance(kStep);
+  };
+  OriginEnd& end = rig.lane(0);
+  stop();
+  rig.origin.handle_connected(*end.channel, rig.now);
+  stop();
+  end.challenged = true;
+  rig.run(&end);
+  rig.advance(kPeerDeadline - kLapse);
+  EXPECT_FALSE(rig.origin.failure());
+  rig.advance(kLapse + kUsualOvertime);
+  EXPECT_TRUE(rig.origin.failure());
 }
 
 // Neither step of such a handshake tells how long its lane is.

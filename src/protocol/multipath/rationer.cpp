@@ -43,11 +43,13 @@ bool may_dial(const Path& lane, Instant now) {
 }  // namespace
 
 // Of the kind that is wanted if there is one, not slow if there is one, and then in our own order.
+// But while the fabric is distrusted, answers do not tell which lane passes work. Each has a turn.
 template <typename Test>
 Path* Rationer::best_lane(Kind kind, const Test& test) const {
   const std::span<Path> lanes = paths_.lanes();
   const auto demerits = [&](const Path& lane) {
-    return std::tuple(!is_of(kind, lane), lane.poor_spells == 2);
+    const Instant tried_at = kind == Kind::fallback ? lane.lost_work_at : Instant{};
+    return std::tuple(!is_of(kind, lane), tried_at, lane.poor_spells == 2);
   };
   Path* best = nullptr;
   for (std::size_t step = 0; step < lanes.size(); ++step) {
@@ -98,6 +100,7 @@ std::optional<Instant> Rationer::tend(const Times& times) {
     if (most == 0 || most >= 2 * paths_.lanes().size()) return std::nullopt;
     next = take_turns(most, worth_keeping(most, kind), Kind::any, times);
   } else if (!keeps_to_one_lane()) {
+    begin_round(seed_);  // An answer ends a silence, though the work may not have moved.
     return std::nullopt;
   } else if (heard == nullptr) {
     const bool trying = std::ranges::any_of(paths_.lanes(), [](const Path& lane) {
@@ -107,13 +110,17 @@ std::optional<Instant> Rationer::tend(const Times& times) {
     if (!trying) {
       turns_.fabric = last_heard_ ? raw(*last_heard_) : static_cast<std::uint8_t>(preferred_lane());
       dial_next(on_fallback ? Kind::any : kind, turns_.fabric, now);
-      begin_round(turns_.fabric);
+      begin_round(on_fallback ? glances_.fabric : turns_.fabric);
     }
   } else {
     paths_.keep_to(heard->current->lane);
-    if (last_heard_ != heard->current->lane) turns_.fabric = raw(heard->current->lane) + 1;
+    // A fallback leaves the fabric's order as it is. Or the same lane would always come next, and
+    // if both answer probes and pass no work, the two would take turns for ever.
+    const std::size_t after = raw(heard->current->lane) + 1U;
+    if (!heard->fallback && last_heard_ != heard->current->lane)
+      turns_.fabric = static_cast<std::uint8_t>(after);
     last_heard_ = heard->current->lane;
-    begin_round(raw(*last_heard_) + 1);
+    begin_round(heard->fallback ? glances_.fabric : after);
     if (is_of(kind, *heard)) {
       keep_to(*heard, now);
     } else {
@@ -243,8 +250,10 @@ Instant Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind k
       if (channel->turn == Turn::glance && channel->has_connected()) {
         fabric_turns_ =
             static_cast<std::uint8_t>(lane.fallback ? 0 : std::min(fabric_turns_ + 1, 2));
-        fallback_is_next_ = fabric_turns_ == 2;
+        fallback_is_next_ = fabric_turns_ == 2 &&
+                            best_lane(Kind::fallback, std::mem_fn(&Path::fallback)) != nullptr;
       }
+      if (kind == Kind::fallback && !channel->flights.empty()) lane.lost_work_at = now;
       lane.lost_connection |= channel->is_up();
       paths_.hang_up(*channel);
       --count;

@@ -96,6 +96,7 @@ bool Scouts::handle_opening(OriginChannel& channel, Instant now) {
   paths_.note_dials(lane).reached_at = now;
   // Either step may have been held up, and a relay connects at once however far off the target is.
   Duration trip{};
+  Duration most = Duration::max();
   if (channel.has_connected()) {
     const Duration shorter = std::min(time_to_connect(channel), now - channel.heard_at);
     const auto seen =
@@ -104,11 +105,15 @@ bool Scouts::handle_opening(OriginChannel& channel, Instant now) {
     const bool telling = shorter < kLapse || clock_.since_but_for_stops() == clock_.since();
     if (telling && (lane.connects_in == 0ns || seen < lane.connects_in)) lane.connects_in = seen;
     trip = lane.is_measured() ? round_trip(lane, now - channel.heard_at) : shorter;
+    // If our stops are enough to explain it, it says nothing, and the lane is given as long as any
+    // that has never been measured. Or the wait would be four times as long as we were stopped.
+    if (!lane.is_measured() && shorter <= clock_.since() - clock_.since_but_for_stops())
+      most = with_margin(2 * kLongestDial);
   }
   const Duration took = std::max(now - channel.dialled_at, 2 * trip);
   // When a lane comes back, a crowd's handshakes all come at once.
-  wait_for(channel, now + 3 * took / 2 + (channel.returning ? kUsualOvertime : kUsualLag), trip,
-           now);
+  const Duration expected = 3 * took / 2 + (channel.returning ? kUsualOvertime : kUsualLag);
+  wait_for(channel, now + std::min(expected, most), trip, now);
   clock_.handle_opening(channel.own_wait, now);
   if (!paths_.is_scout(channel) || find_place(channel)) return true;
   paths_.hang_up(channel);

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Seeds of the simulator in which a rationed origin reports a failure late, or misses a sound lane.
-# A change to the protocol moves them: `stile-sim --weather rationed --seeds 400000` finds others.
+# Seeds of the simulator in which a rationed origin misses a sound lane.
+# A change to the protocol moves them: `stile-sim --weather rationed --seeds 1000000` finds others.
 set -u
 shown=()
-for seed in 714867 907007 993473 800025 862889 849301; do
+for seed in 1315798 1399823 1573319 1588817; do
   said=$("$1/stile-sim" --weather rationed --first $seed --seeds 1 --threads 1 2>&1) && continue
   if ! grep -E -m 1 '^seed .*(peer_failed is [0-9]+ ms overdue|though lane [0-9]+ was sound)' <<<"$said"; then
     echo "$said" | tail -n 3
