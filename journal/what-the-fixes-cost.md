@@ -118,6 +118,7 @@ These came after 2128e0a, and are in no table above.
 | [Slow pages](bugs/slow-readers-use-up-the-stand-ins.md) | Up to 4,096 stand-ins, not 256 |
 | [A burst in a flood](bugs/flood-keeps-out-a-members-burst.md) | Someone who replays an opening can stop a backlog for 500 ms, about a twentieth of the time |
 | [A waiter behind a slow page](bugs/waiter-sleeps-through-a-slow-page.md) | Streams of tiny handoffs, and atomics that are scattered over pages, are some 10 to 15% slower |
+| [A slow doorbell](bugs/slow-doorbell-among-many-fails-other-peers.md) | An atomic takes the region table's lock once more for each other listening region that holds its word |
 | [One pin at a time](bugs/revoke-waits-for-another-regions-page.md) | Batches of 4 KiB puts that alternate between regions are some 10% slower, and perhaps 30% |
 | [A lane that trickles](bugs/trickling-lane-keeps-its-share.md) | If its socket then fills at a fence, its work may be copied once for nothing |
 | [Stops in a handshake](bugs/rationed-origin-fails-a-moment-late.md) | An unmeasured lane of over 600 ms may be given up in its first handshake, if the origin was stopped for longer than that |

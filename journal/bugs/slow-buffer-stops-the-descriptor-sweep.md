@@ -12,6 +12,6 @@ A revocation, and an atomic by an overlapping region, rang the doorbell under th
 
 **Fix.** The sweep waits 20 ms, once, and then passes over that endpoint (`Mutex::lock_unless_stuck`). Doorbells are rung after the table's lock, under a pin, so `revoke()` still waits for them.
 
-**Cost.** If more than 64 listening regions hold one word, the rest are still rung under the lock, since nothing may be allocated there.
+**Cost.** At first, if more than 64 listening regions held one word, the rest were [still rung under the lock](slow-doorbell-among-many-fails-other-peers.md).
 
 **Test.** `ASlowPage.ThatIsTheSourceOfASmallPutDoesNotKeepIdleConnectionsOpen` and `ASlowDoorbell.*` in tests/faults/slow_page_test.cpp, which fail without the fix.

@@ -1,6 +1,6 @@
 # An endpoint whose small put or atomic meets a slow page of the target fails after two seconds
 
-**Status:** fixed in part: a `reset()` meanwhile still fails after two seconds, and `snapshot()` still waits. An origin of an earlier release fails if it has no connection to keep.
+**Status:** fixed in part: a `reset()` meanwhile still fails after two seconds, and `snapshot()` still waits. An origin of 0.2.0 or older fails if it has no connection to keep. A target of those releases has none of the fix.
 
 **Found by** the work on [slow pages](slow-page-fails-other-peers.md), and by independent testing of the first fix.
 

@@ -104,8 +104,9 @@ bool RegionTable::any_listener_in(Bytes memory, const Test& test) {
   for (auto at = listeners_.begin(); at != listeners_.end();) {
     const unsigned bits = Place()(*at).first;
     const std::uintptr_t reach = 2 * std::bit_floor(at->memory.size()) - 1;
-    const auto last = listeners_.lower_bound({bits, begin + memory.size()});
-    for (at = listeners_.lower_bound({bits, begin - std::min(begin, reach)}); at != last; ++at) {
+    const Place::type last{bits, begin + memory.size()};
+    at = listeners_.lower_bound({bits, begin - std::min(begin, reach)});
+    for (; at != listeners_.end() && Place()(*at) < last; ++at) {
       if (Place()(*at).second + at->memory.size() > begin && test(*at)) return true;
     }
     at = listeners_.lower_bound({bits + 1, 0});
@@ -123,22 +124,20 @@ void RegionTable::ring_others(Registration& region, const std::byte* word) {
     region.alone_at_ = enlisted_.load();
     return;
   }
-  // A doorbell may be in a slow page, so they are rung after the lock. Nothing may be allocated
-  // here, so any beyond these are rung under it.
-  std::array<Registration*, 64> pinned{};
-  std::size_t count = 0;
-  any_listener_in({word, sizeof(std::uint32_t)}, [&](Registration& each) {
-    if (&each.doorbell_ == &region.doorbell_) return false;
-    if (count == pinned.size()) {
-      each.doorbell_.ring();
-    } else if (each.pin()) {
-      pinned.at(count++) = &each;
-    }
-    return false;
-  });
-  lock.unlock();
-  turn.unlock();
-  for (Registration* each : std::span(pinned).first(count)) each->unpin(true);
+  // A doorbell may be in a slow page, so each is rung without the lock, and with no pin but its
+  // own. If its region has left the list meanwhile, our place is lost. To ring twice does no harm.
+  const auto ring_and_lose_place = [&](Registration& each) {
+    if (&each.doorbell_ == &region.doorbell_ || !each.pin()) return false;
+    lock.unlock();
+    turn.unlock();
+    each.doorbell_.ring();
+    turn.lock();
+    lock.lock();
+    const bool has_left = !each.among_listeners_.is_linked();
+    each.unpin(false);
+    return has_left;
+  };
+  while (any_listener_in({word, sizeof(std::uint32_t)}, ring_and_lose_place)) continue;
 }
 
 std::shared_ptr<Registration> RegionTable::find(RegionKey key) const {

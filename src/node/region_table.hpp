@@ -91,7 +91,8 @@ class RegionTable {
   };
 
   void enlist(Registration& region);
-  /// Asks of each listener that overlaps `memory`, until the answer is yes.
+  /// Asks of each listener that overlaps `memory`, until the answer is yes. The list may change
+  /// during a question, if that listener stays in it or the answer is yes.
   template <typename Test>
   bool any_listener_in(Bytes memory, const Test& test);
 

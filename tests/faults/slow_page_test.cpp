@@ -275,6 +275,64 @@ TEST_F(ASlowDoorbell, OfAnOverlappingRegionFailsNoOtherPeer) {
   EXPECT_EQ(first_contact(), Errc::ok);
   page_.open();
 }
+
+TEST_F(ASlowDoorbell, NorOfOneAmongAHundred) {
+  std::array<Doorbell, 100> quick;
+  std::vector<Region> regions;
+  for (Doorbell& each : quick)
+    regions.push_back(must(target_.register_region(word_, Rights::all, &each)));
+  listener_ = must(target_.register_region(word_, Rights::all,
+                                           reinterpret_cast<Doorbell*>(page_.bytes().data())));
+  Endpoint stuck = unlucky_.connect(target_.address());
+  page_.close();
+  must(stuck.add(regions[0].handle().at(0), 1, Tag{}));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  EXPECT_EQ(first_contact(), Errc::ok);
+  page_.open();
+  EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
+  await("all have been rung", [&] {
+    return std::ranges::all_of(quick, [](const Doorbell& each) { return each.rings() != 0; });
+  });
+}
+
+TEST_F(ASlowDoorbell, DoesNotHoldUpTheRevocationOfAnotherListenerToTheWord) {
+  Doorbell quick;
+  Region other = must(target_.register_region(word_, Rights::all, &quick));
+  const Region overlapping = must(target_.register_region(word_));
+  Endpoint stuck = unlucky_.connect(target_.address());
+  page_.close();
+  must(stuck.add(overlapping.handle().at(0), 1));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  auto revoked = std::async(std::launch::async, [&] { other.revoke(); });
+  EXPECT_EQ(revoked.wait_for(5s), std::future_status::ready);
+  page_.open();
+}
+
+// The first doorbell is rung under the session's lock, since another page is touched next. The
+// second is rung after it, and on the only lane.
+TEST_F(ASlowDoorbell, OfTheRegionItselfFailsNobody) {
+  Node narrow = must(Node::start({.lanes = {{"127.0.0.1:0"}}, .io_threads = 1}));
+  const Region only = must(narrow.register_region(
+      word_, Rights::all, reinterpret_cast<Doorbell*>(page_.bytes().data())));
+  Endpoint under_the_lock = unlucky_.connect(target_.address());
+  Endpoint after_it = unlucky_.connect(narrow.address());
+  Endpoint busy = unlucky_.connect(target_.address());
+  page_.close();
+  must(under_the_lock.add(listener_.handle().at(0), 1));
+  must(under_the_lock.put(std::span(block_).first(8), quick_.handle().at(8), Tag{}));
+  must(after_it.add(only.handle().at(0), 1, Tag{}));
+  await("two threads wait for the page", [] { return SlowPage::waiting() >= 2; });
+  std::uint64_t adds = 2;
+  for (const auto until = Clock::now() + 3s; Clock::now() < until; ++adds) {
+    EXPECT_EQ(first_contact(), Errc::ok);
+    must(busy.add(listener_.handle().at(0), 1, Tag{}));
+    std::this_thread::sleep_for(20ms);
+  }
+  page_.open();
+  for (std::uint64_t count = 0; count < adds; ++count)
+    ASSERT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
+  EXPECT_EQ(read_counter(*reinterpret_cast<const std::uint64_t*>(word_.data())), adds);
+}
 #endif
 
 // Each is applied under the session's lock, which the answer to a probe needs. So are the first
