@@ -17,3 +17,4 @@ The slowest in 420 of those programs took 2.3 s, on a busy machine.
 While anything is held, the domain's thread wakes ten times a second.
 
 **Test.** `HeldWriteTimed.*` in tests/libfabric/recovery_test.cpp, and `Model.NoWriteWaitsTwoSecondsTwice` in tests/fabric_model, which looks for any such series. All fail without the fix.
+The first at first allowed 3.4 s from the post, which only told one wait from two. They take 2.1 s from the post or 2.0 s from the peer's death, and are now held to the promised 2.25 s.

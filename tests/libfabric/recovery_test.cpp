@@ -1321,11 +1321,12 @@ TEST_F(RecoveryTimed, EachEndpointWaitsItsOwnTwoSecondsForAPeerThatWasInsertedAg
 class HeldWriteTimed : public Recovery {
  protected:
   void expect_a_held_write_to_fail_in_time(const std::function<void()>& meanwhile) {
-    const auto posted = std::chrono::steady_clock::now();
     ok(write(few, 8));
     meanwhile();
+    // The two seconds begin now: the write waits, and the peer is dead.
+    const auto began = std::chrono::steady_clock::now();
     for (int i = 0; i < 2; ++i) EXPECT_EQ(port.next().error, FI_EHOSTUNREACH);
-    EXPECT_LT(std::chrono::steady_clock::now() - posted, 3400ms);
+    EXPECT_LE(std::chrono::steady_clock::now() - began, 2250ms);
   }
 
   void write_by(const Address& other) {
