@@ -114,7 +114,7 @@ These came after 2128e0a, and are in no table above.
 | [Renewals in a slow etcd](bugs/slow-etcd-still-expires-a-living-name.md) | More requests, with less rest between them. They [go round the members](bugs/one-slow-member-loses-living-names.md), a hung one too |
 | [A shortage at a Mooncake sender](bugs/mooncake-no-descriptor-reaches-ousted-process.md) | A transfer that must ask etcd fails if there is no descriptor or thread to do so |
 | [A saturated node](bugs/saturated-node-misses-a-late-return.md) | On a starved thread `peer_failed` may come later, once in a silence, by the endpoint's own wait and 250 ms |
-| [Far peers on a ration](bugs/far-peer-fails-with-1024-descriptors.md) | With too few descriptors, failover on lanes of over 144 ms comes up to 550 ms later |
+| [Far peers on a ration](bugs/far-peer-fails-with-1024-descriptors.md) | With too few descriptors, failover on lanes of over 144 ms comes up to 550 ms later, and a first contact may spend 250 ms more on a port that has answered and gone again |
 | [Slow pages](bugs/slow-readers-use-up-the-stand-ins.md) | Up to 4,096 stand-ins, not 256 |
 | [A burst in a flood](bugs/flood-keeps-out-a-members-burst.md) | Someone who replays an opening can stop a backlog for 500 ms, about a twentieth of the time |
 | [A waiter behind a slow page](bugs/waiter-sleeps-through-a-slow-page.md) | Streams of tiny handoffs, and atomics that are scattered over pages, are some 10 to 15% slower |

@@ -1,6 +1,6 @@
 # With 1,024 descriptors, light endpoints to a peer 300 ms away failed with no fault
 
-**Status:** fixed in part: some still fail once, when hundreds begin together.
+**Status:** fixed in part: they still fail if the round trip is over 500 ms.
 
 **Found by** independent testing of the core. Earlier releases have it too.
 
@@ -10,8 +10,13 @@
 
 **Fix.** An endpoint is not unheard before its shortest lane could have answered (`Rationer::unheard_from`). In one run each, 7 failed at 300 ms, once each, against 235 failures beside it. None did at 250 ms with the fabric cut.
 
-**Cost.** On a ration, an endpoint whose lanes are all longer than 144 ms begins to try others later, by up to 550 ms.
+A new endpoint has measured no lane, so it still gets only 200 ms, and at 400 ms about 150 of the 511 failed once. A trace of their dials showed two causes.
+When the ration fell from two connections to one, the older was hung up, though it was about to bring the first answer. Now those that have not connected go first.
+And a port that had just answered another endpoint was given only 250 ms to connect. Until the peer has been met it now has 500. None failed in five runs at 400 ms, nor in one each at 450 and 480.
 
-**What is left.** A new endpoint has measured no lane, so 200 ms is still all that it is given. At 400 ms, 114 of the 511 failed once, and all worked afterwards.
+**Cost.** On a ration, an endpoint whose lanes are all longer than 144 ms begins to try others later, by up to 550 ms. A first contact may spend 250 ms more on a port that has answered and then gone again.
 
-**Test.** `ARationedOrigin.DoesNotCallAFarPeerUnheardBeforeItCouldHaveAnswered` in tests/protocol/ration_test.cpp, which fails without the fix. What is left is shown by tests/known/far-peer-fails-with-1024-descriptors, which is expected to fail.
+**What is left.** On a ration, TCP is given [at most 500 ms](rationed-dials-never-reach-far-peer.md) to connect, since the other lanes must be tried too. At 530 ms all 511 fail, and with enough descriptors none does.
+
+**Test.** `ARationedOrigin.DoesNotCallAFarPeerUnheardBeforeItCouldHaveAnswered` and `RationedFirstContact.*` in tests/protocol/ration_test.cpp, which fail without the fixes.
+What is left is shown by tests/known/far-peer-fails-with-1024-descriptors, which is expected to fail.

@@ -160,6 +160,39 @@ TEST(ARationedOrigin, DoesNotCallAFarPeerUnheardBeforeItCouldHaveAnswered) {
   EXPECT_GT(network.from.origin.usage().unheard_from, network.from.now + 300ms);
 }
 
+/// It has one add for a peer that it has never met, and one connection.
+class RationedFirstContact : public testing::Test, public OriginRig {
+ protected:
+  RationedFirstContact() {
+    challenged = false;
+    origin.set_ration({.one_lane = true, .while_unheard = 1});
+    add(1);
+    send();
+  }
+};
+
+TEST_F(RationedFirstContact, AHandshakeOutlastsARationThatGrowsAndShrinks) {
+  advance(400ms);
+  OriginEnd& far = ends.front();
+  origin.handle_connected(*far.channel, now);
+  origin.set_ration({.one_lane = true, .while_unheard = 2});
+  advance(2 * kSlowestTick);
+  ASSERT_EQ(origin.usage().connections, 2U);
+  origin.set_ration({.one_lane = true, .while_unheard = 1});
+  advance(2 * kSlowestTick);
+  EXPECT_EQ(origin.usage().connections, 1U);
+  EXPECT_FALSE(far.is_closed());
+}
+
+TEST_F(RationedFirstContact, APortThatHasAnsweredAnotherEndpointHasTimeToAnswerThisOne) {
+  advance(kTcpRecovery + 50ms);
+  origin.handle_news(LaneId{2}, {.back_at = now, .round_trip = 400ms}, now);
+  advance(kSlowestTick);
+  OriginEnd& far = lane(2);
+  advance(400ms);
+  EXPECT_FALSE(far.is_closed());
+}
+
 TEST(AnOrigin, ThatWasStoppedInBothStepsOfAHandshakeDoesNotTakeThatForTheRoundTrip) {
   OriginRig rig;
   rig.challenged = false;

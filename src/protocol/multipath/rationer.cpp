@@ -223,11 +223,15 @@ Instant Rationer::end_of_turn(const OriginChannel& channel, Kind kind, const Tim
   if (channel.turn == Turn::glance)
     return channel.awaits_thread ? channel.dialled_at + turn : glanced_at;
   // A lane that is far off would leave no time for the rest, unless its turn comes early.
-  const Duration early = paths_.min_rtt() > 0ns ? kTcpRecovery : kLongestDial;
+  const bool has_met = paths_.min_rtt() > 0ns;
+  const Duration early = has_met ? kTcpRecovery : kLongestDial;
   const bool is_early =
       given_up_ || kind != Kind::any || channel.dialled_at < times.due_at - kPeerDeadline + early;
-  const Instant end = channel.dialled_at + (is_early && !lane.is_measured() ? kLongestDial : turn);
-  if (kind != Kind::any || (channel.turn == Turn::promising && !channel.held_back)) return end;
+  // Or its port has answered another dial, and all the peer's lanes may be as far off.
+  const bool promising = channel.turn == Turn::promising && !channel.held_back;
+  const bool is_long = !lane.is_measured() && (is_early || (promising && !has_met));
+  const Instant end = channel.dialled_at + (is_long ? kLongestDial : turn);
+  if (kind != Kind::any || promising) return end;
   return std::min(end, std::max(glanced_at, last_rounds_from(times.due_at)));
 }
 
@@ -241,7 +245,19 @@ Instant Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind k
   std::size_t count = kept != nullptr && !kept->is_closed() ? 1 : 0;
   for (const auto& channel : paths_.channels()) count += takes_turns(channel) ? 1 : 0;
 
-  // They are in the order of dialling, so it is the oldest that are too many.
+  // They are in the order of dialling, so it is the oldest that are too many. But one that has
+  // connected and is on its way to a first answer keeps its turn, if those that have not can go.
+  const auto is_under_way = [&](const auto& channel) {
+    return takes_turns(channel) && channel->has_connected() && !channel->answered &&
+           is_of(kind, paths_[*channel]) && now < end_of_turn(*channel, kind, times);
+  };
+  const bool any_under_way = std::ranges::any_of(paths_.channels(), is_under_way);
+  for (const auto& channel : paths_.channels()) {
+    if (!any_under_way || count <= most) break;
+    if (!takes_turns(channel) || channel->has_connected()) continue;
+    paths_.hang_up(*channel);
+    --count;
+  }
   for (const auto& channel : paths_.channels()) {
     if (!takes_turns(channel)) continue;
     Path& lane = paths_[*channel];

@@ -1,4 +1,4 @@
-"""511 light endpoints begin at once, from a node with 1,024 descriptors, to a peer 400 ms away.
+"""511 light endpoints begin at once, from a node with 1,024 descriptors, to a peer 600 ms away.
 
 The control has 8,192 descriptors.
 """
@@ -7,7 +7,7 @@ from time import sleep
 
 from rig import CONTROL, Node, network, verdict
 
-network(2, 0.4)
+network(2, 0.6)
 origin, target = Node("origin", 0, descriptors=8192 if CONTROL else 1024), Node("target", 1)
 flow = origin.flow("add", "add", target, 511, rest_ms=300)
 sleep(10)
