@@ -12,6 +12,7 @@
 With 1,024 descriptors none failed, and they took 0.5 to 0.75 s. With 128, one of sixteen did.
 
 **What is left.** A stranger gets at least a millisecond, and in practice three, so 16 places pass some 4,000 a second. Less would turn away near members before their round trip is over.
+To drop at once a connection that has been silent all through the backlog was considered, and not built. A member of wire version 4 or 5 waits to be spoken to, so it looks just the same, and would never get in.
 
 **Cost.** A flood of few places takes more CPU time.
 

@@ -17,6 +17,7 @@ Half of the endpoints then fail within 2.1 s, and the last after 2.3 to 2.4 s, w
 
 **What is left.** A verdict holds only for work that began within 100 ms of its finder's. Later work waits for another endpoint to fail by its own clock, and that one may have 250 ms of overtime.
 Applying verdicts to endpoints whose overtime was over changed nothing.
+To deny the overtime where handshakes have long led to nothing, or to widen the 100 ms, has not been tried. Either would fail a living peer whose path mends at the last moment.
 
 **Test.** `APeerBoard.ButDoesIfTheyHaveLongLedToNothing` and `NorIfHandshakesHaveJustBegunAgain` in tests/node/peer_board_test.cpp use a call that came with the fix.
 What is left is shown by tests/known/handshakes-alone-put-off-a-crowds-failure, which is expected to fail.

@@ -19,7 +19,7 @@ socket options so that it asks after 5 s and then every second. One idle endpoin
 | The first add after an outage of 20 s, or of 80 s | works | works |
 
 With the session's 40 to 50 s that is about the minute, and the idle endpoint survived. But it is no longer silent: with 511 peers a target would see some 600 segments a second. That trades one promise for another, so it was not kept.
-Asking sooner only where a session holds much has not been tried. It would leave the others as they are.
+Asking sooner only where a session holds much has not been tried. It would leave the others as they are, and end the silence of those.
 
 The two promises cannot both hold as they are written. An origin may lose power at any moment of its silence, and nothing then arrives. To free its memory within a minute, the target must ask, or hang up, every 20 s at most,
 but an idle connection is to be silent for five minutes.

@@ -14,6 +14,7 @@ A process without privileges cannot make the kernel ask sooner, so [ports.md](..
 **Tried for the rest, and undone.** The kernel's third question comes just after the deadline, and `SO_MEMINFO` shows that a dial has never left the machine. An endpoint
 with such a dial waited 250 ms more. A first contact then outlasted an outage of 1.2 s, after 2.04 s. But every absent machine on the same network was reported
 after 2.25 s, which breaks the two seconds for a far commoner case. And if the kernel had begun to ask 0.6 s before the work, an outage of 1.6 s still failed it.
+The only other way seen is for the peer to ask for our link address, which teaches the kernel its own. That needs a broadcast for it to answer, and so a change on the wire. It has not been tried.
 
 **Cost.** That datagram, and an entry in the kernel's table of neighbours for each peer's fallback.
 
