@@ -132,12 +132,14 @@ These fixes came between 2128e0a and that.
 | [Renewals in a slow etcd](bugs/slow-etcd-still-expires-a-living-name.md) | More requests, with less rest between them. They [go round the members](bugs/one-slow-member-loses-living-names.md), a hung one too |
 | [A shortage at a Mooncake sender](bugs/mooncake-no-descriptor-reaches-ousted-process.md) | A transfer that must ask etcd fails if there is no descriptor or thread to do so |
 | [A saturated node](bugs/saturated-node-misses-a-late-return.md) | On a starved thread `peer_failed` may come later, once in a silence, by the endpoint's own wait and 250 ms |
-| [Far peers on a ration](bugs/far-peer-fails-with-1024-descriptors.md) | With too few descriptors, failover on lanes of over 144 ms comes up to 550 ms later |
+| [Far peers on a ration](bugs/far-peer-fails-with-1024-descriptors.md) | With too few descriptors, failover on lanes of over 144 ms comes up to 550 ms later, and a first contact may spend 250 ms more on a port that has answered and gone again |
 | [Slow pages](bugs/slow-readers-use-up-the-stand-ins.md) | Up to 4,096 stand-ins, not 256 |
 | [A burst in a flood](bugs/flood-keeps-out-a-members-burst.md) | Someone who replays an opening can stop a backlog for 500 ms, about a twentieth of the time |
 | [A waiter behind a slow page](bugs/waiter-sleeps-through-a-slow-page.md) | Streams of tiny handoffs, and atomics that are scattered over pages, are some 10 to 15% slower |
+| [A slow doorbell](bugs/slow-doorbell-among-many-fails-other-peers.md) | An atomic takes the region table's lock once more for each other listening region that holds its word |
 | [One pin at a time](bugs/revoke-waits-for-another-regions-page.md) | Batches of 4 KiB puts that alternate between regions are some 10% slower, and perhaps 30% |
 | [A lane that trickles](bugs/trickling-lane-keeps-its-share.md) | If its socket then fills at a fence, its work may be copied once for nothing |
+| [Stops in a handshake](bugs/rationed-origin-fails-a-moment-late.md) | An unmeasured lane of over 600 ms may be given up in its first handshake, if the origin was stopped for longer than that |
 | [A completed reset](bugs/completed-reset-is-no-progress.md) | Where only handshakes pass, work behind a reset fails 2 s after that completed, not 2 s after it was issued |
 
 ## Formats and behaviour

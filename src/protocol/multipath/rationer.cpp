@@ -43,11 +43,13 @@ bool may_dial(const Path& lane, Instant now) {
 }  // namespace
 
 // Of the kind that is wanted if there is one, not slow if there is one, and then in our own order.
+// But while the fabric is distrusted, answers do not tell which lane passes work. Each has a turn.
 template <typename Test>
 Path* Rationer::best_lane(Kind kind, const Test& test) const {
   const std::span<Path> lanes = paths_.lanes();
   const auto demerits = [&](const Path& lane) {
-    return std::tuple(!is_of(kind, lane), lane.poor_spells == 2);
+    const Instant tried_at = kind == Kind::fallback ? lane.lost_work_at : Instant{};
+    return std::tuple(!is_of(kind, lane), tried_at, lane.poor_spells == 2);
   };
   Path* best = nullptr;
   for (std::size_t step = 0; step < lanes.size(); ++step) {
@@ -98,6 +100,7 @@ std::optional<Instant> Rationer::tend(const Times& times) {
     if (most == 0 || most >= 2 * paths_.lanes().size()) return std::nullopt;
     next = take_turns(most, worth_keeping(most, kind), Kind::any, times);
   } else if (!keeps_to_one_lane()) {
+    begin_round(seed_);  // An answer ends a silence, though the work may not have moved.
     return std::nullopt;
   } else if (heard == nullptr) {
     const bool trying = std::ranges::any_of(paths_.lanes(), [](const Path& lane) {
@@ -107,13 +110,17 @@ std::optional<Instant> Rationer::tend(const Times& times) {
     if (!trying) {
       turns_.fabric = last_heard_ ? raw(*last_heard_) : static_cast<std::uint8_t>(preferred_lane());
       dial_next(on_fallback ? Kind::any : kind, turns_.fabric, now);
-      begin_round(turns_.fabric);
+      begin_round(on_fallback ? glances_.fabric : turns_.fabric);
     }
   } else {
     paths_.keep_to(heard->current->lane);
-    if (last_heard_ != heard->current->lane) turns_.fabric = raw(heard->current->lane) + 1;
+    // A fallback leaves the fabric's order as it is. Or the same lane would always come next, and
+    // if both answer probes and pass no work, the two would take turns for ever.
+    const std::size_t after = raw(heard->current->lane) + 1U;
+    if (!heard->fallback && last_heard_ != heard->current->lane)
+      turns_.fabric = static_cast<std::uint8_t>(after);
     last_heard_ = heard->current->lane;
-    begin_round(raw(*last_heard_) + 1);
+    begin_round(heard->fallback ? glances_.fabric : after);
     if (is_of(kind, *heard)) {
       keep_to(*heard, now);
     } else {
@@ -216,11 +223,15 @@ Instant Rationer::end_of_turn(const OriginChannel& channel, Kind kind, const Tim
   if (channel.turn == Turn::glance)
     return channel.awaits_thread ? channel.dialled_at + turn : glanced_at;
   // A lane that is far off would leave no time for the rest, unless its turn comes early.
-  const Duration early = paths_.min_rtt() > 0ns ? kTcpRecovery : kLongestDial;
+  const bool has_met = paths_.min_rtt() > 0ns;
+  const Duration early = has_met ? kTcpRecovery : kLongestDial;
   const bool is_early =
       given_up_ || kind != Kind::any || channel.dialled_at < times.due_at - kPeerDeadline + early;
-  const Instant end = channel.dialled_at + (is_early && !lane.is_measured() ? kLongestDial : turn);
-  if (kind != Kind::any || (channel.turn == Turn::promising && !channel.held_back)) return end;
+  // Or its port has answered another dial, and all the peer's lanes may be as far off.
+  const bool promising = channel.turn == Turn::promising && !channel.held_back;
+  const bool is_long = !lane.is_measured() && (is_early || (promising && !has_met));
+  const Instant end = channel.dialled_at + (is_long ? kLongestDial : turn);
+  if (kind != Kind::any || promising) return end;
   return std::min(end, std::max(glanced_at, last_rounds_from(times.due_at)));
 }
 
@@ -234,7 +245,19 @@ Instant Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind k
   std::size_t count = kept != nullptr && !kept->is_closed() ? 1 : 0;
   for (const auto& channel : paths_.channels()) count += takes_turns(channel) ? 1 : 0;
 
-  // They are in the order of dialling, so it is the oldest that are too many.
+  // They are in the order of dialling, so it is the oldest that are too many. But one that has
+  // connected and is on its way to a first answer keeps its turn, if those that have not can go.
+  const auto is_under_way = [&](const auto& channel) {
+    return takes_turns(channel) && channel->has_connected() && !channel->answered &&
+           is_of(kind, paths_[*channel]) && now < end_of_turn(*channel, kind, times);
+  };
+  const bool any_under_way = std::ranges::any_of(paths_.channels(), is_under_way);
+  for (const auto& channel : paths_.channels()) {
+    if (!any_under_way || count <= most) break;
+    if (!takes_turns(channel) || channel->has_connected()) continue;
+    paths_.hang_up(*channel);
+    --count;
+  }
   for (const auto& channel : paths_.channels()) {
     if (!takes_turns(channel)) continue;
     Path& lane = paths_[*channel];
@@ -243,8 +266,10 @@ Instant Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind k
       if (channel->turn == Turn::glance && channel->has_connected()) {
         fabric_turns_ =
             static_cast<std::uint8_t>(lane.fallback ? 0 : std::min(fabric_turns_ + 1, 2));
-        fallback_is_next_ = fabric_turns_ == 2;
+        fallback_is_next_ = fabric_turns_ == 2 &&
+                            best_lane(Kind::fallback, std::mem_fn(&Path::fallback)) != nullptr;
       }
+      if (kind == Kind::fallback && !channel->flights.empty()) lane.lost_work_at = now;
       lane.lost_connection |= channel->is_up();
       paths_.hang_up(*channel);
       --count;
