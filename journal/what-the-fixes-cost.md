@@ -90,7 +90,7 @@ These came after 2128e0a, and are in no table above.
 | [Fences in libfabric](bugs/fabric-two-spellings-skip-fence.md) | A dead address that was given as text, and has never answered, holds up an endpoint's other fences for 2 s at each try, and then [cancels them](bugs/fabric-unanswered-address-cancels-fences.md). Nodes that all list one private lane get their first fenced work one at a time: for 512, 1.2 s on loopback, where 97f3f62 took 0.45 s, before the questions of the next row |
 | [A libfabric operation that waits for another address](bugs/fabric-dead-peer-fails-after-four-seconds.md) | Its node is asked a question every 100 ms, and if that is dead the error comes after 2.1 s. With 1,024 nodes that list one private lane, [the questions](bugs/fabric-many-waiting-fences-fail-late.md) make the first fenced work take 10.7 s in place of 4.8 s, on a busy machine |
 | [A standby behind a relay, in libfabric](bugs/fabric-standby-ends-the-doubt.md) | A node that restarts behind a relay or a selection, after an operation has failed, leaves an idle endpoint until the domain is closed, and its successor takes another handshake |
-| [Keys in libfabric](bugs/fabric-forgotten-key-lets-signal-pass.md) | Three lookups in a hash table for each operation, and about 40 bytes for each key that an address keeps. Each pair of indices that use one key is remembered: one name, inserted 4,000 times and never removed, took 741 MB and 11 s, where it had taken 97 MB and 1.5 s |
+| [Keys in libfabric](bugs/fabric-forgotten-key-lets-signal-pass.md) | Three lookups in a hash table for each operation, and about 40 bytes for each key that an address keeps. One name, inserted 4,000 times and never removed, [takes 110 MB](bugs/fabric-many-indices-take-memory.md), where it had taken 97 MB |
 | [The time of a claim](bugs/restore-gives-the-name-to-an-ousted-node.md) | A second key in etcd for each name |
 | [Lookups and forks](bugs/python-forked-child-hangs-in-resolving-etcd.md) | A fork waits up to 100 ms for a lookup of a host's name |
 | [TLS to etcd](bugs/python-exit-crashes-in-tls-to-etcd.md) | A fork or an exit waits for the step of a request that is under way |

@@ -37,10 +37,20 @@ void for_each_key(const Operation& operation, const auto& visit) {
 
 /// Whether it has a key that was used by any address of that node.
 bool has_a_key_of(const Route& route, const NodeName& node) {
-  return std::ranges::any_of(route.sharers, [&](const Route* sharer) {
+  return std::ranges::any_of(*route.sharers, [&](const Route* sharer) {
     return !sharer->is_gone && sharer->node && sharer->node->is_run_of(node) &&
            sharer->keys.has_one_of(route.keys);
   });
+}
+
+/// Makes one list of their two. If this throws, it has not.
+void join_sharers(const Route& one, const Route& other) {
+  auto longer = one.sharers;
+  auto shorter = other.sharers;
+  if (longer == shorter) return;
+  if (longer->size() < shorter->size()) std::swap(longer, shorter);
+  longer->insert(longer->end(), shorter->begin(), shorter->end());
+  for (Route* sharer : *shorter) sharer->sharers = longer;
 }
 
 /// Whether what was posted by `other` may be meant for the node that has answered by `own`.
@@ -125,8 +135,10 @@ void Order::list_kin(Route& route) const {
 void Order::enter(fi_addr_t index, const Spelling& spelling, Peer& peer, Operation& operation) {
   if (index >= by_index_.size()) by_index_.resize(index + 1);
   if (!by_index_[index]) {
-    by_index_[index] = std::make_unique<Route>(Route{spelling});
-    by_index_[index]->changed_in = ++edition_;
+    auto fresh = std::make_unique<Route>(Route{spelling});
+    fresh->sharers = std::make_shared<std::vector<Route*>>(1, fresh.get());
+    fresh->changed_in = ++edition_;
+    by_index_[index] = std::move(fresh);
   }
   Route& route = *by_index_[index];
   for_each_key(operation, [&](std::uint64_t key) { note_key(route, key); });
@@ -160,8 +172,7 @@ void Order::note_key(Route& route, std::uint64_t key) {
     for (const Routes* routes : {&by_index_, &past_}) {
       for (const auto& other : *routes) {
         if (!other || !other->keys.has(key)) continue;
-        route.sharers.insert(other.get());
-        other->sharers.insert(&route);
+        join_sharers(route, *other);
         route.changed_in = other->changed_in = ++edition_;
       }
     }
@@ -181,7 +192,7 @@ void Order::hear(Route& route) noexcept {
       }
     }
     route.keys.forget_successes();
-    for (Route* sharer : route.sharers) sharer->changed_in = ++edition_;
+    for (Route* sharer : *route.sharers) sharer->changed_in = ++edition_;
   }
   route.node = node;
   route.changed_in = ++edition_;
@@ -258,8 +269,8 @@ void Order::acknowledge_all() {
     failure->pending.clear();
     failure->pending_fences.clear();
     failure->changed_in = ++edition_;
-    past_.push_back(std::move(failure));
-    for (Route* sharer : route->sharers) sharer->sharers.insert(past_.back().get());
+    route->sharers->reserve(route->sharers->size() + 1);
+    route->sharers->push_back(past_.emplace_back(std::move(failure)).get());
     route->first_failed = route->first_failed_fence = kNever;
     // A wrong key must not make two nodes kin for good.
     route->keys.forget_those_that_never_worked(first_of(route->pending));
@@ -299,7 +310,7 @@ void Order::sweep() noexcept {
     for (const auto& route : *routes) {
       if (!route) continue;
       std::erase_if(route->kin, is_gone);
-      std::erase_if(route->sharers, is_gone);
+      std::erase_if(*route->sharers, is_gone);
     }
   }
   gone_.clear();

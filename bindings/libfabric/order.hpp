@@ -15,7 +15,6 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
-#include <unordered_set>
 #include <vector>
 
 #include "keys.hpp"
@@ -36,7 +35,8 @@ struct Route {
   std::uint64_t alive_until = 0;           ///< and after the one before this was.
 
   Keys keys{};
-  std::unordered_set<Route*> sharers{};  ///< Only these can have one of its keys.
+  /// Only these can have one of its keys. They all have this one list, and it is on it too.
+  std::shared_ptr<std::vector<Route*>> sharers{};
   std::uint64_t untried_until = 0;       ///< From this one on, every key had worked before.
 
   Peer* peer = nullptr;  ///< Which has those that are pending.

@@ -13,6 +13,7 @@
 #include "fabric_model/world.hpp"
 #include "libfabric/domain.hpp"
 #include "libfabric/spellings.hpp"
+#include "support/heap.hpp"
 
 namespace stile::test {
 namespace {
@@ -605,6 +606,25 @@ std::clock_t cost_of_handoffs(bool by_two_indices) {
 
 TEST(Model, RegionsThatTwoIndicesShareCostLittleMoreThanThoseOfOne) {
   EXPECT_LT(cost_of_handoffs(true), 12 * cost_of_handoffs(false));
+}
+
+/// The memory that 1,000 indices of one node take, once each has been written by.
+std::int64_t memory_of_indices(bool in_one_region) {
+  World world;
+  Program program(world);
+  const Process& node = start_node(world, 0);
+  const std::int64_t before = heap_bytes();
+  for (std::uint64_t count = 0; count < 1000; ++count) {
+    const std::uint64_t key = node.key(0) + (in_one_region ? 0 : count << 32U);
+    program.write(program.insert(node.address, node, false), node, key, false);
+    program.drain();
+  }
+  EXPECT_FALSE(program.any_has_failed());
+  return heap_bytes() - before;
+}
+
+TEST(Model, IndicesThatShareARegionTakeLittleMoreMemoryThanThoseThatDoNot) {
+  EXPECT_LT(memory_of_indices(true), 3 * memory_of_indices(false) / 2);
 }
 
 TEST(Model, RemovingThousandsOfRelaysCostsLittleMoreThanMeetingThem) {
