@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "node/agent.hpp"
 #include "support/forwarder.hpp"
 #include "support/pair.hpp"
 #include "support/result_matchers.hpp"
@@ -161,6 +162,38 @@ TEST_F(Identity, BehindRelaysTwoLanesDoForAQuestionWithoutTheFirstAndOneForWork)
   must(peer.inject({.action = FaultAction::drop, .lane = 2}));
   Endpoint endpoint = origin.connect(address);
   EXPECT_EQ(ping(endpoint), Errc::ok);
+}
+
+TEST_F(Identity, AnEndpointTellsTheIncarnationOfTheProcessThatLastAnsweredIt) {
+  Endpoint endpoint = origin.connect(old);
+  EXPECT_EQ(endpoint.peer_incarnation(), 0U);
+  std::optional<Node> peer = start("peer", config_for(old));
+  const std::uint64_t first = peer->incarnation();
+  EXPECT_NE(first, 0U);
+  EXPECT_NE(first, origin.incarnation());
+  ASSERT_EQ(ping(endpoint), Errc::ok);
+  EXPECT_EQ(endpoint.peer_incarnation(), first);
+
+  peer.reset();
+  ASSERT_EQ(ping(endpoint), Errc::peer_failed);
+  EXPECT_EQ(endpoint.peer_incarnation(), first);
+  must(endpoint.reset(Tag{}));
+  ASSERT_EQ(next_completion(origin.completions()).code, Errc::peer_failed);
+  EXPECT_EQ(endpoint.peer_incarnation(), first);
+
+  peer = start("successor", config_for(old));
+  EXPECT_NE(peer->incarnation(), first);
+  must(endpoint.reset());
+  ASSERT_EQ(ping(endpoint), Errc::ok);
+  EXPECT_EQ(endpoint.peer_incarnation(), peer->incarnation());
+}
+
+TEST_F(Identity, AlsoIfThatIsBehindARelayAndOfWireVersion5) {
+  const Node peer = node::Agent::as_node(must(node::Agent::start(config_for(old), {4, 5})));
+  Endpoint endpoint = origin.connect(forwarded({{old.lanes[0]}}, {0}));
+  ASSERT_EQ(ping(endpoint), Errc::ok);
+  EXPECT_NE(peer.incarnation(), 0U);
+  EXPECT_EQ(endpoint.peer_incarnation(), peer.incarnation());
 }
 
 TEST_F(Identity, APeerMayBeBehindRelaysThatItKnowsNothingOf) {
