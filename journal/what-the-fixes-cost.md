@@ -90,6 +90,9 @@ These came after 2128e0a, and are in no table above.
 | [Fences in libfabric](bugs/fabric-two-spellings-skip-fence.md) | A dead address that was given as text, and has never answered, holds up an endpoint's other fences for 2 s at each try, and then [cancels them](bugs/fabric-unanswered-address-cancels-fences.md). Nodes that all list one private lane get their first fenced work one at a time: for 512, 1.2 s on loopback, where 97f3f62 took 0.45 s, before the questions of the next row |
 | [A libfabric operation that waits for another address](bugs/fabric-dead-peer-fails-after-four-seconds.md) | Its node is asked a question every 100 ms, and if that is dead the error comes after 2.1 s. With 1,024 nodes that list one private lane, [the questions](bugs/fabric-many-waiting-fences-fail-late.md) make the first fenced work take 10.7 s in place of 4.8 s, on a busy machine |
 | [A standby behind a relay, in libfabric](bugs/fabric-standby-ends-the-doubt.md) | A node that restarts behind a relay or a selection, after an operation has failed, leaves an idle endpoint until the domain is closed, and its successor takes another handshake |
+| [A libfabric name that does not say whose it is](bugs/fabric-two-spellings-skip-fence.md) | An older provider's name, or one with lanes of over 59 bytes, counts as text: until it has been answered, its work holds up an endpoint's other fences, and cancels them if it fails |
+| [A relay that is turned, in libfabric](bugs/fabric-turned-relay-skips-fence.md) | The same goes for the first work in each region by a relay, or by text with an outdated lane. With 512 busy relays, posting an operation takes 18 µs in the model, against 2.5 µs with nodes' own lanes |
+| [A relay beside a node's own lanes, in libfabric](bugs/fabric-standby-beside-a-private-lane-ends-the-doubt.md) | A node that restarts after an operation has failed leaves an idle endpoint until the domain is closed, if its address had a relay or an outdated lane in it |
 | [Keys in libfabric](bugs/fabric-forgotten-key-lets-signal-pass.md) | Three lookups in a hash table for each operation, and about 40 bytes for each key that an address keeps. One name, inserted 4,000 times and never removed, [takes 110 MB](bugs/fabric-many-indices-take-memory.md), where it had taken 97 MB |
 | [The time of a claim](bugs/restore-gives-the-name-to-an-ousted-node.md) | A second key in etcd for each name |
 | [Lookups and forks](bugs/python-forked-child-hangs-in-resolving-etcd.md) | A fork waits up to 100 ms for a lookup of a host's name |

@@ -34,6 +34,14 @@ bool Keys::has_worked(std::uint64_t key) const {
   return at != uses_.end() && at->second.has_worked;
 }
 
+std::uint64_t Keys::untried_until() const noexcept {
+  std::uint64_t until = 0;
+  for (const auto& [key, use] : uses_) {
+    if (!use.has_worked) until = std::max(until, use.last + 1);
+  }
+  return until;
+}
+
 void Keys::note_success(std::uint64_t key) noexcept {
   if (const auto at = uses_.find(key); at != uses_.end()) at->second.has_worked = true;
 }

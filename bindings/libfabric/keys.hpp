@@ -19,6 +19,8 @@ class Keys {
   [[nodiscard]] bool has_one_of(const Keys& other) const;
 
   [[nodiscard]] bool has_worked(std::uint64_t key) const;
+  /// From then on, only keys that have worked were used. It looks at every key.
+  [[nodiscard]] std::uint64_t untried_until() const noexcept;
   void note_success(std::uint64_t key) noexcept;
   /// The index leads to another process now.
   void forget_successes() noexcept;

@@ -10,7 +10,7 @@ namespace stile::fabric {
 void Leftovers::keep(Endpoint& endpoint, const Peer& peer) {
   const NodeName node{peer.name().address, peer.last_run()};
   Leftover& leftover = leftovers_.emplace_back(*this, node, std::move(endpoint));
-  leftover.may_be_misled = !peer.has_every_lane();
+  leftover.may_be_misled = !peer.can_tell_a_successor();
   try {
     leftover.reset();
   } catch (...) {

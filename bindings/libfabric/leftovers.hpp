@@ -7,7 +7,7 @@
 // The old address may be of no use by then. So the reset is tried again for each Peer that has work
 // for the node, once the node has answered that Peer, and by that Peer's address. Stile takes such
 // a redirect for our word on who the peer is. So another process's answer does not end the doubt,
-// unless the endpoint had all of the node's lanes and Stile has judged by them that it is gone.
+// unless the endpoint had just the node's lanes and Stile has judged by them that it is gone.
 #pragma once
 
 #include <cstdint>

@@ -69,18 +69,31 @@ Kinship kinship(const Route& other, const Route& own) {
   };
   if (!other.node) {  // Text may lead anywhere, but a node's name for itself has its lanes.
     if (touches(address)) return Kinship::alike;
-    return other.spelling.by_hand ? Kinship::apart_by_keys : Kinship::apart;
+    return other.spelling.says_whose_it_is() ? Kinship::apart : Kinship::apart_by_keys;
   }
 
+  // A lane that no node has listed is a relay, which may be turned to any node at any time.
+  const bool has_a_relay = !other.spelling.says_whose_it_is() && !other.was_listed;
+  const Kinship elsewhere = has_a_relay ? Kinship::apart_by_keys : Kinship::apart;
   if (other.alive_until > own.met_at && !covers(node.address, address)) {
-    return Kinship::apart;  // It still led to the one when the other was running.
+    return elsewhere;  // It still led to the one when the other was running.
   }
   if (touches(address) || touches(other.node->address)) {
     return on_two_machines(other.node->address, node.address) ? Kinship::apart_by_keys
                                                               : Kinship::alike;
   }
   // A node's own lanes lead only to a successor that lists them. A relay may follow it anywhere.
-  return overlap(other.node->address, address) ? Kinship::apart : Kinship::apart_by_keys;
+  return overlap(other.node->address, address) ? elsewhere : Kinship::apart_by_keys;
+}
+
+/// A node that rejects an operation for anything else has its key. Which, if it had several?
+void note_rejection(Route& route, const Operation& operation) {
+  const auto differ = [](const Part& one, const Part& other) {
+    return one.remote.key != other.remote.key;
+  };
+  if (std::ranges::adjacent_find(operation.parts, differ) != operation.parts.end()) return;
+  for_each_key(operation, [&](std::uint64_t key) { route.keys.note_success(key); });
+  route.untried_until = std::max(route.keys.untried_until(), route.keyless_until);
 }
 
 }  // namespace
@@ -156,7 +169,8 @@ void Order::enter(fi_addr_t index, const Spelling& spelling, Peer& peer, Operati
   for_each_key(operation, [&](std::uint64_t key) {
     if (!route.keys.has_worked(key)) route.untried_until = posted_;
   });
-  if (operation.fenced && operation.parts.empty()) route.untried_until = posted_;
+  if (operation.fenced && operation.parts.empty())
+    route.untried_until = route.keyless_until = posted_;
 }
 
 void Order::withdraw(Route& route, std::uint64_t number) noexcept {
@@ -195,6 +209,7 @@ void Order::hear(Route& route) noexcept {
     for (Route* sharer : *route.sharers) sharer->changed_in = ++edition_;
   }
   route.node = node;
+  route.was_listed |= covers(node->address, route.spelling.address);
   route.changed_in = ++edition_;
 }
 
@@ -219,6 +234,7 @@ void Order::settle(const Operation& operation) noexcept {
   // Work whose key was not that node's may have been meant for another.
   if (!error || (is_rejection(error->code()) && error->code() != Errc::bad_key)) {
     route.alive_until = operation.number + 1;
+    if (error) note_rejection(route, operation);
   }
   if (error) {
     route.first_failed = std::min(route.first_failed, operation.number);

@@ -33,11 +33,13 @@ struct Route {
   std::shared_ptr<const NodeName> node{};  ///< As the last one that it led to listed itself.
   std::uint64_t met_at = 0;                ///< That node was running before this was posted,
   std::uint64_t alive_until = 0;           ///< and after the one before this was.
+  bool was_listed = false;  ///< Some node that it led to has listed all of its lanes.
 
   Keys keys{};
   /// Only these can have one of its keys. They all have this one list, and it is on it too.
   std::shared_ptr<std::vector<Route*>> sharers{};
-  std::uint64_t untried_until = 0;       ///< From this one on, every key had worked before.
+  std::uint64_t untried_until = 0;  ///< From this one on, every key had worked before,
+  std::uint64_t keyless_until = 0;  ///< and from this one on, every fence had a key.
 
   Peer* peer = nullptr;  ///< Which has those that are pending.
   std::deque<std::uint64_t> pending{};

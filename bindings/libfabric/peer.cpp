@@ -70,6 +70,7 @@ void Peer::go_by(const Address& address) {
                      : widen(address_, own.validate() ? own : address);
   if (!has_learnt_more_than(next)) {
     if (has_learnt()) next = widen(name_.address, next);
+    if (is_told && !covers(*told_, next)) next = anchor(next, *told_);
     Address given = next;
     if (!endpoint_.redirect(given)) throw std::bad_alloc();
     given_ = std::move(given);
@@ -90,6 +91,10 @@ bool Peer::has_learnt() const {
 
 bool Peer::has_every_lane() const {
   return told_ && (given_.lanes.size() == 1 ? covers(*told_, given_) : covers(given_, *told_));
+}
+
+bool Peer::can_tell_a_successor() const {
+  return has_every_lane() && covers(*told_, given_);
 }
 
 bool Peer::has_room() const {
@@ -146,10 +151,12 @@ void Peer::accept(Operation&& operation) {
 }
 
 void Peer::absorb(Peer& other) {
-  // A relay's endpoint learns nothing by itself. And a node knows an address that has a relay in it
-  // only by its own first lane.
-  const bool brings_all = !told_ && !other.stranger_ && other.has_every_lane();
-  go_by(brings_all ? widen(widen(*other.told_, other.address_), address_) : other.address_);
+  Address lanes = other.address_;
+  if (!told_ && !other.stranger_ && other.told_) {  // A relay's endpoint learns nothing by itself.
+    if (other.has_every_lane()) lanes = widen(*other.told_, lanes);
+    lanes = anchor(widen(lanes, address_), *other.told_);
+  }
+  go_by(lanes);
   std::size_t own = operations_.size();
   std::size_t at = own + other.operations_.size();
   operations_.resize(at);
@@ -315,7 +322,7 @@ void Peer::Scout::complete(const Completion& completion) noexcept {
 // The answer of an older node does not say which run it is from, but its handshake has. There has
 // been no reset since the question.
 void Peer::meet(std::string_view answer) {
-  if (in_doubt_ && endpoint_.peer_incarnation() != last_run_ && !has_every_lane()) {
+  if (in_doubt_ && endpoint_.peer_incarnation() != last_run_ && !can_tell_a_successor()) {
     return change_endpoints();
   }
   told_ = told_address(answer, address_);

@@ -55,9 +55,11 @@ class Peer final : public Recipient, public Waiter, public std::enable_shared_fr
   [[nodiscard]] const Address& address() const { return address_; }
   /// What its endpoint was last given: that, or a lone lane from which it has learnt more.
   [[nodiscard]] const Address& given() const { return given_; }
-  /// Its endpoint has all the lanes that its node told of. Behind a relay or a selection, a standby
-  /// that has taken over cannot be told from a successor.
+  /// Its endpoint has all the lanes that its node told of.
   [[nodiscard]] bool has_every_lane() const;
+  /// And no others. Behind a relay or a selection, a standby that has taken over cannot be told
+  /// from a successor.
+  [[nodiscard]] bool can_tell_a_successor() const;
   /// For the operation that is about to be accepted: takes up the lanes of its address.
   void go_by(const Address& address);
 

@@ -215,7 +215,8 @@ void PeerTable::gather(const Shared& into) {
     const Address& address = other.name().address;
     if (!other.is_stranger() || other.is_resting()) return false;
     if (other.last_run() != 0 && other.last_run() == into->name().incarnation) return false;
-    return may_be_a_neighbour(*into, address);
+    // One that asks again still has the name that its node told, and two nodes may tell alike.
+    return may_be_a_neighbour(*into, address) || may_be_a_neighbour(*into, other.address());
   };
   for (const Shared& other : find_all(into->name())) {
     if (!other->is_busy() && !answers_for_itself(*other)) merge(other, into);

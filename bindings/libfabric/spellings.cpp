@@ -37,6 +37,17 @@ Address widen(const Address& present, const Address& next) {
   return both.validate() ? both : next;
 }
 
+Address anchor(Address address, const Address& node) {
+  std::vector<LaneAddress>& lanes = address.lanes;
+  auto first = std::ranges::find(lanes, node.lanes.front().socket, &LaneAddress::socket);
+  if (first == lanes.end()) {
+    first = std::ranges::find_if(
+        lanes, [&](const LaneAddress& lane) { return !has_lane(node, lane.socket); });
+  }
+  if (first != lanes.end()) std::rotate(lanes.begin(), first, first + 1);
+  return address;
+}
+
 bool nested(const Address& one, const Address& other) {
   return covers(one, other) || covers(other, one);
 }

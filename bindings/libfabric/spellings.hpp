@@ -16,6 +16,9 @@ struct Spelling {
   bool by_hand = false;
   /// Of the node whose name it is, whatever has become of its lanes. Zero if the name did not say.
   std::uint32_t mark = 0;
+
+  /// Any other may be any node's, from before its lanes changed, or may have been made of text.
+  [[nodiscard]] bool says_whose_it_is() const { return !by_hand && mark != 0; }
 };
 
 /// As much of an incarnation as a name has room for. It is never 0 or 1.
@@ -35,6 +38,9 @@ struct Spelling {
 [[nodiscard]] bool same_node(const Address& one, const Address& other);
 /// An address with the lanes of both, or `next` if they are too many.
 [[nodiscard]] Address widen(const Address& present, const Address& next);
+/// The same lanes, for an address that has a relay in it. Its node knows it only if it begins with
+/// the node's own first lane or, failing that, once a relay that comes first has answered.
+[[nodiscard]] Address anchor(Address address, const Address& node);
 
 /// The lanes of `address` that `node` has too.
 [[nodiscard]] Address common(const Address& address, const Address& node);

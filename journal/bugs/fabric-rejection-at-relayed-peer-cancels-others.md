@@ -1,6 +1,6 @@
 # A write that a node behind a relay rejected cancelled a sound peer's libfabric fence
 
-**Status:** fixed in part: a write with a wrong key still does that.
+**Status:** fixed in part: a write with a wrong key still does that, as does a first write to a region that gets no answer.
 
 **Found by** independent testing of [the fence's invariant](fabric-add-passes-block-by-later-lane-after-restart.md), as a regression from it.
 
@@ -11,7 +11,7 @@
 **Fix.** A rejection shows it just as well, unless it is of the key: that write may have been meant for the fence's node. Counting it too let a fence
 pass such a write in the model test (seed 13274 of the histories with names that mislead). Work that was posted before the fence's node first answered still [shows nothing](../../docs/libfabric.md#when-a-fence-goes-on).
 
-**What is left, and why.** A wrong key at a node behind a relay cancels other peers' fences until `fi_enable`, unless that node has applied other work since they first answered. Take two runs. In one the key is
+**What is left, and why.** A wrong key at a node behind a relay cancels other peers' fences until `fi_enable`. So does any other failure by a relay before its key has worked there, since [the relay may have been turned](fabric-turned-relay-skips-fence.md). Take two runs. In one the key is
 simply wrong. In the other the relay has been turned to the fence's node, the key is of a region that this has just closed, and the write goes by a connection that the relay had made before. Both nodes know nothing of
 that key, so no question tells the runs apart. In the second a write for the fence's node has failed, and the signal must not go. So no fix is possible that never gives a wrong answer.
 

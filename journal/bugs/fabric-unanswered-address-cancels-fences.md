@@ -5,7 +5,7 @@
 **Found by** making [the fence safe](fabric-add-passes-block-by-later-lane-after-restart.md). It is the price of that.
 
 **How it shows.** An address is given to `fi_av_insertsvc`, and its node is dead. A write by it fails, or is cancelled by the address's removal. Each
-peer of that endpoint then gives `FI_ECANCELED` from its next fence on, until `fi_enable`. A name from `fi_getname` does that only to
+peer of that endpoint then gives `FI_ECANCELED` from its next fence on, until `fi_enable`. So it is with a name that does not say whose it is: an older provider's, or one with lanes of over 59 bytes. Any other name from `fi_getname` does that only to
 nodes that list one of its lanes, which is all of them if each lists a private address such as a container bridge's. So, rarely, does an address that has been answered: see [what counts as proof](../../docs/libfabric.md#when-a-fence-goes-on).
 
 **Cause.** Text that has never been answered may be a relay to any node, or a late lane of it. The origin sees the same in both cases, so

@@ -253,8 +253,12 @@ SocketAddress socket_at(unsigned network, unsigned machine, unsigned port) {
 class History {
  public:
   /// With `lanes_mislead`, a name may have no lane that its node lists. Without, none has a mark.
-  History(unsigned seed, bool has_faults, bool lanes_mislead, bool is_timed)
-      : random_(seed), has_faults_(has_faults), lanes_mislead_(lanes_mislead) {
+  /// With `relays_mislead`, text may have a relay beside other lanes, and relays are turned.
+  History(unsigned seed, bool has_faults, bool lanes_mislead, bool is_timed, bool relays_mislead)
+      : random_(seed),
+        has_faults_(has_faults),
+        lanes_mislead_(lanes_mislead),
+        relays_mislead_(relays_mislead) {
     for (unsigned place = 0; place < running_.size(); ++place) start(place);
     for (int turn = 0; turn < 200 && program.broken.empty(); ++turn) {
       take_a_turn();
@@ -284,7 +288,7 @@ class History {
   void start(unsigned place) {
     const unsigned machine = shares_a_machine_ ? std::min(place, 1U) : place;
     Process process{world_.processes.size() + 1, has_old_nodes_ && one_in(2), {}};
-    process.relay = socket_at(9, place, 1);
+    process.relay = running_[place] != nullptr ? running_[place]->relay : socket_at(9, place, 1);
     process.has_the_private_lane = place == 0;
     if (has_private_lanes_ && machine == place) {
       process.address.lanes.push_back({World::private_lane()});
@@ -334,6 +338,10 @@ class History {
       }
     }
     if (spelling > 3) address.lanes.resize(spelling == 4 ? 1 + below(address.lanes.size()) : 1);
+    if (relays_mislead_ && spelling > 4) {
+      if (has_private_lanes_ && one_in(2)) address = {{process.address.lanes.front()}};
+      address.lanes.insert(address.lanes.begin() + below(2), {process.relay});
+    }
     const bool is_ambiguous = address == Address{{{World::private_lane()}}};
     if (is_ambiguous && !(has_faults_ && process.has_the_private_lane)) return;
     if (lanes_mislead_ && spelling != 0 && one_in(2))
@@ -350,11 +358,12 @@ class History {
     return present.empty() ? nullptr : present[below(present.size())];
   }
 
-  /// To the process that the index was made for, or to a successor that it names now.
+  /// To the process that the index was made for, or to a successor or a standby that it names now.
   void write(const Index& index) {
     const Process* const named = world_.named_by(index.address, false);
     const Process* const to = named == nullptr ? index.made_for : named;
-    if (to != index.made_for &&
+    const bool is_turned = relays_mislead_ && fabric::has_lane(index.address, to->relay);
+    if (to != index.made_for && !is_turned &&
         (index.made_for->is_alive || to->number <= index.made_for->last_seen)) {
       return;
     }
@@ -385,6 +394,11 @@ class History {
   void make_a_fault(Index& index) {
     const unsigned place = below(running_.size());
     Process& process = *running_[place];
+    if (relays_mislead_ && one_in(6)) {
+      Process& next = *running_[(place + 1) % running_.size()];
+      std::swap(process.relay, next.relay);
+      return program.note(fmt::format("{} and {} swap relays", process.number, next.number));
+    }
     const unsigned choice = below(20);
     if (choice < 5) {
       kill(process);
@@ -459,6 +473,7 @@ class History {
   std::mt19937 random_;
   const bool has_faults_;
   const bool lanes_mislead_;
+  const bool relays_mislead_;
   const bool has_old_nodes_ = one_in(3);
   const bool has_private_lanes_ = one_in(3);
   const bool shares_a_machine_ = one_in(2);
@@ -471,13 +486,14 @@ class History {
 };
 
 /// STILE_MODEL_SEEDS asks for more.
-void try_seeds(unsigned count, bool has_faults, bool lanes_mislead = false, bool is_timed = false) {
+void try_seeds(unsigned count, bool has_faults, bool lanes_mislead = false, bool is_timed = false,
+               bool relays_mislead = false) {
   const char* const wanted = std::getenv("STILE_MODEL_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   if (wanted != nullptr) count = static_cast<unsigned>(std::stoul(wanted));
   unsigned failures = 0;
   std::string shortest;
   for (unsigned seed = 0; seed < count; ++seed) {
-    const History history(seed, has_faults, lanes_mislead, is_timed);
+    const History history(seed, has_faults, lanes_mislead, is_timed, relays_mislead);
     const Program& program = history.program;
     if (program.broken.empty()) continue;
     const std::string report = fmt::format("{}seed {}: {}", program.story, seed, program.broken);
@@ -499,6 +515,11 @@ TEST(Model, TheSameHoldsOfNamesThatWereTextOrWhoseLanesHaveAllBeenRenumbered) {
   try_seeds(500, false, true);
 }
 
+TEST(Model, AndOfRelaysThatAreTurnedOrGivenBesideOtherLanes) {
+  try_seeds(3000, true, true, false, true);
+  try_seeds(500, false, true, false, true);
+}
+
 TEST(Model, NoWriteWaitsTwoSecondsTwice) {
   try_seeds(1000, true, false, true);
   try_seeds(1000, true, true, true);
@@ -514,7 +535,9 @@ std::clock_t cost_of_first_signals(bool as_text) {
     for (unsigned network = 0; network < 4; ++network) {
       process.address.lanes.push_back({socket_at(network, place / 8, 7000 + place % 8)});
     }
-    program.write(program.insert(process.address, process, as_text), process, process.key(0), true);
+    const Index& index =
+        program.insert(process.address, process, as_text, fabric::mark_of(process.number));
+    program.write(index, process, process.key(0), true);
   }
   const std::vector<World::Stream*> asking = world.busy();
   for (auto stream = asking.rbegin(); stream != asking.rend(); ++stream) {
@@ -559,6 +582,42 @@ TEST(Model, AFenceThatIsCancelledDoesNotWaitForItsQuestion) {
   node.is_paused = false;
   program.enable();
   EXPECT_TRUE(program.signal(name, node));
+}
+
+/// A node is used by two of its lanes and by a relay, which is down from when the two are joined.
+void expect_a_selection_to_outlive_a_relay(bool relay_is_first) {
+  World world;
+  Program program(world);
+  Process& node = start_node(world, 0);
+  for (const unsigned network : {1, 2}) node.address.lanes.push_back({socket_at(network, 0, 7000)});
+  node.relay = socket_at(9, 0, 1);
+  const Address selection{{node.address.lanes[2], node.address.lanes[0]}};
+  std::array indices{&program.insert(selection, node, true),
+                     &program.insert({{{node.relay}}}, node, true)};
+  if (relay_is_first) std::ranges::reverse(indices);
+  ASSERT_TRUE(program.signal(*indices[0], node));
+  for (const Index* index : indices) program.write(*index, node, node.key(0), false);
+  world.step(*world.busy().at(1), true);
+  world.down.push_back(node.relay);
+  program.drain();
+  EXPECT_FALSE(program.any_has_failed()) << relay_is_first;
+}
+
+TEST(Model, ASelectionInAnyOrderStillWorksOnceItHasBeenJoinedWithARelay) {
+  expect_a_selection_to_outlive_a_relay(false);
+  expect_a_selection_to_outlive_a_relay(true);
+}
+
+TEST(Model, ARelayComesFirstBesideASelectionThatLacksTheNodesFirstLane) {
+  World world;
+  Program program(world);
+  Process& node = start_node(world, 0);
+  for (const unsigned network : {1, 2}) node.address.lanes.push_back({socket_at(network, 0, 7000)});
+  node.relay = socket_at(9, 0, 1);
+  const std::vector<LaneAddress>& lanes = node.address.lanes;
+  ASSERT_TRUE(program.signal(program.insert({{lanes[1], lanes[2]}}, node, true), node));
+  ASSERT_TRUE(program.signal(program.insert({{{node.relay}}}, node, true), node));
+  EXPECT_EQ(world.streams.front()->address, (Address{{{node.relay}, lanes[1], lanes[2]}}));
 }
 
 TEST(Model, EachOfAThousandPeersThatWaitHasAskedItsNodeWithinAMoment) {

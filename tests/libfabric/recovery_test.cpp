@@ -12,6 +12,7 @@
 #include "node/agent.hpp"
 #include "stile/node.hpp"
 #include "support/forwarder.hpp"
+#include "support/pair.hpp"
 
 namespace stile::test {
 namespace {
@@ -1039,16 +1040,14 @@ TEST_F(UnlistedName, SoDoesTheNodesOwnNameThoughEveryLaneHasChanged) {
   expect_both_to_fail(FI_EHOSTUNREACH);
 }
 
+TEST_F(UnlistedName, AndSoDoesANameThatDoesNotSayWhoseItIs) {
+  post_a_block_and_its_signal(port.insert(with_the_relays_lane({})), whole);
+  expect_both_to_fail(FI_EHOSTUNREACH);
+}
+
 // Expected to fail: it cannot be told from a write to that other node, which must hold up nobody.
 TEST_F(UnlistedName, KnownIssueASignalInAnotherRegionPassesAWriteByAnotherNodesName) {
   post_a_block_and_its_signal(port.insert(with_the_relays_lane(port.name())), whole);
-  for (int i = 0; i < 2; ++i) std::ignore = port.next();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(target.word(0), 0U), "word");
-}
-
-// Expected to fail: nothing in such a name, as an older provider gives, ties it to the node.
-TEST_F(UnlistedName, KnownIssueASignalInAnotherRegionPassesAWriteByANameThatDoesNotSayWhoseItIs) {
-  post_a_block_and_its_signal(port.insert(with_the_relays_lane({})), whole);
   for (int i = 0; i < 2; ++i) std::ignore = port.next();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(target.word(0), 0U), "word");
 }
@@ -1168,6 +1167,141 @@ TEST_F(StandbyBehindARelay, NorAfterItHasBeenUsedInTheNodesPlace) {
       port.outcome(fi_write(port.ep(), few.data(), 8, nullptr, peer, 0, standby.key, nullptr)), 0);
   expect_that_a_write_by_name_stays();
 }
+
+/// A relay has led to another node, and is turned to the target.
+class TurnedRelay : public Recovery {
+ protected:
+  void write_to_the_first(fi_addr_t by) {
+    ASSERT_EQ(port.outcome(fi_write(port.ep(), few.data(), 8, nullptr, by, 0, key, nullptr)), 0);
+  }
+
+  void expect_a_failed_block_to_stop_its_signal(fi_addr_t by) {
+    relay.lead_to(target.address().lanes[0].socket);
+    region.reset();
+    first.reset();
+    post_a_block_and_its_signal(by, peer);
+    EXPECT_NE(port.next().error, 0);
+    EXPECT_EQ(port.next().error, FI_ECANCELED);
+    EXPECT_EQ(target.word(0), 0U);
+  }
+
+  static Config with_a_private_lane() {
+    Config config;
+    config.lanes.back().advertise = private_lane();
+    return config;
+  }
+
+  std::uint64_t word = 0;
+  std::optional<Node> first = must(Node::start(with_a_private_lane()));
+  std::optional<Region> region =
+      must(first->register_region(std::as_writable_bytes(std::span(&word, 1))));
+  const std::uint64_t key = static_cast<std::uint64_t>(region->handle().key);
+  Forwarder relay{first->address().lanes[0].socket};
+};
+
+TEST_F(TurnedRelay, AFailedBlockStopsASignalThoughBothNodesHadRunAtOnce) {
+  const fi_addr_t relayed = insert({{{relay.front()}}});
+  use(peer);
+  write_to_the_first(relayed);
+  expect_a_failed_block_to_stop_its_signal(relayed);
+}
+
+TEST_F(TurnedRelay, AndThoughItWasGivenBesideALaneOfTheFirstNode) {
+  const fi_addr_t relayed = insert({{{relay.front()}, first->address().lanes.back()}});
+  write_to_the_first(relayed);
+  expect_a_failed_block_to_stop_its_signal(relayed);
+}
+
+TEST_F(TurnedRelay, WorkWithAKeyThatHasWorkedAtTheFirstNodeHoldsUpNobody) {
+  const fi_addr_t relayed = insert({{{relay.front()}, first->address().lanes.back()}});
+  write_to_the_first(relayed);
+  region.reset();
+  first.reset();
+  expect_no_delay(relayed, key, peer, target.key);
+}
+
+/// Nodes that list nothing but one private lane, as containers on several hosts do. Each is given
+/// by that and by a relay of its own, which comes first if the parameter is true.
+class PrivateLaneAndRelay : public Recovery, public testing::WithParamInterface<bool> {
+ protected:
+  struct Container {
+    std::uint64_t word = 0;
+    std::optional<Node> node;
+    std::optional<Region> region;
+    std::optional<Forwarder> wire;  ///< Which can hold bytes back.
+    std::optional<Forwarder> relay;
+    Address inner;
+    fi_addr_t index = 0;
+  };
+
+  void SetUp() override {
+    for (Container& each : containers) {
+      each.inner = must(Node::start(config_for(private_lanes(1)))).address();
+      Config config = config_for(each.inner);
+      config.lanes.front().advertise = private_lane();
+      each.node = must(Node::start(config));
+      each.region =
+          must(each.node->register_region(std::as_writable_bytes(std::span(&each.word, 1))));
+      each.wire.emplace(each.inner.lanes.front().socket,
+                        [this, &each](const auto&) { held.wait(&each); });
+      each.relay.emplace(each.wire->front());
+      Address address{{each.node->address().lanes.front(), {each.relay->front()}}};
+      if (GetParam()) std::ranges::reverse(address.lanes);
+      each.index = insert(address);
+    }
+  }
+
+  void TearDown() override { let_go(); }
+
+  void let_go() {
+    held = nullptr;
+    held.notify_all();
+  }
+
+  [[nodiscard]] ssize_t store(const Container& to, std::uint64_t value,
+                              std::uint64_t flags = 0) const {
+    const iovec local{&value, 8};
+    const fi_rma_iov remote{0, 8, static_cast<std::uint64_t>(to.region->handle().key)};
+    const fi_msg_rma message{&local, nullptr, 1, to.index, &remote, 1};
+    return fi_writemsg(port.ep(), &message, flags | FI_INJECT);
+  }
+
+  std::atomic<const Container*> held = nullptr;
+  std::array<Container, 6> containers;
+};
+
+TEST_P(PrivateLaneAndRelay, NoTwoAreTakenForOne) {
+  for (unsigned round = 0; round < 100; ++round) {
+    reopen();
+    for (int turn = 0; turn < 2; ++turn) {
+      for (const Container& each : containers) ok(store(each, round, FI_FENCE));
+      for (std::size_t n = 0; n < containers.size(); ++n) ASSERT_EQ(port.next().error, 0) << round;
+    }
+  }
+}
+
+TEST_P(PrivateLaneAndRelay, AStandbysAnswerDoesNotEndTheDoubtOverAWrite) {
+  Container& first = containers[0];
+  const Container& standby = containers[1];
+  ASSERT_EQ(port.outcome(store(first, 1)), 0);
+  held = &first;
+  ASSERT_EQ(port.outcome(store(first, 2)), FI_EHOSTUNREACH);
+  first.relay->lead_to(standby.inner.lanes.front().socket);
+  reopen();
+  std::this_thread::sleep_for(1s);  // For its answer to the reset, which nothing shows.
+
+  first.index = insert(first.inner);
+  ASSERT_EQ(port.outcome(store(first, 3)), 0);
+  port.endpoint.reset();
+  let_go();
+  await("the node has read every connection to its end", [&] {
+    return std::ranges::all_of(first.node->snapshot().origins,
+                               [](const auto& origin) { return origin.connections == 0; });
+  });
+  EXPECT_EQ(read_counter(first.word), 3U);
+}
+
+INSTANTIATE_TEST_SUITE_P(, PrivateLaneAndRelay, testing::Bool());
 
 /// A node of wire version 5, whose directory does not say which run it is from. A write by its
 /// relay has failed, and the relay still has it.

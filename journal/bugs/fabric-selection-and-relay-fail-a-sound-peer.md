@@ -1,0 +1,14 @@
+# A selection of lanes and a relay were joined into an address that their node refused
+
+**Status:** fixed.
+
+**Found by** independent testing of the libfabric provider.
+
+**How it showed.** A node was used by three of its lanes, not beginning with its first, and then by a relay on its fallback's subnet. With no fault, writes by both gave `FI_EHOSTUNREACH`.
+
+**Cause.** The two became one peer, with the relay as its last lane. A node knows an address that has a relay in it only by its own first lane, or once the relay has answered, and this one was never dialled.
+
+**Fix.** Such an address now begins with the node's first lane if it has that, and otherwise with the relay (`anchor`). The first lane is not added: it may be a private one, which the selection leaves out because it leads to another node.
+So a selection without it still fails if the relay goes down between its first answer and the joining. After `fi_enable` the selection works by itself.
+
+**Test.** `Model.ASelectionInAnyOrderStillWorksOnceItHasBeenJoinedWithARelay` and `.ARelayComesFirstBesideASelectionThatLacksTheNodesFirstLane` in tests/fabric_model, which fail without the fix.
