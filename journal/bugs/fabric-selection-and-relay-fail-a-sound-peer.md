@@ -1,6 +1,6 @@
 # A selection of lanes and a relay were joined into an address that their node refused
 
-**Status:** fixed.
+**Status:** fixed in part: selections that lack the node's first lane still fail if the relay is down when another address is joined.
 
 **Found by** independent testing of the libfabric provider.
 
@@ -8,7 +8,10 @@
 
 **Cause.** The two became one peer, with the relay as its last lane. A node knows an address that has a relay in it only by its own first lane, or once the relay has answered, and this one was never dialled.
 
-**Fix.** Such an address now begins with the node's first lane if it has that, and otherwise with the relay (`anchor`). The first lane is not added: it may be a private one, which the selection leaves out because it leads to another node.
-So a selection without it still fails if the relay goes down between its first answer and the joining. After `fi_enable` the selection works by itself.
+**Fix.** Such an address now begins with the node's first lane if it has that, and otherwise with the relay (`anchor`).
+
+**What is left.** Without the first lane, the relay must answer anew whenever an address brings more lanes. If it is down then, the peer fails until `fi_enable`.
+Adding the first lane cured that in the model, and was undone: it may be a private one, which the selection leaves out because it leads to another node.
 
 **Test.** `Model.ASelectionInAnyOrderStillWorksOnceItHasBeenJoinedWithARelay` and `.ARelayComesFirstBesideASelectionThatLacksTheNodesFirstLane` in tests/fabric_model, which fail without the fix.
+`Recovery.KnownIssueARelayThatIsDownFailsSelectionsThatLackTheFirstLane` in tests/libfabric/recovery_test.cpp is expected to fail.
