@@ -14,4 +14,4 @@
 Adding the first lane cured that in the model, and was undone: it may be a private one, which the selection leaves out because it leads to another node.
 
 **Test.** `Model.ASelectionInAnyOrderStillWorksOnceItHasBeenJoinedWithARelay` and `.ARelayComesFirstBesideASelectionThatLacksTheNodesFirstLane` in tests/fabric_model, which fail without the fix.
-`Recovery.KnownIssueARelayThatIsDownFailsSelectionsThatLackTheFirstLane` in tests/libfabric/recovery_test.cpp is expected to fail.
+`Model.KnownIssueARelayThatIsDownFailsSelectionsThatLackTheFirstLane` is expected to fail. Real nodes show the same in most runs, but not in all.

@@ -58,5 +58,5 @@ A node's name differs from run to run, though its lanes do not.
 `.ASignalThatAwaitsItsNodeDoesNotPassAFailureThatIsClearedMeanwhile` and
 `.AnAddressFromBeforeARestartIsOnePeerWithTheNewOne` in tests/libfabric/recovery_test.cpp, which fail without the fix.
 So do `SlowSpelling.*` and `UnlistedName.*` there, but for `UnlistedName.KnownIssueASignalInAnotherRegionPassesAWriteByAnotherNodesName`, which shows what is left, as an expected failure.
-`Model.TheSameHoldsOfNamesThatWereTextOrWhoseLanesHaveAllBeenRenumbered` in tests/fabric_model has such names in its histories.
+`Model.TheSameHoldsOfNamesThatWereTextOrWhoseLanesHaveAllBeenRenumbered` in tests/fabric_model has such names in its histories. Seed 20325 of those with turned relays, which is beyond the suite's 3,000, meets what is left.
 `Recovery.AFenceDoesNotWaitForAnotherPeerThatHasNeverAnsweredToItsOwnName` and the two after it bound the cost. The first used to give its silent peer as text, which is the very case that must now wait.

@@ -620,6 +620,23 @@ TEST(Model, ARelayComesFirstBesideASelectionThatLacksTheNodesFirstLane) {
   EXPECT_EQ(world.streams.front()->address, (Address{{{node.relay}, lanes[1], lanes[2]}}));
 }
 
+// Expected to fail: the node knows the joined address only once the relay has answered for it.
+TEST(Model, KnownIssueARelayThatIsDownFailsSelectionsThatLackTheFirstLane) {
+  World world;
+  Program program(world);
+  Process& node = start_node(world, 0);
+  for (const unsigned network : {1, 2}) node.address.lanes.push_back({socket_at(network, 0, 7000)});
+  node.relay = socket_at(9, 0, 1);
+  const std::vector<LaneAddress>& lanes = node.address.lanes;
+  ASSERT_TRUE(program.signal(program.insert({{lanes[1], lanes[1]}}, node, true), node));
+  ASSERT_TRUE(program.signal(program.insert({{{node.relay}}}, node, true), node));
+  world.down.push_back(node.relay);
+  const Index& further = program.insert({{lanes[2], lanes[2]}}, node, true);
+  EXPECT_FALSE(program.signal(further, node));  // It should have succeeded.
+  program.enable();
+  EXPECT_TRUE(program.signal(further, node));
+}
+
 TEST(Model, EachOfAThousandPeersThatWaitHasAskedItsNodeWithinAMoment) {
   constexpr unsigned kPeers = 1024;
   World world;

@@ -281,19 +281,6 @@ TEST_F(Recovery, NorDoesARelayTakeAwayTheLanesThatWereLearnt) {
   EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
 }
 
-// Expected to fail: the node knows the joined address only once the relay has answered for it.
-TEST_F(Recovery, KnownIssueARelayThatIsDownFailsSelectionsThatLackTheFirstLane) {
-  std::optional<Forwarder> relay(std::in_place, target.address().lanes[0].socket);
-  peer = insert(selection({1, 1}));
-  use(peer);
-  use(insert({{{relay->front()}}}));
-  relay.reset();
-  peer = insert(selection({2, 2}));
-  EXPECT_EQ(port.outcome(write(few, 0)), FI_EHOSTUNREACH);  // It should have succeeded.
-  ok(fi_enable(port.ep()));
-  EXPECT_EQ(port.outcome(write(few, 0)), 0);
-}
-
 TEST_F(Recovery, ALoneLaneBringsWhatItHasLearntToARelayThatIsBusy) {
   const Forwarder relay(target.address().lanes[0].socket);
   peer = insert({{{relay.front()}}});
