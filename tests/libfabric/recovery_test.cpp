@@ -1186,7 +1186,7 @@ class TurnedRelay : public Recovery {
   }
 
   static Config with_a_private_lane() {
-    Config config;
+    Config config = config_for(private_lanes(4));
     config.lanes.back().advertise = private_lane();
     return config;
   }
