@@ -37,10 +37,20 @@ void for_each_key(const Operation& operation, const auto& visit) {
 
 /// Whether it has a key that was used by any address of that node.
 bool has_a_key_of(const Route& route, const NodeName& node) {
-  return std::ranges::any_of(route.sharers, [&](const Route* sharer) {
+  return std::ranges::any_of(*route.sharers, [&](const Route* sharer) {
     return !sharer->is_gone && sharer->node && sharer->node->is_run_of(node) &&
            sharer->keys.has_one_of(route.keys);
   });
+}
+
+/// Makes one list of their two. If this throws, it has not.
+void join_sharers(const Route& one, const Route& other) {
+  auto longer = one.sharers;
+  auto shorter = other.sharers;
+  if (longer == shorter) return;
+  if (longer->size() < shorter->size()) std::swap(longer, shorter);
+  longer->insert(longer->end(), shorter->begin(), shorter->end());
+  for (Route* sharer : *shorter) sharer->sharers = longer;
 }
 
 /// Whether what was posted by `other` may be meant for the node that has answered by `own`.
@@ -59,18 +69,31 @@ Kinship kinship(const Route& other, const Route& own) {
   };
   if (!other.node) {  // Text may lead anywhere, but a node's name for itself has its lanes.
     if (touches(address)) return Kinship::alike;
-    return other.spelling.by_hand ? Kinship::apart_by_keys : Kinship::apart;
+    return other.spelling.says_whose_it_is() ? Kinship::apart : Kinship::apart_by_keys;
   }
 
+  // A lane that no node has listed is a relay, which may be turned to any node at any time.
+  const bool has_a_relay = !other.spelling.says_whose_it_is() && !other.was_listed;
+  const Kinship elsewhere = has_a_relay ? Kinship::apart_by_keys : Kinship::apart;
   if (other.alive_until > own.met_at && !covers(node.address, address)) {
-    return Kinship::apart;  // It still led to the one when the other was running.
+    return elsewhere;  // It still led to the one when the other was running.
   }
   if (touches(address) || touches(other.node->address)) {
     return on_two_machines(other.node->address, node.address) ? Kinship::apart_by_keys
                                                               : Kinship::alike;
   }
   // A node's own lanes lead only to a successor that lists them. A relay may follow it anywhere.
-  return overlap(other.node->address, address) ? Kinship::apart : Kinship::apart_by_keys;
+  return overlap(other.node->address, address) ? elsewhere : Kinship::apart_by_keys;
+}
+
+/// A node that rejects an operation for anything else has its key. Which, if it had several?
+void note_rejection(Route& route, const Operation& operation) {
+  const auto differ = [](const Part& one, const Part& other) {
+    return one.remote.key != other.remote.key;
+  };
+  if (std::ranges::adjacent_find(operation.parts, differ) != operation.parts.end()) return;
+  for_each_key(operation, [&](std::uint64_t key) { route.keys.note_success(key); });
+  route.untried_until = std::max(route.keys.untried_until(), route.keyless_until);
 }
 
 }  // namespace
@@ -125,8 +148,10 @@ void Order::list_kin(Route& route) const {
 void Order::enter(fi_addr_t index, const Spelling& spelling, Peer& peer, Operation& operation) {
   if (index >= by_index_.size()) by_index_.resize(index + 1);
   if (!by_index_[index]) {
-    by_index_[index] = std::make_unique<Route>(Route{spelling});
-    by_index_[index]->changed_in = ++edition_;
+    auto fresh = std::make_unique<Route>(Route{spelling});
+    fresh->sharers = std::make_shared<std::vector<Route*>>(1, fresh.get());
+    fresh->changed_in = ++edition_;
+    by_index_[index] = std::move(fresh);
   }
   Route& route = *by_index_[index];
   for_each_key(operation, [&](std::uint64_t key) { note_key(route, key); });
@@ -144,7 +169,8 @@ void Order::enter(fi_addr_t index, const Spelling& spelling, Peer& peer, Operati
   for_each_key(operation, [&](std::uint64_t key) {
     if (!route.keys.has_worked(key)) route.untried_until = posted_;
   });
-  if (operation.fenced && operation.parts.empty()) route.untried_until = posted_;
+  if (operation.fenced && operation.parts.empty())
+    route.untried_until = route.keyless_until = posted_;
 }
 
 void Order::withdraw(Route& route, std::uint64_t number) noexcept {
@@ -160,8 +186,7 @@ void Order::note_key(Route& route, std::uint64_t key) {
     for (const Routes* routes : {&by_index_, &past_}) {
       for (const auto& other : *routes) {
         if (!other || !other->keys.has(key)) continue;
-        route.sharers.insert(other.get());
-        other->sharers.insert(&route);
+        join_sharers(route, *other);
         route.changed_in = other->changed_in = ++edition_;
       }
     }
@@ -181,9 +206,10 @@ void Order::hear(Route& route) noexcept {
       }
     }
     route.keys.forget_successes();
-    for (Route* sharer : route.sharers) sharer->changed_in = ++edition_;
+    for (Route* sharer : *route.sharers) sharer->changed_in = ++edition_;
   }
   route.node = node;
+  route.was_listed |= covers(node->address, route.spelling.address);
   route.changed_in = ++edition_;
 }
 
@@ -208,6 +234,7 @@ void Order::settle(const Operation& operation) noexcept {
   // Work whose key was not that node's may have been meant for another.
   if (!error || (is_rejection(error->code()) && error->code() != Errc::bad_key)) {
     route.alive_until = operation.number + 1;
+    if (error) note_rejection(route, operation);
   }
   if (error) {
     route.first_failed = std::min(route.first_failed, operation.number);
@@ -258,8 +285,8 @@ void Order::acknowledge_all() {
     failure->pending.clear();
     failure->pending_fences.clear();
     failure->changed_in = ++edition_;
-    past_.push_back(std::move(failure));
-    for (Route* sharer : route->sharers) sharer->sharers.insert(past_.back().get());
+    route->sharers->reserve(route->sharers->size() + 1);
+    route->sharers->push_back(past_.emplace_back(std::move(failure)).get());
     route->first_failed = route->first_failed_fence = kNever;
     // A wrong key must not make two nodes kin for good.
     route->keys.forget_those_that_never_worked(first_of(route->pending));
@@ -299,7 +326,7 @@ void Order::sweep() noexcept {
     for (const auto& route : *routes) {
       if (!route) continue;
       std::erase_if(route->kin, is_gone);
-      std::erase_if(route->sharers, is_gone);
+      std::erase_if(*route->sharers, is_gone);
     }
   }
   gone_.clear();
