@@ -119,6 +119,7 @@ These came after 2128e0a, and are in no table above.
 | [A burst in a flood](bugs/flood-keeps-out-a-members-burst.md) | Someone who replays an opening can stop a backlog for 500 ms, about a twentieth of the time |
 | [A waiter behind a slow page](bugs/waiter-sleeps-through-a-slow-page.md) | Streams of tiny handoffs, and atomics that are scattered over pages, are some 10 to 15% slower |
 | [One pin at a time](bugs/revoke-waits-for-another-regions-page.md) | Batches of 4 KiB puts that alternate between regions are some 10% slower, and perhaps 30% |
+| [Claims before the last](bugs/restore-gives-the-name-to-an-ousted-node.md) | One more key in etcd for a name that has been claimed before, and two more requests [after each outage](bugs/backup-without-the-trace-ousts-a-holder.md) |
 | [A lane that trickles](bugs/trickling-lane-keeps-its-share.md) | If its socket then fills at a fence, its work may be copied once for nothing |
 | [A completed reset](bugs/completed-reset-is-no-progress.md) | Where only handshakes pass, work behind a reset fails 2 s after that completed, not 2 s after it was issued |
 

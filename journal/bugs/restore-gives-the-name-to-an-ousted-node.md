@@ -1,6 +1,6 @@
 # After etcd was restored, a node that had lost its name took it back from its living successor
 
-**Status:** fixed in part: a node that has not seen its successor can still keep the name if one of the two is of an earlier release, or their clocks are far apart and etcd did not tell the second of the first.
+**Status:** fixed in part: a node that has not seen its successor can still keep the name if one of the two is of an earlier release and the successor did not meet its entry, or their clocks are far apart and etcd did not tell the second of the first.
 
 **Found by** independent testing of names in etcd.
 
@@ -18,15 +18,25 @@ outage of etcd, and goes on. So each claim notes its time by the wall clock, in 
 knowingly takes a name back counts as the later one. A node that finds an earlier claim in its place writes over it at once, if etcd has lost its own entry: the other's revision is no higher, or
 etcd's history does not have that entry. While etcd loses nothing, the clocks decide nothing. Nor can two nodes take turns, since the winner's new entry is in the history.
 
-Clocks may be wrong. So the time of a name's latest claim stays in etcd for a day, and the next claimant notes it beside its own. Either of the two then knows which came later, whatever their times say. With sound clocks this changes nothing.
+Clocks may be wrong. So the time of a name's latest claim stays in etcd, with those of the eight before it, until a day after its node was last heard from. The next claimant remembers them, and notes beside its own those that would pass for later.
+Either of the two then knows which came later, whatever their times say. With sound clocks this changes nothing.
 
-**What is left.** The clocks still decide if the successor never saw that key: it claimed in an etcd that had lost it, or over a day later, or after a third node. If the first one's clock was ahead by more than the time between the two claims, the name goes
-to it. In the first case nothing else can decide: each claimed a vacant name in a history that had no trace of the other, so both see the same whichever came first. The other two could be narrowed by keeping more keys for longer.
-An earlier release notes no time and reads none, so whichever writes first keeps the name. If it is the first node, its entry is like that of a successor of that release, which must be left alone; if the second, it never writes over a living node. So it [may be](compacted-backup-gives-name-to-ousted-node.md) if etcd's history has been compacted, and the second has been out of touch for a day.
+A node of 0.2.0 or before notes no time. But a successor that found its entry, and took the name from it, knows its lease, and counts that as an earlier claim. Agents of the two releases showed that: the older one used to keep the name, and now loses it at once.
+
+**What is left.**
+
+| Case | Why it stays |
+|---|---|
+| The first one's clock was ahead by more than the time between the claims, and the successor claimed in an etcd that had lost that key | Each claimed a vacant name in a history that had no trace of the other, so both see the same whichever came first |
+| The same clock, and the first had been out of touch for a day, or there were eight claims in between (or one by 0.2.1, which keeps only the last) | The key used to last a day from the claim, and tell of one claim. That was widened as above, and these limits are what remains. Without any, etcd would keep every claim of every name for good, and a full etcd takes no claims |
+| The first is of 0.2.0 or before, and its entry had expired before the successor came | That release leaves nothing behind an expired entry. So the successor sees a living holder with no time and an unknown lease, just as if a new node of that release had claimed the name after the restore. That one must be left alone |
+| The successor is of 0.2.0 or before | It never writes over a living node, and cannot be changed. The first finds its own entry or none, as after any outage, and must go on |
+| Etcd's history has been compacted, and the successor has been out of touch for a day | See [there](compacted-backup-gives-name-to-ousted-node.md) |
+
 And a predecessor that writes first has the name until the successor's next renewal, and calls it safe for up to two more: see [what that means for Mooncake](mooncake-first-write-after-restore-lands-in-ousted-process.md).
 
 **Cost.** When a successor stops, the node that it had ousted gets the name back up to a lease's time later, not at once. A second key for each name, one more request for each write of an entry, and one
-for each look at another's. A third key, with a lease of its own, stays for a day after each name's last claim, and makes a claim take three or four more requests. Earlier releases pass over both.
+for each look at another's. A third key, with a lease of its own, stays for a day after each name's last holder, and makes a claim take three or four more requests. A name that has been claimed before has a fourth, of up to 135 bytes. Earlier releases pass over them.
 
-**Test.** `RestoredBackup.ANodeThatHadLostItsNameLeavesItToItsSuccessor`, `.APredecessorGivesWayThoughItsClockWasFarAhead`, and all of `SleepingPredecessor.GivesWay*` but `WhateverTheClocksSay`, in tests/registry, which fail without the fix. The rest of that suite guards its limits, and
-`.KnownIssueKeepsTheNameAfterARestoreIfItsClockWasFarAhead` shows what is left, as an expected failure.
+**Test.** `RestoredBackup.ANodeThatHadLostItsNameLeavesItToItsSuccessor`, `.APredecessorGivesWayThoughItsClockWasFarAhead`, `.SoItDoesIfOthersHadTheNameInBetween`, `.APredecessorOfAnEarlierReleaseGivesWayToASuccessorThatMetItsLease`, `Names.AClaimIsNotedAsTheLatestForAsLongAsItsNodeHoldsTheName`, and all of `SleepingPredecessor.GivesWay*` but `WhateverTheClocksSay`, in tests/registry, which fail without the fix. The rest of that suite guards its limits, and
+`.KnownIssueKeepsTheNameAfterARestoreIfItsClockWasFarAhead` and `.KnownIssueOfAnEarlierReleaseKeepsTheNameIfItsEntryHadExpired` show what is left, as expected failures.

@@ -130,8 +130,9 @@ Result<bool> Etcd::put_if_unchanged(const Entry& entry, const Patience& patience
       [](const JsonValue& reply) { return reply["succeeded"].kind == JsonValue::Kind::truth; });
 }
 
-Result<LeaseId> Etcd::grant(std::chrono::seconds length, const Patience& patience) {
-  return call(gateway_, patience, "/v3/lease/grant", {{"TTL", encode_number(length.count())}},
+Result<LeaseId> Etcd::grant(std::chrono::seconds length, const Patience& patience, LeaseId id) {
+  return call(gateway_, patience, "/v3/lease/grant",
+              {{"TTL", encode_number(length.count())}, {"ID", encode_number(id)}},
               [](const JsonValue& reply) { return LeaseId(std::stoll(reply["ID"].string)); });
 }
 

@@ -48,7 +48,9 @@ class Etcd {
   [[nodiscard]] Result<bool> put_if_unchanged(const Entry& entry, const Patience& patience = {},
                                               const Entry* note = nullptr);
 
-  [[nodiscard]] Result<LeaseId> grant(std::chrono::seconds length, const Patience& patience = {});
+  /// Etcd chooses the id, unless one is given. It is an error if that lease exists.
+  [[nodiscard]] Result<LeaseId> grant(std::chrono::seconds length, const Patience& patience = {},
+                                      LeaseId id = LeaseId::none);
   /// False if the lease is no more.
   [[nodiscard]] Result<bool> renew(LeaseId lease, const Patience& patience = {});
   [[nodiscard]] Result<LeaseAge> age(LeaseId lease, const Patience& patience = {});

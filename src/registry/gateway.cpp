@@ -236,7 +236,10 @@ void Gateway::note_answer(std::size_t first, std::size_t turn, Clock::duration t
   // An answer that earns more time earns it for the next member, which may be quicker.
   if (turn > 0) stays_until_ = now + kStayAfterFailover;
   const bool is_slow = took > patience.failover / std::ssize(urls_) / 2;
-  preferred_ = (first + turn + (is_slow && now >= stays_until_.load() ? 1 : 0)) % urls_.size();
+  const std::size_t next =
+      (first + turn + (is_slow && now >= stays_until_.load() ? 1 : 0)) % urls_.size();
+  // Another request may have left the first member meanwhile, and must not be led back to it.
+  if (next != first) preferred_ = next;
 }
 
 void Gateway::keep_session(Session session) {

@@ -1,6 +1,7 @@
 #include "registry/tenure.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <sodium.h>
 
 #include <algorithm>
 #include <set>
@@ -21,8 +22,7 @@ using Clock = std::chrono::steady_clock;
 constexpr int kMaxRaces = 8;
 constexpr auto kLeasePoll = 100ms;
 constexpr std::size_t kLeasesRemembered = 4096;
-/// Claims that are further apart are told by the clocks, unless those differ by as much.
-constexpr std::chrono::hours kLatestClaimLasts{24};
+constexpr std::size_t kPredecessorsRemembered = 8;
 
 bool is_here(const node::Context& node, const SocketAddress& socket) {
   const auto own = node.ports.states();
@@ -65,20 +65,35 @@ std::string relayed_key(const std::string& key, LeaseId lease) {
   return fmt::format("{} relayed {:x}", key, static_cast<std::uint64_t>(lease));
 }
 
-/// Beside an entry, when its node came by the name, and when the claim before that was made.
+/// Beside an entry, when its node came by the name, and when claims before that were made.
 std::string claimed_key(const std::string& key, LeaseId lease) {
   return fmt::format("{} claimed {:x}", key, static_cast<std::uint64_t>(lease));
 }
 
-/// One of those. An earlier release notes none.
-std::optional<std::uint64_t> time_in(std::string_view note, int index) {
-  for (; index > 0; --index) note.remove_prefix(std::min(note.find(' '), note.size() - 1) + 1);
-  return values::parse_digits<std::uint64_t>(note.substr(0, note.find(' ')));
+/// The times in such a note. An earlier release notes none.
+std::vector<std::uint64_t> times_in(std::string_view note) {
+  std::vector<std::uint64_t> times;
+  while (const auto time = values::parse_digits<std::uint64_t>(note.substr(0, note.find(' ')))) {
+    times.push_back(*time);
+    note.remove_prefix(std::min(note.find(' '), note.size() - 1) + 1);
+  }
+  return times;
 }
 
-/// The time of the name's latest claim. It outlasts the entry.
+/// The time of the name's latest claim. It outlasts the entry by as long as a trace lasts.
 std::string latest_key(const std::string& key) {
   return key + " latest";
+}
+
+/// With that, the times of the claims before it.
+std::string earlier_key(const std::string& key) {
+  return key + " earlier";
+}
+
+LeaseId random_lease() {
+  std::uint64_t bits = 0;
+  randombytes_buf(&bits, sizeof bits);
+  return LeaseId(static_cast<std::int64_t>((bits >> 1U) | 1U));
 }
 
 std::uint64_t wall_clock_us() {
@@ -161,7 +176,10 @@ Status Tenure::renew(Patience patience) {
   if (lease_ != LeaseId::none) {
     const auto asked_at = values::boot_time();
     const auto renewed = etcd_->renew(lease_, patience);
-    if (!renewed) return tl::unexpected(renewed.error());
+    if (!renewed) {
+      trace_.is_in_doubt = true;
+      return tl::unexpected(renewed.error());
+    }
     if (*renewed) {
       lapsed_ |= values::boot_time() >= renewed_at_ + kRenewalsToMiss * renewal_interval();
       renewed_at_ = asked_at;
@@ -179,6 +197,7 @@ void Tenure::end() {
   etcd_->revoke(std::exchange(lease_, LeaseId::none), patience);
   let_go();
   etcd_->revoke(std::exchange(trace_, {}).lease, patience);
+  etcd_->revoke(std::exchange(next_trace_, LeaseId::none), patience);
 }
 
 // Peers that know the node are still served. But no entry leads to it, until it writes one again.
@@ -197,6 +216,7 @@ Status Tenure::establish(const Patience& patience) {
     if (!found) {
       chances_ = 0;
       rival_ = LeaseId::none;  // Etcd may come back from a copy, in the same term.
+      trace_.is_in_doubt = true;
       return tl::unexpected(found.error());
     }
     // Before the holder is asked, since that may lead to this node.
@@ -208,7 +228,7 @@ Status Tenure::establish(const Patience& patience) {
       ousted_ = false;
       rival_ = LeaseId::none;
       successor_ = LeaseId::none;
-      chances_ = 0;
+      chances_ = all_chances_ = 0;
       longest_lease_ = length_;
       write_failed_ = false;
       leave_trace(patience);
@@ -219,7 +239,7 @@ Status Tenure::establish(const Patience& patience) {
     if (found->has_value() && !is_ours) {
       etcd_->revoke(std::exchange(lease_, LeaseId::none), patience);
       if (Status may = confirm_replaceable(holder, patience); !may) {
-        chances_ = 0;
+        chances_ = all_chances_ = 0;
         let_go();  // A backup of etcd may bring our entry back.
         return may;
       }
@@ -239,16 +259,19 @@ Status Tenure::establish(const Patience& patience) {
 // Etcd may have lost a successor's entry. That one is given a lease's time to write it again: ours
 // or its own, whichever is longer. Half of that if it was never seen to live: it may have been a
 // predecessor, put back. The time counts only while etcd takes writes, as a grant shows.
+// It begins afresh after each failure, which may be another loss, but not for ever.
 Status Tenure::give_way(LeaseId own_entry, const Patience& patience) {
   if (!ousted_) return {};
   const auto chances = kRenewalsPerLease / (successor_ == LeaseId::none ? 2 : 1);
-  const bool waits = ++chances_ <= chances * longest_lease_ / length_;
+  const auto owed = chances * longest_lease_ / length_;
+  const bool waits = ++chances_ <= owed && all_chances_ < kInterruptedWaits * owed;
   if (waits) etcd_->revoke(own_entry, patience);
   const auto trial = etcd_->grant(length_, patience);
   if (!trial) {
     chances_ = 0;
     return tl::unexpected(trial.error());
   }
+  ++all_chances_;
   etcd_->revoke(*trial, patience);
   if (!waits) return {};
   return fail(Errc::access_denied,
@@ -271,8 +294,7 @@ Status Tenure::write_over(const Entry& holder, const std::string& value, const P
   }
   if (holder.lease != lease_) {
     keep_lease(patience);
-    const Entry claimed{claimed_key(key_, lease_),
-                        fmt::format("{} {}", claimed_at_us_, predecessor_us_), lease_};
+    const Entry claimed{claimed_key(key_, lease_), note_of_claim(), lease_};
     const auto put = etcd_->put_if_unchanged(claimed, patience);
     if (!put) return tl::unexpected(put.error());
   }
@@ -305,43 +327,87 @@ void Tenure::keep_lease(const Patience& patience) {
   if (lease_ != LeaseId::none) std::ignore = etcd_->renew(lease_, patience);
 }
 
-// For each new lease, and then hourly. The name does not depend on it.
+// One for each new lease, renewed hourly. A backup that has our entry then has our trace too.
+// The name does not depend on it.
 void Tenure::leave_trace(const Patience& patience) {
   if (trace_.of != lease_) trace_.lasts_until = {};
   const auto lasts_until = values::boot_time() + trace_length_;
-  if (lasts_until - trace_.lasts_until < std::chrono::nanoseconds(trace_length_) / 24) return;
+  const bool is_due =
+      lasts_until - trace_.lasts_until >= std::chrono::nanoseconds(trace_length_) / 24;
+  if (!is_due && !trace_.is_in_doubt) return;
   keep_lease(patience);
   Patience untold = patience;
   untold.on_request = nullptr;  // A refusal of these must not pass for an outage.
-  const auto granted = etcd_->grant(trace_length_, untold);
-  if (!granted) return;
-  const LeaseId last = std::exchange(trace_, {*granted, lease_, lasts_until}).lease;
-  if (last == LeaseId::none) return;
+  if (trace_.of == lease_) {
+    const auto renewed = etcd_->renew(trace_.lease, untold);
+    if (!renewed) return;
+    trace_ = *renewed ? Trace{trace_.lease, lease_, lasts_until} : Trace{};
+  } else if (grant_next_trace(untold)) {
+    const Trace last =
+        std::exchange(trace_, {std::exchange(next_trace_, LeaseId::none), lease_, lasts_until});
+    if (last.lease == LeaseId::none) return;
+    keep_lease(patience);
+    etcd_->revoke(last.lease, untold);
+  } else {
+    return;
+  }
+  if (latest_ == LeaseId::none) return;
   keep_lease(patience);
-  etcd_->revoke(last, untold);
+  if (etcd_->renew(latest_, untold) == false) latest_ = LeaseId::none;
+}
+
+// A grant that has timed out may yet have taken effect. We choose the id, so that each try is for
+// the same lease, and they do not pile up.
+bool Tenure::grant_next_trace(const Patience& patience) {
+  if (next_trace_ == LeaseId::none) {
+    next_trace_ = random_lease();
+  } else if (const auto exists = etcd_->renew(next_trace_, patience); !exists || *exists) {
+    return exists.has_value();
+  }
+  return etcd_->grant(trace_length_, patience, next_trace_).has_value();
 }
 
 // If a rival's write comes first, the next claimant knows of that one, and not of us.
 Status Tenure::note_as_latest(const Patience& patience) {
-  const auto found = etcd_->get(latest_key(key_), patience);
-  if (!found) return tl::unexpected(found.error());
-  const Entry last = found->value_or(Entry{});
-  predecessor_us_ = values::parse_digits<std::uint64_t>(last.value).value_or(0);
-  const auto lease = etcd_->grant(kLatestClaimLasts, patience);
+  const auto notes = etcd_->get_with_notes(key_, patience);
+  if (!notes) return tl::unexpected(notes.error());
+  const auto note_at = [&](const std::string& key) {
+    const auto note = std::ranges::find(*notes, key, &Entry::key);
+    return note != notes->end() ? *note : Entry{};
+  };
+  const Entry last = note_at(latest_key(key_));
+  predecessors_us_ = times_in(last.value + ' ' + note_at(earlier_key(key_)).value);
+  predecessors_us_.resize(std::min(predecessors_us_.size(), kPredecessorsRemembered));
+  const auto lease = etcd_->grant(trace_length_, patience);
   if (!lease) return tl::unexpected(lease.error());
+  const Entry earlier{earlier_key(key_), fmt::to_string(fmt::join(predecessors_us_, " ")), *lease};
   const auto written = etcd_->put_if_unchanged(
-      {latest_key(key_), std::to_string(claimed_at_us_), *lease, last.revision}, patience);
+      {latest_key(key_), std::to_string(claimed_at_us_), *lease, last.revision}, patience,
+      predecessors_us_.empty() ? nullptr : &earlier);
   if (!written) return tl::unexpected(written.error());
+  latest_ = *written ? *lease : LeaseId::none;
   etcd_->revoke(*written ? last.lease : *lease, patience);
   return {};
 }
 
+// Our time, and our predecessor's. Of those before that, only the ones that would pass for later.
+std::string Tenure::note_of_claim() const {
+  std::vector times{claimed_at_us_, predecessors_us_.empty() ? 0 : predecessors_us_.front()};
+  for (const std::uint64_t time : predecessors_us_) {
+    if (time >= claimed_at_us_ && time != times[1]) times.push_back(time);
+  }
+  return fmt::to_string(fmt::join(times, " "));
+}
+
 // If one of us is known to have followed the other, a clock that says otherwise is wrong.
 std::optional<std::uint64_t> Tenure::time_of_claim(std::string_view note) const {
-  const auto its_us = time_in(note, 0);
-  if (!its_us || revision_ == Revision::never) return its_us;
-  if (*its_us == predecessor_us_) return std::min(*its_us, claimed_at_us_ - 1);
-  return time_in(note, 1) == claimed_at_us_ ? std::max(*its_us, claimed_at_us_ + 1) : *its_us;
+  const std::vector<std::uint64_t> times = times_in(note);
+  if (times.empty()) return std::nullopt;
+  const std::uint64_t its_us = times.front();
+  if (revision_ == Revision::never) return its_us;
+  if (std::ranges::count(predecessors_us_, its_us) > 0) return std::min(its_us, claimed_at_us_ - 1);
+  const bool has_followed_us = std::count(times.begin() + 1, times.end(), claimed_at_us_) > 0;
+  return has_followed_us ? std::max(its_us, claimed_at_us_ + 1) : its_us;
 }
 
 Status Tenure::note_relayed_lanes(const Patience& patience) {
@@ -383,8 +449,13 @@ Status Tenure::confirm_replaceable(const Entry& holder, const Patience& patience
   const std::string note = noted->value_or(Entry{}).value;
   const auto its_us = time_of_claim(note);
   latest_rival_us_ = std::max(latest_rival_us_, its_us.value_or(0));
-  if (revision_ == Revision::never) return confirm_dead(holder, patience);
-  const bool came_earlier = !ousted_ && its_us && *its_us < claimed_at_us_;
+  if (revision_ == Revision::never) {
+    predecessor_ = holder.lease;
+    return confirm_dead(holder, patience);
+  }
+  // An earlier release notes no time, but we may have met its lease before ours.
+  const bool was_met = holder.lease == predecessor_ && predecessor_ != LeaseId::none;
+  const bool came_earlier = !ousted_ && (its_us ? *its_us < claimed_at_us_ : was_met);
   const auto may_oust = came_earlier ? has_been_forgotten(holder, patience) : Result<bool>(false);
   if (!may_oust) {
     rival_ = LeaseId::none;
@@ -400,10 +471,21 @@ Result<bool> Tenure::has_been_forgotten(const Entry& holder, const Patience& pat
   if (holder.revision <= revision_) return true;
   const auto then = etcd_->get_as_of(key_, revision_, patience);
   if (then) return std::ranges::count(granted_, then->value_or(Entry{}).lease) == 0;
-  if (trace_.lease == LeaseId::none) return false;
+  // Etcd's clock may run a little faster than ours.
+  const auto trace_must_last = [&] {
+    return values::boot_time() + trace_length_ / 100 < trace_.lasts_until;
+  };
+  if (!trace_must_last()) return has_lost_our_claim(patience);
   return age_of(trace_.lease, patience).map([&](const LeaseAge& age) {
-    // Etcd's clock may run a little faster than ours.
-    return age.left < 0s && values::boot_time() + trace_length_ / 100 < trace_.lasts_until;
+    return age.left < 0s && trace_must_last();
+  });
+}
+
+// Only a backup brings back, as the latest, a claim that we have followed.
+Result<bool> Tenure::has_lost_our_claim(const Patience& patience) {
+  return etcd_->get(latest_key(key_), patience).map([&](const std::optional<Entry>& latest) {
+    const auto times = times_in(latest.value_or(Entry{}).value);
+    return !times.empty() && std::ranges::count(predecessors_us_, times.front()) > 0;
   });
 }
 

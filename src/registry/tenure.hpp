@@ -64,10 +64,13 @@ class Tenure {
     LeaseId lease = LeaseId::none;
     LeaseId of = LeaseId::none;  // The entry's.
     std::chrono::nanoseconds lasts_until{};
+    bool is_in_doubt = false;  // Etcd has been away, and may be back from a copy without it.
   };
 
   /// A holder is not taken for dead before it has missed so many.
   static constexpr int kRenewalsToMiss = 2;
+  /// A wait for a successor that failures keep starting afresh takes so many times as long.
+  static constexpr int kInterruptedWaits = 4;
 
   [[nodiscard]] static std::chrono::milliseconds interval_of(std::chrono::milliseconds length) {
     return length / kRenewalsPerLease;
@@ -79,17 +82,20 @@ class Tenure {
   void let_go();
   void keep_lease(const Patience& patience);
   void leave_trace(const Patience& patience);
+  [[nodiscard]] bool grant_next_trace(const Patience& patience);
   [[nodiscard]] Status establish(const Patience& patience);
   [[nodiscard]] Status give_way(LeaseId own_entry, const Patience& patience);
   [[nodiscard]] Status write_over(const Entry& holder, const std::string& value,
                                   const Patience& patience);
   [[nodiscard]] Status note_as_latest(const Patience& patience);
+  [[nodiscard]] std::string note_of_claim() const;
   [[nodiscard]] std::optional<std::uint64_t> time_of_claim(std::string_view note) const;
   [[nodiscard]] Status note_relayed_lanes(const Patience& patience);
   [[nodiscard]] bool has_replaced(const Entry& holder, const Address& address,
                                   const Patience& patience);
   [[nodiscard]] Result<LeaseAge> age_of(LeaseId lease, const Patience& patience);
   [[nodiscard]] Status confirm_replaceable(const Entry& holder, const Patience& patience);
+  [[nodiscard]] Result<bool> has_lost_our_claim(const Patience& patience);
   [[nodiscard]] Result<bool> has_been_forgotten(const Entry& holder, const Patience& patience);
   [[nodiscard]] Status confirm_dead(const Entry& holder, const Patience& patience);
   [[nodiscard]] Status confirm_outdated(const Entry& holder, std::optional<std::uint64_t> its_us,
@@ -105,6 +111,8 @@ class Tenure {
   std::chrono::seconds length_;
   std::chrono::seconds trace_length_;
   Trace trace_;
+  LeaseId next_trace_ = LeaseId::none;  // Asked for, and perhaps granted.
+  LeaseId latest_ = LeaseId::none;      // That of the key which says that our claim is the latest.
   std::chrono::seconds longest_lease_ = length_;  // Ours, or a rival's since we had the name.
   std::shared_ptr<node::Context> node_;
   std::weak_ptr<node::Directory> directory_;
@@ -115,13 +123,16 @@ class Tenure {
   // By the wall clock, but later than the claim of any holder that was seen before our last write.
   std::uint64_t claimed_at_us_ = 0;
   std::uint64_t latest_rival_us_ = 0;
-  std::uint64_t predecessor_us_ = 0;     // The time of the claim before our first, if etcd had it.
-  Revision revision_ = Revision::never;  // Of our entry, when it was last seen.
-  bool ousted_ = false;                  // A later holder has been seen since.
-  int chances_ = 0;                      // To take the name again, that it has let go by since.
-  LeaseId rival_ = LeaseId::none;        // That of the last other holder seen,
-  std::uint64_t rival_term_ = 0;         // in which of etcd's terms,
-  std::chrono::nanoseconds rival_since_{};    // since when,
+  // The times of the last claims before our first, as far as etcd had them. The latest is first.
+  std::vector<std::uint64_t> predecessors_us_;
+  LeaseId predecessor_ = LeaseId::none;     // That of the entry which our first claim found.
+  Revision revision_ = Revision::never;     // Of our entry, when it was last seen.
+  bool ousted_ = false;                     // A later holder has been seen since.
+  int chances_ = 0;                         // To take the name again, that it has let go by since.
+  int all_chances_ = 0;                     // The same, with those from before a failure.
+  LeaseId rival_ = LeaseId::none;           // That of the last other holder seen,
+  std::uint64_t rival_term_ = 0;            // in which of etcd's terms,
+  std::chrono::nanoseconds rival_since_{};  // since when,
   std::chrono::nanoseconds rival_ends_by_{};  // and by when it ends unless it is renewed.
   LeaseId successor_ = LeaseId::none;         // That of another holder that has renewed it since.
   bool answers_to_it_ = false;                // The node counts it among its claimed names.

@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <atomic>
 #include <future>
+#include <set>
 
 #include "registry/etcd.hpp"
 #include "registry/etcd_server.hpp"
@@ -41,6 +43,16 @@ class Names : public testing::Test {
     const auto key = fmt::format("/stile/a claimed {:x}", static_cast<std::uint64_t>(lease));
     ASSERT_TRUE(must(by_hand_.get(key)).has_value());
     put_by_hand(key, text, lease);
+  }
+
+  [[nodiscard]] std::set<registry::LeaseId> leases() const {
+    const values::JsonValue reply = must(
+        registry::Gateway(etcd_.config()).post("/v3/lease/leases", values::JsonText::object()));
+    std::set<registry::LeaseId> ids;
+    for (const values::JsonValue& each : reply["leases"].children) {
+      ids.insert(registry::LeaseId(std::stoll(each["ID"].string)));
+    }
+    return ids;
   }
 
   EtcdServer etcd_;
@@ -730,21 +742,123 @@ TEST_F(SleepingPredecessor, GivesWayWhateverTheClocksSayIfEtcdHasOnlyBeenCompact
   expect_the_successor_to_keep_the_name();
 }
 
-// Expected to fail: the successor's trace may have run out. It lasts two seconds here, not a day.
-TEST_F(SleepingPredecessor, KnownIssueKeepsTheNameIfACompactedBackupComesADayLater) {
-  successor_.end();
-  registry::Tenure successor(
-      client_, "/stile/a", [&] { return other_.address(); }, 1h, 2s);
-  must(successor.begin(other_));
-  etcd_.restore();
-  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
-  for (int write = 0; write < 20; ++write) put_by_hand("/other", "");
-  compact();
-  std::this_thread::sleep_for(2s);
-  must(ousted_.renew());
-  std::ignore = successor.renew();
-  const Address holder = must(registry_.find("a"));
+// The successor's trace may have run out. It lasts two seconds here, not a day.
+class PredecessorOfOneThatSleptForADay : public SleepingPredecessor {
+ protected:
+  Address holder_after_a_compacted_backup() {
+    successor_.end();
+    registry::Tenure successor(
+        client_, "/stile/a", [&] { return other_.address(); }, 1h, 2s);
+    must(successor.begin(other_));
+    etcd_.restore();
+    by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+    for (int write = 0; write < 20; ++write) put_by_hand("/other", "");
+    compact();
+    std::this_thread::sleep_for(2s);
+    must(ousted_.renew());
+    std::ignore = successor.renew();
+    return must(registry_.find("a"));
+  }
+};
+
+TEST_F(PredecessorOfOneThatSleptForADay, GivesWayThoughTheBackupHasBeenCompacted) {
+  EXPECT_EQ(holder_after_a_compacted_backup(), other_.address());
+}
+
+// Expected to fail: to the successor, this is like a later claim by a clock that is behind.
+TEST_F(PredecessorOfOneThatSleptForADay, KnownIssueKeepsTheNameIfEtcdHadAlsoRunEmpty) {
+  empty_etcd();
+  const Address holder = holder_after_a_compacted_backup();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holder, other_.address()), "holder");
+}
+
+TEST_F(SleepingPredecessor, KeepsANameThatItFoundVacantAfterARestoreThatLostTheSuccessorsTrace) {
+  const registry::LeaseId lease = must(by_hand_.get("/stile/a"))->lease;
+  for (const registry::LeaseId each : leases()) {
+    if (each != lease) by_hand_.revoke(each);
+  }
+  etcd_.kill();
+  ASSERT_EQ(code_of(successor_.renew()), Errc::system);
+  etcd_.restart();
+  for (int round = 0; round < 2; ++round) must(successor_.renew());
+
+  by_hand_.revoke(lease);
+  must(ousted_.renew());
+  compact();
+  EXPECT_EQ(code_of(successor_.renew()), Errc::access_denied);
+}
+
+TEST_F(Names, ATraceIsRenewedAndNotReplacedSoThatEveryBackupHasIt) {
+  registry::Tenure tenure(
+      std::make_shared<registry::Etcd>(etcd_.config()), "/stile/a", [&] { return node_.address(); },
+      1h, 48s);
+  must(tenure.begin(node_));
+  const std::set<registry::LeaseId> before = leases();
+  std::this_thread::sleep_for(2s);  // The twenty-fourth part.
+  must(tenure.renew());
+  EXPECT_EQ(leases(), before);
+}
+
+TEST_F(Names, AClaimIsNotedAsTheLatestForAsLongAsItsNodeHoldsTheName) {
+  registry::Tenure tenure(
+      std::make_shared<registry::Etcd>(etcd_.config()), "/stile/a", [&] { return node_.address(); },
+      1h, 48s);
+  must(tenure.begin(node_));
+  const registry::LeaseId latest = must(by_hand_.get("/stile/a latest")).value().lease;
+  ASSERT_EQ(must(by_hand_.age(latest)).granted, 48s);
+  const registry::LeaseId unrenewed = must(by_hand_.grant(48s));
+  std::this_thread::sleep_for(2s);
+  must(tenure.renew());
+  const std::chrono::seconds left = must(by_hand_.age(latest)).left;
+  EXPECT_GT(left, must(by_hand_.age(unrenewed)).left);
+}
+
+TEST_F(Names, TracesDoNotPileUpWhileTheAnswersToTheirGrantsAreLost) {
+  bool has_entry = false;
+  std::string request;
+  const Forwarder member(must(SocketAddress::parse(etcd_.endpoint())), [&](const auto& passage) {
+    if (passage.outward) {
+      request.append(reinterpret_cast<const char*>(passage.bytes.data()), passage.bytes.size());
+      return;
+    }
+    const auto had = [&](const char* text) { return request.find(text) != std::string::npos; };
+    if (has_entry && had("/v3/lease/grant")) std::ranges::fill(passage.bytes, std::byte{'\n'});
+    has_entry |= had("\"3600\"");
+    request.clear();
+  });
+  registry::Tenure tenure(
+      std::make_shared<registry::Etcd>(
+          RegistryConfig{.endpoints = {member.front().to_string()}, .timeout = kPatience / 4}),
+      "/stile/a", [&] { return node_.address(); }, 1h);
+  must(tenure.begin(node_));
+  for (int round = 0; round < 5; ++round) must(tenure.renew());
+  EXPECT_EQ(leases().size(), 3U);  // The entry's, the latest claim's, and the trace.
+  tenure.end();
+  EXPECT_EQ(leases().size(), 1U);
+}
+
+TEST_F(Names, AnOustedNodeTakesAVacantNameInTheEndThoughEtcdKeepsFailing) {
+  std::atomic<bool> fails = false;
+  const Forwarder member(must(SocketAddress::parse(etcd_.endpoint())), [&](const auto& passage) {
+    if (fails && !passage.outward) std::ranges::fill(passage.bytes, std::byte{'\n'});
+  });
+  registry::Tenure ousted(
+      std::make_shared<registry::Etcd>(
+          RegistryConfig{.endpoints = {member.front().to_string()}, .timeout = kPatience / 4}),
+      "/stile/a", [&] { return node_.address(); }, 1h);
+  must(ousted.begin(node_));
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  NameClaim successor = must(registry_.claim(other_, "a"));
+  ASSERT_EQ(code_of(ousted.renew()), Errc::access_denied);
+  successor.release();
+
+  int chances = 0;
+  for (; chances < 100 && !ousted.renew(); ++chances) {
+    fails = true;
+    ASSERT_EQ(code_of(ousted.renew()), Errc::system);
+    fails = false;
+  }
+  EXPECT_EQ(chances, 2 * registry::Tenure::kRenewalsPerLease);
 }
 
 TEST_F(SleepingPredecessor, ThatHasWokenDoesNotUseUpItsWaitWhileEtcdIsFull) {
@@ -805,6 +919,54 @@ TEST_F(RestoredBackup, APredecessorGivesWayThoughItsClockWasFarAhead) {
   must(ousted.renew());
   EXPECT_THAT(successor.renew(), Succeeds());
   EXPECT_EQ(code_of(ousted.renew()), Errc::access_denied);
+}
+
+TEST_F(RestoredBackup, SoItDoesIfOthersHadTheNameInBetween) {
+  const auto etcd = std::make_shared<registry::Etcd>(etcd_.config());
+  registry::Tenure ousted(
+      etcd, "/stile/a", [&] { return node_.address(); }, 1h);
+  registry::Tenure successor(
+      etcd, "/stile/a", [&] { return other_.address(); }, 1h);
+  must(ousted.begin(node_));
+  set_time_of_claim("9000000000000000");
+  put_by_hand("/stile/a latest", "9000000000000000");
+  etcd_.back_up();
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  for (int claim = 0; claim < 3; ++claim) must(registry_.claim(other_, "a")).release();
+  must(successor.begin(other_));
+  etcd_.restore();
+  must(ousted.renew());
+  EXPECT_THAT(successor.renew(), Succeeds());
+  // So the first would know that, too.
+  EXPECT_THAT(must(by_hand_.get_all("/stile/a claimed")).at(0).value,
+              testing::EndsWith(" 9000000000000000"));
+}
+
+// It notes no time. This one is silent while its successor claims the name, and then renews.
+TEST_F(RestoredBackup, APredecessorOfAnEarlierReleaseGivesWayToASuccessorThatMetItsLease) {
+  Address predecessor = private_lanes(1);
+  predecessor.lanes[0].socket.port = 1;
+  predecessor.lanes.push_back(node_.address().lanes[1]);  // So the claim need not wait.
+  const registry::LeaseId old = must(by_hand_.grant(1h));
+  put_by_hand("/stile/a", predecessor.to_string(), old);
+  etcd_.back_up();
+  registry::Tenure successor(
+      std::make_shared<registry::Etcd>(etcd_.config()), "/stile/a", [&] { return node_.address(); },
+      1h);
+  must(successor.begin(node_));
+  etcd_.restore();
+  put_by_hand("/stile/a", other_.address().to_string(), old);
+  EXPECT_THAT(successor.renew(), Succeeds());
+}
+
+// Expected to fail: its entry is like that of a later claim by that release.
+TEST_F(SleepingPredecessor, KnownIssueOfAnEarlierReleaseKeepsTheNameIfItsEntryHadExpired) {
+  etcd_.restore();
+  must(ousted_.renew());
+  set_time_of_claim("");
+  std::ignore = successor_.renew();
+  const Address holder = must(registry_.find("a"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holder, other_.address()), "holder");
 }
 
 // Expected to fail: nothing that is left tells the successor that it came later.

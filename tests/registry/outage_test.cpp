@@ -236,6 +236,28 @@ TEST(SlowEtcdTimed, ARenewalLeavesAMemberThatAloneIsSlow) {
   EXPECT_LE(slow_requests, 2);
 }
 
+TEST(SlowEtcd, ALateAnswerDoesNotLeadBackToAMemberThatARenewalHasLeft) {
+  EtcdServer etcd;
+  std::atomic<bool> hangs = true;
+  std::atomic<int> requests = 0;
+  const Forwarder member(must(SocketAddress::parse(etcd.endpoint())), [&](const auto& passage) {
+    const std::string_view text(reinterpret_cast<const char*>(passage.bytes.data()),
+                                passage.bytes.size());
+    if (passage.outward && text.starts_with("POST /v3/kv/range")) ++requests;
+    while (hangs) std::this_thread::sleep_for(10ms);
+  });
+  registry::Etcd client(
+      {.endpoints = {member.front().to_string(), etcd.endpoint()}, .timeout = kPatience});
+  const registry::LeaseId lease = must(registry::Etcd(etcd.config()).grant(1h));
+  auto late = std::async(std::launch::async, [&] { return client.get("/a"); });
+  await("the first request", [&] { return requests == 1; });
+  EXPECT_THAT(client.renew(lease, {.failover = 200ms}), Succeeds());
+  hangs = false;
+  must(late.get());
+  must(client.get("/a"));
+  EXPECT_EQ(requests, 1);
+}
+
 TEST(SlowEtcdTimed, ARenewalWorksThoughTheLastMemberIsDeadAndTheRestAreSlow) {
   EtcdServer etcd;
   std::atomic<bool> slow = false;
