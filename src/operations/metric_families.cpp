@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 
 namespace stile::operations {
 namespace {
@@ -143,41 +144,73 @@ bool has_lane(const OriginSnapshot& origin, std::size_t lane, LaneState state) {
   return lane < origin.lanes.size() && origin.lanes[lane].state == state;
 }
 
+std::string peer_of(const EndpointSnapshot& endpoint) {
+  return endpoint.peer.lanes.empty() ? "" : endpoint.peer.lanes.front().socket.to_string();
+}
+
+std::string peer_of(const OriginSnapshot& origin) {
+  return origin.peer.to_string();
+}
+
+template <typename Member>
+using ByPeer = std::map<std::string, std::vector<const Member*>>;
+
+/// A peer counts once, however many endpoints lead to it or come from it.
+template <typename Member>
+ByPeer<Member> by_peer(const std::vector<Member>& members) {
+  ByPeer<Member> peers;
+  for (const Member& member : members) peers[peer_of(member)].push_back(&member);
+  return peers;
+}
+
 void add_lane_states(Families& all, const Snapshot& snapshot) {
   auto& states = family(all, MetricType::Gauge, "lanes", "Peers that have a lane in a state.");
   const auto count = [&](const char* direction, const auto& peers, const auto& possible) {
     for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
       for (const LaneState state : possible) {
-        const auto is_in_state = [&](const auto& peer) { return has_lane(peer, lane, state); };
+        const auto is_in_state = [&](const auto& peer) {
+          return std::ranges::any_of(
+              peer.second, [&](const auto* each) { return has_lane(*each, lane, state); });
+        };
         add(states, std::ranges::count_if(peers, is_in_state),
             lane_labels(snapshot.ports, lane,
                         {{"direction", direction}, {"state", std::string(name(state))}}));
       }
     }
   };
-  count("out", snapshot.endpoints, kOutboundStates);
-  count("in", snapshot.origins, kInboundStates);
+  count("out", by_peer(snapshot.endpoints), kOutboundStates);
+  count("in", by_peer(snapshot.origins), kInboundStates);
 }
 
-/// Over the endpoints that have an estimate for our lane, so that one odd peer does not move it.
-double median(const Snapshot& snapshot, std::size_t lane, double (*estimate)(const LaneSnapshot&)) {
-  std::vector<double> known;
-  for (const EndpointSnapshot& endpoint : snapshot.endpoints) {
-    for (const LaneSnapshot& each : endpoint.lanes) {
-      if (each.own_lane == lane && estimate(each) > 0) known.push_back(estimate(each));
-    }
-  }
+double median(std::vector<double> known) {
   if (known.empty()) return 0;
   const auto middle = known.begin() + std::ssize(known) / 2;
   std::ranges::nth_element(known, middle);
   return *middle;
 }
 
+/// Over the peers that have an estimate for our lane, so that one odd peer does not move it.
+double median(const ByPeer<EndpointSnapshot>& peers, std::size_t lane,
+              double (*estimate)(const LaneSnapshot&)) {
+  std::vector<double> known;
+  for (const auto& peer : peers) {
+    std::vector<double> its_own;
+    for (const EndpointSnapshot* endpoint : peer.second) {
+      for (const LaneSnapshot& each : endpoint->lanes) {
+        if (each.own_lane == lane && estimate(each) > 0) its_own.push_back(estimate(each));
+      }
+    }
+    if (!its_own.empty()) known.push_back(median(std::move(its_own)));
+  }
+  return median(std::move(known));
+}
+
 void add_lane_estimates(Families& all, const Snapshot& snapshot) {
+  const auto peers = by_peer(snapshot.endpoints);
   const auto gauge = [&](std::string_view name, const char* help, auto estimate) {
     auto& medians = family(all, MetricType::Gauge, name, help);
     for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
-      add(medians, median(snapshot, lane, estimate), lane_labels(snapshot.ports, lane));
+      add(medians, median(peers, lane, estimate), lane_labels(snapshot.ports, lane));
     }
   };
   gauge("lane_bytes_per_second", "What a lane can deliver to the median peer; 0 if not known.",

@@ -268,7 +268,7 @@ TEST(MetricsAtScale, HaveTheSameSeriesWith512PeersAsWithNone) {
   const auto server = must(MetricsServer::start(node, "0"));
   const Scrape alone(server);
 
-  // Each endpoint is a peer to the agent, and has an address of its own here.
+  // Each endpoint is an origin to the agent, and has an address of its own here.
   std::vector<Endpoint> peers;
   while (peers.size() < kPeers) {
     Address address = agent.address;
@@ -283,7 +283,7 @@ TEST(MetricsAtScale, HaveTheSameSeriesWith512PeersAsWithNone) {
   EXPECT_EQ(sender["endpoints"], kPeers);
   EXPECT_EQ(receiver["origins"], kPeers);
   EXPECT_EQ(receiver["applied_operations_total"], kPeers);
-  EXPECT_EQ(receiver.sum(R"(lanes\{lane="0".*direction="in")"), kPeers);
+  EXPECT_EQ(receiver.sum(R"(lanes\{lane="0".*direction="in")"), 1);  // One node.
   EXPECT_GT(receiver.sum("lane_received_bytes_total"), 0);
   EXPECT_LT(alone.values.size(), 175U);
   EXPECT_EQ(sender.values.size(), alone.values.size());

@@ -71,6 +71,21 @@ TEST_F(Pushback, MetricsCountSlowLanesAndGiveTheMedianOfTheEstimatesThatAreKnown
   EXPECT_THAT(gauges("stile_lane_round_trip_seconds"), ElementsAre(0.02));
 }
 
+TEST_F(Pushback, MetricsCountAPeerOnceHoweverManyEndpointsLeadToIt) {
+  for (int more = 0; more < 5; ++more) {
+    add_endpoint({.state = LaneState::slow, .bytes_per_second = 12'500'000});
+  }
+  for (const char* other : {"10.0.0.8:7000", "10.0.0.9:7000"}) {
+    address_ = Address::parse(other).value();
+    add_endpoint({.state = LaneState::up, .bytes_per_second = 900'000'000});
+    const OriginSnapshot origin{.peer = address_.lanes[0].socket, .lanes = {{LaneState::up}}};
+    snapshot_.origins.insert(snapshot_.origins.end(), 3, origin);
+  }
+  EXPECT_THAT(gauges("stile_lanes", "slow"), ElementsAre(1));
+  EXPECT_THAT(gauges("stile_lanes", "up"), ElementsAre(3, 2));
+  EXPECT_THAT(gauges("stile_lane_bytes_per_second"), ElementsAre(900e6));
+}
+
 TEST_F(Pushback, MetricsLeaveOutRefusedHedgesOfWhichThereAreNone) {
   EXPECT_THAT(gauges("stile_hedges_total"), ElementsAre(7));
   EXPECT_THAT(gauges("stile_hedges_refused_total"), testing::IsEmpty());
