@@ -28,6 +28,12 @@ std::string encode_number(Number number) {
   return std::to_string(static_cast<std::int64_t>(number));
 }
 
+JsonText fields_of(const Entry& entry) {
+  return JsonText::object({{"key", encode(entry.key)},
+                           {"value", encode(entry.value)},
+                           {"lease", encode_number(entry.lease)}});
+}
+
 /// A field that is there must be of its kind.
 const JsonValue& field_in(const JsonValue& object, const char* field, JsonValue::Kind kind) {
   const JsonValue& value = object[field];
@@ -110,6 +116,10 @@ Result<std::vector<Entry>> Etcd::get_with_notes(std::string_view key, const Pati
               {{"key", encode(key)}, {"range_end", encode(end)}}, entries_in);
 }
 
+Status Etcd::put(const Entry& entry, const Patience& patience) {
+  return gateway_.post("/v3/kv/put", fields_of(entry), patience).map([](const JsonValue&) {});
+}
+
 Result<bool> Etcd::put_if_unchanged(const Entry& entry, const Patience& patience,
                                     const Entry* note) {
   const JsonText unchanged = JsonText::object({{"key", encode(entry.key)},
@@ -117,10 +127,7 @@ Result<bool> Etcd::put_if_unchanged(const Entry& entry, const Patience& patience
                                                {"result", "EQUAL"},
                                                {"mod_revision", encode_number(entry.revision)}});
   const auto put = [](const Entry& each) {
-    const JsonText fields = JsonText::object({{"key", encode(each.key)},
-                                              {"value", encode(each.value)},
-                                              {"lease", encode_number(each.lease)}});
-    return JsonText::object({{"request_put", fields}});
+    return JsonText::object({{"request_put", fields_of(each)}});
   };
   const JsonText puts =
       note != nullptr ? JsonText::array({put(entry), put(*note)}) : JsonText::array({put(entry)});

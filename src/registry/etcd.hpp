@@ -43,6 +43,7 @@ class Etcd {
   /// The key, and those that go on from it with a space.
   [[nodiscard]] Result<std::vector<Entry>> get_with_notes(std::string_view key,
                                                           const Patience& patience = {});
+  [[nodiscard]] Status put(const Entry& entry, const Patience& patience = {});
   /// False, with nothing written, unless the key is still at `entry.revision`. A `note` is written
   /// in the same step.
   [[nodiscard]] Result<bool> put_if_unchanged(const Entry& entry, const Patience& patience = {},

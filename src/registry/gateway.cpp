@@ -280,6 +280,8 @@ Gateway::Session Gateway::take_session() {
   if (!config_.cert_file.empty()) {
     curl_easy_setopt(curl, CURLOPT_SSLCERT, config_.cert_file.c_str());
     curl_easy_setopt(curl, CURLOPT_SSLKEY, config_.key_file.c_str());
+    // For a key that has a passphrase, OpenSSL would otherwise wait for one on standard input.
+    curl_easy_setopt(curl, CURLOPT_KEYPASSWD, "");
   }
   return session;
 }

@@ -23,6 +23,8 @@ constexpr int kMaxRaces = 8;
 constexpr auto kLeasePoll = 100ms;
 constexpr std::size_t kLeasesRemembered = 4096;
 constexpr std::size_t kPredecessorsRemembered = 8;
+/// A holder with a longer lease would keep a claim of its vacant name waiting for over a minute.
+constexpr std::chrono::minutes kLongestLeaseWaitedFor{5};
 
 bool is_here(const node::Context& node, const SocketAddress& socket) {
   const auto own = node.ports.states();
@@ -88,6 +90,17 @@ std::string latest_key(const std::string& key) {
 /// With that, the times of the claims before it.
 std::string earlier_key(const std::string& key) {
   return key + " earlier";
+}
+
+/// On the trace of the last node that has held the name and not released it: the length of its
+/// lease in seconds, and its address.
+std::string holder_key(const std::string& key) {
+  return key + " holder";
+}
+
+Entry entry_among(const std::vector<Entry>& entries, const std::string& key) {
+  const auto entry = std::ranges::find(entries, key, &Entry::key);
+  return entry != entries.end() ? *entry : Entry{};
 }
 
 LeaseId random_lease() {
@@ -209,6 +222,7 @@ void Tenure::let_go() {
 // Only a look tells whether a write took effect, since its answer may be lost, or be a repeat's.
 Status Tenure::establish(const Patience& patience) {
   const std::string value = address_().to_string();
+  bool has_waited = false;
   for (int race = 0; race < kMaxRaces; ++race) {
     if (race > 0) keep_lease(patience);
     const auto looked_at = values::boot_time();
@@ -244,6 +258,10 @@ Status Tenure::establish(const Patience& patience) {
         return may;
       }
     }
+    if (!found->has_value() && revision_ == Revision::never && !std::exchange(has_waited, true)) {
+      if (Status waited = wait_for_last_holder(patience); !waited) return waited;
+      continue;
+    }
     if (Status may = give_way(is_ours ? holder.lease : LeaseId::none, patience); !may) return may;
     if (Status written = write_over(holder, value, patience); !written) {
       // Etcd takes no writes, as when it is full. The name was still ours at this look. The first
@@ -254,6 +272,28 @@ Status Tenure::establish(const Patience& patience) {
     }
   }
   return fail(Errc::access_denied, fmt::format("other nodes keep changing {} in etcd", key_));
+}
+
+// An entry can go while its node is renewing it: a leader of etcd whose disk has stalled revokes
+// every lease as it wakes. So a holder that has not released the name has as long to return as it
+// would take to look dead. A stall of etcd, which holds that one up too, counts for little.
+Status Tenure::wait_for_last_holder(const Patience& patience) {
+  for (Clock::duration waited{};;) {
+    const auto asked_at = Clock::now();
+    const auto notes = etcd_->get_with_notes(key_, patience);
+    if (!notes) return tl::unexpected(notes.error());
+    if (!entry_among(*notes, key_).key.empty()) return {};
+    const std::string note = entry_among(*notes, holder_key(key_)).value;
+    const std::size_t space = note.find(' ');
+    const auto seconds = values::parse_digits<std::uint32_t>(note.substr(0, space));
+    const std::chrono::seconds length{seconds.value_or(0)};
+    const auto address = Address::parse(note.substr(space + 1));
+    if (!address || shares_a_socket(*node_, *address, {})) return {};
+    if (length > kLongestLeaseWaitedFor) return {};
+    if (waited >= kRenewalsToMiss * interval_of(length) + 1s) return {};
+    patience.sleep(kLeasePoll);
+    waited += std::min<Clock::duration>(Clock::now() - asked_at, 5 * kLeasePoll);
+  }
 }
 
 // Etcd may have lost a successor's entry. That one is given a lease's time to write it again: ours
@@ -359,24 +399,21 @@ void Tenure::leave_trace(const Patience& patience) {
 // A grant that has timed out may yet have taken effect. We choose the id, so that each try is for
 // the same lease, and they do not pile up.
 bool Tenure::grant_next_trace(const Patience& patience) {
-  if (next_trace_ == LeaseId::none) {
-    next_trace_ = random_lease();
-  } else if (const auto exists = etcd_->renew(next_trace_, patience); !exists || *exists) {
-    return exists.has_value();
-  }
-  return etcd_->grant(trace_length_, patience, next_trace_).has_value();
+  const auto exists =
+      next_trace_ != LeaseId::none ? etcd_->renew(next_trace_, patience) : Result<bool>(false);
+  if (next_trace_ == LeaseId::none) next_trace_ = random_lease();
+  if (!exists || (!*exists && !etcd_->grant(trace_length_, patience, next_trace_))) return false;
+  keep_lease(patience);
+  const std::string holder = fmt::format("{} {}", length_.count(), address_().to_string());
+  return etcd_->put({holder_key(key_), holder, next_trace_}, patience).has_value();
 }
 
 // If a rival's write comes first, the next claimant knows of that one, and not of us.
 Status Tenure::note_as_latest(const Patience& patience) {
   const auto notes = etcd_->get_with_notes(key_, patience);
   if (!notes) return tl::unexpected(notes.error());
-  const auto note_at = [&](const std::string& key) {
-    const auto note = std::ranges::find(*notes, key, &Entry::key);
-    return note != notes->end() ? *note : Entry{};
-  };
-  const Entry last = note_at(latest_key(key_));
-  predecessors_us_ = times_in(last.value + ' ' + note_at(earlier_key(key_)).value);
+  const Entry last = entry_among(*notes, latest_key(key_));
+  predecessors_us_ = times_in(last.value + ' ' + entry_among(*notes, earlier_key(key_)).value);
   predecessors_us_.resize(std::min(predecessors_us_.size(), kPredecessorsRemembered));
   const auto lease = etcd_->grant(trace_length_, patience);
   if (!lease) return tl::unexpected(lease.error());

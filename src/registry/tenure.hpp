@@ -58,7 +58,7 @@ class Tenure {
   [[nodiscard]] std::chrono::nanoseconds safe_until() const { return safe_until_; }
 
  private:
-  /// A long lease with no key, which no claimant revokes. It is granted just after our entry has
+  /// A long lease, which no claimant revokes. It is granted just after our entry has
   /// been seen, so an etcd that lacks it before its time has lost data.
   struct Trace {
     LeaseId lease = LeaseId::none;
@@ -84,6 +84,7 @@ class Tenure {
   void leave_trace(const Patience& patience);
   [[nodiscard]] bool grant_next_trace(const Patience& patience);
   [[nodiscard]] Status establish(const Patience& patience);
+  [[nodiscard]] Status wait_for_last_holder(const Patience& patience);
   [[nodiscard]] Status give_way(LeaseId own_entry, const Patience& patience);
   [[nodiscard]] Status write_over(const Entry& holder, const std::string& value,
                                   const Patience& patience);

@@ -2,7 +2,9 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+#include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <future>
 #include <set>
@@ -207,6 +209,52 @@ TEST_F(Names, ADeadNodesNameIsTakenBeforeItsLeaseRunsOut) {
   EXPECT_GE(Clock::now() - start, 6s) << "it had not yet missed two renewals";
   EXPECT_LT(Clock::now() - start, 29s);
   EXPECT_EQ(must(registry_.find("mine")), node_.address());
+}
+
+// As a leader of etcd does to every lease, when its disk has stalled for longer than they last.
+class RevokedLease : public Names {
+ protected:
+  void revoke_that_of(registry::Tenure& holder) {
+    must(holder.begin(node_));
+    by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  }
+
+  registry::Tenure holder_with(std::chrono::seconds lease) {
+    return {std::make_shared<registry::Etcd>(etcd_.config()), "/stile/a",
+            [this] { return node_.address(); }, lease};
+  }
+};
+
+TEST_F(RevokedLease, LeavesItsHolderTwoRenewalsToReturn) {
+  registry::Tenure holder = holder_with(5min);
+  revoke_that_of(holder);
+  auto rival = std::async(std::launch::async, [&] { return registry_.claim(other_, "a"); });
+  EXPECT_EQ(rival.wait_for(1s), std::future_status::timeout);
+  EXPECT_THAT(holder.renew(), Succeeds());
+  EXPECT_THAT(rival.get(), FailsWith(Errc::access_denied, "is alive"));
+}
+
+TEST_F(RevokedLease, FreesTheNameAfterThose) {
+  registry::Tenure holder = holder_with(10s);
+  revoke_that_of(holder);
+  EXPECT_THAT(registry_.claim(other_, "a"), Succeeds());
+}
+
+TEST_F(RevokedLease, KeepsNobodyWaitingWhoHasItsHoldersPortsOrComesAfterARelease) {
+  registry::Tenure holder = holder_with(5min);
+  revoke_that_of(holder);
+  const auto start = Clock::now();
+  must(open_with_lease(5min).claim(node_, "a")).release();
+  EXPECT_THAT(registry_.claim(other_, "a"), Succeeds());
+  EXPECT_LT(Clock::now() - start, 1min);
+}
+
+// Expected to fail: a claim would have to wait for minutes after any crash.
+TEST_F(RevokedLease, KnownIssueOfOverFiveMinutesFreesTheNameAtOnce) {
+  registry::Tenure holder = holder_with(1h);
+  revoke_that_of(holder);
+  const auto rival = registry_.claim(other_, "a");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(rival.has_value()), "rival");
 }
 
 TEST_F(Names, OfManyWhoClaimAtOnceExactlyOneWins) {
@@ -1141,6 +1189,27 @@ TEST(RegistryOverTls, EachEndNeedsTheOthersCertificate) {
   distrustful.ca_file = "";
   EXPECT_THAT(must(Registry::open(distrustful)).find("secure"),
               FailsWith(Errc::system, "certificate"));
+}
+
+TEST(RegistryOverTls, AKeyThatHasAPassphraseIsAnErrorAndNoneIsAskedFor) {
+  const EtcdServer etcd({.tls = true});
+  RegistryConfig config = etcd.config();
+  const std::filesystem::path plain =
+      std::exchange(config.key_file, config.key_file.native() + "2");
+  run_tool({"openssl", "pkey", "-in", plain, "-out", config.key_file, "-aes128", "-passout",
+            "pass:secret"});
+  const auto in_child = [&] {
+    ASSERT_GE(::setsid(), 0);  // So that it has no terminal to ask at.
+    std::array<int, 2> input{};
+    ASSERT_EQ(::pipe(input.data()), 0);
+    ASSERT_EQ(::dup2(input[0], STDIN_FILENO), STDIN_FILENO);
+    ASSERT_EQ(::write(input[1], "secret\n", 7), 7);
+    ::close(input[1]);
+    EXPECT_EQ(code_of(must(Registry::open(config)).list()), Errc::system);
+    std::array<char, 8> unread{};
+    EXPECT_EQ(::read(STDIN_FILENO, unread.data(), unread.size()), 7);
+  };
+  EXPECT_TRUE(ForkedChild::at_rest(in_child).succeeds());
 }
 
 TEST(RegistryOverTls, RelativePathsOutlastAChangeOfDirectory) {
