@@ -16,15 +16,21 @@ whose opening question is answered with "ousted", which is all that an engine of
 An old process that is still cut off from etcd does not know. But its successor takes the name back at its next renewal. So until etcd has been answering a sender's own claim for three seconds after an outage, a search waits, and then looks again.
 Nor does etcd's word in that time speak for a known process that had missed its renewals before the outage. If that process is the first to renew, it would speak for itself, so an engine calls its name safe only from two seconds after an outage.
 
+The sender may have missed the outage: it fell between two of its renewals, or before its start. But the old process then tells that it has not renewed for long. So if that is five seconds or more, and etcd has not vouched for it in the last two, a search waits two seconds and looks again, whatever the sender has seen of etcd.
+
 **What is left.** The old process does not know, and
-- the successor is paused or cut off from etcd for those seconds, or is of an earlier release. In the first two cases the sender, the old process and etcd get the same messages as if there had never been a successor, and then the write must succeed;
-- or the sender does not notice the outage, which fell between two of its renewals or before its start, or was a silence of under three seconds; or the old process tells no times, or is of the last release and renews first;
-- or the sender knows it, and was itself [out of touch with etcd](mooncake-name-stays-with-ousted-process.md) as the successor came.
 
-`Registry::connect` does not wait: the node that calls it may have no claim, and so know nothing of an outage.
+| Case | Why no fix is possible |
+|---|---|
+| The successor is paused or cut off from etcd for those seconds, or is of 0.2.0 or before, and so does not take its name back | The sender, the old process and etcd get the same messages as if there had never been a successor, and then the write must succeed |
+| The old process is of 0.2.0, and renews first. Or it is of wire version 5 | It says that its name is safe, or nothing, just as a sound one does, and cannot be changed. Only a wait before every first transfer would help, and with wire version 5 a call that takes half a second must fail |
+| The sender knows it, and was itself out of touch with etcd as the successor came | See [the partition](mooncake-name-stays-with-ousted-process.md) |
+| The caller is `Registry::connect` | At that moment etcd and the node say what they would if there had been no successor. Only the successor's next renewal can show one, which may be hours away with a long lease, and `connect` may overrun its timeout by two seconds |
 
-**Cost.** For three seconds after a sender's outage of etcd, or its pause of over three seconds, its first transfer to a new or restarted peer waits. For two seconds after a peer's, each transfer to it asks etcd. Finding a restarted peer takes one more round trip.
+A `connect` that waited two seconds for a node that says it is overdue would narrow the last case, for the default lease. Nodes do not tell that, and it was not built.
+
+**Cost.** For three seconds after a sender's outage of etcd, or its pause of over three seconds, its first transfer to a new or restarted peer waits. For two seconds after a peer's, each transfer to it asks etcd. Finding a peer by etcd takes one more round trip. A peer that has not renewed for five seconds, and that the sender has not just used, keeps one transfer waiting for two.
 
 **Test.** `RestoredBackup.NorToOneThatKnowsThatItHasLostIt` in tests/registry/names_test.cpp, and `test_a_process_that_knows_that_it_has_lost_its_name_gets_nothing` and
-`test_one_that_does_not_know_gets_nothing_before_the_successors_renewal` and the one after it in bindings/python/tests/mooncake_restore_timed_test.py, fail without the fix.
+`test_one_that_does_not_know_gets_nothing_before_the_successors_renewal` and the two after it in bindings/python/tests/mooncake_restore_timed_test.py, fail without the fix.
 `test_nor_one_that_does_not_know_while_its_successor_is_cut_off_from_etcd` there is expected to fail.

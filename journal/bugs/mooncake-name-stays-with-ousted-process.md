@@ -24,6 +24,10 @@ seconds, so a renewal of the sender's always falls in between. A return of etcd 
 A process whose clock has been seen to stand still does not vouch for itself until it has renewed, so only what the sender knew before counts.
 
 A process of wire version 5 tells no times. To fail it in an outage would fail every such peer that was idle as that began. So a thread of the sender's keeps asking etcd about them, one in turn every quarter of a second.
+With more than seven, it lists every name once a second instead, unless etcd has over 128. If a new address shares a lane with the old, it connects by name, and compares the tables' keys.
+
+A clock that has stood still is seen only if it has lost more than drift could explain, which is 0.2% of the time since it was last read. So a process whose clock may have lost a second does not vouch for itself, and etcd is asked.
+And so that this is rare, another thread reads the clock of each idle process every five minutes.
 
 **What is left.** If both lost etcd before the successor came, the sender goes on after half a second. Take a sender S, the peer P that it knows, and a successor N, in three runs.
 
@@ -40,14 +44,16 @@ do not help, since both outages may last for ever. One of the three must be give
 | Give a name away only once its holder has agreed, or its ports refuse | It gives up 2: a machine that has lost power keeps its name for good |
 | The successor tells its predecessor | It breaks no promise, and could help where only the way to etcd is cut, but not in 3. A holder that answers keeps its name until its key has expired, and then it has left no address. So every name ever used would need a key that never expires, and every successor would go on dialling a predecessor that is usually dead. One that wakes from a pause could still answer a sender first. This has not been built |
 
-It also goes on, in any outage, with an old process whose clock stood still for too short a time to be seen (0.2% of the time since it was last asked). So it does with one of wire version 5, if the outage
-comes before the sender's turn to ask about it. With up to seven such peers, and a quick etcd, that turn comes within the two seconds that a successor of this release takes to start. To ask about all of them every second
-would take 100,000 requests a second from 1,000 senders with 100 such peers each, and etcd would then lose living names.
+Two narrower cases are left, both in an outage that begins after the successor has come.
 
-**Cost.** With etcd, `initialize` takes two seconds. A claim reads its key at every renewal, not every tenth: two requests a second. A sender that has met a peer of wire version 5 has one more thread, and makes four more requests a second while it knows any. Each transfer to a peer that has missed its renewals, or
+- **The old process's clock has stood still, and the sender's readings of it had failed for some 25 minutes before.** Drift could then explain a pause of three seconds. A sound process whose clock runs that much slower sends the same messages, and must be served, as in run 1.
+- **It is of wire version 5, the sender knows over seven such, and etcd has over 128 names.** The outage must come before its turn to be asked about. Such a process tells nothing, so only etcd can, and only before it fails. A listing was tried, and is kept for small clusters, but its cost grows with the square of their size:
+  on a busy machine one of 128 names took etcd 17 ms of CPU time, and one of 1,000 took 88, against 1.7 for one name. If every node lists once a second, that is 2 cores and 88. A stream of changes from etcd would cost less. It needs a new public call and a way to resume across failovers, and was not built for a release that is two behind.
+
+**Cost.** With etcd, `initialize` takes two seconds. A claim reads its key at every renewal, not every tenth: two requests a second. A sender that has met a peer of wire version 5 has one more thread, and makes four more requests a second while it knows any, or one listing. One that has met any other peer has a thread too, and asks each idle peer, living or dead, one question every five minutes. Each transfer to a peer that has missed its renewals, or
 is of an earlier release, asks etcd. If etcd hangs, the first of a run of them waits half a second, as does every probe.
 Availability: a peer that has been stopped or cut off from etcd for over three seconds when an outage of etcd begins gets no transfers until etcd is back, even if it has no successor, unless the sender was using it just then. Nor does one whose clock has stood still since it was last used.
 
 **Test.** `test_a_peer_that_wakes_to_have_lost_its_name_gets_nothing` and `test_a_peer_that_alone_is_cut_off_from_etcd_is_used_until_it_has_a_successor`
 in bindings/python/tests/mooncake_test.py fail without the fix, and so does `test_a_peer_whose_key_was_deleted_gets_nothing_once_a_successor_has_started` without the wait.
-In mooncake_timed_test.py, `test_a_peer_that_was_replaced_before_an_outage_of_etcd_gets_nothing` fails without the rule for a silent etcd, as does `test_nor_if_its_clock_has_stood_still` without the rule on clocks. The two after that guard their limits. `test_nor_if_it_tells_no_times` fails without the thread, and is expected to fail with 200 other such peers. The rest of what is left is shown by tests/known/mooncake-name-stays-with-ousted-process, which is expected to fail.
+In mooncake_timed_test.py, `test_a_peer_that_was_replaced_before_an_outage_of_etcd_gets_nothing` fails without the rule for a silent etcd, as does `test_nor_if_its_clock_has_stood_still` without the rule on clocks. The two after that guard their limits. `test_nor_if_it_tells_no_times` fails without the thread, or with 200 other such peers without the listing, and is expected to fail if etcd has 129 more names. `test_nor_if_its_successor_spells_a_lane_alike` and `test_nor_if_that_follows_a_long_rest` fail without their fixes; the last is expected to fail with neither etcd nor a reading. The rest of what is left is shown by tests/known/mooncake-name-stays-with-ousted-process, which is expected to fail.

@@ -10,6 +10,6 @@
 
 **Fix.** Only an address that has no lane in common with the known one does.
 
-**Cost.** A successor that spells one lane alike, such as a private one, is noticed only by a transfer while etcd answers, as in 0.2.0. That is part of what is left of the other bug.
+**Cost.** A successor that spells one lane alike, such as a private one, was then noticed only by a transfer while etcd answered, as in 0.2.0. The sender now asks that node which process it is.
 
 **Test.** `test_one_that_tells_no_times_is_not_replaced_by_gaining_a_lane` in bindings/python/tests/mooncake_timed_test.py, which fails without the fix.

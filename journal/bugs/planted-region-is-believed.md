@@ -18,7 +18,8 @@ The defaults of an agent that is run by hand stay in `/dev/shm`. Local programs 
 too, and only root could remove that user's file. `/run/user/UID` would do, but exists only while that user is logged in.
 
 **Tried for the squatter, and undone.** The agent removed another user's file from its two default paths, just before making its own. In 20 starts for each path, root's agent then started every time if the file had been made once,
-but never if the squatter made it again in a loop. An ordinary user's agent never started, since `/dev/shm` is sticky. Swapping the files in one step might win root's race, but could not help anyone else, and was not tried.
+but never if the squatter made it again in a loop. An ordinary user's agent never started, since `/dev/shm` is sticky. Renaming a new file over the squatter's was then tried, with a script and not in the agent. Against the same loop it worked 20 times of 20 for root, and never for another user.
+It was not built: it helps only root, who can use `/run`, and `SharedRegion::create` would have to be told when it may destroy another user's file. For anybody else no fix is possible at a name that others can foresee in a sticky directory.
 
 **Cost.** Root can no longer open an ordinary user's region that lies directly in `/dev/shm` or `/tmp`. The error says
 what to do. A new installation's region has another path, and less room; an upgrade keeps the old one. For that,

@@ -12,6 +12,9 @@ import pytest
 import stile
 from engines import PAGE, Far, Near, Relay
 from stile.mooncake import _search
+from stile.mooncake._clock import now
+from stile.mooncake._etcd import Contact
+from stile.mooncake._peer import Peer
 from support import eventually, private_host
 
 
@@ -145,6 +148,18 @@ def test_one_that_does_not_know_gets_nothing_before_the_successors_renewal(scene
     scene.replace(old_learns=False)
     time.sleep(2)  # As long as the successor takes to start, outside these tests.
     scene.restore()
+    write_as_the_successor_finds_etcd_back(scene, scene.old)
+    assert scene.old.read(0, PAGE) == bytes(PAGE)
+
+
+@pytest.mark.parametrize("old_is", ["new to the sender", "known"])
+def test_nor_if_the_sender_has_missed_the_outage(scene, monkeypatch, old_is):
+    if old_is == "known":
+        assert scene.near.write(scene.old, PAGE) == 0
+    scene.replace(old_learns=False)
+    time.sleep(2)
+    scene.restore()
+    monkeypatch.setattr(Peer, "_contact", lambda _: Contact(now(), now(), False, True))
     write_as_the_successor_finds_etcd_back(scene, scene.old)
     assert scene.old.read(0, PAGE) == bytes(PAGE)
 

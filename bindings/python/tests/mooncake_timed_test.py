@@ -1,7 +1,9 @@
 """How long the Mooncake engine takes over a peer that has gone, by the real clock."""
 
+import base64
 import contextlib
 import http.client
+import json
 import logging
 import os
 import signal
@@ -15,7 +17,7 @@ import pytest
 import stile
 from engines import PAGE, SIZE, Far, Near, Patient, ReadOnlyRelay, Relay
 from stile import Fault
-from stile.mooncake import _process
+from stile.mooncake import _clock, _process, _watch
 from stile.mooncake._etcd import PATIENCE_S, Etcd
 from stile.mooncake._peer import _has_missed_renewals
 from support import MIB, eventually, private_host, run_program
@@ -449,11 +451,21 @@ class Misled(Exception):
 too_many = pytest.mark.xfail(strict=True, raises=Misled, reason="its turn to be asked about is late")
 
 
-@pytest.mark.parametrize("others", [0, pytest.param(200, marks=too_many)])
-def test_nor_if_it_tells_no_times(spawn, etcd_server, monkeypatch, others):
+def register_by_hand(etcd, count):
+    with contextlib.closing(http.client.HTTPConnection(etcd)) as by_hand:
+        for number in range(count):
+            fields = {"key": f"/stile/node-{number}", "value": "127.0.0.1:1"}
+            entry = {at: base64.b64encode(it.encode()).decode() for at, it in fields.items()}
+            by_hand.request("POST", "/v3/kv/put", json.dumps(entry))
+            by_hand.getresponse().read()
+
+
+@pytest.mark.parametrize("others, names", [(0, 0), (200, 0), pytest.param(200, 129, marks=too_many)])
+def test_nor_if_it_tells_no_times(spawn, etcd_server, monkeypatch, others, names):
     monkeypatch.setattr(stile._core, "TIMES_NAME", "as if it were of an earlier release")
     etcd, name = etcd_server.address, private_host()
     near = Near("127.0.0.1", etcd)
+    register_by_hand(etcd, names)
     known = [mock.Mock() for _ in range(others)]
     for other in known:
         near.engine._running()._etcd.watch.add("another", other)
@@ -468,6 +480,29 @@ def test_nor_if_it_tells_no_times(spawn, etcd_server, monkeypatch, others):
         old.process.thaw()
         if near.write(old) != -1 or old.read(0, PAGE) != bytes(PAGE):
             raise Misled
+
+
+def test_nor_if_its_successor_spells_a_lane_alike(spawn, etcd_server, monkeypatch):
+    monkeypatch.setattr(stile._core, "TIMES_NAME", "as if it were of an earlier release")
+    etcd, name = etcd_server.address, private_host()
+    near, registry = Near("127.0.0.1", etcd), stile.Registry([etcd])
+
+    def find(name):
+        return stile.Address(f"{registry.find(name).text},172.17.0.1:7000")
+
+    near.engine._running()._etcd.watch._registry = mock.Mock(wraps=registry, find=find)
+    with Relay(etcd) as its_way:
+        old = Far(spawn, name, its_way.address).register()
+        old.name = name
+        assert near.write(old, PAGE) == 0
+        near.engine._running().peer(name)._process.address = find(name)
+        old.process.freeze()
+        its_way.cut()
+        Far(spawn, name, etcd, kind=Patient)
+        etcd_server.stop()
+        old.process.thaw()
+        assert near.write(old) == -1
+        assert old.read(0, PAGE) == bytes(PAGE)
 
 
 def test_one_that_tells_no_times_is_not_replaced_by_gaining_a_lane(spawn, etcd_server, monkeypatch):
@@ -500,6 +535,38 @@ def test_nor_if_its_clock_has_stood_still(spawn, etcd_server):
             times.unpack_from = lambda *at: (unpack(*at)[1] - 10**9, unpack(*at)[1])
             assert near.write(old) == -1
         assert old.read(0, PAGE) == bytes(PAGE)
+
+
+unread = pytest.mark.xfail(strict=True, raises=Misled, reason="the pause could be drift")
+
+
+@pytest.mark.parametrize("help", ["etcd", "a reading", pytest.param(None, marks=unread)])
+def test_nor_if_that_follows_a_long_rest(spawn, etcd_server, monkeypatch, help):
+    etcd, name = etcd_server.address, private_host()
+    near = Near("127.0.0.1", etcd)
+    with Relay(etcd) as its_way:
+        old = Far(spawn, name, its_way.address).register()
+        old.name = name
+        assert near.write(old, PAGE) == 0
+        process, rest_s = near.engine._running().peer(name)._process, 24 * 3600
+        bounds = (it._replace(ours=it.ours - rest_s, theirs=it.theirs - rest_s) for it in process._clock)
+        process._clock = rested = _clock.PeerClock(*bounds)
+        process.heard_at -= rest_s
+        if help == "a reading":
+            with mock.patch.object(_watch, "_CLOCKS_EVERY_S", 0.5):
+                eventually(lambda: process._clock != rested)
+        old.process.freeze()
+        its_way.cut()
+        Far(spawn, name, etcd, kind=Patient)
+        if help != "etcd":
+            etcd_server.stop()
+        old.process.thaw()
+        with mock.patch.object(_process, "_CLOCK_AND_SAFE_UNTIL") as times:
+            unpack = struct.Struct("<qq").unpack_from
+            times.unpack_from = lambda *at: (unpack(*at)[1] - 10**9, unpack(*at)[1])
+            code = near.write(old)
+        if code != -1 or old.read(0, PAGE) != bytes(PAGE):
+            raise Misled
 
 
 def test_a_peer_that_was_in_use_without_etcd_stays_so_through_an_outage(spawn, etcd_server):

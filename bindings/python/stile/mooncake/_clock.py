@@ -36,6 +36,10 @@ class PeerClock(NamedTuple):
     def read(cls, asked_at: float, reading: float, answered_by: float) -> PeerClock:
         return cls(_Bound(answered_by, reading, -_DRIFT), _Bound(asked_at, reading, _DRIFT))
 
+    def may_have_lost(self, new: PeerClock) -> float:
+        """For how long it may have stood still, though the new reading does not show that."""
+        return self.most.at(new.least.ours) - new.least.theirs
+
     def improved_by(self, new: PeerClock) -> PeerClock | None:
         """None if they cannot both be right, as when one machine's clock has stood still."""
         moment = new.least.ours

@@ -10,7 +10,7 @@ from weakref import WeakValueDictionary
 
 from .. import Address, Error, NotFound, Registry, SystemFailure, _work
 from ._search import Search, pauses
-from ._watch import Watch
+from ._watch import Clocks, Watch
 
 PATIENCE_S = 0.5
 # A registry gives a member that hangs two seconds. So after this long, each is asked by itself.
@@ -40,6 +40,7 @@ class Etcd:
     def __init__(self, members: Sequence[str]):
         self.registry = Registry(members)
         self.watch = Watch(self.registry)
+        self.clocks = Clocks()
         self._members = [Registry([member]) for member in members if len(members) > 1]
         self._overdue: list[Search[Address]] = []
         self._latest: WeakValueDictionary[tuple[Registry, str], Search[Address]]

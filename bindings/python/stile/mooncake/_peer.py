@@ -8,6 +8,7 @@ entered again anywhere.
 from __future__ import annotations
 
 import contextlib
+import math
 import time
 
 from .. import (
@@ -34,6 +35,8 @@ _STARTING_S = 2
 _UNWATCHED_S = 0.5
 # Etcd may come back from a backup. Within so long, each name's holder has taken it back.
 _RECOVERY_S = 3
+# The same, if the outage was too short to hold up a request.
+_TWO_RENEWALS_S = 2
 
 
 class Peer:
@@ -92,27 +95,38 @@ class Peer:
         return asked
 
     def _look(self) -> _search.Found:
-        """Just after an outage of etcd, a name may lead to a process that has lost it unawares."""
+        """Just after an outage of etcd, a name may lead to a process that has lost it unawares.
+
+        We may have missed that outage. But such a process has gone long without a renewal.
+        """
         is_settled = self._etcd is None or self._contact().is_settled
-        found = self._look_now()
-        if is_settled or found.times is None:  # For an older engine, a wait would be a failure.
-            return found
+        found, is_overdue = self._look_now()
+        if found.times is None or (is_settled and not is_overdue):
+            return found  # For an older engine, a wait would be a failure.
         end = time.monotonic() + _RECOVERY_S
+        if is_overdue:
+            time.sleep(_TWO_RENEWALS_S)
         for pause_s in _search.pauses():
             if self._contact().is_settled or time.monotonic() >= end:
                 break
             time.sleep(pause_s)
-        return self._look_now()
+        return self._look_now()[0]
 
-    def _look_now(self) -> _search.Found:
+    def _look_now(self) -> tuple[_search.Found, bool]:
+        """With whether that process is overdue."""
         registry = self._etcd.reach(self._name) if self._etcd else None
         needs_link = (known := self._process) is None or known.link.is_lost()
         found = _search.look(self._node, self._engine, registry, self._name, needs_link)
-        if registry is not None and known is not None and known.table != found.table:
-            # Before it takes the known one's place, and that one's addresses are refused.
-            self._engine.found_at(found.link, found.address.text)
-            self._ask_holder(Process(self._engine, found, 0))
-        return found
+        takes_over = known is not None and known.table != found.table
+        if registry is None or (found.times is None and not takes_over):
+            return found, False
+        self._engine.found_at(found.link, found.address.text)
+        if known is None or takes_over:
+            known = Process(self._engine, found._replace(asked_at=-math.inf), 0)
+        # If it knows of its loss, it must not take another's place: that one's addresses would be
+        # refused.
+        asked = self._ask_holder(known)
+        return found, _is_overdue(known, asked, known.hear(asked))
 
     def _reach(
         self,
@@ -180,8 +194,11 @@ class Peer:
             return False
         if holder is None:
             return self._is_excused(process, asked, answer)
+        # That may be the word of a backup. If it matters, it is left to a search.
         if not contact.is_settled and _has_missed_renewals(process, answer, contact):
-            return False  # That may be the word of a backup, so it is left to a search.
+            return False
+        if isinstance(holder, Address) and _is_overdue(process, asked, answer):
+            return False
         process.vouch_for(asked_at)
         return True
 
@@ -224,10 +241,17 @@ class Peer:
                 # Not a copy, since another thread may be just about to add to it.
                 process.inherited = older, last.ever_registered
             if self._etcd is not None and found.times is None:
-                self._etcd.watch.add(self._name, process)
+                self._etcd.watch.add(self._name, process, self._node)
+            elif self._etcd is not None:
+                self._etcd.clocks.add(process)
             if self._process is last:
                 self._process = process
                 return process
+
+
+def _is_overdue(process: Process, asked: Question, answer: Answer) -> bool:
+    """It has missed so many renewals that a successor may have started meanwhile."""
+    return answer.has_lapsed and asked.asked_at >= process.vouched_for_until + _STARTING_S
 
 
 def _has_missed_renewals(process: Process, answer: Answer, contact: Contact) -> bool:

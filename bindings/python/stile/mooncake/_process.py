@@ -56,10 +56,13 @@ class Process:
         self.inherited: tuple[_core.Ranges, ...] = ()
         self.replaced = False  # When etcd last gave its name an address, that was another.
         self.vouched_for_until = found.asked_at  # It had no successor before then.
+        self.heard_at = found.asked_at
+        self.last_holder = found.address  # What the watch last found in etcd, and has judged.
         self._engine = engine
         self._times = found.times
         self._clock: _clock.PeerClock | None = None
         self._doubted_until = 0
+        self._unsure_until = 0
 
     def ask_edition(self) -> Question:
         parts = [(self.table.key, 0, _core.EDITION_BYTES)]
@@ -79,9 +82,14 @@ class Process:
         new = _clock.PeerClock.read(question.asked_at, reading * _NANOSECOND, _clock.now())
         if (better := (self._clock or new).improved_by(new)) is None:
             self._doubted_until = safe_until  # It may have been paused, clock and all.
-        self._clock = better or new
+        elif self._clock and self._clock.may_have_lost(new) > _CLAIMANTS_MARGIN_S:
+            # After so long, a pause could pass for drift.
+            self._unsure_until = max(self._unsure_until, safe_until)
+        self._clock, self.heard_at = better or new, max(self.heard_at, question.asked_at)
         if safe_until <= self._doubted_until:
             return Answer(edition, ousted, safe=False, has_lapsed=safe_until > 0)
+        if reading < safe_until <= self._unsure_until:
+            return Answer(edition, ousted, safe=False, has_lapsed=False)
         least = self._clock.least
         self.vouch_for(least.ours + safe_until * _NANOSECOND - least.theirs + _CLAIMANTS_MARGIN_S)
         return Answer(edition, ousted, safe=reading < safe_until, has_lapsed=safe_until <= reading)
