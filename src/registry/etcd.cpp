@@ -5,6 +5,8 @@
 #include <fmt/core.h>
 #include <sodium.h>
 
+#include <algorithm>
+#include <iterator>
 #include <stdexcept>
 
 namespace stile::registry {
@@ -14,6 +16,7 @@ using values::JsonText;
 using values::JsonValue;
 
 constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;
+constexpr int kKeysPerPage = 4000;
 
 std::string encode(std::string_view bytes) {
   std::string text(sodium_base64_encoded_len(bytes.size(), kBase64), '\0');
@@ -106,8 +109,24 @@ Result<std::optional<Entry>> Etcd::get_as_of(std::string_view key, Revision revi
 Result<std::vector<Entry>> Etcd::get_all(std::string_view prefix, const Patience& patience) {
   std::string end(prefix);
   ++end.back();
-  return call(gateway_, patience, "/v3/kv/range",
-              {{"key", encode(prefix)}, {"range_end", encode(end)}}, entries_in);
+  std::vector<Entry> all;
+  Revision as_of = Revision::never;  // That of the first page.
+  const auto add_page = [&](const JsonValue& reply) {
+    if (as_of == Revision::never) as_of = number_in<Revision>(reply["header"], "revision");
+    std::vector<Entry> page = entries_in(reply);
+    std::ranges::move(page, std::back_inserter(all));
+    return reply["more"].kind == JsonValue::Kind::truth && !page.empty();
+  };
+  for (std::string start(prefix);; start = all.back().key + '\0') {
+    const auto has_more = call(gateway_, patience, "/v3/kv/range",
+                               {{"key", encode(start)},
+                                {"range_end", encode(end)},
+                                {"limit", encode_number(kKeysPerPage)},
+                                {"revision", encode_number(as_of)}},
+                               add_page);
+    if (!has_more) return tl::unexpected(has_more.error());
+    if (!*has_more) return all;
+  }
 }
 
 Result<std::vector<Entry>> Etcd::get_with_notes(std::string_view key, const Patience& patience) {

@@ -37,7 +37,7 @@ class Etcd {
   /// An error if etcd has yet to come to that revision, or has compacted it.
   [[nodiscard]] Result<std::optional<Entry>> get_as_of(std::string_view key, Revision revision,
                                                        const Patience& patience = {});
-  /// The prefix must end in a byte below 0xff.
+  /// As they were at one moment. The prefix must end in a byte below 0xff.
   [[nodiscard]] Result<std::vector<Entry>> get_all(std::string_view prefix,
                                                    const Patience& patience = {});
   /// The key, and those that go on from it with a space.

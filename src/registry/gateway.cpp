@@ -21,7 +21,7 @@ using values::JsonValue;
 using Clock = Patience::Clock;
 using std::chrono::milliseconds;
 
-/// Room for a listing of 50,000 nodes.
+/// Room for a page of a listing.
 constexpr std::size_t kMaxReplyBytes = std::size_t{16} << 20U;
 /// Each has three descriptors or more.
 constexpr std::size_t kMaxIdleSessions = 8;

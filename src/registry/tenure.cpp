@@ -252,7 +252,18 @@ Status Tenure::establish(const Patience& patience) {
     const bool is_ours = std::ranges::count(granted_, holder.lease) > 0;
     if (found->has_value() && !is_ours) {
       etcd_->revoke(std::exchange(lease_, LeaseId::none), patience);
-      if (Status may = confirm_replaceable(holder, patience); !may) {
+      const auto notes = etcd_->get_with_notes(key_, patience);
+      if (!notes) rival_ = LeaseId::none;
+      // Its notes may have gone with its lease, and without them it would pass for an earlier
+      // release.
+      if (notes && entry_among(*notes, key_).lease != holder.lease) {
+        let_go();
+        continue;
+      }
+      const auto confirm = [&](const auto& all) {
+        return confirm_replaceable(holder, all, patience);
+      };
+      if (Status may = notes.and_then(confirm); !may) {
         chances_ = all_chances_ = 0;
         let_go();  // A backup of etcd may bring our entry back.
         return may;
@@ -477,13 +488,9 @@ bool Tenure::has_replaced(const Entry& holder, const Address& address, const Pat
 // or dead, from a successor. They may be wrong, so they count only once etcd has lost our own
 // entry. Nor do they once we have seen a later holder: it may be a predecessor that found the name
 // vacant, and has kept its old time.
-Status Tenure::confirm_replaceable(const Entry& holder, const Patience& patience) {
-  const auto noted = etcd_->get(claimed_key(key_, holder.lease), patience);
-  if (!noted) {
-    rival_ = LeaseId::none;
-    return tl::unexpected(noted.error());
-  }
-  const std::string note = noted->value_or(Entry{}).value;
+Status Tenure::confirm_replaceable(const Entry& holder, const std::vector<Entry>& notes,
+                                   const Patience& patience) {
+  const std::string note = entry_among(notes, claimed_key(key_, holder.lease)).value;
   const auto its_us = time_of_claim(note);
   latest_rival_us_ = std::max(latest_rival_us_, its_us.value_or(0));
   if (revision_ == Revision::never) {

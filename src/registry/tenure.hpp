@@ -95,7 +95,8 @@ class Tenure {
   [[nodiscard]] bool has_replaced(const Entry& holder, const Address& address,
                                   const Patience& patience);
   [[nodiscard]] Result<LeaseAge> age_of(LeaseId lease, const Patience& patience);
-  [[nodiscard]] Status confirm_replaceable(const Entry& holder, const Patience& patience);
+  [[nodiscard]] Status confirm_replaceable(const Entry& holder, const std::vector<Entry>& notes,
+                                           const Patience& patience);
   [[nodiscard]] Result<bool> has_lost_our_claim(const Patience& patience);
   [[nodiscard]] Result<bool> has_been_forgotten(const Entry& holder, const Patience& patience);
   [[nodiscard]] Status confirm_dead(const Entry& holder, const Patience& patience);

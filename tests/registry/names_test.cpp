@@ -7,6 +7,7 @@
 #include <array>
 #include <atomic>
 #include <future>
+#include <numeric>
 #include <set>
 
 #include "registry/etcd.hpp"
@@ -117,6 +118,27 @@ TEST_F(Names, AListHasTheNodesUnderItsOwnPrefixAndNothingElse) {
   EXPECT_THAT(must(must(Registry::open(config)).list()), ElementsAre(Key("a")));
   EXPECT_THAT(registry_.find("note"), FailsWith(Errc::invalid_argument, "/stile/note"));
   EXPECT_THAT(registry_.claim(node_, "note"), FailsWith(Errc::access_denied, "no node"));
+}
+
+TEST_F(Names, AListIsWholeThoughItsNotesAreTooManyForOneAnswer) {
+  const NameClaim first = must(open_with_lease(1h).claim(node_, "a"));
+  const NameClaim last = must(open_with_lease(1h).claim(other_, "z"));
+  using values::JsonText;
+  registry::Gateway gateway(etcd_.config());
+  const std::string value(1600, 'A');
+  std::array<int, 128> numbers{};
+  for (int batch = 0; batch < 90; ++batch) {
+    std::iota(numbers.begin(), numbers.end(), batch * 128);
+    const auto put = [&](int number) {
+      const std::string key = fmt::format("L3N0aWxlL20g{:08}", number);  // "/stile/m ", in base64.
+      return JsonText::object(
+          {{"request_put", JsonText::object({{"key", key}, {"value", value}})}});
+    };
+    must(
+        gateway.post("/v3/kv/txn", JsonText::object({{"success", JsonText::array(numbers, put)}})));
+  }
+  EXPECT_THAT(must(registry_.list()), ElementsAre(Key("a"), Key("z")));
+  EXPECT_EQ(must(by_hand_.get_all("/stile/m")).size(), 90U * 128);
 }
 
 TEST_F(Names, AWaitEndsWhenTheNameAppearsOrTheTimeIsUp) {
@@ -967,6 +989,36 @@ TEST_F(RestoredBackup, APredecessorGivesWayThoughItsClockWasFarAhead) {
   must(ousted.renew());
   EXPECT_THAT(successor.renew(), Succeeds());
   EXPECT_EQ(code_of(ousted.renew()), Errc::access_denied);
+}
+
+TEST_F(RestoredBackup, APredecessorGivesWayThoughItChangesItsLeaseWhileTheSuccessorIsLooking) {
+  registry::Tenure ousted(
+      std::make_shared<registry::Etcd>(etcd_.config()), "/stile/a", [&] { return node_.address(); },
+      1h);
+  std::atomic<int> reads_to_go = 0;
+  const Forwarder member(must(SocketAddress::parse(etcd_.endpoint())), [&](const auto& passage) {
+    const std::string_view text(reinterpret_cast<const char*>(passage.bytes.data()),
+                                passage.bytes.size());
+    if (text.starts_with("POST /v3/kv/range") && --reads_to_go == 0) std::ignore = ousted.renew();
+  });
+  registry::Tenure successor(
+      std::make_shared<registry::Etcd>(
+          RegistryConfig{.endpoints = {member.front().to_string()}, .timeout = kPatience / 4}),
+      "/stile/a", [&] { return other_.address(); }, 1h);
+  for (int write = 0; write < 50; ++write) put_by_hand("/other", "");
+  must(ousted.begin(node_));
+  etcd_.back_up();
+  etcd_.kill();
+  etcd_.lose_data();
+  etcd_.restart();
+  must(ousted.renew());
+  by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
+  must(successor.begin(other_));
+  etcd_.restore();
+  reads_to_go = 2;
+  for (int round = 0; round < 2; ++round) std::ignore = successor.renew();
+  EXPECT_LE(reads_to_go, 0);
+  EXPECT_EQ(must(registry_.find("a")), other_.address());
 }
 
 TEST_F(RestoredBackup, SoItDoesIfOthersHadTheNameInBetween) {

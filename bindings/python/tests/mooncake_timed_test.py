@@ -460,7 +460,9 @@ def register_by_hand(etcd, count):
             by_hand.getresponse().read()
 
 
-@pytest.mark.parametrize("others, names", [(0, 0), (200, 0), pytest.param(200, 129, marks=too_many)])
+@pytest.mark.parametrize(
+    "others, names", [(0, 0), (200, 0), pytest.param(200, 129, marks=too_many)]
+)
 def test_nor_if_it_tells_no_times(spawn, etcd_server, monkeypatch, others, names):
     monkeypatch.setattr(stile._core, "TIMES_NAME", "as if it were of an earlier release")
     etcd, name = etcd_server.address, private_host()
@@ -549,7 +551,9 @@ def test_nor_if_that_follows_a_long_rest(spawn, etcd_server, monkeypatch, help):
         old.name = name
         assert near.write(old, PAGE) == 0
         process, rest_s = near.engine._running().peer(name)._process, 24 * 3600
-        bounds = (it._replace(ours=it.ours - rest_s, theirs=it.theirs - rest_s) for it in process._clock)
+        bounds = (
+            it._replace(ours=it.ours - rest_s, theirs=it.theirs - rest_s) for it in process._clock
+        )
         process._clock = rested = _clock.PeerClock(*bounds)
         process.heard_at -= rest_s
         if help == "a reading":
