@@ -5,6 +5,8 @@
 #include <fmt/core.h>
 #include <sodium.h>
 
+#include <algorithm>
+#include <iterator>
 #include <stdexcept>
 
 namespace stile::registry {
@@ -14,6 +16,7 @@ using values::JsonText;
 using values::JsonValue;
 
 constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;
+constexpr int kKeysPerPage = 4000;
 
 std::string encode(std::string_view bytes) {
   std::string text(sodium_base64_encoded_len(bytes.size(), kBase64), '\0');
@@ -26,6 +29,12 @@ std::string encode(std::string_view bytes) {
 template <typename Number>
 std::string encode_number(Number number) {
   return std::to_string(static_cast<std::int64_t>(number));
+}
+
+JsonText fields_of(const Entry& entry) {
+  return JsonText::object({{"key", encode(entry.key)},
+                           {"value", encode(entry.value)},
+                           {"lease", encode_number(entry.lease)}});
 }
 
 /// A field that is there must be of its kind.
@@ -100,14 +109,34 @@ Result<std::optional<Entry>> Etcd::get_as_of(std::string_view key, Revision revi
 Result<std::vector<Entry>> Etcd::get_all(std::string_view prefix, const Patience& patience) {
   std::string end(prefix);
   ++end.back();
-  return call(gateway_, patience, "/v3/kv/range",
-              {{"key", encode(prefix)}, {"range_end", encode(end)}}, entries_in);
+  std::vector<Entry> all;
+  Revision as_of = Revision::never;  // That of the first page.
+  const auto add_page = [&](const JsonValue& reply) {
+    if (as_of == Revision::never) as_of = number_in<Revision>(reply["header"], "revision");
+    std::vector<Entry> page = entries_in(reply);
+    std::ranges::move(page, std::back_inserter(all));
+    return reply["more"].kind == JsonValue::Kind::truth && !page.empty();
+  };
+  for (std::string start(prefix);; start = all.back().key + '\0') {
+    const auto has_more = call(gateway_, patience, "/v3/kv/range",
+                               {{"key", encode(start)},
+                                {"range_end", encode(end)},
+                                {"limit", encode_number(kKeysPerPage)},
+                                {"revision", encode_number(as_of)}},
+                               add_page);
+    if (!has_more) return tl::unexpected(has_more.error());
+    if (!*has_more) return all;
+  }
 }
 
 Result<std::vector<Entry>> Etcd::get_with_notes(std::string_view key, const Patience& patience) {
   const std::string end = std::string(key) + static_cast<char>(' ' + 1);
   return call(gateway_, patience, "/v3/kv/range",
               {{"key", encode(key)}, {"range_end", encode(end)}}, entries_in);
+}
+
+Status Etcd::put(const Entry& entry, const Patience& patience) {
+  return gateway_.post("/v3/kv/put", fields_of(entry), patience).map([](const JsonValue&) {});
 }
 
 Result<bool> Etcd::put_if_unchanged(const Entry& entry, const Patience& patience,
@@ -117,10 +146,7 @@ Result<bool> Etcd::put_if_unchanged(const Entry& entry, const Patience& patience
                                                {"result", "EQUAL"},
                                                {"mod_revision", encode_number(entry.revision)}});
   const auto put = [](const Entry& each) {
-    const JsonText fields = JsonText::object({{"key", encode(each.key)},
-                                              {"value", encode(each.value)},
-                                              {"lease", encode_number(each.lease)}});
-    return JsonText::object({{"request_put", fields}});
+    return JsonText::object({{"request_put", fields_of(each)}});
   };
   const JsonText puts =
       note != nullptr ? JsonText::array({put(entry), put(*note)}) : JsonText::array({put(entry)});
@@ -130,8 +156,9 @@ Result<bool> Etcd::put_if_unchanged(const Entry& entry, const Patience& patience
       [](const JsonValue& reply) { return reply["succeeded"].kind == JsonValue::Kind::truth; });
 }
 
-Result<LeaseId> Etcd::grant(std::chrono::seconds length, const Patience& patience) {
-  return call(gateway_, patience, "/v3/lease/grant", {{"TTL", encode_number(length.count())}},
+Result<LeaseId> Etcd::grant(std::chrono::seconds length, const Patience& patience, LeaseId id) {
+  return call(gateway_, patience, "/v3/lease/grant",
+              {{"TTL", encode_number(length.count())}, {"ID", encode_number(id)}},
               [](const JsonValue& reply) { return LeaseId(std::stoll(reply["ID"].string)); });
 }
 

@@ -37,18 +37,21 @@ class Etcd {
   /// An error if etcd has yet to come to that revision, or has compacted it.
   [[nodiscard]] Result<std::optional<Entry>> get_as_of(std::string_view key, Revision revision,
                                                        const Patience& patience = {});
-  /// The prefix must end in a byte below 0xff.
+  /// As they were at one moment. The prefix must end in a byte below 0xff.
   [[nodiscard]] Result<std::vector<Entry>> get_all(std::string_view prefix,
                                                    const Patience& patience = {});
   /// The key, and those that go on from it with a space.
   [[nodiscard]] Result<std::vector<Entry>> get_with_notes(std::string_view key,
                                                           const Patience& patience = {});
+  [[nodiscard]] Status put(const Entry& entry, const Patience& patience = {});
   /// False, with nothing written, unless the key is still at `entry.revision`. A `note` is written
   /// in the same step.
   [[nodiscard]] Result<bool> put_if_unchanged(const Entry& entry, const Patience& patience = {},
                                               const Entry* note = nullptr);
 
-  [[nodiscard]] Result<LeaseId> grant(std::chrono::seconds length, const Patience& patience = {});
+  /// Etcd chooses the id, unless one is given. It is an error if that lease exists.
+  [[nodiscard]] Result<LeaseId> grant(std::chrono::seconds length, const Patience& patience = {},
+                                      LeaseId id = LeaseId::none);
   /// False if the lease is no more.
   [[nodiscard]] Result<bool> renew(LeaseId lease, const Patience& patience = {});
   [[nodiscard]] Result<LeaseAge> age(LeaseId lease, const Patience& patience = {});

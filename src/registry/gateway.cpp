@@ -21,7 +21,7 @@ using values::JsonValue;
 using Clock = Patience::Clock;
 using std::chrono::milliseconds;
 
-/// Room for a listing of 50,000 nodes.
+/// Room for a page of a listing.
 constexpr std::size_t kMaxReplyBytes = std::size_t{16} << 20U;
 /// Each has three descriptors or more.
 constexpr std::size_t kMaxIdleSessions = 8;
@@ -236,7 +236,10 @@ void Gateway::note_answer(std::size_t first, std::size_t turn, Clock::duration t
   // An answer that earns more time earns it for the next member, which may be quicker.
   if (turn > 0) stays_until_ = now + kStayAfterFailover;
   const bool is_slow = took > patience.failover / std::ssize(urls_) / 2;
-  preferred_ = (first + turn + (is_slow && now >= stays_until_.load() ? 1 : 0)) % urls_.size();
+  const std::size_t next =
+      (first + turn + (is_slow && now >= stays_until_.load() ? 1 : 0)) % urls_.size();
+  // Another request may have left the first member meanwhile, and must not be led back to it.
+  if (next != first) preferred_ = next;
 }
 
 void Gateway::keep_session(Session session) {
@@ -277,6 +280,8 @@ Gateway::Session Gateway::take_session() {
   if (!config_.cert_file.empty()) {
     curl_easy_setopt(curl, CURLOPT_SSLCERT, config_.cert_file.c_str());
     curl_easy_setopt(curl, CURLOPT_SSLKEY, config_.key_file.c_str());
+    // For a key that has a passphrase, OpenSSL would otherwise wait for one on standard input.
+    curl_easy_setopt(curl, CURLOPT_KEYPASSWD, "");
   }
   return session;
 }
