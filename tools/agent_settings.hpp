@@ -45,7 +45,7 @@ struct AgentFlags {
   std::optional<std::string> host;
   std::vector<std::string> advertise;
   std::optional<std::string> key_file;
-  bool insecure = false;
+  std::optional<bool> insecure;
   std::optional<unsigned> io_threads;
   std::optional<unsigned> busy_poll_us;
   std::vector<AgentSetting> agent;

@@ -66,7 +66,9 @@ void add_node_flags(CLI::App& command, AgentFlags& flags) {
       ->type_name("HOST:PORT,")
       ->delimiter(',');
   command.add_option("--key-file", flags.key_file, "The cluster key")->type_name("FILE");
-  command.add_flag("--insecure", flags.insecure, "Allow listening beyond loopback without a key");
+  command.add_flag_function(
+      "--insecure", [&flags](std::int64_t ayes) { flags.insecure = ayes > 0; },
+      "Allow listening beyond loopback without a key");
   command
       .add_option("--io-threads", flags.io_threads,
                   "The most threads that move bytes; 0 is up to one for each core")

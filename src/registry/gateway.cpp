@@ -58,9 +58,11 @@ Result<std::string> url_of(std::string_view endpoint, bool tls) {
     place.remove_prefix(mark + 3);
   }
   const std::size_t colon = place.rfind(':');
+  const std::string_view host = place.substr(0, colon);
+  const bool is_bracketed = host.starts_with('[') && host.ends_with(']');
   if ((scheme != "http" && scheme != "https") || colon == std::string_view::npos || colon == 0 ||
       !values::parse_digits<std::uint16_t>(place.substr(colon + 1)) ||
-      place.find_first_of("/@, ") != std::string_view::npos) {
+      host.find_first_of(is_bracketed ? "/@, ?#" : "/@, ?#:") != std::string_view::npos) {
     return bad("expected HOST:PORT, http://HOST:PORT or https://HOST:PORT");
   }
   if (tls && scheme == "http") return bad("certificates are given, so it must be https");

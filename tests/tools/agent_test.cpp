@@ -174,6 +174,13 @@ TEST_F(Agent, TakesMalformedFlagsForEtcdForBadUsage) {
   EXPECT_THAT(run_stile({"show", "--etcd", "localhost:1", "a b"}), Complained(2, "bad name"));
 }
 
+TEST_F(Agent, TakesAHostOfEtcdThatAURLWouldCutShortForBadUsage) {
+  for (const char* member : {"localhost?a:1", "localhost#a:1", "::1:1", "localhost:1:1"}) {
+    EXPECT_THAT(run_stile({"show", "--etcd", member}), Complained(2, "bad etcd")) << member;
+  }
+  EXPECT_THAT(run_stile({"show", "--etcd", "[::1]:1"}), Complained(1, "cannot use etcd"));
+}
+
 TEST_F(Agent, TakesAMissingFlagForBadUsageUnlessAFileMightHaveSuppliedIt) {
   const std::string file = directory.write("empty.toml", "");
   for (const Arguments& half : {Arguments{"--node-name", "a"}, {"--etcd", "localhost:1"}}) {
@@ -322,6 +329,13 @@ TEST_F(Agent, ListensBeyondLoopbackOnlyWithAKeyOrAnExplicitFlag) {
   EXPECT_THAT(refused({"--listen", beyond, "--insecure"}), Complained(1, "Cannot assign"));
   EXPECT_THAT(refused({"--listen", beyond, "--key-file", make_key("key")}),
               Complained(1, "Cannot assign"));
+}
+
+TEST_F(Agent, ThatIsInsecureByItsFileIsNotIfItsFlagSaysSo) {
+  const std::string file = directory.write("insecure.toml", "insecure = true\n");
+  EXPECT_THAT(refused({"--listen", "192.0.2.1:0", "-c", file}), Complained(1, "Cannot assign"));
+  EXPECT_THAT(refused({"--listen", "192.0.2.1:0", "-c", file, "--insecure=false"}),
+              Complained(1, "insecure"));
 }
 
 TEST_F(Agent, AdmitsOnlyClientsThatHaveItsKey) {
