@@ -42,11 +42,16 @@ File nonblocking_socket() {
       [] { return ::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0); });
 }
 
-/// The file's mode should have kept others out, but a mode can be changed.
-bool is_our_user_or_root(const File& client) {
+/// As `stile` has it, in a directory that is open to all.
+std::string default_socket_name() {
+  return fmt::format("stile-{}.control", ::geteuid());
+}
+
+/// The file's mode should have kept other clients out, but a mode can be changed.
+bool is_our_user_or_root(const File& connection) {
   ucred credentials{};
   socklen_t size = sizeof credentials;
-  return ::getsockopt(client.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) == 0 &&
+  return ::getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) == 0 &&
          (credentials.uid == ::geteuid() || credentials.uid == kRoot);
 }
 
@@ -131,6 +136,11 @@ Result<File> dial_and_send(const std::filesystem::path& path, std::string_view l
   while (!socket || !connect_to(socket, *address)) {
     // Nothing announces room in a full backlog.
     if (!socket || !may_try_again(socket, 0, deadline)) return cannot("reach a node at", path);
+  }
+  // Anybody could have taken that name first. Root may well mean another user's node by any other.
+  if (path.filename() == default_socket_name() && !is_our_user_or_root(socket)) {
+    return fail(Errc::access_denied,
+                fmt::format("cannot trust {}: another user listens there", path.native()));
   }
   while (!line.empty()) {
     const ssize_t count = ::send(socket.get(), line.data(), line.size(), MSG_NOSIGNAL);

@@ -70,6 +70,22 @@ TEST_F(ControlSocket, RefusesAnotherUserEvenIfTheFileLetsThemIn) {
   EXPECT_EQ(changes, 1);
 }
 
+TEST_F(ControlSocket, OfAnotherUserIsNotBelievedUnderOurOwnDefaultName) {
+  constexpr uid_t kNobody = 65534;
+  std::filesystem::permissions(directory.path(), perms::all);
+  if (::geteuid() != 0 || ::syscall(SYS_setresuid, -1, kNobody, -1) != 0) {
+    GTEST_SKIP() << "only root can act as another user";
+  }
+  const auto squatter = ControlServer::start(node, directory / "stile-0.control");
+  const auto its_own = ControlServer::start(node, directory / "stile-65534.control");
+  ASSERT_EQ(::syscall(SYS_setresuid, -1, 0, -1), 0);
+  ASSERT_TRUE(squatter && its_own);
+  const Status cleared = ControlClient(directory / "stile-0.control").clear_faults();
+  ASSERT_FALSE(cleared);
+  EXPECT_EQ(cleared.error().code(), Errc::access_denied);
+  EXPECT_THAT(ControlClient(directory / "stile-65534.control").clear_faults(), Succeeds());
+}
+
 TEST_F(ControlSocket, AnswersNonsenseWithAnErrorAndChangesNothing) {
   const std::string deep = std::string(2000, '[') + std::string(2000, ']');
   for (const std::string& request : std::initializer_list<std::string>{
