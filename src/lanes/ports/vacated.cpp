@@ -33,7 +33,7 @@ void VacatedSockets::mark(const SocketAddress& socket) noexcept {
     values::File name = open_unix_socket();
     if (!at_name_of(socket, name, ::bind)) return;
     ::shutdown(name.get(), SHUT_RD);
-    std::ranges::rotate(marks_, marks_.end() - 1);
+    std::rotate(marks_.begin(), marks_.end() - 1, marks_.end());
     marks_.front() = {socket, std::move(name)};
   } catch (const std::bad_alloc&) {
     return;
