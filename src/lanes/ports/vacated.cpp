@@ -1,11 +1,11 @@
 #include "lanes/ports/vacated.hpp"
 
-#include <fmt/format.h>
-#include <fmt/ranges.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
 #include <algorithm>
+#include <charconv>
+#include <string_view>
 
 namespace stile::ports {
 namespace {
@@ -19,8 +19,12 @@ values::File open_unix_socket() {
 template <typename Call>
 bool at_name_of(const SocketAddress& socket, const values::File& file, const Call& call) {
   sockaddr_un name{.sun_family = AF_UNIX};
-  const char* end = fmt::format_to(&name.sun_path[1], "stile/vacated/{:02x}:{}",
-                                   fmt::join(socket.ip, ""), socket.port);
+  char* end = std::ranges::copy(std::string_view("stile/vacated/"), &name.sun_path[1]).out;
+  for (const std::uint8_t byte : socket.ip) {
+    for (const int digit : {byte / 16, byte % 16}) end = std::to_chars(end, end + 1, digit, 16).ptr;
+  }
+  *end++ = ':';
+  end = std::to_chars(end, std::end(name.sun_path), socket.port).ptr;
   const auto size = static_cast<socklen_t>(end - reinterpret_cast<const char*>(&name));
   return file && call(file.get(), reinterpret_cast<const sockaddr*>(&name), size) == 0;
 }
@@ -29,15 +33,11 @@ bool at_name_of(const SocketAddress& socket, const values::File& file, const Cal
 
 // If the name is taken, this node has told an id there that no other will.
 void VacatedSockets::mark(const SocketAddress& socket) noexcept {
-  try {
-    values::File name = open_unix_socket();
-    if (!at_name_of(socket, name, ::bind)) return;
-    ::shutdown(name.get(), SHUT_RD);
-    std::rotate(marks_.begin(), marks_.end() - 1, marks_.end());
-    marks_.front() = {socket, std::move(name)};
-  } catch (const std::bad_alloc&) {
-    return;
-  }
+  values::File name = open_unix_socket();
+  if (!at_name_of(socket, name, ::bind)) return;
+  ::shutdown(name.get(), SHUT_RD);
+  std::rotate(marks_.begin(), marks_.end() - 1, marks_.end());
+  marks_.front() = {socket, std::move(name)};
 }
 
 void VacatedSockets::unmark(const SocketAddress& socket) noexcept {
