@@ -43,6 +43,15 @@ Address left_out(const Address& chosen, Address whole) {
   return whole;
 }
 
+/// The first of its lanes whose address is on its machine, and no other's. Or zeros.
+SocketAddress home_of(const lanes::Answerer& node) {
+  for (std::size_t at = 0; at < node.address.lanes.size(); ++at) {
+    const LaneAddress& lane = node.address.lanes[at];
+    if (node.port_ids[at] != 0 && !is_loopback(lane)) return lane.socket;
+  }
+  return {};
+}
+
 /// Each of our ports leaves by its own network, and no subnet says which reaches `to`.
 bool is_routed(const PortStates& own, const SocketAddress& to) {
   const ports::Port& first = own.ports.front();
@@ -102,6 +111,7 @@ void PeerLanes::adopt(PeerLanes&& fresh) {
   if (relayed_lanes_ != 0) relayed_lanes_ = ~LaneSet{0};  // Which they are now is not known.
   forget_neighbour();
   alias_ = relay_ = behind_relay_ = {};
+  if (!has_host_of(layout_.anchor, given())) home_ = {};
   layout_ = std::move(fresh.layout_);
 }
 
@@ -272,10 +282,11 @@ PeerLanes::LaneSet PeerLanes::lanes_apart(const SocketAddress& dialled,
 
 // A redirect to the whole of its address is the caller's word for it.
 bool PeerLanes::lacks_undialled(const Address& newcomer) const {
-  return !(is_newly_redirected_ && newcomer == given()) &&
-         !std::ranges::all_of(undialled_.lanes, [&](const LaneAddress& lane) {
-           return has_host_of(lane.socket, newcomer);
-         });
+  if (is_newly_redirected_ && newcomer == given()) return false;
+  if (home_ != SocketAddress() && !has_host_of(home_, newcomer)) return true;
+  return !std::ranges::all_of(undialled_.lanes, [&](const LaneAddress& lane) {
+    return has_host_of(lane.socket, newcomer);
+  });
 }
 
 PeerLanes::LaneSet PeerLanes::lanes_with_ids() const {
@@ -344,6 +355,8 @@ void PeerLanes::note_met(LaneId lane, const lanes::Answerer& answerer) noexcept 
       port_ids_[raw(each)] = 0;  // It has given that socket up.
     }
   }
+  const bool floats = direct_lanes_ == 0 && answerer.recognition == Recognition::bound;
+  home_ = floats && !first().is_loopback() ? home_of(answerer) : SocketAddress();
   port_ids_[raw(lane)] = answerer.port_id;
   std::ranges::copy(std::span(answerer.port_ids).first(spare.size()), spare.begin());
 }

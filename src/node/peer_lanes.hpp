@@ -186,6 +186,7 @@ class PeerLanes {
   LaneSet occupied_lanes_ = 0;   // It has connected or been refused, so some machine is there.
   std::uint16_t redirects_ = 0;
   SocketAddress alias_;  // Who last answered at the anchor, if that is not its own.
+  SocketAddress home_;   // An address of the peer's own, if it is dialled only at floating ones.
   // The last relay that led to a node with nothing to show that it is the peer, and that node.
   SocketAddress relay_;
   SocketAddress behind_relay_;

@@ -933,6 +933,74 @@ TEST_F(AddressesTimed, AStandbyWithTwoFloatingAddressesIsTakenOnlyOnceTheThirdRe
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
+/// The peer listens on a wildcard and advertises its card, but is dialled at a floating address.
+class FloatingAliasTimed : public Addresses {
+ protected:
+  static Config at(const std::string& host, unsigned count) {
+    Config config = config_of("0.0.0.0:7001,0.0.0.0:7002");
+    config.lanes.resize(count);
+    for (LaneConfig& lane : config.lanes) lane.advertise = host + ":0";
+    return config;
+  }
+  void lose_a_put_by(const std::string& given, unsigned count) {
+    b->ip("address add 10.0.0.7/24 dev eth0");
+    peer = start_as(*b, at("10.0.0.2", count));
+    endpoint = connect(given);
+    ASSERT_EQ(ping(), Errc::ok);
+    lose_a_put();
+  }
+  void give_it_to(const Machine& machine, const std::string& own) {
+    b->ip("address flush dev eth0");
+    network->plug(machine, "eth0", 0, own + "/24");
+    machine.ip("address add 10.0.0.7/24 dev eth0");
+    a->ip("neighbour flush all");
+  }
+
+  Machine other{"c"};
+};
+
+TEST_F(FloatingAliasTimed, NoResetSucceedsAtAStandbyThatGetsThatWithoutTheCallersWord) {
+  lose_a_put_by("10.0.0.7:7001", 1);
+  give_it_to(other, "10.0.0.3");
+  const Node standby = start_as(other, at("10.0.0.3", 1));
+  ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
+  must(endpoint->redirect(standby.address()));
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+TEST_F(FloatingAliasTimed, NorIfEveryLaneIsGivenByIt) {
+  lose_a_put_by("10.0.0.7:7001,10.0.0.7:7002", 2);
+  give_it_to(other, "10.0.0.3");
+  const Node standby = start_as(other, at("10.0.0.3", 2));
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
+// Expected to fail: the peer's own address is not dialled, so it looks as if it were paused.
+TEST_F(FloatingAliasTimed, KnownIssueTheStandbyIsKeptOutThoughThePeerIsDead) {
+  lose_a_put_by("10.0.0.7:7001", 1);
+  end_the_peer();
+  give_it_to(other, "10.0.0.3");
+  const Node standby = start_as(other, at("10.0.0.3", 1));
+  const Errc reset = reach(*endpoint);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+}
+
+TEST_F(FloatingAliasTimed, AContainerThatIsMadeAnewWithBothAddressesIsTaken) {
+  lose_a_put_by("10.0.0.7:7001", 1);
+  end_the_peer();
+  give_it_to(other, "10.0.0.2");
+  const Node anew = start_as(other, at("10.0.0.2", 1));
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
+}
+
+// Expected to fail: so would a neighbour look that had the peer's later ports.
+TEST_F(AddressesTimed, KnownIssueAFirstLaneThatIsARelayAndIsDownBarsTheDirectOnes) {
+  peer = start(*b, kByInterface);
+  endpoint = connect("10.0.0.2:8000,10.0.1.2:7000,10.0.2.2:7000");
+  const Errc outcome = ping();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::ok), "peer_failed");
+}
+
 /// The peer and a standby list the same three floating addresses, and the peer has them.
 class SameConfigTimed : public Addresses {
  protected:
