@@ -559,13 +559,13 @@ Status Tenure::confirm_outdated(const Entry& holder, std::optional<std::uint64_t
   const bool is_later = holder.revision > revision_;
   const std::string_view who = is_later ? "which took it while this node was out of touch"
                                         : "since etcd lost its newer data";
-  ousted_ |= is_later;
+  if (is_later) note_later_holder(holder.lease);
   if (holder.lease == successor_) return held_by(holder, who);
   // Two machines may spell all their addresses alike, and each seem to have replaced the other.
   if (!is_later && has_replaced(holder, *address, patience)) return {};
   // In an emptied etcd, a successor's revision is lower. Only its time shows at once what it is.
   const bool may_be_later = is_later || its_us.value_or(0) > claimed_at_us_;
-  ousted_ |= may_be_later;
+  if (may_be_later) note_later_holder(holder.lease);
   const auto asked_at = values::boot_time();
   const auto age = age_of(holder.lease, patience);
   if (!age) return tl::unexpected(age.error());
@@ -587,13 +587,20 @@ Status Tenure::confirm_outdated(const Entry& holder, std::optional<std::uint64_t
     if (has_renewed && asked_at - rival_since_ > kRenewalsToMiss * interval_of(age->granted) + 2s) {
       successor_ = holder.lease;
       longest_lease_ = std::max(longest_lease_, age->granted);
-      ousted_ = true;
+      note_later_holder(holder.lease);
     }
     return held_by(holder, who);
   }
   Status silent = confirm_silent(holder, *address, patience);
-  if (silent && may_be_later && successor_ == LeaseId::none) ousted_ = false;
+  // That this one is dead says nothing of another, whose entry a backup may have replaced.
+  if (silent && may_be_later && holder.lease == sole_ouster_ && successor_ == LeaseId::none)
+    ousted_ = false;
   return silent;
+}
+
+void Tenure::note_later_holder(LeaseId lease) {
+  const bool is_first = !std::exchange(ousted_, true);
+  sole_ouster_ = is_first || lease == sole_ouster_ ? lease : LeaseId::none;
 }
 
 Status Tenure::confirm_silent(const Entry& holder, const Address& address,

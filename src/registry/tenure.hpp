@@ -80,6 +80,7 @@ class Tenure {
 
   void answer_until_etcd_does(node::Agent& agent);
   void let_go();
+  void note_later_holder(LeaseId lease);
   void keep_lease(const Patience& patience);
   void leave_trace(const Patience& patience);
   [[nodiscard]] bool grant_next_trace(const Patience& patience);
@@ -130,6 +131,7 @@ class Tenure {
   LeaseId predecessor_ = LeaseId::none;     // That of the entry which our first claim found.
   Revision revision_ = Revision::never;     // Of our entry, when it was last seen.
   bool ousted_ = false;                     // A later holder has been seen since.
+  LeaseId sole_ouster_ = LeaseId::none;     // Its lease, unless there have been several.
   int chances_ = 0;                         // To take the name again, that it has let go by since.
   int all_chances_ = 0;                     // The same, with those from before a failure.
   LeaseId rival_ = LeaseId::none;           // That of the last other holder seen,

@@ -931,6 +931,18 @@ TEST_F(Names, AnOustedNodeTakesAVacantNameInTheEndThoughEtcdKeepsFailing) {
   EXPECT_EQ(chances, 2 * registry::Tenure::kRenewalsPerLease);
 }
 
+TEST_F(SleepingPredecessor, ThatHasWokenDoesNotForgetItsSuccessorOverADeadHoldersEntry) {
+  const registry::LeaseId unrenewed = must(by_hand_.grant(60s));
+  const Address dead = must(Node::start(config_for(private_lanes(4)))).address();
+  ASSERT_EQ(code_of(ousted_.renew()), Errc::access_denied);
+  put_by_hand("/stile/a", dead.to_string(), unrenewed);  // As a backup may.
+  await("its lease to miss two renewals", [&] {
+    std::this_thread::sleep_for(100ms);
+    return must(by_hand_.age(unrenewed)).left < 46s;
+  });
+  EXPECT_THAT(ousted_.renew(), FailsWith(Errc::access_denied, "is left for"));
+}
+
 TEST_F(SleepingPredecessor, ThatHasWokenDoesNotUseUpItsWaitWhileEtcdIsFull) {
   const auto alarm = [&](const std::string& action) {
     // Its answer has no header, and so passes for an error.
