@@ -13,4 +13,7 @@
 **What is left.** With slower answers the time is still too old. Separate programs with the default lease, and etcd stopped just before an answer, showed this: at 0.46, 0.55 and 0.62 s, renewals were at most 1.3 s apart and
 every transfer worked. At 0.7 and 0.9 s they were 2.8 s apart, and transfers failed in three outages of four. A claim could tell of each request as it ends, which would move the limit a little; that has not been tried. Once renewals are three seconds apart the name can really be taken, and the transfer must fail.
 
+**Tried, and undone.** A renewal counted as late only after three seconds, when a claimant can really have found it so, and not after two. Answers of 0.7 s then worked, and those of 0.9, 1.1 and 1.4 s failed as before.
+That gains a tenth of a second or two, and uses up all the margin that keeps two nodes from having one name. It also broke a test that relies on the entry being written again after two seconds.
+
 **Test.** `test_nor_because_etcd_was_answering_it_slowly` in bindings/python/tests/mooncake_timed_test.py fails without the fix with answers of 0.4 s, and is expected to fail with 1.4 s.
