@@ -29,7 +29,7 @@ The sender may have missed the outage: it fell between two of its renewals, or b
 
 A `connect` that waited two seconds for a node that says it is overdue would narrow the last case, for the default lease. Nodes do not tell that, and it was not built.
 
-**Cost.** For three seconds after a sender's outage of etcd, or its pause of over three seconds, its first transfer to a new or restarted peer waits. For two seconds after a peer's, each transfer to it asks etcd. Finding a peer by etcd takes one more round trip. A peer that has not renewed for five seconds, and that the sender has not just used, keeps one transfer waiting for two.
+**Cost.** For three seconds after a sender's outage of etcd, or its pause of over three seconds, its first transfer to a new or restarted peer waits. For two seconds after a peer's, each transfer to it asks etcd. Finding a peer by etcd takes one more round trip. A peer that has not renewed for five seconds, and that the sender has not just used, keeps a transfer waiting for two. One that etcd takes about a second to answer always looks like that. A first transfer fails if the name expires during the wait.
 
 **Test.** `RestoredBackup.NorToOneThatKnowsThatItHasLostIt` in tests/registry/names_test.cpp, and `test_a_process_that_knows_that_it_has_lost_its_name_gets_nothing` and
 `test_one_that_does_not_know_gets_nothing_before_the_successors_renewal` and the two after it in bindings/python/tests/mooncake_restore_timed_test.py, fail without the fix.

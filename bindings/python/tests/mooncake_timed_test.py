@@ -587,6 +587,21 @@ def test_a_peer_that_was_in_use_without_etcd_stays_so_through_an_outage(spawn, e
         assert near.write(far) == near.engine.send_probe(name) == 0
 
 
+def test_nor_is_it_kept_waiting_as_etcd_returns(spawn, etcd):
+    with Relay(etcd) as our_way, Relay(etcd) as its_way:
+        near, name = Near("127.0.0.1", our_way.address), private_host()
+        far = Far(spawn, name, its_way.address).register()
+        far.name = name
+        assert near.write(far) == 0
+        its_way.refuse()
+        for refuses, seconds in ((True, 6), (False, 2)):
+            our_way.refuse(refuses)
+            end = time.monotonic() + seconds
+            while (began_at := time.monotonic()) < end:
+                assert near.write(far) == 0
+                assert time.monotonic() - began_at < VERDICT_S
+
+
 def test_nor_is_a_peer_doubted_because_it_has_missed_a_brief_return_of_etcd(spawn, etcd):
     with Relay(etcd) as our_way, Relay(etcd) as its_way:
         near, name = Near("127.0.0.1", our_way.address), private_host()

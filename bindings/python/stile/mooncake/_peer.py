@@ -193,7 +193,9 @@ class Peer:
         if process.replaced:
             return False
         if holder is None:
-            return self._is_excused(process, asked, answer)
+            if is_excused := self._is_excused(process, asked, answer):
+                process.excused_at = asked_at
+            return is_excused
         # That may be the word of a backup. If it matters, it is left to a search.
         if not contact.is_settled and _has_missed_renewals(process, answer, contact):
             return False
@@ -250,8 +252,12 @@ class Peer:
 
 
 def _is_overdue(process: Process, asked: Question, answer: Answer) -> bool:
-    """It has missed so many renewals that a successor may have started meanwhile."""
-    return answer.has_lapsed and asked.asked_at >= process.vouched_for_until + _STARTING_S
+    """It has missed so many renewals that a successor may have started meanwhile.
+
+    Not if it has just been in use through an outage: etcd's return is no reason to stop.
+    """
+    trusted_until = max(process.vouched_for_until, process.excused_at)
+    return answer.has_lapsed and asked.asked_at >= trusted_until + _STARTING_S
 
 
 def _has_missed_renewals(process: Process, answer: Answer, contact: Contact) -> bool:

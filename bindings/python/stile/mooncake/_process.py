@@ -56,6 +56,7 @@ class Process:
         self.inherited: tuple[_core.Ranges, ...] = ()
         self.replaced = False  # When etcd last gave its name an address, that was another.
         self.vouched_for_until = found.asked_at  # It had no successor before then.
+        self.excused_at = found.asked_at  # When it was last used without etcd's word.
         self.heard_at = found.asked_at
         self.last_holder = found.address  # What the watch last found in etcd, and has judged.
         self._engine = engine
