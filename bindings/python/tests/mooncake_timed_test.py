@@ -484,6 +484,18 @@ def test_nor_if_it_tells_no_times(spawn, etcd_server, monkeypatch, others, names
             raise Misled
 
 
+def test_a_slow_listing_is_not_repeated_each_second():
+    registry = mock.Mock()
+    registry.list.side_effect, registry.find.return_value = lambda: time.sleep(1) or {}, None
+    watch, known = _watch.Watch(registry), [mock.Mock() for _ in range(8)]
+    for each in known:
+        watch.add("another", each)
+    eventually(lambda: registry.list.called)
+    asked = registry.find.call_count
+    eventually(lambda: registry.find.call_count >= asked + 8 or registry.list.call_count > 1)
+    assert registry.list.call_count == 1
+
+
 def test_nor_if_its_successor_spells_a_lane_alike(spawn, etcd_server, monkeypatch):
     monkeypatch.setattr(stile._core, "TIMES_NAME", "as if it were of an earlier release")
     etcd, name = etcd_server.address, private_host()

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import math
 import time
 import weakref
 
@@ -20,6 +21,8 @@ _PAUSE_S = 0.25
 _FEW = 7
 # For more, every name is listed once a second, unless etcd has too many for each sender to do so.
 _LISTING_PAUSE_S, _MOST_LISTED = 1, 128
+# A listing also reads the notes of released names. If it is slow, they take turns until the next.
+_MOST_TIME_LISTING, _LONGEST_REST_S = 0.05, 30
 # In so long, the drift of two clocks could hide 0.6 s of a pause. To lose a name takes 3.
 _CLOCKS_EVERY_S = 300
 _CLOCKS_PAUSE_S = 1
@@ -48,9 +51,9 @@ class Watch:
 
 def _run(watch: weakref.ref[Watch], registry: Registry, names: _Names) -> None:
     turns: list[weakref.ref[Process]] = []
-    may_list = True
+    may_list_at = 0.0
     while True:
-        lists = may_list and len(names) > _FEW
+        lists = len(names) > _FEW and time.monotonic() + _LISTING_PAUSE_S >= may_list_at
         time.sleep(_LISTING_PAUSE_S if lists else _PAUSE_S)
         if watch() is None or _work.is_exiting():
             return
@@ -59,7 +62,11 @@ def _run(watch: weakref.ref[Watch], registry: Registry, names: _Names) -> None:
                 if known() is None:
                     del names[known]
             if lists:
-                may_list = _ask_about(names.copy(), registry, lists) <= _MOST_LISTED
+                began_at, listed = time.monotonic(), 0
+                with contextlib.suppress(Error):
+                    listed = _ask_about(names.copy(), registry, lists)
+                rest_s = min((time.monotonic() - began_at) / _MOST_TIME_LISTING, _LONGEST_REST_S)
+                may_list_at = began_at + rest_s if listed <= _MOST_LISTED else math.inf
             elif turns := turns or list(names.copy()):
                 if (known := turns.pop(0)) in names and known() is not None:
                     _ask_about({known: names[known]}, registry, lists)
