@@ -484,6 +484,18 @@ def test_nor_if_it_tells_no_times(spawn, etcd_server, monkeypatch, others, names
             raise Misled
 
 
+def test_a_slow_listing_is_not_repeated_each_second():
+    registry = mock.Mock()
+    registry.list.side_effect, registry.find.return_value = lambda: time.sleep(1) or {}, None
+    watch, known = _watch.Watch(registry), [mock.Mock() for _ in range(8)]
+    for each in known:
+        watch.add("another", each)
+    eventually(lambda: registry.list.called)
+    asked = registry.find.call_count
+    eventually(lambda: registry.find.call_count >= asked + 8 or registry.list.call_count > 1)
+    assert registry.list.call_count == 1
+
+
 def test_nor_if_its_successor_spells_a_lane_alike(spawn, etcd_server, monkeypatch):
     monkeypatch.setattr(stile._core, "TIMES_NAME", "as if it were of an earlier release")
     etcd, name = etcd_server.address, private_host()
@@ -585,6 +597,21 @@ def test_a_peer_that_was_in_use_without_etcd_stays_so_through_an_outage(spawn, e
             assert near.write(far) == 0
         etcd_server.stop()
         assert near.write(far) == near.engine.send_probe(name) == 0
+
+
+def test_nor_is_it_kept_waiting_as_etcd_returns(spawn, etcd):
+    with Relay(etcd) as our_way, Relay(etcd) as its_way:
+        near, name = Near("127.0.0.1", our_way.address), private_host()
+        far = Far(spawn, name, its_way.address).register()
+        far.name = name
+        assert near.write(far) == 0
+        its_way.refuse()
+        for refuses, seconds in ((True, 6), (False, 2)):
+            our_way.refuse(refuses)
+            end = time.monotonic() + seconds
+            while (began_at := time.monotonic()) < end:
+                assert near.write(far) == 0
+                assert time.monotonic() - began_at < VERDICT_S
 
 
 def test_nor_is_a_peer_doubted_because_it_has_missed_a_brief_return_of_etcd(spawn, etcd):
