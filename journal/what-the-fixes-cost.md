@@ -143,7 +143,7 @@ These fixes came between 2128e0a and that.
 | [A slow doorbell](bugs/slow-doorbell-among-many-fails-other-peers.md) | An atomic takes the region table's lock once more for each other listening region that holds its word |
 | [One pin at a time](bugs/revoke-waits-for-another-regions-page.md) | Batches of 4 KiB puts that alternate between regions are some 10% slower, and perhaps 30% |
 | [Claims before the last](bugs/restore-gives-the-name-to-an-ousted-node.md) | One more key in etcd for a name that has been claimed before, and two more requests [after each outage](bugs/backup-without-the-trace-ousts-a-holder.md) |
-| [A revoked lease](bugs/stalled-etcd-disk-gives-away-living-name.md) | A claim of a name that has expired after a crash waits three seconds, unless it has one of the old ports. One more key for each name |
+| [A revoked lease](bugs/stalled-etcd-disk-gives-away-living-name.md) | A claim of a name that has expired after a crash waits three seconds, or five if it expires during the claim, unless it has one of the old ports. One more key for each name |
 | [A restore that a Mooncake sender missed](bugs/mooncake-first-write-after-restore-lands-in-ousted-process.md) | One more round trip to find a peer by etcd. A transfer to one that has not renewed for five seconds waits two, or three after an outage, unless another was just made. If etcd takes about a second to answer that peer, that is every transfer after a rest of two seconds. If it is as slow for the sender, it is every transfer, and they take 6 to 10 s where they took 2 to 4 |
 | [Idle Mooncake peers](bugs/mooncake-name-stays-with-ousted-process.md) | With etcd, one more thread, and a question to each every five minutes. With over seven peers of wire version 5, a listing of up to 128 names each second |
 | [A lane that trickles](bugs/trickling-lane-keeps-its-share.md) | If its socket then fills at a fence, its work may be copied once for nothing |

@@ -16,6 +16,6 @@ A first version waited for two renewals by the clock, and lost one name in 14 ru
 A revoked lease cannot be told from one that ran out, so the wait also falls on whoever follows a crash. With a lease of over five minutes it would be over a minute, so there is none. The disk must then stall for that long.
 For the same reason the wait must end: a holder that is kept from etcd for all of it loses the name, as one does that has crashed.
 
-**Cost.** After a crash, a successor that comes once the entry has expired, within a day and on other ports, waits three seconds by default. It used to wait only if it came sooner. One more key for each name, and two more requests for a claim.
+**Cost.** After a crash, a successor that comes once the entry has expired, within a day and on other ports, waits three seconds by default. It used to wait only if it came sooner. If the entry expires while it is asking the holder, it waits for both: five seconds. One more key for each name, and two more requests for a claim.
 
 **Test.** `RevokedLease.LeavesItsHolderTwoRenewalsToReturn` in tests/registry/names_test.cpp, which fails without the fix. The next two guard its limits, and `.KnownIssueOfOverFiveMinutesFreesTheNameAtOnce` is expected to fail.

@@ -48,6 +48,7 @@ void Target::reconsider_parking(TargetChannel& channel) {
 void Target::plan_read(TargetChannel& channel) {
   channel.payload_slices = 0;
   std::size_t lookahead_bytes = std::max<std::size_t>(channel.lookahead_bytes, kShortLookahead);
+  Range writing;
 
   if (channel.in_bundle()) {
     const auto rest = std::span(channel.arrivals).subspan(channel.next);
@@ -66,8 +67,7 @@ void Target::plan_read(TargetChannel& channel) {
         if (error != Errc::ok) break;
         channel.slices.emplace_back(at, put.descriptor.length);
       }
-      mark_begun({rest.front().sequence, rest.front().sequence + count});
-      channel.writing = {rest.front().sequence, rest.front().sequence + count};
+      writing = {rest.front().sequence, rest.front().sequence + count};
     } else if (first.kind == Destination::Kind::discard) {
       // The key may have gone since advance() looked, which the others should hear of.
       follow_up(channel);
@@ -76,6 +76,9 @@ void Target::plan_read(TargetChannel& channel) {
     channel.payload_slices = static_cast<std::uint32_t>(count);
   }
   channel.slices.push_back(channel.input.room(lookahead_bytes));
+  if (writing.empty()) return;
+  mark_begun(writing);  // Last, since there is no read if memory has run out.
+  channel.writing = writing;
 }
 
 void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
