@@ -77,6 +77,7 @@ void bind_memory(py::module_& module) {
       .def_static("of_buffer", [](py::handle object) { return Memory::of_buffer(object.ptr()); })
       .def_static("of_tensor", [](py::handle capsule) { return Memory::of_tensor(capsule.ptr()); })
       .def_static("mapped", &Memory::mapped)
+      .def("keeping", &Memory::keeping)
       .def_readonly("read_only", &Memory::read_only)
       .def_property_readonly(
           "address",

@@ -103,6 +103,12 @@ Memory Memory::at(std::uintptr_t address, std::size_t size_bytes) {
   return {{reinterpret_cast<std::byte*>(address), size_bytes}};
 }
 
+Memory Memory::keeping(const Memory& other) const {
+  // The second is let go of first, so that this one's finalizer may close what it rests on.
+  using Owners = std::pair<std::shared_ptr<const void>, std::shared_ptr<const void>>;
+  return {bytes, read_only, std::make_shared<Owners>(owner, other.owner)};
+}
+
 std::span<std::byte> Memory::part(std::uint64_t offset, std::uint64_t size_bytes) const {
   if (offset > bytes.size() || size_bytes > bytes.size() - offset) {
     throw Failure(Errc::invalid_argument,

@@ -25,6 +25,8 @@ struct Memory {
   /// The caller answers for it.
   [[nodiscard]] static Memory at(std::uintptr_t address, std::size_t size_bytes);
 
+  /// The same bytes, and `other` is kept for as long.
+  [[nodiscard]] Memory keeping(const Memory& other) const;
   /// Throws unless all of the part is inside.
   [[nodiscard]] std::span<std::byte> part(std::uint64_t offset, std::uint64_t size_bytes) const;
 };

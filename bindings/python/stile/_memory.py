@@ -1,5 +1,7 @@
 """Finding the bytes of a Python object, without copying them."""
 
+import contextlib
+import mmap
 from typing import Any, TypeAlias
 
 from . import _core
@@ -15,10 +17,11 @@ _HOST_DEVICES = (1, 3, 11)
 def borrow(buffer: Buffer, *, writable: bool) -> _core.Memory:
     """The result keeps `buffer` alive."""
     if _core.has_buffer(buffer):
-        # For some of NumPy's element types, the buffer protocol does not say what they hold.
-        if getattr(getattr(buffer, "dtype", None), "hasobject", False):
-            raise InvalidArgument("the array holds Python objects, not plain data")
         memory = _core.Memory.of_buffer(buffer)
+        if type(buffer) not in (bytes, bytearray):
+            if _holds_objects(buffer.obj if isinstance(buffer, memoryview) else buffer):
+                raise InvalidArgument("the array holds Python objects, not plain data")
+            memory = _with_its_owners(memory, buffer)
     elif hasattr(buffer, "__dlpack__"):
         memory = _borrow_tensor(buffer)
     elif hasattr(buffer, "__cuda_array_interface__"):
@@ -34,6 +37,61 @@ def borrow(buffer: Buffer, *, writable: bool) -> _core.Memory:
             "or be registered with Rights.READ alone"
         )
     return memory
+
+
+def _holds_objects(buffer: Buffer) -> bool:
+    """The buffer protocol does not tell, for some types of NumPy and of ctypes."""
+    if _is_of_ctypes(buffer):
+        return _has_object_field(type(buffer))
+    return bool(getattr(getattr(buffer, "dtype", None), "hasobject", False))
+
+
+def _has_object_field(kind: type) -> bool:
+    if element := getattr(kind, "_type_", None):  # A letter for a simple type.
+        return _has_object_field(element) if hasattr(kind, "_length_") else bool(element == "O")
+    fields = (field for each in kind.__mro__ for field in vars(each).get("_fields_", ()))
+    return any(_has_object_field(field[1]) for field in fields)
+
+
+def _with_its_owners(memory: _core.Memory, buffer: Buffer) -> _core.Memory:
+    """Borrows what the buffer is a view of too, so that it cannot be closed or resized.
+
+    `np.ndarray(buffer=...)` refers to its source without borrowing it. A SharedMemory that is
+    dropped would then unmap the array's bytes, and the next mapping would take their place.
+    """
+    seen = [buffer]
+    while (buffer := _viewed_by(buffer)) is not None and not any(buffer is it for it in seen):
+        seen.append(buffer)
+        if isinstance(buffer, mmap.mmap) and buffer.closed:
+            raise InvalidArgument("the mapping that this is a view of has been closed")
+        if not isinstance(buffer, memoryview) and not _is_of_numpy(buffer):
+            with contextlib.suppress(InvalidArgument):  # It may be a link that lends nothing.
+                memory = memory.keeping(_core.Memory.of_buffer(buffer))
+    return memory
+
+
+def _viewed_by(view: Buffer) -> Buffer | None:
+    if _is_of_numpy(view):
+        return view.base
+    if _is_of_ctypes(view):
+        if view._b_base_ is not None:  # It is a field or an element.
+            return view._b_base_
+        kept = view._objects.values() if isinstance(view._objects, dict) else [view._objects]
+        # The first is left by from_buffer(), and the second by np.ctypeslib.as_ctypes().
+        views = (each for each in kept if isinstance(each, memoryview))
+        return next(views, getattr(view, "__keep", None))
+    with contextlib.suppress(BufferError, TypeError, ValueError), memoryview(view) as lent:
+        if lent.obj is not view:
+            return lent.obj
+    return getattr(view, "base", None)  # As in Cython's views, and NumPy's stride tricks.
+
+
+def _is_of_numpy(buffer: Buffer) -> bool:
+    return hasattr(type(buffer), "__array_finalize__")
+
+
+def _is_of_ctypes(buffer: Buffer) -> bool:
+    return hasattr(buffer, "_b_base_")
 
 
 def _borrow_tensor(tensor: Any) -> _core.Memory:

@@ -4,12 +4,13 @@ import array
 import ctypes
 import gc
 import mmap
+import pickle
 import weakref
 
 import numpy as np
 import pytest
 import stile
-from support import MIB, eventually, noise
+from support import MIB, eventually, noise, run_program
 
 
 class Tensor:
@@ -31,6 +32,27 @@ class CudaArray:
     __cuda_array_interface__ = {"shape": (8,), "typestr": "|u1", "data": (0x7F00000000, False)}
 
 
+class Either(ctypes.Union):
+    _fields_ = [("number", ctypes.c_uint64), ("object", ctypes.py_object)]
+
+
+class Nested(ctypes.Structure):
+    _fields_ = [("inner", Either * 2)]
+
+
+class Packed(ctypes.Structure):
+    _pack_ = 1
+    _fields_ = [("object", ctypes.py_object)]
+
+
+class Derived(Nested):
+    _fields_ = [("number", ctypes.c_uint64)]
+
+
+class Plain(ctypes.Union):
+    _fields_ = [("O", ctypes.c_uint64 * 8), ("bits", ctypes.c_uint8, 3)]
+
+
 def every_use(pair, buffer):
     yield lambda: pair.target.register(buffer)
     yield lambda: pair.peer.get(buffer, pair.at(0))
@@ -49,6 +71,7 @@ def every_use(pair, buffer):
         lambda: array.array("d", [0] * 8),
         lambda: mmap.mmap(-1, 64),
         lambda: (ctypes.c_uint16 * 32)(),
+        Plain,
         lambda: np.zeros((2, 4, 4), np.float16),
         lambda: np.zeros(8, "datetime64[s]"),
         lambda: np.zeros(8, [("Only", "u8")]),
@@ -87,6 +110,11 @@ def test_torch_tensors_are_used_in_place(pair):
         (np.zeros(2, [("a", "u8"), ("b", "O")]), stile.InvalidArgument, "Python objects"),
         (np.zeros(2, [("at", "M8[s]"), ("b", "O")]), stile.InvalidArgument, "Python objects"),
         (np.zeros(2, [("a:b", "O")]), stile.InvalidArgument, "Python objects"),
+        (Either(), stile.InvalidArgument, "Python objects"),
+        (memoryview(Either()), stile.InvalidArgument, "Python objects"),
+        (Nested(), stile.InvalidArgument, "Python objects"),
+        ((Packed * 2)(), stile.InvalidArgument, "Python objects"),
+        (Derived(), stile.InvalidArgument, "Python objects"),
         (Tensor(np.zeros(8), device=2), stile.NotHostMemory, "GPU"),
         (CudaArray(), stile.NotHostMemory, "GPU"),
         ("text", TypeError, "not str"),
@@ -161,6 +189,106 @@ def test_a_buffer_in_use_cannot_be_resized(pair):
     with pair.target.register(buffer), pytest.raises(BufferError):
         buffer.extend(b"more")
     buffer.extend(b"more")
+
+
+def array_over(owner):
+    """Unlike np.frombuffer(), this does not keep its owner from being closed or resized."""
+    return np.ndarray(len(owner), np.uint8, buffer=owner)
+
+
+def assert_locked_while_in_use(pair, view, change):
+    for use in every_use(pair, view):
+        pair.origin.inject(stile.Fault.STALL)
+        using = use()
+        with pytest.raises(BufferError):
+            change()
+        pair.origin.clear_faults()
+        using.revoke() if isinstance(using, stile.Region) else using.wait()
+    change()
+
+
+@pytest.mark.parametrize(
+    "view",
+    [
+        lambda values: values,
+        lambda values: values[8:].view(np.uint64).reshape(1, -1),
+        lambda values: values.view("datetime64[s]"),
+        lambda values: memoryview(values[8:])[8:],
+        lambda values: np.frombuffer(memoryview(values), np.uint8),
+        lambda values: np.lib.stride_tricks.as_strided(values, (8, 8), (8, 1)),
+        lambda values: (ctypes.c_uint8 * 64).from_buffer(values),
+        lambda values: ctypes.c_uint64.from_buffer(values),
+        lambda values: Plain.from_buffer(values).O,
+        np.ctypeslib.as_ctypes,
+        pickle.PickleBuffer,
+    ],
+)
+def test_the_mapping_under_a_view_in_use_cannot_be_closed(pair, view):
+    mapping = mmap.mmap(-1, 4096)
+    assert_locked_while_in_use(pair, view(array_over(mapping)), mapping.close)
+
+
+def test_the_file_under_a_memmap_in_use_cannot_be_closed(pair, tmp_path):
+    values = np.memmap(tmp_path / "file", np.uint8, "w+", shape=4096)
+    assert_locked_while_in_use(pair, values[8:], values.base.close)
+
+
+def test_the_bytearray_under_an_array_in_use_cannot_be_resized(pair):
+    owner = bytearray(64)
+    assert_locked_while_in_use(pair, array_over(owner), lambda: owner.extend(bytes(MIB)))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/python-tensor-does-not-keep-its-mapping.md")
+def test_the_mapping_under_a_tensor_in_use_cannot_be_closed(pair):
+    mapping = mmap.mmap(-1, 4096)
+    with pair.target.register(Tensor(array_over(mapping))), pytest.raises(BufferError):
+        mapping.close()
+
+
+def test_a_view_of_a_closed_mapping_is_refused(pair):
+    with mmap.mmap(-1, 8) as mapping:
+        uses = list(every_use(pair, array_over(mapping)))
+    for use in uses:
+        with pytest.raises(stile.InvalidArgument, match="closed"):
+            use()
+
+
+def test_a_views_finalizer_may_close_its_mapping(pair):
+    mapping = mmap.mmap(-1, 8)
+    values = array_over(mapping)
+    weakref.finalize(values, mapping.close)
+    with pair.target.register(values):
+        del values
+    assert mapping.closed
+
+
+def test_a_function_may_put_an_array_over_shared_memory_and_return(pair):
+    run_program(
+        f"""
+        import sys, numpy as np, stile
+        from multiprocessing.shared_memory import SharedMemory
+        sys.unraisablehook = lambda _: None  # SharedMemory complains that it cannot close.
+
+        def filled_with(byte):
+            shared = SharedMemory(create=True, size={MIB})
+            shared.unlink()
+            shared.buf[:] = byte * {MIB}
+            return shared
+
+        def send():
+            shared = filled_with(b"a")
+            block = np.ndarray({MIB}, np.uint8, buffer=shared.buf)
+            return peer.put(block, stile.RemoteAddress({pair.at(0).key}, 0))
+
+        node = stile.Node()
+        node.inject(stile.Fault.STALL)
+        peer = node.connect("{pair.target.address}")
+        sent, following = send(), filled_with(b"b")
+        node.clear_faults()
+        sent.wait()
+        """
+    )
+    assert set(pair.memory[:MIB].tobytes()) == set(b"a")
 
 
 def test_a_buffer_may_use_the_endpoint_as_it_dies(pair):
