@@ -1,5 +1,6 @@
 #include <array>
 #include <map>
+#include <string_view>
 
 #include "bindings.hpp"
 #include "thread.hpp"
@@ -97,6 +98,20 @@ py::object make_finalizer() {
   return made_by([&] { return PyInstanceMethod_New(function.ptr()); });
 }
 
+/// Has `call` made before each `os.exec*`, which fails if that raises. An audit hook that was
+/// written in Python would slow down every `id()` and `open()` of the program.
+void before_exec(py::object call) {
+  static PyInterpreterState* const ours = PyInterpreterState_Get();
+  const auto hook = [](const char* event, PyObject* /*arguments*/, void* callable) {
+    if (std::string_view(event) != "os.exec" || PyInterpreterState_Get() != ours) return 0;
+    PyObject* result = nullptr;
+    park_if_exiting([&] { result = PyObject_CallNoArgs(static_cast<PyObject*>(callable)); });
+    Py_XDECREF(result);
+    return result == nullptr ? -1 : 0;
+  };
+  if (PySys_AddAuditHook(hook, call.release().ptr()) != 0) throw py::error_already_set();
+}
+
 }  // namespace
 
 py::str to_text(std::string_view bytes) {
@@ -118,6 +133,7 @@ PYBIND11_MODULE(_core, module) {
 
   module.attr("finalizer") = make_finalizer();
   module.def("set_error_classes", &set_error_classes);
+  module.def("before_exec", &before_exec);
   py::register_local_exception_translator([](std::exception_ptr thrown) {
     try {
       std::rethrow_exception(std::move(thrown));

@@ -5,9 +5,16 @@ that are not daemons, and then `os._exit()`. The hooks that `threading` offers r
 join, while those threads may still be making work, or waiting to hear of it.
 """
 
+import os
 import sys
 import threading
+import time
 from collections.abc import Callable
+
+from . import _work
+
+_LOOK_EVERY_S = 0.05
+_watched_process: int | None = None
 
 
 def after_threads(call: Callable[[], None]) -> None:
@@ -29,6 +36,32 @@ def after_threads(call: Callable[[], None]) -> None:
     # Too late, if we were imported by one of the threads that it is joining.
     if getattr(threading, "_SHUTTING_DOWN", False) and _is_a_child():
         threading.Thread(target=outlast_the_others, name="stile-exit", daemon=False).start()
+
+
+def in_place_of_an_exit(call: Callable[[], None]) -> None:
+    """In a child that was forked by a thread, makes the call once all its threads have ended.
+
+    Its interpreter never exits. It ends with its last thread, and a node's would never end.
+    """
+    global _watched_process
+    main = threading.main_thread()
+    if _watched_process == os.getpid() or not _was_started_by_threading(main) or _is_a_child():
+        return
+
+    def watch() -> None:
+        main.join()
+        while any(map(_was_started_by_threading, threading.enumerate())):
+            time.sleep(_LOOK_EVERY_S)
+        call()
+
+    _watched_process = os.getpid()
+    if _work.start_thread(watch) is None:
+        _watched_process = None
+
+
+def _was_started_by_threading(thread: threading.Thread) -> bool:
+    adopted = getattr(threading, "_MainThread"), getattr(threading, "_DummyThread")
+    return not isinstance(thread, adopted)
 
 
 def _holds_up_the_exit(thread: threading.Thread) -> bool:

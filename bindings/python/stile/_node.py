@@ -5,6 +5,7 @@ from __future__ import annotations
 import atexit
 import contextlib
 import enum
+import sys
 import threading
 import weakref
 
@@ -56,6 +57,7 @@ class Node(Closing):
         if _closing_thread not in (None, threading.get_ident()):  # Or the exit might never end.
             self.close()
             raise Closed("the interpreter is exiting")
+        _exit.in_place_of_an_exit(_at_exit)
 
     @property
     def address(self) -> Address:
@@ -187,6 +189,22 @@ def _at_exit() -> None:
         _close_all(_nodes)  # Peers must stop writing before the interpreter starts to free memory.
 
 
+class _AfterTheLastHandler:
+    """Exit handlers that were registered before ours, or have imported us, may yet make work.
+
+    `atexit` lets go of its handlers when all have run, and before anything is torn down.
+    """
+
+    def __call__(self) -> None:
+        pass
+
+    def __del__(self) -> None:
+        if sys._getframe().f_back is None:  # Or it is `atexit._clear()`, and no exit.
+            _at_exit()
+
+
+atexit.register(_AfterTheLastHandler())
 _nodes: weakref.WeakSet[Closing] = weakref.WeakSet()
 _closing_thread: int | None = None  # Once the exit closes the nodes, no other may start one.
 _exit.after_threads(_work.at_exit)  # A child of multiprocessing ends without atexit.
+_core.before_exec(_work.finish_all)

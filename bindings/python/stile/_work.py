@@ -141,15 +141,20 @@ def start_thread(call: Callable[[], None]) -> int | None:
     return started
 
 
-def at_exit() -> None:
-    """Waits for all work, and reports what failed. Other exit handlers may yet make more."""
-    global _exiting
-    _exiting = True
+def finish_all() -> None:
+    """Waits for all work, and reports what failed. The process may go on, as when an exec fails."""
     for work in of(None):
         work.finish()
         work.report()
     with _sweeping:
         pass
+
+
+def at_exit() -> None:
+    """Other exit handlers may yet make more work."""
+    global _exiting
+    _exiting = True
+    finish_all()
     give_up_at = time.monotonic() + _LONGEST_START_S
     while _starting and time.monotonic() < give_up_at:
         time.sleep(0.001)

@@ -250,7 +250,7 @@ def sender(pair, to, lazily=False):
         import atexit
         last_of_all = []
         atexit.register(lambda: [call() and None for call in last_of_all])
-        import multiprocessing, threading
+        import multiprocessing, os, threading, warnings
         if {not lazily}:
             import stile
 
@@ -261,6 +261,24 @@ def sender(pair, to, lazily=False):
 
             start = lambda: threading.Thread(target=last).start()
             multiprocessing.get_context("fork").Process(target=start).start()
+
+        def beside_a_daemon(call):
+            threading.Thread(target=lambda: threading.Event().wait(), daemon=True).start()
+            return call
+
+        def in_a_threads_child(call):
+            def fork():
+                if child := os.fork():
+                    (limit := threading.Timer({PATIENCE_S}, os.kill, (child, 9))).start()
+                    status = os.waitpid(child, 0)[1]
+                    limit.cancel()
+                    assert status == 0
+                else:
+                    call()
+
+            warnings.simplefilter("ignore", DeprecationWarning)  # Of a fork among threads.
+            (thread := threading.Thread(target=fork)).start()
+            thread.join()
 
         def send():
             import stile
@@ -280,6 +298,10 @@ ENDINGS = [
     "atexit.register(send)",
     "last_of_all.append(send)",
     "last_of_all.append(lambda: globals().update(kept=send()))",
+    "last_of_all.append(beside_a_daemon(lambda: globals().update(kept=send())))",
+    "send(); os.execv('/bin/true', ['true'])",
+    "kept = send(); os.execlpe('true', 'true', os.environ)",
+    "in_a_threads_child(lambda: globals().update(kept=send()))",
     "(child := multiprocessing.get_context('fork').Process(target=send)).start(); child.join()",
     "in_a_childs_last_thread(send)",
     "in_a_childs_last_thread(lambda: globals().update(kept=send()))",
@@ -300,6 +322,53 @@ def test_a_process_that_ends_reports_what_it_could_not_deliver(pair, ending):
 def test_a_child_delivers_though_only_its_last_thread_imports_the_package(pair):
     run_program(f"{sender(pair, pair.at(0), lazily=True)}\n        {ENDINGS[-1]}")
     assert pair.region.counter(COUNTER) == 1
+
+
+def test_a_process_delivers_though_only_its_last_exit_handler_imports_the_package(pair):
+    ending = "last_of_all.append(beside_a_daemon(lambda: globals().update(kept=send())))"
+    run_program(f"{sender(pair, pair.at(0), lazily=True)}\n        {ending}")
+    assert pair.region.counter(COUNTER) == 1
+
+
+def test_a_process_goes_on_after_an_exec_that_fails_or_after_clearing_its_exit_handlers(pair):
+    run_program(
+        f"""{sender(pair, pair.at(0))}
+        import contextlib
+        peer = send()
+        with contextlib.suppress(FileNotFoundError):
+            os.execv("/nowhere", ["nothing"])
+        atexit._clear()
+        peer.ping().wait()
+        send()
+        """
+    )
+    assert pair.region.counter(COUNTER) == 2
+
+
+def test_a_forked_child_that_execs_leaves_its_parents_work_alone(pair):
+    run_program(
+        f"""{sender(pair, pair.at(0))}
+        warnings.simplefilter("ignore", DeprecationWarning)  # Of a fork among threads.
+        kept = send()
+        assert os.spawnv(os.P_WAIT, "/bin/true", ["true"]) == 0
+        """
+    )
+    assert pair.region.counter(COUNTER) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/python-pool-is-terminated-with-work.md")
+def test_the_end_of_a_pools_block_waits_for_its_workers_work(pair):
+    pair.target.inject(stile.Fault.STALL)
+    run_program(
+        f"""{sender(pair, pair.at(0))}
+        def task():
+            send()
+
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            pool.apply(task)
+        """,
+        stderr=unheard("peer_failed"),
+    )
 
 
 def test_a_forked_child_tends_its_own_orphans_and_not_its_parents(pair):
