@@ -94,6 +94,8 @@ These came after 2128e0a, and are in no table above.
 | [The time of a claim](bugs/restore-gives-the-name-to-an-ousted-node.md) | A second key in etcd for each name |
 | [Lookups and forks](bugs/python-forked-child-hangs-in-resolving-etcd.md) | A fork waits up to 100 ms for a lookup of a host's name |
 | [TLS to etcd](bugs/python-exit-crashes-in-tls-to-etcd.md) | A fork or an exit waits for the step of a request that is under way |
+| [The owner of a view](bugs/python-array-over-shared-memory-is-not-kept.md) | Up to 2.5 µs for each Python buffer that is a view. Its mapping cannot be closed while it is in use, and a `SharedMemory` that is dropped then leaks a descriptor |
+| [Work before an exec](bugs/python-exec-loses-work.md) | `os.exec*` waits for work, and the interpreter has an audit hook |
 | [Port ids for every lane](bugs/port-id-moves-with-the-card.md) | A peer that reboots with cards missing gives `peer_restarted` after 0.5 s, not 10 ms. One of wire version 5 that returns with a lane missing, while a write is in doubt, needs a new endpoint |
 | [Evidence of death](bugs/paused-peer-is-taken-for-dead.md) | With a write in doubt, resets fail at a peer that returns without some of its addresses, if it was or is of wire version 6, is a container made anew, or has rebooted with no `/etc/machine-id`. So they do at [one of version 5, or behind a dark relay after a reboot](bugs/restart-with-a-dark-lane-locked-out.md). That lasts until those lanes are back, or a `redirect()`. An endpoint is about 50 bytes larger |
 | [Lanes left out, and relays that are down](bugs/reset-forgets-the-node-that-has-the-work.md) | With a write in doubt, a standby on another machine needs the addresses of the lanes that an endpoint does not use too, and to answer at all its relays, and at any address of the peer that is dialled and not advertised |

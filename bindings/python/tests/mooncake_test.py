@@ -912,6 +912,38 @@ def test_a_failed_write_never_lands_on_a_later_one_though_no_name_led_to_its_pee
         assert far.read(0, PAGE) == near.read(0, PAGE)
 
 
+unguarded = pytest.mark.xfail(strict=True, reason="only the dropped engine could end the doubt")
+
+
+@pytest.mark.parametrize("registers_anew", [True, pytest.param(False, marks=unguarded)])
+def test_a_dropped_engines_failed_write_never_lands_on_a_new_engines(
+    spawn, tmp_path, monkeypatch, registers_anew
+):
+    lane, settings, old, new = f"{private_host()}:7000", tmp_path / "stile.toml", Near(), Near()
+    with HoldingRelay(lane, mark=bytes([1]) * 256) as relay:
+        settings.write_text(f'[[lane]]\nlisten = "{lane}"\nadvertise = "{relay.address}"\n')
+        monkeypatch.setenv("STILE_CONFIG", str(settings))
+        far = Far(spawn).register()
+        far.name = relay.address
+        assert old.write(far) == 0
+        old.pool[:PAGE] = 1
+        assert old.write(far) == -1
+        del old.engine
+        if registers_anew:
+            far.unregister()
+            far.register()
+        relay.refuse(False)
+        new.pool[:PAGE] = 2
+        assert new.write(far) == 0
+        relay.delivers.set()
+        if registers_anew:
+            time.sleep(0.3)
+        else:
+            with contextlib.suppress(AssertionError):
+                eventually(lambda: far.read(0, PAGE) != new.read(0, PAGE))
+        assert far.read(0, PAGE) == new.read(0, PAGE)
+
+
 def test_a_fork_and_an_exit_with_a_transfer_in_flight_are_clean():
     output = run_program(
         """
