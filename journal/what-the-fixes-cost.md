@@ -151,6 +151,9 @@ These fixes came between 2128e0a and that.
 | [A lane that trickles](bugs/trickling-lane-keeps-its-share.md) | If its socket then fills at a fence, its work may be copied once for nothing |
 | [Stops in a handshake](bugs/rationed-origin-fails-a-moment-late.md) | An unmeasured lane of over 600 ms may be given up in its first handshake, if the origin was stopped for longer than that |
 | [A completed reset](bugs/completed-reset-is-no-progress.md) | Where only handshakes pass, work behind a reset fails 2 s after that completed, not 2 s after it was issued |
+| [A dropped Mooncake engine's writes](bugs/mooncake-dropped-engines-write-lands-late.md) | With a write in doubt, a drop takes up to half a second. If the peer is silent, the process cannot write to those bytes until the peer registers them anew, and remembers them for good |
+| [A pool's tasks](bugs/python-pool-is-terminated-with-work.md) | A task's result waits for its worker's work, so that no longer overlaps the next task. A failure is logged then, even if a later task would have waited for it |
+| [The owner of a tensor](bugs/python-tensor-does-not-keep-its-mapping.md) | A few microseconds for each tensor, and the mapping under one of NumPy's cannot be closed while it is in use |
 
 ## Formats and behaviour
 

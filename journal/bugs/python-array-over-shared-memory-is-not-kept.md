@@ -1,6 +1,6 @@
 # A put of an array over `SharedMemory` sent another mapping's bytes
 
-**Status:** fixed, but [not for tensors](python-tensor-does-not-keep-its-mapping.md).
+**Status:** fixed, but [not for all tensors](python-tensor-does-not-keep-its-mapping.md).
 
 **Found by** independent testing of the Python package.
 

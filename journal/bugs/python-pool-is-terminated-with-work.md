@@ -1,6 +1,6 @@
 # The end of `with Pool()` kills workers that still have work
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** independent testing of the Python package.
 
@@ -9,7 +9,9 @@ With no fault none of 40 was, and none with `pool.close()` and `pool.join()`.
 
 **Cause.** `Pool.__exit__` is `terminate()`, which sends each worker SIGTERM. A fatal signal is promised to end work without a word, but here the program does not see that it sends one.
 
-**Why it stays.** No fix was built. A worker cannot tell that signal from one that is meant to stop it at once. A handler in Python would leave a worker that is busy in C alive, and its parent
-waiting in `join()`. A handler in C++ could not ask the endpoints, which the interpreter's lock guards. Either would take from the program a signal that is its own. docs/python.md now names the case.
+**Fix.** A worker waits for its work, and logs what failed, before it hands back a task's result. No signal is taken over. The worker's loop has no hook, so a child of `multiprocessing` that starts a node
+wraps `ForkingPickler.dumps`, and waits when that loop is the caller. That rests on how the standard library is written, which the tests check.
 
-**Test.** `test_the_end_of_a_pools_block_waits_for_its_workers_work` in bindings/python/tests/unfinished_work_test.py is expected to fail.
+A worker that is terminated in the midst of a task, or with work that its initializer or another thread has issued since its last result, still loses that work, as by any fatal signal.
+
+**Test.** `test_the_end_of_a_pools_block_waits_for_its_workers_work` and `test_a_forked_or_spawned_pools_work_arrives_before_its_results` in bindings/python/tests/unfinished_work_test.py fail without the fix.

@@ -1,6 +1,6 @@
 # The mapping under a tensor can be closed while the tensor is in use
 
-**Status:** open.
+**Status:** fixed for tensors that NumPy exports, and for arrays that `np.from_dlpack` makes of those. It is open for other makers' tensors, such as torch's.
 
 **Found by** independent testing of the Python package.
 
@@ -9,8 +9,13 @@ over it. Whatever is mapped there next is then sent, or written to. It was shown
 
 **Cause.** The tensor does not borrow the memory that it was made from, and DLPack does not say whose that is. The same goes for an array from `np.from_dlpack`.
 
-**What was tried.** Following a view to its owner stops at the capsule, whose context is private to its maker. Two other ways were weighed, and not built.
+**Fix.** A capsule's context is private to its maker, but NumPy's is the array. That is checked on a sample each time, and a capsule counts as NumPy's only if it has the sample's deleter.
+From the array, the mapping is found and borrowed as for any view.
+
+**What is left.** Another maker's context cannot be read, so nothing leads from its tensor to the mapping. Two other ways were weighed, and not built.
 To search the heap for an `mmap` at that address takes time in proportion to the heap, for each call. A second mapping of the same pages, by `mremap`, works only for shared
 mappings, faults every page in again for each operation, and gives other bytes if the tensor spans two mappings. Keep the mapping open until the work has finished, or pass the array.
+Nor is NumPy's versioned capsule followed, which its `from_dlpack` uses from 2.1 on; the tests have 1.24.
 
-**Test.** `test_the_mapping_under_a_tensor_in_use_cannot_be_closed` in bindings/python/tests/buffers_test.py is expected to fail.
+**Test.** In bindings/python/tests/buffers_test.py, `test_the_mapping_under_a_tensor_in_use_cannot_be_closed` and `test_nor_that_under_an_array_that_came_through_dlpack` fail without the fix.
+`test_the_mapping_under_another_makers_tensor_cannot_be_closed` is expected to fail.

@@ -74,6 +74,12 @@ void submit(Engine& engine, const SharedTransfer& transfer, std::uint32_t serial
     throw Failure(Errc::invalid_argument,
                   fmt::format("the buffer at {:#x} was registered after the call began", start));
   }
+  if (transfer->kind == Kind::write &&
+      LateWrites::threaten(transfer->link->table(), transfer->batch.pieces)) {
+    throw Failure(Errc::access_denied,
+                  "a write that an earlier engine of this process gave up may yet land on those "
+                  "bytes; the peer must unregister that buffer, and register it again");
+  }
   engine.courier.submit(transfer);
 }
 
@@ -178,6 +184,19 @@ SharedTransfer make_transfer(const std::shared_ptr<Link>& link, Kind kind) {
   transfer->link = link;
   transfer->kind = kind;
   return transfer;
+}
+
+/// Cancels all transfers, and gives their peers so long to confirm that no write can land any more.
+void end_doubts(const Self& self, double seconds) {
+  if (self.closed()) return;
+  const std::shared_ptr<Engine> engine = share_of(self);
+  const auto end = std::chrono::steady_clock::now() + from_seconds(seconds);
+  cancel(*engine, engine->courier.unfinished());
+  std::vector<SharedTransfer> nothings;  // Like any transfer, each waits for a good reset.
+  for (const std::shared_ptr<Link>& link : engine->courier.links_in_doubt()) {
+    engine->courier.submit(nothings.emplace_back(make_transfer(link, Kind::read)));
+  }
+  for (const SharedTransfer& each : nothings) wait(*each, end - std::chrono::steady_clock::now());
 }
 
 /// A key, an offset and a number of bytes.
@@ -320,6 +339,7 @@ void bind_mooncake(py::module_& module) {
            [](const Self& self) {
              return self.closed() ? std::vector<SharedTransfer>{} : self->courier.unfinished();
            })
+      .def("end_doubts", &end_doubts)
       .def("close", &shut_down);
 }
 

@@ -73,6 +73,10 @@ void bind_memory(py::module_& module) {
   module.def("has_buffer",
              [](py::handle object) { return PyObject_CheckBuffer(object.ptr()) != 0; });
 
+  module.def("exporter_of", [](py::handle capsule, py::handle sample, py::handle samples_capsule) {
+    return py::reinterpret_borrow<py::object>(
+        exporter_of(capsule.ptr(), sample.ptr(), samples_capsule.ptr()));
+  });
   py::class_<Memory>(module, "Memory", py::buffer_protocol())
       .def_static("of_buffer", [](py::handle object) { return Memory::of_buffer(object.ptr()); })
       .def_static("of_tensor", [](py::handle capsule) { return Memory::of_tensor(capsule.ptr()); })

@@ -23,6 +23,22 @@ struct Tensor {
   std::uint64_t offset_bytes;
 };
 
+/// All that such a capsule points to.
+struct ManagedTensor {
+  Tensor tensor;
+  void* context;  ///< Its meaning is the maker's own.
+  void (*deleter)(ManagedTensor*);
+};
+
+/// The second name is that of the capsule which an array from `np.from_dlpack` has as its base.
+const ManagedTensor* managed_tensor(PyObject* capsule) {
+  for (const char* name : {"dltensor", "numpy_dltensor"}) {
+    if (PyCapsule_IsValid(capsule, name) == 0) continue;
+    return static_cast<const ManagedTensor*>(PyCapsule_GetPointer(capsule, name));
+  }
+  return nullptr;
+}
+
 Failure not_contiguous() {
   return {Errc::invalid_argument,
           "the memory is not contiguous in row-major order; pass a contiguous copy, or name its "
@@ -45,6 +61,14 @@ bool get_buffer(PyObject* object, Py_buffer& view, int flags) {
 }
 
 }  // namespace
+
+PyObject* exporter_of(PyObject* capsule, PyObject* sample, PyObject* samples_capsule) {
+  const ManagedTensor* const tensor = managed_tensor(capsule);
+  const ManagedTensor* const known = managed_tensor(samples_capsule);
+  if (tensor == nullptr || known == nullptr || known->context != sample) return Py_None;
+  const bool is_alike = known->deleter != nullptr && tensor->deleter == known->deleter;
+  return is_alike ? static_cast<PyObject*>(tensor->context) : Py_None;
+}
 
 Memory Memory::of_buffer(PyObject* object) {
   const std::shared_ptr<Py_buffer> view(new Py_buffer{}, [](Py_buffer* held) {

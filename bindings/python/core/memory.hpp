@@ -31,4 +31,8 @@ struct Memory {
   [[nodiscard]] std::span<std::byte> part(std::uint64_t offset, std::uint64_t size_bytes) const;
 };
 
+/// The object that a DLPack capsule was made from, borrowed, or None. DLPack does not tell. But if
+/// a sample's capsule has the sample as its context, so it is with all that share its deleter.
+[[nodiscard]] PyObject* exporter_of(PyObject* capsule, PyObject* sample, PyObject* samples_capsule);
+
 }  // namespace stile::python

@@ -10,11 +10,13 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from typing import Any
 
 from . import _work
 
 _LOOK_EVERY_S = 0.05
 _watched_process: int | None = None
+_watches_results = False
 
 
 def after_threads(call: Callable[[], None]) -> None:
@@ -57,6 +59,38 @@ def in_place_of_an_exit(call: Callable[[], None]) -> None:
     _watched_process = os.getpid()
     if _work.start_thread(watch) is None:
         _watched_process = None
+
+
+def before_a_pools_results(call: Callable[[], None]) -> None:
+    """In a worker of `multiprocessing.Pool`, makes the call as each task ends.
+
+    Once it has the results, the end of `with Pool()` kills its workers. The worker's loop may be
+    running already, and offers no hook. But it looks up the pickler for each result, and holds no
+    lock meanwhile.
+    """
+    global _watches_results
+    reduction = sys.modules.get("multiprocessing.reduction")
+    pickler = getattr(reduction, "ForkingPickler", None)
+    if _watches_results or pickler is None or not (_is_a_child() or _is_becoming_a_child()):
+        return
+    if not isinstance(method := vars(pickler).get("dumps"), classmethod):
+        return  # Somebody has put another in its place.
+    pickle = method.__func__
+
+    def dumps(*arguments: Any, **keywords: Any) -> Any:
+        worker = getattr(sys.modules.get("multiprocessing.pool"), "worker", None)
+        queue = sys._getframe().f_back
+        if queue and queue.f_back and queue.f_back.f_code is getattr(worker, "__code__", None):
+            call()
+        return pickle(*arguments, **keywords)
+
+    pickler.dumps = classmethod(dumps)
+    _watches_results = True
+
+
+def _is_becoming_a_child() -> bool:
+    """One that was spawned imports the main module before it knows its parent."""
+    return hasattr(sys.modules["multiprocessing"].current_process(), "_inheriting")
 
 
 def _was_started_by_threading(thread: threading.Thread) -> bool:

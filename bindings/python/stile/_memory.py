@@ -2,6 +2,7 @@
 
 import contextlib
 import mmap
+import sys
 from typing import Any, TypeAlias
 
 from . import _core
@@ -73,6 +74,8 @@ def _with_its_owners(memory: _core.Memory, buffer: Buffer) -> _core.Memory:
 def _viewed_by(view: Buffer) -> Buffer | None:
     if _is_of_numpy(view):
         return view.base
+    if type(view).__name__ == "PyCapsule":
+        return _array_behind(view)
     if _is_of_ctypes(view):
         if view._b_base_ is not None:  # It is a field or an element.
             return view._b_base_
@@ -84,6 +87,15 @@ def _viewed_by(view: Buffer) -> Buffer | None:
         if lent.obj is not view:
             return lent.obj
     return getattr(view, "base", None)  # As in Cython's views, and NumPy's stride tricks.
+
+
+def _array_behind(capsule: object) -> Buffer | None:
+    """If it is of DLPack, and NumPy made it."""
+    array: Any = getattr(sys.modules.get("numpy"), "ndarray", None)
+    if not hasattr(array, "__dlpack__"):
+        return None
+    sample = array(1)
+    return _core.exporter_of(capsule, sample, sample.__dlpack__())
 
 
 def _is_of_numpy(buffer: Buffer) -> bool:
@@ -104,7 +116,7 @@ def _borrow_tensor(tensor: Any) -> _core.Memory:
         raise InvalidArgument(f"the tensor will not lend its memory: {refusal}") from refusal
     if not on_host:
         raise _on_device(tensor)
-    return _core.Memory.of_tensor(capsule)
+    return _with_its_owners(_core.Memory.of_tensor(capsule), capsule)
 
 
 def _on_device(buffer: Buffer) -> NotHostMemory:

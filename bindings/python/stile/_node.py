@@ -58,6 +58,7 @@ class Node(Closing):
             self.close()
             raise Closed("the interpreter is exiting")
         _exit.in_place_of_an_exit(_at_exit)
+        _exit.before_a_pools_results(_work.finish_all)
 
     @property
     def address(self) -> Address:

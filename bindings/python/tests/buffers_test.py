@@ -5,6 +5,7 @@ import ctypes
 import gc
 import mmap
 import pickle
+import struct
 import weakref
 
 import numpy as np
@@ -238,10 +239,41 @@ def test_the_bytearray_under_an_array_in_use_cannot_be_resized(pair):
     assert_locked_while_in_use(pair, array_over(owner), lambda: owner.extend(bytes(MIB)))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/python-tensor-does-not-keep-its-mapping.md")
 def test_the_mapping_under_a_tensor_in_use_cannot_be_closed(pair):
     mapping = mmap.mmap(-1, 4096)
-    with pair.target.register(Tensor(array_over(mapping))), pytest.raises(BufferError):
+    assert_locked_while_in_use(pair, Tensor(array_over(mapping)), mapping.close)
+
+
+def test_nor_that_under_an_array_that_came_through_dlpack(pair):
+    mapping = mmap.mmap(-1, 4096)
+    values = np.from_dlpack(array_over(mapping))
+    with pair.target.register(values[8:], stile.Rights.READ), pytest.raises(BufferError):
+        mapping.close()
+    mapping.close()
+
+
+class ForeignTensor(Tensor):
+    """As with torch, its capsule is not NumPy's, and its context is no Python object."""
+
+    def __dlpack__(self):
+        data, self.shape = self.values.ctypes.data, ctypes.c_int64(self.values.nbytes)
+        fields = data, 1, 0, 1, 1, 8, 1, ctypes.addressof(self.shape), 0, 0, 12345, 0
+        self.managed = ctypes.create_string_buffer(struct.pack("PiiiBBHPPQPP", *fields))
+        kind = ctypes.PYFUNCTYPE(ctypes.py_object, *[ctypes.c_void_p] * 3)
+        return kind(("PyCapsule_New", ctypes.pythonapi))(self.managed, b"dltensor", None)
+
+
+def test_the_context_of_another_makers_tensor_is_left_alone(pair):
+    tensor = ForeignTensor(noise(4096))
+    pair.peer.put(tensor, pair.at(0)).wait()
+    assert np.array_equal(pair.memory[:4096], noise(4096))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/python-tensor-does-not-keep-its-mapping.md")
+def test_the_mapping_under_another_makers_tensor_cannot_be_closed(pair):
+    mapping = mmap.mmap(-1, 4096)
+    tensor = ForeignTensor(array_over(mapping))
+    with pair.target.register(tensor), pytest.raises(BufferError):
         mapping.close()
 
 

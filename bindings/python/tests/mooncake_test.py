@@ -22,7 +22,7 @@ import pytest
 import stile
 from engines import PAGE, SIZE, Far, HoldingRelay, Near, Older, Patient, Relay, Worker, outstanding
 from stile import Fault
-from stile.mooncake import TransferEngine, TransferOpcode, _clock, _peer, _search
+from stile.mooncake import TransferEngine, TransferOpcode, _clock, _peer, _running, _search
 from support import MIB, PATIENCE_S, eventually, noise, private_host, run_program
 
 
@@ -912,36 +912,97 @@ def test_a_failed_write_never_lands_on_a_later_one_though_no_name_led_to_its_pee
         assert far.read(0, PAGE) == near.read(0, PAGE)
 
 
-unguarded = pytest.mark.xfail(strict=True, reason="only the dropped engine could end the doubt")
-
-
-@pytest.mark.parametrize("registers_anew", [True, pytest.param(False, marks=unguarded)])
-def test_a_dropped_engines_failed_write_never_lands_on_a_new_engines(
-    spawn, tmp_path, monkeypatch, registers_anew
-):
-    lane, settings, old, new = f"{private_host()}:7000", tmp_path / "stile.toml", Near(), Near()
+@pytest.fixture
+def held(spawn, tmp_path, monkeypatch):
+    """A peer, and the relay before it, which holds a write of ones."""
+    lane, settings = f"{private_host()}:7000", tmp_path / "stile.toml"
     with HoldingRelay(lane, mark=bytes([1]) * 256) as relay:
         settings.write_text(f'[[lane]]\nlisten = "{lane}"\nadvertise = "{relay.address}"\n')
-        monkeypatch.setenv("STILE_CONFIG", str(settings))
-        far = Far(spawn).register()
+        with monkeypatch.context() as patch:
+            patch.setenv("STILE_CONFIG", str(settings))
+            far = Far(spawn).register()
         far.name = relay.address
-        assert old.write(far) == 0
-        old.pool[:PAGE] = 1
-        assert old.write(far) == -1
+        yield far, relay
+
+
+def drop_an_engine_whose_write_is_held(far):
+    old = Near()
+    assert old.write(far) == 0
+    old.pool[:PAGE] = 1
+    assert old.write(far) == -1
+    del old.engine
+
+
+def test_a_dropped_engines_failed_write_never_lands_on_a_new_engines(held, near):
+    far, relay = held
+    drop_an_engine_whose_write_is_held(far)
+    relay.refuse(False)
+    near.pool[:PAGE] = 2
+    assert near.write(far) == near.write(far, PAGE - 1) == -1
+    assert near.engine.transfer_submit_write(far.name, near.base, far.base, 1) == 0
+    assert near.write(far, PAGE) == 0
+    assert near.engine.transfer_sync_read(far.name, near.base + PAGE, far.base, PAGE) == 0
+    far.unregister()
+    far.register()
+    assert near.write(far) == 0
+    relay.delivers.set()
+    time.sleep(0.3)
+    assert far.read(0, PAGE) == near.read(0, PAGE)
+
+
+def test_a_peer_that_answers_as_an_engine_is_dropped_shuts_out_its_write(held, near, monkeypatch):
+    monkeypatch.setattr(_running, "_LAST_RESET_S", PATIENCE_S)
+    (far, relay), old = held, Near()
+    assert old.write(far) == 0
+    old.pool[:PAGE] = 1
+    assert old.write(far) == -1
+    relay.refuse(False)
+    del old.engine
+    assert near.write(far) == 0
+    relay.delivers.set()
+    time.sleep(0.3)
+    assert far.read(0, PAGE) == near.read(0, PAGE)
+
+
+def test_writes_that_a_drop_cancels_do_not_bar_the_next_engine(far, monkeypatch):
+    monkeypatch.setattr(_running, "_LAST_RESET_S", PATIENCE_S)
+    far.register()
+    for _ in range(3):
+        old = Near()
+        assert old.write(far, 0, SIZE) == 0
+        for _ in range(8):
+            old.submit(far, 0, SIZE)
         del old.engine
-        if registers_anew:
-            far.unregister()
-            far.register()
-        relay.refuse(False)
-        new.pool[:PAGE] = 2
-        assert new.write(far) == 0
-        relay.delivers.set()
-        if registers_anew:
-            time.sleep(0.3)
-        else:
-            with contextlib.suppress(AssertionError):
-                eventually(lambda: far.read(0, PAGE) != new.read(0, PAGE))
-        assert far.read(0, PAGE) == new.read(0, PAGE)
+
+
+class Unguarded(Exception):
+    """Only the engine that has gone could have ended the doubt."""
+
+
+@pytest.mark.xfail(strict=True, raises=Unguarded, reason="nothing can end the doubt")
+def test_a_peer_that_was_silent_at_the_drop_can_be_written_to_when_it_is_back(held, near):
+    far, relay = held
+    drop_an_engine_whose_write_is_held(far)
+    relay.refuse(False)
+    if near.write(far) != 0:
+        raise Unguarded
+
+
+@pytest.mark.xfail(strict=True, raises=Unguarded, reason="the doubt goes with its process")
+def test_a_dead_senders_failed_write_never_lands_on_its_successors(held, near, spawn):
+    (far, relay), old = held, Far(spawn).register()
+    write = "transfer_sync_write", far.name, old.base, far.base, PAGE
+    assert old.process.call(*write) == 0
+    assert old.process.call("write_bytes_to_buffer", old.base, bytes([1]) * PAGE, PAGE) == 0
+    assert old.process.call(*write) == -1
+    old.process.kill()
+    relay.refuse(False)
+    assert near.write(far) == 0
+    relay.delivers.set()
+    with contextlib.suppress(AssertionError):
+        eventually(lambda: far.read(0, PAGE) != near.read(0, PAGE))
+    if far.read(0, PAGE) != near.read(0, PAGE):
+        raise Unguarded
 
 
 def test_a_fork_and_an_exit_with_a_transfer_in_flight_are_clean():

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import textwrap
 import weakref
 from unittest import mock
 
@@ -356,7 +357,6 @@ def test_a_forked_child_that_execs_leaves_its_parents_work_alone(pair):
     assert pair.region.counter(COUNTER) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/python-pool-is-terminated-with-work.md")
 def test_the_end_of_a_pools_block_waits_for_its_workers_work(pair):
     pair.target.inject(stile.Fault.STALL)
     run_program(
@@ -369,6 +369,32 @@ def test_the_end_of_a_pools_block_waits_for_its_workers_work(pair):
         """,
         stderr=unheard("peer_failed"),
     )
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
+def test_a_forked_or_spawned_pools_work_arrives_before_its_results(pair, tmp_path, method):
+    program = tmp_path / "program.py"
+    program.write_text(
+        textwrap.dedent(
+            f"""
+            import multiprocessing, stile
+
+            node = stile.Node() if __name__ != "__main__" else None
+
+            def task(_):
+                origin = node if node and not node.closed else stile.Node()
+                origin.inject(stile.Fault.STALL, seconds=0.2)
+                counter = stile.RemoteAddress({pair.at(0).key}, {COUNTER})
+                origin.connect("{pair.target.address}").add(counter, 1)
+
+            if __name__ == "__main__":
+                with multiprocessing.get_context("{method}").Pool(2) as pool:
+                    pool.map(task, range(4))
+            """
+        )
+    )
+    run_program(f"import runpy; runpy.run_path('{program}', run_name='__main__')")
+    assert pair.region.counter(COUNTER) == 4
 
 
 def test_a_forked_child_tends_its_own_orphans_and_not_its_parents(pair):

@@ -89,6 +89,15 @@ std::vector<SharedTransfer> Courier::unfinished() const {
   return transfers;
 }
 
+std::vector<std::shared_ptr<Link>> Courier::links_in_doubt() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::shared_ptr<Link>> links;
+  for (const auto& [table, link] : links_) {
+    if (link->write_in_doubt_since()) links.push_back(link);
+  }
+  return links;
+}
+
 void Courier::close() noexcept {
   {
     const std::lock_guard lock(mutex_);
@@ -96,6 +105,7 @@ void Courier::close() noexcept {
     for (const auto& [table, link] : links_) link->close();
     while (deliver_some()) {
     }
+    for (const auto& [table, link] : links_) link->leave_doubts_to_process();
     links_.clear();
   }
   mailbox_->doorbell.ring();

@@ -37,8 +37,10 @@ class Courier {
   /// See Link::cancel(). It does nothing to a transfer that is not under way.
   void cancel(Transfer& transfer) noexcept;
   [[nodiscard]] std::vector<SharedTransfer> unfinished() const;
+  /// Those on which a write has failed, and may yet land.
+  [[nodiscard]] std::vector<std::shared_ptr<Link>> links_in_doubt() const;
 
-  /// On return every transfer is done. One thread at a time may call it.
+  /// On return every transfer is done. It needs the interpreter's lock.
   void close() noexcept;
 
  private:

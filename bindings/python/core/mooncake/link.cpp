@@ -102,6 +102,10 @@ void Link::close() noexcept {
   }
 }
 
+void Link::leave_doubts_to_process() noexcept {
+  for (Channel* channel : {&shared_, &alone_}) channel->late_writes.leave_to_process();
+}
+
 void Link::advance() noexcept {
   if (!asking_.waiting.empty()) mend(asking_);
   while (!asking_.doubtful && issue_next(asking_)) {
@@ -170,7 +174,10 @@ void Link::deliver(const Completion& completion) noexcept {
 void Link::settle_reset(Channel& channel, Errc code) noexcept {
   channel.resetting = false;
   channel.doubtful = code != Errc::ok;
-  if (code == Errc::ok) return channel.write_failed_at.reset();
+  if (code == Errc::ok) {
+    channel.late_writes.clear();
+    return channel.write_failed_at.reset();
+  }
   lost_ = true;
   fail_waiting(channel, channel.explain(code));
 }
@@ -183,7 +190,10 @@ void Link::settle_oldest(Channel& channel, Errc code) noexcept {
     return finish(channel.outstanding, oldest, std::nullopt);
   }
 
-  if ((*oldest)->kind == Kind::write) channel.write_failed_at = Clock::now();
+  if ((*oldest)->kind == Kind::write) {
+    channel.write_failed_at = Clock::now();
+    channel.late_writes.add((*oldest)->batch.pieces);
+  }
   const bool is_news = !std::exchange(channel.doubtful, true);
   if (code == Errc::cancelled && &channel == &shared_ && !(*oldest)->unwanted && !closed_) {
     Queue& again = (is_question ? asking_ : alone_).waiting;

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "batch.hpp"
+#include "late_writes.hpp"
 #include "ranges.hpp"
 #include "stile/node.hpp"
 #include "table.hpp"
@@ -94,6 +95,8 @@ class Link {
   static void deliver(const Completion& completion) noexcept;
   /// Every transfer is done once the completions that are then in the mailbox are delivered.
   void close() noexcept;
+  /// After that, with the interpreter's lock. Nothing can end its doubts any more.
+  void leave_doubts_to_process() noexcept;
 
  private:
   using Queue = std::list<SharedTransfer>;  // Moving from one to another takes no memory.
@@ -102,6 +105,7 @@ class Link {
   struct Channel {
     Link& link;
     Endpoint endpoint;
+    LateWrites late_writes{link.table_};  ///< Since the last good reset.
     Queue waiting;
     Queue outstanding;
     bool doubtful = false;   ///< Something has failed or been cancelled since the last good reset.

@@ -34,12 +34,16 @@ void Ranges::add(const Ranges& others) {
   for (const auto& [start, end] : others.ends_) add(start, end);
 }
 
+bool Ranges::meets(std::uint64_t start, std::uint64_t size_bytes) const {
+  if (size_bytes == 0) return false;
+  const auto beyond = ends_.lower_bound(end_of(start, size_bytes));
+  return beyond != ends_.begin() && std::prev(beyond)->second > start;
+}
+
 std::optional<std::uint64_t> Ranges::first_among(const Numbers& addresses,
                                                  const Numbers& sizes_bytes) const {
   for (std::size_t at = 0; at < std::min(addresses.size(), sizes_bytes.size()); ++at) {
-    if (sizes_bytes[at] == 0) continue;
-    const auto beyond = ends_.lower_bound(end_of(addresses[at], sizes_bytes[at]));
-    if (beyond != ends_.begin() && std::prev(beyond)->second > addresses[at]) return addresses[at];
+    if (meets(addresses[at], sizes_bytes[at])) return addresses[at];
   }
   return std::nullopt;
 }

@@ -13,14 +13,15 @@ class Ranges {
  public:
   void add(const AddressMap& buffers);
   void add(const Ranges& others);
+  void add(std::uint64_t start, std::uint64_t end);
 
+  /// Whether that range has a byte in the set.
+  [[nodiscard]] bool meets(std::uint64_t start, std::uint64_t size_bytes) const;
   /// The first of these addresses whose range has a byte in the set.
   [[nodiscard]] std::optional<std::uint64_t> first_among(const Numbers& addresses,
                                                          const Numbers& sizes_bytes) const;
 
  private:
-  void add(std::uint64_t start, std::uint64_t end);
-
   std::map<std::uint64_t, std::uint64_t> ends_;  // By start. No two touch.
 };
 

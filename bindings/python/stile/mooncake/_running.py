@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import logging
 import operator
@@ -9,7 +10,7 @@ import os
 import time
 from collections.abc import Sequence
 
-from .. import InvalidArgument, Node, _core, _waiting, _work
+from .. import Closed, InvalidArgument, Node, _core, _waiting, _work
 from . import _search, _setup
 from ._peer import Peer
 from ._places import Places
@@ -24,6 +25,9 @@ _MANY_NAMES, _NAME_LIFE_S = 1024, 3600
 # A key that is deleted, or that etcd loses, frees a name at once. Its holder goes on telling its
 # senders that the name is safe, for up to two renewals. This is that, and the drift of clocks.
 _PREDECESSOR_S = 2.01
+# An engine that is dropped gives peers so long to shut out its failed writes. Where they have not,
+# no later engine of this process may write: see core/mooncake/late_writes.hpp.
+_LAST_RESET_S = 0.5
 
 
 class NotRegistered(InvalidArgument):
@@ -76,6 +80,9 @@ class Running(_work.Work):
             try:
                 if _work.is_exiting():
                     self.finish()
+                else:
+                    with contextlib.suppress(Closed):  # By another thread.
+                        self.core.end_doubts(_LAST_RESET_S)
             finally:
                 self.abandon()
                 self.node.close()
