@@ -58,7 +58,7 @@ class Node(Closing):
             self.close()
             raise Closed("the interpreter is exiting")
         _exit.in_place_of_an_exit(_at_exit)
-        _exit.before_a_pools_results(_work.finish_all)
+        _exit.before_a_pools_results(_work.before_a_sudden_end)
 
     @property
     def address(self) -> Address:
@@ -208,4 +208,4 @@ atexit.register(_AfterTheLastHandler())
 _nodes: weakref.WeakSet[Closing] = weakref.WeakSet()
 _closing_thread: int | None = None  # Once the exit closes the nodes, no other may start one.
 _exit.after_threads(_work.at_exit)  # A child of multiprocessing ends without atexit.
-_core.before_exec(_work.finish_all)
+_core.before_exec(_work.before_a_sudden_end)

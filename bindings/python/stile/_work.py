@@ -27,6 +27,8 @@ _log = logging.getLogger("stile")
 _SWEEP_EVERY_S = 0.01
 # How long an exit waits for a thread to begin.
 _LONGEST_START_S = 5
+# How long an exec, or a pool's result, waits for another thread to log a failure.
+_LONGEST_LOGGING_S = 1
 
 
 class Work(abc.ABC):
@@ -56,6 +58,7 @@ class EndpointWork(Work):
         self.core = core
         self.dropped = False
         self._peer = peer
+        self._being_logged: list[tuple[int, str, str]] = []
         super().__init__(node)
 
     def finish(self) -> None:
@@ -66,10 +69,17 @@ class EndpointWork(Work):
         taken: list[tuple[int, str, str]] = []
         try:
             taken.extend(iter(self.core.loss_to_log, None))  # No signal handler runs in between.
+            if taken:
+                self._being_logged = taken
             self._log(taken)
         except BaseException:
             self._log(taken)
             raise
+
+    def take_over_report(self) -> None:
+        """Logs what another thread is stuck in logging."""
+        losses, self._being_logged = self._being_logged.copy(), []
+        self._log(losses)
 
     def _log(self, losses: list[tuple[int, str, str]]) -> None:
         for count, code, message in losses:
@@ -141,20 +151,33 @@ def start_thread(call: Callable[[], None]) -> int | None:
     return started
 
 
-def finish_all() -> None:
-    """Waits for all work, and reports what failed. The process may go on, as when an exec fails."""
+def _finish_all() -> None:
     for work in of(None):
         work.finish()
         work.report()
-    with _sweeping:
-        pass
+
+
+def before_a_sudden_end(is_finalizing: Callable[[], bool] = sys.is_finalizing) -> None:
+    """Waits for all work, and reports what failed. The process may go on, as when an exec fails."""
+    if is_finalizing():  # The nodes are closed, and this module's names may be gone.
+        return
+    _finish_all()
+    # A signal handler may have interrupted `logging`, whose lock the sweep is then waiting for.
+    give_up_at = time.monotonic() + _LONGEST_LOGGING_S
+    while _sweeping.locked() and time.monotonic() < give_up_at:
+        time.sleep(0.001)
+    for work in of(None) if _sweeping.locked() else ():
+        if isinstance(work, EndpointWork):
+            work.take_over_report()
 
 
 def at_exit() -> None:
     """Other exit handlers may yet make more work."""
     global _exiting
     _exiting = True
-    finish_all()
+    _finish_all()
+    with _sweeping:
+        pass
     give_up_at = time.monotonic() + _LONGEST_START_S
     while _starting and time.monotonic() < give_up_at:
         time.sleep(0.001)

@@ -346,6 +346,36 @@ def test_a_process_goes_on_after_an_exec_that_fails_or_after_clearing_its_exit_h
     assert pair.region.counter(COUNTER) == 2
 
 
+def test_a_signal_handler_may_exec_though_it_has_interrupted_logging(pair):
+    run_program(
+        f"""{sender(pair, NOWHERE)}
+        import logging, signal, time
+        logging.getLogger().addHandler(handler := logging.StreamHandler())
+        signal.signal(signal.SIGHUP, lambda *_: os.execv("/bin/true", ["true"]))
+        with handler.lock:
+            send()
+            while not stile._work._sweeping.locked():
+                time.sleep(0.01)
+            time.sleep(0.2)
+            signal.raise_signal(signal.SIGHUP)
+        """,
+        stderr=unheard("bad_key"),
+    )
+
+
+def test_a_finalizer_may_exec_after_the_package_is_torn_down():
+    source = """
+        import os, stile
+
+        class Restart:
+            def __del__(self, execv=os.execv):
+                execv("/bin/echo", ["echo", "restarted"])
+
+        os.restart = Restart()
+        """
+    assert run_program(source) == "restarted\n"
+
+
 def test_a_forked_child_that_execs_leaves_its_parents_work_alone(pair):
     run_program(
         f"""{sender(pair, pair.at(0))}
