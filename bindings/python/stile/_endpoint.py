@@ -118,9 +118,8 @@ class Endpoint(Closing):
         Part i goes from byte `local_offsets[i]` of `source` to `to + remote_offsets[i]`.
         `size_bytes` is one size for all, or one for each. NumPy arrays will do for the lists.
         """
-        memory = borrow(source, writable=False)
-        batch = _parts(memory, to, local_offsets, remote_offsets, size_bytes)
-        return self._issue(self._core.put, batch)
+        places = to, local_offsets, remote_offsets, size_bytes
+        return self._issue(self._core.put, _parts(source, *places, writable=False))
 
     def get(self, into: Buffer, source: RemoteAddress) -> Operation:
         """Fills all of `into` from the peer."""
@@ -139,9 +138,8 @@ class Endpoint(Closing):
         size_bytes: int | Sequence[int],
     ) -> Operation:
         """As `put_pages()`, the other way."""
-        memory = borrow(into, writable=True)
-        batch = _parts(memory, source, local_offsets, remote_offsets, size_bytes)
-        return self._issue(self._core.get, batch)
+        places = source, local_offsets, remote_offsets, size_bytes
+        return self._issue(self._core.get, _parts(into, *places, writable=True))
 
     def atomic(
         self,
@@ -226,8 +224,11 @@ class Endpoint(Closing):
         return f"<stile.Endpoint to {self._peer}>"
 
     def _issue(self, call: Callable[..., None], *arguments: object) -> Operation:
-        operation = Operation(self)  # First, so that a MemoryError has issued nothing.
-        call(operation._outcome, *arguments)
+        try:
+            operation = Operation(self)  # First, so that a MemoryError has issued nothing.
+            call(operation._outcome, *arguments)
+        finally:
+            del arguments  # A traceback must not keep the caller from closing its memory.
         if self._work.dropped:  # By a finalizer, in the same garbage as the endpoint.
             self._work.drop()
         return operation
@@ -235,18 +236,23 @@ class Endpoint(Closing):
 
 def _whole(pieces: Iterable[tuple[Buffer, RemoteAddress]], *, writable: bool) -> _core.Batch:
     batch = _core.Batch()
-    for buffer, remote in pieces:
-        expect(RemoteAddress, remote)
-        batch.add(borrow(buffer, writable=writable), remote.key, remote.offset)
-    return batch
+    try:
+        for buffer, remote in pieces:
+            expect(RemoteAddress, remote)
+            batch.add(borrow(buffer, writable=writable), remote.key, remote.offset)
+        return batch
+    finally:
+        del batch  # As in _issue().
 
 
 def _parts(
-    memory: _core.Memory,
+    buffer: Buffer,
     remote: RemoteAddress,
     local_offsets: Sequence[int],
     remote_offsets: Sequence[int],
     size_bytes: int | Sequence[int],
+    *,
+    writable: bool,
 ) -> _core.Batch:
     expect(RemoteAddress, remote)
     # An array gives up its numbers much faster all at once.
@@ -256,8 +262,12 @@ def _parts(
     )
     batch = _core.Batch()
     each = [sizes] * len(local_offsets) if isinstance(sizes, int) else sizes
-    batch.add_parts(memory, remote.key, remote.offset, here, there, each)
-    return batch
+    try:
+        places = remote.key, remote.offset, here, there, each
+        batch.add_parts(borrow(buffer, writable=writable), *places)
+        return batch
+    finally:
+        del batch  # As in _issue().
 
 
 def _unsigned(value: int, bits: int) -> int:

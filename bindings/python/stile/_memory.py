@@ -33,6 +33,7 @@ def borrow(buffer: Buffer, *, writable: bool) -> _core.Memory:
             f"not {type(buffer).__name__}"
         )
     if writable and memory.read_only:
+        del memory  # A traceback must not keep the caller from closing it.
         raise InvalidArgument(
             f"this {type(buffer).__name__} is read-only: it can be the source of a put, "
             "or be registered with Rights.READ alone"

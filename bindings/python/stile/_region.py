@@ -66,7 +66,10 @@ class Region(_Counters):
             memory, bell = borrow(buffer, writable=writable), node._bell
         self._node = node
         self._bell = bell
-        self._core = CoreRegion(node._core, memory, rights.value, bell)
+        try:
+            self._core = CoreRegion(node._core, memory, rights.value, bell)
+        finally:
+            del memory  # A traceback must not keep the caller from closing it.
         self._handle = RegionHandle.parse(self._core.handle())
 
     @property

@@ -277,6 +277,21 @@ def test_the_mapping_under_another_makers_tensor_cannot_be_closed(pair):
         mapping.close()
 
 
+def test_a_call_that_raises_does_not_keep_the_mapping_open(pair):
+    def assert_let_go(use):
+        with pytest.raises((stile.Error, TypeError)), mmap.mmap(-1, 8) as mapping:
+            use(array_over(mapping))
+
+    assert_let_go(lambda view: pair.peer.put_batch([(view, pair.at(0)), (view, None)]))
+    assert_let_go(lambda view: pair.peer.put_pages(view, pair.at(0), [0, 8], [0, 0], 1))
+    with pytest.raises(stile.InvalidArgument), mmap.mmap(-1, 8, prot=mmap.PROT_READ) as mapping:
+        pair.peer.get(array_over(mapping), pair.at(0))
+    pair.origin.close()
+    pair.target.close()
+    for index, _ in enumerate(every_use(pair, None)):
+        assert_let_go(lambda view: list(every_use(pair, view))[index]())
+
+
 def test_a_view_of_a_closed_mapping_is_refused(pair):
     with mmap.mmap(-1, 8) as mapping:
         uses = list(every_use(pair, array_over(mapping)))
