@@ -9,7 +9,7 @@ and logged no failure.
 
 **Cause.** Such a child's interpreter never exits: the process ends with its last thread. The node's threads, which block all signals, were left.
 
-**Fix.** The first node in such a child starts a thread that outlasts all those of `threading`, daemons too, and then does what an exit would. Threads that `threading` did not start
-are not waited for, and a child that one of those has forked must still close its nodes itself.
+**Fix.** The first node in such a child starts a thread that outlasts [all the program's](python-threads-child-closes-under-a-thread.md), daemons too, and then does what an exit would.
+A child that was forked by a thread which `threading` did not start must still close its nodes itself.
 
 **Test.** The two tests of a process that ends in bindings/python/tests/unfinished_work_test.py, with the ending `in_a_threads_child`. They fail without the fix.

@@ -52,8 +52,10 @@ def in_place_of_an_exit(call: Callable[[], None]) -> None:
 
     def watch() -> None:
         main.join()
-        while any(map(_was_started_by_threading, threading.enumerate())):
+        idle_looks = 0
+        while idle_looks < 2:  # A thread that `_thread` has just started has no frame yet.
             time.sleep(_LOOK_EVERY_S)
+            idle_looks = 0 if _has_threads_of_its_own() else idle_looks + 1
         call()
 
     _watched_process = os.getpid()
@@ -91,6 +93,18 @@ def before_a_pools_results(call: Callable[[], None]) -> None:
 def _is_becoming_a_child() -> bool:
     """One that was spawned imports the main module before it knows its parent."""
     return hasattr(sys.modules["multiprocessing"].current_process(), "_inheriting")
+
+
+def _has_threads_of_its_own() -> bool:
+    """Whether the program has any. Ours may last for as long as a node does."""
+    if any(map(_was_started_by_threading, threading.enumerate())):
+        return True
+    for frame in sys._current_frames().values():
+        while frame.f_back is not None:
+            frame = frame.f_back
+        if frame.f_globals is not vars(_work):
+            return True
+    return False
 
 
 def _was_started_by_threading(thread: threading.Thread) -> bool:

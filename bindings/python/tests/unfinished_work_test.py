@@ -320,6 +320,21 @@ def test_a_process_that_ends_reports_what_it_could_not_deliver(pair, ending):
     run_program(f"{sender(pair, NOWHERE)}\n        {ending}", stderr=unheard("bad_key"))
 
 
+def test_a_threads_child_keeps_its_node_for_a_thread_that_threading_did_not_start(pair):
+    run_program(
+        f"""{sender(pair, pair.at(0))}
+        import _thread, time
+
+        def use(peer):
+            time.sleep(0.5)
+            peer.add(stile.RemoteAddress({pair.at(0).key}, {COUNTER}), 1)
+
+        in_a_threads_child(lambda: _thread.start_new_thread(use, (send(),)))
+        """
+    )
+    assert pair.region.counter(COUNTER) == 2
+
+
 def test_a_child_delivers_though_only_its_last_thread_imports_the_package(pair):
     run_program(f"{sender(pair, pair.at(0), lazily=True)}\n        {ENDINGS[-1]}")
     assert pair.region.counter(COUNTER) == 1
@@ -353,7 +368,9 @@ def test_a_signal_handler_may_exec_though_it_has_interrupted_logging(pair):
         logging.getLogger().addHandler(handler := logging.StreamHandler())
         signal.signal(signal.SIGHUP, lambda *_: os.execv("/bin/true", ["true"]))
         with handler.lock:
-            send()
+            (node := stile.Node()).inject(stile.Fault.STALL)
+            node.connect("{pair.target.address}").add(stile.RemoteAddress({NOWHERE.key}, 0), 1)
+            node.clear_faults()
             while not stile._work._sweeping.locked():
                 time.sleep(0.01)
             time.sleep(0.2)
