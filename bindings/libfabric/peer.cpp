@@ -70,7 +70,7 @@ void Peer::go_by(const Address& address) {
                      : widen(address_, own.validate() ? own : address);
   if (!has_learnt_more_than(next)) {
     if (has_learnt()) next = widen(name_.address, next);
-    if (is_told && !covers(*told_, next)) next = anchor(next, *told_);
+    if (is_told && !covers(*told_, next)) next = anchor(next, *told_, node_.address());
     Address given = next;
     if (!endpoint_.redirect(given)) throw std::bad_alloc();
     given_ = std::move(given);
@@ -154,7 +154,7 @@ void Peer::absorb(Peer& other) {
   Address lanes = other.address_;
   if (!told_ && !other.stranger_ && other.told_) {  // A relay's endpoint learns nothing by itself.
     if (other.has_every_lane()) lanes = widen(*other.told_, lanes);
-    lanes = anchor(widen(lanes, address_), *other.told_);
+    lanes = anchor(widen(lanes, address_), *other.told_, node_.address());
   }
   go_by(lanes);
   std::size_t own = operations_.size();

@@ -3,6 +3,17 @@
 #include <algorithm>
 
 namespace stile::fabric {
+namespace {
+
+/// Whether its first lane leads to this machine, which is not its own: a bridge that each has.
+bool first_lane_is_private(const Address& node, const Address& here) {
+  const SocketAddress& first = node.lanes.front().socket;
+  if (has_lane(here, first)) return !nested(node, here);
+  const auto has_its_ip = [&](const LaneAddress& lane) { return lane.socket.ip == first.ip; };
+  return std::ranges::any_of(here.lanes, has_its_ip) && on_two_machines(node, here);
+}
+
+}  // namespace
 
 bool has_lane(const Address& address, const SocketAddress& socket) {
   return std::ranges::find(address.lanes, socket, &LaneAddress::socket) != address.lanes.end();
@@ -37,10 +48,10 @@ Address widen(const Address& present, const Address& next) {
   return both.validate() ? both : next;
 }
 
-Address anchor(Address address, const Address& node) {
+Address anchor(Address address, const Address& node, const Address& here) {
   std::vector<LaneAddress>& lanes = address.lanes;
   auto first = std::ranges::find(lanes, node.lanes.front().socket, &LaneAddress::socket);
-  if (first == lanes.end()) {
+  if (first == lanes.end() || first_lane_is_private(node, here)) {
     first = std::ranges::find_if(
         lanes, [&](const LaneAddress& lane) { return !has_lane(node, lane.socket); });
   }

@@ -39,8 +39,9 @@ struct Spelling {
 /// An address with the lanes of both, or `next` if they are too many.
 [[nodiscard]] Address widen(const Address& present, const Address& next);
 /// The same lanes, for an address that has a relay in it. Its node knows it only if it begins with
-/// the node's own first lane or, failing that, once a relay that comes first has answered.
-[[nodiscard]] Address anchor(Address address, const Address& node);
+/// the node's own first lane or, failing that, once a relay that comes first has answered. A
+/// first lane that `here`, our own address, shows to be private would name another node.
+[[nodiscard]] Address anchor(Address address, const Address& node, const Address& here);
 
 /// The lanes of `address` that `node` has too.
 [[nodiscard]] Address common(const Address& address, const Address& node);

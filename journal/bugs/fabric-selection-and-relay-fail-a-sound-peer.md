@@ -8,7 +8,7 @@
 
 **Cause.** The two became one peer, with the relay as its last lane. A node knows an address that has a relay in it only by its own first lane, or once the relay has answered, and this one was never dialled.
 
-**Fix.** Such an address now begins with the node's first lane if it has that, and otherwise with the relay (`anchor`).
+**Fix.** Such an address now begins with the node's first lane if it has that and it is not [seen to be private](fabric-private-first-lane-is-put-first.md), and otherwise with the relay (`anchor`).
 
 **What is left.** Without the first lane, the relay must answer anew whenever an address brings more lanes. If it is down then, the peer fails until `fi_enable`.
 Adding the first lane cured that in the model, and was undone: it may be a private one, which the selection leaves out because it leads to another node.

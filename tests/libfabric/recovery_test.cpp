@@ -1244,6 +1244,47 @@ TEST_F(TurnedRelay, WorkWithAKeyThatHasWorkedAtTheFirstNodeHoldsUpNobody) {
   expect_no_delay(relayed, key, peer, target.key);
 }
 
+/// A node's first lane leads to another node. It is used by its other lanes, and by a relay.
+class ForeignFirstLane : public Recovery {
+ protected:
+  /// The first error, or zero. Which of the two nodes answers first is a matter of chance.
+  int write_with_a_first_lane_of(const Address& other, unsigned rounds) {
+    Config config = config_for(private_lanes(3));
+    config.lanes.front().advertise = other.lanes.front().socket.to_string();
+    std::uint64_t word = 0;
+    Node node = must(Node::start(config));
+    const Region region = must(node.register_region(std::as_writable_bytes(std::span(&word, 1))));
+    const auto key = static_cast<std::uint64_t>(region.handle().key);
+    const std::vector<LaneAddress> lanes = node.address().lanes;
+    const Forwarder relay(lanes[2].socket);
+    const std::array direct{insert({{lanes[1], lanes[0]}}), insert({{lanes[1]}})};
+    const fi_addr_t relayed = insert({{{relay.front()}}});
+    for (unsigned round = 0; round < rounds; ++round) {
+      reopen();
+      for (const fi_addr_t by : {direct[round % 2], relayed, direct[round % 2]}) {
+        const int error =
+            port.outcome(fi_write(port.ep(), few.data(), 8, nullptr, by, 0, key, nullptr));
+        if (error != 0) return error;
+      }
+    }
+    return 0;
+  }
+};
+
+TEST_F(ForeignFirstLane, OneThatTheOriginHasTooStaysBehindTheRelay) {
+  const auto name = port.name();
+  std::array<char, Endpoint::kAddressBytes> text{};
+  std::size_t room = text.size();
+  const Address own =
+      must(Address::parse(fi_av_straddr(port.addresses.get(), &name, text.data(), &room)));
+  EXPECT_EQ(write_with_a_first_lane_of(own, 40), 0);
+}
+
+// Expected to fail: nothing tells the origin that this lane is private.
+TEST_F(ForeignFirstLane, KnownIssueOneThatLeadsToAThirdNodeGoesFirst) {
+  EXPECT_EQ(write_with_a_first_lane_of(target.address(), 1000), FI_ECONNRESET);  // It should be 0.
+}
+
 /// Nodes that list nothing but one private lane, as containers on several hosts do. Each is given
 /// by that and by a relay of its own, which comes first if the parameter is true.
 class PrivateLaneAndRelay : public Recovery, public testing::WithParamInterface<bool> {
