@@ -9,11 +9,12 @@ A reset gave `ok` there, and the swap then landed at the peer, which still had t
 
 **Cause.** The origin dialled no lane that the peer listed, and counted only those that it dialled, or that a choice had left out. So the standby seemed to have [all of the peer's addresses](reset-forgets-the-node-that-has-the-work.md).
 
-**Fix.** Such an endpoint remembers an address that the peer listed and had, and that counts as a lane that is left out.
+**Fix.** An endpoint remembers each address that the peer listed and had, and that it does not dial. If the peer is on a wildcard, or has answered at a socket that it does not list, those count as lanes that are left out.
+A first fix kept one address, and only if no listed lane was dialled. Independent testing got past it with one listed lane at the floating address, and by moving the address that was kept too.
 
-**Cost.** That address is not dialled, so nothing shows when the peer is dead. With a write in doubt, resets fail at a standby that has only the floating address, until `connect` or `redirect`. With 0.2.1 they succeeded.
+**Cost.** Such an address is not dialled, so nothing shows when the peer is dead. With a write in doubt, resets fail at a standby that lacks it, even if the lanes that are dialled refuse, until `connect` or `redirect`. With 0.2.1 they succeeded.
 A restart, a reboot, and a container that is made anew with both addresses are taken as before.
 
 **What is left.** A peer that tells no port ids does not say whether it has what it advertises. To count that anyway would keep out a container that is made anew behind the same public address.
 
-**Test.** `FloatingAliasTimed.No*` in tests/ports/identity_test.cpp fail without the fix, and `…KnownIssue…` shows its cost. What is left looks to the origin as `PutInDoubtTimed.KnownIssueAResetSucceedsAtOneThatHasThemAll` does.
+**Test.** `FloatingAliasTimed.No*` and `PartlyFloatingTimed.*` in tests/ports/identity_test.cpp fail without the fix, and `…KnownIssue…` shows its cost. What is left looks to the origin as `PutInDoubtTimed.KnownIssueAResetSucceedsAtOneThatHasThemAll` does.

@@ -43,15 +43,6 @@ Address left_out(const Address& chosen, Address whole) {
   return whole;
 }
 
-/// The first of its lanes whose address is on its machine, and no other's. Or zeros.
-SocketAddress home_of(const lanes::Answerer& node) {
-  for (std::size_t at = 0; at < node.address.lanes.size(); ++at) {
-    const LaneAddress& lane = node.address.lanes[at];
-    if (node.port_ids[at] != 0 && !is_loopback(lane)) return lane.socket;
-  }
-  return {};
-}
-
 /// Each of our ports leaves by its own network, and no subnet says which reaches `to`.
 bool is_routed(const PortStates& own, const SocketAddress& to) {
   const ports::Port& first = own.ports.front();
@@ -111,8 +102,15 @@ void PeerLanes::adopt(PeerLanes&& fresh) {
   if (relayed_lanes_ != 0) relayed_lanes_ = ~LaneSet{0};  // Which they are now is not known.
   forget_neighbour();
   alias_ = relay_ = behind_relay_ = {};
-  if (!has_host_of(layout_.anchor, given())) home_ = {};
+  if (!has_host_of(layout_.anchor, given())) homes_ = {};
   layout_ = std::move(fresh.layout_);
+}
+
+void PeerLanes::adopt(Layout&& layout) noexcept {
+  layout_ = std::move(layout);
+  undialled_ = {};
+  std::erase_if(homes_.lanes, [&](const LaneAddress& lane) { return dials_host_of(lane.socket); });
+  if (homes_.lanes.empty()) homes_ = {};
 }
 
 Address PeerLanes::within_reach(Address told) const {
@@ -283,10 +281,29 @@ PeerLanes::LaneSet PeerLanes::lanes_apart(const SocketAddress& dialled,
 // A redirect to the whole of its address is the caller's word for it.
 bool PeerLanes::lacks_undialled(const Address& newcomer) const {
   if (is_newly_redirected_ && newcomer == given()) return false;
-  if (home_ != SocketAddress() && !has_host_of(home_, newcomer)) return true;
-  return !std::ranges::all_of(undialled_.lanes, [&](const LaneAddress& lane) {
-    return has_host_of(lane.socket, newcomer);
-  });
+  const auto is_lacked = [&](const LaneAddress& lane) {
+    return !has_host_of(lane.socket, newcomer);
+  };
+  return std::ranges::any_of(undialled_.lanes, is_lacked) ||
+         (may_float_ && std::ranges::any_of(homes_.lanes, is_lacked));
+}
+
+bool PeerLanes::dials_host_of(const SocketAddress& other) const {
+  for (unsigned at = 0; at < address().lanes.size(); ++at) {
+    if (socket(lane(at)).ip == other.ip) return true;
+  }
+  return false;
+}
+
+// A lane has a port id only if its address is on the node's machine.
+Address PeerLanes::undialled_homes_of(const lanes::Answerer& node) const {
+  Address homes;
+  for (std::size_t at = 0; at < node.address.lanes.size(); ++at) {
+    const LaneAddress& lane = node.address.lanes[at];
+    if (node.port_ids[at] != 0 && !is_loopback(lane) && !dials_host_of(lane.socket))
+      homes.lanes.push_back(lane);
+  }
+  return homes;
 }
 
 PeerLanes::LaneSet PeerLanes::lanes_with_ids() const {
@@ -319,7 +336,12 @@ void PeerLanes::note_occupied(LaneId lane, Instant silent_since, Instant now) {
 
 void PeerLanes::note_met(LaneId lane, const lanes::Answerer& answerer) noexcept {
   const protocol::Incarnation who{lanes::fingerprint(answerer.key)};
-  if (std::exchange(last_met_, who) != who) port_ids_ = {};
+  if (std::exchange(last_met_, who) != who) {
+    port_ids_ = {};
+    may_float_ = false;
+  }
+  may_float_ |= answerer.recognition == Recognition::bound ||
+                (answerer.recognition == Recognition::advertised && answerer.on_wildcard);
   host_ = answerer.host;
   const bool tells_all_ids = host_ != ports::HostIds();
   // Then any lane may be a relay that it advertises.
@@ -355,8 +377,6 @@ void PeerLanes::note_met(LaneId lane, const lanes::Answerer& answerer) noexcept 
       port_ids_[raw(each)] = 0;  // It has given that socket up.
     }
   }
-  const bool floats = direct_lanes_ == 0 && answerer.recognition == Recognition::bound;
-  home_ = floats && !first().is_loopback() ? home_of(answerer) : SocketAddress();
   port_ids_[raw(lane)] = answerer.port_id;
   std::ranges::copy(std::span(answerer.port_ids).first(spare.size()), spare.begin());
 }
@@ -385,6 +405,7 @@ std::optional<Layout> PeerLanes::hear(LaneId lane, const lanes::Answerer& answer
   follows_ |= purpose_ != Purpose::address && (told == given() || answerer.outgrown);
   undialled_ =
       purpose_ != Purpose::work || told == address() ? Address() : left_out(address(), told);
+  homes_ = first().is_loopback() ? Address() : undialled_homes_of(answerer);
 
   // Its lanes would go round the relay, or be out of reach, or lead to this machine.
   if (answerer.recognition == Recognition::translated) return std::nullopt;

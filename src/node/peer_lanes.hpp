@@ -136,10 +136,7 @@ class PeerLanes {
   void note_peer_failed() { forget_neighbour(); }
   /// Of one that has been vetted. Gives the layout to adopt, if it is new.
   [[nodiscard]] std::optional<Layout> hear(protocol::LaneId lane, const lanes::Answerer& answerer);
-  void adopt(Layout&& layout) noexcept {
-    layout_ = std::move(layout);
-    undialled_ = {};
-  }
+  void adopt(Layout&& layout) noexcept;
   /// Of what afresh() gave. If this throws, nothing has changed.
   void adopt(PeerLanes&& fresh);
 
@@ -157,6 +154,8 @@ class PeerLanes {
                                 const SocketAddress& dialled) const;
   [[nodiscard]] LaneSet lanes_apart(const SocketAddress& dialled, const Address& newcomer) const;
   [[nodiscard]] bool lacks_undialled(const Address& newcomer) const;
+  [[nodiscard]] bool dials_host_of(const SocketAddress& other) const;
+  [[nodiscard]] Address undialled_homes_of(const lanes::Answerer& node) const;
   [[nodiscard]] LaneSet lanes_with_ids() const;
   [[nodiscard]] bool was_the_peers(std::uint32_t port_id) const;
   void note_occupied(protocol::LaneId lane, Instant silent_since, Instant now);
@@ -168,6 +167,7 @@ class PeerLanes {
   const Address original_;
   Address redirected_;  // Mostly empty, which keeps idle endpoints small.
   Address undialled_;   // The peer's lanes that a choice has left out. It may live on at those.
+  Address homes_;       // Its own, at IP addresses that are not dialled. So too, if `may_float_`.
   const Purpose purpose_;
   const lanes::NameDigest claim_;
   bool follows_;
@@ -175,6 +175,7 @@ class PeerLanes {
   bool met_directly_ = false;
   bool outgrown_ = false;
   bool is_newly_redirected_ = false;  // Since it last met a process.
+  bool may_float_ = false;            // The peer may be dialled at sockets that it does not list.
   bool has_neighbour_ = false;        // The peer has spoken well after `refused_at_`.
   LaneSet own_lanes_ = 0;
   LaneSet direct_lanes_ = 0;   // Where TCP is taken to connect only if the peer listens.
@@ -186,7 +187,6 @@ class PeerLanes {
   LaneSet occupied_lanes_ = 0;   // It has connected or been refused, so some machine is there.
   std::uint16_t redirects_ = 0;
   SocketAddress alias_;  // Who last answered at the anchor, if that is not its own.
-  SocketAddress home_;   // An address of the peer's own, if it is dialled only at floating ones.
   // The last relay that led to a node with nothing to show that it is the peer, and that node.
   SocketAddress relay_;
   SocketAddress behind_relay_;

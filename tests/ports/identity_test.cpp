@@ -975,6 +975,37 @@ TEST_F(FloatingAliasTimed, NorIfEveryLaneIsGivenByIt) {
   EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
 }
 
+/// One of its lanes advertises a floating address, and the other its second card.
+class PartlyFloatingTimed : public FloatingAliasTimed {
+ protected:
+  Errc reset_at_a_standby(const std::string& given, const std::string& floating) {
+    Config config = at(floating, 2);
+    config.lanes.at(1).advertise = "10.0.1.2:0";
+    b->ip("address add 10.0.0.7/24 dev eth0");
+    peer = start_as(*b, config);
+    endpoint = connect(given);
+    EXPECT_EQ(ping(), Errc::ok);
+    lose_a_put();
+    give_it_to(other, "10.0.0.2");
+    network->plug(other, "eth1", 1, "10.0.1.3/24");
+    config.lanes.at(1).advertise = "10.0.1.3:0";
+    const Node standby = start_as(other, config);
+    return reach(*endpoint);
+  }
+};
+
+TEST_F(PartlyFloatingTimed, NoResetSucceedsAtAStandbyThatHasTheOneAddressDialled) {
+  EXPECT_EQ(reset_at_a_standby("10.0.0.7:7001,10.0.0.7:7002", "10.0.0.7"), Errc::peer_failed);
+}
+
+TEST_F(PartlyFloatingTimed, NorIfOnlyTheUnlistedSocketWasGiven) {
+  EXPECT_EQ(reset_at_a_standby("10.0.0.7:7002", "10.0.0.7"), Errc::peer_failed);
+}
+
+TEST_F(PartlyFloatingTimed, NorIfItAlsoHasThePeersFirstAddress) {
+  EXPECT_EQ(reset_at_a_standby("10.0.0.7:7001,10.0.0.7:7002", "10.0.0.2"), Errc::peer_failed);
+}
+
 // Expected to fail: the peer's own address is not dialled, so it looks as if it were paused.
 TEST_F(FloatingAliasTimed, KnownIssueTheStandbyIsKeptOutThoughThePeerIsDead) {
   lose_a_put_by("10.0.0.7:7001", 1);
