@@ -115,7 +115,8 @@ These fixes came between 2128e0a and that.
 | [Lanes left out, and relays that are down](bugs/reset-forgets-the-node-that-has-the-work.md) | With a write in doubt, a standby on another machine needs the addresses of the lanes that an endpoint does not use too, and to answer at all its relays, and at any address of the peer that is dialled and not advertised |
 | [A lane that the peer never had](bugs/lane-peer-never-had-locks-out.md) | It no longer guards a write in doubt against a node that has the peer's card, host name and whole address |
 | [A socket that was given up](bugs/vacated-socket-passes-for-a-restart.md) | A descriptor for each of a node's last 16. While that node lives, a restart of the socket's new owner is not known by its port id |
-| [Peers of 13 to 16 lanes](bugs/wide-peer-taken-for-dead.md) | With a write in doubt, a lane that such a peer does not list keeps out a container that is made anew. With 16, refusals no longer let a standby in |
+| [Peers of 13 to 16 lanes](bugs/wide-peer-taken-for-dead.md) | With a write in doubt, a lane that such a peer does not list keeps out a container that is made anew. With 16, refusals no longer let a standby in. Both hold only for a peer of 0.2.1 |
+| [A restart with 16 lanes](bugs/sixteen-lane-restart-locked-out.md) | Wire version 8. A node of over 12 lanes sends 120 bytes more in each handshake |
 | [VRFs](bugs/vrfs-pass-for-one-namespace.md) | A node in a VRF that is upgraded from 0.2.1 with a write in doubt needs all of its addresses |
 | [A standby with the peer's configuration](bugs/standby-with-same-config-ends-the-doubt.md) | With a write in doubt, resets fail at a container made anew, or a standby, while one of its advertised relays or of the addresses that it lacks is dark, and at a successor of wire version 5 while any lane is. With 0.2.1 they succeeded. Some reboots and lookups take 0.5 s longer |
 | [A relay to a wildcard](bugs/relay-refusal-ends-the-doubt.md) | A few system calls a handshake, for each lane whose advertised address is on no interface and has the lane's own port |

@@ -1,6 +1,6 @@
 # A peer that is dialled at a floating address is taken for dead when that moves
 
-**Status:** fixed in part: not for a peer of 0.2.0 or earlier, or of 16 lanes. 0.2.1 has it too.
+**Status:** fixed in part: not for a peer of 0.2.0 or earlier, or of 0.2.1 with 16 lanes. 0.2.1 has it too.
 
 **Found by** independent testing of the core.
 

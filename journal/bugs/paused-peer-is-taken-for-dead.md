@@ -16,7 +16,7 @@
 A node that lives gives up a socket when its address leaves the card, and a clone has the machine's id. So the sign of life is still heeded, unless the newcomer has two of the peer's sockets in its namespace.
 
 **Cost.** Availability, where a write is in doubt and the newcomer lacks some of the peer's addresses. A container that is made anew, a machine with no id that reboots, and a peer that was or is of wire version 6 are [kept out](rebooted-peer-locked-out-on-the-fallback.md) until those are back. The last release took them.
-The ids take 12 bytes of the verdict's spare room, so a node of 16 lanes tells none.
+The ids take 12 bytes of the verdict's spare room, so a node of 16 lanes told none [before wire version 8](sixteen-lane-restart-locked-out.md).
 
 **What is left, and why.** A second machine with the peer's name, machine id and card, while the peer is silent on every other lane. It sends the bytes that the peer's own machine would after a reboot with that card alone, which promise 9 says must be taken.
 Only the firmware's UUID differs, which the id includes if the node may read it. That takes root, and then keeps the clone out (`FirmwareTimed.ACloneWithAnotherUuid…`). A copy of a running machine's memory has even its boot id.

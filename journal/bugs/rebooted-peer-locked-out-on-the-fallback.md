@@ -13,7 +13,7 @@ Resets also all failed when the peer came back as the last release, which tells 
 
 **Fix.** A target's verdict now tells the port ids of all its lanes, so one handshake on any lane is enough. They are in the sockets of its address that it does not count, which were zeros, and which older nodes do not read.
 
-**Cost.** Wire version 7. Of a node with over 12 lanes, not all the ids fit. The newcomer is taken [after half a second](port-id-moves-with-the-card.md). An endpoint is about 100 bytes larger.
+**Cost.** Wire version 7. Of a node with over 12 lanes, not all the ids fit [before version 8](sixteen-lane-restart-locked-out.md). The newcomer is taken [after half a second](port-id-moves-with-the-card.md). An endpoint is about 100 bytes larger.
 
 **What is left.** With a write in doubt, a port id counts only with [host ids](paused-peer-is-taken-for-dead.md) that show a restart or a reboot. Wire versions 5 and 6 tell none. A container that is made anew is in another namespace, and a machine with no `/etc/machine-id` cannot say that it is the same. Any of these that has only some of the peer's addresses may be a neighbour of a peer that is cut off, and a late write is worse than a reset that fails.
 

@@ -19,6 +19,7 @@ namespace {
 // Different labels, so that no MAC can be played back as another.
 constexpr char kDiallerLabel = 'D';
 constexpr char kAcceptorLabel = 'A';
+constexpr char kAnnexLabel = 'X';
 constexpr char kVoucherLabel = 'V';
 constexpr char kSecretLabel = 'S';
 constexpr char kSealsLabel = 'K';
@@ -27,6 +28,7 @@ constexpr Handshake::Magic kMagicOfVersion1 = {'S', 'T', 'I', 'L', 'E', '\n', 1,
 constexpr std::uint16_t kFirstVersionWithClaims = 5;
 constexpr std::uint16_t kFirstVersionWithShares = 6;
 constexpr std::uint16_t kFirstVersionWithAllPortIds = 7;
+constexpr std::uint16_t kFirstVersionWithAnnex = 8;
 
 template <typename Message>
 MutableBytes room_for(Message& message) {
@@ -98,7 +100,8 @@ MutableBytes room_for_ids(Handshake::Lanes& packed) {
 }
 
 // A dialler may never use a lane, such as the fallback, until it meets a successor there.
-void add_ids(Handshake::Lanes& packed, const Identity& self, const ports::Host& host) {
+void add_ids(Handshake::Answer& answer, const Identity& self, const ports::Host& host) {
+  Handshake::Lanes& packed = answer.verdict.address;
   Ids ids{.host = host.ids};
   for (std::size_t at = 0; at < self.listening.size(); ++at) {
     const SocketAddress& bound = self.listening[at];
@@ -109,8 +112,9 @@ void add_ids(Handshake::Lanes& packed, const Identity& self, const ports::Host& 
     // with the same port, or is yet to come.
     if (ids.ports[at] == 0 && is_local(told)) ids.ports[at] = host.port_id_in_namespace(bound);
   }
-  if (packed.count < kMaxLanes)
-    ids.ports[packed.count] = std::ranges::any_of(self.listening, &SocketAddress::is_wildcard);
+  const bool on_wildcard = std::ranges::any_of(self.listening, &SocketAddress::is_wildcard);
+  answer.annex = {.host = ids.host, .port_ids = ids.ports, .on_wildcard = on_wildcard};
+  if (packed.count < kMaxLanes) ids.ports[packed.count] = on_wildcard;
   const MutableBytes room = room_for_ids(packed);
   std::ranges::copy(bytes_of(ids).first(room.size()), room.begin());
 }
@@ -205,6 +209,8 @@ Status Handshake::received(std::size_t count) {
     status = handle_response();
   } else if (step_ == Step::verdict && input_.empty()) {
     status = handle_verdict();
+  } else if (step_ == Step::annex && input_.empty()) {
+    status = handle_annex();
   }
   if (!status) {
     step_ = Step::failed;
@@ -269,12 +275,13 @@ void Handshake::respond() {
   derive_seal_keys();
   output_ = bytes_of(reply_).subspan(version_ < kFirstVersionWithShares ? offsetof(Reply, response)
                                                                         : offsetof(Reply, share));
-  input_ = room_for(verdict_);
+  input_ = room_for(answer_.verdict);
   step_ = Step::verdict;
 }
 
 Status Handshake::handle_response() {
   const Response& response = reply_.response;
+  auto& [verdict, annex] = answer_;
   if (response.checksum != checksum_of(response)) return fail_as_damaged();
 
   // Agreeing is dear, so it is not done for whoever asks.
@@ -282,21 +289,26 @@ Status Handshake::handle_response() {
   const bool has_key = has_secret && same(response.mac, response_mac());
   if (has_key) {
     derive_seal_keys();
-    verdict_ = judge(response);
+    verdict = judge(response);
     if (host_ && version_ >= kFirstVersionWithAllPortIds)
-      add_ids(verdict_.address, credentials_.identity, *host_);
-    verdict_.mac = verdict_mac();
+      add_ids(answer_, credentials_.identity, *host_);
+    verdict.mac = verdict_mac();
   }
-  verdict_.checksum = checksum_of(verdict_);
-  output_ = bytes_of(verdict_);
+  verdict.checksum = checksum_of(verdict);
+  output_ = bytes_of(verdict);
+  if (has_annex()) {
+    annex.mac = annex_mac();
+    annex.checksum = checksum_of(annex);
+    output_ = bytes_of(answer_);
+  }
 
   if (!has_key) return wrong_key();
-  if (verdict_.lacks_claim != 0) {
+  if (verdict.lacks_claim != 0) {
     return fail(Errc::not_found,
                 fmt::format("{} is looking for a name that this node has not claimed",
                             response.name.to_string()));
   }
-  if (verdict_.recognition == Recognition::someone_else) {
+  if (verdict.recognition == Recognition::someone_else) {
     return fail(Errc::not_found,
                 fmt::format("{} is looking for {}, which no longer has this port",
                             response.name.to_string(), response.sought.sockets[0].to_string()));
@@ -323,14 +335,30 @@ Handshake::Verdict Handshake::judge(const Response& response) const {
 }
 
 Status Handshake::handle_verdict() {
-  if (verdict_.checksum != checksum_of(verdict_)) return fail_as_damaged();
-  if (!same(verdict_.mac, verdict_mac())) return wrong_key();
-  if (verdict_.recognition == Recognition::someone_else) {
+  const Verdict& verdict = answer_.verdict;
+  if (verdict.checksum != checksum_of(verdict)) return fail_as_damaged();
+  if (!same(verdict.mac, verdict_mac())) return wrong_key();
+  if (verdict.recognition == Recognition::someone_else) {
     return fail(Errc::not_found,
                 fmt::format("another node, {}, answers at this port{}",
-                            verdict_.address.sockets[0].to_string(),
-                            verdict_.lacks_claim != 0 ? ", and has not claimed the name" : ""));
+                            verdict.address.sockets[0].to_string(),
+                            verdict.lacks_claim != 0 ? ", and has not claimed the name" : ""));
   }
+  if (has_annex()) input_ = room_for(answer_.annex);
+  step_ = has_annex() ? Step::annex : Step::done;
+  return {};
+}
+
+// Both ends go by the verdict, and a dialler only once it knows that to be sound.
+bool Handshake::has_annex() const {
+  return version_ >= kFirstVersionWithAnnex &&
+         answer_.verdict.address.count > kMostLanesWithAllIds &&
+         answer_.verdict.recognition != Recognition::someone_else;
+}
+
+Status Handshake::handle_annex() {
+  if (answer_.annex.checksum != checksum_of(answer_.annex)) return fail_as_damaged();
+  if (!same(answer_.annex.mac, annex_mac())) return wrong_key();
   step_ = Step::done;
   return {};
 }
@@ -341,13 +369,18 @@ tl::unexpected<Error> Handshake::fail_as_damaged() {
 }
 
 Answerer Handshake::answerer() const {
-  Ids ids = ids_in(verdict_.address);
-  const std::size_t count = verdict_.address.count;
-  const bool on_wildcard = count > kMostLanesWithAllIds || std::exchange(ids.ports[count], 0) != 0;
-  return {.address = unpack(verdict_.address),
-          .lane = verdict_.lane,
-          .recognition = verdict_.recognition,
-          .outgrown = verdict_.outgrown != 0,
+  const auto& [verdict, annex] = answer_;
+  Ids ids = ids_in(verdict.address);
+  const std::size_t count = verdict.address.count;
+  bool on_wildcard = count > kMostLanesWithAllIds || std::exchange(ids.ports[count], 0) != 0;
+  if (has_annex()) {
+    ids = {annex.host, annex.port_ids};
+    on_wildcard = annex.on_wildcard != 0;
+  }
+  return {.address = unpack(verdict.address),
+          .lane = verdict.lane,
+          .recognition = verdict.recognition,
+          .outgrown = verdict.outgrown != 0,
           .has_claim = reply_.response.claim != kNoName,
           .key = peer_key(),
           .port_id = std::bit_cast<std::uint32_t>(challenge_.voucher),
@@ -390,7 +423,12 @@ Handshake::Mac Handshake::response_mac() const {
 // The response's MAC stands for everything before it.
 Handshake::Mac Handshake::verdict_mac() const {
   return sign(secret_, {bytes_of(kAcceptorLabel), bytes_of(reply_.response.mac),
-                        bytes_of(verdict_).first(offsetof(Verdict, mac))});
+                        bytes_of(answer_.verdict).first(offsetof(Verdict, mac))});
+}
+
+Handshake::Mac Handshake::annex_mac() const {
+  return sign(secret_, {bytes_of(kAnnexLabel), bytes_of(answer_.verdict.mac),
+                        bytes_of(answer_.annex).first(offsetof(Annex, mac))});
 }
 
 }  // namespace stile::lanes

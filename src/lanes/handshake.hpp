@@ -7,6 +7,7 @@
 //     dialler -> acceptor   Share      the same
 //                           Response   its name, whom it wants, a MAC over all so far
 //     acceptor -> dialler   Verdict    its address, whether it is that node, a MAC
+//                           Annex      its ids, if the verdict is too full (since version 8)
 //
 // The MACs, and the keys that sign what follows, come from the connection's *secret*. That takes
 // the cluster key and one of the two private keys, so not even a member that carries the bytes has
@@ -40,7 +41,7 @@ namespace stile::lanes {
 /// The defaults are what this build speaks; docs/protocol.md says how to add one.
 struct Versions {
   std::uint16_t lowest = 4;
-  std::uint16_t highest = 7;
+  std::uint16_t highest = 8;
 };
 
 struct Credentials {
@@ -125,6 +126,19 @@ class Handshake {
     Mac mac{};
     std::uint64_t checksum = 0;
   };
+  /// It follows a verdict that admits the dialler, if not all ids fit in that.
+  struct Annex {
+    ports::HostIds host;
+    PortIds port_ids{};
+    std::uint32_t on_wildcard = 0;
+    Mac mac{};
+    std::uint64_t checksum = 0;
+  };
+  /// An acceptor's last words.
+  struct Answer {
+    Verdict verdict;
+    Annex annex;  ///< Mostly left out.
+  };
   /// All that a dialler says.
   struct Reply {
     Opening opening;
@@ -132,9 +146,9 @@ class Handshake {
     Response response;
   };
   static_assert(sizeof(Opening) == 40 && sizeof(Share) == 40 && sizeof(Response) == 392 &&
-                sizeof(Verdict) == 336);
+                sizeof(Verdict) == 336 && sizeof(Annex) == 120);
   static_assert(std::has_unique_object_representations_v<Reply> &&
-                std::has_unique_object_representations_v<Verdict>);
+                std::has_unique_object_representations_v<Answer>);
 
   struct SealKeys {
     SealKey sending;
@@ -161,7 +175,7 @@ class Handshake {
   [[nodiscard]] bool damaged() const { return damaged_; }
   /// Our own part is written, so other bytes may follow.
   [[nodiscard]] bool may_send() const {
-    return (step_ == Step::verdict || step_ == Step::done) && output_.empty();
+    return (step_ == Step::verdict || step_ == Step::annex || admitted()) && output_.empty();
   }
   /// The highest that both ends speak. Zero until the other's opening is in.
   [[nodiscard]] std::uint16_t version() const { return version_; }
@@ -179,7 +193,8 @@ class Handshake {
   [[nodiscard]] Answerer answerer() const;
 
  private:
-  enum class Step : std::uint8_t { opening, share, response, verdict, done, failed };  // Awaited.
+  /// What is awaited.
+  enum class Step : std::uint8_t { opening, share, response, verdict, annex, done, failed };
 
   [[nodiscard]] Status handle_opening();
   [[nodiscard]] Status handle_share();
@@ -187,6 +202,8 @@ class Handshake {
   [[nodiscard]] Status handle_response();
   [[nodiscard]] Verdict judge(const Response& response) const;
   [[nodiscard]] Status handle_verdict();
+  [[nodiscard]] bool has_annex() const;
+  [[nodiscard]] Status handle_annex();
   [[nodiscard]] tl::unexpected<Error> fail_as_damaged();
   [[nodiscard]] const Share& their_share() const {
     return role_ == Role::dialler ? offer_ : reply_.share;
@@ -196,6 +213,7 @@ class Handshake {
   [[nodiscard]] Voucher voucher() const;
   [[nodiscard]] Mac response_mac() const;
   [[nodiscard]] Mac verdict_mac() const;
+  [[nodiscard]] Mac annex_mac() const;
 
   const Credentials& credentials_;
   const Role role_;
@@ -209,7 +227,7 @@ class Handshake {
   Opening challenge_;  // The acceptor's,
   Share offer_;        // and its share.
   Reply reply_;
-  Verdict verdict_;
+  Answer answer_;
   Mac secret_;  // Before version 6, the cluster key.
   std::optional<SealKeys> seal_keys_;
   Bytes output_;

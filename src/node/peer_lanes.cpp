@@ -344,7 +344,7 @@ void PeerLanes::note_met(LaneId lane, const lanes::Answerer& answerer) noexcept 
                 (answerer.recognition == Recognition::advertised && answerer.on_wildcard);
   host_ = answerer.host;
   const bool tells_all_ids = host_ != ports::HostIds();
-  // Then any lane may be a relay that it advertises.
+  // Before version 8 it then tells no ids, and any lane may be a relay that it advertises.
   const bool has_no_room = answerer.address.lanes.size() == kMaxLanes;
   // An unlisted lane may lead to its wildcard, of which an older node does not tell, or by a relay
   // to a lane that is not dialled.

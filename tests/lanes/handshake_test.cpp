@@ -42,9 +42,10 @@ class InMemory : public Handshakes {
 
   /// Carries a byte at a time, for as long as there are any.
   void shake(const Meddler& meddle = [](Role, MutableBytes, std::size_t) {}) {
-    const Handshake::Setting setting{.sought = {kAcceptors.lanes[2].socket, kAcceptors, {}, claim},
-                                     .lane = 2};
+    Handshake::Setting setting{.sought = {kAcceptors.lanes[2].socket, kAcceptors, {}, claim},
+                               .lane = 2};
     dialler.reset(new End{{Role::dialler, of_dialler, setting}});
+    setting.host = acceptors_host;
     acceptor.reset(new End{{Role::acceptor, of_acceptor, setting}});
     collect(Role::acceptor, *acceptor, meddle);
     for (int round = 0; round < 2; ++round) {
@@ -54,6 +55,7 @@ class InMemory : public Handshakes {
   }
 
   NameDigest claim{};
+  std::shared_ptr<const ports::Host> acceptors_host;
   std::unique_ptr<End> dialler;
   std::unique_ptr<End> acceptor;
 
@@ -197,6 +199,85 @@ TEST_F(InMemory, EachDirectionOfEachConnectionHasItsOwnKeyForSeals) {
   EXPECT_FALSE(dialler->handshake.take_seal_keys() || acceptor->handshake.take_seal_keys());
 }
 
+/// The acceptor's further lanes are on a card, and the last is bound to `last`, if that is given.
+class ManyLanes : public InMemory {
+ protected:
+  void listen_on(unsigned count, std::string_view last = {}) {
+    const SocketAddress card = kAcceptors.lanes[0].socket;
+    acceptors_host = std::make_shared<ports::Host>(
+        ports::Host{.interfaces = {{.name = "eth0", .addresses = {{card, 24}}, .card_id = 1}},
+                    .ids = {.machine = 1, .boot = 2, .network = 3}});
+    Identity& self = of_acceptor.identity = {kAcceptors};
+    for (SocketAddress next = card; self.address.lanes.size() < count;) {
+      ++next.port;
+      self.address.lanes.push_back({next});
+    }
+    for (const LaneAddress& lane : self.address.lanes) self.listening.push_back(lane.socket);
+    if (!last.empty()) self.listening.back() = must(SocketAddress::parse(last));
+  }
+  Answerer told() {
+    shake();
+    EXPECT_TRUE(dialler->handshake.admitted() && acceptor->handshake.admitted());
+    EXPECT_EQ(dialler->read_bytes, acceptor->sent.size());
+    return dialler->handshake.answerer();
+  }
+};
+
+TEST_F(ManyLanes, EveryIdIsToldHoweverManyThereAre) {
+  for (unsigned count = 4; count <= kMaxLanes; ++count) {
+    SCOPED_TRACE(count);
+    listen_on(count);
+    const Answerer it = told();
+    EXPECT_EQ(it.address, of_acceptor.identity.address);
+    EXPECT_EQ(it.host, acceptors_host->ids);
+    EXPECT_FALSE(it.on_wildcard);
+    PortIds ids{};
+    for (unsigned at = 0; at < count; ++at)
+      ids[at] = acceptors_host->port_id(it.address.lanes[at].socket);
+    ASSERT_NE(ids[count - 1], 0U);
+    EXPECT_EQ(it.port_ids, ids);
+  }
+}
+
+TEST_F(ManyLanes, SoAreAWildcardAndARelay) {
+  listen_on(kMaxLanes, "0.0.0.0:9000");
+  const Answerer it = told();
+  EXPECT_TRUE(it.on_wildcard);
+  EXPECT_EQ(it.port_ids.back(), 0U);
+}
+
+TEST_F(ManyLanes, WithAnOlderNodeThereIsNoAnnexAndTheWorseIsAssumed) {
+  listen_on(kMaxLanes);
+  for (Credentials* old : {&of_dialler, &of_acceptor}) {
+    for (std::uint16_t highest = 6; highest < 8; ++highest) {
+      old->versions = {4, highest};
+      const Answerer it = told();
+      EXPECT_EQ(it.host, ports::HostIds());
+      EXPECT_TRUE(it.on_wildcard);
+    }
+    old->versions = {};
+  }
+}
+
+TEST_F(ManyLanes, AnAnnexThatIsDamagedOrForgedAdmitsNobody) {
+  listen_on(kMaxLanes);
+  for (const bool forged : {false, true}) {
+    for (std::size_t at = 0; at < offsetof(Handshake::Annex, checksum); ++at) {
+      shake([&](Role sender, MutableBytes sent, std::size_t fresh) {
+        if (sender != Role::acceptor || sent.size() - fresh != sizeof(Handshake::Answer)) return;
+        const MutableBytes bytes = sent.last(sizeof(Handshake::Annex));
+        bytes[at] ^= std::byte{1};
+        Handshake::Annex annex;
+        std::memcpy(&annex, bytes.data(), sizeof annex);
+        if (forged) annex = test::checksummed(annex);
+        std::memcpy(bytes.data(), &annex, sizeof annex);
+      });
+      ASSERT_FALSE(dialler->handshake.admitted() || dialler->handshake.may_send()) << at;
+      ASSERT_EQ(dialler->handshake.damaged(), !forged) << at;
+    }
+  }
+}
+
 class OverSockets : public Handshakes {
  protected:
   void shake(Versions diallers, Versions acceptors) {
@@ -240,6 +321,7 @@ TEST_F(OverSockets, OldAndNewNodesUseTheHighestVersionThatTheyShareWhicheverDial
   expect_agreement({}, {4, 4}, 4);
   expect_agreement({}, {4, 5}, 5);
   expect_agreement({}, {4, 6}, 6);
+  expect_agreement({}, {4, 7}, 7);
   expect_agreement({2, 2}, {2, 3}, 2);
   expect_agreement({2, 3}, {2, 3}, 3);
   expect_agreement({2, 3}, {3, 4}, 3);

@@ -118,8 +118,8 @@ TEST_F(UnlistedLane, OrIfItConnects) {
   EXPECT_FALSE(takes_a_newcomer(11));
 }
 
-/// Its verdict has no room to say which lanes are relays. The last refuses, and another machine has
-/// the address of the rest.
+/// It is of version 7, and its verdict has no room to say which lanes are relays. The last refuses,
+/// and another machine has the address of the rest.
 class WidePeer : public HungPeer {
  protected:
   static bool takes_that_machine(unsigned count, const ports::HostIds& host) {

@@ -1006,6 +1006,23 @@ TEST_F(PartlyFloatingTimed, NorIfItAlsoHasThePeersFirstAddress) {
   EXPECT_EQ(reset_at_a_standby("10.0.0.7:7001,10.0.0.7:7002", "10.0.0.2"), Errc::peer_failed);
 }
 
+TEST_F(FloatingAliasTimed, NorIfThePeerHasSixteenLanes) {
+  const auto wide = [](const std::string& host) {
+    Config config = at(host, 0);
+    for (unsigned port = 7001; port <= 7000 + kMaxLanes; ++port)
+      config.lanes.push_back({fmt::format("0.0.0.0:{}", port), host + ":0"});
+    return config;
+  };
+  b->ip("address add 10.0.0.7/24 dev eth0");
+  peer = start_as(*b, wide("10.0.0.2"));
+  endpoint = connect("10.0.0.7:7001,10.0.0.7:7002");
+  ASSERT_EQ(ping(), Errc::ok);
+  lose_a_put();
+  give_it_to(other, "10.0.0.3");
+  const Node standby = start_as(other, wide("10.0.0.3"));
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+}
+
 // Expected to fail: the peer's own address is not dialled, so it looks as if it were paused.
 TEST_F(FloatingAliasTimed, KnownIssueTheStandbyIsKeptOutThoughThePeerIsDead) {
   lose_a_put_by("10.0.0.7:7001", 1);
@@ -1559,8 +1576,7 @@ TEST_F(AddressesTimed, AContainerThatIsMadeAnewNeedsNoCardThatTheLastOneLacked) 
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
-// Expected to fail: its verdict has no room for host ids.
-TEST_F(AddressesTimed, KnownIssueAPeerOfSixteenLanesThatRestartsWithoutACardIsKeptOut) {
+TEST_F(AddressesTimed, APeerOfSixteenLanesThatRestartsWithoutACardIsTaken) {
   std::string lanes = "%eth0:7000";
   for (unsigned at = 1; at < kMaxLanes; ++at) lanes += fmt::format(",%eth{}:{}", at % 2, 7000 + at);
   peer = start(*b, lanes);
@@ -1570,8 +1586,7 @@ TEST_F(AddressesTimed, KnownIssueAPeerOfSixteenLanesThatRestartsWithoutACardIsKe
   b->ip("address flush dev eth1");
   end_the_peer();
   peer = start(*b, lanes);
-  const Errc reset = reach(*endpoint);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+  EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
 // Expected to fail: nothing shows that it is the same machine.
