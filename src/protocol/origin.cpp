@@ -298,6 +298,9 @@ void Origin::set_deadline(Instant now) {
   for (const Path& path : paths_.all()) {
     if (path.pacer.rests()) deadline_ = std::min(deadline_, now + path.pacer.rest_left());
   }
+  // One that rests asks then. Were it to wait for a tick, that would put the deadline off.
+  if (const Instant ask_at = clock_.since() + kLapse; ask_at > now && is_resting())
+    deadline_ = std::min(deadline_, ask_at);
   // If it has expired, there are bytes to be read first.
   if (clock_.expires_at() > now) deadline_ = std::min(deadline_, clock_.expires_at());
 }

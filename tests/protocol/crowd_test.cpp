@@ -323,6 +323,14 @@ TEST_F(Resting, DoesNotKeepWorkFromTheFallbackWhenTheFabricDies) {
   EXPECT_THAT(take_sent(), testing::Contains(4));
 }
 
+// Any longer would count as our own delay in asking, and be added to the deadline.
+TEST_F(Resting, AsksAgainAfterALapseThoughThatIsBetweenTicks) {
+  advance(kLapse + kSlowestTick + kSlowestTick / 4);
+  for (const unsigned index : {0, 1, 2}) report(index);
+  advance(kLapse + kSlowestTick / 10);
+  EXPECT_NE(lane(0).channel->probe_composed_at, kNever);
+}
+
 TEST_F(Resting, DoesNotPutOffTheDeadlineOfADeadPeer) {
   rest_ms = 8000;
   answer_for(500ms);
