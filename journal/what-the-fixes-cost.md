@@ -120,6 +120,7 @@ These came after 2128e0a, and are in no table above.
 | [A waiter behind a slow page](bugs/waiter-sleeps-through-a-slow-page.md) | Streams of tiny handoffs, and atomics that are scattered over pages, are some 10 to 15% slower |
 | [One pin at a time](bugs/revoke-waits-for-another-regions-page.md) | Batches of 4 KiB puts that alternate between regions are some 10% slower, and perhaps 30% |
 | [A lane that trickles](bugs/trickling-lane-keeps-its-share.md) | If its socket then fills at a fence, its work may be copied once for nothing |
+| [Lanes that all trickle](bugs/new-trains-use-slow-lanes-badly.md) | A lane may hold one piece beyond the window. An untried lane beside a slow one needs a round trip more to get going. A lane that needs over 300 ms for a piece is hedged sooner |
 | [A completed reset](bugs/completed-reset-is-no-progress.md) | Where only handshakes pass, work behind a reset fails 2 s after that completed, not 2 s after it was issued |
 
 ## Formats and behaviour

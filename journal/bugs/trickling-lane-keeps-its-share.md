@@ -14,6 +14,7 @@ Two waited 3.1 and 3.7 s for that block, with nothing in flight on their other l
 
 **Fix.** A busy target is no excuse for a lane that was behind and goes on trickling, since its socket has room. A sibling is idle once its work has arrived. In 30 tries of that start the longest wait was then 2.6 s, where an even share gives 1.8.
 The second change alone made no difference that could be measured. Nor did holding the lane to its siblings' planned rates, which was not kept.
+Longer runs still passed 3 s now and then, [for other reasons](new-trains-use-slow-lanes-badly.md).
 
 **Cost.** A lane that trickles, and whose socket then fills at a fence, may have its work copied once for nothing.
 

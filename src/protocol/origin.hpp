@@ -143,9 +143,9 @@ class Origin {
   void set_lending(Lending lending) { lending_ = lending; }
   /// How many more threads the node could give it. Below zero, the node is short of cores.
   void set_spare_threads(std::int8_t count) { streams_.set_own_spare_threads(count); }
-  /// At which this connection's path is believed to carry puts.
+  /// At which this connection's path is believed to carry puts. A slow one's trials presume more.
   [[nodiscard]] Rate rate(const OriginChannel& channel) const {
-    return paths_[channel][Direction::out].rate();
+    return paths_[channel][Direction::out].sober_rate(tuning_.piece_bytes);
   }
   /// Extra streams carry its blocks, and the fences keep them all in step.
   [[nodiscard]] bool is_in_step() const { return stripe_.behind_a_fence && streams_.carry(); }
@@ -224,6 +224,7 @@ class Origin {
   [[nodiscard]] Stripe plan_stripe(Range run) const;
   void head_for(const Operation& next);
   [[nodiscard]] Range next_run();
+  [[nodiscard]] PathSet::Mask takers_beyond_window(Sequence next) const;
   [[nodiscard]] PathSet::Mask able_to_take(Sequence next) const;
   [[nodiscard]] PathSet::Mask takers_of(Sequence next) const;
   /// Only if the lanes are not even.

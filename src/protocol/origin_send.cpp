@@ -63,11 +63,21 @@ Range Origin::next_run() {
   if (unsent_ < queue_.cut_end() && unsent_ >= queue_.floor()) head_for(queue_[unsent_]);
   if (flight_bytes() > 0 && window_room() == 0) {
     STILE_RARE("origin: window full");
-    if (!owes_flush()) return {};
-    STILE_RARE("origin: stopped before a flush");
+    if (!owes_flush() && takers_beyond_window(unsent_).none()) return {};
+    STILE_RARE_IF(owes_flush(), "origin: stopped before a flush");
   }
   return {unsent_,
           std::min({queue_.cut_end(), rejected_, queue_.floor() + tuning_.window_operations})};
+}
+
+// A slow link's window is a few pieces, and one lane may hold them all. But a full link is shared
+// out by connection, so each lane that is idle loses the endpoint a share. It may take one piece.
+PathSet::Mask Origin::takers_beyond_window(Sequence next) const {
+  const PathSet::Mask starved = striper().starved();
+  const bool is_new = next >= std::max(unsent_, queue_.floor()) && next < queue_.cut_end();
+  if (starved.none() || !is_new || !queue_[next].is_bulk() || window_room() > 0 || owes_flush())
+    return {};
+  return starved & able_to_take(next);
 }
 
 // A little more than the path holds. Anything beyond that only queues, where it cannot change
@@ -352,6 +362,7 @@ std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) co
   // All of a fabric's senders come to the fallback at once, before its target can know of a crowd.
   const bool untried = lane.fallback && lane[way_].proven() == Rate(0);
   if (way_ == Direction::out && (untried || lane.pacer.is_crowded())) return tuning_.piece_bytes;
+  if (takers_beyond_window(next).any()) return tuning_.piece_bytes;
   if (!stripe_.range.empty()) {
     const std::size_t shares = std::max<std::size_t>(stripe_.bytes / tuning_.bundle_bytes, 1);
     share = std::max(striper().share(lane, stripe_.bytes), (stripe_.bytes + shares - 1) / shares);
@@ -370,7 +381,9 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
   const PathSet::Mask free =
       able & paths_.carriers_that([](const Path& each) { return !each.current->blocked; });
   PathSet::Mask takers = able;
-  if (!striper().are_even()) {
+  if (const PathSet::Mask beyond = takers_beyond_window(next); beyond.any()) {
+    takers = beyond;
+  } else if (!striper().are_even()) {
     takers = paths_.carriers_that([&](const Path& each) {
       return takers[paths_.place(*each.current)] && allotment(*each.current, next, able) > 0;
     });

@@ -53,6 +53,8 @@ inline constexpr Duration kLongestRest = 400ms;
 inline constexpr int kClockTolerance = 1024;
 /// A path lags while its best sibling delivers more than so many times as fast.
 inline constexpr int kLagFactor = 8;
+/// The same, for one that needs longer than kLongestTimeout for a piece.
+inline constexpr int kCrawlFactor = 2;
 /// No path is waited for longer. It outlasts one retransmission timeout of TCP's.
 inline constexpr Duration kLongestTimeout = 300ms;
 /// Time for TCP to retransmit twice.

@@ -78,7 +78,9 @@ Instant LossDetector::lagging_since(const OriginChannel& channel,
   return since;
 }
 
-// Each byte makes up for the time in which the best sibling would deliver eight.
+// Each byte makes up for the time in which the best sibling would deliver eight. But an eighth
+// of a slow sibling is a second for a piece, and all behind it waits. So a path that needs longer
+// for a piece than any is waited for is held to more.
 void LossDetector::credit(Path& path, Direction way, std::size_t bytes, Instant when) {
   OriginChannel& channel = *path.current;
   if (bytes == 0) return;
@@ -91,7 +93,11 @@ void LossDetector::credit(Path& path, Direction way, std::size_t bytes, Instant 
     const Rate idle = sibling.current->is_idle() ? Rate::of(copy_bytes, trip) : Rate(0);
     best = std::max({best, sibling[way].proven(), idle});
   }
-  make_up(channel, best.time_for(kLagFactor * bytes), when);
+  const Duration at_a_crawl = Rate::of(tuning_.piece_bytes, kLongestTimeout).time_for(bytes);
+  make_up(channel,
+          std::clamp(at_a_crawl, best.time_for(kCrawlFactor * bytes),
+                     best.time_for(kLagFactor * bytes)),
+          when);
 }
 
 void LossDetector::hedge(OriginChannel& channel, Instant now) {

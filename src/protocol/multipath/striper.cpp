@@ -37,6 +37,26 @@ class Pouring {
 
 }  // namespace
 
+// A path that is presumed fast needs many reports to come down to a trickle. Until then it would
+// take the whole window, and leave idle those that have been measured and are just as good.
+Striper::Striper(const PathSet& paths, const Tuning& tuning, Direction way)
+    : paths_(paths), tuning_(tuning), way_(way) {
+  if (way == Direction::in) return;
+  Rate best(0);
+  for (const Path& path : paths.all()) {
+    if (!paths.carries(path)) continue;
+    best = std::max(best, path[way].proven());
+    puts_queue_ |= path[way].queues();
+  }
+  if (puts_queue_ && best > Rate(0) && best.time_for(tuning.piece_bytes) > kTrickleTime)
+    ceiling_ = best * 2;
+}
+
+// Beside a slow path it may be slower still, so it shows what it can do with one piece.
+bool Striper::is_untried(const Path& path) const {
+  return puts_queue_ && path[way_].proven() == Rate(0);
+}
+
 // Less than the time that it takes to notice a stall is noise. So is what is small beside the wait
 // for a thread: a path that was a little nearer would win every piece, and leave the endpoint one
 // connection's share of that thread.
@@ -102,6 +122,7 @@ PathSet::Mask Striper::redundant(const Path& used_last) const {
 // It is what the path has been seen to deliver in the time that work may queue. At first a socket
 // that fills holds puts back, but gets have only their replies to go by.
 std::size_t Striper::headroom(const Path& path) const {
+  if (is_untried(path)) return tuning_.piece_bytes;
   const std::size_t bytes = std::max(
       tuning_.bundle_bytes, path[way_].proven().bytes_in(kLongestQueueTime + path.rtt.minimum()));
   if (way_ == Direction::in) return bytes - std::min(bytes, path.current->reply_bytes);
@@ -112,9 +133,17 @@ std::size_t Striper::headroom(const Path& path) const {
 // Its socket may take seconds' worth. But then the oldest piece, if it had to be sent again, would
 // wait behind them all, and so would copies that their originals had overtaken.
 bool Striper::is_full(const Path& path, std::size_t more_bytes) const {
+  if (is_untried(path)) return path.is_sending() || more_bytes > wire::kMaxInlineBytes;
   const std::size_t bytes = rate(path).bytes_in(kLongestQueueTime + path.rtt.minimum());
   return path.current->owed_bytes(way_) + more_bytes >= std::max(tuning_.bundle_bytes, bytes) &&
          path[way_].queues();
+}
+
+PathSet::Mask Striper::starved() const {
+  if (ceiling_ == kFastestLane) return {};
+  return paths_.carriers_that([&](const Path& path) {
+    return path.current->flights.empty() && path[way_].proven() * kLagFactor > ceiling_;
+  });
 }
 
 // A round trip that is longer, or a rest, counts as the bytes that could be sent meanwhile.

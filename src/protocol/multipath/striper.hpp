@@ -8,8 +8,7 @@ namespace stile::protocol {
 
 class Striper {
  public:
-  Striper(const PathSet& paths, const Tuning& tuning, Direction way)
-      : paths_(paths), tuning_(tuning), way_(way) {}
+  Striper(const PathSet& paths, const Tuning& tuning, Direction way);
 
   /// The carriers are all alike, and any will do as well as another.
   [[nodiscard]] bool are_even() const;
@@ -29,20 +28,25 @@ class Striper {
   [[nodiscard]] bool is_full(const Path& path, std::size_t more_bytes = 0) const;
   /// The carriers that new work should keep off, since another crosses the same slow links.
   [[nodiscard]] PathSet::Mask redundant(const Path& used_last) const;
+  /// Where all carriers trickle, those that have nothing to send and are about as good as any.
+  [[nodiscard]] PathSet::Mask starved() const;
   /// How much longer its round trip is than the best path's.
   [[nodiscard]] Duration detour(const Path& path) const;
 
  private:
-  [[nodiscard]] Rate rate(const Path& path) const { return path[way_].rate(); }
+  [[nodiscard]] Rate rate(const Path& path) const { return std::min(path[way_].rate(), ceiling_); }
   [[nodiscard]] Duration rest(const Path& path) const {
     return way_ == Direction::out ? path.pacer.rest_left() : 0ns;
   }
+  [[nodiscard]] bool is_untried(const Path& path) const;
   [[nodiscard]] bool are_alike(const Path& a, const Path& b) const;
   [[nodiscard]] std::uint64_t ahead_bytes(const Path& path) const;
 
   const PathSet& paths_;
   const Tuning& tuning_;
   Direction way_;
+  bool puts_queue_ = false;      // On some carrier.
+  Rate ceiling_ = kFastestLane;  // The most that any is presumed to do.
 };
 
 /// A path that is believed slow gets no work, and so could never show that it has been mended.
