@@ -122,6 +122,8 @@ Errc Ledger::judge_rejected_call(std::size_t index, Errc code) const {
   for (std::size_t number = stretch.rejected; number < calls_[index].pieces_end; ++number) {
     const Piece& piece = pieces_[number];
     changed |= piece.written_bytes > 0 || piece.landed;
+    // An empty put that was applied counts too, as it does ahead of the rejected one.
+    changed |= piece.applied && piece.request.opcode == Opcode::put;
     in_doubt |= piece.exposed;
   }
   STILE_RARE_IF(changed, "outcome: a call is rejected part of the way through");
