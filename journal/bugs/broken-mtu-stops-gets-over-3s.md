@@ -18,5 +18,7 @@ What has not been tried is [rests](../../docs/protocol.md#a-crowded-link) for ge
 
 **Cost.** A fabric so congested that all its lanes lose work, with no progress for 750 ms, now shares the work with the fallback for 2 s.
 
+There was no time for a further attempt, nor to measure it again after [the last change to the sharing of lanes](new-trains-use-slow-lanes-badly.md).
+
 **Test.** `FalseFabric.WhichLosesLargePacketsHoldsTheWorkUpOnceAndNotForLong` in tests/protocol/recovery_test.cpp, which fails without the fix. `HasAllTheWorkBackOnceItIsMended` guards the other side.
 What is left is shown, in about half of its runs, by tests/known/broken-mtu-stops-gets, which is expected to fail.

@@ -11,4 +11,6 @@
 **What was tried.** [Staggered rivals](../rivals-on-an-overloaded-fleet.md#failed-peers-four-lanes-were-one-try), which were enough for the virtual machines at 300 Mbit/s.
 [Rests that hold while probes are lost](uneven-crowd-fails-more-at-30s.md) changed little: 133 and 169 failures against 141 and 194, with two runs on four cores. The first windows leave before any rest is named.
 
+There was no time for a further attempt, nor to measure it again after [the last change to the sharing of lanes](new-trains-use-slow-lanes-badly.md).
+
 **Test.** tests/known/first-contact-on-a-full-link, which is expected to fail.

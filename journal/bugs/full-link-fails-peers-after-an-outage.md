@@ -22,5 +22,7 @@ That was reasoned, and not traced.
 **What is left.** Connections that outlive the outage send all that they hold when TCP next tries, and no rest can recall that. Nothing puts a handshake ahead of those bytes in the queue.
 Resting lanes no longer [send a piece once they go unheard](uneven-crowd-fails-more-at-30s.md). With packets dropped on links of 10 Mbit/s, 9 endpoints then failed in six runs, against 19, which may be chance.
 
+There was no time for a further attempt, nor to measure it again after [the last change to the sharing of lanes](new-trains-use-slow-lanes-badly.md).
+
 **Test.** `CrowdOnALink.ItsRestOutlastsAnOutageThatItsMembersWould` and `Resting.LanesThatComeBackFromAnOutageSendAtDifferentTimesWithinARest` in tests/protocol/crowd_test.cpp, which fail without the fix.
 What is left is shown by tests/known/full-link-fails-peers-after-an-outage, which is expected to fail.

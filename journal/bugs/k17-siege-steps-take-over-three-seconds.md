@@ -24,4 +24,7 @@ So did that node's own gets of 3 MiB, at up to 10.5 s. No answer was wrong, and 
 **What is left.** A perfectly even share takes 2.8 s for a block in the first case, and about 7 s for a batch of 3 MiB in the second. So a schedule that meets the limits exists, with 7% and 15% to spare,
 and the rules stay as they are. Rests are not that even, and cannot recall the first windows, which leave before there is a crowd. With 8 connections at a time in place of 16, gets were twice as fast and blocks a fifth slower.
 
+[Keeping the good lanes busy](new-trains-use-slow-lanes-badly.md) was tried on it too, in one run each of seed 2, on six cores that were too few. A block's median went from 3.2 to 2.8 s, and the longest from 14.1 to 13.7.
+Steps over 8 s went from 6 to 2, and breaches of the rule of 3 s from 3 to 6. So it still fails. The steps over 8 s that were looked at came from the node with the slow lane. There was no time for an attempt aimed at the siege alone.
+
 **Test.** `sim.ATargetSharesOutACrowdedLink`, which fails without the fix. What is left is shown by tests/known/siege-steps-take-over-three-seconds, which is expected to fail.

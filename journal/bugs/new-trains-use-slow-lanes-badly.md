@@ -29,4 +29,6 @@ The rows pool runs of trial builds and of the code that was kept. The idle lane'
 
 **What is left.** Some older connections still get three or four times what a new one does. Each try of the slow lane holds up the oldest work for half a second or more.
 
+The change moved the simulator's seeds. One of the million then had a rejected batch of which only an empty put had been applied. That is `cancelled`, as documented, but the ledger went by bytes written. It now counts such a put.
+
 **Test.** `SlowPaths.*` in tests/protocol/slow_paths_test.cpp, of which four fail with the rules turned off. The history is unchanged.

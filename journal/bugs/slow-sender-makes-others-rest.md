@@ -25,5 +25,7 @@ where dozens of machines are behind one slow link that is not the target's. If t
 Undoing rests would cure that, and was weighed. Without them work stands still in a third of the siege's seeds, and with them in about one of 60. In [an uneven crowd](uneven-crowd-fails-more-at-30s.md)
 the release that has none failed 393 times in 70 s, and this one under 50 in 60 s. What is left here only slows a sender, so rests stay.
 
+There was no time for a further attempt, nor to measure it again after [the last change to the sharing of lanes](new-trains-use-slow-lanes-badly.md).
+
 **Test.** `BesideACrowd.OneWhosePiecesComePromptlyIsNamedNoRest` and `AHiccupIsForgivenButNotAQueue` in tests/protocol/crowd_test.cpp, which fail without the fix. So do `OneThatIsSlowByItselfWaitsForOnePieceOfABusyMachine`
 and `CrowdOnALink.AQuietMachineRestsForOnePieceOfEachBusyOne`. `KnownIssueOneThatIsSlowByItselfRestsWithACrowdOfManyMachines` shows what is left.

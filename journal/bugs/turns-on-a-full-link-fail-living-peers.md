@@ -19,5 +19,7 @@ So was giving every opening with a voucher 500 ms, [as in a flood](flood-keeps-o
 
 **Cost.** Turns are shorter, so there are more handshakes, and more bytes that were in a socket are composed again. The protocol is told when any dial connects, and not only a rival.
 
+There was no time for a further attempt, nor to measure it again after [the last change to the sharing of lanes](new-trains-use-slow-lanes-badly.md).
+
 **Test.** `Rationed.ATargetMayEndATurnAsSoonAsOnePieceHasLanded`, `ButNotWhileTheRepliesToItsGetsAreStillOnTheirWay` and `AnEndpointWaitsForACrowdedTargetWithOneConnection` in tests/protocol/ration_test.cpp, which fail without the fix.
 How many turns end at once has no test of its own. What is left is shown by tests/known/turns-on-a-slow-link, which is expected to fail, and seldom does.

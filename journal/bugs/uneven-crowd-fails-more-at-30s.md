@@ -26,5 +26,7 @@ Six runs at once hide the bug, since time for which a node is starved does not c
 **What is left.** The first windows leave before there is a crowd, and take a minute of these links. A rest is at most 8 s, where an even share needs 15. So the queues stay full, and connections are replaced in mid-piece.
 Waiting half a rest longer before calling a lane late cut the replacements to a third, but twice as many endpoints failed.
 
+There was no time for a further attempt, nor to measure it again after [the last change to the sharing of lanes](new-trains-use-slow-lanes-badly.md).
+
 **Test.** `Resting.ButWhatFollowsThatPieceStillRests` and `GoesOnThoughItsProbesAreLost` in tests/protocol/crowd_test.cpp, which fail without the fix. `DoesNotKeepWorkFromTheFallbackWhenTheFabricDies` guards the other side.
 What is left is shown by tests/known/uneven-crowd-fails-more-at-30s, which is expected to fail.

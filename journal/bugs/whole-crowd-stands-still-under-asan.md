@@ -13,6 +13,8 @@ The release build passes with the same crowd, but has taken 872 ms.
 The release build shows it too, with more endpoints. The longest wait in a silence was 0.4 s with 300 light endpoints, 0.6 s with 1,000 and 1.3 s with 1,500: two to four times the longest with no fault.
 That fits a failover that needs several more turns of the thread than a step does.
 
+There was no time for a further attempt, nor to measure it again after [the last change to the sharing of lanes](new-trains-use-slow-lanes-badly.md).
+
 **Test.** tests/known/whole-crowd-stands-still-under-asan has the 1,500 endpoints, and is expected to fail. For the first case, after `./dev sanitize`, as root on eight idle cores:
 
     /usr/bin/python3 tests/history/run.py build-asan/stile-history-client build-asan/whole-crowd --saturated --slowdown 4 --whole-crowd

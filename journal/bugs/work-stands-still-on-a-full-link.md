@@ -21,5 +21,7 @@ Sending the oldest piece by the lane that is delivering was tried first, and cha
 No choice of lane can help that. The winner would have to hold back, and nothing asks it to: its pieces arrive quickly, so the target sees no [crowd](../../docs/protocol.md#a-crowded-link).
 In a seed of the siege (20, on earlier code) a train's first window leaves before any lane is known to be slow. When the crowd comes, the oldest piece waits for the one lane that is left to drain its part of that.
 
+Since [lanes that all trickle are shared better](new-trains-use-slow-lanes-badly.md), 7 of the siege's first 750 seeds fail. Lockstep was not run at length again.
+
 **Test.** `sim.WorkNeverStandsStillInAConvoy`, in which four seeds fail without the fix. What is left is shown by tests/known/work-stands-still-on-a-full-link, which is expected to fail.
 Changes to the protocol move the failures to other seeds, so only a run of thousands can show a cure.
