@@ -1,17 +1,23 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 10 are open, 47 fixed in part and 310 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 16 are open, 57 fixed in part and 338 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [A new endpoint fails with sound lanes, if its first is a relay that is down](dead-first-relay-bars-direct-lanes.md)
 - [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
+- [Open MPI loses puts in silence when the ranks do not divide among the hosts](fabric-mpi-uneven-hosts-lose-puts.md)
 - [A libfabric address that has never been answered cancels the fences of sound peers](fabric-unanswered-address-cancels-fences.md)
 - [On an overloaded link, a new endpoint can fail though its peer lives](first-contact-on-a-full-link.md)
 - [On a long lane that passes only handshakes, `peer_failed` comes later than is promised](handshakes-on-a-long-lane-put-off-failure.md)
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
 - [A peer that has started with only a later card is kept out while another machine has its first address](later-card-kept-out-by-a-stranger.md)
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
+- [A dropped Mooncake engine's failed write can land on a new engine's](mooncake-dropped-engines-write-lands-late.md)
+- [The end of `with Pool()` kills workers that still have work](python-pool-is-terminated-with-work.md)
+- [The mapping under a tensor can be closed while the tensor is in use](python-tensor-does-not-keep-its-mapping.md)
+- [On a ration and a busy machine, endpoints fail beside a sound fallback if the fabric's MTU is broken](ration-misses-the-fallback-on-a-broken-mtu.md)
 - [A peer on loopback behind relays is locked out after a rollback, while one lane is dark](rolled-back-relayed-peer-locked-out.md)
 - [Under ASan, a saturated node with its whole crowd takes over a second to move work to the fallback](whole-crowd-stands-still-under-asan.md)
 - [In a rotation of the key, hundreds of endpoints get `peer_failed` late](wrong-key-fails-late.md)
@@ -24,9 +30,13 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [With 1,024 descriptors a node served about 340 busy peers, and failed the rest](busy-peers-lock-out-the-rest.md)
 - [With a backup that had been compacted, a paused predecessor kept the name after a restore](compacted-backup-gives-name-to-ousted-node.md)
 - [While the name server was silent, a request to etcd took the resolver's whole time](dns-outage-overruns-etcd-timeout.md)
+- [A peer that has dropped root is kept out after a reboot](dropping-root-changes-the-machine-id.md)
+- [A libfabric peer's private first lane was put first, and another node answered](fabric-private-first-lane-is-put-first.md)
 - [A write that a node behind a relay rejected cancelled a sound peer's libfabric fence](fabric-rejection-at-relayed-peer-cancels-others.md)
+- [A selection of lanes and a relay were joined into an address that their node refused](fabric-selection-and-relay-fail-a-sound-peer.md)
 - [`FI_FENCE` did not order what went through another spelling of the same peer](fabric-two-spellings-skip-fence.md)
 - [With 1,024 descriptors, light endpoints to a peer 300 ms away failed with no fault](far-peer-fails-with-1024-descriptors.md)
+- [A peer that is dialled at a floating address is taken for dead when that moves](floating-address-hides-the-peers-own.md)
 - [A silent flood from many addresses doubled the wait in the backlog, and kept out a near member](flood-from-many-addresses-keeps-members-out.md)
 - [On a crowded link, an outage of 0.8 to 1.5 s failed endpoints of a living peer](full-link-fails-peers-after-an-outage.md)
 - [On a full thread, a path that passes only handshakes gives `peer_failed` late](handshakes-alone-put-off-a-crowds-failure.md)
@@ -45,14 +55,16 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After a hung Mooncake peer had been replaced, transfers to its name went on reaching it](mooncake-name-stays-with-ousted-process.md)
 - [After restarts under one name, a Mooncake sender that never probes is refused a living peer's memory](mooncake-restarts-lock-out-living-peer.md)
 - [A Mooncake transfer could take a registration that was made up to half a second after its call](mooncake-takes-registration-after-call.md)
+- [New trains on a full link used their lanes badly, and a first block could take 3 s](new-trains-use-slow-lanes-badly.md)
 - [A paused peer whose card has moved is taken for dead](paused-peer-is-taken-for-dead.md)
 - [Local programs believed a region that another user had planted at the agent's path](planted-region-is-believed.md)
 - [An endpoint deserts a living peer whose first address has moved along with its hardware address](port-id-moves-with-the-card.md)
 - [A node that was short of descriptors never reached a peer that was over 125 ms away](rationed-dials-never-reach-far-peer.md)
 - [With 511 endpoints and 1,024 descriptors, an outage of 1.4 s fails most of them if one lane comes back first](rationed-lanes-miss-a-short-outage.md)
-- [On a ration, the simulator finds `peer_failed` a few milliseconds late](rationed-origin-fails-a-moment-late.md)
+- [On a ration, the simulator finds `peer_failed` late, or a sound lane that is missed](rationed-origin-fails-a-moment-late.md)
 - [An endpoint that meets a rebooted peer on its first lane alone gives `peer_failed` after two seconds, not `peer_restarted` at once](rebooted-peer-gives-peer-failed.md)
 - [A peer that reboots with only its fallback up is refused, and no reset succeeds](rebooted-peer-locked-out-on-the-fallback.md)
+- [An advertised relay that is down passes for the peer's own refusal](relay-refusal-ends-the-doubt.md)
 - [A reset succeeds at the new owner of a peer's first address, and the failed put then lands at the old one](reset-forgets-the-node-that-has-the-work.md)
 - [A peer that restarts with one lane away is locked out, if it is relayed or of wire version 5](restart-with-a-dark-lane-locked-out.md)
 - [After etcd was restored, a node that had lost its name took it back from its living successor](restore-gives-the-name-to-an-ousted-node.md)
@@ -61,10 +73,14 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Enough endpoints on slow pages still fail a node's other peers](slow-readers-use-up-the-stand-ins.md)
 - [One sender on slow links of its own made every other peer rest, though the target's link was idle](slow-sender-makes-others-rest.md)
 - [An endpoint whose small put or atomic meets a slow page of the target fails after two seconds](small-put-fails-on-a-slow-page.md)
+- [A stall of the disk of etcd's leader gave living nodes' names to second nodes](stalled-etcd-disk-gives-away-living-name.md)
+- [A standby with the peer's configuration answers for it as soon as it has one of its addresses](standby-with-same-config-ends-the-doubt.md)
 - [A member that left too much behind had the sessions of honest nodes forgotten first](surplus-forgets-an-honest-session.md)
 - [With 1,024 descriptors and a full link, turns took seconds, and living peers failed with no fault](turns-on-a-full-link-fail-living-peers.md)
 - [In an uneven crowd on a very slow link, more endpoints fail at the limit of 30 s than used to](uneven-crowd-fails-more-at-30s.md)
 - [An outage of 1.2 s failed an endpoint, if what came back was a fallback that it had never used](unused-fallback-waits-for-arp.md)
+- [A write lands after a reset, at a living peer whose old socket has gone to a neighbour](vacated-socket-passes-for-a-restart.md)
+- [A write lands after a reset, at a peer of 13 to 16 lanes](wide-peer-taken-for-dead.md)
 - [A node on wildcards disowned its address once the first card had lost its own](wildcard-disowns-lost-address.md)
 - [On a full link an endpoint's work could stand still for over a second, with no fault](work-stands-still-on-a-full-link.md)
 
@@ -91,6 +107,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After a restore and another start of etcd, a node took its dead predecessor for a successor](second-restore-ousts-the-living-holder.md)
 - [One small put from a slow page stopped the sweep for descriptors, and other endpoints then failed](slow-buffer-stops-the-descriptor-sweep.md)
 - [Small departed endpoints could take a third more than their bound](small-sessions-pass-their-bound.md)
+- [A put of which nothing was written gave `cancelled` in place of its rejection](unread-put-passes-for-begun.md)
 - [After the origin had been stopped, one endpoint's failure failed another whose work had hardly waited](verdict-counts-the-origins-own-stop.md)
 
 ### Deadlines and failover
@@ -115,6 +132,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An idle origin that was paused for a minute got `peer_restarted` from a target at its connection cap](paused-idle-origin-peer-restarted.md)
 - [On a ration, an origin that is paused at every step of a handshake takes its lanes for longer than they are](paused-origin-takes-its-lanes-for-long.md)
 - [A put went round fabric lanes that kept ending, and failed without the sound fallback ever being given it](reissue-circles-fabric-never-fallback.md)
+- [An endpoint that was resting could report `peer_failed` up to 20 ms late](resting-endpoint-fails-a-moment-late.md)
 - [Rests could use up the 30 s in which work has to move](rests-use-up-the-time-to-make-progress.md)
 - [With a round trip of 90 ms, an outage of 1.6 s failed most endpoints of an idle node](short-outage-fails-on-90ms-path.md)
 - [Old answers that a dead target's kernel retransmitted started the two seconds again](stale-answer-delays-peer-failed.md)
@@ -130,6 +148,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [One get from a slow page stopped every thread of its target](one-get-of-a-slow-page-stops-every-thread.md)
 - [Cancelling a thread that sends aborted a C program, and stalled the node in C++](pthread-cancel-aborts-or-stalls-node.md)
 - [`revoke()` of a region that is in memory could wait for another region's slow page](revoke-waits-for-another-regions-page.md)
+- [A doorbell in a slow page failed other peers, if over 64 regions held the word](slow-doorbell-among-many-fails-other-peers.md)
 - [In a rolling upgrade, an upgraded sender got a third of the share of those that were not](upgraded-sender-starves-among-old-ones.md)
 - [`wait_until` slept on, though its counter had moved](waiter-sleeps-through-a-slow-page.md)
 
@@ -144,12 +163,14 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 - [A silent flood fails many of the endpoints that a distant member opens at once](flood-keeps-out-a-members-burst.md)
 - [Held puts of 16 KiB took four times the memory that they were charged for](held-puts-take-four-times-their-bound.md)
+- [`stile agent --insecure=false` listened with no key, if its file said `insecure = true`](insecure-false-is-passed-over.md)
 - [A member that sent wrong keys could delay `revoke()` by seconds](k10-member-delays-revocation.md)
 - [Overlapping snapshots kept `revoke()` waiting](k10-snapshots-hold-up-revoke.md)
 - [Endpoint ids that collide kept a core busy, and the sweeper from its deadlines](k12-colliding-endpoint-ids-stall-the-sweeper.md)
 - [Hellos alone started I/O threads, which stay for good](k13-hellos-start-threads.md)
 - [One lying target slowed an origin's work with every other peer a thousandfold](lying-target-slows-other-peers.md)
 - [A target that announced fewer lanes made the origin read past its list of them](origin-reads-past-its-lane-list.md)
+- [`stile status` and `stile fault` believed another user's socket at the default path](planted-control-socket-is-believed.md)
 - [Another user could still pass off a forged region, by making its directory first](planted-directory-passes-off-a-region.md)
 - [A busy node grew by a buffer for every thread that had stood in for a blocked one](stand-ins-leak-scratch-buffers.md)
 - [Strangers with no key made a node close its members' connections](strangers-close-established-connections.md)
@@ -172,25 +193,32 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After `redirect()`, an endpoint whose connections were up never learnt its peer's lanes again](redirect-never-learns-lanes.md)
 - [An endpoint that was given two of a peer's lanes refused that very process when the second was renumbered](renumbered-peer-is-its-own-neighbour.md)
 - [A hung peer that was restarted on the same ports was refused, if it was dialled by addresses that it does not advertise](restart-on-wildcards-locked-out.md)
+- [A peer of 16 lanes that restarts without one card is locked out](sixteen-lane-restart-locked-out.md)
 - [Two cards that exchanged addresses left a lane down, if the other was named by subnet](swap-with-a-subnet-lane-leaves-one-down.md)
 - [When an address moved from one lane's card to another's, both lanes stayed down](swapped-addresses-take-both-lanes-down.md)
+- [Nodes in two VRFs of one network namespace could pass for each other's restart](vrfs-pass-for-one-namespace.md)
 - [A node on wildcards disowned the addresses that its machine got after it had started](wildcard-disowns-later-addresses.md)
 
 ### Names, etcd and who answers
 
 - [A node that listened on the socket that a living node advertised through NAT took its name at once](advertised-socket-takes-living-nodes-name.md)
+- [After a restore that had lost only its trace, a node ousted a living holder](backup-without-the-trace-ousts-a-holder.md)
 - [A write lands after a reset, if the newcomer has sockets that the peer gave up](choice-keeps-a-given-up-socket.md)
 - [A `NameClaim` kept the name of a node that had been destroyed](claim-outlives-its-node.md)
 - [`connect` with no timeout failed though every member of etcd answered in time](connect-fails-while-every-member-answers.md)
 - [An endpoint made by `connect_like` takes a liar for the named peer](connect-like-forgets-the-named-process.md)
 - [While etcd hung, `Registry::connect` overran its timeout by two seconds for each member](connect-overruns-when-etcd-hangs.md)
+- [After a restore, a node that knew of its loss wrote over its living successor](dead-entry-lets-ousted-node-overwrite-the-holder.md)
 - [With one member of etcd dead and the rest slow, no renewal succeeded](dead-member-and-slow-rest-lose-the-name.md)
 - [An election in etcd passed for a dead node's renewal](election-revives-dead-holder.md)
 - [Certificates that were named by relative paths were lost after `chdir`](etcd-certificates-lost-after-chdir.md)
 - [While etcd hung, a Mooncake sender failed sound transfers to a peer of the release before](etcd-hang-fails-transfers-to-older-engine.md)
+- [A member of etcd given as `a?b:1` was dialled as host `a`, on port 80](etcd-host-is-cut-short.md)
+- [A key for etcd that had a passphrase hung the caller, and took its standard input](etcd-key-with-passphrase-hangs.md)
 - [In an exit handler, each Mooncake transfer waited two seconds for an etcd that hung](exit-handler-waits-for-etcd-each-transfer.md)
 - [A node whose claim had failed went on answering to that name after etcd had given it to another](failed-claim-answers-to-name-for-good.md)
 - [A `publish` that ran out of memory took effect later](failed-publish-appears-later.md)
+- [While some requests to etcd failed, an ousted node never took its vacant name again](flaky-etcd-keeps-a-vacant-name-from-its-node.md)
 - [A write lands after a reset, if two of a peer's floating addresses have moved](floating-addresses-end-the-doubt.md)
 - [A forked child could claim a name with its parent's node](forked-child-takes-parents-name.md)
 - [While a restored etcd refused writes, an ousted node used up its wait, and then took the name](full-etcd-gives-name-to-ousted-node.md)
@@ -199,6 +227,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [While one follower of etcd hung, a second node could take a living node's name](hung-etcd-follower-gives-away-living-name.md)
 - [After etcd's leader had hung, a claimant took the name of a living holder](hung-etcd-leader-gives-away-living-name.md)
 - [A hung member of etcd cost a node that was out of descriptors its name](hung-member-keeps-last-descriptor.md)
+- [Other calls to a registry led its renewals back to a slow member of etcd](late-answer-leads-back-to-a-slow-member.md)
 - [A node on another machine took a living node's name, if one lane was spelt the same](live-name-stolen-by-shared-lane.md)
 - [A peer that has its addresses by local routes is locked out after a restart without one of them](local-routes-hide-a-restart.md)
 - [After etcd lost its data, an ousted node took the name from a successor that had a longer lease](longer-lease-loses-name-to-ousted-node.md)
@@ -209,6 +238,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A holder that woke just as its name was being taken was told that the name was safe](name-taken-inside-safe-until.md)
 - [While etcd was down, an endpoint that was connected by name could not reach its restarted peer](named-endpoint-needs-etcd-after-restart.md)
 - [After a restore of etcd, a node that had had over 16 leases took its own old entry for another's](node-forgets-its-own-old-entry.md)
+- [After a restore, a replaced node kept the name if it changed its lease as its successor looked](note-vanishes-between-two-reads.md)
 - [With a short lease, one hung member of etcd made living nodes lose their names](one-hung-etcd-member-expires-short-lease.md)
 - [One hung member of etcd was enough for Mooncake writes to land in an ousted process](one-hung-etcd-member-keeps-ousted-engine.md)
 - [An endpoint that was given one port could not reach its peer after a restart without that card](one-port-endpoint-refused-after-restart.md)
@@ -217,6 +247,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After etcd lost its data, a node that knew that it had lost its name took it from the living holder](ousted-node-wins-by-its-old-time.md)
 - [A node that began with a paused peer's first address alone answered its reset, and the failed write then landed](outgrown-newcomer-answers-for-a-write-in-doubt.md)
 - [A relayed peer that reboots with only its fallback up is locked out](relayed-peer-locked-out-on-the-fallback.md)
+- [Names that had been released made `list` fail](released-names-break-the-listing.md)
 - [A node whose first card was renumbered refused its peers on all its other lanes](renumbered-first-lane-refuses-peers.md)
 - [A living node lost its name if a card was renumbered and it could not tell etcd](renumbered-holder-loses-its-name.md)
 - [A renumbered node took its name back from the living successor that had its old address](renumbered-node-ousts-its-successor.md)
@@ -232,6 +263,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [While every member of etcd was slow, a living node's name expired](slow-etcd-expires-living-name.md)
 - [A living node's name expired while etcd took 1.7 s for each answer](slow-etcd-still-expires-a-living-name.md)
 - [An agent that was waiting for a dead node's name ignored SIGTERM](stop-ignored-while-claiming.md)
+- [While etcd was slow to grant leases, a claim left one of a day behind at each renewal](trace-leases-pile-up.md)
 - [A node that listened on every address passed for any peer one of whose addresses had moved to its machine](wildcard-neighbour-passes-for-living-peer.md)
 - [A write landed after a reset, at a peer on a wildcard of which one card had moved](wildcard-peer-taken-for-dead.md)
 - [A node that listened on `0.0.0.0` took the name of a living node on its machine's IPv6 address](wildcard-takes-living-ipv6-nodes-name.md)
@@ -270,6 +302,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A port that a firewall closed while its node was running fired no alert](firewalled-port-fires-no-alert.md)
 - [`--etcd-cert-file` without `--etcd-key-file` gave exit status 1](half-a-certificate-is-not-bad-usage.md)
 - [One `stile status` ended an agent that was short of memory](k5-status-request-ends-agent-short-of-memory.md)
+- [`stile_lanes` counted endpoints, so one bad peer fired `StilePortDown` on a sound sender](lane-metric-counts-endpoints.md)
 - [A stall was not in force while a drop with `--after-bytes` was waiting to begin](later-fault-lifts-a-stall.md)
 - [Four connections that sent a byte a second stopped a node's metrics](metrics-held-by-four-slow-clients.md)
 - [More wrong command lines exited with 1 or were let through, and the guide for operators said too much](more-bad-usage-exits-1.md)
@@ -293,22 +326,27 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 - [Under Python, the process ended if memory ran out just as a thread started, or first threw](new-thread-without-memory-ends-python.md)
 - [In Python, an add that was applied raised BadKey, which means that it was not](python-applied-add-raises-rejected.md)
+- [A put of an array over `SharedMemory` sent another mapping's bytes](python-array-over-shared-memory-is-not-kept.md)
 - [`await region.until()` slept for ever if the add came through another node](python-await-misses-another-nodes-add.md)
 - [Tasks that awaited a stuck peer slowed every await on that node](python-await-stuck-peer-slows-others.md)
 - [await kept a descriptor for every endpoint, and failed beyond about 250 peers](python-await-takes-all-descriptors.md)
 - [A multiprocessing child silently lost work that one of its threads had issued](python-child-thread-work-lost-at-exit.md)
 - [Work that Node.close() had cancelled was never reported if its endpoint was closed afterwards](python-close-hides-cancelled-work.md)
 - [A Python node that was closed while another thread started a service on it went on listening](python-closed-node-lives-on.md)
+- [A ctypes union that held Python objects was accepted as plain memory](python-ctypes-union-of-objects-accepted.md)
 - [A daemon thread that was getting a stile.Error aborted the interpreter's normal exit](python-daemon-thread-aborts-exit.md)
+- [`os.exec*` dropped accepted work in silence](python-exec-loses-work.md)
 - [The interpreter's exit did not end while daemon threads kept starting nodes](python-exit-chases-new-nodes.md)
 - [A normal exit could crash while another thread shook hands with etcd](python-exit-crashes-in-tls-to-etcd.md)
 - [A Python call crashed the process if memory ran out as it made one of the module's objects](python-failed-allocation-crashes-in-pybind11.md)
 - [A forked child's registry hung if its parent was looking up etcd's host name](python-forked-child-hangs-in-resolving-etcd.md)
 - [A forked child's registry hung if its parent was shaking hands with etcd](python-forked-child-hangs-in-tls-to-etcd.md)
 - [An interrupt that came as a Python endpoint was dropped cancelled its work, and nothing was logged](python-interrupt-in-del-cancels-work.md)
+- [Work from the last exit handler was lost in silence, if the program had a daemon thread](python-last-exit-handler-loses-work.md)
 - [After one MemoryError, each operation of a Python endpoint got the next one's result](python-memoryerror-shifts-results.md)
 - [A NumPy array that held Python objects was accepted if it also had a timestamp](python-object-array-accepted.md)
 - [At the limit of threads, a registry's calls and Mooncake's transfers raised `RuntimeError`](python-registry-raises-runtime-error-without-threads.md)
+- [A child that was forked by a thread never ended once it had a node](python-threads-child-never-ends.md)
 - [`with endpoint` ended normally for work that had failed, once the main thread had ended](python-with-endpoint-hides-failure.md)
 
 ### Mooncake
@@ -360,8 +398,10 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A Mooncake peer's pause of 0.8 s failed a sound transfer, and let part of a bad one land](mooncake-short-pause-uses-stale-keys.md)
 - [While every member of etcd was slow, the first Mooncake transfer to a living peer failed](mooncake-slow-etcd-fails-first-transfer.md)
 - [On a slow path, a Mooncake write landed in a registration made well after its half second](mooncake-slow-path-takes-later-registration.md)
+- [Transfers to a busy Mooncake peer stopped for three seconds each time that etcd came back](mooncake-transfers-stop-as-etcd-returns.md)
 - [With one Mooncake peer under two names, a failed write's bytes landed on a later write that returned 0](mooncake-two-names-late-bytes.md)
 - [A Mooncake transfer that waited for a slow peer used the next request's local buffer](mooncake-waiting-transfer-takes-next-buffer.md)
+- [Each idle Mooncake sender had etcd list every released name once a second](mooncake-watch-lists-released-names.md)
 - [A Mooncake peer of wire version 5 that gained a lane was taken to have been replaced](mooncake-watch-takes-a-new-lane-for-a-successor.md)
 - [After a restore of etcd, transfers to a living Mooncake peer fail for some seconds](restored-predecessor-fails-a-mooncake-peer.md)
 
@@ -388,6 +428,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Each further endpoint that wrote to a dead, reinserted peer put off the failure of all the others](fabric-leftover-reset-restarts-deadline.md)
 - [After `fi_enable`, a fenced add by a node's old name passed the block that was tried again by its new one](fabric-lookalike-forgotten-after-enable.md)
 - [With hundreds of libfabric addresses, new regions and removals held the domain's lock for seconds](fabric-many-addresses-hold-the-lock.md)
+- [Thousands of libfabric indices of one node took eight times the memory](fabric-many-indices-take-memory.md)
 - [Hundreds of libfabric fences that waited for another address failed late](fabric-many-waiting-fences-fail-late.md)
 - [Once a selection of a peer's lanes had been used, its whole address failed with those lanes](fabric-narrow-spelling-takes-whole-name.md)
 - [A neighbour that had taken a peer's old port stayed one peer with it](fabric-neighbour-stays-merged.md)
@@ -396,6 +437,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Two nodes of the last release that list one private lane first are one libfabric peer](fabric-old-release-nodes-with-one-private-lane-are-one-peer.md)
 - [A neighbour whose only lane was a peer's old port stayed one peer with it](fabric-one-lane-neighbour-stays-merged.md)
 - [Running out of memory in a call of the libfabric provider ended the process](fabric-out-of-memory-ends-process.md)
+- [Nodes that list one private lane, each given with a relay, were made one peer](fabric-private-lane-and-relay-merge-nodes.md)
 - [`fi_cq_readerr` wrote to freed memory when an entry was used twice](fabric-readerr-writes-freed-memory.md)
 - [After a peer was removed and inserted again, a failed write landed on later, confirmed ones](fabric-reinserted-peer-old-write-lands.md)
 - [A vectored write or an atomic of several words was rejected, yet applied in part](fabric-rejected-call-partly-applied.md)
@@ -409,9 +451,11 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After `fi_enable`, a libfabric operation could wait for ever](fabric-spare-peer-hangs-after-enable.md)
 - [Joining a node's old address to one of its new lanes made an address that it refused](fabric-stale-name-spoils-a-lone-lane.md)
 - [With addresses from before a restart, fenced flags stood over failed blocks](fabric-stale-spellings-pass-failed-blocks.md)
+- [A standby behind a relay ended the doubt over a libfabric write, if the node's own lanes were given too](fabric-standby-beside-a-private-lane-ends-the-doubt.md)
 - [A failed libfabric write landed on a confirmed one, once a standby had answered for its node](fabric-standby-ends-the-doubt.md)
 - [One stuck peer took all of a domain's room](fabric-stuck-peer-takes-domain.md)
 - [`FI_FENCE` did not order a whole name and one of its lanes, if another of its lanes was used first](fabric-third-spelling-skips-fence.md)
+- [A libfabric signal passed a failed block by a relay that had been turned to its node](fabric-turned-relay-skips-fence.md)
 - [Two nodes that listed one private address first were made one peer](fabric-two-nodes-told-alike-are-merged.md)
 - [Two nodes whose whole names began with one private address were made one peer](fabric-whole-names-with-one-private-lane-are-one-peer.md)
 - [A region with `FI_REMOTE_WRITE` alone could be read by fetching atomics](fabric-write-only-region-is-read.md)
