@@ -150,6 +150,7 @@ These fixes came between 2128e0a and that.
 | [Idle Mooncake peers](bugs/mooncake-name-stays-with-ousted-process.md) | With etcd, one more thread, and a question to each every five minutes. With over seven peers of wire version 5, a listing of up to 128 names each second |
 | [A lane that trickles](bugs/trickling-lane-keeps-its-share.md) | If its socket then fills at a fence, its work may be copied once for nothing |
 | [Stops in a handshake](bugs/rationed-origin-fails-a-moment-late.md) | An unmeasured lane of over 600 ms may be given up in its first handshake, if the origin was stopped for longer than that |
+| [Lanes that lead nowhere](bugs/ration-misses-the-fallback-on-a-broken-mtu.md) | On a ration, once a lane has connected in a silence, a fabric lane that comes back may wait for one turn of the fallback. If it is that same lane, it may wait for a turn or a glance of each other |
 | [A completed reset](bugs/completed-reset-is-no-progress.md) | Where only handshakes pass, work behind a reset fails 2 s after that completed, not 2 s after it was issued |
 
 ## Formats and behaviour

@@ -277,8 +277,11 @@ void Origin::tend_lanes(Instant now, Duration late) {
   // No news comes of a peer that is heard.
   if (!is_in_doubt(now)) scouts().forget_news();
   if (!is_resting() && detector_.needs_report(now)) paths_.probe_all(now);
-  std::optional<Instant> next = rationer_.tend(
-      {.now = now, .waiting_since = stuck_since(), .due_at = clock_.due_at(), .late = late});
+  std::optional<Instant> next = rationer_.tend({.now = now,
+                                                .waiting_since = stuck_since(),
+                                                .silent_since = clock_.since_but_for_stops(),
+                                                .due_at = clock_.due_at(),
+                                                .late = late});
   if (!next) {
     dialer_.tend(now, stuck_since(), detector_.probe_timeout());
     next = scouts().send(now);

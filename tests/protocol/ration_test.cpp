@@ -193,6 +193,50 @@ TEST_F(RationedFirstContact, APortThatHasAnsweredAnotherEndpointHasTimeToAnswerT
   EXPECT_FALSE(far.is_closed());
 }
 
+/// Its fabric lanes connect and lead nowhere, and other endpoints keep finding those ports open.
+class RationedAmongMuteLanes : public RationedFirstContact {
+ protected:
+  static constexpr unsigned kFallback = 3;
+  static constexpr Duration kRoundTrip = 120ms;
+
+  /// Until the fallback is dialled, or the peer has failed. The first `open` ports have news.
+  void take_turns(unsigned open) {
+    while (dials(kFallback) == 0 && !origin.failure()) {
+      for (const OriginEnd& end : ends) {
+        if (!end.is_closed() && !end.channel->has_connected() &&
+            now - end.channel->dialled_at >= kRoundTrip) {
+          origin.handle_connected(*end.channel, now);
+          turns.push_back(end.lane);
+        }
+      }
+      for (std::uint8_t at = 0; at < open && now + kStep >= origin.deadline(); ++at)
+        origin.handle_news(LaneId{at}, {.back_at = now, .round_trip = kRoundTrip}, now + kStep);
+      advance(kStep);
+    }
+  }
+
+  std::vector<unsigned> turns;  ///< The lanes that have connected, in order.
+};
+
+TEST_F(RationedAmongMuteLanes, TriesTheFallbackWithTimeLeftForAHandshake) {
+  const Instant due_at = now + kPeerDeadline;
+  take_turns(3);
+  ASSERT_EQ(dials(kFallback), 1U);
+  EXPECT_LE(now + 4 * kRoundTrip, due_at);
+  // Their news does not cut its glance short.
+  OriginEnd& glance = lane(kFallback);
+  origin.handle_news(LaneId{0}, {.back_at = now}, now);
+  origin.handle_lanes({false, false, false, true}, now);
+  run();
+  EXPECT_FALSE(glance.is_closed());
+}
+
+TEST_F(RationedAmongMuteLanes, TriesItSecondIfItHasAnsweredAnotherEndpoint) {
+  take_turns(4);
+  EXPECT_EQ(dials(kFallback), 1U);
+  EXPECT_THAT(turns, SizeIs(1));
+}
+
 TEST(AnOrigin, ThatWasStoppedInBothStepsOfAHandshakeDoesNotTakeThatForTheRoundTrip) {
   OriginRig rig;
   rig.challenged = false;

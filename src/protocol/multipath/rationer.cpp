@@ -241,7 +241,7 @@ Instant Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind k
   const auto takes_turns = [&](const auto& channel) {
     return !channel->is_closed() && !channel->is_extra() && channel.get() != kept;
   };
-  if (kind == Kind::any) make_way();
+  if (kind == Kind::any) make_way(times);
   std::size_t count = kept != nullptr && !kept->is_closed() ? 1 : 0;
   for (const auto& channel : paths_.channels()) count += takes_turns(channel) ? 1 : 0;
 
@@ -295,12 +295,49 @@ Instant Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind k
   return next;
 }
 
-// A lane whose port has come back takes the turn of those that nothing speaks for.
-void Rationer::make_way() {
+// We have connected by it in this silence.
+bool Rationer::led_nowhere(const Path& lane, const Times& times) const {
+  return paths_.dials(lane).reached_at > times.silent_since;
+}
+
+// A lane whose port has come back takes the turn of those that nothing speaks for. But one that has
+// led nowhere can wait for a glance to end.
+void Rationer::make_way(const Times& times) {
   if (std::ranges::none_of(paths_.lanes(), &Path::beckons)) return;
+  const bool hurry = std::ranges::any_of(
+      paths_.lanes(), [&](const Path& lane) { return lane.beckons && !led_nowhere(lane, times); });
   for (const auto& channel : paths_.channels()) {
-    if (!channel->has_connected() && channel->turn != Turn::promising) paths_.hang_up(*channel);
+    if (channel->has_connected() || channel->turn == Turn::promising) continue;
+    if (hurry || channel->turn != Turn::glance) paths_.hang_up(*channel);
   }
+}
+
+// A port that passes handshakes and nothing else beckons again every second, for as long as other
+// endpoints dial it, and a few such would take every turn. So before a lane that has led nowhere
+// goes first again, each that has not connected has a glance.
+OriginChannel* Rationer::dial_for_news(const Times& times) {
+  const Instant now = times.now;
+  Instant reached_at{};
+  for (const Path& lane : paths_.lanes())
+    reached_at = std::max(reached_at, paths_.dials(lane).reached_at);
+  // What ails one fabric lane is likely to ail the others.
+  const Kind first = reached_at > times.silent_since ? Kind::fallback : Kind::any;
+  const auto demerits = [&](const Path& lane) {
+    return led_nowhere(lane, times) ? 2 : is_of(first, lane) ? 0 : 1;
+  };
+  Path* best = nullptr;
+  for (Path& lane : paths_.lanes()) {
+    if (!lane.beckons || !may_dial(lane, now)) continue;
+    if (best == nullptr || demerits(lane) < demerits(*best)) best = &lane;
+  }
+  if (best == nullptr) return nullptr;
+  if (!led_nowhere(*best, times)) return dial(*best, Turn::promising, now);
+  for (Path& lane : paths_.lanes()) {
+    const bool passed_over =
+        !led_nowhere(lane, times) && paths_.dials(lane).dialled_at < reached_at;
+    if (passed_over && may_dial(lane, now)) return dial(lane, Turn::glance, now);
+  }
+  return dial(*best, Turn::promising, now);
 }
 
 void Rationer::begin_round(std::size_t first_lane) {
@@ -316,9 +353,7 @@ void Rationer::begin_round(std::size_t first_lane) {
 // fallbacks come last. After that their place varies, so that a crowd is always trying every port.
 OriginChannel* Rationer::dial_any(const Times& times) {
   const Instant now = times.now;
-  for (Path& lane : paths_.lanes()) {
-    if (lane.beckons && may_dial(lane, now)) return dial(lane, Turn::promising, now);
-  }
+  if (OriginChannel* const channel = dial_for_news(times)) return channel;
   const auto lanes = static_cast<std::uint8_t>(paths_.lanes().size());
   if (glances_left_ == 0) shift_ = seed_;
   if (glances_left_ == 0 && now >= last_rounds_from(times.due_at)) glances_left_ = lanes;

@@ -29,8 +29,9 @@ class Rationer {
   struct Times {
     Instant now;
     Instant waiting_since;
-    Instant due_at;  ///< When the two seconds are over.
-    Duration late;   ///< Our timer.
+    Instant silent_since;  ///< However long we have been stopped since.
+    Instant due_at;        ///< When the two seconds are over.
+    Duration late;         ///< Our timer.
   };
   /// As Dialer::tend(). Returns when the next turn ends, or nothing if it leaves all to the Dialer.
   [[nodiscard]] std::optional<Instant> tend(const Times& times);
@@ -63,7 +64,9 @@ class Rationer {
   [[nodiscard]] Instant end_of_turn(const OriginChannel& channel, Kind kind,
                                     const Times& times) const;
   Instant take_turns(std::size_t most, const OriginChannel* kept, Kind kind, const Times& times);
-  void make_way();
+  [[nodiscard]] bool led_nowhere(const Path& lane, const Times& times) const;
+  void make_way(const Times& times);
+  OriginChannel* dial_for_news(const Times& times);
   void begin_round(std::size_t first_lane);
   OriginChannel* dial_any(const Times& times);
   OriginChannel* dial_either(bool fallback, Rota& rota, Instant now);
