@@ -152,6 +152,7 @@ These fixes came between 2128e0a and that.
 | [A lane that trickles](bugs/trickling-lane-keeps-its-share.md) | If its socket then fills at a fence, its work may be copied once for nothing |
 | [Stops in a handshake](bugs/rationed-origin-fails-a-moment-late.md) | An unmeasured lane of over 600 ms may be given up in its first handshake, if the origin was stopped for longer than that |
 | [Lanes that all trickle](bugs/new-trains-use-slow-lanes-badly.md) | A lane may hold one piece beyond the window. An untried lane beside a slow one needs a round trip more to get going. A lane that needs over 300 ms for a piece is hedged sooner |
+| [Lanes that lead nowhere](bugs/ration-misses-the-fallback-on-a-broken-mtu.md) | On a ration, once a lane has connected in a silence, a fabric lane that comes back may wait for one turn of the fallback. If it is that same lane, it may wait for a turn or a glance of each other |
 | [A completed reset](bugs/completed-reset-is-no-progress.md) | Where only handshakes pass, work behind a reset fails 2 s after that completed, not 2 s after it was issued |
 
 ## Formats and behaviour
