@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 16 are open, 57 fixed in part and 338 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 15 are open, 58 fixed in part and 338 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -17,7 +17,6 @@ The README's [known issues](../../README.md#known-issues) ranks what is left. Ea
 - [A dropped Mooncake engine's failed write can land on a new engine's](mooncake-dropped-engines-write-lands-late.md)
 - [The end of `with Pool()` kills workers that still have work](python-pool-is-terminated-with-work.md)
 - [The mapping under a tensor can be closed while the tensor is in use](python-tensor-does-not-keep-its-mapping.md)
-- [On a ration and a busy machine, endpoints fail beside a sound fallback if the fabric's MTU is broken](ration-misses-the-fallback-on-a-broken-mtu.md)
 - [A peer on loopback behind relays is locked out after a rollback, while one lane is dark](rolled-back-relayed-peer-locked-out.md)
 - [Under ASan, a saturated node with its whole crowd takes over a second to move work to the fallback](whole-crowd-stands-still-under-asan.md)
 - [In a rotation of the key, hundreds of endpoints get `peer_failed` late](wrong-key-fails-late.md)
@@ -59,6 +58,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A paused peer whose card has moved is taken for dead](paused-peer-is-taken-for-dead.md)
 - [Local programs believed a region that another user had planted at the agent's path](planted-region-is-believed.md)
 - [An endpoint deserts a living peer whose first address has moved along with its hardware address](port-id-moves-with-the-card.md)
+- [On a ration and a busy machine, endpoints fail beside a sound fallback if the fabric's MTU is broken](ration-misses-the-fallback-on-a-broken-mtu.md)
 - [A node that was short of descriptors never reached a peer that was over 125 ms away](rationed-dials-never-reach-far-peer.md)
 - [With 511 endpoints and 1,024 descriptors, an outage of 1.4 s fails most of them if one lane comes back first](rationed-lanes-miss-a-short-outage.md)
 - [On a ration, the simulator finds `peer_failed` late, or a sound lane that is missed](rationed-origin-fails-a-moment-late.md)
