@@ -117,11 +117,12 @@ These fixes came between 2128e0a and that.
 | [Lanes left out, and relays that are down](bugs/reset-forgets-the-node-that-has-the-work.md) | With a write in doubt, a standby on another machine needs the addresses of the lanes that an endpoint does not use too, and to answer at all its relays, and at any address of the peer that is dialled and not advertised |
 | [A lane that the peer never had](bugs/lane-peer-never-had-locks-out.md) | It no longer guards a write in doubt against a node that has the peer's card, host name and whole address |
 | [A socket that was given up](bugs/vacated-socket-passes-for-a-restart.md) | A descriptor for each of a node's last 16. While that node lives, a restart of the socket's new owner is not known by its port id |
-| [Peers of 13 to 16 lanes](bugs/wide-peer-taken-for-dead.md) | With a write in doubt, a lane that such a peer does not list keeps out a container that is made anew. With 16, refusals no longer let a standby in |
+| [Peers of 13 to 16 lanes](bugs/wide-peer-taken-for-dead.md) | With a write in doubt, a lane that such a peer does not list keeps out a container that is made anew. With 16, refusals no longer let a standby in. Both hold only for a peer of 0.2.1 |
+| [A restart with 16 lanes](bugs/sixteen-lane-restart-locked-out.md) | Wire version 8. A node of over 12 lanes sends 120 bytes more in each handshake |
 | [VRFs](bugs/vrfs-pass-for-one-namespace.md) | A node in a VRF that is upgraded from 0.2.1 with a write in doubt needs all of its addresses |
 | [A standby with the peer's configuration](bugs/standby-with-same-config-ends-the-doubt.md) | With a write in doubt, resets fail at a container made anew, or a standby, while one of its advertised relays or of the addresses that it lacks is dark, and at a successor of wire version 5 while any lane is. With 0.2.1 they succeeded. Some reboots and lookups take 0.5 s longer |
 | [A relay to a wildcard](bugs/relay-refusal-ends-the-doubt.md) | A few system calls a handshake, for each lane whose advertised address is on no interface and has the lane's own port |
-| [A floating address](bugs/floating-address-hides-the-peers-own.md) | With a write in doubt at a peer that was dialled only there, resets fail at a standby that gets it, though the peer is dead. With 0.2.1 they succeeded |
+| [A floating address](bugs/floating-address-hides-the-peers-own.md) | With a write in doubt at a peer that was dialled there in place of one of its own addresses, resets fail at a standby that gets it, though the peer is dead. With 0.2.1 they succeeded |
 | [An unlisted lane](bugs/wildcard-peer-taken-for-dead.md) | With a write in doubt and such a lane dark, resets fail at the successor of a peer that was of an earlier release or on a wildcard. With 0.2.0 they succeeded |
 | [A node with one later lane](bugs/late-starter-passes-for-living-peer.md) | A new endpoint does not take it for the peer while some machine answers at one of the peer's other addresses |
 | [The process behind a name](bugs/member-joins-anothers-session.md) | One more key in etcd. A restart between `connect` and the first operation gives `peer_restarted` |
@@ -150,6 +151,8 @@ These fixes came between 2128e0a and that.
 | [Idle Mooncake peers](bugs/mooncake-name-stays-with-ousted-process.md) | With etcd, one more thread, and a question to each every five minutes. With over seven peers of wire version 5, a listing of up to 128 names each second |
 | [A lane that trickles](bugs/trickling-lane-keeps-its-share.md) | If its socket then fills at a fence, its work may be copied once for nothing |
 | [Stops in a handshake](bugs/rationed-origin-fails-a-moment-late.md) | An unmeasured lane of over 600 ms may be given up in its first handshake, if the origin was stopped for longer than that |
+| [Lanes that all trickle](bugs/new-trains-use-slow-lanes-badly.md) | A lane may hold one piece beyond the window. An untried lane beside a slow one needs a round trip more to get going. A lane that needs over 300 ms for a piece is hedged sooner |
+| [Lanes that lead nowhere](bugs/ration-misses-the-fallback-on-a-broken-mtu.md) | On a ration, once a lane has connected in a silence, a fabric lane that comes back may wait for one turn of the fallback. If it is that same lane, it may wait for a turn or a glance of each other |
 | [A completed reset](bugs/completed-reset-is-no-progress.md) | Where only handshakes pass, work behind a reset fails 2 s after that completed, not 2 s after it was issued |
 | [A dropped Mooncake engine's writes](bugs/mooncake-dropped-engines-write-lands-late.md) | With a write in doubt, a drop takes up to half a second. If the peer is silent, the process cannot write to those bytes until the peer registers them anew, and remembers them for good |
 | [A pool's tasks](bugs/python-pool-is-terminated-with-work.md) | A task's result waits for its worker's work, so that no longer overlaps the next task. A failure is logged then, even if a later task would have waited for it |
