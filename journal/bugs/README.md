@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 15 are open, 58 fixed in part and 338 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 13 are open, 58 fixed in part and 344 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -14,9 +14,7 @@ The README's [known issues](../../README.md#known-issues) ranks what is left. Ea
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
 - [A peer that has started with only a later card is kept out while another machine has its first address](later-card-kept-out-by-a-stranger.md)
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
-- [A dropped Mooncake engine's failed write can land on a new engine's](mooncake-dropped-engines-write-lands-late.md)
-- [The end of `with Pool()` kills workers that still have work](python-pool-is-terminated-with-work.md)
-- [The mapping under a tensor can be closed while the tensor is in use](python-tensor-does-not-keep-its-mapping.md)
+- [A Mooncake peer that is late with its renewals makes transfers wait, or fail](mooncake-wait-outlasts-a-cut-off-peers-name.md)
 - [A peer on loopback behind relays is locked out after a rollback, while one lane is dark](rolled-back-relayed-peer-locked-out.md)
 - [Under ASan, a saturated node with its whole crowd takes over a second to move work to the fallback](whole-crowd-stands-still-under-asan.md)
 - [In a rotation of the key, hundreds of endpoints get `peer_failed` late](wrong-key-fails-late.md)
@@ -335,17 +333,22 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A Python node that was closed while another thread started a service on it went on listening](python-closed-node-lives-on.md)
 - [A ctypes union that held Python objects was accepted as plain memory](python-ctypes-union-of-objects-accepted.md)
 - [A daemon thread that was getting a stile.Error aborted the interpreter's normal exit](python-daemon-thread-aborts-exit.md)
+- [An exec in a Python signal handler hung for good](python-exec-hangs-in-a-signal-handler.md)
 - [`os.exec*` dropped accepted work in silence](python-exec-loses-work.md)
 - [The interpreter's exit did not end while daemon threads kept starting nodes](python-exit-chases-new-nodes.md)
 - [A normal exit could crash while another thread shook hands with etcd](python-exit-crashes-in-tls-to-etcd.md)
 - [A Python call crashed the process if memory ran out as it made one of the module's objects](python-failed-allocation-crashes-in-pybind11.md)
+- [A Python call that raised kept its caller from closing the memory](python-failed-call-keeps-the-mapping.md)
 - [A forked child's registry hung if its parent was looking up etcd's host name](python-forked-child-hangs-in-resolving-etcd.md)
 - [A forked child's registry hung if its parent was shaking hands with etcd](python-forked-child-hangs-in-tls-to-etcd.md)
 - [An interrupt that came as a Python endpoint was dropped cancelled its work, and nothing was logged](python-interrupt-in-del-cancels-work.md)
 - [Work from the last exit handler was lost in silence, if the program had a daemon thread](python-last-exit-handler-loses-work.md)
 - [After one MemoryError, each operation of a Python endpoint got the next one's result](python-memoryerror-shifts-results.md)
 - [A NumPy array that held Python objects was accepted if it also had a timestamp](python-object-array-accepted.md)
+- [The end of `with Pool()` kills workers that still have work](python-pool-is-terminated-with-work.md)
 - [At the limit of threads, a registry's calls and Mooncake's transfers raised `RuntimeError`](python-registry-raises-runtime-error-without-threads.md)
+- [The mapping under a tensor can be closed while the tensor is in use](python-tensor-does-not-keep-its-mapping.md)
+- [A thread's child had its nodes closed while a thread was using them](python-threads-child-closes-under-a-thread.md)
 - [A child that was forked by a thread never ended once it had a node](python-threads-child-never-ends.md)
 - [`with endpoint` ended normally for work that had failed, once the main thread had ended](python-with-endpoint-hides-failure.md)
 
@@ -363,6 +366,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Dropping a copy of a Mooncake engine stopped the original](mooncake-dropped-copy-stops-the-engine.md)
 - [A dropped Mooncake engine went on serving while another thread was listing all work](mooncake-dropped-engine-is-held-by-a-list.md)
 - [After one failed transfer, a dropped Mooncake engine went on letting peers write to its memory](mooncake-dropped-engine-keeps-serving.md)
+- [A dropped Mooncake engine's failed write can land on a new engine's](mooncake-dropped-engines-write-lands-late.md)
 - [With a limit on threads, one stall of etcd failed sound Mooncake transfers](mooncake-etcd-stall-fails-transfers-at-thread-limit.md)
 - [One stall of etcd left a Mooncake engine with many threads without descriptors, for good](mooncake-etcd-stall-takes-all-descriptors.md)
 - [The interpreter's exit cancelled a Mooncake write that a thread had submitted](mooncake-exit-cancels-transfers.md)
