@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 13 are open, 58 fixed in part and 344 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 13 are open, 60 fixed in part and 342 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -47,6 +47,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A peer that restarted with one card stops answering to its old address when another comes up renumbered](late-starter-disowns-its-old-address.md)
 - [A node that started with one card, at an address that had been a later lane of a living peer, passed for that peer](late-starter-passes-for-living-peer.md)
 - [Whoever had one of a peer's old ports could make a put complete without landing](member-joins-anothers-session.md)
+- [A dropped Mooncake engine's failed write can land on a new engine's](mooncake-dropped-engines-write-lands-late.md)
 - [A Mooncake peer that etcd had been answering slowly got no transfers in an outage](mooncake-far-peer-fails-in-outage.md)
 - [After a restore of etcd, a first Mooncake write landed in a process that had lost the name](mooncake-first-write-after-restore-lands-in-ousted-process.md)
 - [After a hung Mooncake peer had been replaced, transfers to its name went on reaching it](mooncake-name-stays-with-ousted-process.md)
@@ -56,6 +57,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A paused peer whose card has moved is taken for dead](paused-peer-is-taken-for-dead.md)
 - [Local programs believed a region that another user had planted at the agent's path](planted-region-is-believed.md)
 - [An endpoint deserts a living peer whose first address has moved along with its hardware address](port-id-moves-with-the-card.md)
+- [The mapping under a tensor can be closed while the tensor is in use](python-tensor-does-not-keep-its-mapping.md)
 - [On a ration and a busy machine, endpoints fail beside a sound fallback if the fabric's MTU is broken](ration-misses-the-fallback-on-a-broken-mtu.md)
 - [A node that was short of descriptors never reached a peer that was over 125 ms away](rationed-dials-never-reach-far-peer.md)
 - [With 511 endpoints and 1,024 descriptors, an outage of 1.4 s fails most of them if one lane comes back first](rationed-lanes-miss-a-short-outage.md)
@@ -347,7 +349,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A NumPy array that held Python objects was accepted if it also had a timestamp](python-object-array-accepted.md)
 - [The end of `with Pool()` kills workers that still have work](python-pool-is-terminated-with-work.md)
 - [At the limit of threads, a registry's calls and Mooncake's transfers raised `RuntimeError`](python-registry-raises-runtime-error-without-threads.md)
-- [The mapping under a tensor can be closed while the tensor is in use](python-tensor-does-not-keep-its-mapping.md)
 - [A thread's child had its nodes closed while a thread was using them](python-threads-child-closes-under-a-thread.md)
 - [A child that was forked by a thread never ended once it had a node](python-threads-child-never-ends.md)
 - [`with endpoint` ended normally for work that had failed, once the main thread had ended](python-with-endpoint-hides-failure.md)
@@ -366,7 +367,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Dropping a copy of a Mooncake engine stopped the original](mooncake-dropped-copy-stops-the-engine.md)
 - [A dropped Mooncake engine went on serving while another thread was listing all work](mooncake-dropped-engine-is-held-by-a-list.md)
 - [After one failed transfer, a dropped Mooncake engine went on letting peers write to its memory](mooncake-dropped-engine-keeps-serving.md)
-- [A dropped Mooncake engine's failed write can land on a new engine's](mooncake-dropped-engines-write-lands-late.md)
 - [With a limit on threads, one stall of etcd failed sound Mooncake transfers](mooncake-etcd-stall-fails-transfers-at-thread-limit.md)
 - [One stall of etcd left a Mooncake engine with many threads without descriptors, for good](mooncake-etcd-stall-takes-all-descriptors.md)
 - [The interpreter's exit cancelled a Mooncake write that a thread had submitted](mooncake-exit-cancels-transfers.md)

@@ -1,6 +1,6 @@
 # A dropped Mooncake engine's failed write can land on a new engine's
 
-**Status:** fixed within one process, at the price of a lock-out. It is open for a sender that restarts.
+**Status:** fixed in part: within one process, at the price of a lock-out. It is open for a sender that restarts.
 
 **Found by** independent testing of the Python package.
 

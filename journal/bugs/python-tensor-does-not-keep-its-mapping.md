@@ -1,6 +1,6 @@
 # The mapping under a tensor can be closed while the tensor is in use
 
-**Status:** fixed for tensors that NumPy exports, and for arrays that `np.from_dlpack` makes of those. It is open for other makers' tensors, such as torch's.
+**Status:** fixed in part: for tensors that NumPy exports, and for arrays that `np.from_dlpack` makes of those. It is open for other makers' tensors, such as torch's.
 
 **Found by** independent testing of the Python package.
 
