@@ -123,6 +123,7 @@ These fixes came between 2128e0a and that.
 | [A standby with the peer's configuration](bugs/standby-with-same-config-ends-the-doubt.md) | With a write in doubt, resets fail at a container made anew, or a standby, while one of its advertised relays or of the addresses that it lacks is dark, and at a successor of wire version 5 while any lane is. With 0.2.1 they succeeded. Some reboots and lookups take 0.5 s longer |
 | [A relay to a wildcard](bugs/relay-refusal-ends-the-doubt.md) | A few system calls a handshake, for each lane whose advertised address is on no interface and has the lane's own port |
 | [A floating address](bugs/floating-address-hides-the-peers-own.md) | With a write in doubt at a peer that was dialled there in place of one of its own addresses, resets fail at a standby that gets it, though the peer is dead. With 0.2.1 they succeeded |
+| [And a public one](bugs/floating-address-of-a-peer-behind-nat.md) | The same, if the peer was dialled past a relay or public address that it advertised, and its successor advertises another. An endpoint is 24 bytes larger |
 | [An unlisted lane](bugs/wildcard-peer-taken-for-dead.md) | With a write in doubt and such a lane dark, resets fail at the successor of a peer that was of an earlier release or on a wildcard. With 0.2.0 they succeeded |
 | [A node with one later lane](bugs/late-starter-passes-for-living-peer.md) | A new endpoint does not take it for the peer while some machine answers at one of the peer's other addresses |
 | [The process behind a name](bugs/member-joins-anothers-session.md) | One more key in etcd. A restart between `connect` and the first operation gives `peer_restarted` |

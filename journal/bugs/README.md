@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 13 are open, 60 fixed in part and 342 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 13 are open, 61 fixed in part and 342 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -33,6 +33,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A selection of lanes and a relay were joined into an address that their node refused](fabric-selection-and-relay-fail-a-sound-peer.md)
 - [`FI_FENCE` did not order what went through another spelling of the same peer](fabric-two-spellings-skip-fence.md)
 - [With 1,024 descriptors, light endpoints to a peer 300 ms away failed with no fault](far-peer-fails-with-1024-descriptors.md)
+- [A peer that advertises a public address is taken for dead when its floating one moves](floating-address-of-a-peer-behind-nat.md)
 - [A peer that is dialled at a floating address is taken for dead when that moves](floating-address-hides-the-peers-own.md)
 - [A silent flood from many addresses doubled the wait in the backlog, and kept out a near member](flood-from-many-addresses-keeps-members-out.md)
 - [On a crowded link, an outage of 0.8 to 1.5 s failed endpoints of a living peer](full-link-fails-peers-after-an-outage.md)

@@ -1,6 +1,6 @@
 # A peer that is dialled at a floating address is taken for dead when that moves
 
-**Status:** fixed in part: not for a peer of 0.2.0 or earlier, or of 0.2.1 with 16 lanes. 0.2.1 has it too.
+**Status:** fixed in part: not if the standby lists the address of a peer of 0.2.0 or earlier, or of 0.2.1 with 16 lanes. 0.2.1 has it too.
 
 **Found by** independent testing of the core.
 
@@ -15,6 +15,6 @@ A first fix kept one address, and only if no listed lane was dialled. Independen
 **Cost.** Such an address is not dialled, so nothing shows when the peer is dead. With a write in doubt, resets fail at a standby that lacks it, even if the lanes that are dialled refuse, until `connect` or `redirect`. With 0.2.1 they succeeded.
 A restart, a reboot, and a container that is made anew with both addresses are taken as before.
 
-**What is left.** A peer that tells no port ids does not say whether it has what it advertises. To count that anyway would keep out a container that is made anew behind the same public address.
+**What is left.** A peer that tells no port ids does not say whether it has what it advertises. To count that anyway would keep out a container that is made anew behind the same public address. So a newcomer [need only list it](floating-address-of-a-peer-behind-nat.md).
 
 **Test.** `FloatingAliasTimed.No*` and `PartlyFloatingTimed.*` in tests/ports/identity_test.cpp fail without the fix, and `…KnownIssue…` shows its cost. What is left looks to the origin as `PutInDoubtTimed.KnownIssueAResetSucceedsAtOneThatHasThemAll` does.

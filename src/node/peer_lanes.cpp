@@ -102,15 +102,17 @@ void PeerLanes::adopt(PeerLanes&& fresh) {
   if (relayed_lanes_ != 0) relayed_lanes_ = ~LaneSet{0};  // Which they are now is not known.
   forget_neighbour();
   alias_ = relay_ = behind_relay_ = {};
-  if (!has_host_of(layout_.anchor, given())) homes_ = {};
+  if (!has_host_of(layout_.anchor, given())) homes_ = fronts_ = {};
   layout_ = std::move(fresh.layout_);
 }
 
 void PeerLanes::adopt(Layout&& layout) noexcept {
   layout_ = std::move(layout);
   undialled_ = {};
-  std::erase_if(homes_.lanes, [&](const LaneAddress& lane) { return dials_host_of(lane.socket); });
-  if (homes_.lanes.empty()) homes_ = {};
+  for (Address* kept : {&homes_, &fronts_}) {
+    std::erase_if(kept->lanes, [&](const LaneAddress& lane) { return dials_host_of(lane.socket); });
+    if (kept->lanes.empty()) *kept = {};
+  }
 }
 
 Address PeerLanes::within_reach(Address told) const {
@@ -196,7 +198,8 @@ Status PeerLanes::object_to(const SocketAddress& dialled, const lanes::Answerer&
   const LaneSet apart = lanes_apart(dialled, held);
   // Where the peer may still be. Silence shows nothing, and a relay refuses when it is down itself.
   const LaneSet left = apart & ~(refusing_lanes_ & ~relayed_lanes_);
-  const bool may_be_elsewhere = left != 0 || (old.may_yet_write && lacks_undialled(held));
+  const bool may_be_elsewhere =
+      left != 0 || (old.may_yet_write && lacks_undialled(held, newcomer.address));
   if (was_the_peers(newcomer.port_id)) {
     if (!may_be_elsewhere) return {};
     // Where both have the same ports to choose from, the peer has let go of these. One that lives
@@ -279,13 +282,13 @@ PeerLanes::LaneSet PeerLanes::lanes_apart(const SocketAddress& dialled,
 }
 
 // A redirect to the whole of its address is the caller's word for it.
-bool PeerLanes::lacks_undialled(const Address& newcomer) const {
-  if (is_newly_redirected_ && newcomer == given()) return false;
-  const auto is_lacked = [&](const LaneAddress& lane) {
-    return !has_host_of(lane.socket, newcomer);
+bool PeerLanes::lacks_undialled(const Address& held, const Address& listed) const {
+  if (is_newly_redirected_ && held == given()) return false;
+  const auto lacks = [](const Address& node, const Address& wanted) {
+    return std::ranges::any_of(
+        wanted.lanes, [&](const LaneAddress& lane) { return !has_host_of(lane.socket, node); });
   };
-  return std::ranges::any_of(undialled_.lanes, is_lacked) ||
-         (may_float_ && std::ranges::any_of(homes_.lanes, is_lacked));
+  return lacks(held, undialled_) || (may_float_ && (lacks(held, homes_) || lacks(listed, fronts_)));
 }
 
 bool PeerLanes::dials_host_of(const SocketAddress& other) const {
@@ -296,14 +299,16 @@ bool PeerLanes::dials_host_of(const SocketAddress& other) const {
 }
 
 // A lane has a port id only if its address is on the node's machine.
-Address PeerLanes::undialled_homes_of(const lanes::Answerer& node) const {
+void PeerLanes::note_undialled_hosts(const lanes::Answerer& node) {
   Address homes;
+  Address fronts;
   for (std::size_t at = 0; at < node.address.lanes.size(); ++at) {
     const LaneAddress& lane = node.address.lanes[at];
-    if (node.port_ids[at] != 0 && !is_loopback(lane) && !dials_host_of(lane.socket))
-      homes.lanes.push_back(lane);
+    if (first().is_loopback() || is_loopback(lane) || dials_host_of(lane.socket)) continue;
+    (node.port_ids[at] != 0 ? homes : fronts).lanes.push_back(lane);
   }
-  return homes;
+  homes_ = std::move(homes);
+  fronts_ = std::move(fronts);
 }
 
 PeerLanes::LaneSet PeerLanes::lanes_with_ids() const {
@@ -405,7 +410,7 @@ std::optional<Layout> PeerLanes::hear(LaneId lane, const lanes::Answerer& answer
   follows_ |= purpose_ != Purpose::address && (told == given() || answerer.outgrown);
   undialled_ =
       purpose_ != Purpose::work || told == address() ? Address() : left_out(address(), told);
-  homes_ = first().is_loopback() ? Address() : undialled_homes_of(answerer);
+  note_undialled_hosts(answerer);
 
   // Its lanes would go round the relay, or be out of reach, or lead to this machine.
   if (answerer.recognition == Recognition::translated) return std::nullopt;

@@ -153,9 +153,9 @@ class PeerLanes {
   [[nodiscard]] Address held_by(const lanes::Answerer& newcomer,
                                 const SocketAddress& dialled) const;
   [[nodiscard]] LaneSet lanes_apart(const SocketAddress& dialled, const Address& newcomer) const;
-  [[nodiscard]] bool lacks_undialled(const Address& newcomer) const;
+  [[nodiscard]] bool lacks_undialled(const Address& held, const Address& listed) const;
   [[nodiscard]] bool dials_host_of(const SocketAddress& other) const;
-  [[nodiscard]] Address undialled_homes_of(const lanes::Answerer& node) const;
+  void note_undialled_hosts(const lanes::Answerer& node);
   [[nodiscard]] LaneSet lanes_with_ids() const;
   [[nodiscard]] bool was_the_peers(std::uint32_t port_id) const;
   void note_occupied(protocol::LaneId lane, Instant silent_since, Instant now);
@@ -168,6 +168,7 @@ class PeerLanes {
   Address redirected_;  // Mostly empty, which keeps idle endpoints small.
   Address undialled_;   // The peer's lanes that a choice has left out. It may live on at those.
   Address homes_;       // Its own, at IP addresses that are not dialled. So too, if `may_float_`.
+  Address fronts_;      // The same, of those that it only lists. A successor need only list them.
   const Purpose purpose_;
   const lanes::NameDigest claim_;
   bool follows_;

@@ -1023,6 +1023,31 @@ TEST_F(FloatingAliasTimed, NorIfThePeerHasSixteenLanes) {
   EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
 }
 
+/// The address that the peer advertises is a relay's, or a public one.
+class FloatingBehindNatTimed : public FloatingAliasTimed {
+ protected:
+  Errc reset_at_a_standby_behind(const std::string& relay) {
+    b->ip("address add 10.0.0.7/24 dev eth0");
+    peer = start_as(*b, at("192.0.2.2", 1));
+    endpoint = connect("10.0.0.7:7001");
+    EXPECT_EQ(ping(), Errc::ok);
+    lose_a_put();
+    give_it_to(other, "10.0.0.3");
+    const Node standby = start_as(other, at(relay, 1));
+    return reach(*endpoint);
+  }
+};
+
+TEST_F(FloatingBehindNatTimed, NoResetSucceedsAtAStandbyThatAdvertisesAnother) {
+  EXPECT_EQ(reset_at_a_standby_behind("192.0.2.3"), Errc::peer_failed);
+}
+
+// Expected to fail: it looks like a container that has been made anew.
+TEST_F(FloatingBehindNatTimed, KnownIssueAResetSucceedsAtOneThatAdvertisesTheSame) {
+  const Errc reset = reset_at_a_standby_behind("192.0.2.2");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::peer_failed), "reset");
+}
+
 // Expected to fail: the peer's own address is not dialled, so it looks as if it were paused.
 TEST_F(FloatingAliasTimed, KnownIssueTheStandbyIsKeptOutThoughThePeerIsDead) {
   lose_a_put_by("10.0.0.7:7001", 1);
