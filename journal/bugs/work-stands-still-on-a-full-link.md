@@ -1,6 +1,6 @@
 # On a full link an endpoint's work could stand still for over a second, with no fault
 
-**Status:** fixed in part: one seed in 3,000 of the simulator's `lockstep` weather still fails, and about one in 60 of the newer `siege` ([why](slow-sender-makes-others-rest.md)).
+**Status:** fixed in part: about one seed in 700 of the simulator's `lockstep` weather still fails, and about one in 60 of the newer `siege` ([why](slow-sender-makes-others-rest.md)).
 
 **Found by** an independent audit of the tests, which put back two cases that the simulator had lost.
 
@@ -21,7 +21,7 @@ Sending the oldest piece by the lane that is delivering was tried first, and cha
 No choice of lane can help that. The winner would have to hold back, and nothing asks it to: its pieces arrive quickly, so the target sees no [crowd](../../docs/protocol.md#a-crowded-link).
 In a seed of the siege (20, on earlier code) a train's first window leaves before any lane is known to be slow. When the crowd comes, the oldest piece waits for the one lane that is left to drain its part of that.
 
-Since [lanes that all trickle are shared better](new-trains-use-slow-lanes-badly.md), 7 of the siege's first 750 seeds fail. Lockstep was not run at length again.
+Since [lanes that all trickle are shared better](new-trains-use-slow-lanes-badly.md), 7 of the siege's first 750 seeds fail. So do 8 of lockstep's first 5,640, as many as with 0.2.1.
 
 **Test.** `sim.WorkNeverStandsStillInAConvoy`, in which four seeds fail without the fix. What is left is shown by tests/known/work-stands-still-on-a-full-link, which is expected to fail.
 Changes to the protocol move the failures to other seeds, so only a run of thousands can show a cure.
