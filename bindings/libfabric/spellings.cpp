@@ -5,12 +5,10 @@
 namespace stile::fabric {
 namespace {
 
-/// Whether its first lane leads to this machine, which is not its own: a bridge that each has.
+/// Whether its first lane leads to this node, which is another: a bridge that each machine has. At
+/// another port it most likely leads nowhere, and does less harm than a relay that is not dialled.
 bool first_lane_is_private(const Address& node, const Address& here) {
-  const SocketAddress& first = node.lanes.front().socket;
-  if (has_lane(here, first)) return !nested(node, here);
-  const auto has_its_ip = [&](const LaneAddress& lane) { return lane.socket.ip == first.ip; };
-  return std::ranges::any_of(here.lanes, has_its_ip) && on_two_machines(node, here);
+  return has_lane(here, node.lanes.front().socket) && !nested(node, here);
 }
 
 }  // namespace

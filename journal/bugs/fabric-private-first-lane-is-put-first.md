@@ -1,6 +1,6 @@
 # A libfabric peer's private first lane was put first, and another node answered
 
-**Status:** fixed in part: the origin must itself list that lane's IP address.
+**Status:** fixed in part: the origin must itself list that very lane.
 
 **Found by** independent testing of [the joining of a selection and a relay](fabric-selection-and-relay-fail-a-sound-peer.md). For a selection it was a regression from that; for a lone lane it is older.
 
@@ -8,7 +8,7 @@
 
 **Cause.** The joined address began with the node's first lane. It then named the node that has that lane on the origin's machine too, and after a redirect Stile takes whichever answers first.
 
-**Fix.** The relay goes first if the origin's own address shows that lane to be private, as it does where all nodes have one configuration.
+**Fix.** The relay goes first if the origin lists that very lane, as it does where all nodes have one configuration. The same IP address is not enough: at another port the lane most likely leads nowhere, and a relay that came first and was never dialled failed a sound peer.
 
 **Cost.** The relay must then be up when the addresses are joined, as for a selection without the first lane.
 

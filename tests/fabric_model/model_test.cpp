@@ -620,6 +620,14 @@ TEST(Model, ARelayComesFirstBesideASelectionThatLacksTheNodesFirstLane) {
   EXPECT_EQ(world.streams.front()->address, (Address{{{node.relay}, lanes[1], lanes[2]}}));
 }
 
+// A relay that comes first may never be dialled, and at another port the lane leads nowhere.
+TEST(Model, AFirstLaneStaysFirstIfWeListOnlyItsIpAddress) {
+  const Address node{{{socket_at(0, 0, 7100)}, {socket_at(1, 1, 7000)}}};
+  const Address here{{{socket_at(0, 0, 7000)}, {socket_at(1, 2, 7000)}}};
+  const Address joined{{node.lanes[1], node.lanes[0], {socket_at(9, 0, 1)}}};
+  EXPECT_EQ(fabric::anchor(joined, node, here).lanes[0].socket, node.lanes[0].socket);
+}
+
 // Expected to fail: the node knows the joined address only once the relay has answered for it.
 TEST(Model, KnownIssueARelayThatIsDownFailsSelectionsThatLackTheFirstLane) {
   World world;
