@@ -342,6 +342,27 @@ TEST_P(OneOfACrowd, KeepsItsPlaceInABacklogThatMoves) {
   EXPECT_EQ(&lane(kLane), &waiting);
 }
 
+TEST_P(OneOfACrowd, KeepsDiallingTheFallbackWhileAHelloGoesUnanswered) {
+  if (GetParam().one_lane) return;  // It has only one dial.
+  wait_until(1s);
+  OriginEnd& greeting = lane(0);
+  origin.handle_connected(*greeting.channel, now);
+  greeting.challenged = true;
+  run(&greeting);
+  ASSERT_EQ(greeting.channel->state, OriginChannel::State::greeting);
+  another_connects();
+  wait_until(1s + kSlowestTick + kStep);
+  OriginEnd& waiting = lane(kLane);
+  OriginEnd& fallback = lane(3);
+  origin.handle_connected(*waiting.channel, now);
+  origin.handle_connected(*fallback.channel, now);
+  wait_until(1050ms);
+  the_target_speaks_to_another(50ms);
+  wait_until(1100ms);
+  ASSERT_TRUE(waiting.channel->in_backlog);
+  EXPECT_FALSE(fallback.is_closed());
+}
+
 INSTANTIATE_TEST_SUITE_P(, OneOfACrowd, testing::Values(Ration{}, kOneConnection),
                          [](const auto& each) {
                            return each.param.one_lane ? "OnARation" : "Free";

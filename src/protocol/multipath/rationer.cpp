@@ -147,9 +147,14 @@ bool Rationer::waits_in_line(const Times& times) {
   const Path* lane = best_lane(Kind::fabric, place_on);
   if (lane == nullptr || heard_lane(Kind::any, times.now) != nullptr) return false;
   const OriginChannel* kept = place_on(*lane);
+  // But if the target has taken a dial already, it may be the fabric that passes nothing more.
+  const bool spares_fallback =
+      !is_full && std::ranges::any_of(paths_.channels(), [&](const auto& channel) {
+        return channel->state == OriginChannel::State::greeting && !paths_[*channel].fallback;
+      });
   for (const auto& channel : paths_.channels()) {
-    if (channel.get() != kept && channel->state == OriginChannel::State::dialling)
-      paths_.hang_up(*channel);
+    if (channel.get() == kept || channel->state != OriginChannel::State::dialling) continue;
+    if (!spares_fallback || !paths_[*channel].fallback) paths_.hang_up(*channel);
   }
   return true;
 }
