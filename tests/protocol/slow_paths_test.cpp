@@ -93,6 +93,14 @@ TEST_F(SlowPaths, AnUntriedOneBesideASlowOneTakesOnePieceUntilThatHasArrived) {
   EXPECT_FALSE(striper().is_full(lane(0)));
 }
 
+TEST_F(SlowPaths, EvenIfThatWasAReissueWhichProvesNothing) {
+  measure(1, 100ms);
+  give(0, kPiece);
+  lane(0).current->arrived_bytes = kPiece;
+  give(0, kPiece);
+  EXPECT_FALSE(striper().is_full(lane(0)));
+}
+
 TEST_F(SlowPaths, AnIdleOneIsStarvedUnlessItIsFarWorseOrAnotherIsFast) {
   measure(0, 100ms);
   measure(1, 500ms);

@@ -52,9 +52,11 @@ Striper::Striper(const PathSet& paths, const Tuning& tuning, Direction way)
     ceiling_ = best * 2;
 }
 
-// Beside a slow path it may be slower still, so it shows what it can do with one piece.
+// Beside a slow path it may be slower still, so it shows what it can do with one piece. Reissues
+// and small puts may prove nothing however many arrive, and must not keep it to that.
 bool Striper::is_untried(const Path& path) const {
-  return puts_queue_ && path[way_].proven() == Rate(0);
+  return puts_queue_ && path[way_].proven() == Rate(0) &&
+         path.current->arrived_bytes < tuning_.piece_bytes;
 }
 
 // Less than the time that it takes to notice a stall is noise. So is what is small beside the wait
