@@ -155,7 +155,7 @@ These fixes came between 2128e0a and that.
 | [Lanes that all trickle](bugs/new-trains-use-slow-lanes-badly.md) | A lane may hold one piece beyond the window. An untried lane beside a slow one needs a round trip more to get going. A lane that needs over 300 ms for a piece is hedged sooner |
 | [Lanes that lead nowhere](bugs/ration-misses-the-fallback-on-a-broken-mtu.md) | On a ration, once a lane has connected in a silence, a fabric lane that comes back may wait for one turn of the fallback. If it is that same lane, it may wait for a turn or a glance of each other |
 | [A completed reset](bugs/completed-reset-is-no-progress.md) | Where only handshakes pass, work behind a reset fails 2 s after that completed, not 2 s after it was issued |
-| [A dropped Mooncake engine's writes](bugs/mooncake-dropped-engines-write-lands-late.md) | With a write in doubt, a drop takes up to half a second. If the peer is silent, the process cannot write to those bytes until the peer registers them anew, and remembers them for good |
+| [A dropped Mooncake engine's writes](bugs/mooncake-dropped-engines-write-lands-late.md) | With a write in doubt, a drop takes three round trips. If the peer is silent it takes two seconds (half a second, if it had failed already), and the process cannot write to those bytes until the peer registers them anew, and remembers them for good |
 | [A pool's tasks](bugs/python-pool-is-terminated-with-work.md) | A task's result waits for its worker's work, so that no longer overlaps the next task. A failure is logged then, even if a later task would have waited for it |
 | [The owner of a tensor](bugs/python-tensor-does-not-keep-its-mapping.md) | A few microseconds for each tensor, and the mapping under one of NumPy's cannot be closed while it is in use |
 

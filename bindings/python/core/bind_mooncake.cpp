@@ -186,7 +186,8 @@ SharedTransfer make_transfer(const std::shared_ptr<Link>& link, Kind kind) {
   return transfer;
 }
 
-/// Cancels all transfers, and gives their peers so long to confirm that no write can land any more.
+/// Cancels all transfers, and waits for their peers to confirm that no write can land any more.
+/// One that has been given up gets only so long. Any other may just be far away, or paused.
 void end_doubts(const Self& self, double seconds) {
   if (self.closed()) return;
   const std::shared_ptr<Engine> engine = share_of(self);
@@ -196,7 +197,12 @@ void end_doubts(const Self& self, double seconds) {
   for (const std::shared_ptr<Link>& link : engine->courier.links_in_doubt()) {
     engine->courier.submit(nothings.emplace_back(make_transfer(link, Kind::read)));
   }
-  for (const SharedTransfer& each : nothings) wait(*each, end - std::chrono::steady_clock::now());
+  for (const SharedTransfer& each : nothings) {
+    while (!each->done && (!each->link->is_lost() || std::chrono::steady_clock::now() < end)) {
+      if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+      wait(*each, kLongestSleep);
+    }
+  }
 }
 
 /// A key, an offset and a number of bytes.

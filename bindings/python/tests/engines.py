@@ -114,7 +114,7 @@ class HoldingRelay(Relay):
     """It keeps back what has the mark, and all behind it, and refuses newcomers meanwhile."""
 
     def __init__(self, server, mark):
-        self._mark, self.delivers = mark, threading.Event()
+        self._mark, self.holds, self.delivers = mark, False, threading.Event()
         super().__init__(server)
 
     def _pass(self, source, sink):
@@ -122,6 +122,7 @@ class HoldingRelay(Relay):
             while data := source.recv(1 << 16):
                 if self._mark in data:
                     self.refuse()
+                    self.holds = True
                     self.delivers.wait()
                 sink.sendall(data)
 

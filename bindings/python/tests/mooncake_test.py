@@ -964,6 +964,21 @@ def test_a_peer_that_answers_as_an_engine_is_dropped_shuts_out_its_write(held, n
     assert far.read(0, PAGE) == near.read(0, PAGE)
 
 
+def test_a_drop_waits_out_a_short_outage_and_does_not_bar_the_next_engine(held, near):
+    (far, relay), old = held, Near()
+    assert old.write(far) == 0
+    old.pool[:PAGE] = 1
+    old.submit(far)
+    eventually(lambda: relay.holds)
+    threading.Timer(0.7, relay.refuse, [False]).start()
+    del old.engine
+    relay.refuse(False)
+    assert near.write(far) == 0
+    relay.delivers.set()
+    time.sleep(0.3)
+    assert far.read(0, PAGE) == near.read(0, PAGE)
+
+
 def test_writes_that_a_drop_cancels_do_not_bar_the_next_engine(far, monkeypatch):
     monkeypatch.setattr(_running, "_LAST_RESET_S", PATIENCE_S)
     far.register()

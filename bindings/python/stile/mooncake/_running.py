@@ -25,8 +25,8 @@ _MANY_NAMES, _NAME_LIFE_S = 1024, 3600
 # A key that is deleted, or that etcd loses, frees a name at once. Its holder goes on telling its
 # senders that the name is safe, for up to two renewals. This is that, and the drift of clocks.
 _PREDECESSOR_S = 2.01
-# An engine that is dropped gives peers so long to shut out its failed writes. Where they have not,
-# no later engine of this process may write: see core/mooncake/late_writes.hpp.
+# An engine that is dropped gives peers that have failed so long to shut out its writes. Where they
+# have not, no later engine of this process may write: see core/mooncake/late_writes.hpp.
 _LAST_RESET_S = 0.5
 
 
