@@ -47,7 +47,9 @@ def in_place_of_an_exit(call: Callable[[], None]) -> None:
     """
     global _watched_process
     main = threading.main_thread()
-    if _watched_process == os.getpid() or not _was_started_by_threading(main) or _is_a_child():
+    if _watched_process == os.getpid() or not _was_started_by_threading(main):
+        return
+    if _runs_a_child(main):
         return
 
     def watch() -> None:
@@ -93,6 +95,16 @@ def before_a_pools_results(call: Callable[[], None]) -> None:
 def _is_becoming_a_child() -> bool:
     """One that was spawned imports the main module before it knows its parent."""
     return hasattr(sys.modules["multiprocessing"].current_process(), "_inheriting")
+
+
+def _runs_a_child(thread: threading.Thread) -> bool:
+    """Whether multiprocessing will end the process. What its child forks only looks like one."""
+    base = getattr(sys.modules.get("multiprocessing.process"), "BaseProcess", None)
+    life = getattr(getattr(base, "_bootstrap", None), "__code__", None)
+    frame = sys._current_frames().get(thread.ident or 0)
+    while frame is not None and frame.f_code is not life:
+        frame = frame.f_back
+    return frame is not None
 
 
 def _has_threads_of_its_own() -> bool:

@@ -320,6 +320,17 @@ def test_a_process_that_ends_reports_what_it_could_not_deliver(pair, ending):
     run_program(f"{sender(pair, NOWHERE)}\n        {ending}", stderr=unheard("bad_key"))
 
 
+def test_a_threads_child_ends_though_its_parent_is_a_child_of_multiprocessing(pair):
+    run_program(
+        f"""{sender(pair, pair.at(0))}
+        keep = lambda: globals().update(kept=send())
+        child = multiprocessing.get_context("fork").Process(target=in_a_threads_child, args=[keep])
+        child.start()
+        """
+    )
+    assert pair.region.counter(COUNTER) == 1
+
+
 def test_a_threads_child_keeps_its_node_for_a_thread_that_threading_did_not_start(pair):
     run_program(
         f"""{sender(pair, pair.at(0))}
