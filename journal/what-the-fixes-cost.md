@@ -153,11 +153,33 @@ These fixes came between 2128e0a and that.
 | [A lane that trickles](bugs/trickling-lane-keeps-its-share.md) | If its socket then fills at a fence, its work may be copied once for nothing |
 | [Stops in a handshake](bugs/rationed-origin-fails-a-moment-late.md) | An unmeasured lane of over 600 ms may be given up in its first handshake, if the origin was stopped for longer than that |
 | [Lanes that all trickle](bugs/new-trains-use-slow-lanes-badly.md) | A lane may hold one piece beyond the window. An untried lane beside a slow one needs a round trip more to get going. A lane that needs over 300 ms for a piece is hedged sooner |
-| [Lanes that lead nowhere](bugs/ration-misses-the-fallback-on-a-broken-mtu.md) | On a ration, once a lane has connected in a silence, a fabric lane that comes back may wait for one turn of the fallback. If it is that same lane, it may wait for a turn or a glance of each other |
+| [Lanes that lead nowhere](bugs/ration-misses-the-fallback-on-a-broken-mtu.md) | On a ration, once a lane has connected in a silence, a fabric lane that comes back may wait for one turn of the fallback. If it is that same lane, it may wait for a turn or a glance of each other. If the fallback is mute too, [more endpoints fail](bugs/mute-fallback-takes-a-turn.md) |
+| [A line on a mute fabric](bugs/line-hangs-up-the-fallback.md) | An endpoint whose hello is unanswered may take one more place in a backlog |
 | [A completed reset](bugs/completed-reset-is-no-progress.md) | Where only handshakes pass, work behind a reset fails 2 s after that completed, not 2 s after it was issued |
 | [A dropped Mooncake engine's writes](bugs/mooncake-dropped-engines-write-lands-late.md) | With a write in doubt, a drop takes three round trips. If the peer is silent it takes two seconds (half a second, if it had failed already), and the process cannot write to those bytes until the peer registers them anew, and remembers them for good |
 | [A pool's tasks](bugs/python-pool-is-terminated-with-work.md) | A task's result waits for its worker's work, so that no longer overlaps the next task. A failure is logged then, even if a later task would have waited for it |
 | [The owner of a tensor](bugs/python-tensor-does-not-keep-its-mapping.md) | A few microseconds for each tensor, and the mapping under one of NumPy's cannot be closed while it is in use |
+
+## Release 0.2.2
+
+The same comparison, of d4a92ae with 61b30ca. That has all the fixes above but for seven small commits, of which two touch the protocol.
+
+| Scoreboard, lower is better | Before | After | Target |
+|---|---|---|---|
+| `free`, p99 | 0.68 (0.63 to 0.79) | **1.04** (0.89 to 1.22) | |
+| `free`, CPU | 1.72 (1.67 to 1.72) | **2.15** (1.96 to 2.26) | |
+| `port` | 1.13 (1.11 to 1.15) | 1.05 (0.98 to 1.22) | 1.3 |
+| `rails` | 1.21 (1.12 to 1.30) | 1.16 (1.14 to 1.25) | 1.3 |
+| `full`, p99 | 1.05 (1.03 to 1.06) | 0.99 (0.97 to 1.02) | 1 |
+| `full`, CPU | 3.04 (2.66 to 3.11) | **4.97** (4.96 to 5.41) | 1.8 |
+| `cores`, p99 | 3.92 (3.61 to 4.07) | 4.46 (3.98 to 4.51) | 1.6 |
+| `cores`, CPU | 1.84 (1.83 to 1.98) | 1.98 (1.86 to 2.05) | 1.4 |
+| `pull` | 1.07 (1.07 to 1.09) | 1.07 | 1.15 |
+| `slow` | 1.07 (1.04 to 1.20) | **1.25** (1.21 to 2.47) | 1.15 |
+| `neighbour` | 1.00 (0.90 to 1.10) | 0.98 (0.95 to 1.12) | 1.3 |
+| A stall of 50 ms, in ms | 5.3 (4.6 to 5.7) | 4.6 (3.7 to 5.8) | 10 |
+
+Those in bold are worse than the whole of the old range. The CPU of `full`, both figures of `cores`, and `slow` miss their targets.
 
 ## Formats and behaviour
 

@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 13 are open, 61 fixed in part and 342 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 14 are open, 61 fixed in part and 346 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -15,6 +15,7 @@ The README's [known issues](../../README.md#known-issues) ranks what is left. Ea
 - [A peer that has started with only a later card is kept out while another machine has its first address](later-card-kept-out-by-a-stranger.md)
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
 - [A Mooncake peer that is late with its renewals makes transfers wait, or fail](mooncake-wait-outlasts-a-cut-off-peers-name.md)
+- [On a ration, a mute fallback takes a turn before the one sound fabric lane](mute-fallback-takes-a-turn.md)
 - [A peer on loopback behind relays is locked out after a rollback, while one lane is dark](rolled-back-relayed-peer-locked-out.md)
 - [Under ASan, a saturated node with its whole crowd takes over a second to move work to the fallback](whole-crowd-stands-still-under-asan.md)
 - [In a rotation of the key, hundreds of endpoints get `peer_failed` late](wrong-key-fails-late.md)
@@ -33,8 +34,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A selection of lanes and a relay were joined into an address that their node refused](fabric-selection-and-relay-fail-a-sound-peer.md)
 - [`FI_FENCE` did not order what went through another spelling of the same peer](fabric-two-spellings-skip-fence.md)
 - [With 1,024 descriptors, light endpoints to a peer 300 ms away failed with no fault](far-peer-fails-with-1024-descriptors.md)
-- [A peer that advertises a public address is taken for dead when its floating one moves](floating-address-of-a-peer-behind-nat.md)
 - [A peer that is dialled at a floating address is taken for dead when that moves](floating-address-hides-the-peers-own.md)
+- [A peer that advertises a public address is taken for dead when its floating one moves](floating-address-of-a-peer-behind-nat.md)
 - [A silent flood from many addresses doubled the wait in the backlog, and kept out a near member](flood-from-many-addresses-keeps-members-out.md)
 - [On a crowded link, an outage of 0.8 to 1.5 s failed endpoints of a living peer](full-link-fails-peers-after-an-outage.md)
 - [On a full thread, a path that passes only handshakes gives `peer_failed` late](handshakes-alone-put-off-a-crowds-failure.md)
@@ -116,6 +117,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [`peer_failed` came up to 100 ms late, since the wait before a probe was taken for a delay of our thread's](chosen-wait-puts-the-deadline-off.md)
 - [A get of a node's clock borrowed lanes, and was answered by the node that had lost the address](clock-read-borrows-another-nodes-lanes.md)
 - [Work behind a reset failed less than two seconds after that had completed](completed-reset-is-no-progress.md)
+- [After a failover to a far fallback, a train got one piece a round trip](far-fallback-gets-one-piece-a-round-trip.md)
 - [After 30 s of idleness an endpoint hung up its working lanes](idle-endpoint-drops-working-lanes.md)
 - [An idle endpoint got `peer_restarted` from a living peer, a minute after a flap](idle-endpoint-peer-restarted-after-flap.md)
 - [After a one-way cut on a full link, gets failed up to 3.8 s after their last progress](k18-one-way-cut-fails-late.md)
@@ -126,6 +128,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A stuck connection on a long lane was never replaced, so a living peer failed though its fallback worked](k23-long-lane-never-replaced.md)
 - [The tests of a lane that becomes 20 ms longer failed by chance on a busy machine](k32-longer-lane-test-fails-by-chance.md)
 - [A path that had become long was not found again after an outage of 1.3 s](lane-that-got-longer-is-missed.md)
+- [A crowd hung up its sound fallback, to wait in line on a mute fabric](line-hangs-up-the-fallback.md)
 - [An idle endpoint with many long lanes probed them for ever](long-lanes-never-fall-silent.md)
 - [On a ration, a first contact missed the only lane that worked](longer-first-turns-miss-the-only-lane.md)
 - [With one working lane, a slow page of the origin's own buffer gave `peer_failed` from a sound peer](own-slow-buffer-fails-living-peer.md)
@@ -352,6 +355,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [At the limit of threads, a registry's calls and Mooncake's transfers raised `RuntimeError`](python-registry-raises-runtime-error-without-threads.md)
 - [A thread's child had its nodes closed while a thread was using them](python-threads-child-closes-under-a-thread.md)
 - [A child that was forked by a thread never ended once it had a node](python-threads-child-never-ends.md)
+- [A process that a thread forked, inside a child of multiprocessing, never ended once it had a node](python-threads-grandchild-never-ends.md)
 - [`with endpoint` ended normally for work that had failed, once the main thread had ended](python-with-endpoint-hides-failure.md)
 
 ### Mooncake
@@ -365,6 +369,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [When a Mooncake peer exited, each outstanding batch id took its own two seconds to fail](mooncake-dead-peer-two-seconds-per-batch.md)
 - [A transfer to a dead Mooncake peer waited for each member of a silent etcd](mooncake-dead-peer-waits-for-silent-etcd.md)
 - [A Mooncake engine kept for ever what it knew of every peer that had gone](mooncake-dead-peers-never-freed.md)
+- [Dropping a Mooncake engine barred a sound peer's buffer for good](mooncake-drop-bars-a-sound-peer.md)
 - [Dropping a copy of a Mooncake engine stopped the original](mooncake-dropped-copy-stops-the-engine.md)
 - [A dropped Mooncake engine went on serving while another thread was listing all work](mooncake-dropped-engine-is-held-by-a-list.md)
 - [After one failed transfer, a dropped Mooncake engine went on letting peers write to its memory](mooncake-dropped-engine-keeps-serving.md)

@@ -1001,6 +1001,9 @@ def test_a_peer_that_was_silent_at_the_drop_can_be_written_to_when_it_is_back(he
     relay.refuse(False)
     if near.write(far) != 0:
         raise Unguarded
+    relay.delivers.set()
+    time.sleep(0.3)
+    assert far.read(0, PAGE) == near.read(0, PAGE)
 
 
 @pytest.mark.xfail(strict=True, raises=Unguarded, reason="the doubt goes with its process")
