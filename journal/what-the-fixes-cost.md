@@ -92,7 +92,7 @@ The same comparison, of d4a92ae with 4e97994, which is release 0.2.1. The other 
 | `full`, p99 | 1.00 (1.00 to 1.03) | 1.01 (1.00 to 1.01) | 1 |
 | `full`, CPU | 2.74 (2.61 to 2.93) | **4.58** (4.51 to 4.74) | 1.8 |
 
-These fixes came between 2128e0a and that.
+These fixes came after 2128e0a: some before that release, and the rest with [0.2.2](#release-022).
 
 | Fix | What it costs |
 |---|---|
@@ -183,7 +183,7 @@ Those in bold are worse than the whole of the old range. The CPU of `full`, both
 
 ## Formats and behaviour
 
-- The wire is at version 7, and still speaks 4 to 6. The library's soname is 0.2, so programs must be linked again.
+- The wire is at version 8, and still speaks 4 to 7. The library's soname is 0.2, so programs must be linked again.
 - `zero_copy` defaults to never.
 - `stile agent` [does not start](bugs/more-bad-usage-exits-1.md) if it is given a flag for etcd, and no etcd.
 - A call or batch of which a part was applied completes with `cancelled` when another part is rejected. The endpoint's error names the rejection.
