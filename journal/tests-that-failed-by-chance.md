@@ -85,6 +85,12 @@ send something again after that kill. Under the same load that passed six runs o
 `PrivateFirstLane.OneThatHasDiedFailsNoOther` once got `FI_ECONNRESET` for `FI_EHOSTUNREACH`. Tests that run side by side gave their nodes the same made-up first lane, and one that also comes by a dead node's port is, rightly, taken for that node restarted.
 With only 900 ports to choose from and such tests beside it, it failed so in 3 runs of 20. Each process now makes up its own lane. What the tests check is unchanged.
 
+## A slow lane that was not slow under TSan
+
+`SlowReplies.TurnGetsAwayFromTheirLane/100` once gave a lane of 100 Mbit/s 0.1001 of the gets under TSan, where it allows a tenth. In 42 runs on loaded cores that share was 0.02 to 0.07, and in 42 of 0.2.1 it was 0.03 to 0.07;
+the failure itself did not repeat. It grows as the processor slows: under TSan all three lanes carry about 400 Mbit/s, so by the rule that the same file applies to puts, a lane of 100 may rightly have a quarter. The test was wrong in that build.
+There the lane now has 25 Mbit/s, about the sixteenth of the whole or less that 100 is in a release build. The bounds are unchanged, and so are the other builds.
+
 ## What is still near a limit
 
 Under TSan and this load, the tests of running out of memory took up to 142 s of the 180 that a test is allowed, and those of chaos up to 100 s.

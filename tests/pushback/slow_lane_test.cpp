@@ -256,7 +256,11 @@ TEST_P(SlowReplies, TurnGetsAwayFromTheirLane) {
   EXPECT_LT(share(after.counters.reissued_bytes - before.counters.reissued_bytes, bytes), 0.02);
 }
 
-INSTANTIATE_TEST_SUITE_P(AtMbit, SlowReplies, testing::Values(1, 100),
+/// Its rightful part of the gets must be under the tenth that it is allowed. Under TSan all lanes
+/// together carry only some 400 Mbit/s, of which a lane of 100 may rightly have a quarter.
+constexpr unsigned kSlowishMbit = STILE_UNDER_TSAN ? 25 : 100;
+
+INSTANTIATE_TEST_SUITE_P(AtMbit, SlowReplies, testing::Values(1, kSlowishMbit),
                          testing::PrintToStringParamName());
 
 }  // namespace
