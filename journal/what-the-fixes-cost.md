@@ -162,7 +162,7 @@ These fixes came after 2128e0a: some before that release, and the rest with [0.2
 
 ## Release 0.2.2
 
-The same comparison, of d4a92ae with 61b30ca. That has all the fixes above but for seven small commits, of which two touch the protocol.
+The same comparison, of d4a92ae with 61b30ca. That has all the fixes above but for a few small ones, of which two touch the protocol.
 
 | Scoreboard, lower is better | Before | After | Target |
 |---|---|---|---|

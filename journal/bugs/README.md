@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 14 are open, 61 fixed in part and 346 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 14 are open, 61 fixed in part and 347 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -382,6 +382,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [In an outage of etcd, Mooncake writes reached a replaced peer whose last renewal had failed half-way](mooncake-half-renewal-reaches-ousted-process.md)
 - [An interrupt that came as get_batch_transfer_status returned still lost the status](mooncake-interrupt-after-status-forgets.md)
 - [After Ctrl-C in a transfer, the Mooncake engine wrote to a buffer that had been unregistered](mooncake-interrupt-uses-freed-buffer.md)
+- [An interrupt in the drop of a Mooncake engine barred a sound peer's buffer](mooncake-interrupted-drop-bars-a-sound-peer.md)
 - [An interrupted `initialize` kept its name and its port](mooncake-interrupted-initialize-keeps-name.md)
 - [After an interrupted get_batch_transfer_status, asking again gave -1 for batches that had succeeded](mooncake-interrupted-status-says-failed.md)
 - [A Mooncake write whose submission was interrupted on the way out went on, and overwrote a later one](mooncake-interrupted-submit-goes-on.md)

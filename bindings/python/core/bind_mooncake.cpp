@@ -188,6 +188,7 @@ SharedTransfer make_transfer(const std::shared_ptr<Link>& link, Kind kind) {
 
 /// Cancels all transfers, and waits for their peers to confirm that no write can land any more.
 /// One that has been given up gets only so long. Any other may just be far away, or paused.
+/// Signals stay pending, since to stop early would bar a sound peer for good.
 void end_doubts(const Self& self, double seconds) {
   if (self.closed()) return;
   const std::shared_ptr<Engine> engine = share_of(self);
@@ -199,7 +200,6 @@ void end_doubts(const Self& self, double seconds) {
   }
   for (const SharedTransfer& each : nothings) {
     while (!each->done && (!each->link->is_lost() || std::chrono::steady_clock::now() < end)) {
-      if (PyErr_CheckSignals() != 0) throw py::error_already_set();
       wait(*each, kLongestSleep);
     }
   }

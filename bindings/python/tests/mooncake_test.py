@@ -10,6 +10,7 @@ import itertools
 import json
 import mmap
 import random
+import signal
 import struct
 import threading
 import time
@@ -1004,6 +1005,24 @@ def test_a_peer_that_was_silent_at_the_drop_can_be_written_to_when_it_is_back(he
     relay.delivers.set()
     time.sleep(0.3)
     assert far.read(0, PAGE) == near.read(0, PAGE)
+
+
+def test_an_interrupt_in_a_drop_does_not_bar_the_next_engine(held, near):
+    (far, relay), old = held, Near()
+    assert old.write(far) == 0
+    old.pool[:PAGE] = 1
+    old.submit(far)
+    eventually(lambda: relay.holds)
+    (mending := threading.Timer(0.7, relay.refuse, [False])).start()
+    handler = signal.signal(signal.SIGALRM, signal.default_int_handler)
+    with mock.patch("sys.unraisablehook", lambda _: None), contextlib.suppress(KeyboardInterrupt):
+        signal.setitimer(signal.ITIMER_REAL, 0.3)
+        del old.engine
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    signal.signal(signal.SIGALRM, handler)
+    mending.cancel()
+    relay.refuse(False)
+    assert near.write(far) == 0
 
 
 @pytest.mark.xfail(strict=True, raises=Unguarded, reason="the doubt goes with its process")
