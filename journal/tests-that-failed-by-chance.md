@@ -87,9 +87,9 @@ With only 900 ports to choose from and such tests beside it, it failed so in 3 r
 
 ## A slow lane that was not slow under TSan
 
-`SlowReplies.TurnGetsAwayFromTheirLane/100` once gave a lane of 100 Mbit/s 0.1001 of the gets under TSan, where it allows a tenth. In 42 runs on loaded cores that share was 0.02 to 0.07, and in 42 of 0.2.1 it was 0.03 to 0.07;
-the failure itself did not repeat. It grows as the processor slows: under TSan all three lanes carry about 400 Mbit/s, so by the rule that the same file applies to puts, a lane of 100 may rightly have a quarter. The test was wrong in that build.
-There the lane now has 25 Mbit/s, about the sixteenth of the whole or less that 100 is in a release build. The bounds are unchanged, and so are the other builds.
+`SlowReplies.TurnGetsAwayFromTheirLane/100` once gave a lane of 100 Mbit/s 0.1001 of the gets under TSan, where it allows a tenth. That share grows as the processor slows, with 0.2.1 as now: with twelve runs on four cores,
+sound code failed 24 times of 24. Sound code puts 15 to 31 Mbit/s on that lane however slow the others are, and with the policy broken by hand it is 66 to 80. So under TSan the bound of a tenth now holds if the lane carried over 50 Mbit/s.
+The other builds are unchanged. A first try, which slowed the lane to 25 Mbit/s there, was undone: an independent check showed that it missed two breaks of the policy. The measurements are that check's, and so is the rule, but for its 50 in place of 40.
 
 ## What is still near a limit
 
