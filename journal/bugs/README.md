@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 14 are open, 61 fixed in part and 347 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 14 are open, 62 fixed in part and 346 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -44,6 +44,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A stranger who kept the backlog full failed every new endpoint](k14-stranger-blocks-new-connections.md)
 - [With 96 trains into one node, blocks and the node's own gets waited 5 to 10 s](k17-siege-steps-take-over-three-seconds.md)
 - [`lookup` returned another node's value](k2-wrong-node-answers.md)
+- [On a saturated node `peer_failed` took over 4 s](k22-saturated-node-reports-failure-late.md)
 - [A lane that the peer never had keeps its successor out](lane-peer-never-had-locks-out.md)
 - [A large put whose first page is slow fails after two seconds](large-put-fails-on-its-first-slow-page.md)
 - [A peer that restarted with one card stops answering to its old address when another comes up renumbered](late-starter-disowns-its-old-address.md)
@@ -124,7 +125,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A saturated node failed a third of its endpoints in an outage of 1.5 s](k19-saturated-node-fails-after-short-outage.md)
 - [When the fabric failed under load, senders got `peer_failed` though the fallback worked](k20-full-fallback-fails-living-peer.md)
 - [When the fabric failed, endpoints that pulled got `peer_failed` though the fallback worked](k20-gets-fail-on-full-fallback.md)
-- [On a saturated node `peer_failed` took over 4 s](k22-saturated-node-reports-failure-late.md)
 - [A stuck connection on a long lane was never replaced, so a living peer failed though its fallback worked](k23-long-lane-never-replaced.md)
 - [The tests of a lane that becomes 20 ms longer failed by chance on a busy machine](k32-longer-lane-test-fails-by-chance.md)
 - [A path that had become long was not found again after an outage of 1.3 s](lane-that-got-longer-is-missed.md)

@@ -1,6 +1,6 @@
 # On a saturated node `peer_failed` took over 4 s
 
-**Status:** fixed.
+**Status:** fixed in part: on a busy machine it can still take over 2.3 s.
 
 **Found by** independent testing of the core under overload.
 
@@ -18,5 +18,8 @@ To count from the arrival of an endpoint's own last answer had been tried, and f
 **Cost.** A reading of the clock when a call finds its endpoint's queue empty, and a `getsockopt` after a read if the peer was last heard over 5 ms before. 50 KiB in each node.
 Under such overload a caller may be told of a success, which had long been waiting to be read, and of the failure less than 2 s later.
 Nothing is shared while descriptors are rationed, or by a peer whose place among 512 is also a living peer's. Thousands of *different* busy peers on one thread have not been measured.
+
+**What is left.** The first reproducer was run again on 0.2.2, beside other loads. The last failure came after 2.35 to 3.08 s in nine runs of eleven, and with 0.2.1 after 2.39 to 3.59 s in five of eight, not counting the thread's waits for a core.
+That has not been traced, and no fix was tried, for lack of time. tests/known/saturated-node-reports-failure-late shows it in some runs, and is expected to fail.
 
 **Test.** `SaturationTimed.*` in tests/node/saturation_test.cpp, which fail without the promotion and the chore. `APeerBoard.*` in tests/node/peer_board_test.cpp has the cases in which no verdict may be shared.
