@@ -5,17 +5,15 @@ from __future__ import annotations
 import enum
 import operator
 from collections.abc import Callable, Generator, Iterable, Sequence
-from typing import TYPE_CHECKING, Any, Literal
+from typing import Any, Literal
 
 from . import _core, _waiting
 from ._closing import Closing, Owner
 from ._errors import Error, InvalidArgument, Timeout
 from ._memory import Buffer, borrow
+from ._parent import Parent
 from ._values import Address, RemoteAddress, expect
 from ._work import EndpointWork
-
-if TYPE_CHECKING:
-    from ._node import Node
 
 
 class AtomicOp(enum.Enum):
@@ -81,7 +79,7 @@ class Endpoint(Closing):
     The end of a `with` block waits for the work, raises such a failure, and closes the endpoint.
     """
 
-    def __init__(self, node: Node, peer: Address, _made: _core.Endpoint | None = None):
+    def __init__(self, node: Parent, peer: Address, _made: _core.Endpoint | None = None):
         self._peer = peer
         self._core: _core.Endpoint = _made or _core.Endpoint(node._core, peer.text)
         self._bell: _core.Bell = node._bell

@@ -15,6 +15,7 @@ from ._config import Config
 from ._endpoint import Endpoint
 from ._errors import Closed
 from ._memory import Buffer
+from ._parent import Parent
 from ._region import Region
 from ._snapshot import Snapshot
 from ._values import Address, RegionHandle, Rights, expect, to_address
@@ -40,7 +41,7 @@ class Direction(enum.Enum):
     RECEIVED = 2
 
 
-class Node(Closing):
+class Node(Parent):
     """Listens on every lane, and applies what peers send on threads that never take the GIL.
 
     Any thread may use it. The end of a `with` block, and the interpreter's exit, wait for the work
@@ -164,13 +165,6 @@ class Node(Closing):
 
     def __repr__(self) -> str:
         return f"<stile.Node at {self._address}{', closed' if self.closed else ''}>"
-
-    def _adopt(self, dependent: Closing) -> None:
-        """It is closed with the node, even if another thread is closing that just now."""
-        self._dependents.add(dependent)
-        if self.closed:
-            dependent.close()
-            raise Closed("the node has been closed")
 
 
 def _close_all(members: set[Closing] | weakref.WeakSet[Closing]) -> None:

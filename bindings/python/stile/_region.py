@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING
-
 from . import _waiting
 from ._closing import Closing
 from ._config import Path
@@ -12,10 +10,8 @@ from ._core import Region as CoreRegion
 from ._core import SharedRegion as CoreSharedRegion
 from ._errors import Closed, Timeout
 from ._memory import Buffer, borrow
+from ._parent import Parent
 from ._values import RegionHandle, Rights, expect
-
-if TYPE_CHECKING:
-    from ._node import Node
 
 
 class _Counters(Closing):
@@ -58,7 +54,7 @@ class Region(_Counters):
 
     _core: CoreRegion
 
-    def __init__(self, node: Node, buffer: Buffer, rights: Rights):
+    def __init__(self, node: Parent, buffer: Buffer, rights: Rights):
         writable = bool(expect(Rights, rights) & ~Rights.READ)
         if isinstance(buffer, SharedRegion):
             memory, bell = buffer._core.memory(), buffer._open_bell()

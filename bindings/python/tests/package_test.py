@@ -1,5 +1,7 @@
 """The package as others meet it: its types, its documents, its example and its installation."""
 
+import ast
+import graphlib
 import inspect
 import re
 import subprocess
@@ -28,6 +30,17 @@ def test_the_package_passes_strict_type_checking(tmp_path):
 def test_the_stubs_match_the_modules(tmp_path):
     allowed = Path(__file__).with_name("stubtest_allowlist.txt")
     run(sys.executable, "-m", "mypy.stubtest", "stile._core", "--allowlist", allowed, cwd=tmp_path)
+
+
+def test_no_modules_import_each_other():
+    def siblings_imported_by(file):
+        for line in ast.walk(ast.parse(file.read_text())):
+            if isinstance(line, ast.ImportFrom) and line.level == 1:
+                yield from [line.module] if line.module else (each.name for each in line.names)
+
+    imports = {file.stem: set(siblings_imported_by(file)) for file in BINDING.glob("stile/*.py")}
+    order = list(graphlib.TopologicalSorter(imports).static_order())  # It raises at a circle.
+    assert order.index("_endpoint") < order.index("_node")
 
 
 def test_everything_public_has_a_docstring():

@@ -1,0 +1,21 @@
+"""What the objects that a node makes need of it. They import this, and never `_node`."""
+
+from ._closing import Closing
+from ._core import Bell
+from ._core import Node as CoreNode
+from ._errors import Closed
+
+
+class Parent(Closing):
+    """The base of Node."""
+
+    _core: CoreNode
+    _bell: Bell
+    _dependents: set[Closing]
+
+    def _adopt(self, dependent: Closing) -> None:
+        """It is closed with the node, even if another thread is closing that just now."""
+        self._dependents.add(dependent)
+        if self._core.closed():
+            dependent.close()
+            raise Closed("the node has been closed")
