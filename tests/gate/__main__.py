@@ -22,6 +22,7 @@ def parse_arguments():
     parser.add_argument("-R", metavar="PATTERN", default=EVERY_NAME, help="only those that match")
     parser.add_argument("-E", metavar="PATTERN", default="^$", help="none of those that match")
     parser.add_argument("--beside", metavar="COMMAND", help="a check to run on spare cycles")
+    parser.add_argument("--quick", action="store_true", help="only the untimed stage")
     parser.add_argument(
         "--strict",
         action="store_true",
@@ -63,10 +64,22 @@ def select_tests(options, ctest_arguments):
     return tests
 
 
+def say_what_is_left_out(tests):
+    counts = Counter(stages.HISTORY if test.needs_a_history else test.stage for test in tests)
+    print("Left out, for ./dev test --all:")
+    for stage, count in sorted(counts.items()):
+        print(f"  {stage} tests: {count}")
+    print("  the sanitizers, and lint of what has not changed")
+
+
 def main():
     options, ctest_arguments = parse_arguments()
     cores = len(os.sched_getaffinity(0))
     tests = select_tests(options, ctest_arguments)
+    if options.quick:
+        left_out = [test for test in tests if not test.is_quick]
+        if not (tests := [test for test in tests if test.is_quick]):
+            sys.exit("No untimed test matches. ./dev test runs the others.")
 
     outcomes, seconds = [], {}
     for stage in stages.STAGES:
@@ -80,6 +93,8 @@ def main():
         seconds[stage] = time.monotonic() - began
 
     print("\nSeconds:", ", ".join(f"{stage} {took:.0f}" for stage, took in seconds.items()))
+    if options.quick:
+        say_what_is_left_out(left_out)
     return verdict.report(outcomes, options.strict and cores >= verdict.CORES_FOR_EVERY_TEST)
 
 

@@ -99,6 +99,23 @@ def test_stages_do_not_overlap(gate):
     assert gate({"build": tests}).returncode == 0
 
 
+def test_a_quick_run_takes_the_untimed_tests_and_counts_the_others(gate):
+    tests = [
+        shell("untimed", "true"),
+        shell("timed", "false", "LABELS timed"),
+        shell("history", "false", f"{HISTORY} FIXTURES_SETUP record"),
+        shell("forgery", "false", "FIXTURES_REQUIRED record"),
+    ]
+    done = gate({"build": tests}, "--quick")
+    assert done.returncode == 0
+    assert "Left out, for ./dev test --all:\n  history tests: 2\n  timed tests: 1\n" in done.stdout
+    assert done.stdout.endswith("1 passed, 0 failed, 0 skipped\n")
+
+
+def test_a_quick_run_that_would_leave_out_every_test_fails(gate):
+    assert gate({"build": [shell("a", "true", "LABELS timed")]}, "--quick").returncode == 1
+
+
 def test_the_run_ends_with_what_was_skipped_or_not_judged_and_why(gate):
     tests = [
         shell("script", "seq 10000; echo Skipped: no root; exit 77"),

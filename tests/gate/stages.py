@@ -29,10 +29,15 @@ class Test:
     name: str
     command: list
     properties: dict
+    needs_a_history: bool
 
     @property
     def stage(self):
         return next((each for each in STAGES if each in self.properties.get("LABELS", [])), UNTIMED)
+
+    @property
+    def is_quick(self):
+        return self.stage == UNTIMED and not self.needs_a_history
 
 
 def list_tests(build, selection):
@@ -41,12 +46,14 @@ def list_tests(build, selection):
     preset = build.name.partition("-")[2]
     for test in json.loads(subprocess.check_output(listing))["tests"]:
         properties = {each["name"]: each["value"] for each in test["properties"]}
+        needs_a_history = "FIXTURES_REQUIRED" in properties
         # The order of the stages sees to these.
         for name in ("FIXTURES_SETUP", "FIXTURES_REQUIRED", "DEPENDS"):
             properties.pop(name, None)
         # There is no command if the program was not found, and then the test must fail.
         command = test.get("command", ["program-not-found"])
-        yield Test(test["name"] + (f" ({preset})" if preset else ""), command, properties)
+        name = test["name"] + (f" ({preset})" if preset else "")
+        yield Test(name, command, properties, needs_a_history)
 
 
 def _quoted(value):
