@@ -28,7 +28,7 @@ stile_status stile_socket_address_resolve(const char* text, stile_socket_address
 stile_status stile_address_parse(const char* text, stile_address* address) {
   return guard({text, address}, [&] {
     return Address::parse(text).map([&](const Address& parsed) {
-      *address = {};
+      *address = {.incarnation = parsed.incarnation};
       for (const LaneAddress& lane : parsed.lanes) {
         address->lanes[address->lane_count++] = {to_c(lane.socket), lane.fallback};
       }
@@ -41,7 +41,7 @@ stile_status stile_address_format(const stile_address* address, char** text) {
     if (address->lane_count > kMaxLanes) {
       return fail(Errc::invalid_argument, "lane_count is above STILE_MAX_LANES");
     }
-    Address converted;
+    Address converted{.incarnation = address->incarnation};
     for (const stile_lane_address& lane : std::span(address->lanes, address->lane_count)) {
       converted.lanes.push_back({{std::to_array(lane.socket.ip), lane.socket.port}, lane.fallback});
     }

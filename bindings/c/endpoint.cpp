@@ -20,7 +20,7 @@ OptionalTag optional_tag(uint64_t tag) {
 }
 
 RemoteAddress remote(stile_remote at) {
-  return {RegionKey{at.key}, at.offset};
+  return {RegionKey{at.key}, at.offset, at.owner};
 }
 
 bool is_missing(const void* buffer, size_t size_bytes) {

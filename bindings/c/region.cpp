@@ -11,7 +11,7 @@ namespace {
 
 stile_handle to_c(const RegionHandle& handle) {
   return {static_cast<uint64_t>(handle.key), handle.size_bytes,
-          static_cast<stile_rights>(handle.rights)};
+          static_cast<stile_rights>(handle.rights), handle.owner};
 }
 
 }  // namespace
@@ -22,7 +22,7 @@ Result<Rights> stile::c::rights_from_c(stile_rights rights) {
 }
 
 stile_remote stile_handle_at(stile_handle handle, uint64_t offset) {
-  return {handle.key, offset};
+  return {handle.key, offset, handle.owner};
 }
 
 stile_status stile_handle_parse(const char* text, stile_handle* handle) {
@@ -34,7 +34,7 @@ stile_status stile_handle_parse(const char* text, stile_handle* handle) {
 stile_status stile_handle_format(stile_handle handle, char** text) {
   return guard({cleared(text)}, [&] {
     return rights_from_c(handle.rights).and_then([&](Rights rights) {
-      const RegionHandle converted{RegionKey{handle.key}, handle.size_bytes, rights};
+      const RegionHandle converted{RegionKey{handle.key}, handle.size_bytes, rights, handle.owner};
       return hand_out_text(converted.to_string(), text);
     });
   });

@@ -19,9 +19,10 @@ static_assert(same(STILE_OK, Errc::ok) && same(STILE_TRY_AGAIN, Errc::try_again)
               same(STILE_CANCELLED, Errc::cancelled) &&
               same(STILE_PEER_FAILED, Errc::peer_failed) &&
               same(STILE_PEER_RESTARTED, Errc::peer_restarted) &&
-              same(STILE_ORIGIN_FAILED, Errc::origin_failed));
+              same(STILE_ORIGIN_FAILED, Errc::origin_failed) &&
+              same(STILE_DEVICE_FAILED, Errc::device_failed));
 
-static_assert(kErrorCodes == STILE_ORIGIN_FAILED + 1, "a new code needs its name in C");
+static_assert(kErrorCodes == STILE_DEVICE_FAILED + 1, "a new code needs its name in C");
 
 // An array, so that there is room to say that memory has run out.
 thread_local std::array<char, 2048> last_error{};
@@ -32,7 +33,7 @@ struct Words {
 };
 
 Words words(stile_status status) {
-  if (is_up_to(Errc::origin_failed, status)) {
+  if (is_up_to(Errc::device_failed, status)) {
     // Both are views of literals, so a zero follows them.
     return {name(static_cast<Errc>(status)).data(), describe(static_cast<Errc>(status)).data()};
   }

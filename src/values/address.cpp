@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "values/fork.hpp"
+#include "values/incarnation_text.hpp"
 #include "values/text.hpp"
 #include "values/uncancellable.hpp"
 
@@ -143,7 +144,9 @@ bool SocketAddress::is_wildcard() const {
 }
 
 Result<Address> Address::parse(std::string_view text) {
-  Address address;
+  const auto incarnation = values::take_incarnation(text);
+  if (!incarnation) return bad_address(text, values::kBadIncarnation);
+  Address address{.incarnation = *incarnation};
   // One lane too many is enough for validate() to object.
   for (bool more = true; more && address.lanes.size() <= kMaxLanes;) {
     const std::size_t comma = text.find(',');
@@ -166,7 +169,7 @@ std::string Address::to_string() const {
     if (lane.fallback) text += '+';
     text += lane.socket.to_string();
   }
-  return text;
+  return text + values::incarnation_suffix(incarnation);
 }
 
 Status Address::validate() const {

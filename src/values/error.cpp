@@ -44,6 +44,10 @@ Words words(Errc code) {
       return {"origin_failed",
               "this node ran out of memory, and what was outstanding may or may not have been "
               "applied; reset() to go on"};
+    case Errc::device_failed:
+      return {"device_failed",
+              "a GPU has failed or hung, and its memory may have been written in part; do not use "
+              "that memory again"};
   }
   return {"unknown", "an unknown error"};
 }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "stile/region.hpp"
+#include "values/incarnation_text.hpp"
 #include "values/text.hpp"
 
 namespace stile {
@@ -30,10 +31,12 @@ std::optional<Rights> parse_rights(std::string_view text) {
 }  // namespace
 
 Result<RegionHandle> RegionHandle::parse(std::string_view text) {
-  const auto bad = [text](std::string_view reason) {
-    return fail(Errc::invalid_argument,
-                fmt::format("bad region handle {}: {}", values::quote(text), reason));
+  // The text is not quoted: errors are logged, and a damaged handle still has its secret key.
+  const auto bad = [](std::string_view reason) {
+    return fail(Errc::invalid_argument, fmt::format("bad region handle: {}", reason));
   };
+  const auto owner = values::take_incarnation(text);
+  if (!owner) return bad(values::kBadIncarnation);
   const std::size_t first = text.find(':');
   const std::size_t last = text.rfind(':');
   if (first == last) return bad("expected KEY:SIZE:RIGHTS, as in 9f3c2a7be01d4c55:2097152:rwa");
@@ -44,7 +47,7 @@ Result<RegionHandle> RegionHandle::parse(std::string_view text) {
   if (!size) return bad("the size must be a number of bytes");
   const auto rights = parse_rights(text.substr(last + 1));
   if (!rights) return bad("the rights must be some of r, w and a, in that order, or -");
-  return RegionHandle{RegionKey{*key}, *size, *rights};
+  return RegionHandle{RegionKey{*key}, *size, *rights, *owner};
 }
 
 std::string RegionHandle::to_string() const {
@@ -52,8 +55,8 @@ std::string RegionHandle::to_string() const {
   for (const auto& [letter, right] : kLetters) {
     if (allows(rights, right)) letters += letter;
   }
-  return fmt::format("{:016x}:{}:{}", static_cast<std::uint64_t>(key), size_bytes,
-                     letters.empty() ? kNoRights : letters);
+  return fmt::format("{:016x}:{}:{}{}", static_cast<std::uint64_t>(key), size_bytes,
+                     letters.empty() ? kNoRights : letters, values::incarnation_suffix(owner));
 }
 
 }  // namespace stile

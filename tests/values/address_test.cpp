@@ -93,5 +93,20 @@ TEST(Address, MustBeOneThatCanBeDialled) {
   }
 }
 
+TEST(Address, NamesAProcessInItsTextButIsComparedByItsLanes) {
+  const std::string text = "10.0.0.1:7000,+[fd00::1]:7001@00000000000000a7";
+  const Address address = Address::parse(text).value();
+  EXPECT_EQ(address.incarnation, 0xa7U);
+  EXPECT_EQ(address.to_string(), text);
+  EXPECT_EQ(address, Address::parse("10.0.0.1:7000,+[fd00::1]:7001").value());
+}
+
+TEST(Address, RefusesAnIncarnationThatIsCutShortOrZero) {
+  for (const std::string end : {"@", "@a7", "@0000000000000000", "@00000000000000a7,10.0.0.2:1"}) {
+    EXPECT_THAT(Address::parse("10.0.0.1:7000" + end),
+                FailsWith(Errc::invalid_argument, "incarnation"));
+  }
+}
+
 }  // namespace
 }  // namespace stile::test

@@ -16,6 +16,21 @@ TEST(RegionHandle, SurvivesTextWithEveryCombinationOfRights) {
   }
 }
 
+TEST(RegionHandle, KeepsItsOwnerThroughTextAndArithmetic) {
+  const RegionHandle handle{RegionKey{0xbeef}, 64, Rights::read, 0xfeed};
+  EXPECT_EQ(handle.to_string(), "000000000000beef:64:r@000000000000feed");
+  EXPECT_EQ(RegionHandle::parse(handle.to_string()).value(), handle);
+  EXPECT_EQ((handle.at(8) + 8).owner, handle.owner);
+}
+
+TEST(RegionHandle, AnErrorNeverRepeatsTheKey) {
+  for (const std::string rest : {"", ":8", ":x:r", ":8:x", ":8:r@", ":8:r@feed"}) {
+    const auto parsed = RegionHandle::parse("0123456789abcdef" + rest);
+    ASSERT_FALSE(parsed) << rest;
+    EXPECT_EQ(parsed.error().message().find("01234567"), std::string_view::npos) << rest;
+  }
+}
+
 TEST(RegionHandle, SaysWhichPartIsWrong) {
   const std::pair<const char*, const char*> cases[] = {
       {"", "KEY:SIZE:RIGHTS"},

@@ -11,11 +11,11 @@ Self connect(const OwnedNode& node, std::string_view peer) {
   return Self("endpoint", *node.node(), must(Address::parse(peer)), node.bell().share());
 }
 
-void atomic(const Self& self, SharedOutcome outcome, std::uint8_t op, std::uint64_t key,
-            std::uint64_t offset, std::uint64_t operand, std::uint64_t expected,
-            std::uint8_t width_bytes, bool fetch, bool release) {
+void atomic(const Self& self, SharedOutcome outcome, std::uint8_t op, RemoteAddress at,
+            std::uint64_t operand, std::uint64_t expected, std::uint8_t width_bytes, bool fetch,
+            bool release) {
   self->atomic(std::move(outcome), {.op = AtomicOp{op},
-                                    .at = {RegionKey{key}, offset},
+                                    .at = at,
                                     .operand = operand,
                                     .expected = expected,
                                     .width = Width{width_bytes},

@@ -93,15 +93,8 @@ void bind_memory(py::module_& module) {
 
   py::class_<Batch>(module, "Batch")
       .def(py::init<>())
-      .def("add",
-           [](Batch& self, const Memory& local, std::uint64_t key, std::uint64_t offset) {
-             self.add(local, {RegionKey{key}, offset});
-           })
-      .def("add_parts", [](Batch& self, const Memory& local, std::uint64_t key,
-                           std::uint64_t offset, const Numbers& local_offsets,
-                           const Numbers& remote_offsets, const Numbers& sizes_bytes) {
-        self.add_parts(local, {RegionKey{key}, offset}, local_offsets, remote_offsets, sizes_bytes);
-      });
+      .def("add", &Batch::add)
+      .def("add_parts", &Batch::add_parts);
 }
 
 }  // namespace
@@ -112,11 +105,12 @@ void bind_values(py::module_& module) {
   module.def("parse_handle", [](std::string_view text) {
     const RegionHandle handle = must(RegionHandle::parse(text));
     return std::tuple(static_cast<std::uint64_t>(handle.key), handle.size_bytes,
-                      static_cast<int>(handle.rights));
+                      static_cast<int>(handle.rights), handle.owner);
   });
-  module.def("format_handle", [](std::uint64_t key, std::uint64_t size_bytes, std::uint8_t rights) {
-    return RegionHandle{RegionKey{key}, size_bytes, Rights{rights}}.to_string();
-  });
+  module.def("format_handle",
+             [](RemoteAddress start, std::uint64_t size_bytes, std::uint8_t rights) {
+               return RegionHandle{start.key, size_bytes, Rights{rights}, start.owner}.to_string();
+             });
   bind_config(module);
   bind_memory(module);
 }

@@ -13,6 +13,7 @@
 #include "bell.hpp"
 #include "interpreter.hpp"
 #include "owned.hpp"
+#include "remote_address.hpp"
 #include "stile/node.hpp"
 
 namespace stile::python {

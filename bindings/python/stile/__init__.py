@@ -21,6 +21,7 @@ from ._errors import (
     BadKey,
     Cancelled,
     Closed,
+    DeviceFailed,
     Error,
     InvalidArgument,
     Misaligned,
@@ -56,6 +57,7 @@ __all__ = [
     "ControlServer", "MetricsServer", "LaneLog", "LaneWatch", "LaneChange",
     "Error", "TryAgain", "InvalidArgument", "NotHostMemory", "Closed", "NotFound", "SystemFailure",
     "Rejected", "BadKey", "OutOfBounds", "Misaligned", "AccessDenied",
-    "OutcomeUnknown", "Cancelled", "PeerFailed", "PeerRestarted", "OriginFailed", "Timeout",
+    "OutcomeUnknown", "Cancelled", "PeerFailed", "PeerRestarted", "OriginFailed", "DeviceFailed",
+    "Timeout",
 ]
 # fmt: on

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, TypeAlias
 
 from ._errors import Error
+from ._values import RemoteAddress
 
 _Path: TypeAlias = str | os.PathLike[str]
 _Numbers: TypeAlias = Sequence[int]
@@ -24,8 +25,8 @@ finalizer: Any
 
 def set_error_classes(by_code: dict[str, Any], otherwise: type[Error], /) -> None: ...
 def normal_address(text: str, /) -> str: ...
-def parse_handle(text: str, /) -> tuple[int, int, int]: ...
-def format_handle(key: int, size_bytes: int, rights: int, /) -> str: ...
+def parse_handle(text: str, /) -> tuple[int, int, int, int]: ...
+def format_handle(start: RemoteAddress, size_bytes: int, rights: int, /) -> str: ...
 def generate_key() -> bytes: ...
 def load_key(file: _Path, /) -> bytes: ...
 def save_key(secret: bytes, file: _Path, /) -> None: ...
@@ -79,12 +80,11 @@ class Memory(metaclass=_Bound):
 
 class Batch(metaclass=_Bound):
     def __init__(self) -> None: ...
-    def add(self, local: Memory, key: int, offset: int, /) -> None: ...
+    def add(self, local: Memory, remote: RemoteAddress, /) -> None: ...
     def add_parts(
         self,
         local: Memory,
-        key: int,
-        offset: int,
+        remote: RemoteAddress,
         local_offsets: _Numbers,
         remote_offsets: _Numbers,
         sizes_bytes: _Numbers,
@@ -125,8 +125,7 @@ class Endpoint(metaclass=_Bound):
         self,
         outcome: Outcome,
         op: int,
-        key: int,
-        offset: int,
+        at: RemoteAddress,
         operand: int,
         expected: int,
         width_bytes: int,

@@ -162,7 +162,7 @@ class Endpoint(Closing):
         code, word = expect(AtomicOp, op).value, expect(RemoteAddress, at)
         values = _unsigned(operand, bits), _unsigned(expected, bits)
         how = bits // 8, fetch, release
-        return self._issue(self._core.atomic, code, word.key, word.offset, *values, *how)
+        return self._issue(self._core.atomic, code, word, *values, *how)
 
     def add(self, at: RemoteAddress, addend: int, *, release: bool = False) -> Operation:
         """Adds to a 64-bit word. After a fence, this is how a block is announced."""
@@ -237,7 +237,7 @@ def _whole(pieces: Iterable[tuple[Buffer, RemoteAddress]], *, writable: bool) ->
     try:
         for buffer, remote in pieces:
             expect(RemoteAddress, remote)
-            batch.add(borrow(buffer, writable=writable), remote.key, remote.offset)
+            batch.add(borrow(buffer, writable=writable), remote)
         return batch
     finally:
         del batch  # As in _issue().
@@ -261,7 +261,7 @@ def _parts(
     batch = _core.Batch()
     each = [sizes] * len(local_offsets) if isinstance(sizes, int) else sizes
     try:
-        places = remote.key, remote.offset, here, there, each
+        places = remote, here, there, each
         batch.add_parts(borrow(buffer, writable=writable), *places)
         return batch
     finally:

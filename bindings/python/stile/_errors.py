@@ -116,6 +116,12 @@ class OriginFailed(OutcomeUnknown):
     code = "origin_failed"
 
 
+class DeviceFailed(OutcomeUnknown):
+    """A GPU that holds some of the memory has failed or hung. Do not use that memory again."""
+
+    code = "device_failed"
+
+
 class Timeout(Error, TimeoutError):
     """A wait's time ran out. What it waited for may still happen."""
 

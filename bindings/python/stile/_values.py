@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import enum
 import operator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 from . import _core
@@ -33,18 +33,26 @@ class Rights(enum.Flag):
 class Address:
     """A node's lanes, in order: "10.0.0.1:7000,10.0.1.1:7000,+192.168.0.1:7000".
 
-    A plus sign marks a fallback. Whatever takes an Address also takes its text.
+    A plus sign marks a fallback. Whatever takes an Address also takes its text. One that a node
+    gives out ends in "@" and the incarnation of its process. Equality compares lanes alone.
     """
 
-    text: str
+    text: str = field(compare=False)
+    _lanes: str = field(init=False, repr=False)
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "text", _core.normal_address(expect(str, self.text)))
+        object.__setattr__(self, "_lanes", self.text.partition("@")[0])
+
+    @property
+    def incarnation(self) -> int:
+        """Of the process that gave it out, or zero for whoever has these lanes."""
+        return int(self.text.partition("@")[2] or "0", 16)
 
     @property
     def lanes(self) -> tuple[str, ...]:
         """The "host:port" of each lane."""
-        return tuple(lane.lstrip("+") for lane in self.text.split(","))
+        return tuple(lane.lstrip("+") for lane in self._lanes.split(","))
 
     def __str__(self) -> str:
         return self.text
@@ -58,30 +66,33 @@ def to_address(peer: Address | str) -> Address:
 class RemoteAddress:
     """One byte of a peer's memory. Adding a number moves it on by that many bytes."""
 
-    key: int
+    key: int = field(repr=False)
     offset: int
+    owner: int = 0
 
     def __add__(self, size_bytes: int) -> RemoteAddress:
-        return RemoteAddress(self.key, self.offset + operator.index(size_bytes))
+        return RemoteAddress(self.key, self.offset + operator.index(size_bytes), self.owner)
 
 
 @dataclass(frozen=True, slots=True)
 class RegionHandle:
     """What a peer needs in order to use a region. Whoever has it has its rights."""
 
-    key: int
+    key: int = field(repr=False)
     size_bytes: int
     rights: Rights
+    owner: int = 0
+    """The incarnation of the process that has the region. Zero stands for the endpoint's peer."""
 
     @staticmethod
     def parse(text: str) -> RegionHandle:
-        """Reads what `str()` gives, such as "9f3c2a7be01d4c55:2097152:rwa"."""
-        key, size_bytes, rights = _core.parse_handle(expect(str, text))
-        return RegionHandle(key, size_bytes, Rights(rights))
+        """Reads what `str()` gives, such as "9f3c2a7be01d4c55:2097152:rwa@51e07c3d9a2b6f48"."""
+        key, size_bytes, rights, owner = _core.parse_handle(expect(str, text))
+        return RegionHandle(key, size_bytes, Rights(rights), owner)
 
     def at(self, offset: int) -> RemoteAddress:
         """The byte at `offset` in the region."""
-        return RemoteAddress(self.key, operator.index(offset))
+        return RemoteAddress(self.key, operator.index(offset), self.owner)
 
     def __str__(self) -> str:
-        return _core.format_handle(self.key, self.size_bytes, self.rights.value)
+        return _core.format_handle(self.at(0), self.size_bytes, self.rights.value)

@@ -3,6 +3,7 @@
 //
 //     10.0.0.1:7000,10.0.1.1:7000,10.0.2.1:7000,+192.168.0.1:7000
 //
+// One that a node gives out also names its process, by "@" and 16 hexadecimal digits at the end.
 // Only programs that build addresses or take them apart need this header.
 #pragma once
 
@@ -25,6 +26,7 @@ typedef struct stile_lane_address {
 typedef struct stile_address {
   size_t lane_count;
   stile_lane_address lanes[STILE_MAX_LANES];
+  uint64_t incarnation;  ///< Of the process that gave it out, or zero for whoever has these lanes.
 } stile_address;
 
 /// Reads "host:port". For a host name it may wait for the system's resolver.

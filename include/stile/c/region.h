@@ -17,14 +17,18 @@ enum {
 typedef struct stile_remote {
   uint64_t key;
   uint64_t offset;
+  uint64_t owner;  ///< As in stile_handle.
 } stile_remote;
 
-/// What a peer needs in order to use a region. As text: "9f3c2a7be01d4c55:2097152:rwa".
+/// What a peer needs in order to use a region. As text:
+/// "9f3c2a7be01d4c55:2097152:rwa@51e07c3d9a2b6f48".
 /// The size and rights are for the peer's information; only the target enforces them.
 typedef struct stile_handle {
   uint64_t key;  ///< Whoever knows it has the region's rights.
   uint64_t size_bytes;
   stile_rights rights;
+  /// The incarnation of the process that has the region. Zero stands for the endpoint's peer.
+  uint64_t owner;
 } stile_handle;
 
 stile_remote stile_handle_at(stile_handle handle, uint64_t offset);

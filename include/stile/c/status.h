@@ -42,6 +42,7 @@ enum {
   STILE_PEER_FAILED = 11,     ///< No lane has worked for 2 s, or only probes have for 30.
   STILE_PEER_RESTARTED = 12,  ///< The process at the peer's address is new, or has forgotten us.
   STILE_ORIGIN_FAILED = 13,   ///< This node ran out of memory while working for the endpoint.
+  STILE_DEVICE_FAILED = 14,   ///< A GPU that holds some of the memory has failed or hung.
 
   // What C++ says in other ways. No completion carries these.
   STILE_TIMED_OUT = 100,  ///< A wait ran out of time.
@@ -65,7 +66,7 @@ const char* stile_last_error(void);
 /// Frees a text that came back through a `char**`.
 void stile_text_free(char* text);
 
-/// The library's version, such as "0.2.2".
+/// The library's version, such as "0.3.0".
 const char* stile_version(void);
 
 STILE_END_C
