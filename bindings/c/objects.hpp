@@ -55,6 +55,7 @@ inline int64_t unix_ns(std::chrono::system_clock::time_point time) {
 }
 
 stile_listing* new_listing(Publications texts);
+stile_handle to_c(const RegionHandle& handle);
 Result<Rights> rights_from_c(stile_rights rights);
 Result<Fault> from_c(const stile_fault& fault);
 

@@ -7,14 +7,10 @@ using namespace stile::c;
 static_assert(same(STILE_RIGHTS_READ, Rights::read) && same(STILE_RIGHTS_WRITE, Rights::write) &&
               same(STILE_RIGHTS_ATOMIC, Rights::atomic) && same(STILE_RIGHTS_ALL, Rights::all));
 
-namespace {
-
-stile_handle to_c(const RegionHandle& handle) {
+stile_handle stile::c::to_c(const RegionHandle& handle) {
   return {static_cast<uint64_t>(handle.key), handle.size_bytes,
           static_cast<stile_rights>(handle.rights), handle.owner};
 }
-
-}  // namespace
 
 Result<Rights> stile::c::rights_from_c(stile_rights rights) {
   if (rights > STILE_RIGHTS_ALL) return fail(Errc::invalid_argument, "there are no such rights");

@@ -4,42 +4,38 @@
 
 #include <algorithm>
 #include <bit>
-#include <thread>
 
+#include "node/grants/granted_ranges.hpp"
 #include "values/boot_time.hpp"
-#include "values/uncancellable.hpp"
 
 namespace stile::node {
+namespace {
 
-void Registration::announce_revocation() {
-  if (!revoked_.exchange(true)) doorbell_.ring();
+Registration& registration_of(protocol::RegionView& view) {
+  if (view.gate == nullptr) return static_cast<Registration&>(view);
+  return static_cast<GatedView&>(view).region();
 }
 
-bool Registration::pin() {
-  ++pins_;
-  if (!revoked_) return true;
-  unpin(false);
-  return false;
+}  // namespace
+
+void Registration::announce_revocation() {
+  if (pins_.revoke()) doorbell_.ring();
 }
 
 void Registration::unpin(bool signalled) {
   if (signalled) doorbell_.ring();
-  --pins_;
+  pins_.unpin();
 }
 
-// A pin lasts for one non-blocking system call or until a sleeper has woken, never across a
-// wait for bytes.
-void Registration::await_unpinned() const {
-  const values::Uncancellable uncancellable;
-  while (pins_ != 0) {
-    std::this_thread::sleep_for(std::chrono::microseconds(10));
-  }
+RegionKey RegionTable::draw_key() {
+  RegionKey key{};
+  while (protocol::raw(key) < kReservedKeys) randombytes_buf(&key, sizeof key);
+  return key;
 }
 
 void RegionTable::add(Registration& region) {
   for (;;) {
-    randombytes_buf(&region.key, sizeof region.key);
-    if (protocol::raw(region.key) < kReservedKeys) continue;
+    region.key = draw_key();
     const std::lock_guard lock(mutex_);
     if (!regions_.emplace(region.key, &region).second) continue;
     ++size_;
@@ -63,10 +59,10 @@ void RegionTable::revoke(Registration& region) {
   if (region.among_listeners_.is_linked()) listeners_.erase(listeners_.iterator_to(region));
   // The doorbell may be in a slow page. The pin keeps another revocation from returning meanwhile.
   const bool first = region.pin();
-  region.revoked_ = true;
+  region.pins_.revoke();
   lock.unlock();
   if (first) region.unpin(true);
-  region.await_unpinned();
+  region.pins_.await_unpinned();
 }
 
 // The lock keeps the regions from being destroyed meanwhile. The I/O threads have ended, and a
@@ -74,7 +70,7 @@ void RegionTable::revoke(Registration& region) {
 void RegionTable::clear() {
   const std::lock_guard lock(mutex_);
   for (const auto& [key, region] : regions_) region->announce_revocation();
-  for (const auto& [key, region] : regions_) region->await_unpinned();
+  for (const auto& [key, region] : regions_) region->pins_.await_unpinned();
   regions_.clear();
   listeners_.clear();
   size_ = 0;
@@ -93,7 +89,7 @@ void RegionTable::enlist(Registration& region) {
 void RegionTable::listen(Registration& region) {
   if (region.listens_) return;
   const std::lock_guard lock(mutex_);
-  if (region.listens_ || region.revoked_) return;
+  if (region.listens_ || region.is_revoked()) return;
   enlist(region);
   region.listens_ = true;
 }
@@ -155,6 +151,7 @@ protocol::RegionView* SessionRegions::pin(RegionKey key) {
     if (region->pin()) return region.get();
     region.reset();
   }
+  if (protocol::RegionView* const grant = pin_grant(key)) return grant;
   // What is found may be revoked before it is pinned, and have a successor by then.
   while (std::shared_ptr<Registration> region = table_.find(key)) {
     if (!region->pin()) continue;
@@ -165,8 +162,14 @@ protocol::RegionView* SessionRegions::pin(RegionKey key) {
   return nullptr;
 }
 
+protocol::RegionView* SessionRegions::pin_grant(RegionKey key) {
+  if (!recent_grant_ || recent_grant_->key != key) recent_grant_ = table_.grants().find(key);
+  return recent_grant_ && recent_grant_->pin() ? recent_grant_.get() : nullptr;
+}
+
 void SessionRegions::unpin(protocol::RegionView& region, bool signalled) {
-  auto& registration = static_cast<Registration&>(region);
+  Registration& registration = registration_of(region);
+  if (region.gate != nullptr) static_cast<GatedView&>(region).leave();
   if (signalled && signalled_ == nullptr) {
     signalled_ = &registration;
   } else {
@@ -175,7 +178,7 @@ void SessionRegions::unpin(protocol::RegionView& region, bool signalled) {
 }
 
 void SessionRegions::changed(protocol::RegionView& region, const std::byte* word) {
-  auto& registration = static_cast<Registration&>(region);
+  Registration& registration = registration_of(region);
   registration.table().ring_others(registration, word);
 }
 

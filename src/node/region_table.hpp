@@ -9,6 +9,8 @@
 #include <unordered_map>
 #include <utility>
 
+#include "node/grants/grant_table.hpp"
+#include "node/pins.hpp"
 #include "protocol/target_memory.hpp"
 #include "stile/doorbell.hpp"
 
@@ -27,10 +29,10 @@ class Registration : public protocol::RegionView,
 
   [[nodiscard]] RegionTable& table() const { return *table_; }
   [[nodiscard]] Doorbell& doorbell() const { return doorbell_; }
-  [[nodiscard]] bool is_revoked() const { return revoked_; }
+  [[nodiscard]] bool is_revoked() const { return pins_.is_revoked(); }
 
   /// False if it has been revoked.
-  [[nodiscard]] bool pin();
+  [[nodiscard]] bool pin() { return pins_.pin(); }
   /// `signalled` says that an atomic was applied under this pin.
   void unpin(bool signalled);
 
@@ -39,20 +41,39 @@ class Registration : public protocol::RegionView,
 
   /// Tells the threads that sleep with a pin to give it up.
   void announce_revocation();
-  void await_unpinned() const;
 
   std::shared_ptr<RegionTable> table_;
   Doorbell own_doorbell_;
   Doorbell& doorbell_;
   // The memory and the doorbell are used only under a pin, or under the table's lock while the
-  // region is not revoked. A pin is counted before the flag is read, and a revocation sets the flag
-  // before it reads the count. So either the pin is refused, or it is waited for.
-  std::atomic<std::uint32_t> pins_{0};
-  std::atomic<bool> revoked_{false};
+  // region is not revoked.
+  Pins pins_;
 
   boost::intrusive::set_member_hook<> among_listeners_;  // Under the table's lock.
   std::atomic<bool> listens_;
   std::atomic<std::uint64_t> alone_at_{0};  // The table's `enlisted_` when none overlapped this.
+};
+
+/// A registration as another key shows it, through a gate. Whoever has it pinned has the
+/// registration pinned too.
+class GatedView : public protocol::RegionView, public protocol::Gate {
+ public:
+  GatedView(const GatedView&) = delete;
+  GatedView& operator=(const GatedView&) = delete;
+
+  /// Gives up the view, which may be gone on return. The registration is still to be unpinned.
+  virtual void leave() = 0;
+  [[nodiscard]] Registration& region() const { return *region_; }
+
+ protected:
+  explicit GatedView(std::shared_ptr<Registration> region)
+      : RegionView(*region), region_(std::move(region)) {
+    gate = this;
+  }
+  ~GatedView() = default;
+
+ private:
+  const std::shared_ptr<Registration> region_;
 };
 
 class RegionTable {
@@ -60,6 +81,8 @@ class RegionTable {
   /// Keys below this are never drawn, and are left for the node's own use.
   static constexpr std::uint64_t kReservedKeys = 16;
   static_assert(protocol::raw(kNodeClock.key) < kReservedKeys);
+
+  [[nodiscard]] static RegionKey draw_key();
 
   /// Gives the region a key of its own.
   void add(Registration& region);
@@ -78,6 +101,8 @@ class RegionTable {
   void ring_others(Registration& region, const std::byte* word);
 
   [[nodiscard]] std::shared_ptr<Registration> find(RegionKey key) const;
+  [[nodiscard]] GrantTable& grants() { return grants_; }
+  [[nodiscard]] const GrantTable& grants() const { return grants_; }
 
   /// Of the application's.
   [[nodiscard]] std::size_t size() const { return size_.load(std::memory_order_relaxed); }
@@ -108,6 +133,7 @@ class RegionTable {
       listeners_;
   std::atomic<std::uint64_t> enlisted_{0};  // Ever.
   std::atomic<std::size_t> size_{0};
+  GrantTable grants_;
 };
 
 /// One session's way to the regions, under that session's lock. To unpin with nothing signalled
@@ -126,9 +152,12 @@ class SessionRegions final : public protocol::Regions {
   [[nodiscard]] Registration* take_signalled() { return std::exchange(signalled_, nullptr); }
 
  private:
+  [[nodiscard]] protocol::RegionView* pin_grant(RegionKey key);
+
   const RegionTable& table_;
   // A counter's and a few blocks', so that a stream of handoffs never takes the table's lock.
   std::array<std::shared_ptr<Registration>, 4> recent_;
+  std::shared_ptr<GrantedRanges> recent_grant_;
   Registration* signalled_ = nullptr;
 };
 

@@ -59,6 +59,12 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
       later_bytes > memory.size() - offset - operation.length || earlier_bytes > offset) {
     return {.error = Errc::out_of_bounds};
   }
+  if (region.gate != nullptr) {
+    const Errc verdict = region.gate->admit(
+        {operation.offset - earlier_bytes, earlier_bytes + operation.length + later_bytes},
+        {operation.offset, operation.length});
+    if (verdict != Errc::ok) return {.error = verdict};
+  }
   std::byte* at = memory.data() + offset;
   if (needed == Rights::atomic) {
     if ((reinterpret_cast<std::uintptr_t>(at) & (operation.length - 1)) != 0) {

@@ -12,11 +12,23 @@
 
 namespace stile::protocol {
 
+/// A further check, for a key that does not open all of its region at all times.
+class Gate {
+ public:
+  /// Asked under a pin, before each copy of a `piece` of the caller's `request`. Both are inside
+  /// the region. Gives ok, or a rejection.
+  [[nodiscard]] virtual Errc admit(ByteRange request, ByteRange piece) = 0;
+
+ protected:
+  ~Gate() = default;
+};
+
 struct RegionView {
   RegionKey key{};
   MutableBytes memory;
   Rights rights = Rights::none;
   std::uint64_t first_offset = 0;
+  Gate* gate = nullptr;
 };
 
 /// The node's regions. A revocation refuses new pins, and returns when the last

@@ -25,7 +25,8 @@ Words words(Errc code) {
     case Errc::bad_key:
       return {"bad_key", "the target has no such region; get a fresh handle, then reset()"};
     case Errc::out_of_bounds:
-      return {"out_of_bounds", "the range is not inside the region; correct it, then reset()"};
+      return {"out_of_bounds",
+              "the range is not inside the region or grant; correct it, then reset()"};
     case Errc::misaligned:
       return {"misaligned", "an atomic's word must be aligned to its size; move it, then reset()"};
     case Errc::access_denied:

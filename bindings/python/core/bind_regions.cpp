@@ -1,5 +1,6 @@
 #include <pybind11/stl/filesystem.h>
 
+#include "bind_grants.hpp"
 #include "bindings.hpp"
 #include "memory.hpp"
 #include "stile/shared_region.hpp"
@@ -31,6 +32,10 @@ class OwnedRegion {
     const std::shared_ptr<Bell> slept_on = bell_.share();
     const Unlocked unlocked;
     return must(region->wait_until(offset, value, from_seconds(seconds)));
+  }
+
+  [[nodiscard]] OwnedGrant grant(GrantRanges& ranges, std::uint8_t rights) const {
+    return make_grant(region_, ranges, rights);
   }
 
   void revoke() {
@@ -95,6 +100,7 @@ void bind_regions(py::module_& module) {
       .def("handle", &OwnedRegion::handle)
       .def("counter", &OwnedRegion::counter)
       .def("wait", &OwnedRegion::wait)
+      .def("grant", &OwnedRegion::grant)
       .def("revoke", &OwnedRegion::revoke);
 
   bind_shared_region(module);

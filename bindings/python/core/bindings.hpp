@@ -24,6 +24,7 @@ void bind_values(py::module_& module);
 void bind_node(py::module_& module);
 void bind_endpoint(py::module_& module);
 void bind_regions(py::module_& module);
+void bind_grants(py::module_& module);
 void bind_services(py::module_& module);
 void bind_mooncake(py::module_& module);
 

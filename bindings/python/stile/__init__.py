@@ -37,6 +37,7 @@ from ._errors import (
     Timeout,
     TryAgain,
 )
+from ._grant import Grant
 from ._node import Direction, Fault, Node
 from ._region import Region, SharedRegion
 from ._registry import NameClaim, Registry
@@ -48,7 +49,7 @@ __version__: str = _core.VERSION
 
 # fmt: off
 __all__ = [
-    "Node", "Endpoint", "Operation", "AtomicOp", "Region", "SharedRegion",
+    "Node", "Endpoint", "Operation", "AtomicOp", "Region", "SharedRegion", "Grant",
     "Address", "RegionHandle", "RemoteAddress", "Rights",
     "Config", "Lane", "ClusterKey", "ZeroCopy",
     "Fault", "Direction", "Snapshot", "EndpointSnapshot", "LaneSnapshot", "OriginSnapshot",

@@ -67,7 +67,7 @@ class BadKey(Rejected):
 
 
 class OutOfBounds(Rejected):
-    """The range is not inside the region."""
+    """The range is not inside the region or grant."""
 
     code = "out_of_bounds"
 

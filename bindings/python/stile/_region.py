@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable, Sequence
+
 from . import _waiting
 from ._closing import Closing
 from ._config import Path
@@ -9,6 +11,7 @@ from ._core import Bell
 from ._core import Region as CoreRegion
 from ._core import SharedRegion as CoreSharedRegion
 from ._errors import Closed, Timeout
+from ._grant import Grant
 from ._memory import Buffer, borrow
 from ._parent import Parent
 from ._values import RegionHandle, Rights, expect
@@ -61,6 +64,7 @@ class Region(_Counters):
         else:
             memory, bell = borrow(buffer, writable=writable), node._bell
         self._node = node
+        self._grants: set[Grant] = set()
         self._bell = bell
         try:
             self._core = CoreRegion(node._core, memory, rights.value, bell)
@@ -73,12 +77,21 @@ class Region(_Counters):
         """What to give a peer."""
         return self._handle
 
+    def grant(self, ranges: Iterable[Sequence[int]], rights: Rights | None = None) -> Grant:
+        """A new key to just these `(offset, length)` ranges, with the region's rights or fewer.
+
+        They may come in any order, touch or overlap. Raises OutOfBounds if one is not inside.
+        """
+        rights = self._handle.rights if rights is None else rights
+        return Grant(self._core, self._grants, ranges, rights)
+
     def revoke(self) -> None:
-        """Once this returns, the memory is never touched under this handle again.
+        """Once this returns, the memory is never touched under this handle or a grant's again.
 
         Not even a put that is half received goes on. It does not wait for the network.
         """
         self._core.revoke()
+        self._grants.clear()
         self._bell = None
         self._node._dependents.discard(self)
 

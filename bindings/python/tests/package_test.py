@@ -53,7 +53,7 @@ def test_everything_public_has_a_docstring():
 
 
 def test_the_code_in_the_documents_runs():
-    for document in ("README.md", "docs/python.md", "docs/mooncake.md"):
+    for document in ("README.md", "docs/python.md", "docs/mooncake.md", "docs/grants.md"):
         blocks = re.findall(r"```python\n(.*?)```", (ROOT / document).read_text(), re.S)
         assert blocks
         run_program("\n".join(blocks))

@@ -33,7 +33,7 @@ enum {
 
   // The target rejected this operation, and none of it was applied. The error sticks.
   STILE_BAD_KEY = 6,        ///< No such region: never registered, or revoked.
-  STILE_OUT_OF_BOUNDS = 7,  ///< The range is not inside the region.
+  STILE_OUT_OF_BOUNDS = 7,  ///< The range is not inside the region or grant.
   STILE_MISALIGNED = 8,     ///< An atomic's word is not aligned to its size.
   STILE_ACCESS_DENIED = 9,  ///< The region's rights do not allow it.
 

@@ -1,0 +1,38 @@
+// A grant as the target sees it: a second key to a region, which opens only some of its bytes.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "node/pins.hpp"
+#include "node/region_table.hpp"
+
+namespace stile::node {
+
+class GrantedRanges final : public GatedView {
+ public:
+  /// The ranges lie inside the region, in any order, and may touch or overlap.
+  [[nodiscard]] static std::shared_ptr<GrantedRanges> open(std::shared_ptr<Registration> region,
+                                                           std::span<const ByteRange> ranges,
+                                                           Rights rights);
+  GrantedRanges(std::shared_ptr<Registration> region, std::span<const ByteRange> ranges);
+
+  /// Pins the region too. False if either has been revoked.
+  [[nodiscard]] bool pin();
+  void leave() override { pins_.unpin(); }
+  [[nodiscard]] Errc admit(ByteRange request, ByteRange piece) override;
+
+  /// Refuses new pins. True if no old one is left.
+  [[nodiscard]] bool try_revoke();
+  void revoke();
+
+ private:
+  void free_ranges();
+
+  std::vector<ByteRange> ranges_;  // In order, and no two touch. Read only under a pin.
+  Pins pins_;
+  std::atomic<bool> drained_{false};
+};
+
+}  // namespace stile::node
