@@ -60,7 +60,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A paused peer whose card has moved is taken for dead](paused-peer-is-taken-for-dead.md)
 - [Local programs believed a region that another user had planted at the agent's path](planted-region-is-believed.md)
 - [An endpoint deserts a living peer whose first address has moved along with its hardware address](port-id-moves-with-the-card.md)
-- [The mapping under a tensor can be closed while the tensor is in use](python-tensor-does-not-keep-its-mapping.md)
 - [On a ration and a busy machine, endpoints fail beside a sound fallback if the fabric's MTU is broken](ration-misses-the-fallback-on-a-broken-mtu.md)
 - [A node that was short of descriptors never reached a peer that was over 125 ms away](rationed-dials-never-reach-far-peer.md)
 - [With 511 endpoints and 1,024 descriptors, an outage of 1.4 s fails most of them if one lane comes back first](rationed-lanes-miss-a-short-outage.md)
@@ -328,6 +327,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Python
 
+- [The mapping under a tensor can be closed while the tensor is in use](python-tensor-does-not-keep-its-mapping.md)
 - [Under Python, the process ended if memory ran out just as a thread started, or first threw](new-thread-without-memory-ends-python.md)
 - [In Python, an add that was applied raised BadKey, which means that it was not](python-applied-add-raises-rejected.md)
 - [A put of an array over `SharedMemory` sent another mapping's bytes](python-array-over-shared-memory-is-not-kept.md)

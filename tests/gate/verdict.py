@@ -9,8 +9,6 @@ CORES_FOR_EVERY_TEST = 32
 # With that many, and root, nothing else may be skipped: a test's name, and its reason.
 EXPECTED_SKIPS = [
     (r"node\.Fork\.AChildCanStartANodeOfItsOwn \(tsan\)", "TSan allows no new thread after a fork"),
-    # It is too large to install for one test.
-    (r"python\.buffers( \(asan\))?", "could not import 'torch'"),
 ]
 LINES_OF_A_FAILURE = 15
 

@@ -69,6 +69,15 @@ void bind_config(py::module_& module) {
           [](Config& self, std::uint8_t value) { self.zero_copy = ZeroCopy{value}; });
 }
 
+Memory memory_at(std::uintptr_t address, std::size_t size_bytes, bool read_only) {
+  Memory memory = Memory::at(address, size_bytes);
+  if (!memory.ends_are_readable()) {
+    throw Failure(Errc::invalid_argument, "there is no host memory of that size at that address");
+  }
+  memory.read_only = read_only;
+  return memory;
+}
+
 void bind_memory(py::module_& module) {
   module.def("has_buffer",
              [](py::handle object) { return PyObject_CheckBuffer(object.ptr()) != 0; });
@@ -78,10 +87,22 @@ void bind_memory(py::module_& module) {
         exporter_of(capsule.ptr(), sample.ptr(), samples_capsule.ptr()));
   });
   py::class_<Memory>(module, "Memory", py::buffer_protocol())
-      .def_static("of_buffer", [](py::handle object) { return Memory::of_buffer(object.ptr()); })
-      .def_static("of_tensor", [](py::handle capsule) { return Memory::of_tensor(capsule.ptr()); })
+      .def_static(
+          "of_buffer",
+          [](py::handle object, bool any_order) {
+            return Memory::of_buffer(object.ptr(), any_order);
+          },
+          py::arg(), py::arg() = false)
+      .def_static("of_tensor",
+                  [](py::handle capsule, bool any_order, bool known_writable) {
+                    return Memory::of_tensor(capsule.ptr(), any_order, known_writable);
+                  })
+      .def_static("at", &memory_at)
+      .def("begins_in",
+           [](const Memory& self, py::handle object) { return self.begins_in(object.ptr()); })
       .def_static("mapped", &Memory::mapped)
       .def("keeping", &Memory::keeping)
+      .def_property_readonly("size_bytes", [](const Memory& self) { return self.bytes.size(); })
       .def_readonly("read_only", &Memory::read_only)
       .def_property_readonly(
           "address",

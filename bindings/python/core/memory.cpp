@@ -2,48 +2,17 @@
 
 #include <fmt/core.h>
 #include <sys/mman.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <functional>
 
 #include "failure.hpp"
 #include "interpreter.hpp"
 
 namespace stile::python {
 namespace {
-
-/// What a capsule named "dltensor" points to, as the DLPack standard lays it out.
-struct Tensor {
-  std::byte* data;
-  std::int32_t device_type;
-  std::int32_t device_index;
-  std::int32_t dimensions;
-  std::uint8_t type;
-  std::uint8_t type_bits;
-  std::uint16_t type_lanes;
-  const std::int64_t* shape;
-  const std::int64_t* strides;  ///< In elements. Null for a contiguous tensor.
-  std::uint64_t offset_bytes;
-};
-
-/// All that such a capsule points to.
-struct ManagedTensor {
-  Tensor tensor;
-  void* context;  ///< Its meaning is the maker's own.
-  void (*deleter)(ManagedTensor*);
-};
-
-/// The second name is that of the capsule which an array from `np.from_dlpack` has as its base.
-const ManagedTensor* managed_tensor(PyObject* capsule) {
-  for (const char* name : {"dltensor", "numpy_dltensor"}) {
-    if (PyCapsule_IsValid(capsule, name) == 0) continue;
-    return static_cast<const ManagedTensor*>(PyCapsule_GetPointer(capsule, name));
-  }
-  return nullptr;
-}
-
-Failure not_contiguous() {
-  return {Errc::invalid_argument,
-          "the memory is not contiguous in row-major order; pass a contiguous copy, or name its "
-          "parts in a batch"};
-}
 
 /// In a struct format, 'O' is a pointer to an object, unless it is in a field's :name:.
 bool holds_objects(const char* format) {
@@ -62,15 +31,25 @@ bool get_buffer(PyObject* object, Py_buffer& view, int flags) {
 
 }  // namespace
 
-PyObject* exporter_of(PyObject* capsule, PyObject* sample, PyObject* samples_capsule) {
-  const ManagedTensor* const tensor = managed_tensor(capsule);
-  const ManagedTensor* const known = managed_tensor(samples_capsule);
-  if (tensor == nullptr || known == nullptr || known->context != sample) return Py_None;
-  const bool is_alike = known->deleter != nullptr && tensor->deleter == known->deleter;
-  return is_alike ? static_cast<PyObject*>(tensor->context) : Py_None;
+void require_dense(std::vector<Axis> axes, std::int64_t element, bool any_order) {
+  std::erase_if(axes, [](const Axis& axis) { return axis.size == 1; });
+  const bool row_major = std::ranges::is_sorted(axes, std::greater(), &Axis::stride);
+  std::ranges::sort(axes, std::less(), &Axis::stride);
+  for (std::int64_t expected = element; const Axis& axis : axes) {
+    if (axis.stride != expected) {
+      throw Failure(Errc::invalid_argument,
+                    "the memory is not contiguous; pass all of the array or storage that it is a "
+                    "view of, and name the parts by their offsets");
+    }
+    expected *= axis.size;
+  }
+  if (row_major || any_order) return;
+  throw Failure(Errc::invalid_argument,
+                "the memory is not contiguous in row-major order, so its values would be moved in "
+                "another order; permute it back, or name its parts by their offsets");
 }
 
-Memory Memory::of_buffer(PyObject* object) {
+Memory Memory::of_buffer(PyObject* object, bool any_order) {
   const std::shared_ptr<Py_buffer> view(new Py_buffer{}, [](Py_buffer* held) {
     park_if_exiting([held] { PyBuffer_Release(held); });
     delete held;
@@ -81,35 +60,18 @@ Memory Memory::of_buffer(PyObject* object) {
                   fmt::format("this {} will not lend its memory; has it been closed or released?",
                               Py_TYPE(object)->tp_name));
   }
-  if (PyBuffer_IsContiguous(view.get(), 'C') == 0) throw not_contiguous();
+  if (PyBuffer_IsContiguous(view.get(), 'C') == 0) {
+    std::vector<Axis> axes(view->ndim);
+    for (int axis = 0; axis < view->ndim; ++axis)
+      axes[axis] = {view->strides[axis], view->shape[axis]};
+    require_dense(std::move(axes), view->itemsize, any_order);
+  }
   if (holds_objects(view->format)) {
     throw Failure(Errc::invalid_argument, "the array holds Python objects, not plain data");
   }
   return {{static_cast<std::byte*>(view->buf), static_cast<std::size_t>(view->len)},
           view->readonly != 0,
           view};
-}
-
-Memory Memory::of_tensor(PyObject* capsule) {
-  if (PyCapsule_IsValid(capsule, "dltensor") == 0) {
-    throw Failure(Errc::invalid_argument, "__dlpack__() did not return an unused DLPack capsule");
-  }
-  const auto& tensor = *static_cast<const Tensor*>(PyCapsule_GetPointer(capsule, "dltensor"));
-  std::int64_t elements = 1;
-  bool contiguous = true;
-  for (auto axis = tensor.dimensions; axis-- > 0; elements *= tensor.shape[axis]) {
-    if (tensor.strides == nullptr || tensor.shape[axis] == 1) continue;
-    contiguous &= tensor.strides[axis] == elements;
-  }
-  if (elements == 0) return {};
-  if (!contiguous) throw not_contiguous();
-  if (tensor.data == nullptr) throw Failure(Errc::invalid_argument, "the tensor has no storage");
-
-  // A capsule that nobody has claimed keeps its tensor alive, and frees it in the end.
-  const std::shared_ptr<PyObject> owner(
-      Py_NewRef(capsule), [](PyObject* held) { park_if_exiting([held] { Py_DECREF(held); }); });
-  const auto size_bits = static_cast<std::size_t>(elements) * tensor.type_bits * tensor.type_lanes;
-  return {{tensor.data + tensor.offset_bytes, (size_bits + 7) / 8}, false, owner};
 }
 
 Memory Memory::mapped(std::uintptr_t hint, std::size_t size_bytes) {
@@ -125,6 +87,28 @@ Memory Memory::mapped(std::uintptr_t hint, std::size_t size_bytes) {
 Memory Memory::at(std::uintptr_t address, std::size_t size_bytes) {
   // NOLINTNEXTLINE(performance-no-int-to-ptr): a number is all that the caller has.
   return {{reinterpret_cast<std::byte*>(address), size_bytes}};
+}
+
+bool Memory::ends_are_readable() const {
+  const auto is_readable = [](std::byte& byte) {
+    std::byte copy{};
+    const iovec to{&copy, 1};
+    const iovec from{&byte, 1};
+    // Where the call is forbidden, there is no telling.
+    return ::process_vm_readv(::getpid(), &to, 1, &from, 1, 0) == 1 || errno != EFAULT;
+  };
+  return bytes.empty() ||
+         (bytes.data() != nullptr && is_readable(bytes.front()) && is_readable(bytes.back()));
+}
+
+bool Memory::begins_in(PyObject* object) const {
+  Py_buffer view{};
+  if (!get_buffer(object, view, PyBUF_SIMPLE)) return false;
+  const auto offset =
+      reinterpret_cast<std::uintptr_t>(bytes.data()) - reinterpret_cast<std::uintptr_t>(view.buf);
+  const bool inside = offset < static_cast<std::uintptr_t>(view.len);
+  PyBuffer_Release(&view);
+  return inside;
 }
 
 Memory Memory::keeping(const Memory& other) const {

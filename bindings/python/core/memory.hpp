@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <vector>
 
 namespace stile::python {
 
@@ -17,19 +18,34 @@ struct Memory {
   std::shared_ptr<const void> owner;
 
   /// From an object with the buffer protocol, which cannot be resized or closed meanwhile.
-  [[nodiscard]] static Memory of_buffer(PyObject* object);
-  /// From what `__dlpack__()` returned for a tensor in host memory.
-  [[nodiscard]] static Memory of_tensor(PyObject* capsule);
+  /// With `any_order`, its axes may be permuted.
+  [[nodiscard]] static Memory of_buffer(PyObject* object, bool any_order = false);
+  /// From what `__dlpack__()` returned for a tensor in host memory. A capsule that cannot say
+  /// whether it may be written is read-only, unless `known_writable`.
+  [[nodiscard]] static Memory of_tensor(PyObject* capsule, bool any_order, bool known_writable);
   /// New, and zeroed. It is at `hint` if that is free.
   [[nodiscard]] static Memory mapped(std::uintptr_t hint, std::size_t size_bytes);
   /// The caller answers for it.
   [[nodiscard]] static Memory at(std::uintptr_t address, std::size_t size_bytes);
 
+  /// Asks the kernel, so a bad pointer does no harm.
+  [[nodiscard]] bool ends_are_readable() const;
+  /// Whether that object lends the first of these bytes.
+  [[nodiscard]] bool begins_in(PyObject* object) const;
   /// The same bytes, and `other` is kept for as long.
   [[nodiscard]] Memory keeping(const Memory& other) const;
   /// Throws unless all of the part is inside.
   [[nodiscard]] std::span<std::byte> part(std::uint64_t offset, std::uint64_t size_bytes) const;
 };
+
+struct Axis {
+  std::int64_t stride = 0;
+  std::int64_t size = 0;
+};
+
+/// Throws unless the elements, each `element` units of stride long, leave no gap and do not
+/// overlap.
+void require_dense(std::vector<Axis> axes, std::int64_t element, bool any_order);
 
 /// The object that a DLPack capsule was made from, borrowed, or None. DLPack does not tell. But if
 /// a sample's capsule has the sample as its context, so it is with all that share its deleter.

@@ -38,6 +38,7 @@ from ._errors import (
     TryAgain,
 )
 from ._grant import Grant
+from ._memory import memory_at
 from ._node import Direction, Fault, Node
 from ._region import Region, SharedRegion
 from ._registry import NameClaim, Registry
@@ -51,6 +52,8 @@ __version__: str = _core.VERSION
 __all__ = [
     "Node", "Endpoint", "Operation", "AtomicOp", "Region", "SharedRegion", "Grant",
     "Address", "RegionHandle", "RemoteAddress", "Rights",
+    "Node", "Endpoint", "Operation", "AtomicOp", "Region", "SharedRegion",
+    "Address", "RegionHandle", "RemoteAddress", "Rights", "memory_at",
     "Config", "Lane", "ClusterKey", "ZeroCopy",
     "Fault", "Direction", "Snapshot", "EndpointSnapshot", "LaneSnapshot", "OriginSnapshot",
     "PortSnapshot",

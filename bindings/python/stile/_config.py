@@ -42,6 +42,8 @@ class ClusterKey:
 
     def save(self, file: Path) -> None:
         """Creates the file, readable by its owner alone. Never overwrites one."""
+        if b"\0" in os.fsencode(file):  # The core's own refusal would print the secret.
+            raise ValueError("a file's name cannot have a null byte")
         _core.save_key(self.secret, os.fspath(file))
 
 

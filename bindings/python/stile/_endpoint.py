@@ -253,6 +253,8 @@ def _parts(
     writable: bool,
 ) -> _core.Batch:
     expect(RemoteAddress, remote)
+    if any(getattr(each, "ndim", 1) > 1 for each in (local_offsets, remote_offsets, size_bytes)):
+        raise TypeError("offsets and sizes must have one dimension; flatten them")
     # An array gives up its numbers much faster all at once.
     here, there, sizes = (
         numbers.tolist() if hasattr(numbers, "tolist") else numbers
@@ -260,12 +262,25 @@ def _parts(
     )
     batch = _core.Batch()
     each = [sizes] * len(local_offsets) if isinstance(sizes, int) else sizes
+    memory = borrow(buffer, writable=writable, any_order=True)
     try:
-        places = remote, here, there, each
-        batch.add_parts(borrow(buffer, writable=writable), *places)
+        _require_wide_enough(local_offsets, memory.size_bytes)
+        _require_wide_enough(remote_offsets, remote.region_bytes)
+        batch.add_parts(memory, remote, here, there, each)
         return batch
     finally:
-        del batch  # As in _issue().
+        del batch, memory  # As in _issue().
+
+
+def _require_wide_enough(offsets: Sequence[int], memory_bytes: int) -> None:
+    """Indices times a page's size wrap silently in their own type, and then name another page."""
+    first = next(iter(offsets[:1] if hasattr(offsets, "dtype") else offsets), 0)
+    bits = 8 * getattr(first, "itemsize", 8)
+    if memory_bytes > 1 << bits:
+        raise InvalidArgument(
+            f"offsets of {bits} bits cannot reach all of this memory, and may have wrapped; "
+            "convert indices to 64 bits before multiplying them"
+        )
 
 
 def _unsigned(value: int, bits: int) -> int:

@@ -2,31 +2,42 @@
 
 import contextlib
 import mmap
+import operator
 import sys
 from typing import Any, TypeAlias
 
-from . import _core
-from ._errors import InvalidArgument, NotHostMemory
+from . import _core, _tensors
+from ._errors import InvalidArgument
+from ._mappings import mapping_under
 
 Buffer: TypeAlias = Any
-"""Contiguous host memory: anything with the buffer protocol, or a DLPack tensor."""
-
-# DLPack's numbers for ordinary memory, and for host memory that CUDA or ROCm has pinned.
-_HOST_DEVICES = (1, 3, 11)
+"""Contiguous host memory: anything with the buffer protocol, a DLPack tensor or a torch storage."""
 
 
-def borrow(buffer: Buffer, *, writable: bool) -> _core.Memory:
-    """The result keeps `buffer` alive."""
+def memory_at(address: int, size_bytes: int, *, read_only: bool = False) -> memoryview:
+    """A buffer for a pointer with a size. Keep that memory allocated while Stile uses it."""
+    address, size_bytes = operator.index(address), operator.index(size_bytes)
+    if not 0 <= address <= address + size_bytes <= sys.maxsize:
+        raise InvalidArgument(f"there can be no {size_bytes} bytes at address {address:#x}")
+    memory: Buffer = _core.Memory.at(address, size_bytes, bool(read_only))
+    return memoryview(memory)
+
+
+def borrow(buffer: Buffer, *, writable: bool, any_order: bool = False) -> _core.Memory:
+    """The result keeps `buffer` alive.
+
+    With `any_order` its axes may be permuted, which suits callers that go by offsets into memory.
+    """
     if _core.has_buffer(buffer):
-        memory = _core.Memory.of_buffer(buffer)
+        memory = _core.Memory.of_buffer(buffer, any_order)
         if type(buffer) not in (bytes, bytearray):
             if _holds_objects(buffer.obj if isinstance(buffer, memoryview) else buffer):
                 raise InvalidArgument("the array holds Python objects, not plain data")
             memory = _with_its_owners(memory, buffer)
-    elif hasattr(buffer, "__dlpack__"):
-        memory = _borrow_tensor(buffer)
+    elif _tensors.is_tensor(buffer):
+        memory = _borrow_tensor(buffer, any_order)
     elif hasattr(buffer, "__cuda_array_interface__"):
-        raise _on_device(buffer)
+        raise _tensors.on_device(buffer)
     else:
         raise TypeError(
             "expected memory, such as bytes, a NumPy array or a CPU tensor, "
@@ -35,8 +46,8 @@ def borrow(buffer: Buffer, *, writable: bool) -> _core.Memory:
     if writable and memory.read_only:
         del memory  # A traceback must not keep the caller from closing it.
         raise InvalidArgument(
-            f"this {type(buffer).__name__} is read-only: it can be the source of a put, "
-            "or be registered with Rights.READ alone"
+            f"this {type(buffer).__name__} is read-only, or does not say that it may be written: "
+            "it can be the source of a put, or be registered with Rights.READ alone"
         )
     return memory
 
@@ -68,8 +79,16 @@ def _with_its_owners(memory: _core.Memory, buffer: Buffer) -> _core.Memory:
             raise InvalidArgument("the mapping that this is a view of has been closed")
         if not isinstance(buffer, memoryview) and not _is_of_numpy(buffer):
             with contextlib.suppress(InvalidArgument):  # It may be a link that lends nothing.
-                memory = memory.keeping(_core.Memory.of_buffer(buffer))
-    return memory
+                memory = memory.keeping(_core.Memory.of_buffer(buffer, True))
+    last = seen[-1]
+    if _is_of_numpy(last) and last.flags.owndata or type(last) in (bytes, bytearray, mmap.mmap):
+        return memory
+    return _with_its_mapping(memory)
+
+
+def _with_its_mapping(memory: _core.Memory) -> _core.Memory:
+    mapping = mapping_under(memory)
+    return memory if mapping is None else memory.keeping(_core.Memory.of_buffer(mapping))
 
 
 def _viewed_by(view: Buffer) -> Buffer | None:
@@ -96,7 +115,10 @@ def _array_behind(capsule: object) -> Buffer | None:
     if not hasattr(array, "__dlpack__"):
         return None
     sample = array(1)
-    return _core.exporter_of(capsule, sample, sample.__dlpack__())
+    for known in (_tensors.newest_capsule(sample), sample.__dlpack__()):
+        if (exporter := _core.exporter_of(capsule, sample, known)) is not None:
+            return exporter
+    return None
 
 
 def _is_of_numpy(buffer: Buffer) -> bool:
@@ -107,21 +129,10 @@ def _is_of_ctypes(buffer: Buffer) -> bool:
     return hasattr(buffer, "_b_base_")
 
 
-def _borrow_tensor(tensor: Any) -> _core.Memory:
-    try:
-        on_host = tensor.__dlpack_device__()[0] in _HOST_DEVICES
-        # torch will not export a tensor that records gradients. This is the same memory.
-        plain = tensor.detach() if getattr(tensor, "requires_grad", False) else tensor
-        capsule = plain.__dlpack__() if on_host else None
-    except (BufferError, RuntimeError, ValueError) as refusal:
-        raise InvalidArgument(f"the tensor will not lend its memory: {refusal}") from refusal
-    if not on_host:
-        raise _on_device(tensor)
-    return _with_its_owners(_core.Memory.of_tensor(capsule), capsule)
-
-
-def _on_device(buffer: Buffer) -> NotHostMemory:
-    return NotHostMemory(
-        f"this {type(buffer).__name__} is on a GPU or another device, and Stile moves host "
-        "memory only; copy it to a CPU buffer (pinned, if you like) and pass that"
-    )
+def _borrow_tensor(tensor: Any, any_order: bool) -> _core.Memory:
+    capsule = _tensors.export(tensor)
+    of_torch = _tensors.is_of_torch(tensor) or _tensors.is_of_torch(tensor, "UntypedStorage")
+    array = None if of_torch else _array_behind(capsule)
+    # torch has no read-only tensors, and NumPy puts none in a capsule that cannot say so.
+    memory = _core.Memory.of_tensor(capsule, any_order, of_torch or array is not None)
+    return _with_its_mapping(memory) if array is None else _with_its_owners(memory, array)

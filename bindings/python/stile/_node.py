@@ -18,7 +18,7 @@ from ._memory import Buffer
 from ._parent import Parent
 from ._region import Region
 from ._snapshot import Snapshot
-from ._values import Address, RegionHandle, Rights, expect, to_address
+from ._values import Address, RegionHandle, Rights, encodable, expect, to_address
 
 
 class Fault(enum.Enum):
@@ -95,7 +95,7 @@ class Node(Parent):
     def publish(self, name: str, value: str | RegionHandle) -> None:
         """Posts a short text for peers to look up; "" withdraws it. All entries share 16 KiB."""
         text = str(value) if isinstance(value, RegionHandle) else expect(str, value)
-        self._core.publish(expect(str, name), text)
+        self._core.publish(encodable(name), encodable(text))
 
     def resolve(self, host_port: str) -> Address:
         """Learns all of a peer's lanes from the "host:port" of any one. The host may be a name.

@@ -62,7 +62,7 @@ class Region(_Counters):
         if isinstance(buffer, SharedRegion):
             memory, bell = buffer._core.memory(), buffer._open_bell()
         else:
-            memory, bell = borrow(buffer, writable=writable), node._bell
+            memory, bell = borrow(buffer, writable=writable, any_order=True), node._bell
         self._node = node
         self._grants: set[Grant] = set()
         self._bell = bell

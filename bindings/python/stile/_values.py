@@ -19,6 +19,12 @@ def expect(kind: type[_T], value: _T) -> _T:
     return value
 
 
+def encodable(text: str) -> str:
+    """For calls that are given a secret: were the core to refuse, it would print every argument."""
+    expect(str, text).encode()
+    return text
+
+
 class Rights(enum.Flag):
     """What peers may do with a region."""
 
@@ -69,9 +75,12 @@ class RemoteAddress:
     key: int = field(repr=False)
     offset: int
     owner: int = 0
+    region_bytes: int = field(default=1 << 64, repr=False, compare=False)
+    """The most that its region can hold."""
 
     def __add__(self, size_bytes: int) -> RemoteAddress:
-        return RemoteAddress(self.key, self.offset + operator.index(size_bytes), self.owner)
+        offset = self.offset + operator.index(size_bytes)
+        return RemoteAddress(self.key, offset, self.owner, self.region_bytes)
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,12 +96,12 @@ class RegionHandle:
     @staticmethod
     def parse(text: str) -> RegionHandle:
         """Reads what `str()` gives, such as "9f3c2a7be01d4c55:2097152:rwa@51e07c3d9a2b6f48"."""
-        key, size_bytes, rights, owner = _core.parse_handle(expect(str, text))
+        key, size_bytes, rights, owner = _core.parse_handle(encodable(text))
         return RegionHandle(key, size_bytes, Rights(rights), owner)
 
     def at(self, offset: int) -> RemoteAddress:
         """The byte at `offset` in the region."""
-        return RemoteAddress(self.key, operator.index(offset), self.owner)
+        return RemoteAddress(self.key, operator.index(offset), self.owner, self.size_bytes)
 
     def __str__(self) -> str:
         return _core.format_handle(self.at(0), self.size_bytes, self.rights.value)

@@ -89,24 +89,13 @@ def test_a_peer_writes_straight_into_any_contiguous_buffer(pair, make):
     assert (own.tobytes() if isinstance(own, np.ndarray) else bytes(own)) == noise(64).tobytes()
 
 
-def test_torch_tensors_are_used_in_place(pair):
-    torch = pytest.importorskip("torch")
-    source = torch.randn(4, 16, 32).to(torch.bfloat16)
-    cache = torch.zeros(8, 16, 32, dtype=torch.bfloat16, requires_grad=True)
-    pair.peer.put(source[1:], pair.target.register(cache[2:5]).handle.at(0)).wait()
-    assert torch.equal(cache[2:5], source[1:]) and not cache[:2].any() and not cache[5:].any()
-    for unusable in (source.transpose(0, 1), torch.zeros(4, device="meta"), source.to_sparse()):
-        with pytest.raises(stile.InvalidArgument):
-            pair.peer.put(unusable, pair.at(0))
-
-
 @pytest.mark.parametrize(
     "buffer, kind, words",
     [
         (np.zeros(8)[::2], stile.InvalidArgument, "contiguous"),
         (np.zeros(8)[::-1], stile.InvalidArgument, "contiguous"),
-        (np.zeros((2, 3)).T, stile.InvalidArgument, "contiguous"),
-        (Tensor(np.zeros((2, 3)).T), stile.InvalidArgument, "contiguous"),
+        (np.zeros((2, 3)).T[1:], stile.InvalidArgument, "contiguous"),
+        (Tensor(np.zeros((2, 3)).T[1:]), stile.InvalidArgument, "contiguous"),
         (np.array([None, None]), stile.InvalidArgument, "Python objects"),
         (np.zeros(2, [("a", "u8"), ("b", "O")]), stile.InvalidArgument, "Python objects"),
         (np.zeros(2, [("at", "M8[s]"), ("b", "O")]), stile.InvalidArgument, "Python objects"),
@@ -128,6 +117,67 @@ def test_what_is_not_plain_host_memory_is_refused_with_the_reason(pair, buffer, 
     for use in every_use(pair, buffer):
         with pytest.raises(kind, match=words):
             use()
+
+
+@pytest.mark.parametrize("wrap", [np.asarray, Tensor])
+def test_permuted_memory_is_used_by_offsets_but_never_moved_whole(pair, wrap):
+    values = np.zeros((2, 4, 8), np.uint8)
+    permuted = wrap(values.transpose(1, 0, 2))
+    pair.peer.put(noise(64), pair.target.register(permuted).handle.at(0)).wait()
+    assert values.tobytes() == noise(64).tobytes()
+    pair.peer.put_pages(permuted, pair.at(0), [8], [0], 16).wait()
+    assert np.array_equal(pair.memory[:16], noise(64)[8:24])
+    for move in (pair.peer.put, pair.peer.get):
+        with pytest.raises(stile.InvalidArgument, match="contiguous in row-major"):
+            move(permuted, pair.at(0))
+
+
+def test_a_pointer_with_a_size_is_a_buffer(pair):
+    values = np.zeros(64, np.uint8)
+    region = pair.target.register(stile.memory_at(values.ctypes.data, 64))
+    pair.peer.put(noise(64), region.handle.at(0)).wait()
+    region.revoke()
+    assert np.array_equal(values, noise(64))
+    with pytest.raises(stile.InvalidArgument, match="read-only"):
+        pair.peer.get(stile.memory_at(values.ctypes.data, 64, read_only=True), pair.at(0))
+    for address, size in [(0, 8), (8, 8), (-1, 8), (8, -1), (values.ctypes.data, 1 << 60)]:
+        with pytest.raises(stile.InvalidArgument, match="address"):
+            stile.memory_at(address, size)
+
+
+def test_offsets_that_may_have_wrapped_are_refused(pair):
+    pool = mmap.mmap(-1, 5 << 30, flags=mmap.MAP_PRIVATE)
+    wrapped = np.array([131_075], np.int32) * np.int32(32768)
+    with pair.target.register(pool) as region:
+        for offsets in (wrapped, list(wrapped)):
+            with pytest.raises(stile.InvalidArgument, match="wrapped"):
+                pair.peer.put_pages(b"x", region.handle.at(0) + 0, [0], offsets, 1)
+            with pytest.raises(stile.InvalidArgument, match="wrapped"):
+                pair.peer.get_pages(pool, pair.at(0), offsets, [0], 1)
+    pair.peer.put_pages(b"x", pair.at(0), np.int32([0]), np.int32([7]), 1).wait()
+    assert pair.memory[7] == ord("x") and pool[3 * 32768] == 0
+
+
+def test_no_error_shows_a_secret(pair):
+    handle, key = pair.region.handle, stile.ClusterKey(b"k" * 32)
+    secrets = str(handle.key), f"{handle.key:x}", "k" * 32
+    mistakes = [
+        lambda: pair.peer.put_pages(b"x", handle.at(0), np.zeros((1, 1), int), [0], 1),
+        lambda: pair.peer.put_pages(b"x", handle.at(0), [[0]], [0.5], 1),
+        lambda: pair.peer.put(b"x", handle.at(-1)),
+        lambda: pair.peer.put(b"x", handle.at(1 << 40)).wait(),
+        lambda: pair.peer.add(handle.at(0), 1, release="yes"),
+        lambda: pair.target.publish("\udc80", handle),
+        lambda: stile.RegionHandle.parse(f"{handle} "),
+        lambda: stile.RegionHandle.parse(f"{handle}\udc80"),
+        lambda: str(stile.RegionHandle(handle.key, -1, handle.rights)),
+        lambda: key.save("a\0"),
+    ]
+    for mistake in mistakes:
+        with pytest.raises((stile.Error, TypeError, ValueError)) as raised:
+            mistake()
+        assert not any(secret in str(raised.value) for secret in secrets)
+    assert not any(secret in repr([handle, handle.at(0), key]) for secret in secrets)
 
 
 def test_a_closed_mapping_is_refused(pair):
@@ -222,6 +272,8 @@ def assert_locked_while_in_use(pair, view, change):
         lambda values: Plain.from_buffer(values).O,
         np.ctypeslib.as_ctypes,
         pickle.PickleBuffer,
+        lambda values: (ctypes.c_uint8 * 64).from_address(values.ctypes.data + 8),
+        lambda values: stile.memory_at(values.ctypes.data, 64),
     ],
 )
 def test_the_mapping_under_a_view_in_use_cannot_be_closed(pair, view):
@@ -269,11 +321,17 @@ def test_the_context_of_another_makers_tensor_is_left_alone(pair):
     assert np.array_equal(pair.memory[:4096], noise(4096))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/python-tensor-does-not-keep-its-mapping.md")
+def test_a_tensor_that_cannot_say_whether_it_is_read_only_is_never_written(pair):
+    constant = np.frombuffer(bytes(8), np.uint8)
+    for write in list(every_use(pair, ForeignTensor(constant)))[:4]:
+        with pytest.raises(stile.InvalidArgument, match="read-only"):
+            write()
+
+
 def test_the_mapping_under_another_makers_tensor_cannot_be_closed(pair):
     mapping = mmap.mmap(-1, 4096)
     tensor = ForeignTensor(array_over(mapping))
-    with pair.target.register(tensor), pytest.raises(BufferError):
+    with pair.target.register(tensor, stile.Rights.READ), pytest.raises(BufferError):
         mapping.close()
 
 

@@ -46,7 +46,7 @@ def test_no_modules_import_each_other():
 def test_everything_public_has_a_docstring():
     for module in (stile, stile.mooncake):
         for kind in (getattr(module, name) for name in module.__all__):
-            assert vars(kind)["__doc__"], kind
+            assert vars(kind)["__doc__"] if isinstance(kind, type) else kind.__doc__, kind
             for name, member in inspect.getmembers(kind):
                 if not name.startswith("_") and inspect.isfunction(getattr(member, "fget", member)):
                     assert inspect.getdoc(member), member

@@ -1,0 +1,127 @@
+"""Memory from the real PyTorch, NumPy 2 and PyArrow. `./dev torch` runs these."""
+
+import mmap
+import sys
+from multiprocessing.shared_memory import SharedMemory
+
+import numpy as np
+import pyarrow
+import pytest
+import stile
+import torch
+from buffers_test import array_over, assert_locked_while_in_use, every_use
+from support import MIB, noise
+
+
+class Forwarding:
+    """Offers an array through DLPack 1 alone."""
+
+    def __init__(self, values):
+        self.__dlpack__ = values.__dlpack__
+        self.__dlpack_device__ = values.__dlpack_device__
+
+
+class OwnKindOfMapping(mmap.mmap):
+    pass
+
+
+def test_torch_tensors_are_used_in_place(pair):
+    source = torch.randn(4, 16, 32).to(torch.bfloat16)
+    cache = torch.zeros(8, 16, 32, dtype=torch.bfloat16, requires_grad=True)
+    pair.peer.put(source[1:], pair.target.register(cache[2:5]).handle.at(0)).wait()
+    assert torch.equal(cache[2:5], source[1:]) and not cache[:2].any() and not cache[5:].any()
+    for unusable in (source.transpose(0, 1), torch.zeros(4, device="meta"), source.to_sparse()):
+        with pytest.raises(stile.InvalidArgument):
+            pair.peer.put(unusable, pair.at(0))
+
+
+@pytest.mark.parametrize(
+    "over",
+    [
+        lambda data: Forwarding(np.frombuffer(data, np.uint8)),
+        lambda data: pyarrow.array(np.frombuffer(data, np.uint8)),
+    ],
+)
+def test_a_read_only_tensor_is_sent_but_never_written(pair, over):
+    data = noise(8).tobytes()
+    for write in list(every_use(pair, over(data)))[:4]:
+        with pytest.raises(stile.InvalidArgument, match="read-only"):
+            write()
+    pair.peer.put(over(data), pair.at(0)).wait()
+    assert pair.memory[:8].tobytes() == data == noise(8).tobytes()
+
+
+def shrunk():
+    whole = torch.zeros(1024)
+    whole.untyped_storage().resize_(64)
+    return whole
+
+
+@pytest.mark.parametrize(
+    "make, words",
+    [
+        (lambda: torch.tensor([1 + 2j]).conj().imag, "negated"),
+        (lambda: torch.tensor([1 + 2j]).conj(), "conjugate"),
+        (lambda: torch.zeros(1).expand(8), "contiguous"),
+        (lambda: torch._efficientzerotensor(8), "storage"),
+        (shrunk, "shrunk"),
+    ],
+)
+def test_a_tensor_whose_bytes_are_not_its_values_is_refused(pair, make, words):
+    for use in every_use(pair, make()):
+        with pytest.raises(stile.InvalidArgument, match=words):
+            use()
+
+
+@pytest.mark.parametrize("view", [lambda it: it.permute(1, 0, 2), torch.Tensor.untyped_storage])
+def test_a_permuted_cache_or_its_storage_is_written_in_place(pair, view):
+    cache = torch.zeros(2, 4, 4, dtype=torch.bfloat16)
+    pair.peer.put(noise(64), pair.target.register(view(cache)).handle.at(0)).wait()
+    assert np.array_equal(cache.view(torch.uint8).flatten().numpy(), noise(64))
+
+
+def test_offsets_in_a_narrow_tensor_are_refused_for_a_large_pool(pair):
+    pool = mmap.mmap(-1, 5 << 30, flags=mmap.MAP_PRIVATE)
+    wrapped = torch.tensor([131_075], dtype=torch.int32) * 32768
+    with pytest.raises(stile.InvalidArgument, match="wrapped"):
+        pair.peer.put_pages(pool, pair.at(0), wrapped, [0], 1)
+
+
+@pytest.mark.parametrize("kind", [mmap.mmap, OwnKindOfMapping])
+@pytest.mark.parametrize("flags", [mmap.MAP_SHARED, mmap.MAP_PRIVATE])
+@pytest.mark.parametrize(
+    "over",
+    [
+        lambda mapping: torch.frombuffer(mapping, dtype=torch.uint8)[8:],
+        lambda mapping: torch.frombuffer(mapping, dtype=torch.uint8).numpy(),
+        lambda mapping: torch.frombuffer(mapping, dtype=torch.uint8).untyped_storage(),
+        lambda mapping: torch.from_numpy(array_over(mapping)),
+        lambda mapping: torch.from_dlpack(array_over(mapping)),
+        lambda mapping: np.from_dlpack(torch.from_numpy(array_over(mapping))),
+        lambda mapping: Forwarding(array_over(mapping)),
+    ],
+)
+def test_the_mapping_under_a_tensor_in_use_cannot_be_closed(pair, over, flags, kind):
+    mapping = kind(-1, 4096, flags=flags)
+    assert_locked_while_in_use(pair, over(mapping), mapping.close)
+
+
+def test_a_function_may_put_a_tensor_over_shared_memory_and_return(pair, monkeypatch):
+    monkeypatch.setattr(sys, "unraisablehook", lambda _: None)  # It complains that it cannot close.
+
+    def filled_with(byte):
+        shared = SharedMemory(create=True, size=MIB)
+        shared.unlink()
+        shared.buf[:] = byte * MIB
+        return shared
+
+    def send():
+        shared = filled_with(b"a")
+        return pair.peer.put(torch.frombuffer(shared.buf, dtype=torch.uint8), pair.at(0))
+
+    pair.origin.inject(stile.Fault.STALL)
+    sent, following = send(), filled_with(b"b")
+    pair.origin.clear_faults()
+    sent.wait()
+    following.close()
+    assert set(pair.memory[:MIB].tobytes()) == set(b"a")
