@@ -26,6 +26,7 @@ stile_layer(values fmt::fmt nlohmann_json::nlohmann_json tl::expected tomlpluspl
   PkgConfig::sodium)
 stile_layer(protocol stile_values)
 stile_layer(lanes stile_values PkgConfig::nettle PkgConfig::xxhash)
+stile_layer(memory stile_values Threads::Threads ${CMAKE_DL_LIBS})
 stile_layer(node stile_protocol stile_lanes Boost::headers Threads::Threads)
 stile_layer(control stile_node)
 stile_layer(registry stile_node PkgConfig::curl ${CMAKE_DL_LIBS})

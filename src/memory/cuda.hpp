@@ -1,0 +1,82 @@
+// The little that we use of the CUDA driver's binary interface, so that building needs no toolkit.
+// Where there is one, tests/memory/declarations.cpp compares the two.
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+namespace stile::memory::cuda {
+
+/// Of a device or of the host: they share one address space.
+using Address = unsigned long long;
+using Context = struct OpaqueContext*;
+using Stream = struct OpaqueStream*;
+using Event = struct OpaqueEvent*;
+
+enum class Code : int {
+  ok = 0,
+  invalid_value = 1,
+  not_initialized = 3,
+  stub_library = 34,
+  no_device = 100,
+  invalid_handle = 400,
+  not_ready = 600,
+  captured_event = 907,
+};
+
+enum class Attribute : int {
+  memory_type = 2,
+  device = 9,
+  range_start = 11,
+  range_size = 12,
+  mapping_size = 18,
+  mapping_start = 19,
+};
+
+inline constexpr unsigned kDeviceMemory = 2;
+inline constexpr unsigned kNonBlockingStream = 1;
+inline constexpr unsigned kUntimedEvent = 2;
+inline constexpr int kRelaxedCapture = 2;
+inline constexpr int kReadInStreamOrder = 1;
+
+struct BatchAttributes {
+  int source_order = kReadInStreamOrder;
+  std::array<int, 4> location_hints{};
+  unsigned flags = 0;
+};
+
+struct Calls {
+  Code (*error_name)(Code, const char**);
+  Code (*exchange_capture_mode)(int*);
+  Code (*pointer_attributes)(unsigned count, const Attribute*, void** values, Address);
+
+  Code (*get_device)(int* device, int ordinal);
+  Code (*retain_context)(Context*, int device);
+  Code (*release_context)(int device);
+  Code (*set_context)(Context);
+
+  Code (*pin)(void*, std::size_t, unsigned flags);
+  Code (*unpin)(void*);
+
+  Code (*stream_priorities)(int* least, int* greatest);
+  Code (*create_stream)(Stream*, unsigned flags, int priority);
+  Code (*query_stream)(Stream);
+  Code (*destroy_stream)(Stream);
+
+  Code (*create_event)(Event*, unsigned flags);
+  Code (*record_event)(Event, Stream);
+  Code (*query_event)(Event);
+  Code (*destroy_event)(Event);
+
+  Code (*copy)(Address to, Address from, std::size_t, Stream);
+  /// Null before CUDA 12.8.
+  Code (*copy_batch_12)(const Address* to, const Address* from, const std::size_t* sizes,
+                        std::size_t count, BatchAttributes*, std::size_t* attribute_starts,
+                        std::size_t attribute_count, std::size_t* failed_index, Stream);
+  /// Null before CUDA 13.0.
+  Code (*copy_batch_13)(const Address* to, const Address* from, const std::size_t* sizes,
+                        std::size_t count, BatchAttributes*, std::size_t* attribute_starts,
+                        std::size_t attribute_count, Stream);
+};
+
+}  // namespace stile::memory::cuda

@@ -1,0 +1,103 @@
+#include "memory/driver.hpp"
+
+#include <dlfcn.h>
+#include <fmt/core.h>
+#include <link.h>
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+
+#include "values/fork.hpp"
+
+namespace stile::memory {
+namespace {
+
+constexpr const char* kLibrary = "libcuda.so.1";
+
+template <typename Function>
+bool find(void* library, const char* symbol, Function*& function) {
+  function = reinterpret_cast<Function*>(::dlsym(library, symbol));
+  return function != nullptr;
+}
+
+std::uint64_t libraries_ever_loaded() {
+  const values::ForkHeldOff hold;  // A child would inherit the loader's lock as taken.
+  std::uint64_t count = 0;
+  ::dl_iterate_phdr(
+      [](dl_phdr_info* first, std::size_t, void* result) {
+        *static_cast<std::uint64_t*>(result) = first->dlpi_adds;
+        return 1;
+      },
+      &count);
+  return count;
+}
+
+}  // namespace
+
+Result<Driver> Driver::load(const char* library) {
+  void* const handle = ::dlopen(library, RTLD_NOW | RTLD_LOCAL);
+  if (handle == nullptr) {
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): glibc keeps the message for each thread.
+    return fail(Errc::system, fmt::format("cannot load the CUDA driver: {}", ::dlerror()));
+  }
+  Driver driver{};
+  const char* missing = nullptr;
+  const auto need = [&](const char* symbol, auto*& function) {
+    if (!find(handle, symbol, function)) missing = symbol;
+  };
+  need("cuGetErrorName", driver.error_name);
+  need("cuThreadExchangeStreamCaptureMode", driver.exchange_capture_mode);
+  need("cuPointerGetAttributes", driver.pointer_attributes);
+  need("cuDeviceGet", driver.get_device);
+  need("cuDevicePrimaryCtxRetain", driver.retain_context);
+  need("cuDevicePrimaryCtxRelease_v2", driver.release_context);
+  need("cuCtxSetCurrent", driver.set_context);
+  need("cuMemHostRegister_v2", driver.pin);
+  need("cuMemHostUnregister", driver.unpin);
+  need("cuCtxGetStreamPriorityRange", driver.stream_priorities);
+  need("cuStreamCreateWithPriority", driver.create_stream);
+  need("cuStreamQuery", driver.query_stream);
+  need("cuStreamDestroy_v2", driver.destroy_stream);
+  need("cuEventCreate", driver.create_event);
+  need("cuEventRecord", driver.record_event);
+  need("cuEventQuery", driver.query_event);
+  need("cuEventDestroy_v2", driver.destroy_event);
+  need("cuMemcpyAsync", driver.copy);
+  // A symbol keeps its signature for ever. It is the toolkit's header that points the name at _v2.
+  find(handle, "cuMemcpyBatchAsync", driver.copy_batch_12);
+  find(handle, "cuMemcpyBatchAsync_v2", driver.copy_batch_13);
+  if (missing != nullptr) {
+    return fail(Errc::system, fmt::format("{} lacks {}: install a driver for CUDA 11 or later",
+                                          library, missing));
+  }
+  return driver;
+}
+
+const Driver* Driver::of_process() {
+  static std::atomic<bool> present{false};
+  static std::atomic<std::uint64_t> absent_at{0};
+  if (!present) {
+    // Even with RTLD_NOLOAD, a library that is not loaded is searched for on disk.
+    const std::uint64_t loaded = libraries_ever_loaded();
+    if (absent_at == loaded) return nullptr;
+    if (::dlopen(kLibrary, RTLD_NOW | RTLD_NOLOAD) == nullptr) {
+      absent_at = loaded;
+      return nullptr;
+    }
+    present = true;
+  }
+  static const std::optional<Driver> driver = []() -> std::optional<Driver> {
+    const auto loaded = load(kLibrary);
+    return loaded ? std::optional(*loaded) : std::nullopt;
+  }();
+  return driver ? &*driver : nullptr;
+}
+
+const char* Driver::name_of(cuda::Code code) const {
+  const char* text = nullptr;
+  if (error_name(code, &text) == cuda::Code::ok && text != nullptr) return text;
+  return "an error that the driver has no name for";
+}
+
+}  // namespace stile::memory

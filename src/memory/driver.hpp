@@ -1,0 +1,25 @@
+// The CUDA driver, found at run time.
+//
+// We never initialize it. An application that has device memory has done so, and one that has none
+// would pay with time, with memory, and with children that could no longer use CUDA after a fork.
+#pragma once
+
+#include "memory/cuda.hpp"
+#include "stile/error.hpp"
+
+namespace stile::memory {
+
+struct Driver : cuda::Calls {
+  /// The library then stays loaded for good.
+  [[nodiscard]] static Result<Driver> load(const char* library);
+
+  /// The one that the application has loaded, or null while it has none that we can use. Any thread
+  /// may ask, and often: the answer is looked for again only when the process has loaded another
+  /// library.
+  [[nodiscard]] static const Driver* of_process();
+
+  /// Such as "CUDA_ERROR_ILLEGAL_ADDRESS". The text is static.
+  [[nodiscard]] const char* name_of(cuda::Code code) const;
+};
+
+}  // namespace stile::memory

@@ -1,0 +1,53 @@
+#include <utility>
+
+#include "machine.hpp"
+
+namespace stile::test::stand_in {
+extern "C" {
+
+int cuInit(unsigned) {
+  Call().machine.initialized = true;
+  return kOk;
+}
+
+int cuGetErrorName(int code, const char** name) {
+  *name = code == kOutOfMemory      ? "CUDA_ERROR_OUT_OF_MEMORY"
+          : code == kInvalidDevice  ? "CUDA_ERROR_INVALID_DEVICE"
+          : code == kIllegalAddress ? "CUDA_ERROR_ILLEGAL_ADDRESS"
+                                    : nullptr;
+  return *name == nullptr ? kInvalidValue : kOk;
+}
+
+int cuDeviceGet(int* device, int ordinal) {
+  const Call call(Needs::init);
+  if (call.error) return call.error;
+  *device = ordinal;
+  return static_cast<std::size_t>(ordinal) < call.machine.devices.size() ? kOk : kInvalidDevice;
+}
+
+int cuDevicePrimaryCtxRetain(Device** context, int device) {
+  const Call call(Needs::init);
+  if (call.error) return call.error;
+  *context = &call.machine.devices.at(device);
+  ++(*context)->usage.handles;
+  return kOk;
+}
+
+int cuDevicePrimaryCtxRelease_v2(int device) {
+  const Call call(Needs::init);
+  if (!call.error) --call.machine.devices.at(device).usage.handles;
+  return call.error;
+}
+
+int cuCtxSetCurrent(Device* context) {
+  ThisThread::get().context = context;
+  return kOk;
+}
+
+int cuThreadExchangeStreamCaptureMode(int* mode) {
+  std::swap(*mode, ThisThread::get().capture_mode);
+  return kOk;
+}
+
+}  // extern "C"
+}  // namespace stile::test::stand_in

@@ -1,0 +1,40 @@
+#include <utility>
+
+#include "machine.hpp"
+
+namespace stile::test::stand_in {
+
+int add_device() {
+  const Call call;
+  const auto ordinal = static_cast<int>(call.machine.devices.size());
+  call.machine.devices.push_back({ordinal});
+  return ordinal;
+}
+
+void set_health(int device, Health health) {
+  Call().machine.devices.at(device).health = health;
+}
+
+void refuse_to_pin(int device) {
+  Call().machine.devices.at(device).pins = false;
+}
+
+std::uint64_t map_in_pieces(int device, std::string_view layout, std::size_t piece_bytes) {
+  const Call call;
+  return call.machine.allocate(call.machine.devices.at(device), layout, piece_bytes);
+}
+
+Usage usage(int device) {
+  return Call().machine.devices.at(device).usage;
+}
+
+void await(int device, std::size_t Usage::*count, std::size_t least) {
+  Call call;
+  call.wait_until([&] { return call.machine.devices.at(device).usage.*count >= least; });
+}
+
+std::vector<std::string> take_misuses() {
+  return std::exchange(Call().machine.misuses, {});
+}
+
+}  // namespace stile::test::stand_in

@@ -1,0 +1,165 @@
+#include <algorithm>
+#include <cstring>
+#include <numeric>
+
+#include "machine.hpp"
+
+namespace stile::test::stand_in {
+namespace {
+
+/// Visits each mapping's part of the range. False at a hole, or at the allocation's end.
+bool for_each_part(Address start, std::size_t size,
+                   const std::function<void(std::byte*, std::size_t at, std::size_t size)>& visit) {
+  const Mapping* const first = Machine::get().mapping_at(start);
+  if (first == nullptr || size == 0) return false;
+  for (std::size_t at = 0; at < size;) {
+    Mapping* const mapping = Machine::get().mapping_at(start + at);
+    if (mapping == nullptr || mapping->allocation != first->allocation) return false;
+    const auto part = std::min<std::size_t>(size, mapping->start + mapping->size - start) - at;
+    visit(mapping->bytes_at(start + at), at, part);
+    at += part;
+  }
+  return true;
+}
+
+bool is_mapped(Address start, std::size_t size) {
+  return for_each_part(start, size, [](auto...) {});
+}
+
+int issue_copy(Machine& machine, Stream& stream, Address to, Address from, std::size_t size) {
+  if (!is_mapped(to, size) || !is_mapped(from, size)) return kInvalidValue;
+  const bool to_host = machine.mapping_at(to)->is_host();
+  const Address host = to_host ? to : from;
+  const Address device = to_host ? from : to;
+  if (machine.mapping_at(from)->is_host() == to_host) return kInvalidValue;
+  if (machine.mapping_at(device)->device != stream.device) {
+    machine.misuses.emplace_back("a copy on another device's stream");
+  }
+  std::byte* const buffer = machine.mapping_at(host)->bytes_at(host);
+  const auto run = [=, &stream] {
+    if (to_host && stream.device->health == Health::stalled_to_host) return false;
+    return for_each_part(device, size, [&](std::byte* part, std::size_t at, std::size_t bytes) {
+      std::memcpy(to_host ? buffer + at : part, to_host ? part : buffer + at, bytes);
+    });
+  };
+  machine.enqueue(stream, run, host);
+  ++stream.device->usage.ranges_issued;
+  return kOk;
+}
+
+template <typename T>
+void answer(void* place, T value) {
+  *static_cast<T*>(place) = value;
+}
+
+}  // namespace
+
+// It refuses pageable memory, which a real driver would copy slowly, on the calling thread.
+int issue_copies(const Address* to, const Address* from, const std::size_t* sizes,
+                 std::size_t count, Stream* stream) {
+  const Call call(Needs::context, stream);
+  if (call.error) return call.error;
+  ++stream->device->usage.copy_calls;
+  std::vector<std::size_t> order(count);
+  std::iota(order.begin(), order.end(), 0);
+  std::shuffle(order.begin(), order.end(), call.machine.random);
+  for (const std::size_t at : order) {
+    if (const int error = issue_copy(call.machine, *stream, to[at], from[at], sizes[at]))
+      return error;
+  }
+  return count == 0 ? kInvalidValue : kOk;
+}
+
+extern "C" {
+
+// It is never freed.
+int cuMemAlloc_v2(Address* address, std::size_t size) {
+  const Call call(Needs::no_capture);
+  if (call.error) return call.error;
+  *address = call.machine.allocate(*call.device, "#", size);
+  return *address == 0 ? kOutOfMemory : kOk;
+}
+
+int cuMemHostRegister_v2(void* memory, std::size_t size, unsigned) {
+  const Call call(Needs::no_capture);
+  if (call.error) return call.error;
+  if (!call.device->pins) return kOutOfMemory;
+  const auto start = reinterpret_cast<Address>(memory);
+  if (call.machine.mapping_at(start) || call.machine.mapping_at(start + size - 1)) {
+    call.machine.misuses.emplace_back("memory was pinned twice, or unmapped while it was pinned");
+  }
+  call.machine.mappings[start] = {call.device, start, size, start, size};
+  call.device->usage.pinned_bytes += size;
+  return kOk;
+}
+
+int cuMemHostUnregister(void* memory) {
+  const Call call(Needs::no_capture);
+  if (call.error) return call.error;
+  const auto found = call.machine.mappings.find(reinterpret_cast<Address>(memory));
+  if (found == call.machine.mappings.end() || !found->second.is_host()) return kInvalidValue;
+  const auto uses_it = [&](const Step& step) {
+    return step.host - found->first < found->second.size;
+  };
+  for (const Stream& stream : call.machine.streams) {
+    if (std::ranges::any_of(stream.steps, uses_it)) {
+      call.machine.misuses.emplace_back("memory was unpinned under a copy");
+    }
+  }
+  found->second.device->usage.pinned_bytes -= found->second.size;
+  call.machine.mappings.erase(found);
+  return kOk;
+}
+
+int cuMemcpyAsync(Address to, Address from, std::size_t size, Stream* stream) {
+  return issue_copies(&to, &from, &size, 1, stream);
+}
+
+int cuMemsetD8Async(Address start, unsigned char value, std::size_t size, Stream* stream) {
+  const Call call(Needs::context, stream);
+  if (call.error) return call.error;
+  if (!is_mapped(start, size)) return kInvalidValue;
+  call.machine.enqueue(*stream, [=] {
+    return for_each_part(start, size, [&](std::byte* part, std::size_t, std::size_t bytes) {
+      std::memset(part, value, bytes);
+    });
+  });
+  return kOk;
+}
+
+int cuPointerGetAttributes(unsigned count, const int* attributes, void** places, Address address) {
+  const Call call(Needs::init);
+  if (call.error) return call.error;
+  const Mapping none;
+  const Mapping* const found = call.machine.mapping_at(address);
+  const Mapping& mapping = found ? *found : none;
+  if (found) ++found->device->usage.pointer_queries;
+  for (unsigned at = 0; at < count; ++at) {
+    switch (attributes[at]) {
+      case 2:  // The type of memory.
+        answer<unsigned>(places[at], !found ? 0 : mapping.is_host() ? 1 : 2);
+        break;
+      case 9:
+        answer(places[at], found ? mapping.device->ordinal : -2);
+        break;
+      case 11:
+        answer(places[at], mapping.allocation);
+        break;
+      case 12:
+        answer(places[at], mapping.allocation_size);
+        break;
+      case 18:
+        answer(places[at], mapping.size);
+        break;
+      case 19:
+        answer(places[at], mapping.start);
+        break;
+      default:
+        return kInvalidValue;
+    }
+  }
+  return kOk;
+}
+
+}  // extern "C"
+}  // namespace stile::test::stand_in

@@ -1,0 +1,52 @@
+// A stand-in for the CUDA driver, and a test's controls over it. It is as unkind as the driver's
+// documents allow, and shares no declaration with the code that it tests.
+//
+// - The CPU faults on a device's addresses.
+// - Work runs late. Streams pass each other, and so do the copies of a batch.
+// - A refused batch may have been issued in part.
+// - A thread needs a context, and spoils a global capture unless its own mode is relaxed.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace stile::test::stand_in {
+
+/// Its ordinal. There are none at first, and a test that breaks one leaves it broken.
+[[nodiscard]] int add_device();
+
+enum class Health : std::uint8_t {
+  sound,
+  stalled,          ///< It takes work, and does none.
+  stalled_to_host,  ///< The same, for copies to the host alone.
+  blocking,         ///< Stalled, and calls in its context do not return.
+  failed,           ///< Calls in its context, and about its events, give an error.
+};
+void set_health(int device, Health health);
+void refuse_to_pin(int device);
+
+/// One allocation made of mappings, as by cuMemMap: one for each `#`, and a hole for each space.
+[[nodiscard]] std::uint64_t map_in_pieces(int device, std::string_view layout,
+                                          std::size_t piece_bytes);
+
+struct Usage {
+  std::size_t copy_calls = 0;
+  std::size_t ranges_issued = 0;
+  std::size_t pointer_queries = 0;
+  std::size_t event_queries = 0;
+  std::size_t blocked_threads = 0;
+  std::size_t pinned_bytes = 0;
+  std::size_t handles = 0;  ///< Streams, events and references to the context.
+};
+[[nodiscard]] Usage usage(int device);
+/// Returns once that count is at least so much.
+void await(int device, std::size_t Usage::*count, std::size_t least);
+
+/// What a real driver would have let pass, at the cost of a stall or of undefined behaviour.
+/// Asking clears the list.
+[[nodiscard]] std::vector<std::string> take_misuses();
+
+}  // namespace stile::test::stand_in

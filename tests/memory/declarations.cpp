@@ -1,0 +1,45 @@
+// Our declarations against the toolkit's, where there is one.
+#if __has_include(<cuda.h>)
+#include <cuda.h>
+
+#include <cstddef>
+#include <type_traits>
+
+#include "memory/cuda.hpp"
+
+namespace stile::memory::cuda {
+namespace {
+
+constexpr bool same(auto ours, auto theirs) {
+  return static_cast<int>(ours) == static_cast<int>(theirs);
+}
+
+static_assert(std::is_same_v<Address, CUdeviceptr>);
+static_assert(same(Code::ok, CUDA_SUCCESS));
+static_assert(same(Code::invalid_value, CUDA_ERROR_INVALID_VALUE));
+static_assert(same(Code::not_initialized, CUDA_ERROR_NOT_INITIALIZED));
+static_assert(same(Code::no_device, CUDA_ERROR_NO_DEVICE));
+static_assert(same(Code::invalid_handle, CUDA_ERROR_INVALID_HANDLE));
+static_assert(same(Code::not_ready, CUDA_ERROR_NOT_READY));
+static_assert(same(Code::captured_event, CUDA_ERROR_CAPTURED_EVENT));
+static_assert(same(Attribute::memory_type, CU_POINTER_ATTRIBUTE_MEMORY_TYPE));
+static_assert(same(Attribute::device, CU_POINTER_ATTRIBUTE_DEVICE_ORDINAL));
+static_assert(same(Attribute::range_start, CU_POINTER_ATTRIBUTE_RANGE_START_ADDR));
+static_assert(same(Attribute::range_size, CU_POINTER_ATTRIBUTE_RANGE_SIZE));
+static_assert(same(kDeviceMemory, CU_MEMORYTYPE_DEVICE));
+static_assert(same(kNonBlockingStream, CU_STREAM_NON_BLOCKING));
+static_assert(same(kUntimedEvent, CU_EVENT_DISABLE_TIMING));
+static_assert(same(kRelaxedCapture, CU_STREAM_CAPTURE_MODE_RELAXED));
+
+#if CUDA_VERSION >= 12080
+static_assert(same(Code::stub_library, CUDA_ERROR_STUB_LIBRARY));
+static_assert(same(Attribute::mapping_size, CU_POINTER_ATTRIBUTE_MAPPING_SIZE));
+static_assert(same(Attribute::mapping_start, CU_POINTER_ATTRIBUTE_MAPPING_BASE_ADDR));
+static_assert(same(kReadInStreamOrder, CU_MEMCPY_SRC_ACCESS_ORDER_STREAM));
+static_assert(same(sizeof(BatchAttributes), sizeof(CUmemcpyAttributes)));
+static_assert(same(offsetof(BatchAttributes, flags), offsetof(CUmemcpyAttributes, flags)));
+#endif
+
+}  // namespace
+}  // namespace stile::memory::cuda
+#endif
