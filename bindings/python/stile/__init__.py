@@ -51,8 +51,6 @@ __version__: str = _core.VERSION
 # fmt: off
 __all__ = [
     "Node", "Endpoint", "Operation", "AtomicOp", "Region", "SharedRegion", "Grant",
-    "Address", "RegionHandle", "RemoteAddress", "Rights",
-    "Node", "Endpoint", "Operation", "AtomicOp", "Region", "SharedRegion",
     "Address", "RegionHandle", "RemoteAddress", "Rights", "memory_at",
     "Config", "Lane", "ClusterKey", "ZeroCopy",
     "Fault", "Direction", "Snapshot", "EndpointSnapshot", "LaneSnapshot", "OriginSnapshot",
