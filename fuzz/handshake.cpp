@@ -80,7 +80,7 @@ void forge(Input& input, End& end, const End& sender) {
 }
 
 lanes::Versions draw_versions(Input& input) {
-  const auto lowest = static_cast<std::uint16_t>(4 + input.below(3));
+  const auto lowest = static_cast<std::uint16_t>(9 + input.below(3));
   return {lowest, static_cast<std::uint16_t>(lowest + input.below(3))};
 }
 
@@ -129,6 +129,7 @@ void run(Input input) {
     STILE_CHECK(same_key && acceptor.read == dialler.sent);
     STILE_CHECK(std::equal(acceptor.sent.begin(), acceptor.sent.end() - sizeof(Handshake::Verdict),
                            dialler.read.begin()));
+    STILE_CHECK(acceptor.handshake.terms() == dialler.handshake.terms());
     const std::uint16_t version = acceptor.handshake.version();
     STILE_CHECK(version == dialler.handshake.version());
     STILE_CHECK(version == std::min(of_dialler.versions.highest, of_acceptor.versions.highest));

@@ -19,16 +19,11 @@ namespace {
 // Different labels, so that no MAC can be played back as another.
 constexpr char kDiallerLabel = 'D';
 constexpr char kAcceptorLabel = 'A';
-constexpr char kAnnexLabel = 'X';
 constexpr char kVoucherLabel = 'V';
 constexpr char kSecretLabel = 'S';
 constexpr char kSealsLabel = 'K';
 
 constexpr Handshake::Magic kMagicOfVersion1 = {'S', 'T', 'I', 'L', 'E', '\n', 1, 0};
-constexpr std::uint16_t kFirstVersionWithClaims = 5;
-constexpr std::uint16_t kFirstVersionWithShares = 6;
-constexpr std::uint16_t kFirstVersionWithAllPortIds = 7;
-constexpr std::uint16_t kFirstVersionWithAnnex = 8;
 
 template <typename Message>
 MutableBytes room_for(Message& message) {
@@ -71,52 +66,29 @@ Handshake::Lanes pack(const Address& address) {
   return packed;
 }
 
-Address unpack(const Handshake::Lanes& packed) {
-  Address address;
+Address unpack(const Handshake::Lanes& packed, std::uint64_t incarnation) {
+  Address address{.incarnation = incarnation};
   for (std::size_t at = 0; at < std::min<std::size_t>(packed.count, kMaxLanes); ++at) {
     address.lanes.push_back({packed.sockets[at], (packed.fallbacks & (1U << at)) != 0});
   }
   return address;
 }
 
-/// What a verdict has in the sockets that it does not count.
-/// The word after the last lane's id is 1 if the node listens on a wildcard.
-struct Ids {
-  ports::HostIds host;
-  PortIds ports{};
-};
-
-/// With more, not all ids fit, nor does that word.
-constexpr std::size_t kMostLanesWithAllIds = 12;
-static_assert(offsetof(Ids, ports) + sizeof(PortIds::value_type) * (kMostLanesWithAllIds + 1) <=
-              sizeof(SocketAddress) * (kMaxLanes - kMostLanesWithAllIds));
-
-MutableBytes room_for_ids(Handshake::Lanes& packed) {
-  const std::size_t count = std::min<std::size_t>(packed.count, kMaxLanes);
-  const MutableBytes spare = std::as_writable_bytes(std::span(packed.sockets).subspan(count));
-  constexpr std::size_t kIdBytes = sizeof(PortIds::value_type);
-  return spare.first(
-      std::min(offsetof(Ids, ports) + kIdBytes * (count + 1), spare.size() / kIdBytes * kIdBytes));
-}
-
 // A dialler may never use a lane, such as the fallback, until it meets a successor there.
-void add_ids(Handshake::Answer& answer, const Identity& self, const ports::Host& host) {
-  Handshake::Lanes& packed = answer.verdict.address;
-  Ids ids{.host = host.ids};
+void add_ids(Handshake::Verdict& verdict, const Identity& self, const ports::Host& host) {
+  const Handshake::Lanes& packed = verdict.address;
+  verdict.host = host.ids;
   for (std::size_t at = 0; at < self.listening.size(); ++at) {
     const SocketAddress& bound = self.listening[at];
     const SocketAddress& told = packed.sockets[at];
     if (bound != told && !(bound.is_wildcard() && bound.port == told.port)) continue;  // A relay.
-    ids.ports[at] = host.port_id(told);
+    verdict.port_ids[at] = host.port_id(told);
     // It may be by a local route, or have come since the host was read. Otherwise it is a relay's
     // with the same port, or is yet to come.
-    if (ids.ports[at] == 0 && is_local(told)) ids.ports[at] = host.port_id_in_namespace(bound);
+    if (verdict.port_ids[at] == 0 && is_local(told))
+      verdict.port_ids[at] = host.port_id_in_namespace(bound);
   }
-  const bool on_wildcard = std::ranges::any_of(self.listening, &SocketAddress::is_wildcard);
-  answer.annex = {.host = ids.host, .port_ids = ids.ports, .on_wildcard = on_wildcard};
-  if (packed.count < kMaxLanes) ids.ports[packed.count] = on_wildcard;
-  const MutableBytes room = room_for_ids(packed);
-  std::ranges::copy(bytes_of(ids).first(room.size()), room.begin());
+  verdict.on_wildcard = std::ranges::any_of(self.listening, &SocketAddress::is_wildcard);
 }
 
 // By a local route, a connection may come to an address that is on no interface. The socket that
@@ -128,12 +100,6 @@ std::uint32_t id_of_port(const SocketAddress& local, const Identity& self,
     return each == local || (each.is_wildcard() && each.port == local.port);
   });
   return bound == self.listening.end() ? 0 : host.port_id_in_namespace(*bound);
-}
-
-Ids ids_in(Handshake::Lanes packed) {
-  Ids ids;
-  std::ranges::copy(room_for_ids(packed), room_for(ids).begin());
-  return ids;
 }
 
 template <typename Matches>
@@ -172,28 +138,28 @@ Handshake::Handshake(Role role, const Credentials& credentials, const Setting& s
       role_(role),
       local_(setting.local),
       lane_(setting.lane),
-      host_(setting.host),
-      secret_(credentials.key.bytes) {
+      host_(setting.host) {
   Opening& ours = role == Role::dialler ? reply_.opening : challenge_;
   ours.versions = credentials.versions;
   randombytes_buf(ours.nonce.data(), ours.nonce.size());
-  if (ours.versions.highest >= kFirstVersionWithShares) {
-    if (role == Role::dialler) ours.voucher = voucher();
-    if (host_)
-      ours.voucher = std::bit_cast<Voucher>(id_of_port(local_, credentials.identity, *host_));
-  }
+  if (role == Role::dialler) ours.voucher = voucher();
+  if (host_)
+    ours.voucher = std::bit_cast<Voucher>(id_of_port(local_, credentials.identity, *host_));
   ours.checksum = checksum_of(ours);
   // The dialler does not wait to be spoken to, so the acceptor's share costs no round trip.
   output_ = bytes_of(ours);
 
   if (role == Role::dialler) {
-    reply_.response = {.name = credentials.identity.name(),
+    reply_.response = {.address = pack(credentials.identity.address),
                        .dialled = setting.sought.dialled,
                        .alias = setting.sought.alias,
                        .sought = pack(setting.sought.address),
-                       .claim = setting.sought.claim};
+                       .claim = setting.sought.claim,
+                       .incarnation = setting.sought.address.incarnation,
+                       .link = setting.link};
     input_ = room_for(challenge_);
   } else {
+    verdict_.link = setting.link;
     input_ = room_for(reply_.opening);
   }
 }
@@ -209,8 +175,6 @@ Status Handshake::received(std::size_t count) {
     status = handle_response();
   } else if (step_ == Step::verdict && input_.empty()) {
     status = handle_verdict();
-  } else if (step_ == Step::annex && input_.empty()) {
-    status = handle_annex();
   }
   if (!status) {
     step_ = Step::failed;
@@ -237,27 +201,26 @@ Status Handshake::handle_opening() {
   }
   version_ = highest;
 
-  if (version_ >= kFirstVersionWithShares) {
-    Share& share = role_ == Role::dialler ? reply_.share : offer_;
-    share.key = credentials_.pair->public_key();
-    share.checksum = checksum_of(share);
-    if (role_ == Role::acceptor) {
-      vouched_for_ = sodium_memcmp(theirs.voucher.data(), voucher().data(), sizeof(Voucher)) == 0;
-      output_ = bytes_of(share);
-    }
-    input_ = room_for(role_ == Role::dialler ? offer_ : reply_.share);
-    step_ = Step::share;
-  } else if (role_ == Role::dialler) {
-    respond();
-  } else {
-    input_ = room_for(reply_.response);
-    step_ = Step::response;
+  Share& share = role_ == Role::dialler ? reply_.share : share_;
+  share = {.key = credentials_.pair->public_key(), .offer = credentials_.offer};
+  share.checksum = checksum_of(share);
+  if (role_ == Role::acceptor) {
+    vouched_for_ = sodium_memcmp(theirs.voucher.data(), voucher().data(), sizeof(Voucher)) == 0;
+    output_ = bytes_of(share);
   }
+  input_ = room_for(role_ == Role::dialler ? share_ : reply_.share);
+  step_ = Step::share;
   return {};
 }
 
 Status Handshake::handle_share() {
   if (their_share().checksum != checksum_of(their_share())) return fail_as_damaged();
+  const auto terms = negotiate(credentials_.offer, their_share().offer);
+  if (!terms) {
+    if (role_ == Role::dialler) output_ = bytes_of(reply_.share);  // So that both can say why.
+    return tl::unexpected(terms.error());
+  }
+  terms_ = *terms;
   if (role_ == Role::acceptor) {
     input_ = room_for(reply_.response);
     step_ = Step::response;
@@ -269,49 +232,41 @@ Status Handshake::handle_share() {
 }
 
 void Handshake::respond() {
-  if (version_ < kFirstVersionWithClaims) reply_.response.claim = {};
+  const std::uint64_t sought = reply_.response.incarnation;
+  meets_another_ = sought != 0 && sought != fingerprint(share_.key);
   reply_.response.mac = response_mac();
   reply_.response.checksum = checksum_of(reply_.response);
   derive_seal_keys();
-  output_ = bytes_of(reply_).subspan(version_ < kFirstVersionWithShares ? offsetof(Reply, response)
-                                                                        : offsetof(Reply, share));
-  input_ = room_for(answer_.verdict);
+  output_ = bytes_of(reply_).subspan(offsetof(Reply, share));
+  input_ = room_for(verdict_);
   step_ = Step::verdict;
 }
 
 Status Handshake::handle_response() {
   const Response& response = reply_.response;
-  auto& [verdict, annex] = answer_;
   if (response.checksum != checksum_of(response)) return fail_as_damaged();
 
   // Agreeing is dear, so it is not done for whoever asks.
-  const bool has_secret = version_ < kFirstVersionWithShares || (vouched_for_ && agree_on_secret());
-  const bool has_key = has_secret && same(response.mac, response_mac());
+  const bool has_key = vouched_for_ && agree_on_secret() && same(response.mac, response_mac());
+  verdict_ = has_key ? judge(response) : Verdict();
   if (has_key) {
     derive_seal_keys();
-    verdict = judge(response);
-    if (host_ && version_ >= kFirstVersionWithAllPortIds)
-      add_ids(answer_, credentials_.identity, *host_);
-    verdict.mac = verdict_mac();
+    if (host_) add_ids(verdict_, credentials_.identity, *host_);
+    verdict_.mac = verdict_mac();
   }
-  verdict.checksum = checksum_of(verdict);
-  output_ = bytes_of(verdict);
-  if (has_annex()) {
-    annex.mac = annex_mac();
-    annex.checksum = checksum_of(annex);
-    output_ = bytes_of(answer_);
-  }
+  verdict_.checksum = checksum_of(verdict_);
+  output_ = bytes_of(verdict_);
 
   if (!has_key) return wrong_key();
-  if (verdict.lacks_claim != 0) {
+  if (verdict_.lacks_claim != 0) {
     return fail(Errc::not_found,
                 fmt::format("{} is looking for a name that this node has not claimed",
-                            response.name.to_string()));
+                            dialler_name().to_string()));
   }
-  if (verdict.recognition == Recognition::someone_else) {
+  if (verdict_.recognition == Recognition::someone_else) {
     return fail(Errc::not_found,
                 fmt::format("{} is looking for {}, which no longer has this port",
-                            response.name.to_string(), response.sought.sockets[0].to_string()));
+                            dialler_name().to_string(), response.sought.sockets[0].to_string()));
   }
   step_ = Step::done;
   return {};
@@ -319,10 +274,11 @@ Status Handshake::handle_response() {
 
 Handshake::Verdict Handshake::judge(const Response& response) const {
   const Identity& self = credentials_.identity;
-  const Sought sought{response.dialled, unpack(response.sought), response.alias, response.claim};
+  const Sought sought{response.dialled, unpack(response.sought, response.incarnation),
+                      response.alias, response.claim};
   const ClaimedNames* claimed = credentials_.claimed;
-  const bool lacks_claim = version_ >= kFirstVersionWithClaims && sought.claim != kNoName &&
-                           (claimed == nullptr || !claimed->has(sought.claim));
+  const bool lacks_claim =
+      sought.claim != kNoName && (claimed == nullptr || !claimed->has(sought.claim));
   const bool named_before =
       once_had(credentials_, [&](const Identity& old) { return was_sought(old, sought); });
   return {.address = pack(self.address),
@@ -331,34 +287,19 @@ Handshake::Verdict Handshake::judge(const Response& response) const {
                                      : recognise(self, local_, sought, named_before, host_.get()),
           .outgrown = once_had(credentials_,
                                [&](const Identity& old) { return old.address == sought.address; }),
-          .lacks_claim = lacks_claim};
+          .lacks_claim = lacks_claim,
+          .link = verdict_.link};
 }
 
 Status Handshake::handle_verdict() {
-  const Verdict& verdict = answer_.verdict;
-  if (verdict.checksum != checksum_of(verdict)) return fail_as_damaged();
-  if (!same(verdict.mac, verdict_mac())) return wrong_key();
-  if (verdict.recognition == Recognition::someone_else) {
+  if (verdict_.checksum != checksum_of(verdict_)) return fail_as_damaged();
+  if (!same(verdict_.mac, verdict_mac())) return wrong_key();
+  if (verdict_.recognition == Recognition::someone_else) {
     return fail(Errc::not_found,
                 fmt::format("another node, {}, answers at this port{}",
-                            verdict.address.sockets[0].to_string(),
-                            verdict.lacks_claim != 0 ? ", and has not claimed the name" : ""));
+                            verdict_.address.sockets[0].to_string(),
+                            verdict_.lacks_claim != 0 ? ", and has not claimed the name" : ""));
   }
-  if (has_annex()) input_ = room_for(answer_.annex);
-  step_ = has_annex() ? Step::annex : Step::done;
-  return {};
-}
-
-// Both ends go by the verdict, and a dialler only once it knows that to be sound.
-bool Handshake::has_annex() const {
-  return version_ >= kFirstVersionWithAnnex &&
-         answer_.verdict.address.count > kMostLanesWithAllIds &&
-         answer_.verdict.recognition != Recognition::someone_else;
-}
-
-Status Handshake::handle_annex() {
-  if (answer_.annex.checksum != checksum_of(answer_.annex)) return fail_as_damaged();
-  if (!same(answer_.annex.mac, annex_mac())) return wrong_key();
   step_ = Step::done;
   return {};
 }
@@ -368,25 +309,21 @@ tl::unexpected<Error> Handshake::fail_as_damaged() {
   return fail(Errc::invalid_argument, "the handshake was damaged on its way");
 }
 
+Address Handshake::dialler_address() const {
+  return unpack(reply_.response.address, fingerprint(peer_key()));
+}
+
 Answerer Handshake::answerer() const {
-  const auto& [verdict, annex] = answer_;
-  Ids ids = ids_in(verdict.address);
-  const std::size_t count = verdict.address.count;
-  bool on_wildcard = count > kMostLanesWithAllIds || std::exchange(ids.ports[count], 0) != 0;
-  if (has_annex()) {
-    ids = {annex.host, annex.port_ids};
-    on_wildcard = annex.on_wildcard != 0;
-  }
-  return {.address = unpack(verdict.address),
-          .lane = verdict.lane,
-          .recognition = verdict.recognition,
-          .outgrown = verdict.outgrown != 0,
+  return {.address = unpack(verdict_.address, fingerprint(peer_key())),
+          .lane = verdict_.lane,
+          .recognition = verdict_.recognition,
+          .outgrown = verdict_.outgrown != 0,
           .has_claim = reply_.response.claim != kNoName,
           .key = peer_key(),
           .port_id = std::bit_cast<std::uint32_t>(challenge_.voucher),
-          .port_ids = ids.ports,
-          .host = ids.host,
-          .on_wildcard = on_wildcard};
+          .port_ids = verdict_.port_ids,
+          .host = verdict_.host,
+          .on_wildcard = verdict_.on_wildcard != 0};
 }
 
 // HKDF's first step, with the cluster key for its salt. Both nonces make it this connection's
@@ -396,13 +333,13 @@ bool Handshake::agree_on_secret() {
   if (!agreed) return false;
   secret_ = sign(credentials_.key.bytes,
                  {bytes_of(kSecretLabel), bytes_of(challenge_), bytes_of(reply_.opening),
-                  bytes_of(offer_), bytes_of(reply_.share), bytes_of(*agreed)});
+                  bytes_of(share_), bytes_of(reply_.share), bytes_of(*agreed)});
   return true;
 }
 
 // Without a cluster key anybody may pose as the peer, so signing would cost much and gain little.
 void Handshake::derive_seal_keys() {
-  if (version_ < kFirstVersionWithShares || credentials_.key.bytes == ClusterKey().bytes) return;
+  if (credentials_.key.bytes == ClusterKey().bytes) return;
   seal_keys_ = std::bit_cast<SealKeys>(
       sign(secret_, {bytes_of(kSealsLabel), bytes_of(reply_.response.mac)}));
   if (role_ == Role::acceptor) std::swap(seal_keys_->sending, seal_keys_->receiving);
@@ -423,12 +360,7 @@ Handshake::Mac Handshake::response_mac() const {
 // The response's MAC stands for everything before it.
 Handshake::Mac Handshake::verdict_mac() const {
   return sign(secret_, {bytes_of(kAcceptorLabel), bytes_of(reply_.response.mac),
-                        bytes_of(answer_.verdict).first(offsetof(Verdict, mac))});
-}
-
-Handshake::Mac Handshake::annex_mac() const {
-  return sign(secret_, {bytes_of(kAnnexLabel), bytes_of(answer_.verdict.mac),
-                        bytes_of(answer_.annex).first(offsetof(Annex, mac))});
+                        bytes_of(verdict_).first(offsetof(Verdict, mac))});
 }
 
 }  // namespace stile::lanes

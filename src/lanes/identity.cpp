@@ -103,7 +103,10 @@ Recognition recognise(const Identity& self, const SocketAddress& local, const So
                       bool named_before, const ports::Host* host) {
   const bool advertised = has(self.address, sought.dialled);
   if (!advertised && sought.dialled != local) return Recognition::translated;
-  if (!named_before && !has(self.address, sought.alias) && !is_left_of(self, sought.address) &&
+  const bool is_sought =
+      sought.address.incarnation != 0 && sought.address.incarnation == self.address.incarnation;
+  if (!is_sought && !named_before && !has(self.address, sought.alias) &&
+      !is_left_of(self, sought.address) &&
       !names(sought.address,
              advertised ? self.address : as_bound(self, sought.address, local, host))) {
     return Recognition::someone_else;

@@ -10,7 +10,6 @@
 namespace stile::lanes {
 
 std::uint64_t fingerprint(const PublicKey& key) {
-  if (sodium_is_zero(key.data(), key.size()) != 0) return 0;
   std::array<std::uint8_t, crypto_hash_sha256_BYTES> hash{};
   crypto_hash_sha256(hash.data(), key.data(), key.size());
   std::uint64_t head = 0;

@@ -11,10 +11,9 @@
 
 namespace stile::lanes {
 
-/// All zeros stands for a node of a version that has none.
 using PublicKey = std::array<std::uint8_t, 32>;
 
-/// Never zero, unless the key is all zeros. Finding another key for it takes 2^63 tries.
+/// Never zero. Finding another key for it takes 2^63 tries.
 [[nodiscard]] std::uint64_t fingerprint(const PublicKey& key);
 
 class KeyPair {

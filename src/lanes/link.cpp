@@ -34,7 +34,6 @@ void Link::shake_hands() {
     if (count == 0) return;
 
     const Status status = handshake_->received(count);
-    version_ = handshake_->version();
     if (const auto keys = handshake_->take_seal_keys()) {
       sealer_.set_key(keys->sending);
       unsealer_.set_key(keys->receiving);

@@ -80,9 +80,8 @@ class Link {
   }
   /// For an acceptor, likewise, and until it has been forgotten, which saves an idle link memory.
   [[nodiscard]] const PublicKey& dialler_key() const { return handshake_->peer_key(); }
+  [[nodiscard]] Address dialler_address() const { return handshake_->dialler_address(); }
   void forget_dialler_key() { keeps_dialler_key_ = false; }
-  /// The one that the two ends agreed on, from when the link may be written.
-  [[nodiscard]] std::uint16_t version() const { return version_; }
   /// For a dialler, once: who admitted it.
   [[nodiscard]] std::unique_ptr<Answerer> take_answerer() { return std::move(answerer_); }
   void identify(const Path& path) { stream_.identify(path); }
@@ -98,7 +97,6 @@ class Link {
   bool was_hung_up_on_ : 1 = false;
   bool was_refused_ : 1 = false;
   bool keeps_dialler_key_ : 1 = role_ == Handshake::Role::acceptor;
-  std::uint16_t version_ = 0;
   std::uint32_t wakes_for_bytes_ = 1;
   FaultySocket stream_;
   std::unique_ptr<Handshake> handshake_;  // Until both ends have had their say.

@@ -108,14 +108,13 @@ Status start_threads(Context& context, const Config& config) {
 
 }  // namespace
 
-Result<std::unique_ptr<Agent>> Agent::start(const Config& config, lanes::Versions versions) {
+Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   if (auto valid = validate(config); !valid) return tl::unexpected(valid.error());
   if (sodium_init() < 0) return fail(Errc::system, "cannot initialise libsodium");
 
   auto agent = std::make_unique<Agent>();
   Context& context = *agent->context;
   context.editions.common.key = config.key.value_or(ClusterKey());
-  context.editions.common.versions = versions;
   context.editions.common.claimed = &context.claimed;
   context.tuning.streams = config.streams;
   context.zero_copy = config.zero_copy;

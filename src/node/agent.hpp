@@ -17,10 +17,7 @@ namespace stile::node {
 
 class Agent {
  public:
-  /// With older `versions`, a node can stand in for an earlier release in a test.
-  [[nodiscard]] static Result<std::unique_ptr<Agent>> start(const Config& config,
-                                                            lanes::Versions versions = {});
-  [[nodiscard]] static Node as_node(std::unique_ptr<Agent> agent) { return Node(std::move(agent)); }
+  [[nodiscard]] static Result<std::unique_ptr<Agent>> start(const Config& config);
 
   Agent() = default;
   Agent(const Agent&) = delete;

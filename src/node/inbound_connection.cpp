@@ -124,7 +124,7 @@ bool InboundConnection::receive_hello() {
       // It has been held up, perhaps for longer than its dialler waits.
       if (clock_now() >= accepted_at_ + kHelloTimeout || link_->stream().socket().has_ended())
         return false;
-      if (const auto busy = session_->plead_busy(*hello, link_->version())) return put_off(*busy);
+      if (const auto busy = session_->plead_busy(*hello)) return put_off(*busy);
     }
     attach(*hello);
     hello_.reset();
@@ -147,8 +147,7 @@ bool InboundConnection::put_off(protocol::wire::Welcome welcome) {
   return link_->write({&from, 1}) == from.size();
 }
 
-// To hang up first could destroy the welcome. An older origin that has lost its other connection
-// meanwhile goes on with this one, and must dial again.
+// To hang up first could destroy the welcome.
 bool InboundConnection::awaits_hangup() {
   const MutableBytes into = hello_->bytes;
   return link_->read({&into, 1}) == 0 && !link_->failure() &&
@@ -166,7 +165,6 @@ void InboundConnection::attach(const protocol::wire::Hello& hello) {
   channel_ = &target->handle_hello(hello);
   channel_->driver = this;
   channel_->member.machine = machine_of(remote_);
-  channel_->member.never_rests = link_->version() < protocol::wire::kRestVersion;
   target.count_if_departed();
   channel_->handshake =
       std::chrono::ceil<protocol::TargetChannel::Span>(clock_now() - accepted_at_);

@@ -181,11 +181,9 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
         origin.hear(channel_.lane, answerer);
       } else {
         origin.note_lane_error(channel_.lane, vetted.error().message());
-        if (!origin.peer().may_be_last_met(answerer)) return false;
-        channel_.only_last_met = true;
+        return false;
       }
     }
-    channel_.takes_get_parts = link_->version() >= protocol::wire::kGetPartVersion;
     channel_.proved = proved;
     path = {origin.partner(channel_.lane).value_or(path.lane), origin.peer().name()};
   }
@@ -202,9 +200,6 @@ bool OutboundConnection::speaks_for_its_lane(const Outbound::Access& origin) con
 void OutboundConnection::note_welcome(const Outbound::Access& origin) {
   const auto answerer = std::move(answerer_);
   origin.peer().note_met(channel_.lane, *answerer);
-  if (!channel_.only_last_met) return;
-  origin.note_lane_error(channel_.lane, "");
-  if (speaks_for_its_lane(origin)) origin.hear(channel_.lane, *answerer);
 }
 
 // Left as it is, a connection that was made as a fallback's might be taken for a fabric

@@ -111,10 +111,6 @@ class PeerLanes {
   /// known to be dead. `waived` is what waives() said when the lane was dialled.
   [[nodiscard]] Status vet_successor(protocol::LaneId lane, const lanes::Answerer& answerer,
                                      const Predecessor& old, Instant now, bool waived = false);
-  /// Neither has proved who it is, so only its welcome can tell whether it is the process last met.
-  [[nodiscard]] bool may_be_last_met(const lanes::Answerer& answerer) const {
-    return last_met_ == protocol::Incarnation::unknown && lanes::fingerprint(answerer.key) == 0;
-  }
   /// The peer's address may no longer name the process last met, so sought() lets in whoever has
   /// that lane, and only that process is then to be taken.
   [[nodiscard]] bool waives(protocol::LaneId lane) const {

@@ -81,20 +81,17 @@ protocol::Crowd* Session::crowd(const protocol::TargetChannel& channel) {
 
 // The welcome of a new era would say that nothing older can still land. But a hello that names the
 // session is of an era that has been welcomed already, so this one says only that we are alive.
-std::optional<protocol::wire::Welcome> Session::plead_busy(const protocol::wire::Hello& hello,
-                                                           std::uint16_t version) const {
-  // An older origin would take the connection into use, unless it has another to keep.
-  const bool heeds = version >= protocol::wire::kPutOffVersion;
-  const bool will_hang_up = heeds || hello.keep != protocol::Generation::none;
-  if (hello.incarnation != context_.incarnation || hello.session != id_ || !will_hang_up ||
-      hello.stream != 0 || stuck_turn_ != turn_.load(std::memory_order_relaxed) ||
+std::optional<protocol::wire::Welcome> Session::plead_busy(
+    const protocol::wire::Hello& hello) const {
+  if (hello.incarnation != context_.incarnation || hello.session != id_ || hello.stream != 0 ||
+      stuck_turn_ != turn_.load(std::memory_order_relaxed) ||
       clock_now() - stuck_since_.load() < kPleadAfter) {
     return std::nullopt;
   }
   return protocol::wire::Welcome{.incarnation = context_.incarnation,
                                  .session = id_,
                                  .verdict = protocol::wire::Verdict::welcome_but_busy,
-                                 .put_off = heeds};
+                                 .put_off = 1};
 }
 
 Instant Session::last_hangup() const {

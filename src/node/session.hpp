@@ -66,7 +66,7 @@ class Session final : private protocol::Sockets {
   [[nodiscard]] bool may_be_trusted() const { return may_be_trusted_; }
   /// Without the lock: the answer to a hello, if a slow page has long kept that.
   [[nodiscard]] std::optional<protocol::wire::Welcome> plead_busy(
-      const protocol::wire::Hello& hello, std::uint16_t version) const;
+      const protocol::wire::Hello& hello) const;
   [[nodiscard]] Instant last_hangup() const;
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] OriginSnapshot describe() const;

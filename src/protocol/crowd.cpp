@@ -52,7 +52,6 @@ void Crowd::observe_bytes(std::size_t count, Instant now) {
 // Time takes off the rest what kMostTrickling connections add to it.
 void Crowd::observe_trickle(Member& member, std::size_t piece_bytes, Instant now) {
   // A longer rest would only give it more of the others' share.
-  if (member.never_rests) return;
   // It need never grow faster than time passes: at that rate nobody's rest ends.
   const Instant grown_to = std::clamp(grown_to_.load(kRelaxed), now - kLapse, now);
   const Duration trickled = std::min(now - member.trickles_from, kLapse);

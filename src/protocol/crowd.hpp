@@ -28,7 +28,6 @@ class Crowd {
     std::uint16_t machine = 0;     ///< The driver's: a digest of the address that it comes from.
     /// What it has brought lately, less what it should have brought while it was late.
     std::uint32_t lead_bytes : 29 = 0;
-    std::uint32_t never_rests : 1 = 0;  ///< The driver's: its origin is of an older version.
     std::uint32_t has_been_late : 1 = 0;
     std::uint32_t in_bundle : 1 = 0;  ///< After its last read.
 

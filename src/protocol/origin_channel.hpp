@@ -36,7 +36,7 @@ struct Flight {
 };
 
 /// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `need`, `is_rival`,
-/// `returning`, `welcomed` and `copies`, and own `takes_get_parts`, `proved`, `only_last_met`,
+/// `returning`, `welcomed` and `copies`, and own `proved`,
 /// `own_wait`, `route`, `queued`, `held_back` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
@@ -85,21 +85,18 @@ struct OriginChannel {
   bool urgent = false;  ///< No lane has been heard from lately, so the deadline may hang on it.
   Need need = Need::usual;
   Turn turn = Turn::none;
-  bool returning = false;   ///< Its lane has shown the first sign of life in a silence.
-  bool in_backlog = false;  ///< It has connected, and the target is getting to earlier dials.
-  bool held_back = false;   ///< Its dial has not left, since enough others are trying that port.
-  bool queued = false;      ///< Its dial waits for a descriptor.
-  bool takes_get_parts = true;  ///< Not so if the target is of an older version.
-  bool is_rival = false;        ///< When it was dialled.
-  bool awaits_thread = false;   ///< A driver that cannot dial it at once sets this.
+  bool returning = false;      ///< Its lane has shown the first sign of life in a silence.
+  bool in_backlog = false;     ///< It has connected, and the target is getting to earlier dials.
+  bool held_back = false;      ///< Its dial has not left, since enough others are trying that port.
+  bool queued = false;         ///< Its dial waits for a descriptor.
+  bool is_rival = false;       ///< When it was dialled.
+  bool awaits_thread = false;  ///< A driver that cannot dial it at once sets this.
   /// The same for connections that are known to cross the same links. Zero if nothing is known.
   std::uint32_t route = 0;
   /// For so long, what the peer has said may have waited for our thread.
   std::chrono::duration<std::uint32_t, std::milli> own_wait{};
   void* driver = nullptr;
-  Incarnation proved{};  ///< The one that its handshake has proved, if its version can.
-  /// A welcome from any process but the one that last gave one closes it, and changes nothing else.
-  bool only_last_met = false;
+  Incarnation proved{};   ///< The one that its handshake has proved.
   bool welcomed = false;  ///< By what is now taken for the peer. It may have been closed since.
 
   // Health.

@@ -142,10 +142,6 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   if (!welcome || welcome->verdict > wire::Verdict::welcome_alone) return false;
   if (channel.proved != Incarnation::unknown && channel.proved != welcome->incarnation)
     return false;
-  if (channel.only_last_met && welcome->incarnation != last_met_) {
-    dialer_.lose(channel, now);
-    return true;
-  }
   // A process proves who it is always or never, so it is not one that pleads an old version.
   const bool is_same = welcome->incarnation == incarnation_ && channel.proved == proved_;
   if (welcome->verdict == wire::Verdict::stranger && session_in_doubt_ && is_same) {

@@ -105,16 +105,10 @@ enum class Opcode : std::uint8_t {
   put_part,
   /// A put that is bulk however short it is, though never empty. It is decoded as a put.
   put_page,
-  /// To a get what put_part is to a put, since kGetPartVersion. The later pieces that follow it in
+  /// To a get what put_part is to a put. The later pieces that follow it in
   /// its bundle are plain gets, and their operands are worked out from its own.
   get_part,
 };
-
-inline constexpr std::uint16_t kGetPartVersion = 5;
-/// From this version on, an origin keeps to the rests that it is named.
-inline constexpr std::uint16_t kRestVersion = 6;
-/// From this version on, an origin heeds Welcome::put_off.
-inline constexpr std::uint16_t kPutOffVersion = 7;
 
 /// Followed by the operands of an atomic or a part, and then by an inline put's bytes.
 struct Descriptor {
@@ -151,7 +145,7 @@ struct Ack {
   /// It is short of descriptors: the origin is to keep to one lane.
   std::uint32_t crowded : 8 = 0;
   /// From `rejected` on, the first operation that may have changed memory: one more than how far
-  /// on it is, or zero if there is none. Always zero before version 5.
+  /// on it is, or zero if there is none.
   std::uint32_t first_written : 24 = 0;
   Room room{};
 };
@@ -165,7 +159,7 @@ struct LaneReport {
   std::uint8_t busy = 0;  ///< The target has yet to deal with what it has delivered.
   std::uint8_t stream = 0;
   std::uint8_t unused = 0;
-  /// After each piece, if its link is crowded. Always zero before version 6.
+  /// After each piece, if its link is crowded.
   std::uint16_t rest_ms = 0;
   std::uint8_t padding[2]{};
 };

@@ -9,7 +9,6 @@
 #include <filesystem>
 #include <future>
 
-#include "node/agent.hpp"
 #include "support/heap.hpp"
 #include "support/no_stacks.hpp"
 #include "support/pair.hpp"
@@ -425,18 +424,6 @@ TEST_F(ASlowPageUnderTheLock, KeepsNoConnectionWhoseDiallerHasGivenUp) {
   }
   EXPECT_LE(sockets(), before + 4);
   page_.open();
-}
-
-// Expected to fail. It knows nothing of `put_off`, and would take the connection into use.
-TEST_F(ASlowPageUnderTheLock, KnownIssueFailsAnOriginOfVersion6ThatLosesAllItsConnections) {
-  Node older = node::Agent::as_node(must(node::Agent::start({}, {4, 6})));
-  Endpoint stuck = older.connect(target_.address());
-  meet_it(stuck);
-  must(older.inject({.action = FaultAction::kill, .duration = 300ms}));
-  const std::optional<Completion> early = older.completions().wait(10s);
-  page_.open();
-  const Errc outcome = (early ? *early : next_completion(older.completions())).code;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::ok), "peer_failed");
 }
 
 // Expected to fail. It needs the session's lock.

@@ -116,12 +116,11 @@ std::vector<std::byte> RawPeer::receive_to_end() {
   return said;
 }
 
-bool RawPeer::shake_hands(const ClusterKey& key, const Address& name, lanes::Versions versions) {
+bool RawPeer::shake_hands(const ClusterKey& key, const Address& name) {
   // One for all, so that connections can be of one endpoint.
   static const auto pair = std::make_shared<lanes::KeyPair>();
-  return shake_hands(
-      lanes::Handshake::Role::dialler,
-      {.key = key, .identity = {.address = name}, .versions = versions, .pair = pair});
+  return shake_hands(lanes::Handshake::Role::dialler,
+                     {.key = key, .identity = {.address = name}, .pair = pair});
 }
 
 bool RawPeer::shake_hands(lanes::Handshake::Role role, const lanes::Credentials& credentials) {

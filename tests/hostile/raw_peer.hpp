@@ -48,8 +48,7 @@ class RawPeer {
   std::vector<std::byte> receive_to_end();
 
   /// Plays the dialler's part honestly, but for the name that it may claim. True if admitted.
-  [[nodiscard]] bool shake_hands(const ClusterKey& key, const Address& name = {},
-                                 lanes::Versions versions = {});
+  [[nodiscard]] bool shake_hands(const ClusterKey& key, const Address& name = {});
   /// Plays either part.
   [[nodiscard]] bool shake_hands(lanes::Handshake::Role role,
                                  const lanes::Credentials& credentials);

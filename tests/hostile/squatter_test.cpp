@@ -57,11 +57,11 @@ class Squatter : public Victim {
   }
 
   /// A member at `old_port` that says it is whoever the origin expects, and has applied everything.
-  std::jthread pose(lanes::Versions versions) {
-    return std::jthread([this, versions](const std::stop_token& stop) {
+  std::jthread pose() {
+    return std::jthread([this](const std::stop_token& stop) {
       lanes::ClaimedNames claimed;
       claimed.add(lanes::digest_of(kKeyInEtcd));
-      const lanes::Credentials member{.key = key, .versions = versions, .claimed = &claimed};
+      const lanes::Credentials member{.key = key, .claimed = &claimed};
       const Incarnation own{lanes::fingerprint(member.pair->public_key())};
       for (pollfd waiting{.fd = old_port.fd(), .events = POLLIN}; !stop.stop_requested();) {
         if (::poll(&waiting, 1, 10) <= 0) continue;
@@ -119,21 +119,18 @@ TEST_F(Squatter, AMemberThatRepeatsAHelloDoesNotJoinItsSession) {
       std::memcpy(&hello, &bytes[kHelloAt], sizeof hello);
   }
   ASSERT_EQ(hello.start, Sequence::first);
-  std::deque<RawPeer> members;
-  for (const lanes::Versions versions : {lanes::Versions(), lanes::Versions{4, 5}}) {
-    hello.lane = LaneId{static_cast<std::uint8_t>(versions.highest)};
-    hello.incarnation = Incarnation::unknown;
-    hello.session = SessionId::unknown;
-    RawPeer& member = members.emplace_back(port());
-    ASSERT_TRUE(member.shake_hands(key, {}, versions) && member.say_hello(hello));
-    // It takes up the number of the origin's next operation.
-    const wire::Descriptor nothing{
-        .opcode = wire::Opcode::get, .barrier_distance = 1, .key = node::Directory::kKey};
-    ByteQueue frames;
-    append_bundle(frames, {hello.start + 1, hello.start}, std::array{nothing});
-    member.send(frames.bytes());
-    ASSERT_TRUE(member.receive_frame(wire::FrameType::reply));
-  }
+  hello.lane = LaneId{8};
+  hello.incarnation = Incarnation::unknown;
+  hello.session = SessionId::unknown;
+  RawPeer member(port());
+  ASSERT_TRUE(member.shake_hands(key) && member.say_hello(hello));
+  // It takes up the number of the origin's next operation.
+  const wire::Descriptor nothing{
+      .opcode = wire::Opcode::get, .barrier_distance = 1, .key = node::Directory::kKey};
+  ByteQueue frames;
+  append_bundle(frames, {hello.start + 1, hello.start}, std::array{nothing});
+  member.send(frames.bytes());
+  ASSERT_TRUE(member.receive_frame(wire::FrameType::reply));
 
   EXPECT_EQ(put_marker(endpoint), Errc::ok);
   EXPECT_TRUE(has_landed());
@@ -158,36 +155,31 @@ TEST_F(Squatter, AnAnswerThatARelayChangesIsAskedForAgain) {
 }
 
 TEST_F(Squatter, AMemberOfAnyVersionCannotPassForAPeerThatTheEndpointHasMet) {
-  for (const lanes::Versions versions : {lanes::Versions(), lanes::Versions{4, 5}}) {
-    victim.clear_faults();
-    std::jthread impostor;
-    Endpoint endpoint = honest.connect({{{port()}, {old_port.local_address(), true}}});
-    must(endpoint.ping(Tag{}));
-    ASSERT_EQ(outcome(), Errc::ok);
+  std::jthread impostor;
+  Endpoint endpoint = honest.connect({{{port()}, {old_port.local_address(), true}}});
+  must(endpoint.ping(Tag{}));
+  ASSERT_EQ(outcome(), Errc::ok);
 
-    must(victim.inject({.action = FaultAction::stall}));
-    must(victim.inject({.action = FaultAction::kill}));
-    impostor = pose(versions);
-    EXPECT_THAT(put_marker(endpoint), testing::AnyOf(Errc::peer_failed, Errc::peer_restarted));
-  }
+  must(victim.inject({.action = FaultAction::stall}));
+  must(victim.inject({.action = FaultAction::kill}));
+  impostor = pose();
+  EXPECT_THAT(put_marker(endpoint), testing::AnyOf(Errc::peer_failed, Errc::peer_restarted));
 }
 
 TEST_F(Squatter, NorForOneThatANewEndpointHasFoundByName) {
   const EtcdServer etcd;
   const Registry registry = must(Registry::open(etcd.config()));
-  for (const lanes::Versions versions : {lanes::Versions(), lanes::Versions{4, 5}}) {
-    Config config{.key = key};
-    config.lanes = {{.listen = "127.0.0.1:0"},
-                    {.listen = "127.0.0.1:0", .advertise = old_port.local_address().to_string()}};
-    Node named = must(Node::start(config));
-    const NameClaim claim = must(registry.claim(named, "decode"));
-    std::jthread impostor;
-    Endpoint endpoint = must(registry.connect(honest, "decode"));
+  Config config{.key = key};
+  config.lanes = {{.listen = "127.0.0.1:0"},
+                  {.listen = "127.0.0.1:0", .advertise = old_port.local_address().to_string()}};
+  Node named = must(Node::start(config));
+  const NameClaim claim = must(registry.claim(named, "decode"));
+  std::jthread impostor;
+  Endpoint endpoint = must(registry.connect(honest, "decode"));
 
-    must(named.inject({.action = FaultAction::stall}));
-    impostor = pose(versions);
-    EXPECT_THAT(put_marker(endpoint), testing::AnyOf(Errc::peer_failed, Errc::peer_restarted));
-  }
+  must(named.inject({.action = FaultAction::stall}));
+  impostor = pose();
+  EXPECT_THAT(put_marker(endpoint), testing::AnyOf(Errc::peer_failed, Errc::peer_restarted));
 }
 
 TEST_F(Squatter, NorToAnEndpointThatIsMadeLikeThatOne) {
@@ -201,14 +193,14 @@ TEST_F(Squatter, NorToAnEndpointThatIsMadeLikeThatOne) {
   const Endpoint first = must(registry.connect(honest, "decode"));
 
   must(named.inject({.action = FaultAction::stall}));
-  const std::jthread impostor = pose({});
+  const std::jthread impostor = pose();
   Endpoint like = honest.connect_like(first, honest.completions());
   EXPECT_THAT(put_marker(like), testing::AnyOf(Errc::peer_failed, Errc::peer_restarted));
 }
 
 // Expected to fail, for as long as neither an address nor a handle says who its node is.
 TEST_F(Squatter, KnownIssueAMemberThatAnswersFirstPassesForThePeer) {
-  const std::jthread impostor = pose({});
+  const std::jthread impostor = pose();
   must(victim.inject({.action = FaultAction::stall}));
   Endpoint endpoint = honest.connect({{{port()}, {old_port.local_address()}}});
   const bool lost = put_marker(endpoint) == Errc::ok && !has_landed();

@@ -103,7 +103,7 @@ TEST_F(Stranger, OfAnotherVersionIsToldOursAndTurnedAway) {
   peer.send_sealed(hello_and_put().bytes());
   EXPECT_THAT(peer.receive_to_end(), testing::IsEmpty());
   EXPECT_THAT(watch.wait(std::chrono::minutes(1)).changes.at(0).reason,
-              HasSubstr("versions 998 to 999, and this node versions 4 to 8"));
+              HasSubstr("versions 998 to 999, and this node version 9"));
   expect_no_access(1);
 }
 
@@ -135,8 +135,14 @@ TEST_F(Stranger, PosingAsATargetIsSentNoOperation) {
 TEST_F(Stranger, OfAnotherVersionIsNamedInTheDiallersError) {
   const auto [error, most_bytes] =
       dial_impostor(bytes_of(checksummed(Handshake::Opening{.versions = {999, 999}})));
-  EXPECT_THAT(std::string(error.message()),
-              HasSubstr("version 999, and this node versions 4 to 8"));
+  EXPECT_THAT(std::string(error.message()), HasSubstr("version 999, and this node version 9"));
+  EXPECT_EQ(most_bytes, sizeof(Handshake::Opening));
+}
+
+TEST_F(Stranger, APeerOfTheLastReleaseIsRefusedAndBothVersionsAreNamed) {
+  const auto [error, most_bytes] =
+      dial_impostor(bytes_of(checksummed(Handshake::Opening{.versions = {4, 8}})));
+  EXPECT_THAT(std::string(error.message()), HasSubstr("versions 4 to 8, and this node version 9"));
   EXPECT_EQ(most_bytes, sizeof(Handshake::Opening));
 }
 
@@ -145,7 +151,7 @@ constexpr std::array<char, 24> kOfVersion1 = {'S', 'T', 'I', 'L', 'E', '\n', 1, 
 
 TEST_F(Stranger, OfVersion1IsNamedInTheDiallersError) {
   const auto [error, most_bytes] = dial_impostor(bytes_of(kOfVersion1));
-  EXPECT_THAT(std::string(error.message()), HasSubstr("version 1, and this node versions 4 to 8"));
+  EXPECT_THAT(std::string(error.message()), HasSubstr("version 1, and this node version 9"));
   EXPECT_LE(most_bytes, sizeof(Handshake::Opening));
 }
 

@@ -45,7 +45,6 @@ class InMemory : public Handshakes {
     Handshake::Setting setting{.sought = {kAcceptors.lanes[2].socket, kAcceptors, {}, claim},
                                .lane = 2};
     dialler.reset(new End{{Role::dialler, of_dialler, setting}});
-    setting.host = acceptors_host;
     acceptor.reset(new End{{Role::acceptor, of_acceptor, setting}});
     collect(Role::acceptor, *acceptor, meddle);
     for (int round = 0; round < 2; ++round) {
@@ -55,7 +54,6 @@ class InMemory : public Handshakes {
   }
 
   NameDigest claim{};
-  std::shared_ptr<const ports::Host> acceptors_host;
   std::unique_ptr<End> dialler;
   std::unique_ptr<End> acceptor;
 
@@ -86,7 +84,7 @@ TEST_F(InMemory, TheDiallerLearnsTheAcceptorsLanesAndWhichOneItReached) {
   EXPECT_EQ(dialler->handshake.answerer().lane, 2U);
 }
 
-TEST_F(InMemory, ANameIsSoughtOnlyIfBothEndsSpeakVersionFive) {
+TEST_F(InMemory, OnlyANodeThatHasClaimedTheNameSoughtAdmits) {
   ClaimedNames claimed;
   claimed.add(digest_of("decode-2"));
   of_acceptor.claimed = &claimed;
@@ -94,14 +92,6 @@ TEST_F(InMemory, ANameIsSoughtOnlyIfBothEndsSpeakVersionFive) {
   shake();
   EXPECT_THAT(dialler->error, HasSubstr("has not claimed the name"));
   EXPECT_FALSE(acceptor->handshake.admitted());
-
-  for (Credentials* old : {&of_dialler, &of_acceptor}) {
-    old->versions = {4, 4};
-    shake();
-    ASSERT_TRUE(dialler->handshake.admitted() && acceptor->handshake.admitted());
-    EXPECT_FALSE(dialler->handshake.answerer().has_claim);
-    old->versions = {};
-  }
 
   claimed.add(claim);
   shake();
@@ -138,16 +128,17 @@ TEST_F(InMemory, EveryFlippedBitIsFoundToBeDamageByTheEndThatReadsIt) {
 }
 
 TEST_F(InMemory, NobodyCanForceADowngrade) {
+  of_dialler.versions = of_acceptor.versions = {9, 10};
   shake([](Role, MutableBytes sent, std::size_t fresh) {
     if (fresh != 0) return;
     Handshake::Opening opening;
     std::memcpy(&opening, sent.data(), sizeof opening);
-    opening.versions.highest = 5;
+    opening.versions.highest = 9;
     opening = test::checksummed(opening);
     std::memcpy(sent.data(), &opening, sizeof opening);
   });
-  ASSERT_EQ(dialler->handshake.version(), 5);
-  ASSERT_EQ(acceptor->handshake.version(), 5);
+  ASSERT_EQ(dialler->handshake.version(), 9);
+  ASSERT_EQ(acceptor->handshake.version(), 9);
   EXPECT_FALSE(dialler->handshake.admitted() || acceptor->handshake.admitted());
 }
 
@@ -193,88 +184,60 @@ TEST_F(InMemory, EachDirectionOfEachConnectionHasItsOwnKeyForSeals) {
     keys.insert({ours.sending, ours.receiving});
   }
   EXPECT_EQ(keys.size(), 4U);
+}
 
-  of_dialler.versions = {4, 5};
+TEST_F(InMemory, TheAcceptorLearnsTheDiallersWholeAddressAndItsIncarnation) {
+  of_dialler.identity = {must(Address::parse("10.0.0.2:7000,+10.0.2.2:7002"))};
   shake();
-  EXPECT_FALSE(dialler->handshake.take_seal_keys() || acceptor->handshake.take_seal_keys());
+  const Address told = acceptor->handshake.dialler_address();
+  EXPECT_EQ(told, of_dialler.identity.address);
+  EXPECT_EQ(told.incarnation, fingerprint(of_dialler.pair->public_key()));
 }
 
-/// The acceptor's further lanes are on a card, and the last is bound to `last`, if that is given.
-class ManyLanes : public InMemory {
- protected:
-  void listen_on(unsigned count, std::string_view last = {}) {
-    const SocketAddress card = kAcceptors.lanes[0].socket;
-    acceptors_host = std::make_shared<ports::Host>(
-        ports::Host{.interfaces = {{.name = "eth0", .addresses = {{card, 24}}, .card_id = 1}},
-                    .ids = {.machine = 1, .boot = 2, .network = 3}});
-    Identity& self = of_acceptor.identity = {kAcceptors};
-    for (SocketAddress next = card; self.address.lanes.size() < count;) {
-      ++next.port;
-      self.address.lanes.push_back({next});
-    }
-    for (const LaneAddress& lane : self.address.lanes) self.listening.push_back(lane.socket);
-    if (!last.empty()) self.listening.back() = must(SocketAddress::parse(last));
-  }
-  Answerer told() {
+constexpr Offer kOfALaterRelease{.features = 0b110, .ciphers = 0b11, .link_kinds = 0b101};
+
+TEST_F(InMemory, BothEndsTakeTheBestTermsThatTheyShare) {
+  of_dialler.offer = kOfALaterRelease;
+  const Terms later{.features = 0b110, .cipher = Cipher{1}, .link_kind = LinkKind{2}};
+  for (const auto& [offer, terms] : {std::pair(Offer(), Terms()), {kOfALaterRelease, later}}) {
+    of_acceptor.offer = offer;
     shake();
-    EXPECT_TRUE(dialler->handshake.admitted() && acceptor->handshake.admitted());
-    EXPECT_EQ(dialler->read_bytes, acceptor->sent.size());
-    return dialler->handshake.answerer();
-  }
-};
-
-TEST_F(ManyLanes, EveryIdIsToldHoweverManyThereAre) {
-  for (unsigned count = 4; count <= kMaxLanes; ++count) {
-    SCOPED_TRACE(count);
-    listen_on(count);
-    const Answerer it = told();
-    EXPECT_EQ(it.address, of_acceptor.identity.address);
-    EXPECT_EQ(it.host, acceptors_host->ids);
-    EXPECT_FALSE(it.on_wildcard);
-    PortIds ids{};
-    for (unsigned at = 0; at < count; ++at)
-      ids[at] = acceptors_host->port_id(it.address.lanes[at].socket);
-    ASSERT_NE(ids[count - 1], 0U);
-    EXPECT_EQ(it.port_ids, ids);
-  }
-}
-
-TEST_F(ManyLanes, SoAreAWildcardAndARelay) {
-  listen_on(kMaxLanes, "0.0.0.0:9000");
-  const Answerer it = told();
-  EXPECT_TRUE(it.on_wildcard);
-  EXPECT_EQ(it.port_ids.back(), 0U);
-}
-
-TEST_F(ManyLanes, WithAnOlderNodeThereIsNoAnnexAndTheWorseIsAssumed) {
-  listen_on(kMaxLanes);
-  for (Credentials* old : {&of_dialler, &of_acceptor}) {
-    for (std::uint16_t highest = 6; highest < 8; ++highest) {
-      old->versions = {4, highest};
-      const Answerer it = told();
-      EXPECT_EQ(it.host, ports::HostIds());
-      EXPECT_TRUE(it.on_wildcard);
+    for (const End* end : {dialler.get(), acceptor.get()}) {
+      EXPECT_TRUE(end->handshake.admitted());
+      EXPECT_EQ(end->handshake.terms(), terms);
     }
-    old->versions = {};
   }
 }
 
-TEST_F(ManyLanes, AnAnnexThatIsDamagedOrForgedAdmitsNobody) {
-  listen_on(kMaxLanes);
-  for (const bool forged : {false, true}) {
-    for (std::size_t at = 0; at < offsetof(Handshake::Annex, checksum); ++at) {
-      shake([&](Role sender, MutableBytes sent, std::size_t fresh) {
-        if (sender != Role::acceptor || sent.size() - fresh != sizeof(Handshake::Answer)) return;
-        const MutableBytes bytes = sent.last(sizeof(Handshake::Annex));
-        bytes[at] ^= std::byte{1};
-        Handshake::Annex annex;
-        std::memcpy(&annex, bytes.data(), sizeof annex);
-        if (forged) annex = test::checksummed(annex);
-        std::memcpy(bytes.data(), &annex, sizeof annex);
-      });
-      ASSERT_FALSE(dialler->handshake.admitted() || dialler->handshake.may_send()) << at;
-      ASSERT_EQ(dialler->handshake.damaged(), !forged) << at;
+TEST_F(InMemory, WhatOneEndInsistsOnAndTheOtherLacksIsNamedAtBoth) {
+  const std::pair<Offer, const char*> demands[] = {
+      {{.features = 2, .required_features = 2}, "features"},
+      {{.ciphers = 2}, "ciphers"},
+      {{.link_kinds = 2}, "kinds of link"}};
+  for (Credentials* later : {&of_dialler, &of_acceptor}) {
+    for (const auto& [offer, what] : demands) {
+      later->offer = offer;
+      shake();
+      for (const End* end : {dialler.get(), acceptor.get()}) {
+        EXPECT_FALSE(end->handshake.admitted() || end->handshake.may_send());
+        EXPECT_THAT(end->error, HasSubstr(what));
+      }
     }
+    later->offer = {};
+  }
+}
+
+TEST_F(InMemory, NobodyCanTalkTheTermsDown) {
+  of_dialler.offer = of_acceptor.offer = kOfALaterRelease;
+  for (const auto spared : {std::optional<Role>(), {Role::dialler}, {Role::acceptor}}) {
+    shake([&](Role sender, MutableBytes sent, std::size_t fresh) {
+      if (sender == spared || fresh != sizeof(Handshake::Opening)) return;
+      Handshake::Share share;
+      std::memcpy(&share, &sent[fresh], sizeof share);
+      share = test::checksummed(Handshake::Share{.key = share.key});
+      std::memcpy(&sent[fresh], &share, sizeof share);
+    });
+    EXPECT_FALSE(dialler->handshake.admitted() || acceptor->handshake.admitted());
   }
 }
 
@@ -299,12 +262,10 @@ class OverSockets : public Handshakes {
     });
   }
 
-  void expect_agreement(Versions one, Versions other, std::uint16_t version) {
+  void expect_agreement(Versions one, Versions other) {
     for (const bool swapped : {false, true}) {
       shake(swapped ? other : one, swapped ? one : other);
       EXPECT_TRUE(dialler->may_write() && acceptor->may_read());
-      EXPECT_EQ(dialler->version(), version);
-      EXPECT_EQ(acceptor->version(), version);
     }
   }
 
@@ -316,25 +277,18 @@ class OverSockets : public Handshakes {
   std::optional<Link> acceptor;
 };
 
-TEST_F(OverSockets, OldAndNewNodesUseTheHighestVersionThatTheyShareWhicheverDials) {
-  expect_agreement({}, {}, Versions().highest);
-  expect_agreement({}, {4, 4}, 4);
-  expect_agreement({}, {4, 5}, 5);
-  expect_agreement({}, {4, 6}, 6);
-  expect_agreement({}, {4, 7}, 7);
-  expect_agreement({2, 2}, {2, 3}, 2);
-  expect_agreement({2, 3}, {2, 3}, 3);
-  expect_agreement({2, 3}, {3, 4}, 3);
-  expect_agreement({2, 9}, {4, 5}, 5);
+TEST_F(OverSockets, NodesThatShareAVersionAdmitEachOtherWhicheverDials) {
+  expect_agreement({}, {});
+  expect_agreement({}, {9, 10});
 }
 
 TEST_F(OverSockets, WithNoVersionInCommonBothEndsNameBothRanges) {
-  shake({2, 3}, {4, 5});
+  shake({4, 8}, {});
   ASSERT_TRUE(dialler->failure() && acceptor->failure());
   EXPECT_THAT(std::string(dialler->failure()->message()),
-              HasSubstr("versions 4 to 5, and this node versions 2 to 3"));
+              HasSubstr("version 9, and this node versions 4 to 8"));
   EXPECT_THAT(std::string(acceptor->failure()->message()),
-              HasSubstr("versions 2 to 3, and this node versions 4 to 5"));
+              HasSubstr("versions 4 to 8, and this node version 9"));
   EXPECT_FALSE(dialler->damaged() || acceptor->damaged());
 }
 

@@ -9,7 +9,6 @@
 #include <thread>
 
 #include "libfabric/support/target.hpp"
-#include "node/agent.hpp"
 #include "stile/node.hpp"
 #include "support/forwarder.hpp"
 #include "support/pair.hpp"
@@ -1368,17 +1367,9 @@ TEST_P(PrivateLaneAndRelay, AStandbysAnswerDoesNotEndTheDoubtOverAWrite) {
 
 INSTANTIATE_TEST_SUITE_P(, PrivateLaneAndRelay, testing::Bool());
 
-/// A node of wire version 5, whose directory does not say which run it is from. A write by its
-/// relay has failed, and the relay still has it.
-class OldNodeBehindARelay : public Recovery {
+/// A write by its relay has failed, and the relay still has it.
+class NodeBehindARelay : public Recovery {
  protected:
-  static Node start_old_node() {
-    auto agent = must(node::Agent::start({}, {4, 5}));
-    agent->directory->set_incarnation(0);
-    must(agent->directory->publish("edition", "2"));
-    return node::Agent::as_node(std::move(agent));
-  }
-
   void SetUp() override {
     ASSERT_EQ(store(relayed, 1), 0);
     holds = true;
@@ -1408,24 +1399,24 @@ class OldNodeBehindARelay : public Recovery {
   }
 
   std::uint64_t word = 0;
-  Node node = start_old_node();
+  Node node = must(Node::start({}));
   const Region region = must(node.register_region(std::as_writable_bytes(std::span(&word, 1))));
   std::atomic<bool> holds = false;
   const Forwarder relay{node.address().lanes[0].socket, [this](const auto&) { holds.wait(true); }};
   fi_addr_t relayed = insert({{{relay.front()}}});
 };
 
-TEST_F(OldNodeBehindARelay, TheWriteDoesNotLandOnOneMadeAfterTheEndpointWasEnabledAgain) {
+TEST_F(NodeBehindARelay, TheWriteDoesNotLandOnOneMadeAfterTheEndpointWasEnabledAgain) {
   ok(fi_enable(port.ep()));
   expect_that_a_write_by_its_name_stays();
 }
 
-TEST_F(OldNodeBehindARelay, NorAfterTheRelayWasRemoved) {
+TEST_F(NodeBehindARelay, NorAfterTheRelayWasRemoved) {
   ok(fi_av_remove(port.addresses.get(), &relayed, 1, 0));
   expect_that_a_write_by_its_name_stays();
 }
 
-TEST_F(OldNodeBehindARelay, NorAfterAnotherEndpointWasOpened) {
+TEST_F(NodeBehindARelay, NorAfterAnotherEndpointWasOpened) {
   reopen();
   expect_that_a_write_by_its_name_stays();
 }

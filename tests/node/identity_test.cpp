@@ -4,7 +4,6 @@
 
 #include <list>
 
-#include "node/agent.hpp"
 #include "support/forwarder.hpp"
 #include "support/pair.hpp"
 #include "support/result_matchers.hpp"
@@ -188,8 +187,8 @@ TEST_F(Identity, AnEndpointTellsTheIncarnationOfTheProcessThatLastAnsweredIt) {
   EXPECT_EQ(endpoint.peer_incarnation(), peer->incarnation());
 }
 
-TEST_F(Identity, AlsoIfThatIsBehindARelayAndOfWireVersion5) {
-  const Node peer = node::Agent::as_node(must(node::Agent::start(config_for(old), {4, 5})));
+TEST_F(Identity, AlsoIfThatIsBehindARelay) {
+  const Node peer = start("peer", config_for(old));
   Endpoint endpoint = origin.connect(forwarded({{old.lanes[0]}}, {0}));
   ASSERT_EQ(ping(endpoint), Errc::ok);
   EXPECT_NE(peer.incarnation(), 0U);

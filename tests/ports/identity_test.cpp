@@ -7,7 +7,6 @@
 
 #include "lanes/ports/vacated.hpp"
 #include "lanes/socket.hpp"
-#include "node/agent.hpp"
 #include "registry/etcd.hpp"
 #include "registry/etcd_server.hpp"
 #include "support/pair.hpp"
@@ -18,10 +17,6 @@ namespace stile::test {
 namespace {
 
 constexpr auto kByInterface = "%eth0:7000,%eth1:7000,%eth2:7000,+%mgmt:7000";
-/// Its handshake proves nothing of who it is, and has no port id.
-constexpr lanes::Versions kVersion5{4, 5};
-/// It tells the port id of the lane that is dialled, and nothing of its machine.
-constexpr lanes::Versions kVersion6{4, 6};
 
 constexpr auto kNeedsIds = "it takes mounts to give a machine ids of its own";
 
@@ -43,9 +38,9 @@ class Addresses : public TwoMachines {
     return start_as(machine, config_of(lanes));
   }
   Node start_as(const Machine& machine, const Config& config) {
-    std::unique_ptr<node::Agent> agent;
-    machine.as_itself([&] { agent = must(node::Agent::start(config, versions)); });
-    return node::Agent::as_node(std::move(agent));
+    std::optional<Node> node;
+    machine.as_itself([&] { node = must(Node::start(config)); });
+    return std::move(*node);
   }
   /// The machine gets that card of the peer's, with its IP and hardware addresses.
   void hand_over(const Machine& to, const std::string& card, unsigned rail,
@@ -102,7 +97,6 @@ class Addresses : public TwoMachines {
   }
   [[nodiscard]] EndpointSnapshot state() const { return origin->snapshot().endpoints.at(0); }
 
-  lanes::Versions versions;  ///< Of the nodes that are started from now on.
   std::optional<Node> peer;
 
  private:
@@ -149,16 +143,6 @@ TEST_F(Addresses, APeerIsNotItsOwnNeighbourWhenTheOtherOfTwoLanesGivenIsRenumber
   peer = start(*b, kByInterface);
   endpoint = connect("10.0.0.2:7000,10.0.1.2:7000");
   await("lane 1 is up", [&] { return ping() != Errc::ok || works(state().lanes[1].state); });
-  renumber(1, "10.0.1.9");
-  must(origin->inject({.action = FaultAction::kill, .lane = 0, .duration = 0us}));
-  EXPECT_EQ(ping(), Errc::ok);
-}
-
-TEST_F(Addresses, NorIsOneOfVersion5) {
-  versions = kVersion5;
-  peer = start(*b, kByInterface);
-  endpoint = connect("10.0.0.2:7000,10.0.1.2:7000");
-  await_the_fabric();
   renumber(1, "10.0.1.9");
   must(origin->inject({.action = FaultAction::kill, .lane = 0, .duration = 0us}));
   EXPECT_EQ(ping(), Errc::ok);
@@ -261,12 +245,6 @@ TEST_F(LateStarterTimed, KeepsAnEndpointThatHasMetItWhichLearnsTheNewLane) {
   expect_it_to_be_kept();
   network->break_switch(1);
   EXPECT_EQ(ping(), Errc::ok);
-}
-
-TEST_F(LateStarterTimed, SoDoesOneOfVersion5) {
-  versions = kVersion5;
-  restart_late("");
-  expect_it_to_be_kept();
 }
 
 TEST_F(LateStarterTimed, KeepsOneThatWasGivenAChoiceOfLanesWhichTakesNoOtherNodeThere) {
@@ -397,14 +375,7 @@ TEST_F(TakenFirstLaneTimed, DoesNotTakeOneWhosePeerPausesForASecond) {
   EXPECT_EQ(state().peer, peer->address());
 }
 
-TEST_F(TakenFirstLaneTimed, DoesNotTakeOneFromAPeerOfVersion5) {
-  versions = kVersion5;
-  take_it_from_under("");
-  expect_refusals(2);
-}
-
-TEST_F(TakenFirstLaneTimed, NoResetSucceedsThereWithAPutInDoubtAtAPeerOfVersion5) {
-  versions = kVersion5;
+TEST_F(TakenFirstLaneTimed, NoResetSucceedsThereWithAPutInDoubtAtAPeer) {
   take_it_from_under("");
   lose_a_put();
   EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
@@ -413,8 +384,7 @@ TEST_F(TakenFirstLaneTimed, NoResetSucceedsThereWithAPutInDoubtAtAPeerOfVersion5
   EXPECT_EQ(state().peer, neighbour->address());
 }
 
-TEST_F(TakenFirstLaneTimed, NorAtOneThatHasTwoAddressesOfAPausedPeerOfVersion5) {
-  versions = kVersion5;
+TEST_F(TakenFirstLaneTimed, NorAtOneThatHasTwoAddressesOfAPausedPeer) {
   take_it_from_under("");
   lose_a_put();
   neighbour.reset();
@@ -425,7 +395,6 @@ TEST_F(TakenFirstLaneTimed, NorAtOneThatHasTwoAddressesOfAPausedPeerOfVersion5) 
 }
 
 TEST_F(TakenFirstLaneTimed, NorIfThatPeerIsCutOffAtItsThird) {
-  versions = kVersion5;
   take_it_from_under("");
   lose_a_put();
   neighbour.reset();
@@ -434,36 +403,6 @@ TEST_F(TakenFirstLaneTimed, NorIfThatPeerIsCutOffAtItsThird) {
   a->ip("address add 10.0.1.2/32 dev eth1");
   neighbour = start(*a, "10.0.0.2:7001,10.0.1.2:7001");
   EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
-}
-
-/// The peer loses a card, and is restarted as this release with a put in doubt.
-class UpgradeTimed : public Addresses {
- protected:
-  void expect_it_to_be_kept_out_until_the_card_is_back(lanes::Versions before) {
-    versions = before;
-    peer = start(*b, kByInterface);
-    endpoint = origin->connect(peer->address());
-    await_the_fabric();
-    b->ip("address flush dev eth2");
-    lose_a_put();
-    end_the_peer();
-    versions = {};
-    peer = start(*b, kByInterface);
-    const Errc reset = reach(*endpoint);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
-    b->ip("address add 10.0.2.2/24 dev eth2");
-    await("the late lane", [&] { return peer->address().lanes.size() == 4; });
-    EXPECT_EQ(reach(*endpoint), Errc::ok);
-  }
-};
-
-// Expected to fail: so would a neighbour look, with the peer cut off.
-TEST_F(UpgradeTimed, KnownIssueAPeerOfVersion5ThatHasLostACardIsKeptOut) {
-  expect_it_to_be_kept_out_until_the_card_is_back(kVersion5);
-}
-
-TEST_F(UpgradeTimed, KnownIssueSoIsOneOfVersion6) {
-  expect_it_to_be_kept_out_until_the_card_is_back(kVersion6);
 }
 
 /// The peer's first card goes to a machine of the same name, whose node so has the same port id.
@@ -545,15 +484,6 @@ TEST_F(MovedCardTimed, NorThenAtAMachineThatIsInAnotherBoot) {
   if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   const Machine apart("d", {.machine = std::string(32, 'd'), .boot = "another-boot"});
   EXPECT_EQ(reset_with_the_peer_cut_off_and_its_card_in(apart), Errc::peer_failed);
-}
-
-TEST_F(MovedCardTimed, NorIfThePeerIsOfVersion6) {
-  versions = kVersion6;
-  peer.reset();
-  peer = start(*b, "%eth0:7001,%eth1:7001,%eth2:7001");
-  endpoint = origin->connect(peer->address());
-  await_the_fabric();
-  EXPECT_EQ(reset_with_the_peer_cut_off_and_its_card_in(other), Errc::peer_failed);
 }
 
 TEST_F(MovedCardTimed, NorIfThePeersOtherLanesAreBehindRelays) {
@@ -764,12 +694,6 @@ class TakenSecondLaneTimed : public Addresses {
 };
 
 TEST_F(TakenSecondLaneTimed, ANodeWithNoOtherCardYetDoesNotPassForALivingPeer) {
-  neighbour = start(other, kLanes);
-  expect_the_peer_to_answer_though_it_is_slower();
-}
-
-TEST_F(TakenSecondLaneTimed, NorDoesOneOfVersion5) {
-  versions = kVersion5;
   neighbour = start(other, kLanes);
   expect_the_peer_to_answer_though_it_is_slower();
 }
@@ -1127,12 +1051,6 @@ TEST_F(SameConfigTimed, NorIfTheyListenOnWildcards) {
   expect_no_reset_until_it_has_them_all();
 }
 
-TEST_F(SameConfigTimed, NorIfTheyAreOfVersion6) {
-  versions = kVersion6;
-  begin(false);
-  expect_no_reset_until_it_has_them_all();
-}
-
 TEST_F(SameConfigTimed, AStandbyWithOneOfThemDoesNotAnswerForAPeerThatIsSlower) {
   begin(false);
   move(2);
@@ -1291,7 +1209,7 @@ class ProxiedTimed : public Addresses {
         " add rule ip n in ip protocol tcp dnat to " +
         host + "'");
   }
-  void restart_with_a_put_in_doubt(const std::string& host, lanes::Versions after = {}) {
+  void restart_with_a_put_in_doubt(const std::string& host) {
     proxy(*b, host);
     const std::string lanes = fmt::format("{0}:7000,{0}:7001", host);
     peer = start(*b, lanes);
@@ -1300,7 +1218,6 @@ class ProxiedTimed : public Addresses {
     network->break_switch(1);
     lose_a_put();
     end_the_peer();
-    versions = after;
     peer = start(*b, lanes);
   }
 };
@@ -1313,24 +1230,6 @@ TEST_F(ProxiedTimed, APeerOnLoopbackIsTakenAfterARestart) {
 TEST_F(ProxiedTimed, SoIsOneAtAnotherAddressThatIsOnNoCard) {
   b->ip("address add 172.16.0.2/32 dev lo");
   restart_with_a_put_in_doubt("172.16.0.2");
-  EXPECT_EQ(reach(*endpoint), Errc::ok);
-}
-
-// Expected to fail: with no port id, so would it look had one relay been pointed elsewhere.
-TEST_F(ProxiedTimed, KnownIssueOneThatWasOfAnEarlierReleaseIsKeptOut) {
-  versions = kVersion5;
-  restart_with_a_put_in_doubt("127.0.0.1");
-  const Errc reset = reach(*endpoint);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
-}
-
-// Expected to fail, for the same reason. On loopback, version 6 tells no more than version 5.
-TEST_F(ProxiedTimed, KnownIssueSoIsOneThatIsRolledBack) {
-  restart_with_a_put_in_doubt("127.0.0.1", kVersion5);
-  const Errc reset = reach(*endpoint);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
-  network->mend_switch(1);
-  a->ip("neighbour flush all");
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
@@ -1503,16 +1402,6 @@ TEST_F(RebootTimed, KnownIssueAPeerWithOneNewCardAtItsFirstAddressHasFailed) {
   a->ip("neighbour flush all");
   peer = start(booted, "%eth0:7000");
   const Errc outcome = ping();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::peer_restarted), "outcome");
-}
-
-// Expected to fail: with no port id, so would a neighbour look, with the peer cut off.
-TEST_F(RebootTimed, KnownIssueAPeerThatComesBackAsVersion5WithACardMissingIsKeptOut) {
-  for (const unsigned rail : {0, 1}) boot_with_old_card(rail);
-  versions = kVersion5;
-  peer = start(booted, "%eth0:7000,%eth1:7000,%eth2:7000");
-  must(endpoint->add({}, 1, Tag{}));
-  const Errc outcome = next_completion(origin->completions()).code;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::peer_restarted), "outcome");
 }
 

@@ -63,12 +63,6 @@ TEST_F(CrowdOnALink, ThoseWhoTrickleRegardlessLeaveOthersAnEvenShare) {
   EXPECT_THAT(crowd.rest(now), testing::AllOf(testing::Gt(190ms), testing::Le(201ms)));
 }
 
-TEST_F(CrowdOnALink, OlderOriginsThatNeverRestAddNothingToTheOthersRest) {
-  for (Crowd::Member& member : std::span(members).subspan(4)) member.never_rests = 1;
-  trickle(400, 10s);
-  EXPECT_LT(crowd.rest(now), 5ms);
-}
-
 TEST_F(CrowdOnALink, MachinesThatAreAsBusyAsEachOtherRestAlike) {
   for (const std::size_t machines : {1, 4, 50, 200, 400}) {
     spread_over(machines);

@@ -171,20 +171,6 @@ TEST_F(OriginWelcome, AnEndpointThatIsUsedNowAndThenKeepsItsEra) {
   }
 }
 
-TEST_F(OriginWelcome, ATargetOfAnOlderVersionIsAskedForPlainGets) {
-  const auto bytes_for_a_long_get = [](bool takes_get_parts) {
-    OriginRig rig;
-    rig.get(0, 2 * kPieceBytes, 1);
-    rig.send();
-    OriginEnd& end = rig.lane(0);
-    end.take();
-    end.channel->takes_get_parts = takes_get_parts;
-    rig.tell(end, forge::welcome());
-    return end.written.size();
-  };
-  EXPECT_LT(bytes_for_a_long_get(false), bytes_for_a_long_get(true));
-}
-
 class Connected : public testing::Test, public OriginRig {
  protected:
   Connected() { connect(); }
