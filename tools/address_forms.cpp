@@ -64,7 +64,7 @@ Status check_lane(std::string_view text) {
 
 std::vector<std::string> lanes_of(const std::string& peer) {
   std::vector<std::string> lanes;
-  std::istringstream in(peer + ',');
+  std::istringstream in(without_incarnation(peer) + ',');
   for (std::string lane; std::getline(in, lane, ',');) lanes.push_back(lane);
   return lanes;
 }
@@ -82,7 +82,13 @@ Status check_fabric(const std::vector<std::string>& lanes) {
 
 }  // namespace
 
+std::string without_incarnation(std::string_view address) {
+  return std::string(address.substr(0, address.find('@')));
+}
+
 Status check_peer(const std::string& peer) {
+  if (!Address::parse("127.0.0.1:1" + peer.substr(without_incarnation(peer).size())))
+    return bad_address(peer, "16 hexadecimal digits after the @");
   const auto lanes = lanes_of(peer);
   for (const std::string& lane : lanes) {
     const auto port = check_host_and_port(without_plus(lane));

@@ -9,6 +9,9 @@
 
 namespace stile::tools {
 
+/// The text of an address, or of its last lane, up to any `@`.
+[[nodiscard]] std::string without_incarnation(std::string_view address);
+
 /// A whole address, or one HOST:PORT of it.
 [[nodiscard]] Status check_peer(const std::string& peer);
 

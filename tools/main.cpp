@@ -289,6 +289,10 @@ int run_command_line(int argc, char** argv) {
   }
 
   const std::string command = app.get_subcommands().front()->get_name();
+  // An agent may be restarted with the address that it announced.
+  for (auto* lanes : {&flags.agent.listen, &flags.agent.advertise}) {
+    if (!lanes->empty()) lanes->back() = without_incarnation(lanes->back());
+  }
   const Status usage = check_usage(command, flags);
   const Status done = usage ? run(command, flags) : usage;
   if (!done) fmt::print(stderr, "stile {}: {}\n", command, done.error().message());

@@ -13,6 +13,7 @@
 #include <system_error>
 #include <thread>
 
+#include "address_forms.hpp"
 #include "stile/node.hpp"
 
 namespace stile::tools {
@@ -139,7 +140,7 @@ void check_whole_address(Node& node, Endpoint& whole, std::vector<Result<std::st
 /// Address::parse, but for the names of hosts.
 Result<Address> resolve_each_lane(std::string_view peer) {
   Address address;
-  std::istringstream lanes{std::string(peer)};
+  std::istringstream lanes{without_incarnation(peer)};
   for (std::string lane; std::getline(lanes, lane, ',');) {
     const bool fallback = lane.starts_with('+');
     const auto socket = SocketAddress::resolve(lane.substr(fallback ? 1 : 0));

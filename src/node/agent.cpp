@@ -121,6 +121,7 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   context.queue_depth = config.queue_depth;
   context.incarnation =
       protocol::Incarnation{lanes::fingerprint(context.editions.common.pair->public_key())};
+  context.editions.common.identity.address.incarnation = raw(context.incarnation);
   agent->directory->set_incarnation(raw(context.incarnation));
 
   Scheduler& scheduler = context.scheduler;

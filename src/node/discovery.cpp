@@ -9,6 +9,7 @@
 #include "node/directory.hpp"
 #include "node/outbound.hpp"
 #include "stile/node.hpp"
+#include "values/incarnation_text.hpp"
 
 namespace stile {
 namespace {
@@ -28,7 +29,8 @@ tl::unexpected<Error> no_answer_in_time(const EndpointSnapshot& endpoint) {
 
 struct Answer {
   std::string text;
-  PeerLanes peer;  ///< As it was by then.
+  PeerLanes peer;                 ///< As it was by then.
+  std::uint64_t incarnation = 0;  ///< As the handshake proved it, whatever the text says.
 };
 
 Result<Answer> read_directory(const std::shared_ptr<node::Context>& context, PeerLanes peer,
@@ -48,7 +50,9 @@ Result<Answer> read_directory(const std::shared_ptr<node::Context>& context, Pee
   if (issued && queue->wait({&done, 1}, patience.left()) == 0) {
     return no_answer_in_time(outbound->describe());
   }
-  if (issued && done.ok()) return Answer{std::move(text), node::Outbound::Access(*outbound).peer()};
+  const std::uint64_t who = endpoint.peer_incarnation();
+  if (issued && done.ok())
+    return Answer{std::move(text), node::Outbound::Access(*outbound).peer(), who};
   if (patience.stop.stop_requested()) return values::Patience::stopped();
   return tl::unexpected(issued ? endpoint.error().value_or(Error(done.code)) : issued.error());
 }
@@ -64,6 +68,8 @@ Result<Address> address_in(const Answer& answer) {
 }
 
 Result<Address> parse_ports(std::string_view host_ports) {
+  if (!values::take_incarnation(host_ports))
+    return fail(Errc::invalid_argument, fmt::format("bad address: {}", values::kBadIncarnation));
   Address ports;
   for (bool more = true; more && ports.lanes.size() <= kMaxLanes;) {
     const std::size_t comma = host_ports.find(',');
@@ -98,8 +104,11 @@ Result<Address> Node::resolve(std::string_view host_port) {
   const auto ask = [&] {
     return ask_for_address(agent_->context, PeerLanes(*ports, PeerLanes::Purpose::address))
         .and_then([](const Answer& answer) {
-          return address_in(answer).map(
-              [&](const Address& told) { return answer.peer.within_reach(told); });
+          return address_in(answer).map([&](const Address& told) {
+            Address reachable = answer.peer.within_reach(told);
+            reachable.incarnation = answer.incarnation;
+            return reachable;
+          });
         });
   };
   const auto address = ask();

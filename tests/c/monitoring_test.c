@@ -62,7 +62,9 @@ TEST(a_lane_whose_interface_is_missing_is_down_in_the_snapshot_and_the_watch) {
   assert_int_equal(snapshot->port_count, 2);
   assert_true(!snapshot->ports[0].up && snapshot->ports[1].up);
   assert_string_equal(snapshot->ports[0].fault, "there is no interface no-such-card");
-  assert_string_equal(snapshot->ports[1].address, stile_node_address(node));
+  const size_t lane_bytes = strcspn(stile_node_address(node), "@");
+  assert_int_equal(strlen(snapshot->ports[1].address), lane_bytes);
+  assert_memory_equal(snapshot->ports[1].address, stile_node_address(node), lane_bytes);
   assert_int_equal(snapshot->endpoints[0].lanes[0].own_lane, 1);
   stile_snapshot_free(snapshot);
 

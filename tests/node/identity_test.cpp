@@ -215,7 +215,7 @@ TEST_F(Identity, APeerOnAWildcardIsKnownByWhatItAdvertisesAndByAnyHostOfItsOwn) 
 TEST_F(Identity, ANeighbourOnAWildcardIsNotThePeerForHavingTheSamePortNumbers) {
   const LaneConfig anywhere{.listen = "0.0.0.0:0", .advertise = "127.0.0.7:0"};
   const Node neighbour = start("neighbour", {.lanes = {anywhere, anywhere}, .insecure = true});
-  Address address = neighbour.address();
+  Address address{neighbour.address().lanes};
   address.lanes[0].socket.ip.back() = 8;  // Another host, which does not answer.
   must(origin.inject({.action = FaultAction::kill, .lane = 0}));
   EXPECT_THAT(origin.lookup(address, "who"), FailsWith(Errc::peer_failed, "answers at this port"));

@@ -516,7 +516,7 @@ TEST_F(MovedCardTimed, NorIfThatPeerHasTooManyLanesToTellOfIt) {
     config.lanes.push_back({fmt::format("0.0.0.0:{}", port), "10.0.0.2:0"});
   network->break_switch(1);
   peer = start_as(*b, config);
-  endpoint = connect(peer->address().to_string() + ",+10.0.1.2:7002");
+  endpoint = connect(lanes_of(peer->address()) + ",+10.0.1.2:7002");
   ASSERT_EQ(ping(), Errc::ok);
   lose_a_put();
   move_it();
@@ -1671,9 +1671,9 @@ TEST_F(Addresses, ARoutedFallbackThatIsGivenAloneNeedsNoFabricPort) {
 
 TEST_F(Addresses, ResolveLeavesOutTheLoopbackLanesOfAnotherMachine) {
   peer = start(*b, "127.0.0.1:7000,%eth0:7000,%eth1:7000,+127.0.0.4:7000");
-  EXPECT_EQ(must(origin->resolve("10.0.1.2:7000")).to_string(), "10.0.0.2:7000,10.0.1.2:7000");
+  EXPECT_EQ(lanes_of(must(origin->resolve("10.0.1.2:7000"))), "10.0.0.2:7000,10.0.1.2:7000");
   peer = start(*b, "127.0.0.1:7001,+%mgmt:7001");
-  EXPECT_EQ(must(origin->resolve("192.168.0.2:7001")).to_string(), "192.168.0.2:7001");
+  EXPECT_EQ(lanes_of(must(origin->resolve("192.168.0.2:7001"))), "192.168.0.2:7001");
 }
 
 /// Two machines that have copies of one file.

@@ -39,7 +39,7 @@ class Ports : public TwoMachines {
     await("the announcement of " + address, [&] {
       std::string line;
       std::getline(std::ifstream(directory / "announcement"), line);
-      return line == "address=" + address;
+      return line.starts_with("address=" + address + "@");
     });
   }
 };
@@ -99,7 +99,7 @@ TEST_F(Ports, AnInterfaceThatComesLateJoinsTheAddressEverywhere) {
   b->ip("link delete dev eth1");
   start_target(kByInterface);
   start_origin(kByInterface);
-  EXPECT_EQ(target->address.to_string(), "10.0.0.2:7000,10.0.2.2:7000,+192.168.0.2:7000");
+  EXPECT_EQ(lanes_of(target->address), "10.0.0.2:7000,10.0.2.2:7000,+192.168.0.2:7000");
   await_target_log("[warning] lane 1: port_down (there is no interface eth1)");
   await_puts_by({"eth0", "eth2"});
 
@@ -109,7 +109,7 @@ TEST_F(Ports, AnInterfaceThatComesLateJoinsTheAddressEverywhere) {
   must(origin->inject({.action = FaultAction::kill, .lane = 0, .duration = 0us}));
   await_puts_by({"eth0", "eth1", "eth2"});
   const Address found = must(origin->resolve("10.0.0.2:7000"));
-  EXPECT_EQ(found.to_string(), kLanesOfB);
+  EXPECT_EQ(lanes_of(found), kLanesOfB);
   endpoint = origin->connect(found);
   await_puts_by({"eth0", "eth1", "eth2"});
 }
@@ -158,9 +158,9 @@ TEST_F(Ports, OurOwnLanesKeepTheirNumbersAndTheNodeItsNameWhenTheFirstComesLate)
 
   a->ip("address add 10.0.0.1/24 dev eth0");
   await_puts_by({"eth0"});
-  EXPECT_EQ(origin->address().to_string(),
+  EXPECT_EQ(lanes_of(origin->address()),
             "10.0.1.1:7000,10.0.0.1:7000,10.0.2.1:7000,+192.168.0.1:7000");
-  EXPECT_EQ(early.to_string(), "10.0.1.1:7000,10.0.2.1:7000,+192.168.0.1:7000");
+  EXPECT_EQ(lanes_of(early), "10.0.1.1:7000,10.0.2.1:7000,+192.168.0.1:7000");
 }
 
 TEST_F(Ports, ANodeThatRestartsWithOnlyItsFallbackAnswersToItsWholeAddress) {
@@ -229,8 +229,8 @@ TEST_F(Ports, SoDoTheCardsOfTwoNodesOnOneMachine) {
   b->ip("address add 10.0.1.2/24 dev eth0");
   b->ip("address add 10.0.0.2/24 dev eth1");
   await("each node to listen where its card now is", [&] {
-    return first.address().to_string() == "10.0.1.2:7000" &&
-           second.address().to_string() == "10.0.0.2:7000";
+    return lanes_of(first.address()) == "10.0.1.2:7000" &&
+           lanes_of(second.address()) == "10.0.0.2:7000";
   });
 }
 
@@ -243,8 +243,8 @@ TEST_F(Ports, AnAddressThatMovesToAnotherNodesCardIsAnnouncedByThatOneAlone) {
   for (const char* card : {"eth0", "eth2"}) b->ip(fmt::format("address flush {}", card));
   b->ip("address add 10.0.0.2/24 dev eth2");
   await("the second to listen there",
-        [&] { return second.address().to_string() == "10.0.0.2:7000"; });
-  await("the first to drop it", [&] { return first.address().to_string() == "10.0.1.2:7000"; });
+        [&] { return lanes_of(second.address()) == "10.0.0.2:7000"; });
+  await("the first to drop it", [&] { return lanes_of(first.address()) == "10.0.1.2:7000"; });
 }
 
 TEST_F(Ports, EvenIfItWasTheLastOfANodeWhosePortIsTakenAtItsNewOne) {
@@ -258,13 +258,11 @@ TEST_F(Ports, EvenIfItWasTheLastOfANodeWhosePortIsTakenAtItsNewOne) {
   b->ip("address add 10.0.0.2/24 dev eth1");
   b->ip("address add 10.0.2.2/24 dev eth0");
   await("the second to listen there",
-        [&] { return second.address().to_string() == "10.0.0.2:7000"; });
-  await("the first to drop it",
-        [&] { return first.address().to_string().starts_with("10.0.2.2:"); });
+        [&] { return lanes_of(second.address()) == "10.0.0.2:7000"; });
+  await("the first to drop it", [&] { return lanes_of(first.address()).starts_with("10.0.2.2:"); });
   EXPECT_NE(first.address(), third->address());
   third.reset();
-  await("the first to have its port",
-        [&] { return first.address().to_string() == "10.0.2.2:7000"; });
+  await("the first to have its port", [&] { return lanes_of(first.address()) == "10.0.2.2:7000"; });
 }
 
 TEST_F(Ports, AnAddressThatMovesToAnotherLanesCardIsThatLanesUntilItMovesBack) {
@@ -292,7 +290,7 @@ TEST_F(Ports, ALinkLocalAddressIsTakenOnlyByALaneThatAsksForIt) {
     return must(
         Node::start(config_of("%eth1:1,0.0.0.0/0%eth1:2,169.254.7.9:3,169.254.0.0/16%eth1:4")));
   });
-  EXPECT_EQ(node.address().to_string(), "10.0.1.1:1,10.0.1.1:2,169.254.7.9:3,169.254.7.9:4");
+  EXPECT_EQ(lanes_of(node.address()), "10.0.1.1:1,10.0.1.1:2,169.254.7.9:3,169.254.7.9:4");
 }
 
 TEST_F(Ports, AnIpv6AddressThatAnotherMachineHasIsNotOurs) {
@@ -317,7 +315,7 @@ TEST_F(Ports, AnIpv6AddressIsDownUntilTheKernelHasCheckedIt) {
   b->set("ipv6/conf/eth1/dad_transmits", 200);  // A second each.
   b->ip("address add fd00:1::3/64 dev eth1");
   start_target("%eth1:7000,[fd00:1::3]:7001");
-  EXPECT_EQ(target->address.to_string(), "[fd00:1::2]:7000,[fd00:1::3]:7001");
+  EXPECT_EQ(lanes_of(target->address), "[fd00:1::2]:7000,[fd00:1::3]:7001");
   await_target_log("lane 1: port_down ([fd00:1::3] is still tentative on eth1)");
 
   b->ip("address delete fd00:1::3/64 dev eth1");

@@ -17,6 +17,9 @@ namespace stile::test {
 
 /// As --listen takes them: joined by commas, with a plus sign before a fallback.
 [[nodiscard]] Config config_of(const std::string& lanes);
+[[nodiscard]] inline std::string lanes_of(const Address& address) {
+  return Address{address.lanes}.to_string();
+}
 
 class TwoMachines : public testing::Test {
  protected:

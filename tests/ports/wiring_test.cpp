@@ -190,7 +190,7 @@ TEST_F(OneSubnet, OneListOfNamesServesBothMachines) {
   const std::string lanes = "10.0.0.0/24:7000,10.0.0.0/24:7000,10.0.0.0/24:7000,+%mgmt:7000";
   start_target(lanes);
   start_origin(lanes);
-  EXPECT_EQ(target->address.to_string(), kLanesOfB);
+  EXPECT_EQ(lanes_of(target->address), kLanesOfB);
   expect_every_card_to_be_used_both_ways();
   EXPECT_THAT(ping({"-c", file_for_every_host()}),
               AllOf(Not(HasSubstr("failed")), Not(HasSubstr("warning")), HasSubstr("lane 3")));

@@ -91,7 +91,8 @@ TEST_F(Outage, ANameComesBackWhenEtcdReturnsEmptyAndAWaitOutlastsTheOutage) {
 
 TEST_F(Outage, AnErrorNamesEachEndpointAndWhatWasWrongWithIt) {
   etcd_.freeze();
-  const std::string closed = must(Node::start(config_for(private_lanes(1)))).address().to_string();
+  const std::string closed =
+      must(Node::start(config_for(private_lanes(1)))).address().lanes[0].socket.to_string();
   const Registry registry =
       must(Registry::open({.endpoints = {etcd_.endpoint(), closed}, .timeout = 200ms}));
   const auto claim = registry.claim(node_, "another");

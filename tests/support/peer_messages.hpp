@@ -19,13 +19,16 @@ inline constexpr std::size_t kDoorbellBytes = 4096;
 struct FlatAddress {
   std::array<LaneAddress, kMaxLanes> lanes{};
   std::size_t count = 0;
+  std::uint64_t incarnation = 0;
 
   static FlatAddress of(const Address& address) {
-    FlatAddress flat;
+    FlatAddress flat{.incarnation = address.incarnation};
     for (const auto& lane : address.lanes) flat.lanes.at(flat.count++) = lane;
     return flat;
   }
-  [[nodiscard]] Address address() const { return {{lanes.begin(), lanes.begin() + count}}; }
+  [[nodiscard]] Address address() const {
+    return {{lanes.begin(), lanes.begin() + count}, incarnation};
+  }
 };
 
 struct Start {

@@ -272,7 +272,8 @@ TEST_F(Agent, TakesSettingsFromItsFileAndLetsFlagsOverrideThem) {
     announce_file = "ready"
   )");
   const RunningAgent agent({"agent", "--config", file, "--region-size", "2MiB"});
-  EXPECT_THAT(agent.address.to_string(), testing::MatchesRegex("127.0.0.1:.*,\\+127.0.0.2:[0-9]+"));
+  EXPECT_THAT(agent.address.to_string(),
+              testing::MatchesRegex("127.0.0.1:.*,\\+127.0.0.2:[0-9]+@[0-9a-f]{16}"));
   EXPECT_EQ(agent.handle.size_bytes, 2U << 20U);
   EXPECT_EQ(agent.handle.rights, Rights::write | Rights::atomic);
   for (const auto* name : {"cache", "control", "ready"}) EXPECT_TRUE(exists(directory / name));

@@ -502,7 +502,7 @@ def test_nor_if_its_successor_spells_a_lane_alike(spawn, etcd_server, monkeypatc
     near, registry = Near("127.0.0.1", etcd), stile.Registry([etcd])
 
     def find(name):
-        return stile.Address(f"{registry.find(name).text},172.17.0.1:7000")
+        return stile.Address(registry.find(name).text.partition("@")[0] + ",172.17.0.1:7000")
 
     near.engine._running()._etcd.watch._registry = mock.Mock(wraps=registry, find=find)
     with Relay(etcd) as its_way:

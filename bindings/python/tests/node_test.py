@@ -23,9 +23,9 @@ def test_a_lane_whose_interface_is_missing_is_down_and_not_in_the_address(pair):
     with stile.Node(config) as node, node.connect(pair.target.address):
         missing, present = node.snapshot().ports
         assert (missing.up, missing.fault) == (False, "there is no interface no-such-card")
-        assert present.up and str(node.address) == present.address
+        assert present.up and node.address.lanes == (present.address,)
         assert node.snapshot().endpoints[0].lanes[0].own_lane == 1
-    assert str(node.address) == present.address
+    assert node.address.lanes == (present.address,)
 
 
 def test_values_survive_text_and_pickling(pair):

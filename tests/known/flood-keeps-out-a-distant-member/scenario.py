@@ -67,7 +67,7 @@ command = ["prlimit", "--nofile=1024", f"{BUILD}/stile", "agent", "--key-file", 
 command += ["--region-file", "region", "--region-size", "1MiB", "--control-socket", "control"]
 agent = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
 said = dict(agent.stdout.readline().strip().split("=", 1) for _ in range(2))
-lanes = [lane.lstrip("+").split(":") for lane in said["address"].split(",")]
+lanes = [lane.lstrip("+").split(":") for lane in said["address"].partition("@")[0].split(",")]
 lanes = [(host, int(port)) for host, port in lanes]
 listeners = [socket.create_server(("127.0.0.1", 0)) for _ in lanes]
 for pair in zip(listeners, lanes):
