@@ -12,7 +12,10 @@ void check_arrival(const wire::Arrival& arrival, Bytes body) {
   STILE_CHECK(arrival.barrier <= arrival.sequence);
   STILE_CHECK(arrival.sequence + wire::kWindowOperations > arrival.sequence);
   STILE_CHECK(operation.length <= wire::kMaxPieceBytes);
-  if (operation.opcode == wire::Opcode::put) {
+  if (operation.opcode == wire::Opcode::put || wire::is_call(operation.opcode)) {
+    STILE_CHECK(operation.opcode == wire::Opcode::put ||
+                (!arrival.is_bulk() && operation.length <= kMaxCallBytes &&
+                 operation.offset < raw(arrival.sequence)));
     STILE_CHECK(arrival.is_bulk() ||
                 (arrival.data >= body.data() &&
                  arrival.data + operation.length <= body.data() + body.size()));

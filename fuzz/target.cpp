@@ -8,6 +8,7 @@
 #include <set>
 
 #include "guarded_memory.hpp"
+#include "handlers.hpp"
 #include "input.hpp"
 #include "support/forged_frames.hpp"
 
@@ -299,7 +300,8 @@ class Attack final : Sockets {
 
   Input input_;
   Memory memory_;
-  Target target_{{kIncarnation, memory_, memory_, *this}, kSession, kTuning};
+  Handlers handlers_{kTuning.credit_bytes};
+  Target target_{{kIncarnation, memory_, memory_, *this, handlers_}, kSession, kTuning};
   std::list<Connection> connections_;
   Instant now_{1h};
   std::set<Sequence> numbers_sent_;

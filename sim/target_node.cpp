@@ -292,7 +292,7 @@ protocol::Target& TargetNode::session(std::size_t origin) {
   if (!session) {
     last_session_ = protocol::successor(last_session_);
     session = std::make_unique<protocol::Target>(
-        protocol::Target::Host{incarnation_, memory, *this, *this}, last_session_,
+        protocol::Target::Host{incarnation_, memory, *this, *this, handlers}, last_session_,
         world_.scenario.tuning);
   }
   return *session;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/target.hpp"
+#include "sim/handlers.hpp"
 #include "sim/ledger.hpp"
 #include "sim/local_clock.hpp"
 #include "sim/network.hpp"
@@ -39,6 +40,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets {
 
   Process process;
   Memory memory;
+  Handlers handlers;
 
  private:
   class Inbound;

@@ -147,6 +147,7 @@ Agent::~Agent() {
   // Closing an endpoint may have to wait for a thread to finish a write.
   while (const auto endpoint = context->roster.any_endpoint()) endpoint->close();
   context->scheduler.stop();
+  context->notifications->close();
   context->roster.clear();
   context->regions->clear();
   etcd_watcher = {};  // Here, since joining it is a point of cancellation.

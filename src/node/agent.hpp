@@ -27,6 +27,7 @@ class Agent {
   const std::shared_ptr<Context> context = std::make_shared<Context>();
   const std::shared_ptr<Directory> directory = std::make_shared<Directory>(context->regions);
   const CompletionQueue completions;
+  const Notifications notifications{context->notifications};
   const values::MemoryMap memory_map;
   /// The registry's, after a claim that etcd did not answer. It ends with the node.
   std::jthread etcd_watcher;

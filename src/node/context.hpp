@@ -7,6 +7,8 @@
 #include <stop_token>
 
 #include "lanes/fault_table.hpp"
+#include "node/calls/notification_queue.hpp"
+#include "node/calls/services.hpp"
 #include "node/connection_cap.hpp"
 #include "node/editions.hpp"
 #include "node/herald.hpp"
@@ -41,6 +43,8 @@ struct Context {
   PortTable ports;
   std::shared_ptr<RegionTable> regions = std::make_shared<RegionTable>();
   std::shared_ptr<StagingArea> staging;
+  std::shared_ptr<Services> services = std::make_shared<Services>();
+  std::shared_ptr<NotificationQueue> notifications = std::make_shared<NotificationQueue>();
   lanes::FaultTable faults;
   LaneNews news;
   PeerBoard peers;

@@ -1,5 +1,9 @@
 #include "stile/endpoint.hpp"
 
+#include <fmt/format.h>
+
+#include <bit>
+
 #include "node/directory.hpp"
 #include "node/outbound.hpp"
 
@@ -58,6 +62,43 @@ Status submit_batch(const detail::ProcessLocal<node::Outbound>& outbound,
   });
 }
 
+/// The batch may be empty.
+template <typename Transfer>
+Status submit_call(const detail::ProcessLocal<node::Outbound>& outbound,
+                   std::span<const Transfer> batch, Opcode opcode, const Call& call,
+                   OptionalTag tag) {
+  if (outbound.inherited()) return Birth::refusal();
+  const bool notifies = call.service == Service::notifications;
+  if (const std::size_t most = notifies ? kMaxNotificationBytes : kMaxCallBytes;
+      call.request.size() > most) {
+    return fail(Errc::invalid_argument,
+                fmt::format("a {} may have {} bytes, and this has {}",
+                            notifies ? "notification" : "call", most, call.request.size()));
+  }
+  node::RequestCopies::Copy copy = node::RequestCopies::copy(call.request);
+  const Request last = tagged({.opcode = opcode,
+                               .release = call.in_order || !batch.empty(),
+                               .at = {.key = static_cast<RegionKey>(call.service)},
+                               .length = call.request.size(),
+                               .local = copy.front().bytes.data(),
+                               .operand = std::bit_cast<std::uint64_t>(call.result)},
+                              tag);
+  const auto make = [&](std::size_t at) {
+    if (at == batch.size()) return last;
+    Request request = request_for(batch[at]);
+    request.batch_continues = true;
+    request.page = is_page(request, batch.size());
+    return request;
+  };
+  return outbound->submit(Kind::request, tag.has_value(), batch.size() + 1, make, &copy);
+}
+
+Status refuse_release() {
+  return fail(Errc::invalid_argument,
+              "an endpoint with soft refusals has no releases, since they would announce what was "
+              "refused; end the batch in a call");
+}
+
 }  // namespace
 
 Endpoint::Endpoint(std::shared_ptr<node::Outbound> outbound, Birth birth)
@@ -99,6 +140,7 @@ Status Endpoint::atomic(const Atomic& atomic, OptionalTag tag) {
   if (atomic.fetch && !tag) {
     return fail(Errc::invalid_argument, "a fetching atomic needs a tag, to return its value under");
   }
+  if (atomic.release && outbound_->submissions().is_soft()) return refuse_release();
   return submit(outbound_, Kind::request,
                 {.opcode = atomic.fetch ? Opcode::fetch : Opcode::atomic,
                  .atomic = atomic.op,
@@ -108,6 +150,23 @@ Status Endpoint::atomic(const Atomic& atomic, OptionalTag tag) {
                  .operand = atomic.operand,
                  .expected = atomic.expected},
                 tag);
+}
+
+Status Endpoint::notify(std::span<const std::byte> data, OptionalTag tag) {
+  if (outbound_->submissions().is_soft()) return refuse_release();
+  return submit_call<Put>(outbound_, {}, Opcode::notify, {Service::notifications, data}, tag);
+}
+
+Status Endpoint::call(const Call& call, OptionalTag tag) {
+  return submit_call<Put>(outbound_, {}, Opcode::call, call, tag);
+}
+
+Status Endpoint::put_then_call(std::span<const Put> puts, const Call& call, OptionalTag tag) {
+  return submit_call(outbound_, puts, Opcode::call, call, tag);
+}
+
+Status Endpoint::get_then_call(std::span<const Get> gets, const Call& call, OptionalTag tag) {
+  return submit_call(outbound_, gets, Opcode::call, call, tag);
 }
 
 void Endpoint::fence() {

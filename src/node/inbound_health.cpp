@@ -41,7 +41,7 @@ void InboundHealth::note_opened(unsigned lane, const protocol::wire::Hello& hell
   }
 }
 
-void InboundHealth::note_closed(unsigned lane, const protocol::wire::Hello& hello, bool by_us,
+void InboundHealth::note_closed(unsigned lane, const protocol::Greeting& hello, bool by_us,
                                 Instant now) {
   if (hello.stream != 0) return;
   Lane& closed = lanes_[lane];

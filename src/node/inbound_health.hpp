@@ -11,7 +11,7 @@
 
 #include "lanes/ports/survey.hpp"
 #include "node/lane_news.hpp"
-#include "protocol/wire.hpp"
+#include "protocol/target_channel.hpp"
 #include "values/time.hpp"
 
 namespace stile::node {
@@ -34,7 +34,7 @@ class InboundHealth {
     for (Lane& lane : lanes_) lane.lost_at = kNever;
   }
   /// `by_us` if the protocol had closed it: it was replaced, or idle for too long.
-  void note_closed(unsigned lane, const protocol::wire::Hello& hello, bool by_us, Instant now);
+  void note_closed(unsigned lane, const protocol::Greeting& hello, bool by_us, Instant now);
   /// For a connection that is certainly not ending by the origin's wish.
   void note_broken(unsigned lane, std::string_view reason);
   /// Lent pages that were still wanted have broken their seal. An origin that has given up may

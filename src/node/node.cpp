@@ -82,6 +82,12 @@ Endpoint Node::connect(const Address& peer, const CompletionQueue& completions) 
   return connect_to_claimant(peer, completions, {}, 0);
 }
 
+Endpoint Node::connect(const Address& peer, const CompletionQueue& completions, Refusals refusals) {
+  Endpoint endpoint = connect(peer, completions);
+  if (refusals == Refusals::soft) endpoint.outbound_->make_soft();
+  return endpoint;
+}
+
 Endpoint Node::connect_like(const Endpoint& other, const CompletionQueue& completions) {
   if (agent_.inherited() || completions.queue_.inherited()) return connect({}, completions);
   node::PeerLanes lanes(other.peer(), node::PeerLanes::Purpose::work, other.outbound_->claim());
@@ -104,6 +110,20 @@ Endpoint Node::connect_to_claimant(const Address& peer, const CompletionQueue& c
 
 const CompletionQueue& Node::completions() const {
   return agent_->completions;
+}
+
+const Notifications& Node::notifications() const {
+  return agent_->notifications;
+}
+
+Result<Serving> Node::serve(Service service, CallHandler& handler) {
+  if (agent_.inherited()) return Birth::refusal();
+  const auto& services = agent_->context->services;
+  if (!services->add(service, handler)) {
+    return fail(Errc::invalid_argument, fmt::format("service {} has a handler on this node already",
+                                                    protocol::raw(service)));
+  }
+  return Serving(services, service);
 }
 
 Status Node::publish(std::string_view name, std::string_view value) {

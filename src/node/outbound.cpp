@@ -37,6 +37,7 @@ protocol::EndpointId random_id() {
 
 std::string_view noun(protocol::wire::Opcode opcode) {
   if (opcode == protocol::wire::Opcode::put) return "a put";
+  if (protocol::wire::is_call(opcode)) return "a call";
   return opcode == protocol::wire::Opcode::get ? "a get" : "an atomic";
 }
 
@@ -476,8 +477,10 @@ EndpointSnapshot Outbound::describe() const {
   const std::lock_guard lock(mutex_);
   snapshot.peer = peer_.address();
   origin_.describe(snapshot);
+  const Instant now = clock_now();
+  snapshot.held_for = now - std::min(now, origin_.held_since());
   snapshot.queued_operations += submissions_.size() + commands_.size() - taken_;
-  health_.describe(snapshot, clock_now());
+  health_.describe(snapshot, now);
   std::vector<ports::Partner> expected;
   if (!partners_.knows(snapshot.lanes.size() - 1)) expected = pairing(*context_->ports.states());
   for (std::size_t at = 0; at < snapshot.lanes.size(); ++at) {

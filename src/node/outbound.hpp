@@ -88,12 +88,16 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
            std::shared_ptr<Completions> completions);
 
   template <typename Make>
-  [[nodiscard]] Status submit(Command::Kind kind, bool tagged, std::size_t count,
-                              const Make& make) {
+  [[nodiscard]] Status submit(Command::Kind kind, bool tagged, std::size_t count, const Make& make,
+                              RequestCopies::Copy* copy = nullptr) {
+    if (!tagged && submissions_.is_soft() && kind == Command::Kind::request) {
+      return fail(Errc::invalid_argument,
+                  "with soft refusals an operation needs a tag, or its refusal would go unseen");
+    }
     if (tagged && completions_->is_full()) return fail(Errc::try_again);
     std::optional<Completions::Place> place;
     if (tagged) place.emplace(*completions_);
-    const Result<bool> first = submissions_.push(kind, count, make);
+    const Result<bool> first = submissions_.push(kind, count, make, copy);
     if (!first) return tl::unexpected(first.error());
     if (place) place->keep();
     if (*first && !(is_a_block(count, make) && start_lanes())) wake();
@@ -107,6 +111,12 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     return {*this, std::adopt_lock};
   }
 
+  /// Before the endpoint is given out.
+  void make_soft() {
+    const std::lock_guard lock(mutex_);
+    submissions_.make_soft();
+    origin_.make_soft();
+  }
   [[nodiscard]] SubmissionQueue& submissions() { return submissions_; }
   [[nodiscard]] Status redirect(const Address& peer);
   void close() noexcept;
@@ -161,7 +171,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   std::uint64_t resets_ = 0;
   Instant trim_at_ = kNever;
   std::uint64_t taken_ever_ = 0;
-  IoThread* last_woken_ = nullptr;  // The thread of a lane that has been given something to do.
 
   alignas(64) mutable Mutex mutex_;
   PeerLanes peer_;
@@ -170,6 +179,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   // then those from `taken_` on have yet to be given to it.
   std::vector<Command> commands_;
   std::size_t taken_ = 0;
+  IoThread* last_woken_ = nullptr;  // The thread of a lane that has been given something to do.
   IssueTimes issue_times_;
   PeerBoard::Key peer_key_ = PeerBoard::key_of(peer_.address());
   Partners partners_;

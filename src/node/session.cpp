@@ -23,7 +23,8 @@ Session::Session(Context& context, protocol::SessionId id, const SocketAddress& 
       peer_(peer),
       regions_(*context.regions),
       staging_(*context.staging, peer, source.ip),
-      target_({context.incarnation, regions_, staging_, *this}, id, context.tuning),
+      calls_(*context.services, *context.notifications, id),
+      target_({context.incarnation, regions_, staging_, *this, calls_}, id, context.tuning),
       health_(context.news, context.ports.states()->ports, peer) {}
 
 Session::Access::Access(Session& session, const protocol::TargetChannel* running, bool* woken)
@@ -50,11 +51,14 @@ Session::Access::~Access() {
     }
   }
   Registration* const signalled = session_.regions_.take_signalled();
+  NotificationQueue* const notified =
+      session_.calls_.take_news() ? session_.context_.notifications.get() : nullptr;
   session_.turn_.store(session_.turn_.load(std::memory_order_relaxed) + 1,
                        std::memory_order_relaxed);
   session_.mutex_.unlock();
   signals.send();
   if (signalled != nullptr) signalled->unpin(true);
+  if (notified != nullptr) notified->announce();
 }
 
 void Session::Access::count_if_departed() const {

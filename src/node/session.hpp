@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "node/calls/session_calls.hpp"
 #include "node/context.hpp"
 #include "node/inbound_health.hpp"
 #include "node/mutex.hpp"
@@ -33,6 +34,7 @@ class Session final : private protocol::Sockets {
 
     protocol::Target* operator->() const { return &session_.target_; }
     [[nodiscard]] InboundHealth& health() const { return session_.health_; }
+    void note_caller(Address address) const { session_.calls_.set_caller(std::move(address)); }
     /// The latest counts, and it may be one that is only presumed, and still to come.
     void note_hangup(Instant at) const {
       session_.last_hangup_ = std::max(session_.last_hangup_, at);
@@ -85,6 +87,7 @@ class Session final : private protocol::Sockets {
   std::atomic<Instant> stuck_since_{kNever};
   SessionRegions regions_;
   StagingArea::Share staging_;
+  SessionCalls calls_;
   protocol::Target target_;
   InboundHealth health_;
   std::atomic<std::size_t> departed_bytes_{0};

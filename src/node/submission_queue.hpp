@@ -12,10 +12,12 @@
 #include <atomic>
 #include <cstdint>
 #include <list>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
 
+#include "node/calls/request_copies.hpp"
 #include "node/mutex.hpp"
 #include "protocol/endpoint_queue.hpp"
 #include "stile/error.hpp"
@@ -36,19 +38,24 @@ class SubmissionQueue {
   explicit SubmissionQueue(std::size_t depth) : depth_(depth) {}
 
   /// Accepts `make(0)` to `make(count - 1)`, all or none. True if the queue's
-  /// reader has to be told.
+  /// reader has to be told. If they are accepted, it keeps the `copy` until they have retired.
   template <typename Make>
-  [[nodiscard]] Result<bool> push(Command::Kind kind, std::size_t count, const Make& make) {
-    if (count > kPageCommands) return push_pages(count, make);
+  [[nodiscard]] Result<bool> push(Command::Kind kind, std::size_t count, const Make& make,
+                                  RequestCopies::Copy* copy = nullptr) {
+    if (count > kPageCommands) return push_pages(count, make, copy);
     const std::lock_guard lock(mutex_);
-    if (const Status room = admit(kind, count); !room) return tl::unexpected(room.error());
+    if (const Status room = admit(kind, count, copy); !room) return tl::unexpected(room.error());
     // If memory is to run out, it must do so before anything has changed.
     if (commands_.size() >= kPageCommands) turn_page();
     const std::size_t first = commands_.size();
     if (first + count > commands_.capacity()) commands_.reserve(2 * first + count);
     for (std::size_t at = 0; at < count; ++at) commands_.push_back({make(at), kind});
-    return accept(commands_[first], count);
+    return accept(commands_[first], count, copy);
   }
+
+  /// Before the endpoint is given out.
+  void make_soft() { soft_ = true; }
+  [[nodiscard]] bool is_soft() const { return soft_; }
 
   void fence() { fenced_.store(true, std::memory_order_relaxed); }
 
@@ -72,7 +79,7 @@ class SubmissionQueue {
     attended_ = true;
   }
 
-  void set_retired(std::uint64_t total) { retired_.store(total, std::memory_order_relaxed); }
+  void set_retired(std::uint64_t total) { retired_.store(total, std::memory_order_release); }
 
   /// How many have been accepted, ever.
   [[nodiscard]] std::uint64_t resets() const {
@@ -98,7 +105,9 @@ class SubmissionQueue {
   }
 
   void trim() {
+    std::unique_ptr<RequestCopies> spent;  // Freed after the lock.
     const std::lock_guard lock(mutex_);
+    if (copies_ && copies_->is_spent(retired_.load(std::memory_order_acquire))) spent.swap(copies_);
     if (commands_.empty()) commands_.shrink_to_fit();
   }
 
@@ -126,11 +135,12 @@ class SubmissionQueue {
   // A long batch takes milliseconds to write out, for which an I/O thread must not be kept
   // waiting. So that is done without the lock, and the pages are then linked in at one go.
   template <typename Make>
-  [[nodiscard]] Result<bool> push_pages(std::size_t count, const Make& make) {
+  [[nodiscard]] Result<bool> push_pages(std::size_t count, const Make& make,
+                                        RequestCopies::Copy* copy) {
     constexpr auto kKind = Command::Kind::request;
     std::unique_lock lock(mutex_);
     // Asked twice, so that a caller who is told to try again has not paid for the pages.
-    if (const Status room = admit(kKind, count); !room) return tl::unexpected(room.error());
+    if (const Status room = admit(kKind, count, copy); !room) return tl::unexpected(room.error());
     lock.unlock();
     std::list<std::vector<Command>> pages;
     for (std::size_t at = 0; at < count; ++at) {
@@ -139,19 +149,31 @@ class SubmissionQueue {
     }
 
     const std::lock_guard again(mutex_);
-    if (const Status room = admit(kKind, count); !room) return tl::unexpected(room.error());
+    if (const Status room = admit(kKind, count, copy); !room) return tl::unexpected(room.error());
     if (!commands_.empty()) turn_page();
     Command& first = pages.front().front();
     full_pages_.splice(full_pages_.end(), pages);
-    return accept(first, count);
+    return accept(first, count, copy);
   }
 
-  [[nodiscard]] Status admit(Command::Kind kind, std::size_t count) {
+  [[nodiscard]] Status admit(Command::Kind kind, std::size_t count,
+                             const RequestCopies::Copy* copy) {
     if (error_ && (closed_ || kind == Command::Kind::request)) return tl::unexpected(*error_);
+    if (soft_ && kind == Command::Kind::request && fenced_.load(std::memory_order_relaxed)) {
+      return fail(Errc::invalid_argument,
+                  "fence() was called on an endpoint with soft refusals; reset() to go on");
+    }
+    if (copy != nullptr && !has_room_for_a_copy()) return fail(Errc::try_again);
     if (has_room(kind, count)) return {};
     // The I/O threads' figure is looked at only when the stale one says no.
     retired_seen_ = retired_.load(std::memory_order_relaxed);
     return has_room(kind, count) ? Status() : fail(Errc::try_again);
+  }
+
+  [[nodiscard]] bool has_room_for_a_copy() {
+    if (!copies_) copies_ = std::make_unique<RequestCopies>();
+    copies_->release(retired_.load(std::memory_order_acquire));
+    return !copies_->is_full();
   }
 
   // An oversized batch takes no places, so it cannot be starved by small work, and leaves
@@ -165,20 +187,21 @@ class SubmissionQueue {
   }
 
   /// Once the commands are in their pages. True if the reader has to be told.
-  [[nodiscard]] bool accept(Command& first, std::size_t count) {
+  [[nodiscard]] bool accept(Command& first, std::size_t count, RequestCopies::Copy* copy) {
     if (first.kind == Command::Kind::reset) {
       error_.reset();
       ++resets_;
     }
     if (count > depth_) oversized_ = {accepted_, accepted_ + count};
     accepted_ += count;
+    if (copy != nullptr) copies_->keep(*copy, accepted_);
     const Command& oldest = full_pages_.empty() ? commands_.front() : full_pages_.front().front();
     // A reset has two seconds of its own.
     if (&first == &oldest || first.kind == Command::Kind::reset)
       first_at_ = std::chrono::steady_clock::now();
     // If a fence comes between this look and this store, everything issued before
     // it is ahead of us in the queue already, so the one fence serves for both.
-    if (fenced_.load(std::memory_order_relaxed)) {
+    if (fenced_.load(std::memory_order_relaxed) && (!soft_ || first.kind == Command::Kind::reset)) {
       fenced_.store(false, std::memory_order_relaxed);
       first.fence_first = true;
     }
@@ -200,11 +223,13 @@ class SubmissionQueue {
   std::uint64_t resets_ = 0;
   Instant first_at_ = kNever;
   std::optional<Error> error_;
+  bool soft_ = false;
   bool closed_ = false;
   bool announced_ = false;
   bool attended_ = false;
   std::atomic<bool> fenced_{false};
   alignas(64) std::atomic<std::uint64_t> retired_{0};
+  std::unique_ptr<RequestCopies> copies_;  // Under the lock. Whoever uses it reads that too.
 };
 
 }  // namespace stile::node

@@ -1,6 +1,7 @@
 #include "protocol/endpoint_queue.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "protocol/markers.hpp"
@@ -20,7 +21,9 @@ bool EndpointQueue::fence() {
 }
 
 void EndpointQueue::push(const Request& request) {
-  const bool awaits_result = request.opcode == Opcode::get || request.opcode == Opcode::fetch;
+  const bool awaits_result = request.opcode == Opcode::call || request.opcode == Opcode::get ||
+                             request.opcode == Opcode::fetch;
+  const Sequence sequence = tail_;
   const Sequence barrier = request.release ? tail() : epoch_.start;
   if (uncut_.empty() && request.length <= piece_bytes_) {
     const bool get = request.opcode == Opcode::get;
@@ -31,6 +34,10 @@ void EndpointQueue::push(const Request& request) {
   } else {
     tail_ = tail_ + pieces(uncut_.push({request, barrier, true, awaits_result, stuck_}));
   }
+  if (request.opcode == Opcode::call) {
+    (uncut_.empty() ? operations_ : uncut_).back().at.offset = sequence - batch_start_;
+  }
+  if (!request.batch_continues) batch_start_ = tail_;
   if (stuck_ != Errc::ok) settle_all();
 }
 
@@ -70,7 +77,7 @@ void EndpointQueue::flush(OptionalTag tag) {
 void EndpointQueue::reset(OptionalTag tag) {
   STILE_CHECK(stuck_ != Errc::ok);
   stuck_ = Errc::ok;
-  epoch_.start = tail();
+  epoch_.start = batch_start_ = tail();
   resetting_ = true;
   markers_.push({.position = tail(), .tag = tag, .unacknowledged_reset = true});
 }
@@ -96,6 +103,22 @@ Operation* EndpointQueue::awaiting(Sequence sequence) {
   if (!Range{floor_, cut_end()}.contains(sequence)) return nullptr;
   Operation& operation = operations_[raw(sequence)];
   return operation.awaits_result ? &operation : nullptr;
+}
+
+void EndpointQueue::answer(Sequence call, const CallResult& result) {
+  Operation& operation = operations_[raw(call)];
+  if (auto* place = std::bit_cast<CallResult*>(operation.operand)) *place = result;
+  operation.operand = raw(result.status);
+  operation.awaits_result = false;
+  acknowledge({call, call + 1});
+}
+
+void EndpointQueue::refuse(Sequence sequence, Errc reason) {
+  Operation& operation = operations_[raw(sequence)];
+  operation.outcome = reason;
+  operation.refused = true;
+  operation.awaits_result = false;
+  acknowledge({sequence, sequence + 1});
 }
 
 bool EndpointQueue::raise_floor() {
@@ -127,6 +150,7 @@ Range EndpointQueue::skip_settled(Range range) const {
 void EndpointQueue::fail(Errc first, Errc rest) {
   for (Sequence at = floor_; at < cut_end(); ++at) {
     operations_[raw(at)].outcome = std::exchange(first, rest);
+    operations_[raw(at)].refused = false;
   }
   for (auto at = uncut_.head(); at != uncut_.tail(); ++at) {
     if (uncut_[at].outcome == Errc::ok) uncut_[at].outcome = std::exchange(first, rest);
@@ -149,7 +173,7 @@ Errc EndpointQueue::pass_over(const Request* request) {
   ++counters_.operations;
   ++counters_.errors;
   // It may be the rest of a batch whose start was queued, and has the first error.
-  const Errc outcome = request_error_ == Errc::ok ? stuck_ : request_outcome();
+  const Errc outcome = request_error_ == Errc::ok || request_refused_ ? stuck_ : request_outcome();
   if (!request->batch_continues) {
     request_error_ = Errc::ok;
     request_begun_ = false;
@@ -161,6 +185,12 @@ Errc EndpointQueue::pass_over(const Request* request) {
 // way through, that would be untrue.
 Errc EndpointQueue::request_outcome() const {
   return wire::is_rejection(request_error_) && request_begun_ ? Errc::cancelled : request_error_;
+}
+
+// A fetch's result, or a call's status, has taken the place of its operand.
+std::uint64_t EndpointQueue::request_value(const Operation& last) const {
+  if (request_error_ != Errc::ok) return request_refused_ ? raw(request_error_) : 0;
+  return last.opcode == Opcode::fetch || last.opcode == Opcode::call ? last.operand : 0;
 }
 
 void EndpointQueue::settle_all() {
@@ -183,16 +213,20 @@ void EndpointQueue::retire(Sequence in_use, std::vector<Completion>& completions
 
 inline void EndpointQueue::retire_operation(const Operation& operation,
                                             std::vector<Completion>& completions) {
-  if (request_error_ == Errc::ok) request_error_ = operation.outcome;
+  if (operation.outcome != Errc::ok) {
+    // A soft refusal must not hide that the endpoint failed, with the rest of the batch in doubt.
+    if (request_error_ == Errc::ok || (request_refused_ && !operation.refused)) {
+      request_error_ = operation.outcome;
+      request_refused_ = operation.refused;
+    }
+  }
   request_begun_ |= operation.outcome == Errc::ok || operation.landing || operation.begun;
   if (!operation.last_piece) return;
 
   const bool ok = request_error_ == Errc::ok;
   // First, so that if memory runs out nothing is counted twice.
   if (operation.tagged) {
-    // A fetch's result has taken the place of its operand.
-    const bool fetched = ok && operation.opcode == Opcode::fetch;
-    completions.push_back({operation.tag, fetched ? operation.operand : 0, request_outcome()});
+    completions.push_back({operation.tag, request_value(operation), request_outcome()});
   }
   ++retired_;
   ++counters_.operations;

@@ -23,7 +23,8 @@
 
 namespace stile::protocol {
 
-/// A put, get or atomic, as the application issued it.
+/// An operation, as the application issued it. A call has its service for a key, its request in
+/// `local`, and where its result is to go in `operand`.
 struct Request {
   wire::Opcode opcode{};
   AtomicOp atomic{};
@@ -43,10 +44,11 @@ struct Request {
 struct Operation : Request {
   Sequence barrier{};
   bool last_piece = true;
-  bool awaits_result = false;  ///< No acknowledgement settles a get or a fetch without it.
+  bool awaits_result = false;  ///< No acknowledgement settles a get, fetch or call without it.
   Errc outcome = Errc::ok;
   bool landing = false;  ///< A get has its reply, which is being copied to its buffer.
   bool begun = false;    ///< A put has been written, at least in part, whatever its outcome.
+  bool refused = false;  ///< Softly: its outcome is its own.
 
   [[nodiscard]] bool is_bulk() const { return page || wire::is_bulk(opcode, length); }
   [[nodiscard]] std::size_t payload_bytes() const {
@@ -58,6 +60,10 @@ class EndpointQueue {
  public:
   EndpointQueue(std::size_t piece_bytes, Counters& counters)
       : piece_bytes_(piece_bytes), counters_(counters) {}
+
+  /// Before anything is issued: a rejection will come as refuse(), and not as fail().
+  void make_soft() { soft_ = true; }
+  [[nodiscard]] bool is_soft() const { return soft_; }
 
   // Issue. After fail(), whatever is issued fails, until reset().
   /// If memory runs out, nothing has changed.
@@ -78,6 +84,9 @@ class EndpointQueue {
   void mark_begun(Sequence sequence);
   /// The operation that this result is for, if it still awaits one.
   [[nodiscard]] Operation* awaiting(Sequence sequence);
+  /// Each of these two settles an operation that has left, and is not settled.
+  void answer(Sequence call, const CallResult& result);
+  void refuse(Sequence sequence, Errc reason);
   /// Moves the floor over what has been settled. True if it moved.
   bool raise_floor();
 
@@ -128,6 +137,7 @@ class EndpointQueue {
   [[nodiscard]] std::uint64_t pieces(const Operation& operation) const;
   void settle_all();
   [[nodiscard]] Errc request_outcome() const;
+  [[nodiscard]] std::uint64_t request_value(const Operation& last) const;
   void retire_operations(Sequence end, std::vector<Completion>& completions);
   void retire_operation(const Operation& operation, std::vector<Completion>& completions);
 
@@ -139,6 +149,7 @@ class EndpointQueue {
   Ring<Operation> operations_{raw(Sequence::first)};
   Ring<Operation> uncut_;
   Sequence tail_ = Sequence::first;
+  Sequence batch_start_ = Sequence::first;  // Of the one that the next request will be part of.
   Ring<Marker> markers_;
   Ring<Sequence> open_gets_;  // Among the pieces.
 
@@ -146,9 +157,11 @@ class EndpointQueue {
   SequenceSet applied_ = SequenceSet::below(Sequence::first);
   Sequence floor_ = Sequence::first;
 
+  bool soft_ = false;
   bool resetting_ = false;
   Errc stuck_ = Errc::ok;          // What newcomers get.
   Errc request_error_ = Errc::ok;  // The first among the pieces of the request being retired.
+  bool request_refused_ = false;   // That error is a soft refusal.
   bool request_begun_ = false;     // Some of it has changed memory, at one end or the other.
   std::uint64_t retired_ = 0;
 };

@@ -16,7 +16,8 @@ constexpr std::size_t kSmallestLoanBytes = 4 << 10;
 constexpr std::size_t kNodeBytes = 48;
 
 std::size_t payload_bytes(const wire::Arrival& arrival) {
-  return arrival.descriptor.opcode == wire::Opcode::put ? arrival.descriptor.length : 0;
+  const wire::Opcode opcode = arrival.descriptor.opcode;
+  return opcode == wire::Opcode::put || wire::is_call(opcode) ? arrival.descriptor.length : 0;
 }
 
 /// A slot is as large as a whole piece, and all of it is resident.
@@ -39,6 +40,7 @@ std::size_t heap_cost_bytes(const wire::Arrival& arrival) {
 std::optional<Held> HeldOperations::reserve(const wire::Arrival& arrival) {
   const std::size_t needed = used_bytes_ + cost_bytes(arrival);
   if (needed > limit_bytes_) return std::nullopt;
+  if (!lines_) lines_ = std::make_unique<Lines>();
   if (needed > borrowed_bytes_) {
     const std::size_t loan = std::max(needed - borrowed_bytes_, kSmallestLoanBytes);
     if (!budget_.borrow(loan)) return std::nullopt;
@@ -94,16 +96,17 @@ bool HeldOperations::find(Sequence sequence) const {
   const auto in = [&](const Line& line) {
     return !line.empty() && line.begin()->first <= sequence && line.contains(sequence);
   };
-  return in(leaders_) || in(followers_);
+  return in(lines_->leaders) || in(lines_->followers);
 }
 
 const wire::Arrival* HeldOperations::next_ready(Sequence floor) const {
+  if (!lines_) return nullptr;
   const auto first_of = [&](const Line& line) {
     const wire::Arrival* first = line.empty() ? nullptr : &line.begin()->second.arrival;
     return first != nullptr && first->barrier <= floor ? first : nullptr;
   };
-  const wire::Arrival* leader = first_of(leaders_);
-  return leader != nullptr ? leader : first_of(followers_);
+  const wire::Arrival* leader = first_of(lines_->leaders);
+  return leader != nullptr ? leader : first_of(lines_->followers);
 }
 
 Held HeldOperations::pop(const wire::Arrival& ready) {
@@ -113,13 +116,19 @@ Held HeldOperations::pop(const wire::Arrival& ready) {
 
 void HeldOperations::discard(Range range) {
   if (range.begin >= end_) return;
-  for (Line* line : {&leaders_, &followers_}) {
+  for (Line* line : {&lines_->leaders, &lines_->followers}) {
     auto place = line->lower_bound(range.begin);
     for (; place != line->end() && place->first < range.end; place = line->erase(place)) {
       release(place->second);
     }
   }
   if (range.end >= end_) end_ = range.begin;
+}
+
+void HeldOperations::trim() {
+  if (in_use()) return;
+  lines_.reset();
+  end_ = {};
 }
 
 }  // namespace stile::protocol

@@ -33,7 +33,7 @@ class HeldOperations {
 
   struct Held {
     wire::Arrival arrival;
-    Payload payload;  ///< Of a put. `arrival.data` points to it.
+    Payload payload;  ///< Of a put or a call. `arrival.data` points to it.
   };
 
   HeldOperations(StagingBudget& budget, std::size_t limit_bytes)
@@ -56,8 +56,11 @@ class HeldOperations {
   [[nodiscard]] Held pop(const wire::Arrival& ready);
   /// Takes time only for those that it discards.
   void discard(Range range);
+  void trim();
 
-  [[nodiscard]] std::size_t size() const { return leaders_.size() + followers_.size(); }
+  [[nodiscard]] std::size_t size() const {
+    return lines_ ? lines_->leaders.size() + lines_->followers.size() : 0;
+  }
   /// Something is held, or room is reserved for it.
   [[nodiscard]] bool in_use() const { return borrowed_bytes_ > 0; }
   /// The most that it has had at once, apart from what belongs in slots.
@@ -67,7 +70,7 @@ class HeldOperations {
   using Line = std::map<Sequence, Held>;
 
   [[nodiscard]] Line& line_of(const wire::Arrival& arrival) {
-    return arrival.barrier == arrival.sequence ? leaders_ : followers_;
+    return arrival.barrier == arrival.sequence ? lines_->leaders : lines_->followers;
   }
   [[nodiscard]] bool find(Sequence sequence) const;
   [[nodiscard]] Payload allocate(std::size_t bytes);
@@ -82,9 +85,12 @@ class HeldOperations {
   // Within each line barriers rise with the numbers, so only its first need be looked at.
   // One line would not do: what follows a release may have an earlier barrier. An origin
   // that makes up other barriers only delays itself. No number is here twice.
-  Line leaders_;    // They wait for all before them: a release, or the first of an epoch.
-  Line followers_;  // They wait for the start of their epoch.
-  Sequence end_{};  // Nothing from here on is held.
+  struct Lines {
+    Line leaders;    // They wait for all before them: a release, or the first of an epoch.
+    Line followers;  // They wait for the start of their epoch.
+  };
+  std::unique_ptr<Lines> lines_;  // Apart, since most of a node's sessions are idle.
+  Sequence end_{};  // Nothing from here on is held. It is zero while there are no lines.
 };
 
 }  // namespace stile::protocol

@@ -31,6 +31,7 @@ void Origin::issue(const Request& request) {
   queue_.push(request);
   completions_owed_ += request.tagged ? 1 : 0;
   unsent_bytes_ += request.length;
+  if (request.opcode == wire::Opcode::notify) credit_.begin_to_ask();
 }
 
 void Origin::flush(OptionalTag tag) {
@@ -86,6 +87,7 @@ void Origin::leave_session() {
   hang_up_all();
   era_ = successor(era_);
   era_start_ = unsent_;
+  credit_.begin_era();
   session_ = SessionId::unknown;
   session_in_doubt_ = false;
 }
@@ -143,6 +145,7 @@ void Origin::handle_issued(Instant now) {
     set_deadline(now);
     tend_lanes(now);
   }
+  if (credit_.take_first_question() && queue_.waiting()) paths_.probe_all(now);
   follow_backlog(now);
   follow_up();
 }
@@ -409,6 +412,7 @@ void Origin::describe(EndpointSnapshot& snapshot) const {
     return count;
   };
   snapshot.fence_waits = fence_timer_.waits();
+  if (is_held()) snapshot.held = Held::by_target;
   snapshot.queued_operations = queue_.tail() - std::max(unsent_, queue_.floor());
   snapshot.unacknowledged_operations = unsettled({queue_.floor(), unsent_});
 

@@ -19,6 +19,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/credit.hpp"
 #include "protocol/endpoint_queue.hpp"
 #include "protocol/fence_timer.hpp"
 #include "protocol/multipath/dialer.hpp"
@@ -53,6 +54,9 @@ class Origin {
   /// met.
   void expect(Incarnation target) { incarnation_ = last_met_ = proved_ = target; }
   [[nodiscard]] Incarnation last_met() const { return last_met_; }
+
+  /// Likewise. See Refusals::soft.
+  void make_soft() { queue_.make_soft(); }
 
   // What the application issues. Nothing leaves before handle_issued(). What throws has
   // not been queued, and will have no completion.
@@ -162,6 +166,8 @@ class Origin {
   [[nodiscard]] std::uint64_t unsent_pieces() const {
     return std::max(queue_.cut_end(), unsent_) - unsent_;
   }
+  /// Since when it has waited for nothing but room for a notification, or kNever.
+  [[nodiscard]] Instant held_since() const { return is_held() ? credit_.held_since() : kNever; }
   /// Everything has completed.
   [[nodiscard]] bool idle() const { return queue_.empty(); }
   /// When a connection of that lane that is still up last brought anything. Otherwise zero.
@@ -259,6 +265,13 @@ class Origin {
   void hedge(OriginChannel& channel, Instant now);
   void settle(Instant now);
 
+  // origin_calls.cpp: calls, notifications and soft refusals.
+  [[nodiscard]] bool handle_outcomes(OriginChannel& channel, Bytes body);
+  [[nodiscard]] bool handle_frame_with_credit(OriginChannel& channel, wire::Frame frame,
+                                              Instant now);
+  [[nodiscard]] bool is_held() const;
+  void follow_hold(Instant now);
+
   const Tuning& tuning_;
   Counters counters_;
   EndpointQueue queue_;
@@ -271,6 +284,7 @@ class Origin {
   std::vector<Completion> completions_;  // It has room for those that are owed.
   std::size_t completions_owed_ = 0;
   FenceTimer fence_timer_;
+  Credit credit_;
 
   // The session.
   const EndpointId id_;

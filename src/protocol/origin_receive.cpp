@@ -17,8 +17,7 @@ constexpr std::uint32_t kSmallestRead = 256;
 constexpr std::uint32_t kLargestRead = 256 << 10;
 /// A report is dear to judge by, and one that was not asked for can be done without.
 constexpr std::uint8_t kReportsPerRead = 8;
-/// An operation or a probe may be answered by a reply, results and an acknowledgement. One is
-/// spare.
+/// An operation or a probe may be answered by a reply, results, outcomes and an acknowledgement.
 constexpr std::uint64_t kFramesPerQuestion = 4;
 constexpr std::uint64_t kMostFramesDue = kFramesPerQuestion * wire::kWindowOperations;
 
@@ -104,7 +103,9 @@ void Origin::take_frames(OriginChannel& channel, Instant now) {
     if (frame.state == wire::Frame::State::incomplete) break;
     // A report must not find the lane still owing the replies that came ahead of it.
     if (frame.header.type != wire::FrameType::reply && !channel.copies.empty()) break;
-    if (frame.state == wire::Frame::State::malformed || !handle_frame(channel, frame, now)) {
+    if (frame.state == wire::Frame::State::malformed ||
+        !(frame.header.credit ? handle_frame_with_credit(channel, frame, now)
+                              : handle_frame(channel, frame, now))) {
       ++counters_.connections_refused;
       dialer_.lose(channel, now);
       break;
@@ -132,6 +133,8 @@ bool Origin::handle_frame(OriginChannel& channel, const wire::Frame& frame, Inst
       return handle_results(frame.body);
     case wire::FrameType::reply:
       return handle_reply(channel, frame.body);
+    case wire::FrameType::outcomes:
+      return handle_outcomes(channel, frame.body);
     default:
       return false;
   }
@@ -204,6 +207,7 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
     if (!wire::take(body, range) || range.end > unsent_) return false;
     queue_.acknowledge(range);
   }
+  if (ack.rejected != Sequence::none && queue_.is_soft()) return false;
   if (ack.rejected != Sequence::none && !handle_rejection(ack.rejected, ack.reason)) return false;
   if (ack.rejected != Sequence::none && ack.first_written != 0) {
     const Sequence written = ack.rejected + (ack.first_written - 1);
@@ -271,7 +275,9 @@ bool Origin::handle_rejection(Sequence sequence, Errc reason) {
   if (!wire::is_rejection(reason) || sequence >= unsent_ || queue_.is_settled(sequence)) {
     return false;
   }
-  if (sequence < rejected_) {
+  if (queue_.is_soft()) {
+    queue_.refuse(sequence, reason);
+  } else if (sequence < rejected_) {
     rejected_ = sequence;
     rejection_ = reason;
   }

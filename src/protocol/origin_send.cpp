@@ -17,7 +17,8 @@ using wire::Opcode;
 /// More than this, and it is not a block but a stream, which needs no planning.
 constexpr std::size_t kMostSmallPerStripe = 64;
 /// Leaves room for one more descriptor of the largest kind.
-constexpr std::size_t kFullTableBytes = wire::kMaxBodyBytes - 2 * wire::kMaxInlineBytes;
+constexpr std::size_t kFullTableBytes =
+    wire::kMaxBodyBytes - sizeof(wire::Descriptor) - kMaxCallBytes;
 
 /// What a frame is finished with when its buffer has gone back to the caller.
 const std::array<std::byte, wire::kMaxPieceBytes> kFiller{};
@@ -27,6 +28,9 @@ const std::array<std::byte, wire::kMaxPieceBytes> kFiller{};
 // The fence, as the origin enforces it.
 bool Origin::may_leave(Sequence sequence, const OriginChannel& channel) const {
   const Operation& operation = queue_[sequence];
+  if (operation.opcode == Opcode::notify && sequence >= unsent_ &&
+      !credit_.covers(operation.length))
+    return false;
   // The flush is over: nothing before the fence is unacknowledged.
   if (operation.barrier <= queue_.floor()) return true;
   // A get may be reissued until its reply is here, and must not read newer data.
@@ -128,18 +132,21 @@ std::size_t Origin::flight_bytes() const {
 }
 
 void Origin::pace_lanes(Instant now) {
+  if (credit_.asks()) follow_hold(now);
   // A piece that was lost would earn a rest for each try, and use up kProgressDeadline.
   oldest_is_pressing_ = now - progress_at_ >= kProgressDeadline / 2;
   bool unanswered = false;
   for (Path& path : paths_.all()) {
     path.pacer.update(path.is_sending(), path.works(), now);
-    unanswered |= path.pacer.rests() && path.current->probe_wanted_at != kNever;
+    const bool rests = path.pacer.rests() || (path.works() && is_held());
+    unanswered |= rests && path.current->probe_wanted_at != kNever;
   }
   if (is_resting() && !unanswered) rested_at_ = now;
 }
 
 bool Origin::is_resting() const {
-  return paths_.carriers_that([](const Path& path) { return path.pacer.rests(); }).any() &&
+  const bool held = is_held();
+  return paths_.carriers_that([&](const Path& path) { return held || path.pacer.rests(); }).any() &&
          flight_bytes() == 0;
 }
 
@@ -264,7 +271,10 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   if (!channel.is_up()) return;
   if (channel.owes_probe()) {
     channel.probe_composed_at = now;
-    wire::append_frame(channel.output, wire::FrameType::probe, wire::Probe{queue_.floor()});
+    channel.output.append_value(wire::Header{.type = wire::FrameType::probe,
+                                             .credit = credit_.asks(),
+                                             .body_bytes = sizeof(wire::Probe)});
+    channel.output.append_value(wire::Probe{queue_.floor()});
     ++questions_;
     ++counters_.control_frames;
   }
@@ -301,7 +311,9 @@ void Origin::compose_hello(OriginChannel& channel, Instant now) {
                                  .generation = channel.generation,
                                  .keep = other != nullptr ? other->generation : Generation::none,
                                  .lane = channel.lane,
-                                 .stream = channel.stream});
+                                 .stream = channel.stream,
+                                 .soft = queue_.is_soft(),
+                                 .asks_for_credit = credit_.asks()});
   channel.questions_seen = questions_++;
   channel.state = OriginChannel::State::greeting;
   ++counters_.control_frames;
@@ -494,6 +506,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
       wire::Header{.type = wire::FrameType::bundle,
                    .flush = flush,
                    .one_lane = rationer_.keeps_to_one_lane(),
+                   .credit = credit_.asks(),
                    .count = static_cast<std::uint16_t>(flight.range.size()),
                    .body_bytes = static_cast<std::uint32_t>(frame_bytes - sizeof(wire::Header))});
   launch(channel, flight, payload_bytes);
@@ -524,6 +537,9 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence, bool op
     if (operation.page) channel.lending = false;
   } else if (operation.opcode == Opcode::put) {
     channel.output.append({operation.local, operation.length});
+  } else if (wire::is_call(operation.opcode)) {
+    channel.output.append({operation.local, operation.length});
+    if (operation.opcode == Opcode::notify && sequence >= unsent_) credit_.spend(operation.length);
   } else if (!get) {
     channel.output.append_value(operation.operand);
     if (operation.atomic == AtomicOp::compare_swap) channel.output.append_value(operation.expected);

@@ -40,8 +40,9 @@ TargetChannel& Target::handle_hello(const wire::Hello& hello) {
   if (hello.stream == 0) generations_[raw(hello.lane)] = hello.generation;
 
   if (hello.era > era_) begin_era(hello);
+  if (hello.asks_for_credit != 0) credit_.handle_question();
   for (const auto& other : channels_) {
-    const wire::Hello& old = other->hello;
+    const Greeting& old = other->hello;
     const bool replaced =
         old.stream == hello.stream &&
         (hello.stream != 0 || (old.lane == hello.lane && old.generation != hello.keep));
@@ -66,7 +67,10 @@ void Target::begin_era(const wire::Hello& hello) noexcept {
   confirmed_ = replied_ = hello.start;
   rejected_ = Sequence::none;
   rejection_ = Errc::ok;
+  soft_ = hello.soft != 0;
   results_.clear();
+  outcomes_.reset();
+  credit_ = {};
   flushes_.clear();
   held_.discard(kEverything);
 }
@@ -99,6 +103,7 @@ void Target::handle_closed(TargetChannel& channel, Instant now) noexcept {
       });
   if (spoke_last && confirmed_ != applied_.floor()) volunteer_news(now - kHeartbeat);
   std::erase(wakeups_, &channel);
+  if (outcomes_) outcomes_->forget(channel);
   std::erase_if(channels_, [&](const auto& owned) { return owned.get() == &channel; });
   // Nothing that is held has been acknowledged, and each connection that brought a copy
   // has ended. So an origin that comes back sends it again, and one that does not is
@@ -183,9 +188,11 @@ Usage Target::usage() const {
 
 void Target::trim(TargetChannel& channel) {
   results_.trim();
+  if (outcomes_) outcomes_->trim();
   applied_.trim();
   if (begun_ && begun_->first_from(applied_.floor()) == Sequence::none) begun_.reset();
   flushes_.trim();
+  held_.trim();
   channel.input.trim();
   channel.output.trim();
   channel.slices = std::vector<MutableBytes>();
@@ -202,13 +209,25 @@ std::size_t Target::remembered_bytes() const {
   const std::size_t ranges =
       applied_.ranges().size() + flushes_.ranges().size() + (begun_ ? begun_->ranges().size() : 0);
   return results_.capacity() * sizeof(wire::Fetched) + ranges * kBytesPerRange +
+         (outcomes_ ? outcomes_->heap_bytes() : 0) +
          (channels_.capacity() + wakeups_.capacity()) * sizeof(void*);
+}
+
+Counters Target::counters() const {
+  return {.applied_operations = counters_.applied_operations,
+          .applied_bytes = counters_.applied_bytes,
+          .staged_bytes = counters_.staged_bytes,
+          .duplicates_dropped = counters_.duplicates_dropped,
+          .connections_refused = counters_.connections_refused,
+          .control_frames = counters_.control_frames};
 }
 
 void Target::describe(OriginSnapshot& snapshot) const {
   snapshot.connections = channels_.size();
   snapshot.held_operations = held_.size();
-  snapshot.kept_results = results_.size();
+  snapshot.kept_results = results_.size() + (outcomes_ ? outcomes_->size() : 0);
+  snapshot.held = credit_.is_asked_for() && !credit_.covers(kMaxNotificationBytes) &&
+                  !host_.calls.has_room_for_notifications();
 }
 
 }  // namespace stile::protocol

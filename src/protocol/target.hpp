@@ -16,8 +16,11 @@
 #include <span>
 #include <vector>
 
+#include "protocol/calls.hpp"
+#include "protocol/credit.hpp"
 #include "protocol/crowd.hpp"
 #include "protocol/held_operations.hpp"
+#include "protocol/outcome_log.hpp"
 #include "protocol/ring.hpp"
 #include "protocol/sequence_set.hpp"
 #include "protocol/target_channel.hpp"
@@ -49,6 +52,7 @@ class Target {
     Regions& regions;
     StagingBudget& budget;
     Sockets& sockets;
+    Calls& calls;
   };
 
   /// `session` must differ from that of every other Target of this incarnation.
@@ -119,7 +123,7 @@ class Target {
   void trim(TargetChannel& channel);
 
   [[nodiscard]] bool has_channels() const { return !channels_.empty(); }
-  [[nodiscard]] const Counters& counters() const { return counters_; }
+  [[nodiscard]] Counters counters() const;
   /// Roughly what it keeps on the heap, channels apart.
   [[nodiscard]] std::size_t remembered_bytes() const;
   /// With what it has taken there and freed already.
@@ -176,6 +180,14 @@ class Target {
   void set_copying(TargetChannel& channel, bool copying);
   void begin_reply(TargetChannel& channel, const Arrival& get);
 
+  // target_calls.cpp: calls, notifications and soft refusals.
+  [[nodiscard]] OutcomeLog& room_for_outcome();
+  void apply_call(TargetChannel& channel, const Arrival& call);
+  void apply_notification(TargetChannel& channel, const Arrival& notification);
+  void refuse_softly(Sequence sequence, Errc reason);
+  void refuse_get_softly(Sequence get, Errc reason);
+  void append_credit(ByteQueue& output, std::size_t frame_at);
+
   // target_send.cpp: welcomes, results and acknowledgements.
   void compose_welcome(TargetChannel& channel, std::uint16_t rest_ms);
   void compose_results(TargetChannel& channel);
@@ -190,7 +202,14 @@ class Target {
   const SessionId session_;
   const Tuning& tuning_;
   wire::Room room_;
-  Counters counters_;
+  struct {
+    std::uint64_t applied_operations = 0;
+    std::uint64_t applied_bytes = 0;
+    std::uint64_t staged_bytes = 0;
+    std::uint64_t duplicates_dropped = 0;
+    std::uint64_t connections_refused = 0;
+    std::uint64_t control_frames = 0;
+  } counters_;  // The few of Counters that are a target's.
 
   // All of this outlives any connection.
   Era era_ = Era::none;
@@ -202,8 +221,11 @@ class Target {
   Sequence oldest_copy_ = Sequence::none;  // Of the gets that drivers are copying.
   Sequence rejected_ = Sequence::none;     // Nothing from here on is applied any more.
   Errc rejection_ = Errc::ok;
-  Ring<wire::Fetched> results_;  // In the order applied, until confirmed.
-  SequenceSet flushes_;          // Acknowledge when the floor passes one of these.
+  bool soft_ = false;                     // As in the hello that began the era.
+  Ring<wire::Fetched> results_;           // In the order applied, until confirmed.
+  SequenceSet flushes_;                   // Acknowledge when the floor passes one of these.
+  std::unique_ptr<OutcomeLog> outcomes_;  // Once the era has had a call or a soft refusal.
+  GrantedCredit credit_;
 
   std::size_t unreported_bytes_ = 0;  // Read since the last ack that reported on the lanes.
 

@@ -74,6 +74,8 @@ void Target::apply(TargetChannel& channel, const Arrival& arrival) {
     if (arrival.sequence < rejected_) ++counters_.duplicates_dropped;
     return;
   }
+  if (arrival.descriptor.opcode == Opcode::call) return apply_call(channel, arrival);
+  if (arrival.descriptor.opcode == Opcode::notify) return apply_notification(channel, arrival);
   const auto [at, error] = channel.pins.resolve(arrival);
   if (error != Errc::ok) {
     reject(channel, arrival.sequence, error);
@@ -113,6 +115,7 @@ void Target::mark_applied(const Arrival& arrival) {
 // A rejected operation never counts as applied. The floor stops at it, so no
 // barrier above it is ever met.
 void Target::reject(TargetChannel& channel, Sequence sequence, Errc reason) {
+  if (soft_) return refuse_softly(sequence, reason);
   rejected_ = sequence;
   rejection_ = reason;
   held_.discard({sequence, Sequence::none});

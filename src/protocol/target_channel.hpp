@@ -18,6 +18,22 @@
 
 namespace stile::protocol {
 
+/// What a channel keeps of its hello. A node has thousands of idle channels.
+struct Greeting {
+  Greeting(const wire::Hello& hello)  // NOLINT(google-explicit-constructor)
+      : era(hello.era),
+        generation(hello.generation),
+        keep(hello.keep),
+        lane(hello.lane),
+        stream(hello.stream) {}
+
+  Era era;
+  Generation generation;
+  Generation keep;
+  LaneId lane;
+  std::uint8_t stream;
+};
+
 /// Drivers read `state`, `wait`, `parked_until` and `awaited_bytes`, and own `driver`,
 /// `handshake`, `round_trip` and two of `member`'s fields. They may ask about its gets with no lock
 /// held: only calls for this channel change those. The rest is the protocol's.
@@ -50,7 +66,7 @@ struct TargetChannel {
 
   TargetChannel(const wire::Hello& greeting, Regions& regions) : hello(greeting), pins(regions) {}
 
-  const wire::Hello hello;
+  const Greeting hello;
   void* driver = nullptr;
   Span handshake{};   ///< From accepting it to its hello: a round trip, and any pause.
   Span round_trip{};  ///< As the system has it, which knows nothing of relays.

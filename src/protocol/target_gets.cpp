@@ -5,7 +5,8 @@
 // revocation must not.
 //
 // A get is simply read again if it comes again: the origin lets nothing that is fenced behind it
-// leave before it has a reply. For the same reason its failure needs no record here.
+// leave before it has a reply. For the same reason its failure needs no record here, unless
+// refusals are soft.
 #include <tuple>
 
 #include "protocol/markers.hpp"
@@ -91,6 +92,8 @@ void Target::begin_reply(TargetChannel& channel, const Arrival& get) {
   if (error == Errc::ok) {
     channel.gets->copies.push_back({get.sequence, bytes, channel.output.room(bytes.size()).data()});
     channel.output.commit(bytes.size());
+  } else if (soft_) {
+    refuse_get_softly(get.sequence, error);
   } else {
     // The flush that covers earlier operations may be behind this one, and never end.
     flushes_.insert(Sequence{raw(get.sequence) - 1});

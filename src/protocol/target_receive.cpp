@@ -185,6 +185,7 @@ bool Target::take_frame(TargetChannel& channel, Instant now) {
     channel.report_due = true;
   }
   if (valid) {
+    if (frame.header.credit) credit_.handle_question();
     channel.input.consume(frame.size());
   } else {
     refuse(channel);
@@ -230,6 +231,7 @@ bool Target::confirm(Sequence confirmed) {
   if (confirmed > applied_.floor()) return false;
   confirmed_ = std::max(confirmed_, confirmed);
   while (!results_.empty() && results_.front().sequence < confirmed_) results_.pop();
+  if (outcomes_) outcomes_->confirm(confirmed_);
   return true;
 }
 
@@ -286,7 +288,7 @@ void Target::received(TargetChannel& channel, std::size_t count, bool written) {
     STILE_RARE_IF(held_.contains(put.sequence), "target: held put was overtaken");
     held_.discard({put.sequence, put.sequence + 1});
     mark_applied(put);
-  } else if (put.sequence < rejected_) {
+  } else if (put.sequence < rejected_ && !(outcomes_ && outcomes_->is_refused(put.sequence))) {
     ++counters_.duplicates_dropped;
   }
   channel.received_bytes = 0;

@@ -27,6 +27,7 @@ Bytes Target::begin_write(TargetChannel& channel, Instant now) {
   // News for an origin that does not read stays one flag, however much there is.
   if (channel.owes_ack() && channel.output.size() < tuning_.unsent_reply_bytes) {
     compose_results(channel);
+    if (outcomes_) outcomes_->compose(channel, channel.output);
     compose_ack(channel, now);
   }
   return channel.output.bytes();
@@ -63,7 +64,9 @@ void Target::compose_welcome(TargetChannel& channel, std::uint16_t rest_ms) {
   } else if (channel.hello.keep != Generation::none) {
     welcome.verdict = wire::Verdict::welcome_alone;
   }
+  const std::size_t frame_at = channel.output.size();
   wire::append_frame(channel.output, wire::FrameType::welcome, welcome);
+  if (channel.state != State::refused) append_credit(channel.output, frame_at);
   ++counters_.control_frames;
 }
 
@@ -106,12 +109,14 @@ void Target::compose_ack(TargetChannel& channel, Instant now) {
                       .crowded = crowded_,
                       .first_written = first_written() & 0xff'ffffU,
                       .room = room_};
+  const std::size_t frame_at = channel.output.size();
   wire::append_frame(channel.output, wire::FrameType::ack, ack,
                      ranges * sizeof(Range) + report_bytes, ranges);
   auto run = applied_.ranges().begin();  // The first is all that is below the floor.
   for (std::size_t at = 0; at < ranges; ++at) channel.output.append_value<Range>(*++run);
   if (lanes > 0) channel.output.append_value(now.time_since_epoch());
   channel.output.append(report);
+  append_credit(channel.output, frame_at);
   channel.ack_due = channel.news_due = channel.report_due = false;
   channel.acknowledged_at = now;
   ++counters_.control_frames;

@@ -143,6 +143,8 @@ struct Tuning {
   std::size_t release_bytes = 1 << 20;
   /// A target stops reading a connection while this much waits to be written to it.
   std::size_t unsent_reply_bytes = 256 << 10;
+  /// The credit that it gives an origin ahead, while it has room. At least the longest's cost.
+  std::uint32_t credit_bytes = 64 << 10;
 };
 
 }  // namespace stile::protocol

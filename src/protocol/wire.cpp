@@ -1,10 +1,26 @@
 #include "protocol/wire.hpp"
 
+#include <algorithm>
+
 namespace stile::protocol::wire {
 namespace {
 
 // Far beyond any real endpoint, and far from where sums would wrap.
 constexpr Sequence kHighestSequence{std::uint64_t{1} << 62U};
+
+bool decode_call(Bytes& body, Arrival& call) {
+  const Descriptor& descriptor = call.descriptor;
+  const bool notifies = descriptor.opcode == Opcode::notify;
+  const bool must_be_last = notifies || descriptor.offset > 0;
+  if (descriptor.length > std::min(body.size(), notifies ? kMaxNotificationBytes : kMaxCallBytes) ||
+      raw(descriptor.key) > UINT16_MAX || descriptor.offset >= raw(call.sequence) ||
+      (must_be_last && call.barrier != call.sequence)) {
+    return false;
+  }
+  call.data = body.data();
+  body = body.subspan(descriptor.length);
+  return true;
+}
 
 bool decode_arrival(Bytes& body, Arrival& arrival) {
   Descriptor& descriptor = arrival.descriptor;
@@ -42,6 +58,9 @@ bool decode_arrival(Bytes& body, Arrival& arrival) {
       return (descriptor.length == 4 || descriptor.length == 8) &&
              descriptor.atomic <= AtomicOp::bit_xor && take(body, arrival.operand) &&
              (descriptor.atomic != AtomicOp::compare_swap || take(body, arrival.expected));
+    case Opcode::call:
+    case Opcode::notify:
+      return decode_call(body, arrival);
   }
   return false;
 }
@@ -60,7 +79,7 @@ void continue_get(const Arrival& earlier, Arrival& piece) {
 Frame peek_frame(Bytes input) {
   Frame frame;
   if (!take(input, frame.header)) return frame;
-  if (frame.header.type < FrameType::hello || frame.header.type > FrameType::reply ||
+  if (frame.header.type < FrameType::hello || frame.header.type > FrameType::outcomes ||
       frame.header.body_bytes > kMaxBodyBytes) {
     frame.state = Frame::State::malformed;
   } else if (input.size() >= frame.header.body_bytes) {

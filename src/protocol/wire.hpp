@@ -37,6 +37,7 @@ enum class FrameType : std::uint8_t {
   ack,
   results,
   reply,
+  outcomes,
 };
 
 struct Header {
@@ -45,7 +46,10 @@ struct Header {
   bool flush : 1 = false;
   /// In a bundle: I keep to one lane for want of descriptors, so the others have not failed.
   bool one_lane : 1 = false;
-  std::uint8_t unused : 6 = 0;
+  /// In a bundle or a probe: tell me my credit for notifications (credit.hpp), from now on.
+  /// In a welcome or an ack: the body has eight more bytes, which are the limit.
+  bool credit : 1 = false;
+  std::uint8_t unused : 5 = 0;
   /// Descriptors in a bundle, ranges in an ack.
   std::uint16_t count = 0;
   /// What follows, apart from a bundle's bulk payloads.
@@ -65,7 +69,8 @@ struct Hello {
   /// Zero for the lane's own connection. An extra one has a number below kMaxStreams, and replaces
   /// only an older one with that number, on whichever lane.
   std::uint8_t stream = 0;
-  std::uint8_t unused[2]{};
+  std::uint8_t soft = 0;  ///< A rejection is that operation's outcome, and stops nothing.
+  std::uint8_t asks_for_credit = 0;  ///< As Header::credit does.
 };
 
 enum class Verdict : std::uint8_t {
@@ -108,6 +113,11 @@ enum class Opcode : std::uint8_t {
   /// To a get what put_part is to a put. The later pieces that follow it in
   /// its bundle are plain gets, and their operands are worked out from its own.
   get_part,
+  /// Its key is the service, and its request follows it. Its offset is how many of the operations
+  /// just before it are its batch: it is refused if any of them was.
+  call,
+  /// A call to the node's notifications that has credit, and so needs no result.
+  notify,
 };
 
 /// Followed by the operands of an atomic or a part, and then by an inline put's bytes.
@@ -180,6 +190,21 @@ struct Fetched {
   std::uint64_t value = 0;
 };
 
+/// An outcomes frame is a series of these, each followed by `size` bytes of a call's result.
+struct Outcome {
+  enum class Kind : std::uint8_t {
+    handled,  ///< A call. The code is its result's status.
+    refused,  ///< Softly. The code is the rejection.
+    stopped,  ///< The same, for a put that may have been written in part.
+  };
+
+  Sequence sequence{};
+  Kind kind{};
+  Errc code{};
+  std::uint8_t size = 0;
+  std::uint8_t unused[5]{};
+};
+
 /// Answers a get. Followed by its bytes, unless it failed.
 struct Reply {
   Sequence sequence{};
@@ -190,7 +215,7 @@ struct Reply {
 static_assert(sizeof(Header) == 8 && sizeof(Hello) == 48 && sizeof(Welcome) == 24 &&
               sizeof(Bundle) == 16 && sizeof(Descriptor) == 24 && sizeof(Probe) == 8 &&
               sizeof(Ack) == 32 && sizeof(Range) == 16 && sizeof(Fetched) == 16 &&
-              sizeof(Reply) == 16 && sizeof(LaneReport) == 24);
+              sizeof(Reply) == 16 && sizeof(Outcome) == 16 && sizeof(LaneReport) == 24);
 static_assert(kWindowOperations - 1 <= UINT16_MAX, "barrier_distance must span the window");
 
 inline constexpr std::size_t kHelloFrameBytes = sizeof(Header) + sizeof(Hello);
@@ -198,6 +223,11 @@ inline constexpr std::size_t kHelloFrameBytes = sizeof(Header) + sizeof(Hello);
 /// For a put that is not a put_page.
 constexpr bool is_bulk(Opcode opcode, std::uint64_t length) {
   return opcode == Opcode::put && length > kMaxInlineBytes;
+}
+
+/// It goes to a handler and not to memory, and its bytes follow its descriptor.
+constexpr bool is_call(Opcode opcode) {
+  return opcode == Opcode::call || opcode == Opcode::notify;
 }
 
 /// The reasons for which a target may reject an operation.
@@ -254,7 +284,7 @@ struct Arrival {
   Descriptor descriptor;
   std::uint64_t operand = 0;
   std::uint64_t expected = 0;
-  const std::byte* data = nullptr;  ///< An inline put's bytes, inside the decoded frame.
+  const std::byte* data = nullptr;  ///< An inline put's or a call's bytes, inside the frame.
   bool bulk = false;
 
   [[nodiscard]] bool is_bulk() const { return bulk; }

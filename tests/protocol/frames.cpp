@@ -214,6 +214,7 @@ Transcript::Transcript(Bytes bytes) {
         bundles.push_back(read_bundle(frame, bytes));
         break;
       case FrameType::probe:
+      case FrameType::outcomes:
         break;
       case FrameType::welcome:
         welcomes.push_back(next<wire::Welcome>(body));

@@ -211,7 +211,7 @@ EndpointSnapshot OriginRig::state() const {
 
 TargetRig::TargetRig(const Tuning& tuning)
     : settings(tuning),
-      target({kIncarnation, *this, *this, *this}, kSession, settings),
+      target({kIncarnation, *this, *this, *this, calls}, kSession, settings),
       words_(slot(kSlots) / sizeof(std::uint64_t)) {
   region = {.key = kKey, .memory = memory(), .rights = Rights::all};
 }
@@ -323,7 +323,8 @@ std::size_t TargetRig::unread_bytes(const TargetChannel& channel) {
   return static_cast<const TargetEnd*>(channel.driver)->unread.size();
 }
 
-PairRig::PairRig(const Tuning& tuning) : from(tuning), to(tuning) {
+PairRig::PairRig(const Tuning& tuning, Refusals refusals) : from(tuning), to(tuning) {
+  if (refusals == Refusals::soft) from.origin.make_soft();
   from.origin.reset({});
   send();
 }

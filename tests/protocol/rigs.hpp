@@ -11,6 +11,7 @@
 #include "frames.hpp"
 #include "protocol/origin.hpp"
 #include "protocol/target.hpp"
+#include "recorded_calls.hpp"
 #include "support/checks.hpp"
 
 namespace stile::protocol {
@@ -129,6 +130,7 @@ class TargetRig : Regions, StagingBudget, Sockets {
   [[nodiscard]] OriginSnapshot state() const;
 
   RegionView region;
+  RecordedCalls calls;
   int pins = 0;
   std::size_t node_budget_bytes = SIZE_MAX;
   std::size_t borrowed_bytes = 0;
@@ -153,7 +155,7 @@ class TargetRig : Regions, StagingBudget, Sockets {
 /// An origin and a target, with the fabric lanes up.
 class PairRig {
  public:
-  explicit PairRig(const Tuning& tuning = small_pieces());
+  explicit PairRig(const Tuning& tuning = small_pieces(), Refusals refusals = Refusals::stick);
 
   /// Carries bytes both ways until none are left but those of stalled connections.
   void carry();

@@ -23,7 +23,7 @@ TEST(Frame, IsIncompleteUntilItsLastByteAndEndsThere) {
 
 TEST(Frame, IsMalformedByItsHeaderAloneIfItsTypeIsUnknownOrItsBodyTooLong) {
   EXPECT_EQ(state_of({.type = FrameType{0}}), State::malformed);
-  EXPECT_EQ(state_of({.type = FrameType{raw(FrameType::reply) + 1}}), State::malformed);
+  EXPECT_EQ(state_of({.type = FrameType{raw(FrameType::outcomes) + 1}}), State::malformed);
   EXPECT_EQ(state_of({.type = FrameType::reply, .body_bytes = 65600}), State::incomplete);
   EXPECT_EQ(state_of({.type = FrameType::reply, .body_bytes = 65601}), State::malformed);
 }
@@ -116,7 +116,7 @@ TEST_F(BundleDecoder, RefusesUnknownOperationsOddWidthsAndOversizedPieces) {
   EXPECT_TRUE(accepts(add_with(&wire::Descriptor::length, 4U)));
   EXPECT_FALSE(accepts(add_with(&wire::Descriptor::length, 2U)));
   EXPECT_FALSE(
-      accepts(add_with(&wire::Descriptor::opcode, wire::Opcode{raw(wire::Opcode::get_part) + 1})));
+      accepts(add_with(&wire::Descriptor::opcode, wire::Opcode{raw(wire::Opcode::notify) + 1})));
   EXPECT_FALSE(accepts(add_with(&wire::Descriptor::atomic, AtomicOp{raw(AtomicOp::bit_xor) + 1})));
   EXPECT_TRUE(accepts(forge::get(0, wire::kMaxPieceBytes)));
   EXPECT_FALSE(accepts(forge::get(0, wire::kMaxPieceBytes + 1)));

@@ -1,0 +1,57 @@
+// Short messages that say what has arrived: the receiving end of Endpoint::notify().
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "stile/address.hpp"
+#include "stile/error.hpp"
+#include "stile/process_local.hpp"
+
+namespace stile {
+
+namespace node {
+class NotificationQueue;
+}
+
+inline constexpr std::size_t kMaxNotificationBytes = 4096;
+
+struct Notification {
+  Address sender;  ///< Its Node::address(), with the incarnation that its handshake proved.
+  std::vector<std::byte> data;
+};
+
+/// A node's one queue of notifications, from all its peers. Copies share the queue, any thread may
+/// use it, and each notification is given out once. Whoever takes one sees all that its endpoint
+/// wrote before it.
+///
+/// Nothing is ever dropped. While they are not taken, their senders wait, and do not fail.
+///
+/// It may outlive its node, and keeps what had arrived. In a forked child an inherited queue is
+/// empty and closed.
+class Notifications {
+ public:
+  explicit Notifications(std::shared_ptr<node::NotificationQueue> queue);
+
+  /// Takes the oldest, if there is one.
+  [[nodiscard]] std::optional<Notification> poll() const;
+
+  /// As poll(), but sleeps while there is none. It gives try_again when the time has run out, and
+  /// `closed` once the node has gone and none is left.
+  [[nodiscard]] Result<Notification> receive(std::chrono::nanoseconds timeout) const;
+
+  /// A descriptor for event loops, readable while receive() would not sleep. It stays the queue's:
+  /// do not read or close it.
+  [[nodiscard]] Result<int> descriptor() const;
+
+  /// How many are waiting to be taken.
+  [[nodiscard]] std::size_t size() const;
+
+ private:
+  detail::ProcessLocal<node::NotificationQueue> queue_;
+};
+
+}  // namespace stile

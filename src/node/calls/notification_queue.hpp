@@ -1,0 +1,70 @@
+// The queue behind a node's Notifications.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "node/mutex.hpp"
+#include "stile/doorbell.hpp"
+#include "stile/notifications.hpp"
+#include "values/bytes.hpp"
+#include "values/file.hpp"
+
+namespace stile::node {
+
+class NotificationQueue {
+ public:
+  /// No credit is given beyond this. What was given before is honoured.
+  static constexpr std::size_t kBudgetBytes = 16 << 20;
+
+  /// One endpoint. Its notifications may outlive its session.
+  struct Sender {
+    explicit Sender(Address of_node) : address(std::move(of_node)) {}
+
+    const Address address;
+    std::atomic<std::size_t> queued_bytes{0};
+  };
+
+  /// A sender may have as much as is still free. So one alone gets half of the budget, and however
+  /// many flood it, they stop before one that has nothing queued does.
+  [[nodiscard]] bool has_room_for(const Sender* sender) const {
+    const std::size_t own = sender != nullptr ? sender->queued_bytes.load() : 0;
+    return own + queued_bytes_.load() < kBudgetBytes;
+  }
+
+  /// In two steps, so that nobody is woken into a lock that the caller still holds. If the first
+  /// throws, nothing has changed.
+  void push(const std::shared_ptr<Sender>& sender, Bytes data);
+  void announce() { doorbell_.ring(); }
+  /// No more will come.
+  void close();
+
+  [[nodiscard]] std::optional<Notification> poll();
+  [[nodiscard]] Result<Notification> receive(std::chrono::nanoseconds timeout);
+  [[nodiscard]] Result<int> descriptor();
+  [[nodiscard]] std::size_t size() const { return size_.load(); }
+
+ private:
+  struct Entry {
+    std::shared_ptr<Sender> sender;
+    std::vector<std::byte> data;
+  };
+
+  void changed();
+
+  Mutex mutex_;
+  std::deque<Entry> entries_;
+  values::File event_;  // Made on demand: keeping it true costs system calls.
+  bool event_is_readable_ = false;
+  Doorbell doorbell_;
+  // These change under the lock, and are read without it.
+  std::atomic<bool> closed_{false};
+  std::atomic<std::size_t> size_{0};
+  std::atomic<std::size_t> queued_bytes_{0};
+};
+
+}  // namespace stile::node

@@ -1,0 +1,62 @@
+#include "node/calls/services.hpp"
+
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "values/uncancellable.hpp"
+
+namespace stile {
+namespace node {
+
+bool Services::add(Service service, CallHandler& handler) {
+  const std::lock_guard lock(mutex_);
+  return service != Service::notifications && entries_.try_emplace(service, handler).second;
+}
+
+void Services::remove(Service service) {
+  const values::Uncancellable uncancellable;
+  std::unique_lock lock(mutex_);
+  const auto entry = entries_.extract(service);
+  lock.unlock();
+  while (entry && entry.mapped().running.load(std::memory_order_acquire) > 0) {
+    std::this_thread::sleep_for(std::chrono::microseconds(10));
+  }
+}
+
+CallResult Services::handle(Service service, const Caller& caller, Bytes request) noexcept {
+  std::unique_lock lock(mutex_);
+  const auto found = entries_.find(service);
+  if (found == entries_.end()) return {.status = Errc::not_found};
+  Entry& entry = found->second;
+  entry.running.fetch_add(1, std::memory_order_relaxed);
+  lock.unlock();
+  const CallResult result = entry.handler.handle(caller, request);
+  entry.running.fetch_sub(1, std::memory_order_release);
+  return result;
+}
+
+}  // namespace node
+
+Serving::Serving(std::shared_ptr<node::Services> services, Service service)
+    : services_(std::move(services)), service_(service) {}
+
+Serving& Serving::operator=(Serving&& other) noexcept {
+  if (this != &other) {
+    stop();
+    services_ = std::move(other.services_);
+    service_ = other.service_;
+  }
+  return *this;
+}
+
+Serving::~Serving() {
+  stop();
+}
+
+void Serving::stop() {
+  if (services_.usable()) services_->remove(service_);
+  services_ = detail::ProcessLocal<node::Services>(nullptr);
+}
+
+}  // namespace stile

@@ -1,0 +1,44 @@
+// One session's way to the node's handlers and notifications. It adds who is calling.
+#pragma once
+
+#include <memory>
+#include <utility>
+
+#include "node/calls/notification_queue.hpp"
+#include "node/calls/services.hpp"
+#include "protocol/calls.hpp"
+#include "protocol/ids.hpp"
+
+namespace stile::node {
+
+/// Under the session's lock.
+class SessionCalls final : public protocol::Calls {
+ public:
+  SessionCalls(Services& services, NotificationQueue& notifications, protocol::SessionId session)
+      : services_(services), notifications_(notifications), session_(session) {}
+
+  /// With each handshake, since a node may gain lanes.
+  void set_caller(Address address) {
+    if (address == caller_) return;
+    caller_ = std::move(address);
+    sender_.reset();
+  }
+  /// Whether there are notifications to announce, once the lock is free.
+  [[nodiscard]] bool take_news() { return std::exchange(news_, false); }
+
+  CallResult handle(Service service, Bytes request) noexcept override;
+  [[nodiscard]] bool has_room_for_notifications() const noexcept override {
+    return notifications_.has_room_for(sender_.get());
+  }
+  void notify(Bytes data) override;
+
+ private:
+  Services& services_;
+  NotificationQueue& notifications_;
+  const protocol::SessionId session_;
+  Address caller_;
+  std::shared_ptr<NotificationQueue::Sender> sender_;  // From its first notification on.
+  bool news_ = false;
+};
+
+}  // namespace stile::node

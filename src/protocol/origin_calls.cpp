@@ -1,0 +1,67 @@
+// Calls, notifications and soft refusals, at the origin.
+#include <algorithm>
+
+#include "protocol/markers.hpp"
+#include "protocol/origin.hpp"
+
+namespace stile::protocol {
+
+using wire::Opcode;
+
+bool Origin::handle_outcomes(OriginChannel& channel, Bytes body) {
+  using Kind = wire::Outcome::Kind;
+  bool news = false;
+  for (wire::Outcome outcome; wire::take(body, outcome); body = body.subspan(outcome.size)) {
+    if (outcome.sequence >= unsent_ || outcome.kind > Kind::stopped ||
+        outcome.size > std::min(body.size(), kMaxResultBytes)) {
+      return false;
+    }
+    if (queue_.is_settled(outcome.sequence)) continue;
+    const Opcode opcode = queue_[outcome.sequence].opcode;
+    if (outcome.kind == Kind::handled) {
+      if (opcode != Opcode::call) return false;
+      CallResult result{.status = outcome.code, .size = outcome.size};
+      std::copy_n(body.begin(), outcome.size, result.data.begin());
+      queue_.answer(outcome.sequence, result);
+    } else {
+      if (!queue_.is_soft() || opcode == Opcode::get || !wire::is_rejection(outcome.code)) {
+        return false;
+      }
+      if (outcome.kind == Kind::stopped) queue_.mark_begun(outcome.sequence);
+      queue_.refuse(outcome.sequence, outcome.code);
+    }
+    news = true;
+  }
+  // A new connection may be brought a whole window's outcomes for one probe.
+  if (news) ++channel.frames_due;
+  return body.empty();
+}
+
+// The limit counts only if the frame that brought it was of this era's session.
+bool Origin::handle_frame_with_credit(OriginChannel& channel, wire::Frame frame, Instant now) {
+  std::uint64_t limit = 0;
+  Bytes trailer = frame.body.last(std::min(frame.body.size(), sizeof limit));
+  if (!wire::take(trailer, limit) || !credit_.asks()) return false;
+  frame.body = frame.body.first(frame.body.size() - sizeof limit);
+  if (!handle_frame(channel, frame, now)) return false;
+  if (channel.is_up()) credit_.handle_limit(limit);
+  return true;
+}
+
+// All that has left is settled, and the next is a notification for which the target has no room.
+bool Origin::is_held() const {
+  if (!credit_.asks() || queue_.floor() != unsent_ || unsent_ >= queue_.cut_end()) return false;
+  const Operation& next = queue_[unsent_];
+  return next.opcode == Opcode::notify && credit_.is_withheld(next.length);
+}
+
+// A held endpoint probes as one that rests does, and each answer is all the progress there can be.
+void Origin::follow_hold(Instant now) {
+  const bool was_held = credit_.held_since() != kNever;
+  if (was_held) progress_at_ = std::max(progress_at_, clock_.since());
+  const bool held = is_held();
+  if (held && !was_held) ++counters_.holds;
+  credit_.set_held(held, now);
+}
+
+}  // namespace stile::protocol
