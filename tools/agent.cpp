@@ -56,8 +56,7 @@ Result<std::optional<NameClaim>> claim_name(const AgentSettings& settings, Node&
     if (status) {
       spdlog::info("registered in etcd as {}", name);
     } else {
-      spdlog::warn("cannot keep the name {}, and will go on trying: {}", name,
-                   status.error().message());
+      spdlog::warn("cannot keep the name {}: {}", name, status.error().message());
     }
   };
   auto claim = Registry::open(settings.etcd).and_then([&](const Registry& registry) {

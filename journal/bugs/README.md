@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 14 are open, 62 fixed in part and 346 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 13 are open, 56 fixed in part and 353 fixed.
 The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -14,7 +14,6 @@ The README's [known issues](../../README.md#known-issues) ranks what is left. Ea
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
 - [A peer that has started with only a later card is kept out while another machine has its first address](later-card-kept-out-by-a-stranger.md)
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
-- [A Mooncake peer that is late with its renewals makes transfers wait, or fail](mooncake-wait-outlasts-a-cut-off-peers-name.md)
 - [On a ration, a mute fallback takes a turn before the one sound fabric lane](mute-fallback-takes-a-turn.md)
 - [A peer on loopback behind relays is locked out after a rollback, while one lane is dark](rolled-back-relayed-peer-locked-out.md)
 - [Under ASan, a saturated node with its whole crowd takes over a second to move work to the fallback](whole-crowd-stands-still-under-asan.md)
@@ -26,7 +25,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 - [While the fabric passed only small packets, gets stood still for over 3 s, again and again](broken-mtu-stops-gets-over-3s.md)
 - [With 1,024 descriptors a node served about 340 busy peers, and failed the rest](busy-peers-lock-out-the-rest.md)
-- [With a backup that had been compacted, a paused predecessor kept the name after a restore](compacted-backup-gives-name-to-ousted-node.md)
 - [While the name server was silent, a request to etcd took the resolver's whole time](dns-outage-overruns-etcd-timeout.md)
 - [A peer that has dropped root is kept out after a reboot](dropping-root-changes-the-machine-id.md)
 - [A libfabric peer's private first lane was put first, and another node answered](fabric-private-first-lane-is-put-first.md)
@@ -52,10 +50,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Whoever had one of a peer's old ports could make a put complete without landing](member-joins-anothers-session.md)
 - [A dropped Mooncake engine's failed write can land on a new engine's](mooncake-dropped-engines-write-lands-late.md)
 - [A Mooncake peer that etcd had been answering slowly got no transfers in an outage](mooncake-far-peer-fails-in-outage.md)
-- [After a restore of etcd, a first Mooncake write landed in a process that had lost the name](mooncake-first-write-after-restore-lands-in-ousted-process.md)
-- [After a hung Mooncake peer had been replaced, transfers to its name went on reaching it](mooncake-name-stays-with-ousted-process.md)
 - [After restarts under one name, a Mooncake sender that never probes is refused a living peer's memory](mooncake-restarts-lock-out-living-peer.md)
-- [A Mooncake transfer could take a registration that was made up to half a second after its call](mooncake-takes-registration-after-call.md)
 - [New trains on a full link used their lanes badly, and a first block could take 3 s](new-trains-use-slow-lanes-badly.md)
 - [A paused peer whose card has moved is taken for dead](paused-peer-is-taken-for-dead.md)
 - [Local programs believed a region that another user had planted at the agent's path](planted-region-is-believed.md)
@@ -69,7 +64,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An advertised relay that is down passes for the peer's own refusal](relay-refusal-ends-the-doubt.md)
 - [A reset succeeds at the new owner of a peer's first address, and the failed put then lands at the old one](reset-forgets-the-node-that-has-the-work.md)
 - [A peer that restarts with one lane away is locked out, if it is relayed or of wire version 5](restart-with-a-dark-lane-locked-out.md)
-- [After etcd was restored, a node that had lost its name took it back from its living successor](restore-gives-the-name-to-an-ousted-node.md)
 - [A saturated node fails a few endpoints in an outage of 1.8 s](saturated-node-misses-a-late-return.md)
 - [One put into a page that was slow to fault in failed peers that used other regions](slow-page-fails-other-peers.md)
 - [Enough endpoints on slow pages still fail a node's other peers](slow-readers-use-up-the-stand-ins.md)
@@ -204,6 +198,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Names, etcd and who answers
 
+- [With a backup that had been compacted, a paused predecessor kept the name after a restore](compacted-backup-gives-name-to-ousted-node.md)
+- [After etcd was restored, a node that had lost its name took it back from its living successor](restore-gives-the-name-to-an-ousted-node.md)
 - [A node that listened on the socket that a living node advertised through NAT took its name at once](advertised-socket-takes-living-nodes-name.md)
 - [After a restore that had lost only its trace, a node ousted a living holder](backup-without-the-trace-ousts-a-holder.md)
 - [A write lands after a reset, if the newcomer has sockets that the peer gave up](choice-keeps-a-given-up-socket.md)
@@ -360,6 +356,10 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Mooncake
 
+- [A Mooncake peer that is late with its renewals makes transfers wait, or fail](mooncake-wait-outlasts-a-cut-off-peers-name.md)
+- [A Mooncake transfer could take a registration that was made up to half a second after its call](mooncake-takes-registration-after-call.md)
+- [After a restore of etcd, a first Mooncake write landed in a process that had lost the name](mooncake-first-write-after-restore-lands-in-ousted-process.md)
+- [After a hung Mooncake peer had been replaced, transfers to its name went on reaching it](mooncake-name-stays-with-ousted-process.md)
 - [Mooncake transfers meant for a dead process returned 0, into its successor's memory](k1-mooncake-writes-into-restarted-peer.md)
 - [With its first lane down, a Mooncake peer was never found again after a failure](k27-one-dead-lane-fails-first-contact.md)
 - [batch_unregister_memory with one unknown address left every buffer open to peers](k3-mooncake-batch-unregister-keeps-all.md)

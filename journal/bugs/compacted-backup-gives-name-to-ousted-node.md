@@ -1,6 +1,6 @@
 # With a backup that had been compacted, a paused predecessor kept the name after a restore
 
-**Status:** fixed in part: not if the successor has been out of touch with etcd for about a day, and had not learnt of the first claim.
+**Status:** fixed in 0.3, where [the later claim wins](../the-later-claim-wins.md). What follows describes 0.2.
 
 **Found by** independent testing of names in etcd.
 

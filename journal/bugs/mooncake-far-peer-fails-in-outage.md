@@ -1,6 +1,6 @@
 # A Mooncake peer that etcd had been answering slowly got no transfers in an outage
 
-**Status:** fixed in part: it still happens with answers of over 0.65 s, or 0.4 s once a renewal has been late. It was caused by [the rule for a silent etcd](mooncake-name-stays-with-ousted-process.md).
+**Status:** changed in 0.3, where [a name is a lease](../a-name-is-a-lease.md). An outage no longer matters, but a holder whose every answer takes over a renewal interval is never sure of its name. What follows describes 0.2.
 
 **Found by** independent testing of the Mooncake engine.
 

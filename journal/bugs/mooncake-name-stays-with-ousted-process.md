@@ -1,6 +1,6 @@
 # After a hung Mooncake peer had been replaced, transfers to its name went on reaching it
 
-**Status:** fixed in part: it still happens if the sender, too, is out of touch with etcd while the successor starts. No fix for all of that can keep the other promises.
+**Status:** fixed in 0.3, where [a name is a lease](../a-name-is-a-lease.md). What follows describes 0.2.
 
 **Found by** independent testing of the Mooncake engine.
 

@@ -1,6 +1,6 @@
 # A Mooncake transfer could take a registration that was made up to half a second after its call
 
-**Status:** fixed in part: one that follows the call sooner than a message could is still taken, and nothing can prevent that.
+**Status:** fixed. One that follows the call sooner than a message could is concurrent with it, so to take it is no wrong answer. What follows describes 0.2.
 
 **Found by** an independent reading of the tests that the fixes to [pauses](mooncake-short-pause-uses-stale-keys.md) had changed.
 

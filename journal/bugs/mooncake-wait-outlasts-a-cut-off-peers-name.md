@@ -1,6 +1,6 @@
 # A Mooncake peer that is late with its renewals makes transfers wait, or fail
 
-**Status:** open. It is a regression, caused by [the wait for a missed restore](mooncake-first-write-after-restore-lands-in-ousted-process.md), and kept because that prevents writes to the wrong process.
+**Status:** fixed in 0.3, where [a name is a lease](../a-name-is-a-lease.md): within the lease nothing waits. What follows describes 0.2.
 
 **Found by** independent testing of the Mooncake engine.
 
@@ -13,4 +13,4 @@ The sender gives a successor two seconds to take the name back, and then looks a
 **Why it stays.** No fix was built. The two cases give the sender the same answers, from etcd and from the peer. Only the wait tells them apart, and without it a write that returns 0 can land in the ousted process.
 To go on with the first look when the second finds nobody would spare the -1, but not the wait, and would rest on an entry that etcd no longer has.
 
-**Test.** [tests/known/mooncake-wait-outlasts-a-cut-off-peers-name](../../tests/known/mooncake-wait-outlasts-a-cut-off-peers-name) shows the -1, and its control the wait.
+**Test.** `test_a_first_write_works_though_the_name_of_a_peer_that_is_cut_off_is_about_to_expire`, in mooncake_timed_test.py.

@@ -1,6 +1,6 @@
 # After etcd was restored, a node that had lost its name took it back from its living successor
 
-**Status:** fixed in part: a node that has not seen its successor can still keep the name if one of the two is of an earlier release and the successor did not meet its entry, or their clocks are far apart and etcd did not tell the second of the first.
+**Status:** fixed in 0.3, where [the later claim wins](../the-later-claim-wins.md). What follows describes 0.2.
 
 **Found by** independent testing of names in etcd.
 

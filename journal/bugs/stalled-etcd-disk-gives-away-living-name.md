@@ -1,6 +1,6 @@
 # A stall of the disk of etcd's leader gave living nodes' names to second nodes
 
-**Status:** fixed in part: not for a holder of 0.2.1 or before, or with a lease of over five minutes, or one that cannot write its entry again within three seconds.
+**Status:** fixed in part: not for a holder that cannot write its entry again within two renewals and a second, or within a minute. What follows describes 0.2.
 
 **Found by** independent testing of names in etcd.
 

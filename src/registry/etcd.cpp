@@ -6,6 +6,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <stdexcept>
 
@@ -17,6 +18,8 @@ using values::JsonValue;
 
 constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;
 constexpr int kKeysPerPage = 4000;
+/// By default, the sizes of a transaction and of one within it may add up to 128.
+constexpr std::size_t kTransactionOps = 64;
 
 std::string encode(std::string_view bytes) {
   std::string text(sodium_base64_encoded_len(bytes.size(), kBase64), '\0');
@@ -35,6 +38,18 @@ JsonText fields_of(const Entry& entry) {
   return JsonText::object({{"key", encode(entry.key)},
                            {"value", encode(entry.value)},
                            {"lease", encode_number(entry.lease)}});
+}
+
+JsonText fields_of(const KeyRange& range) {
+  return JsonText::object({{"key", encode(range.start)}, {"range_end", encode(range.end)}});
+}
+
+std::vector<std::span<const KeyRange>> in_groups(std::span<const KeyRange> all, std::size_t size) {
+  std::vector<std::span<const KeyRange>> groups;
+  for (; !all.empty(); all = all.subspan(groups.back().size())) {
+    groups.push_back(all.first(std::min(size, all.size())));
+  }
+  return groups;
 }
 
 /// A field that is there must be of its kind.
@@ -96,19 +111,28 @@ auto call(Gateway& gateway, const Patience& patience, std::string_view path,
 
 }  // namespace
 
+KeyRange KeyRange::under(std::string_view prefix) {
+  KeyRange range{std::string(prefix), std::string(prefix)};
+  ++range.end.back();
+  return range;
+}
+
 Result<std::optional<Entry>> Etcd::get(std::string_view key, const Patience& patience) {
   return call(gateway_, patience, "/v3/kv/range", {{"key", encode(key)}}, entry_in);
 }
 
-Result<std::optional<Entry>> Etcd::get_as_of(std::string_view key, Revision revision,
-                                             const Patience& patience) {
-  return call(gateway_, patience, "/v3/kv/range",
-              {{"key", encode(key)}, {"revision", encode_number(revision)}}, entry_in);
+Result<Dated> Etcd::get_dated(std::string_view key, const Patience& patience) {
+  return call(gateway_, patience, "/v3/kv/range", {{"key", encode(key)}},
+              [](const JsonValue& reply) {
+                const JsonValue& date = reply[Gateway::kDate];
+                if (!date.exists())
+                  throw std::invalid_argument("it has no Date header, which orders claims");
+                return Dated{entry_in(reply).value_or(Entry{}).value, date.natural};
+              });
 }
 
 Result<std::vector<Entry>> Etcd::get_all(std::string_view prefix, const Patience& patience) {
-  std::string end(prefix);
-  ++end.back();
+  const std::string end = KeyRange::under(prefix).end;
   std::vector<Entry> all;
   Revision as_of = Revision::never;  // That of the first page.
   const auto add_page = [&](const JsonValue& reply) {
@@ -129,37 +153,78 @@ Result<std::vector<Entry>> Etcd::get_all(std::string_view prefix, const Patience
   }
 }
 
-Result<std::vector<Entry>> Etcd::get_with_notes(std::string_view key, const Patience& patience) {
-  const std::string end = std::string(key) + static_cast<char>(' ' + 1);
+Result<std::vector<Entry>> Etcd::get_range(const KeyRange& range, const Patience& patience) {
   return call(gateway_, patience, "/v3/kv/range",
-              {{"key", encode(key)}, {"range_end", encode(end)}}, entries_in);
+              {{"key", encode(range.start)}, {"range_end", encode(range.end)}}, entries_in);
 }
 
-Status Etcd::put(const Entry& entry, const Patience& patience) {
-  return gateway_.post("/v3/kv/put", fields_of(entry), patience).map([](const JsonValue&) {});
-}
-
-Result<bool> Etcd::put_if_unchanged(const Entry& entry, const Patience& patience,
-                                    const Entry* note) {
-  const JsonText unchanged = JsonText::object({{"key", encode(entry.key)},
-                                               {"target", "MOD"},
-                                               {"result", "EQUAL"},
-                                               {"mod_revision", encode_number(entry.revision)}});
-  const auto put = [](const Entry& each) {
-    return JsonText::object({{"request_put", fields_of(each)}});
+Result<std::vector<std::vector<Entry>>> Etcd::get_ranges(std::span<const KeyRange> ranges,
+                                                         const Patience& patience) {
+  const auto get_one = [](const KeyRange& range) {
+    return JsonText::object({{"request_range", fields_of(range)}});
   };
-  const JsonText puts =
-      note != nullptr ? JsonText::array({put(entry), put(*note)}) : JsonText::array({put(entry)});
+  const auto get_group = [&](std::span<const KeyRange> group) {
+    return JsonText::object(
+        {{"request_txn", JsonText::object({{"success", JsonText::array(group, get_one)}})}});
+  };
+  std::vector<std::vector<Entry>> all;
+  for (const auto page : in_groups(ranges, kTransactionOps * kTransactionOps)) {
+    const auto add_page = [&, expected = all.size() + page.size()](const JsonValue& reply) {
+      for (const JsonValue& group : reply["responses"].children) {
+        for (const JsonValue& one : group["response_txn"]["responses"].children) {
+          all.push_back(entries_in(one["response_range"]));
+        }
+      }
+      if (all.size() != expected) throw std::invalid_argument("bad responses");
+      return true;
+    };
+    const JsonText gets = JsonText::array(in_groups(page, kTransactionOps), get_group);
+    const auto added = call(gateway_, patience, "/v3/kv/txn", {{"success", gets}}, add_page);
+    if (!added) return tl::unexpected(added.error());
+  }
+  return all;
+}
+
+Result<bool> Etcd::apply(const Change& change, const Patience& patience) {
+  const auto is_unchanged = [](const Entry& entry) {
+    return JsonText::object({{"key", encode(entry.key)},
+                             {"target", "MOD"},
+                             {"result", "EQUAL"},
+                             {"mod_revision", encode_number(entry.revision)}});
+  };
+  const auto put = [](const Entry& entry) {
+    return JsonText::object({{"request_put", fields_of(entry)}});
+  };
+  // A comparison of a missing key's value always fails, so the put is on that branch.
+  const auto raise = [&](const Entry& entry) {
+    const JsonText is_higher = JsonText::object({{"key", encode(entry.key)},
+                                                 {"target", "VALUE"},
+                                                 {"result", "GREATER"},
+                                                 {"value", encode(entry.value)}});
+    return JsonText::object(
+        {{"request_txn", JsonText::object({{"compare", JsonText::array({is_higher})},
+                                           {"failure", JsonText::array({put(entry)})}})}});
+  };
+  std::vector<JsonText> writes;
+  std::ranges::transform(change.puts, std::back_inserter(writes), put);
+  std::ranges::transform(change.raises, std::back_inserter(writes), raise);
   return call(
       gateway_, patience, "/v3/kv/txn",
-      {{"compare", JsonText::array({unchanged})}, {"success", puts}},
+      {{"compare", JsonText::array(change.unchanged, is_unchanged)},
+       {"success", JsonText::array(writes, std::identity())}},
       [](const JsonValue& reply) { return reply["succeeded"].kind == JsonValue::Kind::truth; });
 }
 
 Result<LeaseId> Etcd::grant(std::chrono::seconds length, const Patience& patience, LeaseId id) {
-  return call(gateway_, patience, "/v3/lease/grant",
-              {{"TTL", encode_number(length.count())}, {"ID", encode_number(id)}},
-              [](const JsonValue& reply) { return LeaseId(std::stoll(reply["ID"].string)); });
+  auto granted =
+      call(gateway_, patience, "/v3/lease/grant",
+           {{"TTL", encode_number(length.count())}, {"ID", encode_number(id)}},
+           [](const JsonValue& reply) { return LeaseId(std::stoll(reply["ID"].string)); });
+  // The request may have gone to two members.
+  const bool is_repeat =
+      !granted && id != LeaseId::none &&
+      granted.error().message().find("lease already exists") != std::string_view::npos;
+  return is_repeat ? id : granted;
 }
 
 Result<bool> Etcd::renew(LeaseId lease, const Patience& patience) {

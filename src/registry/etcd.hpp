@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,26 @@ struct Entry {
   Revision revision{};
 };
 
+struct KeyRange {
+  std::string start;
+  std::string end;  ///< The first key beyond it.
+
+  /// The prefix must end in a byte below 0xff.
+  [[nodiscard]] static KeyRange under(std::string_view prefix);
+};
+
+/// Writes that are made together, or not at all.
+struct Change {
+  std::vector<Entry> unchanged;  ///< Each must still be at its revision.
+  std::vector<Entry> puts;
+  std::vector<Entry> raises{};  ///< Each is put unless its key has a value that sorts higher.
+};
+
+struct Dated {
+  std::string value;         ///< Empty if there is no such key.
+  std::uint64_t date_s = 0;  ///< Since 1970, by the clock of the member that answered.
+};
+
 struct LeaseAge {
   std::chrono::seconds granted{};
   std::chrono::seconds left{};  ///< Rounded down. Negative if there is no such lease.
@@ -34,22 +55,23 @@ class Etcd {
 
   [[nodiscard]] Result<std::optional<Entry>> get(std::string_view key,
                                                  const Patience& patience = {});
-  /// An error if etcd has yet to come to that revision, or has compacted it.
-  [[nodiscard]] Result<std::optional<Entry>> get_as_of(std::string_view key, Revision revision,
-                                                       const Patience& patience = {});
+  [[nodiscard]] Result<Dated> get_dated(std::string_view key, const Patience& patience = {});
   /// As they were at one moment. The prefix must end in a byte below 0xff.
   [[nodiscard]] Result<std::vector<Entry>> get_all(std::string_view prefix,
                                                    const Patience& patience = {});
-  /// The key, and those that go on from it with a space.
-  [[nodiscard]] Result<std::vector<Entry>> get_with_notes(std::string_view key,
-                                                          const Patience& patience = {});
-  [[nodiscard]] Status put(const Entry& entry, const Patience& patience = {});
-  /// False, with nothing written, unless the key is still at `entry.revision`. A `note` is written
-  /// in the same step.
-  [[nodiscard]] Result<bool> put_if_unchanged(const Entry& entry, const Patience& patience = {},
-                                              const Entry* note = nullptr);
+  [[nodiscard]] Result<std::vector<Entry>> get_range(const KeyRange& range,
+                                                     const Patience& patience = {});
+  /// The entries of each, in one request for every 4,096.
+  [[nodiscard]] Result<std::vector<std::vector<Entry>>> get_ranges(std::span<const KeyRange> ranges,
+                                                                   const Patience& patience = {});
+  /// False if it wrote nothing.
+  [[nodiscard]] Result<bool> apply(const Change& change, const Patience& patience = {});
+  /// False, with nothing written, unless the key is still at `entry.revision`.
+  [[nodiscard]] Result<bool> put_if_unchanged(const Entry& entry, const Patience& patience = {}) {
+    return apply({{entry}, {entry}}, patience);
+  }
 
-  /// Etcd chooses the id, unless one is given. It is an error if that lease exists.
+  /// Etcd chooses the id, unless one is given.
   [[nodiscard]] Result<LeaseId> grant(std::chrono::seconds length, const Patience& patience = {},
                                       LeaseId id = LeaseId::none);
   /// False if the lease is no more.

@@ -1,6 +1,7 @@
 #include "registry/gateway.hpp"
 
 #include <fmt/core.h>
+#include <strings.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,7 +9,6 @@
 #include <list>
 #include <new>
 
-#include "values/boot_time.hpp"
 #include "values/file.hpp"
 #include "values/text.hpp"
 #include "values/uncancellable.hpp"
@@ -81,6 +81,17 @@ std::size_t collect(char* bytes, std::size_t /*one*/, std::size_t count, void* i
   return count;
 }
 
+std::size_t note_date(char* header, std::size_t /*one*/, std::size_t count, void* into) noexcept {
+  constexpr std::string_view kName = "date:";
+  std::array<char, 64> date{};
+  if (count > kName.size() && ::strncasecmp(header, kName.data(), kName.size()) == 0) {
+    std::copy_n(header + kName.size(), std::min(count - kName.size(), date.size() - 1),
+                date.data());
+    *static_cast<std::time_t*>(into) = curl_getdate(date.data(), nullptr);
+  }
+  return count;
+}
+
 int is_stopped(void* stop, curl_off_t /*to_get*/, curl_off_t /*got*/, curl_off_t /*to_send*/,
                curl_off_t /*sent*/) noexcept {
   return static_cast<const std::stop_token*>(stop)->stop_requested() ? 1 : 0;
@@ -110,6 +121,7 @@ class Request {
     curl_easy_setopt(session, CURLOPT_URL, url.c_str());
     curl_easy_setopt(session, CURLOPT_POSTFIELDS, body.c_str());
     curl_easy_setopt(session, CURLOPT_WRITEDATA, &reply_);
+    curl_easy_setopt(session, CURLOPT_HEADERDATA, &date_);
     curl_easy_setopt(session, CURLOPT_XFERINFODATA, &stop);
     // Zero would mean for ever.
     curl_easy_setopt(session, CURLOPT_TIMEOUT_MS, std::max<long>(timeout.count(), 1));
@@ -128,14 +140,20 @@ class Request {
     curl_easy_setopt(session, CURLOPT_ERRORBUFFER, nullptr);
     curl_easy_setopt(session, CURLOPT_NOPROGRESS, 1L);
     if (*code != CURLE_OK) {
-      // The Mooncake engine knows these words: they say nothing of etcd.
       if (client_->lacked_a_descriptor()) return fail(Errc::system, "no descriptor to spare");
       return fail(Errc::system,
                   detail_.front() != '\0' ? detail_.data() : curl_easy_strerror(*code));
     }
     long http_status = 0;
     curl_easy_getinfo(session, CURLINFO_RESPONSE_CODE, &http_status);
-    return interpret(http_status, reply_);
+    auto reply = interpret(http_status, reply_);
+    if (reply && date_ > 0) {
+      JsonValue& date = reply->children.emplace_back();
+      date.kind = JsonValue::Kind::natural;
+      date.key = Gateway::kDate;
+      date.natural = static_cast<std::uint64_t>(date_);
+    }
+    return reply;
   }
 
   /// Once it has ended.
@@ -147,6 +165,7 @@ class Request {
   std::size_t turn_;
   Clock::time_point asked_at_ = Clock::now();
   std::string reply_;
+  std::time_t date_ = 0;
   std::array<char, CURL_ERROR_SIZE> detail_{};
   std::unique_ptr<HttpClient> client_;  // Last, since it may use the rest as it is destroyed.
 };
@@ -180,14 +199,6 @@ Gateway::Gateway(RegistryConfig config) : config_(with_absolute_paths(std::move(
 
 Result<JsonValue> Gateway::post(std::string_view path, const JsonText& request,
                                 const Patience& patience) {
-  const auto asked_at = values::boot_time();
-  auto reply = post_in_turn(path, request, patience);
-  if (patience.on_request != nullptr) (*patience.on_request)(asked_at, reply.has_value());
-  return reply;
-}
-
-Result<JsonValue> Gateway::post_in_turn(std::string_view path, const JsonText& request,
-                                        const Patience& patience) {
   const values::Uncancellable uncancellable;
   const std::size_t first = preferred_;
   const auto url_in = [&](std::size_t turn) { return urls_[(first + turn) % urls_.size()]; };
@@ -262,6 +273,7 @@ Gateway::Session Gateway::take_session() {
   Session session = std::make_unique<HttpClient>(std::ranges::any_of(urls_, is_https));
   CURL* const curl = session->handle();
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, &collect);
+  curl_easy_setopt(curl, CURLOPT_HEADERFUNCTION, &note_date);
   curl_easy_setopt(curl, CURLOPT_XFERINFOFUNCTION, &is_stopped);
   curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
 #if CURL_AT_LEAST_VERSION(7, 87, 0)

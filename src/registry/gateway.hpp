@@ -19,6 +19,9 @@ using values::Patience;
 
 class Gateway {
  public:
+  /// A member that is added to each reply: its HTTP header of that name, in seconds since 1970.
+  static constexpr std::string_view kDate = "Date";
+
   [[nodiscard]] static Status validate(const RegistryConfig& config);
   explicit Gateway(RegistryConfig config);
 
@@ -40,9 +43,6 @@ class Gateway {
     std::vector<Session> idle;
   };
 
-  [[nodiscard]] Result<values::JsonValue> post_in_turn(std::string_view path,
-                                                       const values::JsonText& request,
-                                                       const Patience& patience);
   void note_answer(std::size_t first, std::size_t turn, Patience::Clock::duration took,
                    const Patience& patience);
   [[nodiscard]] Session take_session();

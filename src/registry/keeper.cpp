@@ -48,23 +48,6 @@ Status Keeper::status() const {
   return status_;
 }
 
-void Keeper::watch_renewals(NameClaim::OnRenewal on_renewal) {
-  const std::lock_guard lock(mutex_);
-  on_renewal_ = std::move(on_renewal);
-  if (on_renewal_) on_renewal_(safe_until_);
-}
-
-void Keeper::watch_requests(NameClaim::OnRequest on_request) {
-  const std::lock_guard lock(mutex_);
-  on_request_ = std::move(on_request);
-}
-
-void Keeper::tell(std::chrono::nanoseconds safe_until) {
-  const std::lock_guard lock(mutex_);
-  safe_until_ = safe_until;
-  if (on_renewal_) on_renewal_(safe_until);
-}
-
 void Keeper::stop() {
   const values::Uncancellable uncancellable;
   std::call_once(stopped_, [this] {
@@ -76,12 +59,8 @@ void Keeper::stop() {
 void Keeper::run() {
   ::pthread_setname_np(::pthread_self(), "stile-registry");
 
-  const NameClaim::OnRequest on_request = [this](auto asked_at, bool was_answered) {
-    const std::lock_guard lock(mutex_);
-    if (on_request_) on_request_(asked_at, was_answered);
-  };
-  const Patience patience{.stop = stop_.get_token(), .on_request = &on_request};
-  const Patience::Clock::duration interval = tenure_.renewal_interval();
+  const Patience patience{.stop = stop_.get_token()};
+  const Patience::Clock::duration interval = tenure_.interval();
   auto pause = interval;
   while (!stop_.stop_requested()) {
     patience.sleep(pause);
@@ -91,13 +70,11 @@ void Keeper::run() {
     // A slow etcd must not put off the next renewal too: a late one takes twice as many requests.
     const auto took = Patience::Clock::now() - began;
     pause = renewed && took > interval / 10 ? interval - std::min(took, interval) : interval;
-    tell(tenure_.safe_until());
     std::unique_lock lock(mutex_);
     const bool changed = code_of(std::exchange(status_, renewed)) != code_of(renewed);
     lock.unlock();
     if (changed && on_change_) on_change_(renewed);
   }
-  tell({});
   std::ignore = unless_out_of_memory([&] {
     tenure_.end();
     return Status();
@@ -114,14 +91,6 @@ NameClaim::~NameClaim() = default;
 Status NameClaim::status() const {
   if (keeper_.inherited()) return Birth::refusal();
   return keeper_.usable() ? keeper_->status() : fail(Errc::closed, "the claim has been moved");
-}
-
-void NameClaim::watch_renewals(OnRenewal on_renewal) {
-  if (keeper_.usable()) keeper_->watch_renewals(std::move(on_renewal));
-}
-
-void NameClaim::watch_requests(OnRequest on_request) {
-  if (keeper_.usable()) keeper_->watch_requests(std::move(on_request));
 }
 
 void NameClaim::release() {

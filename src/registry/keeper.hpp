@@ -18,21 +18,15 @@ class Keeper {
   ~Keeper();
 
   [[nodiscard]] Status status() const;
-  void watch_renewals(NameClaim::OnRenewal on_renewal);
-  void watch_requests(NameClaim::OnRequest on_request);
   void stop();
 
  private:
   void run();
-  void tell(std::chrono::nanoseconds safe_until);
 
   Tenure tenure_;  // The thread's alone.
   const NameClaim::OnChange on_change_;
   mutable std::mutex mutex_;
   Status status_;
-  std::chrono::nanoseconds safe_until_ = tenure_.safe_until();
-  NameClaim::OnRenewal on_renewal_;
-  NameClaim::OnRequest on_request_;
   std::stop_source stop_;
   const std::stop_token node_stopping_;
   const std::stop_callback<std::function<void()>> if_the_node_stops_;

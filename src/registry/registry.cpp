@@ -15,6 +15,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using registry::Entry;
+using registry::Holding;
 using registry::Patience;
 using std::chrono::nanoseconds;
 
@@ -37,7 +38,7 @@ Status check_word(std::string_view what, std::string_view word) {
 /// across every failover, compaction and loss of data, and nobody waits for long.
 ///
 /// The last try may begin as the time runs out, so there is a grace for it: as long as a dead peer
-/// takes, or as one request to etcd may.
+/// takes, or as one request to etcd may. An unsure holder is waited for in that grace too.
 template <typename Try>
 auto keep_trying(const registry::Etcd& etcd, const std::stop_token& stop, nanoseconds timeout,
                  Try attempt) {
@@ -49,36 +50,16 @@ auto keep_trying(const registry::Etcd& etcd, const std::stop_token& stop, nanose
   const Patience patience{stop, deadline + grace};
   for (nanoseconds pause = 10ms;; pause = std::min<nanoseconds>(2 * pause, 500ms)) {
     auto outcome = attempt(patience);
-    const nanoseconds left = deadline - Clock::now();
-    if (outcome || left <= 0ns) return outcome;
+    if (outcome) return outcome;
     const Errc code = outcome.error().code();
+    const auto last_try_at = code == Errc::try_again ? deadline + grace * 3 / 4 : deadline;
+    const nanoseconds left = last_try_at - Clock::now();
+    if (left <= 0ns) return outcome;
     if (code == Errc::invalid_argument || code == Errc::cancelled || code == Errc::closed) {
       return outcome;
     }
     patience.sleep(std::min(pause, left));
   }
-}
-
-/// With the `process` that wrote it, which is left unknown for an earlier release's.
-Result<Entry> entry_at(registry::Etcd& etcd, const std::string& key, const Patience& patience,
-                       protocol::Incarnation* process = nullptr) {
-  const auto entries = etcd.get_with_notes(key, patience);
-  if (!entries) return tl::unexpected(entries.error());
-  const auto entry = std::ranges::find(*entries, key, &Entry::key);
-  if (entry == entries->end())
-    return fail(Errc::not_found, fmt::format("no node is registered in etcd as {}", key));
-  const auto note = std::ranges::find(*entries, registry::process_key(key), &Entry::key);
-  if (process != nullptr && note != entries->end() && note->lease == entry->lease &&
-      entry->lease != registry::LeaseId::none) {
-    *process = protocol::Incarnation{values::parse_digits<std::uint64_t>(note->value).value_or(0)};
-  }
-  return *entry;
-}
-
-Result<Address> address_in(const Entry& entry) {
-  return Address::parse(entry.value).map_error([&](const Error& error) {
-    return Error(error.code(), fmt::format("{} in etcd: {}", entry.key, error.message()));
-  });
 }
 
 }  // namespace
@@ -109,13 +90,16 @@ Result<std::string> Registry::key_of(std::string_view name) const {
 
 Result<NameClaim> Registry::claim(Node& node, std::string_view name,
                                   NameClaim::OnChange on_change) const {
+  return claim_with(node, name, 0ms, std::move(on_change));
+}
+
+Result<NameClaim> Registry::claim_with(Node& node, std::string_view name,
+                                       std::chrono::milliseconds transfer_lease,
+                                       NameClaim::OnChange on_change) const {
   const values::Uncancellable uncancellable;
-  if (node.agent_.inherited()) return Birth::refusal();
   const auto key = key_of(name);
   if (!key) return tl::unexpected(key.error());
-  // The claim may outlive the node, which may also be moved.
-  const auto address = [context = node.agent_->context] { return context->address(); };
-  registry::Tenure tenure(etcd_, *key, address, lease_);
+  registry::Tenure tenure(etcd_, {prefix_, std::string(name), lease_, transfer_lease});
   if (auto begun = tenure.begin(node, {stop_}); !begun) return tl::unexpected(begun.error());
   try {
     return NameClaim(std::make_unique<registry::Keeper>(std::move(tenure), std::move(on_change)));
@@ -126,15 +110,15 @@ Result<NameClaim> Registry::claim(Node& node, std::string_view name,
 
 Result<Address> Registry::find(std::string_view name) const {
   return key_of(name)
-      .and_then([&](const std::string& key) { return entry_at(*etcd_, key, {stop_}); })
-      .and_then(address_in);
+      .and_then([&](const std::string& key) { return Holding::find(*etcd_, key, {stop_}); })
+      .and_then(&Holding::address);
 }
 
 Result<Address> Registry::wait_for(std::string_view name, nanoseconds timeout) const {
   const auto key = key_of(name);
   if (!key) return tl::unexpected(key.error());
   return keep_trying(*etcd_, stop_, timeout, [&](const Patience& patience) {
-    return entry_at(*etcd_, *key, patience).and_then(address_in);
+    return Holding::find(*etcd_, *key, patience).and_then(&Holding::address);
   });
 }
 
@@ -148,15 +132,24 @@ Result<Endpoint> Registry::connect(Node& node, std::string_view name, nanosecond
   const auto key = key_of(name);
   if (!key) return tl::unexpected(key.error());
   return keep_trying(*etcd_, stop_, timeout, [&](const Patience& patience) -> Result<Endpoint> {
-    protocol::Incarnation process{};
-    const auto entry = entry_at(*etcd_, *key, patience, &process);
-    const auto address = entry.and_then(address_in);
+    const auto holding = Holding::find(*etcd_, *key, patience);
+    const auto address = holding.and_then(&Holding::address);
     if (!address) return tl::unexpected(address.error());
-    const std::string_view claim = registry::claim_of(*entry);
-    const auto answer = registry::answers(node.agent_->context, *address, claim, patience, process);
-    if (answer) return node.connect_to_claimant(*address, completions, claim, raw(process));
-    return fail(answer.error().code(),
-                fmt::format("{} is registered, but {}", name, answer.error().message()));
+    const auto but = [&](Errc code, std::string_view why) {
+      return fail(code, fmt::format("{} is registered, but {}", name, why));
+    };
+    // One with no lease was written by hand, perhaps for a node that knows nothing of it.
+    if (!holding->is_claimed() && holding->entry.lease != registry::LeaseId::none) {
+      return but(Errc::peer_failed, "no node has claimed it; use find");
+    }
+    const auto reading = registry::ask_holder(node, *holding, patience);
+    if (!reading) return but(reading.error().code(), reading.error().message());
+    if (const auto& standing = *reading; standing && !standing->is_sure()) {
+      return but(Errc::try_again,
+                 "its node has been out of touch with etcd, and is not yet sure that it still has "
+                 "the name");
+    }
+    return holding->connect(node, completions);
   });
 }
 

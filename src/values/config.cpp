@@ -116,12 +116,12 @@ Status read_setting(const Setting& setting, const std::filesystem::path& directo
   if (setting.key == "zero_copy") return read_zero_copy(setting, config.zero_copy);
   if (setting.key == "queue_depth") return setting.read_count(config.queue_depth);
   if (setting.key == "max_connections") return setting.read_count(config.max_connections);
-  // That table is `stile agent`'s to read and check.
-  if (setting.key == "agent")
+  // Those tables are for `stile agent` and the Mooncake engine to read and check.
+  if (setting.key == "agent" || setting.key == "mooncake")
     return setting.value.is_table() ? Status{} : setting.must_be("a table");
   return setting.unknown(
       "key_file, insecure, io_threads, busy_poll_us, streams, zero_copy, queue_depth, "
-      "max_connections, [[lane]] and [agent]");
+      "max_connections, [[lane]], [agent] and [mooncake]");
 }
 
 }  // namespace

@@ -19,8 +19,6 @@ struct Patience {
   Clock::time_point until = Clock::time_point::max();
   /// Where there are several servers to try, the last is to have its turn within this time.
   Clock::duration failover = Clock::duration::max();
-  /// Told as each request to them ends: when it was made, by boot_time(), and whether it worked.
-  const std::function<void(std::chrono::nanoseconds, bool)>* on_request = nullptr;
 
   [[nodiscard]] Clock::duration left() const {
     return std::max(until - Clock::now(), Clock::duration::zero());

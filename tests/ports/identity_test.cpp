@@ -1715,6 +1715,8 @@ TEST_F(Addresses, ANodeThatWasRenumberedAndCannotTellEtcdStillAnswersToItsName) 
   registry::Etcd by_hand(etcd.config());
   must(by_hand.put_if_unchanged(
       {"/stile/decode", peer->address().to_string(), must(by_hand.grant(1h))}));
+  const auto record = must(registry::Etcd(elsewhere.config()).get("/stile/decode claim")).value();
+  must(by_hand.put_if_unchanged({record.key, record.value}));
   renumber(1, "10.0.1.77");
   ASSERT_THAT(registry.connect(*origin, "decode"), Succeeds());
   EXPECT_THAT(registry.claim(*origin, "decode"), FailsWith(Errc::access_denied, "is alive"));

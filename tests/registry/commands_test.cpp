@@ -92,7 +92,7 @@ TEST_F(RegisteredAgent, ASecondOfTheSameNameDoesNotStart) {
   EXPECT_EQ(must(registry_.find("decode")), first.address);
 }
 
-TEST_F(RegisteredAgent, ReplacedWhilePausedItSaysSoAndWaitsForItsTurn) {
+TEST_F(RegisteredAgent, ReplacedWhilePausedItSaysSoAndNeverTakesTheNameBack) {
   RunningAgent paused(agent(directory_, "2"));
   paused.program.stop();
   NameClaim claim = must(registry_.claim(node_, "decode"));
@@ -101,7 +101,7 @@ TEST_F(RegisteredAgent, ReplacedWhilePausedItSaysSoAndWaitsForItsTurn) {
         [&] { return paused.program.err().find("out of touch") != std::string::npos; });
   EXPECT_EQ(must(registry_.find("decode")), node_.address());
   claim.release();
-  EXPECT_EQ(must(registry_.wait_for("decode", kPatience)), paused.address);
+  EXPECT_EQ(code_of(registry_.wait_for("decode", 4s)), Errc::not_found);  // Twenty renewals.
 }
 
 TEST_F(RegisteredAgent, WithoutEtcdOrWithoutANameItDoesNotStart) {

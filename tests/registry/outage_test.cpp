@@ -8,6 +8,7 @@
 #include "lanes/socket.hpp"
 #include "registry/etcd.hpp"
 #include "registry/etcd_server.hpp"
+#include "registry/names.hpp"
 #include "support/descriptors.hpp"
 #include "support/forwarder.hpp"
 #include "support/handoffs.hpp"
@@ -223,16 +224,19 @@ TEST(SlowEtcdTimed, ARenewalLeavesAMemberThatAloneIsSlow) {
                            ++slow_requests;
                            std::this_thread::sleep_for(600ms);
                          });
-  RegistryConfig config = etcd.config();
-  config.endpoints = {member.front().to_string(), etcd.endpoint(), etcd.endpoint()};
-  Node node = must(Node::start({}));
   std::atomic<int> renewals = 0;
-  NameClaim claim = must(must(Registry::open(config)).claim(node, "a"));
+  const Forwarder quick(must(SocketAddress::parse(etcd.endpoint())), [&](const auto& passage) {
+    if (text_of(passage).starts_with("POST /v3/lease/keepalive")) ++renewals;
+  });
+  RegistryConfig config = etcd.config();
+  config.endpoints = {member.front().to_string(), quick.front().to_string(),
+                      quick.front().to_string()};
+  Node node = must(Node::start({}));
+  const NameClaim claim = must(must(Registry::open(config)).claim(node, "a"));
   slow = true;
-  claim.watch_renewals([&](std::chrono::nanoseconds /*safe_until*/) { ++renewals; });
   await("three renewals", [&] {
     std::this_thread::sleep_for(10ms);
-    return renewals > 3;
+    return renewals >= 3;
   });
   EXPECT_LE(slow_requests, 2);
 }

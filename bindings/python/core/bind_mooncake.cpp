@@ -9,8 +9,7 @@
 #include "interruptibly.hpp"
 #include "mooncake/buffers.hpp"
 #include "mooncake/courier.hpp"
-#include "mooncake/etcd_contact.hpp"
-#include "stile/registry.hpp"
+#include "stile/leased_names.hpp"
 
 namespace stile::python {
 namespace {
@@ -26,8 +25,7 @@ struct Engine {
 
   Buffers buffers;
   Courier courier;
-  EtcdContact etcd;
-  std::optional<NameClaim> claim;
+  std::shared_ptr<LeasedNames> names;  ///< With etcd.
 };
 
 using Self = Owned<Engine>;
@@ -94,29 +92,40 @@ bool register_all(const Self& self, const OwnedNode& node, const Numbers& addres
   return self->buffers.add(*node.node(), addresses, sizes_bytes);
 }
 
-/// Peers that know this process ask it, and not etcd. So it must say when it has lost the name,
-/// and, since it may be stopped or cut off by then, from when on it may have.
 void claim(const Self& self, const Owned<Registry>& registry, OwnedNode& owner,
-           const std::string& name) {
+           const std::string& name, std::uint32_t lease_s) {
   const std::shared_ptr<Engine> engine = share_of(self);
-  Table& table = engine->buffers.table();
-  const auto on_change = [&table](const Status& status) {
-    if (status || status.error().code() == Errc::access_denied) table.set_ousted(!status);
+  auto call = [&, node = owner.lend()](const Registry& stoppable) {
+    return LeasedNames::claim(stoppable, *node, name, std::chrono::seconds(lease_s));
   };
-  const Registry& names = *registry;
-  engine->claim =
-      must(owner.unlocked([&](Node& node) { return names.claim(node, name, on_change); }));
-  engine->etcd.begin();
-  engine->claim->watch_renewals([&table, &etcd = engine->etcd](std::chrono::nanoseconds until) {
-    if (!etcd.is_premature(until)) table.set_name_safe_until(until);
-  });
-  engine->claim->watch_requests(std::bind_front(&EtcdContact::note, &engine->etcd));
+  engine->names =
+      std::make_shared<LeasedNames>(interruptibly(registry, std::move(call), owner.closing()));
+}
+
+std::shared_ptr<LeasedNames> names_of(const Self& self) {
+  if (!self->names) throw Failure(Errc::closed, "the engine has no name in etcd");
+  return self->names;
+}
+
+void outlast_predecessor(const Self& self, const OwnedNode& owner) {
+  auto call = [names = names_of(self)](const std::stop_token& stop) {
+    return names->outlast_predecessor(stop);
+  };
+  until_interrupted(std::move(call), owner.closing());
+}
+
+bool may_begin(const Self& self, std::string_view name, std::uint64_t standing, double asked_at,
+               std::string_view answer) {
+  return answer.size() == LeasedNames::Answer::extent &&
+         names_of(self)->may_begin(name, RegionKey{standing}, from_seconds(asked_at),
+                                   LeasedNames::Answer(std::as_bytes(std::span(answer))));
 }
 
 /// The first endpoint of a link that is yet to be made.
 struct Contact {
   std::shared_ptr<Mailbox> mailbox;
   Endpoint endpoint;
+  std::optional<std::uint64_t> standing{};  ///< If it was found by a name in etcd.
 };
 
 Contact contact_at(const Self& self, const OwnedNode& node, std::string_view peer) {
@@ -124,13 +133,13 @@ Contact contact_at(const Self& self, const OwnedNode& node, std::string_view pee
   return {mailbox, node.node()->connect(must(Address::parse(peer)), mailbox->completions)};
 }
 
-Contact contact_named(const Self& self, const Owned<Registry>& names, OwnedNode& owner,
-                      const std::string& name, double seconds) {
+Contact contact_named(const Self& self, OwnedNode& owner, const std::string& name) {
   const std::shared_ptr<Mailbox> mailbox = self->courier.mailbox();
-  auto call = [&, node = owner.lend()](const Registry& registry) {
-    return registry.connect(*node, name, from_seconds(seconds), mailbox->completions);
+  auto call = [&, names = names_of(self), node = owner.lend()](const std::stop_token& stop) {
+    return names->connect(*node, name, mailbox->completions, stop);
   };
-  return {mailbox, interruptibly(names, std::move(call), owner.closing())};
+  LeasedNames::Holder holder = until_interrupted(std::move(call), owner.closing());
+  return {mailbox, std::move(holder.endpoint), static_cast<std::uint64_t>(holder.standing)};
 }
 
 /// The contact is of no further use.
@@ -147,9 +156,9 @@ void shut_down(Self& self) {
   const std::shared_ptr<Engine> engine = self.close();
   engine->courier.close();
   engine->buffers.clear();
-  std::optional<NameClaim> claim = std::exchange(engine->claim, std::nullopt);
+  const std::shared_ptr<LeasedNames> names = std::exchange(engine->names, nullptr);
   const Unlocked unlocked;
-  claim.reset();
+  if (names) names->release();
 }
 
 /// Gives the first address at which no buffer starts. It waits for the users even of such a one,
@@ -236,13 +245,13 @@ void bind_peers(py::module_& module) {
   module.attr("TIMES_NAME") = kTimesName;
   module.attr("TIME_BYTES") = kTimeBytes;
   module.attr("CLOCK_KEY") = static_cast<std::uint64_t>(kNodeClock.key);
-  module.attr("OUSTED") = kOusted;
+  module.attr("STANDING_BYTES") = LeasedNames::kStandingBytes;
   module.attr("EDITION_BYTES") = kEditionBytes;
   module.attr("ROW_BYTES") = kRowBytes;
 
   py::class_<Contact>(module, "Contact")
       .def("peer", [](const Contact& self) { return self.endpoint.peer().to_string(); })
-      .def("dial", [](Contact& self) { must(self.endpoint.ping(Link::kNoChannel)); });
+      .def_readonly("standing", &Contact::standing);
 
   py::class_<Link, std::shared_ptr<Link>>(module, "Link")
       .def("is_lost", &Link::is_lost)
@@ -298,13 +307,8 @@ void bind_mooncake(py::module_& module) {
         return Self("engine", *node.node(), from_seconds(copy_life_s));
       }))
       .def("claim", &claim)
-      .def("etcd_contact",
-           [](const Self& self) {
-             using Seconds = std::chrono::duration<double>;
-             const EtcdContact::State state = self->etcd.state();
-             return std::tuple(Seconds(state.answered_at).count(), Seconds(state.steady_at).count(),
-                               state.is_silent, state.is_settled);
-           })
+      .def("outlast_predecessor", &outlast_predecessor)
+      .def("may_begin", &may_begin)
       .def("next_serial", [](const Self& self) { return self->buffers.table().next_serial(); })
       .def("register", &register_all)
       .def("unregister", &unregister)

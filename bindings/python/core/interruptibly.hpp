@@ -9,15 +9,15 @@
 
 namespace stile::python {
 
-/// Makes a call of the registry's on another thread, so that this one can run signal handlers.
-/// If one raises, or `closing` says so, the call is stopped.
+/// Makes a call on another thread, so that this one can run signal handlers. If one raises, or
+/// `closing` says so, the call is stopped by the token that it is given.
 template <typename Call>
-auto interruptibly(const Owned<Registry>& self, Call call, const std::stop_token& closing = {}) {
+auto until_interrupted(Call call, const std::stop_token& closing) {
   std::stop_source stop;
   const std::stop_callback if_closed(closing, [&] { stop.request_stop(); });
-  auto ask = [registry = self->stopped_by(stop.get_token()), call = std::move(call)]() mutable {
+  auto ask = [token = stop.get_token(), call = std::move(call)]() mutable {
     const Call own = std::move(call);  // What it holds is let go of as it returns.
-    return own(registry);
+    return own(token);
   };
   std::packaged_task<decltype(ask())()> task(std::move(ask));
   auto answer = task.get_future();
@@ -43,6 +43,15 @@ auto interruptibly(const Owned<Registry>& self, Call call, const std::stop_token
   thread.join();
   if (closing.stop_requested()) throw Failure(Errc::closed, "the node has been closed");
   return must(answer.get());
+}
+
+/// The same for a call of the registry's.
+template <typename Call>
+auto interruptibly(const Owned<Registry>& self, Call call, const std::stop_token& closing = {}) {
+  auto stoppable = [registry = *self, call = std::move(call)](const std::stop_token& stop) {
+    return call(registry.stopped_by(stop));
+  };
+  return until_interrupted(std::move(stoppable), closing);
 }
 
 }  // namespace stile::python

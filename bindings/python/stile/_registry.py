@@ -23,6 +23,7 @@ class NameClaim(Service[_core.NameClaim]):
         """How the last renewal failed, if it did.
 
         SystemFailure means that etcd is away, and AccessDenied that another node has the name.
+        To have it again, claim it afresh.
         """
         return self._core.error()
 
@@ -65,7 +66,8 @@ class Registry(Owner):
     def connect(self, node: Node, name: str, timeout: float | None = 0) -> Endpoint:
         """As `wait_for()`, but the named node must also answer. Then connects `node` to it.
 
-        The endpoint never reaches a node that has not claimed the name.
+        The endpoint never reaches a node that has not claimed the name. TryAgain means that the
+        node has been out of touch with etcd, and is not yet sure that it still has it.
         """
         core = expect(Node, node)._core
         made, peer = self._core.connect(core, expect(str, name), _seconds(timeout))

@@ -7,12 +7,13 @@ import time
 from unittest import mock
 
 import numpy as np
-from stile import Node
-from stile.mooncake import TransferEngine, _running
+from stile import _core
+from stile.mooncake import TransferEngine, _setup
 from support import MIB, noise
 
 SIZE = 32 * MIB
 PAGE = 4096
+SHORT_LEASE_S = 4
 
 
 def outstanding(node):
@@ -23,11 +24,15 @@ def outstanding(node):
 class Worker:
     """An engine and a pool of memory, which it leaves to the test to register."""
 
-    predecessor_s = 0  # That wait would end the races that tests set up for a new engine.
+    lease_s = _setup._NAME_LEASE_S
+    waits = False  # For a predecessor. That would end the races that tests set up for a new engine.
 
     def __init__(self, name="127.0.0.1", metadata_server="P2PHANDSHAKE"):
         self.engine = TransferEngine()
-        with mock.patch.object(_running, "_PREDECESSOR_S", self.predecessor_s):
+        with contextlib.ExitStack() as patches:
+            patches.enter_context(mock.patch.object(_setup, "_NAME_LEASE_S", self.lease_s))
+            if metadata_server != "P2PHANDSHAKE" and not self.waits:
+                patches.enter_context(mock.patch.object(_core.Engine, "outlast_predecessor"))
             assert self.engine.initialize(name, metadata_server, "rdma", "") == 0
         self.name = f"{name.partition(':')[0]}:{self.engine.get_rpc_port()}"
         self.pool = np.zeros(SIZE, np.uint8)
@@ -42,6 +47,10 @@ class Worker:
 
     def read(self, offset=0, size=SIZE):
         return self.pool[offset : offset + size].tobytes()
+
+    def publish_pool(self):
+        self.region = self.node.register(self.pool)
+        self.node.publish("pool", self.region.handle)
 
     def inject(self, fault, lane):
         self.node.inject(fault, lane=lane)
@@ -107,7 +116,10 @@ class Relay:
                 if self._refuses:
                     source.shutdown(socket.SHUT_RDWR)
                 elif not self._is_cut:
-                    sink.sendall(data)
+                    self._carry(data, sink)
+
+    def _carry(self, data, sink):
+        sink.sendall(data)
 
 
 class HoldingRelay(Relay):
@@ -127,8 +139,8 @@ class HoldingRelay(Relay):
                 sink.sendall(data)
 
 
-class ReadOnlyRelay(Relay):
-    """Once `armed`, it refuses everything from the first write to etcd on."""
+class HalfRelay(Relay):
+    """Once `armed`, it refuses everything from the first read of a key on."""
 
     def __init__(self, server):
         self.armed, self.has_refused = False, threading.Event()
@@ -137,7 +149,7 @@ class ReadOnlyRelay(Relay):
     def _pass(self, source, sink):
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 16):
-                if self._refuses or (self.armed and b"/v3/kv/txn" in data):
+                if self._refuses or (self.armed and b"/v3/kv/range" in data):
                     self.refuse()
                     source.shutdown(socket.SHUT_RDWR)
                     self.has_refused.set()
@@ -145,18 +157,20 @@ class ReadOnlyRelay(Relay):
                     sink.sendall(data)
 
 
-class Older(Worker):
-    """Like an engine of the last release, it does not publish its name."""
-
-    def __init__(self, *arguments):
-        with mock.patch.object(Node, "publish"):
-            super().__init__(*arguments)
-
-
 class Patient(Worker):
     """It waits out a predecessor, as every engine does outside these tests."""
 
-    predecessor_s = _running._PREDECESSOR_S
+    waits = True
+
+
+class Brief(Worker):
+    """Its name lease is short, as that of its peers must then be."""
+
+    lease_s = SHORT_LEASE_S
+
+
+class BriefSuccessor(Brief, Patient):
+    pass
 
 
 class Far:
@@ -195,3 +209,7 @@ class Near(Worker):
 
     def status(self, *batch_ids):
         return self.engine.get_batch_transfer_status(batch_ids)
+
+
+class BriefNear(Brief, Near):
+    pass

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 import stile
-from engines import Far
+from engines import Brief, Far
 from support import PATIENCE_S, private_host, run_program
 
 
@@ -170,23 +170,30 @@ def test_a_registry_that_can_start_no_thread_raises_one_of_our_errors():
     )
 
 
-def test_a_sender_with_no_descriptor_left_does_not_take_etcd_for_silent(spawn, etcd):
+def test_a_sender_with_no_descriptor_left_to_ask_etcd_does_not_outstay_its_lease(spawn, etcd):
     name = private_host()
-    far = Far(spawn, name, etcd).register()
+    far = Far(spawn, name, etcd, kind=Brief).register()
     output = run_program(
         f"""
-        import logging, resource, stile, stile.mooncake
+        import contextlib, logging, resource, socket, time, stile.mooncake
         logging.disable()
-        stile._core.TIMES_NAME = "as if it were of an earlier release, which vouches for nothing"
+        stile.mooncake._setup._NAME_LEASE_S = {Brief.lease_s}
         engine = stile.mooncake.TransferEngine()
         engine.initialize("127.0.0.1", "{etcd}", "tcp", "")
         one = "{name}", engine.allocate_managed_buffer(8), {far.base}, 8
         print(engine.transfer_sync_write(*one))
-        engine._running()._etcd.registry = stile.Registry(["{etcd}"])  # With no connection yet.
         limits = resource.getrlimit(resource.RLIMIT_NOFILE)
-        for limit in (0, limits[0]):
-            resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limits[1]))
-            print(engine.transfer_sync_write(*one))
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+        for descriptor in range(3, 1024):  # It loses the connections that it has to etcd.
+            with contextlib.suppress(OSError), contextlib.ExitStack() as borrowed:
+                connection = socket.socket(fileno=descriptor)
+                borrowed.callback(connection.detach)
+                if ":".join(map(str, connection.getpeername())) == "{etcd}":
+                    connection.shutdown(socket.SHUT_RDWR)
+        time.sleep({Brief.lease_s})
+        print(engine.transfer_sync_write(*one))
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+        print(engine.transfer_sync_write(*one))
         """
     )
     assert output.split() == ["0", "-1", "0"]

@@ -1,29 +1,28 @@
-"""Etcd is restored from a backup in which a name leads to a process that has since lost it."""
+"""A process loses its name unawares, or a backup of etcd leads to it after it has."""
 
-import base64
 import contextlib
-import http.client
-import json
 import socket
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import stile
-from engines import PAGE, Far, Near, Relay
-from stile.mooncake import _search
-from stile.mooncake._clock import now
-from stile.mooncake._etcd import Contact
-from stile.mooncake._peer import Peer
+from engines import PAGE, SHORT_LEASE_S, Brief, BriefNear, BriefSuccessor, Far, Relay
 from support import eventually, private_host
-
-
-class Misled(Exception):
-    """A write has landed in the process that had lost the name."""
 
 
 class Way(Relay):
     """It outlasts a restart of the server, and hangs up when that does."""
+
+    def __init__(self, server):
+        self.has_answered = threading.Event()
+        super().__init__(server)
+
+    def _carry(self, data, sink):
+        super()._carry(data, sink)
+        if b'"kvs"' in data:
+            self.has_answered.set()
 
     def _accept(self):
         while self._sockets[0].fileno() >= 0:
@@ -43,47 +42,46 @@ class Scene:
         self.server, self.name = server, private_host()
         relays = (ways.enter_context(Way(server.address)) for _ in range(3))
         self.our_way, self.old_way, self.new_way = relays
-        self.near = Near("127.0.0.1", self.our_way.address)
-        self._spawn = spawn
-        self.old = self._start(self.old_way)
+        self.near = BriefNear("127.0.0.1", self.our_way.address)
+        self.registry, self._spawn = stile.Registry([server.address]), spawn
+        self.old = self._start(self.old_way, Brief)
         self._backup = server.back_up()
 
-    def _start(self, way):
-        far = Far(self._spawn, self.name, way.address).register()
+    def _start(self, way, kind):
+        far = Far(self._spawn, self.name, way.address, kind=kind).register()
+        far.process.publish_pool()
         self.host_port, far.name = far.name, self.name
         return far
 
     def replace(self, old_learns):
-        old_at = self.host_port
+        if old_learns:
+            watcher = BriefNear(private_host(), self.server.address)
+            assert watcher.engine.send_probe(self.name) == 0
+            process = watcher.engine._running().peer(self.name)._process
         self.old.process.freeze()
         self.old_way.refuse()
-        self.new = self._start(self.new_way)
+        self.new = self._start(self.new_way, BriefSuccessor)
         self.old.process.thaw()
         if old_learns:
             self.old_way.refuse(False)
-            watcher = Near()  # It goes by port, so it is served whoever has the name.
-            assert watcher.engine.send_probe(old_at) == 0
-            process = watcher.engine._running().peer(old_at)._process
-            eventually(lambda: process.hear(process.ask_edition()).ousted)
-            assert watcher.engine.send_probe(old_at) == 0
+            eventually(lambda: not any(process.hear(process.ask_edition()).standing_and_clock[:8]))
             self.old_way.refuse()
 
-    def restore(self):
+    def restore(self, folder=None):
         self.new_way.refuse()
         self.server.stop()
-        time.sleep(2)  # No name is safe any more.
-        self.server.restore(self._backup)
+        time.sleep(2)  # Two renewals, so that no holder is sure.
+        self.server.restore(folder or self._backup)
 
-    def revision(self):
-        key = base64.b64encode(f"/stile/{self.name}".encode()).decode()
-        with contextlib.closing(http.client.HTTPConnection(self.server.address)) as by_hand:
-            by_hand.request("POST", "/v3/kv/range", json.dumps({"key": key}))
-            return json.load(by_hand.getresponse())["kvs"][0]["mod_revision"]
+    def put_by_handle(self):
+        """As a program does that uses names without the Mooncake engine."""
+        with stile.Node() as node, self.registry.connect(node, self.name) as endpoint:
+            pool = stile.RegionHandle.parse(node.lookup(endpoint.peer, "pool"))
+            endpoint.put(self.near.read(0, PAGE), pool.at(0)).wait()
 
     def let_the_successor_take_its_name_back(self):
         self.new_way.refuse(False)
-        registry = stile.Registry([self.server.address])
-        eventually(lambda: any(self.host_port in it.lanes for it in registry.list().values()))
+        eventually(lambda: any(self.host_port in it.lanes for it in self.registry.list().values()))
 
 
 @pytest.fixture
@@ -92,19 +90,8 @@ def scene(spawn, etcd_server):
         yield Scene(spawn, etcd_server, ways)
 
 
-@pytest.fixture(params=["this release", "the last"])
-def release(request, monkeypatch):
-    """A node of the last release says only in its table that it has lost its name."""
-
-    def contact(node, engine, registry, name):
-        return engine.contact_at(node._core, registry.find(name).text)
-
-    if request.param == "the last":
-        monkeypatch.setattr(_search, "_contact_named", contact)
-
-
 @pytest.mark.parametrize("old_is", ["new to the sender", "known"])
-def test_a_process_that_knows_that_it_has_lost_its_name_gets_nothing(scene, release, old_is):
+def test_a_process_that_knows_that_it_has_lost_its_name_gets_nothing(scene, old_is):
     if old_is == "known":
         assert scene.near.write(scene.old, PAGE) == 0
     scene.replace(old_learns=True)
@@ -114,20 +101,26 @@ def test_a_process_that_knows_that_it_has_lost_its_name_gets_nothing(scene, rele
     assert scene.old.read(0, PAGE) == bytes(PAGE)
 
 
-@pytest.mark.xfail(strict=True, raises=Misled, reason="only the successor knows of its claim")
-def test_nor_one_that_does_not_know_while_its_successor_is_cut_off_from_etcd(scene):
+@pytest.mark.parametrize("old_is", ["new to the sender", "known"])
+def test_nor_one_that_does_not_know_while_its_successor_is_cut_off_from_etcd(scene, old_is):
+    if old_is == "known":
+        assert scene.near.write(scene.old, PAGE) == 0
     scene.replace(old_learns=False)
     scene.restore()
-    scene.near.write(scene.old)
-    if scene.old.read(0, PAGE) != bytes(PAGE):
-        raise Misled
+    with pytest.raises(stile.TryAgain):
+        scene.put_by_handle()
+    assert scene.near.write(scene.old) == -1
+    scene.let_the_successor_take_its_name_back()
+    assert scene.near.engine.send_probe(scene.name) == scene.near.write(scene.new) == 0
+    assert scene.new.read(0, PAGE) == scene.near.read(0, PAGE)
+    assert scene.old.read(0, PAGE) == bytes(PAGE)
 
 
-def test_nor_is_it_taken_for_a_restart_of_its_living_successor(scene, release):
+def test_nor_is_it_taken_for_a_restart_of_its_living_successor(scene):
     scene.replace(old_learns=True)
     assert scene.near.write(scene.new, PAGE) == 0
     scene.restore()
-    scene.near.write(scene.new)  # It fails, since etcd says that another has the name.
+    scene.near.write(scene.new)  # Etcd says that another has the name, so it may fail.
     scene.let_the_successor_take_its_name_back()
     assert scene.near.write(scene.new) == 0
     assert scene.new.read(0, PAGE) == scene.near.read(0, PAGE)
@@ -146,36 +139,24 @@ def test_one_that_does_not_know_gets_nothing_before_the_successors_renewal(scene
     if old_is == "known":
         assert scene.near.write(scene.old, PAGE) == 0
     scene.replace(old_learns=False)
-    time.sleep(2)  # As long as the successor takes to start, outside these tests.
     scene.restore()
     write_as_the_successor_finds_etcd_back(scene, scene.old)
     assert scene.old.read(0, PAGE) == bytes(PAGE)
 
 
-@pytest.mark.parametrize("old_is", ["new to the sender", "known"])
-def test_nor_if_the_sender_has_missed_the_outage(scene, monkeypatch, old_is):
-    if old_is == "known":
-        assert scene.near.write(scene.old, PAGE) == 0
-    scene.replace(old_learns=False)
-    time.sleep(2)
-    scene.restore()
-    monkeypatch.setattr(Peer, "_contact", lambda _: Contact(now(), now(), False, True))
-    write_as_the_successor_finds_etcd_back(scene, scene.old)
-    assert scene.old.read(0, PAGE) == bytes(PAGE)
-
-
-def test_nor_if_it_is_the_first_to_renew(scene):
+@pytest.mark.parametrize("etcd_is", ["restored", "emptied"])
+def test_nor_if_it_is_the_first_to_renew(scene, tmp_path, etcd_is):
     assert scene.near.write(scene.old, PAGE) == 0
     scene.replace(old_learns=False)
-    time.sleep(2)
-    scene.our_way.refuse()
-    scene.restore()
-    restored = scene.revision()
+    scene.restore(tmp_path / "empty" if etcd_is == "emptied" else None)
+    scene.old_way.has_answered.clear()
     scene.old_way.refuse(False)
-    eventually(lambda: scene.revision() != restored)
-    time.sleep(0.1)  # It has looked at what it wrote.
-    scene.our_way.refuse(False)
+    eventually(lambda: scene.old_way.has_answered.is_set() and scene.name in scene.registry.list())
     write_as_the_successor_finds_etcd_back(scene, scene.old)
+    time.sleep(SHORT_LEASE_S)  # Both go on renewing.
+    scene.put_by_handle()
+    assert scene.near.engine.send_probe(scene.name) == scene.near.write(scene.new, PAGE) == 0
+    assert scene.new.read(0, 2 * PAGE) == scene.near.read(0, 2 * PAGE)
     assert scene.old.read(0, PAGE) == bytes(PAGE)
 
 
@@ -185,3 +166,17 @@ def test_nor_is_that_one_taken_for_a_restart(scene):
     scene.restore()
     assert write_as_the_successor_finds_etcd_back(scene, scene.new) == 0
     assert scene.near.write(scene.new) == 0
+
+
+def test_a_peer_and_its_sender_that_are_both_cut_off_from_etcd_stop_before_a_successor_starts(
+    scene,
+):
+    assert scene.near.write(scene.old, PAGE) == 0
+    scene.our_way.refuse()
+    scene.replace(old_learns=False)
+    assert scene.near.write(scene.old) == -1
+    scene.our_way.refuse(False)
+    assert scene.near.write(scene.old) == -1
+    assert scene.old.read(0, PAGE) == scene.new.read(0, PAGE) == bytes(PAGE)
+    assert scene.near.engine.send_probe(scene.name) == scene.near.write(scene.new) == 0
+    assert scene.new.read(0, PAGE) == scene.near.read(0, PAGE)

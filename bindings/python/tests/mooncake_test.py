@@ -21,7 +21,7 @@ from unittest import mock
 import numpy as np
 import pytest
 import stile
-from engines import PAGE, SIZE, Far, HoldingRelay, Near, Older, Patient, Relay, Worker, outstanding
+from engines import PAGE, SIZE, Far, HoldingRelay, Near, Patient, Relay, Worker, outstanding
 from stile import Fault
 from stile.mooncake import TransferEngine, TransferOpcode, _clock, _peer, _running, _search
 from support import MIB, PATIENCE_S, eventually, noise, private_host, run_program
@@ -363,11 +363,11 @@ def test_a_path_that_delays_every_question_never_leads_to_a_later_registration(n
     assert near.write(far) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/mooncake-takes-registration-after-call.md")
-def test_a_registration_is_refused_though_it_follows_the_call_sooner_than_a_message_can(near, far):
+def test_a_registration_that_is_concurrent_with_the_call_gets_the_whole_write_or_none(near, far):
     assert near.write(far.register(), PAGE) == 0
     near.engine._running().peer(far.name)._process._clock = None  # The path was never faster.
-    assert write_over_a_slow_path(near, far, 0.4, 0) == -1
+    outcome = write_over_a_slow_path(near, far, 0.4, 0), far.read(0, PAGE)
+    assert outcome in ((0, near.read(0, PAGE)), (-1, bytes(PAGE)))
 
 
 def test_a_transfer_that_waits_for_a_slow_peer_never_takes_a_later_buffer_of_ours(near, far):
@@ -655,6 +655,7 @@ def test_no_more_of_a_peers_table_is_read_than_an_engine_can_have(near):
     table = bytes(8) + row(0x1000, 1) + torn * ((1 << 20) - 1) + row(0x2000, 0)
     with stile.Node() as liar:
         liar.publish("mooncake.buffers.2", liar.register(table, stile.Rights.READ).handle)
+        liar.publish("mooncake.times", liar.register(bytes(8 << 20), stile.Rights.READ).handle)
         assert near.engine.get_first_buffer_address(liar.address.lanes[0]) == 0x1000
 
 
@@ -707,13 +708,13 @@ def test_with_etcd_a_peer_goes_by_its_own_name_even_after_a_restart(spawn, etcd)
         far.process.kill()
 
 
-@pytest.mark.parametrize("other", ["in etcd", "not in etcd", "older"])
+@pytest.mark.parametrize("other", ["in etcd", "not in etcd"])
 def test_with_etcd_a_dead_peers_name_does_not_lead_to_whoever_has_its_port(spawn, etcd, other):
     near, name = Near("127.0.0.1", etcd), private_host()
     dead = Far(spawn, name, etcd)
     dead.process.kill()
     server = "P2PHANDSHAKE" if other == "not in etcd" else etcd
-    squatter = Far(spawn, dead.name, server, kind=Older if other == "older" else Worker).register()
+    squatter = Far(spawn, dead.name, server).register()
     assert squatter.name == dead.name
     squatter.name = name
     assert near.write(squatter) == near.engine.send_probe(name) == -1
@@ -758,13 +759,6 @@ def test_with_etcd_a_dead_peer_that_is_known_does_not_hide_whoever_has_all_its_p
         far.process.kill()
 
 
-def test_with_etcd_an_engine_that_publishes_no_name_is_reached_by_its_own(spawn, etcd):
-    near, name = Near("127.0.0.1", etcd), private_host()
-    far = Far(spawn, name, etcd, kind=Older).register()
-    far.name = name
-    assert near.write(far) == 0
-
-
 def test_a_search_that_waits_for_the_one_before_it_begins_when_that_ends():
     answer = threading.Event()
     with mock.patch.object(_search, "_EVERY_S", 2 * PATIENCE_S):
@@ -791,11 +785,36 @@ def test_a_peer_that_has_lost_its_name_sends_those_who_know_it_to_its_successor(
 
 
 def test_an_interrupted_initialize_lets_its_name_go(etcd):
-    with mock.patch("stile.mooncake._running.time") as clock:
-        clock.sleep.side_effect = KeyboardInterrupt
-        with pytest.raises(KeyboardInterrupt) as kept:
-            TransferEngine().initialize(private_host(), etcd, "tcp", "")
+    def interrupt():
+        eventually(stile.Registry([etcd]).list)
+        signal.raise_signal(signal.SIGUSR1)
+
+    handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    with ThreadPoolExecutor(1) as thread, pytest.raises(KeyboardInterrupt) as kept:
+        thread.submit(interrupt)
+        TransferEngine().initialize(private_host(), etcd, "tcp", "")
+    signal.signal(signal.SIGUSR1, handler)
     assert kept.traceback and not stile.Registry([etcd]).list()
+
+
+def test_stile_config_sets_the_name_lease_which_all_engines_must_share(
+    etcd, tmp_path, monkeypatch, caplog
+):
+    settings, engine = tmp_path / "stile.toml", TransferEngine()
+    monkeypatch.setenv("STILE_CONFIG", str(settings))
+    settings.write_text("[mooncake]\nname_lease_s = 30")
+    first = Worker("127.0.0.1", etcd)
+    for setting, complaint in (
+        ("", 'name lease is 10000 ms, and that of "127.0.0.1" is 30000 ms'),
+        ("name_lease_s = 2", "a whole number from 3"),
+        ('name_lease_s = "30"', "a whole number from 3"),
+        ("lease = 30", "has only name_lease_s"),
+    ):
+        settings.write_text(f"[mooncake]\n{setting}")
+        caplog.clear()
+        assert engine.initialize(private_host(), etcd, "tcp", "") == -1
+        assert complaint in caplog.text
+    assert list(stile.Registry([etcd]).list().values()) == [first.node.address]
 
 
 def known_by_name(near, spawn, etcd):
@@ -807,7 +826,7 @@ def known_by_name(near, spawn, etcd):
 
 
 def successor_of(old, spawn, etcd):
-    new = Far(spawn, old.name, etcd).register()
+    new = Far(spawn, old.name, etcd, kind=Patient).register()
     new.name = old.name
     return new
 
@@ -832,15 +851,14 @@ def test_a_peer_that_wakes_to_have_lost_its_name_gets_nothing(spawn, etcd, call_
     assert new.read(0, PAGE) == near.read(0, PAGE)
 
 
-def test_a_peer_that_alone_is_cut_off_from_etcd_is_used_until_it_has_a_successor(spawn, etcd):
+def test_a_peer_that_alone_is_cut_off_from_etcd_is_used_only_within_its_lease(spawn, etcd):
     near = Near("127.0.0.1", etcd)
     with Relay(etcd) as its_way:
         old = known_by_name(near, spawn, its_way.address)
         its_way.cut()
-        while old.name in stile.Registry([etcd]).list():
-            assert near.write(old, PAGE) == 0
-            time.sleep(0.1)
         assert near.write(old, PAGE) == 0
+        eventually(lambda: time.sleep(0.1) or old.name not in stile.Registry([etcd]).list())
+        assert near.write(old) == -1
         new = successor_of(old, spawn, etcd)
         new.process.freeze()  # That it cannot be reached is no reason to go back.
         assert near.write(old) == -1
@@ -863,15 +881,6 @@ def test_a_peer_whose_key_was_deleted_gets_nothing_once_a_successor_has_started(
         assert old.read(0, PAGE) == bytes(PAGE)
         assert near.engine.send_probe(old.name) == 0
         new.node.close()
-
-
-def test_a_peer_whose_clock_has_stood_still_is_not_believed_about_its_name(spawn, etcd):
-    near, now = Near("127.0.0.1", etcd), _clock.now
-    far = known_by_name(near, spawn, etcd)
-    with mock.patch.object(_clock, "now", lambda: now() + 100):
-        process = near.engine._running().peer(far.name)._process
-        assert not process.hear(process.ask_edition()).safe
-        eventually(lambda: process.hear(process.ask_edition()).safe)  # At its next renewal.
 
 
 def test_what_is_known_of_a_peer_that_goes_unused_is_let_go(far):

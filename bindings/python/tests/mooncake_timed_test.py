@@ -1,13 +1,10 @@
 """How long the Mooncake engine takes over a peer that has gone, by the real clock."""
 
-import base64
 import contextlib
 import http.client
-import json
 import logging
 import os
 import signal
-import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,11 +12,21 @@ from unittest import mock
 
 import pytest
 import stile
-from engines import PAGE, SIZE, Far, Near, Patient, ReadOnlyRelay, Relay
+from engines import (
+    PAGE,
+    SHORT_LEASE_S,
+    SIZE,
+    Brief,
+    BriefNear,
+    BriefSuccessor,
+    Far,
+    HalfRelay,
+    Near,
+    Patient,
+    Relay,
+)
 from stile import Fault
-from stile.mooncake import _clock, _process, _watch
-from stile.mooncake._etcd import PATIENCE_S, Etcd
-from stile.mooncake._peer import _has_missed_renewals
+from stile.mooncake._process import Process
 from support import MIB, eventually, private_host, run_program
 
 VERDICT_S = 2
@@ -147,7 +154,7 @@ def test_no_transfer_to_a_known_peer_waits_out_an_etcd_that_hangs(spawn, etcd_se
     assert all(code == 0 and took_s < VERDICT_S / 2 for code, took_s in calls)
 
 
-def test_while_etcd_hangs_for_both_ends_only_one_transfer_waits_for_it(spawn, etcd_server):
+def test_while_etcd_hangs_for_both_ends_no_transfer_waits_for_it(spawn, etcd_server):
     near, name = Near("127.0.0.1", etcd_server.address), private_host()
     far = Far(spawn, name, etcd_server.address).register()
     far.name = name
@@ -158,54 +165,22 @@ def test_while_etcd_hangs_for_both_ends_only_one_transfer_waits_for_it(spawn, et
         calls.append(timed(near.write, far))
     etcd_server.process.send_signal(signal.SIGCONT)
     assert {code for code, _ in calls} == {0}
-    waits_s = [took_s for _, took_s in calls if took_s > LATENESS_S]
-    assert len(waits_s) <= 1 and sum(waits_s) < VERDICT_S / 2
+    assert max(took_s for _, took_s in calls) < LATENESS_S
 
 
 def test_one_member_of_etcd_that_hangs_does_not_keep_a_sender_with_an_ousted_peer(spawn, etcd):
     with Relay(etcd) as member, Relay(etcd) as its_way:
-        near, name = Near("127.0.0.1", f"{member.address},{etcd}"), private_host()
-        old = Far(spawn, name, its_way.address).register()
+        near, name = BriefNear("127.0.0.1", f"{member.address},{etcd}"), private_host()
+        old = Far(spawn, name, its_way.address, kind=Brief).register()
         old.name = name
         assert near.write(old, PAGE) == 0
         old.process.freeze()
         its_way.cut()
-        Far(spawn, name, etcd)
+        Far(spawn, name, etcd, kind=BriefSuccessor)
         member.cut()
         old.process.thaw()
         assert near.write(old) == -1
         assert old.read(0, PAGE) == bytes(PAGE)
-
-
-def test_an_etcd_that_hangs_fails_no_transfer_to_an_engine_that_tells_no_times(spawn, etcd_server):
-    near, name = Near("127.0.0.1", etcd_server.address), private_host()
-    far = Far(spawn, name, etcd_server.address)
-    far.name = name
-    with mock.patch.object(stile._core, "TIMES_NAME", "as if it were of an earlier release"):
-        assert near.write(far.register(0, PAGE)) == 0
-        etcd_server.process.send_signal(signal.SIGSTOP)
-        code = near.write(far.register(PAGE, PAGE), PAGE)
-    etcd_server.process.send_signal(signal.SIGCONT)
-    assert code == 0
-
-
-def test_nor_does_it_if_another_thread_reads_that_engines_table_meanwhile(spawn, etcd):
-    near, name = Near("127.0.0.1", etcd), private_host()
-    far = Far(spawn, name, etcd).register(0, PAGE).register(PAGE, PAGE)
-    far.name = name
-
-    def hang(*_):
-        if holder.call_count == 1:
-            far.unregister(PAGE)
-            with ThreadPoolExecutor(1) as other:
-                assert other.submit(near.write, far).result() == 0
-            time.sleep(PATIENCE_S)
-
-    with mock.patch.object(stile._core, "TIMES_NAME", "as if it were of an earlier release"):
-        assert near.write(far) == 0
-        with mock.patch.object(Etcd, "holder", side_effect=hang) as holder:
-            assert near.write(far) == 0
-    assert holder.call_count == 2
 
 
 def test_a_dead_peers_verdict_does_not_wait_for_each_member_of_a_silent_etcd(spawn, etcd):
@@ -264,18 +239,17 @@ def test_during_an_exit_a_slow_member_of_etcd_is_heard_however_many_there_are(sp
     name = private_host()
     Far(spawn, name, etcd)
     with Relay(etcd, delay_s=0.04) as slow:
-        asker = Etcd([slow.address] * 9)
-        with mock.patch.object(stile._work, "is_exiting", return_value=True):
-            assert asker.holder(name) == stile.Registry([etcd]).find(name)
+        near = Near("127.0.0.1", ",".join([slow.address] * 9))
+        with mock.patch.object(stile._work, "start_thread", return_value=None):
+            assert near.engine.send_probe(name) == 0
 
 
-def test_a_distant_etcd_fails_no_first_transfer_to_an_engine_that_tells_no_times(spawn, etcd):
-    with Relay(etcd, delay_s=0.065) as distant:  # Four requests take over half a second.
+def test_a_distant_etcd_fails_no_first_transfer(spawn, etcd):
+    with Relay(etcd, delay_s=0.065) as distant:
         near, name = Near("127.0.0.1", distant.address), private_host()
         far = Far(spawn, name, etcd).register()
         far.name = name
-        with mock.patch.object(stile._core, "TIMES_NAME", "as if it were of an earlier release"):
-            assert near.write(far) == 0
+        assert near.write(far) == 0
 
 
 @pytest.mark.parametrize("members", [1, 3, 5])
@@ -315,13 +289,11 @@ def test_a_backup_of_etcd_with_its_predecessor_fails_no_transfer_to_a_peer(spawn
         peer = Far(spawn, name, its_way.address).register()
         peer.name = name
         assert near.write(peer) == 0
-        process = near.engine._running().peer(name)._process
         its_way.refuse()  # So that the sender is the first to ask etcd.
         etcd_server.restore(backup)
-        eventually(lambda: not process.hear(process.ask_edition()).safe)
+        time.sleep(VERDICT_S)  # It has found the predecessor there, and the peer is unsure.
         code = thread.submit(near.write, peer)
-        eventually(lambda: process.replaced)
-        time.sleep(0.1)  # It has asked for the predecessor.
+        time.sleep(0.1)
         its_way.refuse(False)
         assert code.result() == near.write(peer) == 0
 
@@ -329,14 +301,14 @@ def test_a_backup_of_etcd_with_its_predecessor_fails_no_transfer_to_a_peer(spawn
 @pytest.mark.parametrize("outage", ["refuses", "hangs"])
 def test_a_peer_that_was_replaced_before_an_outage_of_etcd_gets_nothing(spawn, etcd_server, outage):
     etcd, name = etcd_server.address, private_host()
-    near = Near("127.0.0.1", etcd)
+    near = BriefNear("127.0.0.1", etcd)
     with Relay(etcd) as its_way:
-        old = Far(spawn, name, its_way.address).register()
+        old = Far(spawn, name, its_way.address, kind=Brief).register()
         old.name = name
         assert near.write(old, PAGE) == 0
         old.process.freeze()
         its_way.cut()
-        Far(spawn, name, etcd, kind=Patient)
+        Far(spawn, name, etcd, kind=BriefSuccessor)
         etcd_server.process.send_signal(signal.SIGKILL if outage == "refuses" else signal.SIGSTOP)
         old.process.thaw()
         for call in (lambda: near.write(old), lambda: near.engine.send_probe(name)):
@@ -347,19 +319,19 @@ def test_a_peer_that_was_replaced_before_an_outage_of_etcd_gets_nothing(spawn, e
 
 def test_nor_does_one_whose_last_renewal_failed_half_way(spawn, etcd_server):
     etcd, name = etcd_server.address, private_host()
-    near = Near("127.0.0.1", etcd)
-    with ReadOnlyRelay(etcd) as its_way:
-        old = Far(spawn, name, its_way.address).register()
+    near = BriefNear("127.0.0.1", etcd)
+    with HalfRelay(etcd) as its_way:
+        old = Far(spawn, name, its_way.address, kind=Brief).register()
         old.name = name
         assert near.write(old, PAGE) == 0
         its_way.armed = True
         old.process.freeze()
-        time.sleep(2.1)  # Two renewals, so the next one writes the entry again.
+        time.sleep(2.1)  # Two renewals, so the next one also reads the entry.
         old.process.thaw()
         assert its_way.has_refused.wait(10)
         time.sleep(0.2)
         old.process.freeze()
-        Far(spawn, name, etcd, kind=Patient)
+        Far(spawn, name, etcd, kind=BriefSuccessor)
         etcd_server.stop()
         old.process.thaw()
         assert near.write(old) == -1
@@ -370,15 +342,15 @@ def test_nor_does_one_whose_last_renewal_failed_half_way(spawn, etcd_server):
 def test_nor_if_etcd_was_answering_the_sender_slowly(spawn, etcd_server, answer_s):
     etcd, name = etcd_server.address, private_host()
     with Relay(etcd) as our_way, Relay(etcd) as its_way:
-        near = Near("127.0.0.1", our_way.address)
-        old = Far(spawn, name, its_way.address).register()
+        near = BriefNear("127.0.0.1", our_way.address)
+        old = Far(spawn, name, its_way.address, kind=Brief).register()
         old.name = name
         assert near.write(old, PAGE) == 0
         our_way.delay(answer_s / 2)
         time.sleep(2)
         old.process.freeze()
         its_way.cut()
-        Far(spawn, name, etcd, kind=Patient)
+        Far(spawn, name, etcd, kind=BriefSuccessor)
         time.sleep(4)  # A slow renewal, and the wait before it.
         etcd_server.stop()
         old.process.thaw()
@@ -386,10 +358,7 @@ def test_nor_if_etcd_was_answering_the_sender_slowly(spawn, etcd_server, answer_
         assert old.read(0, PAGE) == bytes(PAGE)
 
 
-@pytest.mark.parametrize("peer_tells", ["times", "none"])
-def test_nor_while_it_still_is_though_a_sound_peer_is_served(spawn, etcd, monkeypatch, peer_tells):
-    if peer_tells == "none":
-        monkeypatch.setattr(stile._core, "TIMES_NAME", "as if it were of an earlier release")
+def test_nor_while_it_still_is_though_a_sound_peer_is_served(spawn, etcd):
     with Relay(etcd) as our_way, Relay(etcd) as its_way:
         near, name = Near("127.0.0.1", our_way.address), private_host()
         old = Far(spawn, name, its_way.address).register()
@@ -410,14 +379,14 @@ def test_nor_while_it_still_is_though_a_sound_peer_is_served(spawn, etcd, monkey
 def test_nor_if_a_slow_etcd_fails_as_soon_as_the_successor_has_started(spawn, etcd_server):
     etcd, name = etcd_server.address, private_host()
     with Relay(etcd) as our_way, Relay(etcd) as its_way:
-        near = Near("127.0.0.1", our_way.address)
-        old = Far(spawn, name, its_way.address).register()
+        near = BriefNear("127.0.0.1", our_way.address)
+        old = Far(spawn, name, its_way.address, kind=Brief).register()
         old.name = name
         assert near.write(old, PAGE) == 0
         our_way.delay(0.3)
         old.process.freeze()
         its_way.cut()
-        Far(spawn, name, etcd, kind=Patient)
+        Far(spawn, name, etcd, kind=BriefSuccessor)
         etcd_server.stop()
         old.process.thaw()
         assert near.write(old) == -1
@@ -427,162 +396,45 @@ def test_nor_if_a_slow_etcd_fails_as_soon_as_the_successor_has_started(spawn, et
 def test_nor_if_the_sender_has_lost_its_own_name(spawn, etcd_server):
     etcd, name = etcd_server.address, private_host()
     with Relay(etcd) as our_way, Relay(etcd) as its_way:
-        near = Near("127.0.0.1", our_way.address)
+        near = BriefNear("127.0.0.1", our_way.address)
         our_way.refuse()
         eventually(lambda: not stile.Registry([etcd]).list())
-        Far(spawn, "127.0.0.1", etcd)
+        Far(spawn, "127.0.0.1", etcd, kind=Brief)
         our_way.refuse(False)
-        old = Far(spawn, name, its_way.address).register()
+        old = Far(spawn, name, its_way.address, kind=Brief).register()
         old.name = name
         assert near.write(old, PAGE) == 0
         old.process.freeze()
         its_way.cut()
-        Far(spawn, name, etcd, kind=Patient)
+        Far(spawn, name, etcd, kind=BriefSuccessor)
         etcd_server.stop()
         old.process.thaw()
         assert near.write(old) == -1
         assert old.read(0, PAGE) == bytes(PAGE)
-
-
-class Misled(Exception):
-    """A transfer has reached a process that had lost its name."""
-
-
-too_many = pytest.mark.xfail(strict=True, raises=Misled, reason="its turn to be asked about is late")
-
-
-def register_by_hand(etcd, count):
-    with contextlib.closing(http.client.HTTPConnection(etcd)) as by_hand:
-        for number in range(count):
-            fields = {"key": f"/stile/node-{number}", "value": "127.0.0.1:1"}
-            entry = {at: base64.b64encode(it.encode()).decode() for at, it in fields.items()}
-            by_hand.request("POST", "/v3/kv/put", json.dumps(entry))
-            by_hand.getresponse().read()
-
-
-@pytest.mark.parametrize(
-    "others, names", [(0, 0), (200, 0), pytest.param(200, 129, marks=too_many)]
-)
-def test_nor_if_it_tells_no_times(spawn, etcd_server, monkeypatch, others, names):
-    monkeypatch.setattr(stile._core, "TIMES_NAME", "as if it were of an earlier release")
-    etcd, name = etcd_server.address, private_host()
-    near = Near("127.0.0.1", etcd)
-    register_by_hand(etcd, names)
-    known = [mock.Mock() for _ in range(others)]
-    for other in known:
-        near.engine._running()._etcd.watch.add("another", other)
-    with Relay(etcd) as its_way:
-        old = Far(spawn, name, its_way.address).register()
-        old.name = name
-        assert near.write(old, PAGE) == 0
-        old.process.freeze()
-        its_way.cut()
-        Far(spawn, name, etcd, kind=Patient)
-        etcd_server.stop()
-        old.process.thaw()
-        if near.write(old) != -1 or old.read(0, PAGE) != bytes(PAGE):
-            raise Misled
-
-
-def test_a_slow_listing_is_not_repeated_each_second():
-    registry = mock.Mock()
-    registry.list.side_effect, registry.find.return_value = lambda: time.sleep(1) or {}, None
-    watch, known = _watch.Watch(registry), [mock.Mock() for _ in range(8)]
-    for each in known:
-        watch.add("another", each)
-    eventually(lambda: registry.list.called)
-    asked = registry.find.call_count
-    eventually(lambda: registry.find.call_count >= asked + 8 or registry.list.call_count > 1)
-    assert registry.list.call_count == 1
-
-
-def test_nor_if_its_successor_spells_a_lane_alike(spawn, etcd_server, monkeypatch):
-    monkeypatch.setattr(stile._core, "TIMES_NAME", "as if it were of an earlier release")
-    etcd, name = etcd_server.address, private_host()
-    near, registry = Near("127.0.0.1", etcd), stile.Registry([etcd])
-
-    def find(name):
-        return stile.Address(registry.find(name).text.partition("@")[0] + ",172.17.0.1:7000")
-
-    near.engine._running()._etcd.watch._registry = mock.Mock(wraps=registry, find=find)
-    with Relay(etcd) as its_way:
-        old = Far(spawn, name, its_way.address).register()
-        old.name = name
-        assert near.write(old, PAGE) == 0
-        near.engine._running().peer(name)._process.address = find(name)
-        old.process.freeze()
-        its_way.cut()
-        Far(spawn, name, etcd, kind=Patient)
-        etcd_server.stop()
-        old.process.thaw()
-        assert near.write(old) == -1
-        assert old.read(0, PAGE) == bytes(PAGE)
-
-
-def test_one_that_tells_no_times_is_not_replaced_by_gaining_a_lane(spawn, etcd_server, monkeypatch):
-    monkeypatch.setattr(stile._core, "TIMES_NAME", "as if it were of an earlier release")
-    etcd, name = etcd_server.address, private_host()
-    near, far = Near("127.0.0.1", etcd), Far(spawn, name, etcd).register()
-    far.name = name
-    assert near.write(far) == 0
-    process = near.engine._running().peer(name)._process
-    process.address = stile.Address(process.address.lanes[0])  # As if the rest had come later.
-    time.sleep(1)
-    etcd_server.stop()
-    assert near.write(far) == 0
 
 
 def test_nor_if_its_clock_has_stood_still(spawn, etcd_server):
     etcd, name = etcd_server.address, private_host()
-    near = Near("127.0.0.1", etcd)
+    near = BriefNear("127.0.0.1", etcd)
     with Relay(etcd) as its_way:
-        old = Far(spawn, name, its_way.address).register()
+        old = Far(spawn, name, its_way.address, kind=Brief).register()
         old.name = name
         assert near.write(old, PAGE) == 0
         old.process.freeze()
         its_way.cut()
-        Far(spawn, name, etcd, kind=Patient)
+        Far(spawn, name, etcd, kind=BriefSuccessor)
         etcd_server.stop()
         old.process.thaw()
-        with mock.patch.object(_process, "_CLOCK_AND_SAFE_UNTIL") as times:
-            unpack = struct.Struct("<qq").unpack_from  # It shows a second before the name's time.
-            times.unpack_from = lambda *at: (unpack(*at)[1] - 10**9, unpack(*at)[1])
+        hear = Process.hear
+
+        def hear_a_stopped_clock(process, question):
+            answer = hear(process, question)
+            standing = answer.standing_and_clock[:-8]  # It begins with the last renewal's time.
+            return answer._replace(standing_and_clock=standing + standing[:8])
+
+        with mock.patch.object(Process, "hear", hear_a_stopped_clock):
             assert near.write(old) == -1
         assert old.read(0, PAGE) == bytes(PAGE)
-
-
-unread = pytest.mark.xfail(strict=True, raises=Misled, reason="the pause could be drift")
-
-
-@pytest.mark.parametrize("help", ["etcd", "a reading", pytest.param(None, marks=unread)])
-def test_nor_if_that_follows_a_long_rest(spawn, etcd_server, monkeypatch, help):
-    etcd, name = etcd_server.address, private_host()
-    near = Near("127.0.0.1", etcd)
-    with Relay(etcd) as its_way:
-        old = Far(spawn, name, its_way.address).register()
-        old.name = name
-        assert near.write(old, PAGE) == 0
-        process, rest_s = near.engine._running().peer(name)._process, 24 * 3600
-        bounds = (
-            it._replace(ours=it.ours - rest_s, theirs=it.theirs - rest_s) for it in process._clock
-        )
-        process._clock = rested = _clock.PeerClock(*bounds)
-        process.heard_at -= rest_s
-        if help == "a reading":
-            with mock.patch.object(_watch, "_CLOCKS_EVERY_S", 0.5):
-                eventually(lambda: process._clock != rested)
-        old.process.freeze()
-        its_way.cut()
-        Far(spawn, name, etcd, kind=Patient)
-        if help != "etcd":
-            etcd_server.stop()
-        old.process.thaw()
-        with mock.patch.object(_process, "_CLOCK_AND_SAFE_UNTIL") as times:
-            unpack = struct.Struct("<qq").unpack_from
-            times.unpack_from = lambda *at: (unpack(*at)[1] - 10**9, unpack(*at)[1])
-            code = near.write(old)
-        if code != -1 or old.read(0, PAGE) != bytes(PAGE):
-            raise Misled
 
 
 def test_a_peer_that_was_in_use_without_etcd_stays_so_through_an_outage(spawn, etcd_server):
@@ -636,49 +488,83 @@ def test_nor_because_it_has_renewed_its_lease_in_an_etcd_that_was_full(spawn, et
         by_hand.request("POST", "/v3/maintenance/alarm", '{"action":"ACTIVATE","alarm":"NOSPACE"}')
         assert by_hand.getresponse().status == 200
     far.process.freeze()
-    time.sleep(2.1)  # Two renewals, so each from now on tries to write the entry again.
+    time.sleep(2.1)  # Two renewals, so it is unsure.
     far.process.thaw()
     time.sleep(4)
     etcd_server.stop()
     assert near.write(far) == 0
 
 
-class Refused(Exception):
-    """A transfer to a sound peer has failed."""
-
-
-too_slow = pytest.mark.xfail(strict=True, raises=Refused, reason="its renewals look missed")
-
-
-@pytest.mark.parametrize("answer_s", [0.4, pytest.param(1.4, marks=too_slow)])
-def test_nor_because_etcd_was_answering_it_slowly(spawn, etcd_server, answer_s):
+def test_nor_because_etcd_was_answering_it_slowly(spawn, etcd_server):
     etcd, name = etcd_server.address, private_host()
     near = Near("127.0.0.1", etcd)
     with Relay(etcd) as its_way:
         far = Far(spawn, name, its_way.address).register()
         far.name = name
         assert near.write(far) == 0
-        peer = near.engine._running().peer(name)
-        its_way.delay(answer_s / 2)
-        began = time.monotonic()
-        while time.monotonic() < began + 15:  # For the worst moment.
-            answer = peer._process.hear(peer._process.ask_edition())
-            is_late = _has_missed_renewals(peer._process, answer, peer._contact())
-            if is_late and time.monotonic() > began + 6:
-                break
-            time.sleep(0.02)
+        its_way.delay(0.2)
+        time.sleep(Near.lease_s + 1)
         its_way.cut()
         etcd_server.stop()
+        assert near.write(far) == 0
+
+
+class Refused(Exception):
+    """A transfer to a sound peer has failed."""
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="a restore could fit between two answers")
+def test_nor_if_each_answer_takes_longer_than_the_time_between_renewals(spawn, etcd):
+    near, name = BriefNear("127.0.0.1", etcd), private_host()
+    with Relay(etcd) as its_way:
+        far = Far(spawn, name, its_way.address, kind=Brief).register()
+        far.name = name
+        assert near.write(far) == 0
+        its_way.delay(0.7)
+        time.sleep(2 * SHORT_LEASE_S)
         if near.write(far) != 0:
             raise Refused
 
 
+def test_transfers_fail_once_an_outage_outlasts_the_lease_and_work_when_it_ends(spawn, etcd_server):
+    near, name = BriefNear("127.0.0.1", etcd_server.address), private_host()
+    far = Far(spawn, name, etcd_server.address, kind=Brief).register()
+    far.name = name
+    assert near.write(far, PAGE) == 0
+    etcd_server.stop()
+    time.sleep(SHORT_LEASE_S)
+    code, took_s = timed(near.write, far)
+    assert code == -1 and took_s < VERDICT_S
+    assert far.read(0, PAGE) == bytes(PAGE)
+    etcd_server.start()
+    assert near.write(far) == 0
+    assert far.read(0, PAGE) == near.read(0, PAGE)
+
+
+def test_a_first_write_works_though_the_name_of_a_peer_that_is_cut_off_is_about_to_expire(
+    spawn, etcd
+):
+    near, name = Near("127.0.0.1", etcd), private_host()
+    with Relay(etcd) as its_way:
+        far = Far(spawn, name, its_way.address).register()
+        far.name = name
+        its_way.cut()
+        time.sleep(8.7)  # A lease lasts ten seconds, and was renewed in the last one.
+        assert near.write(far) == 0
+        assert far.read(0, PAGE) == near.read(0, PAGE)
+
+
 def test_threads_that_ask_a_stalled_etcd_for_one_name_share_their_requests(etcd_server):
-    asker, before = Etcd([etcd_server.address] * 3), descriptors()
+    near = Near("127.0.0.1", ",".join([etcd_server.address] * 3))
+    most = before = descriptors()
     etcd_server.process.send_signal(signal.SIGSTOP)
     with ThreadPoolExecutor(64) as threads:
-        assert set(threads.map(asker.holder, ["anybody"] * 64)) == {None}
-    assert descriptors() - before < 200
+        probes = [threads.submit(near.engine.send_probe, "anybody") for _ in range(64)]
+        while not all(probe.done() for probe in probes):
+            most = max(most, descriptors())
+            time.sleep(0.02)
+    assert {probe.result() for probe in probes} == {-1}
+    assert most - before < 200
 
 
 def test_a_registry_keeps_few_connections_after_a_burst(etcd_server):

@@ -38,7 +38,7 @@ void stile_registry_free(stile_registry* registry);
 stile_status stile_registry_find(const stile_registry* registry, const char* name,
                                  int64_t timeout_ns, char** address);
 
-/// Waits until the name is registered and its node answers, then does as
+/// Waits until the name is registered and its node answers and is sure of it, then does as
 /// stile_node_connect(). The endpoint never reaches a node that has not claimed the name.
 /// The last try can overrun the timeout by two seconds, or by `timeout_ms` if that is longer.
 stile_status stile_registry_connect(const stile_registry* registry, stile_node* node,
@@ -61,9 +61,9 @@ stile_status stile_registry_claim(const stile_registry* registry, stile_node* no
                                   const char* name, stile_claim_changed changed, void* context,
                                   stile_claim** claim);
 
-/// How the last renewal went: STILE_SYSTEM while etcd is away, STILE_ACCESS_DENIED while
-/// another node has the name, STILE_CLOSED after a release or once the node has gone.
-/// It never waits.
+/// How the last renewal went: STILE_SYSTEM while etcd is away, STILE_ACCESS_DENIED once
+/// another node has taken the name, STILE_CLOSED after a release or once the node has gone.
+/// It never waits. To have a name again that was taken, claim it afresh.
 stile_status stile_claim_status(const stile_claim* claim);
 
 /// Withdraws the name, or leaves it to expire if etcd does not answer in time.

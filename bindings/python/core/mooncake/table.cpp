@@ -89,16 +89,6 @@ std::atomic_ref<std::int64_t> Table::time(std::size_t index) const {
   return std::atomic_ref(reinterpret_cast<std::int64_t*>(memory_.get() + kTableBytes)[index]);
 }
 
-void Table::set_name_safe_until(std::chrono::nanoseconds time) noexcept {
-  // Zero says only that it is not safe now. Senders must still learn when it last was.
-  const auto cell = this->time(0);
-  cell.store(time.count() != 0 ? time.count() : std::min(cell.load(), boot_time_ns()));
-}
-
-void Table::set_ousted(bool ousted) noexcept {
-  ousted ? edition().fetch_or(kOusted) : edition().fetch_and(~kOusted);
-}
-
 void Table::reserve(std::size_t rows) {
   if (rows_ever_used_ - vacated_.size() + rows >= kMaxRows) {
     throw Failure(Errc::invalid_argument,
@@ -114,7 +104,7 @@ std::uint32_t Table::add(std::uint64_t address, const RegionHandle& handle) noex
   vacated_.pop_back();
   Row row{address, handle.size_bytes, handle.key, serial_++};
   row.checksum = checksum_of(row);
-  time(1 + place).store(boot_time_ns());
+  time(place).store(boot_time_ns());
   std::memcpy(at(place), &row, sizeof row);
   return place;
 }

@@ -7,8 +7,7 @@
 // Before the rows comes the edition, a count of removals. While it stays the same, every row that
 // a reader has is still right.
 //
-// A second region has times, by the node's clock: until when no other process can have this one's
-// name, and then when each row was filled. A row's time is written before the row.
+// A second region tells when each row was filled, by the node's clock. That is written first.
 #pragma once
 
 #include <atomic>
@@ -30,9 +29,7 @@ inline constexpr std::size_t kMaxRows = 1 << 20;  // Pages that are never touche
 inline constexpr std::size_t kTableBytes = kEditionBytes + kMaxRows * kRowBytes;
 inline constexpr std::string_view kTimesName = "mooncake.times";
 inline constexpr std::size_t kTimeBytes = sizeof(std::int64_t);
-inline constexpr std::size_t kTimesBytes = (1 + kMaxRows) * kTimeBytes;
-/// A bit of the edition: another process has taken this one's name.
-inline constexpr std::uint64_t kOusted = std::uint64_t{1} << 63;
+inline constexpr std::size_t kTimesBytes = kMaxRows * kTimeBytes;
 
 /// This process's own.
 class Table {
@@ -47,10 +44,6 @@ class Table {
   void remove(std::uint32_t row) noexcept;
   /// That of the next row to be added.
   [[nodiscard]] std::uint32_t next_serial() const { return serial_; }
-
-  // For any thread.
-  void set_ousted(bool ousted) noexcept;
-  void set_name_safe_until(std::chrono::nanoseconds time) noexcept;
 
  private:
   struct Unmap {

@@ -8,11 +8,9 @@ entered again anywhere.
 from __future__ import annotations
 
 import contextlib
-import math
 import time
 
 from .. import (
-    Address,
     Cancelled,
     Error,
     Node,
@@ -23,30 +21,23 @@ from .. import (
     _core,
     _waiting,
 )
-from . import _clock, _search
-from ._etcd import PATIENCE_S, Contact, Etcd
-from ._process import Answer, Process, Question, Request
+from . import _search
+from ._process import Process, Question, Request
 
 # A process that has not answered by now may have gone, so its name is looked up as well.
 _SLOW_S = 1
-# A successor's `initialize` outlasts its claim by so long. Until then it has no memory.
-_STARTING_S = 2
-# If etcd's last answer came within so long of that claim, our next request was made in that time.
-_UNWATCHED_S = 0.5
-# Etcd may come back from a backup. Within so long, each name's holder has taken it back.
-_RECOVERY_S = 3
-# The same, if the outage was too short to hold up a request.
-_TWO_RENEWALS_S = 2
+# For so long, the process that had the name is not preferred to whichever has it now.
+_PATIENCE_S = 0.5
 
 
 class Peer:
     """Whichever process has a name. Any thread may use it."""
 
-    def __init__(self, node: Node, engine: _core.Engine, name: str, etcd: Etcd | None):
+    def __init__(self, node: Node, engine: _core.Engine, name: str, in_etcd: bool):
         self.used_at = time.monotonic()
         self._engine = engine
         self._name = name
-        self._etcd = etcd
+        self._in_etcd = in_etcd
         self._node = node
         self._process: Process | None = None
         self._search: _search.Search[_search.Found] | None = None
@@ -70,70 +61,38 @@ class Peer:
 
     def probe(self) -> _core.TableCopy:
         """Asks what is registered now. From here on, addresses mean the process that answered."""
-        process = self._reach(self._process)
-        copy = process.read_table(self._ask_holder(process))
+        process, asked = self._ask_holder(self._reach(self._process))
+        copy = process.read_table(asked)
         process.inherited = ()
         return copy
 
     def _bind(self, known: Process | None, request: Request) -> tuple[Process, _core.Transfer]:
         if known is None or known.link.is_lost():
-            process = self._reach(known, request)
+            process = self._reach(known)
         elif not _waiting.block((asked := known.ask_edition()).transfer.wait, _SLOW_S):
-            process = self._reach(known, request, asked, only_known=known.had(request))
+            process = self._reach(known, asked, only_known=known.had(request))
         else:
-            if self._has_its_name(known, asked, request):
+            if self._has_its_name(known, asked):
                 with contextlib.suppress(NotFound, Rejected, PeerRestarted, Cancelled):
                     return known, known.bind(asked, request)
-            process = self._reach(known, request)  # An address that it lacks may be a successor's.
-        return process, process.bind(self._ask_holder(process), request)
+            process = self._reach(known)  # An address that it lacks may be a successor's.
+        process, asked = self._ask_holder(process)
+        return process, process.bind(asked, request)
 
-    def _ask_holder(self, process: Process) -> Question:
-        """Raises if it knows better than etcd, which may have been restored from a backup."""
-        asked = process.ask_edition()
-        if self._etcd is not None and process.hear(asked).ousted:
-            raise PeerRestarted(f"the process that was found as {self._name} has lost that name")
-        return asked
+    def _ask_holder(self, process: Process) -> tuple[Process, Question]:
+        """Its lease may have run out since it was reached, if either end has been paused."""
+        if self._is_leased(process, asked := process.ask_edition()):
+            return process, asked
+        process = self._reach(process)
+        if self._is_leased(process, asked := process.ask_edition()):
+            return process, asked
+        raise PeerRestarted(f"the process that was found as {self._name} may have lost that name")
 
     def _look(self) -> _search.Found:
-        """Just after an outage of etcd, a name may lead to a process that has lost it unawares.
-
-        We may have missed that outage. But such a process has gone long without a renewal.
-        """
-        is_settled = self._etcd is None or self._contact().is_settled
-        found, is_overdue = self._look_now()
-        if found.times is None or (is_settled and not is_overdue):
-            return found  # For an older engine, a wait would be a failure.
-        end = time.monotonic() + _RECOVERY_S
-        if is_overdue:
-            time.sleep(_TWO_RENEWALS_S)
-        for pause_s in _search.pauses():
-            if self._contact().is_settled or time.monotonic() >= end:
-                break
-            time.sleep(pause_s)
-        return self._look_now()[0]
-
-    def _look_now(self) -> tuple[_search.Found, bool]:
-        """With whether that process is overdue."""
-        registry = self._etcd.reach(self._name) if self._etcd else None
-        needs_link = (known := self._process) is None or known.link.is_lost()
-        found = _search.look(self._node, self._engine, registry, self._name, needs_link)
-        takes_over = known is not None and known.table != found.table
-        if registry is None or (found.times is None and not takes_over):
-            return found, False
-        self._engine.found_at(found.link, found.address.text)
-        if known is None or takes_over:
-            known = Process(self._engine, found._replace(asked_at=-math.inf), 0)
-        # If it knows of its loss, it must not take another's place: that one's addresses would be
-        # refused.
-        asked = self._ask_holder(known)
-        return found, _is_overdue(known, asked, known.hear(asked))
+        return _search.look(self._node, self._engine, self._name, self._in_etcd)
 
     def _reach(
-        self,
-        known: Process | None,
-        request: Request | None = None,
-        slow: Question | None = None,
-        only_known: bool = False,
+        self, known: Process | None, slow: Question | None = None, only_known: bool = False
     ) -> Process:
         """Tries the name and the known process side by side.
 
@@ -146,14 +105,13 @@ class Peer:
             search = self._search = _search.Search(self._look, search)
         asked = slow or (known.ask_edition() if known else None)
 
-        # For so long, the process that had the name is not preferred to whichever has it now.
-        patient_until = time.monotonic() + (0 if slow else PATIENCE_S)
+        patient_until = time.monotonic() + (0 if slow else _PATIENCE_S)
         has_its_name = None
         for pause_s in _search.pauses():
             if search.finished:
                 break
             if known and asked and has_its_name is None and asked.transfer.wait(0):
-                has_its_name = self._has_its_name(known, asked, request)
+                has_its_name = self._has_its_name(known, asked)
             if known and has_its_name and time.monotonic() >= patient_until:
                 return known
             if only_known and asked and isinstance(asked.transfer.error(), PeerFailed):
@@ -164,65 +122,21 @@ class Peer:
         except Error:
             if known and asked and has_its_name is None:
                 _waiting.block(asked.transfer.wait, None)
-                has_its_name = self._has_its_name(known, asked, request)
-            elif known and asked and not has_its_name and not asked.transfer.error():
-                # Etcd may have been restored with a dead predecessor, and been put right since.
-                if _waiting.block((asked := known.ask_edition()).transfer.wait, _SLOW_S):
-                    has_its_name = self._has_its_name(known, asked, request)
+                has_its_name = self._has_its_name(known, asked)
             if known and has_its_name:
                 return known
             raise
 
-    def _has_its_name(self, process: Process, asked: Question, request: Request | None) -> bool:
-        """Once the question is done: whether it answered, and nobody knows of a successor.
+    def _has_its_name(self, process: Process, asked: Question) -> bool:
+        """Once the question is done: whether it answered, and may be sent a transfer now."""
+        return not asked.transfer.error() and self._is_leased(process, asked)
 
-        A process that has been stopped, or cut off from etcd, cannot know of one. But it does know
-        until when there can be none. After that, we ask etcd. If that is silent, the process is
-        believed only if it lost etcd no sooner than we did, as when etcd is down for everybody.
-        """
-        if asked.transfer.error() or (answer := process.hear(asked)).ousted:
-            return False
-        if answer.safe or self._etcd is None:
-            process.replaced = False
+    def _is_leased(self, process: Process, asked: Question) -> bool:
+        """Waits for the answer. A name that is not in etcd is a socket, and needs no lease."""
+        if process.standing is None:
             return True
-        if request is not None:
-            process.hurry(asked, request)
-        asked_at, contact, holder = _clock.now(), self._contact(), self._etcd.holder(self._name)
-        if isinstance(holder, Address):
-            process.replaced = holder != process.address
-        if process.replaced:
-            return False
-        if holder is None:
-            if is_excused := self._is_excused(process, asked, answer):
-                process.excused_at = asked_at
-            return is_excused
-        # That may be the word of a backup. If it matters, it is left to a search.
-        if not contact.is_settled and _has_missed_renewals(process, answer, contact):
-            return False
-        if isinstance(holder, Address) and _is_overdue(process, asked, answer):
-            return False
-        process.vouch_for(asked_at)
-        return True
-
-    def _is_excused(self, process: Process, asked: Question, answer: Answer) -> bool:
-        """Whether to go on without etcd's word. If etcd is only slow, a search will get that.
-
-        Our own claim tells a slow etcd from a silent one, within three seconds.
-        """
-        answered_at = self._contact().answered_at
-        for pause_s in _search.pauses():
-            contact = self._contact()
-            if _has_missed_renewals(process, answer, contact):
-                break
-            if contact.is_silent or asked.asked_at < process.vouched_for_until + _STARTING_S:
-                return True
-            if contact.answered_at != answered_at:
-                break
-            time.sleep(pause_s)
-        return False
-
-    def _contact(self) -> Contact:
-        return Contact(*self._engine.etcd_contact())
+        answer = process.hear(asked).standing_and_clock
+        return self._engine.may_begin(self._name, process.standing, asked.asked_at, answer)
 
     def _adopt(self, found: _search.Found, found_at: float) -> Process:
         """The process that has the name, by this search or by a later one."""
@@ -232,8 +146,6 @@ class Peer:
                 return last
             self._engine.found_at(found.link, found.address.text)
             if last is not None and last.table == found.table:
-                last.address, last.replaced = found.address, False
-                last.vouch_for(found.asked_at)
                 return last
             process = Process(self._engine, found, found_at)
             if last is not None:
@@ -242,10 +154,6 @@ class Peer:
                     older.add_ranges(ranges)
                 # Not a copy, since another thread may be just about to add to it.
                 process.inherited = older, last.ever_registered
-            if self._etcd is not None and found.times is None:
-                self._etcd.watch.add(self._name, process, self._node)
-            elif self._etcd is not None:
-                self._etcd.clocks.add(process)
             if self._process is last:
                 self._process = process
                 return process

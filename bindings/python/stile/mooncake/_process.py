@@ -3,20 +3,16 @@
 from __future__ import annotations
 
 import contextlib
-import struct
 from typing import NamedTuple
 
-from .. import Error, NotFound, _core, _waiting
+from .. import NotFound, _core, _waiting
 from . import _clock
 from ._search import Found
 
 # A registration that cannot be told from the call's own moment is taken to be meant, after so many
 # more readings of the peer's clock, and unless it may be later than the call by more than this.
 _MORE_READINGS, _MOST_DOUBT_S = 2, 0.5
-# Etcd tells a lease's age in whole seconds, so a claimant waits this long beyond `safe_until`.
-_CLAIMANTS_MARGIN_S = 1
 _FIRST_READ_BYTES = 128 * _core.ROW_BYTES
-_CLOCK_AND_SAFE_UNTIL = struct.Struct("<qq")
 _NANOSECOND = 1e-9
 
 
@@ -26,11 +22,10 @@ class Request(NamedTuple):
     remote: list[int]
     sizes: list[int]
     began_at: float  # By _clock.now().
-    bound_early: dict[Process, _core.Transfer]  # See Process.hurry().
 
 
 class Question(NamedTuple):
-    """For the table's edition, the peer's clock, and until when its name is safe."""
+    """For the table's edition, the peer's standing if it has a name in etcd, and its clock."""
 
     transfer: _core.Transfer
     asked_at: float
@@ -38,9 +33,7 @@ class Question(NamedTuple):
 
 class Answer(NamedTuple):
     edition: bytes
-    ousted: bool  # It knows that another process has its name.
-    safe: bool  # No other could have had its name when it answered.
-    has_lapsed: bool  # It tells until when its name was safe, and that time may have passed.
+    standing_and_clock: bytes
 
 
 class Process:
@@ -49,60 +42,30 @@ class Process:
     def __init__(self, engine: _core.Engine, found: Found, found_at: float):
         self.link = found.link
         self.table = found.table
-        self.address = found.address
+        self.standing = found.standing
         self.found_at = found_at
         self.ever_registered = found.link.ever_registered
         # What those before it had. Callers may still mean them, until one has heard of the restart.
         self.inherited: tuple[_core.Ranges, ...] = ()
-        self.replaced = False  # When etcd last gave its name an address, that was another.
-        self.vouched_for_until = found.asked_at  # It had no successor before then.
-        self.excused_at = found.asked_at  # When it was last used without etcd's word.
-        self.heard_at = found.asked_at
-        self.last_holder = found.address  # What the watch last found in etcd, and has judged.
         self._engine = engine
         self._times = found.times
         self._clock: _clock.PeerClock | None = None
-        self._doubted_until = 0
-        self._unsure_until = 0
 
     def ask_edition(self) -> Question:
         parts = [(self.table.key, 0, _core.EDITION_BYTES)]
-        if self._times is not None:
-            parts += [(key, 0, _core.TIME_BYTES) for key in (_core.CLOCK_KEY, self._times.key)]
+        if self.standing is not None:
+            parts.append((self.standing, 0, _core.STANDING_BYTES))
+        parts.append((_core.CLOCK_KEY, 0, _core.TIME_BYTES))
         asked_at = _clock.now()
         return Question(self._engine.ask(self.link, parts), asked_at)
 
     def hear(self, question: Question) -> Answer:
         """Waits for the answer, and learns from it what it can of the peer's clock."""
         answer = _finished(question.transfer).result()
-        edition = answer[: _core.EDITION_BYTES]
-        ousted = bool(int.from_bytes(edition, "little") & _core.OUSTED)
-        if self._times is None:
-            return Answer(edition, ousted, safe=False, has_lapsed=False)
-        reading, safe_until = _CLOCK_AND_SAFE_UNTIL.unpack_from(answer, _core.EDITION_BYTES)
-        new = _clock.PeerClock.read(question.asked_at, reading * _NANOSECOND, _clock.now())
-        if (better := (self._clock or new).improved_by(new)) is None:
-            self._doubted_until = safe_until  # It may have been paused, clock and all.
-        elif self._clock and self._clock.may_have_lost(new) > _CLAIMANTS_MARGIN_S:
-            # After so long, a pause could pass for drift.
-            self._unsure_until = max(self._unsure_until, safe_until)
-        self._clock, self.heard_at = better or new, max(self.heard_at, question.asked_at)
-        if safe_until <= self._doubted_until:
-            return Answer(edition, ousted, safe=False, has_lapsed=safe_until > 0)
-        if reading < safe_until <= self._unsure_until:
-            return Answer(edition, ousted, safe=False, has_lapsed=False)
-        least = self._clock.least
-        self.vouch_for(least.ours + safe_until * _NANOSECOND - least.theirs + _CLAIMANTS_MARGIN_S)
-        return Answer(edition, ousted, safe=reading < safe_until, has_lapsed=safe_until <= reading)
-
-    def vouch_for(self, until: float) -> None:
-        self.vouched_for_until = max(self.vouched_for_until, until)
-
-    def hurry(self, question: Question, request: Request) -> None:
-        """Before a wait: an older engine's table counts only if it is read early in the call."""
-        if self._times is None:
-            with contextlib.suppress(Error):
-                request.bound_early[self] = self.bind(question, request)
+        reading = int.from_bytes(answer[-_core.TIME_BYTES :], "little") * _NANOSECOND
+        new = _clock.PeerClock.read(question.asked_at, reading, _clock.now())
+        self._clock = (self._clock or new).improved_by(new) or new
+        return Answer(answer[: _core.EDITION_BYTES], answer[_core.EDITION_BYTES :])
 
     def had(self, request: Request) -> bool:
         """Whether the request names any address that this process has been seen to register."""
@@ -116,9 +79,9 @@ class Process:
             more = copy.add_rows(self._read(self.table.key, start, size_bytes))
             start, size_bytes = start + size_bytes, 4 * size_bytes
         copy.read_at = _clock.now()
-        if self._times is not None and copy.rows:
+        if copy.rows:
             size_bytes = copy.rows * _core.TIME_BYTES
-            copy.set_times(self._read(self._times.key, _core.TIME_BYTES, size_bytes))
+            copy.set_times(self._read(self._times.key, 0, size_bytes))
         self.ever_registered.add_table(copy)
         self._engine.keep_copy(self.link, copy)
         return copy
@@ -126,8 +89,6 @@ class Process:
     def bind(self, question: Question, request: Request) -> _core.Transfer:
         """Raises NotFound unless every remote byte is registered, and was when the call began."""
         edition, transfer = self.hear(question).edition, None
-        if (early := request.bound_early.get(self)) is not None:
-            return early
         copy = self._engine.kept_copy(self.link)
         if copy is not None and copy.edition == edition:
             with contextlib.suppress(NotFound):
@@ -145,8 +106,7 @@ class Process:
         None can show it of one that was registered sooner after the call than a message takes to
         get there. It might as well have been registered just before, with the clocks set otherwise.
         """
-        if self._clock is None:  # An older engine.
-            return copy.read_at <= request.began_at + _MOST_DOUBT_S
+        assert self._clock is not None  # An answer has been heard.
         made_at = copy.newest_among(request.remote, request.sizes) * _NANOSECOND
         least, most = (bound.at(request.began_at) for bound in self._clock)
         for _ in range(_MORE_READINGS):

@@ -11,7 +11,7 @@ import time
 from collections.abc import Sequence
 
 from .. import Closed, InvalidArgument, Node, _core, _waiting, _work
-from . import _search, _setup
+from . import _setup
 from ._peer import Peer
 from ._places import Places
 
@@ -22,9 +22,6 @@ _COPY_LIFE_S = 20
 # The rest of what is known of a name is small, and guards against restarts and late bytes. It is
 # forgotten only when there are so many names, and this one has gone unused for so long.
 _MANY_NAMES, _NAME_LIFE_S = 1024, 3600
-# A key that is deleted, or that etcd loses, frees a name at once. Its holder goes on telling its
-# senders that the name is safe, for up to two renewals. This is that, and the drift of clocks.
-_PREDECESSOR_S = 2.01
 # An engine that is dropped gives peers that have failed so long to shut out its writes. Where they
 # have not, no later engine of this process may write: see core/mooncake/late_writes.hpp.
 _LAST_RESET_S = 0.5
@@ -49,7 +46,8 @@ class Running(_work.Work):
     """Any thread may use it. The engine stops it as it is dropped."""
 
     def __init__(self, local_hostname: str, metadata_server: str):
-        self._etcd = _setup.open_etcd(metadata_server)
+        etcd = _setup.open_etcd(metadata_server)
+        self._in_etcd = etcd is not None
         self.node: Node = _setup.start_node(local_hostname)
         self.batches: dict[int, _core.Transfer] = {}
         self._reported: set[int] = set()
@@ -57,14 +55,13 @@ class Running(_work.Work):
         self._allocated: dict[int, tuple[_core.Memory, int]] = {}
         self._places = Places()
         self._pid = os.getpid()
-        name = _search.NOT_IN_ETCD if self._etcd is None else local_hostname
-        self.node.publish(_search.OWN_NAME, name)  # Before the table can be seen.
         self.core = _core.Engine(self.node._core, _COPY_LIFE_S)
         super().__init__(self.node)
-        if self._etcd is not None:
+        if etcd is not None:
             try:
-                self.core.claim(self._etcd.registry._core, self.node._core, local_hostname)
-                time.sleep(_PREDECESSOR_S)  # Until it has memory, no transfer can be meant for it.
+                self.core.claim(etcd.registry._core, self.node._core, local_hostname, etcd.lease_s)
+                # Until it has memory, no transfer can be meant for it.
+                self.core.outlast_predecessor(self.node._core)
             except BaseException:
                 self.stop()  # Or the traceback would keep the name and the port.
                 raise
@@ -94,7 +91,7 @@ class Running(_work.Work):
                 for other, known in self._peers.copy().items():
                     if now - known.used_at > _NAME_LIFE_S:
                         self._peers.pop(other, None)
-            peer = self._peers.setdefault(name, Peer(self.node, self.core, name, self._etcd))
+            peer = self._peers.setdefault(name, Peer(self.node, self.core, name, self._in_etcd))
         peer.used_at = now
         return peer
 

@@ -9,25 +9,8 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Generic, NamedTuple, TypeVar
 
-from .. import (
-    Address,
-    Node,
-    NotFound,
-    PeerFailed,
-    RegionHandle,
-    Registry,
-    SystemFailure,
-    _core,
-    _work,
-)
-from . import _clock
+from .. import Address, Node, NotFound, RegionHandle, _core, _work
 
-OWN_NAME = "mooncake.name"  # What an engine publishes its name in etcd as.
-NOT_IN_ETCD = "an engine that is not in etcd"  # A name has no spaces.
-
-# `Registry.connect` cuts a try short that overruns its timeout by so much. With this timeout, a
-# dead peer gets one try, and all of its two seconds.
-_CONNECT_S, _OVERRUN_S = 1.5, 2
 # While searches go unanswered, this is how often another begins.
 _EVERY_S = 0.1
 _SHORTEST_PAUSE_S, _LONGEST_PAUSE_S = 0.0002, 0.02
@@ -38,48 +21,28 @@ _Result = TypeVar("_Result")
 class Found(NamedTuple):
     address: Address
     table: RegionHandle
-    times: RegionHandle | None  # An older engine has none.
+    times: RegionHandle
     link: _core.Link
-    asked_at: float  # By _clock.now(). The name led there at some later time.
+    standing: int | None  # See stile/leased_names.hpp.
 
 
-def look(
-    node: Node, engine: _core.Engine, registry: Registry | None, name: str, needs_link: bool
-) -> Found:
+def look(node: Node, engine: _core.Engine, name: str, in_etcd: bool) -> Found:
     """With etcd, only a node that has claimed the name is asked, or is ever reached by the link.
 
     Another may have come by its ports: by all if it has died, or by the first while it lives.
     """
-    asked_at = _clock.now()
-    if registry is None:
-        contact = engine.contact_at(node._core, node.resolve(name).text)
+    if in_etcd:
+        contact = engine.contact_named(node._core, name)
     else:
-        contact = _contact_named(node, engine, registry, name)
-    if needs_link:  # Meanwhile, since an older engine's table must be read within half a second.
-        contact.dial()
+        contact = engine.contact_at(node._core, node.resolve(name).text)
     address = Address(contact.peer())
     published = node.published(address)
-    # A key that was written by hand has no claim behind it. An older engine publishes no name.
-    if registry is not None and (other := published.get(OWN_NAME, name)) != name:
-        raise PeerFailed(f"peer {name} has gone, and {other} has its port {address.lanes[0]}")
-    if _core.TABLE_NAME not in published:
+    if not published.keys() >= {_core.TABLE_NAME, _core.TIMES_NAME}:
         raise NotFound(f"peer {name} is not a Mooncake engine")
-    table, times = RegionHandle.parse(published[_core.TABLE_NAME]), published.get(_core.TIMES_NAME)
+    table = RegionHandle.parse(published[_core.TABLE_NAME])
+    times = RegionHandle.parse(published[_core.TIMES_NAME])
     link = engine.find_link(table.key) or engine.add_link(node._core, table.key, contact)
-    return Found(address, table, RegionHandle.parse(times) if times else None, link, asked_at)
-
-
-def _contact_named(
-    node: Node, engine: _core.Engine, registry: Registry, name: str
-) -> _core.Contact:
-    arguments = registry._core, node._core, name, _CONNECT_S
-    cut_short_at = time.monotonic() + _CONNECT_S + _OVERRUN_S
-    try:
-        return engine.contact_named(*arguments)
-    except (PeerFailed, SystemFailure):
-        if time.monotonic() < cut_short_at:
-            raise
-    return engine.contact_named(*arguments)  # That was no verdict: we may have been stopped.
+    return Found(address, table, times, link, contact.standing)
 
 
 def pauses() -> Iterator[float]:

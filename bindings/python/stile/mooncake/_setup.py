@@ -2,13 +2,25 @@
 
 import dataclasses
 import os
+import tomllib
+from pathlib import Path
+from typing import NamedTuple
 
-from .. import Config, InvalidArgument, Node, SystemFailure
-from ._etcd import Etcd
+from .. import Config, InvalidArgument, Node, Registry, SystemFailure
 
 _NO_METADATA_SERVER = "P2PHANDSHAKE"
 # Mooncake's callers know of no full queue. A place in it costs nothing until it is used.
 _QUEUE_DEPTH = 1 << 32
+# Transfers ride out an outage of etcd that is shorter, and `initialize` waits for longer.
+_NAME_LEASE_S = 10
+_SHORTEST_NAME_LEASE_S, _LONGEST_NAME_LEASE_S = 3, 24 * 3600
+# An engine's entry in etcd lasts as long as its name lease, and at least so long.
+_ENTRY_LEASE_S = 10
+
+
+class Etcd(NamedTuple):
+    registry: Registry
+    lease_s: int
 
 
 def start_node(local_hostname: str) -> Node:
@@ -40,7 +52,24 @@ def open_etcd(metadata_server: str) -> Etcd | None:
             f"the metadata server must be {_NO_METADATA_SERVER} or etcd://HOST:PORT, "
             f"not {metadata_server}"
         )
-    return Etcd(members.replace(";", ",").split(","))
+    endpoints, lease_s = members.replace(";", ",").split(","), _name_lease_s()
+    return Etcd(Registry(endpoints, lease_s=max(lease_s, _ENTRY_LEASE_S)), lease_s)
+
+
+def _name_lease_s() -> int:
+    if not (file := os.environ.get("STILE_CONFIG")):
+        return _NAME_LEASE_S
+    Config.load(file)  # It says what is wrong with a file that cannot be parsed.
+    settings = tomllib.loads(Path(file).read_text("utf-8-sig")).get("mooncake", {})
+    lease_s = settings.pop("name_lease_s", _NAME_LEASE_S)
+    if settings:
+        raise InvalidArgument(f"{file}: [mooncake] has only name_lease_s, not {min(settings)}")
+    if type(lease_s) is not int or not _SHORTEST_NAME_LEASE_S <= lease_s <= _LONGEST_NAME_LEASE_S:
+        raise InvalidArgument(
+            f"{file}: name_lease_s must be a whole number from {_SHORTEST_NAME_LEASE_S} to "
+            f"{_LONGEST_NAME_LEASE_S}"
+        )
+    return lease_s
 
 
 def _split(name: str) -> tuple[str, str]:

@@ -94,7 +94,8 @@ class TransferEngine(Owner):
         """Listens on `local_hostname`, "host" or "host:port".
 
         With "P2PHANDSHAKE" for `metadata_server`, peers call this engine "host:PORT", where
-        `get_rpc_port()` gives the port. With "etcd://host:port" they call it `local_hostname`.
+        `get_rpc_port()` gives the port. With "etcd://host:port" they call it `local_hostname`,
+        and this call waits out the name lease, 12 seconds in all by default.
         Lanes are TCP whatever `protocol` and `device_name` say.
         """
         if self._state is not None and not self._state.node.closed:
@@ -402,7 +403,7 @@ def _bind(
     if (opcode := operator.index(opcode)) not in (TransferOpcode.Read, TransferOpcode.Write):
         raise InvalidArgument(f"{opcode} is no opcode")
     write = opcode == TransferOpcode.Write
-    request = Request(write, list(local), list(remote), list(sizes), began_at, {})
+    request = Request(write, list(local), list(remote), list(sizes), began_at)
     try:
         return running.peer(expect(str, name)).bind(request)
     except TypeError:  # Only now, since a batch may be long.

@@ -1,0 +1,105 @@
+#include "registry/confirmations.hpp"
+
+#include <pthread.h>
+
+#include <new>
+
+#include "values/boot_time.hpp"
+#include "values/thread.hpp"
+#include "values/uncancellable.hpp"
+
+namespace stile::registry {
+
+using std::chrono::nanoseconds;
+
+Confirmations::Confirmations(std::shared_ptr<Etcd> etcd, std::string prefix, nanoseconds length,
+                             nanoseconds interval)
+    : etcd_(std::move(etcd)),
+      prefix_(std::move(prefix)),
+      length_(length),
+      interval_(interval),
+      thread_(values::start_thread([this] { run(); })) {}
+
+Confirmations::~Confirmations() {
+  stop();
+}
+
+void Confirmations::stop() {
+  const values::Uncancellable uncancellable;
+  std::call_once(stopped_, [this] {
+    stop_.request_stop();
+    thread_.join();
+  });
+}
+
+Patience Confirmations::patience(const std::stop_token& stop) const {
+  return {stop, Patience::Clock::now() + etcd_->timeout(), etcd_->timeout() / 2};
+}
+
+void Confirmations::add(std::string_view name, const Claim& claim, nanoseconds asked_at) {
+  const std::lock_guard lock(mutex_);
+  Confirmation& last = by_name_.try_emplace(std::string(name), Confirmation{claim}).first->second;
+  if (last.asked_at < asked_at) last = {claim, asked_at};
+}
+
+bool Confirmations::covers(std::string_view name, RegionKey standing) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = by_name_.find(name);
+  return found != by_name_.end() && found->second.claim.standing == standing &&
+         values::boot_time() < found->second.asked_at + length_ && !stop_.stop_requested();
+}
+
+void Confirmations::run() {
+  ::pthread_setname_np(::pthread_self(), "stile-leases");
+  const Patience until_stopped{stop_.get_token()};
+  while (!stop_.stop_requested()) {
+    const auto next_at = Patience::Clock::now() + interval_;
+    try {
+      confirm_all();
+    } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): it tries again.
+    }
+    until_stopped.sleep(next_at - Patience::Clock::now());
+  }
+}
+
+void Confirmations::confirm_all() {
+  std::unique_lock lock(mutex_);
+  if (by_name_.empty()) return;
+  lock.unlock();
+  const nanoseconds asked_at = values::boot_time();
+  const auto found = etcd_->get(edition_key(prefix_), patience(stop_.get_token()));
+  if (!found) return;
+  const std::string edition = found->value_or(Entry{}).value;
+
+  std::vector<KeyRange> unread;
+  lock.lock();
+  std::erase_if(by_name_, [&](const auto& each) {
+    return !each.second.is_held && each.second.asked_at + length_ <= asked_at;
+  });
+  for (auto& [name, known] : by_name_) {
+    if (edition.empty() || known.edition != edition) {
+      unread.push_back(Holding::keys_of(prefix_ + name));
+    } else if (known.is_held) {
+      known.asked_at = std::max(known.asked_at, asked_at);
+    }
+  }
+  lock.unlock();
+
+  const auto entries = etcd_->get_ranges(unread, patience(stop_.get_token()));
+  if (!entries) return;
+  for (std::size_t at = 0; at < unread.size(); ++at) {
+    const std::string& key = unread[at].start;
+    const Holding holding = Holding::among((*entries)[at], key);
+    const std::lock_guard for_one(mutex_);
+    const auto place = by_name_.find(std::string_view(key).substr(prefix_.size()));
+    if (place == by_name_.end() || place->second.asked_at > asked_at) continue;
+    Confirmation& known = place->second;
+    known.edition = edition;
+    known.is_held = holding.is_claimed_by(known.claim);
+    if (known.is_held) known.asked_at = asked_at;
+    // A vacant name, or an earlier claim from a backup, ends nothing: the holder may yet return.
+    if (holding.claim && holding.claim->is_later_than(known.claim)) by_name_.erase(place);
+  }
+}
+
+}  // namespace stile::registry

@@ -1,0 +1,55 @@
+// When etcd last confirmed the holder of each name that a sender uses.
+//
+// A thread asks once in each renewal interval, in one small request however many names there are:
+// while the prefix's edition stays the same, no claim has been written. Any thread may use it.
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <mutex>
+#include <string>
+#include <thread>
+
+#include "registry/holding.hpp"
+
+namespace stile::registry {
+
+class Confirmations {
+ public:
+  /// Throws std::system_error if it cannot start its thread. A confirmation lasts for `length`.
+  Confirmations(std::shared_ptr<Etcd> etcd, std::string prefix, std::chrono::nanoseconds length,
+                std::chrono::nanoseconds interval);
+  Confirmations(const Confirmations&) = delete;
+  Confirmations& operator=(const Confirmations&) = delete;
+  ~Confirmations();
+
+  /// For a request that a transfer depends on: members that hang share a short time.
+  [[nodiscard]] Patience patience(const std::stop_token& stop) const;
+  /// Etcd has shown this claim to a request that was sent at `asked_at`, by values::boot_time().
+  void add(std::string_view name, const Claim& claim, std::chrono::nanoseconds asked_at);
+  [[nodiscard]] bool covers(std::string_view name, RegionKey standing) const;
+  void stop();
+
+ private:
+  struct Confirmation {
+    Claim claim;
+    std::chrono::nanoseconds asked_at{};
+    std::string edition{};  ///< As it was before the thread last read the name's keys, if it has.
+    bool is_held = true;    ///< By the claim, in that edition.
+  };
+
+  void run();
+  void confirm_all();
+
+  const std::shared_ptr<Etcd> etcd_;
+  const std::string prefix_;
+  const std::chrono::nanoseconds length_;
+  const std::chrono::nanoseconds interval_;
+  mutable std::mutex mutex_;
+  std::map<std::string, Confirmation, std::less<>> by_name_;
+  std::stop_source stop_;
+  std::once_flag stopped_;
+  std::thread thread_;
+};
+
+}  // namespace stile::registry

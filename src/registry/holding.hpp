@@ -1,0 +1,80 @@
+// What etcd keeps about a name, and under which keys. No name has a space, so the registry's other
+// keys each have one.
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "registry/etcd.hpp"
+#include "stile/node.hpp"
+
+namespace stile::registry {
+
+/// Every node must use the same two, since a claimant judges a holder by them.
+inline constexpr int kRenewalsPerLease = 10;
+inline constexpr int kRenewalsToMiss = 2;
+
+[[nodiscard]] inline std::chrono::milliseconds renewal_interval(std::chrono::milliseconds lease) {
+  return lease / kRenewalsPerLease;
+}
+
+/// The latest claim to a name. It is written with the name's entry, and outlasts that by a day
+/// unless the name is released.
+struct Claim {
+  std::uint64_t generation = 0;
+  std::uint64_t incarnation = 0;
+  RegionKey standing{};  ///< Of the holder's Standing. It is random, so it also names the claim.
+  LeaseId lease{};       ///< The entry's.
+  std::chrono::seconds length{};               ///< Of that lease.
+  std::chrono::milliseconds transfer_lease{};  ///< See LeasedNames. Zero for a plain claim.
+  std::string address{};                       ///< The entry's value.
+
+  [[nodiscard]] static std::optional<Claim> parse(std::string_view text);
+  [[nodiscard]] std::string to_string() const;
+
+  /// Generations can tie only if etcd has lost its data. One of the two must win even so.
+  [[nodiscard]] bool is_later_than(const Claim& other) const {
+    return std::pair(generation, standing) > std::pair(other.generation, other.standing);
+  }
+};
+
+/// A name's keys, as they were at one moment.
+struct Holding {
+  Entry entry;   ///< At Revision::never if the name is vacant.
+  Entry record;  ///< The key that has the claim, likewise.
+  std::optional<Claim> claim;
+
+  [[nodiscard]] static KeyRange keys_of(const std::string& key);
+  [[nodiscard]] static Holding among(std::span<const Entry> entries, const std::string& key);
+  [[nodiscard]] static Result<Holding> read(Etcd& etcd, const std::string& key,
+                                            const Patience& patience);
+  /// The same, but a vacant name gives `not_found`.
+  [[nodiscard]] static Result<Holding> find(Etcd& etcd, const std::string& key,
+                                            const Patience& patience);
+
+  [[nodiscard]] bool is_vacant() const { return entry.revision == Revision::never; }
+  /// The entry is the one that the claim's node wrote, and not one written by hand.
+  [[nodiscard]] bool is_claimed() const {
+    return !is_vacant() && claim && claim->address == entry.value;
+  }
+  [[nodiscard]] bool is_claimed_by(const Claim& other) const {
+    return is_claimed() && claim && claim->standing == other.standing;
+  }
+  [[nodiscard]] Result<Address> address() const;
+  /// The endpoint wants the claim's process, and after a reset any that has claimed the name.
+  [[nodiscard]] Result<Endpoint> connect(Node& node, const CompletionQueue& completions) const;
+};
+
+/// The highest generation under the prefix, in digits of a fixed width.
+[[nodiscard]] inline std::string generation_key(const std::string& prefix) {
+  return prefix + " generation";
+}
+
+/// Gets a new, random value whenever a node writes an entry under the prefix.
+[[nodiscard]] inline std::string edition_key(const std::string& prefix) {
+  return prefix + " edition";
+}
+
+}  // namespace stile::registry

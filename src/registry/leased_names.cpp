@@ -1,0 +1,145 @@
+#include "stile/leased_names.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "registry/confirmations.hpp"
+#include "registry/standing.hpp"
+#include "values/boot_time.hpp"
+#include "values/uncancellable.hpp"
+
+namespace stile {
+namespace {
+
+using namespace std::chrono_literals;
+using registry::Holding;
+using registry::Patience;
+using registry::Reading;
+using std::chrono::milliseconds;
+using std::chrono::nanoseconds;
+
+static_assert(LeasedNames::kStandingBytes == registry::Standing::kBytes);
+static_assert(LeasedNames::Answer::extent == sizeof(Reading));
+
+/// A holder is sure again within three of its return, and may return within one of ours.
+constexpr int kRenewalsToRecover = 4;
+constexpr auto kPoll = 100ms;
+
+/// The holder read its clock after `asked_at`, so its renewal is at most so old.
+bool has_renewed_within(nanoseconds length, const Reading& reading, nanoseconds asked_at) {
+  if (reading.has_ended() || reading.now <= 0ns) return false;
+  const nanoseconds age_then = std::max(reading.now - reading.sure_at, 0ns);
+  return age_then < length - (values::boot_time() - asked_at);
+}
+
+Status ask_whether_renewed(Node& node, const Holding& holding, milliseconds length,
+                           const std::stop_token& stop) {
+  const nanoseconds asked_at = values::boot_time();
+  const auto reading = registry::ask_holder(node, holding, {stop});
+  if (!reading) return tl::unexpected(reading.error());
+  if (has_renewed_within(length, reading->value_or(Reading{}), asked_at)) return {};
+  return fail(Errc::try_again, fmt::format("its node has been out of touch with etcd for longer "
+                                           "than the name lease of {} ms",
+                                           length.count()));
+}
+
+}  // namespace
+
+Result<LeasedNames> LeasedNames::claim(const Registry& registry, Node& node, std::string_view name,
+                                       milliseconds length) {
+  const milliseconds shortest =
+      (registry::kRenewalsToMiss + 1) * registry::renewal_interval(registry.lease_);
+  if (length < shortest || length > 24h) {
+    return fail(Errc::invalid_argument,
+                fmt::format("a name lease must last from {} ms to a day", shortest.count()));
+  }
+  auto claim = registry.claim_with(node, name, length, {});
+  if (!claim) return tl::unexpected(claim.error());
+  try {
+    return LeasedNames(registry, std::move(*claim), length);
+  } catch (const std::system_error& error) {
+    return fail(Errc::system, fmt::format("cannot start a thread: {}", error.what()));
+  }
+}
+
+LeasedNames::LeasedNames(const Registry& registry, NameClaim claim, milliseconds length)
+    : registry_(registry),
+      claim_(std::move(claim)),
+      length_(length),
+      confirmations_(std::make_shared<registry::Confirmations>(
+          registry.etcd_, registry.prefix_, length, registry::renewal_interval(registry.lease_))) {}
+
+// If etcd loses our claim, an earlier holder can go on renewing, and be sure, for two intervals.
+// They also cover the drift between clocks.
+Status LeasedNames::outlast_predecessor(const std::stop_token& stop) const {
+  const auto renewals = registry::kRenewalsToMiss * registry::renewal_interval(registry_.lease_);
+  const Patience patience{stop, claimed_at_ + length_ + renewals};
+  patience.sleep(patience.left());
+  if (stop.stop_requested()) return Patience::stopped();
+  Status held = claim_.status();
+  return held || held.error().code() == Errc::system ? Status() : held;
+}
+
+Result<LeasedNames::Holder> LeasedNames::connect(Node& node, std::string_view name,
+                                                 const CompletionQueue& completions,
+                                                 const std::stop_token& stop) const {
+  const values::Uncancellable uncancellable;
+  if (!confirmations_.usable()) return Birth::refusal();
+  const auto key = registry_.key_of(name);
+  if (!key) return tl::unexpected(key.error());
+  const auto but = [&](Errc code, std::string_view why) {
+    return fail(code, fmt::format("{} is registered, but {}", name, why));
+  };
+
+  Status renewed;
+  bool has_overrun = false;
+  RegionKey last_asked{};
+  nanoseconds give_up_at{};
+  while (true) {
+    const nanoseconds asked_at = values::boot_time();
+    const auto holding = Holding::find(*registry_.etcd_, *key, confirmations_->patience(stop));
+    // A request that overran says nothing of etcd: this process has been stopped.
+    const bool overran = values::boot_time() > asked_at + registry_.etcd_->timeout() + 1s;
+    if (!holding && overran && !std::exchange(has_overrun, true)) continue;
+    if (!holding) return tl::unexpected(holding.error());
+    if (!holding->is_claimed() || !holding->claim) {
+      return but(Errc::peer_failed, "no node has claimed it");
+    }
+    const registry::Claim& claim = *holding->claim;
+    if (claim.transfer_lease != length_) {
+      return but(Errc::invalid_argument,
+                 fmt::format("its name lease is {} ms, and ours {} ms",
+                             claim.transfer_lease.count(), length_.count()));
+    }
+    // After a verdict on a dead holder, only a successor is worth asking.
+    if (std::exchange(last_asked, claim.standing) != claim.standing) {
+      give_up_at = asked_at + kRenewalsToRecover * registry::renewal_interval(claim.length);
+    } else if (!renewed && (renewed.error().code() != Errc::try_again || asked_at >= give_up_at)) {
+      return but(renewed.error().code(), renewed.error().message());
+    }
+    renewed = ask_whether_renewed(node, *holding, length_, stop);
+    if (renewed) {
+      confirmations_->add(name, claim, asked_at);
+      return holding->connect(node, completions).map([&](Endpoint endpoint) {
+        return Holder{std::move(endpoint), claim.standing};
+      });
+    }
+    if (renewed.error().code() == Errc::try_again) Patience{stop}.sleep(kPoll);
+  }
+}
+
+bool LeasedNames::may_begin(std::string_view name, RegionKey standing, nanoseconds asked_at,
+                            Answer answer) const {
+  Reading reading;
+  std::ranges::copy(answer, std::as_writable_bytes(std::span(&reading, 1)).begin());
+  return confirmations_.usable() && has_renewed_within(length_, reading, asked_at) &&
+         confirmations_->covers(name, standing);
+}
+
+void LeasedNames::release() {
+  claim_.release();
+  if (confirmations_.usable()) confirmations_->stop();
+}
+
+}  // namespace stile

@@ -1,0 +1,114 @@
+#include "registry/standing.hpp"
+
+#include <fmt/core.h>
+
+#include "values/boot_time.hpp"
+
+namespace stile::registry {
+
+using namespace std::chrono_literals;
+using std::chrono::nanoseconds;
+
+namespace {
+
+std::string lane_errors(const Node& node, const Address& peer) {
+  std::string errors;
+  for (const EndpointSnapshot& endpoint : node.snapshot().endpoints) {
+    if (endpoint.peer != peer || !errors.empty()) continue;
+    for (std::size_t lane = 0; lane < endpoint.lanes.size(); ++lane) {
+      const std::string& error = endpoint.lanes[lane].last_error;
+      if (!error.empty()) errors += fmt::format("; lane {}: {}", lane, error);
+    }
+  }
+  return errors;
+}
+
+}  // namespace
+
+Standing::Standing(std::shared_ptr<node::RegionTable> regions, nanoseconds window)
+    : regions_(std::move(regions)), window_(window) {
+  publish(0ns, 0ns);
+}
+
+void Standing::publish(nanoseconds sure_at, nanoseconds sure_until) {
+  auto words = std::make_unique<Reading>(Reading{sure_at, sure_until});
+  const auto memory = std::as_writable_bytes(std::span(words.get(), 1)).first(kBytes);
+  auto registration = std::make_shared<node::Registration>(
+      regions_, protocol::RegionView{key_, memory, Rights::read}, nullptr);
+  region_ ? regions_->replace(*registration) : regions_->add(*registration);
+  key_ = registration->key;
+  region_ = Region(std::move(registration));  // Revokes the last, before its words go.
+  words_ = std::move(words);
+}
+
+bool Standing::is_sure() const {
+  return values::boot_time() < words_->sure_until;
+}
+
+void Standing::begin(nanoseconds asked_at) {
+  last_asked_at_ = asked_at;
+  unsure_until_ = 0ns;
+  note_renewal(asked_at);
+}
+
+// Etcd served the last request after it was sent, and this one before now. If so long lies between,
+// it may have been restored meanwhile.
+void Standing::note_answer(nanoseconds asked_at) {
+  if (values::boot_time() >= std::exchange(last_asked_at_, asked_at) + window_) note_lapse();
+}
+
+void Standing::note_lapse() {
+  unsure_until_ = values::boot_time() + window_;
+  publish(words_->sure_at, 0ns);
+}
+
+void Standing::note_renewal(nanoseconds asked_at) {
+  if (asked_at >= unsure_until_) publish(asked_at, asked_at + window_);
+}
+
+void Standing::end() {
+  try {
+    publish(0ns, 0ns);
+  } catch (const std::bad_alloc&) {
+    region_.reset();
+  }
+}
+
+Result<std::optional<Reading>> ask_holder(Node& asker, const Holding& holding,
+                                          const Patience& patience) {
+  Reading reading;  // It outlives the endpoint that writes to it.
+  const CompletionQueue completions;
+  auto connected = holding.connect(asker, completions);
+  if (!connected) return tl::unexpected(connected.error());
+  Endpoint& endpoint = *connected;
+  const Address& peer = endpoint.peer();
+  const auto failure = [&](Errc code, std::string_view why) {
+    return fail(code, fmt::format("peer {}: {}", peer.lanes.front().socket.to_string(), why));
+  };
+  const std::optional<Claim> claim = holding.is_claimed() ? holding.claim : std::nullopt;
+  const std::uint64_t process = claim ? claim->incarnation : peer.incarnation;
+
+  const auto bytes = std::as_writable_bytes(std::span(&reading, 1));
+  std::vector<Get> gets{{bytes.subspan(Standing::kBytes), {kNodeClock.key, 0, process}}};
+  if (claim) gets.push_back({bytes.first(Standing::kBytes), {claim->standing, 0, process}});
+  const std::stop_callback if_the_caller_stops(patience.stop, [&] { endpoint.close(); });
+  const Status issued = endpoint.get(gets, Tag{});
+  const auto done = completions.wait(issued ? patience.left() : 0ns);
+
+  if (patience.stop.stop_requested()) return Patience::stopped();
+  if (!issued) return tl::unexpected(issued.error());
+  if (!done) return failure(Errc::peer_failed, "no answer in time" + lane_errors(asker, peer));
+  const Error error = done->ok() ? Error(Errc::ok) : endpoint.error().value_or(Error(done->code));
+  const bool has_answered = done->ok() || error.code() == Errc::bad_key;
+  if (!has_answered) return tl::unexpected(error);
+  if (process != 0 && endpoint.peer_incarnation() != process) {
+    return failure(Errc::peer_restarted, "another node has its ports");
+  }
+  if (!claim) return std::nullopt;
+  if (!done->ok() || reading.has_ended()) {
+    return failure(Errc::peer_restarted, "it has released the name, or lost it");
+  }
+  return reading;
+}
+
+}  // namespace stile::registry

@@ -1,0 +1,69 @@
+// How sure a holder is of its name, and how peers ask it.
+//
+// Etcd alone cannot be believed: a backup can bring back an entry whose node has been replaced. A
+// restore is an outage, though. So a holder that has been out of touch stays unsure until a
+// successor has had the time to write its own entry again.
+#pragma once
+
+#include <chrono>
+#include <memory>
+
+#include "node/region_table.hpp"
+#include "registry/holding.hpp"
+#include "stile/node.hpp"
+
+namespace stile::registry {
+
+/// A holder's Standing as a peer has read it, followed by the holder's kNodeClock.
+struct Reading {
+  std::chrono::nanoseconds sure_at{};     ///< When it asked for its last renewal while sure.
+  std::chrono::nanoseconds sure_until{};  ///< Zero while it is unsure.
+  std::chrono::nanoseconds now{};
+
+  /// It has released the name, or has learnt of a later claim.
+  [[nodiscard]] bool has_ended() const { return sure_at.count() <= 0; }
+  [[nodiscard]] bool is_sure() const { return !has_ended() && now < sure_until; }
+};
+
+/// The first two words of a Reading, in a region that peers may get. One thread changes it, by
+/// putting new memory under the same key, so that a get never sees half a change.
+class Standing {
+ public:
+  static constexpr std::size_t kBytes = offsetof(Reading, now);
+
+  /// `window` is the time of kRenewalsToMiss renewals.
+  Standing(std::shared_ptr<node::RegionTable> regions, std::chrono::nanoseconds window);
+
+  [[nodiscard]] RegionKey key() const { return key_; }
+  [[nodiscard]] bool is_sure() const;
+
+  // Each `asked_at` is when the request was sent, by values::boot_time().
+
+  /// A new claim is about to be written. It is the latest, so nothing earlier makes it unsure.
+  void begin(std::chrono::nanoseconds asked_at);
+  /// Etcd has answered a request.
+  void note_answer(std::chrono::nanoseconds asked_at);
+  /// The entry was missing or another's, or has only just been written again.
+  void note_lapse();
+  /// The lease has been renewed, and the name is still ours.
+  void note_renewal(std::chrono::nanoseconds asked_at);
+  void end();
+
+ private:
+  void publish(std::chrono::nanoseconds sure_at, std::chrono::nanoseconds sure_until);
+
+  std::shared_ptr<node::RegionTable> regions_;
+  std::unique_ptr<Reading> words_;
+  std::optional<Region> region_;
+  RegionKey key_{};
+  std::chrono::nanoseconds window_;
+  std::chrono::nanoseconds last_asked_at_{};  // Of the requests that were answered.
+  std::chrono::nanoseconds unsure_until_{};
+};
+
+/// Asks the node of a name's entry. It gives `peer_restarted` if another process answers, or if the
+/// claim has ended. A node that was entered by hand has no standing, and need only answer.
+[[nodiscard]] Result<std::optional<Reading>> ask_holder(Node& asker, const Holding& holding,
+                                                        const Patience& patience);
+
+}  // namespace stile::registry

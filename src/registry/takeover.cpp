@@ -1,0 +1,118 @@
+#include "registry/takeover.hpp"
+
+#include <fmt/core.h>
+
+#include "registry/standing.hpp"
+#include "values/text.hpp"
+
+namespace stile::registry {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = Patience::Clock;
+
+constexpr int kMaxElections = 8;
+constexpr auto kPoll = 100ms;
+constexpr auto kLongestWaitForAVacantName = 1min;
+
+/// Etcd tells what is left of a lease in whole seconds, so this has a second's margin.
+Clock::duration time_to_miss_renewals(std::chrono::seconds lease) {
+  return kRenewalsToMiss * renewal_interval(lease) + 1s;
+}
+
+bool is_unrenewed(const LeaseAge& age) {
+  return age.left < 0s || age.granted - age.left > time_to_miss_renewals(age.granted);
+}
+
+// A leader answers from its own memory, and one that has hung may not know that it is deposed. So
+// that a lease is unrenewed is believed only if a quorum shows the same term before and after.
+Result<LeaseAge> age_of(Etcd& etcd, const Entry& entry, const Patience& patience) {
+  std::uint64_t term_before = 0;
+  for (int election = 0; election < kMaxElections; ++election) {
+    auto age = etcd.age(entry.lease, patience);
+    if (!age || !is_unrenewed(*age)) return age;
+    const auto term = etcd.term(entry.key, patience);
+    if (!term) return tl::unexpected(term.error());
+    if (std::exchange(term_before, *term) == *term && age->term == *term) return age;
+  }
+  return fail(Errc::system, "cannot use etcd: its leader keeps changing");
+}
+
+// Watches the lease until it has missed two renewals, or had two. An election looks like one, and
+// a member may tell of that before it tells of the new term.
+Status confirm_unrenewed(Etcd& etcd, const Entry& entry, const Patience& patience) {
+  auto expires_by = Clock::time_point::max();
+  std::uint64_t term = 0;
+  for (int renewals = 0; renewals < 2; patience.sleep(kPoll)) {
+    const auto asked = Clock::now();
+    const auto age = age_of(etcd, entry, patience);
+    if (!age) return tl::unexpected(age.error());
+    if (is_unrenewed(*age)) return {};
+    // Between leaders a lease is said to last for ever.
+    if (std::exchange(term, age->term) != age->term || age->left > 2 * age->granted) {
+      renewals = 0;
+      expires_by = Clock::time_point::max();
+      continue;
+    }
+    // With nothing left it reads as zero until etcd gets round to deleting it.
+    if (age->left > 0s && asked + age->left > expires_by) {
+      ++renewals;
+      expires_by = Clock::time_point::max();
+    }
+    expires_by = std::min(expires_by, Clock::now() + age->left + 1s);
+  }
+  return held_by(entry.key, entry.value, "which this node has not reached, but renews its lease");
+}
+
+// An entry can go while its node is renewing it: a leader of etcd whose disk has stalled revokes
+// every lease as it wakes. So a holder that has not released the name has as long to return as it
+// would take to look dead. A stall of etcd, which holds that one up too, counts for little.
+Status wait_for_return(Etcd& etcd, const std::string& key, const Claim& last,
+                       const Patience& patience) {
+  const auto enough =
+      std::min<Clock::duration>(time_to_miss_renewals(last.length), kLongestWaitForAVacantName);
+  for (Clock::duration waited{}; waited < enough;) {
+    const auto asked_at = Clock::now();
+    const auto holding = Holding::read(etcd, key, patience);
+    if (!holding) return tl::unexpected(holding.error());
+    // The claimant's write is on condition that neither has changed, so it will look again.
+    if (!holding->is_vacant() || !holding->claim) return {};
+    patience.sleep(kPoll);
+    waited += std::min<Clock::duration>(Clock::now() - asked_at, 5 * kPoll);
+  }
+  // A lease lives on if its key is deleted by hand.
+  return confirm_unrenewed(etcd, {key, last.address, last.lease}, patience);
+}
+
+}  // namespace
+
+// It takes two witnesses. A holder that is only cut off from us still renews its lease, and one
+// that is only cut off from etcd still answers.
+Status confirm_free(Etcd& etcd, Node& claimant, const Holding& holding, const Patience& patience) {
+  const Entry& entry = holding.entry;
+  const bool is_own_claim = holding.claim && holding.claim->incarnation == claimant.incarnation();
+  if (holding.is_vacant()) {
+    if (!holding.claim || is_own_claim) return {};
+    return wait_for_return(etcd, entry.key, *holding.claim, patience);
+  }
+  if (holding.is_claimed() && is_own_claim) return {};
+  const auto held = [&](std::string_view which) { return held_by(entry.key, entry.value, which); };
+  if (!holding.address()) return held("which is no node; use another prefix");
+  const auto answer = ask_holder(claimant, holding, patience);
+  if (answer) return held("which is alive");
+  const Errc code = answer.error().code();
+  if (code != Errc::peer_failed && code != Errc::peer_restarted) {
+    return tl::unexpected(answer.error());
+  }
+  if (entry.lease == LeaseId::none) return held("with no lease; delete the key");
+  return confirm_unrenewed(etcd, entry, patience);
+}
+
+tl::unexpected<Error> held_by(const std::string& key, std::string_view address,
+                              std::string_view which) {
+  const std::string first_lane = values::quote(address.substr(0, address.find_first_of(",@")));
+  return fail(Errc::access_denied,
+              fmt::format("{} in etcd is held by {}, {}", key, first_lane, which));
+}
+
+}  // namespace stile::registry
