@@ -175,7 +175,7 @@ TEST(values_that_make_no_sense_are_refused_and_leave_null_behind) {
   REFUSED(stile_node_register(p->origin, p->inbox, 0, STILE_RIGHTS_ALL, NULL, &region), "one byte");
   REFUSED(stile_node_connect(p->origin, "nowhere", NULL, &endpoint), "nowhere");
   assert_null(endpoint);
-  REFUSED(stile_handle_parse("nothing", &handle), "nothing");
+  REFUSED(stile_handle_parse("nothing", &handle), "KEY:SIZE:RIGHTS");
   REFUSED(stile_handle_format((stile_handle){1, 1, 257}, &text), "rights");
   REFUSED(stile_address_format(&(stile_address){STILE_MAX_LANES + 1}, &text), "lane_count");
   REFUSED(stile_address_format(&(stile_address){1}, &text), "port 0");
