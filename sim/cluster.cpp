@@ -6,7 +6,7 @@ namespace stile::sim {
 
 Cluster::Cluster(World& world)
     : world_(world), random_(world.random), keys_(world.scenario), network_(world) {
-  targets.emplace_back(world, keys_, 1);
+  succeed(start_target());
   while (machines.size() < world.scenario.hosts) machines.emplace_back(world, machines.size());
   for (std::size_t index = 0; index < world.scenario.origins; ++index) {
     origins.emplace_back(world, machines[index % machines.size()], network_, keys_, index,
@@ -15,12 +15,16 @@ Cluster::Cluster(World& world)
   }
 }
 
-Task* Cluster::accept(Socket& socket, OriginNode& origin) {
+OriginNode::Answerer Cluster::accept(Socket& socket, OriginNode& origin) {
   if (world_.now() >= std::max(down_until_, network_.conditions[socket.lane()].refused_until)) {
-    return &targets.back().accept(socket, origin.index, origin.ledger);
+    const bool diverted = world_.now() < liar_.until && socket.lane() == liar_.lane;
+    TargetNode& target = diverted ? *liar_.node : *holder_;
+    if (diverted) origin.ledger.excuse_restart();
+    origin.ledger.note_process(target.memory.owner);
+    return {&target.accept(socket, origin.index, origin.ledger), protocol::Incarnation{target.memory.owner}};
   }
   socket.close();
-  return nullptr;
+  return {};
 }
 
 void Cluster::strike(Fault fault) {
@@ -29,7 +33,7 @@ void Cluster::strike(Fault fault) {
   const Duration longest = world_.scenario.longest_fault;
   const Duration span = random_.spread(random_.one_in(2) ? longest / 4 : 100us, longest);
   OriginNode& origin = origins[random_.below(origins.size())];
-  TargetNode& target = targets.back();
+  TargetNode& target = *holder_;
 
   if (fault == Fault::outage || fault == Fault::blackout || fault == Fault::narrowing) {
     impair_lanes(fault, span);
@@ -39,6 +43,10 @@ void Cluster::strike(Fault fault) {
     target.sever_a_connection();
   } else if (fault == Fault::crash) {
     crash(random_.one_in(2) ? 0ns : span);
+  } else if (fault == Fault::takeover) {
+    take_over(span);
+  } else if (fault == Fault::liar) {
+    lie(span);
   } else if (fault == Fault::forget) {
     to_forget_ = &origin;
   } else if (fault == Fault::revoke) {
@@ -143,14 +151,13 @@ void Cluster::crash(Duration down) {
   world_.trace("fault: the target crashes, and is back in {} us", down / 1us);
   world_.impair(down);
   down_until_ = world_.now() + down;
-  targets.back().crash(random_.one_in(3));
+  holder_->crash(random_.one_in(3));
   if (random_.one_in(4)) keys_.replace(0);
-  targets.emplace_back(world_, keys_, targets.size() + 1);
-  for (OriginNode& origin : origins) origin.ledger.excuse_restart();
+  succeed(start_target());
 }
 
 void Cluster::follow_up() {
-  if (to_forget_ == nullptr || !targets.back().forget(to_forget_->index)) return;
+  if (to_forget_ == nullptr || !holder_->forget(to_forget_->index)) return;
   OriginNode& origin = *std::exchange(to_forget_, nullptr);
   world_.trace("fault: the target forgets origin {}", origin.index);
   STILE_RARE_IF(!origin.engaged(), "cluster: idle session forgotten");
@@ -161,7 +168,7 @@ void Cluster::revoke() {
   const std::size_t region = random_.below(world_.scenario.regions.size());
   world_.trace("fault: key {:x} is revoked", protocol::raw(keys_[region]));
   keys_.replace(region);
-  targets.back().memory.rekey(keys_[region]);
+  holder_->memory.rekey(keys_[region]);
 }
 
 // A sender stops in the middle of a train. To the others a frozen one is as good as dead. It is no

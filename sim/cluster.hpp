@@ -22,13 +22,16 @@ class Cluster {
   void thaw();
   [[nodiscard]] bool is_frozen(std::size_t origin) const { return frozen_ && origin == 0; }
 
+  /// The process that has the target's addresses.
+  [[nodiscard]] TargetNode& holder() const { return *holder_; }
+
   std::deque<Machine> machines;    ///< Those of the origins.
-  std::deque<TargetNode> targets;  ///< Every process that the target has had. The last is alive.
+  std::deque<TargetNode> targets;  ///< Every process that the target has had.
   std::deque<OriginNode> origins;
   std::deque<Application> applications;
 
  private:
-  Task* accept(Socket& socket, OriginNode& origin);
+  OriginNode::Answerer accept(Socket& socket, OriginNode& origin);
   void impair_lanes(Fault fault, Duration span);
   void eclipse();
   void deafen_target(Duration span);
@@ -37,10 +40,24 @@ class Cluster {
   void desert(OriginNode& origin);
   void meddle(OriginNode& origin, Fault fault, Duration span);
 
+  // cluster_identity.cpp
+  TargetNode& start_target();
+  void succeed(TargetNode& successor);
+  void take_over(Duration span);
+  void lie(Duration span);
+
+  struct Liar {
+    TargetNode* node = nullptr;
+    std::size_t lane = 0;
+    Instant until{};
+  };
+
   World& world_;
   Random& random_;
   Keys keys_;
   Network network_;
+  TargetNode* holder_ = nullptr;
+  Liar liar_;
   Instant down_until_{};
   OriginNode* to_forget_ = nullptr;
   bool frozen_ = false;

@@ -209,6 +209,8 @@ void DeadlineChecker::peer_failed(Instant last_progress) {
 }
 
 void DeadlineChecker::standing_still(Instant moved_at) {
+  // There TCP alone can take that long, and no lane would do better.
+  if (world_.scenario.weather == Weather::crawl) return;
   const Duration limit = longest_standstill(world_, moved_at);
   // Each new fault may strike the very connection that the work has just moved to.
   const Instant since =

@@ -14,9 +14,10 @@ constexpr std::size_t kSpareTransfers = 64;
 
 }  // namespace
 
-Ledger::Ledger(World& world, const Keys& keys, std::size_t origin)
+Ledger::Ledger(World& world, const Keys& keys, Machine& machine, std::size_t origin)
     : world_(world),
       keys_(keys),
+      machine_(machine),
       origin_(origin),
       pieces_(kFirst),
       stretches_{{.first = kFirst, .applied_below = kFirst}},
@@ -45,6 +46,7 @@ protocol::Request Ledger::issue(protocol::Request request) {
     Piece piece{request, calls_.size(), request.release ? first : epoch_, contents.data() + done};
     piece.request.length = std::min(piece_bytes, request.length - done);
     piece.request.local += done;
+    piece.resets = machine_.resets;
     if (transfer) piece.request.operand = request.length - done - piece.request.length;
     piece.request.at.offset += std::min(done, UINT64_MAX - request.at.offset);
     pieces_.push_back(std::move(piece));

@@ -5,18 +5,20 @@
 // told that one has touched memory, it looks at the bytes.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "protocol/origin.hpp"
+#include "sim/machine.hpp"
 #include "sim/memory.hpp"
 
 namespace stile::sim {
 
 class Ledger {
  public:
-  Ledger(World& world, const Keys& keys, std::size_t origin);
+  Ledger(World& world, const Keys& keys, Machine& machine, std::size_t origin);
 
   // ledger.cpp: what the application does.
   /// Gives the request a buffer and a tag. Buffers are never used twice.
@@ -32,8 +34,14 @@ class Ledger {
   // ledger_memory.cpp: what the target does.
   /// `bytes` of `memory` were just read or written, reputedly for this piece.
   void touched(Memory& memory, protocol::Sequence sequence, Bytes bytes);
+
+  // ledger_identity.cpp: which process does what, and when.
+  /// A dial has reached it, or a handle names it.
+  void note_process(std::uint64_t incarnation);
   /// A read is about to bring whatever has arrived of these straight to their places.
   void exposed(protocol::Range puts);
+  /// That read has returned.
+  void withdrawn(protocol::Range puts);
 
   // ledger_outcomes.cpp: what the origin says.
   void failed(const protocol::Origin::Failure& failure);
@@ -77,6 +85,8 @@ class Ledger {
     /// What a fetch found, or the hash of each reading of a get that was in order.
     std::vector<std::uint64_t> results;
     bool exposed = false;  // A read has been aimed at a put's place in the region.
+    bool in_mid_copy = false;  // It still is, and began before a reset had ended the put.
+    std::size_t resets = 0;  // Its machine's, when it was issued.
     bool landed = false;   // Some of a get's reply is in the caller's buffer.
   };
 
@@ -90,10 +100,16 @@ class Ledger {
     std::size_t rejected = SIZE_MAX;
     std::size_t doubtful_put = SIZE_MAX;  // The first that reported peer_failed.
     bool error_reported = false;
+    std::uint64_t process = 0;  // The first that it has reached or named.
+    bool has_several = false;
+    std::size_t ended_by = SIZE_MAX;  // Which of its machine's resets.
   };
 
   OptionalTag record_call(bool tagged);
   [[nodiscard]] bool check_allowed(Memory& memory, std::size_t number);
+  void seal(std::size_t stretch);
+  void check_reset(std::size_t index, std::uint64_t answerer);
+  void check_process(Memory& memory, std::size_t number);
   void check_put(std::size_t number, std::size_t offset, Bytes bytes, MutableBytes shadow);
   void check_atomic(std::size_t number, Bytes word, MutableBytes shadow);
   void check_rejection(const protocol::Request& rejected, Errc code);
@@ -109,6 +125,7 @@ class Ledger {
 
   World& world_;
   const Keys& keys_;
+  Machine& machine_;
   const std::size_t origin_;
 
   std::vector<Call> calls_;
@@ -118,6 +135,7 @@ class Ledger {
   std::size_t retired_ = 0;
   std::size_t succeeded_below_ = 0;  // The caller has been told that these pieces are applied,
   std::size_t sealed_below_ = 0;     // and that these are from before a reset.
+  std::map<std::uint64_t, std::size_t> sealed_at_;  // The same, as each process knows it.
   bool restart_excused_ = false;
   Instant moved_at_{};
   std::vector<Duration> train_times_;

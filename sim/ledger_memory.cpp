@@ -60,14 +60,9 @@ void Ledger::touched(Memory& memory, protocol::Sequence sequence, Bytes bytes) {
   }
 
   stretch.overtaken_below = std::max(stretch.overtaken_below, piece.barrier);
-  sealed_below_ = std::max(sealed_below_, stretch.first);
   while (stretch.applied_below < pieces_.size() && pieces_[stretch.applied_below].applied) {
     ++stretch.applied_below;
   }
-}
-
-void Ledger::exposed(protocol::Range puts) {
-  for (auto put = puts.begin; put < puts.end; ++put) pieces_.at(protocol::raw(put)).exposed = true;
 }
 
 bool Ledger::check_allowed(Memory& memory, std::size_t number) {
@@ -77,15 +72,11 @@ bool Ledger::check_allowed(Memory& memory, std::size_t number) {
   }
   const Piece& piece = pieces_[number];
   const Call& call = calls_[piece.call];
-  Stretch& stretch = stretches_[call.stretch];
-  if (stretch.memory == nullptr) stretch.memory = &memory;
+  const Stretch& stretch = stretches_[call.stretch];
   STILE_RARE_IF(piece.call < retired_ && number >= succeeded_below_,
                 "ledger: operation lands after its error");
 
-  world_.require(stretch.memory == &memory, Checker::death,
-                 "#{} reached the process that replaced its target", number);
-  world_.require(number >= sealed_below_, Checker::doubt_ends,
-                 "#{} touched memory after a later reset had taken effect", number);
+  check_process(memory, number);
   world_.require(!call.in_vain, Checker::error_sticks,
                  "#{} touched memory, though it was issued after an error had stuck", number);
   world_.require(piece.barrier <= stretch.rejected, Checker::error_sticks,

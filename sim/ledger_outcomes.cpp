@@ -77,7 +77,8 @@ void Ledger::check_success(std::size_t index, const Completion* completion) {
   world_.require(call.pieces_end <= stretch.applied_below, Checker::completion,
                  "call {} succeeded, and #{} is not applied", index, stretch.applied_below);
   succeeded_below_ = call.pieces_end;
-  sealed_below_ = std::max(sealed_below_, stretch.first);
+  seal(call.stretch);
+  //RESET
 
   for (std::size_t number = first_piece(index); number < call.pieces_end; ++number) {
     const Piece& piece = pieces_[number];

@@ -10,6 +10,7 @@ struct Machine {
 
   const std::size_t index;
   const LocalClock clock;
+  std::size_t resets = 0;  ///< How many of its endpoints' are known to have succeeded.
 };
 
 }  // namespace stile::sim

@@ -23,6 +23,8 @@ class Keys {
   [[nodiscard]] static RegionKey bogus() { return RegionKey{0}; }
   [[nodiscard]] static std::size_t region_of(RegionKey key) { return protocol::raw(key) & 0xffU; }
 
+  std::uint64_t owner = 1;  ///< The process that has the target's addresses.
+
  private:
   std::vector<RegionKey> current_;
   std::uint64_t drawn_ = 0;
@@ -33,7 +35,7 @@ class Keys {
 
 class Memory final : public protocol::Regions {
  public:
-  Memory(World& world, const Keys& keys);
+  Memory(World& world, const Keys& keys, std::uint64_t its_owner);
 
   /// Registers the key, and revokes the one that its region had. As in the node,
   /// the revocation is over when its last pin has gone.
@@ -52,6 +54,10 @@ class Memory final : public protocol::Regions {
   void check_against_shadow();
   /// For when no thread is inside a read or a copy.
   void check_unpinned();
+
+  const std::uint64_t owner;
+  /// For each machine, the most Machine::resets that any work which has landed here came after.
+  std::vector<std::size_t> resets_seen;
 
  private:
   struct Registration : protocol::RegionView {

@@ -60,6 +60,8 @@ class Socket final : public Actor, Flow::Ends {
   void sever();
   /// Stalls at the next byte to be read, as if those after it had not arrived yet.
   void stall();
+  /// Nothing more arrives until then.
+  void hold_until(Instant until) { stalled_until_ = std::max(stalled_until_, until); }
   /// Ends a stall now. False if there is none.
   bool unstall();
 

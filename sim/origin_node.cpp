@@ -48,7 +48,7 @@ class OriginNode::Outbound final : public Task {
   /// Something will happen on this connection without the help of the origin's timer.
   [[nodiscard]] bool in_motion() const {
     return due() != kNever || (socket_ != nullptr && socket_->in_motion()) ||
-           (far_end_ != nullptr && far_end_->due() != kNever);
+           (far_end_.task != nullptr && far_end_.task->due() != kNever);
   }
 
   /// For how long a question has been waiting for this thread.
@@ -86,6 +86,8 @@ class OriginNode::Outbound final : public Task {
       }
       if (socket_->established()) {
         std::span<const Bytes> slices;
+        // The node would turn most strangers away here. No promise may depend on that.
+        channel_.proved = far_end_.process;
         origin_.set_spare_threads(world_.spare_threads());
         if (channel_.state == protocol::OriginChannel::State::dialling)
           node_.deadline_checker_.greeted();
@@ -288,7 +290,7 @@ class OriginNode::Outbound final : public Task {
   protocol::Origin& origin_;
   protocol::OriginChannel& channel_;
   Socket* socket_ = nullptr;
-  const Task* far_end_ = nullptr;
+  Answerer far_end_;
   Instant called_at_ = kNever;
   Instant writing_since_ = kNever;  // When the write that is under way was called for.
   Instant burst_at_{};
@@ -305,7 +307,7 @@ OriginNode::OriginNode(World& world, Machine& machine, Network& network, const K
                        std::size_t its_index, Accept accept)
     : index(its_index),
       process(world),
-      ledger(world, keys, index),
+      ledger(world, keys, machine, index),
       world_(world),
       machine_(machine),
       clock_(machine.clock),

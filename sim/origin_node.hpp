@@ -18,8 +18,12 @@ namespace stile::sim {
 
 class OriginNode {
  public:
-  /// Hands a connection's far end to the target, and gives the task that serves it, if any.
-  using Accept = std::function<Task*(Socket&, OriginNode&)>;
+  struct Answerer {
+    const Task* task = nullptr;  ///< That serves the connection, if any.
+    protocol::Incarnation process{};
+  };
+  /// Hands a connection's far end to the target.
+  using Accept = std::function<Answerer(Socket&, OriginNode&)>;
 
   OriginNode(World& world, Machine& machine, Network& network, const Keys& keys,
              std::size_t its_index, Accept accept);

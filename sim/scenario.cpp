@@ -163,6 +163,23 @@ void plan_deafness(Scenario& scenario, Random& random) {
   scenario.strike_odds = static_cast<unsigned>(random.spread(8, 1000));
 }
 
+// Endpoints share machines, and some threads stop for longer than a write takes to expire.
+void plan_takeovers(Scenario& scenario, Random& random) {
+  scenario.origins = random.between(1, 3);
+  scenario.hosts = random.one_in(4) ? scenario.origins : 1;
+  scenario.faults = {Fault::takeover, Fault::takeover, Fault::reset};
+  for (const Fault fault : {Fault::liar, Fault::pause, Fault::outage, Fault::forget}) {
+    if (random.one_in(3)) scenario.faults.push_back(fault);
+  }
+  scenario.strikes = random.spread(2, 30);
+  scenario.longest_fault = random.pick<Duration>({30ms, 2500ms, 6s, 6s});
+  scenario.longest_think = random.pick<Duration>({1ms, 30ms, 1s});
+  if (random.one_in(2)) {
+    scenario.long_delay_odds = random.pick({100, 500});
+    scenario.longest_delay = 6s;
+  }
+}
+
 protocol::Ration draw_ration(Random& random) {
   return {.one_lane = !random.one_in(4),
           .while_unheard = random.pick<std::uint8_t>({0, 1, 1, 2, 5})};
@@ -243,6 +260,7 @@ Scenario Scenario::draw(Weather weather, Random& random) {
     draw_faults_for_links(scenario, random);
   if (weather == Weather::port || weather == Weather::rails) plan_lane_faults(scenario, random);
   if (weather == Weather::pull) plan_pulls(scenario, random);
+  if (weather == Weather::crawl) plan_crawl(scenario, random);
   if (scenario.links) {
     scenario.spare_threads = 16;
     return scenario;
@@ -260,6 +278,7 @@ Scenario Scenario::draw(Weather weather, Random& random) {
   } else {
     draw_faults(scenario, random);
   }
+  if (weather == Weather::takeover) plan_takeovers(scenario, random);
   if (weather == Weather::rationed) scenario.ration = draw_ration(random);
   if ((weather == Weather::stormy || weather == Weather::rationed) && random.one_in(8))
     plan_blackout(scenario, random);

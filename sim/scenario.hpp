@@ -44,11 +44,14 @@ enum class Weather : std::uint8_t {
   // These two have no links. A handshake has its full length in them.
   rationed,  ///< Stormy, and the origins are short of descriptors.
   eclipse,  ///< Every lane goes dark, and one is back near the deadline. They may be long, or many.
+  // One seed in so many runs one of these two as well as its own.
+  takeover,  ///< Stormy, and other processes get the target's addresses while it lives.
+  crawl,  ///< A link so slow that work takes longer to arrive than its deadline allows.
 };
 
 inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
     {"calm", "slow", "stormy", "deaf", "congested", "uneven", "unruly", "gridlock", "port", "rails",
-     "pull", "convoy", "lockstep", "siege", "assault", "rationed", "eclipse"});
+     "pull", "convoy", "lockstep", "siege", "assault", "rationed", "eclipse", "takeover", "crawl"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
@@ -70,6 +73,9 @@ enum class Fault : std::uint8_t {
   desertion,  ///< A sender stalls or freezes in the middle of a train.
   // Only in an eclipse.
   eclipse,
+  // Only in a takeover.
+  takeover,  ///< A new process has the target's addresses, or an earlier one has them again.
+  liar,  ///< For a while one lane leads to another process, which takes any work.
 };
 
 /// A field named `_odds` is the N of "one time in N", and zero for never.
@@ -137,7 +143,7 @@ struct Scenario {
   [[nodiscard]] std::size_t lanes() const { return fallbacks.size(); }
   [[nodiscard]] bool is_stormy() const {
     return weather == Weather::stormy || weather == Weather::deaf || weather == Weather::gridlock ||
-           weather == Weather::assault || has_full_handshakes();
+           weather == Weather::assault || weather == Weather::takeover || has_full_handshakes();
   }
   /// The target speaks a round trip after TCP has connected. Otherwise that step is left out.
   [[nodiscard]] bool has_full_handshakes() const {

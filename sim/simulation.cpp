@@ -72,7 +72,7 @@ class Simulation {
 
  private:
   bool step() {
-    if (++steps_ % 512 == 0) cluster_.targets.back().memory.check_against_shadow();
+    if (++steps_ % 512 == 0) cluster_.holder().memory.check_against_shadow();
     world_.require(steps_ < kMaxSteps, Checker::liveness, "the run never ends");
     return !world_.violation && world_.clock.step();
   }

@@ -120,7 +120,11 @@ class TargetNode::Inbound final : public Task, Witness {
     hello_bytes_ += count;
     if (hello_bytes_ < hello_.size()) return false;
 
-    const wire::Hello hello = wire::decode_hello(hello_).value();
+    wire::Hello hello = wire::decode_hello(hello_).value();
+    if (node_.lies) {
+      hello.incarnation = protocol::Incarnation::unknown;
+      hello.session = protocol::SessionId::unknown;
+    }
     target_ = &node_.session(origin_);
     attempt([&] { channel_ = &target().handle_hello(hello); });
     if (ran_out_) {
@@ -172,6 +176,7 @@ class TargetNode::Inbound final : public Task, Witness {
   void end_read(std::size_t count, Instant returned_at) {
     if (count > 0) trace("has read {}", count);
     --node_.calls_under_way_;
+    ledger_.withdrawn(channel_->writing);
     attempt([&] { target().end_read(*channel_, count, returned_at); });
     world_.require(target_->counters().connections_refused == 0, Checker::spurious,
                    "the target took one of the origin's frames for malformed");
@@ -202,6 +207,7 @@ class TargetNode::Inbound final : public Task, Witness {
   void detach() {
     trace("is {}", channel_->is_closed() ? "closed" : "lost");
     if (channel_->reading) --node_.calls_under_way_;
+    ledger_.withdrawn(channel_->writing);
     node_.shortage_.forbid_allocation(
         [&] { target().handle_closed(*channel_, node_.clock_.now()); });
     pass_on_wakeups();
@@ -270,7 +276,7 @@ class TargetNode::Inbound final : public Task, Witness {
 
 TargetNode::TargetNode(World& world, const Keys& keys, std::uint64_t incarnation)
     : process(world),
-      memory(world, keys),
+      memory(world, keys, incarnation),
       world_(world),
       clock_(world),
       incarnation_(protocol::Incarnation{incarnation}),
@@ -308,6 +314,10 @@ void TargetNode::crash(bool silently) {
   for (const auto& connection : connections_) {
     if (!silently && !connection->finished()) connection->socket.close();
   }
+}
+
+void TargetNode::cut_off(Instant until) {
+  for (const auto& connection : connections_) connection->socket.hold_until(until);
 }
 
 bool TargetNode::forget(std::size_t origin) {

@@ -27,6 +27,8 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets {
 
   /// Its host may say that the connections are gone, or go down with it.
   void crash(bool silently);
+  /// Its connections bring it nothing until then.
+  void cut_off(Instant until);
   /// False if the session is in use, or there is none.
   bool forget(std::size_t origin);
   /// If it is idle, or has operations held.
@@ -41,6 +43,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets {
   Process process;
   Memory memory;
   Handlers handlers;
+  bool lies = false;  ///< It welcomes any hello, whichever process and session that names.
 
  private:
   class Inbound;

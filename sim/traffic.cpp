@@ -134,6 +134,19 @@ void plan_siege(Scenario& scenario, Random& random) {
   size_buffers(scenario);
 }
 
+void plan_crawl(Scenario& scenario, Random& random) {
+  Links& links = draw_links(scenario, random);
+  scenario.hosts = scenario.origins = random.pick({1, 1, 2});
+  scenario.routes.fill(1);
+  links.target_bytes_per_second = from_mbit(random.pick({1, 2, 4, 8}));
+  links.origin_bytes_per_second = links.target_bytes_per_second * random.pick({1, 100});
+  links.queue = random.pick<Duration>({100ms, 400ms});
+  links.shortest_timeout = 200ms;
+  for (std::size_t origin = 0; origin < scenario.origins; ++origin)
+    scenario.trains.push_back({.origin = origin, .blocks = 1});
+  size_buffers(scenario);
+}
+
 void plan_uneven_lanes(Scenario& scenario, Random& random) {
   Links& links = draw_links(scenario, random);
   scenario.hosts = scenario.origins = 1;

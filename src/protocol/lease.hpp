@@ -1,0 +1,68 @@
+// A target may change memory for an origin only until a deadline that the origin keeps putting off.
+// So once the origin stops, it knows when that process will begin no more writes, without hearing
+// from it. Deadlines are in the target's own clock, one that counts time spent suspended.
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/tuning.hpp"
+
+namespace stile::protocol {
+
+/// The origin's end, for one session.
+class LeaseGrantor {
+ public:
+  /// Leaves room for any sum here, whatever a target says.
+  [[nodiscard]] static bool is_plausible(Duration reading) {
+    return reading >= 0ns && reading < Duration::max() / 4;
+  }
+
+  /// The target's clock has shown this, at some time before now.
+  void handle_clock(Duration reading, Instant now);
+  /// The deadline for a frame that is composed now. Zero if the target's clock is unknown.
+  [[nodiscard]] Duration grant(Instant now);
+  /// By then the target's clock has passed every deadline that was granted.
+  [[nodiscard]] Instant expires_at() const;
+
+  /// An acknowledgement says whether the lease is running out. True if it has said so for long:
+  /// later deadlines are stuck behind the work, and one had better go by a new connection.
+  [[nodiscard]] bool needs_renewal(bool running_out, Instant now);
+  /// Work has been on its way for so long. For a while, deadlines allow for that.
+  void allow_for(Duration queueing, Instant now);
+
+ private:
+  Duration reading_{};  // The one that gives the best lower bound.
+  Instant read_at_ = kNever;
+  Duration granted_{};
+  Duration queueing_{};
+  Instant queueing_until_{};
+  Instant renew_at_ = kNever;
+};
+
+/// The target's CLOCK_BOOTTIME.
+class BootClock {
+ public:
+  [[nodiscard]] virtual Duration boot_time() = 0;
+
+ protected:
+  ~BootClock() = default;
+};
+
+/// The target's end, for one era of one session.
+class Lease {
+ public:
+  /// Ahead of each turn at applying operations. The answers below are as of then.
+  void read(BootClock& clock) { time_ = clock.boot_time(); }
+  void extend_to(Duration deadline) { deadline_ = std::max(deadline_, deadline); }
+  void end() { deadline_ = {}; }
+
+  [[nodiscard]] Duration time() const { return time_; }
+  [[nodiscard]] bool has_expired() const { return time_ >= deadline_; }
+  [[nodiscard]] bool is_running_out() const { return time_ + kLeaseTerm / 2 >= deadline_; }
+
+ private:
+  Duration time_{};
+  Duration deadline_{};
+};
+
+}  // namespace stile::protocol

@@ -1,0 +1,107 @@
+// Which process an endpoint's work belongs to, and how its doubt ends when another answers a reset.
+// Nothing here guesses whether a process is dead: one that is cut off looks the same.
+#include <algorithm>
+#include <utility>
+
+#include "protocol/markers.hpp"
+#include "protocol/origin.hpp"
+
+namespace stile::protocol {
+
+// Whoever answered a bare reset has no claim on work that names another.
+void Origin::note_owner(Incarnation owner, Sequence first) {
+  const bool is_first = !std::exchange(has_work_, true);
+  if (owner == Incarnation::unknown || owner == owner_) return;
+  if (owner_ != Incarnation::unknown) return refuse_unsent(first);
+  owner_ = owner;
+  owned_from_ = first;
+  const auto is_another = [&](Incarnation met) {
+    return met != Incarnation::unknown && met != owner;
+  };
+  const auto reaches_another = [&](const auto& each) {
+    return !each->is_closed() && is_another(each->proved);
+  };
+  if (is_first &&
+      (is_another(incarnation_) || std::ranges::any_of(paths_.channels(), reaches_another))) {
+    STILE_RARE("origin: seeks the owner of its first handle");
+    incarnation_ = Incarnation::unknown;
+    leave_session();
+  }
+  check_owner();
+}
+
+void Origin::check_owner() {
+  if (is_bound() && owner_ != Incarnation::unknown && owner_ != incarnation_)
+    refuse_unsent(owned_from_);
+}
+
+// As after the target's own rejection, nothing from there on leaves.
+void Origin::refuse_unsent(Sequence sequence) {
+  if (sequence >= rejected_) return;
+  STILE_RARE("origin: a handle is another process's");
+  rejected_ = sequence;
+  rejection_ = Errc::bad_key;
+}
+
+// What was issued before a rejected operation still gets its true outcome, and so does a reset.
+void Origin::fail_if_rejected() {
+  if (failure_ || queue_.floor() != rejected_ || queue_.is_resetting()) return;
+  queue_.cut(rejected_ + 1);
+  fail({.code = rejection_, .rejected = queue_[rejected_], .unsent = rejected_ >= unsent_},
+       Errc::cancelled);
+}
+
+void Origin::handle_replaced() {
+  if (failure_ || !queue_.waiting()) return;
+  if (!is_bound() && owner_ != Incarnation::unknown && owner_ != last_met_)
+    refuse_unsent(owned_from_);
+  fail_if_rejected();
+  if (!failure_) fail({.code = Errc::peer_restarted}, Errc::peer_restarted);
+  retire();
+}
+
+void Origin::fail_unanswered() {
+  if (successor_answered_) return handle_replaced();
+  fail({.code = Errc::peer_failed}, Errc::peer_failed);
+}
+
+bool Origin::has_a_write_out() const {
+  for (Sequence at = queue_.floor(); at < unsent_; ++at) {
+    if (queue_[at].opcode != wire::Opcode::get && !queue_.is_settled(at)) return true;
+  }
+  return false;
+}
+
+// The old process's welcome says that nothing earlier lands there. Another's cannot. The debt comes
+// first, so that no work which follows the reset's completion can miss it.
+void Origin::acknowledge_reset(Instant now) {
+  const Doubt doubt = std::exchange(doubt_, {});
+  if (doubt.process != Incarnation::unknown && doubt.process != incarnation_) {
+    STILE_RARE("origin: another process answers a reset, with writes in doubt");
+    debts_.add(doubt.process);
+    all_expired_at_ = std::max(all_expired_at_, doubt.expires_at);
+  }
+  queue_.acknowledge_reset(incarnation_, all_expired_at_);
+  queue_.release_resets(now);
+}
+
+// Its welcome was written before a debt to that process, and so says nothing of the debt's copies.
+bool Origin::predates_a_debt(OriginChannel& channel) const {
+  if (channel.debts_seen == debts_.count()) return false;
+  const Debts::Statement owed = debts_.statement(incarnation_);
+  return std::exchange(channel.debts_seen, owed.count) < owed.cutoff;
+}
+
+// On a slow path every connection may be seconds deep in payload, with its probe at the back.
+void Origin::renew_lease(LaneId lane, Instant now) {
+  if (!has_a_write_out()) return;
+  STILE_RARE("origin: renews its lease by a new connection");
+  Instant since = stuck_since();
+  for (const auto& channel : paths_.channels()) {
+    if (!channel->flights.empty()) since = std::min(since, channel->flights.front().composed_at);
+  }
+  lease_.allow_for(now - std::min(now, since), now);
+  paths_.add_channel(lane, Generation::none, now).is_renewal = true;
+}
+
+}  // namespace stile::protocol
