@@ -43,7 +43,7 @@ class Attack {
       serve_wakeups();
       take_completions();
     }
-    origin_.cancel();
+    origin_.close();
     while (!connections_.empty()) hang_up(connections_.front());
     take_completions();
     STILE_CHECK(completed_ == buffers_.size() && origin_.idle());
@@ -248,7 +248,8 @@ class Attack {
   Input input_;
   std::deque<GuardedMemory> buffers_;
   std::size_t completed_ = 0;
-  Origin origin_{EndpointId{1}, {false, false, true}, kTuning};
+  Debts debts_;
+  Origin origin_{EndpointId{1}, {false, false, true}, kTuning, debts_};
   std::list<Connection> connections_;
   Instant now_{1h};
 };

@@ -101,7 +101,7 @@ struct Connection {
   [[nodiscard]] bool in_call() const { return !slices.empty() || !copies.empty(); }
 };
 
-class Attack final : Sockets {
+class Attack final : Sockets, BootClock {
  public:
   explicit Attack(Input input) : input_(input) {}
 
@@ -120,6 +120,8 @@ class Attack final : Sockets {
   std::size_t unread_bytes(const TargetChannel& channel) override {
     return channel.driver == nullptr ? 0 : static_cast<Connection*>(channel.driver)->unread.size();
   }
+
+  Duration boot_time() override { return now_.time_since_epoch(); }
 
   void act(Connection& connection) {
     switch (input_.below(18)) {
@@ -301,7 +303,7 @@ class Attack final : Sockets {
   Input input_;
   Memory memory_;
   Handlers handlers_{kTuning.credit_bytes};
-  Target target_{{kIncarnation, memory_, memory_, *this, handlers_}, kSession, kTuning};
+  Target target_{{kIncarnation, memory_, memory_, *this, handlers_, *this}, kSession, kTuning};
   std::list<Connection> connections_;
   Instant now_{1h};
   std::set<Sequence> numbers_sent_;

@@ -143,7 +143,18 @@ RegionKey Application::draw_key() {
   return keys_[restricted && !random_.one_in(scenario_.mistake_odds / 4) ? 0 : region];
 }
 
+// Its handles are mostly the present ones, or were. Some are typed, and some are anybody's.
+std::uint64_t Application::draw_owner() {
+  if (careful_) return keys_.owner;
+  if (issued_ == 0 || random_.one_in(20)) {
+    owner_ = random_.pick<std::uint64_t>(
+        {0, 0, keys_.owner, keys_.owner, keys_.owner, random_.between(1, 3)});
+  }
+  return owner_;
+}
+
 void Application::issue(Request request) {
+  if (scenario_.weather == Weather::takeover) request.at.owner = draw_owner();
   if (!careful_ && random_.one_in(scenario_.mistake_odds)) {
     if (random_.one_in(3)) {
       request.at.key = Keys::bogus();

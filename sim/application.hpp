@@ -26,6 +26,7 @@ class Application final : public Task {
   [[nodiscard]] protocol::Request draw_transfer(protocol::wire::Opcode opcode);
   [[nodiscard]] protocol::Request draw_atomic();
   [[nodiscard]] RegionKey draw_key();
+  [[nodiscard]] std::uint64_t draw_owner();
   void issue(protocol::Request request);
 
   const Scenario& scenario_;
@@ -33,6 +34,7 @@ class Application final : public Task {
   const Keys& keys_;
   OriginNode& node_;
   std::size_t issued_ = 0;
+  std::uint64_t owner_ = 0;  // Of the handles that it has.
   bool careful_ = false;
   bool draining_ = false;
   bool resting_ = false;

@@ -21,7 +21,8 @@ OriginNode::Answerer Cluster::accept(Socket& socket, OriginNode& origin) {
     TargetNode& target = diverted ? *liar_.node : *holder_;
     if (diverted) origin.ledger.excuse_restart();
     origin.ledger.note_process(target.memory.owner);
-    return {&target.accept(socket, origin.index, origin.ledger), protocol::Incarnation{target.memory.owner}};
+    return {&target.accept(socket, origin.index, origin.ledger),
+            protocol::Incarnation{target.memory.owner}};
   }
   socket.close();
   return {};

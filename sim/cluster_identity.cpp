@@ -18,7 +18,8 @@ void Cluster::succeed(TargetNode& successor) {
 void Cluster::take_over(Duration span) {
   TargetNode& old = *holder_;
   TargetNode* successor = &targets[random_.below(targets.size())];
-  if (successor == &old || successor->process.dead() || successor->lies) successor = &start_target();
+  if (successor == &old || successor->process.dead() || successor->lies)
+    successor = &start_target();
   const auto fate = old.process.paused() ? 0 : random_.pick({0, 1, 2, 2, 3, 3});
   world_.trace("fault: process {} has the addresses, and {} {}", successor->memory.owner,
                old.memory.owner,

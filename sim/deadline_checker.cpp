@@ -208,6 +208,15 @@ void DeadlineChecker::peer_failed(Instant last_progress) {
   }
 }
 
+// The clocks may have drifted for as long as they have not been compared.
+void DeadlineChecker::reset_is_held(Instant until) {
+  const Duration term = kDeadline + (renewed_ ? kProgressDeadline : 0s);
+  const Duration wait = until - clock_.now();
+  world_.require(wait <= term + (term + world_.now() - Clock::kStart) / kDrift, Checker::deadline,
+                 "a reset is to wait {} ms for writes to expire", wait / 1ms);
+  world_.expiring_until = std::max(world_.expiring_until, clock_.when(until));
+}
+
 void DeadlineChecker::standing_still(Instant moved_at) {
   // There TCP alone can take that long, and no lane would do better.
   if (world_.scenario.weather == Weather::crawl) return;

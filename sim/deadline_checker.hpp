@@ -45,6 +45,10 @@ class DeadlineChecker {
   /// The origin's timer has run, `late` after it was due, and work still waits.
   void still_waiting(Duration late);
   void peer_failed(Instant last_progress);
+  /// A reset has been answered, and is to complete then.
+  void reset_is_held(Instant until);
+  /// The origin has found its work slow to arrive, and may have granted a longer lease.
+  void renewed() { renewed_ = true; }
   /// Work waits, and none of it has moved since `moved_at`.
   void standing_still(Instant moved_at);
   /// The same, where no fault excuses it, and a timeout of TCP's is no excuse either.
@@ -72,6 +76,7 @@ class DeadlineChecker {
   Duration uncertainty_{};        // and how far out that may be.
   bool datable_ = false;
   bool asked_ = false;
+  bool renewed_ = false;
 };
 
 }  // namespace stile::sim

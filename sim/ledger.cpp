@@ -30,6 +30,7 @@ Ledger::Ledger(World& world, const Keys& keys, Machine& machine, std::size_t ori
 
 protocol::Request Ledger::issue(protocol::Request request) {
   request.tag = calls_.size();
+  note_process(request.at.owner);
   const bool transfer = request.opcode == Opcode::put || request.opcode == Opcode::get;
   Bytes contents;
   if (transfer) {

@@ -38,6 +38,7 @@ class Ledger {
   // ledger_identity.cpp: which process does what, and when.
   /// A dial has reached it, or a handle names it.
   void note_process(std::uint64_t incarnation);
+  [[nodiscard]] bool has_met_several() const;
   /// A read is about to bring whatever has arrived of these straight to their places.
   void exposed(protocol::Range puts);
   /// That read has returned.
@@ -84,10 +85,10 @@ class Ledger {
     bool applied = false;
     /// What a fetch found, or the hash of each reading of a get that was in order.
     std::vector<std::uint64_t> results;
-    bool exposed = false;  // A read has been aimed at a put's place in the region.
+    bool exposed = false;      // A read has been aimed at a put's place in the region.
     bool in_mid_copy = false;  // It still is, and began before a reset had ended the put.
-    std::size_t resets = 0;  // Its machine's, when it was issued.
-    bool landed = false;   // Some of a get's reply is in the caller's buffer.
+    std::size_t resets = 0;    // Its machine's, when it was issued.
+    bool landed = false;       // Some of a get's reply is in the caller's buffer.
   };
 
   /// From one reset to the next.
@@ -95,6 +96,7 @@ class Ledger {
     std::size_t first = 0;
     std::size_t applied_below = 0;
     std::size_t overtaken_below = 0;  // Something ordered after these has touched memory.
+    std::size_t succeeded_below = 0;  // The caller has been told that these are applied.
     const Memory* memory = nullptr;   // Of the one process that it may reach.
     Errc failure = Errc::ok;
     std::size_t rejected = SIZE_MAX;
@@ -133,8 +135,7 @@ class Ledger {
   std::vector<Stretch> stretches_;
   std::size_t epoch_;
   std::size_t retired_ = 0;
-  std::size_t succeeded_below_ = 0;  // The caller has been told that these pieces are applied,
-  std::size_t sealed_below_ = 0;     // and that these are from before a reset.
+  std::size_t sealed_below_ = 0;  // The caller has been told that a reset has ended these pieces.
   std::map<std::uint64_t, std::size_t> sealed_at_;  // The same, as each process knows it.
   bool restart_excused_ = false;
   Instant moved_at_{};

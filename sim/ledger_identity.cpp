@@ -13,6 +13,14 @@ void Ledger::note_process(std::uint64_t incarnation) {
   stretch.has_several |= incarnation != 0 && incarnation != stretch.process;
 }
 
+bool Ledger::has_met_several() const {
+  std::uint64_t first = 0;
+  return std::ranges::any_of(stretches_, [&](const Stretch& each) {
+    if (first == 0) first = each.process;
+    return each.has_several || (each.process != 0 && each.process != first);
+  });
+}
+
 void Ledger::exposed(protocol::Range puts) {
   for (auto put = puts.begin; put < puts.end; ++put) {
     Piece& piece = pieces_.at(raw(put));
@@ -41,19 +49,23 @@ void Ledger::check_process(Memory& memory, std::size_t number) {
   const Piece& piece = pieces_[number];
   Stretch& stretch = stretches_[calls_[piece.call].stretch];
   if (stretch.memory == nullptr) stretch.memory = &memory;
-  //OWNER
+  const std::uint64_t owner = piece.request.at.owner;
+  world_.require(owner == 0 || owner == memory.owner, Checker::death,
+                 "#{} was for process {}, and reached {}", number, owner, memory.owner);
   world_.require(stretch.memory == &memory, Checker::death,
                  "#{} reached the process that replaced its target", number);
 
   std::size_t& sealed_here = sealed_at_[memory.owner];
-  STILE_RARE_IF(number < sealed_below_, "ledger: a replaced process ends a copy after the reset");
-  world_.require(number >= sealed_here && (number >= sealed_below_ || piece.in_mid_copy),
-                 Checker::doubt_ends, "#{} touched memory after a later reset had taken effect",
-                 number);
+  // A replaced process may read for a get at any time. Its reply has nowhere to go.
+  const bool reads = piece.request.opcode == protocol::wire::Opcode::get;
+  const bool is_late = number < sealed_below_ && !reads;
+  STILE_RARE_IF(is_late, "ledger: a replaced process ends a copy after the reset");
+  world_.require(number >= sealed_here && (!is_late || piece.in_mid_copy), Checker::doubt_ends,
+                 "#{} touched memory after a later reset had taken effect", number);
   sealed_here = std::max(sealed_here, stretch.first);
 
   std::size_t& resets_seen = memory.resets_seen[machine_.index];
-  world_.require(stretch.ended_by > resets_seen, Checker::doubt_ends,
+  world_.require(reads || stretch.ended_by > resets_seen, Checker::doubt_ends,
                  "#{} touched memory after work that its node issued since a reset", number);
   resets_seen = std::max(resets_seen, piece.resets);
 }

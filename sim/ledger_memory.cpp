@@ -73,7 +73,7 @@ bool Ledger::check_allowed(Memory& memory, std::size_t number) {
   const Piece& piece = pieces_[number];
   const Call& call = calls_[piece.call];
   const Stretch& stretch = stretches_[call.stretch];
-  STILE_RARE_IF(piece.call < retired_ && number >= succeeded_below_,
+  STILE_RARE_IF(piece.call < retired_ && number >= stretch.succeeded_below,
                 "ledger: operation lands after its error");
 
   check_process(memory, number);
@@ -94,10 +94,11 @@ bool Ledger::check_allowed(Memory& memory, std::size_t number) {
 void Ledger::check_put(std::size_t number, std::size_t offset, Bytes bytes, MutableBytes shadow) {
   Piece& piece = pieces_[number];
   STILE_RARE_IF(piece.applied, "ledger: put is written in full, and again");
-  world_.require(number >= succeeded_below_, Checker::late_write,
+  const Stretch& stretch = stretches_[calls_[piece.call].stretch];
+  world_.require(number >= stretch.succeeded_below, Checker::late_write,
                  "put #{} wrote after it had completed", number);
-  world_.require(number >= stretches_[calls_[piece.call].stretch].overtaken_below,
-                 Checker::late_write, "put #{} wrote after what follows it was visible", number);
+  world_.require(number >= stretch.overtaken_below, Checker::late_write,
+                 "put #{} wrote after what follows it was visible", number);
   world_.require(same(bytes, {piece.contents + offset, bytes.size()}), Checker::integrity,
                  "put #{} wrote bytes that are not its own", number);
   std::copy(bytes.begin(), bytes.end(), shadow.begin());

@@ -28,8 +28,10 @@ void Ledger::check_rejection(const protocol::Request& rejected, Errc code) {
   std::size_t number = first_piece(rejected.tag);
   while (pieces_.at(number).request.local != rejected.local) ++number;
   const Errc deserved = refusal(world_.scenario, pieces_[number].request);
-  world_.require(code == Errc::bad_key ? !keys_.is_current(rejected.at.key) : code == deserved,
-                 Checker::spurious, "call {} got {} without a cause", rejected.tag, name(code));
+  const bool misdirected = rejected.at.owner != 0 && stretches_.back().has_several;
+  world_.require(
+      code == Errc::bad_key ? misdirected || !keys_.is_current(rejected.at.key) : code == deserved,
+      Checker::spurious, "call {} got {} without a cause", rejected.tag, name(code));
 
   Stretch& stretch = stretches_.back();
   stretch.rejected = number;
@@ -71,14 +73,15 @@ void Ledger::completed(std::uint64_t retired, std::span<const Completion> comple
 
 void Ledger::check_success(std::size_t index, const Completion* completion) {
   const Call& call = calls_[index];
-  const Stretch& stretch = stretches_[call.stretch];
+  Stretch& stretch = stretches_[call.stretch];
   world_.require(!call.in_vain && !stretch.error_reported && call.pieces_end <= stretch.rejected,
                  Checker::error_sticks, "call {} succeeded after an error", index);
   world_.require(call.pieces_end <= stretch.applied_below, Checker::completion,
                  "call {} succeeded, and #{} is not applied", index, stretch.applied_below);
-  succeeded_below_ = call.pieces_end;
+  stretch.succeeded_below = call.pieces_end;
   seal(call.stretch);
-  //RESET
+  const bool is_reset = call.stretch != (index == 0 ? 0 : calls_[index - 1].stretch);
+  if (is_reset && completion != nullptr) check_reset(index, completion->value);
 
   for (std::size_t number = first_piece(index); number < call.pieces_end; ++number) {
     const Piece& piece = pieces_[number];

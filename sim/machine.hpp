@@ -1,6 +1,7 @@
 // What the endpoints of one node share. Its links are in the Fabric.
 #pragma once
 
+#include "protocol/debts.hpp"
 #include "sim/local_clock.hpp"
 
 namespace stile::sim {
@@ -10,6 +11,7 @@ struct Machine {
 
   const std::size_t index;
   const LocalClock clock;
+  protocol::Debts debts;
   std::size_t resets = 0;  ///< How many of its endpoints' are known to have succeeded.
 };
 

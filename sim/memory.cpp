@@ -31,7 +31,8 @@ Errc refusal(const Scenario& scenario, const protocol::Request& piece) {
   return Errc::ok;
 }
 
-Memory::Memory(World& world, const Keys& keys, std::uint64_t its_owner) : owner(its_owner), resets_seen(world.scenario.hosts), world_(world) {
+Memory::Memory(World& world, const Keys& keys, std::uint64_t its_owner)
+    : owner(its_owner), resets_seen(world.scenario.hosts), world_(world) {
   const Scenario& scenario = world.scenario;
   const Bytes initial =
       draw_contents(world.random, scenario.regions.size() * scenario.region_bytes);

@@ -162,7 +162,8 @@ class OriginNode::Outbound final : public Task {
   }
 
   void dial() {
-    trace("dials");
+    trace("dials{}", channel_.is_renewal ? ", to renew its lease" : "");
+    if (channel_.is_renewal) node_.deadline_checker_.renewed();
     node_.deadline_checker_.dialled(node_.clock_.now() - called_at_);
     origin_.handle_dialling(channel_, node_.clock_.now());
     channel_.route = world_.scenario.routes.at(node_.network_lane(raw(channel_.lane)));
@@ -249,12 +250,16 @@ class OriginNode::Outbound final : public Task {
            .answered_at = node_.clock_.at(socket_->answer_written_at()),
            .progress = progress});
     }
+    if (was_reset && origin_.held_until() != kNever) {
+      world_.require(node_.ledger.has_met_several(), Checker::spurious,
+                     "a reset waits, though only one process has ever answered");
+    }
     if (channel_.is_up()) node_.deadline_checker_.welcomed(socket_->lane());
     if (channel_.is_silent() && !was_silent) trace("is silenced");
     if (channel_.is_closed() && !was_closed && !origin_.failure()) {
       // An extra stream is closed as soon as it is spent or silent.
       // So is a lane that a ration does not cover, once the work is done.
-      const bool spare = world_.scenario.ration.one_lane && origin_.deadline() == kNever;
+      const bool spare = world_.scenario.ration.one_lane && !origin_.is_waiting();
       world_.require(!was_up || channel_.is_extra() || spare, Checker::spurious,
                      "the origin hung up on a connection for what it read there");
       node_.deadline_checker_.perhaps_answered();
@@ -315,7 +320,7 @@ OriginNode::OriginNode(World& world, Machine& machine, Network& network, const K
       accept_(std::move(accept)),
       origin_(protocol::EndpointId{world.random.bits()},
               world.scenario.given_lane ? std::vector{false} : world.scenario.fallbacks,
-              world.scenario.tuning),
+              world.scenario.tuning, machine.debts),
       shortage_(world, world.scenario.origin_shortage_odds),
       deadline_checker_(world, clock_),
       timer_(std::make_unique<Timer>(*this)) {
@@ -345,6 +350,8 @@ void OriginNode::fence() {
 
 void OriginNode::reset(bool tagged) {
   const OptionalTag tag = ledger.reset(tagged);
+  // Large requests that failed behind a reset which is still held keep later ones in the queue.
+  if (origin_.held_until() != kNever) stalled_until_ = clock_.when(origin_.held_until());
   deadline_checker_.starts_afresh();
   if (!attempt([&] { origin_.reset(tag); })) origin_.flush(tag);
 }
@@ -355,7 +362,7 @@ void OriginNode::cancel() {
 }
 
 void OriginNode::submit() {
-  if (origin_.deadline() == kNever) {
+  if (!origin_.is_waiting()) {
     deadline_checker_.work_began_to_wait();
     progress_at_ = world_.now();
   }
@@ -420,6 +427,10 @@ void OriginNode::handle_timeout() {
   const Instant due = origin_.deadline();
   if (clock_.now() < due) return;
   world_.trace("origin {}: timer", index);
+  if (due == origin_.held_until()) {
+    attempt([&] { origin_.handle_timeout(due); });
+    return follow_up();
+  }
   world_.require(world_.scenario.weather != Weather::calm || in_motion(), Checker::thrift,
                  "work waits, and nothing but the timer would move it");
   const Instant moved_at = std::max({progress_at_, ledger.moved_at(), stalled_until_});
@@ -454,6 +465,7 @@ void OriginNode::follow_up() {
     }
     static_cast<Outbound*>(channel->driver)->call();
   }
+  if (origin_.held_until() != kNever) deadline_checker_.reset_is_held(origin_.held_until());
   timer_->wake_by(clock_.when(origin_.deadline()));
   const std::uint64_t calls = ledger.calls() - origin_.retired();
   world_.require(origin_.failure() ||

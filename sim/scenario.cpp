@@ -163,7 +163,7 @@ void plan_deafness(Scenario& scenario, Random& random) {
   scenario.strike_odds = static_cast<unsigned>(random.spread(8, 1000));
 }
 
-// Endpoints share machines, and some threads stop for longer than a write takes to expire.
+// Endpoints share machines, and some copies take longer than a write does to expire.
 void plan_takeovers(Scenario& scenario, Random& random) {
   scenario.origins = random.between(1, 3);
   scenario.hosts = random.one_in(4) ? scenario.origins : 1;
@@ -174,10 +174,7 @@ void plan_takeovers(Scenario& scenario, Random& random) {
   scenario.strikes = random.spread(2, 30);
   scenario.longest_fault = random.pick<Duration>({30ms, 2500ms, 6s, 6s});
   scenario.longest_think = random.pick<Duration>({1ms, 30ms, 1s});
-  if (random.one_in(2)) {
-    scenario.long_delay_odds = random.pick({100, 500});
-    scenario.longest_delay = 6s;
-  }
+  scenario.slow_page_odds = random.pick({0, 5, 20});
 }
 
 protocol::Ration draw_ration(Random& random) {

@@ -46,7 +46,7 @@ enum class Weather : std::uint8_t {
   eclipse,  ///< Every lane goes dark, and one is back near the deadline. They may be long, or many.
   // One seed in so many runs one of these two as well as its own.
   takeover,  ///< Stormy, and other processes get the target's addresses while it lives.
-  crawl,  ///< A link so slow that work takes longer to arrive than its deadline allows.
+  crawl,     ///< A link so slow that work takes longer to arrive than its deadline allows.
 };
 
 inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
@@ -75,7 +75,7 @@ enum class Fault : std::uint8_t {
   eclipse,
   // Only in a takeover.
   takeover,  ///< A new process has the target's addresses, or an earlier one has them again.
-  liar,  ///< For a while one lane leads to another process, which takes any work.
+  liar,      ///< For a while one lane leads to another process, which takes any work.
 };
 
 /// A field named `_odds` is the N of "one time in N", and zero for never.
@@ -126,6 +126,7 @@ struct Scenario {
   // Faults.
   unsigned trap_odds = 0;             ///< For each direction of each connection.
   unsigned ambush_odds = 0;           ///< For each read: a stall begins or ends just then.
+  unsigned slow_page_odds = 0;        ///< For each read into a region: it takes seconds.
   unsigned origin_shortage_odds = 0;  ///< For each allocation: it fails.
   unsigned target_shortage_odds = 0;
   std::vector<Fault> faults;

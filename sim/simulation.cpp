@@ -14,6 +14,8 @@ constexpr Duration kTimeToDrain = 120s;
 constexpr Duration kLongestStandstill = 2s;
 /// For the run that loops while its clock stands still.
 constexpr std::uint64_t kMaxSteps = 20'000'000;
+/// One seed in so many has a takeover or a crawl after its own weather.
+constexpr std::uint64_t kSeedsPerExtraRun = 8;
 
 class Simulation {
  public:
@@ -130,7 +132,7 @@ class Simulation {
     const Instant sound_from = faults_end();
     const Duration longest_standstill = kLongestStandstill + world_.scenario.time_to_send_a_table();
     while (!finished() && world_.now() < limit) {
-      const Instant moved_at = std::max(sound_from, world_.progress_at);
+      const Instant moved_at = std::max({sound_from, world_.progress_at, world_.expiring_until});
       if (!step()) break;
       world_.require(world_.now() - moved_at < longest_standstill, checker,
                      "faults have stopped, and the work stands still");
@@ -257,6 +259,12 @@ Outcome simulate(std::uint64_t seed, const Choices& choices) {
     } else if (!scenario.lane_faults.empty()) {
       compare_with_absent_lanes(scenario, random, choices.trace, outcome);
     }
+  }
+  if (!outcome.violation && !choices.weather && choices.nodes == 0 &&
+      seed % kSeedsPerExtraRun == 0) {
+    const bool crawls = seed % (16 * kSeedsPerExtraRun) == 0;
+    const Scenario extra = Scenario::draw(crawls ? Weather::crawl : Weather::takeover, random);
+    repeat(extra, random, choices.trace, outcome);
   }
   outcome.reached = rare_branches_reached;
   return outcome;

@@ -33,7 +33,8 @@ class TargetNode::Inbound final : public Task, Witness {
         socket.close();
         co_return;
       }
-      co_await sleep(until);
+      const Instant wake_at = hello_bytes_ < hello_.size() ? until : world_.now() + 5ms;
+      co_await sleep(wake_at);
     }
     for (bool over = false; !over;) {
       co_await preemption();
@@ -125,6 +126,7 @@ class TargetNode::Inbound final : public Task, Witness {
       hello.incarnation = protocol::Incarnation::unknown;
       hello.session = protocol::SessionId::unknown;
     }
+    if (!node_.collect_debt(origin_, hello.cutoff)) return false;
     target_ = &node_.session(origin_);
     attempt([&] { channel_ = &target().handle_hello(hello); });
     if (ran_out_) {
@@ -153,6 +155,13 @@ class TargetNode::Inbound final : public Task, Witness {
   // for it to come back is when another has just been given a place in a region. Chance
   // alone seldom finds both.
   Duration ambush() {
+    if (world_.faults_allowed && !channel_->writing.empty() &&
+        world_.random.one_in(world_.scenario.slow_page_odds)) {
+      const Duration span = world_.random.spread(1s, 5s);
+      trace("meets a page that takes {} ms", span / 1ms);
+      world_.impair(span);
+      return span;
+    }
     if (!world_.faults_allowed || !world_.random.one_in(world_.scenario.ambush_odds)) return 0ns;
     if (channel_->staging && world_.random.one_in(2)) socket.stall();
     if (channel_->writing.empty()) return 0ns;
@@ -298,10 +307,22 @@ protocol::Target& TargetNode::session(std::size_t origin) {
   if (!session) {
     last_session_ = protocol::successor(last_session_);
     session = std::make_unique<protocol::Target>(
-        protocol::Target::Host{incarnation_, memory, *this, *this, handlers}, last_session_,
+        protocol::Target::Host{incarnation_, memory, *this, *this, handlers, *this}, last_session_,
         world_.scenario.tuning);
   }
   return *session;
+}
+
+bool TargetNode::collect_debt(std::size_t origin, std::uint32_t cutoff) {
+  const std::size_t hosts = world_.scenario.hosts;
+  bool paid = true;
+  for (std::size_t sibling = origin % hosts; cutoff > 0 && paid && sibling < sessions_.size();
+       sibling += hosts) {
+    paid = !sessions_[sibling] || sessions_[sibling]->shut_out(cutoff);
+    follow_up(sibling);
+  }
+  STILE_RARE_IF(!paid, "target: a hello waits for the copy of a debt");
+  return paid;
 }
 
 bool TargetNode::has_channels() const {

@@ -15,7 +15,7 @@
 
 namespace stile::sim {
 
-class TargetNode final : protocol::StagingBudget, protocol::Sockets {
+class TargetNode final : protocol::StagingBudget, protocol::Sockets, protocol::BootClock {
  public:
   TargetNode(World& world, const Keys& keys, std::uint64_t incarnation);
   TargetNode(const TargetNode&) = delete;
@@ -52,6 +52,9 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets {
   void repay(std::size_t bytes) override;
   std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
   protocol::Crowd* crowd(const protocol::TargetChannel& channel) override;
+  Duration boot_time() override { return clock_.now().time_since_epoch(); }
+  /// False until the origin's hello may be taken.
+  [[nodiscard]] bool collect_debt(std::size_t origin, std::uint32_t cutoff);
   protocol::Target& session(std::size_t origin);
   /// What the driver owes a session after every call.
   void follow_up(std::size_t origin);

@@ -80,7 +80,7 @@ void plan_unruly_senders(Scenario& scenario, Random& random);
 void plan_convoy(Scenario& scenario, Random& random);
 /// Sixty-four origins bring two blocks each to one link, nearly four times as fast as it drains.
 void plan_siege(Scenario& scenario, Random& random);
-/// A few origins send a block each, over a link that needs from 2 to 20 seconds for one.
+/// One or two origins send a block each, over a link that needs three to six seconds for that.
 void plan_crawl(Scenario& scenario, Random& random);
 /// One origin sends flat out over a link for each lane, of which one has a handicap.
 void plan_uneven_lanes(Scenario& scenario, Random& random);

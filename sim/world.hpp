@@ -97,7 +97,8 @@ struct World {
   Instant narrow_until{};  ///< When the last lane that passes only small packets is mended.
   Instant deaf_since{};    ///< The last time for which the target heard nothing, in deaf weather.
   Instant deaf_until{};
-  Instant progress_at{};  ///< When an operation last touched memory or completed.
+  Instant progress_at{};     ///< When an operation last touched memory or completed.
+  Instant expiring_until{};  ///< A reset has had reason to wait for old writes until then.
   std::optional<Violation> violation;
   const bool tracing;
 

@@ -22,8 +22,9 @@ Json describe_offer(const Address& peer, const Publications& published) {
       {"address", peer.to_string()}, {"regions", Json::object()}, {"texts", Json::object()}};
   for (const auto& [name, value] : published) {
     if (const auto region = RegionHandle::parse(value)) {
+      const std::string bare = RegionHandle{.rights = region->rights}.to_string();
       offer["regions"][name] = {{"size_bytes", region->size_bytes},
-                                {"rights", value.substr(value.rfind(':') + 1)},
+                                {"rights", bare.substr(bare.rfind(':') + 1)},
                                 {"handle", value}};
     } else {
       offer["texts"][name] = value;

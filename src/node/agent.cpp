@@ -122,6 +122,7 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   context.incarnation =
       protocol::Incarnation{lanes::fingerprint(context.editions.common.pair->public_key())};
   context.editions.common.identity.address.incarnation = raw(context.incarnation);
+  context.regions->set_owner(raw(context.incarnation));
   agent->directory->set_incarnation(raw(context.incarnation));
 
   Scheduler& scheduler = context.scheduler;

@@ -23,6 +23,7 @@
 #include "node/sweeper.hpp"
 #include "node/threads/scheduler.hpp"
 #include "protocol/crowd.hpp"
+#include "protocol/debts.hpp"
 #include "protocol/tuning.hpp"
 
 namespace stile::node {
@@ -48,6 +49,7 @@ struct Context {
   lanes::FaultTable faults;
   LaneNews news;
   PeerBoard peers;
+  protocol::Debts debts;
   RedialPace redials;
   SilentPorts silent_ports;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.

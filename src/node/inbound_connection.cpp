@@ -161,6 +161,7 @@ void InboundConnection::attach(const protocol::wire::Hello& hello) {
   if (hello.stream != 0) link_->stream().socket().keep_alive_after(std::chrono::seconds(5));
   session_ = context_.roster.session(context_, {hello.endpoint, link_->dialler_key()},
                                      link_->peer_name(), remote_);
+  session_->collect_debt(link_->dialler_key(), hello);
   Address caller{.lanes = {{link_->peer_name()}},
                  .incarnation = lanes::fingerprint(link_->dialler_key())};
   const Session::Access target(*session_);

@@ -73,7 +73,7 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
       completions_(std::move(completions)),
       submissions_(context_->queue_depth),
       peer_(std::move(peer)),
-      origin_(random_id(), fallbacks, context_->tuning),
+      origin_(random_id(), fallbacks, context_->tuning, context_->debts),
       health_(context_->news, peer_, partners_, fallbacks.size()) {
   origin_.expect(peer_.expected());
   if (context_->zero_copy == ZeroCopy::always) origin_.set_lending(Lending::all);
@@ -116,9 +116,11 @@ void Outbound::keep_time(Instant now) {
       const protocol::LaneId lane{at};
       origin_.handle_news(lane, context_->silent_ports.news_of(peer_.socket(lane)), now);
     }
+    // Otherwise the timer is for a reset that waits for old writes to expire.
+    const bool waited = origin_.is_waiting();
     origin_.handle_timeout(now, IoThread::worked_since(origin_.deadline()),
                            OutboundConnection::has_unread_bytes);
-    confer(now);
+    if (waited) confer(now);
   }
   if (now >= trim_at_) {
     trim_at_ = origin_.idle() ? kNever : trim_time(now);
@@ -409,6 +411,11 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
                            request->length, request->at.offset);
   }
   message += fmt::format(": {}", stile::describe(failure.code));
+  if (failure.unsent) {
+    message +=
+        "; it was not sent, since its handle is of another process: get the peer's present handle, "
+        "and reset the endpoint";
+  }
   if (failure.code == Errc::peer_failed) {
     for (unsigned lane = 0; lane < peer_.address().lanes.size(); ++lane) {
       const std::string_view error = lane_error(raw(peer_.lane(lane)));
@@ -431,7 +438,7 @@ bool Outbound::wind_up() {
   bool more = true;
   for (int pages = 0; more && pages < kMostPagesPerTurn; ++pages) {
     more = ingest(clock_now()) || held_back_;
-    origin->cancel();
+    origin->close();
   }
   return !more && origin->idle() && commands_.empty() &&
          announcing_.load(std::memory_order_acquire) == 0;

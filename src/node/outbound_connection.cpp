@@ -345,7 +345,7 @@ void OutboundConnection::detach() {
     report_damage({.lane = link_->stream().path().lane, .peer = link_->peer_name()});
   }
   const Outbound::Access origin(*endpoint_);
-  if (channel_.is_extra()) {
+  if (channel_.is_extra() || channel_.is_renewal) {
     // Its end is no news of its lane.
   } else if (ran_out_of_memory()) {
     origin.note_lane_error(channel_.lane, kOutOfMemory);

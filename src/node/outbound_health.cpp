@@ -33,7 +33,7 @@ void OutboundHealth::note_change(const protocol::OriginChannel& channel, const C
 
 void OutboundHealth::note_closing(const protocol::OriginChannel& channel, std::string_view error,
                                   Instant now) {
-  if (channel.is_extra()) return;
+  if (channel.is_extra() || channel.is_renewal) return;
   const unsigned index = protocol::raw(channel.lane);
   Lane& lane = lanes_[index];
   const bool in_use = lane.state != LaneState::idle;

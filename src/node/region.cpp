@@ -41,7 +41,8 @@ Region::~Region() {
 }
 
 RegionHandle Region::handle() const {
-  return {registration_->key, registration_->memory.size(), registration_->rights};
+  return {registration_->key, registration_->memory.size(), registration_->rights,
+          registration_->table().owner()};
 }
 
 std::span<std::byte> Region::memory() const {

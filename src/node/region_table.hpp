@@ -83,6 +83,9 @@ class RegionTable {
   static_assert(protocol::raw(kNodeClock.key) < kReservedKeys);
 
   [[nodiscard]] static RegionKey draw_key();
+  /// The node's incarnation, for its handles. It is set before any region is added.
+  void set_owner(std::uint64_t owner) { owner_ = owner; }
+  [[nodiscard]] std::uint64_t owner() const { return owner_; }
 
   /// Gives the region a key of its own.
   void add(Registration& region);
@@ -121,6 +124,7 @@ class RegionTable {
   template <typename Test>
   bool any_listener_in(Bytes memory, const Test& test);
 
+  std::uint64_t owner_ = 0;
   // Not a shared one, whose readers could keep a revocation waiting for as long as they overlap.
   mutable std::mutex mutex_;
   // I/O threads take this first, so that an application's thread has to get past only one of them.

@@ -76,6 +76,16 @@ std::vector<std::shared_ptr<Session>> Roster::sessions() const {
   return all;
 }
 
+std::vector<std::shared_ptr<Session>> Roster::sessions_of(const lanes::PublicKey& node) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::shared_ptr<Session>> found;
+  for (auto at = sessions_.lower_bound({.node = node});
+       at != sessions_.end() && at->first.node == node; ++at) {
+    found.push_back(at->second);
+  }
+  return found;
+}
+
 std::vector<std::pair<OriginId, std::shared_ptr<Session>>> Roster::entries() const {
   const std::lock_guard lock(mutex_);
   return {sessions_.begin(), sessions_.end()};

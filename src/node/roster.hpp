@@ -28,8 +28,11 @@ struct OriginId {
   protocol::EndpointId endpoint{};
   lanes::PublicKey node{};
 
-  // NOLINTNEXTLINE(modernize-use-nullptr): it takes the 0 that `<=>` compares with for a pointer.
-  friend auto operator<=>(const OriginId&, const OriginId&) = default;
+  friend bool operator==(const OriginId&, const OriginId&) = default;
+  /// One node's are together.
+  friend bool operator<(const OriginId& a, const OriginId& b) {
+    return a.node != b.node ? a.node < b.node : a.endpoint < b.endpoint;
+  }
 };
 
 class Roster {
@@ -51,7 +54,9 @@ class Roster {
                                                  const SocketAddress& peer,
                                                  const SocketAddress& source = {});
   [[nodiscard]] std::vector<std::shared_ptr<Session>> sessions() const;
-  /// The same, each with the endpoint that it is with.
+  [[nodiscard]] std::vector<std::shared_ptr<Session>> sessions_of(
+      const lanes::PublicKey& node) const;
+  /// All of them, each with the endpoint that it is with.
   [[nodiscard]] std::vector<std::pair<OriginId, std::shared_ptr<Session>>> entries() const;
   /// The endpoints that the sessions are with.
   [[nodiscard]] std::vector<OriginId> origins() const;

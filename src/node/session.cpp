@@ -1,6 +1,7 @@
 #include "node/session.hpp"
 
 #include "node/inbound_connection.hpp"
+#include "values/boot_time.hpp"
 
 namespace stile::node {
 namespace {
@@ -24,7 +25,7 @@ Session::Session(Context& context, protocol::SessionId id, const SocketAddress& 
       regions_(*context.regions),
       staging_(*context.staging, peer, source.ip),
       calls_(*context.services, *context.notifications, id),
-      target_({context.incarnation, regions_, staging_, *this, calls_}, id, context.tuning),
+      target_({context.incarnation, regions_, staging_, *this, calls_, *this}, id, context.tuning),
       health_(context.news, context.ports.states()->ports, peer) {}
 
 Session::Access::Access(Session& session, const protocol::TargetChannel* running, bool* woken)
@@ -83,6 +84,28 @@ protocol::Crowd* Session::crowd(const protocol::TargetChannel& channel) {
   return connection != nullptr ? &connection->crowd() : nullptr;
 }
 
+Duration Session::boot_time() {
+  return values::boot_time();
+}
+
+// Every later hello repeats the cutoff. Once it has been met, a sibling that is held up by a slow
+// page must not hold those up too.
+void Session::collect_debt(const lanes::PublicKey& node, const protocol::wire::Hello& hello) {
+  const auto has_collected = [&](const auto& session) {
+    return session->collected_ >= hello.cutoff;
+  };
+  if (has_collected(this)) return;
+  const auto sessions = context_.roster.sessions_of(node);
+  if (std::ranges::none_of(sessions, has_collected)) {
+    for (const auto& each : sessions) {
+      if (!Access(*each)->shut_out(hello.cutoff)) throw HeldUp();
+    }
+  }
+  for (const auto& each : sessions) {
+    if (!has_collected(each)) each->collected_ = hello.cutoff;
+  }
+}
+
 // The welcome of a new era would say that nothing older can still land. But a hello that names the
 // session is of an era that has been welcomed already, so this one says only that we are alive.
 std::optional<protocol::wire::Welcome> Session::plead_busy(
@@ -95,7 +118,8 @@ std::optional<protocol::wire::Welcome> Session::plead_busy(
   return protocol::wire::Welcome{.incarnation = context_.incarnation,
                                  .session = id_,
                                  .verdict = protocol::wire::Verdict::welcome_but_busy,
-                                 .put_off = 1};
+                                 .put_off = 1,
+                                 .clock = values::boot_time()};
 }
 
 Instant Session::last_hangup() const {

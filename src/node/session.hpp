@@ -16,7 +16,7 @@
 
 namespace stile::node {
 
-class Session final : private protocol::Sockets {
+class Session final : private protocol::Sockets, private protocol::BootClock {
  public:
   /// The Target, locked. Letting go of it wakes the channels that it has asked for.
   /// Letting go by an exception closes them all.
@@ -69,6 +69,9 @@ class Session final : private protocol::Sockets {
   /// Without the lock: the answer to a hello, if a slow page has long kept that.
   [[nodiscard]] std::optional<protocol::wire::Welcome> plead_busy(
       const protocol::wire::Hello& hello) const;
+  /// Ahead of a hello of this session's, from that node: ends the node's eras that the hello's
+  /// cutoff names. It throws HeldUp until their copies are over.
+  void collect_debt(const lanes::PublicKey& node, const protocol::wire::Hello& hello);
   [[nodiscard]] Instant last_hangup() const;
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] OriginSnapshot describe() const;
@@ -77,6 +80,7 @@ class Session final : private protocol::Sockets {
   std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
   bool is_neglected(const protocol::TargetChannel& channel) override;
   protocol::Crowd* crowd(const protocol::TargetChannel& channel) override;
+  Duration boot_time() override;
 
   Context& context_;
   const protocol::SessionId id_;
@@ -92,6 +96,8 @@ class Session final : private protocol::Sockets {
   InboundHealth health_;
   std::atomic<std::size_t> departed_bytes_{0};
   std::atomic<bool> may_be_trusted_{false};
+  // A cutoff that all its node's sessions have met. A race can lower it, which costs another look.
+  std::atomic<std::uint32_t> collected_{0};
   Instant last_hangup_{};
   const lanes::Credentials* told_ = nullptr;
 };

@@ -87,11 +87,40 @@ void EndpointQueue::acknowledge(Range applied) {
   applied_.insert(applied);
 }
 
-void EndpointQueue::acknowledge_reset() {
+void EndpointQueue::acknowledge_reset(Incarnation answerer, Instant not_before) {
   if (!std::exchange(resetting_, false)) return;
   for (auto at = markers_.head(); at != markers_.tail(); ++at) {
-    markers_[at].unacknowledged_reset = false;
+    Marker& marker = markers_[at];
+    if (!std::exchange(marker.unacknowledged_reset, false)) continue;
+    marker.answerer = answerer;
+    marker.held_until = not_before;
   }
+  held_until_ = std::min(held_until_, not_before);
+}
+
+void EndpointQueue::release_resets(Instant now) {
+  if (now < held_until_) return;
+  held_until_ = kNever;
+  for (auto at = markers_.head(); at != markers_.tail(); ++at) {
+    Instant& until = markers_[at].held_until;
+    if (now >= until) until = kNever;
+    held_until_ = std::min(held_until_, until);
+  }
+}
+
+// Any success from there on would say that nothing from before the reset can land.
+void EndpointQueue::cancel_held_resets() {
+  if (std::exchange(held_until_, kNever) == kNever) return;
+  const auto cancel = [](Errc& outcome) {
+    if (outcome == Errc::ok) outcome = Errc::cancelled;
+  };
+  Sequence from = Sequence::none;
+  for (auto at = markers_.head(); at != markers_.tail(); ++at) {
+    Marker& marker = markers_[at];
+    if (std::exchange(marker.held_until, kNever) != kNever) from = std::min(from, marker.position);
+    if (from != Sequence::none) cancel(marker.outcome);
+  }
+  for (; from < cut_end(); ++from) cancel(operations_[raw(from)].outcome);
 }
 
 void EndpointQueue::mark_begun(Sequence sequence) {
@@ -205,7 +234,10 @@ void EndpointQueue::retire(Sequence in_use, std::vector<Completion>& completions
     const Marker& marker = markers_.front();
     retire_operations(std::min(end, marker.position), completions);
     if (marker.position > end || marker.unacknowledged_reset) return;
-    if (marker.tag) completions.push_back({.tag = marker.tag->value, .code = marker.outcome});
+    STILE_RARE_IF(marker.held_until != kNever, "queue: a reset waits for writes to expire");
+    if (marker.held_until != kNever) return;
+    const std::uint64_t value = marker.outcome == Errc::ok ? raw(marker.answerer) : 0;
+    if (marker.tag) completions.push_back({marker.tag->value, value, marker.outcome});
     ++retired_;
   }
   retire_operations(end, completions);

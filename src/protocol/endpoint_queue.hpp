@@ -80,7 +80,8 @@ class EndpointQueue {
 
   // What the target says.
   void acknowledge(Range applied);
-  void acknowledge_reset();
+  /// The reset, and so all behind it, is held until release_resets() is given `not_before`.
+  void acknowledge_reset(Incarnation answerer, Instant not_before);
   void mark_begun(Sequence sequence);
   /// The operation that this result is for, if it still awaits one.
   [[nodiscard]] Operation* awaiting(Sequence sequence);
@@ -89,6 +90,12 @@ class EndpointQueue {
   void refuse(Sequence sequence, Errc reason);
   /// Moves the floor over what has been settled. True if it moved.
   bool raise_floor();
+
+  /// When the first reset that is held may complete, or never.
+  [[nodiscard]] Instant held_until() const { return held_until_; }
+  void release_resets(Instant now);
+  /// After fail(). They and all that has succeeded behind them are `cancelled`, and wait no longer.
+  void cancel_held_resets();
 
   /// Gives `first` to the operation at the floor, and `rest` to all after it.
   /// It allocates nothing.
@@ -132,6 +139,8 @@ class EndpointQueue {
     OptionalTag tag;
     bool unacknowledged_reset = false;
     Errc outcome = Errc::ok;
+    Incarnation answerer{};
+    Instant held_until = kNever;  // Never, if it is not held.
   };
 
   [[nodiscard]] std::uint64_t pieces(const Operation& operation) const;
@@ -157,6 +166,7 @@ class EndpointQueue {
   SequenceSet applied_ = SequenceSet::below(Sequence::first);
   Sequence floor_ = Sequence::first;
 
+  Instant held_until_ = kNever;
   bool soft_ = false;
   bool resetting_ = false;
   Errc stuck_ = Errc::ok;          // What newcomers get.

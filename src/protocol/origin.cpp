@@ -10,8 +10,10 @@
 
 namespace stile::protocol {
 
-Origin::Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning)
+Origin::Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning,
+               Debts& debts)
     : tuning_(tuning),
+      debts_(debts),
       queue_(tuning.piece_bytes, counters_),
       paths_(fallbacks),
       dialer_(paths_, counters_, raw(id)),
@@ -28,7 +30,9 @@ void Origin::issue(const Request& request) {
   if (!queue_.waiting() && !failure_ && !paths_.any_up()) begin_era();
   if (request.release && !failure_) fence_timer_.note(queue_.tail());
   make_room_for_completion(request.tagged);
+  const Sequence first = queue_.tail();
   queue_.push(request);
+  if (!failure_) note_owner(Incarnation{request.at.owner}, first);
   completions_owed_ += request.tagged ? 1 : 0;
   unsent_bytes_ += request.length;
   if (request.opcode == wire::Opcode::notify) credit_.begin_to_ask();
@@ -43,7 +47,8 @@ void Origin::flush(OptionalTag tag) {
 void Origin::reset(OptionalTag tag) {
   cancel();
   failure_.reset();
-  incarnation_ = Incarnation::unknown;
+  incarnation_ = owner_ = Incarnation::unknown;
+  has_work_ = false;
   make_room_for_completion(tag.has_value());
   queue_.reset(tag);
   completions_owed_ += tag ? 1 : 0;
@@ -59,6 +64,12 @@ void Origin::cancel() {
   retire();
 }
 
+void Origin::close() {
+  cancel();
+  queue_.cancel_held_resets();
+  retire();
+}
+
 // Whatever was half done concerned an operation that now fails or a channel that now
 // closes, so none of it is looked at again.
 void Origin::abandon() noexcept {
@@ -71,7 +82,7 @@ void Origin::give_up(bool (*has_unread_bytes)(const OriginChannel&)) {
     return each->is_up() && has_unread_bytes(*each);
   };
   if (failure_ || !queue_.waiting() || std::ranges::any_of(paths_.channels(), has_answer)) return;
-  fail({.code = Errc::peer_failed}, Errc::peer_failed);
+  fail_unanswered();
   retire();
 }
 
@@ -89,6 +100,7 @@ void Origin::leave_session() {
   era_start_ = unsent_;
   credit_.begin_era();
   session_ = SessionId::unknown;
+  lease_ = {};
   session_in_doubt_ = false;
 }
 
@@ -123,7 +135,7 @@ void Origin::hang_up_all() {
 // way through a frame whose buffer the caller is about to get back.
 void Origin::fail(const Failure& failure, Errc rest) {
   failure_ = failure;
-  failed_with_a_write_out_ = has_a_write_in_doubt();
+  if (has_a_write_out()) doubt_ = {incarnation_, lease_.expires_at()};
   fence_timer_.abandon();
   if (rest == Errc::peer_failed || rest == Errc::peer_restarted) ++counters_.peer_failures;
   if (rest == Errc::peer_failed) rationer_.set_given_up(true);
@@ -136,7 +148,8 @@ void Origin::handle_issued(Instant now) {
   fence_timer_.start(now);
   fence_timer_.stop_below(queue_.floor(), now);
   if (queue_.waiting() && deadline_ == kNever) {
-    if (now - known_at_ >= tuning_.session_trusted) doubt_session(now);
+    if (now - known_at_ >= tuning_.session_trusted || queue_.floor() == rejected_)
+      doubt_session(now);
     progress_at_ = now;
     clock_.restart(now);
     pace_ = Rate(0);
@@ -171,6 +184,10 @@ void Origin::handle_closed(OriginChannel& channel, Instant now) {
 
 void Origin::handle_timeout(Instant now, Duration worked,
                             bool (*has_unread_bytes)(const OriginChannel&)) {
+  if (now >= queue_.held_until()) {
+    queue_.release_resets(now);
+    follow_up();
+  }
   if (now < deadline_) return;
   const Duration late = now - deadline_;
   const Duration away = late - std::min(late, worked);
@@ -201,7 +218,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
   const bool unanswered = now >= clock_.expires_at() && !unread;
   if (unanswered || now - progress_at_ >= kProgressDeadline) {
     STILE_RARE_IF(!unanswered, "origin: answers but no progress");
-    fail({.code = Errc::peer_failed}, Errc::peer_failed);
+    fail_unanswered();
   } else {
     STILE_RARE_IF(now >= clock_.due_at(), "origin: a handshake is waited for");
     dialer_.observe_timer(late, clock_.due_at() - now);
@@ -313,6 +330,10 @@ void Origin::set_deadline(Instant now) {
 
 void Origin::follow_up(OriginChannel* running) {
   retire();
+  if (queue_.floor() == rejected_) {
+    fail_if_rejected();
+    retire();
+  }
   if (queue_.waiting()) {
     invite_lanes(running);
   } else {
@@ -337,13 +358,6 @@ Instant Origin::heard_at(LaneId lane) const {
     if (channel->lane == lane && channel->is_up()) last = std::max(last, channel->heard_at);
   }
   return last;
-}
-
-bool Origin::has_a_write_in_doubt() const {
-  for (Sequence at = queue_.floor(); at < unsent_; ++at) {
-    if (queue_[at].opcode != wire::Opcode::get && !queue_.is_settled(at)) return true;
-  }
-  return failed_with_a_write_out_;
 }
 
 void Origin::disconnect() {

@@ -20,8 +20,10 @@
 #include <vector>
 
 #include "protocol/credit.hpp"
+#include "protocol/debts.hpp"
 #include "protocol/endpoint_queue.hpp"
 #include "protocol/fence_timer.hpp"
+#include "protocol/lease.hpp"
 #include "protocol/multipath/dialer.hpp"
 #include "protocol/multipath/extra_streams.hpp"
 #include "protocol/multipath/loss_detector.hpp"
@@ -43,17 +45,31 @@ class Origin {
   struct Failure {
     Errc code{};
     std::optional<Request> rejected;  ///< The piece that the target refused, if that is the cause.
+    bool unsent = false;              ///< It was refused here instead, as another process's.
   };
 
-  /// `fallbacks` has an entry for each lane. The tuning must outlive it.
-  Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning);
+  /// `fallbacks` has an entry for each lane. The tuning and the debts must outlive it.
+  Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning, Debts& debts);
   Origin(const Origin&) = delete;
   Origin& operator=(const Origin&) = delete;
 
   /// Before anything is issued. It goes on as if that process, which proves who it is, had been
   /// met.
-  void expect(Incarnation target) { incarnation_ = last_met_ = proved_ = target; }
+  void expect(Incarnation target) {
+    incarnation_ = last_met_ = proved_ = target;
+    has_work_ = is_bound();
+  }
   [[nodiscard]] Incarnation last_met() const { return last_met_; }
+  /// A process has welcomed it since the last reset, and any other that does so fails it.
+  [[nodiscard]] bool is_bound() const { return incarnation_ != Incarnation::unknown; }
+  /// That process, or else the owner of the first handle since the last reset, or else unknown.
+  /// Whomever the driver lets answer, no work is sent to any but its owner.
+  [[nodiscard]] Incarnation wanted() const { return is_bound() ? incarnation_ : owner_; }
+  /// The process that it wants is lost, and another answers in its place. Work that waits gets
+  /// peer_restarted, or bad_key if its owner was never met.
+  void handle_replaced();
+  /// If so, the two seconds end as handle_replaced() does, and not with peer_failed.
+  void set_successor_answered(bool answered) { successor_answered_ = answered; }
 
   /// Likewise. See Refusals::soft.
   void make_soft() { queue_.make_soft(); }
@@ -68,7 +84,9 @@ class Origin {
   void reset(OptionalTag tag);
   /// Fails everything outstanding, and all that follows until a reset.
   void cancel();
-  /// The same with origin_failed, because memory has run out.
+  /// The same, and no completion waits for old writes to expire: it is `cancelled` instead.
+  void close();
+  /// As cancel(), with origin_failed, because memory has run out.
   void abandon() noexcept;
   /// In place of issue() or flush(), once it has failed and is idle. Returns the outcome.
   [[nodiscard]] Errc pass_over(const Request* request) { return queue_.pass_over(request); }
@@ -119,7 +137,11 @@ class Origin {
   /// `has_unread_bytes` is asked of channels that are up, and have long seemed quiet.
   void handle_timeout(Instant now, Duration worked = {},
                       bool (*has_unread_bytes)(const OriginChannel&) = nullptr);
-  [[nodiscard]] Instant deadline() const { return deadline_; }
+  [[nodiscard]] Instant deadline() const { return std::min(deadline_, queue_.held_until()); }
+  /// Its two seconds are running: handle_issued() has found work that needs the target.
+  [[nodiscard]] bool is_waiting() const { return deadline_ != kNever; }
+  /// When a reset that waits for old writes to expire will complete, or never.
+  [[nodiscard]] Instant held_until() const { return queue_.held_until(); }
   /// When its two seconds began.
   [[nodiscard]] Instant silent_since() const { return clock_.since(); }
   [[nodiscard]] Instant silent_since_but_for_stops() const { return clock_.since_but_for_stops(); }
@@ -174,7 +196,9 @@ class Origin {
   [[nodiscard]] Instant heard_at(LaneId lane) const;
   /// A put or an atomic has left for the process that last welcomed it, which has neither
   /// acknowledged it nor answered a reset since.
-  [[nodiscard]] bool has_a_write_in_doubt() const;
+  [[nodiscard]] bool has_a_write_in_doubt() const {
+    return has_a_write_out() || doubt_.process != Incarnation::unknown;
+  }
   [[nodiscard]] bool has_channels() const { return !paths_.channels().empty(); }
   /// Closes an idle endpoint's connections. They come back with the next work.
   void disconnect();
@@ -215,6 +239,23 @@ class Origin {
   void set_deadline(Instant now);
   /// A rest that the target has asked for is no sign of trouble.
   [[nodiscard]] Instant stuck_since() const { return std::max(progress_at_, rested_at_); }
+
+  // origin_identity.cpp: whose the work is, and writes in doubt.
+  /// Writes had left for that process when their era failed, and no reset has been answered since.
+  struct Doubt {
+    Incarnation process = Incarnation::unknown;
+    Instant expires_at{};
+  };
+  void note_owner(Incarnation owner, Sequence first);
+  void check_owner();
+  void refuse_unsent(Sequence sequence);
+  void fail_if_rejected();
+  void fail_at_rejection();
+  void fail_unanswered();
+  [[nodiscard]] bool has_a_write_out() const;
+  void acknowledge_reset(Instant now);
+  [[nodiscard]] bool predates_a_debt(OriginChannel& channel) const;
+  void renew_lease(LaneId lane, Instant now);
 
   // origin_send.cpp: what may leave, on which lane.
   struct Stripe {
@@ -273,6 +314,7 @@ class Origin {
   void follow_hold(Instant now);
 
   const Tuning& tuning_;
+  Debts& debts_;
   Counters counters_;
   EndpointQueue queue_;
   PathSet paths_;
@@ -295,11 +337,17 @@ class Origin {
   Instant known_at_{};  // Once all is settled: the target had the session then, or later.
   Sequence era_start_ = Sequence::first;
   Era era_ = Era::none;
-  bool session_in_doubt_ = false;         // Since `known_at_`. All that has ever left is settled.
-  bool failed_with_a_write_out_ = false;  // And no welcome has come since.
+  bool session_in_doubt_ = false;  // Since `known_at_`. All that has ever left is settled.
+  bool has_work_ = false;          // Since the last reset.
+  bool successor_answered_ = false;
   Errc rejection_ = Errc::ok;
   Sequence rejected_ = Sequence::none;  // It fails once all before it are settled.
   std::optional<Failure> failure_;
+  Incarnation owner_ = Incarnation::unknown;  // The first that a handle has named since the reset,
+  Sequence owned_from_{};                     // and where.
+  LeaseGrantor lease_;
+  Doubt doubt_;
+  Instant all_expired_at_{};  // The writes that any reset has left in doubt.
 
   // Sending.
   Sequence unsent_ = Sequence::first;  // Nothing from here on has ever left.

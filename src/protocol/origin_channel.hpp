@@ -36,7 +36,7 @@ struct Flight {
 };
 
 /// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `need`, `is_rival`,
-/// `returning`, `welcomed` and `copies`, and own `proved`,
+/// `is_renewal`, `returning`, `welcomed` and `copies`, and own `proved`,
 /// `own_wait`, `route`, `queued`, `held_back` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
@@ -98,6 +98,9 @@ struct OriginChannel {
   void* driver = nullptr;
   Incarnation proved{};   ///< The one that its handshake has proved.
   bool welcomed = false;  ///< By what is now taken for the peer. It may have been closed since.
+  /// It only takes a later deadline to the target, which hangs up on reading its hello.
+  bool is_renewal = false;
+  std::uint32_t debts_seen = 0;  ///< None of the node's first so many debts is unpaid on it.
 
   // Health.
   Instant dialled_at{};

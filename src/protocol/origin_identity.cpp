@@ -43,19 +43,27 @@ void Origin::refuse_unsent(Sequence sequence) {
   rejection_ = Errc::bad_key;
 }
 
-// What was issued before a rejected operation still gets its true outcome, and so does a reset.
+// A handle is called bad only while the endpoint's own process answers. If that has restarted, the
+// handle may be the right one, and the caller needs to hear of the restart.
 void Origin::fail_if_rejected() {
+  if (session_ != SessionId::unknown && !session_in_doubt_) fail_at_rejection();
+}
+
+// What was issued before a rejected operation still gets its true outcome, and so does a reset.
+void Origin::fail_at_rejection() {
   if (failure_ || queue_.floor() != rejected_ || queue_.is_resetting()) return;
   queue_.cut(rejected_ + 1);
+  if (queue_.cut_end() <= rejected_) return;  // What failed before the reset has yet to be retired.
   fail({.code = rejection_, .rejected = queue_[rejected_], .unsent = rejected_ >= unsent_},
        Errc::cancelled);
 }
 
 void Origin::handle_replaced() {
   if (failure_ || !queue_.waiting()) return;
-  if (!is_bound() && owner_ != Incarnation::unknown && owner_ != last_met_)
+  if (!is_bound() && owner_ != Incarnation::unknown && owner_ != last_met_) {
     refuse_unsent(owned_from_);
-  fail_if_rejected();
+    fail_at_rejection();
+  }
   if (!failure_) fail({.code = Errc::peer_restarted}, Errc::peer_restarted);
   retire();
 }

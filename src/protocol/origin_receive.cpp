@@ -143,6 +143,7 @@ bool Origin::handle_frame(OriginChannel& channel, const wire::Frame& frame, Inst
 bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   const auto welcome = wire::exactly<wire::Welcome>(body);
   if (!welcome || welcome->verdict > wire::Verdict::welcome_alone) return false;
+  if (!LeaseGrantor::is_plausible(welcome->clock)) return false;
   if (channel.proved != Incarnation::unknown && channel.proved != welcome->incarnation)
     return false;
   // A process proves who it is always or never, so it is not one that pleads an old version.
@@ -163,13 +164,14 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   last_met_ = incarnation_ = welcome->incarnation;
   channel.welcomed = true;
   proved_ = channel.proved;
-  failed_with_a_write_out_ = false;
+  check_owner();
+  lease_.handle_clock(welcome->clock, now);
   session_ = welcome->session;
   confirm_session(channel.greeted_at);
   room_.opening_bytes = welcome->opening_bytes;
   paths_[channel].pacer.set_rest(1ms * welcome->rest_ms);
   const bool completes_reset = queue_.is_resetting();
-  queue_.acknowledge_reset();
+  if (completes_reset) acknowledge_reset(now);
   rationer_.set_given_up(false);
   const bool busy = welcome->verdict == wire::Verdict::welcome_but_busy;
   // The connection that this one replaces may have been stuck behind a frame that
@@ -198,6 +200,9 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
       body.size() != frame.header.count * sizeof(Range) + report_bytes) {
     return false;
   }
+  if (!LeaseGrantor::is_plausible(ack.clock)) return false;
+  lease_.handle_clock(ack.clock, now);
+  if (lease_.needs_renewal(ack.running_out != 0, now)) renew_lease(channel.lane, now);
   room_ = ack.room;
   rationer_.set_target_crowded(ack.crowded != 0);
   streams_.set_target_spare_threads(ack.spare_threads);
@@ -329,10 +334,7 @@ void Origin::settle(Instant now) {
     follow_backlog(now);
   }
   streams_.close_spent();
-  // What was issued before a rejected operation still gets its true outcome.
-  if (queue_.floor() == rejected_) {
-    fail({.code = rejection_, .rejected = queue_[rejected_]}, Errc::cancelled);
-  }
+  fail_if_rejected();
 }
 
 }  // namespace stile::protocol

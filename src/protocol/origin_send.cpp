@@ -269,12 +269,16 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
 void Origin::compose(OriginChannel& channel, Instant now) {
   if (channel.state == OriginChannel::State::dialling) compose_hello(channel, now);
   if (!channel.is_up()) return;
+  if (predates_a_debt(channel)) {
+    STILE_RARE("origin: a connection predates a debt");
+    return paths_.hang_up(channel);
+  }
   if (channel.owes_probe()) {
     channel.probe_composed_at = now;
     channel.output.append_value(wire::Header{.type = wire::FrameType::probe,
                                              .credit = credit_.asks(),
                                              .body_bytes = sizeof(wire::Probe)});
-    channel.output.append_value(wire::Probe{queue_.floor()});
+    channel.output.append_value(wire::Probe{queue_.floor(), lease_.grant(now)});
     ++questions_;
     ++counters_.control_frames;
   }
@@ -300,7 +304,9 @@ void Origin::compose(OriginChannel& channel, Instant now) {
 }
 
 void Origin::compose_hello(OriginChannel& channel, Instant now) {
-  if (!scouts().handle_opening(channel, now)) return;
+  if (!channel.is_renewal && !scouts().handle_opening(channel, now)) return;
+  const Debts::Statement owed = debts_.statement(channel.proved);
+  channel.debts_seen = owed.count;
   const OriginChannel* other = paths_.other(channel);
   wire::append_frame(channel.output, wire::FrameType::hello,
                      wire::Hello{.endpoint = id_,
@@ -313,7 +319,10 @@ void Origin::compose_hello(OriginChannel& channel, Instant now) {
                                  .lane = channel.lane,
                                  .stream = channel.stream,
                                  .soft = queue_.is_soft(),
-                                 .asks_for_credit = credit_.asks()});
+                                 .asks_for_credit = credit_.asks(),
+                                 .deadline = lease_.grant(now),
+                                 .debts = owed.count,
+                                 .cutoff = owed.cutoff});
   channel.questions_seen = questions_++;
   channel.state = OriginChannel::State::greeting;
   ++counters_.control_frames;
@@ -454,8 +463,9 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   const Sequence limit = stripe_.range.empty() ? run.end : stripe_.range.end;
   STILE_RARE_IF(reissue && paths_[channel.lane].fallback, "origin: reissue on the fallback");
   const std::size_t frame_at = channel.output.size();
-  wire::append_frame(channel.output, wire::FrameType::bundle,
-                     wire::Bundle{.first = run.begin, .confirmed = queue_.floor()});
+  wire::append_frame(
+      channel.output, wire::FrameType::bundle,
+      wire::Bundle{.first = run.begin, .confirmed = queue_.floor(), .deadline = lease_.grant(now)});
 
   Sequence end = run.begin;
   std::size_t payload_bytes = 0;

@@ -3,13 +3,6 @@
 #include "protocol/markers.hpp"
 
 namespace stile::protocol {
-namespace {
-
-/// Far more than two clocks drift apart, as one part in so many. To date a report too early could
-/// fail a living peer.
-constexpr int kDriftAllowance = 32;
-
-}  // namespace
 
 void PeerClock::handle_report(Duration target_clock, Instant probed_at, Duration own_wait,
                               Instant now) {

@@ -22,6 +22,7 @@ TargetChannel& Target::handle_hello(const wire::Hello& hello) {
   std::ignore = owned->output.room(sizeof(wire::Header) + sizeof(wire::Welcome));
   wakeups_.reserve(channels_.size() + 1);
   TargetChannel& channel = *channels_.emplace_back(std::move(owned));
+  lease_.read(host_.clock);
 
   // Without the record of what was applied, a reissue could be applied again.
   if ((hello.incarnation != Incarnation::unknown && hello.incarnation != host_.incarnation) ||
@@ -31,6 +32,7 @@ TargetChannel& Target::handle_hello(const wire::Hello& hello) {
     compose_welcome(channel, 0);
     return channel;
   }
+  if (hello.era == era_) heed_deadline(hello);
   if (hello.era < era_ || is_outdated(hello)) {
     STILE_RARE_IF(hello.era < era_, "target: hello from an old era");
     STILE_RARE_IF(hello.era == era_, "target: hello from an old generation");
@@ -61,6 +63,8 @@ bool Target::is_outdated(const wire::Hello& hello) const {
 
 void Target::begin_era(const wire::Hello& hello) noexcept {
   era_ = hello.era;
+  lease_.end();
+  heed_deadline(hello);
   applied_.clear();  // It keeps its memory.
   applied_.insert({Sequence{0}, hello.start});
   begun_.reset();
@@ -113,7 +117,7 @@ void Target::handle_closed(TargetChannel& channel, Instant now) noexcept {
   if (!has_channels()) held_.discard(kEverything);
   // It may have been the one to come back for held operations, or the write that a twin
   // or a welcome was waiting for.
-  if (held_.next_ready(applied_.floor()) == nullptr && !used_regions) return;
+  if (next_due() == nullptr && !used_regions) return;
   for (const auto& other : channels_) wake(*other);
 }
 

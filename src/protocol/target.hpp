@@ -20,6 +20,7 @@
 #include "protocol/credit.hpp"
 #include "protocol/crowd.hpp"
 #include "protocol/held_operations.hpp"
+#include "protocol/lease.hpp"
 #include "protocol/outcome_log.hpp"
 #include "protocol/ring.hpp"
 #include "protocol/sequence_set.hpp"
@@ -53,6 +54,7 @@ class Target {
     StagingBudget& budget;
     Sockets& sockets;
     Calls& calls;
+    BootClock& clock;
   };
 
   /// `session` must differ from that of every other Target of this incarnation.
@@ -64,6 +66,10 @@ class Target {
 
   /// A connection has begun with this hello. The channel may be closed already.
   [[nodiscard]] TargetChannel& handle_hello(const wire::Hello& hello);
+
+  /// For every session of a node, before any takes a hello of that node's which has a cutoff.
+  /// False while a copy is in the way: the hello waits, and the driver asks again.
+  [[nodiscard]] bool shut_out(std::uint32_t cutoff) noexcept;
 
   /// Where to read to, in order. If anywhere, end_read() must follow, with zero
   /// if nothing was there. If nowhere, the driver leaves the socket alone until
@@ -174,6 +180,11 @@ class Target {
   void release_held(TargetChannel& channel);
   void follow_up(TargetChannel& channel);
 
+  // target_lease.cpp: expiry.
+  [[nodiscard]] bool is_due(const Arrival& write) const;
+  [[nodiscard]] const Arrival* next_due() const;
+  void heed_deadline(const wire::Hello& hello);
+
   // target_gets.cpp: replies.
   [[nodiscard]] bool take_get(TargetChannel& channel, const Arrival& get);
   [[nodiscard]] bool is_stale(const Arrival& get) const;
@@ -213,6 +224,8 @@ class Target {
 
   // All of this outlives any connection.
   Era era_ = Era::none;
+  std::uint32_t debts_seen_ = 0;  // The most that a hello has told of.
+  Lease lease_;
   std::array<Generation, kMaxLanes> generations_{};  // The highest seen.
   SequenceSet applied_ = SequenceSet::below(Sequence::first);
   std::unique_ptr<SequenceSet> begun_;  // Bulk puts that may be written in part, unless idle.

@@ -41,8 +41,8 @@ Target::Destination Target::destination(TargetChannel& channel, const Arrival& p
   };
   STILE_RARE_IF(channel.received_bytes > 0 && !is_wanted(put), "target: half a put is unwanted");
   if (!channel.staging && !is_wanted(put)) return {Kind::discard};
-  if (!channel.staging && !is_ready(put)) {
-    if (channel.composed_at >= channel.gave_up_on) {
+  if (!channel.staging && !is_due(put)) {
+    if (!lease_.has_expired() && channel.composed_at >= channel.gave_up_on) {
       channel.wait = Wait::barrier;
       return {Kind::wait};
     }
@@ -52,6 +52,9 @@ Target::Destination Target::destination(TargetChannel& channel, const Arrival& p
       channel.wait = Wait::memory;
       return {Kind::wait};
     }
+    STILE_RARE_IF(channel.received_bytes > 0, "target: a put expires half way");
+    channel.arrivals[channel.next].landed_bytes =
+        static_cast<std::uint32_t>(channel.received_bytes);
   }
   if (channel.staging) return {Kind::staging, missing(channel.staging.get())};
 
@@ -85,12 +88,14 @@ void Target::apply(TargetChannel& channel, const Arrival& arrival) {
   applied_.make_room();
   if (arrival.descriptor.opcode == Opcode::fetch) results_.reserve(results_.size() + 1);
   if (arrival.descriptor.opcode == Opcode::put) {
-    std::copy_n(arrival.data, arrival.descriptor.length, at);
+    std::copy(arrival.data + arrival.landed_bytes, arrival.data + arrival.descriptor.length,
+              at + arrival.landed_bytes);
   } else {
     const std::uint64_t old = channel.pins.apply_atomic(arrival, at);
     if (arrival.descriptor.opcode == Opcode::fetch) results_.push({arrival.sequence, old});
   }
-  STILE_TOUCHED(arrival.sequence, at, arrival.descriptor.length);
+  STILE_TOUCHED(arrival.sequence, at + arrival.landed_bytes,
+                arrival.descriptor.length - arrival.landed_bytes);
   mark_applied(arrival);
 }
 
@@ -128,7 +133,7 @@ void Target::reject(TargetChannel& channel, Sequence sequence, Errc reason) {
 void Target::release_held(TargetChannel& channel) {
   constexpr std::size_t kOperationBytes = 1 << 10;  // As long as one takes, in bytes copied.
   std::size_t bytes = 0;
-  while (const Arrival* ready = held_.next_ready(applied_.floor())) {
+  while (const Arrival* ready = next_due()) {
     // The twin's own follow-up will come back to it.
     STILE_RARE_IF(twin_is_at_work(*ready), "target: held put waits for its twin");
     if (twin_is_at_work(*ready)) break;
@@ -157,7 +162,7 @@ void Target::follow_up(TargetChannel& channel) {
     if (other->state == TargetChannel::State::greeted) wake(*other);
     if (!other->is_open() || other->wait == Wait::none || other->wait == Wait::output) continue;
     const Arrival& next = other->arrivals[other->next];
-    if (!is_wanted(next) || (is_ready(next) && !twin_is_at_work(next))) wake(*other);
+    if (!is_wanted(next) || (is_due(next) && !twin_is_at_work(next))) wake(*other);
   }
 }
 

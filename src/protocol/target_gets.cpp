@@ -80,6 +80,7 @@ std::span<const Copy> Target::begin_copy(TargetChannel& channel) {
   if (channel.copying) return copies;
   // If they were all stale, no write will come to make room.
   if (channel.wait == Wait::output) wake(channel);
+  lease_.read(host_.clock);
   follow_up(channel);
   return copies;
 }
@@ -116,6 +117,7 @@ void Target::end_copy(TargetChannel& channel) {
     for (const auto& other : channels_) wake(*other);
     return;
   }
+  lease_.read(host_.clock);
   follow_up(channel);
 }
 

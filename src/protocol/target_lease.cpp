@@ -39,7 +39,7 @@ bool Target::shut_out(std::uint32_t cutoff) noexcept {
     held_.discard({Sequence{0}, Sequence::none});
   }
   return std::ranges::none_of(channels_, [&](const auto& channel) {
-    return channel->hello.debts < cutoff && channel->is_closed() && channel->uses_regions();
+    return channel->is_closed() && channel->uses_regions();
   });
 }
 

@@ -37,7 +37,7 @@ void Target::reconsider_parking(TargetChannel& channel) {
     if (other->wait != Wait::barrier) return is_busy(*other);
     return other->is_open() && is_ready(other->arrivals[other->next]);
   });
-  if (progress || held_.next_ready(applied_.floor()) != nullptr) return;
+  if (progress || next_due() != nullptr) return;
   for (const auto& parked : channels_) {
     if (parked->wait != Wait::barrier) continue;
     parked->gave_up_on = parked->arrivals[parked->next].barrier;
@@ -156,6 +156,7 @@ void Target::handle_activity(TargetChannel& channel, Instant now) {
 // Works through what has been read, until more is needed or something is in the way.
 void Target::advance(TargetChannel& channel, Instant now) {
   channel.wait = Wait::none;
+  lease_.read(host_.clock);
   for (bool going = true; going && channel.is_open();) {
     if (!channel.in_bundle()) {
       going = take_frame(channel, now);
@@ -182,6 +183,7 @@ bool Target::take_frame(TargetChannel& channel, Instant now) {
   } else if (frame.header.type == wire::FrameType::probe) {
     const auto probe = wire::exactly<wire::Probe>(frame.body);
     valid = probe && confirm(probe->confirmed);
+    if (valid) lease_.extend_to(probe->deadline);
     channel.report_due = true;
   }
   if (valid) {
@@ -216,6 +218,7 @@ bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame, Insta
   }
   for (const Arrival& each : channel.arrivals) replied_ = std::max(replied_, each.barrier);
   channel.composed_at = bundle->confirmed;
+  lease_.extend_to(bundle->deadline);
   one_lane_ = frame.header.one_lane;
   if (frame.header.flush) flushes_.insert(last);
   const auto put = std::ranges::find_if(channel.arrivals, &Arrival::is_bulk);
@@ -238,7 +241,7 @@ bool Target::confirm(Sequence confirmed) {
 bool Target::take_small(TargetChannel& channel, const Arrival& arrival) {
   if (arrival.descriptor.opcode == wire::Opcode::get) {
     if (!take_get(channel, arrival)) return false;
-  } else if ((is_ready(arrival) && !twin_is_at_work(arrival)) || !is_wanted(arrival)) {
+  } else if ((is_due(arrival) && !twin_is_at_work(arrival)) || !is_wanted(arrival)) {
     apply(channel, arrival);
   } else if (auto held = held_.reserve(arrival)) {
     if (held->payload) std::copy_n(arrival.data, arrival.descriptor.length, held->payload.get());

@@ -51,7 +51,8 @@ void Target::compose_welcome(TargetChannel& channel, std::uint16_t rest_ms) {
   wire::Welcome welcome{.incarnation = host_.incarnation,
                         .session = session_,
                         .rest_ms = rest_ms,
-                        .opening_bytes = room_.opening_bytes};
+                        .opening_bytes = room_.opening_bytes,
+                        .clock = lease_.time()};
   const auto is_kept = [&](const auto& other) {
     return other->hello.lane == channel.hello.lane && other->hello.stream == 0 &&
            other->hello.generation == channel.hello.keep && !other->is_closed();
@@ -107,8 +108,10 @@ void Target::compose_ack(TargetChannel& channel, Instant now) {
                       .answers_probe = channel.report_due && lanes > 0,
                       .spare_threads = spare_threads_,
                       .crowded = crowded_,
+                      .running_out = lease_.is_running_out(),
                       .first_written = first_written() & 0xff'ffffU,
-                      .room = room_};
+                      .room = room_,
+                      .clock = lease_.time()};
   const std::size_t frame_at = channel.output.size();
   wire::append_frame(channel.output, wire::FrameType::ack, ack,
                      ranges * sizeof(Range) + report_bytes, ranges);
@@ -139,8 +142,7 @@ wire::LaneReport Target::report_on(TargetChannel& channel, Instant now) {
     channel.delivered_at = now;
   // An answer that is about to leave excuses a lane only for its probe.
   const bool busy = unread > channel.awaited_bytes || channel.reading ||
-                    (channel.is_waiting() && !stuck) ||
-                    (!stuck && held_.next_ready(applied_.floor()) != nullptr);
+                    (channel.is_waiting() && !stuck) || (!stuck && next_due() != nullptr);
   const std::int64_t quiet =
       busy || (!stuck && channel.is_about_to_answer()) ? 0 : (now - channel.delivered_at) / 1us;
   return {.arrived_bytes = arrived,
@@ -166,7 +168,7 @@ bool Target::is_busy(const TargetChannel& channel) const {
   if (!channel.reading && host_.sockets.is_neglected(channel)) return false;
   if (channel.is_about_to_answer()) return true;
   if (channel.wait == Wait::output) return false;
-  return channel.reading || channel.is_waiting() || held_.next_ready(applied_.floor()) != nullptr ||
+  return channel.reading || channel.is_waiting() || next_due() != nullptr ||
          host_.sockets.unread_bytes(channel) > channel.awaited_bytes;
 }
 

@@ -23,6 +23,12 @@ inline constexpr Duration kLongestWayBack = 200ms;
 inline constexpr Duration kUsualOvertime = 250ms;
 /// Probes can pass where data cannot, as on a path with a broken MTU.
 inline constexpr Duration kProgressDeadline = 30s;
+/// A target may apply writes for so long after the origin composed the latest frame that it has
+/// had.
+inline constexpr Duration kLeaseTerm = 2s;
+/// Far more than two clocks drift apart, as one part in so many. To date a report too early could
+/// fail a living peer, and to take a lease for expired too early could let a write land late.
+inline constexpr int kDriftAllowance = 32;
 /// A target remembers an endpoint for at least this long after it last had a connection of it.
 inline constexpr Duration kSessionKept = 40s;
 /// Whatever is running stirs within this time. A timer that is later means that we were stopped,

@@ -31,6 +31,7 @@ bool decode_arrival(Bytes& body, Arrival& arrival) {
   arrival.barrier = Sequence{raw(arrival.sequence) - descriptor.barrier_distance};
   arrival.operand = arrival.expected = 0;
   arrival.bulk = false;
+  arrival.landed_bytes = 0;
 
   switch (descriptor.opcode) {
     case Opcode::get:

@@ -26,6 +26,8 @@ inline constexpr std::size_t kMaxPieceBytes = 64 << 10;
 inline constexpr std::size_t kMaxInlineBytes = 2 << 10;
 inline constexpr std::size_t kMaxBodyBytes = kMaxPieceBytes + 64;
 inline constexpr std::size_t kMaxAckRanges = 256;
+/// Deadlines are in the target's clock (see lease.hpp). No origin of ours grants this one.
+inline constexpr Duration kNoDeadline = Duration::max();
 
 enum class FrameType : std::uint8_t {
   // From the origin.
@@ -71,6 +73,10 @@ struct Hello {
   std::uint8_t stream = 0;
   std::uint8_t soft = 0;  ///< A rejection is that operation's outcome, and stops nothing.
   std::uint8_t asks_for_credit = 0;  ///< As Header::credit does.
+  Duration deadline = kNoDeadline;
+  std::uint32_t debts = 0;  ///< How many the origin's node has ever had (see debts.hpp).
+  /// The node's eras that have said no hello since it had so many are to end before the welcome.
+  std::uint32_t cutoff = 0;
 };
 
 enum class Verdict : std::uint8_t {
@@ -91,12 +97,14 @@ struct Welcome {
   std::uint8_t put_off = 0;
   std::uint16_t rest_ms = 0;        ///< As in LaneReport.
   std::uint32_t opening_bytes = 0;  ///< As in Room.
+  Duration clock{};                 ///< The target's CLOCK_BOOTTIME has shown this.
 };
 
 /// Consecutive operations: this, their descriptors, then their bulk payloads.
 struct Bundle {
   Sequence first{};
   Sequence confirmed{};  ///< The origin has the outcome of everything below this.
+  Duration deadline = kNoDeadline;
 };
 
 enum class Opcode : std::uint8_t {
@@ -133,6 +141,7 @@ struct Descriptor {
 /// Asks for an ack that reports on the lanes.
 struct Probe {
   Sequence confirmed{};
+  Duration deadline = kNoDeadline;
 };
 
 /// An origin's share of the memory in which bytes wait for the target to read them. Zero is no
@@ -153,11 +162,15 @@ struct Ack {
   /// How many more threads it could give this origin. Below zero, it is short of cores.
   std::int8_t spare_threads = 0;
   /// It is short of descriptors: the origin is to keep to one lane.
-  std::uint32_t crowded : 8 = 0;
+  std::uint32_t crowded : 1 = 0;
+  /// Less than half of a lease's term is left.
+  std::uint32_t running_out : 1 = 0;
+  std::uint32_t unused : 6 = 0;
   /// From `rejected` on, the first operation that may have changed memory: one more than how far
   /// on it is, or zero if there is none.
   std::uint32_t first_written : 24 = 0;
   Room room{};
+  Duration clock{};  ///< As in Welcome.
 };
 
 /// One connection, as the target sees it.
@@ -212,9 +225,9 @@ struct Reply {
   std::uint8_t unused[7]{};
 };
 
-static_assert(sizeof(Header) == 8 && sizeof(Hello) == 48 && sizeof(Welcome) == 24 &&
-              sizeof(Bundle) == 16 && sizeof(Descriptor) == 24 && sizeof(Probe) == 8 &&
-              sizeof(Ack) == 32 && sizeof(Range) == 16 && sizeof(Fetched) == 16 &&
+static_assert(sizeof(Header) == 8 && sizeof(Hello) == 64 && sizeof(Welcome) == 32 &&
+              sizeof(Bundle) == 24 && sizeof(Descriptor) == 24 && sizeof(Probe) == 16 &&
+              sizeof(Ack) == 40 && sizeof(Range) == 16 && sizeof(Fetched) == 16 &&
               sizeof(Reply) == 16 && sizeof(Outcome) == 16 && sizeof(LaneReport) == 24);
 static_assert(kWindowOperations - 1 <= UINT16_MAX, "barrier_distance must span the window");
 
@@ -286,6 +299,8 @@ struct Arrival {
   std::uint64_t expected = 0;
   const std::byte* data = nullptr;  ///< An inline put's or a call's bytes, inside the frame.
   bool bulk = false;
+  /// Of a staged put: those at its start that went straight to the region, before it expired.
+  std::uint32_t landed_bytes = 0;
 
   [[nodiscard]] bool is_bulk() const { return bulk; }
 };

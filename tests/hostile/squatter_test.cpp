@@ -198,13 +198,12 @@ TEST_F(Squatter, NorToAnEndpointThatIsMadeLikeThatOne) {
   EXPECT_THAT(put_marker(like), testing::AnyOf(Errc::peer_failed, Errc::peer_restarted));
 }
 
-// Expected to fail, for as long as neither an address nor a handle says who its node is.
-TEST_F(Squatter, KnownIssueAMemberThatAnswersFirstPassesForThePeer) {
+TEST_F(Squatter, AMemberThatAnswersFirstGetsNoWorkThatIsAnothers) {
   const std::jthread impostor = pose();
   must(victim.inject({.action = FaultAction::stall}));
   Endpoint endpoint = honest.connect({{{port()}, {old_port.local_address()}}});
   const bool lost = put_marker(endpoint) == Errc::ok && !has_landed();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lost), "lost");
+  EXPECT_FALSE(lost);
 }
 
 }  // namespace

@@ -11,7 +11,8 @@ namespace {
 
 TEST(Partners, ADialIsBoundToItsCardUnlessTheLastWasAndHeardNothing) {
   const protocol::Tuning tuning;
-  const protocol::Origin origin({}, {false, false}, tuning);
+  protocol::Debts debts;
+  const protocol::Origin origin({}, {false, false}, tuning, debts);
   Partners partners;
   partners.update(std::array<ports::Partner, 2>{0, 1}, origin);
 

@@ -109,7 +109,8 @@ TEST_F(Queue, WhatFailsUncutCompletesInItsTurnAndAheadOfWhatFollowsAReset) {
   EXPECT_THAT(retire(), ElementsAre(Outcome{1, Errc::bad_key}, Outcome{2, Errc::cancelled},
                                     Outcome{3, Errc::cancelled}));
 
-  queue.acknowledge_reset();
+  queue.acknowledge_reset(Incarnation{1}, {});
+  queue.release_resets({});
   queue.cut(queue.tail());
   EXPECT_EQ(queue[7_s].at.offset, kPieceBytes);
   acknowledge(6_s, 8_s);
@@ -201,7 +202,8 @@ TEST_F(Queue, AResetWaitsForItsAcknowledgementAndNumberingGoesOn) {
   put(3);
   EXPECT_EQ(queue[2_s].barrier, 2_s);
   EXPECT_THAT(retire(), ElementsAre(Outcome{1, Errc::peer_failed}));
-  queue.acknowledge_reset();
+  queue.acknowledge_reset(Incarnation{1}, {});
+  queue.release_resets({});
   acknowledge(2_s, 3_s);
   EXPECT_THAT(retire(), ElementsAre(ok(2), ok(3)));
 }

@@ -99,7 +99,7 @@ Buffer frame(FrameType type, const Buffer& body, std::size_t count) {
 }
 
 Buffer bundle(Sequence first, const std::vector<Operation>& operations, BundleOptions options) {
-  Buffer table = bytes_of(wire::Bundle{first, options.confirmed});
+  Buffer table = bytes_of(wire::Bundle{first, options.confirmed, options.deadline});
   Buffer payloads;
   Sequence sequence = first;
   for (const Operation& each : operations) {

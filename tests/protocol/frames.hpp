@@ -67,6 +67,7 @@ struct Operation {
 struct BundleOptions {
   Sequence confirmed = Sequence::first;
   bool flush = true;
+  Duration deadline = wire::kNoDeadline;
 };
 
 [[nodiscard]] Buffer frame(wire::FrameType type, const Buffer& body, std::size_t count = 0);

@@ -32,7 +32,7 @@ void make(std::span<const Copy> copies) {
 }  // namespace
 
 OriginRig::OriginRig(const Tuning& tuning)
-    : settings(tuning), origin(EndpointId{1}, {false, false, false, true}, settings) {}
+    : settings(tuning), origin(EndpointId{1}, {false, false, false, true}, settings, debts) {}
 
 void OriginRig::connect() {
   origin.reset({});
@@ -211,7 +211,7 @@ EndpointSnapshot OriginRig::state() const {
 
 TargetRig::TargetRig(const Tuning& tuning)
     : settings(tuning),
-      target({kIncarnation, *this, *this, *this, calls}, kSession, settings),
+      target({kIncarnation, *this, *this, *this, calls, *this}, kSession, settings),
       words_(slot(kSlots) / sizeof(std::uint64_t)) {
   region = {.key = kKey, .memory = memory(), .rights = Rights::all};
 }

@@ -88,6 +88,7 @@ class OriginRig {
   [[nodiscard]] EndpointSnapshot state() const;
 
   const Tuning settings;
+  Debts debts;
   Origin origin;
   Instant now = Instant{} + 1h;
   std::deque<OriginEnd> ends;  ///< In the order dialled.
@@ -100,7 +101,7 @@ class OriginRig {
   void read(OriginEnd& end);
 };
 
-class TargetRig : Regions, StagingBudget, Sockets {
+class TargetRig : Regions, StagingBudget, Sockets, BootClock {
  public:
   explicit TargetRig(const Tuning& tuning = small_pieces());
 
@@ -146,6 +147,7 @@ class TargetRig : Regions, StagingBudget, Sockets {
   bool borrow(std::size_t bytes) override;
   void repay(std::size_t bytes) override { borrowed_bytes -= bytes; }
   std::size_t unread_bytes(const TargetChannel& channel) override;
+  Duration boot_time() override { return now.time_since_epoch(); }
   void serve(TargetEnd& end);
 
   std::vector<std::uint64_t> words_;

@@ -165,9 +165,21 @@ void LossDetector::handle_report(const wire::Report& report, OriginChannel& bear
   }
   for (Path& path : paths_.all()) {
     if (!path.works() || !is_late(path, entry_for(*path.current, report))) continue;
-    path.current->standing = std::max(path.current->standing, Standing::suspect);
-    paths_.wake(*path.current);
+    for (Path& each : paths_.all()) {
+      if (&each != &path && !shares_the_fault(each, *path.current, report)) continue;
+      each.current->standing = std::max(each.current->standing, Standing::suspect);
+      paths_.wake(*each.current);
+    }
   }
+}
+
+// A lane's streams stall together, but their timeouts differ a little. Were they hedged one by one,
+// each hedge would double the wait for the next.
+bool LossDetector::shares_the_fault(const Path& path, const OriginChannel& late,
+                                    const wire::Report& report) const {
+  if (!path.works() || path.current->lane != late.lane) return false;
+  return lagging_since(*path.current, entry_for(*path.current, report)) <=
+         lagging_since(late, entry_for(late, report));
 }
 
 void LossDetector::handle_answer(OriginChannel& channel, Instant now) {

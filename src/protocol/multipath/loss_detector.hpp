@@ -47,6 +47,8 @@ class LossDetector {
   [[nodiscard]] Instant lagging_since(const OriginChannel& channel,
                                       const wire::LaneReport& entry) const;
   [[nodiscard]] Duration timeout(const Path& path, const Path& sibling) const;
+  [[nodiscard]] bool shares_the_fault(const Path& path, const OriginChannel& late,
+                                      const wire::Report& report) const;
   [[nodiscard]] bool is_late(const Path& path, const wire::LaneReport& entry) const;
 
   PathSet& paths_;

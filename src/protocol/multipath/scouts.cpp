@@ -53,7 +53,8 @@ void Scouts::recall(Instant now) {
     if (!paths_.is_scout(*channel) || channel->in_backlog) continue;
     const Path& lane = paths_[*channel];
     const Duration trip = lane.is_measured() ? lane.rtt.least_ever() : kLongestDial;
-    const Duration wait = std::min(with_margin(trip) + kSlowestTick, kTcpRecovery);
+    const Duration wait =
+        channel->is_renewal ? kLeaseTerm : std::min(with_margin(trip) + kSlowestTick, kTcpRecovery);
     const bool too_old = now - channel->last_step() >= (channel->returning ? wait + kLapse : wait);
     if (too_old || (channel->held_back && channel->dialled_at < paths_.dials(lane).dialled_at))
       paths_.hang_up(*channel);
