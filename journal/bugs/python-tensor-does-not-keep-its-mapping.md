@@ -26,5 +26,9 @@ Another maker's context cannot be read, so the mapping is found by its address. 
 With torch loaded, a search holds Python's lock for 24 ms. Between searches, borrowing a tensor takes 7.6 µs, against 6.9 before.
 An `mmap` that `gc.freeze()` hid before any search is not found, and memory that C code owns has no object to find. The manual says that those are the caller's to keep.
 
+**A storage, too.** Independent testing then found that `tensor.data = other`, which `Module.to()` does, freed the storage under a region: the capsule held the caller's tensor, and that had moved.
+Exporting a detached view keeps the storage. `resize_` and `share_memory_` replace the storage's own memory, and stay forbidden while it is in use. Torch's only lock against `resize_`,
+the one that `.numpy()` sets, can never be undone, and would break programs that resize a tensor after its transfer.
+
 **Test.** In bindings/python/tests/buffers_test.py, `test_the_mapping_under_a_tensor_in_use_cannot_be_closed`, `test_nor_that_under_an_array_that_came_through_dlpack` and
 `test_the_mapping_under_another_makers_tensor_cannot_be_closed`. tensors/libraries_test.py has the same with the real libraries, and the function that puts and returns.

@@ -47,8 +47,9 @@ def _plain(tensor: Any) -> Any:
     if hasattr(tensor, "untyped_storage") and tensor.numel() > 0:
         if end_bytes > tensor.untyped_storage().nbytes() and not _is_broadcast(tensor):
             raise BufferError("its storage has been freed or shrunk")
-    # torch will not export a tensor that records gradients. This is the same memory.
-    return tensor.detach() if tensor.requires_grad else tensor
+    # A view of our own keeps the storage, even if `tensor.data` or `set_()` points the caller's
+    # tensor elsewhere. Nor does it record gradients, which would keep torch from exporting it.
+    return tensor.detach()
 
 
 def _is_broadcast(tensor: Any) -> bool:

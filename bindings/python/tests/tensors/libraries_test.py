@@ -11,6 +11,7 @@ import stile
 import torch
 from buffers_test import array_over, assert_locked_while_in_use, every_use
 from support import MIB, noise
+from torch.multiprocessing.reductions import StorageWeakRef
 
 
 class Forwarding:
@@ -78,6 +79,18 @@ def test_a_permuted_cache_or_its_storage_is_written_in_place(pair, view):
     cache = torch.zeros(2, 4, 4, dtype=torch.bfloat16)
     pair.peer.put(noise(64), pair.target.register(view(cache)).handle.at(0)).wait()
     assert np.array_equal(cache.view(torch.uint8).flatten().numpy(), noise(64))
+
+
+@pytest.mark.parametrize(
+    "repoint", [torch.Tensor.set_, lambda tensor: setattr(tensor, "data", torch.zeros(1))]
+)
+def test_a_storage_in_use_outlives_its_tensors_move_to_another(pair, repoint):
+    tensor = torch.zeros(MIB)
+    storage = StorageWeakRef(tensor.untyped_storage())
+    with pair.target.register(tensor):
+        repoint(tensor)
+        assert not storage.expired()
+    assert storage.expired()
 
 
 def test_offsets_in_a_narrow_tensor_are_refused_for_a_large_pool(pair):
