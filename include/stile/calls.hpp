@@ -33,7 +33,7 @@ enum class Service : std::uint16_t {
   notifications = 1,
   inbox,
   transfers,
-  mooncake,
+  tickets,
   first_free = 1024,
 };
 

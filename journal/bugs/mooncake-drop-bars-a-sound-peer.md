@@ -13,4 +13,6 @@ The same came of a near peer that was paused for 0.8 s.
 
 **Cost.** A drop with a write under way to a peer that has just died takes two seconds.
 
-**Test.** `test_a_drop_waits_out_a_short_outage_and_does_not_bar_the_next_engine` in bindings/python/tests/mooncake_test.py fails without the fix.
+**Since then** [tickets](../tickets.md) have replaced the bar. The drop still waits.
+
+**Test.** `test_a_drop_waits_out_a_short_outage_even_if_interrupted` in bindings/python/tests/mooncake_senders_test.py.

@@ -9,8 +9,6 @@ to it gave 0. The relay delivered, and the buffer had the failed write's bytes.
 
 **Cause.** Each new link swept away those that no name led to, even one whose reset had failed. The process then got new endpoints, which could not shut out the old ones' bytes.
 
-**Fix.** A link with a failed write is kept until a reset has succeeded.
-
-**Cost.** Three idle endpoints for each process that died under a write, up to 1,024 of them. Beyond that the oldest goes.
+**Fix.** At first a link with a failed write was kept until a reset had succeeded, up to 1,024 of them. Now each link is a writer of its own, and [tickets](../tickets.md) keep them apart.
 
 **Test.** `test_a_failed_write_never_lands_on_a_later_one_though_no_name_led_to_its_peer_in_between` in bindings/python/tests/mooncake_test.py, which fails without the fix.

@@ -13,4 +13,6 @@ and from then on every engine of the process got -1 for those bytes. No data was
 
 **Cost.** Ctrl-C in such a drop takes until the peer answers or fails: two seconds for one that has just died.
 
-**Test.** `test_an_interrupt_in_a_drop_does_not_bar_the_next_engine` in bindings/python/tests/mooncake_test.py fails without the fix.
+**Since then** [tickets](../tickets.md) have replaced the bar. The drop still waits.
+
+**Test.** `test_a_drop_waits_out_a_short_outage_even_if_interrupted` in bindings/python/tests/mooncake_senders_test.py.

@@ -6,10 +6,22 @@
 #include <bit>
 
 #include "node/grants/granted_ranges.hpp"
+#include "node/tickets/ticketed_view.hpp"
 #include "values/boot_time.hpp"
 
 namespace stile::node {
 namespace {
+
+/// The low half of a drawn key may have a ticket in it, so no two regions share the high half.
+std::uint64_t stem_of(RegionKey key) {
+  const std::uint64_t bits = protocol::raw(key);
+  return bits < RegionTable::kReservedKeys ? bits : bits | UINT32_MAX;
+}
+
+protocol::RegionView* pin_as(RegionKey key, const std::shared_ptr<Registration>& region) {
+  if (key != region->key) return TicketedView::pin(region, key);
+  return region->pin() ? region.get() : nullptr;
+}
 
 Registration& registration_of(protocol::RegionView& view) {
   if (view.gate == nullptr) return static_cast<Registration&>(view);
@@ -17,6 +29,10 @@ Registration& registration_of(protocol::RegionView& view) {
 }
 
 }  // namespace
+
+bool Registration::is_ticketed_as(RegionKey other) const {
+  return ledger_ && stem_of(other) == stem_of(key);
+}
 
 void Registration::announce_revocation() {
   if (pins_.revoke()) doorbell_.ring();
@@ -37,7 +53,7 @@ void RegionTable::add(Registration& region) {
   for (;;) {
     region.key = draw_key();
     const std::lock_guard lock(mutex_);
-    if (!regions_.emplace(region.key, &region).second) continue;
+    if (!regions_.emplace(stem_of(region.key), &region).second) continue;
     ++size_;
     if (region.listens_) enlist(region);
     return;
@@ -46,12 +62,18 @@ void RegionTable::add(Registration& region) {
 
 void RegionTable::replace(Registration& region) {
   const std::lock_guard lock(mutex_);
-  regions_[region.key] = &region;
+  regions_[stem_of(region.key)] = &region;
+}
+
+void RegionTable::require_tickets(Registration& region, std::shared_ptr<Ledger> ledger) {
+  const std::lock_guard lock(mutex_);
+  region.rights = Rights::read;
+  region.ledger_ = std::move(ledger);
 }
 
 void RegionTable::revoke(Registration& region) {
   std::unique_lock lock(mutex_);
-  const auto found = regions_.find(region.key);
+  const auto found = regions_.find(stem_of(region.key));
   if (found != regions_.end() && found->second == &region) {
     regions_.erase(found);
     if (protocol::raw(region.key) >= kReservedKeys) --size_;
@@ -139,25 +161,37 @@ void RegionTable::ring_others(Registration& region, const std::byte* word) {
 std::shared_ptr<Registration> RegionTable::find(RegionKey key) const {
   const std::lock_guard turn(io_turn_);
   const std::lock_guard lock(mutex_);
-  const auto found = regions_.find(key);
-  return found == regions_.end() ? nullptr : found->second->shared_from_this();
+  const auto found = regions_.find(stem_of(key));
+  if (found == regions_.end()) return nullptr;
+  Registration& region = *found->second;
+  return region.key == key || region.is_ticketed_as(key) ? region.shared_from_this() : nullptr;
+}
+
+template <typename Test>
+protocol::RegionView* SessionRegions::pin_recent(RegionKey key, const Test& matches) {
+  for (std::shared_ptr<Registration>& region : recent_) {
+    if (!region || !matches(*region)) continue;
+    if (protocol::RegionView* const view = pin_as(key, region)) return view;
+    region.reset();
+  }
+  return nullptr;
 }
 
 protocol::RegionView* SessionRegions::pin(RegionKey key) {
   // What is about to be touched may be a slow page.
   if (Registration* const due = take_signalled()) due->unpin(true);
-  for (std::shared_ptr<Registration>& region : recent_) {
-    if (!region || region->key != key) continue;
-    if (region->pin()) return region.get();
-    region.reset();
-  }
-  if (protocol::RegionView* const grant = pin_grant(key)) return grant;
+  const auto is_plain = [key](const Registration& region) { return region.key == key; };
+  const auto is_ticketed = [key](const Registration& region) { return region.is_ticketed_as(key); };
+  if (protocol::RegionView* const view = pin_recent(key, is_plain)) return view;
+  if (protocol::RegionView* const view = pin_grant(key)) return view;
+  if (protocol::RegionView* const view = pin_recent(key, is_ticketed)) return view;
   // What is found may be revoked before it is pinned, and have a successor by then.
   while (std::shared_ptr<Registration> region = table_.find(key)) {
-    if (!region->pin()) continue;
+    protocol::RegionView* const view = pin_as(key, region);
+    if (view == nullptr) continue;
     std::shift_right(recent_.begin(), recent_.end(), 1);
     recent_.front() = std::move(region);
-    return recent_.front().get();
+    return view;
   }
   return nullptr;
 }

@@ -16,6 +16,7 @@
 
 namespace stile::node {
 
+class Ledger;
 class RegionTable;
 
 class Registration : public protocol::RegionView,
@@ -29,6 +30,10 @@ class Registration : public protocol::RegionView,
 
   [[nodiscard]] RegionTable& table() const { return *table_; }
   [[nodiscard]] Doorbell& doorbell() const { return doorbell_; }
+  /// Null unless it is written by tickets.
+  [[nodiscard]] Ledger* ledger() const { return ledger_.get(); }
+  /// Whether that is its key with a ticket in it.
+  [[nodiscard]] bool is_ticketed_as(RegionKey other) const;
   [[nodiscard]] bool is_revoked() const { return pins_.is_revoked(); }
 
   /// False if it has been revoked.
@@ -43,6 +48,7 @@ class Registration : public protocol::RegionView,
   void announce_revocation();
 
   std::shared_ptr<RegionTable> table_;
+  std::shared_ptr<Ledger> ledger_;
   Doorbell own_doorbell_;
   Doorbell& doorbell_;
   // The memory and the doorbell are used only under a pin, or under the table's lock while the
@@ -91,6 +97,8 @@ class RegionTable {
   void add(Registration& region);
   /// Puts the region in the place of whichever has its key. That one is still to be revoked.
   void replace(Registration& region);
+  /// Before any peer is told its key, which from then on lets it only be read.
+  void require_tickets(Registration& region, std::shared_ptr<Ledger> ledger);
   void revoke(Registration& region);
   /// Revokes them all.
   void clear();
@@ -103,6 +111,7 @@ class RegionTable {
   /// only if one may overlap the region.
   void ring_others(Registration& region, const std::byte* word);
 
+  /// The key may have a ticket in it.
   [[nodiscard]] std::shared_ptr<Registration> find(RegionKey key) const;
   [[nodiscard]] GrantTable& grants() { return grants_; }
   [[nodiscard]] const GrantTable& grants() const { return grants_; }
@@ -129,7 +138,7 @@ class RegionTable {
   mutable std::mutex mutex_;
   // I/O threads take this first, so that an application's thread has to get past only one of them.
   mutable std::mutex io_turn_;
-  std::unordered_map<RegionKey, Registration*> regions_;
+  std::unordered_map<std::uint64_t, Registration*> regions_;  // By what a ticket leaves of the key.
   boost::intrusive::multiset<
       Registration, boost::intrusive::key_of_value<Place>,
       boost::intrusive::member_hook<Registration, decltype(Registration::among_listeners_),
@@ -156,6 +165,8 @@ class SessionRegions final : public protocol::Regions {
   [[nodiscard]] Registration* take_signalled() { return std::exchange(signalled_, nullptr); }
 
  private:
+  template <typename Test>
+  [[nodiscard]] protocol::RegionView* pin_recent(RegionKey key, const Test& matches);
   [[nodiscard]] protocol::RegionView* pin_grant(RegionKey key);
 
   const RegionTable& table_;

@@ -237,6 +237,26 @@ TEST_P(GrantsUnderFaults, NothingLandsOrIsReadOnceTheyAreRevoked) {
 
 INSTANTIATE_TEST_SUITE_P(Each, GrantsUnderFaults, every_fault_action(), action_name);
 
+TEST(GrantRanges, ASetContainsJustTheRangesAllOfWhoseBytesWereGiven) {
+  std::mt19937 dice(1);
+  for (unsigned count = 0; count < 200; ++count) {
+    const std::uint64_t base = count % 2 == 0 ? 0 : UINT64_MAX - 1100;
+    std::vector<ByteRange> ranges(count);
+    std::vector<char> given(1100);
+    for (ByteRange& range : ranges) {
+      const std::size_t at = dice() % 1000;
+      range = {base + at, dice() % (dice() % 16 == 0 ? 80 : 6)};
+      std::fill_n(&given[at], range.size_bytes, 1);
+    }
+    if (count % 4 == 1) ranges.push_back({0, 1});
+    const node::RangeSet set(ranges);
+    for (std::size_t at = 0; at < 1090; ++at) {
+      const auto bytes = std::span(given).subspan(at, dice() % 10);
+      ASSERT_EQ(set.contains({base + at, bytes.size()}), std::ranges::count(bytes, 0) == 0);
+    }
+  }
+}
+
 TEST(GrantPins, ARevocationIsOverOnlyWhenThatGrantsOwnCopiesAre) {
   std::array<std::byte, 8> memory{};
   const auto table = std::make_shared<node::RegionTable>();

@@ -76,10 +76,24 @@ unsigned Pair::busiest_lane() const {
   return static_cast<unsigned>(busiest - lanes.begin());
 }
 
+namespace {
+
+/// To watch bytes land is a race on purpose, which a sanitizer sees if the target is in our
+/// process.
+__attribute__((no_sanitize("thread"))) bool any_has_landed(ConstBytes bytes) {
+  const volatile std::byte* const start = bytes.data();
+  for (std::size_t at = 0; at < bytes.size(); ++at) {
+    if (start[at] != std::byte{}) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
 void await_half_written(ConstBytes piece) {
   await("the start of the piece lands",
-        [&] { return !untouched(piece.subspan(piece.size() / 4, 1)); });
-  if (!untouched(piece.last(piece.size() / 4)))
+        [&] { return any_has_landed(piece.subspan(piece.size() / 4, 1)); });
+  if (any_has_landed(piece.last(piece.size() / 4)))
     throw std::runtime_error("the piece was not stopped");
 }
 

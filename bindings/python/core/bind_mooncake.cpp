@@ -21,7 +21,8 @@ using Kind = Transfer::Kind;
 constexpr auto kLongestSleep = 50ms;
 
 struct Engine {
-  Engine(Node& node, std::chrono::nanoseconds copy_life) : buffers(node), courier(copy_life) {}
+  Engine(Node& node, std::chrono::nanoseconds copy_life)
+      : buffers(node), courier(node, copy_life) {}
 
   Buffers buffers;
   Courier courier;
@@ -71,12 +72,6 @@ void submit(Engine& engine, const SharedTransfer& transfer, std::uint32_t serial
     if (!own.has_serial(start, serial, engine.buffers.table().next_serial())) continue;
     throw Failure(Errc::invalid_argument,
                   fmt::format("the buffer at {:#x} was registered after the call began", start));
-  }
-  if (transfer->kind == Kind::write &&
-      LateWrites::threaten(transfer->link->table(), transfer->batch.pieces)) {
-    throw Failure(Errc::access_denied,
-                  "a write that an earlier engine of this process gave up may yet land on those "
-                  "bytes; the peer must unregister that buffer, and register it again");
   }
   engine.courier.submit(transfer);
 }
@@ -197,7 +192,7 @@ SharedTransfer make_transfer(const std::shared_ptr<Link>& link, Kind kind) {
 
 /// Cancels all transfers, and waits for their peers to confirm that no write can land any more.
 /// One that has been given up gets only so long. Any other may just be far away, or paused.
-/// Signals stay pending, since to stop early would bar a sound peer for good.
+/// Signals stay pending, since a finalizer could not tell its caller that it had stopped early.
 void end_doubts(const Self& self, double seconds) {
   if (self.closed()) return;
   const std::shared_ptr<Engine> engine = share_of(self);
@@ -217,10 +212,11 @@ void end_doubts(const Self& self, double seconds) {
 /// A key, an offset and a number of bytes.
 using Part = std::tuple<std::uint64_t, std::uint64_t, std::size_t>;
 
-/// The answer has the parts one after another.
+/// The answer has the parts one after another. With `for_write` it brings a ticket too.
 SharedTransfer ask(const Self& self, const std::shared_ptr<Link>& link,
-                   const std::vector<Part>& parts) {
+                   const std::vector<Part>& parts, bool for_write) {
   SharedTransfer question = make_transfer(link, Kind::question);
+  question->opening.wanted = for_write;
   std::size_t answer_bytes = 0;
   for (const auto& [key, offset, size_bytes] : parts) answer_bytes += size_bytes;
   question->answer.resize(answer_bytes);
@@ -263,9 +259,15 @@ void bind_peers(py::module_& module) {
       .def(py::init([](const std::shared_ptr<Link>& link, const TableCopy& table, bool write,
                        const Numbers& local, const Numbers& remote, const Numbers& sizes_bytes) {
         SharedTransfer transfer = make_transfer(link, write ? Kind::write : Kind::read);
+        transfer->opening.wanted = write;
         transfer->batch = table.buffers().translate(local, remote, sizes_bytes);
         return transfer;
       }))
+      .def("take_ticket",
+           [](Transfer& self, Transfer& question) {
+             if (!question.done || question.link != self.link || !self.opening.wanted) return;
+             self.opening.ticket = std::exchange(question.opening.ticket, std::nullopt);
+           })
       .def("wait",
            [](Transfer& self, double seconds) {
              if (!wait(self, from_seconds(seconds))) return false;

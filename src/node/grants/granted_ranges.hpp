@@ -3,8 +3,8 @@
 
 #include <atomic>
 #include <memory>
-#include <vector>
 
+#include "node/grants/range_set.hpp"
 #include "node/pins.hpp"
 #include "node/region_table.hpp"
 
@@ -30,7 +30,7 @@ class GrantedRanges final : public GatedView {
  private:
   void free_ranges();
 
-  std::vector<ByteRange> ranges_;  // In order, and no two touch. Read only under a pin.
+  RangeSet ranges_;  // Read only under a pin.
   Pins pins_;
   std::atomic<bool> drained_{false};
 };

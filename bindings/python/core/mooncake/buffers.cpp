@@ -7,8 +7,8 @@
 namespace stile::python {
 namespace {
 
-Region open(Node& node, std::uint64_t address, std::uint64_t size_bytes) {
-  Result<Region> region = node.register_region(Memory::at(address, size_bytes).bytes);
+Region open(Node& node, const Tickets& tickets, std::uint64_t address, std::uint64_t size_bytes) {
+  Result<Region> region = tickets.register_region(node, Memory::at(address, size_bytes).bytes);
   if (region || region.error().code() != Errc::invalid_argument) return must(std::move(region));
   throw Failure(Errc::invalid_argument,
                 fmt::format("the buffer at {:#x} is empty, or not all writable host memory. If "
@@ -18,6 +18,8 @@ Region open(Node& node, std::uint64_t address, std::uint64_t size_bytes) {
 }
 
 }  // namespace
+
+Buffers::Buffers(Node& node) : tickets_(must(Tickets::serve(node))), table_(node) {}
 
 bool Buffers::add(Node& node, const Numbers& addresses, const Numbers& sizes_bytes) {
   if (addresses.size() != sizes_bytes.size()) {
@@ -30,7 +32,7 @@ bool Buffers::add(Node& node, const Numbers& addresses, const Numbers& sizes_byt
   for (std::size_t at = 0; at < addresses.size(); ++at) {
     const std::uint64_t address = addresses[at];
     const std::uint64_t size_bytes = sizes_bytes[at];
-    Region region = open(node, address, size_bytes);
+    Region region = open(node, tickets_, address, size_bytes);
     if (map_.overlaps(address, size_bytes) || map.overlaps(address, size_bytes)) return false;
     const auto serial = static_cast<std::uint32_t>(table_.next_serial() + at);
     map.insert(address, {size_bytes, region.handle().key, serial});

@@ -7,13 +7,14 @@
 #include <map>
 
 #include "address_map.hpp"
+#include "stile/tickets.hpp"
 #include "table.hpp"
 
 namespace stile::python {
 
 class Buffers {
  public:
-  explicit Buffers(Node& node) : table_(node) {}
+  explicit Buffers(Node& node);
 
   /// All of them, or none. False if one overlaps another buffer.
   [[nodiscard]] bool add(Node& node, const Numbers& addresses, const Numbers& sizes_bytes);
@@ -30,6 +31,7 @@ class Buffers {
     std::uint32_t row = 0;
   };
 
+  Tickets tickets_;  // First, so that whoever has seen the table can have one.
   Table table_;
   AddressMap map_;
   std::map<std::uint64_t, Registration> registrations_;

@@ -7,8 +7,10 @@
 
 namespace stile::python {
 
-Courier::Courier(std::chrono::nanoseconds copy_life)
-    : copy_life_(copy_life), thread_(start_thread([this] { run(); })) {}
+Courier::Courier(const Node& node, std::chrono::nanoseconds copy_life)
+    : next_writer_(node.incarnation()),
+      copy_life_(copy_life),
+      thread_(start_thread([this] { run(); })) {}
 
 std::shared_ptr<Link> Courier::find_link(RegionKey table) const {
   const std::lock_guard lock(mutex_);
@@ -17,27 +19,14 @@ std::shared_ptr<Link> Courier::find_link(RegionKey table) const {
 }
 
 std::shared_ptr<Link> Courier::add_link(Link::Endpoints endpoints, RegionKey table) {
-  auto link = std::make_shared<Link>(std::move(endpoints), table, mailbox_);
+  auto link = std::make_shared<Link>(std::move(endpoints), table, next_writer_++, mailbox_);
   const std::lock_guard lock(mutex_);
   if (closed_) throw Failure(Errc::closed, "the engine has stopped");
-  drop_unused_links();
-  return links_.try_emplace(table, link).first->second;
-}
-
-// Those that no name leads to any more. One may again, so a write in doubt keeps its link.
-void Courier::drop_unused_links() {
-  constexpr std::size_t kMostKeptInDoubt = 1024;
-  std::multimap<Clock::time_point, RegionKey> kept;
-  std::erase_if(links_, [&](const auto& entry) {
-    const auto& [table, link] = entry;
-    if (link.use_count() != 1 || link->expects_completions()) return false;
-    const auto since = link->write_in_doubt_since();
-    if (since) kept.emplace(*since, table);
-    return !since;
+  // Those that no name leads to any more.
+  std::erase_if(links_, [](const auto& entry) {
+    return entry.second.use_count() == 1 && !entry.second->expects_completions();
   });
-  for (; kept.size() > kMostKeptInDoubt; kept.erase(kept.begin())) {
-    links_.erase(kept.begin()->second);
-  }
+  return links_.try_emplace(table, link).first->second;
 }
 
 void Courier::found_at(Link& link, const Address& address) {
@@ -93,7 +82,7 @@ std::vector<std::shared_ptr<Link>> Courier::links_in_doubt() const {
   const std::lock_guard lock(mutex_);
   std::vector<std::shared_ptr<Link>> links;
   for (const auto& [table, link] : links_) {
-    if (link->write_in_doubt_since()) links.push_back(link);
+    if (link->has_write_in_doubt()) links.push_back(link);
   }
   return links;
 }
@@ -105,7 +94,6 @@ void Courier::close() noexcept {
     for (const auto& [table, link] : links_) link->close();
     while (deliver_some()) {
     }
-    for (const auto& [table, link] : links_) link->leave_doubts_to_process();
     links_.clear();
   }
   mailbox_->doorbell.ring();
@@ -119,6 +107,14 @@ bool Courier::deliver_some() noexcept {
   return count == arrived.size();
 }
 
+Courier::Clock::time_point Courier::resume_links(Clock::time_point now) noexcept {
+  Clock::time_point next = Clock::time_point::max();
+  if (!mailbox_->has_paused_links) return next;
+  for (const auto& [table, link] : links_) next = std::min(next, link->resume(now));
+  mailbox_->has_paused_links = next != Clock::time_point::max();
+  return next;
+}
+
 void Courier::run() {
   for (;;) {
     const std::uint32_t seen = mailbox_->doorbell.rings();
@@ -128,8 +124,8 @@ void Courier::run() {
       const std::lock_guard lock(mutex_);
       if (closed_) return;
       drop_unused_copies(now);
-      next = drop_at_;
       if (deliver_some()) continue;
+      next = std::min(drop_at_, resume_links(Clock::now()));
     }
     const bool is_idle = next == Clock::time_point::max();
     mailbox_->doorbell.wait(seen, is_idle ? std::chrono::nanoseconds::max() : next - now);

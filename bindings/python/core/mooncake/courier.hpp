@@ -15,7 +15,7 @@ namespace stile::python {
 class Courier {
  public:
   /// A copy of a table lasts one or two `copy_life`s unused.
-  explicit Courier(std::chrono::nanoseconds copy_life);
+  Courier(const Node& node, std::chrono::nanoseconds copy_life);
   Courier(const Courier&) = delete;
   Courier& operator=(const Courier&) = delete;
   ~Courier() { close(); }
@@ -40,7 +40,7 @@ class Courier {
   /// Those on which a write has failed, and may yet land.
   [[nodiscard]] std::vector<std::shared_ptr<Link>> links_in_doubt() const;
 
-  /// On return every transfer is done. It needs the interpreter's lock.
+  /// On return every transfer is done.
   void close() noexcept;
 
  private:
@@ -48,9 +48,10 @@ class Courier {
 
   void run();
   bool deliver_some() noexcept;
-  void drop_unused_links();
+  Clock::time_point resume_links(Clock::time_point now) noexcept;
   void drop_unused_copies(Clock::time_point now) noexcept;
 
+  std::atomic<std::uint64_t> next_writer_;  // From the node's incarnation on, which is random.
   const std::chrono::nanoseconds copy_life_;
   const std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   mutable std::mutex mutex_;

@@ -9,10 +9,23 @@ namespace {
 
 using Kind = Transfer::Kind;
 
-template <typename Call>
-Status unless_out_of_memory(const Call& call) noexcept {
+/// Before asking again for a ticket.
+constexpr std::chrono::milliseconds kPause{1};
+/// A write that has been overtaken so often holds other writers back, so as not to starve.
+constexpr unsigned kExclusiveAfter = 2;
+/// After that only an older copy that does not end can refuse it. The pauses add up to 30 s.
+constexpr unsigned kMostRefusals = 250;
+
+Status kept_out() {
+  return fail(Errc::peer_failed,
+              "for 30 s the peer has been copying another sender's write to those bytes; its pages "
+              "are too slow to fault in");
+}
+
+template <typename Action>
+Status unless_out_of_memory(const Action& action) noexcept {
   try {
-    return call();
+    return action();
   } catch (const std::bad_alloc&) {
     return fail(Errc::origin_failed);
   }
@@ -36,8 +49,10 @@ bool Transfer::wait(std::chrono::nanoseconds timeout) {
   return done;
 }
 
-Link::Link(Endpoints endpoints, RegionKey table, std::shared_ptr<Mailbox> mailbox)
+Link::Link(Endpoints endpoints, RegionKey table, std::uint64_t writer,
+           std::shared_ptr<Mailbox> mailbox)
     : table_(table),
+      writer_(writer),
       mailbox_(std::move(mailbox)),
       address_(endpoints[0].peer()),
       shared_{*this, std::move(endpoints[0])},
@@ -48,10 +63,6 @@ bool Link::expects_completions() const {
   return std::ranges::any_of(std::array{&shared_, &alone_, &asking_}, [](const Channel* channel) {
     return channel->resetting || !channel->outstanding.empty();
   });
-}
-
-std::optional<Link::Clock::time_point> Link::write_in_doubt_since() const {
-  return std::max(shared_.write_failed_at, alone_.write_failed_at);
 }
 
 void Link::found_at(const Address& address) {
@@ -102,8 +113,12 @@ void Link::close() noexcept {
   }
 }
 
-void Link::leave_doubts_to_process() noexcept {
-  for (Channel* channel : {&shared_, &alone_}) channel->late_writes.leave_to_process();
+Link::Clock::time_point Link::resume(Clock::time_point now) noexcept {
+  if (paused_until_ && now >= *paused_until_) {
+    paused_until_.reset();
+    advance();
+  }
+  return paused_until_.value_or(Clock::time_point::max());
 }
 
 void Link::advance() noexcept {
@@ -115,7 +130,7 @@ void Link::advance() noexcept {
     if (!shared_.waiting.empty() || !alone_.waiting.empty()) mend(*channel);
   }
   const auto is_sound = [this] { return !shared_.doubtful && !alone_.doubtful; };
-  while (is_sound() && alone_.outstanding.empty() && issue_next(alone_)) {
+  while (is_sound() && !paused_until_ && alone_.outstanding.empty() && issue_next(alone_)) {
   }
   while (is_sound() && issue_next(shared_)) {
   }
@@ -125,16 +140,8 @@ void Link::advance() noexcept {
 bool Link::issue_next(Channel& channel) noexcept {
   if (channel.waiting.empty()) return false;
   const auto next = channel.waiting.begin();
-  const Transfer& transfer = **next;
-  bool refused = false;
-  const Status accepted = unless_out_of_memory([&] {
-    if (transfer.batch.pieces.empty()) return channel.endpoint.flush(channel.tag());
-    Status status = transfer.kind == Kind::write
-                        ? channel.endpoint.put(transfer.batch.pieces, channel.tag())
-                        : channel.endpoint.get(transfer.batch.gets(), channel.tag());
-    refused = !status && has_stuck(status.error().code());
-    return status;
-  });
+  const Status accepted = issue(channel, **next);
+  const bool refused = !accepted && has_stuck(accepted.error().code()) && channel.endpoint.error();
   if (accepted) {
     channel.outstanding.splice(channel.outstanding.end(), channel.waiting, next);
   } else if (!refused) {
@@ -144,6 +151,25 @@ bool Link::issue_next(Channel& channel) noexcept {
     mend(channel);
   }
   return !refused;
+}
+
+Status Link::issue(Channel& channel, Transfer& transfer) const noexcept {
+  Opening& opening = transfer.opening;
+  const auto send = [&] {
+    if (transfer.batch.pieces.empty() && !opening.ticket)
+      return channel.endpoint.flush(channel.tag());
+    return transfer.kind == Kind::write
+               ? opening.ticket->write(channel.endpoint, transfer.batch.pieces, channel.tag())
+               : channel.endpoint.get(transfer.batch.gets(), channel.tag());
+  };
+  if (!opening.wanted || opening.ticket) return unless_out_of_memory(send);
+
+  const Ticket::Request request{writer_, opening.refusals >= kExclusiveAfter};
+  Status asked = unless_out_of_memory(
+      [&] { return Ticket::ask(channel.endpoint, request, opening.answer, channel.tag()); });
+  opening.under_way = asked.has_value();
+  opening.followed = asked && transfer.kind == Kind::question && unless_out_of_memory(send);
+  return asked;
 }
 
 void Link::mend(Channel& channel) noexcept {
@@ -159,14 +185,16 @@ Status Link::reset(Channel& channel) noexcept {
 }
 
 void Link::deliver(const Completion& completion) noexcept {
-  if (completion.tag == kNoChannel.value) return;
   // NOLINTNEXTLINE(performance-no-int-to-ptr): it is what tag() made.
   Channel& channel = *reinterpret_cast<Channel*>(completion.tag);
   Link& link = channel.link;
   if (channel.outstanding.empty()) {
     link.settle_reset(channel, completion.code);
+  } else if (Opening& opening = channel.outstanding.front()->opening; opening.under_way) {
+    link.settle_opening(channel, completion.code);
   } else {
-    link.settle_oldest(channel, completion.code);
+    const Errc first = std::exchange(opening.outcome, Errc::ok);
+    link.settle_oldest(channel, first != Errc::ok ? first : completion.code);
   }
   link.advance();
 }
@@ -175,11 +203,40 @@ void Link::settle_reset(Channel& channel, Errc code) noexcept {
   channel.resetting = false;
   channel.doubtful = code != Errc::ok;
   if (code == Errc::ok) {
-    channel.late_writes.clear();
-    return channel.write_failed_at.reset();
+    channel.write_failed = false;
+    return;
   }
   lost_ = true;
   fail_waiting(channel, channel.explain(code));
+}
+
+void Link::settle_opening(Channel& channel, Errc code) noexcept {
+  const auto oldest = channel.outstanding.begin();
+  Opening& opening = (*oldest)->opening;
+  opening.under_way = false;
+  const Result<Ticket> ticket = code == Errc::ok ? Ticket::from(opening.answer) : fail(code);
+  if (ticket) opening.ticket = *ticket;
+
+  if (opening.followed) {
+    opening.outcome = code;
+  } else if (code != Errc::ok) {
+    settle_oldest(channel, code);
+  } else if ((*oldest)->unwanted || closed_) {
+    finish(channel.outstanding, oldest, Error(Errc::cancelled));
+  } else if (ticket || (*oldest)->kind == Kind::question) {
+    opening.wanted = ticket.has_value();
+    channel.waiting.splice(channel.waiting.begin(), channel.outstanding, oldest);
+  } else if (ticket.error().code() == Errc::try_again) {
+    repeat_oldest_after(channel, kPause);
+  } else {
+    finish(channel.outstanding, oldest, ticket.error());
+  }
+}
+
+void Link::repeat_oldest_after(Channel& channel, Clock::duration pause) noexcept {
+  alone_.waiting.splice(alone_.waiting.end(), channel.outstanding, channel.outstanding.begin());
+  paused_until_ = Clock::now() + pause;
+  mailbox_->has_paused_links = true;
 }
 
 void Link::settle_oldest(Channel& channel, Errc code) noexcept {
@@ -190,12 +247,19 @@ void Link::settle_oldest(Channel& channel, Errc code) noexcept {
     return finish(channel.outstanding, oldest, std::nullopt);
   }
 
-  if ((*oldest)->kind == Kind::write) {
-    channel.write_failed_at = Clock::now();
-    channel.late_writes.add((*oldest)->batch.pieces);
-  }
+  channel.write_failed |= (*oldest)->kind == Kind::write;
   const bool is_news = !std::exchange(channel.doubtful, true);
-  if (code == Errc::cancelled && &channel == &shared_ && !(*oldest)->unwanted && !closed_) {
+  const bool is_wanted = !(*oldest)->unwanted && !closed_;
+  Opening& opening = (*oldest)->opening;
+  const Errc cause = is_news ? channel.explain(code).code() : code;
+  if (cause == Errc::access_denied && (*oldest)->kind == Kind::write && is_wanted) {
+    if (++opening.refusals == kMostRefusals) {
+      return finish(channel.outstanding, oldest, unless_out_of_memory(kept_out).error());
+    }
+    opening.ticket.reset();
+    return repeat_oldest_after(channel, (opening.refusals - 1) * kPause);
+  }
+  if (code == Errc::cancelled && &channel == &shared_ && is_wanted) {
     Queue& again = (is_question ? asking_ : alone_).waiting;
     return again.splice(again.end(), channel.outstanding, oldest);
   }

@@ -4,8 +4,8 @@
 // be repeated, so each of the others is then tried again alone, where nothing else can fail it.
 //
 // A transfer that has failed may still have bytes on their way, which must not land on a later
-// one's. Only a reset that succeeds ends that doubt. So no transfer is issued until then, and
-// endpoints are never replaced.
+// one's. Within a link, a reset sees to that: no transfer is issued until one has succeeded. Among
+// links, engines and processes, the tickets of stile/tickets.hpp do.
 #pragma once
 
 #include <array>
@@ -17,14 +17,25 @@
 #include <vector>
 
 #include "batch.hpp"
-#include "late_writes.hpp"
 #include "ranges.hpp"
 #include "stile/node.hpp"
+#include "stile/tickets.hpp"
 #include "table.hpp"
 
 namespace stile::python {
 
 class Link;
+
+/// How a write comes by its ticket: from the question before it, or else by a call of its own.
+struct Opening {
+  bool wanted = false;
+  bool under_way = false;  ///< The transfer's next completion is the call's.
+  bool followed = false;   ///< The question's gets are behind it, with a completion of their own.
+  Errc outcome = Errc::ok;
+  CallResult answer;
+  std::optional<Ticket> ticket;
+  unsigned refusals = 0;  ///< Of earlier tickets.
+};
 
 /// Tied to the process and to its keys before its first byte is sent, and never to others.
 struct Transfer {
@@ -38,6 +49,7 @@ struct Transfer {
   Batch batch;                      ///< It holds no Python object.
   std::set<std::uint64_t> holders;  ///< Where those of our buffers start that it uses.
   std::vector<std::byte> answer;    ///< A question reads the peer's table into this.
+  Opening opening;
   bool submitted = false;
   bool unwanted = false;
   std::optional<Error> error;  ///< Anybody may look at this and the answer once it is done.
@@ -51,6 +63,7 @@ using SharedTransfer = std::shared_ptr<Transfer>;
 struct Mailbox {
   Doorbell doorbell;
   CompletionQueue completions{&doorbell};
+  bool has_paused_links = false;
 };
 
 /// The Courier keeps threads apart. What is `noexcept` fails transfers if memory runs out.
@@ -60,10 +73,8 @@ class Link {
   /// They have one address, and their completions must go to the mailbox.
   using Endpoints = std::array<Endpoint, 3>;
 
-  /// The tag of a ping from before an endpoint was a link's. If that fails, so does what follows.
-  static constexpr Tag kNoChannel{};
-
-  Link(Endpoints endpoints, RegionKey table, std::shared_ptr<Mailbox> mailbox);
+  Link(Endpoints endpoints, RegionKey table, std::uint64_t writer,
+       std::shared_ptr<Mailbox> mailbox);
   Link(const Link&) = delete;
   Link& operator=(const Link&) = delete;
 
@@ -78,8 +89,10 @@ class Link {
   /// The process has fallen silent or gone, and has answered no question since. For any thread.
   [[nodiscard]] bool is_lost() const { return lost_; }
   [[nodiscard]] bool expects_completions() const;
-  /// When a write last failed, if its bytes may yet land. Only this link can end that doubt.
-  [[nodiscard]] std::optional<Clock::time_point> write_in_doubt_since() const;
+  /// One has failed, and may yet land where no later one has.
+  [[nodiscard]] bool has_write_in_doubt() const {
+    return shared_.write_failed || alone_.write_failed;
+  }
 
   /// The process has been found there, which need not be where it was.
   void found_at(const Address& address);
@@ -91,12 +104,13 @@ class Link {
   /// Appends those that are not done, but no question.
   void list_unfinished(std::vector<SharedTransfer>& transfers) const;
 
+  /// Goes on after a pause that has ended. Gives the end of one that has not, or the end of time.
+  Clock::time_point resume(Clock::time_point now) noexcept;
+
   /// Takes a completion to the link that it is for.
   static void deliver(const Completion& completion) noexcept;
   /// Every transfer is done once the completions that are then in the mailbox are delivered.
   void close() noexcept;
-  /// After that, with the interpreter's lock. Nothing can end its doubts any more.
-  void leave_doubts_to_process() noexcept;
 
  private:
   using Queue = std::list<SharedTransfer>;  // Moving from one to another takes no memory.
@@ -105,12 +119,11 @@ class Link {
   struct Channel {
     Link& link;
     Endpoint endpoint;
-    LateWrites late_writes{link.table_};  ///< Since the last good reset.
     Queue waiting;
     Queue outstanding;
     bool doubtful = false;   ///< Something has failed or been cancelled since the last good reset.
     bool resetting = false;  ///< Nothing is issued behind the reset.
-    std::optional<Clock::time_point> write_failed_at;  ///< Since the last good reset.
+    bool write_failed = false;  ///< Since the last good reset.
 
     [[nodiscard]] Tag tag() { return {reinterpret_cast<std::uintptr_t>(this)}; }
     [[nodiscard]] Error explain(Errc code) const;
@@ -118,18 +131,23 @@ class Link {
 
   void advance() noexcept;
   bool issue_next(Channel& channel) noexcept;
+  [[nodiscard]] Status issue(Channel& channel, Transfer& transfer) const noexcept;
   void mend(Channel& channel) noexcept;
   [[nodiscard]] static Status reset(Channel& channel) noexcept;
   void settle_reset(Channel& channel, Errc code) noexcept;
+  void settle_opening(Channel& channel, Errc code) noexcept;
   void settle_oldest(Channel& channel, Errc code) noexcept;
+  void repeat_oldest_after(Channel& channel, Clock::duration pause) noexcept;
   void fail_waiting(Channel& channel, const Error& error) noexcept;
 
   const RegionKey table_;
+  const std::uint64_t writer_;
   const std::shared_ptr<Mailbox> mailbox_;
   Address address_;
   Channel shared_;
   Channel alone_;   // For repeats, one at a time.
   Channel asking_;  // For questions, which must not queue behind data.
+  std::optional<Clock::time_point> paused_until_;  // Of `alone_`.
   std::atomic<bool> lost_{false};
   bool closed_ = false;
 };

@@ -69,22 +69,22 @@ class Peer:
     def _bind(self, known: Process | None, request: Request) -> tuple[Process, _core.Transfer]:
         if known is None or known.link.is_lost():
             process = self._reach(known)
-        elif not _waiting.block((asked := known.ask_edition()).transfer.wait, _SLOW_S):
+        elif not _waiting.block((asked := known.ask_edition(request.write)).transfer.wait, _SLOW_S):
             process = self._reach(known, asked, only_known=known.had(request))
         else:
             if self._has_its_name(known, asked):
                 with contextlib.suppress(NotFound, Rejected, PeerRestarted, Cancelled):
                     return known, known.bind(asked, request)
             process = self._reach(known)  # An address that it lacks may be a successor's.
-        process, asked = self._ask_holder(process)
+        process, asked = self._ask_holder(process, request.write)
         return process, process.bind(asked, request)
 
-    def _ask_holder(self, process: Process) -> tuple[Process, Question]:
+    def _ask_holder(self, process: Process, for_write: bool = False) -> tuple[Process, Question]:
         """Its lease may have run out since it was reached, if either end has been paused."""
-        if self._is_leased(process, asked := process.ask_edition()):
+        if self._is_leased(process, asked := process.ask_edition(for_write)):
             return process, asked
         process = self._reach(process)
-        if self._is_leased(process, asked := process.ask_edition()):
+        if self._is_leased(process, asked := process.ask_edition(for_write)):
             return process, asked
         raise PeerRestarted(f"the process that was found as {self._name} may have lost that name")
 
@@ -157,17 +157,3 @@ class Peer:
             if self._process is last:
                 self._process = process
                 return process
-
-
-def _is_overdue(process: Process, asked: Question, answer: Answer) -> bool:
-    """It has missed so many renewals that a successor may have started meanwhile.
-
-    Not if it has just been in use through an outage: etcd's return is no reason to stop.
-    """
-    trusted_until = max(process.vouched_for_until, process.excused_at)
-    return answer.has_lapsed and asked.asked_at >= trusted_until + _STARTING_S
-
-
-def _has_missed_renewals(process: Process, answer: Answer, contact: Contact) -> bool:
-    """So many, while etcd was answering us, that it may have been replaced meanwhile."""
-    return answer.has_lapsed and contact.steady_at >= process.vouched_for_until + _UNWATCHED_S

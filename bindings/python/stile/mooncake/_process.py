@@ -51,13 +51,14 @@ class Process:
         self._times = found.times
         self._clock: _clock.PeerClock | None = None
 
-    def ask_edition(self) -> Question:
+    def ask_edition(self, for_write: bool = False) -> Question:
+        """With `for_write` it takes the write's ticket too, which saves that a round trip."""
         parts = [(self.table.key, 0, _core.EDITION_BYTES)]
         if self.standing is not None:
             parts.append((self.standing, 0, _core.STANDING_BYTES))
         parts.append((_core.CLOCK_KEY, 0, _core.TIME_BYTES))
         asked_at = _clock.now()
-        return Question(self._engine.ask(self.link, parts), asked_at)
+        return Question(self._engine.ask(self.link, parts, for_write), asked_at)
 
     def hear(self, question: Question) -> Answer:
         """Waits for the answer, and learns from it what it can of the peer's clock."""
@@ -98,6 +99,7 @@ class Process:
             transfer = _core.Transfer(self.link, copy, *request[:4])
         if copy.read_at > request.began_at and not self._is_old_enough(copy, request):
             raise NotFound("that memory was registered after the call began, or may have been")
+        transfer.take_ticket(question.transfer)
         return transfer
 
     def _is_old_enough(self, copy: _core.TableCopy, request: Request) -> bool:
@@ -116,7 +118,7 @@ class Process:
         return made_at <= min(most, least + _MOST_DOUBT_S)
 
     def _read(self, key: int, offset: int, size_bytes: int) -> _core.Transfer:
-        return _finished(self._engine.ask(self.link, [(key, offset, size_bytes)]))
+        return _finished(self._engine.ask(self.link, [(key, offset, size_bytes)], False))
 
 
 def _finished(transfer: _core.Transfer) -> _core.Transfer:

@@ -22,8 +22,7 @@ _COPY_LIFE_S = 20
 # The rest of what is known of a name is small, and guards against restarts and late bytes. It is
 # forgotten only when there are so many names, and this one has gone unused for so long.
 _MANY_NAMES, _NAME_LIFE_S = 1024, 3600
-# An engine that is dropped gives peers that have failed so long to shut out its writes. Where they
-# have not, no later engine of this process may write: see core/mooncake/late_writes.hpp.
+# An engine that is dropped gives peers that have failed so long to shut out its writes.
 _LAST_RESET_S = 0.5
 
 

@@ -1,0 +1,86 @@
+// The target's side of tickets: which are open, where they have written, and what is being copied.
+//
+// Whatever was given up before a write began has an older ticket than that write. So it is enough
+// that no bytes land on those of another writer's newer ticket. Two rules see to that: such bytes
+// are refused, and so are the newer ticket's while the older ones are being copied.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/intrusive/list.hpp>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "node/mutex.hpp"
+#include "node/tickets/written_ranges.hpp"
+#include "stile/calls.hpp"
+#include "values/time.hpp"
+
+namespace stile::node {
+
+/// A call to Service::tickets. The answer to an opening is the ticket's number.
+struct TicketCall {
+  enum class Verb : std::uint8_t { open, open_exclusive, close };
+
+  std::uint64_t subject = 0;  ///< The writer, or the ticket to close.
+  Verb verb = Verb::open;
+  std::array<std::uint8_t, 7> unused{};
+};
+
+/// Any thread may use it. To close a ticket is always safe: a living writer takes another.
+class Ledger final : public CallHandler {
+ public:
+  /// An exclusive ticket that goes unused for so long holds nobody back.
+  static constexpr std::chrono::seconds kStalledAfter{1};
+  /// A ticket that goes unused for so long is closed, once that lets ranges be forgotten.
+  static constexpr std::chrono::seconds kLapsesAfter{30};
+  static constexpr std::size_t kMaxTickets = 1 << 18;
+  /// In each of two generations. To stay within it, the oldest tickets are closed.
+  static constexpr std::size_t kMaxRanges = 1 << 20;
+
+  /// The bytes that one thread may be writing under one ticket, from begin() to end().
+  class Copy : public boost::intrusive::list_base_hook<> {
+    friend class Ledger;
+    Author author_;
+    boost::container::small_vector<AddressRange, 8> ranges_;
+  };
+
+  CallResult handle(const Caller& caller, std::span<const std::byte> request) noexcept override;
+
+  /// Nothing during another writer's exclusive write.
+  [[nodiscard]] std::optional<std::uint64_t> open(std::uint64_t writer, bool exclusive,
+                                                  Instant now);
+  void close(std::uint64_t ticket);
+
+  /// A put carries the low 32 bits of its ticket's number, which are never zero.
+  void begin(Copy& copy, std::uint32_t low_bits, Instant now);
+  [[nodiscard]] bool admit(Copy& copy, AddressRange range);
+  void end(Copy& copy);
+
+  [[nodiscard]] std::size_t remembered_ranges() const;
+
+ private:
+  struct Open {
+    std::uint64_t writer = 0;
+    Instant used_at;
+  };
+
+  [[nodiscard]] bool is_in_the_way(const Author& other, const Author& own,
+                                   AddressRange range) const;
+  void begin_generation();
+  void age();
+  void forget_unless_contested();
+
+  mutable Mutex mutex_;
+  std::map<std::uint64_t, Open> open_;
+  boost::intrusive::list<Copy> copies_;
+  Author newest_;
+  std::uint64_t exclusive_ = 0;
+  std::uint64_t run_start_ = 0;  // Every ticket from this one on is of one writer.
+  // Both are null unless an earlier ticket than that is open or copying: a lone writer pays
+  // nothing.
+  std::unique_ptr<WrittenRanges> young_;
+  std::unique_ptr<WrittenRanges> old_;
+};
+
+}  // namespace stile::node

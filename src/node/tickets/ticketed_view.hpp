@@ -1,0 +1,44 @@
+// A region as a put with a ticket sees it. That put's key is the region's, with the low 32 bits of
+// the ticket's number xored in, so one ticket serves any number of regions.
+#pragma once
+
+#include "node/region_table.hpp"
+#include "node/threads/task.hpp"
+#include "node/tickets/ledger.hpp"
+
+namespace stile::node {
+
+/// It lasts for one pin, and leave() destroys it.
+class TicketedView final : public GatedView {
+ public:
+  /// Null if the region, which must have a ledger, has been revoked.
+  [[nodiscard]] static TicketedView* pin(const std::shared_ptr<Registration>& region,
+                                         RegionKey key) {
+    std::unique_ptr<TicketedView> view(new TicketedView(region));
+    if (!region->pin()) return nullptr;
+    view->key = key;
+    view->rights = Rights::write;
+    const auto ticket = static_cast<std::uint32_t>(protocol::raw(key) ^ protocol::raw(region->key));
+    region->ledger()->begin(view->copy_, ticket, clock_now());
+    return view.release();
+  }
+
+  Errc admit(ByteRange /*request*/, ByteRange piece) override {
+    const auto begin =
+        reinterpret_cast<std::uintptr_t>(memory.data()) + (piece.offset - first_offset);
+    const bool admitted = region().ledger()->admit(copy_, {begin, begin + piece.size_bytes});
+    return admitted ? Errc::ok : Errc::access_denied;
+  }
+
+  void leave() override {
+    region().ledger()->end(copy_);
+    delete this;
+  }
+
+ private:
+  explicit TicketedView(std::shared_ptr<Registration> region) : GatedView(std::move(region)) {}
+
+  Ledger::Copy copy_;
+};
+
+}  // namespace stile::node

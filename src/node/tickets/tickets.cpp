@@ -1,0 +1,56 @@
+#include "stile/tickets.hpp"
+
+#include <vector>
+
+#include "node/region_table.hpp"
+#include "node/tickets/ledger.hpp"
+
+namespace stile {
+
+using Verb = node::TicketCall::Verb;
+
+Result<Tickets> Tickets::serve(Node& node) {
+  auto ledger = std::make_shared<node::Ledger>();
+  return node.serve(Service::tickets, *ledger).map([&](Serving serving) {
+    return Tickets(std::move(ledger), std::move(serving));
+  });
+}
+
+Tickets::Tickets(std::shared_ptr<node::Ledger> ledger, Serving serving)
+    : ledger_(std::move(ledger)), serving_(std::move(serving)) {}
+
+Result<Region> Tickets::register_region(Node& node, std::span<std::byte> memory) const {
+  if (ledger_.inherited()) return Birth::refusal();
+  Result<Region> region = node.register_region(memory, Rights::read | Rights::write);
+  if (region)
+    region->registration_->table().require_tickets(*region->registration_, ledger_.share());
+  return region;
+}
+
+Status Ticket::ask(Endpoint& endpoint, Request request, CallResult& answer, Tag tag) {
+  const node::TicketCall open{request.writer,
+                              request.exclusive ? Verb::open_exclusive : Verb::open};
+  return endpoint.call({.service = Service::tickets,
+                        .request = std::as_bytes(std::span(&open, 1)),
+                        .result = &answer,
+                        .in_order = false},
+                       tag);
+}
+
+Result<Ticket> Ticket::from(const CallResult& answer) {
+  if (answer.status != Errc::ok) return fail(answer.status);
+  if (const auto number = answer.as<std::uint64_t>()) return Ticket(*number);
+  return fail(Errc::not_found);
+}
+
+Status Ticket::write(Endpoint& endpoint, std::span<const Put> puts, Tag tag) const {
+  std::vector<Put> ticketed(puts.begin(), puts.end());
+  for (Put& put : ticketed) {
+    put.to.key = RegionKey{protocol::raw(put.to.key) ^ static_cast<std::uint32_t>(number_)};
+  }
+  const node::TicketCall close{number_, Verb::close};
+  return endpoint.put_then_call(
+      ticketed, {.service = Service::tickets, .request = std::as_bytes(std::span(&close, 1))}, tag);
+}
+
+}  // namespace stile

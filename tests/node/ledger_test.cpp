@@ -1,0 +1,157 @@
+// The target's rules for tickets, with no network and no clock.
+#include "node/tickets/ledger.hpp"
+
+#include <gtest/gtest.h>
+
+#include <list>
+#include <random>
+
+namespace stile::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kAlice = 1;
+constexpr std::uint64_t kBob = 2;
+
+class Ledgers : public testing::Test {
+ protected:
+  std::uint64_t open(std::uint64_t writer, bool exclusive = false) {
+    return ledger_.open(writer, exclusive, now_).value_or(0);
+  }
+  bool begin(Ledger::Copy& copy, std::uint64_t ticket, AddressRange range) {
+    ledger_.begin(copy, static_cast<std::uint32_t>(ticket), now_);
+    return ledger_.admit(copy, range);
+  }
+  bool write(std::uint64_t ticket, AddressRange range) {
+    Ledger::Copy copy;
+    const bool admitted = begin(copy, ticket, range);
+    ledger_.end(copy);
+    return admitted;
+  }
+
+  Ledger ledger_;
+  Instant now_{};
+};
+
+TEST_F(Ledgers, AnOlderTicketIsRefusedJustWhereAnotherWritersNewerOneHasWritten) {
+  const std::uint64_t older = open(kAlice);
+  const std::uint64_t newer = open(kBob);
+  EXPECT_TRUE(write(older, {100, 200}));
+  EXPECT_TRUE(write(newer, {100, 200}));
+  ledger_.close(newer);
+  EXPECT_FALSE(write(older, {199, 300}));
+  EXPECT_FALSE(write(older, {0, 101}));
+  EXPECT_TRUE(write(older, {0, 100}));
+  EXPECT_TRUE(write(older, {200, 300}));
+  ledger_.close(older);
+  EXPECT_EQ(ledger_.remembered_ranges(), 0U);
+}
+
+TEST_F(Ledgers, ATicketThatIsClosedOrWasNeverGivenWritesNothing) {
+  const std::uint64_t ticket = open(kAlice);
+  EXPECT_FALSE(write(ticket + 1, {0, 8}));
+  ledger_.close(ticket);
+  EXPECT_FALSE(write(ticket, {0, 8}));
+}
+
+TEST_F(Ledgers, ALoneWritersTicketsHaveNoOrderAndNothingIsRemembered) {
+  const std::uint64_t older = open(kAlice);
+  EXPECT_TRUE(write(open(kAlice), {0, 8}));
+  EXPECT_TRUE(write(older, {0, 8}));
+  EXPECT_EQ(ledger_.remembered_ranges(), 0U);
+}
+
+TEST_F(Ledgers, ACopyUnderWayKeepsNewerTicketsOffItsBytesThoughItsOwnIsClosedAndForgotten) {
+  const std::uint64_t older = open(kAlice);
+  Ledger::Copy slow;
+  EXPECT_TRUE(begin(slow, older, {0, 8}));
+  ledger_.close(older);
+  const std::uint64_t newer = open(kBob);
+  for (std::uintptr_t at = 8; at < 50'000; ++at) EXPECT_TRUE(write(newer, {at, at + 1}));
+  EXPECT_LT(ledger_.remembered_ranges(), 10'000U);
+  EXPECT_FALSE(write(newer, {7, 9}));
+  ledger_.end(slow);
+  EXPECT_TRUE(write(newer, {7, 9}));
+}
+
+TEST_F(Ledgers, AnExclusiveTicketHoldsOthersBackUntilItIsClosedOrStalls) {
+  const std::uint64_t first = open(kAlice, true);
+  for (int step = 0; step < 5; ++step) {
+    now_ += Ledger::kStalledAfter - 1ms;
+    EXPECT_EQ(open(kBob), 0U);
+    EXPECT_TRUE(write(first, {0, 8}));
+  }
+  EXPECT_NE(open(kAlice), 0U);
+  ledger_.close(first);
+  const std::uint64_t stalled = open(kBob, true);
+  EXPECT_EQ(open(kAlice, true), 0U);
+  now_ += Ledger::kStalledAfter;
+  EXPECT_TRUE(write(open(kAlice), {0, 8}));
+  EXPECT_FALSE(write(stalled, {0, 8}));
+}
+
+TEST_F(Ledgers, AnUnusedTicketLapsesOnlyWhenAnotherWriterComes) {
+  const std::uint64_t queued = open(kAlice);
+  now_ += Ledger::kLapsesAfter;
+  ledger_.close(open(kAlice));
+  EXPECT_TRUE(write(queued, {0, 8}));
+  now_ += Ledger::kLapsesAfter;
+  EXPECT_TRUE(write(open(kBob), {8, 16}));
+  EXPECT_EQ(ledger_.remembered_ranges(), 0U);
+  EXPECT_FALSE(write(queued, {0, 8}));
+}
+
+TEST_F(Ledgers, TooManyRangesCloseTheTicketsForWhichTheyWereKept) {
+  const std::uint64_t dead = open(kAlice);
+  const std::uint64_t busy = open(kBob);
+  for (std::uintptr_t at = 0; at < Ledger::kMaxRanges + 20'000; ++at) {
+    ASSERT_TRUE(write(busy, {at, at + 1}));
+  }
+  EXPECT_LT(ledger_.remembered_ranges(), 10'000U);
+  EXPECT_FALSE(write(dead, {0, 1}));
+}
+
+TEST_F(Ledgers, TooManyTicketsCloseTheOldest) {
+  const std::uint64_t oldest = open(kAlice);
+  for (std::size_t count = 0; count < Ledger::kMaxTickets; ++count) open(kAlice);
+  EXPECT_FALSE(write(oldest, {0, 1}));
+  EXPECT_TRUE(write(oldest + 1, {0, 1}));
+}
+
+// Admitted bytes land at any time until their copy ends. Each ticket has a writer of its own.
+TEST_F(Ledgers, NoByteEverGoesBackToAnOlderTicket) {
+  struct Landing {
+    Ledger::Copy copy;
+    std::uint64_t ticket = 0;
+    AddressRange range;
+  };
+  std::mt19937 dice(1);
+  std::vector<std::uint64_t> memory(200'000);
+  std::array<std::uint64_t, 6> tickets{};
+  std::list<Landing> landings;
+  unsigned landed = 0;
+  unsigned overwritten = 0;
+  for (unsigned step = 1; step < 300'000; ++step) {
+    const std::size_t slot = dice() % tickets.size();
+    if (dice() % (4U << 2 * slot) == 0) ledger_.close(std::exchange(tickets[slot], open(step)));
+    Landing& added = landings.emplace_back();
+    const std::uintptr_t at = dice() % (dice() % 2 == 0 ? 300 : memory.size() - 40);
+    added.ticket = tickets[slot];
+    added.range = {at, at + dice() % 40};
+    if (!begin(added.copy, added.ticket, added.range)) added.range = {};
+    if (landings.size() < 8) continue;
+    const auto done = std::next(landings.begin(), static_cast<int>(dice() % landings.size()));
+    for (std::uintptr_t byte = done->range.begin; byte < done->range.end; ++byte, ++landed) {
+      if (std::exchange(memory[byte], done->ticket) > done->ticket) ++overwritten;
+    }
+    ledger_.end(done->copy);
+    landings.erase(done);
+  }
+  for (Landing& each : landings) ledger_.end(each.copy);
+  EXPECT_EQ(overwritten, 0U);
+  EXPECT_GT(landed, 1'000'000U);
+}
+
+}  // namespace
+}  // namespace stile::node

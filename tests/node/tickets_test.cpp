@@ -1,0 +1,114 @@
+// Tickets between real nodes. The target is in the test's own process, where a sanitizer can tell
+// whether two writers' copies ever meet.
+#include "stile/tickets.hpp"
+
+#include <thread>
+
+#include "support/pair.hpp"
+
+namespace stile::test {
+namespace {
+
+class Writer {
+ public:
+  explicit Writer(const Node& target) : endpoint(node.connect(target.address())) {}
+
+  /// Why the endpoint stopped, if it did. It is then reset.
+  Errc outcome(const Status& issued) {
+    must(issued);
+    if (next_completion(node.completions()).ok()) return Errc::ok;
+    const Errc code = endpoint.error().value_or(Error(Errc::closed)).code();
+    must(endpoint.reset());
+    return code;
+  }
+  Ticket ticket(bool exclusive = false) {
+    for (CallResult answer;;) {
+      const Errc code = outcome(Ticket::ask(endpoint, {node.incarnation(), exclusive}, answer, {}));
+      if (code != Errc::ok || answer.status != Errc::try_again) return must(Ticket::from(answer));
+    }
+  }
+  Errc write(Ticket with, const Put& put) { return outcome(with.write(endpoint, {&put, 1}, {})); }
+  /// Another writer's copy that is under way may refuse it.
+  Errc insist(Ticket with, const Put& put) {
+    Errc code = write(with, put);
+    while (code == Errc::access_denied) code = write(ticket(true), put);
+    return code;
+  }
+
+  Node node = must(Node::start({}));
+  Endpoint endpoint;
+};
+
+class TicketedWrites : public testing::Test {
+ protected:
+  [[nodiscard]] RemoteAddress start() const { return region_.handle().at(0); }
+
+  std::array<std::vector<std::byte>, 2> blocks_{pattern(kMiB, 1), pattern(kMiB, 2)};
+  std::vector<std::byte> memory_ = std::vector<std::byte>(kMiB);
+  Node target_ = must(Node::start({}));
+  Tickets tickets_ = must(Tickets::serve(target_));
+  Region region_ = must(tickets_.register_region(target_, memory_));
+  Writer first_{target_};
+  Writer second_{target_};
+};
+
+TEST_F(TicketedWrites, TheHandleAloneOnlyReadsAndATicketServesOnce) {
+  const Ticket ticket = first_.ticket();
+  EXPECT_EQ(first_.write(ticket, {blocks_[0], start()}), Errc::ok);
+  EXPECT_EQ(first_.write(ticket, {blocks_[1], start()}), Errc::access_denied);
+  EXPECT_EQ(first_.outcome(first_.endpoint.put(blocks_[1], start(), Tag{})), Errc::access_denied);
+  EXPECT_EQ(first_.outcome(first_.endpoint.add(start(), 1, Tag{})), Errc::access_denied);
+  EXPECT_EQ(first_.write(first_.ticket(), {blocks_[1], start() + 1}), Errc::out_of_bounds);
+  EXPECT_EQ(first_.outcome(first_.endpoint.get(blocks_[1], start(), Tag{})), Errc::ok);
+  EXPECT_TRUE(same(blocks_[1], blocks_[0]));
+  region_.revoke();
+  EXPECT_EQ(first_.write(first_.ticket(), {blocks_[1], start()}), Errc::bad_key);
+}
+
+TEST_F(TicketedWrites, AMalformedCallAndASecondServerAreRefused) {
+  CallResult answer;
+  const Call empty{.service = Service::tickets, .result = &answer};
+  EXPECT_EQ(first_.outcome(first_.endpoint.call(empty, Tag{})), Errc::ok);
+  EXPECT_EQ(Ticket::from(answer).error().code(), Errc::invalid_argument);
+  EXPECT_EQ(Tickets::serve(target_).error().code(), Errc::invalid_argument);
+}
+
+TEST_F(TicketedWrites, TheRestOfAPutThatIsHalfReceivedDoesNotLandOnALaterWrite) {
+  const Ticket ticket = first_.ticket();
+  must(first_.node.inject(stall_in_mid_piece(FaultDirection::sent)));
+  const Put stalled{std::span(blocks_[0]).first(kPieceBytes), start()};
+  must(ticket.write(first_.endpoint, {&stalled, 1}, {}));
+  await_half_written(std::span(memory_).first(kPieceBytes));
+  EXPECT_EQ(second_.insist(second_.ticket(), {blocks_[1], start()}), Errc::ok);
+  first_.node.clear_faults();
+  EXPECT_EQ(first_.outcome({}), Errc::access_denied);
+  EXPECT_TRUE(same(memory_, blocks_[1]));
+  EXPECT_EQ(first_.write(first_.ticket(), {blocks_[0], start()}), Errc::ok);
+  EXPECT_TRUE(same(memory_, blocks_[0]));
+}
+
+class TicketsUnderFaults : public TicketedWrites,
+                           public testing::WithParamInterface<FaultAction> {};
+
+TEST_P(TicketsUnderFaults, OfTwoWritesAtOnceANewerOneThatSucceedsIsLeftWhole) {
+  for (unsigned round = 0; round < 24; ++round) {
+    const Ticket older = first_.ticket();
+    const Ticket newer = second_.ticket();
+    must(first_.node.inject({.action = GetParam(),
+                             .lane = round % kFabricLanes,
+                             .after_bytes = round * kPieceBytes / 5}));
+    std::jthread other([&] {
+      const Errc code = first_.write(older, {blocks_[0], start()});
+      EXPECT_TRUE(code == Errc::ok || code == Errc::access_denied) << name(code);
+    });
+    EXPECT_EQ(second_.insist(newer, {blocks_[1], start()}), Errc::ok);
+    first_.node.clear_faults();
+    other.join();
+    ASSERT_TRUE(same(memory_, blocks_[1])) << round;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, TicketsUnderFaults, every_fault_action(), action_name);
+
+}  // namespace
+}  // namespace stile::test
