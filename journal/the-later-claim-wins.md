@@ -22,6 +22,17 @@ machines and relays. A restart on the same ports now waits about 3 s.
   claimant to wait for a holder whose lease etcd has revoked.
 - The prefix's highest generation is raised by a nested transaction. A compare-and-swap on that one key would make thousands of simultaneous claims retry against each other.
 - A claimant revokes its predecessor's lease, so a renewal that works is news enough. A sure holder reads its entry at every fifth renewal, not at each.
+  With a leased name it is every second one, since its successor allows for no more.
+
+**Load on etcd.** 511 idle names at the default lease, with etcd 3.4 on two cores that compilers shared. The two versions ran alternately.
+
+| | Requests a second | Etcd's cores |
+|---|---|---|
+| A read at each renewal (0.2.2) | 1,013; 990; 1,013 | 0.91; 0.75; 0.89 |
+| At every fifth | 613; 611; 613 | 0.84; 0.70; 0.63 |
+
+So 40% fewer requests saved only about 15% of the time: the renewal, which the gateway makes as a stream, is the dear one. **4,096 names are not yet shown to fit.** With a lease of 30 s all were
+claimed, but a listing then timed out after 2 s, on a machine whose load was 58. That wants a quiet run. If it stands, renew less often, or all of a host's leases on one stream.
 
 **Wrong guesses.**
 

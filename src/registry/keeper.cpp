@@ -67,9 +67,9 @@ void Keeper::run() {
     const auto began = Patience::Clock::now();
     const Status renewed = unless_out_of_memory([&] { return tenure_.renew(patience); });
     if (stop_.stop_requested()) break;
-    // A slow etcd must not put off the next renewal too: a late one takes twice as many requests.
-    const auto took = Patience::Clock::now() - began;
-    pause = renewed && took > interval / 10 ? interval - std::min(took, interval) : interval;
+    // A request that was slow, or timed out, must not put off the next too: after a restore, we
+    // have two intervals to write our entry before a predecessor is sure.
+    pause = interval - std::min(Patience::Clock::now() - began, interval);
     std::unique_lock lock(mutex_);
     const bool changed = code_of(std::exchange(status_, renewed)) != code_of(renewed);
     lock.unlock();

@@ -172,7 +172,9 @@ Status Tenure::renew(Patience patience) {
   if (asked_at >= look_due_at_ || has_moved || !standing_->is_sure()) {
     look_due_at_ = {};
     if (Status held = check_entry(patience); !held) return held;
-    look_due_at_ = asked_at + kRenewalsPerLook * interval();
+    // The successor to a leased name allows for our staying sure for only so long.
+    const int renewals = terms_.transfer_lease != 0ms ? kRenewalsToMiss : kRenewalsPerLook;
+    look_due_at_ = asked_at + renewals * interval();
   }
   standing_->note_renewal(std::max(asked_at, looked_at_));
   if (asked_at >= record_due_at_) std::ignore = keep_record_lease(patience);
