@@ -5,10 +5,12 @@ import functools
 import itertools
 import math
 
-from .history import SECOND
+from .history import MS, SECOND
 
 LANES = range(4)
 FABRIC = [0, 1, 2]
+# Two seconds, and what the clocks may drift in them.
+EXPIRY_NS = 2070 * MS
 
 
 class Spans:
@@ -51,6 +53,7 @@ class Timeline:
     def __init__(self, history):
         self._faults = history.records["fault"]
         self._lives = list(history.lives.values())
+        self._congested = history.congested
 
     def lives_of(self, node):
         return [life for life in self._lives if life.node == node]
@@ -94,6 +97,24 @@ class Timeline:
             if fault.node == target or not fault.stopped
         )
         return total | ~Spans((life.start.at_ns, life.end.at_ns) for life in self.lives_of(target))
+
+    @functools.cache
+    def expiring(self, stream):
+        """When promise 9 lets a reset, and so all behind it, wait for old writes to expire.
+
+        Work must have failed that had been issued to a process which then died before a reset had
+        succeeded. On congested links, the time for which that work had been queueing is added.
+        """
+        spans, doubts = [], []
+        for step in stream.steps:
+            if step.issue.what == "reset":
+                ends = [end_ns for life, end_ns in doubts if life.end.since_ns < step.done_ns]
+                spans += [(step.issue.at_ns, min(end_ns, step.done_ns)) for end_ns in ends]
+                doubts = [] if step.ok else doubts
+            elif step.done and not step.ok:
+                queueing_ns = step.done_ns - step.issue.at_ns if self._congested else 0
+                doubts.append((step.window.life, step.done_ns + EXPIRY_NS + queueing_ns))
+        return Spans(spans)
 
     def outages(self, step):
         """The stretches of a step's wait in which its target was surely unreachable.

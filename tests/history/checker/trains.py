@@ -39,6 +39,7 @@ def standstills(stream):
 def _troubled(timeline, stream):
     """When one of the endpoint's own two nodes had a fault, or no core. Not when a third had."""
     disturbed = timeline.disturbed(stream.life.node, stream.target)
+    disturbed |= timeline.expiring(stream)
     return disturbed | timeline.either_held_up(stream.life, stream.target)
 
 
