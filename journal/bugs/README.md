@@ -5,17 +5,14 @@ The README's [known issues](../../README.md#known-issues) ranks what is left. Ea
 
 ## Open
 
-- [A new endpoint fails with sound lanes, if its first is a relay that is down](dead-first-relay-bars-direct-lanes.md)
 - [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
 - [Open MPI loses puts in silence when the ranks do not divide among the hosts](fabric-mpi-uneven-hosts-lose-puts.md)
 - [A libfabric address that has never been answered cancels the fences of sound peers](fabric-unanswered-address-cancels-fences.md)
 - [On an overloaded link, a new endpoint can fail though its peer lives](first-contact-on-a-full-link.md)
 - [On a long lane that passes only handshakes, `peer_failed` comes later than is promised](handshakes-on-a-long-lane-put-off-failure.md)
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
-- [A peer that has started with only a later card is kept out while another machine has its first address](later-card-kept-out-by-a-stranger.md)
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
 - [On a ration, a mute fallback takes a turn before the one sound fabric lane](mute-fallback-takes-a-turn.md)
-- [A peer on loopback behind relays is locked out after a rollback, while one lane is dark](rolled-back-relayed-peer-locked-out.md)
 - [Under ASan, a saturated node with its whole crowd takes over a second to move work to the fallback](whole-crowd-stands-still-under-asan.md)
 - [In a rotation of the key, hundreds of endpoints get `peer_failed` late](wrong-key-fails-late.md)
 
@@ -23,59 +20,42 @@ The README's [known issues](../../README.md#known-issues) ranks what is left. Ea
 
 The title is of the whole bug. The entry's first lines say what is left.
 
+- [A new endpoint fails with sound lanes, if its first is a relay that is down](dead-first-relay-bars-direct-lanes.md)
 - [While the fabric passed only small packets, gets stood still for over 3 s, again and again](broken-mtu-stops-gets-over-3s.md)
 - [With 1,024 descriptors a node served about 340 busy peers, and failed the rest](busy-peers-lock-out-the-rest.md)
 - [While the name server was silent, a request to etcd took the resolver's whole time](dns-outage-overruns-etcd-timeout.md)
-- [A peer that has dropped root is kept out after a reboot](dropping-root-changes-the-machine-id.md)
 - [A libfabric peer's private first lane was put first, and another node answered](fabric-private-first-lane-is-put-first.md)
 - [A write that a node behind a relay rejected cancelled a sound peer's libfabric fence](fabric-rejection-at-relayed-peer-cancels-others.md)
 - [A selection of lanes and a relay were joined into an address that their node refused](fabric-selection-and-relay-fail-a-sound-peer.md)
 - [`FI_FENCE` did not order what went through another spelling of the same peer](fabric-two-spellings-skip-fence.md)
 - [With 1,024 descriptors, light endpoints to a peer 300 ms away failed with no fault](far-peer-fails-with-1024-descriptors.md)
-- [A peer that is dialled at a floating address is taken for dead when that moves](floating-address-hides-the-peers-own.md)
-- [A peer that advertises a public address is taken for dead when its floating one moves](floating-address-of-a-peer-behind-nat.md)
 - [A silent flood from many addresses doubled the wait in the backlog, and kept out a near member](flood-from-many-addresses-keeps-members-out.md)
 - [On a crowded link, an outage of 0.8 to 1.5 s failed endpoints of a living peer](full-link-fails-peers-after-an-outage.md)
 - [On a full thread, a path that passes only handshakes gives `peer_failed` late](handshakes-alone-put-off-a-crowds-failure.md)
-- [A peer that hangs, and is restarted without a card, gives `peer_failed`](hung-then-restarted-peer-gives-peer-failed.md)
 - [A member could leave any number of endpoints behind, each with megabytes](k12-endpoints-without-bound.md)
 - [A stranger who kept the backlog full failed every new endpoint](k14-stranger-blocks-new-connections.md)
 - [With 96 trains into one node, blocks and the node's own gets waited 5 to 10 s](k17-siege-steps-take-over-three-seconds.md)
-- [`lookup` returned another node's value](k2-wrong-node-answers.md)
 - [On a saturated node `peer_failed` took over 4 s](k22-saturated-node-reports-failure-late.md)
-- [A lane that the peer never had keeps its successor out](lane-peer-never-had-locks-out.md)
 - [A large put whose first page is slow fails after two seconds](large-put-fails-on-its-first-slow-page.md)
 - [A peer that restarted with one card stops answering to its old address when another comes up renumbered](late-starter-disowns-its-old-address.md)
-- [A node that started with one card, at an address that had been a later lane of a living peer, passed for that peer](late-starter-passes-for-living-peer.md)
-- [Whoever had one of a peer's old ports could make a put complete without landing](member-joins-anothers-session.md)
 - [A Mooncake peer that etcd had been answering slowly got no transfers in an outage](mooncake-far-peer-fails-in-outage.md)
 - [After restarts under one name, a Mooncake sender that never probes is refused a living peer's memory](mooncake-restarts-lock-out-living-peer.md)
 - [New trains on a full link used their lanes badly, and a first block could take 3 s](new-trains-use-slow-lanes-badly.md)
-- [A paused peer whose card has moved is taken for dead](paused-peer-is-taken-for-dead.md)
 - [Local programs believed a region that another user had planted at the agent's path](planted-region-is-believed.md)
-- [An endpoint deserts a living peer whose first address has moved along with its hardware address](port-id-moves-with-the-card.md)
 - [On a ration and a busy machine, endpoints fail beside a sound fallback if the fabric's MTU is broken](ration-misses-the-fallback-on-a-broken-mtu.md)
 - [A node that was short of descriptors never reached a peer that was over 125 ms away](rationed-dials-never-reach-far-peer.md)
 - [With 511 endpoints and 1,024 descriptors, an outage of 1.4 s fails most of them if one lane comes back first](rationed-lanes-miss-a-short-outage.md)
 - [On a ration, the simulator finds `peer_failed` late, or a sound lane that is missed](rationed-origin-fails-a-moment-late.md)
-- [An endpoint that meets a rebooted peer on its first lane alone gives `peer_failed` after two seconds, not `peer_restarted` at once](rebooted-peer-gives-peer-failed.md)
-- [A peer that reboots with only its fallback up is refused, and no reset succeeds](rebooted-peer-locked-out-on-the-fallback.md)
-- [An advertised relay that is down passes for the peer's own refusal](relay-refusal-ends-the-doubt.md)
-- [A reset succeeds at the new owner of a peer's first address, and the failed put then lands at the old one](reset-forgets-the-node-that-has-the-work.md)
-- [A peer that restarts with one lane away is locked out, if it is relayed or of wire version 5](restart-with-a-dark-lane-locked-out.md)
 - [A saturated node fails a few endpoints in an outage of 1.8 s](saturated-node-misses-a-late-return.md)
 - [One put into a page that was slow to fault in failed peers that used other regions](slow-page-fails-other-peers.md)
 - [Enough endpoints on slow pages still fail a node's other peers](slow-readers-use-up-the-stand-ins.md)
 - [One sender on slow links of its own made every other peer rest, though the target's link was idle](slow-sender-makes-others-rest.md)
 - [An endpoint whose small put or atomic meets a slow page of the target fails after two seconds](small-put-fails-on-a-slow-page.md)
 - [A stall of the disk of etcd's leader gave living nodes' names to second nodes](stalled-etcd-disk-gives-away-living-name.md)
-- [A standby with the peer's configuration answers for it as soon as it has one of its addresses](standby-with-same-config-ends-the-doubt.md)
 - [A member that left too much behind had the sessions of honest nodes forgotten first](surplus-forgets-an-honest-session.md)
 - [With 1,024 descriptors and a full link, turns took seconds, and living peers failed with no fault](turns-on-a-full-link-fail-living-peers.md)
 - [In an uneven crowd on a very slow link, more endpoints fail at the limit of 30 s than used to](uneven-crowd-fails-more-at-30s.md)
 - [An outage of 1.2 s failed an endpoint, if what came back was a fallback that it had never used](unused-fallback-waits-for-arp.md)
-- [A write lands after a reset, at a living peer whose old socket has gone to a neighbour](vacated-socket-passes-for-a-restart.md)
-- [A write lands after a reset, at a peer of 13 to 16 lanes](wide-peer-taken-for-dead.md)
 - [A node on wildcards disowned its address once the first card had lost its own](wildcard-disowns-lost-address.md)
 - [On a full link an endpoint's work could stand still for over a second, with no fault](work-stands-still-on-a-full-link.md)
 
@@ -199,6 +179,26 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 - [With a backup that had been compacted, a paused predecessor kept the name after a restore](compacted-backup-gives-name-to-ousted-node.md)
 - [After etcd was restored, a node that had lost its name took it back from its living successor](restore-gives-the-name-to-an-ousted-node.md)
+- [A peer that has dropped root is kept out after a reboot](dropping-root-changes-the-machine-id.md)
+- [A peer that is dialled at a floating address is taken for dead when that moves](floating-address-hides-the-peers-own.md)
+- [A peer that advertises a public address is taken for dead when its floating one moves](floating-address-of-a-peer-behind-nat.md)
+- [A peer that hangs, and is restarted without a card, gives `peer_failed`](hung-then-restarted-peer-gives-peer-failed.md)
+- [`lookup` returned another node's value](k2-wrong-node-answers.md)
+- [A lane that the peer never had keeps its successor out](lane-peer-never-had-locks-out.md)
+- [A node that started with one card, at an address that had been a later lane of a living peer, passed for that peer](late-starter-passes-for-living-peer.md)
+- [A peer that has started with only a later card is kept out while another machine has its first address](later-card-kept-out-by-a-stranger.md)
+- [Whoever had one of a peer's old ports could make a put complete without landing](member-joins-anothers-session.md)
+- [A paused peer whose card has moved is taken for dead](paused-peer-is-taken-for-dead.md)
+- [An endpoint deserts a living peer whose first address has moved along with its hardware address](port-id-moves-with-the-card.md)
+- [An endpoint that meets a rebooted peer on its first lane alone gives `peer_failed` after two seconds, not `peer_restarted` at once](rebooted-peer-gives-peer-failed.md)
+- [A peer that reboots with only its fallback up is refused, and no reset succeeds](rebooted-peer-locked-out-on-the-fallback.md)
+- [An advertised relay that is down passes for the peer's own refusal](relay-refusal-ends-the-doubt.md)
+- [A reset succeeds at the new owner of a peer's first address, and the failed put then lands at the old one](reset-forgets-the-node-that-has-the-work.md)
+- [A peer that restarts with one lane away is locked out, if it is relayed or of wire version 5](restart-with-a-dark-lane-locked-out.md)
+- [A peer on loopback behind relays is locked out after a rollback, while one lane is dark](rolled-back-relayed-peer-locked-out.md)
+- [A standby with the peer's configuration answers for it as soon as it has one of its addresses](standby-with-same-config-ends-the-doubt.md)
+- [A write lands after a reset, at a living peer whose old socket has gone to a neighbour](vacated-socket-passes-for-a-restart.md)
+- [A write lands after a reset, at a peer of 13 to 16 lanes](wide-peer-taken-for-dead.md)
 - [A node that listened on the socket that a living node advertised through NAT took its name at once](advertised-socket-takes-living-nodes-name.md)
 - [After a restore that had lost only its trace, a node ousted a living holder](backup-without-the-trace-ousts-a-holder.md)
 - [A write lands after a reset, if the newcomer has sockets that the peer gave up](choice-keeps-a-given-up-socket.md)

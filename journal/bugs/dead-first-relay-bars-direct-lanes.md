@@ -1,6 +1,6 @@
 # A new endpoint fails with sound lanes, if its first is a relay that is down
 
-**Status:** open. 0.2.0 has it too.
+**Status:** fixed in part, by [pinning an endpoint to one process](../who-may-answer.md): it is left only for work that has neither the peer's present address nor a handle of it. What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of the core.
 

@@ -1,6 +1,6 @@
 # A peer that has dropped root is kept out after a reboot
 
-**Status:** fixed in part: not if it starts as root in one boot and as another user in the next. 0.2.1 has it too.
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** a review of how a peer is recognised, and then shown on separate processes, with a file mounted in the firmware's place.
 

@@ -1,6 +1,6 @@
 # A peer that is dialled at a floating address is taken for dead when that moves
 
-**Status:** fixed in part: not if the standby lists the address of a peer of 0.2.0 or earlier, or of 0.2.1 with 16 lanes. 0.2.1 has it too.
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of the core.
 

@@ -1,6 +1,6 @@
 # A peer that advertises a public address is taken for dead when its floating one moves
 
-**Status:** fixed in part: not if the standby advertises the same public address. 0.2.1 has it too.
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of the core.
 

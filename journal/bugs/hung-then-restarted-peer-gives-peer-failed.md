@@ -1,6 +1,6 @@
 # A peer that hangs, and is restarted without a card, gives `peer_failed`
 
-**Status:** fixed in part: unless it comes back with only one card. It came with [the fix for a moved card](port-id-moves-with-the-card.md).
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of the fixes to how a peer is recognised.
 

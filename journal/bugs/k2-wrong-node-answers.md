@@ -1,7 +1,6 @@
 # `lookup` returned another node's value
 
-**Status:** fixed in part: a newcomer on a dead node's first port still answers for its bare address. By name
-it does not.
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). Typed text still [names only sockets](../../docs/discovery.md#what-no-design-can-tell). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of discovery.
 

@@ -1,6 +1,6 @@
 # A lane that the peer never had keeps its successor out
 
-**Status:** fixed in part: not for a peer that is of an earlier release or on a wildcard, or some of whose lanes the endpoint leaves out. It came with [the call for evidence of death](paused-peer-is-taken-for-dead.md).
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of the fixes to how a peer is recognised.
 

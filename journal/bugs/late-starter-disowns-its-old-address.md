@@ -1,6 +1,6 @@
 # A peer that restarted with one card stops answering to its old address when another comes up renumbered
 
-**Status:** fixed in part: for endpoints that have met the new process. It came with [the fix for a late starter that passed for a living peer](late-starter-passes-for-living-peer.md).
+**Status:** fixed in part, by [pinning an endpoint to one process](../who-may-answer.md): it is left only for work that has neither the peer's present address nor a handle of it. What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of that fix.
 

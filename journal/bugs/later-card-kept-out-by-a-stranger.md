@@ -1,6 +1,6 @@
 # A peer that has started with only a later card is kept out while another machine has its first address
 
-**Status:** open. It is the cost of [keeping a late starter from passing for a dead peer](late-starter-passes-for-living-peer.md).
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of that fix.
 

@@ -1,7 +1,6 @@
 # Whoever had one of a peer's old ports could make a put complete without landing
 
-**Status:** fixed in part: a member that lies can still pose as the peer, if it is the first to answer a reset endpoint, or a new one that has only an address. Nodes that
-have no cluster key, or are of wire version 4 or 5, sign nothing.
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). Typed text still [names only sockets](../../docs/discovery.md#what-no-design-can-tell). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing with a hostile member.
 

@@ -1,6 +1,6 @@
 # A paused peer whose card has moved is taken for dead
 
-**Status:** fixed in part: a clone of its machine can still answer for it.
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of the fixes to how a peer is recognised.
 

@@ -1,6 +1,6 @@
 # An endpoint deserts a living peer whose first address has moved along with its hardware address
 
-**Status:** fixed in part: unless the peer is also cut off. It came with [the port id](rebooted-peer-gives-peer-failed.md), which fixed reboots.
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of that fix.
 

@@ -1,6 +1,6 @@
 # An endpoint that meets a rebooted peer on its first lane alone gives `peer_failed` after two seconds, not `peer_restarted` at once
 
-**Status:** fixed in part: for a machine that keeps its name and its card, and not for one that replaces it. It came with [the fix for a first address that moves](busy-endpoint-deserts-living-peer.md).
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of that fix.
 

@@ -1,6 +1,6 @@
 # A peer that reboots with only its fallback up is refused, and no reset succeeds
 
-**Status:** fixed in part: not across a change of release, or for a machine that cannot show that it has rebooted. It came with [the fix for resets that forgot a write in doubt](reset-forgets-the-node-that-has-the-work.md).
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of the fixes to how a peer is recognised.
 

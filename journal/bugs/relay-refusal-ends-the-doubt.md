@@ -1,6 +1,6 @@
 # An advertised relay that is down passes for the peer's own refusal
 
-**Status:** fixed in part: not for a peer of wire version 5 or 6, or one of 0.2.1 on a wildcard. 0.2.1 has it too.
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of the core.
 

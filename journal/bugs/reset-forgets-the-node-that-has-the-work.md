@@ -1,6 +1,6 @@
 # A reset succeeds at the new owner of a peer's first address, and the failed put then lands at the old one
 
-**Status:** fixed in part: a node that takes some of a peer's addresses or relays no longer answers for it while a write is in doubt, whatever the wire version. One that takes them all still does.
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of [borrowed lanes](k27-endpoint-given-a-dead-lane.md).
 

@@ -1,6 +1,6 @@
 # A peer that restarts with one lane away is locked out, if it is relayed or of wire version 5
 
-**Status:** fixed in part: for a relayed peer that restarts, and not for one that reboots or is of an earlier release. It came with [the guard for a write in doubt](reset-forgets-the-node-that-has-the-work.md).
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of the fixes to how a peer is recognised.
 

@@ -1,6 +1,6 @@
 # A peer on loopback behind relays is locked out after a rollback, while one lane is dark
 
-**Status:** open. It is a case of [a lock-out across releases](restart-with-a-dark-lane-locked-out.md).
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of the core.
 

@@ -1,6 +1,6 @@
 # A standby with the peer's configuration answers for it as soon as it has one of its addresses
 
-**Status:** fixed in part: it can still get a new endpoint, and a standby of an earlier release can still end the doubt in two cases. 0.2.1 and 0.2.0 have it too.
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). Typed text still [names only sockets](../../docs/discovery.md#what-no-design-can-tell). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of the core.
 

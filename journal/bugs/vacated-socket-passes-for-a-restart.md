@@ -1,6 +1,6 @@
 # A write lands after a reset, at a living peer whose old socket has gone to a neighbour
 
-**Status:** fixed in part: not if either node is of 0.2.1 or earlier, or the peer could keep no mark. 0.2.1 has it too.
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** a review of how a peer is recognised, and then shown on separate processes.
 

@@ -1,6 +1,6 @@
 # A write lands after a reset, at a peer of 13 to 16 lanes
 
-**Status:** fixed in part: a peer of wire version 5 or 6 that advertises a relay is still open to the second case. 0.2.1 has both.
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** a review of how a peer is recognised, and then shown on separate processes.
 

@@ -1,6 +1,6 @@
 # A node on wildcards disowned its address once the first card had lost its own
 
-**Status:** fixed in part: not if the node lost that address before it had the others, or has those by local routes. It came with [following the machine's addresses](wildcard-disowns-later-addresses.md).
+**Status:** fixed in part, by [pinning an endpoint to one process](../who-may-answer.md): it is left only for work that has neither the peer's present address nor a handle of it. What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of that fix.
 

@@ -10,7 +10,6 @@
 #include <numeric>
 #include <utility>
 
-#include "lanes/socket.hpp"
 #include "values/check.hpp"
 
 namespace stile::lanes {
@@ -74,32 +73,14 @@ Address unpack(const Handshake::Lanes& packed, std::uint64_t incarnation) {
   return address;
 }
 
-// A dialler may never use a lane, such as the fallback, until it meets a successor there.
-void add_ids(Handshake::Verdict& verdict, const Identity& self, const ports::Host& host) {
-  const Handshake::Lanes& packed = verdict.address;
-  verdict.host = host.ids;
-  for (std::size_t at = 0; at < self.listening.size(); ++at) {
-    const SocketAddress& bound = self.listening[at];
-    const SocketAddress& told = packed.sockets[at];
-    if (bound != told && !(bound.is_wildcard() && bound.port == told.port)) continue;  // A relay.
-    verdict.port_ids[at] = host.port_id(told);
-    // It may be by a local route, or have come since the host was read. Otherwise it is a relay's
-    // with the same port, or is yet to come.
-    if (verdict.port_ids[at] == 0 && is_local(told))
-      verdict.port_ids[at] = host.port_id_in_namespace(bound);
+std::uint16_t absent_lanes(const Address& address, const ports::Host* host) {
+  std::uint16_t absent = 0;
+  if (host == nullptr || host->interfaces.empty()) return absent;
+  for (std::size_t at = 0; at < address.lanes.size(); ++at) {
+    const SocketAddress& socket = address.lanes[at].socket;
+    if (!socket.is_loopback() && !host->has(socket)) absent |= 1U << at;
   }
-  verdict.on_wildcard = std::ranges::any_of(self.listening, &SocketAddress::is_wildcard);
-}
-
-// By a local route, a connection may come to an address that is on no interface. The socket that
-// took it is still one that no other process in this namespace can have.
-std::uint32_t id_of_port(const SocketAddress& local, const Identity& self,
-                         const ports::Host& host) {
-  if (const std::uint32_t id = host.port_id(local)) return id;
-  const auto bound = std::ranges::find_if(self.listening, [&](const SocketAddress& each) {
-    return each == local || (each.is_wildcard() && each.port == local.port);
-  });
-  return bound == self.listening.end() ? 0 : host.port_id_in_namespace(*bound);
+  return absent;
 }
 
 template <typename Matches>
@@ -143,8 +124,6 @@ Handshake::Handshake(Role role, const Credentials& credentials, const Setting& s
   ours.versions = credentials.versions;
   randombytes_buf(ours.nonce.data(), ours.nonce.size());
   if (role == Role::dialler) ours.voucher = voucher();
-  if (host_)
-    ours.voucher = std::bit_cast<Voucher>(id_of_port(local_, credentials.identity, *host_));
   ours.checksum = checksum_of(ours);
   // The dialler does not wait to be spoken to, so the acceptor's share costs no round trip.
   output_ = bytes_of(ours);
@@ -233,7 +212,7 @@ Status Handshake::handle_share() {
 
 void Handshake::respond() {
   const std::uint64_t sought = reply_.response.incarnation;
-  meets_another_ = sought != 0 && sought != fingerprint(share_.key);
+  awaits_verdict_ = sought != 0 && sought != fingerprint(share_.key);
   reply_.response.mac = response_mac();
   reply_.response.checksum = checksum_of(reply_.response);
   derive_seal_keys();
@@ -251,7 +230,6 @@ Status Handshake::handle_response() {
   verdict_ = has_key ? judge(response) : Verdict();
   if (has_key) {
     derive_seal_keys();
-    if (host_) add_ids(verdict_, credentials_.identity, *host_);
     verdict_.mac = verdict_mac();
   }
   verdict_.checksum = checksum_of(verdict_);
@@ -288,6 +266,7 @@ Handshake::Verdict Handshake::judge(const Response& response) const {
           .outgrown = once_had(credentials_,
                                [&](const Identity& old) { return old.address == sought.address; }),
           .lacks_claim = lacks_claim,
+          .absent_lanes = absent_lanes(self.address, host_.get()),
           .link = verdict_.link};
 }
 
@@ -295,6 +274,7 @@ Status Handshake::handle_verdict() {
   if (verdict_.checksum != checksum_of(verdict_)) return fail_as_damaged();
   if (!same(verdict_.mac, verdict_mac())) return wrong_key();
   if (verdict_.recognition == Recognition::someone_else) {
+    met_someone_else_ = true;
     return fail(Errc::not_found,
                 fmt::format("another node, {}, answers at this port{}",
                             verdict_.address.sockets[0].to_string(),
@@ -319,11 +299,7 @@ Answerer Handshake::answerer() const {
           .recognition = verdict_.recognition,
           .outgrown = verdict_.outgrown != 0,
           .has_claim = reply_.response.claim != kNoName,
-          .key = peer_key(),
-          .port_id = std::bit_cast<std::uint32_t>(challenge_.voucher),
-          .port_ids = verdict_.port_ids,
-          .host = verdict_.host,
-          .on_wildcard = verdict_.on_wildcard != 0};
+          .absent_lanes = verdict_.absent_lanes};
 }
 
 // HKDF's first step, with the cluster key for its salt. Both nonces make it this connection's

@@ -54,21 +54,14 @@ struct Credentials {
   std::shared_ptr<const KeyPair> pair = std::make_shared<KeyPair>();
 };
 
-/// A ports::Host::port_id() for each lane, or zero.
-using PortIds = std::array<std::uint32_t, kMaxLanes>;
-
 /// What a dialler learns of the node that admitted it.
 struct Answerer {
-  Address address;
+  Address address;    ///< With the incarnation that it has proved.
   unsigned lane = 0;  ///< The one of those that took the connection.
   Recognition recognition{};
   bool outgrown = false;      ///< The address that was sought was once the whole of its own.
   bool has_claim = false;     ///< A name was sought, and it has claimed that.
-  PublicKey key{};            ///< It has proved that this is its own.
-  std::uint32_t port_id = 0;  ///< Of the socket that took the connection. Zero if it told none.
-  PortIds port_ids{};         ///< Of the lanes of `address`.
-  ports::HostIds host{};
-  bool on_wildcard = false;  ///< It may listen at more than `address`.
+  unsigned absent_lanes = 0;  ///< A bit for each whose IP address is not on its machine.
 };
 
 class Handshake {
@@ -95,7 +88,6 @@ class Handshake {
     Versions versions;
     /// A dialler's: a short MAC of its nonce. It can be replayed, so it admits
     /// nobody, but it says at once who is worth the acceptor's time.
-    /// An acceptor has ports::Host::port_id() of its end here.
     Voucher voucher{};
     Nonce nonce{};
     std::uint64_t checksum = 0;
@@ -129,9 +121,8 @@ class Handshake {
     Recognition recognition{};
     std::uint8_t outgrown = 0;
     std::uint8_t lacks_claim = 0;  ///< That is why it is someone else.
-    ports::HostIds host;
-    PortIds port_ids{};
-    std::uint32_t on_wildcard = 0;
+    std::uint16_t absent_lanes = 0;
+    std::array<std::uint8_t, 6> unused{};
     LinkParameters link{};
     Mac mac{};
     std::uint64_t checksum = 0;
@@ -143,7 +134,7 @@ class Handshake {
     Response response;
   };
   static_assert(sizeof(Opening) == 40 && sizeof(Share) == 64 && sizeof(Response) == 744 &&
-                sizeof(Verdict) == 480);
+                sizeof(Verdict) == 408);
   static_assert(std::has_unique_object_representations_v<Reply> &&
                 std::has_unique_object_representations_v<Verdict>);
 
@@ -170,9 +161,11 @@ class Handshake {
   [[nodiscard]] bool admitted() const { return step_ == Step::done; }
   /// It failed because a message changed on its way.
   [[nodiscard]] bool damaged() const { return damaged_; }
+  /// For a dialler: it failed because the acceptor does not answer to what was sought.
+  [[nodiscard]] bool met_someone_else() const { return met_someone_else_; }
   /// Our own part is written, so other bytes may follow.
   [[nodiscard]] bool may_send() const {
-    return ((step_ == Step::verdict && !meets_another_) || admitted()) && output_.empty();
+    return ((step_ == Step::verdict && !awaits_verdict_) || admitted()) && output_.empty();
   }
   /// The highest that both ends speak. Zero until the other's opening is in.
   [[nodiscard]] std::uint16_t version() const { return version_; }
@@ -224,8 +217,9 @@ class Handshake {
   const Role role_;
   Step step_ = Step::opening;
   bool damaged_ = false;
+  bool met_someone_else_ = false;
   bool vouched_for_ = false;
-  bool meets_another_ = false;  // Than the process that is sought.
+  bool awaits_verdict_ = false;  // The share is not that of the process sought.
   std::uint16_t version_ = 0;
   const SocketAddress local_;
   const unsigned lane_;

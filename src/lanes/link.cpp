@@ -39,6 +39,7 @@ void Link::shake_hands() {
       unsealer_.set_key(keys->receiving);
     }
     if (!status) {
+      was_refused_ = handshake_->met_someone_else();
       write_handshake();
       failure_ = std::make_unique<Error>(status.error());
     } else if (handshake_->admitted() && role_ == Handshake::Role::dialler) {

@@ -61,7 +61,7 @@ class Link {
   [[nodiscard]] const Error* failure() const { return failure_.get(); }
   /// The failure is that the other end closed it.
   [[nodiscard]] bool was_hung_up_on() const { return was_hung_up_on_; }
-  /// The failure is that nothing listens there.
+  /// The failure is that nothing listens there, or a node that does not answer to the address.
   [[nodiscard]] bool was_refused() const { return was_refused_; }
   /// The failure is that bytes changed on their way.
   [[nodiscard]] bool damaged() const {

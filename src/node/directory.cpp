@@ -4,19 +4,12 @@
 #include <cstring>
 
 namespace stile::node {
-namespace {
-
-constexpr std::size_t kMostReleased = 16;
-constexpr std::size_t kReleasedAt =
-    Directory::kAddressBytes - sizeof(std::uint64_t) - kMostReleased * sizeof(lanes::NameDigest);
-
-}  // namespace
 
 void Directory::publish_address(const Address& address) {
   std::string text = address.to_string();
   const std::lock_guard lock(mutex_);
   if (text == address_) return;
-  issue_edition(page_ ? *page_ : "", text, released_);
+  issue_edition(page_ ? *page_ : "", text);
   address_ = std::move(text);
 }
 
@@ -36,41 +29,14 @@ Status Directory::publish(std::string_view name, std::string_view value) {
   if (page.size() > kBytes) {
     return fail(Errc::invalid_argument, "a node can publish 16 KiB in all; withdraw something");
   }
-  issue_edition(std::move(page), address_, released_);
+  issue_edition(std::move(page), address_);
   entries_ = std::move(entries);  // Only now that nothing can throw.
   return {};
 }
 
-void Directory::hold_name(const lanes::NameDigest& name) {
-  const std::lock_guard lock(mutex_);
-  held_.reserve(held_.size() + 1);
-  if (Names released = released_; std::erase(released, name) > 0) {
-    issue_edition(*page_, address_, released);
-    released_ = std::move(released);
-  }
-  held_.push_back(name);
-}
-
-void Directory::release_name(const lanes::NameDigest& name) {
-  const std::lock_guard lock(mutex_);
-  held_.erase(std::ranges::find(held_, name));
-  if (std::ranges::count(held_, name) > 0) return;
-  if (released_.size() == kMostReleased) released_.erase(released_.begin());
-  released_.push_back(name);
-  issue_edition(*page_, address_, released_);
-}
-
-bool Directory::has_released(std::string_view told, const lanes::NameDigest& name) {
-  std::array<lanes::NameDigest, kMostReleased> released{};
-  std::memcpy(released.data(), &told[kReleasedAt], sizeof released);
-  return name != lanes::kNoName && std::ranges::count(released, name) > 0;
-}
-
-void Directory::issue_edition(std::string page, std::string_view address, const Names& released) {
+void Directory::issue_edition(std::string page, std::string_view address) {
   page.resize(kBytes);
   page += address;
-  page.resize(kBytes + kReleasedAt);
-  for (const lanes::NameDigest& name : released) page.append(name.begin(), name.end());
   page.resize(kBytes + kAddressBytes);
   std::memcpy(&page[page.size() - sizeof incarnation_], &incarnation_, sizeof incarnation_);
   auto edition = std::make_unique<std::string>(std::move(page));

@@ -8,9 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
-#include "lanes/identity.hpp"
 #include "node/region_table.hpp"
 #include "stile/address.hpp"
 
@@ -21,8 +19,8 @@ class Directory {
   static constexpr RegionKey kKey{1};
   /// The entries. Within one piece, so that a get sees one edition and not parts of two.
   static constexpr std::size_t kBytes = 16 << 10;
-  /// After them comes the node's address, as text. Sixteen IPv6 lanes fit, and at the end the
-  /// digests of the last names that it has released, and its incarnation.
+  /// After them comes the node's address, as text. Sixteen IPv6 lanes fit, and at the end its
+  /// incarnation.
   static constexpr std::size_t kAddressBytes = 1 << 10;
 
   using Entries = std::map<std::string, std::string, std::less<>>;
@@ -34,27 +32,18 @@ class Directory {
   /// Peers can read nothing until this has been called.
   void publish_address(const Address& address);
   [[nodiscard]] Status publish(std::string_view name, std::string_view value);
-  /// A claim on a name in the registry begins, or ends. With its last, the name is released.
-  void hold_name(const lanes::NameDigest& name);
-  void release_name(const lanes::NameDigest& name);
 
-  /// From those kAddressBytes of a peer's directory.
-  [[nodiscard]] static bool has_released(std::string_view told, const lanes::NameDigest& name);
   /// Reads the entries of a peer's directory.
   [[nodiscard]] static Entries parse(std::string_view page);
 
  private:
-  using Names = std::vector<lanes::NameDigest>;
-
-  void issue_edition(std::string page, std::string_view address, const Names& released);
+  void issue_edition(std::string page, std::string_view address);
 
   const std::shared_ptr<RegionTable> regions_;
   std::mutex mutex_;
   std::uint64_t incarnation_ = 0;
   std::string address_;
   Entries entries_;
-  Names held_;                         // Once for each claim.
-  Names released_;                     // Oldest first.
   std::unique_ptr<std::string> page_;  // Names and values, each ended by a zero byte.
   std::optional<Region> region_;
 };

@@ -1,6 +1,4 @@
 // Asking a peer about itself. Every question is a get from its directory.
-#include "node/discovery.hpp"
-
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -17,16 +15,6 @@ namespace {
 using node::Directory;
 using node::PeerLanes;
 
-tl::unexpected<Error> no_answer_in_time(const EndpointSnapshot& endpoint) {
-  std::string message =
-      fmt::format("peer {}: no answer in time", endpoint.peer.lanes.front().socket.to_string());
-  for (std::size_t lane = 0; lane < endpoint.lanes.size(); ++lane) {
-    const std::string& error = endpoint.lanes[lane].last_error;
-    if (!error.empty()) message += fmt::format("; lane {}: {}", lane, error);
-  }
-  return fail(Errc::peer_failed, message);
-}
-
 struct Answer {
   std::string text;
   PeerLanes peer;                 ///< As it was by then.
@@ -34,33 +22,26 @@ struct Answer {
 };
 
 Result<Answer> read_directory(const std::shared_ptr<node::Context>& context, PeerLanes peer,
-                              std::size_t offset, std::size_t size_bytes,
-                              const values::Patience& patience = {}) {
+                              std::size_t offset, std::size_t size_bytes) {
   std::string text(size_bytes, '\0');
   const auto queue = std::make_shared<node::Completions>(nullptr);
   const auto outbound = node::Outbound::open(context, std::move(peer), queue);
   Endpoint endpoint(outbound);
   const auto close = [&] { endpoint.close(); };
   const std::stop_callback if_the_node_stops(context->stopping.get_token(), close);
-  const std::stop_callback if_the_caller_stops(patience.stop, close);
 
   const Status issued =
       endpoint.get(std::as_writable_bytes(std::span(text)), {Directory::kKey, offset}, Tag{});
   Completion done;
-  if (issued && queue->wait({&done, 1}, patience.left()) == 0) {
-    return no_answer_in_time(outbound->describe());
-  }
+  while (issued && queue->wait({&done, 1}, std::chrono::nanoseconds::max()) == 0) continue;
   const std::uint64_t who = endpoint.peer_incarnation();
   if (issued && done.ok())
     return Answer{std::move(text), node::Outbound::Access(*outbound).peer(), who};
-  if (patience.stop.stop_requested()) return values::Patience::stopped();
   return tl::unexpected(issued ? endpoint.error().value_or(Error(done.code)) : issued.error());
 }
 
-Result<Answer> ask_for_address(const std::shared_ptr<node::Context>& context, PeerLanes peer,
-                               const values::Patience& patience = {}) {
-  return read_directory(context, std::move(peer), Directory::kBytes, Directory::kAddressBytes,
-                        patience);
+Result<Answer> ask_for_address(const std::shared_ptr<node::Context>& context, PeerLanes peer) {
+  return read_directory(context, std::move(peer), Directory::kBytes, Directory::kAddressBytes);
 }
 
 Result<Address> address_in(const Answer& answer) {
@@ -86,16 +67,6 @@ Result<Address> parse_ports(std::string_view host_ports) {
 }
 
 }  // namespace
-
-Result<node::ToldAddress> node::read_address(const std::shared_ptr<Context>& context,
-                                             PeerLanes peer, const values::Patience& patience) {
-  return ask_for_address(context, std::move(peer), patience).and_then([](const Answer& answer) {
-    return address_in(answer).map([&](const Address& told) {
-      return ToldAddress{told, answer.peer.is_outgrown(),
-                         Directory::has_released(answer.text, answer.peer.claim())};
-    });
-  });
-}
 
 Result<Address> Node::resolve(std::string_view host_port) {
   if (agent_.inherited()) return Birth::refusal();

@@ -162,8 +162,7 @@ void InboundConnection::attach(const protocol::wire::Hello& hello) {
   session_ = context_.roster.session(context_, {hello.endpoint, link_->dialler_key()},
                                      link_->peer_name(), remote_);
   session_->collect_debt(link_->dialler_key(), hello);
-  Address caller{.lanes = {{link_->peer_name()}},
-                 .incarnation = lanes::fingerprint(link_->dialler_key())};
+  Address caller = link_->dialler_address();
   const Session::Access target(*session_);
   target.note_caller(std::move(caller));
   channel_ = &target->handle_hello(hello);

@@ -342,26 +342,50 @@ std::string_view Outbound::lane_error(std::size_t lane) const {
   return (starved_lanes_ >> lane & 1U) != 0 ? kOutOfMemory : std::string_view();
 }
 
-Status Outbound::Access::vet(protocol::LaneId lane, const lanes::Answerer& answerer,
-                             bool waived) const {
-  PeerLanes& peer = outbound_.peer_;
-  const protocol::Origin& origin = outbound_.origin_;
-  const SocketAddress& dialled = peer.socket(lane);
+PeerIdentity::Situation Outbound::situation() const {
   const Instant now = clock_now();
-  PeerLanes::Predecessor old{.may_yet_write = origin.has_a_write_in_doubt(),
-                             .silent_since = origin.idle() ? now : origin.silent_since()};
-  for (unsigned at = 0; at < peer.address().lanes.size(); ++at) {
-    const protocol::LaneId other = peer.lane(at);
-    if (!peer.is_its_own(other) || peer.socket(other) == dialled) continue;
-    old.heard_at = std::max(old.heard_at, origin.heard_at(other));
+  unsigned lanes = 0;
+  for (unsigned at = 0; at < peer_.address().lanes.size(); ++at) {
+    if (!partners_.knows(at) || partners_[at]) lanes |= 1U << at;
   }
-  return peer.vet(dialled, answerer).and_then([&] {
-    return peer.vet_successor(lane, answerer, old, now, waived);
-  });
+  return {.owner = origin_.wanted(),
+          .is_bound = origin_.is_bound(),
+          .is_resetting = origin_.is_resetting(),
+          .lanes = lanes,
+          .silent_since = origin_.idle() ? now : origin_.silent_since(),
+          .now = now};
 }
 
-void Outbound::Access::hear(protocol::LaneId lane, const lanes::Answerer& answerer) const {
-  if (auto layout = outbound_.peer_.hear(lane, answerer)) outbound_.adopt(std::move(*layout));
+lanes::Sought Outbound::Access::sought(protocol::LaneId lane) const {
+  const protocol::Incarnation owner = outbound_.origin_.wanted();
+  return peer().sought(lane,
+                       owner != protocol::Incarnation::unknown ? owner : outbound_.identity_.pin());
+}
+
+bool Outbound::Access::meet(protocol::LaneId lane, const lanes::Answerer& answerer) const {
+  using Verdict = PeerIdentity::Verdict;
+  const protocol::Incarnation who{answerer.address.incarnation};
+  const Match match = peer().match(lane, answerer, who == outbound_.context_->incarnation);
+  const Verdict verdict = outbound_.identity_.judge(lane, who, match, outbound_.situation());
+  outbound_.origin_.set_successor_answered(outbound_.identity_.has_candidate());
+  if (verdict == Verdict::accept) {
+    if (auto layout = peer().hear(lane, answerer)) outbound_.adopt(std::move(*layout));
+    return true;
+  }
+  const auto& told = answerer.address.lanes;
+  const SocketAddress& name = told.empty() ? peer().socket(lane) : told.front().socket;
+  const std::string other = Address{{{name}}, raw(who)}.to_string();
+  note_lane_error(lane,
+                  match == Match::unconfirmed
+                      ? fmt::format("a relay leads to {}, which is not known to be the peer", other)
+                      : fmt::format("another node, {}, answers at this port", other));
+  if (verdict == Verdict::replaced) outbound_.origin_.handle_replaced();
+  return false;
+}
+
+void Outbound::Access::note_refusal(protocol::LaneId lane) const {
+  outbound_.identity_.note_refusal(lane, outbound_.situation());
+  outbound_.origin_.set_successor_answered(outbound_.identity_.has_candidate());
 }
 
 template <typename Lanes>
@@ -384,6 +408,8 @@ Status Outbound::redirect(const Address& peer) {
   PeerLanes lanes = peer_.afresh(peer);
   lanes.guess(*context_->ports.states());
   adopt(std::move(lanes));
+  identity_ = PeerIdentity(protocol::Incarnation{peer.incarnation});
+  origin_.set_successor_answered(false);
   lane_errors_.clear();
   return {};
 }
@@ -393,7 +419,7 @@ Status Outbound::redirect(const Address& peer) {
 void Outbound::publish_outcomes() noexcept {
   if (origin_.failure() && !std::exchange(failure_published_, true)) {
     health_.note_failure(origin_.failure()->code);
-    if (origin_.failure()->code == Errc::peer_failed) peer_.note_peer_failed();
+    identity_.note_failure(origin_.failure()->code, situation());
     if (!closed_) submissions_.set_error(explain(*origin_.failure()), resets_);
   }
   submissions_.set_retired(origin_.retired());
@@ -411,6 +437,8 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
                            request->length, request->at.offset);
   }
   message += fmt::format(": {}", stile::describe(failure.code));
+  if (failure.code == Errc::peer_restarted && origin_.last_met() == protocol::Incarnation::unknown)
+    message += "; the process that its address names has been replaced, so resolve() it again";
   if (failure.unsent) {
     message +=
         "; it was not sent, since its handle is of another process: get the peer's present handle, "

@@ -38,11 +38,12 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
 
     protocol::Origin* operator->() const { return &outbound_.origin_; }
     [[nodiscard]] PeerLanes& peer() const { return outbound_.peer_; }
-    /// Says why it is not to be taken for the peer, if it is not.
-    [[nodiscard]] Status vet(protocol::LaneId lane, const lanes::Answerer& answerer,
-                             bool waived) const;
-    /// Follows what one that is taken has said of its lanes.
-    void hear(protocol::LaneId lane, const lanes::Answerer& answerer) const;
+    /// Whom a dial asks for.
+    [[nodiscard]] lanes::Sought sought(protocol::LaneId lane) const;
+    /// A node has admitted a dial. If it is taken for the peer, its lanes are followed.
+    [[nodiscard]] bool meet(protocol::LaneId lane, const lanes::Answerer& answerer) const;
+    /// As PeerIdentity's.
+    void note_refusal(protocol::LaneId lane) const;
     /// Pairs the peer's lanes with our ports as they are now.
     void pair(const PortStates& own) const {
       outbound_.partners_.update(outbound_.pairing(own), outbound_.origin_);
@@ -154,6 +155,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   void refuse(const Command& command);
   void keep_time(Instant now);
   void confer(Instant now);
+  [[nodiscard]] PeerIdentity::Situation situation() const;
   /// Takes a Layout, or a whole PeerLanes.
   template <typename Lanes>
   void adopt(Lanes lanes);
@@ -174,6 +176,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
 
   alignas(64) mutable Mutex mutex_;
   PeerLanes peer_;
+  PeerIdentity identity_{peer_.named()};
   protocol::Origin origin_;
   // A page of the submissions. It outlasts ingest() only if the origin has failed, and
   // then those from `taken_` on have yet to be given to it.

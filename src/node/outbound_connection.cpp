@@ -1,7 +1,5 @@
 #include "node/outbound_connection.hpp"
 
-#include <sys/epoll.h>
-
 #include <utility>
 
 #include "lanes/streaming_copier.hpp"
@@ -9,19 +7,6 @@
 
 namespace stile::node {
 namespace {
-
-constexpr std::string_view kNoDescriptor = "this node has no descriptor to spare; raise its limit";
-
-// On loopback there are no links, and the address may be a relay's.
-std::uint32_t route_of(const ports::Departure& departure, const SocketAddress& to) {
-  if (to.is_loopback()) return 0;
-  const auto from = departure.from.value_or(SocketAddress()).ip;
-  const auto name = std::as_bytes(std::span(departure.device));
-  const std::uint64_t sum = lanes::checksum(std::as_bytes(std::span(from))) * 3 +
-                            lanes::checksum(std::as_bytes(std::span(to.ip))) +
-                            lanes::checksum(name);
-  return static_cast<std::uint32_t>(sum) | 1U;
-}
 
 // Linux lets each socket have two bursts in its own machine's queue. They are of 64 KiB for one
 // that has ever seen that queue empty, and of two packets for one that came when it was full. So
@@ -35,199 +20,10 @@ std::size_t burst_bytes(protocol::Rate rate, unsigned trains) {
 
 }  // namespace
 
-OutboundConnection::Step OutboundConnection::claim_descriptor() {
-  ConnectionCap& cap = *context_.cap;
-  using Need = protocol::OriginChannel::Need;
-  Need need{};
-  {
-    const auto origin = access();
-    if (channel_.is_closed()) return Step::closed;
-    need = channel_.need;
-  }
-  if (need == Need::optional && !channel_.queued && !cap.has_some_to_spare()) return Step::closed;
-  const bool granted = cap.claim(claim_, *this, need == Need::long_shot);
-  if (granted == channel_.queued) {
-    const auto origin = access();
-    channel_.set_queued(!granted, clock_now());
-    if (!channel_.is_extra()) origin.note_lane_error(channel_.lane, granted ? "" : kNoDescriptor);
-  }
-  return granted ? Step::all : Step::nothing;
-}
-
-bool OutboundConnection::dial() {
-  const auto own = context_.ports.states();
-  lanes::Sought sought;
-  ports::Departure departure;
-  lanes::Path path;
-  {
-    const auto origin = access();
-    if (channel_.is_closed()) return false;
-    sought = origin.peer().sought(channel_.lane);
-    waived_ = origin.peer().waives(channel_.lane);
-    redirects_ = origin.peer().redirects();
-    connecting_ = !channel_.is_extra();
-    origin.pair(*own);
-    const ports::Partner partner = origin.partner(channel_.lane);
-    if (!partner) {
-      origin.note_lane_error(channel_.lane, "this node is not on its network");
-      return false;
-    }
-    path = {.lane = *partner, .peer = origin.peer().name()};
-    // Within one machine a loan saves a whole copy. Between machines it has been seen to cost more.
-    if (context_.zero_copy == ZeroCopy::automatic) {
-      using Lending = protocol::Origin::Lending;
-      origin->set_lending(sought.dialled.is_loopback() ? Lending::trains : Lending::none);
-    }
-  }
-  dialled_ = sought.dialled;
-  if (path.lane < own->ports.size()) {
-    const ports::Port& port = own->ports[path.lane];
-    departure = ports::depart(port, own->host, dialled_);
-    if (ports::crosses(port, own->host, dialled_)) spell_ = own->spell(path.lane);
-  }
-  if (is_cut_off()) return false;
-  if (channel_.spare && !context_.redials.admit(clock_now())) return false;
-  // Nothing is lost if an extra stream is deaf.
-  if (departure.on_trial && !channel_.is_extra()) {
-    on_trial_ = has_a_sure_sibling(*own, own->ports[path.lane]) &&
-                access().partners().begin_trial(raw(channel_.lane));
-    if (!on_trial_) departure.device.clear();
-  }
-  // Nobody looks at it before the welcome, which this task reads.
-  channel_.route = route_of(departure, dialled_);
-  auto socket = lanes::Socket::dial(departure.from, dialled_, departure.device);
-  if (!socket) {
-    if (channel_.is_extra()) return false;
-    access().note_lane_error(channel_.lane, socket.error().message());
-    context_.cap->socket_failed();
-    return false;
-  }
-  // Once we give a lane up, what it has not sent is better not sent.
-  socket->abort_on_close(true);
-  link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.editions.current(),
-                context_.faults, path, sought);
-  link_->service();
-  return true;
-}
-
-// It then waits to be replaced, or for news of its port.
-bool OutboundConnection::is_held_back() {
-  const auto origin = access();
-  if (channel_.is_closed()) return false;
-  const Instant now = clock_now();
-  const bool paced = channel_.is_rival || channel_.need == protocol::OriginChannel::Need::long_shot;
-  const bool held = paced && !context_.silent_ports.admit(origin.peer().socket(channel_.lane), now);
-  const bool released = std::exchange(channel_.held_back, held) && !held;
-  if (channel_.awaits_thread || (released && channel_.returning))
-    origin->handle_dialling(channel_, now);
-  if (released) channel_.dialled_at = now;
-  return held;
-}
-
-void OutboundConnection::note_connected() {
-  const auto origin = access();
-  const Instant now = clock_now();
-  origin->handle_connected(channel_, now);
-  if (speaks_for_its_lane(origin))
-    origin.peer().note_connected(channel_.lane, origin->silent_since(), now);
-  context_.silent_ports.connected(dialled_, now - channel_.dialled_at, now);
-}
-
-// A fallback is dialled only in an outage, and the kernel asks for an unknown neighbour only once a
-// second. So it is made known beforehand, and again before the kernel would forget it.
-void OutboundConnection::knock_at_fallbacks() {
-  const auto own = context_.ports.states();
-  std::vector<std::pair<ports::Departure, SocketAddress>> doors;
-  {
-    const auto origin = access();
-    const std::vector<bool> fallbacks = origin.peer().fallbacks();
-    for (std::size_t at = 0; at < fallbacks.size(); ++at) {
-      const protocol::LaneId lane{static_cast<std::uint8_t>(at)};
-      const SocketAddress& to = origin.peer().socket(lane);
-      const ports::Partner partner = origin.partner(lane);
-      if (!fallbacks[at] || to.is_loopback() || !partner) continue;
-      const bool has_port = *partner < own->ports.size();
-      doors.emplace_back(
-          has_port ? ports::depart(own->ports[*partner], own->host, to) : ports::Departure(), to);
-    }
-  }
-  for (const auto& [departure, to] : doors)
-    lanes::Socket::knock(departure.from, to, departure.device);
-}
-
-// One ARP packet can deafen every connection that is on trial, so they must not be all there are.
-bool OutboundConnection::has_a_sure_sibling(const PortStates& own, const ports::Port& port) {
-  const auto in_use = access().partners().in_use();
-  for (std::size_t lane = 0; lane < own.ports.size(); ++lane) {
-    const ports::Port& other = own.ports[lane];
-    if (!in_use[lane] || other.fallback != port.fallback) continue;
-    if (!ports::depart(other, own.host, dialled_).on_trial) return true;
-  }
-  return false;
-}
-
-// Only now may it be known which of whose lanes this is. False if it is not the peer's.
-bool OutboundConnection::meet(const lanes::Answerer& answerer) {
-  context_.cap->answered(claim_);
-  lanes::Path path = link_->stream().path();
-  const protocol::Incarnation proved{lanes::fingerprint(answerer.key)};
-  {
-    const auto origin = access();
-    note_heard(origin.peer_key(), false, clock_now());
-    if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
-    if (speaks_for_its_lane(origin)) {
-      const Status vetted = origin.vet(channel_.lane, answerer, waived_);
-      if (vetted) {
-        origin.hear(channel_.lane, answerer);
-      } else {
-        origin.note_lane_error(channel_.lane, vetted.error().message());
-        return false;
-      }
-    }
-    channel_.proved = proved;
-    path = {origin.partner(channel_.lane).value_or(path.lane), origin.peer().name()};
-  }
-  link_->identify(path);
-  return true;
-}
-
-// One that has been given up may tell of a process that is no more, and its lane may be gone. One
-// whose lane has moved may tell of another node, and is about to be closed.
-bool OutboundConnection::speaks_for_its_lane(const Outbound::Access& origin) const {
-  return !channel_.is_closed() && origin.peer().socket(channel_.lane) == dialled_;
-}
-
-void OutboundConnection::note_welcome(const Outbound::Access& origin) {
-  const auto answerer = std::move(answerer_);
-  origin.peer().note_met(channel_.lane, *answerer);
-}
-
-// Left as it is, a connection that was made as a fallback's might be taken for a fabric
-// lane's, or two lanes keep to one card. After a redirect, only a new handshake tells the lanes.
-bool OutboundConnection::has_moved(const Outbound::Access& origin) const {
-  return origin.peer().socket(channel_.lane) != dialled_ ||
-         origin.peer().redirects() != redirects_ ||
-         (spell_ && origin.partner(channel_.lane) != spell_->lane);
-}
-
 Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
   Turn turn;
-  if (!link_ && !channel_.queued && is_held_back()) return turn;
-  if (!link_) {
-    const Step claimed = claim_descriptor();
-    if (claimed == Step::nothing) return turn;
-    if (claimed == Step::closed || !dial()) return {.over = true};
-    set_lane(link_->stream().path().lane);
-    turn.move = channel_.is_extra() ? Move::out : Move::home;
-  }
-  if (connecting_ && (events != 0 || link_->may_write())) {
-    connecting_ = false;
-    if ((events & (EPOLLERR | EPOLLHUP)) == 0 && !link_->failure()) note_connected();
-  }
-  if (auto answerer = link_->take_answerer()) {
-    answerer_ = std::move(answerer);
-    if (!meet(*answerer_)) return {.over = true};
-  }
+  if (const Step step = establish(events, turn); step != Step::all)
+    return {.over = step == Step::closed};
   const Instant until = clock_now() + kLongTurn;
   for (int round = 0; round < kRoundsPerTurn; ++round) {
     woken_ = false;
@@ -312,7 +108,6 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn) {
     // A welcome may say that an older connection is being read. One that completes a reset shows
     // other endpoints no more than a handshake does.
     is_answer = was_up || (channel_.is_closed() && origin->silent_since() != silent_since);
-    if (answerer_ && channel_.welcomed) note_welcome(origin);
     set_standing(origin.standing(now));
     origin.note_read(channel_);
   }
@@ -353,11 +148,8 @@ void OutboundConnection::detach() {
     origin.note_lane_error(channel_.lane, kCutOff);
   } else if (link_ && link_->failure()) {
     origin.note_lane_error(channel_.lane, link_->failure()->message());
-    if (speaks_for_its_lane(origin) && !has_moved(origin)) {
-      origin.peer().note_failure(channel_.lane);
-      if (link_->was_refused())
-        origin.peer().note_refused(channel_.lane, origin->silent_since(), clock_now());
-    }
+    if (link_->was_refused() && !channel_.is_closed() && !has_moved(origin))
+      origin.note_refusal(channel_.lane);
     // Even a refusal has come back by the right card.
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
   }

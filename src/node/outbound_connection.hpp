@@ -27,6 +27,8 @@ class OutboundConnection final : public Connection {
   void detach() override;
   void trim() override;
 
+  // Establishing it: outbound_dial.cpp.
+  [[nodiscard]] Step establish(std::uint32_t events, Turn& turn);
   [[nodiscard]] bool is_held_back();
   void note_connected();
   [[nodiscard]] Step claim_descriptor();
@@ -34,9 +36,9 @@ class OutboundConnection final : public Connection {
   void knock_at_fallbacks();
   [[nodiscard]] bool has_a_sure_sibling(const PortStates& own, const ports::Port& port);
   [[nodiscard]] bool meet(const lanes::Answerer& answerer);
-  void note_welcome(const Outbound::Access& origin);
-  [[nodiscard]] bool speaks_for_its_lane(const Outbound::Access& origin) const;
   [[nodiscard]] bool has_moved(const Outbound::Access& origin) const;
+
+  // Carrying its bytes.
   [[nodiscard]] Step write(Turn& turn);
   [[nodiscard]] Step read(Turn& turn);
   void note_heard(PeerBoard::Key peer, bool is_answer, Instant now);
@@ -48,13 +50,11 @@ class OutboundConnection final : public Connection {
   const std::shared_ptr<Outbound> endpoint_;
   protocol::OriginChannel& channel_;
   ConnectionCap::Claim claim_;
-  std::unique_ptr<lanes::Answerer> answerer_;  // Until its welcome.
   SocketAddress dialled_;
   std::uint16_t redirects_ = 0;  // The endpoint's, when it was dialled.
   bool moved_ = false;           // Its lane now runs between other ports, so its end is no failure.
   bool on_trial_ = false;        // It is bound to a card that its answers may not come in by.
   bool woken_ = false;           // By our own call into the protocol.
-  bool waived_ = false;          // See PeerLanes::waives().
   bool blocked_ = false;
   bool connecting_ = false;  // The protocol is to be told when TCP has connected.
   bool sound_ = false;       // The protocol needs no read of it that finds nothing.

@@ -93,9 +93,9 @@ Status PortKeeper::open(const Config& config) {
   if (!std::ranges::all_of(names_, &PortName::is_loopback)) {
     if (auto changes = ports::HostChanges::open()) changes_ = std::move(*changes);
   }
-  ports::Host host{.ids = ports::HostIds::read(firmware_id_)};
+  ports::Host host;
   if (!std::ranges::all_of(names_, &PortName::is_loopback)) {
-    host = ports::Host::read(firmware_id_).value_or(host);
+    host = ports::Host::read().value_or(host);
   }
   std::vector<Port> ports = ports::survey(names_, host, {}, lanes::is_local);
 
@@ -143,7 +143,6 @@ Status PortKeeper::listen_at(unsigned lane, const SocketAddress& at) {
       is_on_a_card(names_[lane]) ? lanes::Socket::listen_ahead(at) : lanes::Socket::listen(at);
   if (!socket) return tl::unexpected(socket.error());
   Lane& own = lanes_[lane];
-  vacate(own);
   own.at = socket->local_address();
   retire(own.bound);
   add_listener(own.listener, std::move(*socket), lane);
@@ -176,7 +175,6 @@ void PortKeeper::hand_over_listeners(const std::vector<Port>& ports) {
   }
   for (unsigned lane = 0; lane < ports.size(); ++lane) {
     if (!handed[lane]) continue;
-    vacate(lanes_[lane]);
     retire(lanes_[lane].bound);
     lanes_[lane].at = handed[lane]->local_address();
     add_listener(lanes_[lane].listener, std::move(*handed[lane]), lane);
@@ -197,7 +195,6 @@ void PortKeeper::give_up_moved_addresses(const std::vector<Port>& ports, const p
     // a new one. Its port may be taken there, and then any will do for the time being.
     const auto has_address = [](const Lane& any) { return any.at.has_value(); };
     if (std::ranges::count_if(lanes_, has_address) > 1) {
-      vacate(own);
       own.at.reset();
       retire(own.bound);
       retire(own.listener);
@@ -205,26 +202,6 @@ void PortKeeper::give_up_moved_addresses(const std::vector<Port>& ports, const p
       std::ignore = listen_at(lane, {ports[lane].address->ip});
     }
   }
-}
-
-void PortKeeper::vacate(const Lane& lane) {
-  if (lane.listener) vacated_.mark(lane.listener->socket().local_address());
-}
-
-// Nobody can mark a socket while this node listens there, so one look before it accepts is enough.
-std::vector<SocketAddress> PortKeeper::find_inherited(const ports::Host& host) {
-  std::vector<SocketAddress> sockets;
-  for (const Lane& lane : lanes_) {
-    if (!lane.listener || !lane.at || lane.at->is_loopback()) continue;
-    vacated_.unmark(*lane.at);
-    sockets.push_back(*lane.at);
-    if (!lane.at->is_wildcard()) continue;
-    for (const ports::Interface& interface : host.interfaces) {
-      for (const ports::Subnet& own : interface.addresses)
-        sockets.push_back({own.member.ip, lane.at->port});
-    }
-  }
-  return ports::VacatedSockets::among(std::move(sockets));
 }
 
 void PortKeeper::add_listener(std::shared_ptr<Listener>& slot, lanes::Socket socket,
@@ -252,8 +229,6 @@ void PortKeeper::publish(ports::Host host, std::vector<Port> ports) {
     std::ranges::move(news_of(lane, was, ports[lane]), std::back_inserter(news));
     std::ranges::move(news_of(lane, Port(), ports[lane]), std::back_inserter(troubles));
   }
-  host.inherited = find_inherited(host);
-  host.incarnation = raw(context_.incarnation);
   issue_address();
   Scheduler& scheduler = context_.scheduler;
   // Each connection looks whether it is one that must end.
@@ -299,7 +274,7 @@ void PortKeeper::follow() {
 // False if it should be tried again, though nothing changes.
 bool PortKeeper::refresh() {
   const auto last = context_.ports.states();
-  auto host = ports::Host::read(firmware_id_);
+  auto host = ports::Host::read();
   if (!host && changes_) return false;
   if (!host) host = last->host;
   host->remember(last->host);

@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "lanes/ports/survey.hpp"
-#include "lanes/ports/vacated.hpp"
 #include "node/context.hpp"
 #include "node/directory.hpp"
 #include "node/listener.hpp"
@@ -46,8 +45,6 @@ class PortKeeper {
   [[nodiscard]] Status listen_at(unsigned lane, const SocketAddress& at);
   void hand_over_listeners(const std::vector<ports::Port>& ports);
   void give_up_moved_addresses(const std::vector<ports::Port>& ports, const ports::Host& host);
-  void vacate(const Lane& lane);
-  [[nodiscard]] std::vector<SocketAddress> find_inherited(const ports::Host& host);
   void add_listener(std::shared_ptr<Listener>& slot, lanes::Socket socket, unsigned lane);
   void retire(std::shared_ptr<Listener>& slot);
   void publish(ports::Host host, std::vector<ports::Port> ports);
@@ -57,12 +54,10 @@ class PortKeeper {
 
   Context& context_;
   Directory& directory_;
-  const std::string firmware_id_ = ports::read_firmware_id();
   std::vector<ports::PortName> names_;  // A port of 0 is replaced by the one that it got.
   std::vector<Lane> lanes_;
   std::vector<std::shared_ptr<Listener>> unadopted_;  // Until the address has their lanes.
   std::optional<ports::HostChanges> changes_;         // Empty in a sandbox without netlink.
-  ports::VacatedSockets vacated_;
   values::File stop_signal_;
   std::thread thread_;
 };

@@ -352,14 +352,6 @@ void Origin::retire() {
   completions_owed_ -= completions_.size() - before;
 }
 
-Instant Origin::heard_at(LaneId lane) const {
-  Instant last{};
-  for (const auto& channel : paths_.channels()) {
-    if (channel->lane == lane && channel->is_up()) last = std::max(last, channel->heard_at);
-  }
-  return last;
-}
-
 void Origin::disconnect() {
   if (idle()) hang_up_all();
 }

@@ -56,7 +56,7 @@ class Origin {
   /// Before anything is issued. It goes on as if that process, which proves who it is, had been
   /// met.
   void expect(Incarnation target) {
-    incarnation_ = last_met_ = proved_ = target;
+    incarnation_ = last_met_ = target;
     has_work_ = is_bound();
   }
   [[nodiscard]] Incarnation last_met() const { return last_met_; }
@@ -192,13 +192,6 @@ class Origin {
   [[nodiscard]] Instant held_since() const { return is_held() ? credit_.held_since() : kNever; }
   /// Everything has completed.
   [[nodiscard]] bool idle() const { return queue_.empty(); }
-  /// When a connection of that lane that is still up last brought anything. Otherwise zero.
-  [[nodiscard]] Instant heard_at(LaneId lane) const;
-  /// A put or an atomic has left for the process that last welcomed it, which has neither
-  /// acknowledged it nor answered a reset since.
-  [[nodiscard]] bool has_a_write_in_doubt() const {
-    return has_a_write_out() || doubt_.process != Incarnation::unknown;
-  }
   [[nodiscard]] bool has_channels() const { return !paths_.channels().empty(); }
   /// Closes an idle endpoint's connections. They come back with the next work.
   void disconnect();
@@ -332,7 +325,6 @@ class Origin {
   const EndpointId id_;
   Incarnation incarnation_ = Incarnation::unknown;
   Incarnation last_met_ = Incarnation::unknown;  // The same, but a reset does not forget it.
-  Incarnation proved_ = Incarnation::unknown;    // As the channel that told it had it.
   SessionId session_ = SessionId::unknown;
   Instant known_at_{};  // Once all is settled: the target had the session then, or later.
   Sequence era_start_ = Sequence::first;

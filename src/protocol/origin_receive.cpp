@@ -146,8 +146,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   if (!LeaseGrantor::is_plausible(welcome->clock)) return false;
   if (channel.proved != Incarnation::unknown && channel.proved != welcome->incarnation)
     return false;
-  // A process proves who it is always or never, so it is not one that pleads an old version.
-  const bool is_same = welcome->incarnation == incarnation_ && channel.proved == proved_;
+  const bool is_same = welcome->incarnation == incarnation_;
   if (welcome->verdict == wire::Verdict::stranger && session_in_doubt_ && is_same) {
     leave_session();
     tend_lanes(now);
@@ -163,7 +162,6 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   }
   last_met_ = incarnation_ = welcome->incarnation;
   channel.welcomed = true;
-  proved_ = channel.proved;
   check_owner();
   lease_.handle_clock(welcome->clock, now);
   session_ = welcome->session;

@@ -31,6 +31,7 @@ TEST_F(Notifying, NamesTheSenderAndCopiesTheBytes) {
     const Notification note = receive();
     EXPECT_EQ(note.data, pattern(size, 7));
     EXPECT_EQ(note.sender.incarnation, sender.incarnation());
+    EXPECT_EQ(note.sender, sender.address());
   }
   EXPECT_THAT(endpoint.notify(pattern(kMaxNotificationBytes + 1, 7)),
               FailsWith(Errc::invalid_argument, "4096"));

@@ -1,5 +1,4 @@
 // Somebody else has one of the ports at which an origin expects its peer.
-#include <gtest/gtest-spi.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -22,13 +21,15 @@ using namespace protocol;
 class Squatter : public Victim {
  protected:
   void TearDown() override {
+    EXPECT_FALSE(was_sent_work);
     if (!forged) Victim::TearDown();  // Forgeries count as damage.
   }
 
   Errc outcome() { return honest.completions().wait(kPatience).value().code; }
 
-  Errc put_marker(Endpoint& endpoint) {
-    must(endpoint.put(bytes_of(kMarker), bait.handle().at(0), Tag{}));
+  Errc put_marker(Endpoint& endpoint) { return put_marker(endpoint, bait.handle().at(0)); }
+  Errc put_marker(Endpoint& endpoint, RemoteAddress at) {
+    must(endpoint.put(bytes_of(kMarker), at, Tag{}));
     return outcome();
   }
 
@@ -74,11 +75,12 @@ class Squatter : public Victim {
   static constexpr std::uint64_t kMarker = 0x1122'3344'5566'7788;
   static constexpr auto kKeyInEtcd = "/stile/decode";
   std::atomic<bool> forged{false};
+  std::atomic<bool> was_sent_work{false};  ///< The impostor was, and so has a key.
   const lanes::Socket old_port =
       must(lanes::Socket::listen(must(SocketAddress::parse("127.0.0.1:0"))));
 
  private:
-  static void lie_to(RawPeer& origin, Incarnation own) {
+  void lie_to(RawPeer& origin, Incarnation own) {
     const auto body = origin.receive_frame(wire::FrameType::hello);
     if (!body) return;
     const auto hello = wire::exactly<wire::Hello>(*body).value();
@@ -89,6 +91,7 @@ class Squatter : public Victim {
                       std::max(hello.session, SessionId{1})});
     origin.send(frames.bytes());
     while (const auto bundle = origin.receive_frame(wire::FrameType::bundle)) {
+      was_sent_work = true;
       const auto head = wire::exactly<wire::Bundle>(Bytes(*bundle).first(sizeof(wire::Bundle)));
       frames = {};
       wire::append_frame(frames, wire::FrameType::ack,
@@ -154,7 +157,7 @@ TEST_F(Squatter, AnAnswerThatARelayChangesIsAskedForAgain) {
   EXPECT_EQ(value, kMarker);
 }
 
-TEST_F(Squatter, AMemberOfAnyVersionCannotPassForAPeerThatTheEndpointHasMet) {
+TEST_F(Squatter, AMemberCannotPassForAPeerThatTheEndpointHasMet) {
   std::jthread impostor;
   Endpoint endpoint = honest.connect({{{port()}, {old_port.local_address(), true}}});
   must(endpoint.ping(Tag{}));
@@ -179,7 +182,8 @@ TEST_F(Squatter, NorForOneThatANewEndpointHasFoundByName) {
 
   must(named.inject({.action = FaultAction::stall}));
   impostor = pose();
-  EXPECT_THAT(put_marker(endpoint), testing::AnyOf(Errc::peer_failed, Errc::peer_restarted));
+  EXPECT_THAT(put_marker(endpoint, {bait.handle().key}),
+              testing::AnyOf(Errc::peer_failed, Errc::peer_restarted));
 }
 
 TEST_F(Squatter, NorToAnEndpointThatIsMadeLikeThatOne) {
@@ -195,15 +199,35 @@ TEST_F(Squatter, NorToAnEndpointThatIsMadeLikeThatOne) {
   must(named.inject({.action = FaultAction::stall}));
   const std::jthread impostor = pose();
   Endpoint like = honest.connect_like(first, honest.completions());
-  EXPECT_THAT(put_marker(like), testing::AnyOf(Errc::peer_failed, Errc::peer_restarted));
+  EXPECT_THAT(put_marker(like, {bait.handle().key}),
+              testing::AnyOf(Errc::peer_failed, Errc::peer_restarted));
 }
 
-TEST_F(Squatter, AMemberThatAnswersFirstGetsNoWorkThatIsAnothers) {
+TEST_F(Squatter, AMemberThatAnswersFirstIsSentNoWorkEvenByTypedTextOrAfterAReset) {
+  const std::jthread impostor = pose();
+  Endpoint endpoint = honest.connect({{{port()}, {old_port.local_address()}}});
+  for (int round = 0; round < 2; ++round) {
+    must(victim.inject({.action = FaultAction::stall, .duration = 100ms}));
+    if (round > 0) must(endpoint.reset());
+    ASSERT_EQ(put_marker(endpoint), Errc::ok);
+  }
+  EXPECT_TRUE(has_landed());
+}
+
+TEST_F(Squatter, NorOnceThePeerIsLost) {
   const std::jthread impostor = pose();
   must(victim.inject({.action = FaultAction::stall}));
   Endpoint endpoint = honest.connect({{{port()}, {old_port.local_address()}}});
-  const bool lost = put_marker(endpoint) == Errc::ok && !has_landed();
-  EXPECT_FALSE(lost);
+  EXPECT_EQ(put_marker(endpoint), Errc::bad_key);
+  EXPECT_FALSE(has_landed());
+}
+
+TEST_F(Squatter, NorIsItAskedForWhatThePeerHasPublished) {
+  const std::jthread impostor = pose();
+  must(victim.publish("who", "victim"));
+  must(victim.inject({.action = FaultAction::stall, .duration = 100ms}));
+  const Address address{{{old_port.local_address()}, {port()}}, victim.incarnation()};
+  EXPECT_EQ(must(honest.lookup(address, "who")), "victim");
 }
 
 }  // namespace

@@ -44,6 +44,7 @@ class InMemory : public Handshakes {
   void shake(const Meddler& meddle = [](Role, MutableBytes, std::size_t) {}) {
     Handshake::Setting setting{.sought = {kAcceptors.lanes[2].socket, kAcceptors, {}, claim},
                                .lane = 2};
+    setting.sought.address.incarnation = sought;
     dialler.reset(new End{{Role::dialler, of_dialler, setting}});
     acceptor.reset(new End{{Role::acceptor, of_acceptor, setting}});
     collect(Role::acceptor, *acceptor, meddle);
@@ -54,6 +55,7 @@ class InMemory : public Handshakes {
   }
 
   NameDigest claim{};
+  std::uint64_t sought = 0;
   std::unique_ptr<End> dialler;
   std::unique_ptr<End> acceptor;
 
@@ -192,6 +194,19 @@ TEST_F(InMemory, TheAcceptorLearnsTheDiallersWholeAddressAndItsIncarnation) {
   const Address told = acceptor->handshake.dialler_address();
   EXPECT_EQ(told, of_dialler.identity.address);
   EXPECT_EQ(told.incarnation, fingerprint(of_dialler.pair->public_key()));
+}
+
+TEST_F(InMemory, OnlyTheProcessThatIsSoughtIsSentAnythingAheadOfItsVerdict) {
+  const std::uint64_t acceptors = fingerprint(of_acceptor.pair->public_key());
+  for (const std::uint64_t wanted : {acceptors, acceptors + 2}) {
+    sought = wanted;
+    std::optional<bool> may_send;
+    shake([&](Role sender, MutableBytes, std::size_t fresh) {
+      if (sender == Role::dialler && fresh != 0) may_send = dialler->handshake.may_send();
+    });
+    EXPECT_EQ(may_send, wanted == acceptors);
+    EXPECT_EQ(dialler->handshake.answerer().address.incarnation, acceptors);
+  }
 }
 
 constexpr Offer kOfALaterRelease{.features = 0b110, .ciphers = 0b11, .link_kinds = 0b101};

@@ -1279,9 +1279,8 @@ TEST_F(ForeignFirstLane, OneThatTheOriginHasTooStaysBehindTheRelay) {
   EXPECT_EQ(write_with_a_first_lane_of(own, 40), 0);
 }
 
-// Expected to fail: nothing tells the origin that this lane is private.
-TEST_F(ForeignFirstLane, KnownIssueOneThatLeadsToAThirdNodeGoesFirst) {
-  EXPECT_EQ(write_with_a_first_lane_of(target.address(), 1000), FI_ECONNRESET);  // It should be 0.
+TEST_F(ForeignFirstLane, OneThatLeadsToAThirdNodeIsLeftAside) {
+  EXPECT_EQ(write_with_a_first_lane_of(target.address(), 1000), 0);
 }
 
 /// Nodes that list nothing but one private lane, as containers on several hosts do. Each is given

@@ -1,6 +1,5 @@
 // An endpoint talks to the node that its address names, whoever else has come by its ports.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <list>
 
@@ -63,7 +62,8 @@ class Identity : public testing::Test {
   }
 
   Node origin = must(Node::start({}));
-  const Address old = must(Node::start(config_for(private_lanes(4)))).address();
+  const Address of_a_dead_node = must(Node::start(config_for(private_lanes(4)))).address();
+  const Address old{of_a_dead_node.lanes};  ///< As typed text.
   std::list<Forwarder> forwarders;
 };
 
@@ -129,11 +129,26 @@ TEST_F(Identity, ResolveDoesNotGiveANeighbourThatHasOneOfThePortsGiven) {
               FailsWith(Errc::peer_failed, "answers at this port"));
 }
 
-// Expected to fail. By ports alone this cannot be told from a restart of the peer, which must work.
-TEST_F(Identity, KnownIssueANewcomerOnADeadNodesFirstPortAnswersForItsBareAddress) {
+TEST_F(Identity, ANewcomerOnADeadNodesFirstPortAnswersForTypedTextAlone) {
   const Node newcomer = start("newcomer", {{0, 0}});
-  const auto answer = origin.lookup(old, "who");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(answer), "answer");
+  EXPECT_THAT(origin.lookup(of_a_dead_node, "who"), FailsWith(Errc::peer_restarted, "resolve"));
+  EXPECT_THAT(newcomer.snapshot().origins, IsEmpty());
+  EXPECT_EQ(must(origin.lookup(old, "who")), "newcomer");
+}
+
+TEST_F(Identity, ResolveIgnoresAnIncarnationAndGivesThatOfTheNodeThatItAsked) {
+  const Node peer = start("peer", {{0, 0}});
+  EXPECT_EQ(peer.address().incarnation, peer.incarnation());
+  for (const Address& given : {of_a_dead_node, forwarded({{old.lanes[0]}}, {0})})
+    EXPECT_EQ(must(origin.resolve(given.to_string())).incarnation, peer.incarnation());
+}
+
+TEST_F(Identity, TheProcessThatAnAddressNamesAnswersWhateverItsOtherLanesAre) {
+  const Node peer = start("peer", {});
+  const Node other = start("other", {});
+  const Address mixed{{other.address().lanes[0], peer.address().lanes[2]}, peer.incarnation()};
+  for (int round = 0; round < 50; ++round) ASSERT_EQ(must(origin.lookup(mixed, "who")), "peer");
+  EXPECT_THAT(other.snapshot().origins, IsEmpty());
 }
 
 TEST_F(Identity, ARelayThatLeadsToAnotherNodeAnswersNoQuestionWhileTheFirstLaneIsOut) {

@@ -4,25 +4,18 @@
 
 #include <algorithm>
 #include <array>
+#include <thread>
 
-#include "lanes/ports/vacated.hpp"
 #include "lanes/socket.hpp"
 #include "registry/etcd.hpp"
 #include "registry/etcd_server.hpp"
 #include "support/pair.hpp"
-#include "support/scratch_directory.hpp"
 #include "two_machines.hpp"
 
 namespace stile::test {
 namespace {
 
 constexpr auto kByInterface = "%eth0:7000,%eth1:7000,%eth2:7000,+%mgmt:7000";
-
-constexpr auto kNeedsIds = "it takes mounts to give a machine ids of its own";
-
-Machine::Ids after_a_reboot() {
-  return {.boot = "another-boot"};
-}
 
 class Addresses : public TwoMachines {
  protected:
@@ -38,9 +31,7 @@ class Addresses : public TwoMachines {
     return start_as(machine, config_of(lanes));
   }
   Node start_as(const Machine& machine, const Config& config) {
-    std::optional<Node> node;
-    machine.as_itself([&] { node = must(Node::start(config)); });
-    return std::move(*node);
+    return machine.inside([&] { return must(Node::start(config)); });
   }
   /// The machine gets that card of the peer's, with its IP and hardware addresses.
   void hand_over(const Machine& to, const std::string& card, unsigned rail,
@@ -68,11 +59,41 @@ class Addresses : public TwoMachines {
   void stall_a_put() {
     region_ = must(peer->register_region(memory_));
     must(peer->inject({}));
-    must(endpoint->put(bytes_, {region_->handle().key, 0}, Tag{}));
+    must(endpoint->put(bytes_, region_->handle().at(0), Tag{}));
   }
-  void lose_a_put() {
+  void lose_a_put(Errc outcome = Errc::peer_failed) {
     stall_a_put();
-    ASSERT_EQ(next_completion(origin->completions()).code, Errc::peer_failed);
+    ASSERT_EQ(next_completion(origin->completions()).code, outcome);
+  }
+  void expect_a_put_to_land_in(Node& node) {
+    std::array<std::byte, 8> memory{};
+    Region region = must(node.register_region(memory));
+    must(endpoint->put(bytes_, region.handle().at(0), Tag{}));
+    EXPECT_EQ(next_completion(origin->completions()).code, Errc::ok);
+    region.revoke();
+    EXPECT_TRUE(same(memory, bytes_));
+  }
+  void expect_it_to_be_taken(Node& node) {
+    ASSERT_EQ(reach(*endpoint), Errc::ok);
+    EXPECT_EQ(endpoint->peer_incarnation(), node.incarnation());
+    expect_a_put_to_land_in(node);
+  }
+  /// The put is in its socket. Nothing tells when it has been read and set aside.
+  void wake_the_peer_and_expect_nothing_to_land() {
+    peer->clear_faults();
+    std::this_thread::sleep_for(200ms);
+    region_->revoke();
+    EXPECT_THAT(memory_, testing::Each(std::byte{0}));
+  }
+  void expect_a_reset_to_end_the_doubt(Node& newcomer) {
+    expect_it_to_be_taken(newcomer);
+    wake_the_peer_and_expect_nothing_to_land();
+  }
+  /// The endpoint has work for a process that is no more.
+  void expect_a_write_to_meet_the_restart() {
+    must(endpoint->add({}, 1, Tag{}));
+    EXPECT_EQ(next_completion(origin->completions()).code, Errc::peer_restarted);
+    expect_it_to_be_taken(*peer);
   }
   void end_the_peer() {
     region_.reset();
@@ -263,6 +284,12 @@ TEST_F(LateStarterTimed, KnownIssueANewEndpointDoesNotReachItByItsOldAddress) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::ok), "outcome");
 }
 
+TEST_F(LateStarterTimed, OneWithItsHandleDoes) {
+  restart_late("");
+  endpoint = origin->connect(address);
+  expect_a_put_to_land_in(*peer);
+}
+
 /// The lane that an endpoint was given first leaves the peer's address, and no other takes its
 /// place.
 class GivenUpLane : public Addresses {
@@ -375,34 +402,31 @@ TEST_F(TakenFirstLaneTimed, DoesNotTakeOneWhosePeerPausesForASecond) {
   EXPECT_EQ(state().peer, peer->address());
 }
 
-TEST_F(TakenFirstLaneTimed, NoResetSucceedsThereWithAPutInDoubtAtAPeer) {
+TEST_F(TakenFirstLaneTimed, AResetThereEndsTheDoubtAboutAPut) {
   take_it_from_under("");
-  lose_a_put();
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
-  end_the_peer();
-  EXPECT_EQ(reach(*endpoint), Errc::ok);
-  EXPECT_EQ(state().peer, neighbour->address());
+  lose_a_put(Errc::peer_restarted);
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
-TEST_F(TakenFirstLaneTimed, NorAtOneThatHasTwoAddressesOfAPausedPeer) {
+TEST_F(TakenFirstLaneTimed, SoDoesOneAtANodeWithTwoAddressesOfAPausedPeer) {
   take_it_from_under("");
-  lose_a_put();
+  lose_a_put(Errc::peer_restarted);
   neighbour.reset();
   b->ip("address flush dev eth1");
   a->ip("address add 10.0.1.2/32 dev eth1");
   neighbour = start(*a, "10.0.0.2:7001,10.0.1.2:7001");
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
-TEST_F(TakenFirstLaneTimed, NorIfThatPeerIsCutOffAtItsThird) {
+TEST_F(TakenFirstLaneTimed, AlsoIfThatPeerIsCutOffAtItsThird) {
   take_it_from_under("");
-  lose_a_put();
+  lose_a_put(Errc::peer_restarted);
   neighbour.reset();
   network->break_switch(2);
   b->ip("address flush dev eth1");
   a->ip("address add 10.0.1.2/32 dev eth1");
   neighbour = start(*a, "10.0.0.2:7001,10.0.1.2:7001");
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
 /// The peer's first card goes to a machine of the same name, whose node so has the same port id.
@@ -421,11 +445,11 @@ class MovedCardTimed : public TakenFirstLane {
     hand_over(machine, "eth0", 0, "10.0.0.2");
     neighbour = start(machine, "%eth0:7001");
   }
-  Errc reset_with_the_peer_cut_off_and_its_card_in(const Machine& machine) {
+  void reset_with_the_peer_cut_off_and_its_card_in(const Machine& machine) {
     lose_a_put();
     for (const unsigned rail : {1, 2}) network->break_switch(rail);
     move_it_to(machine);
-    return reach(*endpoint);
+    expect_a_reset_to_end_the_doubt(*neighbour);
   }
 
   Machine other{"c"};
@@ -437,21 +461,25 @@ TEST_F(MovedCardTimed, DoesNotTakeAnEndpointFromAPeerThatStillAnswers) {
   expect_refusals(2);
 }
 
-TEST_F(MovedCardTimed, NoResetSucceedsThereWhileThePeerIsPausedWithAPutInDoubt) {
-  lose_a_put();
+TEST_F(MovedCardTimed, NorFromOneThatIsCutOffForASecond) {
   move_it();
-  ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
-  end_the_peer();
-  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  must(peer->inject({.action = FaultAction::drop, .duration = 1s}));
+  expect_a_put_to_land_in(*peer);
 }
 
-TEST_F(MovedCardTimed, NorIsItTakenWhileThatPutStillWaits) {
-  move_it();
+TEST_F(MovedCardTimed, AResetThereEndsTheDoubtAboutAPutAtThePausedPeer) {
   lose_a_put();
+  move_it();
+  expect_a_reset_to_end_the_doubt(*neighbour);
+}
+
+TEST_F(MovedCardTimed, ItIsNotTakenWhileThatPutStillWaits) {
+  move_it();
+  lose_a_put(Errc::peer_restarted);
   EXPECT_EQ(state().peer, peer->address());
 }
 
-TEST_F(MovedCardTimed, NorIfThePeersOnlyOtherLaneHasNeverBeenUsed) {
+TEST_F(MovedCardTimed, TheDoubtEndsIfThePeersOnlyOtherLaneHasNeverBeenUsed) {
   network->break_switch(3);
   peer = start(*b, "%eth0:7002,+%mgmt:7002");
   endpoint = origin->connect(peer->address());
@@ -460,43 +488,33 @@ TEST_F(MovedCardTimed, NorIfThePeersOnlyOtherLaneHasNeverBeenUsed) {
   lose_a_put();
   move_it();
   neighbour = start(other, "%eth0:7002,+%mgmt:7002");
-  ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
-  end_the_peer();
-  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
-TEST_F(MovedCardTimed, NorIfThatCardIsBehindARelay) {
+TEST_F(MovedCardTimed, TheDoubtEndsIfThatCardIsBehindARelay) {
   relay("10.0.0.50", "10.0.0.2");
   endpoint = connect("10.0.0.50:7001,10.0.1.2:7001,10.0.2.2:7001");
   await_the_fabric();
   lose_a_put();
   move_it();
-  ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
-  end_the_peer();
-  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
-TEST_F(MovedCardTimed, NorIfThePeerIsCutOffAsWell) {
-  EXPECT_EQ(reset_with_the_peer_cut_off_and_its_card_in(other), Errc::peer_failed);
+TEST_F(MovedCardTimed, TheDoubtEndsAtACloneOfItsMachineIfThePeerIsCutOff) {
+  reset_with_the_peer_cut_off_and_its_card_in(other);
 }
 
-TEST_F(MovedCardTimed, NorThenAtAMachineThatIsInAnotherBoot) {
-  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
-  const Machine apart("d", {.machine = std::string(32, 'd'), .boot = "another-boot"});
-  EXPECT_EQ(reset_with_the_peer_cut_off_and_its_card_in(apart), Errc::peer_failed);
-}
-
-TEST_F(MovedCardTimed, NorIfThePeersOtherLanesAreBehindRelays) {
+TEST_F(MovedCardTimed, TheDoubtEndsIfThePeersOtherLanesAreBehindRelays) {
   relay("10.0.1.50", "10.0.1.2");
   relay("10.0.2.50", "10.0.2.2");
   endpoint = connect("10.0.0.2:7001,10.0.1.50:7001,10.0.2.50:7001");
   await_the_fabric();
   lose_a_put();
   move_it();
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
-TEST_F(MovedCardTimed, NorIfALaneThatIsCutOffLeadsToThePeersWildcard) {
+TEST_F(MovedCardTimed, TheDoubtEndsIfALaneThatIsCutOffLeadsToThePeersWildcard) {
   Config config = config_of("0.0.0.0:7002");
   config.lanes.at(0).advertise = "10.0.0.2:7002";
   network->break_switch(1);
@@ -506,10 +524,10 @@ TEST_F(MovedCardTimed, NorIfALaneThatIsCutOffLeadsToThePeersWildcard) {
   lose_a_put();
   move_it();
   neighbour = start_as(other, config);
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
-TEST_F(MovedCardTimed, NorIfThatPeerHasTooManyLanesToTellOfIt) {
+TEST_F(MovedCardTimed, TheDoubtEndsIfThatPeerHasThirteenLanes) {
   Config config = config_of("0.0.0.0:7002");
   config.lanes.clear();
   for (unsigned port = 7002; port < 7002 + 13; ++port)
@@ -521,10 +539,10 @@ TEST_F(MovedCardTimed, NorIfThatPeerHasTooManyLanesToTellOfIt) {
   lose_a_put();
   move_it();
   neighbour = start_as(other, config);
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
-TEST_F(MovedCardTimed, NorIfItLeadsByARelayToThePeersLoopback) {
+TEST_F(MovedCardTimed, TheDoubtEndsIfItLeadsByARelayToThePeersLoopback) {
   network->break_switch(1);
   peer = start(*b, "%eth0:7002,127.0.0.1:7003");
   endpoint = connect("10.0.0.2:7002,+10.0.1.2:7003");
@@ -532,18 +550,17 @@ TEST_F(MovedCardTimed, NorIfItLeadsByARelayToThePeersLoopback) {
   lose_a_put();
   move_it();
   neighbour = start(other, "%eth0:7002,127.0.0.1:7003");
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
-TEST_F(MovedCardTimed, NorAfterARedirectToThePeersOwnAddress) {
+TEST_F(MovedCardTimed, TheDoubtEndsAfterARedirectToThePeersOwnAddress) {
   lose_a_put();
   must(endpoint->redirect(peer->address()));
   move_it();
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
-TEST_F(MovedCardTimed, NorAtACloneIfOnlyAnAdvertisedRelayLeadsToThePeer) {
-  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
+TEST_F(MovedCardTimed, TheDoubtEndsAtACloneIfOnlyAnAdvertisedRelayLeadsToThePeer) {
   Config config = config_of("%eth0:7001,%eth1:7001,%eth2:7001");
   config.lanes.at(2).advertise = "10.0.2.50:7001";
   relay("10.0.2.50", "10.0.2.2");
@@ -553,17 +570,9 @@ TEST_F(MovedCardTimed, NorAtACloneIfOnlyAnAdvertisedRelayLeadsToThePeer) {
   await_the_fabric();
   lose_a_put();
   network->break_switch(1);
-  const Machine clone("d", after_a_reboot());
+  const Machine clone("d");
   move_it_to(clone);
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
-}
-
-// Expected to fail: so would the peer look, had it rebooted with that card alone.
-TEST_F(MovedCardTimed, KnownIssueOneDoesAtACloneIfThePeerIsCutOff) {
-  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
-  const Machine clone("d", after_a_reboot());
-  const Errc reset = reset_with_the_peer_cut_off_and_its_card_in(clone);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(reset, Errc::ok), "reset");
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
 /// The peer's first card is renumbered, and the peer hangs and is cut off. The card then gets its
@@ -594,30 +603,25 @@ class VacatedSocketTimed : public Addresses {
               }).has_value() != (host == 2);
     });
   }
-  Errc reset_beside(const Config& config) {
+  void reset_beside(const Config& config) {
     lose_a_put();
     network->break_switch(1);
     b->ip("address add 10.0.0.2/24 dev eth0");
     neighbour = start_as(*b, config);
-    return reach(*endpoint);
+    expect_a_reset_to_end_the_doubt(*neighbour);
   }
 
   std::optional<Node> neighbour;
 };
 
-TEST_F(VacatedSocketTimed, NoResetSucceedsThereUntilThePeerIsDead) {
+TEST_F(VacatedSocketTimed, AResetThereEndsTheDoubt) {
   start_behind_a_relay();
   move_to(9);
   ASSERT_EQ(reach(*endpoint), Errc::ok);
-  ASSERT_EQ(reset_beside(config_of(kVacated)), Errc::peer_failed);
-  EXPECT_THAT(state().lanes[1].last_error, testing::StartsWith("another node"));
-  end_the_peer();
-  network->mend_switch(1);
-  a->ip("neighbour flush all");
-  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  reset_beside(config_of(kVacated));
 }
 
-TEST_F(VacatedSocketTimed, NorAtAWildcardThatHasTwoOfWhichTheOriginHasNotHeard) {
+TEST_F(VacatedSocketTimed, SoDoesOneAtAWildcardThatHasTwoOfWhichTheOriginHasNotHeard) {
   peer = start(*b, "%eth0:7001,%eth1:7002,%eth2:7003");
   endpoint = origin->connect(peer->address());
   await_the_fabric();
@@ -635,7 +639,7 @@ TEST_F(VacatedSocketTimed, NorAtAWildcardThatHasTwoOfWhichTheOriginHasNotHeard) 
   await("the peer has let go",
         [&] { return b->inside([&] { return Node::start(config); }).has_value(); });
   neighbour = start_as(*b, config);
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
 TEST_F(VacatedSocketTimed, APeerThatHasGotItBackIsKnownByItAfterARestart) {
@@ -651,12 +655,10 @@ TEST_F(VacatedSocketTimed, APeerThatHasGotItBackIsKnownByItAfterARestart) {
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
-// Expected to fail: the mark is gone. A peer of an earlier release leaves none.
-TEST_F(VacatedSocketTimed, KnownIssueOneSucceedsIfThePeerHasGivenUpManySince) {
+TEST_F(VacatedSocketTimed, TheDoubtEndsThoughThePeerHasGivenUpManySince) {
   start_behind_a_relay();
-  for (unsigned moves = 0; moves <= ports::VacatedSockets::kMost; ++moves) move_to(9 + moves);
-  const Errc reset = reset_beside(config_of(kVacated));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(reset, Errc::ok), "reset");
+  for (unsigned moves = 0; moves <= kMaxLanes; ++moves) move_to(9 + moves);
+  reset_beside(config_of(kVacated));
 }
 
 /// The peer's second address goes to another machine, whose node has the same ports.
@@ -714,16 +716,15 @@ TEST_F(TakenSecondLaneTimed, ButANewEndpointReachesItOnceNoMachineHasTheOtherAdd
   neighbour = start(other, kLanes);
   peer.reset();
   endpoint = origin->connect(address);
-  ASSERT_EQ(ping(), Errc::peer_failed);
+  ASSERT_EQ(ping(), Errc::peer_restarted);
   for (const char* card : {"eth0", "eth2"}) b->ip(fmt::format("address flush {}", card));
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
-// Expected to fail: so would the peer look, had it rebooted with that card alone.
-TEST_F(TakenSecondLaneTimed, KnownIssueItPassesForOneWhoseMachineIsSilent) {
+TEST_F(TakenSecondLaneTimed, ItDoesNotPassForOneWhoseMachineIsSilent) {
   neighbour = start(other, kLanes);
   for (const unsigned rail : {0, 2}) network->break_switch(rail);
-  EXPECT_NONFATAL_FAILURE(expect_nobody_to_answer_for_a_dead_peer(), "neighbour");
+  expect_nobody_to_answer_for_a_dead_peer();
 }
 
 TEST_F(TakenSecondLaneTimed, ItPassesForNobodyOnceItHasAddressesOfItsOwn) {
@@ -755,72 +756,66 @@ class PutInDoubtTimed : public TakenFirstLane {
   }
 };
 
-TEST_F(PutInDoubtTimed, NoResetSucceedsAtTheNewcomer) {
-  lose_a_put();
-  for (int round = 0; round < 2; ++round) EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
-  ASSERT_THAT(endpoint->error().value_or(Error(Errc::ok)).message(),
-              testing::HasSubstr("yet land"));
+TEST_F(PutInDoubtTimed, ThePeerIsReachedAgainByItsAddress) {
+  lose_a_put(Errc::peer_restarted);
   peer->clear_faults();
-  EXPECT_EQ(reach(*endpoint), Errc::ok);
-  EXPECT_EQ(state().peer, peer->address());
+  must(peer->inject({.duration = 100ms}));
+  must(endpoint->redirect(peer->address()));
+  expect_it_to_be_taken(*peer);
 }
 
-TEST_F(PutInDoubtTimed, NorDoesTheResetThatCancelsIt) {
+TEST_F(PutInDoubtTimed, TheResetThatCancelsItCompletesOnlyOnceItHasExpired) {
   stall_a_put();
   await("the put has left", [&] { return state().unacknowledged_operations > 0; });
   must(endpoint->reset(Tag{}));
   ASSERT_EQ(next_completion(origin->completions()).code, Errc::cancelled);
-  EXPECT_EQ(next_completion(origin->completions()).code, Errc::peer_failed);
+  ASSERT_EQ(next_completion(origin->completions()).code, Errc::ok);
+  wake_the_peer_and_expect_nothing_to_land();
 }
 
-TEST_F(PutInDoubtTimed, NorIfTheConnectionsAreLostAndThePeerIsCutOff) {
+TEST_F(PutInDoubtTimed, TheDoubtEndsIfTheConnectionsAreLostAndThePeerIsCutOff) {
   stall_a_put();
   await("the put has left", [&] { return state().unacknowledged_operations > 0; });
   for (const unsigned rail : {1, 2}) network->break_switch(rail);
   must(origin->inject({.action = FaultAction::kill, .duration = 0us}));
-  EXPECT_EQ(next_completion(origin->completions()).code, Errc::peer_failed);
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  EXPECT_EQ(next_completion(origin->completions()).code, Errc::peer_restarted);
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
-TEST_F(PutInDoubtTimed, NorAtOneThatHasTwoOfThePeersAddresses) {
-  lose_a_put();
+TEST_F(PutInDoubtTimed, AndAtANodeThatHasTwoOfThePeersAddresses) {
+  lose_a_put(Errc::peer_restarted);
   take_too(1);
   neighbour = start(*a, "10.0.0.2:7001,10.0.1.2:7001");
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
-// Expected to fail: it cannot be told from a machine that has replaced a dead one.
-TEST_F(PutInDoubtTimed, KnownIssueAResetSucceedsAtOneThatHasThemAll) {
-  lose_a_put();
+TEST_F(PutInDoubtTimed, AndAtOneThatHasThemAll) {
+  lose_a_put(Errc::peer_restarted);
   for (const unsigned rail : {1, 2}) take_too(rail);
   neighbour = start(*a, "10.0.0.2:7001,10.0.1.2:7001,10.0.2.2:7001");
-  const Errc reset = reach(*endpoint);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(reset, Errc::ok), "reset");
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
 TEST_F(PutInDoubtTimed, TheNewcomerIsTakenOnceThePeersOtherPortsRefuse) {
-  lose_a_put();
+  lose_a_put(Errc::peer_restarted);
   end_the_peer();
   EXPECT_EQ(reach(*endpoint), Errc::ok);
   EXPECT_EQ(state().peer, neighbour->address());
 }
 
 TEST_F(PutInDoubtTimed, TheCallerMaySayThatTheNewcomerIsThePeer) {
-  lose_a_put();
+  lose_a_put(Errc::peer_restarted);
   must(endpoint->redirect(neighbour->address()));
-  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
-TEST_F(PutInDoubtTimed, ARedirectToOneOfThePeersOwnLanesDoesNotSayThat) {
-  lose_a_put();
+TEST_F(PutInDoubtTimed, TheDoubtEndsAfterARedirectToOneOfThePeersOwnLanes) {
+  lose_a_put(Errc::peer_restarted);
   must(endpoint->redirect(must(Address::parse("10.0.0.2:7001"))));
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
-  neighbour.reset();
-  neighbour = start(*a, "10.0.0.2:7001");  // Now that is the whole of its address.
-  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  expect_a_reset_to_end_the_doubt(*neighbour);
 }
 
-TEST_F(AddressesTimed, NoResetSucceedsAtANodeThatHasOnlyTheLaneThatAnEndpointKeepsTo) {
+TEST_F(AddressesTimed, TheDoubtEndsAtANodeThatHasOnlyTheLaneThatAnEndpointKeepsTo) {
   peer = start(*b, "%eth0:7001,%eth1:7001");
   endpoint = connect("10.0.0.2:7001,10.0.0.2:7001");
   ASSERT_EQ(ping(), Errc::ok);
@@ -828,12 +823,10 @@ TEST_F(AddressesTimed, NoResetSucceedsAtANodeThatHasOnlyTheLaneThatAnEndpointKee
   b->ip("address flush dev eth0");
   a->ip("address add 10.0.0.2/32 dev eth0");
   Node newcomer = start(*a, "10.0.0.2:7001");
-  ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
-  must(endpoint->redirect(newcomer.address()));
-  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  expect_a_reset_to_end_the_doubt(newcomer);
 }
 
-TEST_F(AddressesTimed, AStandbyWithTwoFloatingAddressesIsTakenOnlyOnceTheThirdRefuses) {
+TEST_F(AddressesTimed, AStandbyWithTwoOfThreeFloatingAddressesEndsTheDoubt) {
   const auto floating = [](unsigned rail) { return fmt::format("10.0.{}.7", rail); };
   Config config = config_of("0.0.0.0:7001,0.0.0.0:7002,0.0.0.0:7003");
   for (unsigned rail = 0; rail < 3; ++rail) config.lanes.at(rail).advertise = floating(rail) + ":0";
@@ -849,12 +842,8 @@ TEST_F(AddressesTimed, AStandbyWithTwoFloatingAddressesIsTakenOnlyOnceTheThirdRe
     a->ip(fmt::format("address add {}/32 dev eth{}", floating(rail), rail));
   }
   config.lanes.pop_back();
-  const Node standby = start_as(*a, config);
-  ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
-  end_the_peer();
-  network->mend_switch(2);
-  a->ip("neighbour flush all");
-  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  Node standby = start_as(*a, config);
+  expect_a_reset_to_end_the_doubt(standby);
 }
 
 /// The peer listens on a wildcard and advertises its card, but is dialled at a floating address.
@@ -883,26 +872,24 @@ class FloatingAliasTimed : public Addresses {
   Machine other{"c"};
 };
 
-TEST_F(FloatingAliasTimed, NoResetSucceedsAtAStandbyThatGetsThatWithoutTheCallersWord) {
+TEST_F(FloatingAliasTimed, AStandbyThatGetsThatEndsTheDoubt) {
   lose_a_put_by("10.0.0.7:7001", 1);
   give_it_to(other, "10.0.0.3");
-  const Node standby = start_as(other, at("10.0.0.3", 1));
-  ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
-  must(endpoint->redirect(standby.address()));
-  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  Node standby = start_as(other, at("10.0.0.3", 1));
+  expect_a_reset_to_end_the_doubt(standby);
 }
 
-TEST_F(FloatingAliasTimed, NorIfEveryLaneIsGivenByIt) {
+TEST_F(FloatingAliasTimed, AlsoIfEveryLaneIsGivenByIt) {
   lose_a_put_by("10.0.0.7:7001,10.0.0.7:7002", 2);
   give_it_to(other, "10.0.0.3");
-  const Node standby = start_as(other, at("10.0.0.3", 2));
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  Node standby = start_as(other, at("10.0.0.3", 2));
+  expect_a_reset_to_end_the_doubt(standby);
 }
 
 /// One of its lanes advertises a floating address, and the other its second card.
 class PartlyFloatingTimed : public FloatingAliasTimed {
  protected:
-  Errc reset_at_a_standby(const std::string& given, const std::string& floating) {
+  void reset_at_a_standby(const std::string& given, const std::string& floating) {
     Config config = at(floating, 2);
     config.lanes.at(1).advertise = "10.0.1.2:0";
     b->ip("address add 10.0.0.7/24 dev eth0");
@@ -913,24 +900,24 @@ class PartlyFloatingTimed : public FloatingAliasTimed {
     give_it_to(other, "10.0.0.2");
     network->plug(other, "eth1", 1, "10.0.1.3/24");
     config.lanes.at(1).advertise = "10.0.1.3:0";
-    const Node standby = start_as(other, config);
-    return reach(*endpoint);
+    Node standby = start_as(other, config);
+    expect_a_reset_to_end_the_doubt(standby);
   }
 };
 
-TEST_F(PartlyFloatingTimed, NoResetSucceedsAtAStandbyThatHasTheOneAddressDialled) {
-  EXPECT_EQ(reset_at_a_standby("10.0.0.7:7001,10.0.0.7:7002", "10.0.0.7"), Errc::peer_failed);
+TEST_F(PartlyFloatingTimed, AStandbyThatHasTheOneAddressDialledEndsTheDoubt) {
+  reset_at_a_standby("10.0.0.7:7001,10.0.0.7:7002", "10.0.0.7");
 }
 
-TEST_F(PartlyFloatingTimed, NorIfOnlyTheUnlistedSocketWasGiven) {
-  EXPECT_EQ(reset_at_a_standby("10.0.0.7:7002", "10.0.0.7"), Errc::peer_failed);
+TEST_F(PartlyFloatingTimed, AlsoIfOnlyTheUnlistedSocketWasGiven) {
+  reset_at_a_standby("10.0.0.7:7002", "10.0.0.7");
 }
 
-TEST_F(PartlyFloatingTimed, NorIfItAlsoHasThePeersFirstAddress) {
-  EXPECT_EQ(reset_at_a_standby("10.0.0.7:7001,10.0.0.7:7002", "10.0.0.2"), Errc::peer_failed);
+TEST_F(PartlyFloatingTimed, AlsoIfItAlsoHasThePeersFirstAddress) {
+  reset_at_a_standby("10.0.0.7:7001,10.0.0.7:7002", "10.0.0.2");
 }
 
-TEST_F(FloatingAliasTimed, NorIfThePeerHasSixteenLanes) {
+TEST_F(FloatingAliasTimed, AlsoIfThePeerHasSixteenLanes) {
   const auto wide = [](const std::string& host) {
     Config config = at(host, 0);
     for (unsigned port = 7001; port <= 7000 + kMaxLanes; ++port)
@@ -943,43 +930,39 @@ TEST_F(FloatingAliasTimed, NorIfThePeerHasSixteenLanes) {
   ASSERT_EQ(ping(), Errc::ok);
   lose_a_put();
   give_it_to(other, "10.0.0.3");
-  const Node standby = start_as(other, wide("10.0.0.3"));
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  Node standby = start_as(other, wide("10.0.0.3"));
+  expect_a_reset_to_end_the_doubt(standby);
 }
 
 /// The address that the peer advertises is a relay's, or a public one.
 class FloatingBehindNatTimed : public FloatingAliasTimed {
  protected:
-  Errc reset_at_a_standby_behind(const std::string& relay) {
+  void reset_at_a_standby_behind(const std::string& relay) {
     b->ip("address add 10.0.0.7/24 dev eth0");
     peer = start_as(*b, at("192.0.2.2", 1));
     endpoint = connect("10.0.0.7:7001");
     EXPECT_EQ(ping(), Errc::ok);
     lose_a_put();
     give_it_to(other, "10.0.0.3");
-    const Node standby = start_as(other, at(relay, 1));
-    return reach(*endpoint);
+    Node standby = start_as(other, at(relay, 1));
+    expect_a_reset_to_end_the_doubt(standby);
   }
 };
 
-TEST_F(FloatingBehindNatTimed, NoResetSucceedsAtAStandbyThatAdvertisesAnother) {
-  EXPECT_EQ(reset_at_a_standby_behind("192.0.2.3"), Errc::peer_failed);
+TEST_F(FloatingBehindNatTimed, AStandbyThatAdvertisesAnotherEndsTheDoubt) {
+  reset_at_a_standby_behind("192.0.2.3");
 }
 
-// Expected to fail: it looks like a container that has been made anew.
-TEST_F(FloatingBehindNatTimed, KnownIssueAResetSucceedsAtOneThatAdvertisesTheSame) {
-  const Errc reset = reset_at_a_standby_behind("192.0.2.2");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::peer_failed), "reset");
+TEST_F(FloatingBehindNatTimed, SoDoesOneThatAdvertisesTheSame) {
+  reset_at_a_standby_behind("192.0.2.2");
 }
 
-// Expected to fail: the peer's own address is not dialled, so it looks as if it were paused.
-TEST_F(FloatingAliasTimed, KnownIssueTheStandbyIsKeptOutThoughThePeerIsDead) {
+TEST_F(FloatingAliasTimed, TheStandbyOfADeadPeerIsTaken) {
   lose_a_put_by("10.0.0.7:7001", 1);
   end_the_peer();
   give_it_to(other, "10.0.0.3");
-  const Node standby = start_as(other, at("10.0.0.3", 1));
-  const Errc reset = reach(*endpoint);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+  Node standby = start_as(other, at("10.0.0.3", 1));
+  expect_it_to_be_taken(standby);
 }
 
 TEST_F(FloatingAliasTimed, AContainerThatIsMadeAnewWithBothAddressesIsTaken) {
@@ -996,6 +979,12 @@ TEST_F(AddressesTimed, KnownIssueAFirstLaneThatIsARelayAndIsDownBarsTheDirectOne
   endpoint = connect("10.0.0.2:8000,10.0.1.2:7000,10.0.2.2:7000");
   const Errc outcome = ping();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::ok), "peer_failed");
+}
+
+TEST_F(AddressesTimed, ItDoesNotBarThemToWorkWithAHandle) {
+  peer = start(*b, kByInterface);
+  endpoint = connect("10.0.0.2:8000,10.0.1.2:7000,10.0.2.2:7000");
+  expect_a_put_to_land_in(*peer);
 }
 
 /// The peer and a standby list the same three floating addresses, and the peer has them.
@@ -1021,17 +1010,11 @@ class SameConfigTimed : public Addresses {
     a->ip("neighbour flush all");
     if (!standby) standby = start_as(other_, config_);
   }
-  void expect_no_reset_until_it_has_them_all() {
+  void reset_at_a_standby_with(unsigned count) {
     lose_a_put();
     network->break_switch(2);
-    for (const unsigned rail : {0, 1}) {
-      move(rail);
-      ASSERT_EQ(reach(*endpoint), Errc::peer_failed) << rail;
-    }
-    end_the_peer();
-    network->mend_switch(2);
-    move(2);
-    EXPECT_EQ(reach(*endpoint), Errc::ok);
+    for (unsigned rail = 0; rail < count; ++rail) move(rail);
+    expect_a_reset_to_end_the_doubt(*standby);
   }
 
   std::optional<Node> standby;
@@ -1041,14 +1024,24 @@ class SameConfigTimed : public Addresses {
   Config config_;
 };
 
-TEST_F(SameConfigTimed, NoResetSucceedsAtAStandbyThatHasSomeOfThem) {
+TEST_F(SameConfigTimed, AStandbyThatHasOneOfThemEndsTheDoubt) {
   begin(false);
-  expect_no_reset_until_it_has_them_all();
+  reset_at_a_standby_with(1);
 }
 
-TEST_F(SameConfigTimed, NorIfTheyListenOnWildcards) {
+TEST_F(SameConfigTimed, SoDoesOneThatHasTwo) {
+  begin(false);
+  reset_at_a_standby_with(2);
+}
+
+TEST_F(SameConfigTimed, AlsoIfTheyListenOnWildcards) {
   begin(true);
-  expect_no_reset_until_it_has_them_all();
+  reset_at_a_standby_with(1);
+}
+
+TEST_F(SameConfigTimed, AlsoWithTwoOnWildcards) {
+  begin(true);
+  reset_at_a_standby_with(2);
 }
 
 TEST_F(SameConfigTimed, AStandbyWithOneOfThemDoesNotAnswerForAPeerThatIsSlower) {
@@ -1063,17 +1056,24 @@ TEST_F(SameConfigTimed, AStandbyWithOneOfThemDoesNotAnswerForAPeerThatIsSlower) 
   EXPECT_EQ(endpoint->peer_incarnation(), peer->incarnation());
 }
 
-// Expected to fail: so would the peer look, were its other lanes relays.
-TEST_F(SameConfigTimed, KnownIssueItTakesANewEndpointFromThatPeer) {
+TEST_F(SameConfigTimed, ItTakesNoNewEndpointFromAPeerThatIsPaused) {
   begin(false);
   move(2);
   must(peer->inject({}));
   endpoint = origin->connect(peer->address());
-  const Errc outcome = ping();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Errc::ok), "outcome");
+  EXPECT_EQ(ping(), Errc::peer_restarted);
+  EXPECT_THAT(standby->snapshot().origins, testing::IsEmpty());
 }
 
-TEST_F(AddressesTimed, NoResetSucceedsAtANewcomerBecauseARelayToThePeersWildcardIsDown) {
+TEST_F(SameConfigTimed, EvenTypedTextPrefersAPeerThatIsOnlySlower) {
+  begin(false);
+  move(2);
+  must(peer->publish("who", "peer"));
+  must(peer->inject({.duration = 100ms}));
+  EXPECT_EQ(origin->lookup({peer->address().lanes}, "who").value_or("nobody"), "peer");
+}
+
+TEST_F(AddressesTimed, ANewcomerEndsTheDoubtWhileARelayToThePeersWildcardIsDown) {
   Config config = config_of("%eth0:7001,0.0.0.0:7002");
   config.lanes.at(1).advertise = "10.0.1.50:7002";
   peer = start_as(*b, config);
@@ -1083,8 +1083,8 @@ TEST_F(AddressesTimed, NoResetSucceedsAtANewcomerBecauseARelayToThePeersWildcard
   lose_a_put();
   b->ip("address flush dev eth0");
   a->ip("address add 10.0.0.2/32 dev eth0");
-  const Node newcomer = start(*a, "10.0.0.2:7001");
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  Node newcomer = start(*a, "10.0.0.2:7001");
+  expect_a_reset_to_end_the_doubt(newcomer);
 }
 
 /// The peer advertises a relay for each lane, and one of those is dark when it dies with a put in
@@ -1114,8 +1114,7 @@ TEST_F(AllAdvertisedTimed, ItsRestartIsTaken) {
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
-// Expected to fail: so would a standby look, with the peer paused behind the dark relay.
-TEST_F(AllAdvertisedTimed, KnownIssueAContainerThatIsMadeAnewIsKeptOutUntilTheRelayIsBack) {
+TEST_F(AllAdvertisedTimed, SoIsAContainerThatIsMadeAnew) {
   const Machine anew("d");
   for (const unsigned rail : {0, 1}) {
     b->ip(fmt::format("address flush dev eth{}", rail));
@@ -1123,16 +1122,12 @@ TEST_F(AllAdvertisedTimed, KnownIssueAContainerThatIsMadeAnewIsKeptOutUntilTheRe
   }
   a->ip("neighbour flush all");
   peer = start_as(anew, config);
-  const Errc reset = reach(*endpoint);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
-  network->mend_switch(1);
-  a->ip("neighbour flush all");
-  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  expect_it_to_be_taken(*peer);
 }
 
-TEST_F(AddressesTimed, NoResetSucceedsAtANewcomerBecauseThePeersOtherRelayIsDown) {
+TEST_F(AddressesTimed, ANewcomerEndsTheDoubtWhileThePeersOtherRelayIsDown) {
   peer = start(*b, "%eth0:7001,%eth1:7001");
-  const Node newcomer = start(*a, "%eth0:7001");
+  Node newcomer = start(*a, "%eth0:7001");
   relay("10.0.0.50", "10.0.0.2");
   relay("10.0.1.50", "10.0.1.2");
   endpoint = connect("10.0.0.50:7001,10.0.1.50:7001");
@@ -1140,21 +1135,19 @@ TEST_F(AddressesTimed, NoResetSucceedsAtANewcomerBecauseThePeersOtherRelayIsDown
   lose_a_put();
   relay("10.0.0.50", "10.0.0.1");
   relay("10.0.1.50", "10.0.1.1");  // Nothing listens there.
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  expect_a_reset_to_end_the_doubt(newcomer);
 }
 
-TEST_F(AddressesTimed, NoResetSucceedsBehindOneOfTwoRelaysWithAPutInDoubtBehindTheOther) {
+TEST_F(AddressesTimed, AResetBehindOneOfTwoRelaysEndsTheDoubtBehindTheOther) {
   peer = start(*b, "%eth0:7001,%eth1:7001");
-  const Node newcomer = start(*a, "%eth0:7001");
+  Node newcomer = start(*a, "%eth0:7001");
   relay("10.0.0.50", "10.0.0.2");
   relay("10.0.1.50", "10.0.1.2");
   endpoint = connect("10.0.0.50:7001,10.0.1.50:7001");
   await_the_fabric();
   lose_a_put();
   relay("10.0.0.50", "10.0.0.1");
-  ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
-  relay("10.0.1.50", "10.0.0.1");
-  EXPECT_EQ(reach(*endpoint), Errc::ok);
+  expect_a_reset_to_end_the_doubt(newcomer);
 }
 
 /// The peer's third lane is a relay that it advertises. It comes back without that card, and the
@@ -1186,17 +1179,14 @@ TEST_F(AdvertisedRelayTimed, DoesNotHideARestart) {
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
-// Expected to fail: so would a clone look that had two of a paused peer's cards.
-TEST_F(AdvertisedRelayTimed, KnownIssueItHidesAReboot) {
-  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
-  const Machine booted("c", after_a_reboot());
+TEST_F(AdvertisedRelayTimed, NorAReboot) {
+  const Machine booted("c");
   for (const unsigned rail : {0, 1}) {
     b->ip(fmt::format("address flush dev eth{}", rail));
     hand_over(booted, fmt::format("eth{}", rail), rail, fmt::format("10.0.{}.2", rail));
   }
   peer = start(booted, "%eth0:7001,%eth1:7001");
-  const Errc reset = reach(*endpoint);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+  expect_it_to_be_taken(*peer);
 }
 
 /// The peer listens on no card, but behind a relay on each, of which one is dark.
@@ -1233,17 +1223,14 @@ TEST_F(ProxiedTimed, SoIsOneAtAnotherAddressThatIsOnNoCard) {
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
-// Expected to fail: with no card to know its machine by, so would any copy of its image look.
-TEST_F(ProxiedTimed, KnownIssueOneThatHasRebootedIsKeptOut) {
-  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
+TEST_F(ProxiedTimed, SoIsOneThatHasRebooted) {
   restart_with_a_put_in_doubt("127.0.0.1");
-  const Machine booted("c", after_a_reboot());
+  const Machine booted("c");
   b->ip("address flush dev eth0");
   hand_over(booted, "eth0", 0, "10.0.0.2");
   proxy(booted, "127.0.0.1");
   peer = start(booted, "127.0.0.1:7000,127.0.0.1:7001");
-  const Errc reset = reach(*endpoint);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
+  expect_it_to_be_taken(*peer);
 }
 
 /// The peer's addresses are on no interface when it starts.
@@ -1297,7 +1284,7 @@ TEST_F(FloatingAddressesTimed, NorIfItListensAtThoseThemselves) {
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
-TEST_F(FloatingAddressesTimed, NoResetSucceedsWhereOneSuchRouteHasMovedWithAPutInDoubt) {
+TEST_F(FloatingAddressesTimed, TheDoubtEndsWhereOneSuchRouteHasMoved) {
   give("route add local");
   peer = start_as(*b, lanes_at(2, true));
   endpoint = origin->connect(peer->address());
@@ -1305,10 +1292,8 @@ TEST_F(FloatingAddressesTimed, NoResetSucceedsWhereOneSuchRouteHasMovedWithAPutI
   network->break_switch(1);
   lose_a_put();
   a->ip(fmt::format("route add local {}/32 dev lo", floating(0)));
-  const Node standby = start_as(*a, lanes_at(1, true));
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
-  const std::string why = state().lanes[0].last_error;
-  EXPECT_TRUE(why.starts_with("another node")) << why;
+  Node standby = start_as(*a, lanes_at(1, true));
+  expect_a_reset_to_end_the_doubt(standby);
 }
 
 TEST_F(AddressesTimed, AContainerThatIsMadeAnewIsTakenAtAddressesThatItDoesNotAdvertise) {
@@ -1340,14 +1325,14 @@ TEST_F(AddressesTimed, ALaneThatRefusedOnceAndAcceptsAgainDoesNotShowThatThePeer
   ASSERT_EQ(reach(*endpoint), Errc::peer_failed);
   b->ip("address flush dev eth0");
   a->ip("address add 10.0.0.2/32 dev eth0");
-  const Node newcomer = start(*a, "10.0.0.2:7001");
-  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  Node newcomer = start(*a, "10.0.0.2:7001");
+  expect_a_reset_to_end_the_doubt(newcomer);
 }
 
 TEST_F(TakenFirstLaneTimed, AFailedReadDoesNotKeepTheNewcomerOut) {
   take_it_from_under("");
   must(peer->inject({}));
-  ASSERT_EQ(ping(), Errc::peer_failed);
+  ASSERT_EQ(ping(), Errc::peer_restarted);
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
@@ -1357,7 +1342,6 @@ class RebootTimed : public Addresses {
   void SetUp() override {
     Addresses::SetUp();
     if (IsSkipped()) return;
-    if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
     peer = start(*b, "%eth0:7000,%eth1:7000,%eth2:7000");
     endpoint = origin->connect(peer->address());
     await_the_fabric();
@@ -1368,13 +1352,8 @@ class RebootTimed : public Addresses {
   void boot_with_old_card(unsigned rail) {
     hand_over(booted, fmt::format("eth{}", rail), rail, fmt::format("10.0.{}.2", rail));
   }
-  void expect_a_write_to_meet_the_restart() {
-    must(endpoint->add({}, 1, Tag{}));
-    EXPECT_EQ(next_completion(origin->completions()).code, Errc::peer_restarted);
-    EXPECT_EQ(reach(*endpoint), Errc::ok);
-  }
 
-  Machine booted{"c", after_a_reboot()};
+  Machine booted{"c"};
 };
 
 TEST_F(RebootTimed, APeerWhoseOtherCardsHaveNewAddressesHasRestarted) {
@@ -1396,17 +1375,14 @@ TEST_F(RebootTimed, APeerWhoseFirstCardIsDeadHasRestarted) {
   expect_a_write_to_meet_the_restart();
 }
 
-// Expected to fail: it cannot be told from a neighbour, with the peer cut off.
-TEST_F(RebootTimed, KnownIssueAPeerWithOneNewCardAtItsFirstAddressHasFailed) {
+TEST_F(RebootTimed, APeerWithOneNewCardAtItsFirstAddressHasRestarted) {
   network->plug(booted, "eth0", 0, "10.0.0.2/24");
   a->ip("neighbour flush all");
   peer = start(booted, "%eth0:7000");
-  const Errc outcome = ping();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::peer_restarted), "outcome");
+  expect_a_write_to_meet_the_restart();
 }
 
 TEST_F(AddressesTimed, APeerThatRebootsWithOnlyAFallbackThatWasNeverUsedHasRestarted) {
-  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   // So no slow moment can open it.
   network->break_switch(3);
   peer = start(*b, kByInterface);
@@ -1415,7 +1391,7 @@ TEST_F(AddressesTimed, APeerThatRebootsWithOnlyAFallbackThatWasNeverUsedHasResta
   for (const char* card : {"eth0", "eth1", "eth2", "mgmt"}) network->pull_cable(*b, card);
   peer.reset();
   network->mend_switch(3);
-  const Machine booted("c", after_a_reboot());
+  const Machine booted("c");
   hand_over(booted, "mgmt", 3, "192.168.0.2");
   peer = start(booted, kByInterface);
   must(endpoint->add({}, 1, Tag{}));
@@ -1423,9 +1399,7 @@ TEST_F(AddressesTimed, APeerThatRebootsWithOnlyAFallbackThatWasNeverUsedHasResta
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
-// Expected to fail: no verdict has told that lane's port id.
-TEST_F(AddressesTimed, KnownIssueOneThatAdvertisesARelayForThatFallbackIsKeptOut) {
-  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
+TEST_F(AddressesTimed, SoHasOneThatAdvertisesARelayForThatFallback) {
   network->break_switch(3);
   Config config = config_of("%eth0:7000,+%mgmt:7000");
   config.lanes.at(1).advertise = "192.168.0.50:7000";
@@ -1436,16 +1410,13 @@ TEST_F(AddressesTimed, KnownIssueOneThatAdvertisesARelayForThatFallbackIsKeptOut
   for (const char* card : {"eth0", "mgmt"}) network->pull_cable(*b, card);
   peer.reset();
   network->mend_switch(3);
-  const Machine booted("c", after_a_reboot());
+  const Machine booted("c");
   hand_over(booted, "mgmt", 3, "192.168.0.2");
   peer = start_as(booted, config);
-  must(endpoint->add({}, 1, Tag{}));
-  const Errc outcome = next_completion(origin->completions()).code;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::peer_restarted), "outcome");
+  expect_a_write_to_meet_the_restart();
 }
 
 TEST_F(AddressesTimed, APeerBehindRelaysThatRebootsWithOnlyItsFallbackHasRestarted) {
-  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
   network->break_switch(3);
   peer = start(*b, "%eth0:7000,%eth1:7000,+%mgmt:7000");
   for (const std::string net : {"10.0.0", "10.0.1", "192.168.0"}) relay(net + ".50", net + ".2");
@@ -1454,7 +1425,7 @@ TEST_F(AddressesTimed, APeerBehindRelaysThatRebootsWithOnlyItsFallbackHasRestart
   for (const char* card : {"eth0", "eth1", "mgmt"}) network->pull_cable(*b, card);
   peer.reset();
   network->mend_switch(3);
-  const Machine booted("c", after_a_reboot());
+  const Machine booted("c");
   hand_over(booted, "mgmt", 3, "192.168.0.2");
   peer = start(booted, "%eth0:7000,%eth1:7000,+%mgmt:7000");
   must(endpoint->add({}, 1, Tag{}));
@@ -1462,14 +1433,11 @@ TEST_F(AddressesTimed, APeerBehindRelaysThatRebootsWithOnlyItsFallbackHasRestart
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
-// Expected to fail: so would it look with the first one paused, and cut off at its other cards.
-TEST_F(RebootTimed, KnownIssueAContainerThatIsMadeAnewWithACardMissingIsKeptOut) {
+TEST_F(RebootTimed, AContainerThatIsMadeAnewWithACardMissingHasRestarted) {
   const Machine anew("d");
   hand_over(anew, "eth0", 0, "10.0.0.2");
   peer = start(anew, "%eth0:7000");
-  must(endpoint->add({}, 1, Tag{}));
-  const Errc outcome = next_completion(origin->completions()).code;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::peer_restarted), "outcome");
+  expect_a_write_to_meet_the_restart();
 }
 
 TEST_F(AddressesTimed, AContainerThatIsMadeAnewNeedsNoCardThatTheLastOneLacked) {
@@ -1503,11 +1471,9 @@ TEST_F(AddressesTimed, APeerOfSixteenLanesThatRestartsWithoutACardIsTaken) {
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
-// Expected to fail: nothing shows that it is the same machine.
-TEST_F(AddressesTimed, KnownIssueAPeerWithNoMachineIdThatRebootsWithACardMissingIsKeptOut) {
-  if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
-  const Machine first("c", {.machine = "none"});
-  const Machine booted("d", {.machine = "none", .boot = "another-boot"});
+TEST_F(AddressesTimed, APeerThatRebootsWithACardMissingAndAPutInDoubtIsTaken) {
+  const Machine first("c");
+  const Machine booted("d");
   constexpr auto kCard = "link set dev eth0 address 02:00:00:00:00:07";
   network->plug(first, "eth0", 0, "10.0.0.3/24");
   network->plug(first, "eth1", 1, "10.0.1.3/24");
@@ -1521,79 +1487,17 @@ TEST_F(AddressesTimed, KnownIssueAPeerWithNoMachineIdThatRebootsWithACardMissing
   network->plug(booted, "eth0", 0, "10.0.0.3/24");
   booted.ip(kCard);
   peer = start(booted, "%eth0:7000,%eth1:7000");
-  const Errc reset = reach(*endpoint);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
-  endpoint = origin->connect(peer->address());
-  EXPECT_EQ(ping(), Errc::ok);
+  expect_it_to_be_taken(*peer);
 }
 
-/// The peer could read its firmware's UUID when it started, and no longer can, as if it had dropped
-/// root. It falls silent with a put in doubt, and a machine of its image boots with its first card.
-class FirmwareTimed : public Addresses {
- protected:
-  void SetUp() override {
-    Addresses::SetUp();
-    if (IsSkipped()) return;
-    if (!Machine::can_have_ids()) GTEST_SKIP() << kNeedsIds;
-    if (!std::filesystem::exists("/sys/class")) GTEST_SKIP() << "it takes /sys";
-    const Machine& first = first_.emplace("c", ids("first-boot", kUuid));
-    network->plug(first, "eth0", 0, "10.0.0.3/24");
-    first.ip(kCard);
-    peer = start(first, kLanes);
-    files_.write("first-boot", "");
-    network->plug(first, "eth1", 1, "10.0.1.3/24");
-    await("the late lane", [&] { return peer->address().lanes.size() == 2; });
-    endpoint = origin->connect(peer->address());
-    await_the_fabric();
-    lose_a_put();
-    for (const char* card : {"eth0", "eth1"}) network->pull_cable(first, card);
-  }
-  Errc reset_at_one_that_reads(const std::string& uuid) {
-    const Machine booted("d", ids("another-boot", uuid));
-    network->plug(booted, "eth0", 0, "10.0.0.3/24");
-    booted.ip(kCard);
-    const Node newcomer = start(booted, kLanes);
-    return reach(*endpoint);
-  }
-
-  static constexpr auto kUuid = "the-peers-uuid";
-
- private:
-  Machine::Ids ids(const std::string& boot, const std::string& uuid) const {
-    return {.machine = std::string(32, 'c'), .boot = boot, .firmware = files_.write(boot, uuid)};
-  }
-
-  static constexpr auto kLanes = "%eth0:7000,%eth1:7000";
-  static constexpr auto kCard = "link set dev eth0 address 02:00:00:00:00:07";
-  ScratchDirectory files_;
-  std::optional<Machine> first_;
-};
-
-TEST_F(FirmwareTimed, APeerThatHasDroppedRootIsKnownAfterAReboot) {
-  end_the_peer();
-  EXPECT_EQ(reset_at_one_that_reads(kUuid), Errc::ok);
-}
-
-TEST_F(FirmwareTimed, ACloneWithAnotherUuidDoesNotAnswerForIt) {
-  EXPECT_EQ(reset_at_one_that_reads("another-uuid"), Errc::peer_failed);
-}
-
-// Expected to fail: so would any clone look that is not root.
-TEST_F(FirmwareTimed, KnownIssueItIsKeptOutIfItComesBackAsAnotherUser) {
-  end_the_peer();
-  const Errc reset = reset_at_one_that_reads("");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reset, Errc::ok), "reset");
-}
-
-// Expected to fail: so would a neighbour look that had a dead peer's second address.
-TEST_F(AddressesTimed, KnownIssueAPeerWithOnlyALaterCardIsKeptOutByWhoeverHasItsFirstAddress) {
+TEST_F(AddressesTimed, APeerWithOnlyALaterCardIsReachedWhoeverHasItsFirstAddress) {
   const Machine stranger("c");
   b->ip("address flush dev eth0");
   network->plug(stranger, "eth0", 0, "10.0.0.2/24");
   peer = start(*b, "%eth0:7000,%eth1:7000");
   endpoint = connect("10.0.0.2:7000,10.0.1.2:7000");
-  const Errc outcome = ping();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::ok), "peer_failed");
+  EXPECT_EQ(ping(), Errc::ok);
+  expect_a_put_to_land_in(*peer);
 }
 
 TEST_F(RebootTimed, APeerWhoseOldSecondAddressIsNowANeighboursHasRestarted) {
@@ -1604,6 +1508,46 @@ TEST_F(RebootTimed, APeerWhoseOldSecondAddressIsNowANeighboursHasRestarted) {
   const Node neighbour = start(other, "%eth0:7000,%eth1:7000");
   peer = start(booted, "%eth0:7000");
   expect_a_write_to_meet_the_restart();
+}
+
+TEST_F(AddressesTimed, APeerThatHangsAndComesBackWithOneCardHasRestarted) {
+  peer = start(*b, kByInterface);
+  endpoint = origin->connect(peer->address());
+  await_the_fabric();
+  stall_a_put();
+  ASSERT_FALSE(origin->completions().wait(400ms));
+  b->run("sh -c 'for card in eth1 eth2 mgmt; do ip address flush dev $card; done'");
+  end_the_peer();
+  peer = start(*b, kByInterface);
+  EXPECT_EQ(next_completion(origin->completions()).code, Errc::peer_restarted);
+  expect_it_to_be_taken(*peer);
+}
+
+/// The peer listens on wildcards. It loses its first card's address, and only then gets its second.
+class LostAddressTimed : public Addresses {
+ protected:
+  void SetUp() override {
+    Addresses::SetUp();
+    if (IsSkipped()) return;
+    Config config = config_of("0.0.0.0:7000,0.0.0.0:7001,%eth0:7002");
+    for (LaneConfig& lane : config.lanes) lane.advertise = "172.16.0.2:0";
+    b->ip("address flush dev eth1");
+    peer = start_as(*b, config);
+    b->ip("address flush dev eth0");
+    await("it has noticed", [&] { return !peer->snapshot().ports.at(2).up; });
+    b->ip("address add 10.0.1.2/24 dev eth1");
+    endpoint = connect("10.0.0.2:7000,10.0.1.2:7001");
+  }
+};
+
+TEST_F(LostAddressTimed, DoesNotKeepWorkWithAHandleFromIt) {
+  expect_a_put_to_land_in(*peer);
+}
+
+// Expected to fail: so would a neighbour look that had the same port numbers.
+TEST_F(LostAddressTimed, KnownIssueTypedTextThatBeginsWithItDoesNotMatch) {
+  const Errc outcome = ping();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Errc::ok), "peer_failed");
 }
 
 TEST_F(AddressesTimed, ADarkLaneDoesNotHideARestart) {
@@ -1634,7 +1578,7 @@ TEST_F(TakenFirstLaneTimed, StaysRefusedAcrossResetsUntilThePeerHasFailed) {
   for (int round = 0; round < 10; ++round) ASSERT_EQ(reach(*endpoint), Errc::ok);
   EXPECT_EQ(state().peer, peer->address());
   peer.reset();
-  EXPECT_EQ(ping(), Errc::peer_failed);
+  EXPECT_EQ(ping(), Errc::peer_restarted);
   EXPECT_EQ(reach(*endpoint), Errc::ok);
   EXPECT_EQ(state().peer, neighbour->address());
 }
@@ -1674,6 +1618,42 @@ TEST_F(Addresses, ResolveLeavesOutTheLoopbackLanesOfAnotherMachine) {
   EXPECT_EQ(lanes_of(must(origin->resolve("10.0.1.2:7000"))), "10.0.0.2:7000,10.0.1.2:7000");
   peer = start(*b, "127.0.0.1:7001,+%mgmt:7001");
   EXPECT_EQ(lanes_of(must(origin->resolve("192.168.0.2:7001"))), "192.168.0.2:7001");
+}
+
+/// Both machines have one address on a bridge of their own, and it is their nodes' first lane.
+class PrivateFirstLane : public Addresses {
+ protected:
+  static constexpr auto kLanes = "%docker0:7001,%eth0:7001";
+
+  void SetUp() override {
+    Addresses::SetUp();
+    if (IsSkipped()) return;
+    network->plug(*a, "docker0", 4, "172.17.0.1/16");
+    network->plug(*b, "docker0", 5, "172.17.0.1/16");
+    origin = start(*a, kLanes);
+    must(origin->publish("who", "sender"));
+    peer = start(*b, kLanes);
+    must(peer->publish("who", "peer"));
+  }
+};
+
+TEST_F(PrivateFirstLane, DoesNotLeadToTheSender) {
+  for (int round = 0; round < 20; ++round) {
+    const Address resolved = must(origin->resolve("10.0.0.2:7001"));
+    for (const Address& address : {resolved, Address{resolved.lanes}}) {
+      ASSERT_EQ(must(origin->lookup(address, "who")), "peer");
+      endpoint = origin->connect(address);
+      expect_a_put_to_land_in(*peer);
+    }
+  }
+}
+
+TEST_F(PrivateFirstLane, NorDoesTheSenderSucceedAPeerThatRestarts) {
+  endpoint = origin->connect(peer->address());
+  ASSERT_EQ(ping(), Errc::ok);
+  peer.reset();
+  peer = start(*b, kLanes);
+  expect_a_write_to_meet_the_restart();
 }
 
 /// Two machines that have copies of one file.

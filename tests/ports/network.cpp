@@ -3,16 +3,12 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sched.h>
-#include <sys/mount.h>
 
 #include <fstream>
-#include <future>
 #include <sstream>
 
-#include "lanes/ports/host.hpp"
 #include "support/checks.hpp"
 #include "support/program.hpp"
-#include "support/scratch_directory.hpp"
 
 namespace stile::test {
 namespace {
@@ -34,25 +30,6 @@ std::uint64_t figure(const char* table, const std::string& label, unsigned colum
     for (unsigned at = 0; at < column; ++at) words >> found;
   }
   return std::stoull(found);
-}
-
-/// The file then has that text, unless it is empty.
-void cover(const std::string& path, const std::string& text) {
-  if (text.empty()) return;
-  const ScratchDirectory directory;
-  const std::string file = directory / "text";
-  std::ofstream(file) << text << '\n';
-  if (::mount(file.c_str(), path.c_str(), "", MS_BIND, nullptr) != 0)
-    throw std::runtime_error("cannot mount over " + path);
-}
-
-/// The machine may have no such file to mount over.
-void cover_firmware(const std::string& path) {
-  if (path.empty()) return;
-  if (::mount("none", "/sys/class", "tmpfs", 0, nullptr) != 0)
-    throw std::runtime_error("cannot mount over /sys/class");
-  std::filesystem::create_directories("/sys/class/dmi/id");
-  std::filesystem::create_symlink(path, "/sys/class/dmi/id/product_uuid");
 }
 
 void await_carrier(const Namespace& where, const std::string& device, bool carrier) {
@@ -120,35 +97,6 @@ std::uint64_t Namespace::connections_dialled() const {
 
 std::string Namespace::path() const {
   return fmt::format("/proc/{}/fd/{}", ::getpid(), file_.get());
-}
-
-bool Machine::can_have_ids() {
-  try {
-    Machine("trial", {.machine = "trial", .boot = "trial"}).as_itself([] {});
-    return true;
-  } catch (const std::runtime_error&) {
-    return false;
-  }
-}
-
-// A thread that has mounts of its own cannot go back, so it is not the caller's.
-void Machine::as_itself(const std::function<void()>& work) const {
-  std::string machine = ids.machine;
-  if (machine.empty() && ports::HostIds::read("").machine == 0 && can_have_ids())
-    machine = std::string(32, 'a');
-  if (machine.empty() && ids.boot.empty()) return inside(work);
-  const auto on_a_new_thread = [&] {
-    if (::unshare(CLONE_NEWNS) != 0 || ::mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0)
-      throw std::runtime_error("cannot make a mount namespace");
-    // Only a file that exists can be covered.
-    if (!std::ifstream("/etc/machine-id") && ::mount("none", "/etc", "tmpfs", 0, nullptr) == 0)
-      std::ofstream("/etc/machine-id").flush();
-    cover("/etc/machine-id", machine);
-    cover("/proc/sys/kernel/random/boot_id", ids.boot);
-    cover_firmware(ids.firmware);
-    inside(work);
-  };
-  std::async(std::launch::async, on_a_new_thread).get();
 }
 
 Network::Network() {

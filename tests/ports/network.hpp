@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <string>
 #include <vector>
 
@@ -52,25 +51,9 @@ class Namespace {
 };
 
 struct Machine : Namespace {
-  /// What a node reads there. Empty for the real machine's, as in a container. One is made up if
-  /// that has none.
-  struct Ids {
-    std::string machine{};
-    std::string boot{};
-    std::string firmware{};  ///< The path of a file that has its UUID. Only beside one of those.
-  };
-
   explicit Machine(std::string called) : name(std::move(called)) {}
-  Machine(std::string called, Ids own) : name(std::move(called)), ids(std::move(own)) {}
-
-  /// Whether mounts can put other ids in place of the real ones.
-  [[nodiscard]] static bool can_have_ids();
-
-  /// As inside(), and the threads that `work` starts read its ids.
-  void as_itself(const std::function<void()>& work) const;
 
   const std::string name;
-  const Ids ids{};
 };
 
 /// Switches are called net0, net1 and so on. They are in a namespace that can route between them.

@@ -1,6 +1,5 @@
 #include "lanes/ports/host.hpp"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <ifaddrs.h>
 #include <linux/netlink.h>
@@ -9,21 +8,17 @@
 #include <net/route.h>
 #include <netinet/in.h>
 #include <netpacket/packet.h>
-#include <sys/stat.h>
-#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstddef>
 #include <cstring>
 #include <fstream>
 #include <map>
 #include <memory>
 #include <sstream>
 
-#include "lanes/seal.hpp"
 #include "values/text.hpp"
 
 namespace stile::ports {
@@ -75,16 +70,6 @@ Interface describe(const std::string& name, unsigned flags) {
           .answers_for_others = arp_ignore != 1 && arp_ignore != 2 && arp_ignore != 8,
           .asks_for_others = ipv4_setting(name, "arp_announce") < 2,
           .strict_reverse_path = ipv4_setting(name, "rp_filter") == 1};
-}
-
-// Of a longer address than Ethernet's, as InfiniBand has, only the end outlasts a reboot.
-std::uint64_t card_id_of(const sockaddr_ll& link, std::string_view machine) {
-  const Bytes address(reinterpret_cast<const std::byte*>(&link) + offsetof(sockaddr_ll, sll_addr),
-                      link.sll_halen);
-  if (address.empty()) return 0;
-  const std::array parts{lanes::checksum(address.last(std::min<std::size_t>(address.size(), 8))),
-                         lanes::checksum(std::as_bytes(std::span(machine)))};
-  return lanes::checksum(std::as_bytes(std::span(parts)));
 }
 
 /// Calls `take` with the words of each line of the table that has at least `count`.
@@ -150,64 +135,13 @@ bool may_bind_to_a_device() {
   return !probe || ::setsockopt(probe.get(), SOL_SOCKET, SO_BINDTODEVICE, "lo", 2) == 0;
 }
 
-/// In a VRF every new socket is bound to its device, and two VRFs can each listen at one socket.
-std::string own_vrf() {
-  const values::File probe(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  std::array<char, IFNAMSIZ + 1> name{};
-  socklen_t size = IFNAMSIZ;
-  if (probe) ::getsockopt(probe.get(), SOL_SOCKET, SO_BINDTODEVICE, name.data(), &size);
-  return name.front() == 0 ? std::string() : fmt::format(" {}", name.data());
-}
-
-/// Not by a stream, which would cut it short if memory ran out: that would pass for another boot.
-std::string line_of(const char* path) {
-  std::array<char, 64> text{};
-  const values::File file(::open(path, O_RDONLY | O_CLOEXEC));
-  if (!file || ::read(file.get(), text.data(), text.size() - 1) < 0) return {};
-  return {text.data(), std::strcspn(text.data(), "\n")};
-}
-
-std::uint32_t id_of(std::string_view text) {
-  return static_cast<std::uint32_t>(lanes::checksum(std::as_bytes(std::span(text)))) | 1U;
-}
-
-std::uint32_t id_of(const Host& host, std::uint64_t place, const SocketAddress& socket) {
-  if (place == 0) return 0;
-  if (std::ranges::count(host.inherited, socket) > 0) place ^= host.incarnation;
-  const std::array parts{place, lanes::checksum(std::as_bytes(std::span(socket.ip))),
-                         std::uint64_t{socket.port}};
-  return static_cast<std::uint32_t>(lanes::checksum(std::as_bytes(std::span(parts)))) | 1U;
-}
-
 }  // namespace
 
-std::string read_firmware_id() {
-  return line_of("/sys/class/dmi/id/product_uuid");
-}
-
-HostIds HostIds::read(const std::string& firmware_id) {
-  HostIds ids;
-  // Copies of one image may share the first.
-  if (const std::string installed = line_of("/etc/machine-id"); installed.size() == 32)
-    ids.machine = id_of(installed + firmware_id);
-  const std::string boot = line_of("/proc/sys/kernel/random/boot_id");
-  if (boot.empty()) return ids;
-  ids.boot = id_of(boot);
-  if (struct stat space{}; ::stat("/proc/thread-self/ns/net", &space) == 0) {
-    utsname machine{};
-    ::uname(&machine);
-    ids.network = id_of(fmt::format("{} {} {}{}", machine.nodename, boot, space.st_ino, own_vrf()));
-  }
-  return ids;
-}
-
-Result<Host> Host::read(const std::string& firmware_id) {
+Result<Host> Host::read() {
   ifaddrs* first = nullptr;
   if (::getifaddrs(&first) != 0) return values::cannot("list", "the network interfaces");
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, ::freeifaddrs);
 
-  utsname machine{};
-  ::uname(&machine);
   std::map<std::string, Interface> found;
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
     // An address with a label, such as eth1:0, is eth1's.
@@ -217,15 +151,12 @@ Result<Host> Host::read(const std::string& firmware_id) {
     if (entry->ifa_addr->sa_family == AF_PACKET) {
       const auto& link = *reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr);
       found[name].index = link.sll_ifindex;
-      if (found[name].is_card) found[name].card_id = card_id_of(link, machine.nodename);
     } else if (const auto subnet = subnet_of(*entry)) {
       found[name].addresses.push_back(*subnet);
     }
   }
   heed_duplicate_checks(found);
-  Host host{.routes = read_routes(),
-            .may_bind = may_bind_to_a_device(),
-            .ids = HostIds::read(firmware_id)};
+  Host host{.routes = read_routes(), .may_bind = may_bind_to_a_device()};
   for (auto& [name, interface] : found) host.interfaces.push_back(std::move(interface));
   return host;
 }
@@ -258,21 +189,6 @@ void Host::remember(const Host& last) {
   if (std::ranges::all_of(all, is_kept) || std::ranges::count(earlier, all) > 0) return;
   if (earlier.size() == kMostRemembered) earlier.erase(earlier.begin() + 1);
   earlier.push_back(std::move(all));
-}
-
-std::uint32_t Host::port_id(const SocketAddress& socket) const {
-  const auto is_it = [&](const Subnet& own) { return own.member.ip == socket.ip; };
-  std::uint64_t place = socket.is_loopback() || socket.is_wildcard() ? ids.network : 0;
-  for (const Interface& interface : interfaces) {
-    if (std::ranges::none_of(interface.addresses, is_it)) continue;
-    place = interface.is_card ? interface.card_id : ids.network;
-    if (interface.card_id != 0) break;
-  }
-  return id_of(*this, place, socket);
-}
-
-std::uint32_t Host::port_id_in_namespace(const SocketAddress& socket) const {
-  return id_of(*this, ids.network, socket);
 }
 
 // The file has the routes of every table. A local route for all addresses is a transparent

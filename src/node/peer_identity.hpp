@@ -1,0 +1,92 @@
+// Which process may answer an endpoint's dials.
+//
+// Nothing shows that a process is dead, or that another is its restart, so neither is inferred.
+// The endpoint is *pinned* to one process, and a lane that reaches another is down. The pin moves
+// only once that process is *lost*: every lane refuses or leads elsewhere, or it has been silent
+// for too long. A lost process may well be alive. The Origin sees to it that this costs no data.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "protocol/ids.hpp"
+#include "stile/error.hpp"
+#include "values/time.hpp"
+
+namespace stile::node {
+
+/// How well a node that has admitted a dial fits the address. The worst comes first.
+enum class Match : std::uint8_t {
+  none,
+  unconfirmed,  ///< It counts only if a second lane leads to it.
+  weak,         ///< Or once the other lanes have had their chance.
+  partial,
+  whole,  ///< It lists every lane.
+};
+
+/// Under the endpoint's lock.
+class PeerIdentity {
+ public:
+  /// For so long a weak match waits for the other lanes. By then a silent one has been redialled.
+  static constexpr Duration kHeadStart = std::chrono::milliseconds(500);
+  /// For so long a reset waits for a silent process. The rest of its two seconds is a successor's.
+  static constexpr Duration kResetPrefersFor = std::chrono::milliseconds(1500);
+
+  /// What the endpoint is doing.
+  struct Situation {
+    protocol::Incarnation owner{};  ///< Whose work it has, if that is known.
+    bool is_bound = false;          ///< Work has been sent to that process since the last reset.
+    bool is_resetting = false;
+    unsigned lanes = 0;  ///< A bit for each LaneId that this node can dial.
+    Instant silent_since{};
+    Instant now{};
+  };
+
+  enum class Verdict : std::uint8_t {
+    accept,
+    decline,   ///< The lane is down.
+    replaced,  ///< So it is, and the work fails: its process is lost, and this one cannot have it.
+  };
+
+  /// `named` is the incarnation in the endpoint's address. It is unknown for typed text.
+  explicit PeerIdentity(protocol::Incarnation named)
+      : pin_(named), is_typed_(named == protocol::Incarnation::unknown) {}
+
+  [[nodiscard]] protocol::Incarnation pin() const { return pin_; }
+
+  /// `who` has admitted a dial on that lane.
+  [[nodiscard]] Verdict judge(protocol::LaneId lane, protocol::Incarnation who, Match match,
+                              const Situation& situation);
+  /// Nothing listens at that lane, or a node that does not answer to the address.
+  void note_refusal(protocol::LaneId lane, const Situation& situation);
+  /// The endpoint has failed.
+  void note_failure(Errc code, const Situation& situation) noexcept;
+
+  /// A node that matches the address has been declined in the present silence.
+  [[nodiscard]] bool has_candidate() const;
+
+ private:
+  /// Where a lane led when it was last dialled.
+  struct Finding {
+    protocol::Incarnation who{};  // Unknown for a refusal.
+    protocol::LaneId lane{};
+    Match match = Match::none;
+  };
+
+  void note(const Finding& finding, const Situation& situation);
+  [[nodiscard]] Verdict decide(const Finding& answer, const Situation& situation) const;
+  [[nodiscard]] bool is_lost(protocol::Incarnation process, const Situation& situation) const;
+  [[nodiscard]] bool is_good_enough(const Finding& answer, const Situation& situation) const;
+  [[nodiscard]] bool has_tried_every_lane(const Situation& situation) const;
+  [[nodiscard]] unsigned lanes_to(protocol::Incarnation process) const;
+  [[nodiscard]] bool is_confirmed(const Finding& finding) const;
+
+  protocol::Incarnation pin_;
+  std::vector<Finding> findings_;  // Since a process was accepted or heard. Mostly empty.
+  Instant found_at_{};
+  bool is_typed_;
+  bool has_met_ = false;
+  bool fell_silent_ = false;  // The pinned process has, for two seconds.
+};
+
+}  // namespace stile::node

@@ -1,0 +1,139 @@
+// Who may answer a dial, by where an endpoint's three lanes lead.
+#include "node/peer_identity.hpp"
+
+#include <gtest/gtest.h>
+
+#include <string>
+#include <string_view>
+
+namespace stile::node {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Incarnation;
+
+constexpr Incarnation kOld{'P'};
+constexpr Incarnation kNew{'Q'};
+
+class Pin : public testing::Test {
+ protected:
+  /// The lanes are dialled in turn. A letter is a process, `-` a refusal and `.` silence. Each
+  /// letter is answered by `a` for accept, `d` for decline or `r` for replaced.
+  std::string dial(std::string_view lanes, Match match = Match::partial) {
+    std::string verdicts(lanes);
+    for (std::size_t at = 0; at < lanes.size(); ++at) {
+      const protocol::LaneId lane{static_cast<std::uint8_t>(at % 3)};
+      if (lanes[at] == '-') identity.note_refusal(lane, state);
+      if (lanes[at] == '-' || lanes[at] == '.') continue;
+      const auto verdict = identity.judge(lane, static_cast<Incarnation>(lanes[at]), match, state);
+      verdicts[at] = std::string_view("adr").at(static_cast<std::size_t>(verdict));
+    }
+    return verdicts;
+  }
+  void bind() {
+    ASSERT_EQ(dial("P"), "a");
+    state.owner = kOld;
+    state.is_bound = true;
+  }
+  void reset() {
+    state.owner = Incarnation::unknown;
+    state.is_bound = false;
+    state.is_resetting = true;
+    state.silent_since = state.now += 1ms;
+  }
+
+  PeerIdentity identity{kOld};
+  PeerIdentity::Situation state{.lanes = 0b111};
+};
+
+TEST_F(Pin, StaysWhileAnyLaneMayLeadToItsProcess) {
+  EXPECT_EQ(dial("QQ.QQ.QQP"), "dd.dd.dda");
+  EXPECT_EQ(identity.pin(), kOld);
+}
+
+TEST_F(Pin, MovesToANodeThatAnswersOnEveryLaneAndToNoSecondOne) {
+  EXPECT_EQ(dial("QQQRPQ"), "ddadda");
+}
+
+TEST_F(Pin, MovesToOneOnFewerLanesOnlyByAReset) {
+  EXPECT_EQ(dial("Q--Q"), "d--r");
+  EXPECT_EQ(identity.pin(), kOld);
+  reset();
+  EXPECT_EQ(dial("Q--Q"), "d--a");
+}
+
+TEST_F(Pin, RefusalsFromBeforeASuccessorStartedDoNotCountAgainstIt) {
+  EXPECT_EQ(dial("---QQQ"), "---dda");
+}
+
+TEST_F(Pin, NorDoThoseFromBeforeTheProcessLastSpokeCountAgainstThat) {
+  bind();
+  EXPECT_EQ(dial("Q.-"), "d.-");
+  state.silent_since = state.now += 1ms;
+  EXPECT_EQ(dial("Q-.Q"), "d-.d");
+}
+
+TEST_F(Pin, WorkThatIsBoundFailsOnceItsProcessIsLost) {
+  bind();
+  EXPECT_EQ(dial("QQQ"), "ddr");
+  EXPECT_EQ(identity.pin(), kOld);
+}
+
+TEST_F(Pin, AResetPrefersASilentProcessButLeavesASuccessorTimeToAnswer) {
+  reset();
+  state.now += PeerIdentity::kResetPrefersFor - 1ms;
+  EXPECT_EQ(dial("Q"), "d");
+  state.now += 1ms;
+  EXPECT_EQ(dial("Q"), "a");
+}
+
+TEST_F(Pin, AResetDoesNotWaitAgainForOneThatHasFailedBySilence) {
+  bind();
+  EXPECT_EQ(dial("Q"), "d");
+  EXPECT_TRUE(identity.has_candidate());
+  identity.note_failure(Errc::peer_restarted, state);
+  reset();
+  EXPECT_EQ(dial("Q"), "a");
+}
+
+TEST_F(Pin, UnlessTheNextHandleIsItsOwn) {
+  bind();
+  identity.note_failure(Errc::peer_failed, state);
+  reset();
+  state.owner = kOld;
+  EXPECT_EQ(dial("QP"), "da");
+}
+
+TEST_F(Pin, AfterAResetTheOwnerOfTheNextHandleOutranksALivingProcess) {
+  bind();
+  reset();
+  state.owner = kNew;
+  EXPECT_EQ(dial("PQ"), "da");
+}
+
+TEST_F(Pin, AStaleHandleDoesNotMoveIt) {
+  bind();
+  reset();
+  state.owner = Incarnation{'O'};
+  EXPECT_EQ(dial("PQQP"), "ddda");
+  EXPECT_EQ(identity.pin(), kOld);
+}
+
+TEST_F(Pin, TypedTextTakesTheFirstNodeThatMatchesAndKeepsToIt) {
+  identity = PeerIdentity(Incarnation::unknown);
+  EXPECT_EQ(dial("QP"), "ad");
+}
+
+TEST_F(Pin, AWeakMatchWaitsForTheOtherLanesAndAnUnconfirmedOneForASecond) {
+  identity = PeerIdentity(Incarnation::unknown);
+  EXPECT_EQ(dial(".Q", Match::weak), ".d");
+  state.now += PeerIdentity::kHeadStart;
+  EXPECT_EQ(dial(".Q", Match::weak), ".a");
+
+  identity = PeerIdentity(Incarnation::unknown);
+  EXPECT_EQ(dial("SSS", Match::none), "ddd");
+  EXPECT_EQ(dial(".QQ", Match::unconfirmed), ".da");
+}
+
+}  // namespace
+}  // namespace stile::node
