@@ -144,6 +144,10 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   const auto welcome = wire::exactly<wire::Welcome>(body);
   if (!welcome || welcome->verdict > wire::Verdict::welcome_alone) return false;
   if (!LeaseGrantor::is_plausible(welcome->clock)) return false;
+  if (channel.is_renewal) {
+    paths_.hang_up(channel);  // It has no place in its lane, whatever the target says.
+    return true;
+  }
   if (channel.proved != Incarnation::unknown && channel.proved != welcome->incarnation)
     return false;
   const bool is_same = welcome->incarnation == incarnation_;

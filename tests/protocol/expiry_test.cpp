@@ -1,5 +1,5 @@
 // Leases and debts: how writes in doubt end when another process answers the reset.
-#include "rigs.hpp"
+#include "network_rig.hpp"
 
 namespace stile::protocol {
 namespace {
@@ -100,6 +100,17 @@ TEST_F(Expiry, ADebtSparesASessionThatHasSaidHelloSince) {
   EXPECT_TRUE(target.shut_out(1));
   run();
   EXPECT_FALSE(end.is_closed());
+}
+
+TEST(Lease, IsRenewedInTimeThoughEveryConnectionIsSecondsDeepInPayload) {
+  NetworkRig rig;
+  rig.set_rates(Rate(10'000));
+  rig.links[3].stalled = true;  // Its hello would do too.
+  rig.socket_bytes = kPieceBytes;
+  rig.hand_off();
+  EXPECT_GT(rig.drain(), 4s);
+  EXPECT_EQ(rig.to.counter(), 1U);
+  EXPECT_EQ(rig.to.target.counters().staged_bytes, 0U);
 }
 
 class WriteInDoubt : public testing::Test, public OriginRig {

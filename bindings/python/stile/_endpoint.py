@@ -47,7 +47,7 @@ class Operation(Owner):
         return self._endpoint._core.wait(self._outcome, 0)
 
     def wait(self, timeout: float | None = None) -> int:
-        """Sleeps until it is applied. Returns the old word for a fetching atomic, otherwise 0.
+        """Sleeps until it is applied. Returns a fetch's old word, who answered a reset, or 0.
 
         Raises its error, or Timeout after `timeout` seconds. Neither a timeout, nor Ctrl-C, nor
         cancelling a task that awaits it, stops the operation: `Endpoint.reset()` does.
@@ -196,6 +196,8 @@ class Endpoint(Closing):
         """Cancels what is outstanding, clears the error and starts afresh.
 
         New operations may follow at once. Once this has succeeded, nothing from before it lands.
+        Its result is the incarnation that answered. If that is another process, and writes are in
+        doubt, it takes up to two seconds; docs/promises.md has the one exception that is left then.
         """
         return self._issue(self._core.reset)
 

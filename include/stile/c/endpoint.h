@@ -124,7 +124,9 @@ STILE_NODISCARD stile_status stile_ping(stile_endpoint* endpoint, uint64_t tag);
 
 /// Cancels whatever is outstanding, clears the error and starts afresh with whichever
 /// process has the peer's address now. New operations may follow at once. Once the
-/// reset has completed with STILE_OK, nothing from before it lands.
+/// reset has completed with STILE_OK, nothing from before it lands, and its value is the
+/// incarnation that answered. If that is another process, and writes are in doubt, it takes about
+/// two seconds: see stile::Endpoint::reset(), which also has the one exception.
 STILE_NODISCARD stile_status stile_endpoint_reset(stile_endpoint* endpoint, uint64_t tag);
 
 /// The error that has stuck, with its story in stile_last_error(), or STILE_OK. It is
