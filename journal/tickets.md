@@ -17,7 +17,9 @@ Closing a ticket is always safe, and that bounds memory: ranges are kept in two 
 
 - **One sender's writes are not ordered by tickets**, since its resets already do that. Otherwise its own threads would overtake each other, and a lone sender would pay for the ranges.
 - **Dropping overtaken bytes in silence** would need no repeats. But the newer write may fail half way, and the older would have said 0 for bytes that nobody wrote.
-- **Starvation.** A long write whose last page others keep writing would be overtaken for ever. So its third ticket is exclusive.
+- **Starvation.** A long write whose last page others keep writing would be overtaken for ever. The first cure made its third ticket exclusive. Independent testing then found a sender on a slow link holding up everybody for 7 s,
+  and for 4.7 s with no overlap at all, since forgetting had closed its tickets. Now a refused write goes on in slices, which keep their progress, and only one of 16 KiB can be exclusive.
+  And pages that are written again no longer count toward the bound.
 - **The ticket is in the key's low half.** One ticket must serve thousands of buffers, and a pin holds one region. The offset has too few spare bits, and a ticket for the session would need a fence before each write.
   That leaves 32 secret bits, which costs nothing here: an engine shows its keys to every admitted peer.
 
@@ -32,7 +34,7 @@ Each figure is the median time of a call in one run, in ms, and every byte was c
 | **The same for each 32 KiB** | 454 to 547 | 619 to 958 |
 
 By itself the map took 0.7 to 1.3 µs a range, and the arrays of 256 KiB 0.2 to 0.4. Smaller arrays were expected to bounce less between cores, and made no difference that could be told; they were kept for their shorter worst case.
-So two senders of tiny slices get about a third of their old rate. The ledger has one lock, and a lock for each granule has not been tried.
+So two senders of tiny slices get a third to a fifth of their old rate (one later pair of runs gave 79 and 436 ms). The ledger has one lock, and a lock for each granule has not been tried.
 
 **Tests that were replaced.** They moved from mooncake_test.py to mooncake_senders_test.py, and now wait until the peer has read the held bytes, where they slept. The scenes of a dead sender and of a dropped engine fail on the old engine.
 

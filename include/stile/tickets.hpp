@@ -43,8 +43,8 @@ class Ticket {
     /// No two writers may share a number. One writer's writes are not kept apart, so after one
     /// has failed it must send no more until that endpoint's reset() has completed.
     std::uint64_t writer = 0;
-    /// For a write that keeps being refused. Other writers get no ticket until it has ended, or has
-    /// delivered nothing for a second.
+    /// For a short write that keeps being refused. Other writers get no ticket until it has ended,
+    /// or has delivered nothing for a second.
     bool exclusive = false;
   };
 

@@ -112,6 +112,17 @@ TEST_F(Ledgers, TooManyRangesCloseTheTicketsForWhichTheyWereKept) {
   EXPECT_FALSE(write(dead, {0, 1}));
 }
 
+TEST_F(Ledgers, PagesThatAreWrittenOverAndOverCostASlowWriterNothing) {
+  const std::uint64_t slow = open(kAlice);
+  for (int batch = 0; batch < 20; ++batch) {
+    const std::uint64_t ticket = open(kBob);
+    for (std::uintptr_t at = 1; at <= 5000; ++at) ASSERT_TRUE(write(ticket, {at, at + 1}));
+    ledger_.close(ticket);
+  }
+  EXPECT_LT(ledger_.remembered_ranges(), 10'000U);
+  EXPECT_TRUE(write(slow, {0, 1}));
+}
+
 TEST_F(Ledgers, TooManyTicketsCloseTheOldest) {
   const std::uint64_t oldest = open(kAlice);
   for (std::size_t count = 0; count < Ledger::kMaxTickets; ++count) open(kAlice);

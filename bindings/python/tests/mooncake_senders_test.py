@@ -199,6 +199,30 @@ def test_a_long_write_ends_while_others_keep_writing_its_last_page(near, far):
             each.result()
 
 
+def test_a_write_that_is_overtaken_again_and_again_holds_up_nobody_and_loses_no_byte(near, far):
+    other, size = Near(), 16 * MIB
+    assert near.write(far.register(), SIZE - PAGE) == other.write(far, SIZE - PAGE) == 0
+    cuts = np.unique([0, size, *np.random.default_rng(1).integers(MIB, size, 300)])
+    ranges = near.base + cuts[:-1], far.base + cuts[:-1], np.diff(cuts)
+    near.node.inject(Fault.STALL, direction=Direction.SENT, after_bytes=30_000)
+    batch_id = near.engine.batch_transfer_async_write(far.name, *ranges)
+    other.pool[:PAGE] = 2
+    before = other.node.snapshot().counters["operations"]
+    assert other.write(far, SIZE - PAGE) == 0
+    for_one_write = other.node.snapshot().counters["operations"] - before
+    for _ in range(3):
+        eventually(lambda: far.read(0, PAGE) == near.read(0, PAGE))
+        assert other.write(far) == 0
+        near.node.inject(Fault.KILL, seconds=0)  # It begins again, and is refused.
+    eventually(lambda: far.read(0, PAGE) == near.read(0, PAGE))
+    before = other.node.snapshot().counters["operations"]
+    assert other.write(far, SIZE - PAGE) == 0  # It need not ask twice for a ticket.
+    assert other.node.snapshot().counters["operations"] - before == for_one_write
+    near.node.clear_faults()
+    assert near.status(batch_id) == 0
+    assert far.read(0, size) == near.read(0, size)
+
+
 def test_senders_of_interleaved_slices_never_refuse_each_other(far):
     far.register()
     senders, count, size = [Near(), Near()], 120_000, 64

@@ -15,13 +15,17 @@ std::pair<std::uintptr_t, WrittenRanges::Entry> WrittenRanges::take_part(Address
 
 void WrittenRanges::record(AddressRange range, Author author) {
   newest_ticket_ = std::max(newest_ticket_, author.ticket);
-  if (authors_.empty() || authors_.back().ticket != author.ticket) authors_.push_back(author);
+  auto known = author_by_ticket_.find(author.ticket);
+  if (known == author_by_ticket_.end()) {
+    authors_.push_back(author);
+    ++size_;
+    known = author_by_ticket_.emplace(author.ticket, authors_.size() - 1).first;
+  }
   while (range.begin < range.end) {
     auto [granule, part] = take_part(range);
-    ++size_;
     Entries& entries = granules_[granule];
     const auto covered = overlapping(entries, part);
-    part.author = static_cast<std::uint32_t>(authors_.size() - 1);
+    part.author = known->second;
     for (const Entry& entry : covered) {
       if (authors_[entry.author].ticket > authors_[part.author].ticket) part.author = entry.author;
     }
@@ -37,6 +41,7 @@ void WrittenRanges::record(AddressRange range, Author author) {
     const auto count = std::ssize(covered);
     const auto added = entries.insert(covered.end(), replacement.begin(), replacement.end());
     entries.erase(added - count, added);
+    size_ += replacement.size() - std::min(replacement.size(), static_cast<std::size_t>(count));
   }
 }
 

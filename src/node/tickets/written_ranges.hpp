@@ -48,7 +48,7 @@ class WrittenRanges {
     return false;
   }
 
-  /// How many it has recorded, which bounds its memory.
+  /// Its entries and authors, which bound its memory. To write the same ranges again adds none.
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] std::uint64_t newest_ticket() const { return newest_ticket_; }
 
@@ -78,6 +78,7 @@ class WrittenRanges {
   // It is never destroyed, which would visit every granule.
   Granules& granules_ = *std::pmr::polymorphic_allocator<>(&arena_).new_object<Granules>();
   std::pmr::deque<Author> authors_{&arena_};
+  std::pmr::unordered_map<std::uint64_t, std::uint32_t> author_by_ticket_{&arena_};
   std::size_t size_ = 0;
   std::uint64_t newest_ticket_ = 0;
 };

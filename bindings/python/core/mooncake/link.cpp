@@ -11,7 +11,7 @@ using Kind = Transfer::Kind;
 
 /// Before asking again for a ticket.
 constexpr std::chrono::milliseconds kPause{1};
-/// A write that has been overtaken so often holds other writers back, so as not to starve.
+/// A short slice that has been overtaken so often holds other writers back, so as not to starve.
 constexpr unsigned kExclusiveAfter = 2;
 /// After that only an older copy that does not end can refuse it. The pauses add up to 30 s.
 constexpr unsigned kMostRefusals = 250;
@@ -159,7 +159,9 @@ Status Link::issue(Channel& channel, Transfer& transfer) const noexcept {
     if (transfer.batch.pieces.empty() && !opening.ticket)
       return channel.endpoint.flush(channel.tag());
     return transfer.kind == Kind::write
-               ? opening.ticket->write(channel.endpoint, transfer.batch.pieces, channel.tag())
+               ? opening.ticket->write(channel.endpoint,
+                                       transfer.remainder.next_slice(transfer.batch.pieces),
+                                       channel.tag())
                : channel.endpoint.get(transfer.batch.gets(), channel.tag());
   };
   if (!opening.wanted || opening.ticket) return unless_out_of_memory(send);
@@ -242,22 +244,27 @@ void Link::repeat_oldest_after(Channel& channel, Clock::duration pause) noexcept
 void Link::settle_oldest(Channel& channel, Errc code) noexcept {
   const auto oldest = channel.outstanding.begin();
   const bool is_question = (*oldest)->kind == Kind::question;
+  const bool is_wanted = !(*oldest)->unwanted && !closed_;
+  Opening& opening = (*oldest)->opening;
+  Remainder& remainder = (*oldest)->remainder;
+  const std::span<Put> pieces = (*oldest)->batch.pieces;
   if (code == Errc::ok) {
     if (is_question) lost_ = false;
-    return finish(channel.outstanding, oldest, std::nullopt);
+    if (!remainder.advance(pieces)) return finish(channel.outstanding, oldest, std::nullopt);
+    if (!is_wanted) return finish(channel.outstanding, oldest, Error(Errc::cancelled));
+    opening = {.wanted = true};
+    return alone_.waiting.splice(alone_.waiting.end(), channel.outstanding, oldest);
   }
 
   channel.write_failed |= (*oldest)->kind == Kind::write;
   const bool is_news = !std::exchange(channel.doubtful, true);
-  const bool is_wanted = !(*oldest)->unwanted && !closed_;
-  Opening& opening = (*oldest)->opening;
   const Errc cause = is_news ? channel.explain(code).code() : code;
   if (cause == Errc::access_denied && (*oldest)->kind == Kind::write && is_wanted) {
-    if (++opening.refusals == kMostRefusals) {
+    if (!remainder.shrink(pieces) && ++opening.refusals == kMostRefusals) {
       return finish(channel.outstanding, oldest, unless_out_of_memory(kept_out).error());
     }
     opening.ticket.reset();
-    return repeat_oldest_after(channel, (opening.refusals - 1) * kPause);
+    return repeat_oldest_after(channel, opening.refusals * kPause);
   }
   if (code == Errc::cancelled && &channel == &shared_ && is_wanted) {
     Queue& again = (is_question ? asking_ : alone_).waiting;

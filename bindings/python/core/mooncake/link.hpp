@@ -18,6 +18,7 @@
 
 #include "batch.hpp"
 #include "ranges.hpp"
+#include "remainder.hpp"
 #include "stile/node.hpp"
 #include "stile/tickets.hpp"
 #include "table.hpp"
@@ -34,7 +35,7 @@ struct Opening {
   Errc outcome = Errc::ok;
   CallResult answer;
   std::optional<Ticket> ticket;
-  unsigned refusals = 0;  ///< Of earlier tickets.
+  unsigned refusals = 0;  ///< In a row, of a slice that could be no shorter.
 };
 
 /// Tied to the process and to its keys before its first byte is sent, and never to others.
@@ -50,6 +51,7 @@ struct Transfer {
   std::set<std::uint64_t> holders;  ///< Where those of our buffers start that it uses.
   std::vector<std::byte> answer;    ///< A question reads the peer's table into this.
   Opening opening;
+  Remainder remainder;
   bool submitted = false;
   bool unwanted = false;
   std::optional<Error> error;  ///< Anybody may look at this and the answer once it is done.
