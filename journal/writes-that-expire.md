@@ -58,6 +58,7 @@ At first it failed at once with `bad_key`. But a caller who has fetched a restar
 
 - Eight more bytes in a bundle made `Streams.ALaneThatStallsWithThemFailsOverAsQuicklyAsOneWithout` fail: 4.2 ms against 2.2, at 8 of 40 moments tried. A stalled lane's extra stream was hedged one report
   before its own connection, and that hedge doubled the wait for the next. Now a lane's connections that have lagged as long are hedged together.
+- The new frame sizes also moved seed 97701 onto an older fault. A connection that had carried nothing applied held operations as it was lost, and nobody sent their ack until the origin probed.
 - The first version left `Arrival::landed_bytes` set when the decoder reused the entry. The simulator's heap broke within 3,000 seeds.
 - Large requests that fail behind a held reset stay uncut until it completes, and later work waits behind them. That takes two failures within two seconds, and was left.
 - Leaving out renewals was tried as a planted bug. The simulator does not catch it reliably, so a protocol test does.

@@ -86,11 +86,7 @@ class OriginNode::Outbound final : public Task {
       }
       if (socket_->established()) {
         std::span<const Bytes> slices;
-        // The node would turn most strangers away here. No promise may depend on that.
-        channel_.proved = far_end_.process;
-        origin_.set_spare_threads(world_.spare_threads());
-        if (channel_.state == protocol::OriginChannel::State::dialling)
-          node_.deadline_checker_.greeted();
+        prepare_to_write();
         const Instant called_at = std::min(std::exchange(called_at_, kNever), node_.clock_.now());
         const bool composed =
             node_.attempt([&] { slices = origin_.begin_write(channel_, node_.clock_.now()); });
@@ -170,6 +166,14 @@ class OriginNode::Outbound final : public Task {
     socket_ = &node_.network_.dial(node_.machine_.index, node_.network_lane(raw(channel_.lane)),
                                    [this](Socket& end) { far_end_ = node_.accept_(end, node_); });
     socket_->watch(*this);
+  }
+
+  void prepare_to_write() {
+    // The node would turn most strangers away here. No promise may depend on that.
+    channel_.proved = far_end_.process;
+    origin_.set_spare_threads(world_.spare_threads());
+    if (channel_.state == protocol::OriginChannel::State::dialling)
+      node_.deadline_checker_.greeted();
   }
 
   void note_connected() {

@@ -100,9 +100,10 @@ void Target::handle_closed(TargetChannel& channel, Instant now) noexcept {
   STILE_RARE_IF(channel.staging, "target: closed while staging");
   if (channel.staging) held_.release(channel.unstage());
   // It may have applied what the others had held, and taken the acknowledgement with it.
+  const bool was_used =
+      channel.read_bytes > 0 || channel.ack_due || channel.acknowledged_at > channel.welcomed_at;
   const bool spoke_last =
-      channel.is_open() && channel.read_bytes > 0 &&
-      std::ranges::all_of(channels_, [&](const auto& other) {
+      channel.is_open() && was_used && std::ranges::all_of(channels_, [&](const auto& other) {
         return channel.ack_due || other->acknowledged_at <= channel.acknowledged_at;
       });
   if (spoke_last && confirmed_ != applied_.floor()) volunteer_news(now - kHeartbeat);
