@@ -22,6 +22,7 @@ It is written once, as `LeasedNames`. The engine adds the holder's 16 bytes to t
 - **Equal lengths** are enforced by a key for each holder, on its lease. One key for the prefix would have to be deleted by hand to change the setting. A successor with a shorter lease than a
   predecessor that has not released the name also waits for the difference.
 - Etcd showing a vacant name, or an earlier claim, only stops renewing the lease. To end it would fail transfers to a sound peer at every restore.
+- An etcd that flaps, say 3 s away and 1.7 s back, fails transfers after one lease. Each outage could be another restore, so the times between cannot be added up.
 
 ## Tests that were replaced
 
@@ -34,6 +35,7 @@ Successors in these scenes now wait out the lease, as every engine does outside 
 | `test_nor_one_that_does_not_know_while_its_successor_is_cut_off_from_etcd`, expected to fail; `test_nor_if_the_sender_has_missed_the_outage` | The first passes, by handle too. A sender no longer watches for outages |
 | `test_nor_if_it_is_the_first_to_renew` | The same, also in an emptied etcd and by handle |
 | `…is_used_until_it_has_a_successor` | `…is_used_only_within_its_lease`. The behaviour has changed |
+| `test_a_peer_whose_key_was_deleted…` | The same, with the claim's key deleted too. Otherwise the holder, which answers, would keep the name |
 | `…only_one_transfer_waits_for_it` | `…no_transfer_waits_for_it` |
 | `test_a_peer_whose_clock_has_stood_still…`, `test_nor_if_that_follows_a_long_rest` | `test_nor_if_its_clock_has_stood_still`. Earlier readings of the clock play no part |
 | `test_nor_because_etcd_was_answering_it_slowly[1.4]`, expected to fail | `test_nor_if_each_answer_takes_longer…`, still expected to fail |

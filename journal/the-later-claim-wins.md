@@ -37,6 +37,8 @@ claimed, but a listing then timed out after 2 s, on a machine whose load was 58.
 **Wrong guesses.**
 
 - The holder's two times were first atomics in a plain region. TSan showed that a get copies them with `memcpy`. Each change is now new memory under the same key, as the directory's is.
+- An expired name first went to any claimant after three seconds, as in 0.2, even if its holder answered. Now that ousting is final, that let a copied configuration end a working node's claim
+  for good. The claimant asks the last holder too. The price: a node that answers but never reaches etcd again must be stopped before it can be replaced.
 - A lapse was first counted between renewals. An unsure holder makes two requests for each, so a slow etcd would have kept it unsure at two thirds of the delay. It is counted between answers.
   A holder whose every answer takes a whole interval still is never sure: a restore could fit between two of them.
 
@@ -51,5 +53,6 @@ claimed, but a listing then timed out after 2 s, on a machine whose load was 58.
 | `…HasItsPredecessorsPortTakesItsNameAtOnce`, `…WhoHasItsHoldersPorts…` | `…AfterTwoMissedRenewals`, `…KeepsNeitherItsOwnNodeWaiting…`. The behaviour has changed |
 | `…IsNotOustedOnAnEarlierVerdict…`, `NorIsItIfItRenews…`, `ANameIsSafeForTwoRenewals…` | `AHolderThatRenewsJustAsAClaimantWrites…`, `Restores.NorToOneThatHasYetToHearOfThat`. There is no `safe_until` |
 | `KnownIssueOfOverFiveMinutes…`, `AnEntryWithTheSameText…` | `OfAnHourLeavesItsHolderTimeToReturnToo`, `ASuccessorsEntryWithTheSameText…` |
+| `RevokedLease.LeavesItsHolderTwoRenewals…`, `…FreesTheNameAfterThose` | The same with a silent holder, and `…LeavesTheNameWithAHolderThatAnswers` |
 | `TracesDoNotPileUp…` | `LeasesOfADayDoNotPileUp…` |
 | `ATraceIsRenewed…`, `AClaimIsNotedAsTheLatest…`, `…OfAnEarlierRelease…` | Gone, with what they tested |

@@ -1,6 +1,6 @@
 # A stall of the disk of etcd's leader gave living nodes' names to second nodes
 
-**Status:** fixed in part: not for a holder that cannot write its entry again within two renewals and a second, or within a minute. What follows describes 0.2.
+**Status:** fixed in part: since 0.3 a holder that answers keeps its name, but it cannot be found until its next renewal. What follows describes 0.2.
 
 **Found by** independent testing of names in etcd.
 

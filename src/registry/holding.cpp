@@ -59,7 +59,16 @@ Result<Holding> Holding::read(Etcd& etcd, const std::string& key, const Patience
 Result<Holding> Holding::find(Etcd& etcd, const std::string& key, const Patience& patience) {
   auto holding = read(etcd, key, patience);
   if (!holding || !holding->is_vacant()) return holding;
-  return fail(Errc::not_found, fmt::format("no node is registered in etcd as {}", key));
+  return holding->not_found();
+}
+
+tl::unexpected<Error> Holding::not_found() const {
+  return fail(Errc::not_found, fmt::format("no node is registered in etcd as {}", entry.key));
+}
+
+Holding Holding::with_last_entry() const {
+  if (!is_vacant() || !claim) return *this;
+  return {{entry.key, claim->address, claim->lease, record.revision}, record, claim};
 }
 
 Result<Address> Holding::address() const {

@@ -50,10 +50,11 @@ struct Holding {
   [[nodiscard]] static Holding among(std::span<const Entry> entries, const std::string& key);
   [[nodiscard]] static Result<Holding> read(Etcd& etcd, const std::string& key,
                                             const Patience& patience);
-  /// The same, but a vacant name gives `not_found`.
+  /// The same, but a vacant name gives not_found().
   [[nodiscard]] static Result<Holding> find(Etcd& etcd, const std::string& key,
                                             const Patience& patience);
 
+  [[nodiscard]] tl::unexpected<Error> not_found() const;
   [[nodiscard]] bool is_vacant() const { return entry.revision == Revision::never; }
   /// The entry is the one that the claim's node wrote, and not one written by hand.
   [[nodiscard]] bool is_claimed() const {
@@ -62,6 +63,8 @@ struct Holding {
   [[nodiscard]] bool is_claimed_by(const Claim& other) const {
     return is_claimed() && claim && claim->standing == other.standing;
   }
+  /// As it was before its entry expired, if it is vacant and has a claim. Otherwise as it is.
+  [[nodiscard]] Holding with_last_entry() const;
   [[nodiscard]] Result<Address> address() const;
   /// The endpoint wants the claim's process, and after a reset any that has claimed the name.
   [[nodiscard]] Result<Endpoint> connect(Node& node, const CompletionQueue& completions) const;

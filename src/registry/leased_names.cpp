@@ -36,8 +36,10 @@ bool has_renewed_within(nanoseconds length, const Reading& reading, nanoseconds 
 Status ask_whether_renewed(Node& node, const Holding& holding, milliseconds length,
                            const std::stop_token& stop) {
   const nanoseconds asked_at = values::boot_time();
-  const auto reading = registry::ask_holder(node, holding, {stop});
+  const auto reading = registry::ask_holder(node, holding.with_last_entry(), {stop});
   if (!reading) return tl::unexpected(reading.error());
+  if (holding.is_vacant())
+    return fail(Errc::try_again, "its node has yet to write its entry again");
   if (has_renewed_within(length, reading->value_or(Reading{}), asked_at)) return {};
   return fail(Errc::try_again, fmt::format("its node has been out of touch with etcd for longer "
                                            "than the name lease of {} ms",
@@ -98,12 +100,13 @@ Result<LeasedNames::Holder> LeasedNames::connect(Node& node, std::string_view na
   nanoseconds give_up_at{};
   while (true) {
     const nanoseconds asked_at = values::boot_time();
-    const auto holding = Holding::find(*registry_.etcd_, *key, confirmations_->patience(stop));
+    const auto holding = Holding::read(*registry_.etcd_, *key, confirmations_->patience(stop));
     // A request that overran says nothing of etcd: this process has been stopped.
     const bool overran = values::boot_time() > asked_at + registry_.etcd_->timeout() + 1s;
     if (!holding && overran && !std::exchange(has_overrun, true)) continue;
     if (!holding) return tl::unexpected(holding.error());
-    if (!holding->is_claimed() || !holding->claim) {
+    if (holding->is_vacant() && !holding->claim) return holding->not_found();
+    if (!holding->with_last_entry().is_claimed() || !holding->claim) {
       return but(Errc::peer_failed, "no node has claimed it");
     }
     const registry::Claim& claim = *holding->claim;

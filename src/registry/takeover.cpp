@@ -68,10 +68,10 @@ Status confirm_unrenewed(Etcd& etcd, const Entry& entry, const Patience& patienc
 // every lease as it wakes. So a holder that has not released the name has as long to return as it
 // would take to look dead. A stall of etcd, which holds that one up too, counts for little.
 Status wait_for_return(Etcd& etcd, const std::string& key, const Claim& last,
-                       const Patience& patience) {
+                       Clock::duration waited, const Patience& patience) {
   const auto enough =
       std::min<Clock::duration>(time_to_miss_renewals(last.length), kLongestWaitForAVacantName);
-  for (Clock::duration waited{}; waited < enough;) {
+  while (waited < enough) {
     const auto asked_at = Clock::now();
     const auto holding = Holding::read(etcd, key, patience);
     if (!holding) return tl::unexpected(holding.error());
@@ -89,20 +89,22 @@ Status wait_for_return(Etcd& etcd, const std::string& key, const Claim& last,
 // It takes two witnesses. A holder that is only cut off from us still renews its lease, and one
 // that is only cut off from etcd still answers.
 Status confirm_free(Etcd& etcd, Node& claimant, const Holding& holding, const Patience& patience) {
-  const Entry& entry = holding.entry;
-  const bool is_own_claim = holding.claim && holding.claim->incarnation == claimant.incarnation();
-  if (holding.is_vacant()) {
-    if (!holding.claim || is_own_claim) return {};
-    return wait_for_return(etcd, entry.key, *holding.claim, patience);
-  }
-  if (holding.is_claimed() && is_own_claim) return {};
+  const Holding last = holding.with_last_entry();
+  if (last.is_vacant()) return {};
+  if (last.is_claimed() && last.claim && last.claim->incarnation == claimant.incarnation())
+    return {};
+  const Entry& entry = last.entry;
   const auto held = [&](std::string_view which) { return held_by(entry.key, entry.value, which); };
-  if (!holding.address()) return held("which is no node; use another prefix");
-  const auto answer = ask_holder(claimant, holding, patience);
+  if (!last.address()) return held("which is no node; use another prefix");
+  const auto asked_at = Clock::now();
+  const auto answer = ask_holder(claimant, last, patience);
   if (answer) return held("which is alive");
   const Errc code = answer.error().code();
   if (code != Errc::peer_failed && code != Errc::peer_restarted) {
     return tl::unexpected(answer.error());
+  }
+  if (holding.is_vacant() && last.claim) {
+    return wait_for_return(etcd, entry.key, *last.claim, Clock::now() - asked_at, patience);
   }
   if (entry.lease == LeaseId::none) return held("with no lease; delete the key");
   return confirm_unrenewed(etcd, entry, patience);

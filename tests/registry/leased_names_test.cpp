@@ -82,8 +82,7 @@ TEST_F(Leases, EndIfTheHolderAloneIsCutOffFromEtcd) {
   }
   // A slow answer ends the lease early, and a quicker one may then still find it running.
   std::this_thread::sleep_until(cut_at + kLength);
-  EXPECT_THAT(code_of(sender_.connect(other_, "a", other_.completions())),
-              testing::AnyOf(Errc::try_again, Errc::not_found));
+  EXPECT_EQ(code_of(sender_.connect(other_, "a", other_.completions())), Errc::try_again);
 }
 
 TEST_F(Leases, HaveEndedOnceASuccessorHasWaitedThoughEtcdHadForgottenTheHolder) {
@@ -125,6 +124,7 @@ TEST_F(Names, ASuccessorWithAShorterLeaseWaitsOutItsPredecessors) {
   const auto start = Clock::now();
   must(registry::Tenure(client_, {"/stile/", "a", 10s, 12s}).begin(node_));
   by_hand_.revoke(holding_of("a").entry.lease);
+  must(node_.inject({.action = FaultAction::drop}));
   must(must(LeasedNames::claim(registry_, other_, "a", 3s)).outlast_predecessor());
   EXPECT_GE(Clock::now() - start, 14s);
 }

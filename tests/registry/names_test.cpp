@@ -199,20 +199,32 @@ class RevokedLease : public Names {
     must(holder.begin(node_));
     by_hand_.revoke(must(by_hand_.get("/stile/a"))->lease);
   }
+
+  void expect_time_to_return(registry::Tenure holder) {
+    revoke_that_of(holder);
+    must(node_.inject({.action = FaultAction::drop}));
+    auto rival = std::async(std::launch::async, [&] { return registry_.claim(other_, "a"); });
+    EXPECT_EQ(rival.wait_for(4s), std::future_status::timeout);
+    node_.clear_faults();
+    EXPECT_THAT(holder.renew(), Succeeds());
+    EXPECT_THAT(rival.get(), FailsWith(Errc::access_denied, "is alive"));
+  }
 };
 
-TEST_F(RevokedLease, LeavesItsHolderTwoRenewalsToReturn) {
-  registry::Tenure holder = tenure_with(5min);
+TEST_F(RevokedLease, LeavesTheNameWithAHolderThatAnswers) {
+  registry::Tenure holder = tenure_with(10s);
   revoke_that_of(holder);
-  auto rival = std::async(std::launch::async, [&] { return registry_.claim(other_, "a"); });
-  EXPECT_EQ(rival.wait_for(1s), std::future_status::timeout);
-  EXPECT_THAT(holder.renew(), Succeeds());
-  EXPECT_THAT(rival.get(), FailsWith(Errc::access_denied, "is alive"));
+  EXPECT_THAT(registry_.claim(other_, "a"), FailsWith(Errc::access_denied, "is alive"));
+}
+
+TEST_F(RevokedLease, LeavesASilentHolderTwoRenewalsToReturn) {
+  expect_time_to_return(tenure_with(5min));
 }
 
 TEST_F(RevokedLease, FreesTheNameAfterThose) {
   registry::Tenure holder = tenure_with(10s);
   revoke_that_of(holder);
+  must(node_.inject({.action = FaultAction::drop}));
   EXPECT_THAT(registry_.claim(other_, "a"), Succeeds());
 }
 
@@ -226,12 +238,7 @@ TEST_F(RevokedLease, KeepsNeitherItsOwnNodeWaitingNorOneThatComesAfterARelease) 
 }
 
 TEST_F(RevokedLease, OfAnHourLeavesItsHolderTimeToReturnToo) {
-  registry::Tenure holder = tenure_with(1h);
-  revoke_that_of(holder);
-  auto rival = std::async(std::launch::async, [&] { return registry_.claim(other_, "a"); });
-  EXPECT_EQ(rival.wait_for(1s), std::future_status::timeout);
-  EXPECT_THAT(holder.renew(), Succeeds());
-  EXPECT_THAT(rival.get(), FailsWith(Errc::access_denied, "is alive"));
+  expect_time_to_return(tenure_with(1h));
 }
 
 TEST_F(Names, OfManyWhoClaimAtOnceExactlyOneWins) {

@@ -859,7 +859,10 @@ def test_a_peer_that_alone_is_cut_off_from_etcd_is_used_only_within_its_lease(sp
         assert near.write(old, PAGE) == 0
         eventually(lambda: time.sleep(0.1) or old.name not in stile.Registry([etcd]).list())
         assert near.write(old) == -1
+        assert TransferEngine().initialize(old.name, etcd, "tcp", "") == -1  # It still answers.
+        old.process.freeze()
         new = successor_of(old, spawn, etcd)
+        old.process.thaw()
         new.process.freeze()  # That it cannot be reached is no reason to go back.
         assert near.write(old) == -1
         new.process.thaw()
@@ -872,10 +875,11 @@ def test_a_peer_whose_key_was_deleted_gets_nothing_once_a_successor_has_started(
     with Relay(etcd) as its_way:
         old = known_by_name(near, spawn, its_way.address)
         its_way.cut()  # Or it would write its key again.
-        key = base64.b64encode(f"/stile/{old.name}".encode()).decode()
+        bounds = {"key": f"/stile/{old.name}", "range_end": f"/stile/{old.name}!"}  # And its claim.
+        keys = {field: base64.b64encode(key.encode()).decode() for field, key in bounds.items()}
         with contextlib.closing(http.client.HTTPConnection(etcd)) as by_hand:
-            by_hand.request("POST", "/v3/kv/deleterange", json.dumps({"key": key}))
-            assert json.load(by_hand.getresponse())["deleted"] == "1"
+            by_hand.request("POST", "/v3/kv/deleterange", json.dumps(keys))
+            assert json.load(by_hand.getresponse())["deleted"] == "2"
         new = Patient(old.name, etcd)
         assert near.write(old) == -1
         assert old.read(0, PAGE) == bytes(PAGE)

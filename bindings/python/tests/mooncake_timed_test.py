@@ -399,7 +399,9 @@ def test_nor_if_the_sender_has_lost_its_own_name(spawn, etcd_server):
         near = BriefNear("127.0.0.1", our_way.address)
         our_way.refuse()
         eventually(lambda: not stile.Registry([etcd]).list())
+        near.node.inject(Fault.DROP)  # A holder that answers keeps its name.
         Far(spawn, "127.0.0.1", etcd, kind=Brief)
+        near.node.clear_faults()
         our_way.refuse(False)
         old = Far(spawn, name, its_way.address, kind=Brief).register()
         old.name = name
@@ -538,6 +540,18 @@ def test_transfers_fail_once_an_outage_outlasts_the_lease_and_work_when_it_ends(
     assert far.read(0, PAGE) == bytes(PAGE)
     etcd_server.start()
     assert near.write(far) == 0
+    assert far.read(0, PAGE) == near.read(0, PAGE)
+
+
+def test_a_peer_that_was_paused_until_its_name_expired_is_waited_for(spawn, etcd):
+    near, name = Near("127.0.0.1", etcd), private_host()
+    far = Far(spawn, name, etcd).register()
+    far.name = name
+    assert near.write(far, PAGE) == 0
+    far.process.freeze()
+    eventually(lambda: time.sleep(0.1) or far.name not in stile.Registry([etcd]).list())
+    threading.Timer(0.2, far.process.thaw).start()
+    assert near.engine.send_probe(far.name) == near.write(far) == 0
     assert far.read(0, PAGE) == near.read(0, PAGE)
 
 
