@@ -112,9 +112,12 @@ class Frame {
         fmt::format("in/s   bytes {:<5}  operations {:<5}  refused {:<4}  duplicates {}",
                     rate(counters.applied_bytes), rate(counters.applied_operations),
                     rate(counters.connections_refused), rate(counters.duplicates_dropped)),
-        fmt::format("fences/s {:<5}  wait p50 {}  p99 {}  hedges/s {}", rate(counters.fences),
+        fmt::format("fences/s {:<5}  wait p50 {}  p99 {}  hedges/s {}{}", rate(counters.fences),
                     quantile(sample_.fence_waits, 0.5), quantile(sample_.fence_waits, 0.99),
-                    rate(counters.hedges))};
+                    rate(counters.hedges),
+                    sample_.notifications == 0
+                        ? ""
+                        : fmt::format("  notifications {}", sample_.notifications))};
   }
 
   [[nodiscard]] Lines port_troubles() const {

@@ -44,6 +44,7 @@ PeerSample parse_peer(const Json& json, bool inbound) {
     peer.lanes.push_back({state, lane.at("generation"),
                           lane.at(inbound ? "received_bytes" : "sent_bytes"), own_lane});
   }
+  if (peer.trouble.empty() && json.at("held") == "by_target") peer.trouble = "notifications unread";
   return peer;
 }
 
@@ -66,6 +67,7 @@ Result<Sample> parse_sample(std::string_view status) {
     const auto address = Address::parse(json.at("address").get<std::string>());
     if (!address) return tl::unexpected(address.error());
     sample.address = *address;
+    sample.notifications = json.at("notifications");
     sample.started_at_ns = json.at("started_at_ns");
     for (const CounterField& field : kCounterFields) {
       sample.counters.*field.member = json.at("counters").at(std::string(field.name));

@@ -41,6 +41,7 @@ struct Sample {
   std::int64_t started_at_ns = 0;
   std::chrono::steady_clock::time_point at;
   Counters counters;
+  std::uint64_t notifications = 0;
   WaitHistogram fence_waits;
   std::vector<LaneTotals> lanes;
   std::vector<PeerSample> peers;

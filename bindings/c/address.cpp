@@ -18,6 +18,14 @@ stile_socket_address to_c(const SocketAddress& address) {
 
 }  // namespace
 
+stile_address stile::c::address_to_c(const Address& address) {
+  stile_address converted{.incarnation = address.incarnation};
+  for (const LaneAddress& lane : address.lanes) {
+    converted.lanes[converted.lane_count++] = {::to_c(lane.socket), lane.fallback};
+  }
+  return converted;
+}
+
 stile_status stile_socket_address_resolve(const char* text, stile_socket_address* address) {
   return guard({text, address}, [&] {
     return SocketAddress::resolve(text).map(
@@ -27,12 +35,8 @@ stile_status stile_socket_address_resolve(const char* text, stile_socket_address
 
 stile_status stile_address_parse(const char* text, stile_address* address) {
   return guard({text, address}, [&] {
-    return Address::parse(text).map([&](const Address& parsed) {
-      *address = {.incarnation = parsed.incarnation};
-      for (const LaneAddress& lane : parsed.lanes) {
-        address->lanes[address->lane_count++] = {to_c(lane.socket), lane.fallback};
-      }
-    });
+    return Address::parse(text).map(
+        [&](const Address& parsed) { *address = address_to_c(parsed); });
   });
 }
 

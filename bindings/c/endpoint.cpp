@@ -72,6 +72,15 @@ stile_status stile_put_batch(stile_endpoint* endpoint, const stile_piece* pieces
   });
 }
 
+stile_status stile_notify(stile_endpoint* endpoint, const void* data, size_t size_bytes,
+                          uint64_t tag) {
+  return guard({endpoint}, [&]() -> Status {
+    if (is_missing(data, size_bytes)) return missing_buffer();
+    return endpoint->endpoint.notify({static_cast<const std::byte*>(data), size_bytes},
+                                     optional_tag(tag));
+  });
+}
+
 stile_status stile_get(stile_endpoint* endpoint, void* into, size_t size_bytes, stile_remote from,
                        uint64_t tag) {
   return guard({endpoint}, [&]() -> Status {

@@ -54,6 +54,7 @@ inline int64_t unix_ns(std::chrono::system_clock::time_point time) {
   return std::chrono::nanoseconds(time.time_since_epoch()).count();
 }
 
+stile_address address_to_c(const Address& address);
 stile_listing* new_listing(Publications texts);
 stile_handle to_c(const RegionHandle& handle);
 Result<Rights> rights_from_c(stile_rights rights);

@@ -49,7 +49,8 @@ class OwnedSnapshot : public stile_snapshot {
                                            .fence_waits = view(source_.fence_waits),
                                            .endpoint_errors = source_.endpoint_errors.data(),
                                            .ports = view_each(source_.ports),
-                                           .port_count = source_.ports.size()};
+                                           .port_count = source_.ports.size(),
+                                           .notifications = source_.notifications};
   }
 
  private:

@@ -43,6 +43,9 @@ class Notifications {
   /// `closed` once the node has gone and none is left.
   [[nodiscard]] Result<Notification> receive(std::chrono::nanoseconds timeout) const;
 
+  /// Sleeps until there is one, and leaves it. False if the time ran out first; `closed` likewise.
+  [[nodiscard]] Result<bool> wait(std::chrono::nanoseconds timeout) const;
+
   /// A descriptor for event loops, readable while receive() would not sleep. It stays the queue's:
   /// do not read or close it.
   [[nodiscard]] Result<int> descriptor() const;

@@ -131,6 +131,7 @@ JsonText encode_status(const Address& address, const Snapshot& snapshot) {
                            {"io_threads", snapshot.io_threads},
                            {"io_threads_started", snapshot.io_threads_started},
                            {"regions", snapshot.regions},
+                           {"notifications", snapshot.notifications},
                            {"counters", counters},
                            {"endpoints", JsonText::array(snapshot.endpoints, encode_endpoint)},
                            {"origins", JsonText::array(snapshot.origins, encode_origin)},

@@ -165,6 +165,7 @@ Snapshot Node::snapshot() const {
   snapshot.lanes.resize(context.editions.current().identity.places.size());
   if (agent_.inherited()) return snapshot;
   snapshot.regions = context.regions->size();
+  snapshot.notifications = context.notifications->size();
   snapshot.io_threads = context.scheduler.most_threads();
   snapshot.io_threads_started = context.scheduler.started_threads();
   context.ports.describe(snapshot);

@@ -40,7 +40,7 @@ constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {&Counters::control_frames, "Frames sent that were neither operations nor results."},
     {&Counters::allocation_failures, "Times that the node gave something up for want of memory."},
     {&Counters::damaged_connections, "Connections ended because bytes changed on their way."},
-    {&Counters::holds, "Times that an endpoint's work was held back. Always zero for now."},
+    {&Counters::holds, "Times that an endpoint began to wait for a peer to read notifications."},
     {&Counters::hedges, "Times that a lane's work was sent again while its connection lived."},
     {&Counters::hedges_refused, nullptr},
     {&Counters::streams_opened, "Extra connections that were opened to put more cores on a train."},
@@ -119,6 +119,10 @@ void add_gauges(Families& all, const Snapshot& snapshot) {
   gauge("deepest_queue_operations", "The most that any one endpoint has of those two.", deepest);
   gauge("held_operations", "Peers' operations that wait here for their fence.",
         sum(snapshot.origins, &OriginSnapshot::held_operations));
+  gauge("waiting_notifications", "Notifications that the application has yet to take.",
+        snapshot.notifications);
+  gauge("held_endpoints", "Endpoints that wait for a peer to read notifications.",
+        std::ranges::count(snapshot.endpoints, Held::by_target, &EndpointSnapshot::held));
   gauge("endpoints", "Endpoints that are open.", snapshot.endpoints.size());
   gauge("failed_endpoints", "Endpoints that have an error, and await reset().", failed);
   gauge("origins", "Peers' endpoints that this node remembers.", snapshot.origins.size());

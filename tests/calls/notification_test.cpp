@@ -30,6 +30,7 @@ TEST_F(Notifying, NamesTheSenderAndCopiesTheBytes) {
     must(endpoint.notify(pattern(size, 7)));
     const Notification note = receive();
     EXPECT_EQ(note.data, pattern(size, 7));
+    EXPECT_EQ(note.sender, sender.address());
     EXPECT_EQ(note.sender.incarnation, sender.incarnation());
     EXPECT_EQ(note.sender, sender.address());
   }

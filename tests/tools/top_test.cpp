@@ -127,6 +127,16 @@ TEST_F(Top, ShowsRatesAndNotTotals) {
               AllOf(HasSubstr("out/s  bytes 0 "), Not(ContainsRegex("[0-9][kMG]"))));
 }
 
+TEST_F(Top, ShowsUnreadNotificationsAndTheEndpointThatTheyHold) {
+  const std::vector<std::byte> longest(kMaxNotificationBytes);
+  Endpoint endpoint = node.connect(node.address());
+  for (int count = 0; count < 3000; ++count) must(endpoint.notify(longest));
+  await("a hold", [&] { return node.snapshot().endpoints.at(0).held == Held::by_target; });
+  EXPECT_THAT(frame_of("application"),
+              AllOf(HasSubstr("notifications " + std::to_string(node.notifications().size())),
+                    ContainsRegex("\nto .*notifications unread")));
+}
+
 TEST_F(Top, PrintsEveryPeerAndNoEscapesIntoAPipe) {
   connect_512_peers();
   const std::string frame = frame_of("application");

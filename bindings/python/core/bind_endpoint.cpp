@@ -92,6 +92,7 @@ void bind_endpoint(py::module_& module) {
       .def("put", &issue<&Stream::put, Batch>)
       .def("get", &issue<&Stream::get, Batch>)
       .def("atomic", &atomic)
+      .def("notify", &issue<&Stream::notify, Memory>)
       .def("fence", [](const Self& self) { self->fence(); })
       .def("ping", &issue<&Stream::ping>)
       .def("flush", &issue<&Stream::flush>)

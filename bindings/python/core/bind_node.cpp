@@ -55,7 +55,8 @@ py::dict describe(const Snapshot& snapshot) {
   for (const auto& port : snapshot.ports) ports.append(describe(port));
   return py::dict("counters"_a = counters, "endpoints"_a = endpoints, "origins"_a = origins,
                   "regions"_a = snapshot.regions, "io_threads"_a = snapshot.io_threads,
-                  "io_threads_started"_a = snapshot.io_threads_started, "ports"_a = ports);
+                  "io_threads_started"_a = snapshot.io_threads_started, "ports"_a = ports,
+                  "notifications"_a = snapshot.notifications);
 }
 
 void inject(const OwnedNode& self, std::uint8_t action, const std::optional<std::string>& peer,

@@ -23,6 +23,7 @@ namespace py = pybind11;
 void bind_values(py::module_& module);
 void bind_node(py::module_& module);
 void bind_endpoint(py::module_& module);
+void bind_notifications(py::module_& module);
 void bind_regions(py::module_& module);
 void bind_grants(py::module_& module);
 void bind_services(py::module_& module);

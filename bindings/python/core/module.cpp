@@ -146,6 +146,7 @@ PYBIND11_MODULE(_core, module) {
   bind_values(module);
   bind_node(module);
   bind_endpoint(module);
+  bind_notifications(module);
   bind_grants(module);
   bind_regions(module);
   bind_services(module);

@@ -48,6 +48,11 @@ void Stream::atomic(SharedOutcome outcome, const Atomic& atomic) {
         [&](Tag tag) { return endpoint_.atomic(atomic, tag); });
 }
 
+void Stream::notify(SharedOutcome outcome, const Memory& data) {
+  issue({std::move(outcome), Order::release},
+        [&](Tag tag) { return endpoint_.notify(data.bytes, tag); });
+}
+
 void Stream::ping(SharedOutcome outcome) {
   issue({std::move(outcome), Order::summary}, [&](Tag tag) { return endpoint_.ping(tag); });
 }

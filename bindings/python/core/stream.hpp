@@ -49,6 +49,7 @@ class Stream {
   void put(SharedOutcome outcome, const Batch& batch);
   void get(SharedOutcome outcome, const Batch& batch);
   void atomic(SharedOutcome outcome, const Atomic& atomic);
+  void notify(SharedOutcome outcome, const Memory& data);
   void ping(SharedOutcome outcome);
   void flush(SharedOutcome outcome);
   void reset(SharedOutcome outcome);

@@ -40,6 +40,7 @@ from ._errors import (
 from ._grant import Grant
 from ._memory import memory_at
 from ._node import Direction, Fault, Node
+from ._notifications import Notification, Notifications
 from ._region import Region, SharedRegion
 from ._registry import NameClaim, Registry
 from ._services import ControlServer, LaneChange, LaneLog, LaneWatch, MetricsServer
@@ -52,6 +53,7 @@ __version__: str = _core.VERSION
 __all__ = [
     "Node", "Endpoint", "Operation", "AtomicOp", "Region", "SharedRegion", "Grant",
     "Address", "RegionHandle", "RemoteAddress", "Rights", "memory_at",
+    "Notification", "Notifications",
     "Config", "Lane", "ClusterKey", "ZeroCopy",
     "Fault", "Direction", "Snapshot", "EndpointSnapshot", "LaneSnapshot", "OriginSnapshot",
     "PortSnapshot",

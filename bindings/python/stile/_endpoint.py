@@ -180,6 +180,14 @@ class Endpoint(Closing):
         """Stores `desired` if the 64-bit word equals `expected`, and yields what it was."""
         return self.atomic(AtomicOp.COMPARE_SWAP, at, desired, expected=expected, fetch=True)
 
+    def notify(self, data: Buffer) -> Operation:
+        """Puts a copy of up to 4 KiB in the peer's `Node.notifications`, exactly once.
+
+        It arrives after everything issued before it, and never if any of that fails. While the
+        peer has no room it waits, with all that is issued after it, and does not fail.
+        """
+        return self._issue(self._core.notify, borrow(data, writable=False))
+
     def fence(self) -> None:
         """Nothing issued after this is visible at the peer before everything issued before it."""
         self._core.fence()

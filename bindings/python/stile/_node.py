@@ -15,6 +15,7 @@ from ._config import Config
 from ._endpoint import Endpoint
 from ._errors import Closed
 from ._memory import Buffer
+from ._notifications import Notifications
 from ._parent import Parent
 from ._region import Region
 from ._snapshot import Snapshot
@@ -53,6 +54,7 @@ class Node(Parent):
         self._core = _core.Node(_config.to_core(config))
         self._address = Address(self._core.address())
         self._bell = _core.Bell(self._core)
+        self._notifications = Notifications(self._core)
         self._dependents: set[Closing] = set()
         _nodes.add(self)
         if _closing_thread not in (None, threading.get_ident()):  # Or the exit might never end.
@@ -68,6 +70,11 @@ class Node(Parent):
             if (text := self._core.address()) != self._address.text:
                 self._address = Address(text)
         return self._address
+
+    @property
+    def notifications(self) -> Notifications:
+        """What peers have sent with `Endpoint.notify()`."""
+        return self._notifications
 
     @property
     def closed(self) -> bool:

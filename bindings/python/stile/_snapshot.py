@@ -33,7 +33,7 @@ class LaneSnapshot:
 class EndpointSnapshot:
     """One of this node's endpoints. Large operations count once for each 64 KiB piece.
 
-    Nothing holds work back yet, so `held` is always "no" and `held_for` zero.
+    It is `held` "by_target" while the peer has no room for its next notification.
     """
 
     peer: Address
@@ -80,6 +80,7 @@ class Snapshot:
     io_threads: int
     io_threads_started: int
     ports: tuple[PortSnapshot, ...]
+    notifications: int
 
 
 def from_core(fields: dict[str, Any]) -> Snapshot:

@@ -18,7 +18,7 @@ from ._errors import InvalidArgument
 # Python runs signal handlers between calls, so this is how late Ctrl-C can be.
 _LONGEST_SLEEP_S = 0.05
 # How often a task looks, if there is no descriptor to wake it by.
-_POLL_S = 0.001
+POLL_S = 0.001
 
 
 def block(wait: Callable[[float], bool], timeout: float | None) -> bool:
@@ -51,7 +51,7 @@ async def suspend(
         try:
             _watches[loop, bell] = _Watch(loop, bell)
         except OSError:  # Raising that would say that the operation has failed.
-            await asyncio.sleep(_POLL_S)
+            await asyncio.sleep(POLL_S)
             if ready():
                 return
     waiter = _Waiter(rank, next(_arrivals), loop.create_future(), ready)

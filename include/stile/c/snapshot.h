@@ -65,11 +65,11 @@ typedef struct stile_lane_snapshot {
   unsigned streams;           ///< Its connections that are up.
 } stile_lane_snapshot;
 
-/// Who holds an endpoint's work back, on purpose. Nothing does yet, so it is always STILE_HELD_NO.
+/// Who holds an endpoint's work back, on purpose.
 typedef int stile_held;
 enum {
   STILE_HELD_NO,
-  STILE_HELD_BY_TARGET,
+  STILE_HELD_BY_TARGET,  ///< It has no room for the next notification.
   STILE_HELD_BY_OWN_NODE,
 };
 
@@ -87,7 +87,7 @@ typedef struct stile_endpoint_snapshot {
   size_t lane_count;
   stile_histogram fence_waits;
   stile_held held;
-  int64_t held_for_ns;  ///< How long the present hold has lasted. Zero for now.
+  int64_t held_for_ns;  ///< How long the present hold has lasted.
 } stile_endpoint_snapshot;
 
 typedef struct stile_inbound_lane_snapshot {
@@ -105,7 +105,7 @@ typedef struct stile_origin_snapshot {
   uint64_t kept_results;
   const stile_inbound_lane_snapshot* lanes;
   size_t lane_count;
-  bool held;  ///< This node holds its work back. False for now.
+  bool held;  ///< This node has no room for more of its notifications.
 } stile_origin_snapshot;
 
 /// One lane, over all the endpoints and origins that there have been.
@@ -145,6 +145,7 @@ typedef struct stile_snapshot {
   const uint64_t* endpoint_errors;
   const stile_port_snapshot* ports;
   size_t port_count;
+  uint64_t notifications;  ///< That wait to be taken.
 } stile_snapshot;
 
 /// Finds a counter, such as "reissued_bytes", or says STILE_NOT_FOUND.

@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 
+#include <algorithm>
 #include <mutex>
 #include <utility>
 
@@ -56,15 +57,15 @@ void NotificationQueue::changed() {
   readable ? eventfd_write(event_.get(), value) : eventfd_read(event_.get(), &value);
 }
 
-Result<Notification> NotificationQueue::receive(std::chrono::nanoseconds timeout) {
+Result<bool> NotificationQueue::wait(std::chrono::nanoseconds timeout) {
   const Instant start = clock_now();
   for (;;) {
     const std::uint32_t seen = doorbell_.rings();
     const bool closed = closed_;
-    if (auto notification = poll()) return std::move(*notification);
+    if (size() > 0) return true;
     if (closed) return fail(Errc::closed);
     const Duration waited = clock_now() - start;
-    if (waited >= timeout) return fail(Errc::try_again, "no notification came in time");
+    if (waited >= timeout) return false;
     doorbell_.wait(seen, timeout - waited);
   }
 }
@@ -87,8 +88,18 @@ std::optional<Notification> Notifications::poll() const {
 }
 
 Result<Notification> Notifications::receive(std::chrono::nanoseconds timeout) const {
+  timeout = std::max(timeout, std::chrono::nanoseconds::zero());
+  for (const Instant start = node::clock_now();;) {
+    if (auto notification = poll()) return std::move(*notification);
+    const Result<bool> arrived = wait(timeout - (node::clock_now() - start));
+    if (!arrived) return tl::unexpected(arrived.error());
+    if (!*arrived) return fail(Errc::try_again, "no notification came in time");
+  }
+}
+
+Result<bool> Notifications::wait(std::chrono::nanoseconds timeout) const {
   if (queue_.inherited()) return Birth::refusal();
-  return queue_->receive(timeout);
+  return queue_->wait(timeout);
 }
 
 Result<int> Notifications::descriptor() const {

@@ -44,7 +44,7 @@ class NotificationQueue {
   void close();
 
   [[nodiscard]] std::optional<Notification> poll();
-  [[nodiscard]] Result<Notification> receive(std::chrono::nanoseconds timeout);
+  [[nodiscard]] Result<bool> wait(std::chrono::nanoseconds timeout);
   [[nodiscard]] Result<int> descriptor();
   [[nodiscard]] std::size_t size() const { return size_.load(); }
 
