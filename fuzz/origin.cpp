@@ -3,6 +3,7 @@
 // never written; and no buffer is used beyond its bounds or after its completion.
 #include "protocol/origin.hpp"
 
+#include <bit>
 #include <deque>
 #include <list>
 
@@ -22,6 +23,9 @@ constexpr Tuning kTuning{.piece_bytes = kPieceBytes,
                          .window_bytes = 16 << 10,
                          .window_operations = 24};
 
+constexpr std::array kOpcodes = {wire::Opcode::put,   wire::Opcode::get,  wire::Opcode::atomic,
+                                 wire::Opcode::fetch, wire::Opcode::call, wire::Opcode::notify};
+
 struct Connection {
   OriginChannel* channel = nullptr;
   std::span<const Bytes> slices;  ///< Of the write under way, if any.
@@ -30,7 +34,9 @@ struct Connection {
 
 class Attack {
  public:
-  explicit Attack(Input input) : input_(input) {}
+  explicit Attack(Input input) : input_(input) {
+    if (input_.rest().size() % 3 == 0) origin_.make_soft();
+  }
 
   void run() {
     while (!input_.empty()) {
@@ -82,12 +88,29 @@ class Attack {
         }
         break;
       default:
-        issue(static_cast<wire::Opcode>(input_.below(4)));
+        issue(kOpcodes[input_.below(kOpcodes.size())]);
     }
     origin_.handle_issued(now_);
   }
 
+  /// A call's buffer is for its result, and a notification's has its bytes.
+  void issue_call(wire::Opcode opcode) {
+    const bool notifies = opcode == wire::Opcode::notify;
+    const Tag tag =
+        next_tag(notifies ? input_.below(3) * kMaxNotificationBytes / 2 : sizeof(CallResult));
+    const MutableBytes buffer = buffers_.back().bytes();
+    if (notifies) buffers_.back().freeze();
+    origin_.issue({.opcode = opcode,
+                   .release = true,
+                   .tagged = true,
+                   .tag = tag.value,
+                   .length = notifies ? buffer.size() : 0,
+                   .local = buffer.data(),
+                   .operand = notifies ? 0 : std::bit_cast<std::uint64_t>(buffer.data())});
+  }
+
   void issue(wire::Opcode opcode) {
+    if (wire::is_call(opcode)) return issue_call(opcode);
     const bool moves_bytes = opcode == wire::Opcode::put || opcode == wire::Opcode::get;
     const std::size_t length = moves_bytes ? input_.below(5) * kPieceBytes / 2 : 8;
     const Tag tag = next_tag(length);
@@ -108,18 +131,22 @@ class Attack {
     end_write(connection, action == 2 ? input_.below(4096) : SIZE_MAX);
     if (action < 6) return;
 
+    const std::size_t frame_at = connection.unread.size();
     if (action == 6) {
       connection.unread.append(input_.take(input_.below(64)));
     } else if (action == 7 || !connection.channel->is_up()) {
       send_welcome(connection.unread);
     } else if (action < 12) {
       send_ack(connection.unread);
-    } else if (action < 14) {
+    } else if (action == 12) {
+      send_outcome(connection.unread);
+    } else if (action == 13) {
       wire::append_frame(connection.unread, wire::FrameType::results,
                          wire::Fetched{draw_sequence(), 1});
     } else {
       send_reply(connection.unread);
     }
+    if (action != 6 && input_.one_in(4)) add_credit(connection.unread, frame_at);
     read(connection, input_.one_in(8) ? input_.below(64) : SIZE_MAX);
   }
 
@@ -165,6 +192,25 @@ class Attack {
             .generation = static_cast<Generation>(input_.near(raw(channel.generation))),
             .lane = static_cast<LaneId>(input_.near(raw(channel.lane))),
             .busy = input_.one_in(4)};
+  }
+
+  void add_credit(ByteQueue& out, std::size_t frame_at) {
+    wire::Header header = wire::peek_frame(out.bytes().subspan(frame_at)).header;
+    header.credit = true;
+    header.body_bytes += sizeof(std::uint64_t);
+    out.append_value(input_.near(input_.below(16) << 10U));
+    out.overwrite(frame_at, header);
+  }
+
+  void send_outcome(ByteQueue& out) {
+    const wire::Outcome outcome{
+        .sequence = draw_sequence(),
+        .kind = static_cast<wire::Outcome::Kind>(input_.below(4)),
+        .code = static_cast<Errc>(input_.below(16)),
+        .size = static_cast<std::uint8_t>(input_.near(32 * input_.below(3)))};
+    const std::size_t length = input_.near(outcome.size) % 256;
+    wire::append_frame(out, wire::FrameType::outcomes, outcome, length);
+    test::append_forged_bytes(out, length);
   }
 
   void send_reply(ByteQueue& out) {

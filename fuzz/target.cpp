@@ -22,8 +22,10 @@ constexpr SessionId kSession{9};
 constexpr std::size_t kRegionBytes = 3 * wire::kMaxInlineBytes;
 constexpr std::size_t kBudgetBytes = 24 << 10;
 constexpr std::size_t kMaxConnections = 6;
-constexpr Tuning kTuning{
-    .held_bytes = 16 << 10, .release_bytes = 4 << 10, .unsent_reply_bytes = 4 << 10};
+constexpr Tuning kTuning{.held_bytes = 16 << 10,
+                         .release_bytes = 4 << 10,
+                         .unsent_reply_bytes = 4 << 10,
+                         .credit_bytes = 5 << 10};
 
 /// More of them than a channel can pin at once. A region's key is its index.
 constexpr std::array kRights = {Rights::all,  Rights::all,    Rights::all, Rights::write,
@@ -137,6 +139,7 @@ class Attack final : Sockets, BootClock {
         return memory_.revoke(input_.below(kRights.size()));
       case 4:
         now_ += input_.below(100) * 1ms;
+        handlers_.set_room(now_.time_since_epoch() / 1ms % 2 == 0);
         if (!connection.in_call()) target_.trim(*connection.channel);
         return;
       case 5:
@@ -171,7 +174,9 @@ class Attack final : Sockets, BootClock {
                     .era = input_.one_in(16) ? input_.any<Era>() : era_,
                     .generation = static_cast<Generation>(input_.near(++dialled_)),
                     .keep = static_cast<Generation>(input_.below(dialled_ % 256 + 1)),
-                    .lane = static_cast<LaneId>(input_.near(input_.below(3)))});
+                    .lane = static_cast<LaneId>(input_.near(input_.below(3))),
+                    .soft = raw(era_) % 2 == 0,
+                    .asks_for_credit = dialled_ % 3 != 0});
     // A driver hangs up on a hello that does not decode. A stale one takes its place here.
     const wire::Hello hello = wire::decode_hello(frame.bytes()).value_or(wire::Hello{});
     Connection& connection = connections_.emplace_back();
@@ -181,11 +186,12 @@ class Attack final : Sockets, BootClock {
   }
 
   wire::Descriptor draw_operation() {
-    const auto opcode =
-        static_cast<wire::Opcode>(input_.one_in(64) ? input_.below(256) : input_.below(6));
+    const auto opcode = static_cast<wire::Opcode>(
+        input_.one_in(64) ? input_.below(256) : input_.below(raw(wire::Opcode::notify) + 1));
     const bool moves_bytes = opcode != wire::Opcode::atomic && opcode != wire::Opcode::fetch;
     const std::size_t length = moves_bytes ? input_.below(4) * 1100 : 4 + 4 * input_.below(2);
-    const std::size_t offset = input_.one_in(4) ? kRegionBytes - length : 8 * input_.below(8);
+    const std::size_t offset = input_.one_in(4) ? kRegionBytes - length
+                                                : (wire::is_call(opcode) ? 1 : 8) * input_.below(8);
     return {
         .opcode = opcode,
         .atomic = static_cast<AtomicOp>(input_.one_in(64) ? input_.below(256) : input_.below(6)),

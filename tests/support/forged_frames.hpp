@@ -39,6 +39,8 @@ inline void append_bundle(protocol::ByteQueue& out, const protocol::wire::Bundle
       } else if (operation.length <= wire::kMaxPieceBytes) {
         bulk_bytes += operation.length;
       }
+    } else if (wire::is_call(operation.opcode)) {
+      append_forged_bytes(table, std::min<std::size_t>(operation.length, 2 * kMaxCallBytes));
     } else if (operation.opcode != wire::Opcode::get) {
       table.append_value(std::uint64_t{1});
       if (operation.atomic == AtomicOp::compare_swap) table.append_value(std::uint64_t{0});
