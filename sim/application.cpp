@@ -87,7 +87,20 @@ void Application::issue_burst() {
   node_.submit();
 }
 
+void Application::issue_batch_and_call() {
+  const Opcode opcode = random_.one_in(scenario_.get_odds) ? Opcode::get : Opcode::put;
+  for (std::size_t left = random_.between(1, 4); left > 0; --left) {
+    Request part = draw_transfer(opcode);
+    part.batch_continues = true;
+    issue(part);
+  }
+  Request call = draw_call();
+  call.release = true;
+  issue(call);
+}
+
 void Application::issue_handoff() {
+  if (scenario_.soft || random_.one_in(scenario_.call_odds)) return issue_batch_and_call();
   const bool batch = random_.one_in(3);
   for (std::size_t left = random_.between(1, 4); left > 0; --left) {
     Request put = draw_transfer(Opcode::put);
@@ -107,10 +120,12 @@ void Application::announce() {
 }
 
 void Application::issue_anything() {
-  if (random_.one_in(scenario_.fence_odds)) node_.fence();
+  if (!scenario_.soft && random_.one_in(scenario_.fence_odds)) node_.fence();
   if (random_.one_in(30)) node_.flush(!random_.one_in(8));
   if (random_.one_in(scenario_.get_odds)) {
     issue(draw_transfer(Opcode::get));
+  } else if (random_.one_in(2 * scenario_.call_odds)) {
+    issue(draw_call());
   } else {
     issue(random_.one_in(scenario_.atomic_odds) ? draw_atomic() : draw_transfer(Opcode::put));
   }
@@ -130,11 +145,22 @@ Request Application::draw_atomic() {
   const std::uint64_t width = random_.pick({4, 8});
   return {.opcode = random_.pick({Opcode::atomic, Opcode::fetch}),
           .atomic = static_cast<AtomicOp>(random_.between(0, protocol::raw(AtomicOp::bit_xor))),
-          .release = random_.one_in(2 * scenario_.release_odds),
+          .release = !scenario_.soft && random_.one_in(2 * scenario_.release_odds),
           .at = {draw_key(), width * random_.below(3)},
           .length = width,
           .operand = random_.one_in(2) ? random_.bits() : random_.below(3),
           .expected = random_.below(3)};
+}
+
+Request Application::draw_call() {
+  const bool notifies = !scenario_.soft && !random_.one_in(3);
+  const std::size_t longest =
+      std::min(scenario_.longest_transfer_bytes, notifies ? kMaxNotificationBytes : kMaxCallBytes);
+  return {.opcode = notifies ? Opcode::notify : Opcode::call,
+          .release = notifies || random_.one_in(2),
+          .at = {RegionKey{notifies ? protocol::raw(Service::notifications)
+                                    : random_.spread(2, UINT16_MAX)}},
+          .length = random_.one_in(4) ? longest : random_.spread(sizeof(std::uint64_t), longest)};
 }
 
 RegionKey Application::draw_key() {
@@ -154,8 +180,9 @@ std::uint64_t Application::draw_owner() {
 }
 
 void Application::issue(Request request) {
-  if (scenario_.weather == Weather::takeover) request.at.owner = draw_owner();
-  if (!careful_ && random_.one_in(scenario_.mistake_odds)) {
+  const bool names_memory = !protocol::wire::is_call(request.opcode);
+  if (names_memory && scenario_.weather == Weather::takeover) request.at.owner = draw_owner();
+  if (names_memory && !careful_ && random_.one_in(scenario_.mistake_odds)) {
     if (random_.one_in(3)) {
       request.at.key = Keys::bogus();
     } else {
@@ -163,8 +190,8 @@ void Application::issue(Request request) {
           {request.at.offset + 1, scenario_.region_bytes - request.length / 2, UINT64_MAX - 7});
     }
   }
-  request.tagged = !request.batch_continues &&
-                   (request.opcode == Opcode::fetch || random_.one_in(scenario_.tag_odds));
+  request.tagged = !request.batch_continues && (scenario_.soft || request.opcode == Opcode::fetch ||
+                                                random_.one_in(scenario_.tag_odds));
   node_.issue(request);
   ++issued_;
 }

@@ -21,10 +21,12 @@ class Application final : public Task {
   void issue_block();
   void issue_burst();
   void issue_handoff();
+  void issue_batch_and_call();
   void announce();
   void issue_anything();
   [[nodiscard]] protocol::Request draw_transfer(protocol::wire::Opcode opcode);
   [[nodiscard]] protocol::Request draw_atomic();
+  [[nodiscard]] protocol::Request draw_call();
   [[nodiscard]] RegionKey draw_key();
   [[nodiscard]] std::uint64_t draw_owner();
   void issue(protocol::Request request);

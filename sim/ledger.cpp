@@ -29,6 +29,11 @@ Ledger::Ledger(World& world, const Keys& keys, Machine& machine, std::size_t ori
 }
 
 protocol::Request Ledger::issue(protocol::Request request) {
+  // The last handoff may be tried until the buffers have run out. Transfers are then empty.
+  if (protocol::wire::is_call(request.opcode) &&
+      request.length + sizeof(CallResult) > buffers_size_ - lent_bytes_) {
+    request = {.opcode = Opcode::put, .tagged = request.tagged, .at = {keys_[0]}};
+  }
   request.tag = calls_.size();
   note_process(request.at.owner);
   const bool transfer = request.opcode == Opcode::put || request.opcode == Opcode::get;
@@ -41,6 +46,7 @@ protocol::Request Ledger::issue(protocol::Request request) {
     contents = draw_contents(world_.random, request.length);
     std::copy(contents.begin(), contents.end(), request.local);
   }
+  if (protocol::wire::is_call(request.opcode)) contents = lend_to_call(request);
   const std::size_t first = pieces_.size();
   const std::size_t piece_bytes = transfer ? world_.scenario.tuning.piece_bytes : request.length;
   for (std::size_t done = 0; done == 0 || done < request.length; done += piece_bytes) {
@@ -52,7 +58,8 @@ protocol::Request Ledger::issue(protocol::Request request) {
     piece.request.at.offset += std::min(done, UINT64_MAX - request.at.offset);
     pieces_.push_back(std::move(piece));
   }
-  constexpr std::array kNouns = {"put", "get", "atomic", "fetch"};
+  constexpr std::array kNouns = {"put", "get", "atomic", "fetch",       "",
+                                 "",    "",    "call",   "notification"};
   world_.trace("origin {} call {}: {} of {} bytes at {:x}:{}, #{}..{} with barrier {}", origin_,
                calls_.size(), kNouns.at(protocol::raw(request.opcode)), request.length,
                protocol::raw(request.at.key), request.at.offset, first, pieces_.size() - 1,

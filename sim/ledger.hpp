@@ -44,6 +44,12 @@ class Ledger {
   /// That read has returned.
   void withdrawn(protocol::Range puts);
 
+  // ledger_calls.cpp: calls, notifications and soft refusals.
+  void handled(Memory& memory, Service service, Bytes request, const CallResult& result);
+  /// The target has no room for its notifications until then.
+  void withheld(Instant until);
+  [[nodiscard]] Instant withheld_until() const { return withheld_until_; }
+
   // ledger_outcomes.cpp: what the origin says.
   void failed(const protocol::Origin::Failure& failure);
   void completed(std::uint64_t retired, std::span<const Completion> completions);
@@ -83,12 +89,16 @@ class Ledger {
     const std::byte* contents = nullptr;  // Of a put.
     std::size_t written_bytes = 0;
     bool applied = false;
+    bool refused = false;  // Softly, as what has come after it shows.
     /// What a fetch found, or the hash of each reading of a get that was in order.
     std::vector<std::uint64_t> results;
     bool exposed = false;      // A read has been aimed at a put's place in the region.
     bool in_mid_copy = false;  // It still is, and began before a reset had ended the put.
     std::size_t resets = 0;    // Its machine's, when it was issued.
     bool landed = false;       // Some of a get's reply is in the caller's buffer.
+
+    // Its reply counts as a part of its batch, and leaves no trace.
+    [[nodiscard]] bool is_empty_and_read() const { return applied && request.length == 0; }
   };
 
   /// From one reset to the next.
@@ -118,6 +128,13 @@ class Ledger {
   void check_success(std::size_t index, const Completion* completion);
   void check_error(std::size_t index, Errc code);
   [[nodiscard]] Errc judge_rejected_call(std::size_t index, Errc code) const;
+  [[nodiscard]] Bytes lend_to_call(protocol::Request& call);
+  void note_applied(Stretch& stretch, const Piece& piece);
+  void check_result(std::size_t number, const Completion* completion);
+  [[nodiscard]] std::size_t first_of_batch(std::size_t index) const;
+  [[nodiscard]] bool has_cause(std::size_t number, Errc rejection) const;
+  void write_off(Stretch& stretch, std::size_t end, Checker checker);
+  void check_soft_refusal(std::size_t index, const Completion& completion);
   void note_doubt(std::size_t index);
   [[nodiscard]] std::size_t first_piece(std::size_t call) const {
     return call == 0 ? stretches_.front().first : calls_[call - 1].pieces_end;
@@ -139,6 +156,7 @@ class Ledger {
   std::map<std::uint64_t, std::size_t> sealed_at_;  // The same, as each process knows it.
   bool restart_excused_ = false;
   Instant moved_at_{};
+  Instant withheld_until_{};
   std::vector<Duration> train_times_;
 
   std::size_t buffers_size_;

@@ -59,6 +59,10 @@ void Ledger::touched(Memory& memory, protocol::Sequence sequence, Bytes bytes) {
     piece.applied = true;
   }
 
+  note_applied(stretch, piece);
+}
+
+void Ledger::note_applied(Stretch& stretch, const Piece& piece) {
   stretch.overtaken_below = std::max(stretch.overtaken_below, piece.barrier);
   while (stretch.applied_below < pieces_.size() && pieces_[stretch.applied_below].applied) {
     ++stretch.applied_below;
@@ -85,6 +89,9 @@ bool Ledger::check_allowed(Memory& memory, std::size_t number) {
   world_.require(piece.barrier <= stretch.applied_below, Checker::order,
                  "#{} touched memory before #{}, which it must follow, was applied", number,
                  stretch.applied_below);
+  world_.require(!piece.refused || piece.request.opcode == Opcode::get, Checker::late_write,
+                 "#{} was refused, and then applied", number);
+  if (protocol::wire::is_call(piece.request.opcode)) return true;
   return world_.require(refusal(world_.scenario, piece.request) == Errc::ok, Checker::integrity,
                         "#{} touched memory, and should have been refused", number);
 }

@@ -57,10 +57,12 @@ void Ledger::completed(std::uint64_t retired, std::span<const Completion> comple
       world_.trace("origin {} call {} completes: {}", origin_, retired_, name(completion.code));
       if (completion.ok()) {
         check_success(retired_, &completion);
+      } else if (world_.scenario.soft && completion.value != 0) {
+        check_soft_refusal(retired_, completion);
       } else {
         check_error(retired_, completion.code);
       }
-    } else if (stretches_[call.stretch].failure == Errc::ok) {
+    } else if (stretches_[call.stretch].failure == Errc::ok && !world_.scenario.soft) {
       check_success(retired_, nullptr);
     }
     if (call.train_due != kNever) train_times_.push_back(world_.now() - call.train_due);
@@ -78,6 +80,10 @@ void Ledger::check_success(std::size_t index, const Completion* completion) {
                  Checker::error_sticks, "call {} succeeded after an error", index);
   world_.require(call.pieces_end <= stretch.applied_below, Checker::completion,
                  "call {} succeeded, and #{} is not applied", index, stretch.applied_below);
+  for (std::size_t number = first_of_batch(index); number < call.pieces_end; ++number) {
+    world_.require(!pieces_[number].refused, Checker::completion,
+                   "call {} succeeded, and #{} was refused", index, number);
+  }
   stretch.succeeded_below = call.pieces_end;
   seal(call.stretch);
   const bool is_reset = call.stretch != (index == 0 ? 0 : calls_[index - 1].stretch);
@@ -91,6 +97,8 @@ void Ledger::check_success(std::size_t index, const Completion* completion) {
     if (piece.request.opcode == Opcode::fetch) {
       world_.require(found(completion->value), Checker::exactly_once,
                      "fetch #{} returned the wrong value", number);
+    } else if (piece.request.opcode == Opcode::call) {
+      check_result(number, completion);
     } else if (piece.request.opcode == Opcode::get) {
       world_.require(found(hash({piece.request.local, piece.request.length})), Checker::order,
                      "get #{} returned what memory did not hold in its turn", number);
@@ -119,16 +127,16 @@ void Ledger::check_error(std::size_t index, Errc code) {
 // target cannot know which, only while a read is aimed at a put's place and has brought nothing.
 Errc Ledger::judge_rejected_call(std::size_t index, Errc code) const {
   const Stretch& stretch = stretches_[calls_[index].stretch];
-  std::size_t begin = first_piece(index);
-  while (begin > stretch.first && pieces_[begin - 1].request.batch_continues) --begin;
-  bool changed = begin < stretch.rejected;
+  // With soft refusals, what is ahead of the rejected piece need not have been applied.
+  const std::size_t unknown_from = world_.scenario.soft ? first_of_batch(index) : stretch.rejected;
+  bool changed = first_of_batch(index) < unknown_from;
   bool in_doubt = false;
-  for (std::size_t number = stretch.rejected; number < calls_[index].pieces_end; ++number) {
+  for (std::size_t number = unknown_from; number < calls_[index].pieces_end; ++number) {
     const Piece& piece = pieces_[number];
     changed |= piece.written_bytes > 0 || piece.landed;
     // An empty put that was applied counts too, as it does ahead of the rejected one.
     changed |= piece.applied && piece.request.opcode == Opcode::put;
-    in_doubt |= piece.exposed;
+    in_doubt |= piece.exposed || (number < stretch.rejected && piece.is_empty_and_read());
   }
   STILE_RARE_IF(changed, "outcome: a call is rejected part of the way through");
   return changed || (in_doubt && code == Errc::cancelled) ? Errc::cancelled : stretch.failure;

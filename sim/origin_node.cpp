@@ -332,6 +332,7 @@ OriginNode::OriginNode(World& world, Machine& machine, Network& network, const K
   using Lending = protocol::Origin::Lending;
   origin_.set_lending(world.random.pick({Lending::none, Lending::trains, Lending::all}));
   origin_.set_ration(world.scenario.ration);
+  if (world.scenario.soft) origin_.make_soft();
 }
 
 OriginNode::~OriginNode() = default;
@@ -437,7 +438,8 @@ void OriginNode::handle_timeout() {
   }
   world_.require(world_.scenario.weather != Weather::calm || in_motion(), Checker::thrift,
                  "work waits, and nothing but the timer would move it");
-  const Instant moved_at = std::max({progress_at_, ledger.moved_at(), stalled_until_});
+  const Instant moved_at =
+      std::max({progress_at_, ledger.moved_at(), ledger.withheld_until(), stalled_until_});
   deadline_checker_.waiting_for_the_link(moved_at);
   deadline_checker_.standing_still(moved_at);
   attempt([&] { origin_.handle_timeout(clock_.now()); });

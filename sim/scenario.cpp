@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "protocol/credit.hpp"
 #include "protocol/wire.hpp"
 
 namespace stile::sim {
@@ -213,6 +214,24 @@ void draw_faults_for_links(Scenario& scenario, Random& random) {
   }
 }
 
+Scenario draw_with_calls(Random& random) {
+  const Weather other =
+      random.pick({Weather::calm, Weather::slow, Weather::takeover, Weather::rationed});
+  const Weather weather = random.one_in(2) ? Weather::stormy : other;
+  Scenario scenario = Scenario::draw(weather, random);
+  scenario.call_odds = random.pick({1, 2, 4});
+  scenario.full_queue_odds = random.pick({0, 3, 20});
+  scenario.soft = random.one_in(2);
+  if (scenario.soft) scenario.mistake_odds = random.pick({0, 4, 15});
+  if (scenario.soft && weather == Weather::stormy) scenario.faults.push_back(Fault::revoke);
+  const std::size_t longest = std::min(scenario.longest_transfer_bytes, kMaxCallBytes);
+  scenario.tuning.credit_bytes =
+      static_cast<std::uint32_t>(random.spread(protocol::notification_cost(longest), 64 << 10));
+  // The calls that end a run, and a last burst that overshoots, have results too.
+  scenario.buffer_bytes += (scenario.requests + 64) * sizeof(CallResult);
+  return scenario;
+}
+
 std::string describe(const Links& links, const std::vector<Train>& trains) {
   const auto mbit = [](std::uint64_t bytes) { return bytes * kScale * 8 / 1'000'000; };
   std::string text = fmt::format(
@@ -244,6 +263,7 @@ Weather Scenario::draw_weather(Random& random) {
 }
 
 Scenario Scenario::draw(Weather weather, Random& random) {
+  if (weather == Weather::calls) return draw_with_calls(random);
   Scenario scenario;
   scenario.weather = weather;
   if (weather == Weather::congested || weather == Weather::gridlock)

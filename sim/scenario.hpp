@@ -47,11 +47,13 @@ enum class Weather : std::uint8_t {
   // One seed in so many runs one of these two as well as its own.
   takeover,  ///< Stormy, and other processes get the target's addresses while it lives.
   crawl,     ///< A link so slow that work takes longer to arrive than its deadline allows.
+  calls,     ///< Any weather without links, with calls, notifications or soft refusals.
 };
 
 inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
-    {"calm", "slow", "stormy", "deaf", "congested", "uneven", "unruly", "gridlock", "port", "rails",
-     "pull", "convoy", "lockstep", "siege", "assault", "rationed", "eclipse", "takeover", "crawl"});
+    {"calm",     "slow",     "stormy",  "deaf",     "congested", "uneven",   "unruly",
+     "gridlock", "port",     "rails",   "pull",     "convoy",    "lockstep", "siege",
+     "assault",  "rationed", "eclipse", "takeover", "crawl",     "calls"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
@@ -115,6 +117,8 @@ struct Scenario {
   unsigned release_odds = 0;
   unsigned tag_odds = 0;
   unsigned mistake_odds = 0;
+  unsigned call_odds = 0;  ///< For each handoff: it ends in a call or a notification.
+  bool soft = false;       ///< Every endpoint has soft refusals.
 
   // Threads, at each point where one can lose its core.
   unsigned short_delay_odds = 0;
@@ -127,6 +131,7 @@ struct Scenario {
   unsigned trap_odds = 0;             ///< For each direction of each connection.
   unsigned ambush_odds = 0;           ///< For each read: a stall begins or ends just then.
   unsigned slow_page_odds = 0;        ///< For each read into a region: it takes seconds.
+  unsigned full_queue_odds = 0;       ///< For each notification: the receiver stops reading.
   unsigned origin_shortage_odds = 0;  ///< For each allocation: it fails.
   unsigned target_shortage_odds = 0;
   std::vector<Fault> faults;

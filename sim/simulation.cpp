@@ -14,7 +14,7 @@ constexpr Duration kTimeToDrain = 120s;
 constexpr Duration kLongestStandstill = 2s;
 /// For the run that loops while its clock stands still.
 constexpr std::uint64_t kMaxSteps = 20'000'000;
-/// One seed in so many has a takeover or a crawl after its own weather.
+/// One seed in so many has a takeover or a crawl after its own weather, and another has calls.
 constexpr std::uint64_t kSeedsPerExtraRun = 8;
 
 class Simulation {
@@ -124,7 +124,8 @@ class Simulation {
   }
 
   [[nodiscard]] Instant time_limit() const {
-    return faults_end() + kTimeToDrain + world_.scenario.round_trips(world_.scenario.requests);
+    return std::max(faults_end(), world_.withheld_until) + kTimeToDrain +
+           world_.scenario.round_trips(world_.scenario.requests);
   }
 
   void drain(Checker checker) {
@@ -132,7 +133,8 @@ class Simulation {
     const Instant sound_from = faults_end();
     const Duration longest_standstill = kLongestStandstill + world_.scenario.time_to_send_a_table();
     while (!finished() && world_.now() < limit) {
-      const Instant moved_at = std::max({sound_from, world_.progress_at, world_.expiring_until});
+      const Instant moved_at =
+          std::max({sound_from, world_.progress_at, world_.expiring_until, world_.withheld_until});
       if (!step()) break;
       world_.require(world_.now() - moved_at < longest_standstill, checker,
                      "faults have stopped, and the work stands still");
@@ -266,6 +268,11 @@ Outcome simulate(std::uint64_t seed, const Choices& choices) {
     const Scenario extra = Scenario::draw(crawls ? Weather::crawl : Weather::takeover, random);
     repeat(extra, random, choices.trace, outcome);
   }
+  if (!outcome.violation && !choices.weather && choices.nodes == 0 &&
+      seed % kSeedsPerExtraRun == kSeedsPerExtraRun / 2) {
+    repeat(Scenario::draw(Weather::calls, random), random, choices.trace, outcome);
+  }
+  if (weather == Weather::calls) outcome.weather = weather;
   outcome.reached = rare_branches_reached;
   return outcome;
 }

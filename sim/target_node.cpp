@@ -297,6 +297,7 @@ TargetNode::~TargetNode() {
 }
 
 Task& TargetNode::accept(Socket& socket, std::size_t origin, Ledger& ledger) {
+  handlers_.try_emplace(origin, world_, memory, ledger);
   Task& task = *connections_.emplace_back(std::make_unique<Inbound>(*this, socket, origin, ledger));
   task.wake();
   return task;
@@ -307,8 +308,8 @@ protocol::Target& TargetNode::session(std::size_t origin) {
   if (!session) {
     last_session_ = protocol::successor(last_session_);
     session = std::make_unique<protocol::Target>(
-        protocol::Target::Host{incarnation_, memory, *this, *this, handlers, *this}, last_session_,
-        world_.scenario.tuning);
+        protocol::Target::Host{incarnation_, memory, *this, *this, handlers_.at(origin), *this},
+        last_session_, world_.scenario.tuning);
   }
   return *session;
 }

@@ -2,6 +2,7 @@
 // and a task for each connection that does what the node's InboundConnection does.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -42,7 +43,6 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, protocol::B
 
   Process process;
   Memory memory;
-  Handlers handlers;
   bool lies = false;  ///< It welcomes any hello, whichever process and session that names.
 
  private:
@@ -68,6 +68,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, protocol::B
   std::size_t borrowed_bytes_ = 0;
   unsigned calls_under_way_ = 0;
   protocol::SessionId last_session_{};
+  std::map<std::size_t, Handlers> handlers_;  // By origin.
   std::vector<std::unique_ptr<protocol::Target>> sessions_;
   std::vector<std::unique_ptr<Inbound>> connections_;
 };

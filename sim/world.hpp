@@ -99,6 +99,7 @@ struct World {
   Instant deaf_until{};
   Instant progress_at{};     ///< When an operation last touched memory or completed.
   Instant expiring_until{};  ///< A reset has had reason to wait for old writes until then.
+  Instant withheld_until{};  ///< A target has had no room for notifications until then.
   std::optional<Violation> violation;
   const bool tracing;
 

@@ -9,7 +9,6 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <utility>
 
 #include "values/time.hpp"
 
@@ -48,8 +47,6 @@ class Credit {
  public:
   /// From its first notification on, an endpoint asks for credit in all that it sends.
   void begin_to_ask() { asks_ = true; }
-  /// True once, after that. It may have nothing else to send.
-  [[nodiscard]] bool take_first_question() { return asks_ && !std::exchange(has_asked_, true); }
   [[nodiscard]] bool asks() const { return asks_; }
 
   void begin_era() {
@@ -65,8 +62,8 @@ class Credit {
   [[nodiscard]] bool covers(std::size_t bytes) const {
     return spent_ + notification_cost(bytes) <= limit_;
   }
-  /// The target has been asked, and has no room.
-  [[nodiscard]] bool is_withheld(std::size_t bytes) const { return answered_ && !covers(bytes); }
+  /// The target has named a limit in this era.
+  [[nodiscard]] bool is_known() const { return answered_; }
   /// When a notification first leaves. Its reissues are paid for.
   void spend(std::size_t bytes) { spent_ += notification_cost(bytes); }
 
@@ -81,7 +78,6 @@ class Credit {
   std::uint64_t limit_ = 0;
   Instant held_since_ = kNever;
   bool asks_ = false;
-  bool has_asked_ = false;
   bool answered_ = false;
 };
 

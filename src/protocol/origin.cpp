@@ -158,7 +158,6 @@ void Origin::handle_issued(Instant now) {
     set_deadline(now);
     tend_lanes(now);
   }
-  if (credit_.take_first_question() && queue_.waiting()) paths_.probe_all(now);
   follow_backlog(now);
   follow_up();
 }

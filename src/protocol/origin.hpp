@@ -303,7 +303,8 @@ class Origin {
   [[nodiscard]] bool handle_outcomes(OriginChannel& channel, Bytes body);
   [[nodiscard]] bool handle_frame_with_credit(OriginChannel& channel, wire::Frame frame,
                                               Instant now);
-  [[nodiscard]] bool is_held() const;
+  [[nodiscard]] bool lacks_credit() const;
+  [[nodiscard]] bool is_held() const { return credit_.is_known() && lacks_credit(); }
   void follow_hold(Instant now);
 
   const Tuning& tuning_;

@@ -16,6 +16,7 @@ bool Origin::handle_outcomes(OriginChannel& channel, Bytes body) {
         outcome.size > std::min(body.size(), kMaxResultBytes)) {
       return false;
     }
+    STILE_RARE_IF(queue_.is_settled(outcome.sequence), "origin: duplicate outcome");
     if (queue_.is_settled(outcome.sequence)) continue;
     const Opcode opcode = queue_[outcome.sequence].opcode;
     if (outcome.kind == Kind::handled) {
@@ -48,18 +49,22 @@ bool Origin::handle_frame_with_credit(OriginChannel& channel, wire::Frame frame,
   return true;
 }
 
-// All that has left is settled, and the next is a notification for which the target has no room.
-bool Origin::is_held() const {
-  if (!credit_.asks() || queue_.floor() != unsent_ || unsent_ >= queue_.cut_end()) return false;
+// All that has left is settled, and the next is a notification that may not.
+bool Origin::lacks_credit() const {
+  if (queue_.floor() != unsent_ || unsent_ >= queue_.cut_end()) return false;
   const Operation& next = queue_[unsent_];
-  return next.opcode == Opcode::notify && credit_.is_withheld(next.length);
+  return next.opcode == Opcode::notify && !credit_.covers(next.length);
 }
 
 // A held endpoint probes as one that rests does, and each answer is all the progress there can be.
 void Origin::follow_hold(Instant now) {
+  queue_.cut(unsent_ + 1);
+  // What has left so far may have done so before the first notification was issued.
+  if (!credit_.is_known() && lacks_credit()) paths_.probe_all(now);
   const bool was_held = credit_.held_since() != kNever;
   if (was_held) progress_at_ = std::max(progress_at_, clock_.since());
   const bool held = is_held();
+  STILE_RARE_IF(held && !was_held, "origin: waits for credit");
   if (held && !was_held) ++counters_.holds;
   credit_.set_held(held, now);
 }

@@ -29,6 +29,7 @@ void OutcomeLog::note_refusal(Sequence sequence, Errc reason) {
 
 Errc OutcomeLog::refusal_among(Range operations) const {
   const bool confirmed = operations.contains(last_confirmed_refusal_);
+  STILE_RARE_IF(confirmed, "target: a call follows a confirmed refusal");
   const bool unconfirmed = refused_.first_from(operations.begin) < operations.end;
   return confirmed || unconfirmed ? last_reason_ : Errc::ok;
 }

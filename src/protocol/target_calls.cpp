@@ -17,6 +17,7 @@ void Target::apply_call(TargetChannel& channel, const Arrival& call) {
   OutcomeLog& log = room_for_outcome();
   const Range batch{Sequence{raw(call.sequence) - call.descriptor.offset}, call.sequence};
   if (const Errc reason = log.refusal_among(batch); reason != Errc::ok) {
+    STILE_RARE("target: a call is refused with its batch");
     return reject(channel, call.sequence, reason);
   }
   channel.pins.release();  // The handler may revoke the key that was last used.
@@ -46,6 +47,7 @@ void Target::refuse_softly(Sequence sequence, Errc reason) {
 
 // Even if a twin has been answered, since the origin takes whichever reply comes first.
 void Target::refuse_get_softly(Sequence get, Errc reason) {
+  STILE_RARE_IF(applied_.contains(get), "target: a get's twin is refused softly");
   room_for_outcome().note_refusal(get, reason);
   if (!held_.contains(get)) applied_.insert(get);
 }
